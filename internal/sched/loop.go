@@ -1,0 +1,131 @@
+package sched
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+)
+
+// A Loop is the production Scheduler.
+type Loop struct {
+	wakeup chan struct{}
+	active sync.WaitGroup // goroutines started by Go
+
+	mutex       sync.Mutex
+	callbacks   []func()
+	bulkJobs    []func()
+	idleWorkers int
+	stopped     bool
+}
+
+// NewLoop returns a Loop that queues callbacks until Run is called.
+func NewLoop() *Loop {
+	return &Loop{wakeup: make(chan struct{}, 1), idleWorkers: max(1, runtime.GOMAXPROCS(0)-1)}
+}
+
+// Run runs callbacks until ctx is done, then waits for the work that has already started.
+func (l *Loop) Run(ctx context.Context) {
+	var running []func()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-l.wakeup:
+		}
+		l.mutex.Lock()
+		running, l.callbacks = l.callbacks, running[:0]
+		l.mutex.Unlock()
+		for _, callback := range running {
+			if ctx.Err() == nil {
+				callback()
+			}
+		}
+		clear(running)
+	}
+	l.mutex.Lock()
+	l.stopped, l.callbacks, l.bulkJobs = true, nil, nil
+	l.mutex.Unlock()
+	l.active.Wait()
+}
+
+// Post queues callback for the loop. It is safe for concurrent use and never blocks, so the
+// caller bounds how much it posts. Callbacks posted after Run has returned are dropped.
+func (l *Loop) Post(callback func()) {
+	l.mutex.Lock()
+	if !l.stopped {
+		l.callbacks = append(l.callbacks, callback)
+	}
+	l.mutex.Unlock()
+	select {
+	case l.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// Call runs callback on the loop and waits for it. If it returns an error, which is that of ctx,
+// callback may still run.
+func (l *Loop) Call(ctx context.Context, callback func()) error {
+	finished := make(chan struct{})
+	l.Post(func() {
+		callback()
+		close(finished)
+	})
+	select {
+	case <-finished:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Now implements Scheduler.
+func (*Loop) Now() time.Duration { return BootTime() }
+
+// WallTime implements Scheduler.
+func (*Loop) WallTime() time.Time { return time.Now() }
+
+// After implements Scheduler.
+func (l *Loop) After(delay time.Duration, callback func()) {
+	if delay <= 0 {
+		l.Post(callback)
+		return
+	}
+	time.AfterFunc(delay, func() { l.Post(callback) })
+}
+
+// Go implements Scheduler.
+func (l *Loop) Go(class Class, work, done func()) {
+	job := func() {
+		work()
+		if done != nil {
+			l.Post(done)
+		}
+	}
+	if class == Urgent {
+		l.active.Go(job)
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bulkJobs = append(l.bulkJobs, job)
+	if l.idleWorkers > 0 {
+		l.idleWorkers--
+		l.active.Go(l.runBulkJobs)
+	}
+}
+
+func (l *Loop) runBulkJobs() {
+	for {
+		l.mutex.Lock()
+		if len(l.bulkJobs) == 0 {
+			l.idleWorkers++
+			l.mutex.Unlock()
+			return
+		}
+		job := l.bulkJobs[0]
+		l.bulkJobs[0], l.bulkJobs = nil, l.bulkJobs[1:]
+		l.mutex.Unlock()
+		job()
+		runtime.Gosched() // let the loop and the network readers run between jobs
+	}
+}

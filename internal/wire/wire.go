@@ -1,0 +1,259 @@
+// Package wire is the canonical binary encoding of everything that Septet signs, hashes, stores
+// or sends.
+//
+// A type describes its layout once, in a Wire method that serves both directions. Integers are
+// big-endian and of fixed width. A byte string or list has a length prefix of 1, 2 or 4 bytes,
+// the smallest that holds its declared maximum, as in the TLS presentation language.
+//
+// Invariants: a value has exactly one encoding; decoding never panics, rejects trailing bytes
+// and allocates in proportion to its input. Decoded byte strings alias the input.
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// ErrTruncated reports input that ends inside a value.
+var ErrTruncated = errors.New("input is truncated")
+
+// A Message describes its layout by passing each of its fields to the Codec, in order.
+// While encoding, Wire must not write to the message, which may be shared between goroutines.
+type Message interface {
+	Wire(c *Codec)
+}
+
+// A Codec either encodes or decodes. It keeps the first error and ignores later fields.
+type Codec struct {
+	output   []byte
+	input    cryptobyte.String
+	decoding bool
+	err      error
+}
+
+// Encode returns the encoding of message, or an error if a field exceeds its maximum.
+func Encode(message Message) ([]byte, error) {
+	c := Codec{output: make([]byte, 0, 256)}
+	message.Wire(&c)
+	return c.output, c.err
+}
+
+// Append appends the encoding of message to output. It panics if a field exceeds its maximum;
+// use Encode for values that have been neither decoded nor validated.
+func Append(output []byte, message Message) []byte {
+	c := Codec{output: output}
+	message.Wire(&c)
+	if c.err != nil {
+		panic(fmt.Sprintf("wire: encode %T: %v", message, c.err))
+	}
+	return c.output
+}
+
+// Marshal returns the encoding of message. It panics where Append does.
+func Marshal(message Message) []byte {
+	return Append(make([]byte, 0, 256), message)
+}
+
+// Unmarshal decodes all of data into message.
+func Unmarshal(data []byte, message Message) error {
+	c := Codec{input: data, decoding: true}
+	message.Wire(&c)
+	if c.err == nil && !c.input.Empty() {
+		c.err = fmt.Errorf("%d trailing bytes", len(c.input))
+	}
+	if c.err != nil {
+		return fmt.Errorf("decode %T: %w", message, c.err)
+	}
+	return nil
+}
+
+// Decoding reports whether the Codec writes to the fields that it is given.
+func (c *Codec) Decoding() bool { return c.decoding }
+
+// Err returns the first error so far.
+func (c *Codec) Err() error { return c.err }
+
+// Fail records err, unless it is nil or an error is already recorded.
+func (c *Codec) Fail(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+}
+
+// Version codes a one-byte format version and rejects any other.
+func (c *Codec) Version(expected uint8) {
+	version := expected
+	Uint8(c, &version)
+	if version != expected {
+		c.Fail(fmt.Errorf("format version is %d, expected %d", version, expected))
+	}
+}
+
+// Bool codes a boolean as the byte 0 or 1.
+func (c *Codec) Bool(value *bool) {
+	var encoded uint8
+	if *value {
+		encoded = 1
+	}
+	Uint8(c, &encoded)
+	if encoded > 1 {
+		c.Fail(fmt.Errorf("boolean is %d, expected 0 or 1", encoded))
+	}
+	if c.decoding {
+		*value = encoded == 1
+	}
+}
+
+// Fixed codes len(value) bytes without a prefix.
+func (c *Codec) Fixed(value []byte) {
+	if c.decoding {
+		copy(value, c.read(len(value)))
+	} else {
+		c.output = append(c.output, value...)
+	}
+}
+
+// Bytes codes a byte string of at most maxLength bytes. An empty string decodes as nil.
+func (c *Codec) Bytes(value *[]byte, maxLength int) {
+	length := c.codeLength(len(*value), maxLength)
+	if c.decoding {
+		*value = c.read(length)
+	} else {
+		c.output = append(c.output, *value...)
+	}
+}
+
+// String codes a string of at most maxLength bytes.
+func (c *Codec) String(value *string, maxLength int) {
+	length := c.codeLength(len(*value), maxLength)
+	if c.decoding {
+		*value = string(c.read(length))
+	} else {
+		c.output = append(c.output, *value...)
+	}
+}
+
+// Uint8 codes an 8-bit integer.
+func Uint8[T ~uint8](c *Codec, value *T) { codeInteger(c, value, 1) }
+
+// Uint16 codes a 16-bit integer.
+func Uint16[T ~uint16](c *Codec, value *T) { codeInteger(c, value, 2) }
+
+// Uint32 codes a 32-bit integer.
+func Uint32[T ~uint32](c *Codec, value *T) { codeInteger(c, value, 4) }
+
+// Uint64 codes a 64-bit integer.
+func Uint64[T ~uint64](c *Codec, value *T) { codeInteger(c, value, 8) }
+
+// Int64 codes a non-negative signed integer, such as a log index or a time.Duration, in 8 bytes.
+func Int64[T ~int64](c *Codec, value *T) {
+	codeInteger(c, value, 8)
+	if *value < 0 {
+		c.Fail(fmt.Errorf("integer is %d, expected a non-negative value", int64(*value)))
+	}
+}
+
+// Slice codes at most maxCount elements with codeElement, which must consume at least one byte.
+func Slice[T any](c *Codec, elements *[]T, maxCount int, codeElement func(*Codec, *T)) {
+	count := c.codeLength(len(*elements), maxCount)
+	if !c.decoding {
+		for i := range *elements {
+			codeElement(c, &(*elements)[i])
+		}
+		return
+	}
+	*elements = nil
+	if count > 0 {
+		// The count is untrusted: preallocate no more than the remaining input can justify.
+		*elements = make([]T, 0, min(count, 1+len(c.input)/16))
+	}
+	for i := 0; i < count && c.err == nil; i++ {
+		var zero T
+		*elements = append(*elements, zero)
+		codeElement(c, &(*elements)[i])
+	}
+}
+
+// Pointer constrains P to be a *T that is a Message.
+type Pointer[T any] interface {
+	*T
+	Message
+}
+
+// List codes at most maxCount messages.
+func List[T any, P Pointer[T]](c *Codec, elements *[]T, maxCount int) {
+	Slice(c, elements, maxCount, func(c *Codec, element *T) { P(element).Wire(c) })
+}
+
+// ByteStrings codes at most maxCount byte strings of at most maxLength bytes each.
+func ByteStrings(c *Codec, elements *[][]byte, maxCount, maxLength int) {
+	Slice(c, elements, maxCount, func(c *Codec, element *[]byte) { c.Bytes(element, maxLength) })
+}
+
+// Strings codes at most maxCount strings of at most maxLength bytes each.
+func Strings(c *Codec, elements *[]string, maxCount, maxLength int) {
+	Slice(c, elements, maxCount, func(c *Codec, element *string) { c.String(element, maxLength) })
+}
+
+// Optional codes a presence byte, then the message if *value is not nil.
+func Optional[T any, P Pointer[T]](c *Codec, value **T) {
+	present := *value != nil
+	c.Bool(&present)
+	if c.decoding {
+		*value = nil
+		if present {
+			*value = new(T)
+		}
+	}
+	if present {
+		P(*value).Wire(c)
+	}
+}
+
+func codeInteger[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int64](c *Codec, value *T, width int) {
+	if !c.decoding {
+		for shift := 8 * (width - 1); shift >= 0; shift -= 8 {
+			c.output = append(c.output, byte(uint64(*value)>>shift))
+		}
+		return
+	}
+	var decoded uint64
+	for _, b := range c.read(width) {
+		decoded = decoded<<8 | uint64(b)
+	}
+	*value = T(decoded)
+}
+
+// codeLength codes a length prefix and returns the length, or 0 after an error.
+func (c *Codec) codeLength(length, maxLength int) int {
+	width := 4
+	switch {
+	case maxLength <= math.MaxUint8:
+		width = 1
+	case maxLength <= math.MaxUint16:
+		width = 2
+	}
+	coded := uint64(length)
+	codeInteger(c, &coded, width)
+	if coded > uint64(maxLength) {
+		c.Fail(fmt.Errorf("length %d exceeds the maximum of %d", coded, maxLength))
+		return 0
+	}
+	return int(coded)
+}
+
+// read consumes length bytes of input. It returns nil after an error.
+func (c *Codec) read(length int) []byte {
+	if c.err != nil || length == 0 {
+		return nil
+	}
+	var data []byte
+	if !c.input.ReadBytes(&data, length) {
+		c.Fail(ErrTruncated)
+		return nil
+	}
+	return data[:length:length]
+}
