@@ -1,0 +1,164 @@
+// Package protocol defines the messages between a client and a replica.
+//
+// A connection carries frames in both directions. Each frame is a call ID, which the client
+// chooses, and one message. A call ends with one reply or a Refused; a Submit may first get any
+// number of Accepted. Calls are concurrent, and replies come in any order.
+//
+// Invariant: a client verifies every reply against the genesis hash, except for Accepted, Refused
+// and StatusReply, which are one replica's word.
+package protocol
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// Limits on frames.
+const (
+	MaxCallLength    = 128 << 10
+	MaxReplyLength   = 16 << 20
+	MaxLinksPerReply = 64
+)
+
+// A Message is a call or a reply.
+type Message wire.Message
+
+var messages = wire.NewUnion(map[uint8]Message{
+	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
+	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{},
+
+	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
+	133: &SyncReply{}, 134: &ConsistencyReply{},
+})
+
+// A Frame is a message with the ID of its call. ID 0 refuses a frame that could not be decoded.
+type Frame struct {
+	CallID  uint64
+	Message Message
+}
+
+// Wire implements wire.Message.
+func (f *Frame) Wire(c *wire.Codec) {
+	wire.Uint64(c, &f.CallID)
+	messages.Code(c, &f.Message)
+}
+
+// Refused ends any call that the replica does not serve.
+type Refused struct {
+	schema.Refusal
+}
+
+// GetChain asks for the epoch chain and the latest head. It needs neither enrolment nor a quorum.
+type GetChain struct {
+	WithGenesis bool
+	// Epoch is the caller's newest epoch. The reply starts with the link that ends it.
+	Epoch uint64
+}
+
+// Wire implements wire.Message.
+func (m *GetChain) Wire(c *wire.Codec) {
+	c.Bool(&m.WithGenesis)
+	wire.Uint64(c, &m.Epoch)
+}
+
+// ChainReply answers GetChain. If Links has MaxLinksPerReply elements, more may follow.
+type ChainReply struct {
+	Genesis *schema.Genesis
+	Links   []schema.EpochLink
+	// Head is nil until the first batch has committed.
+	Head *schema.Head
+}
+
+// Wire implements wire.Message.
+func (m *ChainReply) Wire(c *wire.Codec) {
+	wire.Optional(c, &m.Genesis)
+	wire.List(c, &m.Links, MaxLinksPerReply)
+	wire.Optional(c, &m.Head)
+}
+
+// Submit asks the replica to commit an encoded schema.Request. Submitting it again, through any
+// replica, returns the original entry.
+type Submit struct {
+	Request []byte
+}
+
+// Wire implements wire.Message.
+func (m *Submit) Wire(c *wire.Codec) { c.Bytes(&m.Request, schema.MaxRequestLength) }
+
+// Accepted says that a Submit is queued.
+type Accepted struct {
+	EstimatedWait time.Duration
+}
+
+// Wire implements wire.Message.
+func (m *Accepted) Wire(c *wire.Codec) { schema.WireDuration(c, &m.EstimatedWait) }
+
+// Committed answers Submit, GetReceipt and GetRevocationList.
+type Committed struct {
+	Receipt schema.Receipt
+	// Signed is the DER certificate for a Submit of an Issue, whose head then has an origin
+	// signature, or the DER CRL for GetRevocationList. Otherwise it is empty.
+	Signed []byte
+}
+
+// Wire implements wire.Message.
+func (m *Committed) Wire(c *wire.Codec) {
+	m.Receipt.Wire(c)
+	c.Bytes(&m.Signed, MaxReplyLength)
+}
+
+// Sync carries a resolver's request, as package names encodes it. It needs an enrolled key.
+type Sync struct {
+	Payload []byte
+}
+
+// Wire implements wire.Message.
+func (m *Sync) Wire(c *wire.Codec) { c.Bytes(&m.Payload, MaxCallLength) }
+
+// SyncReply answers Sync.
+type SyncReply struct {
+	Payload []byte
+}
+
+// Wire implements wire.Message.
+func (m *SyncReply) Wire(c *wire.Codec) { c.Bytes(&m.Payload, MaxReplyLength) }
+
+// GetReceipt asks for the entry at Index under the latest head. It needs an enrolled key.
+type GetReceipt struct {
+	Index int64
+}
+
+// Wire implements wire.Message.
+func (m *GetReceipt) Wire(c *wire.Codec) { wire.Int64(c, &m.Index) }
+
+// GetConsistency asks for the proof that one committed tree is a prefix of another.
+type GetConsistency struct {
+	OldSize, NewSize int64
+}
+
+// Wire implements wire.Message.
+func (m *GetConsistency) Wire(c *wire.Codec) {
+	wire.Int64(c, &m.OldSize)
+	wire.Int64(c, &m.NewSize)
+}
+
+// ConsistencyReply answers GetConsistency.
+type ConsistencyReply struct {
+	Proof schema.Proof
+}
+
+// Wire implements wire.Message.
+func (m *ConsistencyReply) Wire(c *wire.Codec) { m.Proof.Wire(c) }
+
+// GetRevocationList asks for the latest CRL. It needs an enrolled key.
+type GetRevocationList struct{}
+
+// Wire implements wire.Message.
+func (*GetRevocationList) Wire(*wire.Codec) {}
+
+// Recover hands an admin-approved recovery to a learner. The reply is a StatusReply.
+type Recover struct {
+	schema.Recovery
+}

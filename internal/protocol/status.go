@@ -1,0 +1,90 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// GetStatus asks for the replica's Status. It needs neither enrolment nor a quorum.
+type GetStatus struct{}
+
+// Wire implements wire.Message.
+func (*GetStatus) Wire(*wire.Codec) {}
+
+// StatusReply answers GetStatus with a Status in JSON, so that fields can be added.
+type StatusReply struct {
+	JSON []byte
+}
+
+// Wire implements wire.Message.
+func (m *StatusReply) Wire(c *wire.Codec) { c.Bytes(&m.JSON, 1<<20) }
+
+// A Phase is a replica's position on the start path.
+type Phase string
+
+// The phases.
+const (
+	PhaseStarting Phase = "starting" // collecting status from a quorum
+	PhaseLearner  Phase = "learner"  // following the log without voting
+	PhaseRenewing Phase = "renewing" // voting, but without a valid transport certificate
+	PhaseServing  Phase = "serving"  // admitting service requests
+	PhaseRetired  Phase = "retired"  // its signing key is no longer a member's
+)
+
+// A Channel is the kind of connection to a peer.
+type Channel string
+
+// The channels.
+const (
+	ChannelDown     Channel = "down"
+	ChannelRecovery Channel = "recovery"
+	ChannelNormal   Channel = "normal"
+)
+
+// Status is what one replica says about itself. It is for operators and is not verified.
+type Status struct {
+	Name  string `json:"name"`
+	Phase Phase  `json:"phase"`
+	// WaitingFor says what the replica needs before it can serve. It is empty if it serves.
+	WaitingFor string    `json:"waiting_for,omitempty"`
+	WallTime   time.Time `json:"wall_time"`
+	Epoch      uint64    `json:"epoch"`
+	View       uint64    `json:"view"`
+	Leader     string    `json:"leader"`
+	// Size is that of the replica's latest committed head.
+	Size int64 `json:"size"`
+	// CertificateExpiry is zero without a transport certificate.
+	CertificateExpiry time.Time    `json:"certificate_expiry,omitzero"`
+	Peers             []PeerStatus `json:"peers"`
+	QueuedRequests    int          `json:"queued_requests"`
+	// Sharing identifies the active sharing of the threshold keys. It is 0 before the first.
+	Sharing uint64 `json:"sharing"`
+	// CeremonyWaitingFor names the members for which a pending key ceremony waits.
+	CeremonyWaitingFor []string `json:"ceremony_waiting_for,omitempty"`
+	// PendingMembers is the membership that a pending change would activate.
+	PendingMembers []schema.Member `json:"pending_members,omitempty"`
+	// LearnerMark is set on a member that has lost its data.
+	LearnerMark *schema.Hash      `json:"learner_mark,omitempty"`
+	Parameters  schema.Parameters `json:"parameters"`
+	Admins      schema.Admins     `json:"admins"`
+	Evidence    []EvidenceStatus  `json:"evidence,omitempty"`
+}
+
+// PeerStatus is what a replica knows about one peer.
+type PeerStatus struct {
+	Name    string  `json:"name"`
+	Channel Channel `json:"channel"`
+	// Size is that of the latest head that the peer has announced.
+	Size      int64         `json:"size"`
+	RoundTrip time.Duration `json:"round_trip_ns"`
+}
+
+// EvidenceStatus describes a stored proof of misbehaviour.
+type EvidenceStatus struct {
+	Member string `json:"member"`
+	Kind   string `json:"kind"`
+	// File is the proof's name in the replica's data directory.
+	File string `json:"file"`
+}

@@ -1,0 +1,149 @@
+package schema
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/wire"
+)
+
+// MaxEntryLength is the largest entry that a tlog-tiles bundle can hold.
+const MaxEntryLength = 65535
+
+// An Entry is a leaf of the log: a *Genesis, *Seal, *CertificateEntry, *ChangeEntry, *RootEntry
+// or *RevocationListEntry. Its encoding is the format version, a type tag and the fields.
+type Entry interface {
+	wire.Message
+	isEntry()
+}
+
+// The tags are part of the log format: never renumber them.
+var entries = wire.NewUnion(map[uint8]Entry{
+	1: &Genesis{}, 2: &Seal{}, 3: &CertificateEntry{}, 4: &ChangeEntry{}, 5: &RootEntry{}, 6: &RevocationListEntry{},
+})
+
+func (*Genesis) isEntry()             {}
+func (*Seal) isEntry()                {}
+func (*CertificateEntry) isEntry()    {}
+func (*ChangeEntry) isEntry()         {}
+func (*RootEntry) isEntry()           {}
+func (*RevocationListEntry) isEntry() {}
+
+type versionedEntry struct{ entry Entry }
+
+func (v *versionedEntry) Wire(c *wire.Codec) {
+	c.Version(FormatVersion)
+	entries.Code(c, &v.entry)
+}
+
+// MarshalEntry returns the bytes of entry as they stand in the log.
+func MarshalEntry(entry Entry) []byte { return wire.Marshal(&versionedEntry{entry}) }
+
+// ParseEntry decodes a log entry.
+func ParseEntry(data []byte) (Entry, error) {
+	var decoded versionedEntry
+	if err := wire.Unmarshal(data, &decoded); err != nil {
+		return nil, err
+	}
+	return decoded.entry, nil
+}
+
+// RequestOf returns the request that authorized entry, or nil if the state machine derived it.
+func RequestOf(entry Entry) *Request {
+	switch entry := entry.(type) {
+	case *CertificateEntry:
+		return &entry.Request
+	case *ChangeEntry:
+		return &entry.Request
+	default:
+		return nil
+	}
+}
+
+// A Seal is the last entry of every batch. Heads are signed only at seals.
+type Seal struct {
+	StateVersion uint16 `json:"state_version"`
+	// Epoch is the epoch whose members decided the batch and sign its head.
+	Epoch uint64 `json:"epoch"`
+	// Slot counts batches across epochs. Slot 0 holds the genesis.
+	Slot uint64 `json:"slot"`
+	// Proposer made the batch and leads first in an epoch that follows. It is 0 for a null batch.
+	Proposer MemberID  `json:"proposer"`
+	Time     Timestamp `json:"time"`
+	// Age is the log's monotonic clock. It does not advance during an outage.
+	Age time.Duration `json:"age"`
+	// MembershipDigest commits to the membership in force after the batch.
+	MembershipDigest Hash `json:"membership_digest"`
+	NameRoot         Hash `json:"name_root"`
+	StateRoot        Hash `json:"state_root"`
+}
+
+// Wire implements the canonical encoding.
+func (s *Seal) Wire(c *wire.Codec) {
+	wire.Uint16(c, &s.StateVersion)
+	wire.Uint64(c, &s.Epoch)
+	wire.Uint64(c, &s.Slot)
+	s.Proposer.Wire(c)
+	s.Time.Wire(c)
+	WireDuration(c, &s.Age)
+	s.MembershipDigest.Wire(c)
+	s.NameRoot.Wire(c)
+	s.StateRoot.Wire(c)
+}
+
+// An Issuance holds what the state machine chose for an object that the CA key signs.
+type Issuance struct {
+	// NotBefore and NotAfter are whole seconds.
+	NotBefore Timestamp `json:"not_before"`
+	NotAfter  Timestamp `json:"not_after"`
+	// TBSHash is the SHA-256 of the DER TBSCertificate or TBSCertList.
+	TBSHash Hash `json:"tbs_hash"`
+}
+
+// Wire implements the canonical encoding.
+func (i *Issuance) Wire(c *wire.Codec) {
+	i.NotBefore.Wire(c)
+	i.NotAfter.Wire(c)
+	i.TBSHash.Wire(c)
+}
+
+// A CertificateEntry logs the certificate for an Issue or RenewTransport request. The
+// TBSCertificate is a function of the genesis, the entry and its index.
+type CertificateEntry struct {
+	Request Request
+	Issuance
+}
+
+// Wire implements the canonical encoding.
+func (e *CertificateEntry) Wire(c *wire.Codec) {
+	e.Request.Wire(c)
+	e.Issuance.Wire(c)
+}
+
+// A ChangeEntry logs any other accepted request. Its operation gives its type.
+type ChangeEntry struct {
+	Request Request
+}
+
+// Wire implements the canonical encoding.
+func (e *ChangeEntry) Wire(c *wire.Codec) { e.Request.Wire(c) }
+
+// A RootEntry logs the root certificate, when the first sharing activates.
+type RootEntry struct {
+	CAKey PublicKey
+	Issuance
+}
+
+// Wire implements the canonical encoding.
+func (e *RootEntry) Wire(c *wire.Codec) {
+	e.CAKey.Wire(c)
+	e.Issuance.Wire(c)
+}
+
+// A RevocationListEntry logs a CRL of the certificates that are revoked in the state at this
+// entry. Its index is the CRL number, and NotBefore and NotAfter are thisUpdate and nextUpdate.
+type RevocationListEntry struct {
+	Issuance
+}
+
+// Wire implements the canonical encoding.
+func (e *RevocationListEntry) Wire(c *wire.Codec) { e.Issuance.Wire(c) }

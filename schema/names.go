@@ -1,0 +1,129 @@
+package schema
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"strconv"
+	"strings"
+
+	"github.com/lomafreight/septet/internal/wire"
+)
+
+// Limits on names and addresses, in bytes.
+const (
+	MaxLabelLength   = 63
+	MaxDomainLength  = 120 // leaves room for <instance>.<service>.svc. within a DNS name
+	MaxAddressLength = 255
+)
+
+// ReplicaSuffix ends the service name under which a replica is registered. It contains a dot,
+// which no service name does, so no grant can cover it.
+const ReplicaSuffix = ".replica"
+
+// An InstanceName identifies one instance of a service. Both parts are labels.
+type InstanceName struct {
+	Service  string `json:"service"`
+	Instance string `json:"instance"`
+}
+
+func (n InstanceName) String() string { return n.Service + "/" + n.Instance }
+
+// Wire implements the canonical encoding.
+func (n *InstanceName) Wire(c *wire.Codec) {
+	c.String(&n.Service, MaxLabelLength+len(ReplicaSuffix))
+	c.String(&n.Instance, MaxLabelLength)
+}
+
+// Validate reports whether both parts are labels.
+func (n InstanceName) Validate() error {
+	if err := ValidateLabel("service name", n.Service); err != nil {
+		return err
+	}
+	return ValidateLabel("instance ID", n.Instance)
+}
+
+// An Endpoint is a leaf of the name trie: where one instance is reachable.
+type Endpoint struct {
+	InstanceName
+	// Address is IP:port for a service and host:port for a replica.
+	Address    string `json:"address"`
+	Datacenter string `json:"datacenter"`
+}
+
+// Wire implements the canonical encoding.
+func (e *Endpoint) Wire(c *wire.Codec) {
+	c.Version(FormatVersion)
+	e.InstanceName.Wire(c)
+	c.String(&e.Address, MaxAddressLength)
+	c.String(&e.Datacenter, MaxLabelLength)
+}
+
+// ServiceDNSName returns <service>.svc.<domain>.
+func ServiceDNSName(domain, service string) string { return service + ".svc." + domain }
+
+// InstanceDNSName returns <instance>.<service>.svc.<domain>.
+func InstanceDNSName(domain string, name InstanceName) string {
+	return name.Instance + "." + ServiceDNSName(domain, name.Service)
+}
+
+// ReplicaDNSName returns <member>.replica.<domain>.
+func ReplicaDNSName(domain, member string) string { return member + ReplicaSuffix + "." + domain }
+
+// ValidateLabel reports whether label is a lower-case DNS label. Kind names it in the error.
+func ValidateLabel(kind, label string) error {
+	if len(label) == 0 || len(label) > MaxLabelLength {
+		return fmt.Errorf("%s has %d characters, expected 1 to %d", kind, len(label), MaxLabelLength)
+	}
+	for i := range len(label) {
+		c := label[i]
+		innerHyphen := c == '-' && i > 0 && i < len(label)-1
+		if (c < 'a' || c > 'z') && (c < '0' || c > '9') && !innerHyphen {
+			return fmt.Errorf("%s %q is not a DNS label: expected a-z, 0-9 and inner hyphens", kind, label)
+		}
+	}
+	return nil
+}
+
+// ValidateDomain reports whether domain is a lower-case DNS name without a trailing dot.
+func ValidateDomain(domain string) error {
+	if len(domain) > MaxDomainLength {
+		return fmt.Errorf("domain has %d characters, expected at most %d", len(domain), MaxDomainLength)
+	}
+	for label := range strings.SplitSeq(domain, ".") {
+		if err := ValidateLabel("domain label", label); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ParseServiceAddress parses the address of a service endpoint, which must be in canonical form.
+func ParseServiceAddress(address string) (netip.AddrPort, error) {
+	parsed, err := netip.ParseAddrPort(address)
+	if err != nil || parsed.Port() == 0 || parsed.Addr().Zone() != "" || parsed.Addr().Is4In6() {
+		return parsed, fmt.Errorf("address %q is not IP:port with a port from 1 to 65535", address)
+	}
+	if parsed.String() != address {
+		return parsed, fmt.Errorf("address %q is not canonical, expected %q", address, parsed)
+	}
+	return parsed, nil
+}
+
+// ValidateMemberAddress reports whether address is host:port, where host is a DNS name or an IP.
+func ValidateMemberAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("address %q is not host:port", address)
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return fmt.Errorf("address %q has port %q, expected 1 to 65535", address, port)
+	}
+	if ip, err := netip.ParseAddr(host); err == nil && ip.Zone() == "" {
+		return nil
+	}
+	if err := ValidateDomain(host); err != nil {
+		return fmt.Errorf("address %q: %w", address, err)
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package schema
+
+import "github.com/lomafreight/septet/internal/wire"
+
+// An Operation is the change that a Request asks for.
+type Operation interface {
+	wire.Message
+	// Priority returns the class in which the operation is queued, batched and signed.
+	Priority() Priority
+}
+
+// A Priority orders operations under load. Lower values go first.
+type Priority uint8
+
+// The priorities.
+const (
+	// PriorityControl is for operations on the cluster itself. Only these execute while fewer
+	// than a quorum of members hold valid certificates.
+	PriorityControl Priority = iota
+	// PriorityRemoval is for operations that withdraw a name or an authorization.
+	PriorityRemoval
+	// PriorityService is for all other operations.
+	PriorityService
+)
+
+// The tags are part of the log format: never renumber them.
+var operations = wire.NewUnion(map[uint8]Operation{
+	1: &Issue{}, 2: &Register{}, 3: &Deregister{}, 4: &Enroll{}, 5: &RotateHostKey{},
+
+	16: &SetGroup{}, 17: &DeleteGroup{}, 18: &CreateToken{}, 19: &RevokeToken{},
+	20: &RevokeCertificate{}, 21: &RevokeInstance{}, 22: &RevokeHost{},
+
+	32: &SetOperator{}, 33: &SetAdmins{}, 34: &SetParameters{}, 35: &ChangeMembership{},
+	36: &SetMemberAddress{}, 37: &RefreshShares{}, 38: &RequireRotation{},
+
+	48: &RenewTransport{}, 49: &RotateSigningKey{}, 50: &KeyCeremony{}, 51: &PublishAuthority{},
+})
+
+// Embedding one of these types gives an operation its priority.
+type (
+	controlPriority struct{}
+	removalPriority struct{}
+	servicePriority struct{}
+)
+
+func (controlPriority) Priority() Priority { return PriorityControl }
+func (removalPriority) Priority() Priority { return PriorityRemoval }
+func (servicePriority) Priority() Priority { return PriorityService }

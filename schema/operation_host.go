@@ -1,0 +1,69 @@
+package schema
+
+import "github.com/lomafreight/septet/internal/wire"
+
+// MaxPublicKeyInfoLength bounds a leaf key's DER SubjectPublicKeyInfo. It admits RSA-8192.
+const MaxPublicKeyInfoLength = 1100
+
+// Issue asks for a certificate and extends the instance's lease. A host signs it.
+type Issue struct {
+	servicePriority
+	Name InstanceName
+	// PublicKeyInfo is the leaf key as a DER SubjectPublicKeyInfo.
+	PublicKeyInfo []byte
+	// Address, unless empty, is also registered.
+	Address string
+}
+
+// Wire implements the canonical encoding.
+func (o *Issue) Wire(c *wire.Codec) {
+	o.Name.Wire(c)
+	c.String(&o.Address, MaxAddressLength)
+	c.Bytes(&o.PublicKeyInfo, MaxPublicKeyInfoLength)
+}
+
+// Register sets an instance's endpoint and extends its lease. A host signs it.
+type Register struct {
+	servicePriority
+	Name    InstanceName
+	Address string
+}
+
+// Wire implements the canonical encoding.
+func (o *Register) Wire(c *wire.Codec) {
+	o.Name.Wire(c)
+	c.String(&o.Address, MaxAddressLength)
+}
+
+// Deregister removes an instance's endpoint, if it has one. A host signs it.
+type Deregister struct {
+	removalPriority
+	Name InstanceName
+}
+
+// Wire implements the canonical encoding.
+func (o *Deregister) Wire(c *wire.Codec) { o.Name.Wire(c) }
+
+// Enroll adds a host to a join token's group. The token signs it and HostKey approves it.
+type Enroll struct {
+	servicePriority
+	Host       string
+	Datacenter string
+	HostKey    PublicKey
+}
+
+// Wire implements the canonical encoding.
+func (o *Enroll) Wire(c *wire.Codec) {
+	c.String(&o.Host, MaxLabelLength)
+	c.String(&o.Datacenter, MaxLabelLength)
+	o.HostKey.Wire(c)
+}
+
+// RotateHostKey replaces a host's key. The old key signs it and NewKey approves it.
+type RotateHostKey struct {
+	servicePriority
+	NewKey PublicKey
+}
+
+// Wire implements the canonical encoding.
+func (o *RotateHostKey) Wire(c *wire.Codec) { o.NewKey.Wire(c) }

@@ -1,0 +1,53 @@
+package schema
+
+import "github.com/lomafreight/septet/internal/wire"
+
+// The operations in this file are signed by a replica's current signing key.
+
+// MaxCeremonyPayloadLength bounds one step of a key ceremony.
+const MaxCeremonyPayloadLength = 16 << 10
+
+// RenewTransport asks for the replica's next transport certificate.
+type RenewTransport struct {
+	controlPriority
+	Member       string
+	TransportKey PublicKey
+	// MaxStateVersion is the highest state-machine version that the replica implements.
+	MaxStateVersion uint16
+}
+
+// Wire implements the canonical encoding.
+func (o *RenewTransport) Wire(c *wire.Codec) {
+	c.String(&o.Member, MaxLabelLength)
+	o.TransportKey.Wire(c)
+	wire.Uint16(c, &o.MaxStateVersion)
+}
+
+// RotateSigningKey replaces the replica's signing key and ends the epoch. NewKey approves it.
+type RotateSigningKey struct {
+	controlPriority
+	NewKey PublicKey
+}
+
+// Wire implements the canonical encoding.
+func (o *RotateSigningKey) Wire(c *wire.Codec) { o.NewKey.Wire(c) }
+
+// KeyCeremony posts one step of a key generation or resharing. Members of a pending membership
+// may sign it too.
+type KeyCeremony struct {
+	controlPriority
+	Payload []byte
+}
+
+// Wire implements the canonical encoding.
+func (o *KeyCeremony) Wire(c *wire.Codec) { c.Bytes(&o.Payload, MaxCeremonyPayloadLength) }
+
+// PublishAuthority completes the logged root certificate with its threshold signature, puts the
+// Authority in the membership and so ends the epoch. The first one to commit wins.
+type PublishAuthority struct {
+	controlPriority
+	RootSignature Signature
+}
+
+// Wire implements the canonical encoding.
+func (o *PublishAuthority) Wire(c *wire.Codec) { o.RootSignature.Wire(c) }

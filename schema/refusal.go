@@ -1,0 +1,74 @@
+package schema
+
+import (
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/lomafreight/septet/internal/wire"
+)
+
+// A RefusalCode classifies why a request or call was not served.
+type RefusalCode uint8
+
+// The refusal codes. Those from Overloaded on are temporary: the same request may succeed later.
+const (
+	Malformed    RefusalCode = iota + 1 // the input is invalid in any state
+	Unauthorized                        // a signature is bad or missing, or the grant does not cover the request
+	NotFound                            // the request names an object that does not exist
+	Conflict                            // the object belongs to another host, or a count limit is reached
+	Superseded                          // a request with the same or a higher sequence number has committed
+	Expired                             // the log's age is past the request's expiry
+	Overloaded                          // a queue or rate limit is exhausted
+	Unavailable                         // the replica has no quorum, or is starting or behind
+)
+
+const maxReasonLength = 1024
+
+var refusalCodeNames = map[RefusalCode]string{
+	Malformed: "malformed", Unauthorized: "unauthorized", NotFound: "not found", Conflict: "conflict",
+	Superseded: "superseded", Expired: "expired", Overloaded: "overloaded", Unavailable: "unavailable",
+}
+
+func (c RefusalCode) String() string {
+	if name, known := refusalCodeNames[c]; known {
+		return name
+	}
+	return fmt.Sprintf("code %d", uint8(c))
+}
+
+// Temporary reports whether the same request may succeed later with no other change.
+func (c RefusalCode) Temporary() bool { return c >= Overloaded }
+
+// A Refusal is one replica's reason for not serving a request. It is never final by itself.
+type Refusal struct {
+	Code   RefusalCode
+	Reason string
+	// RetryAfter is zero unless the code is temporary.
+	RetryAfter time.Duration
+}
+
+// Refuse returns a Refusal with a formatted reason.
+func Refuse(code RefusalCode, format string, arguments ...any) *Refusal {
+	reason := fmt.Sprintf(format, arguments...)
+	return &Refusal{Code: code, Reason: reason[:min(len(reason), maxReasonLength)]}
+}
+
+// Error returns the code and the reason. A lying replica chooses the reason, so characters that
+// are not printable are replaced.
+func (r *Refusal) Error() string {
+	return r.Code.String() + ": " + strings.Map(func(c rune) rune {
+		if unicode.IsPrint(c) {
+			return c
+		}
+		return ' '
+	}, r.Reason)
+}
+
+// Wire implements the canonical encoding.
+func (r *Refusal) Wire(c *wire.Codec) {
+	wire.Uint8(c, &r.Code)
+	c.String(&r.Reason, maxReasonLength)
+	WireDuration(c, &r.RetryAfter)
+}

@@ -1,0 +1,113 @@
+package schema
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/internal/wire"
+)
+
+// Limits on a request.
+const (
+	MaxRequestLength = 32 << 10
+	// MaxValidity bounds how far a request's Expiry may lie ahead of the log's age.
+	MaxValidity = time.Hour
+	// MaxAdminValidity replaces MaxValidity for admins, who collect signatures offline.
+	MaxAdminValidity = 30 * 24 * time.Hour
+)
+
+// sequenceCounterBits is the width of the part of a sequence number that counts requests.
+const sequenceCounterBits = 20
+
+// NextSequence returns the sequence number that follows previous for an author that has seen a
+// committed head of logSize entries. It exceeds that of every request in that head, so authors
+// need neither a clock nor stored state.
+func NextSequence(previous uint64, logSize int64) uint64 {
+	return max(previous+1, uint64(logSize)<<sequenceCounterBits)
+}
+
+// SequenceLogSize returns the log size that the author of sequence claims to have seen.
+func SequenceLogSize(sequence uint64) int64 { return int64(sequence >> sequenceCounterBits) }
+
+// A Request is an operation with the signatures that authorize it. It holds no secret.
+type Request struct {
+	// Author is a host, token, operator, admin or member key.
+	Author PublicKey
+	// Sequence orders the requests on one object: a delayed request cannot undo a later one.
+	Sequence uint64
+	// Expiry is the last log age at which the request can commit.
+	Expiry    time.Duration
+	Operation Operation
+
+	// Signature is the author's, and Approvals are those of further admins or of a key that the
+	// operation registers. All sign the request's ID, which does not depend on them.
+	Signature Signature
+	Approvals []Approval
+}
+
+// requestBody is the signed part of a Request.
+type requestBody Request
+
+func (r *requestBody) Wire(c *wire.Codec) {
+	c.Version(FormatVersion)
+	r.Author.Wire(c)
+	wire.Uint64(c, &r.Sequence)
+	WireDuration(c, &r.Expiry)
+	operations.Code(c, &r.Operation)
+}
+
+// Wire implements the canonical encoding.
+func (r *Request) Wire(c *wire.Codec) {
+	(*requestBody)(r).Wire(c)
+	r.Signature.Wire(c)
+	wire.List(c, &r.Approvals, MaxAdmins)
+}
+
+// NewRequest returns a request signed by author, or an error if operation exceeds a size limit.
+func NewRequest(genesis Hash, author ed25519.PrivateKey, sequence uint64, expiry time.Duration, operation Operation) (*Request, error) {
+	request := &Request{Author: PublicKeyOf(author), Sequence: sequence, Expiry: expiry.Truncate(time.Millisecond), Operation: operation}
+	if _, err := wire.Encode(request); err != nil {
+		return nil, fmt.Errorf("encode %T: %w", operation, err)
+	}
+	request.Signature = Sign(author, RequestMessage(genesis, request.ID(genesis)))
+	return request, nil
+}
+
+// ParseRequest decodes a request. It checks neither signatures nor authorization.
+func ParseRequest(data []byte) (*Request, error) {
+	if len(data) > MaxRequestLength {
+		return nil, fmt.Errorf("request has %d bytes, expected at most %d", len(data), MaxRequestLength)
+	}
+	request := new(Request)
+	if err := wire.Unmarshal(data, request); err != nil {
+		return nil, err
+	}
+	return request, nil
+}
+
+// Marshal returns the request's encoding.
+func (r *Request) Marshal() []byte { return wire.Marshal(r) }
+
+// ID returns the hash of the signed part.
+func (r *Request) ID(genesis Hash) Hash {
+	return sha256.Sum256(SignedMessage("request", genesis, wire.Marshal((*requestBody)(r))))
+}
+
+// Approve adds the signature of key.
+func (r *Request) Approve(genesis Hash, key ed25519.PrivateKey) {
+	r.Approvals = append(r.Approvals, Approval{PublicKeyOf(key), Sign(key, RequestMessage(genesis, r.ID(genesis)))})
+}
+
+// Signers returns the author's key, then those of the approvals.
+func (r *Request) Signers() []PublicKey {
+	signers := []PublicKey{r.Author}
+	for _, approval := range r.Approvals {
+		signers = append(signers, approval.Key)
+	}
+	return signers
+}
+
+// RequestMessage returns what the signers of the request with id sign.
+func RequestMessage(genesis, id Hash) []byte { return SignedMessage("request-id", genesis, id[:]) }
