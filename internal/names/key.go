@@ -1,0 +1,43 @@
+package names
+
+import (
+	"crypto/sha256"
+
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// serviceBits is the length of the part of a key that the service name determines.
+const serviceBits = trie.KeyBits / 2
+
+// Key returns the key of an instance in the name trie: the first half of SHA-256(service), then
+// the first half of SHA-256(instance). Its value is wire.Marshal of the schema.Endpoint.
+func Key(name schema.InstanceName) trie.Key {
+	key, instanceHash := sha256.Sum256([]byte(name.Service)), sha256.Sum256([]byte(name.Instance))
+	copy(key[serviceBits/8:], instanceHash[:])
+	return key
+}
+
+// ServicePrefix returns the prefix that holds the instances of service.
+func ServicePrefix(service string) trie.Prefix {
+	return trie.NewPrefix(sha256.Sum256([]byte(service)), serviceBits)
+}
+
+// ListEndpoints returns the endpoints of service in a name trie, in key order. A replica is the
+// service member+schema.ReplicaSuffix.
+func ListEndpoints(nameTrie trie.Trie, service string) []schema.Endpoint {
+	return decodeEndpoints(nameTrie.Subtree(ServicePrefix(service)), service)
+}
+
+// decodeEndpoints returns the leaves of subtree that are endpoints of service.
+func decodeEndpoints(subtree trie.Trie, service string) []schema.Endpoint {
+	endpoints := make([]schema.Endpoint, 0, subtree.Len())
+	for _, value := range subtree.All() {
+		var endpoint schema.Endpoint
+		if wire.Unmarshal(value, &endpoint) == nil && endpoint.Service == service {
+			endpoints = append(endpoints, endpoint)
+		}
+	}
+	return endpoints
+}
