@@ -1,0 +1,179 @@
+package verify
+
+import (
+	"bytes"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// ErrUnknownEpoch reports that a check needs an epoch after the chain's latest. It is not evidence
+// of a fault: extend the chain and repeat the check.
+var ErrUnknownEpoch = errors.New("epoch is not in the local epoch chain")
+
+// maxLinks bounds an encoded chain. Seven members that rotate weekly add 365 links a year.
+const maxLinks = 1 << 24
+
+// A Chain is a verified epoch chain: a genesis and the boundary of every epoch that has ended.
+//
+// A Chain is immutable and safe for concurrent use. Callers must not modify the values that they
+// pass to it or that it returns.
+type Chain struct {
+	genesis     *schema.Genesis
+	genesisHash schema.Hash
+	origin      string
+	// links[i] ends epochs[i] and starts epochs[i+1].
+	links  []schema.EpochLink
+	epochs []epoch
+	// root is nil until an epoch has an Authority.
+	root *x509.Certificate
+	// signatures is shared by all chains that extend the same NewChain.
+	signatures *signatureCache
+}
+
+type epoch struct {
+	membership *schema.Membership
+	digest     schema.Hash
+}
+
+// NewChain returns the chain of epoch 0, if genesis is valid and has expectedHash.
+func NewChain(genesis *schema.Genesis, expectedHash schema.Hash) (*Chain, error) {
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	if hash := genesis.Hash(); hash != expectedHash {
+		return nil, fmt.Errorf("genesis hash is %s, expected %s", hash, expectedHash)
+	}
+	membership := genesis.Membership()
+	return &Chain{
+		genesis:     genesis,
+		genesisHash: expectedHash,
+		origin:      genesis.Origin(),
+		epochs:      []epoch{{membership, membership.Digest(expectedHash)}},
+		signatures:  new(signatureCache),
+	}, nil
+}
+
+// Genesis returns the genesis.
+func (c *Chain) Genesis() *schema.Genesis { return c.genesis }
+
+// GenesisHash returns the trust anchor.
+func (c *Chain) GenesisHash() schema.Hash { return c.genesisHash }
+
+// Origin returns the origin line of the log's checkpoints.
+func (c *Chain) Origin() string { return c.origin }
+
+// Epoch returns the number of the latest epoch.
+func (c *Chain) Epoch() uint64 { return uint64(len(c.links)) }
+
+// Latest returns the membership of the latest epoch.
+func (c *Chain) Latest() *schema.Membership { return c.epochs[c.Epoch()].membership }
+
+// Root returns the root certificate, or nil if the latest epoch has no Authority.
+func (c *Chain) Root() *x509.Certificate { return c.root }
+
+// Membership returns the membership of an epoch, or ErrUnknownEpoch.
+func (c *Chain) Membership(epoch uint64) (*schema.Membership, error) {
+	if epoch > c.Epoch() {
+		return nil, fmt.Errorf("%w: epoch %d is after epoch %d", ErrUnknownEpoch, epoch, c.Epoch())
+	}
+	return c.epochs[epoch].membership, nil
+}
+
+// LinksFrom returns the link that ends epoch and all later links.
+func (c *Chain) LinksFrom(epoch uint64) []schema.EpochLink {
+	return slices.Clip(c.links[min(epoch, c.Epoch()):])
+}
+
+// Extend returns the chain with links appended in order. It skips a link that the chain already
+// has, and returns the receiver itself if there is no other. A gap gives ErrUnknownEpoch.
+func (c *Chain) Extend(links []schema.EpochLink) (*Chain, error) {
+	extended := *c
+	extended.links, extended.epochs = slices.Clip(c.links), slices.Clip(c.epochs)
+	for _, link := range links {
+		if err := extended.appendLink(link); err != nil {
+			return nil, fmt.Errorf("link that ends epoch %d: %w", link.Boundary.Seal.Epoch, err)
+		}
+	}
+	if extended.Epoch() == c.Epoch() {
+		return c, nil
+	}
+	return &extended, nil
+}
+
+// appendLink modifies a chain that Extend has not yet returned.
+func (c *Chain) appendLink(link schema.EpochLink) error {
+	seal := &link.Boundary.Seal
+	if seal.Epoch < c.Epoch() {
+		if known := &c.links[seal.Epoch].Boundary; link.Boundary.Tree != known.Tree {
+			return fmt.Errorf("tree of size %d differs from the known boundary of size %d", link.Boundary.Size, known.Size)
+		}
+		return nil
+	}
+	if link.Next.Epoch != seal.Epoch+1 {
+		return fmt.Errorf("next membership has epoch %d, expected %d", link.Next.Epoch, seal.Epoch+1)
+	}
+	// The boundary that publishes the Authority may already be signed by its log key.
+	if err := c.verifyHead(&link.Boundary, link.Next.Authority); err != nil {
+		return err
+	}
+	if err := link.Next.Validate(); err != nil {
+		return err
+	}
+	if err := c.adoptAuthority(link.Next.Authority); err != nil {
+		return err
+	}
+	digest := link.Next.Digest(c.genesisHash)
+	if digest != seal.MembershipDigest {
+		return fmt.Errorf("next membership has digest %s, expected the seal's %s", digest, seal.MembershipDigest)
+	}
+	c.links = append(c.links, link)
+	c.epochs = append(c.epochs, epoch{&link.Next, digest})
+	return nil
+}
+
+// adoptAuthority parses the root when next first publishes it, and rejects any later change.
+func (c *Chain) adoptAuthority(next *schema.Authority) (err error) {
+	if current := c.Latest().Authority; current != nil {
+		if next == nil || next.LogKey != current.LogKey || !bytes.Equal(next.RootCertificate, current.RootCertificate) {
+			return errors.New("next membership changes the published root certificate or log key")
+		}
+	} else if next != nil {
+		if c.root, err = x509.ParseCertificate(next.RootCertificate); err != nil {
+			return fmt.Errorf("parse root certificate: %w", err)
+		}
+	}
+	return nil
+}
+
+// storedChain is the storage format of a Chain.
+type storedChain struct {
+	genesis schema.Genesis
+	links   []schema.EpochLink
+}
+
+func (s *storedChain) Wire(c *wire.Codec) {
+	c.Version(schema.FormatVersion)
+	s.genesis.Wire(c)
+	wire.List(c, &s.links, maxLinks)
+}
+
+// Marshal returns the versioned encoding that ParseChain reads.
+func (c *Chain) Marshal() []byte { return wire.Marshal(&storedChain{*c.genesis, c.links}) }
+
+// ParseChain decodes a chain and verifies all of it against expectedHash.
+func ParseChain(data []byte, expectedHash schema.Hash) (*Chain, error) {
+	var stored storedChain
+	if err := wire.Unmarshal(data, &stored); err != nil {
+		return nil, err
+	}
+	chain, err := NewChain(&stored.genesis, expectedHash)
+	if err != nil {
+		return nil, err
+	}
+	return chain.Extend(stored.links)
+}

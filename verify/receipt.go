@@ -1,0 +1,117 @@
+package verify
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/x509"
+	"fmt"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// VerifyReceipt checks that the receipt's entry stands at its index in a committed head, and
+// returns the decoded entry.
+func (c *Chain) VerifyReceipt(receipt *schema.Receipt) (schema.Entry, error) {
+	if err := c.VerifyHead(&receipt.Head); err != nil {
+		return nil, err
+	}
+	if err := checkInclusion(receipt.Head.Tree, receipt.Index, receipt.Entry, receipt.Proof); err != nil {
+		return nil, err
+	}
+	entry, err := schema.ParseEntry(receipt.Entry)
+	if err != nil {
+		return nil, fmt.Errorf("entry %d: %w", receipt.Index, err)
+	}
+	return entry, nil
+}
+
+// VerifyCommit checks that receipt proves the commit of the expected request.
+func (c *Chain) VerifyCommit(receipt *schema.Receipt, expected *schema.Request) error {
+	entry, err := c.VerifyReceipt(receipt)
+	if err != nil {
+		return err
+	}
+	return c.checkRequest(receipt.Index, entry, expected)
+}
+
+// VerifyCertificate checks that the root signed the DER certificate and that receipt proves the
+// entry that logs it. Unless expected is nil, that entry must hold the expected request.
+//
+// It checks neither the validity period nor revocation, since a receipt holds forever.
+func (c *Chain) VerifyCertificate(der []byte, receipt *schema.Receipt, expected *schema.Request) (*x509.Certificate, error) {
+	entry, err := verifyEntryOfType[*schema.CertificateEntry](c, receipt)
+	if err != nil {
+		return nil, err
+	}
+	if expected != nil {
+		if err := c.checkRequest(receipt.Index, entry, expected); err != nil {
+			return nil, err
+		}
+	}
+	certificate, err := x509.ParseCertificate(der)
+	if err != nil {
+		return nil, fmt.Errorf("parse certificate: %w", err)
+	}
+	if issue, ok := entry.Request.Operation.(*schema.Issue); ok && !bytes.Equal(issue.PublicKeyInfo, certificate.RawSubjectPublicKeyInfo) {
+		return nil, fmt.Errorf("certificate has another public key than the request in entry %d", receipt.Index)
+	}
+	if err := c.checkIssuance(&entry.Issuance, certificate.RawTBSCertificate, certificate.Signature); err != nil {
+		return nil, fmt.Errorf("certificate of entry %d: %w", receipt.Index, err)
+	}
+	return certificate, nil
+}
+
+// VerifyRevocationList checks that the root signed the DER CRL and that receipt proves the entry
+// that logs it. Of two lists, the one with the larger receipt index is the newer.
+func (c *Chain) VerifyRevocationList(der []byte, receipt *schema.Receipt) (*x509.RevocationList, error) {
+	entry, err := verifyEntryOfType[*schema.RevocationListEntry](c, receipt)
+	if err != nil {
+		return nil, err
+	}
+	list, err := x509.ParseRevocationList(der)
+	if err != nil {
+		return nil, fmt.Errorf("parse revocation list: %w", err)
+	}
+	if len(list.Raw) != len(der) {
+		return nil, fmt.Errorf("revocation list has %d trailing bytes", len(der)-len(list.Raw))
+	}
+	if err := c.checkIssuance(&entry.Issuance, list.RawTBSRevocationList, list.Signature); err != nil {
+		return nil, fmt.Errorf("revocation list of entry %d: %w", receipt.Index, err)
+	}
+	return list, nil
+}
+
+func verifyEntryOfType[E schema.Entry](c *Chain, receipt *schema.Receipt) (typed E, err error) {
+	entry, err := c.VerifyReceipt(receipt)
+	if err != nil {
+		return typed, err
+	}
+	typed, ok := entry.(E)
+	if !ok {
+		return typed, fmt.Errorf("entry %d is a %T, expected a %T", receipt.Index, entry, typed)
+	}
+	return typed, nil
+}
+
+// checkRequest compares IDs, because another set of approvals may have committed the same request.
+func (c *Chain) checkRequest(index int64, entry schema.Entry, expected *schema.Request) error {
+	expectedID := expected.ID(c.genesisHash)
+	if request := schema.RequestOf(entry); request == nil || request.ID(c.genesisHash) != expectedID {
+		return fmt.Errorf("entry %d does not hold request %s", index, expectedID)
+	}
+	return nil
+}
+
+// checkIssuance checks that tbs is what issuance logs and that the root signed it.
+func (c *Chain) checkIssuance(issuance *schema.Issuance, tbs, signature []byte) error {
+	if hash := schema.Hash(sha256.Sum256(tbs)); hash != issuance.TBSHash {
+		return fmt.Errorf("signed content has hash %s, expected %s", hash, issuance.TBSHash)
+	}
+	if c.root == nil {
+		return fmt.Errorf("%w: no known epoch has a root certificate", ErrUnknownEpoch)
+	}
+	if err := c.root.CheckSignature(x509.PureEd25519, tbs, signature); err != nil {
+		return fmt.Errorf("check the root's signature: %w", err)
+	}
+	return nil
+}
