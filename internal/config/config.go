@@ -1,0 +1,74 @@
+// Package config reads and writes the files that people handle: TOML settings, keys, the genesis,
+// member descriptions, requests that await signatures, join tokens and CSRs.
+//
+// Invariants: every error names the file, and the line if there is one. An unknown key is an
+// error. A byte order mark, UTF-16, CRLF line ends, upper-case names and text around PEM blocks
+// do not change the result. A relative path is relative to the file that contains it.
+package config
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// maxFileSize bounds every file that this package reads.
+const maxFileSize = 16 << 20
+
+// readFile returns the bytes of the file at path.
+func readFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > maxFileSize {
+		return nil, fmt.Errorf("%s: file is larger than %d bytes", path, maxFileSize)
+	}
+	return data, nil
+}
+
+// decodeText converts data to UTF-8 as its byte order mark directs, and ends its lines with LF.
+func decodeText(data []byte) (string, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), err
+}
+
+// ReadText returns the file at path as UTF-8 with LF line ends.
+func ReadText(path string) (string, error) {
+	data, err := readFile(path)
+	if err != nil {
+		return "", err
+	}
+	text, err := decodeText(data)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	return text, nil
+}
+
+// resolvePaths makes each path that is not empty absolute, relative to the directory of file.
+func resolvePaths(file string, paths ...*string) error {
+	directory, err := filepath.Abs(filepath.Dir(file))
+	if err != nil {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+	return nil
+}
+
+// NormalizeName returns the canonical spelling of a label, domain or host:port.
+func NormalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }

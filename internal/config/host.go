@@ -1,0 +1,254 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// HostEnvironmentVariable names the host configuration file.
+const HostEnvironmentVariable = "SEPTET_CONFIG"
+
+// KeyTypes lists the types of leaf key that Septet generates. The first is the default.
+var KeyTypes = []string{"p256", "p384", "rsa2048", "rsa4096", "ed25519"}
+
+// Host is the configuration of the command line and the agent on one machine.
+type Host struct {
+	// GenesisHash is the only trust anchor.
+	GenesisHash schema.Hash `toml:"genesis_hash"`
+	// Replicas holds addresses for the first contact. Later ones come from the epoch chain.
+	Replicas []string `toml:"replicas"`
+	// HostKeyFile is empty on a machine that only administers the cluster.
+	HostKeyFile string `toml:"host_key,omitempty"`
+	Datacenter  string `toml:"datacenter,omitempty"`
+	// StateDirectory holds the verified epoch chain and the latest head.
+	StateDirectory  string    `toml:"state_directory"`
+	AdminKeyFiles   []string  `toml:"admin_keys,omitempty"`
+	OperatorKeyFile string    `toml:"operator_key,omitempty"`
+	Agent           Agent     `toml:"agent"`
+	Services        []Service `toml:"service,omitempty"`
+}
+
+// Agent holds the agent's listeners. An empty address disables a listener.
+type Agent struct {
+	// DNSListen serves DNS over UDP and TCP.
+	DNSListen string `toml:"dns_listen"`
+	// StatusListen serves the health endpoints and the metrics over HTTP.
+	StatusListen string `toml:"status_listen"`
+	// StaleZone enables the DNS zone that answers from signed data that is no longer fresh.
+	StaleZone bool `toml:"stale_zone,omitempty"`
+}
+
+// A Service is one instance for which the agent keeps a certificate and an endpoint.
+type Service struct {
+	Name     string `toml:"name"`
+	Instance string `toml:"instance"`
+	// Address, unless empty, is registered as the instance's endpoint.
+	Address string `toml:"address,omitempty"`
+	KeyType string `toml:"key_type,omitempty"`
+	// Files is nil if the instance's credentials are not written to disk.
+	Files *Files `toml:"files,omitempty"`
+	// Health is nil if the endpoint is registered unconditionally.
+	Health *HealthCheck `toml:"health,omitempty"`
+}
+
+// Files says where an instance's credentials are written and how the workload learns of it.
+type Files struct {
+	Directory string `toml:"directory"`
+	// Owner and Group are names or numeric IDs. If empty, they are the agent's.
+	Owner string `toml:"owner,omitempty"`
+	Group string `toml:"group,omitempty"`
+	// KeyMode is the octal mode of the private key, "0600" by default.
+	KeyMode string `toml:"key_mode,omitempty"`
+	// ReloadCommand is a program and its arguments. It runs without a shell.
+	ReloadCommand []string `toml:"reload_command,omitempty"`
+	// ReloadSignal, such as "HUP", is sent to the process whose ID is in PIDFile.
+	ReloadSignal string `toml:"reload_signal,omitempty"`
+	PIDFile      string `toml:"pid_file,omitempty"`
+}
+
+// A HealthCheck probes an instance by either TCP or HTTP.
+type HealthCheck struct {
+	// TCP is a host:port that must accept a connection.
+	TCP string `toml:"tcp,omitempty"`
+	// HTTP is a URL that must answer GET with a status from 200 to 399.
+	HTTP     string   `toml:"http,omitempty"`
+	Interval Duration `toml:"interval,omitempty"`
+	Timeout  Duration `toml:"timeout,omitempty"`
+	// FailureThreshold consecutive failures withdraw the endpoint, and one success restores it.
+	FailureThreshold uint `toml:"failure_threshold,omitempty"`
+}
+
+// DefaultHost returns the settings that apply to the keys that a file omits.
+func DefaultHost() Host {
+	return Host{StateDirectory: "state", Agent: Agent{DNSListen: "127.0.0.1:7753", StatusListen: "127.0.0.1:7754"}}
+}
+
+// LoadHost reads a host configuration. The paths in the result are absolute.
+func LoadHost(path string) (*Host, error) {
+	host := DefaultHost()
+	file, err := decodeDocument(path, &host)
+	if err != nil {
+		return nil, err
+	}
+	file.require("genesis_hash", host.GenesisHash != schema.Hash{})
+	file.require("replicas", len(host.Replicas) > 0)
+	file.require("state_directory", host.StateDirectory != "")
+	for i := range host.Replicas {
+		file.checkAddress("replicas", &host.Replicas[i])
+	}
+	if host.Datacenter != "" {
+		file.checkLabel("datacenter", "datacenter", &host.Datacenter)
+	}
+	if host.Agent.DNSListen != "" {
+		file.checkListenAddress("agent.dns_listen", host.Agent.DNSListen)
+	}
+	if host.Agent.StatusListen != "" {
+		file.checkListenAddress("agent.status_listen", host.Agent.StatusListen)
+	}
+	if err := resolvePaths(path, host.listPaths()...); err != nil {
+		return nil, err
+	}
+	host.checkServices(file)
+	if err := file.joinErrors(); err != nil {
+		return nil, err
+	}
+	return &host, nil
+}
+
+// Encode returns the configuration as TOML.
+func (h *Host) Encode() ([]byte, error) {
+	return encodeDocument("Septet configuration of one machine. Paths are relative to this file.", h)
+}
+
+func (h *Host) listPaths() []*string {
+	paths := []*string{&h.HostKeyFile, &h.StateDirectory, &h.OperatorKeyFile}
+	for i := range h.AdminKeyFiles {
+		paths = append(paths, &h.AdminKeyFiles[i])
+	}
+	for _, service := range h.Services {
+		if files := service.Files; files != nil {
+			paths = append(paths, &files.Directory, &files.PIDFile)
+			if len(files.ReloadCommand) > 0 && strings.Contains(files.ReloadCommand[0], "/") {
+				paths = append(paths, &files.ReloadCommand[0])
+			}
+		}
+	}
+	return paths
+}
+
+func (h *Host) checkServices(file *document) {
+	names := map[schema.InstanceName]bool{}
+	directories := map[string]bool{}
+	for i := range h.Services {
+		service, key := &h.Services[i], "service."+strconv.Itoa(i)
+		service.check(file, key)
+		if names[service.InstanceName()] {
+			file.check(key, fmt.Errorf("instance %s is configured twice", service.InstanceName()))
+		}
+		names[service.InstanceName()] = true
+		if files := service.Files; files != nil && files.Directory != "" {
+			if directories[files.Directory] {
+				file.check(key+".files.directory", fmt.Errorf("directory %s is used by two instances", files.Directory))
+			}
+			directories[files.Directory] = true
+		}
+	}
+}
+
+// InstanceName returns the service name with the instance ID.
+func (s *Service) InstanceName() schema.InstanceName {
+	return schema.InstanceName{Service: s.Name, Instance: s.Instance}
+}
+
+func (s *Service) check(file *document, key string) {
+	file.checkLabel(key+".name", "service name", &s.Name)
+	file.checkLabel(key+".instance", "instance ID", &s.Instance)
+	if s.Address != "" {
+		var err error
+		s.Address, err = NormalizeServiceAddress(s.Address)
+		file.check(key+".address", err)
+	}
+	var err error
+	s.KeyType, err = NormalizeKeyType(s.KeyType)
+	file.check(key+".key_type", err)
+	if s.Files != nil {
+		s.Files.check(file, key+".files")
+	}
+	if s.Health != nil {
+		file.require(key+".address", s.Address != "")
+		s.Health.check(file, key+".health")
+	}
+}
+
+// NormalizeKeyType returns the element of KeyTypes that keyType spells, or the default if it is empty.
+func NormalizeKeyType(keyType string) (string, error) {
+	normalized := cmp.Or(strings.ReplaceAll(NormalizeName(keyType), "-", ""), KeyTypes[0])
+	if !slices.Contains(KeyTypes, normalized) {
+		return "", fmt.Errorf("key type is %q, expected one of %s", keyType, strings.Join(KeyTypes, ", "))
+	}
+	return normalized, nil
+}
+
+// NormalizeServiceAddress returns the canonical spelling of an endpoint's IP:port.
+func NormalizeServiceAddress(address string) (string, error) {
+	if parsed, err := netip.ParseAddrPort(strings.TrimSpace(address)); err == nil {
+		address = netip.AddrPortFrom(parsed.Addr().Unmap(), parsed.Port()).String()
+	}
+	_, err := schema.ParseServiceAddress(address)
+	return address, err
+}
+
+func (f *Files) check(file *document, key string) {
+	file.require(key+".directory", f.Directory != "")
+	_, err := f.ParseKeyMode()
+	file.check(key+".key_mode", err)
+	if f.ReloadSignal != "" || f.PIDFile != "" {
+		file.require(key+".pid_file", f.PIDFile != "")
+		if file.require(key+".reload_signal", f.ReloadSignal != "") && f.ParseReloadSignal() == 0 {
+			file.check(key+".reload_signal", fmt.Errorf("reload_signal is %q, expected a signal name such as \"HUP\"", f.ReloadSignal))
+		}
+	}
+}
+
+// ParseKeyMode returns the permissions of the private key.
+func (f *Files) ParseKeyMode() (fs.FileMode, error) {
+	mode, err := strconv.ParseUint(cmp.Or(f.KeyMode, "0600"), 8, 9)
+	if err != nil || mode&0o400 == 0 {
+		return 0, fmt.Errorf("key_mode is %q, expected octal permissions such as \"0640\" that let the owner read", f.KeyMode)
+	}
+	return fs.FileMode(mode), nil
+}
+
+// ParseReloadSignal returns the signal that ReloadSignal names, or 0.
+func (f *Files) ParseReloadSignal() syscall.Signal {
+	return unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(f.ReloadSignal), "SIG"))
+}
+
+func (c *HealthCheck) check(file *document, key string) {
+	c.Interval.Duration = cmp.Or(c.Interval.Duration, 5*time.Second)
+	c.Timeout.Duration = cmp.Or(c.Timeout.Duration, 2*time.Second)
+	c.FailureThreshold = cmp.Or(c.FailureThreshold, 3)
+	switch {
+	case (c.TCP == "") == (c.HTTP == ""):
+		file.check(key, errors.New("a health check needs exactly one of the keys \"tcp\" and \"http\""))
+	case c.TCP != "":
+		file.checkAddress(key+".tcp", &c.TCP)
+	default:
+		if parsed, err := url.Parse(c.HTTP); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			file.check(key+".http", fmt.Errorf("health check URL %q is not an http or https URL", c.HTTP))
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// A Duration is a time.Duration that is written as in "90s", "6h" or "7d".
+type Duration struct{ time.Duration }
+
+// ParseDuration extends time.ParseDuration with whole days, as in "90d". The result is not negative.
+func ParseDuration(text string) (time.Duration, error) {
+	normalized := NormalizeName(text)
+	if days, err := strconv.ParseUint(strings.TrimSuffix(normalized, "d"), 10, 16); err == nil && strings.HasSuffix(normalized, "d") {
+		return time.Duration(days) * 24 * time.Hour, nil
+	}
+	duration, err := time.ParseDuration(normalized)
+	if err != nil || duration < 0 {
+		return 0, fmt.Errorf("%q is not a duration such as \"30s\", \"6h\" or \"7d\"", text)
+	}
+	return duration, nil
+}
+
+// FormatDuration returns the shortest text that ParseDuration maps to duration.
+func FormatDuration(duration time.Duration) string {
+	const day = 24 * time.Hour
+	text := duration.String()
+	switch {
+	case duration == 0:
+		return text
+	case duration%day == 0 && duration/day <= math.MaxUint16:
+		return fmt.Sprintf("%dd", duration/day)
+	case duration%time.Hour == 0:
+		return strings.TrimSuffix(text, "0m0s")
+	case duration%time.Minute == 0:
+		return strings.TrimSuffix(text, "0s")
+	default:
+		return text
+	}
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = ParseDuration(string(text))
+	return err
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(FormatDuration(d.Duration)), nil }
+
+// A document is a decoded TOML file whose values are being validated. It collects errors, each
+// with the line of its key. Keys are dotted, with indexes into arrays of tables: "service.0.name".
+type document struct {
+	path   string
+	lines  map[string]int
+	errors []error
+}
+
+// decodeDocument decodes the TOML file at path into target, and rejects unknown keys.
+func decodeDocument(path string, target any) (*document, error) {
+	text, err := ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(target)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var all []error
+		for _, key := range unknown.Errors {
+			line, _ := key.Position()
+			all = append(all, fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(key.Key(), ".")))
+		}
+		return nil, errors.Join(all...)
+	}
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := syntax.Position()
+		return nil, fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(syntax.Error(), "toml: "))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &document{path: path, lines: indexLines(text)}, nil
+}
+
+// indexLines returns the line of each table and key in text, which is valid TOML.
+func indexLines(text string) map[string]int {
+	lines := map[string]int{}
+	elementCounts := map[string]int{}
+	var parser unstable.Parser
+	var table string
+	line, offset := 1, 0
+	for parser.Reset([]byte(text)); parser.NextExpression(); {
+		expression := parser.Expression()
+		var parts []string
+		for iterator := expression.Key(); iterator.Next(); {
+			parts = append(parts, strings.ToLower(string(iterator.Node().Data)))
+			next := max(offset, int(iterator.Node().Raw.Offset))
+			line, offset = line+strings.Count(text[offset:next], "\n"), next
+		}
+		if expression.Kind == unstable.KeyValue {
+			lines[table+strings.Join(parts, ".")] = line
+			continue
+		}
+		if expression.Kind == unstable.ArrayTable && len(parts) == 1 {
+			elementCounts[parts[0]]++
+		}
+		if count := elementCounts[parts[0]]; count > 0 {
+			parts[0] += "." + strconv.Itoa(count-1)
+		}
+		table = strings.Join(parts, ".") + "."
+		lines[strings.Join(parts, ".")] = line
+	}
+	return lines
+}
+
+// check records err, if not nil, at the line of key or else of its nearest enclosing table.
+func (d *document) check(key string, err error) {
+	if err == nil {
+		return
+	}
+	for d.lines[key] == 0 && strings.Contains(key, ".") {
+		key = key[:strings.LastIndex(key, ".")]
+	}
+	if line := d.lines[key]; line > 0 {
+		d.errors = append(d.errors, fmt.Errorf("%s:%d: %w", d.path, line, err))
+	} else {
+		d.errors = append(d.errors, fmt.Errorf("%s: %w", d.path, err))
+	}
+}
+
+// require records that key is missing unless present holds, which it returns.
+func (d *document) require(key string, present bool) bool {
+	if !present {
+		d.check(key, fmt.Errorf("key %q is required", key[strings.LastIndex(key, ".")+1:]))
+	}
+	return present
+}
+
+// checkLabel normalizes and validates a required DNS label.
+func (d *document) checkLabel(key, kind string, label *string) {
+	if *label = NormalizeName(*label); d.require(key, *label != "") {
+		d.check(key, schema.ValidateLabel(kind, *label))
+	}
+}
+
+// checkAddress normalizes and validates a required host:port.
+func (d *document) checkAddress(key string, address *string) {
+	if *address = NormalizeName(*address); d.require(key, *address != "") {
+		d.check(key, schema.ValidateMemberAddress(*address))
+	}
+}
+
+// checkListenAddress validates the address of a listener, whose host may be empty.
+func (d *document) checkListenAddress(key, address string) {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		d.check(key, fmt.Errorf("listen address %q is not host:port or :port", address))
+	}
+}
+
+// joinErrors returns the recorded errors, or nil.
+func (d *document) joinErrors() error { return errors.Join(d.errors...) }
+
+// encodeDocument returns value as TOML under a comment.
+func encodeDocument(comment string, value any) ([]byte, error) {
+	body, err := toml.Marshal(value)
+	return append([]byte("# "+comment+"\n"), body...), err
+}
