@@ -1,0 +1,127 @@
+package admission
+
+import (
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+func TestQueueReturnsEveryValueOnceInPriorityOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var queue Queue[int]
+	queued := map[int]schema.Priority{}
+	for value := range 5000 {
+		priority := schema.Priority(random.IntN(3))
+		queue.Push(value, priority, schema.PublicKey{byte(random.IntN(9))}, time.Duration(random.IntN(100)))
+		queued[value] = priority
+		for random.IntN(2) == 0 && len(queued) > 0 {
+			popped, _ := queue.Pop()
+			poppedPriority, found := queued[popped]
+			if !found {
+				t.Fatalf("Pop returned %d, which is not queued", popped)
+			}
+			delete(queued, popped)
+			for other, otherPriority := range queued {
+				if otherPriority < poppedPriority {
+					t.Fatalf("Pop returned %d of priority %d before %d of priority %d", popped, poppedPriority, other, otherPriority)
+				}
+			}
+		}
+		if queue.Len() != len(queued) {
+			t.Fatalf("Len is %d, expected %d", queue.Len(), len(queued))
+		}
+	}
+}
+
+func TestQueueServesTheEarliestDeadlineAndASmallHostBehindABacklog(t *testing.T) {
+	var queue Queue[string]
+	large, small := schema.PublicKey{1}, schema.PublicKey{2}
+	for range 10000 {
+		queue.Push("backlog", schema.PriorityService, large, time.Minute)
+	}
+	queue.Push("expiring", schema.PriorityService, large, time.Second)
+	queue.Push("small host", schema.PriorityService, small, time.Hour)
+	var first []string
+	for range 4 {
+		value, _ := queue.Pop()
+		first = append(first, value)
+	}
+	if first[0] != "expiring" || !slices.Contains(first, "small host") {
+		t.Errorf("first values are %q, expected the expiring one first and the small host's among them", first)
+	}
+}
+
+func TestPoolServesSendersInTurnAndUrgentRequestsFirst(t *testing.T) {
+	var pool Pool
+	for range 3 * WindowRequests {
+		pool.Add(1, []byte("a"), false)
+	}
+	if pool.Len() != 2*WindowRequests {
+		t.Fatalf("pool holds %d requests of one sender, expected %d", pool.Len(), 2*WindowRequests)
+	}
+	pool.Add(2, []byte("b"), false)
+	pool.Add(3, []byte("u"), true)
+	pool.Add(4, []byte("u"), true)
+	if batch := string(slices.Concat(pool.TakeBatch(5, 100)...)); batch != "uabaa" {
+		t.Errorf("batch is %q, expected uabaa", batch)
+	}
+	if batch := pool.TakeBatch(100, 7); len(batch) != 7 {
+		t.Errorf("batch has %d bytes, expected the limit of 7", len(batch))
+	}
+	if pool.Add(4, []byte("u"), true); pool.HasUrgent() {
+		t.Error("pool accepted a duplicate of a proposed urgent request")
+	}
+	pool.Forget(sha256.Sum256([]byte("u")))
+	if pool.Add(4, []byte("u"), true); !pool.HasUrgent() {
+		t.Error("pool refused an urgent request whose batch has executed")
+	}
+}
+
+// runMonitor ticks monitor every 10 ms for duration and calls step after each tick.
+func runMonitor(monitor *Monitor, duration time.Duration, pipelineHasRoom bool, step func()) {
+	for end := monitor.current.time + duration; monitor.current.time < end; {
+		monitor.Tick(monitor.current.time+10*time.Millisecond, 20*time.Millisecond, pipelineHasRoom)
+		step()
+	}
+}
+
+func TestMonitorChargesOnlyTheLeadersOwnDelay(t *testing.T) {
+	var monitor Monitor
+	start := monitor.Stamp()
+	runMonitor(&monitor, 5*time.Second, false, func() {})
+	monitor.Tick(time.Minute, 0, true)
+	if monitor.IsOverdue(start) {
+		t.Fatal("request is overdue after a blocked pipeline and a local pause")
+	}
+	runMonitor(&monitor, 300*time.Millisecond, true, func() {})
+	if !monitor.IsOverdue(start) {
+		t.Error("request is not overdue after 300 ms with room in the pipeline")
+	}
+	start = monitor.Stamp()
+	runMonitor(&monitor, 400*time.Millisecond, false, monitor.ObserveProposal)
+	if !monitor.IsOverdue(start) {
+		t.Error("request is not overdue after 40 proposals without it")
+	}
+}
+
+func TestMonitorDetectsALeaderJustUnderTheTimeout(t *testing.T) {
+	for turnaround, expectedSlow := range map[int]bool{3: false, 20: true} {
+		var monitor Monitor
+		var stamps []Stamp
+		runMonitor(&monitor, time.Second, true, func() {
+			if stamps = append(stamps, monitor.Stamp()); len(stamps) > turnaround {
+				monitor.ObserveTurnaround(stamps[len(stamps)-1-turnaround])
+			}
+		})
+		if monitor.IsLeaderSlow() != expectedSlow {
+			t.Errorf("turnaround of %d0 ms: IsLeaderSlow is %v", turnaround, !expectedSlow)
+		}
+		if monitor.ObserveLeaderChange(); monitor.IsLeaderSlow() {
+			t.Error("a new leader inherited the old leader's samples")
+		}
+	}
+}
