@@ -1,0 +1,93 @@
+// Package disk is the file-system interface of everything that Septet stores. Directory implements
+// it on the operating system, and package memdisk implements it for fault injection.
+//
+// Invariants that callers must assume: a write is durable only after File.Sync, and a creation,
+// rename or removal only after FS.Sync. Until then a crash keeps any part of them, in any order.
+// After a failed Sync, reads may return data that will never be durable.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+)
+
+// An FS is one directory. Names have no separators. It is safe for concurrent use, and errors for
+// absent files match fs.ErrNotExist.
+type FS interface {
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+	// Create creates a file with exactly the given mode. It fails with fs.ErrExist if name exists.
+	Create(name string, mode fs.FileMode) (File, error)
+	// ReadFile returns the content of a file. It needs no write permission.
+	ReadFile(name string) ([]byte, error)
+	// Rename atomically replaces newName with oldName.
+	Rename(oldName, newName string) error
+	Remove(name string) error
+	// List returns the sorted names of the files and subdirectories.
+	List() ([]string, error)
+	// Sync makes earlier creations, renames and removals in this directory durable.
+	Sync() error
+	// Sub returns a subdirectory, which it creates durably if it is absent.
+	Sub(name string) (FS, error)
+}
+
+// A File is an open file. It is safe for concurrent use. Unwritten ranges read as zeros.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the content and size durable, like fdatasync.
+	Sync() error
+}
+
+// WriteFile replaces name with data, atomically and durably: a crash leaves the old or the new
+// content. A crash may also leave the temporary file ".NAME.tmp", which the next call replaces, so
+// calls for one name must not overlap.
+func WriteFile(directory FS, name string, data []byte, mode fs.FileMode) error {
+	temporaryName := "." + name + ".tmp"
+	if err := RemoveIfExists(directory, temporaryName); err != nil {
+		return err
+	}
+	file, err := directory.Create(temporaryName, mode)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = directory.Rename(temporaryName, name)
+	}
+	if err != nil {
+		_ = directory.Remove(temporaryName) // The next call removes it if this fails too.
+		return fmt.Errorf("write %s: %w", name, err)
+	}
+	return directory.Sync()
+}
+
+// WritePath is WriteFile for an operating-system path whose directory exists.
+func WritePath(path string, data []byte, mode fs.FileMode) error {
+	return WriteFile(Directory(filepath.Dir(path)), filepath.Base(path), data, mode)
+}
+
+// RemoveIfExists removes name. An absent file is not an error.
+func RemoveIfExists(directory FS, name string) error {
+	if err := directory.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// OpenOrCreate opens name, and creates it with mode if it is absent.
+func OpenOrCreate(directory FS, name string, mode fs.FileMode) (File, error) {
+	file, err := directory.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return directory.Create(name, mode)
+	}
+	return file, err
+}

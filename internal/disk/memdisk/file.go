@@ -1,0 +1,158 @@
+package memdisk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+)
+
+const sectorSize = 512
+
+type inode struct {
+	content, durableContent []byte
+	pendingWrites           []write
+}
+
+func newInode(content []byte) *inode {
+	return &inode{content: content, durableContent: slices.Clone(content)}
+}
+
+// A write stores data at offset, or truncates the file to offset.
+type write struct {
+	offset     int
+	data       []byte
+	isTruncate bool
+}
+
+func (w write) apply(content []byte) []byte {
+	if end := w.offset + len(w.data); end > len(content) {
+		content = append(content, make([]byte, end-len(content))...)
+	}
+	if w.isTruncate {
+		return content[:w.offset]
+	}
+	copy(content[w.offset:], w.data)
+	return content
+}
+
+func (n *inode) write(w write) {
+	n.content = w.apply(n.content)
+	n.pendingWrites = append(n.pendingWrites, w)
+}
+
+// recoverFromCrash returns the file as a crash leaves it.
+func (n *inode) recoverFromCrash(random *rand.Rand) *inode {
+	content := slices.Clone(n.durableContent)
+	for _, w := range n.pendingWrites {
+		switch random.IntN(4) {
+		case 0: // Lost.
+		case 1: // Kept.
+			content = w.apply(content)
+		case 2: // A prefix is kept.
+			w.data = w.data[:random.IntN(len(w.data)+1)]
+			content = w.apply(content)
+		default: // Some sectors are kept.
+			for len(w.data) > 0 {
+				length := min(len(w.data), sectorSize-w.offset%sectorSize)
+				if random.IntN(2) == 0 {
+					content = write{offset: w.offset, data: w.data[:length]}.apply(content)
+				}
+				w.offset, w.data = w.offset+length, w.data[length:]
+			}
+		}
+	}
+	return newInode(content)
+}
+
+// A file implements disk.File.
+type file struct {
+	directory directory
+	name      string
+	inode     *inode
+	bootCount int
+	closed    bool
+}
+
+func (f *file) run(operationName string, offset int64, operation func(d *Disk) error) error {
+	return f.directory.run(operationName, f.name, func(string) error {
+		switch {
+		case f.bootCount != f.directory.disk.bootCount:
+			return ErrPowerLoss
+		case f.closed:
+			return fs.ErrClosed
+		case offset < 0:
+			return fs.ErrInvalid
+		}
+		return operation(f.directory.disk)
+	})
+}
+
+func (f *file) ReadAt(buffer []byte, offset int64) (length int, err error) {
+	err = f.run("read", offset, func(*Disk) error {
+		length = copy(buffer, f.inode.content[min(offset, int64(len(f.inode.content))):])
+		return nil
+	})
+	if err == nil && length < len(buffer) {
+		err = io.EOF
+	}
+	return length, err
+}
+
+func (f *file) WriteAt(data []byte, offset int64) (length int, err error) {
+	err = f.run("write", offset, func(d *Disk) error {
+		err := d.beginOperation(false)
+		length = len(data)
+		if errors.Is(err, syscall.ENOSPC) {
+			length = d.random.IntN(max(length, 1))
+		}
+		if length > 0 {
+			f.inode.write(write{offset: int(offset), data: slices.Clone(data[:length])})
+		}
+		return err
+	})
+	return length, err
+}
+
+func (f *file) Size() (size int64, err error) {
+	err = f.run("stat", 0, func(*Disk) error {
+		size = int64(len(f.inode.content))
+		return nil
+	})
+	return size, err
+}
+
+func (f *file) Truncate(size int64) error {
+	return f.run("truncate", size, func(d *Disk) error {
+		if err := d.beginOperation(false); err != nil {
+			return err
+		}
+		f.inode.write(write{offset: int(size), isTruncate: true})
+		return nil
+	})
+}
+
+func (f *file) Sync() error {
+	return f.run("sync", 0, func(d *Disk) error {
+		err := d.beginOperation(true)
+		if err != nil && !errors.Is(err, syscall.EIO) {
+			return err
+		}
+		for _, w := range f.inode.pendingWrites {
+			if err == nil || w.isTruncate {
+				f.inode.durableContent = w.apply(f.inode.durableContent)
+			}
+		}
+		f.inode.pendingWrites = nil
+		return err
+	})
+}
+
+func (f *file) Close() error {
+	return f.run("close", 0, func(*Disk) error {
+		f.closed = true
+		return nil
+	})
+}
