@@ -1,12 +1,10 @@
-// Package issuer runs the threshold signing protocol, in the roles of coordinator and signer.
 package issuer
 
 import (
 	"errors"
+	"fmt"
 	"io"
-	"time"
 
-	"github.com/lomafreight/septet/internal/frost"
 	"github.com/lomafreight/septet/internal/sched"
 	"github.com/lomafreight/septet/schema"
 )
@@ -55,14 +53,6 @@ type Config struct {
 	ReportCulprit func(member schema.MemberID, err error)
 }
 
-// A Sharing is one generation of shares of the two keys, which have the same members and threshold.
-type Sharing struct {
-	ID                uint64 // increases with each resharing
-	CAGroup, LogGroup *frost.Group
-	// CAShare and LogShare are both nil if this replica holds no shares. SetSharing copies them.
-	CAShare, LogShare *frost.SecretShare
-}
-
 // Stats are counters since New, and current queue lengths.
 type Stats struct {
 	Signatures     uint64 // completed as coordinator
@@ -76,30 +66,89 @@ type Stats struct {
 }
 
 // An Issuer is one replica's coordinator and signer. Call its methods on the loop.
-type Issuer struct{ config Config }
+type Issuer struct {
+	config      Config
+	sharing     *activeSharing // nil before the first SetSharing
+	stats       Stats
+	coordinator *coordinator
+	signer      *signer
+}
 
 // New returns an Issuer without a sharing. Until it has one, calls to Sign wait.
-func New(config Config) *Issuer { return &Issuer{config} }
+func New(config Config) *Issuer {
+	issuer := &Issuer{config: config}
+	issuer.coordinator = newCoordinator(issuer)
+	issuer.signer = &signer{Issuer: issuer}
+	return issuer
+}
 
 // SetSharing activates sharing and erases the shares and nonces of the previous one. Signing in
 // progress continues under the new sharing.
-func (i *Issuer) SetSharing(sharing Sharing) error { return nil }
-
-// Sign obtains a signature for each target and calls done exactly once for each, on the loop and
-// possibly before Sign returns. A target need not be available yet. Concurrent and recent calls for
-// a target share one signature. Only control operations may be urgent. After timeout, done gets ErrTimeout.
-func (i *Issuer) Sign(targets []Target, urgent bool, timeout time.Duration, done func(Target, schema.Signature, error)) {
+func (i *Issuer) SetSharing(sharing Sharing) error {
+	next, err := newActiveSharing(i.config, sharing)
+	if err != nil {
+		return fmt.Errorf("sharing %d: %w", sharing.ID, err)
+	}
+	if i.sharing != nil {
+		i.sharing.shares = secretShares{}
+	}
+	i.sharing = next
+	i.signer.switchSharing()
+	i.coordinator.switchSharing()
+	return nil
 }
 
 // Receive handles a payload that the Issuer of another member sent. It may retain payload.
-func (i *Issuer) Receive(from schema.MemberID, payload []byte) error { return nil }
+func (i *Issuer) Receive(from schema.MemberID, payload []byte) error {
+	message, err := Messages.Unmarshal(payload)
+	if err == nil {
+		err = i.handleMessage(from, message)
+	}
+	if err != nil {
+		return fmt.Errorf("signing message from member %d: %w", from, err)
+	}
+	return nil
+}
 
 // Advance tells the Issuer that more targets may be available.
-func (i *Issuer) Advance() {}
-
-// SetPeerConnected is a hint that the channel to member has come up or gone down. Members are
-// presumed connected at first.
-func (i *Issuer) SetPeerConnected(member schema.MemberID, connected bool) {}
+func (i *Issuer) Advance() {
+	i.signer.advance()
+	i.coordinator.advance()
+}
 
 // Stats returns the current statistics.
-func (i *Issuer) Stats() Stats { return Stats{} }
+func (i *Issuer) Stats() Stats {
+	stats := i.stats
+	stats.PendingTargets = len(i.coordinator.tasks)
+	return stats
+}
+
+func (i *Issuer) handleMessage(from schema.MemberID, message Message) error {
+	switch message := message.(type) {
+	case *CommitmentRequest:
+		return i.signer.handleCommitmentRequest(from, message)
+	case *CommitmentResponse:
+		return i.coordinator.handleCommitmentResponse(from, message)
+	case *SignRequest:
+		return i.signer.handleSignRequest(from, message)
+	case *SignResponse:
+		return i.coordinator.handleSignResponse(from, message)
+	default:
+		return fmt.Errorf("unexpected type %T", message)
+	}
+}
+
+// sendMessage sends message to a member. The two roles of this replica exchange commitments the same way.
+func (i *Issuer) sendMessage(to schema.MemberID, urgent bool, message Message) {
+	if to == i.config.Self {
+		i.config.Scheduler.After(0, func() { _ = i.handleMessage(to, message) }) // its own messages are valid
+		return
+	}
+	i.config.Send(to, urgent, Messages.Marshal(message))
+}
+
+func (i *Issuer) reportCulprit(member schema.MemberID, err error) {
+	if i.config.ReportCulprit != nil {
+		i.config.ReportCulprit(member, err)
+	}
+}

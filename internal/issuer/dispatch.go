@@ -1,0 +1,179 @@
+package issuer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// A coordinatorLane groups tasks into batches and decides when each batch gets a session.
+type coordinatorLane struct {
+	*coordinator
+	*laneLimits
+	urgent  bool
+	members []*peerLane // of the active sharing, in ascending order
+
+	waiterCount int
+	unavailable []*task
+	ready       [kindCount][]*task
+	batches     []*batch // oldest first
+
+	poolSize int
+	// hedgeCredit grows by one for each signature and shrinks by hedgeCost for each hedged target.
+	// It keeps hedges from multiplying the work of a cluster that is slow because it is overloaded.
+	hedgeCredit int
+
+	dispatchScheduled, tickScheduled bool
+}
+
+// A batch is tasks that are signed together, in as many sessions as it takes.
+type batch struct {
+	tasks    []*task
+	sessions []*session // oldest first
+}
+
+func isFinished(pending *task) bool { return pending.finished }
+
+func (l *coordinatorLane) getMaxHedgeCredit() int { return 2 * l.window * hedgeCost }
+
+func (l *coordinatorLane) findMember(id schema.MemberID) *peerLane {
+	for _, member := range l.members {
+		if member.id == id {
+			return member
+		}
+	}
+	return nil
+}
+
+func (l *coordinatorLane) enqueueTask(pending *task) {
+	queue := &l.unavailable
+	if l.config.IsAvailable(pending.target) {
+		queue = &l.ready[pending.target.Kind]
+	}
+	if len(*queue) >= 2*l.maxWaiters { // at least half have timed out
+		*queue = slices.DeleteFunc(*queue, isFinished)
+	}
+	if !pending.finished {
+		*queue = append(*queue, pending)
+	}
+}
+
+// scheduleDispatch defers dispatch, so that the calls of one turn of the loop share a batch.
+func (l *coordinatorLane) scheduleDispatch() { l.dispatchAfter(0, &l.dispatchScheduled) }
+
+func (l *coordinatorLane) dispatchAfter(delay time.Duration, scheduled *bool) {
+	if *scheduled {
+		return
+	}
+	*scheduled = true
+	l.config.Scheduler.After(delay, func() {
+		*scheduled = false
+		l.dispatch()
+	})
+}
+
+// dispatch applies the timeouts, starts the sessions that are due and refills the pools.
+func (l *coordinatorLane) dispatch() {
+	if len(l.members) == 0 {
+		return
+	}
+	now := l.config.Scheduler.Now()
+	hedgeTimeout := l.computeHedgeTimeout(now)
+	l.expireSessions(now, max(4*hedgeTimeout, minSessionTimeout))
+
+	targetCount := 0
+	l.batches = slices.DeleteFunc(l.batches, func(b *batch) bool {
+		b.tasks = slices.DeleteFunc(b.tasks, isFinished)
+		targetCount += len(b.tasks)
+		return len(b.tasks) == 0
+	})
+	for _, b := range l.batches {
+		l.retryBatch(now, hedgeTimeout, b)
+	}
+	for targetCount+MaxBatchSize <= l.window || targetCount < l.window && l.urgent {
+		startedCount := l.startBatch(now, min(MaxBatchSize, l.window-targetCount))
+		if startedCount == 0 {
+			break
+		}
+		targetCount += startedCount
+	}
+
+	l.refillPools(now, min(max(2*hedgeTimeout, minRefillTimeout), maxHedgeTimeout))
+	if l.waiterCount > 0 {
+		l.dispatchAfter(tickInterval, &l.tickScheduled)
+	}
+}
+
+// startBatch starts a batch of at most maxCount ready tasks and returns their number. Heads go
+// first: there are few, and many receipts wait for each.
+func (l *coordinatorLane) startBatch(now time.Duration, maxCount int) int {
+	count := min(len(l.ready[Head])+len(l.ready[Certificate]), maxCount)
+	if count == 0 {
+		return 0
+	}
+	signers := l.selectSigners(now, min(count, l.poolSize/2), func(*peerLane) bool { return false })
+	if signers == nil {
+		return 0
+	}
+	for _, member := range signers {
+		count = min(count, len(member.pool.commitments))
+	}
+	b := &batch{}
+	for _, kind := range []Kind{Head, Certificate} {
+		for queue := &l.ready[kind]; len(*queue) > 0 && len(b.tasks) < count; *queue = (*queue)[1:] {
+			if pending := (*queue)[0]; !pending.finished {
+				b.tasks = append(b.tasks, pending)
+			}
+			(*queue)[0] = nil
+		}
+	}
+	if len(b.tasks) > 0 {
+		l.batches = append(l.batches, b)
+		l.startSession(now, b, signers)
+	}
+	return len(b.tasks)
+}
+
+// retryBatch starts another session for b if all its sessions have failed or are overdue.
+func (l *coordinatorLane) retryBatch(now, hedgeTimeout time.Duration, b *batch) {
+	isHedge := false
+	for _, s := range b.sessions {
+		if s.failed {
+			continue
+		}
+		if s.unansweredCount == 0 || now-s.startedAt < hedgeTimeout {
+			return
+		}
+		isHedge = true
+	}
+	if isHedge && l.hedgeCredit < hedgeCost*len(b.tasks) {
+		return
+	}
+	// Each faulty member can spoil one session. Further failures have another cause, so back off.
+	excessCount := len(b.sessions) - (len(l.members) - int(l.sharing.group.Threshold)) - 1
+	if excessCount > 0 && now-b.sessions[len(b.sessions)-1].startedAt < min(tickInterval<<min(excessCount, 8), maxHedgeTimeout) {
+		return
+	}
+	signers := l.selectSigners(now, len(b.tasks), func(member *peerLane) bool {
+		return slices.ContainsFunc(member.unanswered, func(s *session) bool { return s.batch == b })
+	})
+	if signers == nil {
+		return
+	}
+	if isHedge {
+		l.hedgeCredit -= hedgeCost * len(b.tasks)
+	}
+	l.stats.Retries++
+	l.startSession(now, b, signers)
+}
+
+// expireSessions gives up on the responses that are more than timeout late.
+func (l *coordinatorLane) expireSessions(now, timeout time.Duration) {
+	for _, member := range l.members {
+		for len(member.unanswered) > 0 && now-member.unanswered[0].startedAt > timeout {
+			member.recordLatency(now, timeout)
+			l.failSigner(member.unanswered[0], member)
+		}
+	}
+}

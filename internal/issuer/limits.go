@@ -1,0 +1,64 @@
+package issuer
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/sched"
+)
+
+const (
+	// MaxBatchSize is the largest number of targets in a session, and so in one job of a signer.
+	MaxBatchSize = 32
+	// MaxCommitmentCount is the largest number of commitments in a CommitmentResponse.
+	MaxCommitmentCount = 64
+
+	// cacheSize is the number of recent signatures that a coordinator is sure to remember.
+	cacheSize = 1 << 15
+	// maxCoordinators bounds the peers for which a signer keeps state under one sharing.
+	maxCoordinators = 128
+
+	// tickInterval is how often a coordinator with pending targets checks its timeouts.
+	tickInterval = 5 * time.Millisecond
+	// A session that is still incomplete after the hedge timeout gets a competitor. The timeout is
+	// twice the expected latency plus hedgeMargin, and at most maxHedgeTimeout.
+	hedgeMargin     = 15 * time.Millisecond
+	maxHedgeTimeout = time.Second
+	// A session is abandoned after four hedge timeouts, within these bounds.
+	minSessionTimeout = time.Second
+	maxSessionTimeout = 4 * maxHedgeTimeout
+	// minRefillTimeout is the shortest wait before a CommitmentRequest is presumed lost.
+	minRefillTimeout = 250 * time.Millisecond
+	// hedgeCost is the number of completed signatures that pay for hedging one.
+	hedgeCost = 8
+)
+
+// laneLimits are the bounds of one lane between one coordinator and one signer.
+type laneLimits struct {
+	class       sched.Class
+	maxWaiters  int // calls to Sign, counted per target, that await a result
+	window      int // targets that a coordinator has in sessions; a signer queues twice as many
+	minPoolSize int // commitments that a coordinator holds before any demand
+	maxPoolSize int
+	maxJobs     int // concurrent signing jobs, and concurrent nonce jobs, at a signer
+	// itemInterval limits a signer to one share or nonce per interval, after a burst of one second's
+	// worth. The bulk lane needs none, because the worker pool serves all coordinators in turn.
+	itemInterval time.Duration
+}
+
+const (
+	bulkLane = iota
+	urgentLane
+	laneCount
+)
+
+var limitsByLane = [laneCount]laneLimits{
+	bulkLane:   {class: sched.Bulk, maxWaiters: 1 << 18, window: 1024, minPoolSize: 8, maxPoolSize: 2048, maxJobs: 6},
+	urgentLane: {class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64, maxJobs: 1, itemInterval: time.Millisecond},
+}
+
+func selectLane(urgent bool) int {
+	if urgent {
+		return urgentLane
+	}
+	return bulkLane
+}

@@ -1,0 +1,182 @@
+package issuer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"filippo.io/edwards25519"
+
+	"github.com/lomafreight/septet/internal/frost"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A session is one attempt to sign a batch, with one signer set.
+type session struct {
+	id        uint64
+	lane      *coordinatorLane
+	batch     *batch
+	tasks     []*task
+	startedAt time.Duration
+	failed    bool
+
+	// These have one element per signer.
+	signers         []*peerLane
+	poolGenerations []uint64
+	shares          [][]edwards25519.Scalar
+
+	unansweredCount int
+	prepared        *frost.Batch // set by the coordinator's own job
+}
+
+// startSession consumes a commitment of each signer for each task of b, and sends the request.
+func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*peerLane) {
+	l.stats.Sessions++
+	l.sharing.lastSession++
+	s := &session{
+		id: l.sharing.lastSession, lane: l, batch: b, tasks: slices.Clone(b.tasks), startedAt: now,
+		signers: signers, shares: make([][]edwards25519.Scalar, len(signers)),
+	}
+	b.sessions = append(b.sessions, s)
+	request := &SignRequest{
+		Sharing: l.sharing.id, Urgent: l.urgent, Session: s.id,
+		Commitments: make([]frost.Commitment, len(s.tasks)*len(signers)),
+	}
+	for _, pending := range s.tasks {
+		request.Targets = append(request.Targets, pending.target)
+	}
+	for position, member := range signers {
+		request.Signers = append(request.Signers, member.id)
+		s.poolGenerations = append(s.poolGenerations, member.pool.generation)
+		for i, commitment := range member.pool.takeCommitments(len(s.tasks)) {
+			request.Commitments[i*len(signers)+position] = commitment
+		}
+	}
+	if !l.startOwnJob(s, request) {
+		s.failed = true
+		return
+	}
+	payload := Messages.Marshal(request)
+	for _, member := range signers {
+		if member.id != l.config.Self {
+			l.sessions[s.id] = s
+			s.unansweredCount++
+			member.unanswered = append(member.unanswered, s)
+			member.unansweredTargets += len(s.tasks)
+			l.config.Send(member.id, l.urgent, payload)
+		}
+	}
+}
+
+// startOwnJob derives the public values of the session, and the coordinator's own shares if it is
+// a signer, while the request is in transit. It reports whether the job has started.
+func (l *coordinatorLane) startOwnJob(s *session, request *SignRequest) bool {
+	signers, err := l.sharing.getSignerSet(request.Signers)
+	if err != nil {
+		return false
+	}
+	job := &signingJob{request: request, signers: signers, keys: l.sharing.keys}
+	position := slices.Index(request.Signers, l.config.Self)
+	if position >= 0 {
+		if ownLane, err := l.signer.getLane(l.config.Self, l.urgent); err == nil {
+			job.nonces = ownLane.takeNonces(l.config.Self, request)
+		}
+		if job.nonces == nil {
+			s.signers[position].pool.reset()
+			return false
+		}
+		job.secrets = l.sharing.shares
+	}
+	var rejected []*targetError
+	l.config.Scheduler.Go(l.class, func() { rejected, err = job.run(&l.config) }, func() {
+		if rejected != nil || err != nil {
+			s.failed = true
+			for _, rejection := range rejected {
+				l.finishTask(s.tasks[slices.Index(request.Targets, rejection.target)], schema.Signature{}, rejection)
+			}
+			l.scheduleDispatch()
+			return
+		}
+		if s.prepared = job.batch; position >= 0 {
+			s.shares[position] = job.shares
+		}
+		l.aggregateIfComplete(s)
+	})
+	return true
+}
+
+func (c *coordinator) handleSignResponse(from schema.MemberID, response *SignResponse) error {
+	s := c.sessions[response.Session]
+	if s == nil {
+		return nil // late or duplicated
+	}
+	position := slices.IndexFunc(s.signers, func(member *peerLane) bool { return member.id == from })
+	if position < 0 || !slices.Contains(s.signers[position].unanswered, s) {
+		return nil
+	}
+	member, now := s.signers[position], c.config.Scheduler.Now()
+	elapsed := now - s.startedAt
+	if response.Refusal == NotRefused && len(response.Shares) == len(s.tasks) {
+		member.recordRoundTrip(elapsed)
+		member.recordLatency(now, elapsed)
+		s.shares[position] = response.Shares
+		s.lane.removeUnanswered(s, member)
+		s.lane.aggregateIfComplete(s)
+		return nil
+	}
+
+	if !s.failed { // otherwise the fault may be the coordinator's
+		member.recordLatency(now, max(elapsed, refusalLatency))
+	}
+	s.lane.failSigner(s, member)
+	s.lane.scheduleDispatch()
+	if response.Refusal == UnknownNonce && member.pool.generation == s.poolGenerations[position] {
+		member.pool.reset()
+	}
+	if response.Refusal == NotRefused {
+		err := fmt.Errorf("%d shares for %d targets", len(response.Shares), len(s.tasks))
+		c.stats.InvalidShares++
+		c.distrustPeer(member.peer, err)
+		return err
+	}
+	return nil
+}
+
+// failSigner records that member will not contribute to s.
+func (l *coordinatorLane) failSigner(s *session, member *peerLane) {
+	s.failed = true
+	l.removeUnanswered(s, member)
+}
+
+func (l *coordinatorLane) removeUnanswered(s *session, member *peerLane) {
+	index := slices.Index(member.unanswered, s)
+	member.unanswered = slices.Delete(member.unanswered, index, index+1)
+	member.unansweredTargets -= len(s.tasks)
+	if s.unansweredCount--; s.unansweredCount == 0 {
+		delete(l.sessions, s.id)
+	}
+}
+
+func (l *coordinatorLane) aggregateIfComplete(s *session) {
+	if s.failed || s.unansweredCount > 0 || s.prepared == nil {
+		return
+	}
+	var signatures []schema.Signature
+	var err error
+	l.config.Scheduler.Go(l.class, func() { signatures, err = s.prepared.Aggregate(s.shares) }, func() {
+		s.failed = err != nil
+		s.prepared, s.shares = nil, nil
+		if invalid, ok := errors.AsType[*frost.InvalidShareError](err); ok {
+			for _, id := range invalid.Culprits {
+				l.stats.InvalidShares++
+				l.distrustPeer(l.getPeer(id), err)
+			}
+		}
+		l.hedgeCredit = min(l.hedgeCredit+len(signatures), l.getMaxHedgeCredit())
+		for i, signature := range signatures {
+			l.finishTask(s.tasks[i], signature, nil)
+		}
+		l.scheduleDispatch()
+	})
+}
