@@ -4,8 +4,8 @@
 // chooses, and one message. A call ends with one reply or a Refused; a Submit may first get any
 // number of Accepted. Calls are concurrent, and replies come in any order.
 //
-// Invariant: a client verifies every reply against the genesis hash, except for Accepted, Refused
-// and StatusReply, which are one replica's word.
+// Invariant: a client verifies every reply against the genesis hash, except for Accepted, Refused,
+// EstimateReply and StatusReply, which are one replica's word.
 package protocol
 
 import (
@@ -27,10 +27,10 @@ type Message wire.Message
 
 var messages = wire.NewUnion(map[uint8]Message{
 	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
-	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{},
+	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
-	133: &SyncReply{}, 134: &ConsistencyReply{},
+	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{},
 })
 
 // A Frame is a message with the ID of its call. ID 0 refuses a frame that could not be decoded.
@@ -94,6 +94,22 @@ type Accepted struct {
 
 // Wire implements wire.Message.
 func (m *Accepted) Wire(c *wire.Codec) { schema.WireDuration(c, &m.EstimatedWait) }
+
+// GetEstimate asks how long a Submit would wait now. A client asks before it hedges, so that a
+// cluster that is busy everywhere gets no duplicates. It needs no enrolment, and is refused as
+// Unavailable whenever a Submit would be.
+type GetEstimate struct{}
+
+// Wire implements wire.Message.
+func (*GetEstimate) Wire(*wire.Codec) {}
+
+// EstimateReply answers GetEstimate.
+type EstimateReply struct {
+	EstimatedWait time.Duration
+}
+
+// Wire implements wire.Message.
+func (m *EstimateReply) Wire(c *wire.Codec) { schema.WireDuration(c, &m.EstimatedWait) }
 
 // Committed answers Submit, GetReceipt and GetRevocationList.
 type Committed struct {
