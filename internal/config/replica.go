@@ -16,6 +16,8 @@ type Replica struct {
 	LogListen string `toml:"log_listen"`
 	// StatusListen is the HTTP listener for the status page, metrics and health endpoints.
 	StatusListen string `toml:"status_listen"`
+	// PIDFile, unless empty, receives the process ID.
+	PIDFile string `toml:"pid_file,omitempty"`
 	// PeerHints maps member names to addresses to try besides the logged ones. They are untrusted.
 	PeerHints map[string]string `toml:"peer_hints,omitempty"`
 }
@@ -53,7 +55,7 @@ func LoadReplica(path string) (*Replica, error) {
 	if err := file.joinErrors(); err != nil {
 		return nil, err
 	}
-	return &replica, resolvePaths(path, &replica.GenesisFile, &replica.KeyDirectory, &replica.DataDirectory)
+	return &replica, resolvePaths(path, &replica.GenesisFile, &replica.KeyDirectory, &replica.DataDirectory, &replica.PIDFile)
 }
 
 // Encode returns the settings as TOML.
