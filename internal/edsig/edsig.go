@@ -6,10 +6,12 @@
 package edsig
 
 import (
-	"errors"
+	"crypto/sha512"
 
 	"filippo.io/edwards25519"
 	"github.com/hdevalence/ed25519consensus"
+
+	"github.com/lomafreight/septet/internal/curve"
 )
 
 // Verify reports whether signature is a valid signature of message by publicKey.
@@ -26,12 +28,22 @@ type Item struct {
 
 // VerifyBatch returns the ascending indexes of the items that Verify rejects.
 func VerifyBatch(items []Item) (invalid []int) {
-	verifier := ed25519consensus.NewPreallocatedBatchVerifier(len(items))
-	for i := range items {
-		verifier.Add(items[i].PublicKey[:], items[i].Message, items[i].Signature[:])
+	if len(items) > 1 && curve.IsVectorized() {
+		return verifyInLanes(items)
 	}
-	if len(items) > 1 && verifier.Verify() {
-		return nil
+	return verifyLinearCombination(items)
+}
+
+// verifyLinearCombination checks a random combination of all equations, and each if that fails.
+func verifyLinearCombination(items []Item) (invalid []int) {
+	if len(items) > 1 {
+		verifier := ed25519consensus.NewPreallocatedBatchVerifier(len(items))
+		for i := range items {
+			verifier.Add(items[i].PublicKey[:], items[i].Message, items[i].Signature[:])
+		}
+		if verifier.Verify() {
+			return nil
+		}
 	}
 	for i, item := range items {
 		if !Verify(item.PublicKey, item.Message, item.Signature) {
@@ -41,31 +53,28 @@ func VerifyBatch(items []Item) (invalid []int) {
 	return invalid
 }
 
-// CheckPublicKey returns an error unless publicKey canonically encodes a point of prime order.
-func CheckPublicKey(publicKey [32]byte) error {
-	_, err := DecodePoint(publicKey)
-	return err
-}
-
-// DecodePoint returns the point of prime order that encoding canonically encodes, or an error.
-func DecodePoint(encoding [32]byte) (*edwards25519.Point, error) {
-	point, err := new(edwards25519.Point).SetBytes(encoding[:])
-	if err != nil {
-		return nil, errors.New("point is not on the Ed25519 curve")
+// verifyInLanes checks 8·s·B = 8·(R + k·A) for each item, so an invalid one costs nothing extra.
+func verifyInLanes(items []Item) (invalid []int) {
+	count := len(items)
+	encodings := make([][32]byte, 2*count) // every R, then every A
+	s, k := make([]edwards25519.Scalar, count), make([]edwards25519.Scalar, count)
+	isReduced := make([]bool, count)
+	var buffer []byte
+	for i := range items {
+		item := &items[i]
+		encodings[i], encodings[count+i] = [32]byte(item.Signature[:32]), item.PublicKey
+		_, err := s[i].SetCanonicalBytes(item.Signature[32:])
+		isReduced[i] = err == nil
+		buffer = append(append(append(buffer[:0], item.Signature[:32]...), item.PublicKey[:]...), item.Message...)
+		digest := sha512.Sum512(buffer)
+		_, _ = k[i].SetUniformBytes(digest[:]) // fails only on a wrong length
 	}
-	if [32]byte(point.Bytes()) != encoding {
-		return nil, errors.New("point encoding is not canonical")
+	points, isOnCurve := curve.Decompress(encodings)
+	sides := curve.MultiplyByCofactor(append(curve.MultiplyBase(s), curve.SumProducts(1, points[:count], k, points[count:])...))
+	for i := range items {
+		if !isReduced[i] || !isOnCurve[i] || !isOnCurve[count+i] || sides[i] != sides[count+i] {
+			invalid = append(invalid, i)
+		}
 	}
-	if point.Equal(edwards25519.NewIdentityPoint()) == 1 {
-		return nil, errors.New("point is the identity")
-	}
-	// The scalar -1 is the integer L-1, so the product is -point only if the order divides L.
-	zero := edwards25519.NewScalar()
-	minusOne, _ := edwards25519.NewScalar().SetCanonicalBytes([]byte{0: 1, 31: 0})
-	minusOne.Negate(minusOne)
-	product := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(minusOne, point, zero)
-	if product.Equal(new(edwards25519.Point).Negate(point)) != 1 {
-		return nil, errors.New("point does not have prime order")
-	}
-	return point, nil
+	return invalid
 }

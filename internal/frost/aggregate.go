@@ -5,7 +5,7 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/lomafreight/septet/internal/frost/curve"
+	"github.com/lomafreight/septet/internal/curve"
 	"github.com/lomafreight/septet/schema"
 )
 

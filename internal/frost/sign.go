@@ -8,8 +8,7 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/lomafreight/septet/internal/edsig"
-	"github.com/lomafreight/septet/internal/frost/curve"
+	"github.com/lomafreight/septet/internal/curve"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -25,17 +24,24 @@ func NewKey(group *Group) (*Key, error) {
 	if err := group.checkStructure(); err != nil {
 		return nil, err
 	}
-	point, err := edsig.DecodePoint(group.PublicKey)
+	point, err := decodePoint(group.PublicKey)
 	if err != nil {
 		return nil, fmt.Errorf("group key: %w", err)
 	}
 	key := &Key{group.PublicKey, curve.NewFixedPoint(point.Negate(point)), map[schema.MemberID]*edwards25519.Point{}}
 	for _, member := range group.Members {
-		if key.verificationShares[member.ID], err = edsig.DecodePoint(member.VerificationShare); err != nil {
+		if key.verificationShares[member.ID], err = decodePoint(member.VerificationShare); err != nil {
 			return nil, fmt.Errorf("verification share of member %d: %w", member.ID, err)
 		}
 	}
 	return key, nil
+}
+
+func decodePoint(encoding schema.PublicKey) (*edwards25519.Point, error) {
+	if err := encoding.Validate(); err != nil {
+		return nil, err
+	}
+	return new(edwards25519.Point).SetBytes(encoding[:])
 }
 
 // A SignerSet is the members that sign together, with their Lagrange coefficients. It is immutable.

@@ -19,7 +19,8 @@ type coordinatorLane struct {
 	ready       [kindCount][]*task
 	batches     []*batch // oldest first
 
-	poolSize int
+	poolSize     int
+	hedgeTimeout time.Duration // as of the latest dispatch
 	// hedgeCredit grows by one for each signature and shrinks by hedgeCost for each hedged target.
 	// It keeps hedges from multiplying the work of a cluster that is slow because it is overloaded.
 	hedgeCredit int
@@ -79,8 +80,8 @@ func (l *coordinatorLane) dispatch() {
 		return
 	}
 	now := l.config.Scheduler.Now()
-	hedgeTimeout := l.computeHedgeTimeout(now)
-	l.expireSessions(now, max(4*hedgeTimeout, minSessionTimeout))
+	l.hedgeTimeout = l.computeHedgeTimeout(now)
+	l.expireSessions(now)
 
 	targetCount := 0
 	l.batches = slices.DeleteFunc(l.batches, func(b *batch) bool {
@@ -89,26 +90,26 @@ func (l *coordinatorLane) dispatch() {
 		return len(b.tasks) == 0
 	})
 	for _, b := range l.batches {
-		l.retryBatch(now, hedgeTimeout, b)
+		l.retryBatch(now, b)
 	}
-	for targetCount+MaxBatchSize <= l.window || targetCount < l.window && l.urgent {
-		startedCount := l.startBatch(now, min(MaxBatchSize, l.window-targetCount))
+	for targetCount < l.window {
+		startedCount := l.startBatch(now)
 		if startedCount == 0 {
 			break
 		}
 		targetCount += startedCount
 	}
 
-	l.refillPools(now, min(max(2*hedgeTimeout, minRefillTimeout), maxHedgeTimeout))
+	l.refillPools(now)
 	if l.waiterCount > 0 {
 		l.dispatchAfter(tickInterval, &l.tickScheduled)
 	}
 }
 
-// startBatch starts a batch of at most maxCount ready tasks and returns their number. Heads go
+// startBatch starts a batch of ready tasks and returns their number. Heads go
 // first: there are few, and many receipts wait for each.
-func (l *coordinatorLane) startBatch(now time.Duration, maxCount int) int {
-	count := min(len(l.ready[Head])+len(l.ready[Certificate]), maxCount)
+func (l *coordinatorLane) startBatch(now time.Duration) int {
+	count := min(len(l.ready[Head])+len(l.ready[Certificate]), MaxBatchSize)
 	if count == 0 {
 		return 0
 	}
@@ -136,13 +137,13 @@ func (l *coordinatorLane) startBatch(now time.Duration, maxCount int) int {
 }
 
 // retryBatch starts another session for b if all its sessions have failed or are overdue.
-func (l *coordinatorLane) retryBatch(now, hedgeTimeout time.Duration, b *batch) {
+func (l *coordinatorLane) retryBatch(now time.Duration, b *batch) {
 	isHedge := false
 	for _, s := range b.sessions {
 		if s.failed {
 			continue
 		}
-		if s.unansweredCount == 0 || now-s.startedAt < hedgeTimeout {
+		if s.unansweredCount == 0 || s.prepared == nil || now-s.startedAt < l.hedgeTimeout {
 			return
 		}
 		isHedge = true
@@ -152,11 +153,14 @@ func (l *coordinatorLane) retryBatch(now, hedgeTimeout time.Duration, b *batch) 
 	}
 	// Each faulty member can spoil one session. Further failures have another cause, so back off.
 	excessCount := len(b.sessions) - (len(l.members) - int(l.sharing.group.Threshold)) - 1
-	if excessCount > 0 && now-b.sessions[len(b.sessions)-1].startedAt < min(tickInterval<<min(excessCount, 8), maxHedgeTimeout) {
+	if excessCount > 0 && now-b.sessions[len(b.sessions)-1].startedAt < min(tickInterval<<min(excessCount, 8), maxRetryDelay) {
 		return
 	}
 	signers := l.selectSigners(now, len(b.tasks), func(member *peerLane) bool {
-		return slices.ContainsFunc(member.unanswered, func(s *session) bool { return s.batch == b })
+		return slices.ContainsFunc(member.unanswered, func(s *session) bool {
+			age := now - s.startedAt
+			return s.batch == b && age >= l.hedgeTimeout && age < lossFactor*l.hedgeTimeout
+		})
 	})
 	if signers == nil {
 		return
@@ -168,11 +172,11 @@ func (l *coordinatorLane) retryBatch(now, hedgeTimeout time.Duration, b *batch) 
 	l.startSession(now, b, signers)
 }
 
-// expireSessions gives up on the responses that are more than timeout late.
-func (l *coordinatorLane) expireSessions(now, timeout time.Duration) {
+// expireSessions gives up on the responses that are more than sessionTimeout late.
+func (l *coordinatorLane) expireSessions(now time.Duration) {
 	for _, member := range l.members {
-		for len(member.unanswered) > 0 && now-member.unanswered[0].startedAt > timeout {
-			member.recordLatency(now, timeout)
+		for len(member.unanswered) > 0 && now-member.unanswered[0].startedAt > sessionTimeout {
+			member.penalty.record(now, sessionTimeout)
 			l.failSigner(member.unanswered[0], member)
 		}
 	}

@@ -20,14 +20,14 @@ const (
 	// tickInterval is how often a coordinator with pending targets checks its timeouts.
 	tickInterval = 5 * time.Millisecond
 	// A session that is still incomplete after the hedge timeout gets a competitor. The timeout is
-	// twice the expected latency plus hedgeMargin, and at most maxHedgeTimeout.
-	hedgeMargin     = 15 * time.Millisecond
-	maxHedgeTimeout = time.Second
-	// A session is abandoned after four hedge timeouts, within these bounds.
-	minSessionTimeout = time.Second
-	maxSessionTimeout = 4 * maxHedgeTimeout
-	// minRefillTimeout is the shortest wait before a CommitmentRequest is presumed lost.
-	minRefillTimeout = 250 * time.Millisecond
+	// twice the expected latency plus hedgeMargin.
+	hedgeMargin = 15 * time.Millisecond
+	// maxRetryDelay bounds the backoff of a batch whose sessions keep failing.
+	maxRetryDelay = time.Second
+	// After lossFactor hedge timeouts a message is presumed lost, and its recipient is asked again.
+	lossFactor = 3
+	// sessionTimeout is how long a response is awaited, and a request waits for its targets.
+	sessionTimeout = 4 * time.Second
 	// hedgeCost is the number of completed signatures that pay for hedging one.
 	hedgeCost = 8
 )

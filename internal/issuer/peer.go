@@ -10,17 +10,19 @@ import (
 )
 
 const (
-	// latencyHalfLife is how fast a latency estimate decays without samples. The decay rotates signer
+	// estimateHalfLife is how fast an estimate decays without samples. The decay rotates signer
 	// sets among equal members and gives a slow member another trial, later the slower it was.
-	latencyHalfLife = 2 * time.Second
-	// refusalLatency is the latency sample that a refusal counts as.
-	refusalLatency = 500 * time.Millisecond
+	estimateHalfLife = 2 * time.Second
+	// refusalPenalty is the latency that a refusal counts as when signers are ranked.
+	refusalPenalty = 500 * time.Millisecond
+	// unknownRoundTrip is assumed for a member that has not responded yet.
+	unknownRoundTrip = 50 * time.Millisecond
 	// targetLatency is the delay expected for each target that a member has yet to answer.
 	targetLatency = 100 * time.Microsecond
 	// distrustDuration is how long a member that provably lied is the last choice.
 	distrustDuration = 10 * time.Minute
 	// lastChoiceCost exceeds every latency estimate.
-	lastChoiceCost = 2 * maxSessionTimeout
+	lastChoiceCost = 2 * sessionTimeout
 )
 
 // A peer is what a coordinator knows about one member, itself included. It outlives sharings.
@@ -36,8 +38,8 @@ type peerLane struct {
 	*peer
 	pool commitmentPool
 
-	latency   time.Duration // estimate at sampledAt
-	sampledAt time.Duration
+	latency peakEstimate // of responses with shares
+	penalty peakEstimate // for refusals and timeouts, which say nothing about how long shares take
 
 	unanswered        []*session // oldest first
 	unansweredTargets int
@@ -49,33 +51,38 @@ func (p *peer) recordRoundTrip(sample time.Duration) {
 	}
 }
 
-// estimateLatency decays the estimate in integer arithmetic, linearly within each half-life.
+// A peakEstimate rises at once to a larger sample, follows smaller ones gradually, and decays.
+type peakEstimate struct{ value, sampledAt time.Duration }
+
+// get applies the decay in integer arithmetic, linearly within each half-life.
+func (e *peakEstimate) get(now time.Duration) time.Duration {
+	age := now - e.sampledAt
+	value := e.value >> (age / estimateHalfLife)
+	return value - value*(age%estimateHalfLife)/(2*estimateHalfLife)
+}
+
+func (e *peakEstimate) record(now, sample time.Duration) {
+	sample = min(sample, sessionTimeout)
+	*e = peakEstimate{max(sample, (3*e.get(now)+sample)/4), now}
+}
+
+// estimateLatency returns the recent response time, or the age of an unanswered session if greater.
 func (p *peerLane) estimateLatency(now time.Duration) time.Duration {
-	age := now - p.sampledAt
-	latency := min(p.latency, maxSessionTimeout) >> (age / latencyHalfLife)
-	return latency - latency*(age%latencyHalfLife)/(2*latencyHalfLife)
+	if len(p.unanswered) == 0 {
+		return p.latency.get(now)
+	}
+	return max(p.latency.get(now), now-p.unanswered[0].startedAt)
 }
 
-// recordLatency moves the estimate toward sample, faster upward than downward.
-func (p *peerLane) recordLatency(now, sample time.Duration) {
-	latency := max(p.estimateLatency(now), p.minRoundTrip)
-	if sample > latency {
-		latency += (sample - latency) / 2
-	} else {
-		latency -= (latency - sample) / 4
-	}
-	p.latency, p.sampledAt = latency, now
-}
-
-// estimateCost returns the expected delay of a session with targetCount targets at this member.
-func (p *peerLane) estimateCost(now time.Duration, targetCount int) time.Duration {
-	cost := p.estimateLatency(now)
-	if len(p.unanswered) > 0 {
-		cost = max(cost, now-p.unanswered[0].startedAt)
-	}
-	cost += time.Duration(p.unansweredTargets)*targetLatency + p.pool.measureShortage(now, targetCount)
-	if p.disconnected || now < p.distrustedUntil {
+// estimateCost ranks the member for a session of targetCount targets. Lower is better.
+func (p *peerLane) estimateCost(now, hedgeTimeout time.Duration, targetCount int) time.Duration {
+	shortage := p.pool.measureShortage(now, targetCount)
+	cost := max(p.estimateLatency(now), p.penalty.get(now)) + time.Duration(p.unansweredTargets)*targetLatency + shortage
+	if shortage > hedgeTimeout {
 		cost += lastChoiceCost
+	}
+	if p.disconnected || now < p.distrustedUntil {
+		cost += 2 * lastChoiceCost
 	}
 	return cost
 }
@@ -89,13 +96,14 @@ func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEx
 		cost time.Duration
 	}
 	candidates := make([]candidate, 0, len(l.members))
-	for _, member := range l.members {
-		switch {
+	for i := range l.members {
+		// Each coordinator breaks ties in its own order, or all would load the same members first.
+		switch member := l.members[(i+int(l.config.Self))%len(l.members)]; {
 		case member.id == l.config.Self:
 			// The coordinator computes the group commitment anyway, so its own share is almost free.
 			candidates = append(candidates, candidate{member, math.MinInt64})
 		case !isExcluded(member):
-			candidates = append(candidates, candidate{member, member.estimateCost(now, targetCount)})
+			candidates = append(candidates, candidate{member, member.estimateCost(now, l.hedgeTimeout, targetCount)})
 		}
 	}
 	threshold := int(l.sharing.group.Threshold)
@@ -116,19 +124,22 @@ func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEx
 // computeHedgeTimeout derives the timeout from the slowest member of the fastest signer set. The
 // correct members form a set, so faulty members cannot raise it, whereas overload does.
 func (l *coordinatorLane) computeHedgeTimeout(now time.Duration) time.Duration {
+	var ownLatency time.Duration
 	latencies := make([]time.Duration, len(l.members))
 	for i, member := range l.members {
-		switch {
-		case member.id == l.config.Self:
-		case member.minRoundTrip == 0:
-			latencies[i] = maxHedgeTimeout
-		default:
-			latencies[i] = max(member.estimateLatency(now), member.minRoundTrip)
+		if member.id == l.config.Self {
+			ownLatency = member.latency.get(now)
+			continue
+		}
+		latencies[i] = max(member.latency.get(now), cmp.Or(member.minRoundTrip, unknownRoundTrip))
+		// Silence suggests overload if the member has a backlog, and otherwise a lost message.
+		if member.unansweredTargets >= MaxBatchSize {
+			latencies[i] = max(latencies[i], member.estimateLatency(now))
 		}
 	}
 	slices.Sort(latencies)
-	expected := latencies[min(int(l.sharing.group.Threshold), len(latencies))-1]
-	return min(2*expected+hedgeMargin, maxHedgeTimeout)
+	expected := max(ownLatency, latencies[min(int(l.sharing.group.Threshold), len(latencies))-1])
+	return 2*expected + hedgeMargin
 }
 
 // SetPeerConnected is a hint that the channel to member has come up or gone down. Members are
@@ -147,7 +158,7 @@ func (i *Issuer) SetPeerConnected(member schema.MemberID, connected bool) {
 			continue
 		case reconnected: // it may have restarted
 			state.pool.reset()
-			state.latency = 0
+			state.latency, state.penalty = peakEstimate{}, peakEstimate{}
 		case connected: // a request may have preceded the first connection
 			state.pool.requestedCount = 0
 		default:

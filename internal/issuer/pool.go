@@ -42,11 +42,11 @@ func (p *commitmentPool) measureShortage(now time.Duration, count int) time.Dura
 
 // refillPools requests commitments for each pool that has lost a quarter of its size. A refill takes
 // about as long as a session, so the size is a multiple of the most targets that were ever pending.
-func (l *coordinatorLane) refillPools(now, timeout time.Duration) {
+func (l *coordinatorLane) refillPools(now time.Duration) {
 	l.poolSize = min(max(l.poolSize, 4*l.waiterCount), l.maxPoolSize)
 	for _, member := range l.members {
 		pool := &member.pool
-		presumedLost := pool.requestedCount > 0 && now-pool.progressAt > timeout
+		presumedLost := pool.requestedCount > 0 && now-pool.progressAt > lossFactor*l.hedgeTimeout
 		if presumedLost {
 			pool.requestedCount = 0
 		}

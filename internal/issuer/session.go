@@ -99,6 +99,8 @@ func (l *coordinatorLane) startOwnJob(s *session, request *SignRequest) bool {
 			return
 		}
 		if s.prepared = job.batch; position >= 0 {
+			now := l.config.Scheduler.Now()
+			s.signers[position].latency.record(now, now-s.startedAt)
 			s.shares[position] = job.shares
 		}
 		l.aggregateIfComplete(s)
@@ -119,7 +121,7 @@ func (c *coordinator) handleSignResponse(from schema.MemberID, response *SignRes
 	elapsed := now - s.startedAt
 	if response.Refusal == NotRefused && len(response.Shares) == len(s.tasks) {
 		member.recordRoundTrip(elapsed)
-		member.recordLatency(now, elapsed)
+		member.latency.record(now, elapsed)
 		s.shares[position] = response.Shares
 		s.lane.removeUnanswered(s, member)
 		s.lane.aggregateIfComplete(s)
@@ -127,7 +129,7 @@ func (c *coordinator) handleSignResponse(from schema.MemberID, response *SignRes
 	}
 
 	if !s.failed { // otherwise the fault may be the coordinator's
-		member.recordLatency(now, max(elapsed, refusalLatency))
+		member.penalty.record(now, max(elapsed, refusalPenalty))
 	}
 	s.lane.failSigner(s, member)
 	s.lane.scheduleDispatch()

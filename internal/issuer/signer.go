@@ -95,7 +95,7 @@ func (s *signer) handleSignRequest(from schema.MemberID, request *SignRequest) e
 	if err != nil {
 		return err
 	}
-	job := &queuedJob{signingJob{request: request}, s.config.Scheduler.Now() + maxSessionTimeout}
+	job := &queuedJob{signingJob{request: request}, s.config.Scheduler.Now() + sessionTimeout}
 	if !s.holdsShares(request.Sharing) {
 		s.refuseJob(lane, &job.signingJob, UnknownNonce)
 		return nil

@@ -1,7 +1,3 @@
-// Package curve computes on the Ed25519 curve a batch at a time, which amortizes field inversions.
-//
-// Invariants: results do not depend on the implementation that computes them. Only MultiplyBase
-// accepts secrets; every other function takes variable time.
 package curve
 
 import (
@@ -16,6 +12,7 @@ import (
 type Point struct{ X, Y [32]byte }
 
 var (
+	identity = Point{Y: [32]byte{1}}
 	fieldOne = new(field.Element).One()
 	// curveD is -121665/121666, from the curve equation -x² + y² = 1 + d·x²·y².
 	curveD = func() *field.Element {
@@ -26,7 +23,7 @@ var (
 
 // Check returns an error unless p is on the curve and 8·p is not the identity.
 func (p *Point) Check() error {
-	x, y := p.decodeCoordinates()
+	x, y := decodeElement(&p.X), decodeElement(&p.Y)
 	if [32]byte(x.Bytes()) != p.X || [32]byte(y.Bytes()) != p.Y {
 		return errors.New("point has a coordinate that is not reduced")
 	}
@@ -51,7 +48,7 @@ func (p *Point) Compress() [32]byte {
 
 // ToExtended returns p in extended coordinates. It panics if p is not on the curve.
 func (p *Point) ToExtended() *edwards25519.Point {
-	x, y := p.decodeCoordinates()
+	x, y := decodeElement(&p.X), decodeElement(&p.Y)
 	point, err := new(edwards25519.Point).SetExtendedCoordinates(&x, &y, fieldOne, new(field.Element).Multiply(&x, &y))
 	if err != nil {
 		panic("curve: point was used before Check")
@@ -59,28 +56,41 @@ func (p *Point) ToExtended() *edwards25519.Point {
 	return point
 }
 
-func (p *Point) decodeCoordinates() (x, y field.Element) {
-	_, _ = x.SetBytes(p.X[:]) // fails only on a wrong length
-	_, _ = y.SetBytes(p.Y[:])
-	return x, y
+func decodeElement(encoding *[32]byte) (element field.Element) {
+	_, _ = element.SetBytes(encoding[:]) // fails only on a wrong length
+	return element
 }
 
-// Normalize converts points with one field inversion, by Montgomery's trick.
-func Normalize(points []edwards25519.Point) []Point {
-	prefixProducts := make([]field.Element, len(points))
-	product := new(field.Element).One()
+func newPoint(x, y *field.Element) Point { return Point{[32]byte(x.Bytes()), [32]byte(y.Bytes())} }
+
+// normalizePoints converts points from extended coordinates.
+func normalizePoints(points []edwards25519.Point) []Point {
+	inverses := make([]field.Element, len(points))
 	for i := range points {
 		_, _, z, _ := points[i].ExtendedCoordinates()
-		prefixProducts[i] = *product
-		product.Multiply(product, z)
+		inverses[i] = *z
 	}
-	inverse := product.Invert(product)
+	invertElements(inverses)
 	normalized := make([]Point, len(points))
-	for i := len(points) - 1; i >= 0; i-- {
-		x, y, z, _ := points[i].ExtendedCoordinates()
-		zInverse := prefixProducts[i].Multiply(&prefixProducts[i], inverse)
-		inverse.Multiply(inverse, z)
-		normalized[i] = Point{[32]byte(x.Multiply(x, zInverse).Bytes()), [32]byte(y.Multiply(y, zInverse).Bytes())}
+	for i := range points {
+		x, y, _, _ := points[i].ExtendedCoordinates()
+		normalized[i] = newPoint(x.Multiply(x, &inverses[i]), y.Multiply(y, &inverses[i]))
 	}
 	return normalized
+}
+
+// invertElements inverts nonzero elements in place with one inversion, by Montgomery's trick.
+func invertElements(elements []field.Element) {
+	prefixProducts := make([]field.Element, len(elements))
+	product := new(field.Element).One()
+	for i := range elements {
+		prefixProducts[i] = *product
+		product.Multiply(product, &elements[i])
+	}
+	inverse := product.Invert(product)
+	for i := len(elements) - 1; i >= 0; i-- {
+		element := elements[i]
+		elements[i].Multiply(&prefixProducts[i], inverse)
+		inverse.Multiply(inverse, &element)
+	}
 }

@@ -1,0 +1,130 @@
+package edsig
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"filippo.io/edwards25519"
+)
+
+func generateItems(count int) []Item {
+	random := rand.NewChaCha8([32]byte{})
+	items := make([]Item, count)
+	for i := range items {
+		publicKey, privateKey, _ := ed25519.GenerateKey(random)
+		message := fmt.Appendf(nil, "%0200d", i)
+		items[i] = Item{[32]byte(publicKey), message, [64]byte(ed25519.Sign(privateKey, message))}
+	}
+	return items
+}
+
+// checkAllVerifiers expects single verification and both batch methods to reject the same items.
+func checkAllVerifiers(t *testing.T, items []Item, expected []int) {
+	t.Helper()
+	for i, item := range items {
+		if Verify(item.PublicKey, item.Message, item.Signature) == slices.Contains(expected, i) {
+			t.Errorf("Verify is wrong for item %d: %x", i, item)
+		}
+	}
+	for name, verify := range map[string]func([]Item) []int{"VerifyBatch": VerifyBatch, "lanes": verifyInLanes, "combination": verifyLinearCombination} {
+		if invalid := verify(items); !slices.Equal(invalid, expected) {
+			t.Errorf("%s rejects %v, expected %v", name, invalid, expected)
+		}
+	}
+}
+
+func TestBatchNamesInvalidItems(t *testing.T) {
+	for _, count := range []int{0, 1, 2, 9} {
+		checkAllVerifiers(t, generateItems(count), nil)
+	}
+	items := generateItems(200)
+	var expected []int
+	for i := range 96 { // every byte of the signature and of the key
+		if item := &items[2*i]; i < 64 {
+			item.Signature[i] ^= 1 << (i % 8)
+		} else {
+			item.PublicKey[i-64] ^= 1 << (i % 8)
+		}
+		expected = append(expected, 2*i)
+	}
+	items[199].Message = nil
+	checkAllVerifiers(t, items, append(expected, 199))
+}
+
+// listSmallOrderEncodings returns all 14 encodings, canonical or not, of the points of small order.
+func listSmallOrderEncodings() (encodings [][32]byte) {
+	for _, text := range []string{
+		"0000000000000000000000000000000000000000000000000000000000000000",
+		"0100000000000000000000000000000000000000000000000000000000000000",
+		"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+		"c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+		"ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+		"edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+		"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+	} {
+		encoding, _ := hex.DecodeString(text)
+		encodings = append(encodings, [32]byte(encoding))
+		encoding[31] |= 0x80
+		encodings = append(encodings, [32]byte(encoding))
+	}
+	return encodings
+}
+
+func TestZIP215AcceptsSmallOrderPoints(t *testing.T) {
+	var items []Item
+	for _, key := range listSmallOrderEncodings() {
+		for _, commitment := range listSmallOrderEncodings() {
+			item := Item{PublicKey: key, Message: []byte("message")}
+			copy(item.Signature[:], commitment[:])
+			items = append(items, item)
+		}
+	}
+	checkAllVerifiers(t, items, nil)
+}
+
+// Each of these would satisfy the equation if the invalid field were replaced by a neutral value.
+func TestInvalidEncodingsAreRejected(t *testing.T) {
+	identity, offCurve := [32]byte{1}, [32]byte{2}
+	one, _ := edwards25519.NewScalar().SetCanonicalBytes(identity[:])
+	groupOrder := one.Negate(one).Bytes()
+	groupOrder[0]++
+	checkAllVerifiers(t, []Item{
+		{PublicKey: identity, Signature: [64]byte{1}},
+		{PublicKey: offCurve, Signature: [64]byte{1}},
+		{PublicKey: identity, Signature: [64]byte{2}},
+		{PublicKey: identity, Signature: [64]byte(append(identity[:], groupOrder...))},
+	}, []int{1, 2, 3})
+}
+
+func FuzzVerifiersAgree(f *testing.F) {
+	valid := generateItems(1)[0]
+	f.Add(slices.Concat(valid.PublicKey[:], valid.Signature[:], valid.Message))
+	f.Add(make([]byte, 96))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if len(data) < 96 {
+			return
+		}
+		item := Item{[32]byte(data), data[96:], [64]byte(data[32:])}
+		var expected []int
+		if !Verify(item.PublicKey, item.Message, item.Signature) {
+			expected = []int{1}
+		}
+		checkAllVerifiers(t, []Item{valid, item}, expected)
+	})
+}
+
+func BenchmarkVerifyBatch(b *testing.B) {
+	for _, count := range []int{1, 2, 8, 64, 256} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			items := generateItems(count)
+			for b.Loop() {
+				VerifyBatch(items)
+			}
+			b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*count), "µs/signature")
+		})
+	}
+}
