@@ -1,0 +1,119 @@
+package pbft
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// A monitor decides when to complain about the leader. It affects liveness only.
+type monitor struct {
+	// timeout is Config.Timeout after backoff.
+	timeout time.Duration
+	// viewChangeCount counts the view changes since a leader last performed well.
+	viewChangeCount int
+	// isSuspected holds the replica's complaint.
+	isSuspected bool
+
+	enteredAt time.Duration
+	// progressAt is when the last slot was delivered, or when nothing was pending.
+	progressAt time.Duration
+	// isolatedAt is when this member last heard from less than a quorum.
+	isolatedAt time.Duration
+	// healthySince is when the leader last used more than half of the next lower timeout.
+	healthySince time.Duration
+}
+
+// Complain makes this member complain about the leader from the next Tick on, until
+// WithdrawComplaint is called or the view ends.
+func (c *Core) Complain() { c.monitor.isSuspected = true }
+
+// WithdrawComplaint undoes Complain.
+func (c *Core) WithdrawComplaint() { c.monitor.isSuspected = false }
+
+// ReportPeerDown treats member as silent until its next message, without waiting for the timeout.
+func (c *Core) ReportPeerDown(member schema.MemberID) {
+	if p := c.findPeer(member); p != nil {
+		p.isConnected, p.isReportedDown = false, true
+	}
+}
+
+// Timeout returns Config.Timeout after backoff. The replica can scale its own timers by it.
+func (c *Core) Timeout() time.Duration { return c.monitor.timeout }
+
+func (c *Core) isSilent(p *peer) bool {
+	return p != c.self && (p.isReportedDown || c.clock-p.heardAt >= c.monitor.timeout)
+}
+
+// hearsQuorum reports whether a view change could succeed. Without a quorum, complaints would
+// only raise the backoff and slow down the recovery.
+func (c *Core) hearsQuorum() bool {
+	count := 0
+	for _, p := range c.peers {
+		if p == c.self || (p.isConnected && c.clock-p.heardAt < 2*c.monitor.timeout) {
+			count++
+		}
+	}
+	return count >= c.quorumSize
+}
+
+// monitorLeader updates this member's complaint and reports whether it has changed.
+func (c *Core) monitorLeader() bool {
+	m := &c.monitor
+	if !c.hearsQuorum() {
+		m.isolatedAt, m.progressAt = c.clock, c.clock
+	}
+	if c.view.isActive && c.UndecidedCount() == 0 {
+		m.progressAt = c.clock
+	}
+	c.reduceBackoff()
+
+	shouldComplain := c.shouldComplain()
+	if shouldComplain == c.self.complaint.isCountable() {
+		return false
+	}
+	c.self.complaint = ballot{}
+	if shouldComplain {
+		vote := Vote{c.makeStatement(PhaseComplaint, 0, schema.Hash{}), Endorsement{Member: c.self.ID}}
+		vote.Sign(c.config.Genesis, c.config.Signer)
+		c.self.complaint = ballot{vote, ballotValid}
+	}
+	return true
+}
+
+func (c *Core) shouldComplain() bool {
+	m, leader := &c.monitor, c.getLeader(c.view.number)
+	if c.clock-m.isolatedAt < 2*c.config.StatusInterval {
+		return false // after a partition, the leader's first Status may still be in flight
+	}
+	if m.viewChangeCount >= len(c.peers) && c.clock-m.enteredAt < c.config.Timeout {
+		return false // every member has been skipped, so do not rotate at network speed
+	}
+	return m.isSuspected || leader.hasEquivocated || c.isSilent(leader) || c.clock-m.progressAt >= 2*m.timeout
+}
+
+// restartMonitor runs when a view ends. Up to f leaders in a row may be faulty, so only further
+// view changes suggest that the timeout is too short.
+func (c *Core) restartMonitor() {
+	m := &c.monitor
+	m.viewChangeCount++
+	if m.viewChangeCount > c.maxFaulty {
+		m.timeout = min(2*m.timeout, c.config.MaxTimeout)
+	}
+	m.isSuspected, m.enteredAt, m.healthySince = false, c.clock, c.clock
+	c.self.complaint = ballot{}
+}
+
+// reduceBackoff halves the timeout once the leader has met the halved timeout with a margin of 2.
+func (c *Core) reduceBackoff() {
+	m := &c.monitor
+	reduced := max(m.timeout/2, c.config.Timeout)
+	isLeaderLate := !c.isLeader() && c.clock-c.getLeader(c.view.number).heardAt > reduced/2
+	if !c.view.isActive || isLeaderLate || c.clock-m.progressAt > reduced || m.isolatedAt == c.clock {
+		m.healthySince = c.clock
+	}
+	// The observation must outlast the limit on progress, or a stalled slot would pass it.
+	if c.clock-m.healthySince > reduced && m.progressAt > m.healthySince {
+		m.timeout, m.viewChangeCount, m.healthySince = reduced, 0, c.clock
+	}
+}

@@ -1,0 +1,135 @@
+package pbft
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// RoundTripTime returns the smoothed round-trip time to member, if it has been measured. A faulty
+// member controls its own figure.
+func (c *Core) RoundTripTime(member schema.MemberID) (roundTripTime time.Duration, ok bool) {
+	p := c.findPeer(member)
+	if p == nil {
+		return 0, false
+	}
+	return p.roundTripTime, p.hasRoundTripTime || p == c.self
+}
+
+func (c *Core) handleEcho(sender *peer, echo *Echo) {
+	sample := c.now - echo.SentAt
+	if sample < 0 || sample > c.config.MaxTimeout {
+		return // the Status was sent before a restart or a pause
+	}
+	if !sender.hasRoundTripTime {
+		sender.roundTripTime, sender.hasRoundTripTime = sample, true
+	}
+	sender.roundTripTime += (sample - sender.roundTripTime) / 8
+}
+
+func (c *Core) refillBudgets() {
+	for _, p := range c.peers {
+		p.statusBudget, p.payloadBudget = 2, SlotCapacity/2
+	}
+}
+
+func (c *Core) broadcastStatus() {
+	status := Status{View: c.view.number, Active: c.view.isActive, Checkpoint: c.checkpoint.Slot, SentAt: c.now}
+	if c.self.complaint.isCountable() {
+		status.Complaint = &c.self.complaint.Vote
+	}
+	status.Slots = make([]SlotFlags, len(c.slots))
+	for _, p := range c.peers {
+		if p == c.self {
+			continue
+		}
+		for i, s := range c.slots {
+			status.Slots[i] = s.computeFlags(p, c.view.number)
+		}
+		c.sendMessage(p, &status)
+	}
+}
+
+func (s *slot) computeFlags(p *peer, view uint64) (flags SlotFlags) {
+	if s.prepares[p.index].isInView(view) {
+		flags |= HasPrepare
+	}
+	if s.commits[p.index].isInView(view) {
+		flags |= HasCommit
+	}
+	if s.decision != nil {
+		flags |= HasDecision
+	}
+	return flags
+}
+
+func (c *Core) handleStatus(sender *peer, status *Status) error {
+	sender.complaint = ballot{}
+	if complaint := status.Complaint; complaint != nil {
+		if complaint.Member != sender.ID {
+			return fmt.Errorf("status holds a complaint of member %d, expected the sender's", complaint.Member)
+		}
+		sender.complaint, sender.complaintAt = ballot{*complaint, ballotUnverified}, c.clock
+	}
+	if sender.statusBudget > 0 {
+		sender.statusBudget--
+		c.sendMessage(sender, &Echo{status.SentAt})
+		c.retransmitView(sender, status)
+		c.retransmitSlots(sender, status)
+	}
+	if status.Complaint != nil {
+		c.countComplaints()
+	}
+	return nil
+}
+
+// retransmitView sends what the peer needs to reach this member's view, or to start it.
+func (c *Core) retransmitView(to *peer, status *Status) {
+	view := &c.view
+	if status.View > view.number || (status.View == view.number && status.Active) {
+		return
+	}
+	if view.newView != nil && c.isReleased(&view.newView.Vote) {
+		c.sendMessage(to, view.newView)
+	}
+	if view.isActive {
+		return
+	}
+	if status.View < view.number {
+		c.sendMessage(to, view.complaints)
+	}
+	if to == c.getLeader(view.number) && c.isReleased(&view.viewChange.Vote) {
+		c.sendMessage(to, view.viewChange)
+	}
+}
+
+// retransmitSlots sends the checkpoint, decisions and votes that the peer has lacked for a status
+// interval. It sends no payload: the peer requests one when a vote shows that it is missing.
+func (c *Core) retransmitSlots(to *peer, status *Status) {
+	if status.Checkpoint < to.expectedCheckpoint && len(c.checkpoint.Proof) > 0 {
+		c.sendMessage(to, &c.checkpoint)
+	}
+	to.expectedCheckpoint = c.checkpoint.Slot
+	for _, s := range c.slots {
+		if s.number <= status.Checkpoint || c.clock-s.updatedAt < c.config.StatusInterval {
+			continue
+		}
+		var flags SlotFlags
+		if offset := s.number - status.Checkpoint - 1; offset < uint64(len(status.Slots)) {
+			flags = status.Slots[offset]
+		}
+		switch {
+		case flags&HasDecision != 0:
+		case s.decision != nil:
+			c.sendMessage(to, s.decision)
+		default:
+			if prepare := &s.prepares[c.self.index]; flags&HasPrepare == 0 && prepare.isInView(status.View) {
+				c.sendMessage(to, &prepare.Vote)
+			}
+			if commit := &s.commits[c.self.index]; flags&HasCommit == 0 && commit.isInView(status.View) {
+				c.sendMessage(to, &commit.Vote)
+			}
+		}
+	}
+}
