@@ -1,0 +1,124 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// checkAdmins requires that the signers are distinct admins and reach the threshold.
+func (t *transaction) checkAdmins(request *VerifiedRequest) *schema.Refusal {
+	admins, signers := &t.cluster.Admins, request.Signers()
+	for i, signer := range signers {
+		if !slices.Contains(admins.Keys, signer) {
+			return schema.Refuse(schema.Unauthorized, "key %s is not the key of an admin", signer)
+		}
+		if slices.Contains(signers[:i], signer) {
+			return schema.Refuse(schema.Unauthorized, "admin key %s has signed twice", signer)
+		}
+	}
+	if len(signers) < int(admins.Threshold) {
+		return schema.Refuse(schema.Unauthorized, "%d admins have signed, expected at least %d", len(signers), admins.Threshold)
+	}
+	return nil
+}
+
+func (t *transaction) planAdminRequest(request *VerifiedRequest) (effect, *schema.Refusal) {
+	if refusal := t.checkAdmins(request); refusal != nil {
+		return nil, refusal
+	}
+	switch o := request.Operation.(type) {
+	case *schema.SetOperator:
+		return t.planSetOperator(request, o)
+	case *schema.SetAdmins:
+		return t.planSetAdmins(request, o)
+	case *schema.SetParameters:
+		return t.planSetParameters(request, o)
+	case *schema.ChangeMembership:
+		return t.planChangeMembership(request, o)
+	case *schema.SetMemberAddress:
+		return t.planSetMemberAddress(request, o)
+	case *schema.RefreshShares:
+		return func() {
+			t.editCluster().RefreshSequence = request.Sequence
+			t.startCeremony()
+		}, checkSequence(request, t.cluster.RefreshSequence, "the", "share refresh")
+	case *schema.RequireRotation:
+		return t.planRequireRotation(o)
+	default:
+		return nil, schema.Refuse(schema.Malformed, "operation %T is not an admin's", o)
+	}
+}
+
+func (t *transaction) planSetOperator(request *VerifiedRequest, o *schema.SetOperator) (effect, *schema.Refusal) {
+	key := kindOperator.nameKey(o.Operator)
+	current, _ := loadRecord[operator](t.records, key)
+	exists, remains := len(current.Scope) > 0, len(o.Services) > 0
+	keepsKey := exists && remains && current.Key == o.Key
+	refusal := checkSequence(request, current.Sequence, "operator", o.Operator)
+	switch {
+	case !exists && !remains:
+		refusal = schema.Refuse(schema.NotFound, "operator %s does not exist", o.Operator)
+	case remains && !keepsKey:
+		refusal = cmp.Or(refusal, t.checkUnusedKey(o.Key))
+	}
+	return func() {
+		if exists && !keepsKey {
+			t.storePrincipal(current.Key, roleRetired, o.Operator)
+		}
+		if remains {
+			t.storePrincipal(o.Key, roleOperator, o.Operator)
+		}
+		t.storeRecord(key, &operator{Key: o.Key, Scope: o.Services, Sequence: request.Sequence})
+	}, refusal
+}
+
+func (t *transaction) planSetAdmins(request *VerifiedRequest, o *schema.SetAdmins) (effect, *schema.Refusal) {
+	current := t.cluster.Admins.Keys
+	refusal := checkSequence(request, t.cluster.AdminsSequence, "the", "admins")
+	for _, key := range o.Admins.Keys {
+		if !slices.Contains(current, key) {
+			refusal = cmp.Or(refusal, t.checkUnusedKey(key))
+		}
+	}
+	return func() {
+		for _, key := range current {
+			t.storePrincipal(key, roleRetired, "")
+		}
+		t.storeAdmins(o.Admins)
+		t.editCluster().AdminsSequence = request.Sequence
+	}, refusal
+}
+
+func (t *transaction) storeAdmins(admins schema.Admins) {
+	t.editCluster().Admins = admins
+	for _, key := range admins.Keys {
+		t.storePrincipal(key, roleAdmin, "")
+	}
+}
+
+func (t *transaction) planSetParameters(request *VerifiedRequest, o *schema.SetParameters) (effect, *schema.Refusal) {
+	return func() {
+		cluster := t.editCluster()
+		cluster.Parameters, cluster.ParametersSequence = o.Parameters, request.Sequence
+	}, cmp.Or(checkSequence(request, t.cluster.ParametersSequence, "the", "parameters"), t.checkStateVersion(o.Parameters.StateVersion))
+}
+
+// checkStateVersion lets the version rise only to one that every member has reported.
+func (t *transaction) checkStateVersion(version uint16) *schema.Refusal {
+	switch current := t.cluster.Parameters.StateVersion; {
+	case version == current:
+		return nil
+	case version < current:
+		return schema.Refuse(schema.Conflict, "state version %d is below the current version %d", version, current)
+	case !t.cluster.Pending.isEmpty():
+		return schema.Refuse(schema.Conflict, "state version cannot change while a membership change is pending")
+	}
+	for i, member := range t.cluster.Membership.Members {
+		if supported := t.cluster.Replicas[i].MaxStateVersion; supported < version {
+			return schema.Refuse(schema.Conflict, "member %s supports state version %d, expected %d: upgrade it first", member.Name, supported, version)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+var clusterKey = trie.Key{byte(kindCluster)}
+
+// The cluster record holds the state about the cluster itself. Views share it, so a transaction
+// changes only the copy that editCluster returns.
+type cluster struct {
+	Membership schema.Membership
+	Parameters schema.Parameters
+	Admins     schema.Admins
+	// Replicas is parallel to Membership.Members.
+	Replicas []replica
+	Pending  membershipChange
+	// LastMemberID is the highest ID ever assigned.
+	LastMemberID schema.MemberID
+	// Root is nil until the first sharing activates.
+	Root *LoggedRoot
+	// RevocationList is nil until the authority is published.
+	RevocationList *LoggedRevocationList
+
+	AdminsSequence, ParametersSequence, MembershipSequence, RefreshSequence uint64
+}
+
+func (s *cluster) Wire(c *wire.Codec) {
+	s.Membership.Wire(c)
+	s.Parameters.Wire(c)
+	s.Admins.Wire(c)
+	wire.List(c, &s.Replicas, schema.MaxMembers)
+	s.Pending.Wire(c)
+	s.LastMemberID.Wire(c)
+	wire.Optional(c, &s.Root)
+	wire.Optional(c, &s.RevocationList)
+	wire.Uint64(c, &s.AdminsSequence)
+	wire.Uint64(c, &s.ParametersSequence)
+	wire.Uint64(c, &s.MembershipSequence)
+	wire.Uint64(c, &s.RefreshSequence)
+}
+
+// findMember returns the position in Membership.Members of the member with id, or -1.
+func (s *cluster) findMember(id schema.MemberID) int {
+	return slices.IndexFunc(s.Membership.Members, func(m schema.Member) bool { return m.ID == id })
+}
+
+// countCertifiedMembers returns how many members have a logged certificate that is valid at now.
+func (s *cluster) countCertifiedMembers(now schema.Timestamp) int {
+	count := 0
+	for i := range s.Replicas {
+		for j := range s.Replicas[i].Certificates {
+			if s.Replicas[i].Certificates[j].IsValidAt(now) {
+				count++
+				break
+			}
+		}
+	}
+	return count
+}
+
+// A membershipChange waits for its sharing. It is kept as a difference, so that key rotations and
+// address changes in the meantime carry over.
+type membershipChange struct {
+	Remove []schema.MemberID
+	// Add is sorted by ID.
+	Add []schema.Member
+}
+
+func (m *membershipChange) Wire(c *wire.Codec) {
+	wire.List(c, &m.Remove, schema.MaxMembers)
+	wire.List(c, &m.Add, schema.MaxMembers)
+}
+
+func (m *membershipChange) isEmpty() bool { return len(m.Remove)+len(m.Add) == 0 }
+
+// applyTo returns the members after the change, in a new slice.
+func (m *membershipChange) applyTo(members []schema.Member) []schema.Member {
+	kept := slices.DeleteFunc(slices.Clone(members), func(member schema.Member) bool { return slices.Contains(m.Remove, member.ID) })
+	return append(kept, m.Add...)
+}
+
+// A replica is the state of one member beyond its entry in the membership.
+type replica struct {
+	// Certificates holds the latest transport certificate, then the one before it.
+	Certificates    []TransportCertificate
+	MaxStateVersion uint16
+	// KeyAge is the log age at which the signing key took effect.
+	KeyAge           time.Duration
+	RotationRequired bool
+
+	Renewals, Rotations              rateBucket
+	RenewalSequence, AddressSequence uint64
+}
+
+func (r *replica) Wire(c *wire.Codec) {
+	wire.List(c, &r.Certificates, 2)
+	wire.Uint16(c, &r.MaxStateVersion)
+	schema.WireDuration(c, &r.KeyAge)
+	c.Bool(&r.RotationRequired)
+	r.Renewals.Wire(c)
+	r.Rotations.Wire(c)
+	wire.Uint64(c, &r.RenewalSequence)
+	wire.Uint64(c, &r.AddressSequence)
+}
+
+// A TransportCertificate describes the certificate entry of a member's RenewTransport request.
+type TransportCertificate struct {
+	Index int64
+	Key   schema.PublicKey
+	schema.Issuance
+}
+
+// Wire implements the canonical encoding.
+func (t *TransportCertificate) Wire(c *wire.Codec) {
+	wire.Int64(c, &t.Index)
+	t.Key.Wire(c)
+	t.Issuance.Wire(c)
+}
+
+// IsValidAt reports whether now is within the certificate's validity period.
+func (t *TransportCertificate) IsValidAt(now schema.Timestamp) bool {
+	return t.NotBefore <= now && now <= t.NotAfter
+}
+
+// A LoggedRoot is the root entry with its index.
+type LoggedRoot struct {
+	Index int64
+	Entry schema.RootEntry
+}
+
+// Wire implements the canonical encoding.
+func (r *LoggedRoot) Wire(c *wire.Codec) {
+	wire.Int64(c, &r.Index)
+	r.Entry.Wire(c)
+}
+
+// A LoggedRevocationList is a revocation list entry with its index.
+type LoggedRevocationList struct {
+	Index int64
+	Entry schema.RevocationListEntry
+}
+
+// Wire implements the canonical encoding.
+func (r *LoggedRevocationList) Wire(c *wire.Codec) {
+	wire.Int64(c, &r.Index)
+	r.Entry.Wire(c)
+}

@@ -1,0 +1,123 @@
+package state
+
+import (
+	"bytes"
+	"container/heap"
+	"math"
+	"time"
+
+	"github.com/lomafreight/septet/internal/trie"
+)
+
+const noDeadline time.Duration = math.MaxInt64
+
+// The indexes find records by deadline and by host. They are outside the sealed state, and may
+// hold stale elements: each use checks the record. So additions need no rollback.
+type indexes struct {
+	// timers has, for each record that expires, an element at or before its deadline. Extending a
+	// lease does not move it.
+	timers timerHeap
+	// owned has the keys of the instances of each host.
+	owned map[string]map[trie.Key]struct{}
+
+	// popped and released are the removals of the current transaction.
+	popped   []timer
+	released []ownership
+}
+
+type timer struct {
+	deadline time.Duration
+	key      trie.Key
+}
+
+type ownership struct {
+	host     string
+	instance trie.Key
+}
+
+func newIndexes() *indexes { return &indexes{owned: map[string]map[trie.Key]struct{}{}} }
+
+// addRecord indexes a record of a restored state.
+func (x *indexes) addRecord(key trie.Key, value []byte) {
+	x.addTimer(loadDeadline(key, value), key)
+	if recordKind(key[0]) == kindInstance {
+		if host := decodeRecord[instance](value).Host; host != "" {
+			x.addOwnership(host, key)
+		}
+	}
+}
+
+func (x *indexes) addTimer(deadline time.Duration, key trie.Key) {
+	if deadline != noDeadline {
+		x.timers = append(x.timers, timer{deadline, key})
+		heap.Fix(&x.timers, len(x.timers)-1)
+	}
+}
+
+// popTimerBefore removes the first timer and its duplicates, if its deadline is before age.
+func (x *indexes) popTimerBefore(age time.Duration) (timer, bool) {
+	if len(x.timers) == 0 || x.timers[0].deadline >= age {
+		return timer{}, false
+	}
+	first := x.timers[0]
+	for len(x.timers) > 0 && x.timers[0] == first {
+		heap.Pop(&x.timers)
+	}
+	x.popped = append(x.popped, first)
+	return first, true
+}
+
+func (x *indexes) addOwnership(host string, instance trie.Key) {
+	if x.owned[host] == nil {
+		x.owned[host] = map[trie.Key]struct{}{}
+	}
+	x.owned[host][instance] = struct{}{}
+}
+
+// removeOwnership takes effect in commit.
+func (x *indexes) removeOwnership(host string, instance trie.Key) {
+	x.released = append(x.released, ownership{host, instance})
+}
+
+func (x *indexes) commit(records trie.Trie) {
+	for _, released := range x.released {
+		if record, _ := loadRecord[instance](records, released.instance); record.Host != released.host {
+			delete(x.owned[released.host], released.instance)
+			if len(x.owned[released.host]) == 0 {
+				delete(x.owned, released.host)
+			}
+		}
+	}
+	x.popped, x.released = nil, nil
+}
+
+func (x *indexes) rollBack() {
+	for _, timer := range x.popped {
+		x.addTimer(timer.deadline, timer.key)
+	}
+	x.popped, x.released = nil, nil
+}
+
+// A timerHeap implements heap.Interface, in the order of deadline and key.
+type timerHeap []timer
+
+func (h *timerHeap) Len() int      { return len(*h) }
+func (h *timerHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+
+func (h *timerHeap) Less(i, j int) bool {
+	a, b := &(*h)[i], &(*h)[j]
+	return a.deadline < b.deadline || a.deadline == b.deadline && bytes.Compare(a.key[:], b.key[:]) < 0
+}
+
+// Push is not called: addTimer appends directly, which avoids an allocation.
+func (h *timerHeap) Push(element any) {
+	if added, isTimer := element.(timer); isTimer {
+		*h = append(*h, added)
+	}
+}
+
+// Pop returns nil, since popTimerBefore has read the element.
+func (h *timerHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}

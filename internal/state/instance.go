@@ -1,0 +1,243 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// certificatesPerPage bounds the certificates in one record, and so the cost of an Issue.
+const certificatesPerPage = 16
+
+// An instance record is a lease while Host is set, and a tombstone afterwards.
+type instance struct {
+	Name schema.InstanceName
+	Host string
+	// Revoked makes the tombstone permanent.
+	Revoked  bool
+	Sequence uint64
+	// LeaseEnd and TombstoneEnd are in log age.
+	LeaseEnd, TombstoneEnd time.Duration
+	// LatestRequest is the key of the latest host request, which gets a record of its own only
+	// when another follows before it expires. That saves a trie leaf per renewal.
+	LatestRequest trie.Key
+	LatestIndex   int64
+	// Certificates holds the latest certificates that may be valid. Earlier ones are in pages.
+	Certificates []issuedCertificate
+
+	// storedDeadline is the deadline of the record as it was loaded, and is not encoded.
+	storedDeadline time.Duration
+}
+
+func (i *instance) Wire(c *wire.Codec) {
+	i.Name.Wire(c)
+	c.String(&i.Host, schema.MaxLabelLength)
+	c.Bool(&i.Revoked)
+	wire.Uint64(c, &i.Sequence)
+	schema.WireDuration(c, &i.LeaseEnd)
+	schema.WireDuration(c, &i.TombstoneEnd)
+	c.Fixed(i.LatestRequest[:])
+	wire.Int64(c, &i.LatestIndex)
+	wire.List(c, &i.Certificates, certificatesPerPage)
+}
+
+func (i *instance) getDeadline() time.Duration {
+	switch {
+	case i.Host != "":
+		return i.LeaseEnd
+	case i.Revoked:
+		return noDeadline
+	default:
+		return i.TombstoneEnd
+	}
+}
+
+// An issuedCertificate is what revocation needs to know about a certificate.
+type issuedCertificate struct {
+	Index    int64
+	NotAfter schema.Timestamp
+	// EndAge is the log age by which the certificate has expired, whatever the clocks have done.
+	EndAge time.Duration
+}
+
+func (i *issuedCertificate) Wire(c *wire.Codec) {
+	wire.Int64(c, &i.Index)
+	i.NotAfter.Wire(c)
+	schema.WireDuration(c, &i.EndAge)
+}
+
+// A certificatePage holds earlier certificates of an instance that is issued many per lifetime.
+type certificatePage struct {
+	Certificates []issuedCertificate
+}
+
+func (p *certificatePage) Wire(c *wire.Codec) { wire.List(c, &p.Certificates, certificatesPerPage) }
+
+func (p *certificatePage) getDeadline() (deadline time.Duration) {
+	for _, certificate := range p.Certificates {
+		extendAge(&deadline, certificate.EndAge)
+	}
+	return deadline
+}
+
+func makeInstanceKey(name schema.InstanceName) trie.Key {
+	var buffer [2*schema.MaxLabelLength + 1]byte
+	return kindInstance.hashKey(append(append(append(buffer[:0], name.Service...), '/'), name.Instance...))
+}
+
+// makePagePrefix returns the first 24 bytes of the keys of an instance's pages. The index of a
+// page's first certificate follows.
+func makePagePrefix(name schema.InstanceName) []byte {
+	key := makeInstanceKey(name)
+	key[0] = byte(kindCertificatePage)
+	return key[:24]
+}
+
+// loadInstance returns the record of name, or a new one if found is false.
+func loadInstance(records recordSource, name schema.InstanceName) (record *instance, found bool) {
+	record, found = loadRecord[instance](records, makeInstanceKey(name))
+	record.Name, record.storedDeadline = name, noDeadline
+	if found {
+		record.storedDeadline = record.getDeadline()
+	}
+	return record, found
+}
+
+// loadTargetInstance returns the instance that a host's request is about, or nil for other requests.
+func loadTargetInstance(records recordSource, request *VerifiedRequest) (target *instance) {
+	switch o := request.Operation.(type) {
+	case *schema.Issue:
+		target, _ = loadInstance(records, o.Name)
+	case *schema.Register:
+		target, _ = loadInstance(records, o.Name)
+	case *schema.Deregister:
+		target, _ = loadInstance(records, o.Name)
+	}
+	return target
+}
+
+func (t *transaction) storeInstance(record *instance) {
+	key := makeInstanceKey(record.Name)
+	t.storeRecord(key, record)
+	if deadline := record.getDeadline(); deadline < record.storedDeadline {
+		t.indexes.addTimer(deadline, key)
+	}
+}
+
+// planLease plans an Issue or a Register. Address may be empty.
+func (t *transaction) planLease(request *VerifiedRequest, target *instance, address string) (effect, *schema.Refusal) {
+	host, grant, refusal := t.loadAuthorHost(request)
+	if refusal != nil {
+		return nil, refusal
+	}
+	refusal = cmp.Or(checkNoApprovals(request), grant.checkService(target.Name.Service), grant.checkAddress(address), checkInstance(request, target, host))
+	if refusal == nil && target.Host == "" && host.InstanceCount >= grant.MaxInstances {
+		refusal = schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", host.Name, host.InstanceCount, host.Group, grant.MaxInstances)
+	}
+	if refusal = cmp.Or(refusal, t.chargeHost(host, grant)); refusal != nil {
+		return nil, refusal
+	}
+	return func() {
+		if target.Host == "" {
+			target.Host = host.Name
+			host.InstanceCount++
+			t.indexes.addOwnership(host.Name, makeInstanceKey(target.Name))
+		}
+		endAge := t.seal.Age + t.cluster.Parameters.CertificateLifetime
+		extendAge(&target.LeaseEnd, endAge)
+		if _, isIssue := request.Operation.(*schema.Issue); isIssue {
+			t.addCertificate(target, issuedCertificate{t.getNextIndex(), t.makeIssuance().NotAfter, endAge})
+		}
+		if address != "" {
+			t.storeEndpoint(&schema.Endpoint{InstanceName: target.Name, Address: address, Datacenter: host.Datacenter})
+		}
+		t.recordHostRequest(request, target, host)
+	}, nil
+}
+
+// planDeregister leaves a tombstone even for an unknown instance, whose Register may be delayed.
+func (t *transaction) planDeregister(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
+	host, grant, refusal := t.loadAuthorHost(request)
+	if refusal != nil {
+		return nil, refusal
+	}
+	if target.Host != host.Name { // a host may withdraw its own endpoint after losing the grant
+		refusal = grant.checkService(target.Name.Service)
+	}
+	if refusal = cmp.Or(checkNoApprovals(request), refusal, checkInstance(request, target, host), t.chargeHost(host, grant)); refusal != nil {
+		return nil, refusal
+	}
+	return func() {
+		t.names.Delete(names.Key(target.Name))
+		t.recordHostRequest(request, target, host)
+	}, nil
+}
+
+func checkInstance(request *VerifiedRequest, target *instance, host *host) *schema.Refusal {
+	switch {
+	case target.Revoked:
+		return schema.Refuse(schema.Unauthorized, "instance %s is revoked: use another instance ID", target.Name)
+	case target.Host != "" && target.Host != host.Name:
+		return schema.Refuse(schema.Conflict, "instance %s belongs to host %s until its lease lapses at log age %v", target.Name, target.Host, target.LeaseEnd)
+	default:
+		return checkSequence(request, target.Sequence, "instance", &target.Name)
+	}
+}
+
+// recordHostRequest makes request the latest on target, and stores target and host.
+func (t *transaction) recordHostRequest(request *VerifiedRequest, target *instance, host *host) {
+	if target.LatestIndex != 0 && getKeyNumber(target.LatestRequest) >= t.seal.Age.Milliseconds() {
+		t.storeRecord(target.LatestRequest, &committedRequest{target.LatestIndex})
+	}
+	target.LatestRequest, target.LatestIndex = makeRequestKey(request), t.getNextIndex()
+	t.advanceSequence(target, request.Sequence)
+	t.storeInstance(target)
+	t.storeHost(host)
+}
+
+// advanceSequence blocks requests up to sequence. Their authors had seen no later age than this
+// batch's, so all of them expire within MaxValidity.
+func (t *transaction) advanceSequence(target *instance, sequence uint64) {
+	target.Sequence = max(target.Sequence, sequence)
+	target.TombstoneEnd = t.seal.Age + schema.MaxValidity
+}
+
+func (t *transaction) addCertificate(target *instance, certificate issuedCertificate) {
+	target.Certificates = slices.DeleteFunc(target.Certificates, func(c issuedCertificate) bool { return c.EndAge < t.seal.Age })
+	if len(target.Certificates) == certificatesPerPage {
+		page := &certificatePage{target.Certificates}
+		key := trie.Key(binary.BigEndian.AppendUint64(makePagePrefix(target.Name), uint64(page.Certificates[0].Index)))
+		t.storeRecord(key, page)
+		t.indexes.addTimer(page.getDeadline(), key)
+		target.Certificates = nil
+	}
+	target.Certificates = append(target.Certificates, certificate)
+}
+
+// listCertificates returns the certificates of target that may be valid, oldest first.
+func (t *transaction) listCertificates(target *instance) (certificates []issuedCertificate) {
+	for _, value := range t.records.Scan(trie.BytePrefix(makePagePrefix(target.Name))) {
+		certificates = append(certificates, decodeRecord[certificatePage](value).Certificates...)
+	}
+	return append(certificates, target.Certificates...)
+}
+
+// releaseInstance ends a lease, if there is one, and stores the tombstone. The instance's
+// certificates have expired or been revoked.
+func (t *transaction) releaseInstance(target *instance) {
+	if target.Host != "" {
+		host, _ := loadHost(t.records, target.Host)
+		host.InstanceCount--
+		t.storeHost(host)
+		t.indexes.removeOwnership(target.Host, makeInstanceKey(target.Name))
+		t.names.Delete(names.Key(target.Name))
+	}
+	target.Host, target.LeaseEnd, target.Certificates = "", 0, nil
+	t.storeInstance(target)
+}

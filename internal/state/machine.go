@@ -1,0 +1,112 @@
+// Package state is the deterministic state machine that turns ordered requests into log entries.
+//
+// All state is in two persistent Merkle tries, whose roots each seal carries: the name trie of
+// endpoints, and the state trie of everything else. The machine's indexes are rebuilt from them.
+//
+// Invariants: state is a pure function of the log, so a refused request changes nothing and Replay
+// derives the same bytes as Execute. Every batch appends exactly one seal, as its last entry.
+// Nothing depends on a clock, on randomness or on map order. Wall time only dates certificates and
+// CRLs; everything that expires does so in log age.
+package state
+
+import (
+	"fmt"
+
+	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/schema"
+)
+
+// MaxStateVersion is the highest version of the rules that this package implements.
+const MaxStateVersion = 1
+
+// A Machine executes consecutive slots. It is not safe for concurrent use; its Views are.
+type Machine struct {
+	view    *View
+	indexes *indexes
+}
+
+// A Result is what one slot produced.
+type Result struct {
+	// FirstIndex is the log index of Entries[0].
+	FirstIndex int64
+	// Entries ends with the seal.
+	Entries [][]byte
+	// Outcomes has one element per request.
+	Outcomes []Outcome
+	View     *View
+}
+
+// An Outcome says what became of one request.
+type Outcome struct {
+	// Refusal is nil if the request is in the log.
+	Refusal *schema.Refusal
+	// Index is that of the request's entry.
+	Index int64
+	// Duplicate reports that an earlier copy of the request made the entry.
+	Duplicate bool
+	// TBS is the TBSCertificate of a new certificate entry.
+	TBS []byte
+}
+
+// origin holds what the genesis fixes for the life of the log.
+type origin struct {
+	genesis *schema.Genesis
+	hash    schema.Hash
+	profile *pki.Profile
+}
+
+func newOrigin(genesis *schema.Genesis) (*origin, error) {
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	if genesis.Time < 0 || genesis.Time > maxBatchTime {
+		return nil, fmt.Errorf("genesis time is %d ms, expected 0 to %d", genesis.Time, maxBatchTime)
+	}
+	return &origin{genesis, genesis.Hash(), pki.NewProfile(genesis)}, nil
+}
+
+// New returns a Machine that has executed slot 0, whose entries are the genesis and a seal. It
+// retains genesis.
+func New(genesis *schema.Genesis) (*Machine, *Result, error) {
+	origin, err := newOrigin(genesis)
+	if err != nil {
+		return nil, nil, err
+	}
+	m := &Machine{view: &View{origin: origin, cluster: new(cluster)}, indexes: newIndexes()}
+	t := newTransaction(m.view, m.indexes)
+	t.seal.Time = genesis.Time
+	t.applyGenesis()
+	return m, m.commit(t.sealBatch()), nil
+}
+
+// View returns the state after the last slot.
+func (m *Machine) View() *View { return m.view }
+
+// Execute runs the next slot. A batch whose proposer is not a member, such as the null batch,
+// leaves time and age as they are. The caller must stop at a View whose state version exceeds
+// MaxStateVersion.
+func (m *Machine) Execute(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) *Result {
+	return m.commit(m.runSlot(proposer, time, requests))
+}
+
+// runSlot executes a slot. The caller must then commit it or roll back the indexes.
+func (m *Machine) runSlot(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) *Result {
+	t := newTransaction(m.view, m.indexes)
+	t.beginSlot(proposer, time)
+	outcomes := make([]Outcome, len(requests))
+	for i := range requests {
+		outcomes[i] = t.executeRequest(&requests[i])
+	}
+	t.expireRecords()
+	t.scheduleCeremony()
+	t.publishRevocationList()
+	result := t.sealBatch()
+	result.Outcomes = outcomes
+	return result
+}
+
+func (m *Machine) commit(result *Result) *Result {
+	m.indexes.commit(result.View.records)
+	m.view = result.View
+	return result
+}

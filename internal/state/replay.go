@@ -1,0 +1,131 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// A ReplayMode says whether a replay checks the requests' signatures and keys.
+type ReplayMode bool
+
+// The replay modes.
+const (
+	// CheckSignatures is for an auditor, who does not trust a quorum.
+	CheckSignatures ReplayMode = true
+	// SkipSignatures is for entries under a head that a trusted quorum has signed.
+	SkipSignatures ReplayMode = false
+)
+
+// A ReplayError identifies an entry that the state machine would not have written.
+type ReplayError struct {
+	Index int64
+	// Err is a *schema.Refusal if the entry's request is unauthorized or otherwise invalid.
+	Err error
+}
+
+func (e *ReplayError) Error() string { return fmt.Sprintf("entry %d: %v", e.Index, e.Err) }
+func (e *ReplayError) Unwrap() error { return e.Err }
+
+// A SealedBatch is the entries of one slot, after the part of a replay that needs no state.
+type SealedBatch struct {
+	encoded [][]byte
+	entries []schema.Entry
+	// requests is parallel to the leading entries that have a request.
+	requests []VerifiedRequest
+	// err is about entry len(entries).
+	err error
+}
+
+// PrepareReplay decodes and checks the entries of one slot. It is safe to call concurrently, ahead
+// of ReplayPrepared, which reports any error.
+func PrepareReplay(genesis schema.Hash, entries [][]byte, mode ReplayMode) *SealedBatch {
+	batch := &SealedBatch{encoded: entries, entries: make([]schema.Entry, 0, len(entries)), requests: make([]VerifiedRequest, 0, len(entries))}
+	for i, encoded := range entries {
+		entry, err := schema.ParseEntry(encoded)
+		if err != nil {
+			batch.err = err
+			return batch
+		}
+		if request := schema.RequestOf(entry); request != nil && len(batch.requests) == i {
+			batch.requests = append(batch.requests, checkSyntax(genesis, request))
+		}
+		batch.entries = append(batch.entries, entry)
+	}
+	if mode == CheckSignatures {
+		checkCryptography(genesis, batch.requests)
+	}
+	return batch
+}
+
+// Replay executes the next slot from its entries, which end with its seal. Unless it derives
+// exactly those bytes, it returns a *ReplayError and leaves the Machine unchanged.
+func (m *Machine) Replay(entries [][]byte, mode ReplayMode) (*Result, error) {
+	return m.ReplayPrepared(PrepareReplay(m.view.origin.hash, entries, mode))
+}
+
+// ReplayPrepared is Replay for a batch that was prepared with this Machine's genesis hash.
+func (m *Machine) ReplayPrepared(batch *SealedBatch) (*Result, error) {
+	firstIndex, count := m.view.logSize, int64(len(batch.entries))
+	if version := m.view.seal.StateVersion; version > MaxStateVersion {
+		return nil, fmt.Errorf("log has state version %d, expected at most %d: upgrade this program", version, MaxStateVersion)
+	}
+	if batch.err != nil {
+		return nil, &ReplayError{firstIndex + count, batch.err}
+	}
+	if count == 0 {
+		return nil, &ReplayError{firstIndex, errors.New("batch is empty, expected at least a seal")}
+	}
+	seal, isSeal := batch.entries[count-1].(*schema.Seal)
+	if !isSeal {
+		return nil, &ReplayError{firstIndex + count - 1, errors.New("last entry of the batch is not a seal")}
+	}
+	result := m.runSlot(seal.Proposer, seal.Time, batch.requests)
+	if position, err := batch.findDifference(result); err != nil {
+		m.indexes.rollBack()
+		return nil, &ReplayError{firstIndex + int64(position), err}
+	}
+	return m.commit(result), nil
+}
+
+// findDifference returns the position of the first entry that result does not have, and why.
+func (b *SealedBatch) findDifference(result *Result) (int, error) {
+	for i, logged := range b.encoded {
+		if i < len(result.Outcomes) {
+			if outcome := &result.Outcomes[i]; outcome.Refusal != nil {
+				return i, outcome.Refusal
+			} else if outcome.Duplicate {
+				return i, fmt.Errorf("request repeats entry %d", outcome.Index)
+			}
+		}
+		if i == len(result.Entries) {
+			return i, errors.New("entry follows the seal of its batch")
+		}
+		if !bytes.Equal(logged, result.Entries[i]) {
+			derived, err := schema.ParseEntry(result.Entries[i])
+			if err != nil {
+				return i, err
+			}
+			return i, describeDifference(b.entries[i], derived)
+		}
+	}
+	return 0, nil
+}
+
+// describeDifference names the type or the first field in which two entries differ.
+func describeDifference(logged, derived schema.Entry) error {
+	actual, expected := reflect.ValueOf(logged).Elem(), reflect.ValueOf(derived).Elem()
+	if actual.Type() != expected.Type() {
+		return fmt.Errorf("type is %s, expected %s", actual.Type().Name(), expected.Type().Name())
+	}
+	for _, field := range reflect.VisibleFields(actual.Type()) {
+		a, e := actual.FieldByIndex(field.Index).Interface(), expected.FieldByIndex(field.Index).Interface()
+		if !field.Anonymous && !reflect.DeepEqual(a, e) {
+			return fmt.Errorf("%s.%s is %v, expected %v", actual.Type().Name(), field.Name, a, e)
+		}
+	}
+	return fmt.Errorf("%s differs from the derived entry", actual.Type().Name())
+}

@@ -1,0 +1,191 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// An effect applies an accepted request to the transaction that planned it, and cannot fail. A
+// plan function only reads, which is what makes a refusal change nothing and a dry run possible.
+type effect func()
+
+// A committedRequest record maps a request to its entry, until the request expires.
+type committedRequest struct{ Index int64 }
+
+func (r *committedRequest) Wire(c *wire.Codec) { wire.Int64(c, &r.Index) }
+
+// makeRequestKey returns a key that sorts by expiry and ends with 184 bits of the ID.
+func makeRequestKey(request *VerifiedRequest) trie.Key {
+	key := kindRequest.orderedKey(request.Expiry.Milliseconds())
+	copy(key[9:], request.ID[:])
+	return key
+}
+
+// findRequest looks for a committed request. Target is the result of loadTargetInstance.
+func findRequest(records recordSource, request *VerifiedRequest, target *instance) (int64, bool) {
+	key := makeRequestKey(request)
+	if target != nil && target.LatestRequest == key {
+		return target.LatestIndex, true
+	}
+	record, found := loadRecord[committedRequest](records, key)
+	return record.Index, found
+}
+
+func (t *transaction) executeRequest(request *VerifiedRequest) Outcome {
+	apply, outcome := t.planRequest(request)
+	if apply == nil {
+		return outcome
+	}
+	apply()
+	switch request.Operation.(type) {
+	case *schema.Issue, *schema.Register, *schema.Deregister: // the instance record has it
+	default:
+		t.storeRecord(makeRequestKey(request), &committedRequest{outcome.Index})
+	}
+	switch request.Operation.(type) {
+	case *schema.Issue, *schema.RenewTransport:
+		entry := &schema.CertificateEntry{Request: *request.Request, Issuance: t.makeIssuance()}
+		tbs, err := t.base.origin.profile.EncodeCertificateTBS(outcome.Index, entry)
+		outcome.TBS, entry.TBSHash = tbs, hashTBS(tbs, err)
+		t.appendEntry(entry)
+		t.recordTransportCertificate(outcome.Index, entry)
+	default:
+		t.appendEntry(&schema.ChangeEntry{Request: *request.Request})
+	}
+	return outcome
+}
+
+// planRequest decides a request without changing anything. The effect is nil for a refusal and
+// for a duplicate.
+func (t *transaction) planRequest(request *VerifiedRequest) (effect, Outcome) {
+	if request.Refusal != nil {
+		return nil, Outcome{Refusal: request.Refusal}
+	}
+	target := loadTargetInstance(t.records, request)
+	if index, found := findRequest(t.records, request, target); found {
+		return nil, Outcome{Index: index, Duplicate: true}
+	}
+	if refusal := t.checkEnvelope(request); refusal != nil {
+		return nil, Outcome{Refusal: refusal}
+	}
+	apply, refusal := t.planOperation(request, target)
+	if refusal != nil {
+		return nil, Outcome{Refusal: refusal}
+	}
+	return apply, Outcome{Index: t.getNextIndex()}
+}
+
+// checkEnvelope applies the rules that do not depend on the operation's fields.
+func (t *transaction) checkEnvelope(request *VerifiedRequest) *schema.Refusal {
+	if request.Expiry < t.seal.Age {
+		return schema.Refuse(schema.Expired, "request expired at log age %v, and the age is %v", request.Expiry, t.seal.Age)
+	}
+	maxValidity := schema.MaxValidity
+	if request.Expiry-t.seal.Age > maxValidity && t.isAdminRequest(request) {
+		maxValidity = schema.MaxAdminValidity
+	}
+	// The next two are temporary, since the author may have seen a later head than this replica.
+	if validity := request.Expiry - t.seal.Age; validity > maxValidity {
+		return schema.Refuse(schema.Unavailable, "request expires %v after the log's age, expected at most %v", validity, maxValidity)
+	}
+	if claimed := schema.SequenceLogSize(request.Sequence); claimed > t.getNextIndex() {
+		return schema.Refuse(schema.Unavailable, "sequence number claims a log of %d entries, but it has %d", claimed, t.getNextIndex())
+	}
+	if request.Operation.Priority() == schema.PriorityControl {
+		return nil
+	}
+	if count, quorum := t.cluster.countCertifiedMembers(t.seal.Time), t.cluster.Membership.Quorum(); count < quorum {
+		return schema.Refuse(schema.Unavailable, "%d members have a valid transport certificate, expected at least %d", count, quorum)
+	}
+	return nil
+}
+
+func (t *transaction) isAdminRequest(request *VerifiedRequest) bool {
+	return slices.Contains(t.cluster.Admins.Keys, request.Author)
+}
+
+func (t *transaction) planOperation(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
+	switch o := request.Operation.(type) {
+	case *schema.Issue:
+		return t.planLease(request, target, o.Address)
+	case *schema.Register:
+		return t.planLease(request, target, o.Address)
+	case *schema.Deregister:
+		return t.planDeregister(request, target)
+	case *schema.Enroll:
+		return t.planEnroll(request, o)
+	case *schema.RotateHostKey:
+		return t.planRotateHostKey(request, o)
+	case *schema.SetGroup, *schema.DeleteGroup, *schema.CreateToken, *schema.RevokeToken,
+		*schema.RevokeCertificate, *schema.RevokeInstance, *schema.RevokeHost:
+		return t.planOperatorRequest(request)
+	case *schema.RenewTransport:
+		return t.planRenewTransport(request, o)
+	case *schema.RotateSigningKey:
+		return t.planRotateSigningKey(request, o)
+	case *schema.KeyCeremony:
+		return t.planKeyCeremony(request, o)
+	case *schema.PublishAuthority:
+		return t.planPublishAuthority(request, o)
+	default:
+		return t.planAdminRequest(request)
+	}
+}
+
+// checkSequence refuses a request that does not follow the last one on its object.
+func checkSequence(request *VerifiedRequest, last uint64, kind string, name any) *schema.Refusal {
+	if request.Sequence <= last {
+		return schema.Refuse(schema.Superseded, "sequence number is %d, expected more than %d for %s %v", request.Sequence, last, kind, name)
+	}
+	return nil
+}
+
+// checkNoApprovals keeps a replica that relays a request from padding its entry.
+func checkNoApprovals(request *VerifiedRequest) *schema.Refusal {
+	if count := len(request.Approvals); count > 0 {
+		return schema.Refuse(schema.Unauthorized, "request has %d approvals, expected none", count)
+	}
+	return nil
+}
+
+// checkKeyApproval requires proof of possession of a key that the request registers.
+func checkKeyApproval(request *VerifiedRequest, key schema.PublicKey) *schema.Refusal {
+	if len(request.Approvals) != 1 || request.Approvals[0].Key != key {
+		return schema.Refuse(schema.Unauthorized, "request needs exactly one approval, by the new key %s", key)
+	}
+	return nil
+}
+
+// checkUnusedKey refuses a key that is or ever was registered, or that a pending member has.
+func (t *transaction) checkUnusedKey(key schema.PublicKey) *schema.Refusal {
+	if member := t.cluster.findPendingMember(key); member != nil {
+		return schema.Refuse(schema.Conflict, "key %s belongs to the pending member %s", key, member.Name)
+	}
+	return t.checkUnregisteredKey(key)
+}
+
+func (t *transaction) checkUnregisteredKey(key schema.PublicKey) *schema.Refusal {
+	switch loadPrincipal(t.records, key).Role {
+	case 0:
+		return nil
+	case roleRetired:
+		return schema.Refuse(schema.Conflict, "key %s is retired and cannot be registered again: generate a new key", key)
+	default:
+		return schema.Refuse(schema.Conflict, "key %s is already registered: generate a new key", key)
+	}
+}
+
+// refuseAuthor explains that the author is not what the operation needs.
+func refuseAuthor(request *VerifiedRequest, author *principal, expected string) *schema.Refusal {
+	if author.Role == roleRetired {
+		return schema.Refuse(schema.Unauthorized, "key %s has been retired or revoked", request.Author)
+	}
+	return schema.Refuse(schema.Unauthorized, "key %s is not the key of %s", request.Author, expected)
+}
+
+// extendAge moves *deadline to age unless it is later already, as it can be after a change of parameters.
+func extendAge(deadline *time.Duration, age time.Duration) { *deadline = max(*deadline, age) }

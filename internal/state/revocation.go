@@ -1,0 +1,141 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+var errNoRevocationList = errors.New("no CRL exists until the root certificate is published")
+
+// A revocation record is one entry of the CRL. Its key sorts by the certificate's index.
+type revocation struct {
+	issuedCertificate
+	Time schema.Timestamp
+}
+
+func (r *revocation) Wire(c *wire.Codec) {
+	r.issuedCertificate.Wire(c)
+	r.Time.Wire(c)
+}
+
+// loadRevocationTarget returns an instance that exists and that scope covers. A revocation ignores
+// the instance's sequence number, or a host could escape it by sending requests.
+func (t *transaction) loadRevocationTarget(scope scope, name schema.InstanceName) (*instance, *schema.Refusal) {
+	target, found := loadInstance(t.records, name)
+	refusal := scope.checkPatterns(name.Service)
+	if refusal == nil && !found {
+		refusal = schema.Refuse(schema.NotFound, "instance %s does not exist", name)
+	}
+	return target, refusal
+}
+
+func (t *transaction) planRevokeCertificate(request *VerifiedRequest, scope scope, o *schema.RevokeCertificate) (effect, *schema.Refusal) {
+	target, refusal := t.loadRevocationTarget(scope, o.Name)
+	if refusal != nil {
+		return nil, refusal
+	}
+	certificates := t.listCertificates(target)
+	position := slices.IndexFunc(certificates, func(c issuedCertificate) bool { return c.Index == o.Index })
+	if position < 0 {
+		return nil, schema.Refuse(schema.NotFound, "entry %d is not an unexpired certificate of instance %s", o.Index, o.Name)
+	}
+	return func() {
+		if t.revokeCertificate(certificates[position]) { // a repeat must not undo a later registration
+			t.names.Delete(names.Key(o.Name))
+			t.advanceSequence(target, request.Sequence)
+			t.storeInstance(target)
+		}
+	}, nil
+}
+
+func (t *transaction) planRevokeInstance(scope scope, o *schema.RevokeInstance) (effect, *schema.Refusal) {
+	target, refusal := t.loadRevocationTarget(scope, o.Name)
+	return func() {
+		target.Revoked = true
+		t.revokeLease(target)
+	}, refusal
+}
+
+func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *schema.RevokeHost) (effect, *schema.Refusal) {
+	record, found := loadHost(t.records, o.Host)
+	if !found {
+		return nil, schema.Refuse(schema.NotFound, "host %q does not exist", o.Host)
+	}
+	return func() {
+		record.Revoked, record.RevocationSequence = true, request.Sequence
+		t.storeHost(record)
+		t.storePrincipal(record.Key, roleRetired, record.Name)
+		// The order does not matter: the releases commute, and the tries do not record it.
+		for key := range t.indexes.owned[o.Host] {
+			if target, _ := loadRecord[instance](t.records, key); target.Host == o.Host {
+				target.storedDeadline = target.getDeadline()
+				t.revokeLease(target)
+			}
+		}
+	}, cmp.Or(scope.checkPatterns(t.loadGrant(record.Group).Services...), checkSequence(request, record.RevocationSequence, "host", o.Host))
+}
+
+// revokeLease revokes the certificates of target and releases it.
+func (t *transaction) revokeLease(target *instance) {
+	for _, certificate := range t.listCertificates(target) {
+		t.revokeCertificate(certificate)
+	}
+	t.releaseInstance(target)
+}
+
+// revokeCertificate reports whether the certificate was not revoked before.
+func (t *transaction) revokeCertificate(certificate issuedCertificate) bool {
+	key := kindRevocation.orderedKey(certificate.Index)
+	if _, found := t.records.Get(key); found {
+		return false
+	}
+	t.storeRecord(key, &revocation{certificate, truncateToSecond(t.seal.Time)})
+	t.revocationsChanged = true
+	return true
+}
+
+// publishRevocationList appends a CRL entry if one is due. Revocation records change only in a
+// batch that does so, which is why the latest CRL can be derived from any later state.
+func (t *transaction) publishRevocationList() {
+	if t.cluster.Membership.Authority == nil || !t.isRevocationListDue() {
+		return
+	}
+	var expired []trie.Key
+	for key, value := range t.records.Scan(kindRevocation.prefix()) {
+		// Both clocks must agree, since wall time may have jumped ahead and may step back.
+		if record := decodeRecord[revocation](value); record.EndAge < t.seal.Age && record.NotAfter < t.makeIssuance().NotBefore {
+			expired = append(expired, key)
+		}
+	}
+	for _, key := range expired {
+		t.records.Delete(key)
+	}
+	list := &LoggedRevocationList{Index: t.getNextIndex(), Entry: schema.RevocationListEntry{Issuance: t.makeIssuance()}}
+	list.Entry.TBSHash = hashTBS(t.base.origin.profile.EncodeRevocationListTBS(list.Index, &list.Entry, listRevocations(t.records)))
+	t.editCluster().RevocationList = list
+	t.appendEntry(&list.Entry)
+}
+
+func (t *transaction) isRevocationListDue() bool {
+	if t.revocationsChanged || t.cluster.RevocationList == nil {
+		return true
+	}
+	last := &t.cluster.RevocationList.Entry
+	return t.seal.Time < last.NotBefore || t.seal.Time >= last.NotBefore+(last.NotAfter-last.NotBefore)/2
+}
+
+func listRevocations(records *trie.Editor) []pki.Revocation {
+	revocations := make([]pki.Revocation, 0, records.Count(kindRevocation.prefix()))
+	for _, value := range records.Scan(kindRevocation.prefix()) {
+		record := decodeRecord[revocation](value)
+		revocations = append(revocations, pki.Revocation{Index: record.Index, Time: record.Time})
+	}
+	return revocations
+}

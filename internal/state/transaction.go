@@ -1,0 +1,145 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// maxBatchTime is 9000-01-01T00:00:00Z. It keeps every derived time within the range of X.509.
+const maxBatchTime schema.Timestamp = 221845392000000
+
+// A transaction builds the state after one batch. It never modifies the View that it starts from.
+type transaction struct {
+	base *View
+	// indexes is nil in a dry run, which applies no effect.
+	indexes *indexes
+	// seal has the batch's epoch, slot, time and age from the start.
+	seal           schema.Seal
+	records, names *trie.Editor
+	cluster        *cluster
+	ceremony       *ceremony
+	entries        [][]byte
+
+	revocationsChanged bool
+	// grants caches decoded groups by name.
+	grants  map[string]*parsedGrant
+	scratch []byte
+}
+
+func newTransaction(base *View, indexes *indexes) *transaction {
+	return &transaction{
+		base: base, indexes: indexes, seal: base.seal,
+		records: base.records.Edit(), names: base.names.Edit(), cluster: base.cluster, ceremony: base.ceremony,
+	}
+}
+
+// beginSlot advances the slot, the wall time and the age.
+func (t *transaction) beginSlot(proposer schema.MemberID, proposed schema.Timestamp) {
+	t.seal.Epoch = t.cluster.Membership.Epoch
+	t.seal.Slot++
+	t.seal.Proposer = 0
+	if t.cluster.findMember(proposer) < 0 {
+		return
+	}
+	t.seal.Proposer = proposer
+	proposed = min(max(proposed, 0), maxBatchTime)
+	parameters := &t.cluster.Parameters
+	switch step := proposed - t.seal.Time; {
+	case step > 0:
+		t.seal.Time = proposed
+		t.seal.Age += toDuration(min(step, toMilliseconds(parameters.MaxAgeStep())))
+	case -step > 2*toMilliseconds(parameters.MaxClockSkew):
+		// Two accepted times differ by at most twice the skew, so the clocks were corrected.
+		t.seal.Time = proposed
+	}
+}
+
+// sealBatch appends the seal and returns the new state.
+func (t *transaction) sealBatch() *Result {
+	if t.cluster != t.base.cluster {
+		t.storeRecord(clusterKey, t.cluster)
+		t.seal.StateVersion = t.cluster.Parameters.StateVersion
+		t.seal.MembershipDigest = t.cluster.Membership.Digest(t.base.origin.hash)
+	}
+	if t.ceremony != t.base.ceremony {
+		t.storeRecord(ceremonyKey, t.ceremony)
+	}
+	view := &View{origin: t.base.origin, records: t.records.Commit(), names: t.names.Commit(), cluster: t.cluster, ceremony: t.ceremony}
+	t.seal.NameRoot, t.seal.StateRoot = view.names.Root(), view.records.Root()
+	t.appendEntry(&t.seal)
+	view.seal, view.logSize = t.seal, t.getNextIndex()
+	return &Result{FirstIndex: t.base.logSize, Entries: t.entries, View: view}
+}
+
+func (t *transaction) getNextIndex() int64 { return t.base.logSize + int64(len(t.entries)) }
+
+func (t *transaction) appendEntry(entry schema.Entry) {
+	t.entries = append(t.entries, schema.MarshalEntry(entry))
+}
+
+// editCluster returns the transaction's own copy of the cluster record.
+func (t *transaction) editCluster() *cluster {
+	if t.cluster == t.base.cluster {
+		t.cluster = decodeRecord[cluster](wire.Marshal(t.cluster))
+	}
+	return t.cluster
+}
+
+// editMembership returns the membership of the next epoch, which all edits in one batch share.
+func (t *transaction) editMembership() *schema.Membership {
+	membership := &t.editCluster().Membership
+	membership.Epoch = t.seal.Epoch + 1
+	return membership
+}
+
+// encodeValue returns the encoding of message without spare capacity, since a trie retains it.
+func (t *transaction) encodeValue(message wire.Message) []byte {
+	t.scratch = wire.Append(t.scratch[:0], message)
+	return bytes.Clone(t.scratch)
+}
+
+func (t *transaction) storeRecord(key trie.Key, record wire.Message) {
+	t.records.Set(key, t.encodeValue(record))
+}
+
+func (t *transaction) storePrincipal(key schema.PublicKey, role principalRole, name string) {
+	t.storeRecord(kindPrincipal.hashKey(key[:]), &principal{role, name})
+}
+
+// storeEndpoint leaves the name trie untouched if it already has endpoint.
+func (t *transaction) storeEndpoint(endpoint *schema.Endpoint) {
+	key := names.Key(endpoint.InstanceName)
+	t.scratch = wire.Append(t.scratch[:0], endpoint)
+	if current, _ := t.names.Get(key); !bytes.Equal(current, t.scratch) {
+		t.names.Set(key, bytes.Clone(t.scratch))
+	}
+}
+
+// makeIssuance returns the validity period of a certificate or CRL of this batch. It starts one
+// skew bound early, so that it is valid at once on every clock that could accept the batch.
+func (t *transaction) makeIssuance() schema.Issuance {
+	parameters := &t.cluster.Parameters
+	notBefore := truncateToSecond(t.seal.Time - toMilliseconds(parameters.MaxClockSkew))
+	return schema.Issuance{NotBefore: notBefore, NotAfter: truncateToSecond(notBefore + toMilliseconds(parameters.CertificateLifetime))}
+}
+
+// hashTBS hashes the result of a pki encoder, which cannot fail on the times and indexes of a batch.
+func hashTBS(tbs []byte, err error) schema.Hash {
+	if err != nil {
+		panic(fmt.Sprintf("state: encode a derived to-be-signed structure: %v", err))
+	}
+	return sha256.Sum256(tbs)
+}
+
+func truncateToSecond(t schema.Timestamp) schema.Timestamp { return max(0, t-t%1000) }
+
+func toMilliseconds(d time.Duration) schema.Timestamp { return schema.Timestamp(d.Milliseconds()) }
+
+func toDuration(t schema.Timestamp) time.Duration { return time.Duration(t) * time.Millisecond }

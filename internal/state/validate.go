@@ -1,0 +1,148 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+
+	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/schema"
+)
+
+// MaxTokenLifetime bounds the lifetime of a join token.
+const MaxTokenLifetime = 10 * 365 * 24 * time.Hour
+
+// validateOperation returns an error for an operation that is invalid in every state.
+func validateOperation(operation schema.Operation) error {
+	switch o := operation.(type) {
+	case *schema.Issue:
+		if o.Address == "" {
+			return o.Name.Validate()
+		}
+		return validateEndpoint(o.Name, o.Address)
+	case *schema.Register:
+		return validateEndpoint(o.Name, o.Address)
+	case *schema.Deregister:
+		return o.Name.Validate()
+	case *schema.Enroll:
+		return cmp.Or(schema.ValidateLabel("host name", o.Host), schema.ValidateLabel("datacenter", o.Datacenter))
+	case *schema.SetGroup:
+		return cmp.Or(schema.ValidateLabel("group name", o.Group), ValidateGrant(&o.Grant))
+	case *schema.CreateToken:
+		return validateToken(o)
+	case *schema.RevokeCertificate:
+		return o.Name.Validate()
+	case *schema.RevokeInstance:
+		return o.Name.Validate()
+	case *schema.SetOperator:
+		return cmp.Or(schema.ValidateLabel("operator name", o.Operator), validatePatterns(o.Services))
+	case *schema.SetAdmins:
+		return o.Admins.Validate()
+	case *schema.SetParameters:
+		return o.Parameters.Validate()
+	case *schema.ChangeMembership:
+		return validateNewMembers(o.Add)
+	case *schema.SetMemberAddress:
+		return schema.ValidateMemberAddress(o.Address)
+	default:
+		return nil // its names must match existing objects
+	}
+}
+
+// validateNewKey checks the key that an operation registers or certifies. It costs up to one
+// scalar multiplication, which is why it is apart from validateOperation.
+func validateNewKey(operation schema.Operation) error {
+	switch o := operation.(type) {
+	case *schema.Issue:
+		return pki.CheckPublicKeyInfo(o.PublicKeyInfo)
+	case *schema.Enroll:
+		return o.HostKey.Validate()
+	case *schema.RotateHostKey:
+		return o.NewKey.Validate()
+	case *schema.CreateToken:
+		return o.TokenKey.Validate()
+	case *schema.SetOperator:
+		if len(o.Services) > 0 {
+			return o.Key.Validate()
+		}
+	case *schema.RenewTransport:
+		return o.TransportKey.Validate()
+	case *schema.RotateSigningKey:
+		return o.NewKey.Validate()
+	}
+	return nil
+}
+
+func validateEndpoint(name schema.InstanceName, address string) error {
+	_, err := schema.ParseServiceAddress(address)
+	return cmp.Or(name.Validate(), err)
+}
+
+func validateToken(token *schema.CreateToken) error {
+	if token.Lifetime <= 0 || token.Lifetime > MaxTokenLifetime {
+		return fmt.Errorf("token lifetime is %v, expected more than 0 and at most %v", token.Lifetime, MaxTokenLifetime)
+	}
+	if token.MaxUses == 0 {
+		return errors.New("token allows 0 uses, expected at least 1")
+	}
+	return nil
+}
+
+func validateNewMembers(members []schema.Member) error {
+	for _, member := range members {
+		if member.ID != 0 {
+			return fmt.Errorf("new member %q has ID %d, expected 0", member.Name, member.ID)
+		}
+		if err := member.Validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ValidateGrant returns an error for a grant that SetGroup would refuse as malformed.
+func ValidateGrant(grant *schema.Grant) error {
+	if len(grant.Services) == 0 {
+		return errors.New("grant has no service pattern, expected at least 1")
+	}
+	if grant.MaxInstances == 0 || grant.OperationsPerMinute == 0 {
+		return fmt.Errorf("grant allows %d instances and %d operations per minute, expected at least 1 of each",
+			grant.MaxInstances, grant.OperationsPerMinute)
+	}
+	for _, network := range grant.Networks {
+		if prefix, err := netip.ParsePrefix(network); err != nil || prefix.Addr().Is4In6() {
+			return fmt.Errorf("network %q is not a CIDR prefix such as 10.0.0.0/8", network)
+		} else if prefix.Masked().String() != network {
+			return fmt.Errorf("network %q is not canonical, expected %q", network, prefix.Masked())
+		}
+	}
+	return validatePatterns(grant.Services)
+}
+
+func validatePatterns(patterns []string) error {
+	for _, pattern := range patterns {
+		example := pattern
+		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
+			example = prefix + "a"
+		}
+		if schema.ValidateLabel("service name", example) != nil {
+			return fmt.Errorf("service pattern %q is invalid, expected a DNS label or a prefix of one followed by *", pattern)
+		}
+	}
+	return nil
+}
+
+// coversPattern reports whether one of patterns matches every service that other matches. A
+// service name is the pattern that matches only itself.
+func coversPattern(patterns []string, other string) bool {
+	for _, pattern := range patterns {
+		prefix, isPrefix := strings.CutSuffix(pattern, "*")
+		if pattern == other || isPrefix && strings.HasPrefix(other, prefix) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,155 @@
+package state
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A View is the state after one seal. It is immutable and safe for concurrent use. Callers must
+// not modify anything that its methods return.
+type View struct {
+	origin         *origin
+	seal           schema.Seal
+	logSize        int64
+	records, names trie.Trie
+	// cluster and ceremony are the decoded records of those kinds.
+	cluster  *cluster
+	ceremony *ceremony
+}
+
+// Seal returns the last entry of the log.
+func (v *View) Seal() schema.Seal { return v.seal }
+
+// LogSize returns the number of entries, the seal included.
+func (v *View) LogSize() int64 { return v.logSize }
+
+// Profile returns the certificate profile of the genesis.
+func (v *View) Profile() *pki.Profile { return v.origin.profile }
+
+// Membership returns the membership in force after the batch.
+func (v *View) Membership() *schema.Membership { return &v.cluster.Membership }
+
+// EndsEpoch reports whether the batch was the last of its epoch.
+func (v *View) EndsEpoch() bool { return v.cluster.Membership.Epoch != v.seal.Epoch }
+
+// Parameters returns the parameters in force after the batch.
+func (v *View) Parameters() *schema.Parameters { return &v.cluster.Parameters }
+
+// Admins returns the admin keys in force after the batch.
+func (v *View) Admins() *schema.Admins { return &v.cluster.Admins }
+
+// Names returns the name trie.
+func (v *View) Names() trie.Trie { return v.names }
+
+// Check returns the refusal that request would get as the next entry at the seal's time and age.
+// It returns nil for a request that would be accepted or that FindRequest finds.
+func (v *View) Check(request *VerifiedRequest) *schema.Refusal {
+	_, outcome := newTransaction(v, nil).planRequest(request)
+	return outcome.Refusal
+}
+
+// FindRequest returns the index of the entry that has the ID of request. An entry is found at
+// least until the log's age passes the request's expiry.
+func (v *View) FindRequest(request *VerifiedRequest) (index int64, found bool) {
+	if request.Request == nil {
+		return 0, false
+	}
+	return findRequest(v.records, request, loadTargetInstance(v.records, request))
+}
+
+// MayReadNames reports whether key is that of a host, operator, admin, member or pending member.
+func (v *View) MayReadNames(key schema.PublicKey) bool {
+	return loadPrincipal(v.records, key).Role > roleRetired || v.cluster.findPendingMember(key) != nil
+}
+
+// FindHost returns the name of the enrolled host whose current key is key.
+func (v *View) FindHost(key schema.PublicKey) (name string, found bool) {
+	if record := loadPrincipal(v.records, key); record.Role == roleHost {
+		return record.Name, true
+	}
+	return "", false
+}
+
+// An InstanceStatus describes an instance that a host holds.
+type InstanceStatus struct {
+	Host string
+	// CertificateExpiry is the NotAfter of the latest certificate, or zero without one.
+	CertificateExpiry schema.Timestamp
+	// LeaseEnd is in log age.
+	LeaseEnd time.Duration
+}
+
+// FindInstance returns the status of an instance, if a host holds its lease.
+func (v *View) FindInstance(name schema.InstanceName) (status InstanceStatus, found bool) {
+	record, _ := loadRecord[instance](v.records, makeInstanceKey(name))
+	status = InstanceStatus{Host: record.Host, LeaseEnd: record.LeaseEnd}
+	if count := len(record.Certificates); count > 0 {
+		status.CertificateExpiry = record.Certificates[count-1].NotAfter
+	}
+	return status, record.Host != ""
+}
+
+// TransportCertificates returns a member's latest certificate and the one before it, as far as
+// they exist, expired or not.
+func (v *View) TransportCertificates(id schema.MemberID) []TransportCertificate {
+	if position := v.cluster.findMember(id); position >= 0 {
+		return v.cluster.Replicas[position].Certificates
+	}
+	return nil
+}
+
+// EncodeTransportTBS returns the TBSCertificate of one of the TransportCertificates of member.
+func (v *View) EncodeTransportTBS(member string, certificate *TransportCertificate) ([]byte, error) {
+	return v.origin.profile.EncodeCertificateTBS(certificate.Index, &schema.CertificateEntry{
+		Request:  schema.Request{Operation: &schema.RenewTransport{Member: member, TransportKey: certificate.Key}},
+		Issuance: certificate.Issuance,
+	})
+}
+
+// HasCertifiedQuorum reports whether a quorum of members have a logged certificate that is valid
+// at now. A batch without one refuses all but control operations.
+func (v *View) HasCertifiedQuorum(now schema.Timestamp) bool {
+	return v.cluster.countCertifiedMembers(now) >= v.cluster.Membership.Quorum()
+}
+
+// IsRotationDue reports whether the schedule or the admins ask a member to rotate its signing key.
+func (v *View) IsRotationDue(id schema.MemberID) bool {
+	position := v.cluster.findMember(id)
+	if position < 0 {
+		return false
+	}
+	replica := &v.cluster.Replicas[position]
+	return replica.RotationRequired || v.seal.Age-replica.KeyAge >= v.cluster.Parameters.KeyRotationInterval
+}
+
+// PendingMembers returns the members that a pending change would put in force, or nil.
+func (v *View) PendingMembers() []schema.Member {
+	if v.cluster.Pending.isEmpty() {
+		return nil
+	}
+	return v.cluster.Pending.applyTo(v.cluster.Membership.Members)
+}
+
+// UnpublishedRoot returns the root entry from when it is logged until PublishAuthority commits,
+// and otherwise nil. Profile().EncodeRootTBS gives the bytes to sign.
+func (v *View) UnpublishedRoot() *LoggedRoot {
+	if v.cluster.Membership.Authority != nil {
+		return nil
+	}
+	return v.cluster.Root
+}
+
+// RevocationList returns the latest CRL entry, or nil until the authority is published.
+func (v *View) RevocationList() *LoggedRevocationList { return v.cluster.RevocationList }
+
+// EncodeRevocationListTBS returns the TBSCertList of RevocationList, in time proportional to its length.
+func (v *View) EncodeRevocationListTBS() ([]byte, error) {
+	list := v.cluster.RevocationList
+	if list == nil {
+		return nil, errNoRevocationList
+	}
+	return v.origin.profile.EncodeRevocationListTBS(list.Index, &list.Entry, listRevocations(v.records.Edit()))
+}
