@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// acceptRetryInterval is the pause after a failed accept, as when the process is out of files.
+const acceptRetryInterval = 50 * time.Millisecond
+
+func (s *Server) acceptConnections() {
+	for {
+		conn, err := s.listener.Accept()
+		if s.ctx.Err() == nil && err == nil {
+			s.startHandshake(&socket{Conn: conn})
+			continue
+		}
+		if err == nil {
+			_ = conn.Close()
+		}
+		if s.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+			return
+		}
+		s.config.Logger.Warn("accept failed", "error", err)
+		time.Sleep(acceptRetryInterval)
+	}
+}
+
+// An inboundHandshake is an accepted connection that is not yet authenticated.
+type inboundHandshake struct {
+	server *Server
+	socket *socket
+	cancel context.CancelFunc
+	// release returns the admission slot that the connection holds.
+	release func()
+	// peer is nil for a client, whose key is in clientKey.
+	peer      *peerConn
+	clientKey schema.PublicKey
+}
+
+func (s *Server) startHandshake(socket *socket) {
+	ctx, cancel := context.WithTimeout(s.ctx, s.config.timeouts.clientHandshake)
+	h := &inboundHandshake{server: s, socket: socket, cancel: cancel, release: s.admission.unidentified.add(cancel)}
+	s.goroutines.Go(func() {
+		defer cancel()
+		if err := h.run(ctx); err != nil {
+			h.release()
+			socket.abort()
+			s.handshakesFailed.Add(1)
+			s.config.Logger.Debug("inbound handshake failed", "address", socket.RemoteAddr(), "error", err)
+		}
+	})
+}
+
+// run completes the handshake and starts the connection's goroutine. That is a new one, because
+// the handshake has grown this goroutine's stack.
+func (h *inboundHandshake) run(ctx context.Context) error {
+	s := h.server
+	conn := tls.Server(h.socket, &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, GetConfigForClient: h.selectConfig})
+	err := conn.HandshakeContext(ctx)
+	h.socket.runBeforeWrite()
+	if err != nil {
+		return err
+	}
+	if h.peer == nil {
+		return s.startClient(newConn(h.socket, conn, h.clientKey, protocol.MaxCallLength, protocol.MaxReplyLength))
+	}
+	h.release()
+	h.peer.tls = conn
+	if err := h.peer.register(s.ctx); err != nil {
+		return err
+	}
+	s.goroutines.Go(h.peer.serveInbound)
+	return nil
+}
+
+// selectConfig moves the connection to the admission class of its ALPN.
+func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	s := h.server
+	h.release()
+	isOffered := func(alpn string) bool { return slices.Contains(hello.SupportedProtos, alpn) }
+	switch {
+	case isOffered(alpnNormal), isOffered(alpnRecovery):
+		h.release = s.admission.peerHandshakes.add(h.cancel)
+		h.socket.setTimeout(s.config.timeouts.peerHandshake)
+		h.peer = &peerConn{server: s, socket: h.socket, inbound: true}
+		config, err := h.peer.createTLSConfig(!isOffered(alpnNormal))
+		if err != nil {
+			return nil, err
+		}
+		return config, s.admission.peerCPU.acquire(hello.Context(), h.socket)
+	case isOffered(alpnClient) && s.config.AcceptClient != nil:
+		if err := s.admission.addClient(); err != nil {
+			return nil, err
+		}
+		h.release = s.admission.removeClient
+		config := newTLSConfig(alpnClient, s.trust.Load().signingCertificate, func(leaf *x509.Certificate) (err error) {
+			if leaf != nil {
+				h.clientKey, err = getCertificateKey(leaf)
+			}
+			return err
+		})
+		return config, s.admission.clientCPU.acquire(hello.Context(), h.socket)
+	default:
+		return nil, fmt.Errorf("none of the %d offered ALPN protocols is served", len(hello.SupportedProtos))
+	}
+}
+
+// Handlers receive the events of one client connection, on its reader goroutine. Either may be nil.
+type Handlers struct {
+	// OnFrame receives a newly allocated payload. Blocking applies backpressure to the client.
+	OnFrame func(payload []byte)
+	// OnClose runs once, after the last OnFrame. The error is io.EOF if the client closed the
+	// connection between frames, and net.ErrClosed if the replica did.
+	OnClose func(err error)
+}
+
+func (s *Server) startClient(conn *Conn) error {
+	conn.budget, conn.frameTimeout = &s.budget, s.config.timeouts.clientFrame
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return net.ErrClosed
+	}
+	s.clients[conn] = struct{}{}
+	s.counters.ClientsOpened++
+	s.goroutines.Go(func() { s.serveClient(conn) })
+	return nil
+}
+
+func (s *Server) serveClient(conn *Conn) {
+	handlers := s.config.AcceptClient(conn)
+	payload, err := conn.receive()
+	for ; err == nil; payload, err = conn.receive() {
+		if handlers.OnFrame != nil {
+			handlers.OnFrame(payload)
+		}
+	}
+	if handlers.OnClose != nil {
+		handlers.OnClose(err)
+	}
+	conn.writer.Wait()
+	s.admission.removeClient()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.clients, conn)
+}

@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+const (
+	maxUnidentifiedConnections = 8192
+	maxPeerHandshakes          = 256
+	// reservedFileCount is the part of the file limit that clients may not use.
+	reservedFileCount = 1024
+)
+
+// admission bounds inbound connections. Peers and clients share nothing once the ClientHello has
+// arrived, so that no number of clients can delay a peer's handshake.
+type admission struct {
+	// unidentified holds the connections whose ClientHello has not arrived.
+	unidentified   waitingSet
+	peerHandshakes waitingSet
+	// clientCount includes the clients that are still in their handshake.
+	clientCount        atomic.Int64
+	maxClients         int64
+	peerCPU, clientCPU cpuLimiter
+}
+
+func newAdmission(maxClients int) *admission {
+	fileCount := maxClients + 8*maxUnidentifiedConnections
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && limit.Cur < uint64(fileCount) {
+		fileCount = max(int(limit.Cur)-reservedFileCount, int(limit.Cur)/2)
+	}
+	maxUnidentified := min(maxUnidentifiedConnections, fileCount/8)
+	cpuCount := max(1, runtime.GOMAXPROCS(0)/2)
+	return &admission{
+		unidentified:   waitingSet{maxCount: maxUnidentified},
+		peerHandshakes: waitingSet{maxCount: maxPeerHandshakes},
+		maxClients:     int64(min(maxClients, fileCount-maxUnidentified)),
+		peerCPU:        make(cpuLimiter, cpuCount),
+		clientCPU:      make(cpuLimiter, cpuCount),
+	}
+}
+
+func (a *admission) addClient() error {
+	if a.clientCount.Add(1) > a.maxClients {
+		a.removeClient()
+		return fmt.Errorf("replica has its maximum of %d client connections", a.maxClients)
+	}
+	return nil
+}
+
+func (a *admission) removeClient() { a.clientCount.Add(-1) }
+
+// A waitingSet holds unauthenticated connections. When full it evicts the oldest, because refusing
+// the newest would let idle connections lock everyone out.
+type waitingSet struct {
+	maxCount int
+	mutex    sync.Mutex
+	entries  list.List // of context.CancelFunc
+}
+
+// add registers a connection that evict ends. The returned function removes it, and is idempotent.
+func (w *waitingSet) add(evict context.CancelFunc) (remove func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.entries.Len() >= w.maxCount {
+		evictOldest, _ := w.entries.Remove(w.entries.Front()).(context.CancelFunc)
+		evictOldest()
+	}
+	entry := w.entries.PushBack(evict)
+	return func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.entries.Remove(entry)
+	}
+}
+
+// A cpuLimiter bounds the handshakes that compute at one time. Without it, thousands of runnable
+// handshakes would queue ahead of the replica's other goroutines.
+type cpuLimiter chan struct{}
+
+// acquire takes a slot until the next write to s. That write sends the server's handshake flight,
+// so a slot is never held while waiting for the network.
+func (l cpuLimiter) acquire(ctx context.Context, s *socket) error {
+	select {
+	case l <- struct{}{}:
+		s.beforeWrite = func() { <-l }
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("wait for a handshake slot: %w", ctx.Err())
+	}
+}

@@ -1,0 +1,227 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// maxClientQueueByteCount bounds one connection's send queue. The batch being written is extra.
+	maxClientQueueByteCount = 2 * protocol.MaxReplyLength
+	// A replica lets each client buffer freeClientByteCount bytes in a partial frame, in the send
+	// queue and in the batch being written. Any excess comes out of sharedClientByteCount.
+	freeClientByteCount   = 8 << 10
+	sharedClientByteCount = 512 << 20
+)
+
+var errBudgetExhausted = errors.New("the replica's buffer for all clients is full")
+
+// A byteBudget bounds the memory in the buffers of all clients. A nil budget has no bound.
+type byteBudget struct {
+	available atomic.Int64
+}
+
+// resize accounts for a buffer's change of size. It fails only if the buffer grows.
+func (b *byteBudget) resize(oldByteCount, newByteCount int) bool {
+	growth := int64(max(newByteCount, freeClientByteCount) - max(oldByteCount, freeClientByteCount))
+	if b != nil && growth != 0 && b.available.Add(-growth) < 0 && growth > 0 {
+		b.available.Add(growth)
+		return false
+	}
+	return true
+}
+
+// A Conn is either end of a client connection. Its methods are safe for concurrent use. It has a
+// writer goroutine only while frames are queued.
+type Conn struct {
+	socket                          *socket
+	tls                             *tls.Conn
+	peerKey                         schema.PublicKey
+	maxReceiveLength, maxSendLength int
+	frameTimeout                    time.Duration
+	// budget is nil at the client's end.
+	budget *byteBudget
+	writer sync.WaitGroup
+
+	mutex   sync.Mutex
+	queue   frameQueue
+	writing bool
+	err     error // why the connection is closed, or nil
+}
+
+func newConn(socket *socket, conn *tls.Conn, peerKey schema.PublicKey, maxReceiveLength, maxSendLength int) *Conn {
+	return &Conn{
+		socket: socket, tls: conn, peerKey: peerKey,
+		maxReceiveLength: maxReceiveLength, maxSendLength: maxSendLength, frameTimeout: defaultTimeouts.clientFrame,
+	}
+}
+
+// PeerKey returns the key that the other end proved to hold: a replica's signing key or a client's
+// host key. It is the zero key for an anonymous client.
+func (c *Conn) PeerKey() schema.PublicKey { return c.peerKey }
+
+// RemoteAddr returns the address of the other end.
+func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
+
+// Send queues a frame and never blocks. The payload is not copied, and must not be modified
+// afterwards. On ErrQueueFull a client may try again later, whereas a replica closes the
+// connection, so that the client never waits for a reply that was dropped.
+func (c *Conn) Send(payload []byte) error {
+	if err := checkFrameLength(uint64(len(payload)), c.maxSendLength); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		return c.err
+	}
+	previous := c.queue
+	if !c.queue.push(payload, maxClientQueueByteCount) || !c.budget.resize(previous.byteCount, c.queue.byteCount) {
+		c.queue = previous
+		if c.budget != nil {
+			c.abortLocked(ErrQueueFull)
+		}
+		return ErrQueueFull
+	}
+	if !c.writing {
+		c.writing = true
+		c.writer.Go(c.writeQueue)
+	}
+	return nil
+}
+
+// Close ends the connection without blocking. Frames that are already queued are still written.
+func (c *Conn) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.err = cmp.Or(c.err, net.ErrClosed)
+	if c.writing {
+		c.socket.setReadTimeout(-1) // interrupts the reader; the writer closes the socket
+	} else {
+		c.socket.abort()
+	}
+}
+
+func (c *Conn) abort(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.abortLocked(err)
+}
+
+func (c *Conn) abortLocked(err error) {
+	c.err = cmp.Or(c.err, err)
+	c.budget.resize(c.queue.takeAll().byteCount, 0)
+	c.socket.abort()
+}
+
+func (c *Conn) writeQueue() {
+	for {
+		batch := c.takeBatch()
+		if len(batch.payloads) == 0 {
+			return
+		}
+		c.socket.setWriteTimeout(c.frameTimeout)
+		err := writeFrames(c.tls, batch.payloads...)
+		c.budget.resize(batch.byteCount, 0)
+		if err != nil {
+			c.abort(fmt.Errorf("write to %v: %w", c.RemoteAddr(), err))
+		}
+	}
+}
+
+// takeBatch returns the queued frames. If there are none, the writer must exit.
+func (c *Conn) takeBatch() frameQueue {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.writing = len(c.queue.payloads) > 0
+	if !c.writing && c.err != nil {
+		c.socket.abort()
+	}
+	return c.queue.takeAll()
+}
+
+// receive returns the next frame. After an error the connection is closed.
+func (c *Conn) receive() ([]byte, error) {
+	payload, err := c.readFrame()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err == nil && err != nil {
+		c.abortLocked(err)
+	}
+	if c.err != nil {
+		return nil, c.err
+	}
+	return payload, nil
+}
+
+func (c *Conn) readFrame() ([]byte, error) {
+	length, err := readFrameLength(c.tls, c.maxReceiveLength)
+	if err != nil {
+		return nil, err
+	}
+	if length > freeClientByteCount {
+		if !c.budget.resize(0, length) {
+			return nil, errBudgetExhausted
+		}
+		defer c.budget.resize(length, 0)
+		timer := time.AfterFunc(c.frameTimeout, func() {
+			c.abort(fmt.Errorf("frame of %d bytes did not arrive within %v", length, c.frameTimeout))
+		})
+		defer timer.Stop()
+	}
+	return readFramePayload(c.tls, length)
+}
+
+// A ReplicaConn is a client's connection to a replica.
+type ReplicaConn struct {
+	*Conn
+}
+
+// Dial connects to the replica at address, as the holder of hostKey or, if that is nil,
+// anonymously. It accepts any replica key and reads no wall clock: the caller must check PeerKey
+// against its epoch chain. The context bounds only the dial and the handshake.
+func Dial(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*ReplicaConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeouts.clientHandshake)
+	defer cancel()
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	socket := &socket{Conn: tcp}
+	var replicaKey schema.PublicKey
+	config := newTLSConfig(alpnClient, nil, func(leaf *x509.Certificate) (err error) {
+		replicaKey, err = getCertificateKey(leaf)
+		return err
+	})
+	if hostKey != nil {
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return createSelfSignedCertificate(hostKey)
+		}
+	}
+	conn := tls.Client(socket, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		socket.abort()
+		if isRejection(err) {
+			return nil, fmt.Errorf("%s refused the handshake (it has too many clients or is not a replica): %w", address, err)
+		}
+		return nil, fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	return &ReplicaConn{newConn(socket, conn, replicaKey, protocol.MaxReplyLength, protocol.MaxCallLength)}, nil
+}
+
+// Receive blocks until the next frame and returns its newly allocated payload. Only one goroutine
+// may call it at a time. After an error the connection is closed; the error is net.ErrClosed after
+// Close, and io.EOF if the replica closed the connection between frames.
+func (c *ReplicaConn) Receive() ([]byte, error) { return c.receive() }

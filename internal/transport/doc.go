@@ -1,0 +1,16 @@
+// Package transport carries length-prefixed frames over TLS 1.3, between replicas and from clients
+// to replicas. A replica has one listener, on which the ALPN selects one of three protocols:
+//
+//   - The normal channel between peers, authenticated by transport certificates from the log.
+//   - The recovery channel between peers, authenticated by signing keys. It is used only while the
+//     normal channel is refused, and is replaced as soon as a normal handshake succeeds.
+//   - The client protocol, authenticated by the replica's signing key and an optional host key.
+//
+// Between peers, messages flow from the end that dialed: each replica keeps one outbound connection
+// per peer and lane, and only heartbeats flow back on it.
+//
+// Invariants: no session is resumed; no normal connection outlives either certificate; no peer
+// connection survives an Update that retires the peer's key; sending never blocks; every queue,
+// and the number of connections and handshakes, is bounded; and replacing a live connection neither
+// loses nor reorders a message.
+package transport
