@@ -2,6 +2,8 @@
 //
 // An inner node commits to the prefix that its keys share, to its leaf count and to its two
 // children, so a path from the root proves presence, absence and completeness under any prefix.
+// A Partial is a verified copy of the parts that a Selection names, and a delta moves it from one
+// version and Selection to another.
 //
 // Invariants: the root hash is a function of the contents alone, not of the order of updates. A
 // Trie never changes, shares its nodes with the versions derived from it, and is safe for
@@ -19,11 +21,12 @@ import (
 
 type nodeKind uint8
 
-// The kinds of leaves and inner nodes are the first byte of their hash input.
+// The first two kinds lead the hash input of a node. The others occur only in a Partial.
 const (
 	kindLeaf nodeKind = iota
 	kindInner
-	kindPruned // only its hash is known; occurs only in a Partial
+	kindPruned     // only its hash is known
+	kindIncomplete // an inner node with a pruned descendant
 )
 
 type node struct {
@@ -42,7 +45,7 @@ type node struct {
 // computeHash sets the hash of a leaf, or of an inner node whose children have theirs.
 func (n *node) computeHash() {
 	var buffer [256]byte
-	input := append(append(buffer[:0], byte(n.kind)), n.key[:]...)
+	input := append(append(buffer[:0], byte(min(n.kind, kindInner))), n.key[:]...)
 	if n.kind == kindLeaf {
 		input = append(input, n.value...)
 	} else {
@@ -67,7 +70,7 @@ func (n *node) getValue(key *Key) ([]byte, bool) {
 // If the search reaches a pruned node, it returns that node.
 func (n *node) findSubtree(prefix Prefix) *node {
 	for n != nil && n.kind != kindPruned {
-		if countCommonBits(&n.key, &prefix.key) < int(min(n.depth, prefix.length)) {
+		if !n.overlaps(&prefix) {
 			return nil
 		}
 		if n.depth >= prefix.length {
@@ -79,7 +82,7 @@ func (n *node) findSubtree(prefix Prefix) *node {
 }
 
 // visitLeaves yields the leaves below n in key order, skipping keys below start unless it is nil.
-// It returns false if yield does or if it reaches a pruned node.
+// It returns false if yield does.
 func (n *node) visitLeaves(start *Key, yield func(Key, []byte) bool) bool {
 	if n == nil {
 		return true
@@ -93,8 +96,33 @@ func (n *node) visitLeaves(start *Key, yield func(Key, []byte) bool) bool {
 	if n.kind == kindInner {
 		return n.children[0].visitLeaves(start, yield) && n.children[1].visitLeaves(start, yield)
 	}
-	return n.kind == kindLeaf && yield(n.key, n.value)
+	return yield(n.key, n.value)
 }
+
+// visitChanges yields the leaves below n that are not below old. It returns false if yield does.
+func (n *node) visitChanges(old *node, yield func(Key, []byte) bool) bool {
+	if n == nil {
+		return true
+	}
+	switch old = old.findSubtree(n.getPrefix()); {
+	case old.getHash() == n.hash:
+		return true
+	case n.kind == kindLeaf:
+		return yield(n.key, n.value)
+	default:
+		return n.children[0].visitChanges(old, yield) && n.children[1].visitChanges(old, yield)
+	}
+}
+
+func (n *node) getPrefix() Prefix { return Prefix{n.key, n.depth} }
+
+// overlaps reports whether the prefix of n contains prefix or is contained in it.
+func (n *node) overlaps(prefix *Prefix) bool {
+	return countCommonBits(&n.key, &prefix.key) >= int(min(n.depth, prefix.length))
+}
+
+// isComplete reports whether every leaf below n, which may be nil, is known.
+func (n *node) isComplete() bool { return n == nil || n.kind <= kindInner }
 
 func (n *node) getHash() schema.Hash {
 	if n == nil {
@@ -135,4 +163,10 @@ func (t Trie) All() iter.Seq2[Key, []byte] {
 // From yields the keys that are not less than start, and their values, in key order.
 func (t Trie) From(start Key) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) { t.root.visitLeaves(&start, yield) }
+}
+
+// ChangedSince yields the keys that old lacks or maps to another value, and their values in t, in
+// key order. It skips the subtrees that the two have in common.
+func (t Trie) ChangedSince(old Trie) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) { t.root.visitChanges(old.root, yield) }
 }

@@ -1,0 +1,76 @@
+package names
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A cached name is evicted once no lookup has used it for its idle timeout. Absent names go
+	// first, so a flood of unique misses does not displace the names in use.
+	presentIdleTimeout = 10 * time.Minute
+	absentIdleTimeout  = 30 * time.Second
+	// maxCachedEndpoints bounds the endpoints of unwatched names, at about 450 bytes each.
+	maxCachedEndpoints = 50_000
+)
+
+func (r *Record) getExpiry() time.Duration {
+	if len(r.Endpoints) == 0 {
+		return time.Duration(r.usedAt.Load()) + absentIdleTimeout
+	}
+	return time.Duration(r.usedAt.Load()) + presentIdleTimeout
+}
+
+// listMisses returns the distinct uncached queries of the watches and waiters, oldest first.
+func (r *Resolver) listMisses(v *view, maxCount int) (misses []Query) {
+	seen := map[Query]bool{}
+	addMiss := func(query Query) {
+		if query = query.normalize(); len(misses) < maxCount && v.records[query] == nil && !seen[query] {
+			misses, seen[query] = append(misses, query), true
+		}
+	}
+	for _, watch := range r.watches {
+		addMiss(watch.query)
+	}
+	for _, waiter := range r.waiters {
+		addMiss(waiter.query)
+	}
+	return misses
+}
+
+// chooseEvictions returns at most MaxChanges unwatched records: those that are idle, and then as
+// many as the limits require if addedCount names are added.
+func (r *Resolver) chooseEvictions(v *view, addedCount int, now time.Duration) []*Record {
+	needed := map[Query]bool{}
+	for _, watch := range r.watches {
+		needed[watch.query.normalize()] = true
+	}
+	type candidate struct {
+		record *Record
+		expiry time.Duration
+	}
+	candidates, endpointCount, anyIdle := make([]candidate, 0, len(v.subscribed)), 0, false
+	for _, record := range v.subscribed {
+		if !needed[record.query] {
+			candidates = append(candidates, candidate{record, record.getExpiry()})
+			endpointCount += len(record.Endpoints)
+			anyIdle = anyIdle || record.getExpiry() <= now
+		}
+	}
+	// One selector is reserved for the mirror.
+	excess := len(v.subscribed) + addedCount + 1 - MaxSelectors
+	if !anyIdle && excess <= 0 && endpointCount <= maxCachedEndpoints {
+		return nil
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.expiry, b.expiry) })
+	var evicted []*Record
+	for _, next := range candidates[:min(len(candidates), MaxChanges)] {
+		if next.expiry > now && len(evicted) >= excess && endpointCount <= maxCachedEndpoints {
+			break
+		}
+		evicted = append(evicted, next.record)
+		endpointCount -= len(next.record.Endpoints)
+	}
+	return evicted
+}

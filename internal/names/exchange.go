@@ -1,0 +1,258 @@
+package names
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+const (
+	// exchangeTimeout ends a sync that no member has answered.
+	exchangeTimeout = 3 * time.Second
+	// A sync is also sent to the next member after four times its usual latency, within these bounds.
+	minHedgeDelay = 150 * time.Millisecond
+	maxHedgeDelay = 600 * time.Millisecond
+	// A failed sync is repeated after one to three times retryDelay.
+	retryDelay = 100 * time.Millisecond
+	// Syncs start at least minSyncInterval apart, plus missInterval for each name added. That
+	// limits a flood of misses to 10,000 a second, in full batches.
+	minSyncInterval = 4 * time.Millisecond
+	missInterval    = 100 * time.Microsecond
+	// affinityTimeout is how long a resolver stays with a member that is not its first choice.
+	affinityTimeout = 5 * time.Minute
+)
+
+// A serverChoice is the member that answered the last sync, and whose session has the selection.
+type serverChoice struct {
+	member   schema.MemberID
+	chosenAt time.Duration
+	// latency is a moving average over the syncs with a nonce.
+	latency time.Duration
+}
+
+// An exchange is one sync, sent to one member after another until a reply verifies.
+type exchange struct {
+	transition
+	request SyncRequest
+	untried []schema.MemberID
+	// attemptCount counts the members tried, and failures holds the errors of those that failed.
+	attemptCount int
+	failures     []error
+}
+
+// scheduleExchange sets the timer for the next sync, if the resolver needs one.
+func (r *Resolver) scheduleExchange() {
+	if r.exchange != nil || r.closed {
+		return
+	}
+	current := r.view.Load()
+	if !r.config.Continuous && !r.config.Mirror && len(current.subscribed)+len(r.waiters)+len(r.watches) == 0 {
+		r.setRefreshError(nil) // no sync will clear it
+		return
+	}
+	startAt := max(r.refreshAt, r.nextSyncAt)
+	if startAt > r.nextSyncAt && len(r.listMisses(current, 1)) > 0 {
+		startAt = r.nextSyncAt
+	}
+	if r.timerSet && r.timerAt <= startAt {
+		return
+	}
+	r.timerSet, r.timerAt = true, startAt
+	r.config.Scheduler.After(startAt-r.config.Scheduler.Now(), func() {
+		if r.timerSet && r.timerAt == startAt && !r.closed {
+			r.timerSet = false
+			r.startExchange()
+		}
+	})
+}
+
+func (r *Resolver) startExchange() {
+	base, now := r.view.Load(), r.config.Scheduler.Now()
+	e := &exchange{transition: transition{base: base, startedAt: now, mirror: r.config.Mirror, selectionID: base.selectionID}}
+	if now >= r.refreshAt {
+		nonce := r.generateHash()
+		e.nonce = &nonce
+	}
+	e.request = SyncRequest{Nonce: e.nonce, HeldID: base.selectionID}
+	if base.head != nil {
+		e.request.Size, e.request.NameRoot = base.head.Size, base.head.Seal.NameRoot
+	} else if e.mirror {
+		e.request.Add = append(e.request.Add, trie.Selector{})
+	}
+	e.added = r.listMisses(base, MaxChanges-len(e.request.Add))
+	for _, query := range e.added {
+		e.request.Add = append(e.request.Add, query.getSelector())
+	}
+	e.evicted = map[*Record]bool{}
+	for _, record := range r.chooseEvictions(base, len(e.added), now) {
+		e.request.Remove, e.evicted[record] = append(e.request.Remove, record.selector), true
+	}
+	if len(e.request.Add)+len(e.request.Remove) > 0 {
+		e.selectionID = r.random.Uint64()
+	}
+	e.request.NextID, e.selection = e.selectionID, base.partial.Selection().Update(e.request.Add, e.request.Remove)
+
+	e.untried = slices.Clone(r.config.Cluster.RankMembers())
+	if index := slices.Index(e.untried, r.server.member); index > 0 {
+		if now-r.server.chosenAt < affinityTimeout {
+			e.untried = slices.Insert(slices.Delete(e.untried, index, index+1), 0, r.server.member)
+		} else {
+			r.server.chosenAt = now
+		}
+	}
+	r.exchange, r.nextSyncAt = e, now+minSyncInterval+missInterval*time.Duration(len(e.added))
+	r.config.Scheduler.After(exchangeTimeout, r.guardExchange(e, func(e *exchange) {
+		r.failExchange(e, fmt.Errorf("no valid reply from %d replicas within %v", e.attemptCount, exchangeTimeout))
+	}))
+	r.tryNextMember(e)
+}
+
+// guardExchange returns a timer callback that runs action if e is still in progress. It does not
+// retain e, whose view may be large.
+func (r *Resolver) guardExchange(e *exchange, action func(*exchange)) func() {
+	startedAt := e.startedAt
+	return func() {
+		if r.exchange != nil && r.exchange.startedAt == startedAt {
+			action(r.exchange)
+		}
+	}
+}
+
+func (r *Resolver) tryNextMember(e *exchange) {
+	if len(e.untried) == 0 {
+		if len(e.failures) == e.attemptCount {
+			r.failExchange(e, fmt.Errorf("all %d replicas failed", e.attemptCount))
+		}
+		return
+	}
+	member := e.untried[0]
+	e.untried = e.untried[1:]
+	e.attemptCount++
+	attemptCount := e.attemptCount
+	r.config.Scheduler.After(r.getHedgeDelay(e), r.guardExchange(e, func(e *exchange) {
+		if e.attemptCount == attemptCount {
+			r.tryNextMember(e)
+		}
+	}))
+	r.sendRequest(e, member, member != r.server.member)
+}
+
+// getHedgeDelay passes over two silent members quickly. It then waits longer, because more than
+// two suggest overload, which hedges would add to.
+func (r *Resolver) getHedgeDelay(e *exchange) time.Duration {
+	if e.attemptCount > r.config.Cluster.Chain().Latest().MaxFaulty() || e.mirror && e.base.head == nil {
+		return maxHedgeDelay
+	}
+	return min(max(4*r.server.latency, minHedgeDelay), maxHedgeDelay)
+}
+
+func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelection bool) {
+	request, sentAt := e.request, r.config.Scheduler.Now()
+	if withSelection {
+		held := e.base.partial.Selection()
+		request.Held = &HeldSelection{held.Sample(), held.Selectors()}
+	}
+	r.config.Cluster.Sync(member, wire.Marshal(&request), func(payload []byte, err error) {
+		refusal, refused := errors.AsType[*schema.Refusal](err)
+		switch {
+		case r.exchange != e:
+		case refused && refusal.Code == schema.NotFound && !withSelection:
+			r.sendRequest(e, member, true)
+		case err != nil:
+			r.failAttempt(e, member, err)
+		default:
+			r.handleReply(e, receivedReply{member: member, payload: payload, latency: r.config.Scheduler.Now() - sentAt})
+		}
+	})
+}
+
+type receivedReply struct {
+	member  schema.MemberID
+	payload []byte
+	latency time.Duration
+	// extendedChain is set once the member has been asked for the epochs that its reply needs.
+	extendedChain bool
+}
+
+func (r *Resolver) handleReply(e *exchange, reply receivedReply) {
+	chain := r.config.Cluster.Chain()
+	var verified *update
+	var err error
+	r.config.Scheduler.Go(sched.Urgent, func() { verified, err = e.verifyReply(chain, reply.payload) }, func() {
+		switch {
+		case r.exchange != e:
+		case errors.Is(err, verify.ErrUnknownEpoch) && !reply.extendedChain:
+			reply.extendedChain = true
+			r.config.Cluster.ExtendChain(reply.member, func(err error) {
+				if r.exchange == e && err != nil {
+					r.failAttempt(e, reply.member, fmt.Errorf("extend the epoch chain: %w", err))
+				} else if r.exchange == e {
+					r.handleReply(e, reply)
+				}
+			})
+		case err != nil:
+			r.failAttempt(e, reply.member, fmt.Errorf("invalid reply: %w", err))
+		default:
+			r.completeExchange(e, reply, verified)
+		}
+	})
+}
+
+func (r *Resolver) failAttempt(e *exchange, id schema.MemberID, err error) {
+	if member := r.config.Cluster.Chain().Latest().ByID(id); member != nil {
+		err = fmt.Errorf("%s: %w", member.Name, err)
+	}
+	e.failures = append(e.failures, err)
+	r.tryNextMember(e)
+}
+
+func (r *Resolver) completeExchange(e *exchange, reply receivedReply, verified *update) {
+	now := r.config.Scheduler.Now()
+	if reply.member != r.server.member {
+		r.server.member, r.server.chosenAt = reply.member, now
+	}
+	r.publishView(verified)
+	if e.nonce != nil {
+		r.refreshAt = e.startedAt + RefreshInterval
+		r.server.latency += (reply.latency - r.server.latency) / 8
+		r.config.Scheduler.After(verified.view.deadline-now, r.notifyWatches)
+	}
+	r.finishExchange(nil)
+}
+
+func (r *Resolver) failExchange(e *exchange, summary error) {
+	err := fmt.Errorf("%w: %w", ErrNotFresh, summary)
+	if len(e.failures) > 0 {
+		err = fmt.Errorf("%w; %w", err, chooseCause(e.failures))
+	}
+	retryAt := r.config.Scheduler.Now() + retryDelay + time.Duration(r.random.Uint64()%uint64(2*retryDelay))
+	if e.nonce == nil {
+		r.nextSyncAt = retryAt
+		r.finishExchange(err)
+		return
+	}
+	// Until retryAt, syncs without a nonce serve the stale reads and the time left on the deadline.
+	r.refreshAt = retryAt
+	r.setRefreshError(err)
+	r.finishExchange(nil)
+}
+
+// chooseCause prefers a refusal, which says more than a connection error.
+func chooseCause(failures []error) error {
+	index := slices.IndexFunc(failures, func(err error) bool { return errors.As(err, new(*schema.Refusal)) })
+	return failures[max(index, 0)]
+}
+
+func (r *Resolver) finishExchange(syncError error) {
+	r.answerWaiters(syncError)
+	r.notifyWatches()
+	r.exchange = nil
+	r.scheduleExchange()
+}

@@ -1,0 +1,161 @@
+package names
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/schema"
+)
+
+// Errors of a lookup. Test for them with errors.Is.
+var (
+	// ErrNotFresh reports that no quorum has confirmed the resolver's head within MaxStaleness.
+	ErrNotFresh = errors.New("no fresh quorum-signed name data")
+	// ErrNotCached reports that Lookup cannot answer before a sync. Call Resolve.
+	ErrNotCached = errors.New("name is not cached")
+	// ErrOverloaded reports that too many lookups or watches are waiting for a sync.
+	ErrOverloaded = errors.New("too many uncached names")
+	// ErrInvalidName reports a name that cannot be registered.
+	ErrInvalidName = errors.New("invalid name")
+	// ErrClosed reports a Resolver that has been closed.
+	ErrClosed = errors.New("resolver is closed")
+)
+
+// A Query names a set of endpoints.
+type Query struct {
+	// Service is a service name, or a member name followed by schema.ReplicaSuffix.
+	Service string
+	// Instance, if not empty, selects that one instance.
+	Instance string
+	// All selects every endpoint. Otherwise a service with more than SampleSize endpoints gives a
+	// proven random subset, so that its churn costs each resolver little.
+	All bool
+	// AllowStale accepts signed data whose freshness no quorum has confirmed.
+	AllowStale bool
+}
+
+// normalize returns the key under which the query's Record is cached.
+func (q Query) normalize() Query {
+	return Query{Service: q.Service, Instance: q.Instance, All: q.All && q.Instance == ""}
+}
+
+// Validate returns an error that wraps ErrInvalidName unless the name could be registered.
+func (q Query) Validate() error {
+	err := schema.ValidateLabel("service name", strings.TrimSuffix(q.Service, schema.ReplicaSuffix))
+	if err == nil && q.Instance != "" {
+		err = schema.ValidateLabel("instance ID", q.Instance)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidName, err)
+	}
+	return nil
+}
+
+// instanceSelectorBits shortens the selector of an instance, so that a full selection fits in a
+// request. A Record is filtered by name, so a collision costs only bytes.
+const instanceSelectorBits = serviceBits + 64
+
+func (q Query) getSelector() trie.Selector {
+	if q.Instance != "" {
+		key := Key(schema.InstanceName{Service: q.Service, Instance: q.Instance})
+		return trie.Selector{Prefix: trie.NewPrefix(key, instanceSelectorBits)}
+	}
+	return trie.Selector{Prefix: ServicePrefix(q.Service), Sampled: !q.All}
+}
+
+// A Record is the proven result of a Query. It is shared and must not be modified. A cached Record
+// keeps its identity until its contents change.
+type Record struct {
+	// Endpoints is in key order. It is empty if the name is proven absent.
+	Endpoints []schema.Endpoint
+	// Complete is false if Endpoints is a subset of a large service.
+	Complete bool
+
+	query    Query
+	selector trie.Selector
+	digest   schema.Hash // of the subtree that holds Endpoints
+	// current is set while the latest view caches the Record.
+	current atomic.Bool
+	usedAt  atomic.Int64
+}
+
+// absentRecord answers for every name whose absence the view proves without caching it.
+var absentRecord = &Record{Complete: true}
+
+// markUsed writes at most once a second, so that readers on many cores share the cache line.
+func (r *Record) markUsed(now time.Duration) {
+	if now-time.Duration(r.usedAt.Load()) > time.Second {
+		r.usedAt.Store(int64(now))
+	}
+}
+
+// An Answer is a Record with the evidence for it.
+type Answer struct {
+	*Record
+	// Head is the committed head under which the Record is proven.
+	Head *schema.Head
+	// TTL is how much longer the answer may be used. It is 0 if Stale is set.
+	TTL time.Duration
+	// Stale is set only for a query with AllowStale.
+	Stale bool
+}
+
+// Lookup answers from memory. It is lock-free, may be called from any goroutine, and does not
+// allocate for a cached name. It returns ErrNotCached if a sync could give an answer, and
+// ErrNotFresh if the deadline has passed and the last attempt to extend it has failed.
+func (r *Resolver) Lookup(query Query) (Answer, error) {
+	view, now := r.view.Load(), r.config.Scheduler.Now()
+	record := view.records[query.normalize()]
+	if record != nil {
+		record.markUsed(now)
+	} else if err := query.Validate(); err != nil {
+		return Answer{}, err
+	}
+	ttl := view.getTTL(now)
+	if ttl == 0 && !query.AllowStale {
+		if view.refreshError != nil {
+			return Answer{}, view.refreshError
+		}
+		return Answer{}, ErrNotCached
+	}
+	if record == nil {
+		if record = view.deriveRecord(query.normalize()); record == nil {
+			return Answer{}, ErrNotCached
+		}
+	}
+	return Answer{Record: record, Head: view.head, TTL: ttl, Stale: ttl == 0}, nil
+}
+
+// Revalidate returns the TTL that a Lookup would now give for record, or 0 if it would not return
+// record as fresh. It lets a caller reuse what it has derived from a Record. Like Lookup, it may be
+// called from any goroutine.
+func (r *Resolver) Revalidate(record *Record) time.Duration {
+	// The view is read first: publishView clears the flag before it stores a later deadline.
+	view, now := r.view.Load(), r.config.Scheduler.Now()
+	if !record.current.Load() {
+		return 0
+	}
+	record.markUsed(now)
+	return view.getTTL(now)
+}
+
+// ResolverStatus describes a Resolver at one moment.
+type ResolverStatus struct {
+	// Head is nil before the first sync.
+	Head *schema.Head
+	// TTL is the time until lookups are refused, or 0 if they are.
+	TTL time.Duration
+	// Err is the cause if the last attempt to confirm freshness has failed.
+	Err         error
+	CachedNames int
+}
+
+// Status may be called from any goroutine.
+func (r *Resolver) Status() ResolverStatus {
+	view := r.view.Load()
+	return ResolverStatus{view.head, view.getTTL(r.config.Scheduler.Now()), view.refreshError, len(view.records)}
+}

@@ -1,0 +1,97 @@
+package names
+
+import (
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// Limits on one sync. Together they keep a SyncRequest within protocol.MaxCallLength.
+const (
+	// MaxSelectors bounds the selectors that one resolver holds.
+	MaxSelectors = 4096
+	// MaxChanges bounds the selectors that one sync adds, and those that it removes.
+	MaxChanges = 256
+	// MaxDeltaLength leaves room in a reply for the head and the proofs.
+	MaxDeltaLength = protocol.MaxReplyLength - 64<<10
+)
+
+// A SyncRequest is the payload of a protocol.Sync. It describes what the resolver holds and what
+// it needs, and its reply is valid whichever replica computes it.
+type SyncRequest struct {
+	// Nonce asks for a freshness proof. A request without one is served without a quorum.
+	Nonce *schema.Hash
+	// Size and NameRoot are those of the resolver's head, or zero.
+	Size     int64
+	NameRoot schema.Hash
+	// HeldID names the selection that the resolver holds. Held spells it out, and may be nil if
+	// the session has seen it. A session that has not refuses with schema.NotFound.
+	HeldID uint64
+	Held   *HeldSelection
+	// NextID names the selection that results from Add and Remove.
+	NextID      uint64
+	Add, Remove []trie.Selector
+}
+
+// Wire implements the canonical encoding.
+func (r *SyncRequest) Wire(c *wire.Codec) {
+	c.Version(schema.FormatVersion)
+	wire.Optional(c, &r.Nonce)
+	wire.Int64(c, &r.Size)
+	r.NameRoot.Wire(c)
+	wire.Uint64(c, &r.HeldID)
+	wire.Optional(c, &r.Held)
+	wire.Uint64(c, &r.NextID)
+	wire.List(c, &r.Add, MaxChanges)
+	wire.List(c, &r.Remove, MaxChanges)
+}
+
+// A HeldSelection is a trie.Selection in transit.
+type HeldSelection struct {
+	Sample    trie.Sample
+	Selectors []trie.Selector
+}
+
+// Wire implements the canonical encoding.
+func (h *HeldSelection) Wire(c *wire.Codec) {
+	h.Sample.Wire(c)
+	wire.List(c, &h.Selectors, MaxSelectors)
+}
+
+// A SyncReply is the payload of a protocol.SyncReply.
+type SyncReply struct {
+	// Head is nil if it is the resolver's own.
+	Head *schema.Head
+	// Consistency proves that the resolver's head is a prefix of Head.
+	Consistency schema.Proof
+	// Freshness is present if the request had a nonce.
+	Freshness *verify.FreshnessProof
+	// Delta is the input of trie.CheckDelta for the head's name root.
+	Delta []byte
+}
+
+// Wire implements the canonical encoding.
+func (r *SyncReply) Wire(c *wire.Codec) {
+	c.Version(schema.FormatVersion)
+	wire.Optional(c, &r.Head)
+	r.Consistency.Wire(c)
+	wire.Optional(c, &r.Freshness)
+	c.Bytes(&r.Delta, MaxDeltaLength)
+}
+
+// A PeerMessage passes between replicas. Without an Attestation it asks for one.
+type PeerMessage struct {
+	NonceRoot   tlog.Hash
+	Attestation *verify.Attestation
+}
+
+// Wire implements the canonical encoding.
+func (m *PeerMessage) Wire(c *wire.Codec) {
+	c.Version(schema.FormatVersion)
+	c.Fixed(m.NonceRoot[:])
+	wire.Optional(c, &m.Attestation)
+}

@@ -1,0 +1,179 @@
+package names
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+const (
+	// MaxStaleness bounds how far a fresh answer is behind the latest committed change.
+	MaxStaleness = 5 * time.Second
+	// SampleSize bounds the endpoints of an answer without Query.All. A larger service gives a
+	// subtree of about 32.
+	SampleSize = 48
+	// RefreshInterval is the time between nonces. It leaves 200 ms of a second for a change to
+	// commit and for the sync that carries it.
+	RefreshInterval = 800 * time.Millisecond
+
+	// driftMargin covers the local clock's rate error and the delivery of an answer.
+	driftMargin = 100 * time.Millisecond
+	// maxWaiters bounds the lookups that await a sync, and waiterTimeout their wait.
+	maxWaiters    = 4096
+	waiterTimeout = 2*exchangeTimeout + time.Second
+	// maxWatches leaves half of the selectors for lookups.
+	maxWatches = MaxSelectors / 2
+)
+
+// A Cluster is a Resolver's access to the replicas. The Resolver calls it on the loop. Each
+// callback must run on the loop, at most once, and not before the method has returned.
+type Cluster interface {
+	// Chain returns the latest verified epoch chain.
+	Chain() *verify.Chain
+	// ExtendChain asks member for the epochs after Chain's, and calls done once Chain has them.
+	ExtendChain(member schema.MemberID, done func(error))
+	// RankMembers returns the members of the latest epoch, most preferred first. The order should
+	// be stable for one client and differ between clients, since it balances the replicas' load.
+	RankMembers() []schema.MemberID
+	// Sync sends a protocol.Sync to member. The error of a refused call wraps its *schema.Refusal.
+	Sync(member schema.MemberID, payload []byte, reply func(payload []byte, err error))
+}
+
+// A ResolverConfig configures a Resolver. Scheduler, Cluster and Random are required.
+type ResolverConfig struct {
+	Scheduler sched.Scheduler
+	Cluster   Cluster
+	// Random seeds the nonces, which must be unpredictable. It is read once.
+	Random io.Reader
+	// Continuous keeps the head fresh while no name is cached. Otherwise such a Resolver is silent.
+	Continuous bool
+	// Mirror holds the whole trie, so that no lookup of a service waits for a sync. It is off
+	// because every change in the fleet then costs this resolver bandwidth and memory; turn it on
+	// for a host that looks up more than MaxSelectors names. See journal/names-partial-trie.md.
+	Mirror bool
+}
+
+// A Resolver is the client's side of the name service. Lookup, Revalidate and Status may be called
+// from any goroutine, and all other methods on the loop.
+type Resolver struct {
+	config ResolverConfig
+	view   atomic.Pointer[view]
+	random *rand.ChaCha8
+
+	waiters []waiter
+	watches []*watch
+	closed  bool
+
+	// exchange is the sync in progress, if any. There is one at a time.
+	exchange *exchange
+	// timerAt is the time of the earliest pending call of startExchange.
+	timerAt    time.Duration
+	timerSet   bool
+	refreshAt  time.Duration
+	nextSyncAt time.Duration
+	server     serverChoice
+}
+
+// A waiter is a Resolve call that awaits a sync.
+type waiter struct {
+	query    Query
+	deadline time.Duration
+	done     func(Answer, error)
+}
+
+// NewResolver returns a Resolver with an empty cache. Call it on the loop, or before the loop runs.
+func NewResolver(config ResolverConfig) (*Resolver, error) {
+	var seed [32]byte
+	if _, err := io.ReadFull(config.Random, seed[:]); err != nil {
+		return nil, fmt.Errorf("read the resolver's seed: %w", err)
+	}
+	r := &Resolver{config: config, random: rand.NewChaCha8(seed)}
+	sample := trie.Sample{Path: r.generateHash(), MaxLeaves: SampleSize}
+	r.view.Store(&view{partial: trie.NewPartial(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}})
+	r.scheduleExchange()
+	return r, nil
+}
+
+func (r *Resolver) generateHash() (hash schema.Hash) {
+	for word := range slices.Chunk(hash[:], 8) {
+		binary.BigEndian.PutUint64(word, r.random.Uint64())
+	}
+	return hash
+}
+
+// Resolve calls done once with the answer to query: before it returns if Lookup has one, and
+// otherwise after the syncs that it takes. The name then stays cached until it is idle.
+func (r *Resolver) Resolve(query Query, done func(Answer, error)) {
+	switch answer, err := r.Lookup(query); {
+	case err == nil || errors.Is(err, ErrInvalidName):
+		done(answer, err)
+	case r.closed:
+		done(Answer{}, ErrClosed)
+	case len(r.waiters) >= maxWaiters:
+		done(Answer{}, ErrOverloaded)
+	default:
+		r.waiters = append(r.waiters, waiter{query, r.config.Scheduler.Now() + waiterTimeout, done})
+		r.scheduleExchange()
+	}
+}
+
+// Close stops syncing and ends every pending Resolve and watch with ErrClosed.
+func (r *Resolver) Close() {
+	waiters, watches := r.waiters, r.watches
+	r.closed, r.exchange, r.waiters, r.watches = true, nil, nil, nil
+	for _, waiter := range waiters {
+		waiter.done(Answer{}, ErrClosed)
+	}
+	for _, watch := range watches {
+		watch.callback(Answer{}, ErrClosed)
+	}
+}
+
+// publishView makes an update visible. Revalidate depends on the order of these steps.
+func (r *Resolver) publishView(u *update) {
+	for _, record := range u.retired {
+		record.current.Store(false)
+	}
+	r.view.Store(u.view)
+	for _, record := range u.created {
+		record.current.Store(u.view.records[record.query] == record)
+	}
+}
+
+// setRefreshError publishes the current view with another refreshError.
+func (r *Resolver) setRefreshError(err error) {
+	next := *r.view.Load()
+	next.refreshError = err
+	r.view.Store(&next)
+}
+
+// answerWaiters ends the Resolve calls that the last sync has decided. syncError is not nil if it
+// had no nonce and failed, in which case no replica serves this resolver.
+func (r *Resolver) answerWaiters(syncError error) {
+	waiters, now := r.waiters, r.config.Scheduler.Now()
+	r.waiters = nil
+	for _, waiter := range waiters {
+		switch answer, err := r.Lookup(waiter.query); {
+		case !errors.Is(err, ErrNotCached):
+			waiter.done(answer, err)
+		case r.closed:
+			waiter.done(Answer{}, ErrClosed)
+		case syncError != nil:
+			waiter.done(Answer{}, syncError)
+		case now > waiter.deadline:
+			waiter.done(Answer{}, ErrOverloaded)
+		default:
+			r.waiters = append(r.waiters, waiter)
+		}
+	}
+}

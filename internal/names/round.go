@@ -1,0 +1,252 @@
+package names
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+const (
+	// roundInterval is the least time between two rounds of one replica, which bounds the
+	// signatures that freshness costs at any number of resolvers.
+	roundInterval = 20 * time.Millisecond
+	// roundRetryInterval is the time after which the nonces of an open round also join the next
+	// one, in case a message was lost.
+	roundRetryInterval = 200 * time.Millisecond
+	// quorumTimeout is the time after which a sync that no round has covered is refused.
+	quorumTimeout = time.Second
+	// A peer gets attestations at twice the honest rate, with a burst for a delayed connection.
+	attestationCost  = roundInterval / 2
+	attestationBurst = quorumTimeout / 2
+)
+
+// roundState is the part of a Server that obtains and gives attestations.
+type roundState struct {
+	// waiting holds the syncs for the next round, whose timer is set if waiting is not empty.
+	waiting     []*pendingSync
+	nextStartAt time.Duration
+	open        []*round
+	peerLimits  map[schema.MemberID]*rateLimit
+}
+
+// A round has the members attest to one tree of nonces.
+type round struct {
+	// syncs[i] has the nonce at index i.
+	syncs     []*pendingSync
+	nonces    nonceTree
+	responses map[schema.MemberID]*response
+}
+
+// A response is a member's first attestation in a round. Its signature is checked only when it
+// would complete a quorum, and again only if the member's key changes.
+type response struct {
+	verify.Attestation
+	checkedKey schema.PublicKey
+	valid      bool
+}
+
+// Receive handles a payload that the Server of an authenticated peer passed to Send. It returns an
+// error if the payload is malformed.
+func (s *Server) Receive(from schema.MemberID, payload []byte) error {
+	var message PeerMessage
+	if err := wire.Unmarshal(payload, &message); err != nil {
+		return err
+	}
+	if message.Attestation == nil {
+		s.answerPeer(from, message.NonceRoot)
+		return nil
+	}
+	if message.Attestation.Member != from {
+		return fmt.Errorf("attestation names member %d, expected its sender %d", message.Attestation.Member, from)
+	}
+	for _, open := range s.rounds.open {
+		if open.nonces.getRoot() == message.NonceRoot && open.responses[from] == nil {
+			open.responses[from] = &response{Attestation: *message.Attestation}
+			s.completeRounds()
+			break
+		}
+	}
+	return nil
+}
+
+func (s *Server) answerPeer(peer schema.MemberID, nonceRoot tlog.Hash) {
+	limit, now := s.rounds.peerLimits[peer], s.config.Scheduler.Now()
+	if limit == nil {
+		limit = new(rateLimit)
+		s.rounds.peerLimits[peer] = limit
+	}
+	if limit.getDebt(now) > attestationBurst {
+		return
+	}
+	limit.addCost(now, attestationCost)
+	if own := s.signAttestation(nonceRoot); own != nil {
+		s.config.Send(peer, wire.Marshal(&PeerMessage{nonceRoot, &own.Attestation}))
+	}
+}
+
+// signAttestation returns nil if the replica cannot attest.
+func (s *Server) signAttestation(nonceRoot tlog.Hash) *response {
+	size, key := s.config.Attest()
+	if key == nil {
+		return nil
+	}
+	signature := schema.Sign(key, verify.AttestationMessage(s.config.Genesis, nonceRoot, size))
+	return &response{verify.Attestation{Member: s.config.Self(), Size: size, Signature: signature}, schema.PublicKeyOf(key), true}
+}
+
+func (s *Server) awaitRound(pending *pendingSync) {
+	if s.rounds.waiting = append(s.rounds.waiting, pending); len(s.rounds.waiting) == 1 {
+		s.config.Scheduler.After(s.rounds.nextStartAt-s.config.Scheduler.Now(), s.startRound)
+	}
+}
+
+func (s *Server) startRound() {
+	syncs := slices.DeleteFunc(s.rounds.waiting, func(pending *pendingSync) bool { return pending.settled })
+	if s.rounds.waiting = nil; len(syncs) == 0 {
+		return
+	}
+	s.stats.Rounds++
+	s.rounds.nextStartAt = s.config.Scheduler.Now() + roundInterval
+	leaves := make([]tlog.Hash, 0, len(syncs)+1)
+	for _, pending := range syncs {
+		leaves = append(leaves, tlog.RecordHash(pending.nonce[:]))
+	}
+	// The round's number gives a retry of the same nonces another root.
+	leaves = append(leaves, tlog.RecordHash(binary.BigEndian.AppendUint64(nil, s.stats.Rounds)))
+	started := &round{syncs: syncs, nonces: buildNonceTree(leaves), responses: map[schema.MemberID]*response{}}
+	s.rounds.open = append(s.rounds.open, started)
+
+	request := wire.Marshal(&PeerMessage{NonceRoot: started.nonces.getRoot()})
+	for _, member := range s.config.Membership().Members {
+		if member.ID != s.config.Self() {
+			s.config.Send(member.ID, request)
+		}
+	}
+	if own := s.signAttestation(started.nonces.getRoot()); own != nil {
+		started.responses[own.Member] = own
+	}
+	s.config.Scheduler.After(roundRetryInterval, func() { s.retryRound(started) })
+}
+
+// retryRound moves the syncs of a stalled round to the next, or refuses them at their deadline.
+// The round stays open meanwhile, since its attestations may only be slow.
+func (s *Server) retryRound(stalled *round) {
+	if !slices.Contains(s.rounds.open, stalled) {
+		return
+	}
+	membership := s.config.Membership()
+	for _, member := range membership.Members {
+		if response := stalled.responses[member.ID]; response != nil && response.Size > s.head.Size && member.ID != s.config.Self() {
+			s.config.OnPeerAhead(member.ID, response.Size)
+		}
+	}
+	refusal := schema.Refuse(schema.Unavailable, "no quorum: %d members attested the head of size %d within %v, expected %d",
+		len(s.listCovered(stalled, membership)), s.head.Size, quorumTimeout, membership.Quorum())
+	now := s.config.Scheduler.Now()
+	for _, pending := range stalled.syncs {
+		switch {
+		case pending.settled:
+		case now >= pending.deadline:
+			s.refuseSync(pending, refusal)
+		default:
+			s.awaitRound(pending)
+		}
+	}
+	s.config.Scheduler.After(quorumTimeout-roundRetryInterval, func() {
+		s.rounds.open = slices.DeleteFunc(s.rounds.open, func(open *round) bool { return open == stalled })
+	})
+}
+
+// completeRounds answers the syncs of every round in which a quorum attests at most the head's size.
+func (s *Server) completeRounds() {
+	for _, open := range slices.Clone(s.rounds.open) {
+		attestations := s.collectQuorum(open)
+		if attestations == nil {
+			continue
+		}
+		s.rounds.open = slices.DeleteFunc(s.rounds.open, func(other *round) bool { return other == open })
+		nonces := schema.Tree{Size: int64(len(open.nonces[0])), Root: open.nonces.getRoot()}
+		for index, pending := range open.syncs {
+			if !pending.settled {
+				pending.freshness = &verify.FreshnessProof{
+					Nonces: nonces, NonceIndex: int64(index), NonceProof: open.nonces.proveLeaf(index), Attestations: attestations,
+				}
+				s.queueReply(pending)
+			}
+		}
+	}
+	s.startWorkers()
+}
+
+// collectQuorum returns a quorum of valid attestations that the head covers, or nil.
+func (s *Server) collectQuorum(open *round) []verify.Attestation {
+	membership := s.config.Membership()
+	covered := s.listCovered(open, membership)
+	if len(covered) < membership.Quorum() {
+		return nil
+	}
+	var attestations []verify.Attestation
+	for _, member := range covered {
+		response := open.responses[member.ID]
+		if response.checkedKey != member.SigningKey {
+			response.checkedKey = member.SigningKey
+			response.valid = response.IsSignedBy(member.SigningKey, s.config.Genesis, open.nonces.getRoot())
+		}
+		if response.valid {
+			if attestations = append(attestations, response.Attestation); len(attestations) == membership.Quorum() {
+				return attestations
+			}
+		}
+	}
+	return nil
+}
+
+// listCovered returns the members whose claimed size the head covers. A member that claims more is
+// either ahead, and counts once the head has grown, or lying, and is never waited for.
+func (s *Server) listCovered(open *round, membership *schema.Membership) (covered []*schema.Member) {
+	for i := range membership.Members {
+		if response := open.responses[membership.Members[i].ID]; response != nil && response.Size <= s.head.Size {
+			covered = append(covered, &membership.Members[i])
+		}
+	}
+	return covered
+}
+
+// A nonceTree holds every level of an RFC 6962 tree, from the leaf hashes to the root.
+type nonceTree [][]tlog.Hash
+
+func buildNonceTree(level []tlog.Hash) nonceTree {
+	tree := nonceTree{level}
+	for len(level) > 1 {
+		parents := make([]tlog.Hash, 0, (len(level)+1)/2)
+		for pair := range slices.Chunk(level, 2) {
+			if len(pair) == 2 {
+				parents = append(parents, tlog.NodeHash(pair[0], pair[1]))
+			} else {
+				parents = append(parents, pair[0])
+			}
+		}
+		tree, level = append(tree, parents), parents
+	}
+	return tree
+}
+
+func (t nonceTree) getRoot() tlog.Hash { return t[len(t)-1][0] }
+
+func (t nonceTree) proveLeaf(index int) schema.Proof {
+	proof := make(schema.Proof, 0, len(t))
+	for _, level := range t {
+		if sibling := index ^ 1; sibling < len(level) {
+			proof = append(proof, level[sibling])
+		}
+		index /= 2
+	}
+	return proof
+}

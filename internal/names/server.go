@@ -1,0 +1,197 @@
+package names
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+const (
+	// maxPendingSyncs bounds the syncs of all sessions that await a round or a worker.
+	maxPendingSyncs = 1 << 16
+	// maxWorkers bounds the goroutines that build replies, and maxBatchSize the replies of each.
+	maxWorkers   = 2
+	maxBatchSize = 64
+	// versionRetention is how long a served version of the trie remains a base for deltas.
+	versionRetention = 3 * time.Second
+)
+
+// A ServerConfig connects a Server to its replica. Every field is required, and every function but
+// ProveConsistency is called on the loop.
+type ServerConfig struct {
+	Scheduler sched.Scheduler
+	Genesis   schema.Hash
+	// Self returns the replica's member ID, or 0 if it is not a member.
+	Self func() schema.MemberID
+	// Membership returns the membership in force after the head last given to SetHead.
+	Membership func() *schema.Membership
+	// Attest returns the size of the largest head that the replica has ever cosigned, which must
+	// count every cosignature that may have left the process, and its current signing key. The key
+	// is nil if the replica cannot attest: it is starting, or is a learner.
+	Attest func() (size int64, key ed25519.PrivateKey)
+	// ProveConsistency returns the proof between two committed sizes, where 0 < oldSize < newSize.
+	// It is called off the loop, concurrently.
+	ProveConsistency func(oldSize, newSize int64) (schema.Proof, error)
+	// Send delivers payload to the Receive method of a peer's Server. It may drop it.
+	Send func(to schema.MemberID, payload []byte)
+	// OnPeerAhead reports that a round is stalled and that peer claims to have cosigned a head
+	// above the Server's. The peer may lie.
+	OnPeerAhead func(peer schema.MemberID, size int64)
+}
+
+// ServerStats counts a Server's work since its start, except for StoredSelectors, a gauge.
+type ServerStats struct {
+	Syncs, Refusals, ReplyBytes, Rounds uint64
+	StoredSelectors                     int
+}
+
+// A Server is the replica's side of the name service. Its methods, and those of its sessions, run
+// on the loop.
+type Server struct {
+	config ServerConfig
+	stats  ServerStats
+
+	head     *schema.Head
+	nameTrie trie.Trie
+	// versions holds the recently served versions of the trie by root. Sessions hold none, so an
+	// idle session retains no trie nodes.
+	versions map[schema.Hash]servedVersion
+
+	rounds       roundState
+	pendingCount int
+	ready        []*pendingSync
+	workerCount  int
+}
+
+type servedVersion struct {
+	nameTrie trie.Trie
+	servedAt time.Duration
+}
+
+// A pendingSync is an accepted request that has no reply yet.
+type pendingSync struct {
+	session  *Session
+	callback func([]byte, *schema.Refusal)
+	nonce    *schema.Hash
+	deadline time.Duration
+	oldSize  int64
+	// base has an empty trie if the resolver's version is no longer retained.
+	base trie.Version
+
+	// Once settled is set, no round refers to the sync, and a worker may own the fields below.
+	settled   bool
+	head      *schema.Head
+	next      trie.Version
+	freshness *verify.FreshnessProof
+	payload   []byte
+	refusal   *schema.Refusal
+}
+
+// NewServer returns a Server that refuses syncs until the first SetHead. It attests at once.
+func NewServer(config ServerConfig) *Server {
+	s := &Server{config: config, versions: map[schema.Hash]servedVersion{}}
+	s.rounds.peerLimits = map[schema.MemberID]*rateLimit{}
+	sched.Every(config.Scheduler, versionRetention/3, s.expireVersions)
+	return s
+}
+
+// SetHead makes the Server serve a committed head and the name trie that its seal commits to. It
+// ignores a head smaller than the last.
+func (s *Server) SetHead(head *schema.Head, nameTrie trie.Trie) {
+	if s.head != nil && head.Size < s.head.Size {
+		return
+	}
+	s.head, s.nameTrie = head, nameTrie
+	s.completeRounds()
+}
+
+// Stats returns the counters.
+func (s *Server) Stats() ServerStats { return s.stats }
+
+func (s *Server) findVersion(root schema.Hash) trie.Trie {
+	if root == s.nameTrie.Root() {
+		return s.nameTrie
+	}
+	return s.versions[root].nameTrie
+}
+
+func (s *Server) expireVersions() {
+	now := s.config.Scheduler.Now()
+	maps.DeleteFunc(s.versions, func(_ schema.Hash, version servedVersion) bool { return now-version.servedAt > versionRetention })
+}
+
+// queueReply fixes the head of a sync's reply. The caller then calls startWorkers.
+func (s *Server) queueReply(pending *pendingSync) {
+	if pending.oldSize > s.head.Size {
+		s.refuseSync(pending, schema.Refuse(schema.Unavailable, "replica's head has size %d, expected at least the resolver's %d", s.head.Size, pending.oldSize))
+		return
+	}
+	pending.settled, pending.head, pending.next.Trie = true, s.head, s.nameTrie
+	s.ready = append(s.ready, pending)
+}
+
+func (s *Server) refuseSync(pending *pendingSync, refusal *schema.Refusal) {
+	pending.settled, pending.refusal = true, refusal
+	s.finishSync(pending)
+}
+
+func (s *Server) startWorkers() {
+	if len(s.ready) > 0 {
+		s.versions[s.nameTrie.Root()] = servedVersion{s.nameTrie, s.config.Scheduler.Now()}
+	}
+	for len(s.ready) > 0 && s.workerCount < maxWorkers {
+		batch := append([]*pendingSync(nil), s.ready[:min(len(s.ready), maxBatchSize)]...)
+		clear(s.ready[:len(batch)])
+		s.ready = s.ready[len(batch):]
+		s.workerCount++
+		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(batch) }, func() {
+			s.workerCount--
+			for _, pending := range batch {
+				s.finishSync(pending)
+			}
+			s.startWorkers()
+		})
+	}
+}
+
+// buildReplies runs off the loop. Resolvers that share a round mostly shared their previous one,
+// so a batch needs few distinct consistency proofs.
+func (s *Server) buildReplies(batch []*pendingSync) {
+	proofs := map[[2]int64]schema.Proof{}
+	for _, pending := range batch {
+		reply := SyncReply{Freshness: pending.freshness}
+		var err error
+		if sizes := [2]int64{pending.oldSize, pending.head.Size}; sizes[0] < sizes[1] {
+			if proofs[sizes] == nil && sizes[0] > 0 {
+				proofs[sizes], err = s.config.ProveConsistency(sizes[0], sizes[1])
+			}
+			reply.Head, reply.Consistency = pending.head, proofs[sizes]
+		}
+		if err == nil {
+			reply.Delta, err = trie.ProveDelta(pending.base, pending.next, MaxDeltaLength)
+		}
+		switch {
+		case errors.Is(err, trie.ErrDeltaTooLarge):
+			pending.refusal = schema.Refuse(schema.Conflict, "selected names exceed the reply limit of %d bytes", MaxDeltaLength)
+		case err != nil:
+			pending.refusal = schema.Refuse(schema.Unavailable, "prove consistency: %v", err)
+		default:
+			const headAndProofLength = 3 << 10
+			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(reply.Delta)), &reply)
+		}
+	}
+}
+
+func (s *Server) finishSync(pending *pendingSync) {
+	s.pendingCount--
+	pending.session.finishSync(pending)
+	// A round may refer to the sync until it expires.
+	pending.base, pending.next, pending.payload = trie.Version{}, trie.Version{}, nil
+}

@@ -1,0 +1,162 @@
+package names
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// maxSessionSyncs bounds the concurrent syncs of one session. A resolver has one, and perhaps
+	// an earlier one that it has abandoned.
+	maxSessionSyncs = 4
+	// maxStoredSelectors bounds the selectors of all sessions, at 36 bytes each. Beyond it, a
+	// session stores nothing and its resolver sends the selection with every sync.
+	maxStoredSelectors = 4 << 20
+
+	// A session is charged time for its requests and replies, and is refused while it owes more
+	// than sessionBurst: about 500 syncs or 8 MB a second.
+	syncCost     = 2 * time.Millisecond
+	selectorCost = 250 * time.Nanosecond
+	byteCost     = 125 * time.Nanosecond
+	sessionBurst = time.Second
+)
+
+// A rateLimit is a token bucket, kept as the time at which it is full again.
+type rateLimit struct {
+	fullAt time.Duration
+}
+
+func (l *rateLimit) getDebt(now time.Duration) time.Duration { return l.fullAt - now }
+func (l *rateLimit) addCost(now, cost time.Duration)         { l.fullAt = max(l.fullAt, now) + cost }
+
+// A Session is the state of one client connection: the selection that its resolver holds, so that
+// a sync need not repeat it.
+type Session struct {
+	server *Server
+	// stored holds the selections before and after the last request, whose reply may be lost.
+	stored       []storedSelection
+	pendingCount int
+	limit        rateLimit
+	closed       bool
+}
+
+type storedSelection struct {
+	id        uint64
+	selection trie.Selection
+}
+
+// NewSession returns the Session for a connection. The caller must Close it.
+func (s *Server) NewSession() *Session { return &Session{server: s} }
+
+// Close releases the session's selection. Pending syncs still get their callbacks.
+func (s *Session) Close() {
+	s.closed = true
+	s.storeSelections()
+}
+
+// HandleSync serves the payload of a protocol.Sync. It calls reply once, on the loop and perhaps
+// before it returns, with either the payload of a protocol.SyncReply or a refusal.
+func (s *Session) HandleSync(payload []byte, reply func(payload []byte, refusal *schema.Refusal)) {
+	server := s.server
+	pending, refusal := s.admitSync(payload)
+	if refusal != nil {
+		server.stats.Refusals++
+		reply(nil, refusal)
+		return
+	}
+	pending.callback = reply
+	s.pendingCount++
+	server.pendingCount++
+	if pending.nonce != nil {
+		server.awaitRound(pending)
+		return
+	}
+	server.queueReply(pending)
+	server.startWorkers()
+}
+
+func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
+	server, now := s.server, s.server.config.Scheduler.Now()
+	if debt := s.limit.getDebt(now); debt > sessionBurst || s.pendingCount >= maxSessionSyncs || server.pendingCount >= maxPendingSyncs {
+		refusal := schema.Refuse(schema.Overloaded, "sync limit is reached: the connection has %d pending and the replica %d", s.pendingCount, server.pendingCount)
+		refusal.RetryAfter = max(debt-sessionBurst, roundRetryInterval)
+		return nil, refusal
+	}
+	s.limit.addCost(now, syncCost+byteCost*time.Duration(len(payload)))
+	var request SyncRequest
+	if err := wire.Unmarshal(payload, &request); err != nil {
+		return nil, schema.Refuse(schema.Malformed, "%v", err)
+	}
+	if server.head == nil {
+		return nil, schema.Refuse(schema.Unavailable, "replica has no committed head")
+	}
+	held, found := s.findSelection(&request)
+	if !found {
+		return nil, schema.Refuse(schema.NotFound, "connection has no selection with ID %d", request.HeldID)
+	}
+	s.limit.addCost(now, selectorCost*time.Duration(len(held.Selectors())))
+	next := held.Update(request.Add, request.Remove)
+	if count := len(next.Selectors()); count > MaxSelectors {
+		return nil, schema.Refuse(schema.Malformed, "selection has %d selectors, expected at most %d", count, MaxSelectors)
+	}
+	if request.NextID == request.HeldID {
+		s.storeSelections(storedSelection{request.NextID, next})
+	} else {
+		s.storeSelections(storedSelection{request.NextID, next}, storedSelection{request.HeldID, held})
+	}
+	return &pendingSync{
+		session:  s,
+		nonce:    request.Nonce,
+		deadline: now + quorumTimeout,
+		oldSize:  request.Size,
+		base:     trie.Version{Trie: server.findVersion(request.NameRoot), Selection: held},
+		next:     trie.Version{Selection: next},
+	}, nil
+}
+
+func (s *Session) findSelection(request *SyncRequest) (trie.Selection, bool) {
+	if request.Held != nil {
+		return trie.NewSelection(request.Held.Sample).Update(request.Held.Selectors, nil), true
+	}
+	for _, stored := range s.stored {
+		if stored.id == request.HeldID {
+			return stored.selection, true
+		}
+	}
+	return trie.Selection{}, false
+}
+
+// storeSelections replaces the stored selections, as far as maxStoredSelectors allows.
+func (s *Session) storeSelections(selections ...storedSelection) {
+	total := &s.server.stats.StoredSelectors
+	for _, stored := range s.stored {
+		*total -= len(stored.selection.Selectors())
+	}
+	clear(s.stored)
+	s.stored = s.stored[:0]
+	for _, stored := range selections {
+		if count := len(stored.selection.Selectors()); !s.closed && *total+count <= maxStoredSelectors {
+			s.stored = append(s.stored, stored)
+			*total += count
+		}
+	}
+}
+
+func (s *Session) finishSync(pending *pendingSync) {
+	s.pendingCount--
+	stats, length := &s.server.stats, len(pending.payload)
+	if pending.refusal == nil {
+		stats.Syncs++
+		stats.ReplyBytes += uint64(length)
+	} else {
+		stats.Refusals++
+		if pending.refusal.Code == schema.Conflict {
+			length = MaxDeltaLength // the work was done before the limit stopped it
+		}
+	}
+	s.limit.addCost(s.server.config.Scheduler.Now(), byteCost*time.Duration(length))
+	pending.callback(pending.payload, pending.refusal)
+}

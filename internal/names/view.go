@@ -1,0 +1,202 @@
+package names
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// A view is everything that a Resolver has verified. It is immutable once published.
+type view struct {
+	// head is nil before the first sync.
+	head    *schema.Head
+	partial trie.Partial
+	// selectionID is the name by which sessions know the selection of partial.
+	selectionID uint64
+	deadline    time.Duration
+	// refreshError wraps ErrNotFresh if the last sync with a nonce has failed.
+	refreshError error
+
+	// subscribed holds a Record for each selector that a query has added, in order of addition.
+	subscribed []*Record
+	// records indexes subscribed and, in a mirror, the sampled Record of every service.
+	records map[Query]*Record
+}
+
+func (v *view) getTTL(now time.Duration) time.Duration { return max(v.deadline-now, 0) }
+
+// deriveRecord answers an uncached query from the nodes held for other queries: an absent name, or
+// one instance of a cached service. It returns nil otherwise.
+func (v *view) deriveRecord(query Query) *Record {
+	selector := query.getSelector()
+	switch leaves, _, proven := v.partial.Select(selector); {
+	case !proven || v.head == nil:
+		return nil
+	case leaves.Len() == 0:
+		return absentRecord
+	case query.Instance != "":
+		return v.buildRecord(query, selector, nil)
+	default:
+		return nil
+	}
+}
+
+// buildRecord returns the Record for a selector that the view covers. That is previous, which may
+// be nil, if its contents have not changed.
+func (v *view) buildRecord(query Query, selector trie.Selector, previous *Record) *Record {
+	leaves, prefixCount, _ := v.partial.Select(selector)
+	complete := leaves.Len() == prefixCount
+	if previous != nil && previous.digest == leaves.Root() && previous.Complete == complete {
+		return previous
+	}
+	record := &Record{Complete: complete, query: query, selector: selector, digest: leaves.Root()}
+	record.Endpoints = slices.DeleteFunc(decodeEndpoints(leaves, query.Service), func(endpoint schema.Endpoint) bool {
+		return query.Instance != "" && endpoint.Instance != query.Instance
+	})
+	if previous != nil {
+		record.usedAt.Store(previous.usedAt.Load())
+	}
+	return record
+}
+
+// A transition is the change of view that one sync asks for. It is immutable.
+type transition struct {
+	base *view
+	// nonce is nil if the sync only changes the selection. startedAt is when it was created.
+	nonce     *schema.Hash
+	startedAt time.Duration
+	mirror    bool
+
+	added       []Query
+	evicted     map[*Record]bool
+	selection   trie.Selection
+	selectionID uint64
+}
+
+// An update is a verified view that is ready to be published.
+type update struct {
+	view *view
+	// retired and created are the records that only the old and only the new view holds.
+	retired, created []*Record
+}
+
+// verifyReply checks an untrusted reply and returns the view that it proves. It runs off the loop.
+func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, error) {
+	var reply SyncReply
+	if err := wire.Unmarshal(payload, &reply); err != nil {
+		return nil, err
+	}
+	next := *t.base
+	if reply.Head != nil {
+		if err := chain.VerifyHead(reply.Head); err != nil {
+			return nil, err
+		}
+		if t.base.head != nil {
+			if err := verify.CheckConsistency(t.base.head.Tree, reply.Head.Tree, reply.Consistency); err != nil {
+				return nil, err
+			}
+		}
+		next.head = reply.Head // a larger head inherits the deadline
+	}
+	if next.head == nil {
+		return nil, errors.New("reply to the first sync has no head")
+	}
+	if t.nonce != nil {
+		if reply.Freshness == nil {
+			return nil, errors.New("reply to a nonce has no freshness proof")
+		}
+		if err := chain.VerifyFreshness(next.head, *t.nonce, reply.Freshness); err != nil {
+			return nil, err
+		}
+		next.deadline, next.refreshError = t.startedAt+MaxStaleness-driftMargin, nil
+	}
+	var err error
+	if next.partial, err = trie.CheckDelta(t.base.partial, reply.Delta, next.head.Seal.NameRoot, t.selection); err != nil {
+		return nil, err
+	}
+	next.selectionID = t.selectionID
+	result := &update{view: &next}
+	if next.partial.Root() != t.base.partial.Root() || next.selectionID != t.base.selectionID {
+		t.rebuildRecords(result)
+	}
+	return result, nil
+}
+
+// rebuildRecords brings the records of a view in line with its trie and selection.
+func (t *transition) rebuildRecords(u *update) {
+	next := u.view
+	next.records = maps.Clone(t.base.records)
+	next.subscribed = make([]*Record, 0, len(t.base.subscribed)+len(t.added))
+	for _, record := range t.base.subscribed {
+		// A mirror keeps the sampled Record of a service whether or not it is subscribed.
+		if t.evicted[record] && (!t.mirror || !record.selector.Sampled || len(record.Endpoints) == 0) {
+			u.replaceRecord(record.query, nil)
+		}
+	}
+	if t.mirror {
+		u.mirrorServices(t.base.partial)
+	}
+	rootChanged := next.partial.Root() != t.base.partial.Root()
+	for _, record := range t.base.subscribed {
+		if !t.evicted[record] {
+			if rootChanged {
+				record = u.refreshRecord(record.query, record.selector)
+			}
+			next.subscribed = append(next.subscribed, record)
+		}
+	}
+	for _, query := range t.added {
+		record := u.refreshRecord(query, query.getSelector())
+		record.usedAt.Store(int64(t.startedAt))
+		next.subscribed = append(next.subscribed, record)
+	}
+}
+
+// mirrorServices updates the sampled Record of each service that has changed since base.
+func (u *update) mirrorServices(base trie.Partial) {
+	before, _, _ := base.Select(trie.Selector{})
+	after, _, _ := u.view.partial.Select(trie.Selector{})
+	for _, versions := range [][2]trie.Trie{{after, before}, {before, after}} {
+		var lastService trie.Prefix
+		for key, value := range versions[0].ChangedSince(versions[1]) {
+			var endpoint schema.Endpoint
+			if service := trie.NewPrefix(key, serviceBits); service != lastService && wire.Unmarshal(value, &endpoint) == nil {
+				lastService = service
+				if query := (Query{Service: endpoint.Service}); after.Subtree(service).Len() == 0 {
+					u.replaceRecord(query, nil)
+				} else {
+					u.refreshRecord(query, query.getSelector())
+				}
+			}
+		}
+	}
+}
+
+func (u *update) refreshRecord(query Query, selector trie.Selector) *Record {
+	record := u.view.buildRecord(query, selector, u.view.records[query])
+	u.replaceRecord(query, record)
+	return record
+}
+
+// replaceRecord caches record for query, or nothing if record is nil.
+func (u *update) replaceRecord(query Query, record *Record) {
+	previous := u.view.records[query]
+	if previous == record {
+		return
+	}
+	if previous != nil {
+		u.retired = append(u.retired, previous)
+	}
+	if record == nil {
+		delete(u.view.records, query)
+		return
+	}
+	u.view.records[query] = record
+	u.created = append(u.created, record)
+}

@@ -1,0 +1,128 @@
+package trie
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/lomafreight/septet/internal/wire"
+)
+
+// A Selector names the leaves in a prefix: all of them, or one subtree that a Sample chooses.
+type Selector struct {
+	Prefix  Prefix
+	Sampled bool
+}
+
+// Wire implements the canonical encoding.
+func (s *Selector) Wire(c *wire.Codec) {
+	s.Prefix.Wire(c)
+	c.Bool(&s.Sampled)
+}
+
+func compareSelectors(a, b Selector) int {
+	switch order := a.Prefix.Compare(b.Prefix); {
+	case order != 0 || a.Sampled == b.Sampled:
+		return order
+	case a.Sampled:
+		return 1
+	default:
+		return -1
+	}
+}
+
+// A Sample chooses a subtree of bounded size: from the top of a prefix, follow the bits of Path
+// until a node has at most MaxLeaves leaves. The subtree is empty only if the prefix is, and the
+// committed leaf counts prove that it is the right one.
+type Sample struct {
+	Path      Key
+	MaxLeaves uint16
+}
+
+// Wire implements the canonical encoding.
+func (s *Sample) Wire(c *wire.Codec) {
+	c.Fixed(s.Path[:])
+	wire.Uint16(c, &s.MaxLeaves)
+}
+
+func (s *Sample) accepts(n *node) bool {
+	return n.kind == kindLeaf || n.leafCount <= uint32(s.MaxLeaves)
+}
+
+// A Selection is an immutable set of selectors that share one Sample.
+type Selection struct {
+	sample    Sample
+	selectors []Selector // sorted and distinct
+}
+
+// NewSelection returns the empty Selection whose sampled selectors will use sample.
+func NewSelection(sample Sample) Selection { return Selection{sample: sample} }
+
+// Sample returns the Selection's Sample.
+func (s Selection) Sample() Sample { return s.sample }
+
+// Selectors returns the selectors in order. The caller must not modify them.
+func (s Selection) Selectors() []Selector { return s.selectors }
+
+// Update returns the Selection without the selectors in remove and then with those in add.
+func (s Selection) Update(add, remove []Selector) Selection {
+	if len(add)+len(remove) == 0 {
+		return s
+	}
+	add, remove = slices.Clone(add), slices.Clone(remove)
+	slices.SortFunc(add, compareSelectors)
+	slices.SortFunc(remove, compareSelectors)
+	merged := make([]Selector, 0, len(s.selectors)+len(add))
+	for _, selector := range s.selectors {
+		for len(add) > 0 && compareSelectors(add[0], selector) <= 0 {
+			merged, add = append(merged, add[0]), add[1:]
+		}
+		for len(remove) > 0 && compareSelectors(remove[0], selector) < 0 {
+			remove = remove[1:]
+		}
+		if len(remove) == 0 || remove[0] != selector {
+			merged = append(merged, selector)
+		}
+	}
+	return Selection{s.sample, slices.Compact(append(merged, add...))}
+}
+
+// A cursor is what remains of a Selection on arrival at a node. A Partial holds the node in full
+// if its cursor is active, and otherwise only its hash.
+type cursor struct {
+	selectors []Selector
+	all       bool // every leaf below is selected; the other fields are then zero
+	sampled   bool // the node is on the path of a Sample
+}
+
+func (c cursor) isActive() bool { return c.all || c.sampled || len(c.selectors) > 0 }
+
+func (c cursor) equals(other cursor) bool {
+	a, b := c.selectors, other.selectors
+	return c.all == other.all && c.sampled == other.sampled && len(a) == len(b) &&
+		(len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
+}
+
+// split returns the cursors of the children of the inner node n. A selector that diverges from n
+// stops here, since n proves that its prefix is empty.
+func (c cursor) split(n *node, sample *Sample) (children [2]cursor) {
+	// In sorted order, the selectors strictly inside n are contiguous, and follow those that contain n.
+	inside := c.selectors
+	for ; len(inside) > 0; inside = inside[1:] {
+		if first := &inside[0]; n.overlaps(&first.Prefix) {
+			if first.Prefix.length > n.depth {
+				break
+			}
+			c.all, c.sampled = c.all || !first.Sampled, c.sampled || first.Sampled
+		}
+	}
+	if c.all || c.sampled && sample.accepts(n) {
+		return [2]cursor{{all: true}, {all: true}}
+	}
+	for len(inside) > 1 && !n.overlaps(&inside[len(inside)-1].Prefix) {
+		inside = inside[:len(inside)-1]
+	}
+	middle := sort.Search(len(inside), func(i int) bool { return getBit(&inside[i].Prefix.key, int(n.depth)) == 1 })
+	children[0].selectors, children[1].selectors = inside[:middle], inside[middle:]
+	children[getBit(&sample.Path, int(n.depth))].sampled = c.sampled
+	return children
+}

@@ -1,0 +1,89 @@
+package verify
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// An Attestation is a member's statement, made after it saw the root of a tree of nonces, that it
+// has never cosigned a head larger than Size.
+type Attestation struct {
+	Member    schema.MemberID
+	Size      int64
+	Signature schema.Signature
+}
+
+// Wire implements the canonical encoding.
+func (a *Attestation) Wire(c *wire.Codec) {
+	a.Member.Wire(c)
+	wire.Int64(c, &a.Size)
+	a.Signature.Wire(c)
+}
+
+// AttestationMessage returns what a member signs to attest size for the nonces under nonceRoot.
+func AttestationMessage(genesis schema.Hash, nonceRoot tlog.Hash, size int64) []byte {
+	return schema.SignedMessage("attestation", genesis, binary.BigEndian.AppendUint64(nonceRoot[:], uint64(size)))
+}
+
+// IsSignedBy reports whether key signed the attestation for nonceRoot.
+func (a *Attestation) IsSignedBy(key schema.PublicKey, genesis schema.Hash, nonceRoot tlog.Hash) bool {
+	return ed25519.Verify(key[:], AttestationMessage(genesis, nonceRoot, a.Size), a.Signature[:])
+}
+
+// A FreshnessProof shows that a quorum of members attested after a nonce was created.
+type FreshnessProof struct {
+	// Nonces is an RFC 6962 tree, and NonceProof places the nonce at NonceIndex in it.
+	Nonces     schema.Tree
+	NonceIndex int64
+	NonceProof schema.Proof
+	// Attestations is sorted by member.
+	Attestations []Attestation
+}
+
+// Wire implements the canonical encoding.
+func (p *FreshnessProof) Wire(c *wire.Codec) {
+	p.Nonces.Wire(c)
+	wire.Int64(c, &p.NonceIndex)
+	p.NonceProof.Wire(c)
+	wire.List(c, &p.Attestations, schema.MaxMembers)
+}
+
+// VerifyFreshness checks that no head larger than head, which VerifyHead has accepted, was
+// committed before nonce was created. A quorum of the members in force after head must attest a
+// size of at most head's: any larger head would share an honest cosigner with them.
+func (c *Chain) VerifyFreshness(head *schema.Head, nonce schema.Hash, proof *FreshnessProof) error {
+	membership, err := c.MembershipAfter(head)
+	if err != nil {
+		return err
+	}
+	if membership.Epoch != c.Epoch() {
+		return fmt.Errorf("head of size %d precedes the end of epoch %d", head.Size, membership.Epoch)
+	}
+	if err := checkInclusion(proof.Nonces, proof.NonceIndex, nonce[:], proof.NonceProof); err != nil {
+		return fmt.Errorf("nonce: %w", err)
+	}
+	if len(proof.Attestations) < membership.Quorum() {
+		return fmt.Errorf("%d attestations, expected at least %d", len(proof.Attestations), membership.Quorum())
+	}
+	var previous schema.MemberID
+	for _, attestation := range proof.Attestations {
+		switch member := membership.ByID(attestation.Member); {
+		case attestation.Member <= previous:
+			return fmt.Errorf("attester with ID %d follows ID %d, expected ascending IDs", attestation.Member, previous)
+		case member == nil:
+			return fmt.Errorf("attester with ID %d is not a member of epoch %d", attestation.Member, membership.Epoch)
+		case attestation.Size > head.Size:
+			return fmt.Errorf("%s attests size %d, expected at most the head's %d", member.Name, attestation.Size, head.Size)
+		case !attestation.IsSignedBy(member.SigningKey, c.genesisHash, proof.Nonces.Root):
+			return fmt.Errorf("attestation of %s is invalid under its key of epoch %d", member.Name, membership.Epoch)
+		}
+		previous = attestation.Member
+	}
+	return nil
+}
