@@ -126,7 +126,7 @@ func (l *link) maintainConnection(ctx context.Context) {
 			s.messagesDropped.Add(int64(len(l.takeQueue().payloads)))
 		}
 		sleep(ctx, minDialInterval)
-		l.waitForWake(ctx, time.After(rand.N(backoff))) //nolint:gosec // Jitter need not be unpredictable.
+		l.waitForWake(ctx, time.After(rand.N(backoff)))
 		backoff = min(2*backoff, maxDialInterval)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,8 +17,8 @@ import (
 
 const (
 	// maxInboundPerPeer leaves room for both lanes during a renewal, and as many stale connections.
-	maxInboundPerPeer    = 8
-	maxControlFrameBytes = 128
+	maxInboundPerPeer     = 8
+	maxControlFrameLength = 128
 )
 
 var errCertificateExpired = errors.New("a certificate of the connection is outside its validity period")
@@ -39,7 +40,7 @@ type peerConn struct {
 	// announcedKey is the transport key in the acceptor's latest announcement.
 	announcedKey atomic.Pointer[schema.PublicKey]
 
-	ctx        context.Context //nolint:containedctx // It is the connection's lifetime.
+	ctx        context.Context // ends with the connection; nil until register
 	cancel     context.CancelCauseFunc
 	writeMutex sync.Mutex
 }
@@ -177,11 +178,12 @@ func (c *peerConn) writeFrames(payloads ...[]byte) error {
 }
 
 // closeWrite ends the stream after the last frame. The acceptor closes the connection once it has
-// delivered that frame.
+// delivered that frame. This is a TCP half-close, since a TLS alert times out under backpressure.
 func (c *peerConn) closeWrite() error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	return c.tls.CloseWrite()
+	tcp, _ := c.socket.Conn.(*net.TCPConn) // an outbound socket is always TCP
+	return tcp.CloseWrite()
 }
 
 // readFrame returns no frame once the connection is cancelled, although TLS may have buffered
@@ -202,7 +204,7 @@ func (c *peerConn) readFrame(maxLength int) ([]byte, error) {
 
 // readControlFrame decodes a greeting or an announcement, of which genesis is a field.
 func (c *peerConn) readControlFrame(message wire.Message, genesis *schema.Hash) error {
-	payload, err := c.readFrame(maxControlFrameBytes)
+	payload, err := c.readFrame(maxControlFrameLength)
 	if err != nil {
 		return err
 	}

@@ -94,7 +94,7 @@ type Server struct {
 	listener   net.Listener
 	admission  *admission
 	budget     byteBudget
-	ctx        context.Context //nolint:containedctx // It is the Server's lifetime.
+	ctx        context.Context // ends with Close
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	trust      atomic.Pointer[trustStore]

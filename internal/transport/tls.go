@@ -33,7 +33,7 @@ func newTLSConfig(alpn string, certificate *tls.Certificate, verify func(leaf *x
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		ClientAuth:                  tls.RequestClientCert,
-		InsecureSkipVerify:          true, //nolint:gosec // VerifyConnection replaces the web PKI's checks.
+		InsecureSkipVerify:          true, // VerifyConnection replaces the web PKI's checks.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if state.NegotiatedProtocol != alpn {
 				return fmt.Errorf("negotiated protocol is %q, expected %q", state.NegotiatedProtocol, alpn)
