@@ -1,0 +1,135 @@
+package dnsserver
+
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/lomafreight/septet/internal/names"
+)
+
+const (
+	// maxUDPLength avoids IP fragmentation on any path with the minimum IPv6 MTU.
+	maxUDPLength = 1232
+	// maxErrorTextLength lets an extended error fit in 512 bytes beside the longest question.
+	maxErrorTextLength = 200
+)
+
+// A lookupFunc is the Resolver's Lookup, or its Resolve.
+type lookupFunc func(names.Query) (names.Answer, error)
+
+// A responseBuilder builds the response to one well-formed query.
+type responseBuilder struct {
+	config  *Config
+	message dns.Msg
+	// opt is the response's OPT record, or nil if the query has none.
+	opt *dns.OPT
+	// answer is zero if the response does not depend on a lookup.
+	answer names.Answer
+	// preferredCount is the number of leading answers in the local datacenter.
+	preferredCount int
+}
+
+func clampUDPLength(advertised uint16) int {
+	return min(max(int(advertised), dns.MinMsgSize), maxUDPLength)
+}
+
+// prepareResponse is the general path. It returns the template for packet and the TTL to render it
+// with, or nil to drop the packet. Decided is false if lookup returned names.ErrNotCached.
+func (s *Server) prepareResponse(packet []byte, overTCP bool, lookup lookupFunc) (response *template, ttl time.Duration, decided bool) {
+	if len(packet) < headerLength || packet[2]&flagResponse != 0 {
+		s.malformed.Add(1)
+		return nil, 0, true
+	}
+	b := &responseBuilder{config: &s.config}
+	b.message.Response, b.message.Opcode = true, int(packet[2]&flagOpcode>>3)
+	maxLength := b.parseQuery(packet)
+	if overTCP {
+		maxLength = dns.MaxMsgSize
+	}
+	if b.message.Rcode == dns.RcodeSuccess {
+		switch err := b.answerQuestion(lookup); {
+		case errors.Is(err, names.ErrNotCached):
+			return nil, 0, false
+		case err != nil:
+			s.failures.Add(1)
+			b.reportFailure(err)
+		}
+	} else if b.message.Rcode == dns.RcodeFormatError {
+		s.malformed.Add(1)
+	}
+	if b.opt != nil {
+		b.message.Extra = append(b.message.Extra, b.opt)
+	}
+	// Omitting additional records does not truncate a response (RFC 2181, section 9).
+	answerCount := len(b.message.Answer)
+	b.message.Truncate(maxLength)
+	b.message.Truncated = len(b.message.Answer) < answerCount
+	response, err := packTemplate(&b.message, b.preferredCount)
+	if err != nil {
+		s.failures.Add(1)
+		return nil, 0, true
+	}
+	if response.record = b.answer.Record; response.record == nil {
+		return response, s.config.Resolver.Status().TTL, true
+	}
+	if b.answer.Stale {
+		response.record = nil // the template carries an extended error
+	}
+	return response, b.answer.TTL, true
+}
+
+// parseQuery copies the question and the EDNS state to the response, or sets an error code. It
+// returns the largest UDP response that the client accepts.
+func (b *responseBuilder) parseQuery(packet []byte) (maxLength int) {
+	var query dns.Msg
+	if query.Unpack(packet) != nil || binary.BigEndian.Uint16(packet[4:]) != 1 || len(query.Question) != 1 || findQuestionEnd(packet) == 0 {
+		b.message.Rcode = dns.RcodeFormatError
+		if b.message.Opcode != dns.OpcodeQuery {
+			b.message.Rcode = dns.RcodeNotImplemented
+		}
+		return dns.MinMsgSize
+	}
+	b.message.Question = query.Question
+	b.message.Question[0].Name = strings.ToLower(query.Question[0].Name)
+	if b.message.Opcode != dns.OpcodeQuery {
+		b.message.Rcode = dns.RcodeNotImplemented
+	}
+	maxLength = dns.MinMsgSize
+	for _, record := range query.Extra {
+		opt, isOPT := record.(*dns.OPT)
+		if !isOPT {
+			continue
+		}
+		if b.opt != nil || opt.Hdr.Name != "." {
+			b.message.Rcode = dns.RcodeFormatError
+			break
+		}
+		b.opt = &dns.OPT{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeOPT, Class: maxUDPLength}}
+		b.opt.SetDo(opt.Do())
+		if maxLength = clampUDPLength(opt.UDPSize()); opt.Version() != 0 {
+			b.message.Rcode = dns.RcodeBadVers
+		}
+	}
+	return maxLength
+}
+
+func (b *responseBuilder) reportFailure(err error) {
+	b.message.Rcode, b.message.Authoritative = dns.RcodeServerFailure, false
+	code := dns.ExtendedErrorCodeOther
+	if errors.Is(err, names.ErrNotFresh) {
+		code = dns.ExtendedErrorCodeNoReachableAuthority
+	}
+	b.addExtendedError(code, err.Error())
+}
+
+// addExtendedError adds an RFC 8914 error if the client uses EDNS.
+func (b *responseBuilder) addExtendedError(code uint16, text string) {
+	if b.opt != nil {
+		text = strings.ToValidUTF8(text[:min(len(text), maxErrorTextLength)], "")
+		b.opt.Option = append(b.opt.Option, &dns.EDNS0_EDE{InfoCode: code, ExtraText: text})
+	}
+}
