@@ -1,6 +1,10 @@
 package state
 
 import (
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/internal/dkg"
 	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
@@ -8,12 +12,88 @@ import (
 
 var ceremonyKey = trie.Key{byte(kindCeremony)}
 
-type ceremony struct{}
+// The ceremony record holds the public state of the threshold keys. Views share it, so a
+// transaction replaces it and never modifies it.
+type ceremony struct {
+	// Active is nil until the first key generation completes.
+	Active        *dkg.Sharing
+	ActivationAge time.Duration
+	// Pending has the members after the pending membership change as its recipients.
+	Pending *dkg.Ceremony
+	LastID  uint64
+}
 
-func (*ceremony) Wire(*wire.Codec)            {}
-func (*ceremony) getLogKey() schema.PublicKey { return schema.PublicKey{} }
-func (*transaction) startCeremony()           {}
-func (*transaction) scheduleCeremony()        {}
-func (*transaction) planKeyCeremony(*VerifiedRequest, *schema.KeyCeremony) (effect, *schema.Refusal) {
-	return nil, schema.Refuse(schema.Unavailable, "no key ceremony is pending")
+func (s *ceremony) Wire(c *wire.Codec) {
+	wire.Optional(c, &s.Active)
+	schema.WireDuration(c, &s.ActivationAge)
+	wire.Optional(c, &s.Pending)
+	wire.Uint64(c, &s.LastID)
+}
+
+// Sharing returns the active sharing of the threshold keys, or nil before the first.
+func (v *View) Sharing() *dkg.Sharing { return v.ceremony.Active }
+
+// Ceremony returns the pending key ceremony, or nil. The pointer changes only when the ceremony does.
+func (v *View) Ceremony() *dkg.Ceremony { return v.ceremony.Pending }
+
+// startCeremony starts a ceremony for the members after the pending change, and drops any other.
+func (t *transaction) startCeremony() {
+	var recipients []schema.MemberID
+	for _, member := range t.cluster.Pending.applyTo(t.cluster.Membership.Members) {
+		recipients = append(recipients, member.ID)
+	}
+	updated := *t.ceremony
+	updated.LastID++
+	pending, err := dkg.NewCeremony(updated.LastID, t.base.origin.hash, recipients, updated.Active)
+	if err != nil {
+		panic(fmt.Sprintf("state: start a key ceremony for a valid membership: %v", err))
+	}
+	updated.Pending = pending
+	t.ceremony = &updated
+}
+
+// planKeyCeremony needs neither a sequence number nor a quota: a payload names its ceremony, which
+// accepts each step of a member once.
+func (t *transaction) planKeyCeremony(request *VerifiedRequest, o *schema.KeyCeremony) (effect, *schema.Refusal) {
+	author := t.cluster.findPendingMember(request.Author)
+	if author == nil {
+		position, refusal := t.findAuthorMember(request)
+		if refusal != nil {
+			return nil, refusal
+		}
+		author = &t.cluster.Membership.Members[position]
+	}
+	if refusal := checkNoApprovals(request); refusal != nil {
+		return nil, refusal
+	}
+	if t.ceremony.Pending == nil {
+		return nil, schema.Refuse(schema.NotFound, "no key ceremony is pending")
+	}
+	updated := *t.ceremony
+	updated.Pending = updated.Pending.Clone()
+	if err := updated.Pending.Apply(author.ID, o.Payload); err != nil {
+		return nil, schema.Refuse(schema.Conflict, "key ceremony %d refuses the payload of member %s: %v", updated.Pending.ID, author.Name, err)
+	}
+	return func() { t.ceremony = &updated }, nil
+}
+
+// advanceCeremony runs at the end of a batch. It activates a complete sharing together with the
+// pending membership, or starts a scheduled resharing.
+func (t *transaction) advanceCeremony() {
+	if t.ceremony.Pending == nil {
+		if t.seal.Age-t.ceremony.ActivationAge >= t.cluster.Parameters.ShareRefreshInterval {
+			t.startCeremony()
+		}
+		return
+	}
+	if t.ceremony == t.base.ceremony {
+		return
+	}
+	if sharing := t.ceremony.Pending.Complete(); sharing != nil {
+		t.ceremony = &ceremony{Active: sharing, ActivationAge: t.seal.Age, LastID: t.ceremony.LastID}
+		t.activatePendingChange()
+		if t.cluster.Root == nil {
+			t.appendRoot(sharing.CA.PublicKey)
+		}
+	}
 }

@@ -72,7 +72,7 @@ func New(genesis *schema.Genesis) (*Machine, *Result, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	m := &Machine{view: &View{origin: origin, cluster: new(cluster)}, indexes: newIndexes()}
+	m := &Machine{view: &View{origin: origin, cluster: new(cluster), ceremony: new(ceremony)}, indexes: newIndexes()}
 	t := newTransaction(m.view, m.indexes)
 	t.seal.Time = genesis.Time
 	t.applyGenesis()
@@ -98,7 +98,7 @@ func (m *Machine) runSlot(proposer schema.MemberID, time schema.Timestamp, reque
 		outcomes[i] = t.executeRequest(&requests[i])
 	}
 	t.expireRecords()
-	t.scheduleCeremony()
+	t.advanceCeremony()
 	t.publishRevocationList()
 	result := t.sealBatch()
 	result.Outcomes = outcomes

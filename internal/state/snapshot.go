@@ -1,0 +1,126 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// MaxSnapshotChunkLength bounds an encoded snapshot chunk.
+const MaxSnapshotChunkLength = 1 << 20
+
+// minChunkContent is the size of the keys and values at which a chunk ends. Only the last chunk of
+// a trie may have less, so a lying source cannot slow a transfer with tiny chunks.
+const minChunkContent = 512 << 10
+
+// The parts of a snapshot, in order.
+const (
+	partRecords = iota
+	partNames
+	partCount
+)
+
+// A SnapshotCursor is a position in the snapshot of a View. The zero cursor is the start. Chunks
+// are the same from every source, so a transfer can change sources at any cursor.
+type SnapshotCursor struct {
+	part  uint8
+	first trie.Key
+}
+
+// Wire implements the canonical encoding.
+func (s *SnapshotCursor) Wire(c *wire.Codec) {
+	wire.Uint8(c, &s.part)
+	c.Fixed(s.first[:])
+}
+
+// IsEnd reports whether no chunk starts at the cursor.
+func (s *SnapshotCursor) IsEnd() bool { return s.part >= partCount }
+
+// A snapshotChunk holds all leaves of one trie from its cursor to a last key, with the hashes that
+// prove them against the trie's root.
+type snapshotChunk struct {
+	cursor SnapshotCursor
+	last   trie.Key
+	proof  []byte
+}
+
+func (s *snapshotChunk) Wire(c *wire.Codec) {
+	c.Version(schema.FormatVersion)
+	s.cursor.Wire(c)
+	c.Fixed(s.last[:])
+	c.Bytes(&s.proof, maxChunkProofLength)
+}
+
+const maxChunkProofLength = MaxSnapshotChunkLength - 128
+
+func (s *snapshotChunk) getNextCursor() SnapshotCursor {
+	next := SnapshotCursor{s.cursor.part, s.last}
+	for i := len(next.first) - 1; i >= 0; i-- {
+		if next.first[i]++; next.first[i] != 0 {
+			return next
+		}
+	}
+	next.part++
+	return next
+}
+
+// makeSelection returns the at most 510 prefixes that partition the chunk's range of keys.
+func (s *snapshotChunk) makeSelection() trie.Selection {
+	var selectors []trie.Selector
+	var cover func(first, last trie.Key, length int)
+	cover = func(first, last trie.Key, length int) {
+		switch {
+		case bytes.Compare(last[:], s.cursor.first[:]) < 0 || bytes.Compare(first[:], s.last[:]) > 0:
+		case bytes.Compare(first[:], s.cursor.first[:]) >= 0 && bytes.Compare(last[:], s.last[:]) <= 0:
+			selectors = append(selectors, trie.Selector{Prefix: trie.NewPrefix(first, length)})
+		default:
+			leftLast, rightFirst := last, first
+			leftLast[length/8] &^= 0x80 >> (length % 8)
+			rightFirst[length/8] |= 0x80 >> (length % 8)
+			cover(first, leftLast, length+1)
+			cover(rightFirst, last, length+1)
+		}
+	}
+	cover(trie.Key{}, makeMaxKey(), 0)
+	return trie.NewSelection(trie.Sample{}).Update(selectors, nil)
+}
+
+func makeMaxKey() trie.Key { return trie.Key(bytes.Repeat([]byte{0xff}, len(trie.Key{}))) }
+
+// EncodeSnapshotChunk returns the chunk at cursor, which may be untrusted, and the next cursor.
+func (v *View) EncodeSnapshotChunk(cursor SnapshotCursor) (encoded []byte, next SnapshotCursor, err error) {
+	if cursor.IsEnd() {
+		return nil, next, errors.New("snapshot cursor is past the last chunk")
+	}
+	source := [partCount]trie.Trie{v.records, v.names}[cursor.part]
+	chunk, content := snapshotChunk{cursor: cursor, last: makeMaxKey()}, 0
+	for key, value := range source.From(cursor.first) {
+		if content += len(key) + len(value); content >= minChunkContent {
+			chunk.last = key
+			break
+		}
+	}
+	chunk.proof, err = trie.ProveDelta(trie.Version{}, trie.Version{Trie: source, Selection: chunk.makeSelection()}, maxChunkProofLength)
+	if err != nil {
+		return nil, next, fmt.Errorf("encode snapshot chunk: %w", err)
+	}
+	return wire.Marshal(&chunk), chunk.getNextCursor(), nil
+}
+
+// SnapshotChunks yields every chunk in order. It stops after the first error.
+func (v *View) SnapshotChunks() iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for cursor := (SnapshotCursor{}); !cursor.IsEnd(); {
+			chunk, next, err := v.EncodeSnapshotChunk(cursor)
+			if !yield(chunk, err) || err != nil {
+				return
+			}
+			cursor = next
+		}
+	}
+}
