@@ -16,9 +16,11 @@ type Entry interface {
 	isEntry()
 }
 
+const sealTag = 2
+
 // The tags are part of the log format: never renumber them.
 var entries = wire.NewUnion(map[uint8]Entry{
-	1: &Genesis{}, 2: &Seal{}, 3: &CertificateEntry{}, 4: &ChangeEntry{}, 5: &RootEntry{}, 6: &RevocationListEntry{},
+	1: &Genesis{}, sealTag: &Seal{}, 3: &CertificateEntry{}, 4: &ChangeEntry{}, 5: &RootEntry{}, 6: &RevocationListEntry{},
 })
 
 func (*Genesis) isEntry()             {}
@@ -46,6 +48,9 @@ func ParseEntry(data []byte) (Entry, error) {
 	}
 	return decoded.entry, nil
 }
+
+// IsSeal reports whether data, a well-formed log entry, is a seal and so ends a batch.
+func IsSeal(data []byte) bool { return len(data) > 1 && data[1] == sealTag }
 
 // RequestOf returns the request that authorized entry, or nil if the state machine derived it.
 func RequestOf(entry Entry) *Request {

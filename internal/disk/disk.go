@@ -49,6 +49,14 @@ type File interface {
 // content. A crash may also leave the temporary file ".NAME.tmp", which the next call replaces, so
 // calls for one name must not overlap.
 func WriteFile(directory FS, name string, data []byte, mode fs.FileMode) error {
+	return WriteStream(directory, name, mode, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// WriteStream is WriteFile for content that write produces in parts.
+func WriteStream(directory FS, name string, mode fs.FileMode, write func(io.Writer) error) error {
 	temporaryName := "." + name + ".tmp"
 	if err := RemoveIfExists(directory, temporaryName); err != nil {
 		return err
@@ -57,7 +65,7 @@ func WriteFile(directory FS, name string, data []byte, mode fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
+	if err = write(io.NewOffsetWriter(file, 0)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
