@@ -1,0 +1,185 @@
+// Package keystore holds a replica's secrets in its key directory.
+//
+// Invariants: all secrets are in one file that is replaced atomically, so a key and the facts
+// about it never disagree; and a change is durable before the caller can act on it. The learner
+// mark is kept here, not in the data directory, because it must survive that directory's loss.
+package keystore
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/dkg"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+const fileName = "secrets"
+
+// Keys is the content of a key directory.
+type Keys struct {
+	// Identity is the first signing key's public half. It binds a data directory to this one.
+	Identity schema.PublicKey
+	Signing  ed25519.PrivateKey
+	// Next is the key of a rotation that may already have been requested, or nil.
+	Next ed25519.PrivateKey
+	// Learner is set from a loss of data until a key generated afterwards is in force.
+	Learner   *Learner
+	Threshold dkg.Secrets
+	// PeerAddresses are the members' last known addresses, from which a replica without data
+	// fetches the epoch chain.
+	PeerAddresses []string
+}
+
+// A Learner records that the signing key may have signed votes which the replica has forgotten.
+type Learner struct {
+	// Mark is random, so that an admin recovery names one loss and cannot be replayed for the next.
+	Mark schema.Hash
+	// NextIsNewer reports that Keys.Next was generated after the mark.
+	NextIsNewer bool
+	// Recovered reports that the admins have allowed voting with the current key.
+	Recovered bool
+}
+
+// Wire implements the stored encoding.
+func (l *Learner) Wire(c *wire.Codec) {
+	l.Mark.Wire(c)
+	c.Bool(&l.NextIsNewer)
+	c.Bool(&l.Recovered)
+}
+
+// Wire implements the stored encoding.
+func (k *Keys) Wire(c *wire.Codec) {
+	c.Version(1)
+	k.Identity.Wire(c)
+	c.Bytes((*[]byte)(&k.Signing), ed25519.PrivateKeySize)
+	c.Bytes((*[]byte)(&k.Next), ed25519.PrivateKeySize)
+	wire.Optional(c, &k.Learner)
+	k.Threshold.Wire(c)
+	wire.Strings(c, &k.PeerAddresses, schema.MaxMembers, schema.MaxAddressLength)
+}
+
+// MayVote reports whether the replica remembers everything that its signing key has signed, or
+// has the admins' permission to vote regardless.
+func (k *Keys) MayVote() bool { return k.Learner == nil || k.Learner.Recovered }
+
+// A Store is an open key directory. It is not safe for concurrent use.
+type Store struct {
+	// Keys is read-only. The Store's methods replace it.
+	Keys
+	directory disk.FS
+	random    io.Reader
+}
+
+// Create generates the first signing key. It refuses a directory that already holds keys.
+func Create(directory disk.FS, random io.Reader) (*Store, error) {
+	if _, err := directory.ReadFile(fileName); !errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.Join(errors.New("key directory is already initialized"), err)
+	}
+	key, err := GenerateKey(random)
+	if err != nil {
+		return nil, err
+	}
+	store := &Store{directory: directory, random: random}
+	return store, store.save(Keys{Identity: schema.PublicKeyOf(key), Signing: key})
+}
+
+// Open reads the keys in directory.
+func Open(directory disk.FS, random io.Reader) (*Store, error) {
+	data, err := directory.ReadFile(fileName)
+	if err != nil {
+		return nil, fmt.Errorf("read keys: %w", err)
+	}
+	encoded := data[:max(0, len(data)-sha256.Size)]
+	if checksum := sha256.Sum256(encoded); !bytes.Equal(checksum[:], data[len(encoded):]) {
+		return nil, fmt.Errorf("file %q in the key directory is corrupt; the admins must replace this member", fileName)
+	}
+	store := &Store{directory: directory, random: random}
+	if err := wire.Unmarshal(encoded, &store.Keys); err != nil {
+		return nil, fmt.Errorf("read keys: %w", err)
+	}
+	return store, nil
+}
+
+// GenerateKey derives an Ed25519 key from exactly 32 bytes of random.
+func GenerateKey(random io.Reader) (ed25519.PrivateKey, error) {
+	seed := make([]byte, ed25519.SeedSize)
+	if _, err := io.ReadFull(random, seed); err != nil {
+		return nil, fmt.Errorf("generate key: %w", err)
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// MarkLearner records a loss of data.
+func (s *Store) MarkLearner() error {
+	keys := s.Keys
+	keys.Learner = new(Learner)
+	if _, err := io.ReadFull(s.random, keys.Learner.Mark[:]); err != nil {
+		return fmt.Errorf("generate learner mark: %w", err)
+	}
+	return s.save(keys)
+}
+
+// MarkRecovered lets a learner vote with its current key until that key has rotated.
+func (s *Store) MarkRecovered() error {
+	keys, learner := s.Keys, *s.Learner
+	learner.Recovered, keys.Learner = true, &learner
+	return s.save(keys)
+}
+
+// PrepareRotation generates Next, unless a rotation is already pending.
+func (s *Store) PrepareRotation() (err error) {
+	if s.Next != nil {
+		return nil
+	}
+	keys := s.Keys
+	if keys.Next, err = GenerateKey(s.random); err != nil {
+		return err
+	}
+	if s.Learner != nil {
+		learner := *s.Learner
+		learner.NextIsNewer, keys.Learner = true, &learner
+	}
+	return s.save(keys)
+}
+
+// CompleteRotation makes Next the signing key and erases the old one. Call it only once the
+// boundary head that puts Next in force is durable.
+func (s *Store) CompleteRotation() error {
+	keys := s.Keys
+	keys.Signing, keys.Next = keys.Next, nil
+	if s.Learner != nil && s.Learner.NextIsNewer {
+		keys.Learner = nil
+	}
+	return s.save(keys)
+}
+
+// SetThreshold replaces the threshold secrets and erases the old ones.
+func (s *Store) SetThreshold(secrets *dkg.Secrets) error {
+	keys := s.Keys
+	keys.Threshold = *secrets
+	return s.save(keys)
+}
+
+// SetPeerAddresses replaces the members' last known addresses.
+func (s *Store) SetPeerAddresses(addresses []string) error {
+	keys := s.Keys
+	keys.PeerAddresses = addresses
+	return s.save(keys)
+}
+
+func (s *Store) save(keys Keys) error {
+	encoded := wire.Marshal(&keys)
+	checksum := sha256.Sum256(encoded)
+	if err := disk.WriteFile(s.directory, fileName, append(encoded, checksum[:]...), 0o600); err != nil {
+		return fmt.Errorf("save keys: %w", err)
+	}
+	s.Keys = keys
+	return nil
+}

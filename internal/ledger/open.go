@@ -1,0 +1,199 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/logstore"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// The content of a data directory.
+const (
+	genesisName  = "genesis-hash"
+	logName      = "log"
+	chainName    = "chain"
+	headsName    = "heads"
+	snapshotName = "snapshot"
+)
+
+// Stored is what Open found and verified.
+type Stored struct {
+	Chain *verify.Chain
+	// Head is the largest stored head, and Published the largest with an origin signature.
+	// Either may be nil.
+	Head, Published *schema.Head
+	// Batches holds the last batches and that of Head, in order. It is never empty.
+	Batches     []*Batch
+	GenesisView *state.View
+	// SnapshotSeal and SnapshotSize describe the state from which replay started.
+	SnapshotSeal schema.Seal
+	SnapshotSize int64
+}
+
+// Open verifies the stored chain, heads and snapshot, and replays the log from there. An empty
+// directory gets the genesis. If the error matches logstore.ErrCorrupt, see DiscardDamagedTail.
+func Open(directory disk.FS, genesis *schema.Genesis, logger *slog.Logger) (*Ledger, *Stored, error) {
+	if err := bindToGenesis(directory, genesis.Hash()); err != nil {
+		return nil, nil, err
+	}
+	logDirectory, err := directory.Sub(logName)
+	if err != nil {
+		return nil, nil, err
+	}
+	log, err := logstore.Open(logDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	l := &Ledger{Log: log, directory: directory}
+	stored, err := l.load(genesis, logger)
+	if err != nil {
+		return nil, nil, errors.Join(err, log.Close())
+	}
+	return l, stored, nil
+}
+
+// DiscardDamagedTail shortens a corrupt log to a prefix that opens.
+func DiscardDamagedTail(directory disk.FS) error {
+	logDirectory, err := directory.Sub(logName)
+	if err != nil {
+		return err
+	}
+	return logstore.Reset(logDirectory)
+}
+
+// bindToGenesis refuses the data of another cluster, which would otherwise pass for damage and be
+// overwritten.
+func bindToGenesis(directory disk.FS, hash schema.Hash) error {
+	expected := hash.String() + "\n"
+	content, err := directory.ReadFile(genesisName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return disk.WriteFile(directory, genesisName, []byte(expected), 0o600)
+	}
+	if err == nil && string(content) != expected {
+		return fmt.Errorf("file %q in the data directory holds %q, expected the configured genesis %s", genesisName, content, hash)
+	}
+	return err
+}
+
+func (l *Ledger) load(genesis *schema.Genesis, logger *slog.Logger) (*Stored, error) {
+	machine, first, err := state.New(genesis)
+	if err != nil {
+		return nil, err
+	}
+	if l.machine = machine; l.Log.Size() == 0 {
+		if err := l.append(first.Entries, nil); err != nil {
+			return nil, err
+		}
+	}
+	stored := &Stored{GenesisView: first.View}
+	if stored.Chain, err = verify.NewChain(genesis, genesis.Hash()); err != nil {
+		return nil, err
+	}
+	for _, file := range []struct {
+		name string
+		load func(*Stored) error
+	}{{chainName, l.loadChain}, {headsName, l.loadHeads}, {snapshotName, l.loadSnapshot}} {
+		if err := file.load(stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			logger.Warn("ignoring an unusable file in the data directory", "file", file.name, "error", err)
+		}
+	}
+	stored.SnapshotSeal, stored.SnapshotSize = l.machine.View().Seal(), l.machine.View().LogSize()
+
+	err = l.replayStored(stored)
+	if tileErr := new(logstore.TileError); errors.As(err, &tileErr) || errors.Is(err, errUnsealed) {
+		logger.Warn("the state cannot be rebuilt from the log; a peer's snapshot is needed", "error", err)
+		l.needsSnapshot.Store(true)
+		stored.Batches = []*Batch{{View: first.View, Tree: schema.Tree{Size: first.View.LogSize()}}}
+		return stored, nil
+	}
+	return stored, err
+}
+
+var errUnsealed = errors.New("the log ends inside a batch")
+
+func (l *Ledger) replayStored(stored *Stored) error {
+	const chunkEntries, chunkBytes = 1 << 16, 16 << 20
+	var recent []*Batch
+	var headBatch *Batch
+	observe := func(view *state.View) {
+		recent = appendRecent(recent, &Batch{View: view})
+		if stored.Head != nil && view.LogSize() == stored.Head.Size {
+			headBatch = recent[len(recent)-1]
+		}
+	}
+	observe(l.machine.View())
+	for next := l.machine.View().LogSize(); next < l.Log.Size(); next = l.machine.View().LogSize() {
+		entries, err := l.Log.ReadEntries(next, min(next+chunkEntries, l.Log.Size()), chunkBytes)
+		if err != nil {
+			return err
+		}
+		if entries = trimToSeal(entries); len(entries) == 0 {
+			return errUnsealed
+		}
+		if err := l.replay(entries, observe); err != nil {
+			return err
+		}
+	}
+	if stored.Batches = recent; headBatch != nil && !slices.Contains(recent, headBatch) {
+		stored.Batches = slices.Insert(recent, 0, headBatch)
+	}
+	return l.addTrees(stored.Batches)
+}
+
+// SaveChain durably replaces the stored epoch chain.
+func (l *Ledger) SaveChain(chain *verify.Chain) error {
+	return disk.WriteFile(l.directory, chainName, chain.Marshal(), 0o600)
+}
+
+func (l *Ledger) loadChain(stored *Stored) error {
+	data, err := l.directory.ReadFile(chainName)
+	if err != nil {
+		return err
+	}
+	chain, err := verify.ParseChain(data, stored.Chain.GenesisHash())
+	if err == nil {
+		stored.Chain = chain
+	}
+	return err
+}
+
+type storedHeads struct{ committed, published *schema.Head }
+
+func (h *storedHeads) Wire(c *wire.Codec) {
+	c.Version(1)
+	wire.Optional(c, &h.committed)
+	wire.Optional(c, &h.published)
+}
+
+// SaveHeads durably stores the heads that the replica serves after a restart without a quorum.
+func (l *Ledger) SaveHeads(committed, published *schema.Head) error {
+	return disk.WriteFile(l.directory, headsName, wire.Marshal(&storedHeads{committed, published}), 0o600)
+}
+
+func (l *Ledger) loadHeads(stored *Stored) error {
+	data, err := l.directory.ReadFile(headsName)
+	if err != nil {
+		return err
+	}
+	var heads storedHeads
+	if err := wire.Unmarshal(data, &heads); err != nil {
+		return err
+	}
+	for _, head := range []*schema.Head{heads.committed, heads.published} {
+		if head != nil {
+			if err := stored.Chain.VerifyHead(head); err != nil {
+				return err
+			}
+		}
+	}
+	stored.Head, stored.Published = heads.committed, heads.published
+	return nil
+}

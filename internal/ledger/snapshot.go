@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// A snapshot is a sequence of records, each with a 4-byte length: a committed head, then the
+// chunks of the state that its seal commits to. The head's format version is the snapshot's.
+const maxSnapshotRecordLength = 4 << 20
+
+// WriteSnapshot writes the snapshot of view, which is the state at head.
+func WriteSnapshot(output io.Writer, head *schema.Head, view *state.View) error {
+	if err := writeRecord(output, wire.Marshal(head)); err != nil {
+		return err
+	}
+	for chunk, err := range view.SnapshotChunks() {
+		if err == nil {
+			err = writeRecord(output, chunk)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadSnapshot verifies an untrusted snapshot against chain, and returns its head and state.
+func ReadSnapshot(input io.Reader, chain *verify.Chain) (*schema.Head, *state.Machine, error) {
+	record, err := readRecord(input)
+	if err != nil {
+		return nil, nil, err
+	}
+	head := new(schema.Head)
+	if err := wire.Unmarshal(record, head); err != nil {
+		return nil, nil, err
+	}
+	if err := chain.VerifyHead(head); err != nil {
+		return nil, nil, err
+	}
+	restorer, err := state.NewRestorer(chain.Genesis(), head.Seal, head.Size)
+	for err == nil && !restorer.IsComplete() {
+		if record, err = readRecord(input); err == nil {
+			err = restorer.AddChunk(record)
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	machine, err := restorer.Finish()
+	return head, machine, err
+}
+
+// SaveSnapshot durably replaces the snapshot from which Open starts its replay.
+func (l *Ledger) SaveSnapshot(head *schema.Head, view *state.View) error {
+	return disk.WriteStream(l.directory, snapshotName, 0o600, func(output io.Writer) error { return WriteSnapshot(output, head, view) })
+}
+
+func (l *Ledger) loadSnapshot(stored *Stored) error {
+	file, err := l.directory.Open(snapshotName)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	head, machine, err := ReadSnapshot(bufio.NewReader(io.NewSectionReader(file, 0, size)), stored.Chain)
+	if err != nil {
+		return err
+	}
+	if stored.Head == nil || stored.Head.Size < head.Size {
+		stored.Head = head
+	}
+	if tree, err := l.Log.TreeAt(head.Size); err != nil || fromTlog(tree) != head.Tree {
+		return fmt.Errorf("the log of %d entries does not contain the snapshot's tree of size %d", l.Log.Size(), head.Size)
+	}
+	l.machine = machine
+	return nil
+}
+
+func writeRecord(output io.Writer, record []byte) error {
+	if err := binary.Write(output, binary.BigEndian, uint32(len(record))); err != nil {
+		return err
+	}
+	_, err := output.Write(record)
+	return err
+}
+
+func readRecord(input io.Reader) ([]byte, error) {
+	var length uint32
+	if err := binary.Read(input, binary.BigEndian, &length); err != nil {
+		return nil, fmt.Errorf("read snapshot: %w", err)
+	}
+	if length > maxSnapshotRecordLength {
+		return nil, fmt.Errorf("snapshot record has %d bytes, expected at most %d", length, maxSnapshotRecordLength)
+	}
+	record := make([]byte, length)
+	if _, err := io.ReadFull(input, record); err != nil {
+		return nil, fmt.Errorf("read snapshot: %w", err)
+	}
+	return record, nil
+}

@@ -1,0 +1,155 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lomafreight/septet/internal/ledger"
+	"github.com/lomafreight/septet/internal/logstore"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// A snapshot is due when replay since the last would cost about a second, counting a batch as
+	// batchReplayCost entries. A backlog of requests postpones it, up to a factor.
+	snapshotReplayCost  = 100_000
+	batchReplayCost     = 8
+	maxSnapshotDeferral = 8
+	// scrubTileCount tiles are verified per maintenance run: 120 million entries in about 4 hours.
+	scrubTileCount   = 64
+	scrubPassPause   = 10 * time.Second
+	maxTilesPerFetch = 64
+)
+
+// The custodian does the background work on the disk: it compresses the log, saves heads and
+// snapshots, finds damage, and fills missing or damaged tiles from peers.
+type custodian struct {
+	*Node
+	maintaining               bool
+	savedHead, savedPublished *schema.Head
+	nextScrub                 time.Duration
+
+	snapshotting, snapshotRequired bool
+	snapshotSlot                   uint64
+	snapshotSize                   int64
+
+	fetch   fetch
+	filling bool
+}
+
+func (c *custodian) restore(stored *ledger.Stored) {
+	c.savedHead, c.savedPublished = stored.Head, stored.Published
+	c.snapshotSlot, c.snapshotSize = stored.SnapshotSeal.Slot, stored.SnapshotSize
+}
+
+func (c *custodian) maintain() {
+	c.saveSnapshotIfDue()
+	if c.maintaining {
+		return
+	}
+	c.maintaining = true
+	head, published := c.committer.head, c.publisher.head
+	saveHeads := head != nil && (head != c.savedHead || published != c.savedPublished)
+	scrub := c.scheduler.Now() >= c.nextScrub
+	var passCompleted bool
+	var err error
+	c.scheduler.Go(sched.Urgent, func() {
+		if err = c.ledger.Log.Maintain(); err == nil && saveHeads {
+			err = c.ledger.SaveHeads(head, published)
+		}
+		if err == nil && scrub {
+			passCompleted, err = c.ledger.Log.Scrub(scrubTileCount)
+		}
+	}, func() {
+		c.maintaining, c.savedHead, c.savedPublished = false, head, published
+		if c.succeeded(err) && passCompleted {
+			c.nextScrub = c.scheduler.Now() + scrubPassPause
+		}
+	})
+}
+
+func (c *custodian) saveSnapshotIfDue() {
+	head, view := c.committer.head, c.committer.view
+	if c.snapshotting || getHeadSize(head) <= c.snapshotSize {
+		return
+	}
+	threshold := int64(snapshotReplayCost)
+	if c.intake.queue.Len() > 0 {
+		threshold *= maxSnapshotDeferral
+	}
+	replayCost := head.Size - c.snapshotSize + batchReplayCost*int64(head.Seal.Slot-c.snapshotSlot)
+	if replayCost < threshold && !c.snapshotRequired {
+		return
+	}
+	c.snapshotting, c.snapshotRequired = true, false
+	var err error
+	c.scheduler.Go(sched.Urgent, func() { err = c.ledger.SaveSnapshot(head, view) }, func() {
+		c.snapshotting, c.snapshotSlot, c.snapshotSize = false, head.Seal.Slot, head.Size
+		c.succeeded(err)
+	})
+}
+
+// repair asks the next peer for tiles that a snapshot skipped or that were found damaged.
+func (c *custodian) repair() {
+	now := c.scheduler.Now()
+	if c.filling || c.fetch.isOutstanding(now) {
+		return
+	}
+	request := new(FetchTiles)
+	for _, tile := range c.ledger.Log.NextMissing(maxTilesPerFetch) {
+		request.Tiles = append(request.Tiles, Tile{Level: uint8(tile.L - logstore.BundleLevel), Index: tile.N})
+	}
+	if source := c.peers.selectSource(c.fetch.source, 1); source != nil && len(request.Tiles) > 0 {
+		c.fetch.begin(source.ID, now)
+		c.peers.send(source.ID, request)
+	}
+}
+
+func (t *Tile) toTlog() tlog.Tile {
+	return tlog.Tile{H: logstore.TileHeight, L: int(t.Level) + logstore.BundleLevel, N: t.Index, W: logstore.TileWidth}
+}
+
+func (c *custodian) serveTiles(to *peer, request *FetchTiles) {
+	c.peers.serve(to, func() Message {
+		reply, length := new(Tiles), 0
+		for _, tile := range request.Tiles {
+			data, err := c.ledger.Log.ReadTile(tile.toTlog())
+			if length += len(data); length > maxFetchBytes {
+				break
+			}
+			if err == nil {
+				reply.Tiles = append(reply.Tiles, Tile{tile.Level, tile.Index, data})
+			}
+		}
+		return reply
+	})
+}
+
+func (c *custodian) receiveTiles(from *peer, reply *Tiles) {
+	if !c.fetch.end(from.ID) {
+		return
+	}
+	c.filling = true
+	var err error
+	var filledCount int64
+	c.scheduler.Go(sched.Bulk, func() {
+		before := c.ledger.Log.Stats().MissingTileCount
+		for _, tile := range reply.Tiles {
+			if err = c.ledger.Log.Fill(tile.toTlog(), tile.Data); err != nil {
+				break
+			}
+		}
+		filledCount = before - c.ledger.Log.Stats().MissingTileCount
+	}, func() {
+		// A failed write is not lost here: it fails the next Maintain too.
+		if c.filling = false; errors.Is(err, logstore.ErrMismatch) {
+			c.peers.reportFault(from, err)
+		}
+		if filledCount > 0 {
+			c.repair()
+		}
+	})
+}

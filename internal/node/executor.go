@@ -1,0 +1,193 @@
+package node
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lomafreight/septet/internal/ledger"
+	"github.com/lomafreight/septet/internal/pbft"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// verificationChunk is the number of requests whose signatures one job checks as a batch.
+	verificationChunk = 128
+	// maxPreparedBatches bounds the batches that await a decision or execution. A replica that is
+	// further behind fetches the committed entries instead.
+	maxPreparedBatches = 2 * pbft.SlotCapacity
+)
+
+// The executor applies decided batches to the ledger, in order and off the loop.
+type executor struct {
+	*Node
+	// view and tree describe the durable log. Signers read view from other goroutines.
+	view atomic.Pointer[state.View]
+	tree schema.Tree
+	// busy is set while a job owns the ledger.
+	busy bool
+	// prepared holds proposals and decisions in the order of their arrival.
+	prepared []*preparedBatch
+}
+
+// A preparedBatch is a proposal whose signatures are checked while its votes are in flight.
+type preparedBatch struct {
+	ledger.Decision
+	slot    uint64
+	digest  schema.Hash
+	digests []schema.Hash // of each request's encoding
+	// pendingJobs counts the verification jobs that still write to Requests.
+	pendingJobs int
+	decided     bool
+	epoch       uint64
+}
+
+func (e *executor) restore(stored *ledger.Stored) {
+	last := stored.Batches[len(stored.Batches)-1]
+	e.view.Store(last.View)
+	e.tree = last.Tree
+}
+
+func (e *executor) getView() *state.View { return e.view.Load() }
+
+func (e *executor) getSlot() uint64 { return e.getView().Seal().Slot }
+
+// prepare returns the batch for a proposal, and starts to verify it if it is new.
+func (e *executor) prepare(proposal pbft.Batch) *preparedBatch {
+	for _, batch := range e.prepared {
+		if batch.slot == proposal.Slot && batch.digest == proposal.Digest {
+			return batch
+		}
+	}
+	parsed, err := state.ParseBatch(proposal.Payload)
+	if err != nil {
+		parsed = new(state.Batch) // every replica executes it as the null batch
+	}
+	batch := &preparedBatch{slot: proposal.Slot, digest: proposal.Digest, digests: make([]schema.Hash, len(parsed.Requests))}
+	batch.Decision = ledger.Decision{Proposer: parsed.Proposer, Time: parsed.Time, Requests: make([]state.VerifiedRequest, len(parsed.Requests))}
+	var unverified []int
+	for i, encoded := range parsed.Requests {
+		batch.digests[i] = sha256.Sum256(encoded)
+		if own := e.intake.findVerified(batch.digests[i]); own != nil {
+			batch.Requests[i] = *own
+		} else {
+			unverified = append(unverified, i)
+		}
+	}
+	for indexes := range slices.Chunk(unverified, verificationChunk) {
+		e.verify(batch, parsed.Requests, indexes)
+	}
+	if len(e.prepared) == maxPreparedBatches {
+		// Proposals of past views go first.
+		evicted := max(0, slices.IndexFunc(e.prepared, func(b *preparedBatch) bool { return !b.decided }))
+		e.prepared = slices.Delete(e.prepared, evicted, evicted+1)
+	}
+	e.prepared = append(e.prepared, batch)
+	return batch
+}
+
+func (e *executor) verify(batch *preparedBatch, requests [][]byte, indexes []int) {
+	genesis := e.chain.GenesisHash()
+	batch.pendingJobs++
+	e.scheduler.Go(sched.Urgent, func() {
+		encoded := make([][]byte, len(indexes))
+		for i, index := range indexes {
+			encoded[i] = requests[index]
+		}
+		for i, verified := range state.VerifyRequests(genesis, encoded) {
+			batch.Requests[indexes[i]] = verified
+		}
+	}, func() {
+		batch.pendingJobs--
+		e.executeReady()
+	})
+}
+
+func (e *executor) enqueue(epoch uint64, decision pbft.Batch) {
+	if decision.Slot > e.getSlot() {
+		batch := e.prepare(decision)
+		batch.decided, batch.epoch = true, epoch
+		e.executeReady()
+	}
+}
+
+// findDecided returns the decision for a slot in the epoch that the executed state is in. One of
+// an earlier epoch was pipelined behind that epoch's boundary, and is void.
+func (e *executor) findDecided(slot uint64) *preparedBatch {
+	for _, batch := range e.prepared {
+		if batch.decided && batch.slot == slot && batch.epoch == e.getView().Membership().Epoch {
+			return batch
+		}
+	}
+	return nil
+}
+
+// executeReady executes all consecutive slots that are decided and verified, with one fsync.
+func (e *executor) executeReady() {
+	if e.busy || e.ledger.NeedsSnapshot() {
+		return
+	}
+	var ready []*preparedBatch
+	var decisions []ledger.Decision
+	for slot := e.getSlot() + 1; ; slot++ {
+		batch := e.findDecided(slot)
+		if batch == nil || batch.pendingJobs > 0 {
+			break
+		}
+		ready, decisions = append(ready, batch), append(decisions, batch.Decision)
+	}
+	if len(ready) == 0 {
+		return
+	}
+	e.modifyLedger(func() ([]*ledger.Batch, error) { return e.ledger.Execute(decisions) }, func(executed []*ledger.Batch) {
+		for i, batch := range executed {
+			e.counters.Batches++
+			e.proposer.observeExecution(ready[i].digests)
+			e.intake.observeExecution(batch, ready[i].digests)
+		}
+	})
+}
+
+// modifyLedger runs a job that appends batches, which are durable when it returns. The executor
+// must not be busy. An error stops the Node.
+func (e *executor) modifyLedger(job func() ([]*ledger.Batch, error), observe func([]*ledger.Batch)) {
+	e.busy = true
+	var batches []*ledger.Batch
+	var err error
+	e.scheduler.Go(sched.Urgent, func() { batches, err = job() }, func() {
+		if !e.succeeded(err) {
+			return
+		}
+		e.busy = false
+		if len(batches) > 0 {
+			e.advanceTo(batches[len(batches)-1])
+		}
+		observe(batches)
+		e.committer.addBatches(batches)
+		e.signing.advance()
+		e.executeReady()
+		e.catchUp.advance()
+		e.consensus.reconcile()
+	})
+}
+
+func (e *executor) advanceTo(last *ledger.Batch) {
+	previous := e.view.Swap(last.View)
+	e.tree = last.Tree
+	slot := e.getSlot()
+	e.prepared = slices.DeleteFunc(e.prepared, func(b *preparedBatch) bool { return b.slot <= slot })
+	if havePeersChanged(previous, last.View) {
+		e.peers.update()
+	}
+}
+
+// havePeersChanged compares what two views contribute to the network's directory.
+func havePeersChanged(before, after *state.View) bool {
+	return before.Membership().Epoch != after.Membership().Epoch ||
+		!slices.Equal(before.PendingMembers(), after.PendingMembers()) ||
+		slices.ContainsFunc(after.Membership().Members, func(m schema.Member) bool {
+			return !slices.Equal(before.TransportCertificates(m.ID), after.TransportCertificates(m.ID))
+		})
+}

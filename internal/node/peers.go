@@ -1,0 +1,311 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/transport"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// silenceTimeout is how long a peer may be silent and still count toward a quorum.
+	silenceTimeout = 3 * time.Second
+	// chainFetchInterval is how often an unreachable peer's address is asked for the epoch chain.
+	chainFetchInterval = time.Second
+	// faultLogInterval keeps a lying peer from filling the operator's log.
+	faultLogInterval = 10 * time.Second
+)
+
+// The peerTable tracks the other replicas: the members of the chain's latest epoch, and those of
+// a pending membership.
+type peerTable struct {
+	*Node
+	// self is zero while neither the members nor the pending members include this replica's key.
+	self     schema.MemberID
+	isMember bool
+	list     []*peer
+
+	nextChainFetch time.Duration
+}
+
+type peer struct {
+	schema.Member
+	addresses []string
+	channel   protocol.Channel
+	announced Announce
+	// The peer is responsive until silentAt. The other times limit how often it is answered.
+	silentAt, nextHeadUpdate, nextHelloReply, nextFaultLog time.Duration
+	// serving is set while a fetch from this peer is being answered.
+	serving bool
+}
+
+// Receive handles a payload from an authenticated peer.
+func (n *Node) Receive(from schema.MemberID, payload []byte) {
+	sender := n.peers.find(from)
+	if sender == nil || n.failed {
+		return
+	}
+	message, err := Messages.Unmarshal(payload)
+	if err == nil {
+		err = n.dispatch(sender, message)
+	}
+	n.peers.reportFault(sender, err)
+}
+
+func (n *Node) dispatch(from *peer, message Message) error {
+	switch message := message.(type) {
+	case *Hello:
+		n.startup.answerHello(from, message)
+	case *HelloReply:
+		return n.startup.receiveHelloReply(from, message)
+	case *Announce:
+		n.peers.receiveAnnounce(from, message)
+	case *HeadUpdate:
+		return ignoreUnknownEpoch(n.receiveHeadUpdate(message))
+	case *Cosign:
+		n.committer.receiveCosign(from, message)
+	case *Forward:
+		n.proposer.receiveForward(from.ID, message)
+	case *Watch:
+		n.proposer.receiveWatch(from.ID, message)
+	case *Consensus:
+		return n.consensus.receive(from.ID, message.Payload)
+	case *Signing:
+		return n.signing.receive(from.ID, message.Payload)
+	case *Freshness:
+		return n.names.Receive(from.ID, message.Payload)
+	case *FetchEntries:
+		n.catchUp.serveEntries(from, message)
+	case *Entries:
+		n.catchUp.receiveEntries(from, message)
+	case *FetchSnapshot:
+		n.transfer.servePart(from, message)
+	case *SnapshotPart:
+		n.transfer.receivePart(from, message)
+	case *FetchTiles:
+		n.custodian.serveTiles(from, message)
+	case *Tiles:
+		n.custodian.receiveTiles(from, message)
+	default:
+		return fmt.Errorf("unexpected message %T", message)
+	}
+	return nil
+}
+
+// SetChannel reports a change of the connection to a peer.
+func (n *Node) SetChannel(id schema.MemberID, channel protocol.Channel) {
+	changed := n.peers.find(id)
+	if changed == nil || n.failed {
+		return
+	}
+	wasDown := changed.channel == protocol.ChannelDown
+	changed.channel = channel
+	n.signing.setPeerConnected(id, channel != protocol.ChannelDown)
+	switch {
+	case channel == protocol.ChannelDown:
+		changed.silentAt = 0
+		n.consensus.reportPeerDown(id)
+	case wasDown:
+		n.startup.greet(changed)
+		n.peers.announceTo(id)
+	}
+}
+
+// update derives the peers from the chain and the state, and tells the network.
+func (t *peerTable) update() {
+	members, view := t.chain.Latest().Members, t.executor.getView()
+	ownKey := schema.PublicKeyOf(t.keys.Signing)
+	t.isMember = t.chain.Latest().ByKey(ownKey) != nil
+	if view.Membership().Epoch == t.chain.Epoch() {
+		for _, pending := range view.PendingMembers() {
+			if t.chain.Latest().ByID(pending.ID) == nil {
+				members = append(slices.Clip(members), pending)
+			}
+		}
+	}
+
+	directory := transport.Directory{SigningKey: t.keys.Signing, Certificate: t.upkeep.certificate, TransportKey: t.upkeep.transportKey}
+	if authority := t.chain.Latest().Authority; authority != nil {
+		directory.Root = authority.RootCertificate
+	}
+	var list []*peer
+	for _, member := range members {
+		if member.SigningKey == ownKey {
+			directory.Self = member.ID
+			continue
+		}
+		entry := t.find(member.ID)
+		if entry == nil {
+			entry = &peer{channel: protocol.ChannelDown}
+		}
+		entry.Member, entry.addresses = member, t.listAddresses(member)
+		list = append(list, entry)
+
+		described := transport.Peer{
+			ID: member.ID, DNSName: schema.ReplicaDNSName(t.config.Genesis.Domain, member.Name),
+			Addresses: entry.addresses, SigningKey: member.SigningKey,
+		}
+		for _, certificate := range view.TransportCertificates(member.ID) {
+			described.TransportKeys = append(described.TransportKeys, certificate.Key)
+		}
+		directory.Peers = append(directory.Peers, described)
+	}
+	t.self, t.list = directory.Self, list
+	t.signing.reconcile()
+	t.config.Network.Update(directory)
+}
+
+// listAddresses resolves a member's name in the replica's own committed name trie, since the
+// resolver would need the quorum that these addresses are for. The chain's address follows, in
+// case the state is behind the chain, and then the configured hint.
+func (t *peerTable) listAddresses(member schema.Member) []string {
+	var addresses []string
+	for _, endpoint := range names.ListEndpoints(t.committer.view.Names(), member.Name+schema.ReplicaSuffix) {
+		addresses = append(addresses, endpoint.Address)
+	}
+	for _, address := range []string{member.Address, t.config.PeerHints[member.Name]} {
+		if address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+func (t *peerTable) find(id schema.MemberID) *peer {
+	for _, candidate := range t.list {
+		if candidate.ID == id {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (t *peerTable) send(to schema.MemberID, message Message) {
+	t.sendOn(transport.LaneControl, to, message)
+}
+
+func (t *peerTable) sendOn(lane transport.Lane, to schema.MemberID, message Message) {
+	if !t.failed {
+		t.config.Network.Send(to, lane, Messages.Marshal(message))
+	}
+}
+
+func (t *peerTable) broadcast(message Message) {
+	payload := Messages.Marshal(message)
+	for _, recipient := range t.list {
+		if !t.failed {
+			t.config.Network.Send(recipient.ID, transport.LaneControl, payload)
+		}
+	}
+}
+
+// serve answers a fetch off the loop. A peer gets one answer at a time.
+func (t *peerTable) serve(to *peer, buildReply func() Message) {
+	if to.serving {
+		return
+	}
+	to.serving = true
+	var reply Message
+	t.scheduler.Go(sched.Urgent, func() { reply = buildReply() }, func() {
+		to.serving = false
+		t.sendOn(transport.LaneBulk, to.ID, reply)
+	})
+}
+
+// selectSource returns the next responsive peer after previous that has announced minSize.
+func (t *peerTable) selectSource(previous schema.MemberID, minSize int64) *peer {
+	start := slices.IndexFunc(t.list, func(p *peer) bool { return p.ID == previous })
+	for offset := range t.list {
+		if candidate := t.list[(start+1+offset)%len(t.list)]; t.isResponsive(candidate) && candidate.announced.Size >= minSize {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (t *peerTable) poll() {
+	t.broadcast(t.buildAnnounce())
+	if t.isDue(&t.nextChainFetch, chainFetchInterval) {
+		t.fetchChains()
+	}
+}
+
+// fetchChains asks for the epoch chain wherever a missing link may be the reason for silence:
+// a replica that slept through a peer's rotation cannot authenticate that peer.
+func (t *peerTable) fetchChains() {
+	var addresses []string
+	for _, silent := range t.list {
+		if !t.isResponsive(silent) {
+			addresses = append(addresses, silent.addresses...)
+		}
+	}
+	if t.countVoters() < t.chain.Latest().Quorum() {
+		addresses = slices.AppendSeq(append(addresses, t.keys.PeerAddresses...), maps.Values(t.config.PeerHints))
+	}
+	slices.Sort(addresses)
+	for _, address := range slices.Compact(addresses) {
+		t.config.Network.FetchChain(address, t.chain.Epoch())
+	}
+}
+
+func (t *peerTable) buildAnnounce() *Announce {
+	return &Announce{Epoch: t.chain.Epoch(), Size: t.committer.getSize(), Voting: t.mayVote()}
+}
+
+func (t *peerTable) announceTo(id schema.MemberID) { t.send(id, t.buildAnnounce()) }
+
+func (t *peerTable) receiveAnnounce(from *peer, announce *Announce) {
+	from.announced, from.silentAt = *announce, t.scheduler.Now()+silenceTimeout
+	isBehind := announce.Size < t.committer.getSize() || announce.Epoch < t.chain.Epoch()
+	if isBehind && t.isDue(&from.nextHeadUpdate, pollInterval/2) {
+		t.send(from.ID, t.buildHeadUpdate(announce.Epoch))
+	}
+	t.catchUp.advance()
+}
+
+func (t *peerTable) isResponsive(p *peer) bool { return t.scheduler.Now() < p.silentAt }
+
+func (t *peerTable) isVoter(p *peer) bool {
+	return t.isResponsive(p) && p.announced.Voting && t.chain.Latest().ByID(p.ID) != nil
+}
+
+// countVoters returns how many members, this one included, are responsive and say that they vote.
+func (t *peerTable) countVoters() int {
+	count := 0
+	if t.mayVote() {
+		count++
+	}
+	for _, other := range t.list {
+		if t.isVoter(other) {
+			count++
+		}
+	}
+	return count
+}
+
+// reportFault logs err, if it is not nil, as the misbehaviour of a peer.
+func (t *peerTable) reportFault(culprit *peer, err error) {
+	if err == nil || culprit == nil {
+		return
+	}
+	t.counters.PeerFaults++
+	if t.isDue(&culprit.nextFaultLog, faultLogInterval) {
+		t.logger.Warn("invalid message from peer", "peer", culprit.Name, "error", err)
+	}
+}
+
+// isDue reports whether the time *next has come, and if so moves it to interval from now.
+func (n *Node) isDue(next *time.Duration, interval time.Duration) bool {
+	now := n.scheduler.Now()
+	if now < *next {
+		return false
+	}
+	*next = now + interval
+	return true
+}

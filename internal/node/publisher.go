@@ -1,0 +1,61 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/lomafreight/septet/internal/ledger"
+	"github.com/lomafreight/septet/schema"
+)
+
+// publishTimeout bounds the wait for an origin signature before an older checkpoint is served.
+const publishTimeout = 500 * time.Millisecond
+
+// The publisher keeps the checkpoint of the tlog-tiles API: the largest committed head that has an
+// origin signature.
+type publisher struct {
+	*Node
+	head *schema.Head
+	// size is the committed size, for readers on other goroutines.
+	size atomic.Int64
+}
+
+func (p *publisher) restore(stored *ledger.Stored) {
+	if size := getHeadSize(stored.Published); size <= p.ledger.Log.Size() {
+		p.head = stored.Published
+		p.size.Store(size)
+	}
+}
+
+func (p *publisher) observeCommit(head *schema.Head) { p.size.Store(max(head.Size, p.size.Load())) }
+
+// observeSigned takes a committed head that has received its origin signature.
+func (p *publisher) observeSigned(head *schema.Head) {
+	if head.Size > getHeadSize(p.head) {
+		p.head = head
+	}
+}
+
+// publish brings the checkpoint up to the committed head if a quorum can sign, then calls done.
+func (p *publisher) publish(done func()) {
+	if p.committer.getSize() <= getHeadSize(p.head) || !p.hasQuorum() || p.chain.Latest().Authority == nil {
+		done()
+		return
+	}
+	p.signing.signHead(p.committer.head, publishTimeout, func(*schema.Head, error) { done() })
+}
+
+// GetCheckpoint calls done with the published checkpoint as a signed note, or with nil if there is
+// none yet.
+func (n *Node) GetCheckpoint(done func(note []byte)) {
+	n.publisher.publish(func() {
+		var note []byte
+		if head := n.publisher.head; head != nil {
+			note, _ = n.chain.FormatCheckpoint(head) // fails only before the authority is published
+		}
+		done(note)
+	})
+}
+
+// CommittedSize returns the size up to which the log may be served. It is safe for concurrent use.
+func (n *Node) CommittedSize() int64 { return n.publisher.size.Load() }

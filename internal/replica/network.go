@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/internal/node"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/transport"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// The callbacks on the loop for one lane of one peer, and for all clients together.
+	peerGateSize      = 16
+	clientGateSize    = 512
+	chainFetchTimeout = 3 * time.Second
+)
+
+// A network implements node.Network on package transport, and delivers what arrives to the loop.
+type network struct {
+	*process
+	listener net.Listener
+	genesis  schema.Hash
+	// server is nil until the node's first Update.
+	server     *transport.Server
+	peerGates  sync.Map // by peerLane
+	clientGate gate
+	// fetching holds the addresses that are being asked for the epoch chain.
+	fetching map[string]bool
+}
+
+type peerLane struct {
+	peer schema.MemberID
+	lane transport.Lane
+}
+
+func newNetwork(p *process, listener net.Listener, genesis schema.Hash) *network {
+	return &network{process: p, listener: listener, genesis: genesis, clientGate: make(gate, clientGateSize), fetching: map[string]bool{}}
+}
+
+func (n *network) close() error {
+	if n.server == nil {
+		return nil
+	}
+	return n.server.Close()
+}
+
+// Update implements node.Network.
+func (n *network) Update(directory transport.Directory) {
+	var err error
+	if n.server != nil {
+		err = n.server.Update(directory)
+	} else {
+		n.server, err = transport.Serve(n.listener, transport.Config{
+			Genesis: n.genesis, Logger: n.logger, OnMessage: n.receive, AcceptClient: n.acceptClient,
+			OnChannel: func(peer schema.MemberID, channel protocol.Channel) {
+				n.loop.Post(func() { n.node.SetChannel(peer, channel) })
+			},
+		}, directory)
+	}
+	if err != nil {
+		n.stop(err)
+	}
+}
+
+// Send implements node.Network.
+func (n *network) Send(to schema.MemberID, lane transport.Lane, payload []byte) {
+	if n.server != nil {
+		n.server.Send(to, lane, payload)
+	}
+}
+
+func (n *network) receive(from schema.MemberID, lane transport.Lane, payload []byte) {
+	stored, found := n.peerGates.Load(peerLane{from, lane})
+	if !found {
+		stored, _ = n.peerGates.LoadOrStore(peerLane{from, lane}, make(gate, peerGateSize))
+	}
+	peerGate, _ := stored.(gate)
+	n.post(peerGate, func() { n.node.Receive(from, payload) })
+}
+
+func (n *network) acceptClient(conn *transport.Conn) transport.Handlers {
+	// A failed Send closes the connection, which the client notices.
+	send := func(frame protocol.Frame) { _ = conn.Send(wire.Marshal(&frame)) }
+	var session *node.Session
+	n.post(n.clientGate, func() { session = n.node.NewSession(conn.PeerKey(), send) })
+	return transport.Handlers{
+		OnFrame: func(payload []byte) {
+			var call protocol.Frame
+			if err := wire.Unmarshal(payload, &call); err != nil {
+				send(protocol.Frame{CallID: call.CallID, Message: &protocol.Refused{Refusal: *schema.Refuse(schema.Malformed, "%v", err)}})
+				return
+			}
+			n.post(n.clientGate, func() { session.Handle(call) })
+		},
+		OnClose: func(error) { n.post(n.clientGate, func() { session.Close() }) },
+	}
+}
+
+// FetchChain implements node.Network.
+func (n *network) FetchChain(address string, epoch uint64) {
+	if n.fetching[address] {
+		return
+	}
+	n.fetching[address] = true
+	n.background.Go(func() {
+		reply := n.callGetChain(address, epoch)
+		n.loop.Post(func() {
+			if delete(n.fetching, address); reply != nil {
+				n.node.ReceiveChain(reply)
+			}
+		})
+	})
+}
+
+// callGetChain returns nil on any failure, which is expected of a peer that is down.
+func (n *network) callGetChain(address string, epoch uint64) *protocol.ChainReply {
+	ctx, cancel := context.WithTimeout(n.ctx, chainFetchTimeout)
+	defer cancel()
+	conn, err := transport.Dial(ctx, address, nil)
+	if err != nil {
+		return nil
+	}
+	context.AfterFunc(ctx, conn.Close)
+	if conn.Send(wire.Marshal(&protocol.Frame{CallID: 1, Message: &protocol.GetChain{Epoch: epoch}})) != nil {
+		return nil
+	}
+	var frame protocol.Frame
+	if payload, err := conn.Receive(); err != nil || wire.Unmarshal(payload, &frame) != nil {
+		return nil
+	}
+	reply, _ := frame.Message.(*protocol.ChainReply)
+	return reply
+}

@@ -1,0 +1,115 @@
+// Package replica runs a node.Node as a process: on a real event loop, disk and network, with its
+// HTTP listeners.
+//
+// Invariant: every connection has a bounded number of callbacks on the loop, so a flooding peer
+// or client delays the others by a bounded amount and uses bounded memory.
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/node"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// Init creates a replica's key and data directories, and returns its signing key.
+func Init(keyDirectory, dataDirectory string) (schema.PublicKey, error) {
+	keys, err := disk.MakeDirectory(keyDirectory)
+	if err != nil {
+		return schema.PublicKey{}, err
+	}
+	data, err := disk.MakeDirectory(dataDirectory)
+	if err != nil {
+		return schema.PublicKey{}, err
+	}
+	return node.Init(keys, data, rand.Reader)
+}
+
+// A process is one running replica.
+type process struct {
+	// ctx ends when the replica stops, with the reason as its cause.
+	ctx    context.Context
+	stop   context.CancelCauseFunc
+	logger *slog.Logger
+	loop   *sched.Loop
+	node   *node.Node
+
+	network *network
+	// background holds the goroutines that Run waits for.
+	background sync.WaitGroup
+}
+
+// Run runs a replica until ctx is done, which is a clean shutdown, or until it fails.
+func Run(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger) (err error) {
+	if err := verify.CheckGenesis(genesis); err != nil {
+		return fmt.Errorf("genesis: %w", err)
+	}
+	keys := disk.Directory(settings.KeyDirectory)
+	data, err := disk.MakeDirectory(settings.DataDirectory)
+	if err != nil {
+		return err
+	}
+	for _, directory := range []disk.Directory{keys, data} {
+		lock, err := directory.Lock()
+		if err != nil {
+			return fmt.Errorf("lock %s: %w", directory, err)
+		}
+		defer lock.Close()
+	}
+	var listeners [3]net.Listener
+	for i, address := range []string{settings.Listen, settings.LogListen, settings.StatusListen} {
+		if listeners[i], err = new(net.ListenConfig).Listen(ctx, "tcp", address); err != nil {
+			return err
+		}
+		defer listeners[i].Close()
+	}
+
+	p := &process{logger: logger, loop: sched.NewLoop()}
+	p.ctx, p.stop = context.WithCancelCause(ctx)
+	defer p.stop(nil)
+	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash())
+	p.node, err = node.Open(node.Config{
+		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
+		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: p.stop,
+	})
+	if err != nil {
+		return err
+	}
+	p.loop.Post(p.node.Start)
+	p.serveHTTP(listeners[1], p.newLogHandler())
+	p.serveHTTP(listeners[2], p.newStatusHandler())
+	logger.Info("replica started", "name", settings.Name, "listen", settings.Listen, "size", p.node.Log().Size())
+
+	p.loop.Run(p.ctx)
+	err = p.network.close()
+	p.background.Wait()
+	if ctx.Err() == nil {
+		err = errors.Join(context.Cause(p.ctx), err)
+	}
+	return errors.Join(err, p.node.Close())
+}
+
+// A gate bounds the callbacks that its users have on the loop.
+type gate chan struct{}
+
+// post queues callback on the loop, and blocks while the gate is full.
+func (p *process) post(g gate, callback func()) {
+	select {
+	case g <- struct{}{}:
+		p.loop.Post(func() {
+			callback()
+			<-g
+		})
+	case <-p.ctx.Done():
+	}
+}
