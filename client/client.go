@@ -1,0 +1,176 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+const (
+	// DefaultValidity is the default of Config.Validity.
+	DefaultValidity = 10 * time.Minute
+	// maxConcurrentRequests bounds the requests that one Client has in flight. Others wait.
+	maxConcurrentRequests = 1024
+)
+
+// Config configures a Client. GenesisHash is required, and so is Replicas unless Chain is set.
+type Config struct {
+	// GenesisHash is the only trust anchor.
+	GenesisHash schema.Hash
+	// Replicas holds host:port addresses for the first contact. They need not be trustworthy.
+	Replicas []string
+	// HostKey signs Issue, Register and Deregister, and authenticates lookups and other reads. A
+	// client that only administers the cluster sets an admin or operator key here, or none.
+	HostKey ed25519.PrivateKey
+	// Datacenter makes the client prefer replicas and endpoints in that datacenter.
+	Datacenter string
+	// StateFile, unless empty, keeps the epoch chain and a recent head between runs, so that the
+	// client finds the replicas even after all the configured addresses have changed.
+	StateFile string
+	// Chain and Head, if set, save fetching and verifying them. Clients in one process may share both.
+	Chain *verify.Chain
+	Head  *schema.Head
+	// Validity is the log age for which a signed request can commit, at most schema.MaxValidity.
+	Validity time.Duration
+	// RevocationInterval is the time between fetches of the CRL for identities and
+	// WatchRevocationList. The default is a minute, or a tenth of a short certificate lifetime.
+	RevocationInterval time.Duration
+	// KeepNamesFresh keeps confirming the latest head while no name is cached, once the resolver
+	// has started. It costs one sync a second, and lets a health check know that lookups work.
+	KeepNamesFresh bool
+	// MirrorNames keeps a copy of all names, so that no lookup waits for a replica. It is off
+	// because every change in the fleet then costs this client bandwidth and memory; turn it on to
+	// look up more than 4,096 services. See journal/names-partial-trie.md.
+	MirrorNames bool
+	// Logger gets failures in the background. If nil, they are discarded.
+	Logger *slog.Logger
+}
+
+// A Client is safe for concurrent use. Its calls retry until they succeed, f+1 replicas reject
+// them or their context ends, so give each context a deadline.
+type Client struct {
+	config      Config
+	trust       *trustStore
+	replicas    *replicaSet
+	revocations *revocationTracker
+	// resolverMutex serializes the start of resolver.
+	resolverMutex sync.Mutex
+	resolver      atomic.Pointer[names.Blocking]
+	// requestSlots is a semaphore of maxConcurrentRequests.
+	requestSlots chan struct{}
+
+	// lifetime ends with Close, which then waits for background.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	mutex    sync.Mutex
+	hostKey  ed25519.PrivateKey
+	sequence uint64
+}
+
+// New returns a Client. It reads the state file but does not connect.
+func New(config Config) (*Client, error) {
+	config.Validity = cmp.Or(config.Validity, DefaultValidity)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("client configuration: %w", err)
+	}
+	trust, err := newTrustStore(&config)
+	if err != nil {
+		return nil, fmt.Errorf("client configuration: %w", err)
+	}
+	c := &Client{config: config, trust: trust, hostKey: config.HostKey, requestSlots: make(chan struct{}, maxConcurrentRequests)}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.replicas = &replicaSet{client: c}
+	c.revocations = &revocationTracker{client: c, changed: make(chan struct{})}
+	return c, nil
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.GenesisHash == schema.Hash{}:
+		return errors.New("GenesisHash is not set")
+	case c.Chain == nil && len(c.Replicas) == 0:
+		return errors.New("neither Replicas nor Chain is set")
+	case c.Chain != nil && c.Chain.GenesisHash() != c.GenesisHash:
+		return fmt.Errorf("genesis hash of Chain is %s, expected %s", c.Chain.GenesisHash(), c.GenesisHash)
+	case c.HostKey != nil && len(c.HostKey) != ed25519.PrivateKeySize:
+		return fmt.Errorf("HostKey has %d bytes, expected %d", len(c.HostKey), ed25519.PrivateKeySize)
+	case c.Validity < time.Second || c.Validity > schema.MaxValidity:
+		return fmt.Errorf("request validity is %v, expected 1s to %v", c.Validity, schema.MaxValidity)
+	}
+	for _, address := range c.Replicas {
+		if err := schema.ValidateMemberAddress(address); err != nil {
+			return fmt.Errorf("replica %w", err)
+		}
+	}
+	return nil
+}
+
+// Close ends all calls, closes the connections and writes the state file.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	c.background.Wait()
+	c.trust.save()
+}
+
+// Chain returns the epoch chain that the client has verified so far. It is nil before the first
+// contact, and covers every receipt that the client has returned.
+func (c *Client) Chain() *verify.Chain { return c.trust.getChain() }
+
+// Head returns the largest committed head that the client has seen so far, or nil.
+func (c *Client) Head() *schema.Head {
+	head, _ := c.trust.getHead()
+	return head
+}
+
+// runInBackground starts a task that Close waits for. It returns false if the client is closed.
+func (c *Client) runInBackground(task func()) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lifetime.Err() != nil {
+		return false
+	}
+	c.background.Go(task)
+	return true
+}
+
+func (c *Client) getHostKey() ed25519.PrivateKey {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.hostKey
+}
+
+// bindContext returns a context that also ends, with the cause ErrClosed, when the client is closed.
+func (c *Client) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// addJitter returns a random duration within 20% of duration.
+func addJitter(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) * (0.8 + 0.4*rand.Float64()))
+}
+
+// computeBackoff returns initial, doubled for each failure after the first, at most maximum, with jitter.
+func computeBackoff(initial, maximum time.Duration, failureCount int) time.Duration {
+	return addJitter(min(maximum, initial<<min(max(failureCount-1, 0), 16)))
+}

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// endpointDialTimeout bounds the dial of each endpoint but the last.
+	endpointDialTimeout = 2 * time.Second
+	maxDialedEndpoints  = 8
+)
+
+// ErrNoEndpoints reports a dial of a service that is proven to have no endpoint.
+var ErrNoEndpoints = errors.New("service has no registered endpoint")
+
+// Dial opens a TCP connection to an instance of service. It tries up to 8 fresh endpoints in the
+// order of OrderEndpoints.
+func (c *Client) Dial(ctx context.Context, service string) (net.Conn, error) {
+	return c.dialService(ctx, service, new(net.Dialer).DialContext)
+}
+
+// DialContext is Dial for http.Transport. The address is <service> or <service>.svc.<domain>, with
+// or without a port. The port that the instance has registered replaces any other.
+func (c *Client) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if !strings.HasPrefix(network, "tcp") {
+		return nil, fmt.Errorf("network is %q, expected tcp", network)
+	}
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		address = host
+	}
+	if err := c.ensureChain(ctx); err != nil {
+		return nil, err
+	}
+	name := strings.ToLower(strings.TrimSuffix(address, "."))
+	return c.Dial(ctx, strings.TrimSuffix(name, schema.ServiceDNSName(c.Chain().Genesis().Domain, "")))
+}
+
+// OrderEndpoints returns a copy of endpoints in random order, with the client's datacenter first.
+func (c *Client) OrderEndpoints(endpoints []schema.Endpoint) []schema.Endpoint {
+	var local, remote []schema.Endpoint
+	for _, i := range rand.Perm(len(endpoints)) {
+		if endpoints[i].Datacenter == c.config.Datacenter {
+			local = append(local, endpoints[i])
+		} else {
+			remote = append(remote, endpoints[i])
+		}
+	}
+	return slices.Concat(local, remote)
+}
+
+type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+func (c *Client) dialService(ctx context.Context, service string, dial dialFunc) (net.Conn, error) {
+	if err := schema.ValidateLabel("service name", service); err != nil {
+		return nil, err
+	}
+	answer, err := c.Lookup(ctx, service)
+	if err == nil && len(answer.Endpoints) == 0 {
+		err = ErrNoEndpoints
+	}
+	endpoints := c.OrderEndpoints(answer.Endpoints)
+	if excess := len(endpoints) - maxDialedEndpoints; excess > 0 {
+		// The last endpoints stay, so that a failed datacenter does not take all the attempts.
+		endpoints = slices.Delete(endpoints, maxDialedEndpoints/2, maxDialedEndpoints/2+excess)
+	}
+	for i := 0; i < len(endpoints) && ctx.Err() == nil; i++ {
+		dialCtx, cancel := ctx, context.CancelFunc(func() {})
+		if i < len(endpoints)-1 {
+			dialCtx, cancel = context.WithTimeout(ctx, endpointDialTimeout)
+		}
+		conn, dialErr := dial(dialCtx, "tcp", endpoints[i].Address)
+		cancel()
+		if dialErr == nil {
+			return conn, nil
+		}
+		err = errors.Join(err, dialErr)
+	}
+	return nil, fmt.Errorf("dial service %s: %w", service, cmp.Or(err, ctx.Err()))
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/internal/protocol"
+)
+
+// maxEstimate bounds the wait that a replica can announce.
+const maxEstimate = 5 * time.Minute
+
+// An exchange is one message on one connection, and the replica's answer to it. The connection's
+// mutex guards the fields after startedAt.
+type exchange struct {
+	connection *connection
+	id         uint64
+	startedAt  time.Time
+
+	wakeups []chan<- struct{}
+	state   exchangeState
+	// isAwaitingChain is set while a reply waits for the epoch that it needs.
+	isAwaitingChain bool
+}
+
+type exchangeState struct {
+	// wasSent is set once the message may have left the process.
+	wasSent bool
+	// dueAt is when the first Accepted expects the reply. Later ones cannot postpone it.
+	dueAt time.Time
+	// Either reply or err is set at doneAt. The err of a Refused is its *schema.Refusal.
+	doneAt time.Time
+	reply  protocol.Message
+	err    error
+	// isSilent says that the connection has received nothing since the exchange started.
+	isSilent bool
+}
+
+func (s *exchangeState) isDone() bool { return !s.doneAt.IsZero() }
+
+func (e *exchange) getState() exchangeState { return e.subscribe(nil) }
+
+// subscribe returns the state. Unless the exchange is done, its end also signals wakeup.
+func (e *exchange) subscribe(wakeup chan<- struct{}) exchangeState {
+	e.connection.mutex.Lock()
+	defer e.connection.mutex.Unlock()
+	if wakeup != nil && !e.state.isDone() {
+		e.wakeups = append(e.wakeups, wakeup)
+	}
+	state := e.state
+	state.isSilent = !e.connection.receivedAt.After(e.startedAt)
+	return state
+}
+
+// cancel ends the exchange if it is pending. The replica is not told.
+func (e *exchange) cancel() {
+	e.connection.mutex.Lock()
+	defer e.connection.mutex.Unlock()
+	e.finishLocked(nil, errNoResponse)
+}
+
+func (e *exchange) finishLocked(reply protocol.Message, err error) {
+	if e.state.isDone() {
+		return
+	}
+	delete(e.connection.pending, e.id)
+	e.state.doneAt, e.state.reply, e.state.err = time.Now(), reply, err
+	for _, wakeup := range e.wakeups {
+		signal(wakeup)
+	}
+	e.wakeups = nil
+}
+
+// signal wakes the receiver of a channel with a capacity of one, and never blocks.
+func signal(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// roundTrip sends message on one connection and waits for a reply of type R.
+func roundTrip[R protocol.Message](ctx context.Context, c *connection, message protocol.Message) (reply R, err error) {
+	wakeup := make(chan struct{}, 1)
+	e := c.start(message, wakeup)
+	select {
+	case <-wakeup:
+	case <-ctx.Done():
+		e.cancel()
+	}
+	state := e.getState()
+	if state.err != nil {
+		return reply, state.err
+	}
+	return castReply[R](state.reply)
+}
+
+func castReply[R protocol.Message](message protocol.Message) (R, error) {
+	reply, ok := message.(R)
+	if !ok {
+		return reply, fmt.Errorf("reply is a %T, expected a %T", message, reply)
+	}
+	return reply, nil
+}

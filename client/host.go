@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// Register sets the endpoint of an instance to an IP:port and extends its lease. Its errors are Submit's.
+func (c *Client) Register(ctx context.Context, name schema.InstanceName, address string) (*schema.Receipt, error) {
+	if address == "" {
+		return nil, errors.New("address is empty, expected IP:port")
+	}
+	if err := validateEndpoint(name, address); err != nil {
+		return nil, err
+	}
+	return c.executeAsHost(ctx, &schema.Register{Name: name, Address: address}, checkCommit)
+}
+
+// Deregister removes the endpoint of an instance, if it has one. Its errors are Submit's.
+func (c *Client) Deregister(ctx context.Context, name schema.InstanceName) (*schema.Receipt, error) {
+	if err := name.Validate(); err != nil {
+		return nil, err
+	}
+	return c.executeAsHost(ctx, &schema.Deregister{Name: name}, checkCommit)
+}
+
+// Enroll adds the client's host key to the token's group, under a host name and the client's
+// datacenter. Store the key durably first: repeating the call with the same key is harmless.
+func (c *Client) Enroll(ctx context.Context, token *Token, host string) (*schema.Receipt, error) {
+	hostKey := c.getHostKey()
+	if hostKey == nil {
+		return nil, ErrNoHostKey
+	}
+	if token.GenesisHash != c.config.GenesisHash {
+		return nil, fmt.Errorf("token is for genesis %s, expected %s", token.GenesisHash, c.config.GenesisHash)
+	}
+	if err := errors.Join(schema.ValidateLabel("host name", host), schema.ValidateLabel("datacenter", c.config.Datacenter)); err != nil {
+		return nil, err
+	}
+	if err := c.checkPinnedTree(ctx, token.Tree); err != nil {
+		return nil, fmt.Errorf("check the head that the token pins: %w", err)
+	}
+	operation := &schema.Enroll{Host: host, Datacenter: c.config.Datacenter, HostKey: schema.PublicKeyOf(hostKey)}
+	return c.Execute(ctx, operation, token.Key, hostKey)
+}
+
+// RotateHostKey replaces the host key in the log and in the client. Store newKey durably first,
+// and keep both keys after an *OutcomeUnknownError, since either may be in force.
+func (c *Client) RotateHostKey(ctx context.Context, newKey ed25519.PrivateKey) (*schema.Receipt, error) {
+	oldKey := c.getHostKey()
+	if oldKey == nil {
+		return nil, ErrNoHostKey
+	}
+	if len(newKey) != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("new key has %d bytes, expected %d", len(newKey), ed25519.PrivateKeySize)
+	}
+	receipt, err := c.Execute(ctx, &schema.RotateHostKey{NewKey: schema.PublicKeyOf(newKey)}, oldKey, newKey)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hostKey = newKey
+	return receipt, nil
+}
+
+func (c *Client) executeAsHost(ctx context.Context, operation schema.Operation, check commitCheck) (*schema.Receipt, error) {
+	hostKey := c.getHostKey()
+	if hostKey == nil {
+		return nil, ErrNoHostKey
+	}
+	return c.execute(ctx, operation, []ed25519.PrivateKey{hostKey}, check)
+}
+
+// validateEndpoint checks a name, and an address unless it is empty.
+func validateEndpoint(name schema.InstanceName, address string) error {
+	if err := name.Validate(); err != nil || address == "" {
+		return err
+	}
+	_, err := schema.ParseServiceAddress(address)
+	return err
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// An IssueRequest describes a certificate. Exactly one of PublicKey and CSR is set.
+type IssueRequest struct {
+	Name schema.InstanceName
+	// PublicKey is a P-256, P-384, Ed25519 or RSA key that the caller knows the instance to hold.
+	PublicKey crypto.PublicKey
+	// CSR supplies the key with a proof of possession. Its names and extensions are ignored.
+	CSR *x509.CertificateRequest
+	// Address, unless empty, is an IP:port that the same request registers for the instance.
+	Address string
+}
+
+// A Certificate is an issued certificate with the proof that it is in the log.
+type Certificate struct {
+	Leaf, Root *x509.Certificate
+	Receipt    *schema.Receipt
+}
+
+// Issue returns a certificate once its signature and its receipt are verified. It also extends
+// the lease of the instance's endpoint. Its errors are Submit's.
+func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate, error) {
+	publicKeyInfo, err := request.encodePublicKey()
+	if err != nil {
+		return nil, err
+	}
+	if err := validateEndpoint(request.Name, request.Address); err != nil {
+		return nil, err
+	}
+	certificate := new(Certificate)
+	operation := &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address}
+	certificate.Receipt, err = c.executeAsHost(ctx, operation, func(chain *verify.Chain, signed *schema.Request, reply *protocol.Committed) (err error) {
+		if reply.Receipt.Head.OriginSignature == nil {
+			return errors.New("receipt lacks the origin signature")
+		}
+		certificate.Root = chain.Root()
+		certificate.Leaf, err = chain.VerifyCertificate(reply.Signed, &reply.Receipt, signed)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return certificate, nil
+}
+
+func (r *IssueRequest) encodePublicKey() ([]byte, error) {
+	publicKey := r.PublicKey
+	if (publicKey == nil) == (r.CSR == nil) {
+		return nil, errors.New("an IssueRequest needs exactly one of PublicKey and CSR")
+	}
+	if r.CSR != nil {
+		if err := r.CSR.CheckSignature(); err != nil {
+			return nil, fmt.Errorf("CSR does not prove possession of its key: %w", err)
+		}
+		publicKey = r.CSR.PublicKey
+	}
+	der, err := x509.MarshalPKIXPublicKey(publicKey)
+	if err != nil {
+		return nil, fmt.Errorf("encode public key: %w", err)
+	}
+	return der, pki.CheckPublicKeyInfo(der)
+}
+
+// GenerateKey returns a leaf key of type p256, p384, rsa2048, rsa4096 or ed25519. The empty type is p256.
+func GenerateKey(keyType string) (crypto.Signer, error) {
+	switch keyType {
+	case "", "p256":
+		return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	case "p384":
+		return ecdsa.GenerateKey(elliptic.P384(), rand.Reader)
+	case "rsa2048":
+		return rsa.GenerateKey(rand.Reader, 2048)
+	case "rsa4096":
+		return rsa.GenerateKey(rand.Reader, 4096)
+	case "ed25519":
+		return GenerateSigningKey(), nil
+	default:
+		return nil, fmt.Errorf("key type is %q, expected p256, p384, rsa2048, rsa4096 or ed25519", keyType)
+	}
+}
+
+// GenerateSigningKey returns a new host, token, operator or admin key.
+func GenerateSigningKey() ed25519.PrivateKey {
+	seed := make([]byte, ed25519.SeedSize)
+	rand.Read(seed)
+	return ed25519.NewKeyFromSeed(seed)
+}

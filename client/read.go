@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// pollGracePeriod is how long a poll of all members waits for a quorum after the first reply.
+const pollGracePeriod = 500 * time.Millisecond
+
+var errNoHead = &schema.Refusal{Code: schema.Unavailable, Reason: "no batch has committed yet"}
+
+// GetChain asks all members for their epoch chain and returns the longest. It needs no quorum.
+func (c *Client) GetChain(ctx context.Context) (*verify.Chain, error) {
+	if err := c.ensureChain(ctx); err != nil {
+		return nil, err
+	}
+	if !c.pollMembers(ctx) {
+		// No member answers at its logged address: retry, at the configured addresses too.
+		if err := c.fetchChain(ctx, nil); err != nil {
+			return nil, err
+		}
+	}
+	return c.Chain(), nil
+}
+
+// GetHead asks all members for their latest head and returns the largest. It needs no quorum, so
+// the head is committed but is not proved to be the latest.
+func (c *Client) GetHead(ctx context.Context) (*schema.Head, error) {
+	if _, err := c.GetChain(ctx); err != nil {
+		return nil, err
+	}
+	return c.getLargerHead(ctx, 0)
+}
+
+// GetReceipt returns the entry at index with its verified receipt.
+func (c *Client) GetReceipt(ctx context.Context, index int64) (receipt *schema.Receipt, entry schema.Entry, err error) {
+	if index < 0 {
+		return nil, nil, fmt.Errorf("index is %d, expected a non-negative value", index)
+	}
+	err = newCall(c, &protocol.GetReceipt{Index: index}, func(reply *protocol.Committed) (err error) {
+		if receipt = &reply.Receipt; receipt.Index != index {
+			return fmt.Errorf("receipt has index %d, expected %d", receipt.Index, index)
+		}
+		entry, err = c.Chain().VerifyReceipt(receipt)
+		return err
+	}).run(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	c.trust.observeHead(&receipt.Head)
+	return receipt, entry, nil
+}
+
+// GetConsistencyProof returns a verified proof that older is a prefix of newer. If the trees are
+// inconsistent, no replica can supply one, and the error is a *RejectedError with code Conflict.
+func (c *Client) GetConsistencyProof(ctx context.Context, older, newer schema.Tree) (proof schema.Proof, err error) {
+	if older.Size <= 0 || older.Size >= newer.Size {
+		return nil, verify.CheckConsistency(older, newer, nil)
+	}
+	call := newCall(c, &protocol.GetConsistency{OldSize: older.Size, NewSize: newer.Size}, func(reply *protocol.ConsistencyReply) error {
+		proof = reply.Proof
+		if err := verify.CheckConsistency(older, newer, proof); err != nil {
+			// The caller's trees may be at fault, so this counts as a refusal, not as a lie.
+			return schema.Refuse(schema.Conflict, "%v", err)
+		}
+		return nil
+	})
+	if err := call.run(ctx); err != nil {
+		return nil, err
+	}
+	return proof, nil
+}
+
+// getRecentHead returns a head that is recent enough to date a request.
+func (c *Client) getRecentHead(ctx context.Context) (*schema.Head, error) {
+	if head, elapsed := c.trust.getHead(); head != nil && elapsed < c.config.Validity/4 {
+		return head, nil
+	}
+	err := c.fetchChain(ctx, func() error {
+		if c.Head() == nil {
+			return errNoHead
+		}
+		return nil
+	})
+	return c.Head(), err
+}
+
+// getLargerHead returns a head of more than size entries. It polls all members, because one could
+// supply a head that is larger and still old.
+func (c *Client) getLargerHead(ctx context.Context, size int64) (*schema.Head, error) {
+	checkSize := func() error {
+		if head := c.Head(); head == nil {
+			return errNoHead
+		} else if head.Size <= size {
+			return schema.Refuse(schema.Unavailable, "latest head has size %d, expected more than %d", head.Size, size)
+		}
+		return nil
+	}
+	if size > 0 {
+		c.pollMembers(ctx)
+	}
+	if checkSize() != nil {
+		if err := c.fetchChain(ctx, checkSize); err != nil {
+			return nil, err
+		}
+	}
+	return c.Head(), nil
+}
+
+// fetchChain extends the chain and the head from one replica after another, until check, if it is
+// not nil, accepts the result.
+func (c *Client) fetchChain(ctx context.Context, check func() error) error {
+	for hasMore := true; hasMore; {
+		message := c.trust.newChainCall()
+		err := newCall(c, message, func(reply *protocol.ChainReply) (err error) {
+			if hasMore, err = c.trust.applyChainReply(message, reply); err != nil || hasMore || check == nil {
+				return err
+			}
+			return check()
+		}).run(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pollMembers extends the chain and the head from all members at once. It returns when a quorum
+// has replied, or pollGracePeriod after the first reply, and reports whether any member did.
+func (c *Client) pollMembers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	membership := c.Chain().Latest()
+	results := make(chan error, len(membership.Members))
+	for _, member := range membership.Members {
+		go func() { results <- c.replicas.findMember(&member).connect().syncChain(ctx) }()
+	}
+	replyCount := 0
+	for range membership.Members {
+		if err := <-results; err != nil {
+			continue
+		}
+		if replyCount++; replyCount == 1 {
+			defer time.AfterFunc(pollGracePeriod, cancel).Stop()
+		}
+		if replyCount == membership.Quorum() {
+			cancel()
+		}
+	}
+	return replyCount > 0
+}
+
+// ensureChain fetches the epoch chain if the client has none.
+func (c *Client) ensureChain(ctx context.Context) error {
+	if c.Chain() != nil {
+		return nil
+	}
+	return c.fetchChain(ctx, nil)
+}
+
+// rediscoverMembers asks the configured addresses that no known member has for the epoch chain.
+// The resolver calls only members, so it needs this after all of their addresses have changed.
+func (c *Client) rediscoverMembers() {
+	for _, r := range c.replicas.list() {
+		if r.getMember() == nil {
+			r.connect() // authenticating an unknown key extends the chain
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// maxSigningAttempts bounds how often Execute signs one operation.
+const maxSigningAttempts = 5
+
+// A commitCheck verifies the reply that claims to commit request.
+type commitCheck func(chain *verify.Chain, request *schema.Request, reply *protocol.Committed) error
+
+// Prepare returns a request for operation, signed by author, that can commit during the next
+// validity of log age. Further admins approve it offline with Request.Approve; Submit commits it.
+func (c *Client) Prepare(ctx context.Context, operation schema.Operation, validity time.Duration, author ed25519.PrivateKey) (*schema.Request, error) {
+	if validity <= 0 || validity > schema.MaxAdminValidity {
+		return nil, fmt.Errorf("validity is %v, expected a positive duration of at most %v", validity, schema.MaxAdminValidity)
+	}
+	head, err := c.GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.signRequest(head, operation, validity, []ed25519.PrivateKey{author})
+}
+
+// Submit commits a signed request and returns its verified receipt. If the request has already
+// committed, the receipt is that of the original entry.
+//
+// The error is a *RejectedError, an *OutcomeUnknownError, or an *UnavailableError if the request
+// was not sent to any replica.
+func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.Receipt, error) {
+	if err := c.acquireRequestSlot(ctx); err != nil {
+		return nil, err
+	}
+	defer c.releaseRequestSlot()
+	return c.submit(ctx, request, checkCommit)
+}
+
+// Execute signs a request for operation with the keys of author and approvers, and commits it. If
+// f+1 members find the request superseded or expired, it signs another. Its errors are Submit's.
+func (c *Client) Execute(ctx context.Context, operation schema.Operation, author ed25519.PrivateKey, approvers ...ed25519.PrivateKey) (*schema.Receipt, error) {
+	return c.execute(ctx, operation, append([]ed25519.PrivateKey{author}, approvers...), checkCommit)
+}
+
+func checkCommit(chain *verify.Chain, request *schema.Request, reply *protocol.Committed) error {
+	return chain.VerifyCommit(&reply.Receipt, request)
+}
+
+func (c *Client) execute(ctx context.Context, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Receipt, error) {
+	if err := c.acquireRequestSlot(ctx); err != nil {
+		return nil, err
+	}
+	defer c.releaseRequestSlot()
+	head, err := c.getRecentHead(ctx)
+	for attempt := 1; err == nil; attempt++ {
+		request, signErr := c.signRequest(head, operation, c.config.Validity, signers)
+		if signErr != nil {
+			return nil, signErr
+		}
+		receipt, submitErr := c.submit(ctx, request, check)
+		// With either code an honest member has found that this request can no longer commit.
+		isObsolete := IsRejected(submitErr, schema.Superseded) || IsRejected(submitErr, schema.Expired)
+		if !isObsolete || attempt == maxSigningAttempts {
+			return receipt, submitErr
+		}
+		head, err = c.getLargerHead(ctx, head.Size)
+	}
+	return nil, err
+}
+
+func (c *Client) signRequest(head *schema.Head, operation schema.Operation, validity time.Duration, signers []ed25519.PrivateKey) (*schema.Request, error) {
+	for _, key := range signers {
+		if len(key) != ed25519.PrivateKeySize {
+			return nil, fmt.Errorf("signing key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
+		}
+	}
+	c.mutex.Lock()
+	c.sequence = schema.NextSequence(c.sequence, head.Size)
+	sequence := c.sequence
+	c.mutex.Unlock()
+	request, err := schema.NewRequest(c.config.GenesisHash, signers[0], sequence, head.Seal.Age+validity, operation)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range signers[1:] {
+		request.Approve(c.config.GenesisHash, key)
+	}
+	return request, nil
+}
+
+func (c *Client) submit(ctx context.Context, request *schema.Request, check commitCheck) (*schema.Receipt, error) {
+	encoded, err := encodeRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	var receipt *schema.Receipt
+	call := newCall(c, &protocol.Submit{Request: encoded}, func(reply *protocol.Committed) error {
+		receipt = &reply.Receipt
+		return check(c.Chain(), request, reply)
+	})
+	if err := call.run(ctx); err != nil {
+		if _, isUnavailable := errors.AsType[*UnavailableError](err); isUnavailable && call.wasSent {
+			return nil, &OutcomeUnknownError{Request: request, Cause: err}
+		}
+		return nil, err
+	}
+	c.trust.observeHead(&receipt.Head)
+	return receipt, nil
+}
+
+func encodeRequest(request *schema.Request) ([]byte, error) {
+	encoded, err := wire.Encode(request)
+	if err == nil && len(encoded) > schema.MaxRequestLength {
+		err = fmt.Errorf("%d bytes exceed the maximum of %d", len(encoded), schema.MaxRequestLength)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("encode request: %w", err)
+	}
+	return encoded, nil
+}
+
+func (c *Client) acquireRequestSlot(ctx context.Context) error {
+	select {
+	case c.requestSlots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return c.newUnavailableError(context.Cause(ctx), nil, 0)
+	}
+}
+
+func (c *Client) releaseRequestSlot() { <-c.requestSlots }

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// statusTimeout bounds the wait for one replica in a call to all of them.
+const statusTimeout = 2 * time.Second
+
+// Status is what one replica says about itself. Only its sender is verified.
+type Status = protocol.Status
+
+// A MemberStatus holds either a member's Status or the reason why there is none.
+type MemberStatus struct {
+	Member    schema.Member
+	Status    *Status
+	RoundTrip time.Duration
+	Err       error
+}
+
+// GetStatus asks each member of the latest epoch for its status. It needs no quorum, and fails
+// only if the client has no epoch chain and no replica supplies one.
+func (c *Client) GetStatus(ctx context.Context) ([]MemberStatus, error) {
+	if err := c.ensureChain(ctx); err != nil {
+		return nil, err
+	}
+	c.pollMembers(ctx)
+	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errNoResponse)
+	defer cancel()
+	members := c.Chain().Latest().Members
+	statuses := make([]MemberStatus, len(members))
+	var group sync.WaitGroup
+	for i, member := range members {
+		group.Go(func() {
+			start := time.Now()
+			status, err := c.callForStatus(ctx, &member, &protocol.GetStatus{})
+			statuses[i] = MemberStatus{Member: member, Status: status, RoundTrip: time.Since(start), Err: err}
+		})
+	}
+	group.Wait()
+	return statuses, nil
+}
+
+// Recover hands an admin-approved recovery to the named member and returns its status. It makes
+// one attempt, and a refusal is returned as a *schema.Refusal.
+func (c *Client) Recover(ctx context.Context, memberName string, recovery *schema.Recovery) (*Status, error) {
+	chain, err := c.GetChain(ctx)
+	if err != nil {
+		return nil, err
+	}
+	member := chain.Latest().ByName(memberName)
+	if member == nil {
+		return nil, fmt.Errorf("epoch %d has no member named %q", chain.Epoch(), memberName)
+	}
+	return c.callForStatus(ctx, member, &protocol.Recover{Recovery: *recovery})
+}
+
+func (c *Client) callForStatus(ctx context.Context, member *schema.Member, message protocol.Message) (*Status, error) {
+	connection := c.replicas.findMember(member).connect()
+	reply, err := roundTrip[*protocol.StatusReply](ctx, connection, message)
+	if err != nil {
+		return nil, err
+	}
+	if peer := connection.getPeer(); peer.ID != member.ID {
+		return nil, fmt.Errorf("the replica at %s is %s, expected %s", member.Address, peer.Name, member.Name)
+	}
+	status := new(Status)
+	if err := json.Unmarshal(reply.JSON, status); err != nil {
+		return nil, fmt.Errorf("decode status: %w", err)
+	}
+	return status, nil
+}

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// ServerTLSConfig returns a configuration that presents the identity's latest certificate and
+// accepts a client only with a valid, unrevoked certificate for one of allowedServices. Each is a
+// service name or a prefix pattern such as "billing-*" or "*". With none, every client is refused.
+func (i *Identity) ServerTLSConfig(allowedServices ...string) *tls.Config {
+	allowedServices = slices.Clone(allowedServices)
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS12,
+		GetCertificate:   func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
+		ClientAuth:       tls.RequireAnyClientCert,
+		VerifyConnection: i.newPeerVerifier(x509.ExtKeyUsageClientAuth, allowedServices),
+	}
+}
+
+// ClientTLSConfig returns a configuration that presents the identity's latest certificate and
+// accepts a server only with a valid, unrevoked certificate for service, whatever address is dialled.
+func (i *Identity) ClientTLSConfig(service string) *tls.Config {
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS12,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
+		InsecureSkipVerify:   true, //nolint:gosec // VerifyConnection checks the chain and the service name.
+		VerifyConnection:     i.newPeerVerifier(x509.ExtKeyUsageServerAuth, []string{service}),
+	}
+}
+
+// DialTLS connects to an instance of service, as Client.Dial does, with mutual TLS. It tries
+// another instance if the handshake fails.
+func (i *Identity) DialTLS(ctx context.Context, service string) (net.Conn, error) {
+	dialer := &tls.Dialer{Config: i.ClientTLSConfig(service)}
+	return i.client.dialService(ctx, service, dialer.DialContext)
+}
+
+// ParseInstanceName returns the instance that a Septet service certificate names. It verifies
+// nothing: pass it the peer certificate of a connection that an Identity has accepted.
+func ParseInstanceName(certificate *x509.Certificate) (schema.InstanceName, error) {
+	if names := certificate.DNSNames; len(names) == 2 {
+		instance, serviceName, _ := strings.Cut(names[1], ".")
+		service, zone, _ := strings.Cut(names[0], ".")
+		if serviceName == names[0] && strings.HasPrefix(zone, "svc.") {
+			return schema.InstanceName{Service: service, Instance: instance}, nil
+		}
+	}
+	return schema.InstanceName{}, fmt.Errorf("certificate for %q is not a service certificate", certificate.DNSNames)
+}
+
+func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
+	credential, err := i.requireCredential()
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Certificate{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}, nil
+}
+
+func (i *Identity) requireCredential() (*Credential, error) {
+	if credential := i.Credential(); credential != nil {
+		return credential, nil
+	}
+	return nil, errors.Join(fmt.Errorf("%s has no certificate yet", i.config.Name), i.Err())
+}
+
+// newPeerVerifier returns a tls.Config.VerifyConnection, which also runs for a resumed session.
+func (i *Identity) newPeerVerifier(usage x509.ExtKeyUsage, allowedServices []string) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		credential, err := i.requireCredential()
+		if err != nil {
+			return err
+		}
+		if len(state.PeerCertificates) == 0 {
+			return errors.New("peer presented no certificate")
+		}
+		peer, roots := state.PeerCertificates[0], x509.NewCertPool()
+		roots.AddCert(credential.Root)
+		if _, err := peer.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+			return fmt.Errorf("verify peer certificate: %w", err)
+		}
+		name, err := ParseInstanceName(peer)
+		if err != nil {
+			return err
+		}
+		if list, _, _ := i.client.revocations.getState(); list.IsRevoked(peer) {
+			return fmt.Errorf("certificate %d of %s is revoked", peer.SerialNumber, name)
+		}
+		if !slices.ContainsFunc(allowedServices, func(pattern string) bool { return matchesService(pattern, name.Service) }) {
+			return fmt.Errorf("peer is service %q, expected one of %q", name.Service, allowedServices)
+		}
+		return nil
+	}
+}
+
+func matchesService(pattern, service string) bool {
+	if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
+		return strings.HasPrefix(service, prefix)
+	}
+	return pattern == service
+}

@@ -1,0 +1,205 @@
+package client
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// headSaveInterval is the shortest time between two writes of the state file for a head alone.
+const headSaveInterval = 10 * time.Minute
+
+// A trustStore holds the longest epoch chain and the largest head that the client has verified.
+// Neither ever shrinks.
+type trustStore struct {
+	config *Config
+
+	mutex sync.Mutex
+	chain *verify.Chain
+	head  *schema.Head
+	// headSeenAt is the boot time at which a replica last presented head. It is 0 for a stored head.
+	headSeenAt time.Duration
+	savedAt    time.Duration
+
+	saveMutex  sync.Mutex
+	savedChain *verify.Chain
+	savedHead  *schema.Head
+}
+
+// storedTrust is the format of the state file.
+type storedTrust struct {
+	chain []byte
+	head  *schema.Head
+}
+
+func (s *storedTrust) Wire(c *wire.Codec) {
+	c.Version(schema.FormatVersion)
+	c.Bytes(&s.chain, math.MaxInt32)
+	wire.Optional(c, &s.head)
+}
+
+func newTrustStore(config *Config) (*trustStore, error) {
+	t := &trustStore{config: config}
+	// The replicas can supply all that the file holds, so an unusable file is only reported.
+	if err := t.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		config.Logger.Warn("ignoring the state file", "file", config.StateFile, "error", err)
+	}
+	if config.Chain != nil && (t.chain == nil || config.Chain.Epoch() > t.chain.Epoch()) {
+		t.chain = config.Chain
+	}
+	if config.Head != nil {
+		if config.Chain == nil {
+			return nil, errors.New("a Head needs a Chain")
+		}
+		if err := t.chain.VerifyHead(config.Head); err != nil {
+			return nil, err
+		}
+		t.observeHead(config.Head)
+	}
+	return t, nil
+}
+
+func (t *trustStore) getChain() *verify.Chain {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.chain
+}
+
+// getHead returns the largest head, or nil, and the time since a replica last presented it.
+func (t *trustStore) getHead() (*schema.Head, time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.headSeenAt == 0 {
+		return t.head, math.MaxInt64
+	}
+	return t.head, sched.BootTime() - t.headSeenAt
+}
+
+// observeChain adopts chain if it is longer than the current one.
+func (t *trustStore) observeChain(chain *verify.Chain) {
+	t.mutex.Lock()
+	isLonger := t.chain == nil || chain.Epoch() > t.chain.Epoch()
+	if isLonger {
+		t.chain = chain
+	}
+	t.mutex.Unlock()
+	if isLonger {
+		t.save()
+	}
+}
+
+// observeHead adopts a verified head unless it is smaller than the current one.
+func (t *trustStore) observeHead(head *schema.Head) {
+	now := sched.BootTime()
+	t.mutex.Lock()
+	if t.head == nil || head.Size > t.head.Size {
+		t.head = new(*head) // a pointer into a receipt would keep the whole receipt alive
+	}
+	if head.Size == t.head.Size {
+		t.headSeenAt = now
+	}
+	isSaveDue := now-t.savedAt > headSaveInterval
+	if isSaveDue {
+		t.savedAt = now
+	}
+	t.mutex.Unlock()
+	if isSaveDue {
+		t.save()
+	}
+}
+
+// newChainCall returns the call that asks for what follows the current chain.
+func (t *trustStore) newChainCall() *protocol.GetChain {
+	if chain := t.getChain(); chain != nil {
+		return &protocol.GetChain{Epoch: chain.Epoch()}
+	}
+	return &protocol.GetChain{WithGenesis: true}
+}
+
+// applyChainReply verifies and adopts the reply to call. It reports whether more links may follow.
+func (t *trustStore) applyChainReply(call *protocol.GetChain, reply *protocol.ChainReply) (hasMore bool, err error) {
+	chain := t.getChain()
+	if chain == nil {
+		if reply.Genesis == nil {
+			return false, errors.New("reply lacks the genesis")
+		}
+		if chain, err = verify.NewChain(reply.Genesis, t.config.GenesisHash); err != nil {
+			return false, err
+		}
+	}
+	if chain, err = chain.Extend(reply.Links); err != nil {
+		return false, err
+	}
+	t.observeChain(chain)
+	if len(reply.Links) == protocol.MaxLinksPerReply && chain.Epoch() >= call.Epoch+protocol.MaxLinksPerReply {
+		return true, nil
+	}
+	if reply.Head != nil {
+		if err := chain.VerifyHead(reply.Head); err != nil {
+			return false, err
+		}
+		t.observeHead(reply.Head)
+	}
+	return false, nil
+}
+
+func (t *trustStore) load() error {
+	if t.config.StateFile == "" {
+		return nil
+	}
+	data, err := os.ReadFile(t.config.StateFile)
+	if err != nil {
+		return err
+	}
+	var stored storedTrust
+	if err := wire.Unmarshal(data, &stored); err != nil {
+		return err
+	}
+	chain, err := verify.ParseChain(stored.chain, t.config.GenesisHash)
+	if err != nil {
+		return err
+	}
+	if stored.head != nil {
+		if err := chain.VerifyHead(stored.head); err != nil {
+			return err
+		}
+	}
+	t.chain, t.head, t.savedChain, t.savedHead, t.savedAt = chain, stored.head, chain, stored.head, sched.BootTime()
+	return nil
+}
+
+// save replaces the state file atomically, unless it is up to date. Processes may share the file.
+func (t *trustStore) save() {
+	if t.config.StateFile == "" {
+		return
+	}
+	t.saveMutex.Lock()
+	defer t.saveMutex.Unlock()
+	// The head is read first, so that the chain covers it.
+	head, _ := t.getHead()
+	chain := t.getChain()
+	if chain == t.savedChain && head == t.savedHead {
+		return
+	}
+	err := os.MkdirAll(filepath.Dir(t.config.StateFile), 0o700)
+	if err == nil {
+		err = renameio.WriteFile(t.config.StateFile, wire.Marshal(&storedTrust{chain.Marshal(), head}), 0o644)
+	}
+	if err != nil {
+		t.config.Logger.Warn("cannot write the state file", "file", t.config.StateFile, "error", err)
+		return
+	}
+	t.savedChain, t.savedHead = chain, head
+}
