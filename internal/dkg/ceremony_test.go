@@ -242,6 +242,7 @@ func FuzzApply(f *testing.F) {
 		c.runRound(id)
 	}
 	f.Add(wire.Marshal(c.ceremony), uint16(1), c.encodePayload(&complaint{dealer: 2}))
+	secrets := c.loadSecrets(1)
 	f.Fuzz(func(t *testing.T, state []byte, sender uint16, data []byte) {
 		var ceremony Ceremony
 		if wire.Unmarshal(state, &ceremony) != nil {
@@ -251,7 +252,7 @@ func FuzzApply(f *testing.F) {
 			t.Fatal("a refused payload changed the ceremony")
 		}
 		ceremony.Complete()
-		_, _ = Advance(1, c.loadSecrets(1), ceremony.Previous, &ceremony, rand.NewChaCha8([32]byte{}))
+		_, _ = Advance(1, secrets, ceremony.Previous, &ceremony, rand.NewChaCha8([32]byte{}))
 	})
 }
 
