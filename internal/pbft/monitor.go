@@ -18,8 +18,8 @@ type monitor struct {
 	enteredAt time.Duration
 	// progressAt is when the last slot was delivered, or when nothing was pending.
 	progressAt time.Duration
-	// isolatedAt is when this member last heard from less than a quorum.
-	isolatedAt time.Duration
+	// isolatedAt and connectedAt are when hearsQuorum was last false and true.
+	isolatedAt, connectedAt time.Duration
 	// healthySince is when the leader last used more than half of the next lower timeout.
 	healthySince time.Duration
 }
@@ -60,7 +60,9 @@ func (c *Core) hearsQuorum() bool {
 // monitorLeader updates this member's complaint and reports whether it has changed.
 func (c *Core) monitorLeader() bool {
 	m := &c.monitor
-	if !c.hearsQuorum() {
+	if c.hearsQuorum() {
+		m.connectedAt = c.clock
+	} else {
 		m.isolatedAt, m.progressAt = c.clock, c.clock
 	}
 	if c.view.isActive && c.UndecidedCount() == 0 {
@@ -83,13 +85,19 @@ func (c *Core) monitorLeader() bool {
 
 func (c *Core) shouldComplain() bool {
 	m, leader := &c.monitor, c.getLeader(c.view.number)
+	if leader == c.self && c.clock-m.connectedAt >= m.timeout {
+		return true // the backups may still hear this leader
+	}
 	if c.clock-m.isolatedAt < 2*c.config.StatusInterval {
 		return false // after a partition, the leader's first Status may still be in flight
 	}
 	if m.viewChangeCount >= len(c.peers) && c.clock-m.enteredAt < c.config.Timeout {
 		return false // every member has been skipped, so do not rotate at network speed
 	}
-	return m.isSuspected || leader.hasEquivocated || c.isSilent(leader) || c.clock-m.progressAt >= 2*m.timeout
+	// Only the leader itself can see that its disk hangs or that it receives nothing.
+	hasResigned := leader != c.self && leader.complaint.isInView(c.view.number)
+	isStalled := c.clock-m.progressAt >= 2*m.timeout
+	return m.isSuspected || hasResigned || isStalled || leader.hasEquivocated || c.isSilent(leader)
 }
 
 // restartMonitor runs when a view ends. Up to f leaders in a row may be faulty, so only further
@@ -108,12 +116,12 @@ func (c *Core) restartMonitor() {
 func (c *Core) reduceBackoff() {
 	m := &c.monitor
 	reduced := max(m.timeout/2, c.config.Timeout)
-	isLeaderLate := !c.isLeader() && c.clock-c.getLeader(c.view.number).heardAt > reduced/2
+	leader := c.getLeader(c.view.number)
+	isLeaderLate := leader != c.self && max(c.clock-leader.heardAt, leader.roundTripTime) > reduced/2
 	if !c.view.isActive || isLeaderLate || c.clock-m.progressAt > reduced || m.isolatedAt == c.clock {
 		m.healthySince = c.clock
 	}
-	// The observation must outlast the limit on progress, or a stalled slot would pass it.
-	if c.clock-m.healthySince > reduced && m.progressAt > m.healthySince {
+	if c.clock-m.healthySince > reduced {
 		m.timeout, m.viewChangeCount, m.healthySince = reduced, 0, c.clock
 	}
 }
