@@ -3,15 +3,11 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"time"
-
-	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/schema"
 )
 
 // acceptRetryInterval is the pause after a failed accept, as when the process is out of files.
@@ -42,9 +38,8 @@ type inboundHandshake struct {
 	cancel context.CancelFunc
 	// release returns the admission slot that the connection holds.
 	release func()
-	// peer is nil for a client, whose key is in clientKey.
-	peer      *peerConn
-	clientKey schema.PublicKey
+	// peer is nil for a client.
+	peer *peerConn
 }
 
 func (s *Server) startHandshake(socket *socket) {
@@ -72,7 +67,7 @@ func (h *inboundHandshake) run(ctx context.Context) error {
 		return err
 	}
 	if h.peer == nil {
-		return s.startClient(newConn(h.socket, conn, h.clientKey, protocol.MaxCallLength, protocol.MaxReplyLength))
+		return s.startClient(newConn(h.socket, conn, &replicaEnd))
 	}
 	h.release()
 	h.peer.tls = conn
@@ -103,13 +98,7 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 			return nil, err
 		}
 		h.release = s.admission.removeClient
-		config := newTLSConfig(alpnClient, s.trust.Load().signingCertificate, func(leaf *x509.Certificate) (err error) {
-			if leaf != nil {
-				h.clientKey, err = getCertificateKey(leaf)
-			}
-			return err
-		})
-		return config, s.admission.clientCPU.acquire(hello.Context(), h.socket)
+		return s.trust.Load().clientConfig, s.admission.clientCPU.acquire(hello.Context(), h.socket)
 	default:
 		return nil, fmt.Errorf("none of the %d offered ALPN protocols is served", len(hello.SupportedProtos))
 	}

@@ -5,10 +5,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,14 +43,41 @@ func (b *byteBudget) resize(oldByteCount, newByteCount int) bool {
 	return true
 }
 
+type connLimits struct {
+	maxReceiveLength, maxSendLength, maxRecordLength int
+}
+
+// A tls.Conn keeps a read buffer of over twice the largest record that it has received. Clients
+// write short records, because a replica has thousands of those buffers.
+var (
+	clientEnd  = connLimits{maxReceiveLength: protocol.MaxReplyLength, maxSendLength: protocol.MaxCallLength, maxRecordLength: 4 << 10}
+	replicaEnd = connLimits{maxReceiveLength: protocol.MaxCallLength, maxSendLength: protocol.MaxReplyLength, maxRecordLength: coalesceLength}
+)
+
+// A recordWriter bounds the length of TLS records.
+type recordWriter struct {
+	conn      *tls.Conn
+	maxLength int
+}
+
+func (w recordWriter) Write(data []byte) (writtenCount int, err error) {
+	for record := range slices.Chunk(data, w.maxLength) {
+		count, err := w.conn.Write(record)
+		if writtenCount += count; err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
+}
+
 // A Conn is either end of a client connection. Its methods are safe for concurrent use. It has a
 // writer goroutine only while frames are queued.
 type Conn struct {
-	socket                          *socket
-	tls                             *tls.Conn
-	peerKey                         schema.PublicKey
-	maxReceiveLength, maxSendLength int
-	frameTimeout                    time.Duration
+	socket       *socket
+	tls          *tls.Conn
+	peerKey      schema.PublicKey
+	limits       *connLimits
+	frameTimeout time.Duration
 	// budget is nil at the client's end.
 	budget *byteBudget
 	writer sync.WaitGroup
@@ -61,11 +88,9 @@ type Conn struct {
 	err     error // why the connection is closed, or nil
 }
 
-func newConn(socket *socket, conn *tls.Conn, peerKey schema.PublicKey, maxReceiveLength, maxSendLength int) *Conn {
-	return &Conn{
-		socket: socket, tls: conn, peerKey: peerKey,
-		maxReceiveLength: maxReceiveLength, maxSendLength: maxSendLength, frameTimeout: defaultTimeouts.clientFrame,
-	}
+func newConn(socket *socket, conn *tls.Conn, limits *connLimits) *Conn {
+	peerKey, _ := getCertificateKey(getLeaf(conn.ConnectionState())) // zero for an anonymous client
+	return &Conn{socket: socket, tls: conn, peerKey: peerKey, limits: limits, frameTimeout: defaultTimeouts.clientFrame}
 }
 
 // PeerKey returns the key that the other end proved to hold: a replica's signing key or a client's
@@ -79,7 +104,7 @@ func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 // afterwards. On ErrQueueFull a client may try again later, whereas a replica closes the
 // connection, so that the client never waits for a reply that was dropped.
 func (c *Conn) Send(payload []byte) error {
-	if err := checkFrameLength(uint64(len(payload)), c.maxSendLength); err != nil {
+	if err := checkFrameLength(uint64(len(payload)), c.limits.maxSendLength); err != nil {
 		return err
 	}
 	c.mutex.Lock()
@@ -133,7 +158,7 @@ func (c *Conn) writeQueue() {
 			return
 		}
 		c.socket.setWriteTimeout(c.frameTimeout)
-		err := writeFrames(c.tls, batch.payloads...)
+		err := writeFrames(recordWriter{c.tls, c.limits.maxRecordLength}, batch.payloads...)
 		c.budget.resize(batch.byteCount, 0)
 		if err != nil {
 			c.abort(fmt.Errorf("write to %v: %w", c.RemoteAddr(), err))
@@ -167,7 +192,7 @@ func (c *Conn) receive() ([]byte, error) {
 }
 
 func (c *Conn) readFrame() ([]byte, error) {
-	length, err := readFrameLength(c.tls, c.maxReceiveLength)
+	length, err := readFrameLength(c.tls, c.limits.maxReceiveLength)
 	if err != nil {
 		return nil, err
 	}
@@ -200,11 +225,7 @@ func Dial(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*Rep
 		return nil, err
 	}
 	socket := &socket{Conn: tcp}
-	var replicaKey schema.PublicKey
-	config := newTLSConfig(alpnClient, nil, func(leaf *x509.Certificate) (err error) {
-		replicaKey, err = getCertificateKey(leaf)
-		return err
-	})
+	config := newTLSConfig(alpnClient, nil, checkOptionalCertificate)
 	if hostKey != nil {
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return createSelfSignedCertificate(hostKey)
@@ -218,7 +239,7 @@ func Dial(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*Rep
 		}
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
-	return &ReplicaConn{newConn(socket, conn, replicaKey, protocol.MaxReplyLength, protocol.MaxCallLength)}, nil
+	return &ReplicaConn{newConn(socket, conn, &clientEnd)}, nil
 }
 
 // Receive blocks until the next frame and returns its newly allocated payload. Only one goroutine

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -108,7 +107,7 @@ func TestClientCannotClaimKeyThatItDoesNotHold(t *testing.T) {
 	certificate, err := createSelfSignedCertificate(generateKey())
 	requireNoError(t, err)
 	certificate.PrivateKey = generateKey()
-	requireClosedByServer(t, tls.Client(n.dialWithoutTLS(), newTLSConfig(alpnClient, certificate, func(*x509.Certificate) error { return nil })))
+	requireClosedByServer(t, tls.Client(n.dialWithoutTLS(), newTLSConfig(alpnClient, certificate, checkOptionalCertificate)))
 	if len(service.accepted) > 0 {
 		t.Fatal("the client was accepted")
 	}
@@ -225,7 +224,7 @@ func TestStalledHandshakesHoldNoCPUSlot(t *testing.T) {
 	n, _ := newEchoNode(t)
 	startNodes(n)
 	for range cap(n.admission.clientCPU) + 1 {
-		requireNoError(t, tls.Client(&muteConn{Conn: n.dialWithoutTLS()}, newTLSConfig(alpnClient, nil, func(*x509.Certificate) error { return nil })).Handshake())
+		requireNoError(t, tls.Client(&muteConn{Conn: n.dialWithoutTLS()}, newTLSConfig(alpnClient, nil, checkOptionalCertificate)).Handshake())
 	}
 	requireEcho(t, n.dialAsClient(nil), []byte{1})
 }
@@ -235,13 +234,12 @@ func TestOtherProtocolsAndSilenceAreClosed(t *testing.T) {
 	n, service := newEchoNode(t)
 	n.config.timeouts.clientHandshake = 300 * time.Millisecond
 	startNodes(n)
-	acceptAny := func(*x509.Certificate) error { return nil }
-	plaintext, oldVersion := n.dialWithoutTLS(), newTLSConfig(alpnClient, nil, acceptAny)
+	plaintext, oldVersion := n.dialWithoutTLS(), newTLSConfig(alpnClient, nil, checkOptionalCertificate)
 	_, err := io.WriteString(plaintext, "GET / HTTP/1.1\r\n\r\n")
 	requireNoError(t, err)
 	requireClosedByServer(t, plaintext)
 	oldVersion.MinVersion, oldVersion.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
-	for _, config := range []*tls.Config{oldVersion, newTLSConfig("h2", nil, acceptAny), newTLSConfig(alpnRecovery, nil, acceptAny)} {
+	for _, config := range []*tls.Config{oldVersion, newTLSConfig("h2", nil, checkOptionalCertificate), newTLSConfig(alpnRecovery, nil, checkOptionalCertificate)} {
 		requireClosedByServer(t, tls.Client(n.dialWithoutTLS(), config))
 	}
 	requireClosedByServer(t, n.dialWithoutTLS())

@@ -49,6 +49,8 @@ type trustStore struct {
 	roots *x509.CertPool
 	// signingCertificate is self-signed. transportCertificate is nil if there is none, or no root.
 	signingCertificate, transportCertificate *tls.Certificate
+	// clientConfig is shared by all client connections, each of which keeps a reference to it.
+	clientConfig *tls.Config
 	// superseded is closed when a newer trustStore is in force.
 	superseded chan struct{}
 }
@@ -59,6 +61,7 @@ func newTrustStore(directory Directory) (*trustStore, error) {
 	if t.signingCertificate, err = createSelfSignedCertificate(directory.SigningKey); err != nil {
 		return nil, fmt.Errorf("signing key: %w", err)
 	}
+	t.clientConfig = newTLSConfig(alpnClient, t.signingCertificate, checkOptionalCertificate)
 	if len(directory.Root) == 0 {
 		return t, nil
 	}

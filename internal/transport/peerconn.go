@@ -134,7 +134,7 @@ func (c *peerConn) serve(readFrames func() error) {
 		timer := time.AfterFunc(c.identity.notAfter.Sub(s.config.Now()), func() { c.cancel(errCertificateExpired) })
 		defer timer.Stop()
 		if s.config.OnCertificate != nil {
-			s.config.OnCertificate(c.identity.id, c.tls.ConnectionState().PeerCertificates[0])
+			s.config.OnCertificate(c.identity.id, getLeaf(c.tls.ConnectionState()))
 		}
 	}
 	c.socket.setTimeout(0)

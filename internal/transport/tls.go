@@ -38,10 +38,7 @@ func newTLSConfig(alpn string, certificate *tls.Certificate, verify func(leaf *x
 			if state.NegotiatedProtocol != alpn {
 				return fmt.Errorf("negotiated protocol is %q, expected %q", state.NegotiatedProtocol, alpn)
 			}
-			if len(state.PeerCertificates) == 0 {
-				return verify(nil)
-			}
-			return verify(state.PeerCertificates[0])
+			return verify(getLeaf(state))
 		},
 	}
 	if certificate != nil {
@@ -73,6 +70,14 @@ func createSelfSignedCertificate(key ed25519.PrivateKey) (*tls.Certificate, erro
 	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, nil
 }
 
+// getLeaf returns the other end's certificate, or nil.
+func getLeaf(state tls.ConnectionState) *x509.Certificate {
+	if len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	return state.PeerCertificates[0]
+}
+
 func getCertificateKey(leaf *x509.Certificate) (schema.PublicKey, error) {
 	if leaf == nil {
 		return schema.PublicKey{}, errors.New("no certificate was presented")
@@ -82,6 +87,15 @@ func getCertificateKey(leaf *x509.Certificate) (schema.PublicKey, error) {
 		return schema.PublicKey{}, fmt.Errorf("certificate key is %v, expected Ed25519", leaf.PublicKeyAlgorithm)
 	}
 	return schema.PublicKey(key), nil
+}
+
+// checkOptionalCertificate accepts any Ed25519 key, and the absence of one. TLS 1.3 itself does
+// not let a server omit its certificate.
+func checkOptionalCertificate(leaf *x509.Certificate) (err error) {
+	if leaf != nil {
+		_, err = getCertificateKey(leaf)
+	}
+	return err
 }
 
 // isRejection reports whether either end refused a handshake, as opposed to a network failure.
