@@ -81,6 +81,7 @@ func (e *edge) verify(tree tlog.Tree) (*window, error) {
 // ExportEdge returns the right edge of the tree of the given size, for a peer's Install.
 func (s *Store) ExportEdge(size int64) ([]byte, error) {
 	r := s.newReader()
+	defer r.close()
 	if err := checkRange("size", size, 0, r.window.tree.N); err != nil {
 		return nil, err
 	}
@@ -115,6 +116,9 @@ func (s *Store) Install(tree tlog.Tree, encodedEdge []byte) error {
 	defer s.appendMutex.Unlock()
 	if err := errors.Join(s.checkWritable(), checkRange("size", tree.N, s.Size(), MaxSize)); err != nil {
 		return err
+	}
+	if current := s.Tree(); current.N == tree.N && current != tree {
+		return fmt.Errorf("%w: log has root %v at size %d, expected %v", ErrMismatch, current.Hash, tree.N, tree.Hash)
 	}
 	journal, err := createJournal(s.directory, s.journalNumber+1)
 	if err == nil {

@@ -87,16 +87,15 @@ func classifyReadError(err error) error {
 	}
 }
 
-// readHashTile returns a tile of which only the stored rows are set.
-func (f *tileFiles) readHashTile(tile tlog.Tile) (*hashTile, error) {
-	nodes := new(hashTile)
+// readHashTile reads the stored rows of tile into nodes.
+func (f *tileFiles) readHashTile(tile tlog.Tile, nodes *hashTile) error {
 	if _, err := f.hashFiles[tile.L].ReadAt(nodes[:storedTileLength], tile.N*storedTileLength); err != nil {
-		return nil, classifyReadError(err)
+		return classifyReadError(err)
 	}
 	if *nodes.getNode(groupHeight, 0) == (tlog.Hash{}) {
-		return nil, ErrMissing
+		return ErrMissing
 	}
-	return nodes, nil
+	return nil
 }
 
 func (f *tileFiles) writeHashTile(tile tlog.Tile, nodes *hashTile) error {

@@ -3,7 +3,6 @@ package logstore
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -11,6 +10,7 @@ import (
 // TreeAt returns the root that the log had at size.
 func (s *Store) TreeAt(size int64) (tlog.Tree, error) {
 	r := s.newReader()
+	defer r.close()
 	if err := checkRange("size", size, 0, r.window.tree.N); err != nil {
 		return tlog.Tree{}, err
 	}
@@ -21,6 +21,7 @@ func (s *Store) TreeAt(size int64) (tlog.Tree, error) {
 // ProveInclusion returns the proof that the entry at index is in the tree of the given size.
 func (s *Store) ProveInclusion(index, size int64) ([]tlog.Hash, error) {
 	r := s.newReader()
+	defer r.close()
 	if err := errors.Join(checkRange("size", size, 1, r.window.tree.N), checkRange("index", index, 0, size-1)); err != nil {
 		return nil, err
 	}
@@ -31,6 +32,7 @@ func (s *Store) ProveInclusion(index, size int64) ([]tlog.Hash, error) {
 // proof is empty if oldSize is 0 or size.
 func (s *Store) ProveConsistency(oldSize, size int64) ([]tlog.Hash, error) {
 	r := s.newReader()
+	defer r.close()
 	err := errors.Join(checkRange("size", size, 0, r.window.tree.N), checkRange("oldSize", oldSize, 0, size))
 	if err != nil || oldSize == 0 {
 		return nil, err
@@ -54,6 +56,7 @@ func (s *Store) ReadEntry(index int64) ([]byte, error) {
 // early before their total length exceeds maxBytes, but never before the first entry.
 func (s *Store) ReadEntries(start, end int64, maxBytes int) ([][]byte, error) {
 	r := s.newReader()
+	defer r.close()
 	if err := errors.Join(checkRange("end", end, 0, r.window.tree.N), checkRange("start", start, 0, end)); err != nil {
 		return nil, err
 	}
@@ -78,150 +81,9 @@ func (s *Store) ReadEntries(start, end int64, maxBytes int) ([][]byte, error) {
 // ReadTile returns a hash tile or an entry bundle of any width, in the C2SP tlog-tiles format.
 func (s *Store) ReadTile(tile tlog.Tile) ([]byte, error) {
 	r := s.newReader()
+	defer r.close()
 	if !ContainsTile(r.window.tree.N, tile) {
 		return nil, fmt.Errorf("%w: tile %+v is not in a log of size %d", ErrOutOfRange, tile, r.window.tree.N)
 	}
 	return r.readTile(tile)
-}
-
-// A reader serves one call from one window, and from the tile files that it verifies against that
-// window. It implements tlog.HashReader.
-type reader struct {
-	store  *Store
-	window *window
-	// loaded holds the last two tiles read at each level: a proof follows at most two paths.
-	loaded [levelCount][2]*loadedTile
-}
-
-// A loadedTile came from a file. Its rows from groupHeight upward are verified.
-type loadedTile struct {
-	nodes          *hashTile
-	tile           tlog.Tile
-	verifiedGroups [groupCount]bool
-}
-
-func (s *Store) newReader() *reader { return &reader{store: s, window: s.window.Load()} }
-
-// ReadHashes implements tlog.HashReader.
-func (r *reader) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
-	hashes := make([]tlog.Hash, len(indexes))
-	for i, index := range indexes {
-		var err error
-		if hashes[i], err = r.readNode(tlog.SplitStoredHashIndex(index)); err != nil {
-			return nil, err
-		}
-	}
-	return hashes, nil
-}
-
-// readNode returns the root of the complete subtree at the given height and position in the tree.
-func (r *reader) readNode(treeHeight int, position int64) (tlog.Hash, error) {
-	level, height := treeHeight/TileHeight, treeHeight%TileHeight
-	rowWidth := int64(TileWidth >> height)
-	number, index := position/rowWidth, int(position%rowWidth)
-	if nodes := r.window.levels[level].getTile(number); nodes != nil {
-		return *nodes.getNode(height, index), nil
-	}
-	loaded, err := r.loadTile(makeFullTile(level, number))
-	if err == nil && height < groupHeight {
-		err = r.verifyGroup(loaded, index>>(groupHeight-height))
-	}
-	if err != nil {
-		return tlog.Hash{}, err
-	}
-	return *loaded.nodes.getNode(height, index), nil
-}
-
-// readTileRoot returns the hash that the level above holds for a full tile or bundle.
-func (r *reader) readTileRoot(tile tlog.Tile) (tlog.Hash, error) {
-	return r.readNode((max(tile.L, 0)+1)*TileHeight, tile.N)
-}
-
-func (r *reader) loadTile(tile tlog.Tile) (*loadedTile, error) {
-	recent := &r.loaded[tile.L]
-	for _, loaded := range recent {
-		if loaded != nil && loaded.tile == tile {
-			return loaded, nil
-		}
-	}
-	expectedRoot, err := r.readTileRoot(tile)
-	if err != nil {
-		return nil, err
-	}
-	nodes, err := r.store.files.readHashTile(tile)
-	if err == nil && nodes.hashSubtree(TileHeight, 0) != expectedRoot {
-		err = ErrCorrupt
-	}
-	if err != nil {
-		return nil, r.store.missing.recordReadError(tile, err)
-	}
-	recent[0], recent[1] = &loadedTile{nodes: nodes, tile: tile}, recent[0]
-	return recent[0], nil
-}
-
-func (r *reader) verifyGroup(loaded *loadedTile, group int) error {
-	if !loaded.verifiedGroups[group] && loaded.nodes.hashSubtree(groupHeight, group) != *loaded.nodes.getNode(groupHeight, group) {
-		return r.store.missing.recordReadError(loaded.tile, ErrCorrupt)
-	}
-	loaded.verifiedGroups[group] = true
-	return nil
-}
-
-// loadWholeTile reads a hash tile from its file and verifies all of it.
-func (r *reader) loadWholeTile(tile tlog.Tile) (*hashTile, error) {
-	loaded, err := r.loadTile(tile)
-	for group := 0; err == nil && group < groupCount; group++ {
-		err = r.verifyGroup(loaded, group)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return loaded.nodes, nil
-}
-
-// loadEntries reads a bundle from its file, and verifies and returns its entries in [start, end).
-func (r *reader) loadEntries(number int64, start, end int) ([][]byte, error) {
-	tile := makeFullTile(BundleLevel, number)
-	entries, err := r.store.files.readBundle(number)
-	if err != nil {
-		return nil, r.store.missing.recordReadError(tile, err)
-	}
-	for i := start; i < end; i++ {
-		expected, err := r.readNode(0, number*TileWidth+int64(i))
-		if err != nil {
-			return nil, err
-		}
-		if tlog.RecordHash(entries[i]) != expected {
-			return nil, r.store.missing.recordReadError(tile, ErrCorrupt)
-		}
-	}
-	return entries[start:end], nil
-}
-
-func (r *reader) readEntries(number int64, start, end int) ([][]byte, error) {
-	if number < r.store.missing.getFirstBundle() {
-		return nil, &TileError{makeFullTile(BundleLevel, number), ErrPruned}
-	}
-	if entries := r.window.bundles.getTile(number); entries != nil {
-		return entries[start:end], nil
-	}
-	return r.loadEntries(number, start, end)
-}
-
-func (r *reader) readTile(tile tlog.Tile) ([]byte, error) {
-	if tile.L == BundleLevel {
-		entries, err := r.readEntries(tile.N, 0, tile.W)
-		if err != nil {
-			return nil, err
-		}
-		return encodeBundle(entries), nil
-	}
-	nodes := r.window.levels[tile.L].getTile(tile.N)
-	if nodes == nil {
-		var err error
-		if nodes, err = r.loadWholeTile(makeFullTile(tile.L, tile.N)); err != nil {
-			return nil, err
-		}
-	}
-	return slices.Clone(nodes[:tile.W*tlog.HashSize]), nil
 }

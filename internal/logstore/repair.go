@@ -21,6 +21,7 @@ func (s *Store) Fill(tile tlog.Tile, data []byte) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	r := s.newReader()
+	defer r.close()
 	if !ContainsTile(r.window.tree.N, tile) || tile.W != TileWidth {
 		return fmt.Errorf("%w: tile %+v is not a full tile of a log of size %d", ErrOutOfRange, tile, r.window.tree.N)
 	}
@@ -94,11 +95,13 @@ func (s *Store) scrubNextTile() (completed bool, err error) {
 }
 
 func (s *Store) scrubTile(tile tlog.Tile) error {
+	r := s.newReader()
+	defer r.close()
 	var err error
 	if tile.L == BundleLevel {
-		_, err = s.newReader().loadEntries(tile.N, 0, TileWidth)
+		_, err = r.loadEntries(tile.N, 0, TileWidth)
 	} else {
-		_, err = s.newReader().loadWholeTile(tile)
+		_, err = r.loadWholeTile(tile)
 	}
 	if err == nil && s.missing.containsTile(tile) {
 		s.missing.removeTile(tile)

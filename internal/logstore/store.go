@@ -131,7 +131,7 @@ type Stats struct {
 	Size, FirstIndex int64
 	// MissingTileCount counts the hash tiles and bundles that await Fill.
 	MissingTileCount int64
-	// CorruptTileCount counts the tiles found corrupt since Open.
+	// CorruptTileCount counts the stored tiles found damaged or lost since Open.
 	CorruptTileCount int64
 }
 
