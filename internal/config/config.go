@@ -27,33 +27,34 @@ func readFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
-	if err != nil {
-		return nil, err
-	}
+	return readLimited(path, file)
+}
+
+func readLimited(name string, reader io.Reader) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(reader, maxFileSize+1))
 	if len(data) > maxFileSize {
-		return nil, fmt.Errorf("%s: file is larger than %d bytes", path, maxFileSize)
+		return nil, fmt.Errorf("%s: file is larger than %d bytes", name, maxFileSize)
 	}
-	return data, nil
+	return data, err
 }
 
 // decodeText converts data to UTF-8 as its byte order mark directs, and ends its lines with LF.
-func decodeText(data []byte) (string, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
-	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), err
+// Invalid sequences become U+FFFD.
+func decodeText(data []byte) string {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
 }
 
 // ReadText returns the file at path as UTF-8 with LF line ends.
 func ReadText(path string) (string, error) {
 	data, err := readFile(path)
-	if err != nil {
-		return "", err
-	}
-	text, err := decodeText(data)
-	if err != nil {
-		return "", fmt.Errorf("%s: %w", path, err)
-	}
-	return text, nil
+	return decodeText(data), err
+}
+
+// ReadTextFrom is ReadText for a stream. Name identifies it in errors.
+func ReadTextFrom(name string, reader io.Reader) (string, error) {
+	data, err := readLimited(name, reader)
+	return decodeText(data), err
 }
 
 // resolvePaths makes each path that is not empty absolute, relative to the directory of file.

@@ -2,11 +2,13 @@ package config
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/netip"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -49,6 +52,8 @@ type Agent struct {
 	StatusListen string `toml:"status_listen"`
 	// StaleZone enables the DNS zone that answers from signed data that is no longer fresh.
 	StaleZone bool `toml:"stale_zone,omitempty"`
+	// MirrorNames holds every name in memory. See client.Config.MirrorNames for its cost.
+	MirrorNames bool `toml:"mirror_names,omitempty"`
 }
 
 // A Service is one instance for which the agent keeps a certificate and an endpoint.
@@ -133,11 +138,28 @@ func (h *Host) Encode() ([]byte, error) {
 	return encodeDocument("Septet configuration of one machine. Paths are relative to this file.", h)
 }
 
-func (h *Host) listPaths() []*string {
-	paths := []*string{&h.HostKeyFile, &h.StateDirectory, &h.OperatorKeyFile}
+// BuildClientConfig returns the settings of a client that authenticates with key, which may be nil.
+func (h *Host) BuildClientConfig(key ed25519.PrivateKey) client.Config {
+	return client.Config{
+		GenesisHash: h.GenesisHash, Replicas: h.Replicas, HostKey: key, Datacenter: h.Datacenter,
+		StateFile: filepath.Join(h.StateDirectory, "chain-"+h.GenesisHash.String()[:16]),
+	}
+}
+
+// ListSigningKeyPaths returns the fields that name admin and operator key files.
+func (h *Host) ListSigningKeyPaths() []*string {
+	var paths []*string
 	for i := range h.AdminKeyFiles {
 		paths = append(paths, &h.AdminKeyFiles[i])
 	}
+	if h.OperatorKeyFile != "" {
+		paths = append(paths, &h.OperatorKeyFile)
+	}
+	return paths
+}
+
+func (h *Host) listPaths() []*string {
+	paths := append(h.ListSigningKeyPaths(), &h.HostKeyFile, &h.StateDirectory)
 	for _, service := range h.Services {
 		if files := service.Files; files != nil {
 			paths = append(paths, &files.Directory, &files.PIDFile)

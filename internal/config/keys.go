@@ -94,11 +94,7 @@ func LoadCSR(path string) (*x509.CertificateRequest, error) {
 	request, err := x509.ParseCertificateRequest(data)
 	if err != nil {
 		// The file is read once, since it may be a pipe.
-		text, err := decodeText(data)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		blocks, err := parsePEM(path, text, "CERTIFICATE REQUEST", "NEW CERTIFICATE REQUEST")
+		blocks, err := parsePEM(path, decodeText(data), "CERTIFICATE REQUEST", "NEW CERTIFICATE REQUEST")
 		if err != nil {
 			return nil, err
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -86,9 +87,20 @@ func decodeDocument(path string, target any) (*document, error) {
 		return nil, fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(syntax.Error(), "toml: "))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s:%d: %w", path, findFailingLine(text, target), err)
 	}
 	return &document{path: path, lines: indexLines(text)}, nil
+}
+
+// findFailingLine locates the one kind of error for which the decoder gives no position: a bare
+// number or boolean that an UnmarshalText method rejects.
+func findFailingLine(text string, target any) int {
+	lines := strings.SplitAfter(text, "\n")
+	return sort.Search(len(lines), func(lineCount int) bool {
+		err := toml.Unmarshal([]byte(strings.Join(lines[:lineCount], "")), target)
+		_, hasPosition := errors.AsType[*toml.DecodeError](err)
+		return err != nil && !hasPosition
+	})
 }
 
 // indexLines returns the line of each table and key in text, which is valid TOML.

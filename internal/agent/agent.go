@@ -1,0 +1,94 @@
+// Package agent runs on every host. It keeps the certificates and endpoints of the configured
+// instances, delivers their credentials, and answers DNS from verified name data.
+//
+// Invariants: it trusts no replica, since package client verifies everything that it delivers. It
+// needs only its host key to recover, so it starts without the cluster and never gives up. Its
+// readiness is computed at each request from what it could serve at that moment. Stopping it
+// withdraws no endpoint, so a restart is invisible and a dead host's leases lapse.
+package agent
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/names"
+)
+
+// An agent is the state that its components share.
+type agent struct {
+	host      *config.Host
+	client    *client.Client
+	logger    *slog.Logger
+	registry  *prometheus.Registry
+	instances []*instance
+	// resolver is nil until a replica or the state file has supplied the epoch chain.
+	resolver atomic.Pointer[names.Blocking]
+}
+
+// A component runs until ctx is done and then returns nil. An error stops the agent.
+//
+// A new way to deliver credentials is a component that follows instance.getSnapshot.
+type component func(ctx context.Context) error
+
+// Run runs the agent until ctx is done. It fails only for a local cause, such as a port in use.
+func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, logger *slog.Logger) error {
+	stateDirectory, err := disk.MakeDirectory(host.StateDirectory)
+	if err != nil {
+		return err
+	}
+	lock, err := stateDirectory.Lock()
+	if err != nil {
+		return fmt.Errorf("another agent may be running: %w", err)
+	}
+	defer lock.Close()
+
+	settings := host.BuildClientConfig(hostKey)
+	settings.Logger, settings.KeepNamesFresh, settings.MirrorNames = logger, true, host.Agent.MirrorNames
+	cluster, err := client.New(settings)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	a := &agent{host: host, client: cluster, logger: logger, registry: prometheus.NewRegistry()}
+	return a.run(ctx)
+}
+
+func (a *agent) run(ctx context.Context) error {
+	components := []component{a.serveNames, a.serveStatus}
+	for i := range a.host.Services {
+		instance, err := startInstance(a.client, &a.host.Services[i], a.logger)
+		if err != nil {
+			return fmt.Errorf("instance %s: %w", a.host.Services[i].InstanceName(), err)
+		}
+		a.instances = append(a.instances, instance)
+		components = append(components, instance.listComponents()...)
+	}
+	if len(a.instances) > 0 {
+		components = append(components, a.distributeRevocationLists)
+	}
+	a.logger.Info("agent started", "instances", len(a.instances), "dns", a.host.Agent.DNSListen, "status", a.host.Agent.StatusListen)
+	defer a.logger.Info("agent stopped")
+	group, ctx := errgroup.WithContext(ctx)
+	for _, runComponent := range components {
+		group.Go(func() error { return runComponent(ctx) })
+	}
+	return group.Wait()
+}
+
+func (a *agent) distributeRevocationLists(ctx context.Context) error {
+	_ = a.client.WatchRevocationList(ctx, func(list *client.RevocationList) { // It returns only when ctx is done.
+		for _, instance := range a.instances {
+			instance.updateSnapshot(func(current *snapshot) { current.revocationList = list })
+		}
+	})
+	return nil
+}

@@ -1,0 +1,80 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/lomafreight/septet/internal/config"
+)
+
+// probeClient follows no redirect and uses no proxy, so a probe reaches only the configured URL.
+var probeClient = &http.Client{
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	Transport: &http.Transport{
+		DisableKeepAlives: true,
+		// A probe measures liveness and sends no secret, and its URL rarely matches the certificate.
+		TLSClientConfig: &tls.Config{InsecureSkipVerify: true},
+	},
+}
+
+// runHealthCheck probes until ctx is done. It reports the first result, then each change: nil
+// after one success, and the last error after the threshold of consecutive failures.
+//
+// A failure at start-up also waits for the threshold, so restarting the agent does not withdraw
+// an endpoint sooner than a running agent would.
+func runHealthCheck(ctx context.Context, check *config.HealthCheck, report func(error)) {
+	ticker := time.NewTicker(check.Interval.Duration)
+	defer ticker.Stop()
+	var failureCount uint
+	var reportedHealthy bool
+	for {
+		switch err := probeInstance(ctx, check); {
+		case ctx.Err() != nil:
+			return
+		case err == nil:
+			if failureCount = 0; !reportedHealthy {
+				reportedHealthy = true
+				report(nil)
+			}
+		default:
+			if failureCount++; failureCount == check.FailureThreshold {
+				reportedHealthy = false
+				report(err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func probeInstance(ctx context.Context, check *config.HealthCheck) error {
+	ctx, cancel := context.WithTimeout(ctx, check.Timeout.Duration)
+	defer cancel()
+	if check.TCP != "" {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", check.TCP)
+		if err == nil {
+			connection.Close()
+		}
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, check.HTTP, nil)
+	if err != nil {
+		return err
+	}
+	response, err := probeClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusBadRequest {
+		return fmt.Errorf("GET %s returned status %d, expected 200 to 399", request.URL.Redacted(), response.StatusCode)
+	}
+	return nil
+}

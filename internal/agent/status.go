@@ -1,0 +1,137 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+const httpTimeout = 10 * time.Second
+
+// Status is the body of the agent's readiness endpoint.
+type Status struct {
+	// Ready holds if Problems is empty.
+	Ready    bool     `json:"ready"`
+	Problems []string `json:"problems"`
+	// NamesFresh says that a lookup would be answered now.
+	NamesFresh  bool             `json:"names_fresh"`
+	CachedNames int              `json:"cached_names"`
+	LogSize     int64            `json:"log_size"`
+	Instances   []InstanceStatus `json:"instances"`
+}
+
+// InstanceStatus describes the certificate that an instance's workload has been given.
+type InstanceStatus struct {
+	schema.InstanceName
+	// Index and NotAfter are zero without a certificate.
+	Index    int64     `json:"index,omitempty"`
+	NotAfter time.Time `json:"not_after,omitzero"`
+	// Withdrawn is why the health check has withdrawn the endpoint. That is the workload's problem
+	// and leaves the agent ready.
+	Withdrawn string   `json:"withdrawn,omitempty"`
+	Problems  []string `json:"problems,omitempty"`
+}
+
+func (a *agent) getStatus() Status {
+	status := Status{Problems: []string{}, Instances: []InstanceStatus{}}
+	cause := errors.New("no replica has supplied the epoch chain")
+	if resolver := a.resolver.Load(); resolver != nil {
+		names := resolver.Status()
+		status.NamesFresh, status.CachedNames = names.TTL > 0, names.CachedNames
+		cause = cmp.Or(names.Err, errors.New("no quorum has confirmed the latest head"))
+	}
+	if !status.NamesFresh {
+		status.Problems = append(status.Problems, "lookups are refused: "+cause.Error())
+	}
+	if head := a.client.Head(); head != nil {
+		status.LogSize = head.Size
+	}
+	for _, instance := range a.instances {
+		instanceStatus := instance.getStatus(time.Now())
+		status.Instances = append(status.Instances, instanceStatus)
+		for _, problem := range instanceStatus.Problems {
+			status.Problems = append(status.Problems, instanceStatus.String()+": "+problem)
+		}
+	}
+	status.Ready = len(status.Problems) == 0
+	return status
+}
+
+func (i *instance) getStatus(now time.Time) InstanceStatus {
+	status := InstanceStatus{InstanceName: i.service.InstanceName()}
+	addProblem := func(format string, arguments ...any) {
+		status.Problems = append(status.Problems, fmt.Sprintf(format, arguments...))
+	}
+	if err := i.identity.Err(); err != nil {
+		addProblem("renewal or registration failed: %v", err)
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	credential := i.current.credential
+	if i.store != nil {
+		credential = i.delivered
+	}
+	if credential == nil {
+		addProblem("no certificate has been delivered")
+	} else {
+		status.Index, status.NotAfter = credential.Receipt.Index, credential.Leaf.NotAfter
+		if now.After(status.NotAfter) {
+			addProblem("the certificate expired at %s", status.NotAfter.Format(time.RFC3339))
+		}
+		if now.Before(credential.Leaf.NotBefore) {
+			addProblem("by the local clock the certificate is not valid before %s", credential.Leaf.NotBefore.Format(time.RFC3339))
+		}
+		if i.current.revocationList.IsRevoked(credential.Leaf) {
+			addProblem("the certificate is revoked")
+		}
+	}
+	if i.deliveryErr != nil {
+		addProblem("delivery failed: %v", i.deliveryErr)
+	}
+	if i.healthErr != nil {
+		status.Withdrawn = i.healthErr.Error()
+	}
+	return status
+}
+
+// serveStatus serves the health endpoints and the metrics.
+func (a *agent) serveStatus(ctx context.Context) error {
+	if a.host.Agent.StatusListen == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", a.host.Agent.StatusListen)
+	if err != nil {
+		return fmt.Errorf("agent.status_listen: %w", err)
+	}
+	a.registry.MustRegister(statusCollector{a}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
+	routes.HandleFunc("GET /readyz", a.handleReadiness)
+	routes.HandleFunc("GET /healthz", a.handleReadiness)
+	routes.Handle("GET /metrics", promhttp.HandlerFor(a.registry, promhttp.HandlerOpts{}))
+	server := &http.Server{Handler: routes, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout, MaxHeaderBytes: 16 << 10}
+	context.AfterFunc(ctx, func() { server.Close() })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("agent.status_listen: %w", err)
+	}
+	return nil
+}
+
+func (a *agent) handleReadiness(response http.ResponseWriter, _ *http.Request) {
+	status := a.getStatus()
+	response.Header().Set("Content-Type", "application/json")
+	if !status.Ready {
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_ = json.NewEncoder(response).Encode(status) // It fails only if the caller has disconnected.
+}

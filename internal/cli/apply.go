@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/schema"
+)
+
+// maxConcurrentChanges lets one batch hold many of the changes in a file.
+const maxConcurrentChanges = 64
+
+// An appliedChange is the outcome of one table of a policy file. In a dry run it has none.
+type appliedChange struct {
+	Change string `json:"change"`
+	Index  int64  `json:"index,omitempty"`
+	Error  string `json:"error,omitempty"`
+}
+
+func newApplyCommand() *cobra.Command {
+	var dryRun bool
+	var operations []schema.Operation
+	signing := &signingFlags{role: operatorRole}
+	command := newSigningCommand(&cobra.Command{
+		Use:   "apply FILE",
+		Short: "Set the host groups and operators that a TOML file lists",
+		Long: "Apply validates all of FILE, then commits each table as its own request. It leaves groups and\n" +
+			"operators that FILE does not list as they are, and repeating it is harmless. Operators need admin\n" +
+			"keys. --timeout applies to each request.\n\n" +
+			"  [[group]]\n  name = \"billing\"\n  services = [\"billing-*\"]\n  networks = [\"10.1.0.0/16\"]\n\n" +
+			"  [[group]]\n  name = \"legacy\"\n  absent = true",
+		Example: "  septet apply groups.toml --dry-run",
+		Args:    cobra.ExactArgs(1),
+	}, signing, func(_ context.Context, s *session, keys []ed25519.PrivateKey, _ []string) error {
+		return s.applyOperations(operations, keys)
+	})
+	command.Flags().BoolVar(&dryRun, "dry-run", false, "validate FILE and print its changes, without keys or network")
+	runInSession := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if operations, err = config.LoadPolicy(arguments[0]); err != nil {
+			return invalidInput(err)
+		}
+		if dryRun {
+			return printAppliedChanges(command, describeChanges(operations), "dry run")
+		}
+		if _, hasOperators := operations[0].(*schema.SetOperator); hasOperators && signing.operatorKeyPath == "" {
+			signing.role = adminRole
+		}
+		return runInSession(command, arguments)
+	}
+	return command
+}
+
+func describeChanges(operations []schema.Operation) []appliedChange {
+	changes := make([]appliedChange, len(operations))
+	for i, operation := range operations {
+		changes[i].Change, _ = describeOperation(operation)
+	}
+	return changes
+}
+
+// applyOperations continues after a rejection, and stops at the first request that gets no quorum.
+func (s *session) applyOperations(operations []schema.Operation, keys []ed25519.PrivateKey) error {
+	changes := describeChanges(operations)
+	failures := make([]error, len(operations))
+	group, stopped := errgroup.WithContext(s.command.Context())
+	group.SetLimit(maxConcurrentChanges)
+	for i, operation := range operations {
+		group.Go(func() error {
+			if stopped.Err() != nil {
+				failures[i] = errors.New("not sent, after an earlier failure")
+				return nil
+			}
+			changes[i].Index, failures[i] = s.applyOperation(operation, keys)
+			if failures[i] != nil && classifyError(failures[i]) == exitUnavailable {
+				return failures[i]
+			}
+			return nil
+		})
+	}
+	firstFailure, failureCount := group.Wait(), 0
+	for i, failure := range failures {
+		if failure != nil {
+			changes[i].Error, firstFailure = failure.Error(), cmp.Or(firstFailure, failure)
+			failureCount++
+		}
+	}
+	if err := printAppliedChanges(s.command, changes, "already absent"); err != nil || failureCount == 0 {
+		return err
+	}
+	return fmt.Errorf("%d of %d changes failed, the first with: %w", failureCount, len(changes), firstFailure)
+}
+
+// applyOperation returns the index of the operation's entry, or 0 if what it removes is already absent.
+func (s *session) applyOperation(operation schema.Operation, keys []ed25519.PrivateKey) (int64, error) {
+	ctx, cancel := s.startTimeout()
+	defer cancel()
+	receipt, err := s.Execute(ctx, operation, keys[0], keys[1:]...)
+	switch {
+	case client.IsRejected(err, schema.NotFound):
+		return 0, nil
+	case err != nil:
+		return 0, err
+	default:
+		return receipt.Index, nil
+	}
+}
+
+// printAppliedChanges prints uncommittedLabel before a change that has neither an index nor an error.
+func printAppliedChanges(command *cobra.Command, changes []appliedChange, uncommittedLabel string) error {
+	var text strings.Builder
+	for _, change := range changes {
+		switch {
+		case change.Error != "":
+			fmt.Fprintf(&text, "FAILED: %s: %s\n", change.Change, change.Error)
+		case change.Index > 0:
+			text.WriteString(commitResult{change.Change, change.Index}.String())
+		default:
+			fmt.Fprintf(&text, "%s: %s\n", uncommittedLabel, change.Change)
+		}
+	}
+	return printResult(command, changes, text.String())
+}

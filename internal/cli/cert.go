@@ -1,0 +1,250 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/credentials"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// revocationCheckTimeout bounds the wait for a CRL, without which `cert verify` still has a result.
+const revocationCheckTimeout = 2 * time.Second
+
+func newCertCommand() *cobra.Command {
+	return newCommandGroup("cert", "Issue, verify and revoke certificates",
+		newCertIssueCommand(), newCertVerifyCommand(), newCertRevokeCommand(), newCertRootCommand())
+}
+
+func newCertIssueCommand() *cobra.Command {
+	var instance, outputDirectory, csrPath, keyType, address string
+	command := newSessionCommand(&cobra.Command{
+		Use:   "issue SERVICE --instance ID --out DIR",
+		Short: "Issue one certificate, with its receipt",
+		Long: "Issue writes cert.pem, key.pem (mode 0600), bundle.pem and receipt.tlog-proof to DIR, after it has\n" +
+			"verified the certificate and the receipt. With --csr it takes only the public key from the request\n" +
+			"and writes no key.pem. It does not renew: `septet agent` does.",
+		Example: "  septet cert issue billing --instance b1 --out ./b1\n" +
+			"  septet cert issue billing --instance b2 --out ./b2 --csr b2.csr --address 10.1.0.7:8443",
+		Args: cobra.ExactArgs(1),
+	}, loadHostKey, func(_ context.Context, s *session, arguments []string) error {
+		var request client.IssueRequest
+		var credential client.Credential
+		var err error
+		if request.Name, err = parseInstanceName(arguments[0], instance); err != nil {
+			return err
+		}
+		if address != "" {
+			if request.Address, err = config.NormalizeServiceAddress(address); err != nil {
+				return invalidInput(err)
+			}
+		}
+		if csrPath != "" {
+			request.CSR, err = config.LoadCSR(csrPath)
+		} else if keyType, err = config.NormalizeKeyType(keyType); err == nil {
+			if credential.Key, err = client.GenerateKey(keyType); err == nil {
+				request.PublicKey = credential.Key.Public()
+			}
+		}
+		if err != nil {
+			return invalidInput(err)
+		}
+		if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
+			return invalidInput(err)
+		}
+		ctx, cancel := s.startTimeout() // Generating an RSA key can take seconds.
+		defer cancel()
+		certificate, err := s.Issue(ctx, request)
+		if err != nil {
+			return err
+		}
+		credential.Certificate = *certificate
+		if err := writeCredential(outputDirectory, &credential, s.Chain()); err != nil {
+			return err
+		}
+		summary := summarizeCertificate(certificate)
+		return s.printResult(summary, summary.String()+"directory\t"+outputDirectory+"\n")
+	})
+	addInstanceFlag(command, &instance)
+	flags := command.Flags()
+	flags.StringVar(&outputDirectory, "out", "", "`directory` to write")
+	flags.StringVar(&csrPath, "csr", "", "PKCS #10 `file`, in PEM or DER, whose key to certify")
+	flags.StringVar(&keyType, "key-type", config.KeyTypes[0], "`type` of key to generate: "+strings.Join(config.KeyTypes, ", "))
+	flags.StringVar(&address, "address", "", "also register this `IP:PORT` for the instance")
+	requireFlags(command, "out")
+	command.MarkFlagsMutuallyExclusive("csr", "key-type")
+	return command
+}
+
+// writeCredential writes regular files, each atomically, so that they can be copied elsewhere.
+func writeCredential(directory string, credential *client.Credential, chain *verify.Chain) error {
+	files, err := credentials.Encode(credential, chain)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		mode := publicMode
+		if name == credentials.KeyFile {
+			mode = secretMode
+		}
+		if err := replaceFile(filepath.Join(directory, name), files[name], mode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newCertVerifyCommand() *cobra.Command {
+	var allowExpired bool
+	command := newSessionCommand(&cobra.Command{
+		Use:   "verify DIR",
+		Short: "Check a certificate and its receipt",
+		Long: "Verify checks that the root signed cert.pem, that a quorum cosigned a head with its entry, that\n" +
+			"bundle.pem and key.pem match, and that the certificate is neither expired nor revoked. It needs no\n" +
+			"quorum. If no replica supplies a CRL, it says that revocation was not checked.",
+		Example: "  septet cert verify ./b1",
+		Args:    cobra.ExactArgs(1),
+	}, loadOptionalReaderKey, func(ctx context.Context, s *session, arguments []string) error {
+		credential, err := loadWithChain(ctx, s, arguments[0], credentials.Load)
+		if err != nil {
+			return err
+		}
+		leaf := credential.Leaf
+		if now := time.Now(); !allowExpired && (now.Before(leaf.NotBefore) || now.After(leaf.NotAfter)) {
+			return fmt.Errorf("%s: the receipt holds, but the certificate is valid only from %s to %s; see --allow-expired",
+				arguments[0], leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+		}
+		ctx, cancel := context.WithTimeout(ctx, revocationCheckTimeout)
+		defer cancel()
+		list, _ := s.GetRevocationList(ctx)
+		if list.IsRevoked(leaf) {
+			return fmt.Errorf("%s: the receipt holds, but the certificate is revoked by the CRL at index %d", arguments[0], list.Receipt.Index)
+		}
+		result := struct {
+			certificateSummary
+			RevocationChecked bool `json:"revocation_checked"`
+		}{summarizeCertificate(&credential.Certificate), list != nil}
+		revocation := "not checked, since no replica supplied a CRL"
+		if list != nil {
+			revocation = fmt.Sprintf("not in the CRL at index %d", list.Receipt.Index)
+		}
+		return s.printResult(result, result.String()+"revocation\t"+revocation+"\nverified\n")
+	})
+	command.Flags().BoolVar(&allowExpired, "allow-expired", false, "do not check the validity period, since a receipt holds forever")
+	return command
+}
+
+// loadWithChain verifies the files at path with load. It contacts the cluster only if the stored
+// epoch chain is absent or too short.
+func loadWithChain[T any](ctx context.Context, s *session, path string, load func(string, *verify.Chain) (T, error)) (result T, err error) {
+	if chain := s.Chain(); chain != nil {
+		if result, err = load(path, chain); !errors.Is(err, verify.ErrUnknownEpoch) {
+			return result, err
+		}
+	}
+	chain, err := s.GetChain(ctx)
+	if err != nil {
+		return result, err
+	}
+	return load(path, chain)
+}
+
+func newCertRevokeCommand() *cobra.Command {
+	var instance string
+	var index int64
+	command := newClusterChangeCommand(&cobra.Command{
+		Use:   "revoke {DIR | SERVICE --instance ID --index N}",
+		Short: "Revoke one certificate and remove its instance's endpoint",
+		Long: "Name the certificate by the directory that holds its receipt, or by its log index, which is also\n" +
+			"its serial number. The host can get another; `septet instance revoke` prevents that.",
+		Example: "  septet cert revoke ./b1\n  septet cert revoke billing --instance b1 --index 4711",
+		Args:    cobra.ExactArgs(1),
+	}, operatorRole, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
+		if instance != "" {
+			name, err := parseInstanceName(arguments[0], instance)
+			if err == nil && index <= 0 {
+				err = invalidInputf("--index is %d, expected a positive log index", index)
+			}
+			return &schema.RevokeCertificate{Name: name, Index: index}, err
+		}
+		receipt, err := loadWithChain(ctx, s, filepath.Join(arguments[0], credentials.ReceiptFile), credentials.LoadReceipt)
+		if err != nil {
+			return nil, err
+		}
+		entry, _ := schema.ParseEntry(receipt.Entry)
+		if request := schema.RequestOf(entry); request != nil {
+			if issue, ok := request.Operation.(*schema.Issue); ok {
+				return &schema.RevokeCertificate{Name: issue.Name, Index: receipt.Index}, nil
+			}
+		}
+		return nil, invalidInputf("%s: the entry at index %d is not a service certificate", arguments[0], receipt.Index)
+	})
+	command.Flags().StringVar(&instance, "instance", "", "instance `ID`")
+	command.Flags().Int64Var(&index, "index", 0, "log `index` of the certificate")
+	command.MarkFlagsRequiredTogether("instance", "index")
+	return command
+}
+
+func newCertRootCommand() *cobra.Command {
+	return newSessionCommand(&cobra.Command{
+		Use:     "root",
+		Short:   "Print the root certificate",
+		Example: "  septet cert root > bundle.pem",
+		Args:    cobra.NoArgs,
+	}, loadNoKey, func(ctx context.Context, s *session, _ []string) error {
+		chain, err := s.GetChain(ctx)
+		if err != nil {
+			return err
+		}
+		if chain.Root() == nil {
+			return &exitError{exitUnavailable, errors.New("the first key generation has not finished; see `septet status`")}
+		}
+		encoded := string(credentials.EncodeCertificate(chain.Root()))
+		return s.printResult(struct {
+			PEM      string    `json:"pem"`
+			NotAfter time.Time `json:"not_after"`
+		}{encoded, chain.Root().NotAfter}, encoded)
+	})
+}
+
+type certificateSummary struct {
+	Index        int64     `json:"index"`
+	SPIFFEID     string    `json:"spiffe_id"`
+	DNSNames     []string  `json:"dns_names"`
+	KeyType      string    `json:"key_type"`
+	NotBefore    time.Time `json:"not_before"`
+	NotAfter     time.Time `json:"not_after"`
+	Epoch        uint64    `json:"epoch"`
+	TreeSize     int64     `json:"tree_size"`
+	Cosignatures int       `json:"cosignatures"`
+}
+
+func summarizeCertificate(certificate *client.Certificate) certificateSummary {
+	leaf, head := certificate.Leaf, &certificate.Receipt.Head
+	summary := certificateSummary{
+		Index: certificate.Receipt.Index, DNSNames: leaf.DNSNames, KeyType: credentials.GetKeyType(leaf.PublicKey),
+		NotBefore: leaf.NotBefore, NotAfter: leaf.NotAfter, Epoch: head.Seal.Epoch, TreeSize: head.Size, Cosignatures: len(head.Cosignatures),
+	}
+	if len(leaf.URIs) > 0 {
+		summary.SPIFFEID = leaf.URIs[0].String()
+	}
+	return summary
+}
+
+func (s certificateSummary) String() string {
+	return fmt.Sprintf("identity\t%s\nnames\t%s\nkey\t%s\nvalid\t%s to %s\nreceipt\tindex %d in a tree of size %d, cosigned by %d members of epoch %d\n",
+		s.SPIFFEID, strings.Join(s.DNSNames, ", "), s.KeyType, s.NotBefore.Format(time.RFC3339), s.NotAfter.Format(time.RFC3339),
+		s.Index, s.TreeSize, s.Cosignatures, s.Epoch)
+}

@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A role says who may sign an operation.
+type role int
+
+const (
+	adminRole    role = iota // the threshold of admins
+	operatorRole             // an operator whose scope covers it, or the threshold of admins
+)
+
+// signingFlags choose the keys that sign an administrative request, and where the request goes.
+type signingFlags struct {
+	role            role
+	adminKeyPaths   []string
+	operatorKeyPath string
+	// requestPath, unless empty, receives the request instead of the cluster.
+	requestPath string
+	validity    time.Duration
+}
+
+// newSigningCommand completes command as a session command that signs with the keys of signing.
+func newSigningCommand(command *cobra.Command, signing *signingFlags, run func(ctx context.Context, s *session, keys []ed25519.PrivateKey, arguments []string) error) *cobra.Command {
+	command.Flags().StringArrayVar(&signing.adminKeyPaths, "admin-key", nil, "an admin's private key `file` (repeatable; default: admin_keys of the configuration)")
+	if signing.role == operatorRole {
+		command.Flags().StringVar(&signing.operatorKeyPath, "operator-key", "", "an operator's private key `file` (default: operator_key of the configuration)")
+		command.MarkFlagsMutuallyExclusive("admin-key", "operator-key")
+	}
+	var keys []ed25519.PrivateKey
+	loadAuthorKey := func(host *config.Host) (author ed25519.PrivateKey, err error) {
+		switch keys, err = loadPrivateKeys(signing.listKeyPaths(host)); {
+		case len(keys) > 0:
+			return keys[0], nil
+		case err == nil && signing.requestPath == "":
+			return nil, errors.New("no signing key is configured: give --admin-key, or see --help for the alternatives")
+		default:
+			return nil, err
+		}
+	}
+	return newSessionCommand(command, loadAuthorKey, func(ctx context.Context, s *session, arguments []string) error {
+		return run(ctx, s, keys, arguments)
+	})
+}
+
+// addRequestFileFlag lets the user divert the request of a signing command to a file.
+func (f *signingFlags) addRequestFileFlag(command *cobra.Command) {
+	command.Flags().StringVar(&f.requestPath, "out", "", "write the request to `file` for `septet request sign`, instead of submitting it")
+}
+
+// listKeyPaths prefers flags to the configuration, and in each an operator to admins.
+func (f *signingFlags) listKeyPaths(host *config.Host) []string {
+	switch {
+	case f.operatorKeyPath != "":
+		return []string{f.operatorKeyPath}
+	case len(f.adminKeyPaths) > 0:
+		return f.adminKeyPaths
+	case f.role == operatorRole && host.OperatorKeyFile != "":
+		return []string{host.OperatorKeyFile}
+	default:
+		return host.AdminKeyFiles
+	}
+}
+
+// newChangeCommand completes command with a body that builds one operation from the arguments
+// alone, and either commits it or writes it to a request file.
+func newChangeCommand(command *cobra.Command, signer role, build func(arguments []string) (schema.Operation, error)) *cobra.Command {
+	return newClusterChangeCommand(command, signer, func(_ context.Context, _ *session, arguments []string) (schema.Operation, error) {
+		operation, err := build(arguments)
+		return operation, invalidInput(err)
+	})
+}
+
+// newClusterChangeCommand is newChangeCommand for an operation that depends on the cluster's state.
+func newClusterChangeCommand(command *cobra.Command, signer role, build func(context.Context, *session, []string) (schema.Operation, error)) *cobra.Command {
+	signing := &signingFlags{role: signer}
+	signing.addRequestFileFlag(command)
+	addDurationFlag(command, &signing.validity, "valid-for", 24*time.Hour, "how long the request in --out can be submitted, at most 30d")
+	return newSigningCommand(command, signing, func(ctx context.Context, s *session, keys []ed25519.PrivateKey, arguments []string) error {
+		operation, err := build(ctx, s, arguments)
+		if err != nil {
+			return err
+		}
+		if signing.requestPath != "" {
+			return s.writeRequest(ctx, signing, operation, keys)
+		}
+		receipt, err := s.Execute(ctx, operation, keys[0], keys[1:]...)
+		if err != nil {
+			return err
+		}
+		description, _ := describeOperation(operation)
+		return s.printCommit(receipt, description)
+	})
+}
+
+// writeRequest writes a request file for operation, signed by keys, of which there may be none.
+func (s *session) writeRequest(ctx context.Context, signing *signingFlags, operation schema.Operation, keys []ed25519.PrivateKey) error {
+	if signing.validity <= 0 || signing.validity > schema.MaxAdminValidity {
+		return invalidInputf("--valid-for is %s, expected at most %s", config.FormatDuration(signing.validity), config.FormatDuration(schema.MaxAdminValidity))
+	}
+	if signing.role == operatorRole && len(signing.adminKeyPaths) == 0 && (signing.operatorKeyPath != "" || s.host.OperatorKeyFile != "") {
+		signing.validity = min(signing.validity, schema.MaxValidity)
+	}
+	head, err := s.GetHead(ctx)
+	if err != nil {
+		return err
+	}
+	request := &schema.Request{Sequence: schema.NextSequence(0, head.Size), Expiry: head.Seal.Age + signing.validity.Truncate(time.Millisecond), Operation: operation}
+	return createRequestFile(s.command, signing.requestPath, &config.RequestFile{GenesisHash: s.host.GenesisHash, Request: request}, keys)
+}
+
+// A commitResult says where a change stands in the log.
+type commitResult struct {
+	Change string `json:"change"`
+	Index  int64  `json:"index"`
+}
+
+func (r commitResult) String() string {
+	return fmt.Sprintf("committed at index %d: %s\n", r.Index, r.Change)
+}
+
+func (s *session) printCommit(receipt *schema.Receipt, description string) error {
+	result := commitResult{description, receipt.Index}
+	return s.printResult(result, result.String())
+}

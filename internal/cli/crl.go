@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/internal/credentials"
+)
+
+func newCRLCommand() *cobra.Command {
+	return newSessionCommand(&cobra.Command{
+		Use:     "crl",
+		Short:   "Print the latest certificate revocation list",
+		Long:    "The list is signed by the root and proven to be in the log. The agent delivers it as crl.pem.",
+		Example: "  septet crl > crl.pem",
+		Args:    cobra.NoArgs,
+	}, loadReaderKey, func(ctx context.Context, s *session, _ []string) error {
+		list, err := s.GetRevocationList(ctx)
+		if err != nil {
+			return err
+		}
+		result := struct {
+			Index          int64     `json:"index"`
+			ThisUpdate     time.Time `json:"this_update"`
+			NextUpdate     time.Time `json:"next_update"`
+			RevokedIndexes []int64   `json:"revoked_indexes"`
+			PEM            string    `json:"pem"`
+		}{list.Receipt.Index, list.ThisUpdate, list.NextUpdate, []int64{}, string(credentials.EncodeRevocationList(list.RevocationList))}
+		for _, entry := range list.RevokedCertificateEntries {
+			result.RevokedIndexes = append(result.RevokedIndexes, entry.SerialNumber.Int64())
+		}
+		return s.printResult(result, result.PEM)
+	})
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/schema"
+)
+
+// devStartTimeout leaves room for a first boot on a slow and busy machine.
+const devStartTimeout = 2 * time.Minute
+
+func newDevCommand() *cobra.Command {
+	var options devcluster.Options
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run seven replicas and an agent on loopback",
+		Long: "Dev runs the real genesis ceremony and key generation, with every key on this machine. It issues,\n" +
+			"registers and resolves the service hello, prints the line \"ready\" and stays in the foreground until\n" +
+			"SIGINT or SIGTERM. It does not restart a replica that is killed. On an existing --dir it resumes.\n\n" +
+			"The directory holds r1 to r7, each with replica.toml, pid, replica.log, keys/ and data/, and the\n" +
+			"shell file env, which points other commands at the cluster.",
+		Example: "  septet dev\n  septet dev --dir /tmp/septet --base-port 9000 --cert-lifetime 30s",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Executable, err = os.Executable(); err != nil {
+				return err
+			}
+			if err := options.Validate(); err != nil {
+				return invalidInput(err)
+			}
+			if err := runDevCluster(command, options); command.Context().Err() == nil {
+				return err
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&options.Directory, "dir", "septet-dev", "`directory` of the cluster")
+	command.Flags().IntVar(&options.BasePort, "base-port", 7700, "first of the 100 loopback `ports` to use")
+	addDurationFlag(command, &options.CertificateLifetime, "cert-lifetime", defaultCertificateLifetime, "lifetime of certificates and endpoint leases, at least 10s")
+	return command
+}
+
+func runDevCluster(command *cobra.Command, options devcluster.Options) error {
+	ctx, cancel := context.WithTimeoutCause(command.Context(), devStartTimeout, fmt.Errorf("timed out after %v", devStartTimeout))
+	defer cancel()
+	cluster, err := devcluster.Open(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if flags := command.Flags(); flags.Changed("base-port") && cluster.BasePort != options.BasePort ||
+		flags.Changed("cert-lifetime") && cluster.CertificateLifetime != options.CertificateLifetime {
+		command.PrintErrf("septet: %s keeps the settings of its genesis: --base-port %d --cert-lifetime %s\n",
+			options.Directory, cluster.BasePort, config.FormatDuration(cluster.CertificateLifetime))
+	}
+	command.Printf("Starting %d replicas and an agent in %s on ports %d to %d.\n",
+		devcluster.ReplicaCount, cluster.Directory, cluster.BasePort, cluster.BasePort+devcluster.PortCount-1)
+	if err := cluster.Start(ctx); err != nil {
+		return err
+	}
+	if _, err := cluster.StartAgent(); err != nil {
+		return err
+	}
+	if err := cluster.WaitUntilAgentReady(ctx); err != nil {
+		return err
+	}
+	example, err := cluster.ServeExample()
+	if err != nil {
+		return err
+	}
+	defer example.Close()
+	if err := printDevSummary(ctx, command, cluster); err != nil {
+		return err
+	}
+	command.Println("ready")
+	<-command.Context().Done()
+	return nil
+}
+
+func printDevSummary(ctx context.Context, command *cobra.Command, cluster *devcluster.Cluster) error {
+	service := devcluster.ExampleInstance.Service
+	directory := devcluster.QuoteForShell(cluster.Path(service))
+	certificate, verifyErr := cluster.Run(ctx, "cert", "verify", cluster.Path(service), "--allow-expired")
+	endpoints, lookupErr := cluster.Run(ctx, "name", "lookup", service)
+	if err := errors.Join(verifyErr, lookupErr); err != nil {
+		return err
+	}
+	dnsName := schema.ServiceDNSName(devcluster.Domain, service)
+	command.Printf(`
+$ septet cert verify %[1]s
+%[2]s
+$ septet name lookup %[3]s
+%[4]s
+Try these in another terminal:
+
+  . %[5]s
+  septet status
+  septet cert issue web --instance w1 --out w1
+  dig @127.0.0.1 -p %[6]d %[7]s
+  curl --cacert w1/bundle.pem --cert w1/cert.pem --key w1/key.pem --connect-to ::127.0.0.1: https://%[7]s:%[8]d
+  kill -9 $(cat %[9]s)  # two of the seven may fail
+
+The status page is at %[10]s. Ctrl-C stops the cluster.
+`, directory, certificate, service, endpoints, devcluster.QuoteForShell(cluster.Path("env")),
+		cluster.BasePort+devcluster.DNSPortOffset, dnsName, cluster.BasePort+devcluster.ExamplePortOffset,
+		devcluster.QuoteForShell(cluster.Path("r1", "pid")), cluster.StatusURL(devcluster.ReplicaCount))
+	return nil
+}

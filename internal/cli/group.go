@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/schema"
+)
+
+func newGroupCommand() *cobra.Command {
+	return newCommandGroup("group", "Define host groups and what they are granted", newGroupSetCommand(), newGroupDeleteCommand())
+}
+
+func newGroupSetCommand() *cobra.Command {
+	var grant schema.Grant
+	command := newChangeCommand(&cobra.Command{
+		Use:     "set GROUP",
+		Short:   "Create a host group or replace its grant",
+		Example: "  septet group set billing --service 'billing-*' --network 10.1.0.0/16",
+		Args:    cobra.ExactArgs(1),
+	}, operatorRole, func(arguments []string) (schema.Operation, error) {
+		group, groupErr := parseLabel("group name", arguments[0])
+		var servicesErr, networksErr error
+		grant.Services, servicesErr = config.NormalizeServicePatterns(grant.Services)
+		grant.Networks, networksErr = config.NormalizeNetworks(grant.Networks)
+		return &schema.SetGroup{Group: group, Grant: grant}, errors.Join(groupErr, servicesErr, networksErr)
+	})
+	flags := command.Flags()
+	flags.StringSliceVar(&grant.Services, "service", nil, "service name or prefix `pattern` that the hosts may use (repeatable)")
+	flags.StringSliceVar(&grant.Networks, "network", nil, "CIDR `prefix` in which the hosts may register addresses (repeatable)")
+	flags.Uint32Var(&grant.MaxInstances, "max-instances", config.DefaultMaxInstances, "largest `number` of instances on one host")
+	flags.Uint32Var(&grant.OperationsPerMinute, "operations-per-minute", config.DefaultOperationsPerMinute, "largest `rate` and burst of one host")
+	requireFlags(command, "service")
+	return command
+}
+
+func newGroupDeleteCommand() *cobra.Command {
+	return newChangeCommand(&cobra.Command{
+		Use:     "delete GROUP",
+		Short:   "Delete a host group, after which its hosts and tokens are granted nothing",
+		Example: "  septet group delete billing",
+		Args:    cobra.ExactArgs(1),
+	}, operatorRole, func(arguments []string) (schema.Operation, error) {
+		group, err := parseLabel("group name", arguments[0])
+		return &schema.DeleteGroup{Group: group}, err
+	})
+}

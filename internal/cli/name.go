@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/schema"
+)
+
+func newNameCommand() *cobra.Command {
+	return newCommandGroup("name", "Register and look up service endpoints", newNameRegisterCommand(), newNameDeregisterCommand(), newNameLookupCommand())
+}
+
+func newNameRegisterCommand() *cobra.Command {
+	var instance, address string
+	command := newSessionCommand(&cobra.Command{
+		Use:     "register SERVICE --instance ID --address IP:PORT",
+		Short:   "Set an instance's endpoint",
+		Long:    "The endpoint is a lease of one certificate lifetime. Registering again or renewing extends it.",
+		Example: "  septet name register billing --instance b1 --address 10.1.0.7:8443",
+		Args:    cobra.ExactArgs(1),
+	}, loadHostKey, func(ctx context.Context, s *session, arguments []string) error {
+		name, err := parseInstanceName(arguments[0], instance)
+		if err != nil {
+			return err
+		}
+		if address, err = config.NormalizeServiceAddress(address); err != nil {
+			return invalidInput(err)
+		}
+		receipt, err := s.Register(ctx, name, address)
+		if err != nil {
+			return err
+		}
+		return s.printCommit(receipt, fmt.Sprintf("register %s at %s", name, address))
+	})
+	addInstanceFlag(command, &instance)
+	command.Flags().StringVar(&address, "address", "", "the instance's `IP:PORT`, with an IPv6 address in brackets")
+	requireFlags(command, "address")
+	return command
+}
+
+func newNameDeregisterCommand() *cobra.Command {
+	var instance string
+	command := newSessionCommand(&cobra.Command{
+		Use:     "deregister SERVICE --instance ID",
+		Short:   "Remove an instance's endpoint",
+		Example: "  septet name deregister billing --instance b1",
+		Args:    cobra.ExactArgs(1),
+	}, loadHostKey, func(ctx context.Context, s *session, arguments []string) error {
+		name, err := parseInstanceName(arguments[0], instance)
+		if err != nil {
+			return err
+		}
+		receipt, err := s.Deregister(ctx, name)
+		if err != nil {
+			return err
+		}
+		return s.printCommit(receipt, "deregister "+name.String())
+	})
+	addInstanceFlag(command, &instance)
+	return command
+}
+
+type lookupResult struct {
+	Service   string            `json:"service"`
+	Endpoints []schema.Endpoint `json:"endpoints"`
+	Stale     bool              `json:"stale"`
+	// Size is that of the head under which the result is proven.
+	Size int64 `json:"size"`
+}
+
+func newNameLookupCommand() *cobra.Command {
+	query := client.Query{All: true}
+	command := newSessionCommand(&cobra.Command{
+		Use:   "lookup SERVICE",
+		Short: "Print every endpoint of a service",
+		Long: "The result is proven under a quorum-signed head and is at most 5 seconds behind the latest change.\n" +
+			"Without a quorum, lookup refuses unless --allow-stale is given. It exits with 5 if the service is\n" +
+			"proven to have no endpoint. SERVICE may also be a DNS name in the cluster's domain.",
+		Example: "  septet name lookup billing\n  septet name lookup r1.replica --allow-stale",
+		Args:    cobra.ExactArgs(1),
+	}, loadReaderKey, func(ctx context.Context, s *session, arguments []string) error {
+		if _, err := s.StartResolver(ctx); err != nil {
+			return err
+		}
+		query.Service, query.Instance = parseLookupName(arguments[0], query.Instance, s.Chain().Genesis().Domain)
+		if err := names.Query(query).Validate(); err != nil {
+			return invalidInput(err)
+		}
+		answer, err := s.Resolve(ctx, query)
+		if err != nil {
+			return err
+		}
+		result := lookupResult{query.Service, append([]schema.Endpoint{}, answer.Endpoints...), answer.Stale, answer.Head.Size}
+		slices.SortFunc(result.Endpoints, func(a, b schema.Endpoint) int { return cmp.Compare(a.Instance, b.Instance) })
+		if err := s.printResult(result, result.String()); err != nil || len(result.Endpoints) > 0 {
+			return err
+		}
+		return &exitError{exitNotFound, fmt.Errorf("%s has no endpoint at log size %d", strings.TrimSuffix(query.Service+"/"+query.Instance, "/"), result.Size)}
+	})
+	command.Flags().StringVar(&query.Instance, "instance", "", "look up only this instance `ID`")
+	command.Flags().BoolVar(&query.AllowStale, "allow-stale", false, "without a quorum, print the last signed result and mark it stale")
+	return command
+}
+
+// parseLookupName accepts a service name, <member>.replica, and the DNS names of all three kinds.
+func parseLookupName(name, instanceFlag, domain string) (service, instance string) {
+	service = strings.TrimSuffix(strings.TrimSuffix(config.NormalizeName(name), "."), "."+domain)
+	service, hasServiceSuffix := strings.CutSuffix(service, ".svc")
+	if first, rest, found := strings.Cut(service, "."); found && hasServiceSuffix {
+		instance, service = first, rest
+	}
+	return service, cmp.Or(config.NormalizeName(instanceFlag), instance)
+}
+
+func (r lookupResult) String() string {
+	var text strings.Builder
+	if r.Stale {
+		fmt.Fprintf(&text, "stale: signed at log size %d, but no quorum confirms that this is the latest\n", r.Size)
+	}
+	for _, endpoint := range r.Endpoints {
+		fmt.Fprintf(&text, "%s\t%s\t%s\n", endpoint.Address, endpoint.Instance, endpoint.Datacenter)
+	}
+	return text.String()
+}

@@ -1,0 +1,90 @@
+// Package cli is the septet command line. Each file holds one group of commands, and
+// newRootCommand lists the groups.
+//
+// Invariants: results go to standard output and errors to standard error; a command that prints a
+// result has --json; the exit code classifies the error; and the cluster is reached only through
+// package client, so every result except the status of a replica has been verified.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/internal/config"
+)
+
+// Run executes the command line in arguments and returns the exit code.
+func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	// Cobra's own errors, about commands, flags and arguments, are those before the command starts.
+	started := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		if err := command.ValidateRequiredFlags(); err != nil {
+			return err
+		}
+		err := command.ValidateFlagGroups()
+		started = err == nil
+		return err
+	}
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintf(stderr, "septet: %v\n", err)
+	if !started {
+		fmt.Fprintf(stderr, "Run `%s --help` for usage.\n", command.CommandPath())
+		return exitInvalidInput
+	}
+	return classifyError(err)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "septet",
+		Short: "A certificate authority, name service and transparency log on Byzantine fault tolerant replicas",
+		Example: "  septet dev\n" +
+			"  septet cert issue billing --instance b1 --out ./b1\n" +
+			"  septet name lookup billing",
+		Version:       getVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.PersistentFlags().String("config", "", "host configuration `file` (default: $"+config.HostEnvironmentVariable+", then "+defaultHostConfigPath+")")
+	root.SetUsageTemplate(root.UsageTemplate() + "\n" + exitCodeHelp)
+	addCommandSection(root, "Run:", newDevCommand(), newReplicaCommand(), newAgentCommand())
+	addCommandSection(root, "Certificates and names:", newCertCommand(), newNameCommand(), newCRLCommand())
+	addCommandSection(root, "Inspect:", newStatusCommand(), newLogCommand())
+	addCommandSection(root, "Hosts and grants:", newGroupCommand(), newTokenCommand(), newHostCommand(), newInstanceCommand(),
+		newOperatorCommand(), newApplyCommand())
+	addCommandSection(root, "Administer the cluster:", newKeyCommand(), newGenesisCommand(), newConfigCommand(), newMemberCommand(),
+		newSharesCommand(), newAdminCommand(), newParametersCommand(), newRequestCommand(), newRecoverCommand())
+	root.AddCommand(newVersionCommand())
+	return root
+}
+
+// addCommandSection adds commands to root under one title in the help.
+func addCommandSection(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+	}
+	root.AddCommand(commands...)
+}
+
+// newCommandGroup returns a command that only holds subcommands. An unknown one is a usage error.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}

@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A clusterStatus combines what the members say about themselves with the verified head.
+type clusterStatus struct {
+	// Leader is empty unless a majority of members name the same one.
+	Leader string `json:"leader"`
+	// Epoch is that of the verified epoch chain, and Size that of the largest verified head.
+	Epoch        uint64          `json:"epoch"`
+	Size         int64           `json:"size"`
+	Domain       string          `json:"domain"`
+	GenesisHash  schema.Hash     `json:"genesis_hash"`
+	Quorum       int             `json:"quorum"`
+	ServingCount int             `json:"serving"`
+	HasQuorum    bool            `json:"has_quorum"`
+	Replicas     []replicaStatus `json:"replicas"`
+}
+
+// A replicaStatus holds either a member's own report or the reason why there is none.
+type replicaStatus struct {
+	schema.Member
+	Status *client.Status `json:"status,omitempty"`
+	Error  string         `json:"error,omitempty"`
+}
+
+func newStatusCommand() *cobra.Command {
+	var requireQuorum bool
+	command := newSessionCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Ask every member for its state",
+		Long: "Status works without a quorum. The epoch and size are verified, the leader is the one that a\n" +
+			"majority names, and the rest is each member's own report. It exits with 4 if no member answers.",
+		Example: "  septet status\n  septet status --json | jq -r .leader",
+		Args:    cobra.NoArgs,
+	}, loadNoKey, func(ctx context.Context, s *session, _ []string) error {
+		members, err := s.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		status := s.summarizeStatus(members)
+		if err := s.printResult(status, status.format(time.Now())); err != nil {
+			return err
+		}
+		for _, member := range members {
+			if member.Status != nil && (status.HasQuorum || !requireQuorum) {
+				return nil
+			}
+		}
+		return fmt.Errorf("%w: %d of %d members are serving, expected at least %d", client.ErrNoQuorum, status.ServingCount, len(members), status.Quorum)
+	})
+	command.Flags().BoolVar(&requireQuorum, "require-quorum", false, "exit with 4 unless a quorum of members is serving")
+	return command
+}
+
+func (s *session) summarizeStatus(members []client.MemberStatus) *clusterStatus {
+	chain := s.Chain()
+	status := &clusterStatus{Epoch: chain.Epoch(), Domain: chain.Genesis().Domain, GenesisHash: chain.GenesisHash(), Quorum: chain.Latest().Quorum()}
+	status.Leader, _ = findMajority(members, func(status *client.Status) string { return status.Leader })
+	if head := s.Head(); head != nil {
+		status.Size = head.Size
+	}
+	for _, member := range members {
+		replica := replicaStatus{Member: member.Member, Status: member.Status}
+		if member.Err != nil {
+			replica.Error = member.Err.Error()
+		} else if member.Status.Phase == protocol.PhaseServing {
+			status.ServingCount++
+		}
+		status.Replicas = append(status.Replicas, replica)
+	}
+	status.HasQuorum = status.ServingCount >= status.Quorum
+	return status
+}
+
+func (s *clusterStatus) format(now time.Time) string {
+	var text strings.Builder
+	margin := fmt.Sprintf("%d more may fail", s.ServingCount-s.Quorum)
+	if !s.HasQuorum {
+		margin = "NO QUORUM, so writes and fresh lookups are refused"
+	}
+	fmt.Fprintf(&text, "%s: leader %s, epoch %d, size %d\n", s.Domain, cmp.Or(sanitizeText(s.Leader), "unknown"), s.Epoch, s.Size)
+	fmt.Fprintf(&text, "%d of %d members are serving and the quorum is %d: %s\n\n", s.ServingCount, len(s.Replicas), s.Quorum, margin)
+	text.WriteString("MEMBER\tDATACENTER\tADDRESS\tPHASE\tEPOCH\tVIEW\tSIZE\tPEERS\tCERTIFICATE\n")
+	for _, replica := range s.Replicas {
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\n", replica.Name, replica.Datacenter, replica.Address, replica.formatColumns(now))
+	}
+	// Members that make the same remark share one line.
+	var remarks []string
+	reporters := map[string][]string{}
+	for _, replica := range s.Replicas {
+		for _, remark := range replica.listRemarks() {
+			if reporters[remark] == nil {
+				remarks = append(remarks, remark)
+			}
+			reporters[remark] = append(reporters[remark], replica.Name)
+		}
+	}
+	if len(remarks) > 0 {
+		text.WriteString("\n")
+	}
+	for _, remark := range remarks {
+		fmt.Fprintf(&text, "%s: %s\n", strings.Join(reporters[remark], ", "), sanitizeText(remark))
+	}
+	return text.String()
+}
+
+func (r *replicaStatus) formatColumns(now time.Time) string {
+	status := r.Status
+	if status == nil {
+		return "unreachable\t-\t-\t-\t-\t-"
+	}
+	channelCounts := map[protocol.Channel]int{}
+	for _, peer := range status.Peers {
+		channelCounts[peer.Channel]++
+	}
+	peers := fmt.Sprintf("%d/%d", len(status.Peers)-channelCounts[protocol.ChannelDown], len(status.Peers))
+	if count := channelCounts[protocol.ChannelRecovery]; count > 0 {
+		peers += fmt.Sprintf(" (%d recovery)", count)
+	}
+	certificate := "none"
+	if remaining := status.CertificateExpiry.Sub(now); remaining > 0 {
+		certificate = remaining.Round(time.Second).String() + " left"
+	} else if !status.CertificateExpiry.IsZero() {
+		certificate = "expired"
+	}
+	return fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s", sanitizeText(string(status.Phase)), status.Epoch, status.View, status.Size, peers, certificate)
+}
+
+// listRemarks returns what an operator should know about the member beyond its columns.
+func (r *replicaStatus) listRemarks() []string {
+	status := r.Status
+	if status == nil {
+		return []string{r.Error}
+	}
+	var remarks []string
+	if status.WaitingFor != "" {
+		remarks = append(remarks, "waiting for "+status.WaitingFor)
+	}
+	if status.LearnerMark != nil {
+		remarks = append(remarks, "has lost its data and does not vote; learner mark "+status.LearnerMark.String())
+	}
+	if len(status.PendingMembers) > 0 {
+		var memberNames []string
+		for _, member := range status.PendingMembers {
+			memberNames = append(memberNames, member.Name)
+		}
+		remarks = append(remarks, "a membership of "+strings.Join(memberNames, ", ")+" is pending")
+	}
+	if len(status.CeremonyWaitingFor) > 0 {
+		remarks = append(remarks, "the key ceremony is waiting for "+strings.Join(status.CeremonyWaitingFor, ", "))
+	}
+	for _, evidence := range status.Evidence {
+		remarks = append(remarks, fmt.Sprintf("holds evidence against %s (%s) in %s", evidence.Member, evidence.Kind, evidence.File))
+	}
+	return remarks
+}
+
+// sanitizeText replaces the characters with which a lying replica could control the terminal.
+func sanitizeText(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsPrint(character) {
+			return character
+		}
+		return ' '
+	}, text)
+}

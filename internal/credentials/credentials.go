@@ -1,0 +1,153 @@
+// Package credentials defines the directory in which an instance's credentials are delivered, by
+// the agent and by `septet cert issue` alike.
+//
+// Invariant: Load returns only a credential whose files all verify and belong together.
+package credentials
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/rsa"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// The names of the files.
+const (
+	CertificateFile    = "cert.pem"
+	KeyFile            = "key.pem"
+	BundleFile         = "bundle.pem"
+	ReceiptFile        = "receipt.tlog-proof"
+	RevocationListFile = "crl.pem"
+	// CurrentLink, in a directory of the agent, links to the immutable generation that is in force.
+	CurrentLink = "current"
+)
+
+const certificateBlockType, revocationListBlockType = "CERTIFICATE", "X509 CRL"
+
+// Encode returns the content of each file by name. Without a private key there is no KeyFile.
+func Encode(credential *client.Credential, chain *verify.Chain) (map[string][]byte, error) {
+	receipt, err := chain.FormatReceipt(credential.Receipt)
+	if err != nil {
+		return nil, err
+	}
+	files := map[string][]byte{
+		CertificateFile: EncodeCertificate(credential.Leaf),
+		BundleFile:      EncodeCertificate(credential.Root),
+		ReceiptFile:     receipt,
+	}
+	if credential.Key != nil {
+		files[KeyFile], err = config.EncodePrivateKey(credential.Key)
+	}
+	return files, err
+}
+
+// EncodeCertificate returns certificate as PEM.
+func EncodeCertificate(certificate *x509.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw})
+}
+
+// EncodeRevocationList returns list as PEM.
+func EncodeRevocationList(list *x509.RevocationList) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: revocationListBlockType, Bytes: list.Raw})
+}
+
+// ResolveGeneration returns a directory whose files belong together, even during a renewal.
+func ResolveGeneration(directory string) string {
+	if generation, err := filepath.EvalSymlinks(filepath.Join(directory, CurrentLink)); err == nil {
+		return generation
+	}
+	return directory
+}
+
+// Load reads and verifies the credential in directory. Its Key is nil if there is no KeyFile. Load
+// checks neither the validity period nor revocation.
+func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
+	directory = ResolveGeneration(directory)
+	certificatePath, bundlePath, keyPath := filepath.Join(directory, CertificateFile), filepath.Join(directory, BundleFile), filepath.Join(directory, KeyFile)
+	certificates, err := config.ReadPEM(certificatePath, certificateBlockType)
+	if err != nil {
+		return nil, err
+	}
+	credential := new(client.Credential)
+	if credential.Receipt, err = LoadReceipt(filepath.Join(directory, ReceiptFile), chain); err != nil {
+		return nil, err
+	}
+	if credential.Leaf, err = chain.VerifyCertificate(certificates[0].Bytes, credential.Receipt, nil); err != nil {
+		return nil, fmt.Errorf("%s: %w", certificatePath, err)
+	}
+	credential.Root = chain.Root()
+	roots, err := config.ReadPEM(bundlePath, certificateBlockType)
+	if err != nil {
+		return nil, err
+	}
+	if len(roots) != 1 || !bytes.Equal(roots[0].Bytes, credential.Root.Raw) {
+		return nil, fmt.Errorf("%s: expected exactly the cluster's root certificate", bundlePath)
+	}
+	switch credential.Key, err = config.LoadSigner(keyPath); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return nil, err
+	case !credential.Key.Public().(interface{ Equal(crypto.PublicKey) bool }).Equal(credential.Leaf.PublicKey):
+		return nil, fmt.Errorf("%s: the private key does not belong to %s", keyPath, CertificateFile)
+	}
+	return credential, nil
+}
+
+// LoadReceipt reads and verifies a C2SP tlog-proof file.
+func LoadReceipt(path string, chain *verify.Chain) (*schema.Receipt, error) {
+	text, err := config.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := chain.ParseReceipt([]byte(text))
+	if err == nil {
+		_, err = chain.VerifyReceipt(receipt)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return receipt, nil
+}
+
+// LoadRevocationList reads the CRL in directory, and checks that root signed it.
+func LoadRevocationList(directory string, root *x509.Certificate) (*x509.RevocationList, error) {
+	path := filepath.Join(directory, RevocationListFile)
+	blocks, err := config.ReadPEM(path, revocationListBlockType)
+	if err != nil {
+		return nil, err
+	}
+	list, err := x509.ParseRevocationList(blocks[0].Bytes)
+	if err == nil {
+		err = list.CheckSignatureFrom(root)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return list, nil
+}
+
+// GetKeyType returns the name of key's type as in config.KeyTypes, or "" for an unknown algorithm.
+func GetKeyType(key crypto.PublicKey) string {
+	switch key := key.(type) {
+	case *ecdsa.PublicKey:
+		return fmt.Sprintf("p%d", key.Params().BitSize)
+	case *rsa.PublicKey:
+		return fmt.Sprintf("rsa%d", key.N.BitLen())
+	case ed25519.PublicKey:
+		return "ed25519"
+	default:
+		return ""
+	}
+}

@@ -1,0 +1,148 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+const (
+	pollInterval = 50 * time.Millisecond
+	// stragglerTimeout bounds the wait for the last members once a quorum serves.
+	stragglerTimeout = 5 * time.Second
+)
+
+// poll repeats check until it returns no pending cause. A fatal error ends it at once.
+func poll(ctx context.Context, check func() (pending, fatal error)) error {
+	var lastPending error
+	for {
+		pending, fatal := check()
+		if pending == nil || fatal != nil {
+			return fatal
+		}
+		if lastPending == nil || ctx.Err() == nil {
+			lastPending = pending
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastPending)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// WaitUntilServing waits until a quorum of members admits service requests, and briefly for the
+// other members that are running. It fails at once if too many members have exited.
+func (c *Cluster) WaitUntilServing(ctx context.Context) error {
+	var quorumTime time.Time
+	return poll(ctx, func() (pending, fatal error) {
+		statuses, membership, err := c.getStatuses(ctx)
+		if err != nil {
+			return err, nil
+		}
+		var waiting, exited []error
+		for _, member := range statuses {
+			name := member.Member.Name
+			switch process := c.Replica(ReplicaNumber(name)); {
+			case member.Err == nil && member.Status.Phase == protocol.PhaseServing:
+			case member.Err == nil:
+				waiting = append(waiting, fmt.Errorf("%s is %s, waiting for %s", name, member.Status.Phase, member.Status.WaitingFor))
+			case process == nil:
+				exited = append(exited, fmt.Errorf("%s has not been started", name))
+			case process.Running():
+				waiting = append(waiting, fmt.Errorf("%s: %w", name, member.Err))
+			default:
+				exited = append(exited, fmt.Errorf("%s: %w", name, process.describeExit()))
+			}
+		}
+		switch quorum := membership.Quorum(); {
+		case len(statuses)-len(exited) < quorum, len(exited) > 0 && !fileExists(c.Path("env")): // The first boot needs every member.
+			return nil, errors.Join(exited...)
+		case len(statuses)-len(exited)-len(waiting) < quorum:
+			return errors.Join(append(waiting, exited...)...), nil
+		case quorumTime.IsZero():
+			quorumTime = time.Now()
+		case time.Since(quorumTime) > stragglerTimeout:
+			return nil, nil
+		}
+		return errors.Join(waiting...), nil
+	})
+}
+
+// getStatuses uses a new client each time, so that no reconnection backoff delays the result.
+func (c *Cluster) getStatuses(ctx context.Context) ([]client.MemberStatus, *schema.Membership, error) {
+	host, err := config.LoadHost(c.HostConfigPath())
+	if err != nil {
+		return nil, nil, err
+	}
+	settings := host.BuildClientConfig(nil)
+	if settings.Chain, err = verify.NewChain(c.Genesis, host.GenesisHash); err != nil {
+		return nil, nil, err
+	}
+	observer, err := client.New(settings)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer observer.Close()
+	statuses, err := observer.GetStatus(ctx)
+	return statuses, observer.Chain().Latest(), err
+}
+
+// WaitUntilAgentReady waits until the agent's readiness endpoint succeeds and the example resolves.
+func (c *Cluster) WaitUntilAgentReady(ctx context.Context) error {
+	return poll(ctx, func() (pending, fatal error) {
+		if process := c.Agent(); !process.Running() {
+			return nil, fmt.Errorf("agent: %w", process.describeExit())
+		}
+		if err := checkURL(ctx, c.AgentStatusURL()+"/readyz"); err != nil {
+			return err, nil
+		}
+		resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, c.DNSAddress())
+		}}
+		_, err := resolver.LookupNetIP(ctx, "ip4", schema.InstanceDNSName(Domain, ExampleInstance)+".")
+		return err, nil
+	})
+}
+
+func checkURL(ctx context.Context, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: %s: %s", url, response.Status, body)
+	}
+	return nil
+}
+
+// checkPortsFree fails before a genesis would fix ports that another program holds.
+func (c *Cluster) checkPortsFree() error {
+	offsets := []int{DNSPortOffset, agentStatusPortOffset, ExamplePortOffset}
+	for number := 1; number <= ReplicaCount; number++ {
+		offsets = append(offsets, replicaPortOffset+number, logPortOffset+number, statusPortOffset+number)
+	}
+	for _, offset := range offsets {
+		listener, err := net.Listen("tcp", c.Address(offset))
+		if err != nil {
+			return fmt.Errorf("%w; choose another base port", err)
+		}
+		listener.Close()
+	}
+	return nil
+}
