@@ -147,6 +147,9 @@ func (c *Core) Tick(now time.Duration) {
 		return
 	}
 	c.clock += min(now-c.now, c.config.StatusInterval)
+	if now-c.now > c.config.Timeout {
+		c.monitor.isolatedAt = c.clock // the messages queued during the pause are out of date
+	}
 	c.now = now
 	complaintChanged := c.monitorLeader()
 	if c.clock < c.nextStatusAt && !complaintChanged {

@@ -3,6 +3,7 @@ package pbft
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,14 +80,7 @@ func (s *simulation) configureNodes() {
 }
 
 func (s *simulation) isBlocked(from, to *node, message Message) bool {
-	var fromIndex, toIndex int
-	for index, n := range s.nodes {
-		if n == from {
-			fromIndex = index
-		} else if n == to {
-			toIndex = index
-		}
-	}
+	fromIndex, toIndex := slices.Index(s.nodes, from), slices.Index(s.nodes, to)
 	if s.droppedFor>>toIndex&1 == 1 {
 		if votes := listVotes(message); len(votes) > 0 && votes[0].Phase == s.droppedPhase {
 			return true
@@ -100,8 +94,8 @@ func (s *simulation) injectFault() {
 	switch s.random.IntN(16) {
 	case 0:
 		s.lossRate = []float64{0, 0, 0.05, 0.3}[s.random.IntN(4)]
-		s.jitter = []time.Duration{0, 5, 40, 300}[s.random.IntN(4)] * time.Millisecond
-		s.maxSyncDelay = []time.Duration{0, 10, 100}[s.random.IntN(3)] * time.Millisecond
+		s.jitter = time.Duration([]int{0, 5, 40, 300}[s.random.IntN(4)]) * time.Millisecond
+		s.maxSyncDelay = time.Duration([]int{0, 10, 100}[s.random.IntN(3)]) * time.Millisecond
 	case 1:
 		side := s.random.Uint64()
 		for index := range s.blocked {
