@@ -45,7 +45,7 @@ func (c *Client) Enroll(ctx context.Context, token *Token, host string) (*schema
 		return nil, fmt.Errorf("check the head that the token pins: %w", err)
 	}
 	operation := &schema.Enroll{Host: host, Datacenter: c.config.Datacenter, HostKey: schema.PublicKeyOf(hostKey)}
-	return c.Execute(ctx, operation, token.Key, hostKey)
+	return c.execute(ctx, operation, []ed25519.PrivateKey{token.Key, hostKey}, checkCommit)
 }
 
 // RotateHostKey replaces the host key in the log and in the client. Store newKey durably first,

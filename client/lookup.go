@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const syncTimeout = 10 * time.Second
 var (
 	// ErrNotFresh reports that no quorum has confirmed the client's name data in the last 5 seconds.
 	ErrNotFresh = names.ErrNotFresh
+	// ErrNotCached reports that ResolveCached has no answer yet.
+	ErrNotCached = names.ErrNotCached
 	// ErrInvalidName reports a name that cannot be registered.
 	ErrInvalidName = names.ErrInvalidName
 )
@@ -62,10 +65,8 @@ func (c *Client) LookupAll(ctx context.Context, service string) (Answer, error) 
 // Resolve answers query. The first lookup of a name waits for a replica. The name then stays
 // cached and up to date until it is idle, and a lookup is a memory read.
 func (c *Client) Resolve(ctx context.Context, query Query) (Answer, error) {
-	if resolver := c.resolver.Load(); resolver != nil {
-		if answer, err := resolver.Lookup(names.Query(query)); err == nil {
-			return convertAnswer(answer), nil
-		}
+	if answer, err := c.ResolveCached(query); !errors.Is(err, ErrNotCached) {
+		return answer, err
 	}
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
@@ -74,6 +75,16 @@ func (c *Client) Resolve(ctx context.Context, query Query) (Answer, error) {
 		return Answer{}, err
 	}
 	answer, err := resolver.Resolve(ctx, names.Query(query))
+	return convertAnswer(answer), err
+}
+
+// ResolveCached is Resolve without waiting. It returns ErrNotCached where Resolve would wait.
+func (c *Client) ResolveCached(query Query) (Answer, error) {
+	resolver := c.resolver.Load()
+	if resolver == nil {
+		return Answer{}, ErrNotCached
+	}
+	answer, err := resolver.Lookup(names.Query(query))
 	return convertAnswer(answer), err
 }
 

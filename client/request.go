@@ -48,6 +48,11 @@ func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.R
 // Execute signs a request for operation with the keys of author and approvers, and commits it. If
 // f+1 members find the request superseded or expired, it signs another. Its errors are Submit's.
 func (c *Client) Execute(ctx context.Context, operation schema.Operation, author ed25519.PrivateKey, approvers ...ed25519.PrivateKey) (*schema.Receipt, error) {
+	// With a head from one replica, a liar could choose an expiry so close that the log forgets
+	// the request right after its commit, and so have it signed and committed twice.
+	if _, err := c.GetHead(ctx); err != nil {
+		return nil, err
+	}
 	return c.execute(ctx, operation, append([]ed25519.PrivateKey{author}, approvers...), checkCommit)
 }
 
@@ -55,6 +60,8 @@ func checkCommit(chain *verify.Chain, request *schema.Request, reply *protocol.C
 	return chain.VerifyCommit(&reply.Receipt, request)
 }
 
+// execute is Execute with a head that may come from one replica. That is enough for an idempotent
+// operation, and for one on an instance, whose latest request the log always remembers.
 func (c *Client) execute(ctx context.Context, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Receipt, error) {
 	if err := c.acquireRequestSlot(ctx); err != nil {
 		return nil, err

@@ -32,7 +32,7 @@ func (i *Identity) ClientTLSConfig(service string) *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS12,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
-		InsecureSkipVerify:   true, //nolint:gosec // VerifyConnection checks the chain and the service name.
+		InsecureSkipVerify:   true, // VerifyConnection checks the chain and the service name.
 		VerifyConnection:     i.newPeerVerifier(x509.ExtKeyUsageServerAuth, []string{service}),
 	}
 }

@@ -1,0 +1,185 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/names"
+)
+
+const (
+	// popularityExponent skews the services that hosts depend on, and each host's use of them.
+	popularityExponent = 1.1
+	// Lookups are scheduled in one burst per tick.
+	lookupTick        = time.Millisecond
+	lookupsPerWorker  = 250_000
+	maxWaitingLookups = 16384
+	lookupTimeout     = 5 * time.Second
+)
+
+var errTooManyWaiting = fmt.Errorf("more than %d lookups are waiting", maxWaitingLookups)
+
+// A resolvingHost is a host with the services that it depends on, most used first.
+type resolvingHost struct {
+	*host
+	dependencies []dependency
+}
+
+type dependency struct {
+	service int
+	checked checkedAnswer
+}
+
+// A lookup is one use of a dependency. Its times are relative to the start.
+type lookup struct {
+	host *host
+	*dependency
+	scheduled, started time.Duration
+	// minSize is the size of the smallest head that is fresh at the lookup's start.
+	minSize int64
+}
+
+// A lookupWorker makes the lookups of some hosts on one goroutine.
+type lookupWorker struct {
+	storm   *storm
+	hosts   []*resolvingHost
+	rate    float64
+	waiting *semaphore.Weighted
+
+	// mutex guards report and the dependencies against the lookups that have to wait, each on its own goroutine.
+	mutex  sync.Mutex
+	report *Report
+}
+
+// prepareLookups starts the resolvers and has each cache its dependencies, as a running host has.
+func (s *storm) prepareLookups(ctx context.Context) ([]*lookupWorker, error) {
+	resolverCount := cmp.Or(s.ResolverCount, s.HostCount)
+	var hosts []*resolvingHost
+	for _, h := range s.hosts {
+		if s.LookupRate > 0 && h.number < resolverCount {
+			hosts = append(hosts, &resolvingHost{host: h, dependencies: s.drawDependencies(h)})
+		}
+	}
+	if len(hosts) == 0 {
+		return nil, nil
+	}
+	fmt.Fprintf(s.Progress, "starting %d resolvers\n", len(hosts))
+	if err := runConcurrently(ctx, len(hosts), setupConcurrency, func(ctx context.Context, i int) error { return s.fillCache(ctx, hosts[i]) }); err != nil {
+		return nil, fmt.Errorf("start a resolver: %w", err)
+	}
+	ratePerHost := s.LookupRate / float64(resolverCount)
+	workers := make([]*lookupWorker, min(len(hosts), int(math.Ceil(ratePerHost*float64(len(hosts))/lookupsPerWorker))))
+	for i := range workers {
+		workers[i] = &lookupWorker{storm: s, waiting: semaphore.NewWeighted(maxWaitingLookups), report: newReport(s.RunID)}
+	}
+	for i, h := range hosts {
+		worker := workers[i%len(workers)]
+		worker.hosts, worker.rate = append(worker.hosts, h), worker.rate+ratePerHost
+	}
+	return workers, nil
+}
+
+// drawDependencies returns distinct services, of which the large ones are the most likely.
+func (s *storm) drawDependencies(h *host) []dependency {
+	serviceCount := len(s.plan.serviceNames)
+	popularity := rand.NewZipf(s.plan.newRandom("dependencies/"+strconv.Itoa(h.number)), popularityExponent, 1, uint64(serviceCount-1))
+	var dependencies []dependency
+	isDrawn := make(map[int]bool)
+	for len(dependencies) < min(s.ServicesPerResolver, serviceCount) {
+		if service := int(popularity.Uint64()); !isDrawn[service] {
+			isDrawn[service] = true
+			dependencies = append(dependencies, dependency{service: service})
+		}
+	}
+	return slices.Clip(dependencies)
+}
+
+func (s *storm) fillCache(ctx context.Context, h *resolvingHost) error {
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	return runConcurrently(ctx, len(h.dependencies), names.MaxChanges, func(ctx context.Context, i int) error {
+		_, err := h.Lookup(ctx, s.plan.serviceNames[h.dependencies[i].service])
+		return err
+	})
+}
+
+// run makes the lookups that are scheduled before stop is closed, and waits for their answers.
+func (w *lookupWorker) run(ctx context.Context, stop <-chan struct{}) {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	popularity := rand.NewZipf(random, popularityExponent, 1, uint64(len(w.hosts[0].dependencies)-1))
+	end := time.Duration(math.MaxInt64)
+	for scheduled, count := time.Duration(0), 0; scheduled < end && ctx.Err() == nil; scheduled += lookupTick {
+		time.Sleep(time.Until(w.storm.start.Add(scheduled)))
+		minSize := w.storm.registry.getMinSize(time.Since(w.storm.start))
+		w.mutex.Lock()
+		for ; float64(count) < w.rate*(scheduled+lookupTick).Seconds(); count++ {
+			h := w.hosts[count%len(w.hosts)]
+			w.lookUp(ctx, lookup{host: h.host, dependency: &h.dependencies[popularity.Uint64()], scheduled: scheduled, minSize: minSize})
+		}
+		w.mutex.Unlock()
+		select {
+		case <-stop:
+			end, stop = time.Since(w.storm.start), nil
+		default:
+		}
+	}
+	_ = w.waiting.Acquire(context.WithoutCancel(ctx), maxWaitingLookups) // It fails only if its context ends.
+}
+
+// lookUp answers a cached name at once. A lookup that has to wait gets a goroutine, so that it does
+// not delay the others. The caller holds the mutex.
+func (w *lookupWorker) lookUp(ctx context.Context, l lookup) {
+	l.started = time.Since(w.storm.start)
+	answer, err := l.host.ResolveCached(client.Query{Service: w.storm.plan.serviceNames[l.service]})
+	if errors.Is(err, client.ErrNotCached) {
+		if w.waiting.TryAcquire(1) {
+			go w.lookUpAndWait(ctx, l)
+			return
+		}
+		err = errTooManyWaiting
+	}
+	w.recordResult(&l, &answer, err, time.Since(w.storm.start))
+}
+
+func (w *lookupWorker) lookUpAndWait(ctx context.Context, l lookup) {
+	defer w.waiting.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	answer, err := l.host.Lookup(ctx, w.storm.plan.serviceNames[l.service])
+	ended := time.Since(w.storm.start)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.recordResult(&l, &answer, err, ended)
+}
+
+func (w *lookupWorker) recordResult(l *lookup, answer *client.Answer, err error, ended time.Duration) {
+	report, second := w.report, w.report.getSecond(ended)
+	if err != nil {
+		report.LookupsRefused++
+		second.LookupsRefused++
+	} else if err = w.storm.registry.checkAnswer(l.service, answer, l.minSize, &l.checked); err != nil {
+		if report.LookupsWrong++; report.LookupsWrong == 1 {
+			report.LookupErrors = nil // so that refusals cannot hide a wrong answer
+		}
+	} else {
+		report.Lookups++
+		second.Lookups++
+		report.Histograms.Lookup.Record(ended - l.scheduled)
+		report.Histograms.LookupCall.Record(ended - l.started)
+		return
+	}
+	if len(report.LookupErrors) < maxErrorSamples {
+		report.LookupErrors = appendSamples(report.LookupErrors, err.Error())
+	}
+}

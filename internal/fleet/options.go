@@ -1,0 +1,84 @@
+package fleet
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	maxInstanceCount = 16_000_000
+	maxRunIDLength   = 32
+	minRate, maxRate = 0.01, 1e9
+)
+
+// Options describe a storm. Counts and rates are those of all its shards together.
+type Options struct {
+	GenesisHash schema.Hash
+	Replicas    []string
+	// AdminKeys create the hosts' group and token. The host keys are derived from the first.
+	AdminKeys []ed25519.PrivateKey
+
+	InstanceCount, HostCount int
+	// Rate is in requests a second. If it is 0, all requests start at once.
+	Rate    float64
+	KeyType string
+	// Timeout bounds each request, from its scheduled start.
+	Timeout time.Duration
+	// Datacenter is that of this shard's hosts. If empty, hosts are spread like the replicas.
+	Datacenter string
+
+	LookupRate float64
+	// ResolverCount is the number of hosts that look up names. If it is 0, all do.
+	ResolverCount int
+	// ServicesPerResolver is the number of services that each of those hosts depends on.
+	ServicesPerResolver int
+
+	// RunID is part of every name. If empty, it is random.
+	RunID string
+	// Renew renews the instances of an earlier run with the same RunID and counts.
+	Renew bool
+	// This process runs the hosts whose number is ShardIndex modulo ShardCount.
+	ShardIndex, ShardCount int
+	// StartTime, unless zero, is when timing starts. Setup must be complete by then.
+	StartTime time.Time
+	// Progress gets a line for each step of the setup.
+	Progress io.Writer
+}
+
+func (o *Options) validate() error {
+	isRate := func(rate float64) bool { return rate == 0 || (!math.IsNaN(rate) && rate >= minRate && rate <= maxRate) }
+	switch {
+	case len(o.AdminKeys) == 0:
+		return errors.New("the configuration has no admin_keys, which a storm needs to enrol its hosts")
+	case o.InstanceCount < 1 || o.InstanceCount > maxInstanceCount:
+		return fmt.Errorf("--instances is %d, expected 1 to %d", o.InstanceCount, maxInstanceCount)
+	case o.HostCount < 1 || o.HostCount > maxInstanceCount:
+		return fmt.Errorf("--hosts is %d, expected 1 to %d", o.HostCount, maxInstanceCount)
+	case !isRate(o.Rate) || !isRate(o.LookupRate):
+		return fmt.Errorf("--rate is %v and --lookups-per-second is %v, expected 0 or %v to %v", o.Rate, o.LookupRate, minRate, maxRate)
+	case o.Timeout <= 0:
+		return fmt.Errorf("--timeout is %v, expected a positive duration", o.Timeout)
+	case o.ResolverCount < 0 || o.ResolverCount > o.HostCount:
+		return fmt.Errorf("--resolvers is %d, expected 0 to the %d hosts", o.ResolverCount, o.HostCount)
+	case o.ServicesPerResolver < 1 || o.ServicesPerResolver > names.MaxSelectors:
+		return fmt.Errorf("--services-per-resolver is %d, expected 1 to %d", o.ServicesPerResolver, names.MaxSelectors)
+	case o.ShardCount < 1 || o.ShardCount > min(o.HostCount, o.InstanceCount):
+		return fmt.Errorf("--shards is %d, expected 1 to %d", o.ShardCount, min(o.HostCount, o.InstanceCount))
+	case o.ShardIndex < 0 || o.ShardIndex >= o.ShardCount:
+		return fmt.Errorf("--shard is %d, expected 0 to %d", o.ShardIndex, o.ShardCount-1)
+	case o.RunID == "" && (o.Renew || o.ShardCount > 1):
+		return errors.New("--renew and --shards need --run-id")
+	case len(o.RunID) > maxRunIDLength:
+		return fmt.Errorf("--run-id has %d characters, expected at most %d", len(o.RunID), maxRunIDLength)
+	case o.RunID != "":
+		return schema.ValidateLabel("--run-id", o.RunID)
+	}
+	return nil
+}

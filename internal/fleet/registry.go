@@ -1,0 +1,125 @@
+package fleet
+
+import (
+	"fmt"
+	"math"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A registry records the registrations that this shard has verified, and checks answers against them.
+type registry struct {
+	plan *plan
+	// getDatacenter returns "" for an instance of another shard.
+	getDatacenter func(instance int) string
+	// registrations holds nil for an instance until its receipt is verified.
+	registrations []atomic.Pointer[registration]
+	// confirmedCounts holds the number of registrations of each service.
+	confirmedCounts []atomic.Int32
+
+	mutex sync.Mutex
+	// sizes holds each increase of the largest head in a receipt.
+	sizes []observedSize
+}
+
+type registration struct {
+	index int64
+	// leaseEnd is a log age until which the endpoint's lease certainly lasts.
+	leaseEnd time.Duration
+}
+
+type observedSize struct {
+	elapsed time.Duration
+	size    int64
+}
+
+// A checkedAnswer remembers the last full check of a service, so that most checks take O(1).
+type checkedAnswer struct {
+	endpoints      []schema.Endpoint
+	complete       bool
+	confirmedCount int32
+	// maxSize is the largest head under which the endpoints are correct, or 0 before the first check.
+	maxSize int64
+}
+
+func newRegistry(p *plan, getDatacenter func(int) string) *registry {
+	return &registry{
+		plan: p, getDatacenter: getDatacenter,
+		registrations:   make([]atomic.Pointer[registration], len(p.instances)),
+		confirmedCounts: make([]atomic.Int32, len(p.serviceNames)),
+	}
+}
+
+// confirm records that the certificate of instance was verified at elapsed.
+func (r *registry) confirm(instance int, certificate *client.Certificate, elapsed time.Duration) {
+	head, leaf := &certificate.Receipt.Head, certificate.Leaf
+	// The lease is as long as the certificate, and the log ages no faster than the seals' time.
+	remaining := leaf.NotAfter.Sub(head.Seal.Time.Time()) - leaf.NotAfter.Sub(leaf.NotBefore)/4
+	r.registrations[instance].Store(&registration{certificate.Receipt.Index, head.Seal.Age + remaining})
+	r.confirmedCounts[r.plan.instances[instance].service].Add(1)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.sizes) == 0 {
+		r.sizes = append(r.sizes, observedSize{elapsed, head.Size})
+	} else if last := r.sizes[len(r.sizes)-1]; head.Size > last.size {
+		r.sizes = append(r.sizes, observedSize{max(elapsed, last.elapsed), head.Size})
+	}
+}
+
+// getMinSize returns the smallest head that is fresh for a lookup that starts at elapsed.
+func (r *registry) getMinSize(elapsed time.Duration) int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	count := sort.Search(len(r.sizes), func(i int) bool { return r.sizes[i].elapsed > elapsed-names.MaxStaleness })
+	if count == 0 {
+		return 0
+	}
+	return r.sizes[count-1].size
+}
+
+// checkAnswer checks that an answer is fresh, that each endpoint is as planned and, if it claims to
+// be complete, that it has every verified registration under its head.
+func (r *registry) checkAnswer(service int, answer *client.Answer, minSize int64, last *checkedAnswer) error {
+	if answer.Stale || answer.Head.Size < minSize {
+		return fmt.Errorf("answer has a head of size %d, although size %d was committed %v earlier", answer.Head.Size, minSize, names.MaxStaleness)
+	}
+	checked := checkedAnswer{answer.Endpoints, answer.Complete, r.confirmedCounts[service].Load(), math.MaxInt64}
+	isSameSlice := len(last.endpoints) == len(answer.Endpoints) && (len(last.endpoints) == 0 || &last.endpoints[0] == &answer.Endpoints[0])
+	if isSameSlice && last.complete == answer.Complete && answer.Head.Size <= last.maxSize && (!answer.Complete || last.confirmedCount == checked.confirmedCount) {
+		return nil
+	}
+	present := make(map[int]bool, len(answer.Endpoints))
+	for _, endpoint := range answer.Endpoints {
+		instance, found := r.plan.findInstance(endpoint.InstanceName)
+		if !found || present[instance] || r.plan.instances[instance].service != service || !r.isAsPlanned(instance, &endpoint) {
+			return fmt.Errorf("answer for %s has the endpoint %+v, which was not registered or is repeated", r.plan.serviceNames[service], endpoint)
+		}
+		present[instance] = true
+	}
+	if !answer.Complete && len(present) == 0 {
+		return fmt.Errorf("answer for %s is an empty subset", r.plan.serviceNames[service])
+	}
+	for instance := r.plan.serviceStarts[service]; answer.Complete && instance < r.plan.serviceStarts[service+1]; instance++ {
+		registered := r.registrations[instance].Load()
+		if registered == nil || present[instance] || answer.Head.Seal.Age > registered.leaseEnd {
+			continue
+		}
+		if registered.index < answer.Head.Size {
+			return fmt.Errorf("answer under a head of size %d lacks %s, which entry %d registered", answer.Head.Size, r.plan.getName(instance), registered.index)
+		}
+		checked.maxSize = min(checked.maxSize, registered.index)
+	}
+	*last = checked
+	return nil
+}
+
+func (r *registry) isAsPlanned(instance int, endpoint *schema.Endpoint) bool {
+	datacenter := r.getDatacenter(instance)
+	return endpoint.Address == getAddress(instance) && (datacenter == "" || endpoint.Datacenter == datacenter)
+}

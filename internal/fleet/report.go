@@ -1,0 +1,214 @@
+package fleet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+)
+
+// maxErrorSamples bounds the error messages of each kind in a Report.
+const maxErrorSamples = 5
+
+// A Report is the result of a storm or of one shard. Latencies cover verified requests.
+type Report struct {
+	RunID     string  `json:"run_id"`
+	Verified  int64   `json:"verified"`
+	Failed    int64   `json:"failed"`
+	Seconds   float64 `json:"seconds"`
+	PerSecond float64 `json:"per_second"`
+	P50       float64 `json:"p50_ms"`
+	P99       float64 `json:"p99_ms"`
+	P999      float64 `json:"p999_ms"`
+	Max       float64 `json:"max_ms"`
+	// MaxStall is the longest time for which a request was outstanding and none was verified.
+	MaxStall float64 `json:"max_stall_ms"`
+
+	// Lookups counts correct answers, LookupsRefused errors and LookupsWrong incorrect answers.
+	Lookups          int64   `json:"lookups"`
+	LookupsRefused   int64   `json:"lookups_refused"`
+	LookupsWrong     int64   `json:"lookups_wrong"`
+	LookupsPerSecond float64 `json:"lookups_per_second"`
+	LookupP50        float64 `json:"lookup_p50_ms"`
+	LookupP99        float64 `json:"lookup_p99_ms"`
+	LookupP999       float64 `json:"lookup_p999_ms"`
+	// LookupCallP99 excludes the generator's delay between a lookup's scheduled and actual start.
+	LookupCallP99 float64 `json:"lookup_call_p99_ms"`
+
+	// CPUSeconds is the generator's own processor time while timing.
+	CPUSeconds   float64  `json:"generator_cpu_seconds"`
+	Errors       []string `json:"errors,omitempty"`
+	LookupErrors []string `json:"lookup_errors,omitempty"`
+
+	Timeline   []Second    `json:"timeline,omitempty"`
+	Histograms *Histograms `json:"histograms,omitempty"`
+}
+
+// A Second holds the operations that ended in one second after the start.
+type Second struct {
+	Verified       int64   `json:"verified"`
+	Failed         int64   `json:"failed"`
+	Max            float64 `json:"max_ms"`
+	Lookups        int64   `json:"lookups"`
+	LookupsRefused int64   `json:"lookups_refused"`
+}
+
+// Histograms hold the latencies behind a Report's quantiles.
+type Histograms struct {
+	Request    Histogram `json:"request"`
+	Lookup     Histogram `json:"lookup"`
+	LookupCall Histogram `json:"lookup_call"`
+}
+
+// An outcome is the result of one request. Its times are relative to the start.
+type outcome struct {
+	scheduled, ended time.Duration
+	err              error
+}
+
+func newReport(runID string) *Report { return &Report{RunID: runID, Histograms: new(Histograms)} }
+
+func summarizeOutcomes(runID string, outcomes []outcome) *Report {
+	r := newReport(runID)
+	for _, o := range outcomes {
+		second := r.getSecond(o.ended)
+		r.Seconds = max(r.Seconds, o.ended.Seconds())
+		if o.err != nil {
+			r.Failed++
+			second.Failed++
+			r.Errors = appendSamples(r.Errors, o.err.Error())
+			continue
+		}
+		latency := o.ended - o.scheduled
+		r.Verified++
+		second.Verified++
+		r.Max, second.Max = max(r.Max, toMilliseconds(latency)), max(second.Max, toMilliseconds(latency))
+		r.Histograms.Request.Record(latency)
+	}
+	r.MaxStall = toMilliseconds(computeMaxStall(outcomes))
+	r.computeFigures()
+	return r
+}
+
+func computeMaxStall(outcomes []outcome) time.Duration {
+	outcomes = slices.SortedFunc(slices.Values(outcomes), func(a, b outcome) int { return cmp.Compare(a.ended, b.ended) })
+	// outstandingSince[i] is the earliest start among the requests that end no sooner than request i.
+	outstandingSince := make([]time.Duration, len(outcomes))
+	earliest := time.Duration(math.MaxInt64)
+	for i, o := range slices.Backward(outcomes) {
+		earliest = min(earliest, o.scheduled)
+		outstandingSince[i] = earliest
+	}
+	var maxStall, stallStart, previousEnd time.Duration
+	for i, o := range outcomes {
+		if outstandingSince[i] > previousEnd {
+			stallStart = outstandingSince[i]
+		}
+		maxStall, previousEnd = max(maxStall, o.ended-stallStart), o.ended
+		if o.err == nil {
+			stallStart = o.ended
+		}
+	}
+	return maxStall
+}
+
+// MergeReports combines the reports of a storm's shards, which must have histograms. The longest
+// stall is that of any one shard.
+func MergeReports(reports []*Report) (*Report, error) {
+	if len(reports) == 0 {
+		return nil, errors.New("no report to merge")
+	}
+	merged := newReport(reports[0].RunID)
+	for i, report := range reports {
+		if report.Histograms == nil || report.RunID != merged.RunID {
+			return nil, fmt.Errorf("report %d is of run %q, expected one of run %q with histograms", i+1, report.RunID, merged.RunID)
+		}
+		merged.add(report)
+	}
+	return merged, nil
+}
+
+func (r *Report) add(other *Report) {
+	r.Verified += other.Verified
+	r.Failed += other.Failed
+	r.Lookups += other.Lookups
+	r.LookupsRefused += other.LookupsRefused
+	r.LookupsWrong += other.LookupsWrong
+	r.CPUSeconds += other.CPUSeconds
+	r.Seconds, r.Max, r.MaxStall = max(r.Seconds, other.Seconds), max(r.Max, other.Max), max(r.MaxStall, other.MaxStall)
+	r.Errors = appendSamples(r.Errors, other.Errors...)
+	r.LookupErrors = appendSamples(r.LookupErrors, other.LookupErrors...)
+	for i, source := range other.Timeline {
+		second := r.getSecond(time.Duration(i) * time.Second)
+		second.Verified += source.Verified
+		second.Failed += source.Failed
+		second.Lookups += source.Lookups
+		second.LookupsRefused += source.LookupsRefused
+		second.Max = max(second.Max, source.Max)
+	}
+	r.Histograms.Request.Merge(&other.Histograms.Request)
+	r.Histograms.Lookup.Merge(&other.Histograms.Lookup)
+	r.Histograms.LookupCall.Merge(&other.Histograms.LookupCall)
+	r.computeFigures()
+}
+
+// computeFigures sets the rates and quantiles from the counts and histograms.
+func (r *Report) computeFigures() {
+	if r.Seconds > 0 {
+		r.PerSecond, r.LookupsPerSecond = math.Round(float64(r.Verified)/r.Seconds), math.Round(float64(r.Lookups)/r.Seconds)
+	}
+	compute := func(h *Histogram, quantile float64) float64 { return toMilliseconds(h.ComputeQuantile(quantile)) }
+	requests, lookups := &r.Histograms.Request, &r.Histograms.Lookup
+	r.P50, r.P99, r.P999 = min(r.Max, compute(requests, 0.5)), min(r.Max, compute(requests, 0.99)), min(r.Max, compute(requests, 0.999))
+	r.LookupP50, r.LookupP99, r.LookupP999 = compute(lookups, 0.5), compute(lookups, 0.99), compute(lookups, 0.999)
+	r.LookupCallP99 = compute(&r.Histograms.LookupCall, 0.99)
+}
+
+// Err returns an error if a request failed or a lookup got a wrong answer.
+func (r *Report) Err() error {
+	if r.Failed > 0 || r.LookupsWrong > 0 {
+		return fmt.Errorf("%d requests failed and %d lookups got a wrong answer", r.Failed, r.LookupsWrong)
+	}
+	return nil
+}
+
+// WriteText writes the report for a reader.
+func (r *Report) WriteText(w io.Writer) {
+	for i, s := range r.Timeline {
+		fmt.Fprintf(w, "%4d s  %7d verified  %5d failed  max %9.1f ms  %8d lookups  %6d refused\n", i, s.Verified, s.Failed, s.Max, s.Lookups, s.LookupsRefused)
+	}
+	fmt.Fprintf(w, "run %s: %d verified and %d failed in %.2f s (%.0f/s)\n", r.RunID, r.Verified, r.Failed, r.Seconds, r.PerSecond)
+	fmt.Fprintf(w, "latency: p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms; longest stall %.1f ms\n", r.P50, r.P99, r.P999, r.Max, r.MaxStall)
+	if r.Lookups+r.LookupsRefused+r.LookupsWrong > 0 {
+		fmt.Fprintf(w, "lookups: %d correct (%.0f/s), %d refused, %d wrong; p50 %.3f ms, p99 %.3f ms (%.4f ms in the call)\n",
+			r.Lookups, r.LookupsPerSecond, r.LookupsRefused, r.LookupsWrong, r.LookupP50, r.LookupP99, r.LookupCallP99)
+	}
+	fmt.Fprintf(w, "generator: %.1f s of CPU\n", r.CPUSeconds)
+	for _, message := range slices.Concat(r.Errors, r.LookupErrors) {
+		fmt.Fprintln(w, "error:", message)
+	}
+}
+
+func (r *Report) getSecond(elapsed time.Duration) *Second {
+	index := int(max(0, elapsed) / time.Second)
+	for len(r.Timeline) <= index {
+		r.Timeline = append(r.Timeline, Second{})
+	}
+	return &r.Timeline[index]
+}
+
+func appendSamples(samples []string, messages ...string) []string {
+	for _, message := range messages {
+		if len(samples) < maxErrorSamples && !slices.Contains(samples, message) {
+			samples = append(samples, message)
+		}
+	}
+	return samples
+}
+
+func toMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Round(100*time.Nanosecond)) / float64(time.Millisecond)
+}
