@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/lomafreight/septet/internal/disk/memdisk"
+	"github.com/lomafreight/septet/internal/node"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/schema"
+)
+
+// maxWorkDuration bounds the virtual time that work off the loop takes.
+const maxWorkDuration = time.Millisecond
+
+// A Replica is one machine: its disks and clock, and the process that may be running on it.
+type Replica struct {
+	// Member describes it as it was initialized. The ID is zero.
+	schema.Member
+	Keys, Data *memdisk.Disk
+	// ClockOffset is added to its wall clock.
+	ClockOffset time.Duration
+	// Node is nil while it is stopped, and Failure says why if it stopped by itself.
+	Node    *node.Node
+	Failure error
+
+	cluster *Cluster
+	process *process
+}
+
+// AddReplica initializes a machine, as `septet replica init` does.
+func (c *Cluster) AddReplica() *Replica {
+	number := len(c.Replicas) + 1
+	r := &Replica{cluster: c, Keys: memdisk.New(c.Random.Uint64()), Data: memdisk.New(c.Random.Uint64())}
+	key, err := node.Init(r.Keys, r.Data, c.entropy)
+	c.require(err)
+	r.Member = schema.Member{Name: fmt.Sprint("r", number), SigningKey: key, Datacenter: fmt.Sprint("dc", number%3), Address: fmt.Sprintf("r%d.test:7000", number)}
+	c.Replicas = append(c.Replicas, r)
+	return r
+}
+
+// Start starts a stopped replica. It has a hint for the address of every machine.
+func (r *Replica) Start() {
+	if r.Node != nil {
+		return
+	}
+	c := r.cluster
+	hints := map[string]string{}
+	for _, other := range c.Replicas {
+		hints[other.Name] = other.Address
+	}
+	p := &process{replica: r}
+	r.process, r.Failure = p, nil
+	opened, err := node.Open(node.Config{
+		Name: r.Name, Genesis: c.Genesis, KeyDirectory: r.Keys, DataDirectory: r.Data, PeerHints: hints,
+		Scheduler: p, Network: p, Random: c.entropy, Logger: r.newLogger(), OnFailure: r.fail,
+	})
+	if err != nil {
+		r.fail(err)
+		return
+	}
+	r.Node, p.node = opened, opened
+	opened.Start()
+}
+
+// fail stops a replica that has reported an error. Only an injected fault may cause one.
+func (r *Replica) fail(err error) {
+	if !errors.Is(err, memdisk.ErrPowerLoss) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EIO) {
+		r.cluster.violate("%s stopped: %w", r.Name, err)
+	}
+	r.Crash()
+	r.Failure = err
+}
+
+// Crash cuts the power: the process ends, and unsynced writes are lost or torn.
+func (r *Replica) Crash() {
+	r.Node, r.process = nil, nil
+	r.Keys.Crash()
+	r.Data.Crash()
+	r.cluster.After(0, r.cluster.Network.reconnect)
+}
+
+// Pause suspends the process for duration. Its connections stay open.
+func (r *Replica) Pause(duration time.Duration) {
+	if r.process != nil {
+		r.process.pausedUntil = r.cluster.Now() + duration
+	}
+}
+
+// WipeData crashes the replica and gives it an empty data directory.
+func (r *Replica) WipeData() {
+	r.Crash()
+	r.Data = memdisk.New(r.cluster.Random.Uint64())
+}
+
+// IsServing reports whether the replica admits service requests.
+func (r *Replica) IsServing() bool { return r.Node != nil && r.Node.Status().WaitingFor == "" }
+
+func (r *Replica) getWallTime() time.Time {
+	return r.cluster.clock.WallTime().Add(r.cluster.ClockOffset).Add(r.ClockOffset)
+}
+
+func (r *Replica) newLogger() *slog.Logger {
+	if r.cluster.options.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	stamp := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(r.Name, r.cluster.Now().Truncate(time.Millisecond))
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(r.cluster.options.Log, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: stamp}))
+}
+
+// A process is one run of a replica. It implements sched.Scheduler and node.Network.
+type process struct {
+	replica     *Replica
+	node        *node.Node
+	pausedUntil time.Duration
+	connections
+	// checkedSize is how much of its log the checker has seen.
+	checkedSize int64
+}
+
+func (p *process) isRunning() bool { return p != nil && p.replica.process == p }
+
+// Now implements sched.Scheduler.
+func (p *process) Now() time.Duration { return p.replica.cluster.Now() }
+
+// WallTime implements sched.Scheduler.
+func (p *process) WallTime() time.Time { return p.replica.getWallTime() }
+
+// After implements sched.Scheduler.
+func (p *process) After(delay time.Duration, callback func()) {
+	p.replica.cluster.After(delay, func() {
+		switch {
+		case !p.isRunning():
+		case p.Now() < p.pausedUntil:
+			p.After(p.pausedUntil-p.Now(), callback)
+		default:
+			callback()
+		}
+	})
+}
+
+// Go implements sched.Scheduler. Other callbacks, and a crash, can come between work and done.
+func (p *process) Go(_ sched.Class, work, done func()) {
+	c := p.replica.cluster
+	p.After(c.DrawDuration(0, maxWorkDuration/2), func() {
+		if work(); done != nil {
+			p.After(c.DrawDuration(0, maxWorkDuration/2), done)
+		}
+	})
+}
