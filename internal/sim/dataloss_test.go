@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/disk/memdisk"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// requireRejoin starts a replica that has lost data. It must not serve until its key has rotated.
+func requireRejoin(t *testing.T, w *Workload, replica *Replica) {
+	t.Helper()
+	oldKey := getMembership(w.cluster).ByName(replica.Name).SigningKey
+	replica.Start()
+	require(t, w.cluster.WaitUntilServing(10*time.Second, replica))
+	if getMembership(w.cluster).ByKey(oldKey) != nil {
+		t.Fatalf("%s serves with the key whose votes it has forgotten", replica.Name)
+	}
+}
+
+func TestEmptyDataDirectoryRejoinsAndKeepsItsShares(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	rotate(t, workload, cluster.Replicas[0]) // its key is then in no epoch that it still knows
+	for _, replica := range cluster.Replicas[:3] {
+		replica.WipeData()
+		requireRejoin(t, workload, replica)
+	}
+	crashAll(cluster.Replicas[5:]...)
+	requireProgress(t, workload, 10*time.Second)
+	require(t, workload.Drain(10*time.Second, cluster.Replicas[:5]...))
+}
+
+func TestRolledBackDataDirectoryRejoins(t *testing.T) {
+	for name, withKeys := range map[string]bool{"data": false, "data and keys": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootCluster(t)
+			victim := cluster.Replicas[1]
+			keys, data := victim.Keys.Clone(), victim.Data.Clone()
+			requireProgress(t, workload, time.Second)
+			victim.Crash()
+			if victim.Data = data; withKeys {
+				victim.Keys = keys
+			}
+			requireRejoin(t, workload, victim)
+			require(t, workload.Drain(5*time.Second, cluster.Replicas...))
+		})
+	}
+}
+
+func TestLearnerRestartsDuringItsRecovery(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	victim := cluster.Replicas[4]
+	victim.WipeData()
+	for delay := 10 * time.Millisecond; !victim.IsServing(); delay += 15 * time.Millisecond {
+		victim.Crash()
+		victim.Start()
+		require(t, cluster.RunFor(delay))
+		if delay > 2*time.Second {
+			t.Fatalf("the learner did not rejoin\n%s", cluster.Describe())
+		}
+	}
+	if getMembership(cluster).ByKey(victim.SigningKey) != nil {
+		t.Fatal("the learner serves with its old key")
+	}
+	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
+}
+
+func TestDiskErrorStopsTheReplica(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	victim := cluster.Replicas[0]
+	for skipCount := range 6 {
+		for _, injected := range []struct {
+			fault memdisk.Fault
+			err   error
+		}{{memdisk.NoSpace, syscall.ENOSPC}, {memdisk.SyncFailure, syscall.EIO}} {
+			victim.Data.FailAt(skipCount, injected.fault)
+			require(t, cluster.RunUntil(5*time.Second, "the replica stops", func() bool { return victim.Node == nil }))
+			if !errors.Is(victim.Failure, injected.err) {
+				t.Fatalf("the replica stopped with %v, expected %v", victim.Failure, injected.err)
+			}
+			victim.Start()
+			require(t, cluster.WaitUntilServing(10*time.Second, victim))
+		}
+	}
+	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
+}
+
+func TestThreeLostDataDirectoriesNeedTheAdmins(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	lost := cluster.Replicas[:3]
+	for _, replica := range lost {
+		replica.WipeData()
+	}
+	startAll(lost...)
+	require(t, cluster.RunFor(time.Second))
+	issued := len(workload.Issued)
+	require(t, cluster.RunFor(10*time.Second))
+	if len(workload.Issued) != issued {
+		t.Fatal("certificates were issued with three learners")
+	}
+
+	recover := func(tree schema.Tree, approverCount int) (errs []error) {
+		call := &protocol.Recover{Recovery: schema.Recovery{Tree: tree}}
+		for _, replica := range lost {
+			call.Marks = append(call.Marks, *replica.Node.Status().LearnerMark)
+		}
+		for _, key := range cluster.AdminKeys[:approverCount] {
+			call.Approvals = append(call.Approvals, schema.Approval{Key: schema.PublicKeyOf(key), Signature: schema.Sign(key, call.ApprovalMessage(cluster.Genesis.Hash()))})
+		}
+		for _, replica := range lost {
+			workload.Call(replica, call, func(_ protocol.Message, err error) { errs = append(errs, err) })
+		}
+		require(t, cluster.RunUntil(2*time.Second, "the learners reply", func() bool { return len(errs) == len(lost) }))
+		return errs
+	}
+	tree := workload.head.Tree
+	for name, errs := range map[string][]error{
+		"one admin":       recover(tree, 1),
+		"missing entries": recover(schema.Tree{Size: tree.Size + 1000, Root: tree.Root}, 2),
+		"another tree":    recover(schema.Tree{Size: tree.Size}, 2),
+	} {
+		if errs[0] == nil {
+			t.Errorf("a recovery with %s was accepted", name)
+		}
+	}
+	require(t, errors.Join(recover(tree, 2)...))
+	require(t, workload.Drain(30*time.Second, cluster.Replicas...))
+	require(t, cluster.RunUntil(10*time.Second, "the recovered members have rotated", func() bool {
+		latest := getMembership(cluster)
+		return latest.ByKey(lost[0].SigningKey) == nil && latest.ByKey(lost[1].SigningKey) == nil && latest.ByKey(lost[2].SigningKey) == nil
+	}))
+}
