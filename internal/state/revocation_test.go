@@ -1,0 +1,110 @@
+package state
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/schema"
+)
+
+// requireRevoked requires that the current CRL is valid now and lists exactly the expected indexes.
+func (h *harness) requireRevoked(expected ...int64) {
+	h.Helper()
+	tbs, err := h.getView().EncodeRevocationListTBS()
+	h.requireNoError(err)
+	requireEqual(h, "hash of the TBSCertList", sha256.Sum256(tbs), h.getView().RevocationList().Entry.TBSHash)
+	list, err := x509.ParseRevocationList(pki.Assemble(tbs, h.signWithCAKey(tbs)))
+	h.requireNoError(err)
+	h.requireNoError(list.CheckSignatureFrom(h.parseRoot()))
+	if now := h.now.Time(); now.Before(list.ThisUpdate) || now.After(list.NextUpdate) {
+		h.Fatalf("CRL is valid from %v to %v, expected to include %v", list.ThisUpdate, list.NextUpdate, now)
+	}
+	var indexes []int64
+	for _, entry := range list.RevokedCertificateEntries {
+		indexes = append(indexes, entry.SerialNumber.Int64())
+	}
+	if !slices.Equal(indexes, expected) {
+		h.Fatalf("CRL lists %v, expected %v", indexes, expected)
+	}
+}
+
+func TestRevokeCertificate(t *testing.T) {
+	h := newServingHarness(t)
+	h.requireRevoked()
+	index := h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")), h.sign("h1", makeIssue("b", "10.0.0.2:80")))
+	h.refuse(schema.NotFound, "not an unexpired certificate", h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("a"), Index: index + 1}))
+	delayed := h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:80"})
+	h.accept(h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("a"), Index: index}))
+	h.requireRevoked(index)
+	h.requireAddresses("web-shop", "10.0.0.2:80")
+	h.refuse(schema.Superseded, "instance", delayed)
+
+	h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")), h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("a"), Index: index}))
+	h.requireAddresses("web-shop", "10.0.0.1:80", "10.0.0.2:80")
+	h.advanceAge(testLifetime)
+	h.requireRevoked(index)
+	h.advanceAge(testLifetime)
+	h.requireRevoked()
+}
+
+func TestRevokeInstanceCoversEveryPageAndIsPermanent(t *testing.T) {
+	h := newServingHarness(t)
+	revocation := h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")})
+	h.refuse(schema.NotFound, "does not exist", revocation)
+	var indexes []int64
+	for range 2*certificatesPerPage + 1 { // with higher sequence numbers than the revocation
+		indexes = append(indexes, h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80"))))
+	}
+	h.accept(revocation)
+	h.requireRevoked(indexes...)
+	h.requireAddresses("web-shop")
+	h.advanceAge(2 * schema.MaxValidity)
+	h.refuse(schema.Unauthorized, "revoked", h.sign("h2", makeIssue("a", "")))
+	requireEqual(t, "page count", h.getView().records.Subtree(kindCertificatePage.prefix()).Len(), 0)
+}
+
+func TestRevokeHost(t *testing.T) {
+	h := newServingHarness(t)
+	first := h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")), h.sign("h2", makeIssue("b", "10.0.0.2:80")))
+	h.follower = h.restoreMachine()
+	delayed := h.signAsAdmins(&schema.RevokeHost{Host: "h1"})
+	second := h.accept(h.sign("h1", makeIssue("c", "10.0.0.3:80")), h.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
+	h.requireRevoked(first, second)
+	h.requireAddresses("web-shop", "10.0.0.2:80")
+	h.refuse(schema.Unauthorized, "revoked", h.sign("h1", makeIssue("a", "")))
+	h.refuse(schema.Conflict, "retired", h.signEnroll("token", "h1", "h1"))
+
+	h.accept(h.signEnroll("token", "h1", "replacement"), h.sign("replacement", makeIssue("a", "")))
+	h.refuse(schema.Superseded, "host h1", delayed)
+}
+
+func TestRevocationListIsRenewedAtHalfLife(t *testing.T) {
+	h := newServingHarness(t)
+	first := h.getView().RevocationList()
+	h.now = first.Entry.NotBefore + toMilliseconds(testLifetime/2) - 1
+	h.execute()
+	requireEqual(t, "CRL index", h.getView().RevocationList().Index, first.Index)
+	h.advanceAge(time.Millisecond)
+	requireEqual(t, "CRL index", h.getView().RevocationList().Index, h.last.FirstIndex)
+}
+
+func TestClockJumpAndReturnLosesNothing(t *testing.T) {
+	h := newServingHarness(t)
+	revoked := h.accept(h.sign("h1", makeIssue("a", "")), h.sign("h1", makeIssue("b", "10.0.0.2:80")))
+	h.accept(h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
+	for _, now := range []schema.Timestamp{testStart + toMilliseconds(365*24*time.Hour), testStart + 1000} {
+		h.now = now
+		h.execute()
+		h.requireRevoked(revoked)
+		h.requireAddresses("web-shop", "10.0.0.2:80")
+		h.renewMembers()
+		h.accept(h.sign("h1", makeIssue("b", "")))
+		h.requireValidCertificate(h.last.Outcomes[0].TBS, "web-shop.svc.example.test")
+	}
+	requireEqual(t, "age", h.getView().Seal().Age, h.getView().Parameters().MaxAgeStep())
+	h.accept(h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("b"), Index: revoked + 1}))
+}
