@@ -44,7 +44,7 @@ type inboundHandshake struct {
 
 func (s *Server) startHandshake(socket *socket) {
 	ctx, cancel := context.WithTimeout(s.ctx, s.config.timeouts.clientHandshake)
-	h := &inboundHandshake{server: s, socket: socket, cancel: cancel, release: s.admission.unidentified.add(cancel)}
+	h := &inboundHandshake{server: s, socket: socket, cancel: cancel, release: s.admission.addUnidentified(cancel)}
 	s.goroutines.Go(func() {
 		defer cancel()
 		if err := h.run(ctx); err != nil {
@@ -85,7 +85,7 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 	isOffered := func(alpn string) bool { return slices.Contains(hello.SupportedProtos, alpn) }
 	switch {
 	case isOffered(alpnNormal), isOffered(alpnRecovery):
-		h.release = s.admission.peerHandshakes.add(h.cancel)
+		h.release = s.admission.addPeerHandshake(h.cancel)
 		h.socket.setTimeout(s.config.timeouts.peerHandshake)
 		h.peer = &peerConn{server: s, socket: h.socket, inbound: true}
 		config, err := h.peer.createTLSConfig(!isOffered(alpnNormal))

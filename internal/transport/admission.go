@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"fmt"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -11,8 +12,9 @@ import (
 )
 
 const (
-	maxUnidentifiedConnections = 8192
-	maxPeerHandshakes          = 256
+	clientsPerUnidentified = 8
+	minUnidentifiedReserve = 64
+	maxPeerHandshakes      = 256
 	// reservedFileCount is the part of the file limit that clients may not use.
 	reservedFileCount = 1024
 )
@@ -24,26 +26,35 @@ type admission struct {
 	unidentified   waitingSet
 	peerHandshakes waitingSet
 	// clientCount includes the clients that are still in their handshake.
-	clientCount        atomic.Int64
-	maxClients         int64
-	peerCPU, clientCPU cpuLimiter
+	clientCount atomic.Int64
+	maxClients  int64
+	// unidentifiedReserve is the capacity of unidentified while every client slot is in use.
+	unidentifiedReserve int64
+	peerCPU, clientCPU  cpuLimiter
 }
 
 func newAdmission(maxClients int) *admission {
-	fileCount := maxClients + 8*maxUnidentifiedConnections
 	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && limit.Cur < uint64(fileCount) {
-		fileCount = max(int(limit.Cur)-reservedFileCount, int(limit.Cur)/2)
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && limit.Cur < math.MaxInt32 {
+		fileCount := max(int(limit.Cur)-reservedFileCount, int(limit.Cur)/2)
+		maxClients = min(maxClients, fileCount-fileCount/(clientsPerUnidentified+1))
 	}
-	maxUnidentified := min(maxUnidentifiedConnections, fileCount/8)
 	cpuCount := max(1, runtime.GOMAXPROCS(0)/2)
 	return &admission{
-		unidentified:   waitingSet{maxCount: maxUnidentified},
-		peerHandshakes: waitingSet{maxCount: maxPeerHandshakes},
-		maxClients:     int64(min(maxClients, fileCount-maxUnidentified)),
-		peerCPU:        make(cpuLimiter, cpuCount),
-		clientCPU:      make(cpuLimiter, cpuCount),
+		unidentifiedReserve: int64(max(minUnidentifiedReserve, maxClients/clientsPerUnidentified)),
+		maxClients:          int64(maxClients),
+		peerCPU:             make(cpuLimiter, cpuCount),
+		clientCPU:           make(cpuLimiter, cpuCount),
 	}
+}
+
+// addUnidentified also uses the free client slots, so that a burst of clients that fits is not evicted.
+func (a *admission) addUnidentified(evict context.CancelFunc) (remove func()) {
+	return a.unidentified.add(evict, int(a.unidentifiedReserve+a.maxClients-a.clientCount.Load()))
+}
+
+func (a *admission) addPeerHandshake(evict context.CancelFunc) (remove func()) {
+	return a.peerHandshakes.add(evict, maxPeerHandshakes)
 }
 
 func (a *admission) addClient() error {
@@ -59,16 +70,15 @@ func (a *admission) removeClient() { a.clientCount.Add(-1) }
 // A waitingSet holds unauthenticated connections. When full it evicts the oldest, because refusing
 // the newest would let idle connections lock everyone out.
 type waitingSet struct {
-	maxCount int
-	mutex    sync.Mutex
-	entries  list.List // of context.CancelFunc
+	mutex   sync.Mutex
+	entries list.List // of context.CancelFunc
 }
 
 // add registers a connection that evict ends. The returned function removes it, and is idempotent.
-func (w *waitingSet) add(evict context.CancelFunc) (remove func()) {
+func (w *waitingSet) add(evict context.CancelFunc, maxCount int) (remove func()) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.entries.Len() >= w.maxCount {
+	if w.entries.Len() >= max(1, maxCount) {
 		evictOldest, _ := w.entries.Remove(w.entries.Front()).(context.CancelFunc)
 		evictOldest()
 	}

@@ -183,17 +183,14 @@ func TestClientsAndIdleSocketsDoNotExcludePeers(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	installEchoService(a)
-	a.config.MaxClients = 2
+	a.config.MaxClients = 2 // and a reserve of minUnidentifiedReserve
 	startNodes(a)
-	a.admission.unidentified.mutex.Lock()
-	a.admission.unidentified.maxCount = 8
-	a.admission.unidentified.mutex.Unlock()
 	first, second := a.dialAsClient(nil), a.dialAsClient(nil)
 	if _, err := Dial(t.Context(), a.entry.Addresses[0], nil); err == nil || !strings.Contains(err.Error(), "too many clients") {
 		t.Fatalf("third Dial returned %v, expected a refusal", err)
 	}
 	oldest := a.dialWithoutTLS()
-	for range 20 {
+	for range 2 * minUnidentifiedReserve {
 		a.dialWithoutTLS()
 	}
 	requireClosedByServer(t, oldest)
