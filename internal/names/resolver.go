@@ -28,7 +28,7 @@ const (
 
 	// driftMargin covers the local clock's rate error and the delivery of an answer.
 	driftMargin = 100 * time.Millisecond
-	// maxWaiters bounds the lookups that await a sync, and waiterTimeout their wait.
+	// maxWaiters bounds the lookups that await a sync, and waiterTimeout their wait behind others.
 	maxWaiters    = 4096
 	waiterTimeout = 2*exchangeTimeout + time.Second
 	// maxWatches leaves half of the selectors for lookups.
@@ -170,7 +170,7 @@ func (r *Resolver) answerWaiters(syncError error) {
 			waiter.done(Answer{}, ErrClosed)
 		case syncError != nil:
 			waiter.done(Answer{}, syncError)
-		case now > waiter.deadline:
+		case now > waiter.deadline && r.view.Load().getTTL(now) > 0:
 			waiter.done(Answer{}, ErrOverloaded)
 		default:
 			r.waiters = append(r.waiters, waiter)

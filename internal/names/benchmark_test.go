@@ -1,0 +1,205 @@
+package names_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/namestest"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	fleetServiceCount = 40_000
+	servicesPerHost   = 100
+	// The steady rate is an assumption: renewals do not change names. The storm is a datacenter
+	// restart, in which 53,000 names change in 15 s.
+	steadyChangesPerSecond = 10
+	stormChangesPerSecond  = 53_000 / 15
+)
+
+var changeRates = []struct {
+	name      string
+	perSecond int
+}{{"idle", 0}, {"steady", steadyChangesPerSecond}, {"storm", stormChangesPerSecond}}
+
+// A fleet has about 160,000 instances in 40,000 services. Service 0 has 6,000, sizes fall with
+// rank, and the larger services are also the more popular.
+type fleet struct {
+	*namestest.Cluster
+	endpoints []schema.Endpoint
+	random    *rand.Rand
+}
+
+func newFleet(scheduler sched.Scheduler) *fleet {
+	f := &fleet{Cluster: namestest.NewCluster(scheduler, oneWayDelay), random: rand.New(rand.NewPCG(1, 1))}
+	for rank := range fleetServiceCount {
+		f.endpoints = append(f.endpoints, namestest.MakeEndpoints(formatService(rank), 2+rank%2+6000/(1+rank))...)
+	}
+	f.Commit(f.endpoints...)
+	return f
+}
+
+func formatService(rank int) string { return fmt.Sprintf("service-%d", rank) }
+
+func (f *fleet) commitChanges(count int) {
+	changes := make([]schema.Endpoint, count)
+	for i := range changes {
+		changes[i] = f.endpoints[f.random.IntN(len(f.endpoints))]
+		changes[i].Address = fmt.Sprintf("10.1.%d.%d:8443", f.random.IntN(256), f.random.IntN(256))
+	}
+	f.Commit(changes...)
+}
+
+// drawSelection returns the selection of a host that uses 100 distinct Zipf-distributed services.
+func (f *fleet) drawSelection(prefixBits int, sampled bool) trie.Selection {
+	sample := trie.Sample{Path: names.Key(schema.InstanceName{Instance: fmt.Sprint(f.random.Int())}), MaxLeaves: names.SampleSize}
+	zipf, seen := rand.NewZipf(f.random, 1.01, 1, fleetServiceCount-1), map[uint64]bool{}
+	var selectors []trie.Selector
+	for len(selectors) < servicesPerHost {
+		if rank := zipf.Uint64(); !seen[rank] {
+			seen[rank] = true
+			prefix := trie.NewPrefix(names.ServicePrefix(formatService(int(rank))).First(), prefixBits)
+			selectors = append(selectors, trie.Selector{Prefix: prefix, Sampled: sampled})
+		}
+	}
+	return trie.NewSelection(sample).Update(selectors, nil)
+}
+
+func readProcessCPU(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkReplicaSync measures one replica's share of 40,000 resolvers over 15 s of virtual time,
+// with 50 heads a second. It counts the attestations of all seven replicas and garbage collection,
+// but not TLS or system calls. Run it with -benchtime=1x.
+func BenchmarkReplicaSync(b *testing.B) {
+	const resolverCount, duration, headInterval = 40_000 / 7, 15 * time.Second, 20 * time.Millisecond
+	for _, rate := range changeRates {
+		b.Run(rate.name, func(b *testing.B) {
+			clock := new(sched.Virtual)
+			f := newFleet(clock)
+			server := f.Replicas[0].Server
+			for i := range resolverCount {
+				selection, session := f.drawSelection(128, true), server.NewSession()
+				request := names.SyncRequest{Nonce: new(schema.Hash), Held: &names.HeldSelection{Sample: selection.Sample(), Selectors: selection.Selectors()}}
+				clock.After(names.RefreshInterval*time.Duration(i)/resolverCount, func() {
+					sched.Every(clock, names.RefreshInterval, func() {
+						session.HandleSync(wire.Marshal(&request), func(_ []byte, refusal *schema.Refusal) {
+							if refusal != nil {
+								b.Fatal(refusal)
+							}
+							request.Held, request.Size, request.NameRoot = nil, f.Log.Head.Size, f.Trie.Root()
+						})
+					})
+				})
+			}
+			clock.RunFor(3 * names.RefreshInterval)
+			before, changeCount := server.Stats(), 0
+			var cpu time.Duration
+			for elapsed := headInterval; elapsed <= duration; elapsed += headInterval {
+				dueCount := int(elapsed.Seconds() * float64(rate.perSecond))
+				f.commitChanges(dueCount - changeCount)
+				changeCount = dueCount
+				start := readProcessCPU(b)
+				clock.RunFor(headInterval)
+				cpu += readProcessCPU(b) - start
+			}
+			after := server.Stats()
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(cpu.Seconds()/duration.Seconds(), "cores")
+			b.ReportMetric(float64(after.Syncs-before.Syncs)/duration.Seconds(), "syncs/s")
+			b.ReportMetric(float64(after.ReplyBytes-before.ReplyBytes)/duration.Seconds()/1e6, "MB/s")
+		})
+	}
+}
+
+// BenchmarkPrefixLength compares what one host holds and receives if it follows its services by
+// prefixes of each length. Length 0 is the full mirror. Run it with -benchtime=1x.
+func BenchmarkPrefixLength(b *testing.B) {
+	const syncCount = 20
+	f := newFleet(new(sched.Virtual))
+	for _, c := range []struct {
+		bits    int
+		sampled bool
+	}{{0, false}, {8, false}, {12, false}, {16, false}, {128, false}, {128, true}} {
+		b.Run(fmt.Sprintf("bits=%d/sampled=%t", c.bits, c.sampled), func(b *testing.B) {
+			f.random = rand.New(rand.NewPCG(2, 2))
+			selection := f.drawSelection(c.bits, c.sampled)
+			var base trie.Version
+			var partial trie.Partial
+			var proveTime, checkTime time.Duration
+			applyDelta := func() (kilobytes float64) {
+				next, start := trie.Version{Trie: f.Trie, Selection: selection}, time.Now()
+				delta, err := trie.ProveDelta(base, next, names.MaxDeltaLength)
+				proved := time.Now()
+				if err == nil {
+					partial, err = trie.CheckDelta(partial, delta, f.Trie.Root(), selection)
+				}
+				if err != nil {
+					b.Fatal(err)
+				}
+				base, proveTime, checkTime = next, proveTime+proved.Sub(start), checkTime+time.Since(proved)
+				return float64(len(delta)) / 1e3
+			}
+			heapBefore := measureHeap()
+			b.ReportMetric(applyDelta(), "first-kB")
+			b.ReportMetric((measureHeap()-heapBefore)/1e6, "heap-MB")
+			for _, rate := range changeRates[1:] {
+				kilobytes := 0.0
+				proveTime, checkTime = 0, 0
+				for range syncCount {
+					f.commitChanges(int(float64(rate.perSecond) * names.RefreshInterval.Seconds()))
+					kilobytes += applyDelta()
+				}
+				b.ReportMetric(kilobytes/syncCount, rate.name+"-kB")
+				b.ReportMetric(float64(proveTime.Microseconds())/syncCount, rate.name+"-prove-µs")
+				b.ReportMetric(float64(checkTime.Microseconds())/syncCount, rate.name+"-check-µs")
+			}
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+func measureHeap() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc)
+}
+
+// BenchmarkLookup measures Zipf lookups of 1,000 cached services, with the real clock.
+func BenchmarkLookup(b *testing.B) {
+	loop := sched.NewLoop()
+	f := newFleet(loop)
+	f.Delay = 0
+	resolver, _ := f.NewResolver(names.ResolverConfig{})
+	go loop.Run(b.Context())
+	blocking, queries := names.NewBlocking(resolver, loop.Post), make([]names.Query, 1<<13)
+	zipf := rand.NewZipf(f.random, 1.01, 1, 999)
+	for i := range queries {
+		queries[i].Service = formatService(int(zipf.Uint64()))
+	}
+	for _, query := range queries {
+		if _, err := blocking.Resolve(b.Context(), query); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		if _, err := resolver.Lookup(queries[i%len(queries)]); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package trie
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// generateKey draws from about 2,000 keys that share long prefixes and differ in the last bits.
+func generateKey(random *rand.Rand) (key Key) {
+	key[0], key[9], key[31] = byte(random.IntN(16)<<4), byte(random.IntN(8)), byte(random.IntN(16))
+	return key
+}
+
+func generatePrefix(random *rand.Rand) Prefix {
+	lengths := []int{0, 2, 4, 4, 60, 78, 80, 80, 128, 128, 254, 256}
+	return NewPrefix(generateKey(random), lengths[random.IntN(len(lengths))])
+}
+
+// editRandomly applies count random updates to both editor and model.
+func editRandomly(random *rand.Rand, editor *Editor, model map[Key][]byte, count int) {
+	for range count {
+		key := generateKey(random)
+		if keys := slices.SortedFunc(maps.Keys(model), compareKeys); len(keys) > 0 && random.IntN(3) == 0 {
+			key = keys[random.IntN(len(keys))]
+		}
+		if random.IntN(3) == 0 {
+			editor.Delete(key)
+			delete(model, key)
+		} else {
+			model[key] = []byte{byte(random.IntN(4))}
+			editor.Set(key, model[key])
+		}
+	}
+}
+
+func compareKeys(a, b Key) int { return bytes.Compare(a[:], b[:]) }
+
+// checkLeaves checks that leaves yields, in order, the entries of model that include accepts.
+func checkLeaves(t *testing.T, leaves iter.Seq2[Key, []byte], model map[Key][]byte, include func(Key) bool) {
+	t.Helper()
+	expected := slices.DeleteFunc(slices.SortedFunc(maps.Keys(model), compareKeys), func(key Key) bool { return !include(key) })
+	var actual []Key
+	for key, value := range leaves {
+		if actual = append(actual, key); !bytes.Equal(value, model[key]) {
+			t.Fatalf("key %x has value %x, expected %x", key, value, model[key])
+		}
+	}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("keys are %x, expected %x", actual, expected)
+	}
+}
+
+func TestTrieMatchesMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	editor, model := Trie{}.Edit(), map[Key][]byte{}
+	for range 200 {
+		before, modelBefore := editor.Commit(), maps.Clone(model)
+		editRandomly(random, editor, model, random.IntN(8))
+		prefix, start := generatePrefix(random), generateKey(random)
+		isInPrefix := func(key Key) bool { return prefix.Contains(NewPrefix(key, KeyBits)) }
+		checkLeaves(t, editor.Scan(prefix), model, isInPrefix)
+
+		after := editor.Commit()
+		checkLeaves(t, before.All(), modelBefore, func(Key) bool { return true })
+		checkLeaves(t, after.Subtree(prefix).All(), model, isInPrefix)
+		checkLeaves(t, after.From(start), model, func(key Key) bool { return compareKeys(key, start) >= 0 })
+		checkLeaves(t, after.ChangedSince(before), model, func(key Key) bool { return !bytes.Equal(model[key], modelBefore[key]) })
+		if value, present := after.Get(start); present != (model[start] != nil) || !bytes.Equal(value, model[start]) {
+			t.Fatalf("Get(%x) = %x, %t, expected %x", start, value, present, model[start])
+		}
+		if count := len(maps.Collect(editor.Scan(prefix))); after.Len() != len(model) || editor.Count(prefix) != count {
+			t.Fatalf("Len is %d and Count %d, expected %d and %d", after.Len(), editor.Count(prefix), len(model), count)
+		}
+		if expected := computeNaiveRoot(slices.SortedFunc(maps.Keys(model), compareKeys), model); after.Root() != expected {
+			t.Fatalf("root is %s, expected %x", after.Root(), expected)
+		}
+	}
+}
+
+// computeNaiveRoot is the definition of the root hash, which is part of the log's format.
+func computeNaiveRoot(keys []Key, model map[Key][]byte) [32]byte {
+	switch len(keys) {
+	case 0:
+		return [32]byte{}
+	case 1:
+		return sha256.Sum256(slices.Concat([]byte{0}, keys[0][:], model[keys[0]]))
+	}
+	depth := 0
+	for getBit(&keys[0], depth) == getBit(&keys[len(keys)-1], depth) {
+		depth++
+	}
+	middle := slices.IndexFunc(keys, func(key Key) bool { return getBit(&key, depth) == 1 })
+	prefix, left, right := NewPrefix(keys[0], depth).First(), computeNaiveRoot(keys[:middle], model), computeNaiveRoot(keys[middle:], model)
+	return sha256.Sum256(slices.Concat([]byte{1}, prefix[:], binary.BigEndian.AppendUint32([]byte{byte(depth)}, uint32(len(keys))), left[:], right[:]))
+}
+
+// BenchmarkUpdate measures one update, hashing included, in batches of 500 on a million leaves.
+func BenchmarkUpdate(b *testing.B) {
+	const leafCount, batchSize = 1_000_000, 500
+	editor, value, random := Trie{}.Edit(), make([]byte, 64), rand.New(rand.NewPCG(1, 1))
+	setLeaf := func(index int) { editor.Set(sha256.Sum256(binary.AppendUvarint(nil, uint64(index))), value) }
+	for i := range leafCount {
+		setLeaf(i)
+	}
+	editor.Commit()
+	for i := 1; b.Loop(); i++ {
+		if setLeaf(random.IntN(leafCount)); i%batchSize == 0 {
+			editor.Commit()
+		}
+	}
+}
