@@ -33,12 +33,6 @@ func add(out, a, b *element)
 //go:noescape
 func subtract(out, a, b *element)
 
-// selectElement sets each lane of out to the same lane of table[indexes[lane]], for an array of
-// count elements that begins at table. The indexes must not be secret.
-//
-//go:noescape
-func selectElement(out, table *element, count int, indexes *vector)
-
 // permuteElement sets each lane of out to the entry of table at the low four bits of indexes[lane],
 // in constant time.
 //

@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
 // These routines use only Z16 to Z31, which SSE code cannot address, so they need no VZEROUPPER.
@@ -127,28 +128,67 @@ TEXT ·subtract(SB), NOSPLIT, $0-24
 	STORE(Z16, Z17, Z18, Z19, Z20, DI)
 	RET
 
-// func selectElement(out, table *element, count int, indexes *vector)
-TEXT ·selectElement(SB), NOSPLIT, $0-32
+#define LOAD_MASKED(offset, r0, r1, r2, r3, r4) \
+	VMOVDQU64 (offset+0)(AX), K1, r0; \
+	VMOVDQU64 (offset+64)(AX), K1, r1; \
+	VMOVDQU64 (offset+128)(AX), K1, r2; \
+	VMOVDQU64 (offset+192)(AX), K1, r3; \
+	VMOVDQU64 (offset+256)(AX), K1, r4
+
+// SCAN copies the two elements at offset in entry |digit| of the table to Z16 to Z25.
+#define SCAN(offset, label) \
+	MOVQ SI, AX; \
+	MOVQ $(const_maxMagnitude+1), CX; \
+	VPABSQ Z29, Z31; \
+label: \
+	VPTESTNMQ Z31, Z31, K1; \
+	LOAD_MASKED(offset, Z16, Z17, Z18, Z19, Z20); \
+	LOAD_MASKED(offset+320, Z21, Z22, Z23, Z24, Z25); \
+	VPADDQ Z30, Z31, Z31; \
+	ADDQ $addend__size, AX; \
+	DECQ CX; \
+	JNZ label
+
+#define SWAP_MASKED(a, b) \
+	VMOVDQA64 a, Z28; \
+	VMOVDQA64 b, K2, a; \
+	VMOVDQA64 Z28, K2, b
+
+// NEGATE_MASKED subtracts a limb from that of 2p, which leaves it below 2^52 without a carry.
+#define NEGATE_MASKED(offset, r) \
+	VPSRLQ.BCST $1, fourP<>+offset(SB), Z28; \
+	VPSUBQ r, Z28, K2, r
+
+// func selectAddend(out *addend, table *addendTable, digits *[8]int8)
+TEXT ·selectAddend(SB), NOSPLIT, $0-24
 	MOVQ out+0(FP), DI
 	MOVQ table+8(FP), SI
-	MOVQ count+16(FP), CX
-	MOVQ indexes+24(FP), DX
-	VMOVDQU64 (DX), Z31
+	MOVQ digits+16(FP), DX
+	VPMOVSXBQ (DX), Z29
+	VPMOVQ2M Z29, K2 // the negative digits
 	VPTERNLOGQ $0xff, Z30, Z30, Z30 // -1
-	EACH(ZERO, Z16, Z17, Z18, Z19, Z20)
 
-next:
-	VPTESTNMQ Z31, Z31, K1
-	VMOVDQU64 0(SI), K1, Z16
-	VMOVDQU64 64(SI), K1, Z17
-	VMOVDQU64 128(SI), K1, Z18
-	VMOVDQU64 192(SI), K1, Z19
-	VMOVDQU64 256(SI), K1, Z20
-	VPADDQ Z30, Z31, Z31
-	ADDQ $320, SI
-	DECQ CX
-	JNZ  next
+	// Negating a point exchanges its sum and difference, and negates t.
+	SCAN(addend_sum, sumAndDifference)
+	SWAP_MASKED(Z16, Z21)
+	SWAP_MASKED(Z17, Z22)
+	SWAP_MASKED(Z18, Z23)
+	SWAP_MASKED(Z19, Z24)
+	SWAP_MASKED(Z20, Z25)
 	STORE(Z16, Z17, Z18, Z19, Z20, DI)
+	ADDQ $320, DI
+	STORE(Z21, Z22, Z23, Z24, Z25, DI)
+
+	SCAN(addend_t, tAndZ)
+	NEGATE_MASKED(0, Z16)
+	NEGATE_MASKED(8, Z17)
+	NEGATE_MASKED(8, Z18)
+	NEGATE_MASKED(8, Z19)
+	NEGATE_MASKED(8, Z20)
+	ADDQ $320, DI
+	STORE(Z16, Z17, Z18, Z19, Z20, DI)
+	ADDQ $320, DI
+	STORE(Z21, Z22, Z23, Z24, Z25, DI)
 	RET
 
 // func permuteElement(out *element, table *sharedTable, indexes *vector)

@@ -16,10 +16,12 @@ const (
 )
 
 var (
-	zeroElement = new(element)
-	oneElement  = broadcastElement(fieldOne)
-	dElement    = broadcastElement(curveD)
-	basePoint   = NewFixedPoint(edwards25519.NewGeneratorPoint())
+	fieldTwo       = new(field.Element).Add(fieldOne, fieldOne)
+	zeroElement    = new(element)
+	oneElement     = broadcastElement(fieldOne)
+	dElement       = broadcastElement(curveD)
+	identityAddend = addend{sum: *oneElement, difference: *oneElement, z: *broadcastElement(fieldTwo)}
+	basePoint      = NewFixedPoint(edwards25519.NewGeneratorPoint())
 )
 
 // An extended holds the points (x/z, y/z), with t = x·y/z.
@@ -29,7 +31,7 @@ type extended struct{ x, y, z, t element }
 type addend struct{ sum, difference, t, z element }
 
 // An addendTable holds the addends of 0 to 8 times one point per lane.
-type addendTable struct{ sum, difference, t, z [maxMagnitude + 1]element }
+type addendTable [maxMagnitude + 1]addend
 
 // A fixedTable holds, for each digit position w, the addends of 0 to 15 times 16ʷ times one point,
 // scaled so that z is 1.
@@ -40,7 +42,6 @@ type workspace struct {
 	a, b, c, d, e, f, g, h element
 	addend                 addend
 	point                  extended
-	signs                  [2]element
 	indexes                vector
 }
 
@@ -70,18 +71,18 @@ func (q *addend) setPoint(p *extended) {
 	add(&q.z, &p.z, &p.z)
 }
 
-// addPoint adds w.addend to p. If isAffine, the z of the addend is taken to be 1.
-func (w *workspace) addPoint(p *extended, isAffine bool) {
+// addPoint adds q to p. If isAffine, the z of q is taken to be 1.
+func (w *workspace) addPoint(p *extended, q *addend, isAffine bool) {
 	subtract(&w.a, &p.y, &p.x)
 	add(&w.b, &p.y, &p.x)
-	multiply(&w.c, &p.t, &w.addend.t)
+	multiply(&w.c, &p.t, &q.t)
 	z := &p.z
 	if !isAffine {
 		z = &w.d
-		multiply(z, &p.z, &w.addend.z)
+		multiply(z, &p.z, &q.z)
 	}
-	multiply(&w.a, &w.a, &w.addend.difference)
-	multiply(&w.b, &w.b, &w.addend.sum)
+	multiply(&w.a, &w.a, &q.difference)
+	multiply(&w.b, &w.b, &q.sum)
 	subtract(&w.f, z, &w.c)
 	add(&w.g, z, &w.c)
 	subtract(&w.e, &w.b, &w.a)
@@ -115,40 +116,18 @@ func (w *workspace) completePoint(p *extended) {
 
 // fillTable sets table to the multiples of w.point, which it overwrites.
 func (w *workspace) fillTable(table *addendTable) {
-	w.addend.setPoint(&w.point)
-	w.point.setIdentity()
-	for multiple := range maxMagnitude + 1 {
-		if multiple > 0 {
-			w.addPoint(&w.point, false)
-		}
-		p := &w.point
-		add(&table.sum[multiple], &p.y, &p.x)
-		subtract(&table.difference[multiple], &p.y, &p.x)
-		multiply(&w.a, &p.t, dElement)
-		add(&table.t[multiple], &w.a, &w.a)
-		add(&table.z[multiple], &p.z, &p.z)
+	table[0] = identityAddend
+	table[1].setPoint(&w.point)
+	for multiple := 2; multiple < len(table); multiple++ {
+		w.addPoint(&w.point, &table[1], false)
+		table[multiple].setPoint(&w.point)
 	}
 }
 
-// addMultiple adds digits[lane] times the point of table to p, for digits from -8 to 8.
-func (w *workspace) addMultiple(p *extended, table *addendTable, digits *[laneCount]int8) {
-	var isNegative, isPositive vector
-	for lane, digit := range digits {
-		w.indexes[lane] = uint64(max(digit, -digit))
-		isNegative[lane] = uint64(uint8(digit) >> 7)
-		isPositive[lane] = 1 - isNegative[lane]
-	}
-	// Negating a point exchanges its sum and difference, and negates t.
-	selectElement(&w.signs[0], &table.sum[0], len(table.sum), &w.indexes)
-	selectElement(&w.signs[1], &table.difference[0], len(table.difference), &w.indexes)
-	selectElement(&w.addend.z, &table.z[0], len(table.z), &w.indexes)
-	selectElement(&w.addend.sum, &w.signs[0], len(w.signs), &isNegative)
-	selectElement(&w.addend.difference, &w.signs[0], len(w.signs), &isPositive)
-	selectElement(&w.signs[0], &table.t[0], len(table.t), &w.indexes)
-	subtract(&w.signs[1], zeroElement, &w.signs[0])
-	selectElement(&w.addend.t, &w.signs[0], len(w.signs), &isNegative)
-	w.addPoint(p, false)
-}
+// selectAddend sets out to digits[lane] times the point of table, for public digits from -8 to 8.
+//
+//go:noescape
+func selectAddend(out *addend, table *addendTable, digits *[laneCount]int8)
 
 // addFixedProduct adds scalars[lane] times the point of table to p, in constant time.
 func (w *workspace) addFixedProduct(p *extended, table *fixedTable, scalars *[laneCount][32]byte) {
@@ -159,7 +138,7 @@ func (w *workspace) addFixedProduct(p *extended, table *fixedTable, scalars *[la
 		permuteElement(&w.addend.sum, &table[position].sum, &w.indexes)
 		permuteElement(&w.addend.difference, &table[position].difference, &w.indexes)
 		permuteElement(&w.addend.t, &table[position].t, &w.indexes)
-		w.addPoint(p, true)
+		w.addPoint(p, &w.addend, true)
 	}
 }
 
@@ -174,8 +153,7 @@ func buildFixedTable(point edwards25519.Point) *fixedTable {
 		}
 		point = *sum
 	}
-	half := new(field.Element).Add(fieldOne, fieldOne)
-	halfElement := broadcastElement(half.Invert(half))
+	halfElement := broadcastElement(new(field.Element).Invert(fieldTwo))
 	points, table, p := normalizePoints(multiples), new(fixedTable), new(extended)
 	var q addend
 	for i := range 2 * digitCount {

@@ -94,7 +94,8 @@ func (vectorized) sumProducts(termCount int, addends []Point, scalars []edwards2
 		sum.setIdentity()
 		for position := digitCount - 1; position >= 0; position-- {
 			for term := range termCount {
-				s.addMultiple(sum, &s.tables[term], &digits[term][position])
+				selectAddend(&s.addend, &s.tables[term], &digits[term][position])
+				s.addPoint(sum, &s.addend, false)
 			}
 			if position > 0 {
 				s.doublePoint(sum, 4)
@@ -103,7 +104,7 @@ func (vectorized) sumProducts(termCount int, addends []Point, scalars []edwards2
 		for term := range termCount {
 			s.point.loadPoints(addends[first*termCount+term:], termCount)
 			s.addend.setPoint(&s.point)
-			s.addPoint(sum, false)
+			s.addPoint(sum, &s.addend, false)
 		}
 	})
 }

@@ -2,8 +2,10 @@ package frost
 
 import (
 	"crypto/sha512"
+	"encoding"
 	"errors"
 	"fmt"
+	"hash"
 	"slices"
 
 	"filippo.io/edwards25519"
@@ -128,9 +130,17 @@ func NewBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Ba
 	return batch, nil
 }
 
+// A resumableHash can save and restore its state, as sha512.New documents.
+type resumableHash interface {
+	hash.Hash
+	encoding.BinaryAppender
+	encoding.BinaryUnmarshaler
+}
+
 // deriveBindingFactors implements section 4.4 of the RFC.
 func (b *Batch) deriveBindingFactors(inputs []Input) {
-	var buffer []byte
+	var buffer, prefixState []byte
+	hasher, _ := sha512.New().(resumableHash)
 	for i, input := range inputs {
 		firstTerm := i * len(b.signers.ids)
 		buffer = append(append(buffer[:0], contextString+"msg"...), input.Message...)
@@ -145,11 +155,14 @@ func (b *Batch) deriveBindingFactors(inputs []Input) {
 
 		buffer = append(append(buffer[:0], contextString+"rho"...), input.Key.encoding[:]...)
 		buffer = append(append(buffer, messageDigest[:]...), commitmentDigest[:]...)
-		prefixLength := len(buffer)
+		// The signers' inputs share their first SHA-512 block, which is compressed once.
+		hasher.Reset()
+		hasher.Write(buffer)
+		prefixState, _ = hasher.AppendBinary(prefixState[:0])
 		for signer, id := range b.signers.encodedIDs {
-			buffer = append(buffer[:prefixLength], id...)
-			digest := sha512.Sum512(buffer)
-			reduceDigest(&b.bindingFactors[firstTerm+signer], digest[:])
+			_ = hasher.UnmarshalBinary(prefixState) // the hasher wrote it
+			hasher.Write(id)
+			reduceDigest(&b.bindingFactors[firstTerm+signer], hasher.Sum(buffer[:0]))
 		}
 	}
 }

@@ -30,8 +30,10 @@ type coordinatorLane struct {
 
 // A batch is tasks that are signed together, in as many sessions as it takes.
 type batch struct {
-	tasks    []*task
-	sessions []*session // oldest first
+	tasks         []*task
+	sessions      []*session // that may yet succeed
+	attemptCount  int
+	lastAttemptAt time.Duration
 }
 
 func isFinished(pending *task) bool { return pending.finished }
@@ -138,22 +140,19 @@ func (l *coordinatorLane) startBatch(now time.Duration) int {
 
 // retryBatch starts another session for b if all its sessions have failed or are overdue.
 func (l *coordinatorLane) retryBatch(now time.Duration, b *batch) {
-	isHedge := false
+	b.sessions = slices.DeleteFunc(b.sessions, func(s *session) bool { return s.failed })
 	for _, s := range b.sessions {
-		if s.failed {
-			continue
-		}
 		if s.unansweredCount == 0 || s.prepared == nil || now-s.startedAt < l.hedgeTimeout {
 			return
 		}
-		isHedge = true
 	}
+	isHedge := len(b.sessions) > 0
 	if isHedge && l.hedgeCredit < hedgeCost*len(b.tasks) {
 		return
 	}
 	// Each faulty member can spoil one session. Further failures have another cause, so back off.
-	excessCount := len(b.sessions) - (len(l.members) - int(l.sharing.group.Threshold)) - 1
-	if excessCount > 0 && now-b.sessions[len(b.sessions)-1].startedAt < min(tickInterval<<min(excessCount, 8), maxRetryDelay) {
+	excessCount := b.attemptCount - (len(l.members) - int(l.sharing.group.Threshold)) - 1
+	if excessCount > 0 && now-b.lastAttemptAt < min(tickInterval<<min(excessCount, 8), maxRetryDelay) {
 		return
 	}
 	signers := l.selectSigners(now, len(b.tasks), func(member *peerLane) bool {

@@ -264,3 +264,24 @@ func FuzzReceive(f *testing.F) {
 		c.commitments, c.responses = nil, nil
 	})
 }
+
+func TestThreeSilentMembersStopSigningUntilOneReturns(t *testing.T) {
+	c := newTestCluster(t, 0)
+	firstSilent := schema.MemberID(5)
+	c.intercept = func(from, to schema.MemberID, _ Message) time.Duration {
+		if max(from, to) >= firstSilent {
+			return dropMessage
+		}
+		return 0
+	}
+	c.signTargets(1, false, c.createTargets(40)...)
+	c.clock.RunFor(20 * time.Second)
+	if c.pending != 40 {
+		t.Fatalf("four members signed %d targets", 40-c.pending)
+	}
+	firstSilent++
+	if !c.clock.RunUntil(2*sessionTimeout, func() bool { return c.pending == 0 }) {
+		t.Errorf("%d targets are pending with five members", c.pending)
+	}
+	t.Log(c.getLatency(100) - 20*time.Second)
+}

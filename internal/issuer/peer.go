@@ -58,7 +58,7 @@ type peakEstimate struct{ value, sampledAt time.Duration }
 func (e *peakEstimate) get(now time.Duration) time.Duration {
 	age := now - e.sampledAt
 	value := e.value >> (age / estimateHalfLife)
-	return value - value*(age%estimateHalfLife)/(2*estimateHalfLife)
+	return value - time.Duration(int64(value)*int64(age%estimateHalfLife)/int64(2*estimateHalfLife))
 }
 
 func (e *peakEstimate) record(now, sample time.Duration) {

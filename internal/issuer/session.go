@@ -38,7 +38,8 @@ func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*p
 		id: l.sharing.lastSession, lane: l, batch: b, tasks: slices.Clone(b.tasks), startedAt: now,
 		signers: signers, shares: make([][]edwards25519.Scalar, len(signers)),
 	}
-	b.sessions = append(b.sessions, s)
+	b.sessions, b.lastAttemptAt = append(b.sessions, s), now
+	b.attemptCount++
 	request := &SignRequest{
 		Sharing: l.sharing.id, Urgent: l.urgent, Session: s.id,
 		Commitments: make([]frost.Commitment, len(s.tasks)*len(signers)),
