@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519"
+	"github.com/hdevalence/ed25519consensus"
 )
 
 func generateItems(count int) []Item {
@@ -22,7 +23,7 @@ func generateItems(count int) []Item {
 	return items
 }
 
-// checkAllVerifiers expects single verification and both batch methods to reject the same items.
+// checkAllVerifiers expects single and batch verification to reject the same items.
 func checkAllVerifiers(t *testing.T, items []Item, expected []int) {
 	t.Helper()
 	for i, item := range items {
@@ -30,10 +31,8 @@ func checkAllVerifiers(t *testing.T, items []Item, expected []int) {
 			t.Errorf("Verify is wrong for item %d: %x", i, item)
 		}
 	}
-	for name, verify := range map[string]func([]Item) []int{"VerifyBatch": VerifyBatch, "lanes": verifyInLanes, "combination": verifyLinearCombination} {
-		if invalid := verify(items); !slices.Equal(invalid, expected) {
-			t.Errorf("%s rejects %v, expected %v", name, invalid, expected)
-		}
+	if invalid := VerifyBatch(items); !slices.Equal(invalid, expected) {
+		t.Errorf("VerifyBatch rejects %v, expected %v", invalid, expected)
 	}
 }
 
@@ -110,7 +109,7 @@ func FuzzVerifiersAgree(f *testing.F) {
 		}
 		item := Item{[32]byte(data), data[96:], [64]byte(data[32:])}
 		var expected []int
-		if !Verify(item.PublicKey, item.Message, item.Signature) {
+		if !ed25519consensus.Verify(item.PublicKey[:], item.Message, item.Signature[:]) { // an independent implementation
 			expected = []int{1}
 		}
 		checkAllVerifiers(t, []Item{valid, item}, expected)

@@ -5,7 +5,6 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/lomafreight/septet/internal/curve"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -35,33 +34,55 @@ func (b *Batch) Aggregate(shares [][]edwards25519.Scalar) ([]schema.Signature, e
 			sums[i].Add(&sums[i], &signerShares[i])
 		}
 	}
-	negatedKeys := make([]*curve.FixedPoint, len(b.keys))
-	for i, key := range b.keys {
-		negatedKeys[i] = key.negated
-	}
-
-	// This is the test of crypto/ed25519, that z·B - c·A encodes to R, with c and A already at hand.
 	signatures := make([]schema.Signature, len(sums))
-	for i, point := range curve.AddBaseProducts(b.challenges, negatedKeys, sums) {
-		if point.Compress() != b.groupCommitments[i] {
-			return nil, &InvalidShareError{b.findCulprits(i, shares)}
-		}
-		copy(signatures[i][:32], b.groupCommitments[i][:])
+	for i := range signatures {
+		copy(signatures[i][:32], b.encodedGroupCommitments[i][:])
 		copy(signatures[i][32:], sums[i].Bytes())
 	}
+	if len(sums) > 1 && b.verifyTogether(sums) {
+		return signatures, nil
+	}
+	for i, key := range b.keys {
+		negatedKey := new(edwards25519.Point).Negate(key.point)
+		if new(edwards25519.Point).VarTimeDoubleScalarBaseMult(&b.challenges[i], negatedKey, &sums[i]).Equal(&b.groupCommitments[i]) != 1 {
+			return nil, &InvalidShareError{b.findCulprits(i, shares)}
+		}
+	}
 	return signatures, nil
+}
+
+// verifyTogether checks R + c·A - z·B = 0 for each input. That is the equation of crypto/ed25519,
+// with which a batch cannot disagree here: R and A have prime order and canonical encodings.
+func (b *Batch) verifyTogether(sums []edwards25519.Scalar) bool {
+	transcript := []byte("septet/v1/signatures")
+	for i := range sums {
+		transcript = append(append(transcript, b.challenges[i].Bytes()...), sums[i].Bytes()...)
+	}
+	var sum linearCombination
+	weights, baseScalar := deriveWeights(transcript, len(sums)), edwards25519.NewScalar()
+	keyScalars := map[*Key]*edwards25519.Scalar{}
+	for i, key := range b.keys {
+		if keyScalars[key] == nil {
+			keyScalars[key] = edwards25519.NewScalar()
+			sum.addTerm(keyScalars[key], key.point)
+		}
+		keyScalars[key].MultiplyAdd(&weights[i], &b.challenges[i], keyScalars[key])
+		baseScalar.MultiplyAdd(&weights[i], &sums[i], baseScalar)
+		sum.addTerm(&weights[i], &b.groupCommitments[i])
+	}
+	sum.addTerm(baseScalar.Negate(baseScalar), edwards25519.NewGeneratorPoint())
+	return sum.isIdentity()
 }
 
 // findCulprits implements section 5.4 of the RFC for the input at index.
 func (b *Batch) findCulprits(index int, shares [][]edwards25519.Scalar) (culprits []schema.MemberID) {
 	for signer, id := range b.signers.ids {
 		term := index*len(b.signers.ids) + signer
-		weight := edwards25519.NewScalar().Multiply(&b.challenges[index], b.signers.coefficients[signer])
-		expected := edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(
-			[]*edwards25519.Scalar{&b.bindingFactors[term], weight},
-			[]*edwards25519.Point{b.binding[term].ToExtended(), b.keys[index].verificationShares[id]})
-		expected.Add(expected, b.hiding[term].ToExtended())
-		if new(edwards25519.Point).ScalarBaseMult(&shares[signer][index]).Equal(expected) != 1 {
+		var products linearCombination
+		products.addTerm(&b.bindingFactors[term], &b.binding[term])
+		products.addTerm(edwards25519.NewScalar().Multiply(&b.challenges[index], b.signers.coefficients[signer]), b.keys[index].verificationShares[id])
+		expected := products.evaluate()
+		if new(edwards25519.Point).ScalarBaseMult(&shares[signer][index]).Equal(expected.Add(expected, &b.hiding[term])) != 1 {
 			culprits = append(culprits, id)
 		}
 	}

@@ -15,7 +15,6 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/lomafreight/septet/internal/curve"
 	"github.com/lomafreight/septet/internal/frost"
 	"github.com/lomafreight/septet/internal/frost/frosttest"
 	"github.com/lomafreight/septet/internal/wire"
@@ -67,12 +66,26 @@ func newFixture(signerMask uint, inputCount int) *fixture {
 	return f
 }
 
+func buildBatches(signers *frost.SignerSet, inputs []frost.Input, commitments []frost.Commitment) (coordinator, signer *frost.Batch) {
+	batch, groupCommitments, err := frost.NewBatch(signers, inputs, commitments)
+	return must(batch, err), must(frost.VerifyBatch(signers, inputs, commitments, groupCommitments))
+}
+
+// addPoint returns the sum of an Eighth and any point.
+func addPoint(eighth frost.Eighth, addend *edwards25519.Point) frost.Eighth {
+	eighth.Y[31] |= eighth.X[0] << 7
+	point := must(new(edwards25519.Point).SetBytes(eighth.Y[:]))
+	x, y, z, _ := point.Add(point, addend).ExtendedCoordinates()
+	z.Invert(z)
+	return frost.Eighth{X: [32]byte(x.Multiply(x, z).Bytes()), Y: [32]byte(y.Multiply(y, z).Bytes())}
+}
+
 func (f *fixture) signAll() (*frost.Batch, [][]edwards25519.Scalar) {
-	batch := must(frost.NewBatch(f.signers, f.inputs, f.commitments))
+	batch, signerBatch := buildBatches(f.signers, f.inputs, f.commitments)
 	shares := make([][]edwards25519.Scalar, len(f.shares))
 	for signer, share := range f.shares {
 		for input := range f.inputs {
-			shares[signer] = append(shares[signer], must(batch.Sign(input, share, &f.nonces[signer][input])))
+			shares[signer] = append(shares[signer], must(signerBatch.Sign(input, share, &f.nonces[signer][input])))
 		}
 	}
 	return batch, shares
@@ -96,17 +109,55 @@ func TestEverySignerSetSigns(t *testing.T) {
 	}
 }
 
-func TestTorsionInCommitmentHasNoEffect(t *testing.T) {
-	f := newFixture(0b11111, 1)
-	orderEight := [32]byte(must(hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05")))
-	torsion, _ := curve.Decompress([][32]byte{orderEight})
-	point := &f.commitments[2].Binding
-	*point = curve.SumProducts(1, []curve.Point{*point}, []edwards25519.Scalar{*frost.IdentifierScalar(1)}, torsion)[0]
-	f.checkSignatures(t)
+var orderEight = must(new(edwards25519.Point).SetBytes(must(hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"))))
 
-	*point = torsion[0]
-	if _, err := frost.NewBatch(f.signers, f.inputs, f.commitments); err == nil {
-		t.Error("NewBatch accepts a commitment to the identity")
+func TestTorsionInCommitmentHasNoEffect(t *testing.T) {
+	f := newFixture(0b11111, 2)
+	f.commitments[2].Binding = addPoint(f.commitments[2].Binding, orderEight)
+	f.commitments[6].Hiding = addPoint(f.commitments[6].Hiding, orderEight)
+	f.checkSignatures(t)
+}
+
+func TestInvalidCommitmentsAreRejected(t *testing.T) {
+	f := newFixture(0b11111, 1)
+	offCurve, unreduced := f.commitments[0].Hiding, f.commitments[0].Hiding
+	offCurve.X[3] ^= 1
+	unreduced.Y[31] |= 0x80
+	invalid := []frost.Eighth{offCurve, unreduced, {Y: [32]byte{1}}}
+	for range 7 { // the other points of small order
+		invalid = append(invalid, addPoint(invalid[len(invalid)-1], orderEight))
+	}
+	for _, eighth := range invalid {
+		f.commitments[0].Hiding = eighth
+		if _, _, err := frost.NewBatch(f.signers, f.inputs, f.commitments); err == nil || f.commitments[0].Check() == nil {
+			t.Errorf("commitment %x is accepted", eighth)
+		}
+	}
+}
+
+func TestWrongGroupCommitmentsAreRejected(t *testing.T) {
+	f := newFixture(0b11111, 3)
+	_, correct, _ := frost.NewBatch(f.signers, f.inputs, f.commitments)
+	base := edwards25519.NewGeneratorPoint()
+	for name, claimed := range map[string][]frost.Eighth{
+		"one wrong":          {correct[0], correct[1], addPoint(correct[2], base)},
+		"errors that cancel": {addPoint(correct[0], base), addPoint(correct[1], new(edwards25519.Point).Negate(base)), correct[2]},
+		"exchanged":          {correct[1], correct[0], correct[2]},
+		"off the curve":      {correct[0], correct[1], {}},
+		"too few":            correct[:2],
+	} {
+		if _, err := frost.VerifyBatch(f.signers, f.inputs, f.commitments, claimed); err == nil {
+			t.Errorf("%s: VerifyBatch accepts the group commitments", name)
+		}
+	}
+}
+
+func TestAggregateRejectsErrorsThatCancel(t *testing.T) {
+	batch, shares := newFixture(0b11111, 2).signAll()
+	shares[0][0].Add(&shares[0][0], frost.IdentifierScalar(1))
+	shares[0][1].Subtract(&shares[0][1], frost.IdentifierScalar(1))
+	if _, err := batch.Aggregate(shares); err == nil {
+		t.Error("Aggregate accepts two invalid signatures")
 	}
 }
 
@@ -190,10 +241,10 @@ func TestRFC9591Vector(t *testing.T) {
 		ids, nonces, commitments = append(ids, id), append(nonces, nonce...), append(commitments, commitment...)
 	}
 	inputs := []frost.Input{{Key: must(frost.NewKey(group)), Message: getBytes(vector["inputs"], "message")}}
-	batch := must(frost.NewBatch(must(frost.NewSignerSet(group, ids)), inputs, commitments))
+	batch, signerBatch := buildBatches(must(frost.NewSignerSet(group, ids)), inputs, commitments)
 	var shares [][]edwards25519.Scalar
 	for i, output := range getList("round_two_outputs", "outputs") {
-		share := must(batch.Sign(0, secrets[ids[i]], &nonces[i]))
+		share := must(signerBatch.Sign(0, secrets[ids[i]], &nonces[i]))
 		if expected := getBytes(output, "sig_share"); !slices.Equal(share.Bytes(), expected) {
 			t.Errorf("share of member %d is %x, expected %x", ids[i], share.Bytes(), expected)
 		}
@@ -217,22 +268,25 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 		_, _ = frost.NewKey(group)
-		_, _ = frost.NewBatch(seed.signers, seed.inputs, slices.Repeat([]frost.Commitment{*commitment}, 5))
+		_, _ = frost.VerifyBatch(seed.signers, seed.inputs, slices.Repeat([]frost.Commitment{*commitment}, 5), []frost.Eighth{commitment.Hiding})
 	})
 }
 
-// BenchmarkStep times each step per signature. A signature takes five nonces, five batches and one aggregation.
+// BenchmarkStep times each step per signature. A signature takes five nonces, one
+// NewBatch, four VerifyBatch and one Aggregate.
 func BenchmarkStep(b *testing.B) {
 	for _, count := range []int{1, 32} {
 		f := newFixture(0b11111, count)
 		batch, shares := f.signAll()
+		_, groupCommitments, _ := frost.NewBatch(f.signers, f.inputs, f.commitments)
 		entropy := make([]byte, count*frost.NonceEntropySize)
 		for _, step := range []struct {
 			name string
 			run  func()
 		}{
 			{"GenerateNonces", func() { frost.GenerateNonces(f.shares[0], entropy) }},
-			{"NewBatch", func() { must(frost.NewBatch(f.signers, f.inputs, f.commitments)) }},
+			{"NewBatch", func() { _, _, _ = frost.NewBatch(f.signers, f.inputs, f.commitments) }},
+			{"VerifyBatch", func() { must(frost.VerifyBatch(f.signers, f.inputs, f.commitments, groupCommitments)) }},
 			{"Aggregate", func() { must(batch.Aggregate(shares)) }},
 		} {
 			b.Run(fmt.Sprintf("%s/%d", step.name, count), func(b *testing.B) {

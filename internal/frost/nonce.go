@@ -1,11 +1,11 @@
 package frost
 
 import (
+	"cmp"
 	"crypto/sha512"
 
 	"filippo.io/edwards25519"
 
-	"github.com/lomafreight/septet/internal/curve"
 	"github.com/lomafreight/septet/internal/wire"
 )
 
@@ -21,32 +21,30 @@ var inverseCofactor = edwards25519.NewScalar().Invert(IdentifierScalar(8))
 // secret share, so it is never stored or copied to a second owner. The zero value cannot sign.
 type Nonce struct{ hiding, binding edwards25519.Scalar }
 
-// A Commitment is the public half of a Nonce. It holds one eighth of each of the RFC's two points.
-// The receiver multiplies by 8, which yields a point of prime order without a subgroup check.
-type Commitment struct{ Hiding, Binding curve.Point }
+// A Commitment is the public half of a Nonce.
+type Commitment struct{ Hiding, Binding Eighth }
 
 // Wire implements the canonical encoding. Decoding does not call Check.
 func (m *Commitment) Wire(c *wire.Codec) {
-	c.Fixed(m.Hiding.X[:])
-	c.Fixed(m.Hiding.Y[:])
-	c.Fixed(m.Binding.X[:])
-	c.Fixed(m.Binding.Y[:])
+	m.Hiding.Wire(c)
+	m.Binding.Wire(c)
 }
 
-// Check returns an error unless both points are on the curve and stand for points of prime order.
+// Check returns an error unless both halves stand for points of prime order.
 func (m *Commitment) Check() error {
-	if err := m.Hiding.Check(); err != nil {
-		return err
-	}
-	return m.Binding.Check()
+	var hiding, binding edwards25519.Point
+	return m.decode(&hiding, &binding)
+}
+
+func (m *Commitment) decode(hiding, binding *edwards25519.Point) error {
+	return cmp.Or(m.Hiding.decode(hiding), m.Binding.decode(binding))
 }
 
 // GenerateNonces returns one nonce and its commitment for each NonceEntropySize bytes of entropy,
 // which must be fresh and secret. The nonces may sign under any key; share only hedges the entropy.
 func GenerateNonces(share *SecretShare, entropy []byte) ([]Nonce, []Commitment) {
 	nonces := make([]Nonce, len(entropy)/NonceEntropySize)
-	eighths := make([]edwards25519.Scalar, 2*len(nonces))
-	defer clear(eighths)
+	points := make([]edwards25519.Point, 2*len(nonces))
 
 	const prefix = contextString + "nonce"
 	var input [len(prefix) + 64]byte
@@ -58,14 +56,14 @@ func GenerateNonces(share *SecretShare, entropy []byte) ([]Nonce, []Commitment) 
 			copy(input[len(prefix):][:32], entropy[i*NonceEntropySize+32*half:])
 			digest := sha512.Sum512(input[:])
 			reduceDigest(scalar, digest[:])
-			eighths[2*i+half].Multiply(scalar, inverseCofactor)
+			points[2*i+half].ScalarBaseMult(edwards25519.NewScalar().Multiply(scalar, inverseCofactor))
 		}
 	}
 
-	points := curve.MultiplyBase(eighths)
+	eighths := encodeEighths(points)
 	commitments := make([]Commitment, len(nonces))
 	for i := range commitments {
-		commitments[i] = Commitment{points[2*i], points[2*i+1]}
+		commitments[i] = Commitment{eighths[2*i], eighths[2*i+1]}
 	}
 	return nonces, commitments
 }

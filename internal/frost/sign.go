@@ -6,73 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"iter"
 	"slices"
 
 	"filippo.io/edwards25519"
-
-	"github.com/lomafreight/septet/internal/curve"
-	"github.com/lomafreight/septet/schema"
 )
-
-// A Key is a Group whose points are checked and decoded. It is immutable.
-type Key struct {
-	encoding           schema.PublicKey
-	negated            *curve.FixedPoint
-	verificationShares map[schema.MemberID]*edwards25519.Point
-}
-
-// NewKey returns the Key of group, or an error unless all its points have prime order.
-func NewKey(group *Group) (*Key, error) {
-	if err := group.checkStructure(); err != nil {
-		return nil, err
-	}
-	point, err := decodePoint(group.PublicKey)
-	if err != nil {
-		return nil, fmt.Errorf("group key: %w", err)
-	}
-	key := &Key{group.PublicKey, curve.NewFixedPoint(point.Negate(point)), map[schema.MemberID]*edwards25519.Point{}}
-	for _, member := range group.Members {
-		if key.verificationShares[member.ID], err = decodePoint(member.VerificationShare); err != nil {
-			return nil, fmt.Errorf("verification share of member %d: %w", member.ID, err)
-		}
-	}
-	return key, nil
-}
-
-func decodePoint(encoding schema.PublicKey) (*edwards25519.Point, error) {
-	if err := encoding.Validate(); err != nil {
-		return nil, err
-	}
-	return new(edwards25519.Point).SetBytes(encoding[:])
-}
-
-// A SignerSet is the members that sign together, with their Lagrange coefficients. It is immutable.
-type SignerSet struct {
-	ids          []schema.MemberID
-	encodedIDs   [][]byte
-	coefficients []*edwards25519.Scalar
-}
-
-// NewSignerSet returns the set of ids, which must be exactly a threshold of group, in ascending
-// order. The set serves every Key that has the members and threshold of group.
-func NewSignerSet(group *Group, ids []schema.MemberID) (*SignerSet, error) {
-	if len(ids) != int(group.Threshold) || !slices.IsSorted(ids) {
-		return nil, fmt.Errorf("signers are %v, expected %d in ascending order", ids, group.Threshold)
-	}
-	set := &SignerSet{ids: slices.Clone(ids)}
-	for _, id := range ids {
-		if _, found := group.FindMember(id); !found {
-			return nil, fmt.Errorf("signer %d is not in the group", id)
-		}
-		coefficient, err := LagrangeCoefficient(id, ids)
-		if err != nil {
-			return nil, err
-		}
-		set.coefficients = append(set.coefficients, coefficient)
-		set.encodedIDs = append(set.encodedIDs, IdentifierScalar(id).Bytes())
-	}
-	return set, nil
-}
 
 // An Input is one message to sign.
 type Input struct {
@@ -85,49 +23,129 @@ type Input struct {
 type Batch struct {
 	signers *SignerSet
 	// These have one element per input.
-	keys             []*Key
-	groupCommitments [][32]byte
-	challenges       []edwards25519.Scalar
+	keys                    []*Key
+	groupCommitments        []edwards25519.Point
+	encodedGroupCommitments [][32]byte
+	challenges              []edwards25519.Scalar
 	// These have one element per input and signer.
-	hiding, binding []curve.Point
+	hiding, binding []edwards25519.Point
 	bindingFactors  []edwards25519.Scalar
 }
 
-// NewBatch derives the binding factors, group commitment and challenge of each input. Commitments
-// holds those of all signers for the first input, then those for the second, and so on.
-func NewBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Batch, error) {
+// NewBatch computes the group commitment of each input, for the coordinator to pass to VerifyBatch
+// at each signer. Commitments holds those of all signers for the first input, then for the second,
+// and so on.
+func NewBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Batch, []Eighth, error) {
+	b, eighths, err := decodeBatch(signers, inputs, commitments)
+	if err != nil {
+		return nil, nil, err
+	}
+	hiding, binding := eighths[:len(commitments)], eighths[len(commitments):]
+	for i := range inputs {
+		var products linearCombination
+		for term := range b.listTerms(i) {
+			products.addTerm(&b.bindingFactors[term], &binding[term])
+		}
+		sum := b.groupCommitments[i].Set(products.evaluate())
+		for term := range b.listTerms(i) {
+			sum.Add(sum, &hiding[term])
+		}
+	}
+	groupCommitments := encodeEighths(b.groupCommitments)
+	b.deriveChallenges(inputs)
+	return b, groupCommitments, nil
+}
+
+// VerifyBatch returns the same Batch as NewBatch, or an error if groupCommitments are not those of
+// NewBatch. Checking them together takes fewer doublings than computing each.
+func VerifyBatch(signers *SignerSet, inputs []Input, commitments []Commitment, groupCommitments []Eighth) (*Batch, error) {
+	if len(groupCommitments) != len(inputs) {
+		return nil, fmt.Errorf("%d group commitments for %d inputs", len(groupCommitments), len(inputs))
+	}
+	b, _, err := decodeBatch(signers, inputs, commitments)
+	if err != nil {
+		return nil, err
+	}
+	for i := range groupCommitments {
+		if err := groupCommitments[i].decode(&b.groupCommitments[i]); err != nil {
+			return nil, fmt.Errorf("group commitment %d: %w", i, err)
+		}
+	}
+	b.deriveChallenges(inputs)
+
+	// Any binding factor of an input is a hash of its key, its message and all its commitments.
+	transcript := []byte("septet/v1/group-commitments")
+	for i := range inputs {
+		transcript = append(transcript, b.bindingFactors[i*len(signers.ids)].Bytes()...)
+		transcript = append(transcript, b.encodedGroupCommitments[i][:]...)
+	}
+	// Each equation is Σ hiding - R + Σ bindingFactor·binding = 0.
+	var sum linearCombination
+	weights, products := deriveWeights(transcript, len(inputs)), make([]edwards25519.Scalar, len(commitments))
+	for i := range inputs {
+		difference := new(edwards25519.Point).Negate(&b.groupCommitments[i])
+		for term := range b.listTerms(i) {
+			difference.Add(difference, &b.hiding[term])
+			sum.addTerm(products[term].Multiply(&weights[i], &b.bindingFactors[term]), &b.binding[term])
+		}
+		sum.addTerm(&weights[i], difference)
+	}
+	if !sum.isIdentity() {
+		return nil, errors.New("a group commitment does not match the signers' commitments")
+	}
+	return b, nil
+}
+
+// decodeBatch returns a Batch that lacks group commitments and challenges, and the eighths of its
+// hiding points followed by those of its binding points.
+func decodeBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Batch, []edwards25519.Point, error) {
 	termCount := len(commitments)
 	if termCount != len(inputs)*len(signers.ids) {
-		return nil, fmt.Errorf("%d commitments for %d inputs and %d signers", termCount, len(inputs), len(signers.ids))
+		return nil, nil, fmt.Errorf("%d commitments for %d inputs and %d signers", termCount, len(inputs), len(signers.ids))
 	}
-	eighths := make([]curve.Point, 2*termCount)
+	eighths := make([]edwards25519.Point, 2*termCount)
 	for i := range commitments {
-		if err := commitments[i].Check(); err != nil {
-			return nil, fmt.Errorf("commitment %d: %w", i, err)
+		if err := commitments[i].decode(&eighths[i], &eighths[termCount+i]); err != nil {
+			return nil, nil, fmt.Errorf("commitment %d: %w", i, err)
 		}
-		eighths[i], eighths[termCount+i] = commitments[i].Hiding, commitments[i].Binding
 	}
-	points := curve.MultiplyByCofactor(eighths)
-	batch := &Batch{
+	points := slices.Clone(eighths)
+	encodings := clearCofactors(points)
+	b := &Batch{
 		signers:          signers,
-		keys:             make([]*Key, len(inputs)),
-		groupCommitments: make([][32]byte, len(inputs)),
+		groupCommitments: make([]edwards25519.Point, len(inputs)),
 		challenges:       make([]edwards25519.Scalar, len(inputs)),
 		hiding:           points[:termCount],
 		binding:          points[termCount:],
 		bindingFactors:   make([]edwards25519.Scalar, termCount),
 	}
-	batch.deriveBindingFactors(inputs)
+	b.deriveBindingFactors(inputs, encodings[:termCount], encodings[termCount:])
+	return b, eighths, nil
+}
 
-	var buffer []byte
-	for i, sum := range curve.SumProducts(len(signers.ids), batch.hiding, batch.bindingFactors, batch.binding) {
-		batch.keys[i], batch.groupCommitments[i] = inputs[i].Key, sum.Compress()
-		buffer = append(append(buffer[:0], batch.groupCommitments[i][:]...), inputs[i].Key.encoding[:]...)
-		buffer = append(buffer, inputs[i].Message...)
-		digest := sha512.Sum512(buffer)
-		reduceDigest(&batch.challenges[i], digest[:])
+// listTerms yields the indexes in hiding, binding and bindingFactors of the input at index.
+func (b *Batch) listTerms(index int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for signer := range b.signers.ids {
+			if !yield(index*len(b.signers.ids) + signer) {
+				return
+			}
+		}
 	}
-	return batch, nil
+}
+
+// deriveChallenges implements section 4.6 of the RFC. It first multiplies groupCommitments, which
+// hold eighths until then, by 8.
+func (b *Batch) deriveChallenges(inputs []Input) {
+	b.encodedGroupCommitments = clearCofactors(b.groupCommitments)
+	var buffer []byte
+	for i, input := range inputs {
+		b.keys = append(b.keys, input.Key)
+		buffer = append(append(buffer[:0], b.encodedGroupCommitments[i][:]...), input.Key.encoding[:]...)
+		buffer = append(buffer, input.Message...)
+		digest := sha512.Sum512(buffer)
+		reduceDigest(&b.challenges[i], digest[:])
+	}
 }
 
 // A resumableHash can save and restore its state, as sha512.New documents.
@@ -138,7 +156,7 @@ type resumableHash interface {
 }
 
 // deriveBindingFactors implements section 4.4 of the RFC.
-func (b *Batch) deriveBindingFactors(inputs []Input) {
+func (b *Batch) deriveBindingFactors(inputs []Input, hiding, binding [][32]byte) {
 	var buffer, prefixState []byte
 	hasher, _ := sha512.New().(resumableHash)
 	for i, input := range inputs {
@@ -148,8 +166,7 @@ func (b *Batch) deriveBindingFactors(inputs []Input) {
 
 		buffer = append(buffer[:0], contextString+"com"...)
 		for signer, id := range b.signers.encodedIDs {
-			hiding, binding := b.hiding[firstTerm+signer].Compress(), b.binding[firstTerm+signer].Compress()
-			buffer = append(append(append(buffer, id...), hiding[:]...), binding[:]...)
+			buffer = append(append(append(buffer, id...), hiding[firstTerm+signer][:]...), binding[firstTerm+signer][:]...)
 		}
 		commitmentDigest := sha512.Sum512(buffer)
 

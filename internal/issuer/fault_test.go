@@ -176,9 +176,16 @@ func (f *faultyCoordinator) deliver(message Message) error {
 
 // buildRequest names one commitment per target, for all five signers.
 func (f *faultyCoordinator) buildRequest(urgent bool, commitments ...frost.Commitment) *SignRequest {
+	f.nextIndex = max(f.nextIndex, firstControlIndex)
 	request := &SignRequest{Sharing: 1, Urgent: urgent, Signers: slices.Clone(allMembers[:5]), Targets: f.createTargets(len(commitments))}
 	for _, commitment := range commitments {
 		request.Commitments = append(request.Commitments, slices.Repeat([]frost.Commitment{commitment}, 5)...)
+	}
+	sharing := f.nodes[1].sharing
+	job := &signingJob{request: request, isCoordinator: true, keys: sharing.keys}
+	job.signers, _ = sharing.getSignerSet(request.Signers)
+	if rejected, err := job.run(&f.nodes[1].config); rejected != nil || err != nil {
+		f.t.Fatal(rejected, err)
 	}
 	return request
 }
@@ -205,25 +212,33 @@ func TestNonceSignsOnce(t *testing.T) {
 
 func TestSignerRejectsInvalidRequests(t *testing.T) {
 	for name, corrupt := range map[string]func(*SignRequest){
-		"too few signers":    func(r *SignRequest) { r.Signers, r.Commitments = r.Signers[:4], r.Commitments[:4] },
-		"repeated signer":    func(r *SignRequest) { r.Signers[4] = 4 },
-		"unknown signer":     func(r *SignRequest) { r.Signers[4] = 9 },
-		"unsorted signers":   func(r *SignRequest) { slices.Reverse(r.Signers) },
-		"without the signer": func(r *SignRequest) { r.Signers = allMembers[2:] },
-		"missing commitment": func(r *SignRequest) { r.Commitments = r.Commitments[:4] },
-		"invalid commitment": func(r *SignRequest) { r.Commitments[0].Binding.Y[0] ^= 1 },
-		"rejected target":    func(r *SignRequest) { r.Targets[0].Index = rejectedIndex },
-		"not control":        func(r *SignRequest) { r.Targets[0].Index = 1 },
-		"other sharing":      func(r *SignRequest) { r.Sharing = 2 },
-		"no targets":         func(r *SignRequest) { r.Targets, r.Commitments = nil, nil },
+		"too few signers":        func(r *SignRequest) { r.Signers, r.Commitments = r.Signers[:4], r.Commitments[:4] },
+		"repeated signer":        func(r *SignRequest) { r.Signers[4] = 4 },
+		"unknown signer":         func(r *SignRequest) { r.Signers[4] = 9 },
+		"unsorted signers":       func(r *SignRequest) { slices.Reverse(r.Signers) },
+		"without the signer":     func(r *SignRequest) { r.Signers = allMembers[2:] },
+		"missing commitment":     func(r *SignRequest) { r.Commitments = r.Commitments[:4] },
+		"invalid commitment":     func(r *SignRequest) { r.Commitments[0].Binding.Y[0] ^= 1 },
+		"wrong group commitment": func(r *SignRequest) { r.GroupCommitments[0] = r.Commitments[0].Hiding },
+		"rejected target":        func(r *SignRequest) { r.Targets[0].Index = rejectedIndex },
+		"other sharing":          func(r *SignRequest) { r.Sharing = 2 },
+		"no targets":             func(r *SignRequest) { r.Targets, r.Commitments = nil, nil },
 	} {
 		f := newFaultyCoordinator(t, true)
 		request := f.buildRequest(true, f.commitments[0])
-		request.Targets[0].Index = firstControlIndex
 		corrupt(request)
 		if err := f.deliver(request); f.nodes[2].Stats().Shares != 0 || err == nil && len(f.responses) == 0 {
 			t.Errorf("%s: expected an error or a refusal, and no share", name)
 		}
+	}
+}
+
+func TestSignerRefusesUrgentServiceTarget(t *testing.T) {
+	f := newFaultyCoordinator(t, true)
+	f.nodes[2].config.LoadMessage = func(target Target) ([]byte, bool, error) { return buildMessage(target), false, nil }
+	_ = f.deliver(f.buildRequest(true, f.commitments[0]))
+	if len(f.responses) != 1 || f.responses[0].Refusal != Unsignable {
+		t.Errorf("responses are %v, expected one refusal", f.responses)
 	}
 }
 

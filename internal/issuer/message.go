@@ -44,6 +44,8 @@ type SignRequest struct {
 	Targets []Target
 	// Commitments holds those of all signers for the first target, then for the second, and so on.
 	Commitments []frost.Commitment
+	// GroupCommitments has one element per target. Signers verify them.
+	GroupCommitments []frost.Eighth
 }
 
 // A SignResponse carries one share for each target of a session, or a refusal and no shares.
@@ -103,6 +105,7 @@ func (m *SignRequest) Wire(c *wire.Codec) {
 	wire.List(c, &m.Signers, frost.MaxMembers)
 	wire.List(c, &m.Targets, MaxBatchSize)
 	wire.List(c, &m.Commitments, MaxBatchSize*frost.MaxMembers)
+	wire.List(c, &m.GroupCommitments, MaxBatchSize)
 }
 
 // Wire implements the canonical encoding.

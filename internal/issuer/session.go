@@ -18,7 +18,7 @@ type session struct {
 	lane      *coordinatorLane
 	batch     *batch
 	tasks     []*task
-	startedAt time.Duration
+	startedAt time.Duration // and again when the request is sent
 	failed    bool
 
 	// These have one element per signer.
@@ -30,7 +30,7 @@ type session struct {
 	prepared        *frost.Batch // set by the coordinator's own job
 }
 
-// startSession consumes a commitment of each signer for each task of b, and sends the request.
+// startSession consumes a commitment of each signer for each task of b.
 func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*peerLane) {
 	l.stats.Sessions++
 	l.sharing.lastSession++
@@ -58,26 +58,39 @@ func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*p
 		s.failed = true
 		return
 	}
-	payload := Messages.Marshal(request)
 	for _, member := range signers {
 		if member.id != l.config.Self {
 			l.sessions[s.id] = s
 			s.unansweredCount++
 			member.unanswered = append(member.unanswered, s)
 			member.unansweredTargets += len(s.tasks)
+		}
+	}
+}
+
+// sendRequest sends the request of s to the other signers, or releases them if s has failed.
+func (l *coordinatorLane) sendRequest(s *session, request *SignRequest) {
+	s.startedAt = l.config.Scheduler.Now()
+	payload := Messages.Marshal(request)
+	for _, member := range s.signers {
+		switch {
+		case !slices.Contains(member.unanswered, s):
+		case s.failed:
+			l.removeUnanswered(s, member)
+		default:
 			l.config.Send(member.id, l.urgent, payload)
 		}
 	}
 }
 
 // startOwnJob derives the public values of the session, and the coordinator's own shares if it is
-// a signer, while the request is in transit. It reports whether the job has started.
+// a signer, and then sends the request. It reports whether the job has started.
 func (l *coordinatorLane) startOwnJob(s *session, request *SignRequest) bool {
 	signers, err := l.sharing.getSignerSet(request.Signers)
 	if err != nil {
 		return false
 	}
-	job := &signingJob{request: request, signers: signers, keys: l.sharing.keys}
+	job := &signingJob{request: request, isCoordinator: true, signers: signers, keys: l.sharing.keys}
 	position := slices.Index(request.Signers, l.config.Self)
 	if position >= 0 {
 		if ownLane, err := l.signer.getLane(l.config.Self, l.urgent); err == nil {
@@ -91,8 +104,10 @@ func (l *coordinatorLane) startOwnJob(s *session, request *SignRequest) bool {
 	}
 	var rejected []*targetError
 	l.config.Scheduler.Go(l.class, func() { rejected, err = job.run(&l.config) }, func() {
-		if rejected != nil || err != nil {
-			s.failed = true
+		elapsed := l.config.Scheduler.Now() - s.startedAt
+		s.failed = s.failed || rejected != nil || err != nil
+		l.sendRequest(s, request)
+		if s.failed {
 			for _, rejection := range rejected {
 				l.finishTask(s.tasks[slices.Index(request.Targets, rejection.target)], schema.Signature{}, rejection)
 			}
@@ -100,8 +115,7 @@ func (l *coordinatorLane) startOwnJob(s *session, request *SignRequest) bool {
 			return
 		}
 		if s.prepared = job.batch; position >= 0 {
-			now := l.config.Scheduler.Now()
-			s.signers[position].latency.record(now, now-s.startedAt)
+			s.signers[position].latency.record(s.startedAt, elapsed)
 			s.shares[position] = job.shares
 		}
 		l.aggregateIfComplete(s)
@@ -129,9 +143,7 @@ func (c *coordinator) handleSignResponse(from schema.MemberID, response *SignRes
 		return nil
 	}
 
-	if !s.failed { // otherwise the fault may be the coordinator's
-		member.penalty.record(now, max(elapsed, refusalPenalty))
-	}
+	member.penalty.record(now, max(elapsed, refusalPenalty))
 	s.lane.failSigner(s, member)
 	s.lane.scheduleDispatch()
 	if response.Refusal == UnknownNonce && member.pool.generation == s.poolGenerations[position] {

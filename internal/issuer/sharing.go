@@ -89,11 +89,12 @@ func (s *activeSharing) getSignerSet(ids []schema.MemberID) (*frost.SignerSet, e
 // A signingJob is the computation that a SignRequest asks of a signer or of its coordinator. It
 // owns copies of its secrets, so the loop may erase the sharing while the job runs.
 type signingJob struct {
-	request *SignRequest
-	signers *frost.SignerSet
-	keys    [kindCount]*frost.Key
-	secrets secretShares
-	nonces  []frost.Nonce // nil at a coordinator that is not a signer
+	request       *SignRequest
+	isCoordinator bool // the job completes request with its group commitments
+	signers       *frost.SignerSet
+	keys          [kindCount]*frost.Key
+	secrets       secretShares
+	nonces        []frost.Nonce // nil at a coordinator that is not a signer
 
 	batch  *frost.Batch
 	shares []edwards25519.Scalar
@@ -129,7 +130,12 @@ func (j *signingJob) run(config *Config) (rejected []*targetError, err error) {
 	if rejected != nil {
 		return rejected, nil
 	}
-	if j.batch, err = frost.NewBatch(j.signers, inputs, j.request.Commitments); err != nil {
+	if j.isCoordinator {
+		j.batch, j.request.GroupCommitments, err = frost.NewBatch(j.signers, inputs, j.request.Commitments)
+	} else {
+		j.batch, err = frost.VerifyBatch(j.signers, inputs, j.request.Commitments, j.request.GroupCommitments)
+	}
+	if err != nil {
 		return nil, err
 	}
 	j.shares = make([]edwards25519.Scalar, len(j.nonces))

@@ -1,0 +1,70 @@
+package frost
+
+import (
+	"fmt"
+	"slices"
+
+	"filippo.io/edwards25519"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// A Key is a Group whose points are checked and decoded. It is immutable.
+type Key struct {
+	encoding           schema.PublicKey
+	point              *edwards25519.Point
+	verificationShares map[schema.MemberID]*edwards25519.Point
+}
+
+// NewKey returns the Key of group, or an error unless all its points have prime order.
+func NewKey(group *Group) (*Key, error) {
+	if err := group.checkStructure(); err != nil {
+		return nil, err
+	}
+	point, err := decodePoint(group.PublicKey)
+	if err != nil {
+		return nil, fmt.Errorf("group key: %w", err)
+	}
+	key := &Key{group.PublicKey, point, map[schema.MemberID]*edwards25519.Point{}}
+	for _, member := range group.Members {
+		if key.verificationShares[member.ID], err = decodePoint(member.VerificationShare); err != nil {
+			return nil, fmt.Errorf("verification share of member %d: %w", member.ID, err)
+		}
+	}
+	return key, nil
+}
+
+func decodePoint(encoding schema.PublicKey) (*edwards25519.Point, error) {
+	if err := encoding.Validate(); err != nil {
+		return nil, err
+	}
+	return new(edwards25519.Point).SetBytes(encoding[:])
+}
+
+// A SignerSet is the members that sign together, with their Lagrange coefficients. It is immutable.
+type SignerSet struct {
+	ids          []schema.MemberID
+	encodedIDs   [][]byte
+	coefficients []*edwards25519.Scalar
+}
+
+// NewSignerSet returns the set of ids, which must be exactly a threshold of group, in ascending
+// order. The set serves every Key that has the members and threshold of group.
+func NewSignerSet(group *Group, ids []schema.MemberID) (*SignerSet, error) {
+	if len(ids) != int(group.Threshold) || !slices.IsSorted(ids) {
+		return nil, fmt.Errorf("signers are %v, expected %d in ascending order", ids, group.Threshold)
+	}
+	set := &SignerSet{ids: slices.Clone(ids)}
+	for _, id := range ids {
+		if _, found := group.FindMember(id); !found {
+			return nil, fmt.Errorf("signer %d is not in the group", id)
+		}
+		coefficient, err := LagrangeCoefficient(id, ids)
+		if err != nil {
+			return nil, err
+		}
+		set.coefficients = append(set.coefficients, coefficient)
+		set.encodedIDs = append(set.encodedIDs, IdentifierScalar(id).Bytes())
+	}
+	return set, nil
+}
