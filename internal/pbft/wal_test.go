@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lomafreight/septet/schema"
 )
 
 func readHighWaterMark(t *testing.T, records [][]byte) uint64 {
@@ -139,5 +141,33 @@ func TestInvalidConfigIsRejected(t *testing.T) {
 		if _, err := New(config, nil); err == nil {
 			t.Errorf("%s: no error", name)
 		}
+	}
+}
+
+// A member commits a in view 0 and prepares b in the same slot in view 1. Its next view change
+// still names a, so it must be able to serve a.
+func TestCompactionKeepsPayloadOfPreparedCertificate(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	config := c.getNode(4).config
+	core, _ := New(config, nil)
+	step := func(from schema.MemberID, message Message) {
+		if err := core.Step(from, EncodeMessage(testEpoch, message)); err != nil {
+			t.Fatal(err)
+		}
+		core.MarkDurable(core.TakeReady().Serial)
+	}
+	prepareA := Statement{PhasePrepare, testEpoch, 0, 1, HashPayload([]byte("a"))}
+	backupVote := c.signAs(2, prepareA)
+	step(1, &Proposal{c.signAs(1, prepareA), []byte("a")})
+	step(2, &backupVote)
+	step(2, c.makeNewView(2, 1, c.makeViewChange(3, 1, Checkpoint{})))
+	step(2, &Proposal{c.signAs(2, Statement{PhasePrepare, testEpoch, 1, 1, HashPayload([]byte("b"))}), []byte("b")})
+
+	restored, err := New(config, core.CompactRecords())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s := restored.getSlot(1); !s.hasPayload(prepareA.Digest) || !s.hasPayload(HashPayload([]byte("b"))) {
+		t.Fatalf("slot 1 holds %d payloads, expected a and b", len(s.payloads))
 	}
 }
