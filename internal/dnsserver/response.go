@@ -50,7 +50,8 @@ func (s *Server) prepareResponse(packet []byte, overTCP bool, lookup lookupFunc)
 	if overTCP {
 		maxLength = dns.MaxMsgSize
 	}
-	if b.message.Rcode == dns.RcodeSuccess {
+	switch b.message.Rcode {
+	case dns.RcodeSuccess:
 		switch err := b.answerQuestion(lookup); {
 		case errors.Is(err, names.ErrNotCached):
 			return nil, 0, false
@@ -58,7 +59,7 @@ func (s *Server) prepareResponse(packet []byte, overTCP bool, lookup lookupFunc)
 			s.failures.Add(1)
 			b.reportFailure(err)
 		}
-	} else if b.message.Rcode == dns.RcodeFormatError {
+	case dns.RcodeFormatError:
 		s.malformed.Add(1)
 	}
 	if b.opt != nil {
