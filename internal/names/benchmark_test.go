@@ -83,7 +83,7 @@ func readProcessCPU(b *testing.B) time.Duration {
 
 // BenchmarkReplicaSync measures one replica's share of 40,000 resolvers over 15 s of virtual time,
 // with 50 heads a second. It counts the attestations of all seven replicas and garbage collection,
-// but not TLS or system calls. Run it with -benchtime=1x.
+// and decodes the replies, but has no TLS or system calls. Run it with -benchtime=1x.
 func BenchmarkReplicaSync(b *testing.B) {
 	const resolverCount, duration, headInterval = 40_000 / 7, 15 * time.Second, 20 * time.Millisecond
 	for _, rate := range changeRates {
@@ -94,16 +94,21 @@ func BenchmarkReplicaSync(b *testing.B) {
 			for i := range resolverCount {
 				selection, session := f.drawSelection(128, true), server.NewSession()
 				request := names.SyncRequest{Nonce: new(schema.Hash), Held: &names.HeldSelection{Sample: selection.Sample(), Selectors: selection.Selectors()}}
-				clock.After(names.RefreshInterval*time.Duration(i)/resolverCount, func() {
-					sched.Every(clock, names.RefreshInterval, func() {
-						session.HandleSync(wire.Marshal(&request), func(_ []byte, refusal *schema.Refusal) {
-							if refusal != nil {
-								b.Fatal(refusal)
-							}
-							request.Held, request.Size, request.NameRoot = nil, f.Log.Head.Size, f.Trie.Root()
-						})
+				var startSync func()
+				startSync = func() {
+					startedAt := clock.Now()
+					session.HandleSync(wire.Marshal(&request), func(payload []byte, refusal *schema.Refusal) {
+						var reply names.SyncReply
+						if err := wire.Unmarshal(payload, &reply); err != nil {
+							b.Fatal(refusal, err)
+						}
+						if request.Held = nil; reply.Head != nil {
+							request.Size, request.NameRoot = reply.Head.Size, reply.Head.Seal.NameRoot
+						}
+						clock.After(startedAt+max(reply.RefreshInterval, names.RefreshInterval)-clock.Now(), startSync)
 					})
-				})
+				}
+				clock.After(names.RefreshInterval*time.Duration(i)/resolverCount, startSync)
 			}
 			clock.RunFor(3 * names.RefreshInterval)
 			before, changeCount := server.Stats(), 0

@@ -220,7 +220,7 @@ func (r *Resolver) completeExchange(e *exchange, reply receivedReply, verified *
 	}
 	r.publishView(verified)
 	if e.nonce != nil {
-		r.refreshAt = e.startedAt + RefreshInterval
+		r.refreshAt = e.startedAt + verified.refreshInterval
 		r.server.latency += (reply.latency - r.server.latency) / 8
 		r.config.Scheduler.After(verified.view.deadline-now, r.notifyWatches)
 	}

@@ -157,3 +157,14 @@ func TestResolverRefusesWhenEveryReplyLies(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestedRefreshIntervalIsBounded(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	f.Replicas[0].AlterReply = func(reply *names.SyncReply) { reply.RefreshInterval = time.Hour }
+	f.requireCurrent("web")
+	if f.requireNoRefusal(names.Query{Service: "web", All: true}, 9*time.Second); f.client.SyncCount != 5 {
+		t.Fatalf("resolver sent %d syncs in 9 s, expected one every 2 s", f.client.SyncCount)
+	}
+	f.setDown(true, 1, 2)
+	f.requireNoRefusal(names.Query{Service: "web", All: true}, 2*names.MaxStaleness)
+}

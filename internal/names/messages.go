@@ -1,6 +1,8 @@
 package names
 
 import (
+	"time"
+
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/protocol"
@@ -72,6 +74,9 @@ type SyncReply struct {
 	Freshness *verify.FreshnessProof
 	// Delta is the input of trie.CheckDelta for the head's name root.
 	Delta []byte
+	// RefreshInterval asks for a longer time between nonces than the default, to shed load. It is
+	// one replica's word, and the resolver bounds it.
+	RefreshInterval time.Duration
 }
 
 // Wire implements the canonical encoding.
@@ -81,6 +86,7 @@ func (r *SyncReply) Wire(c *wire.Codec) {
 	r.Consistency.Wire(c)
 	wire.Optional(c, &r.Freshness)
 	c.Bytes(&r.Delta, MaxDeltaLength)
+	schema.WireDuration(c, &r.RefreshInterval)
 }
 
 // A PeerMessage passes between replicas. Without an Attestation it asks for one.

@@ -26,6 +26,9 @@ const (
 	// commit and for the sync that carries it.
 	RefreshInterval = 800 * time.Millisecond
 
+	// maxRefreshInterval bounds the interval that a loaded replica may ask for. It leaves time to
+	// pass over two silent members before the deadline.
+	maxRefreshInterval = 2 * time.Second
 	// driftMargin covers the local clock's rate error and the delivery of an answer.
 	driftMargin = 100 * time.Millisecond
 	// maxWaiters bounds the lookups that await a sync, and waiterTimeout their wait behind others.

@@ -20,7 +20,10 @@ const (
 	maxWorkers   = 2
 	maxBatchSize = 64
 	// versionRetention is how long a served version of the trie remains a base for deltas.
-	versionRetention = 3 * time.Second
+	versionRetention = 2 * maxRefreshInterval
+	// targetDeltaRate is the rate of delta bytes, per second, above which resolvers are asked to
+	// sync less often. It takes about half a core to produce.
+	targetDeltaRate = 40_000_000
 )
 
 // A ServerConfig connects a Server to its replica. Every field is required, and every function but
@@ -65,6 +68,7 @@ type Server struct {
 	versions map[schema.Hash]servedVersion
 
 	rounds       roundState
+	sessionCount int // of the open sessions that have synced
 	pendingCount int
 	ready        []*pendingSync
 	workerCount  int
@@ -98,7 +102,7 @@ type pendingSync struct {
 func NewServer(config ServerConfig) *Server {
 	s := &Server{config: config, versions: map[schema.Hash]servedVersion{}}
 	s.rounds.peerLimits = map[schema.MemberID]*rateLimit{}
-	sched.Every(config.Scheduler, versionRetention/3, s.expireVersions)
+	sched.Every(config.Scheduler, time.Second, s.expireVersions)
 	return s
 }
 
@@ -151,7 +155,8 @@ func (s *Server) startWorkers() {
 		clear(s.ready[:len(batch)])
 		s.ready = s.ready[len(batch):]
 		s.workerCount++
-		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(batch) }, func() {
+		sessionCount := s.sessionCount
+		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(batch, sessionCount) }, func() {
 			s.workerCount--
 			for _, pending := range batch {
 				s.finishSync(pending)
@@ -163,8 +168,9 @@ func (s *Server) startWorkers() {
 
 // buildReplies runs off the loop. Resolvers that share a round mostly shared their previous one,
 // so a batch needs few distinct consistency proofs.
-func (s *Server) buildReplies(batch []*pendingSync) {
+func (s *Server) buildReplies(batch []*pendingSync, sessionCount int) {
 	proofs := map[[2]int64]schema.Proof{}
+	var delta []byte
 	for _, pending := range batch {
 		reply := SyncReply{Freshness: pending.freshness}
 		var err error
@@ -175,7 +181,7 @@ func (s *Server) buildReplies(batch []*pendingSync) {
 			reply.Head, reply.Consistency = pending.head, proofs[sizes]
 		}
 		if err == nil {
-			reply.Delta, err = trie.ProveDelta(pending.base, pending.next, MaxDeltaLength)
+			delta, err = trie.AppendDelta(delta[:0], pending.base, pending.next, MaxDeltaLength)
 		}
 		switch {
 		case errors.Is(err, trie.ErrDeltaTooLarge):
@@ -184,6 +190,10 @@ func (s *Server) buildReplies(batch []*pendingSync) {
 			pending.refusal = schema.Refuse(schema.Unavailable, "prove consistency: %v", err)
 		default:
 			const headAndProofLength = 3 << 10
+			// A delta grows far less than in proportion to its interval, since changes share paths.
+			if reply.Delta = delta; pending.base.Trie.Len() > 0 {
+				reply.RefreshInterval = min(time.Second/targetDeltaRate*time.Duration(len(delta)*sessionCount), maxRefreshInterval)
+			}
 			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(reply.Delta)), &reply)
 		}
 	}

@@ -40,7 +40,8 @@ type Session struct {
 	stored       []storedSelection
 	pendingCount int
 	limit        rateLimit
-	closed       bool
+	// counted is set while the session is in the Server's sessionCount.
+	counted, closed bool
 }
 
 type storedSelection struct {
@@ -53,7 +54,10 @@ func (s *Server) NewSession() *Session { return &Session{server: s} }
 
 // Close releases the session's selection. Pending syncs still get their callbacks.
 func (s *Session) Close() {
-	s.closed = true
+	if s.counted {
+		s.server.sessionCount--
+	}
+	s.counted, s.closed = false, true
 	s.storeSelections()
 }
 
@@ -66,6 +70,10 @@ func (s *Session) HandleSync(payload []byte, reply func(payload []byte, refusal 
 		server.stats.Refusals++
 		reply(nil, refusal)
 		return
+	}
+	if !s.counted && !s.closed {
+		s.counted = true
+		server.sessionCount++
 	}
 	pending.callback = reply
 	s.pendingCount++

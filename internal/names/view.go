@@ -84,6 +84,7 @@ type update struct {
 	view *view
 	// retired and created are the records that only the old and only the new view holds.
 	retired, created []*Record
+	refreshInterval  time.Duration
 }
 
 // verifyReply checks an untrusted reply and returns the view that it proves. It runs off the loop.
@@ -121,7 +122,7 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 		return nil, err
 	}
 	next.selectionID = t.selectionID
-	result := &update{view: &next}
+	result := &update{view: &next, refreshInterval: min(max(reply.RefreshInterval, RefreshInterval), maxRefreshInterval)}
 	if next.partial.Root() != t.base.partial.Root() || next.selectionID != t.base.selectionID {
 		t.rebuildRecords(result)
 	}

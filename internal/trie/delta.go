@@ -36,10 +36,15 @@ type Version struct {
 // base it is a self-contained proof, which applies to any Partial. Its length is proportional to
 // what differs between the two, and at most maxLength.
 func ProveDelta(base, next Version, maxLength int) ([]byte, error) {
+	return AppendDelta(nil, base, next, maxLength)
+}
+
+// AppendDelta is ProveDelta for a caller that reuses a buffer. MaxLength includes output.
+func AppendDelta(output []byte, base, next Version, maxLength int) ([]byte, error) {
 	if next.Trie.root == nil {
-		return []byte{tagEmpty}, nil
+		return append(output, tagEmpty), nil
 	}
-	e := deltaEncoder{sample: &next.Selection.sample, maxLength: maxLength, output: make([]byte, 0, 512)}
+	e := deltaEncoder{sample: &next.Selection.sample, maxLength: maxLength, output: output}
 	e.encodeNode(next.Trie.root, cursor{selectors: next.Selection.selectors}, 0, alignRoot(base.Trie.root, base.Selection, next.Selection))
 	if len(e.output) > maxLength {
 		return nil, ErrDeltaTooLarge
