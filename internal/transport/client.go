@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -180,6 +181,13 @@ func (c *Conn) takeBatch() frameQueue {
 // receive returns the next frame. After an error the connection is closed.
 func (c *Conn) receive() ([]byte, error) {
 	payload, err := c.readFrame()
+	if errors.Is(err, ErrFrameTooLarge) && c.limits == &replicaEnd {
+		// The stream cannot continue, but the client learns why.
+		refusal := &protocol.Refused{Refusal: *schema.Refuse(schema.Malformed, "%v", err)}
+		_ = c.Send(wire.Marshal(&protocol.Frame{Message: refusal})) // fails only if the connection is closed
+		c.Close()
+		return nil, err
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err == nil && err != nil {
