@@ -30,6 +30,7 @@ linters:
   settings:
     errcheck:
       exclude-functions:
+        - (*crypto/tls.Conn).SetDeadline
         - (net.Conn).SetDeadline
         - (net.Conn).SetReadDeadline
         - (net.Conn).SetWriteDeadline

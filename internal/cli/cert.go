@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/credentials"
+	"github.com/lomafreight/septet/internal/pki"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -52,7 +54,7 @@ func newCertIssueCommand() *cobra.Command {
 			}
 		}
 		if csrPath != "" {
-			request.CSR, err = config.LoadCSR(csrPath)
+			request.CSR, err = loadCSR(csrPath)
 		} else if keyType, err = config.NormalizeKeyType(keyType); err == nil {
 			if credential.Key, err = client.GenerateKey(keyType); err == nil {
 				request.PublicKey = credential.Key.Public()
@@ -86,6 +88,22 @@ func newCertIssueCommand() *cobra.Command {
 	requireFlags(command, "out")
 	command.MarkFlagsMutuallyExclusive("csr", "key-type")
 	return command
+}
+
+// loadCSR reads a request for a key of a type that the cluster certifies.
+func loadCSR(path string) (*x509.CertificateRequest, error) {
+	request, err := config.LoadCSR(path)
+	if err != nil {
+		return nil, err
+	}
+	keyInfo, err := x509.MarshalPKIXPublicKey(request.PublicKey)
+	if err == nil {
+		err = pki.CheckPublicKeyInfo(keyInfo)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return request, nil
 }
 
 // writeCredential writes regular files, each atomically, so that they can be copied elsewhere.
