@@ -17,8 +17,6 @@ const (
 	checkpointName = "checkpoint"
 	// formatVersion covers the checkpoint, the edge, the journal's records and the tile files.
 	formatVersion = 1
-
-	maxJournalPreallocation = 1 << 20
 )
 
 // A checkpoint is the state from which Open replays the journal. Its file ends with its SHA-256.
@@ -100,10 +98,6 @@ func (s *Store) flush() error {
 	journal, err := createJournal(s.directory, s.journalNumber+1)
 	if err != nil {
 		return s.recordFailure(err)
-	}
-	// At a steady rate, no Append has to extend the new journal.
-	if err := journal.Preallocate(min(s.window.Load().pendingBytes, maxJournalPreallocation)); err != nil {
-		return s.recordFailure(errors.Join(err, journal.Close()))
 	}
 	s.appendMutex.Lock()
 	flushed := s.window.Load()

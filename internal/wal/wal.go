@@ -147,16 +147,6 @@ func (l *Log) Rewrite(records [][]byte) error {
 	return l.recordFailure(err)
 }
 
-// Preallocate extends the file with zeros to size bytes, so that no Append up to that size has to.
-func (l *Log) Preallocate(size int64) error {
-	offset := max(l.allocatedSize, l.size+frameHeaderLength)
-	if l.err != nil || size <= offset {
-		return l.err
-	}
-	l.allocatedSize = size
-	return l.recordFailure(l.commit(make([]byte, size-offset), offset))
-}
-
 // Size returns the number of bytes in use, by which a caller decides when to Rewrite.
 func (l *Log) Size() int64 { return l.size }
 

@@ -111,12 +111,9 @@ func runUntilFailure(t *testing.T, log *Log, records [][]byte, random *rand.Rand
 	for {
 		group := makeGroup(random, 2000)
 		var err error
-		switch random.IntN(8) {
-		case 0:
+		if random.IntN(8) == 0 {
 			after, err = group, log.Rewrite(group)
-		case 1:
-			after, err = records, log.Preallocate(random.Int64N(20_000))
-		default:
+		} else {
 			after, err = slices.Concat(records, group), log.Append(group...)
 		}
 		if err != nil {
