@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -178,5 +179,16 @@ func TestPruneKeepsHashesAndLaterEntries(t *testing.T) {
 		requireIntact(t, store)
 	}
 	scrubAll(t, store)
+	requireIntact(t, store)
+}
+
+// The directory has a checkpoint, a journal, stored tiles and a hole. Never regenerate it.
+func TestFormatVersion1Opens(t *testing.T) {
+	path := t.TempDir()
+	requireError(t, os.CopyFS(path, os.DirFS("testdata/version1")), nil)
+	store := openStore(t, disk.Directory(path))
+	defer store.Close()
+	requireError(t, checkEntryRange(store, TileWidth, 530), nil)
+	requireError(t, fillAll(store), nil)
 	requireIntact(t, store)
 }

@@ -1,8 +1,11 @@
 // Command logbench builds a large log through package logstore and measures it.
 //
-//	logbench build -directory DIR -size N [-batch CERTIFICATES]   extend the log to N entries
-//	logbench measure -directory DIR                               restart, proofs, reads and joining
-//	logbench append -directory DIR [-batch CERTIFICATES] [-rate N]   append latency, open loop
+//	logbench build -directory DIR -size N [-batch N]    extend the log to N entries
+//	logbench proofs -directory DIR                      open time, memory, proofs and reads
+//	logbench transfer -directory DIR                    scrub, install, backfill and HTTP throughput
+//	logbench append -directory DIR [-batch N] [-rate N] append latency, open loop
+//
+// All commands but transfer append generated entries: never use a replica's directory.
 package main
 
 import (
@@ -30,7 +33,7 @@ func main() {
 }
 
 func runCommand(arguments []string) error {
-	errUsage := errors.New("usage: logbench build|measure|append -directory DIR [-size N] [-batch N] [-rate N]")
+	errUsage := errors.New("usage: logbench build|proofs|transfer|append -directory DIR [-size N] [-batch N] [-rate N]")
 	if len(arguments) == 0 {
 		return errUsage
 	}
@@ -49,8 +52,10 @@ func runCommand(arguments []string) error {
 	switch arguments[0] {
 	case "build":
 		return buildLog(directory, *size, *batchSize)
-	case "measure":
-		return measureLog(directory)
+	case "proofs":
+		return measureLog(directory, (*benchmark).measureCold, (*benchmark).measureWarm, (*benchmark).measureRecent)
+	case "transfer":
+		return measureLog(directory, (*benchmark).measureScrub, (*benchmark).measureJoin, (*benchmark).measureServing)
 	case "append":
 		return measureAppends(directory, *batchSize, *rate)
 	default:

@@ -30,7 +30,7 @@ type benchmark struct {
 	tree      tlog.Tree
 }
 
-func measureLog(directory disk.Directory) error {
+func measureLog(directory disk.Directory, steps ...func(*benchmark) error) error {
 	b := &benchmark{directory: directory}
 	if err := b.measureOpen(); err != nil {
 		return err
@@ -39,8 +39,8 @@ func measureLog(directory disk.Directory) error {
 	if b.tree.N < 2*recentCount {
 		return fmt.Errorf("log has %d entries, expected at least %d", b.tree.N, 2*recentCount)
 	}
-	for _, step := range []func() error{b.measureCold, b.measureWarm, b.measureScrub, b.measureJoin, b.measureServing, b.measureRecent} {
-		if err := step(); err != nil {
+	for _, step := range steps {
+		if err := step(b); err != nil {
 			return err
 		}
 	}
@@ -140,9 +140,23 @@ func (b *benchmark) timeRead(index int64) (time.Duration, error) {
 	return time.Since(start), err
 }
 
+// timeDiskRead is the disk's own latency for one hash tile.
+func (b *benchmark) timeDiskRead(index int64) (time.Duration, error) {
+	file, err := b.directory.Open("hashes-0")
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	buffer := make([]byte, logstore.TileWidth*tlog.HashSize)
+	start := time.Now()
+	_, err = file.ReadAt(buffer, index*tlog.HashSize)
+	return time.Since(start), err
+}
+
 // measureCold evicts all hash files before each call. Entries are evicted once.
 func (b *benchmark) measureCold() error {
 	return errors.Join(
+		b.sampleCalls("one disk read, cold", coldSampleCount, b.tree.N, true, b.timeDiskRead),
 		b.sampleCalls("inclusion, any, cold", coldSampleCount, b.tree.N, true, b.timeInclusion),
 		b.sampleCalls("consistency, any, cold", coldSampleCount, b.tree.N, true, b.timeConsistency),
 		b.evictFiles("entries/*"),
