@@ -32,7 +32,11 @@ func (n *Node) receiveHeadUpdate(update *HeadUpdate) error {
 	if err := n.extendChain(update.Links); err != nil {
 		return err
 	}
-	if update.Head == nil || update.Head.Size <= n.committer.getTargetSize() {
+	if update.Head == nil {
+		return nil
+	}
+	if update.Head.Size <= n.committer.getTargetSize() {
+		n.evidence.inspectHead(update.Head)
 		return nil
 	}
 	if err := n.chain.VerifyHead(update.Head); err != nil {

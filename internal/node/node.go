@@ -29,6 +29,7 @@ import (
 	"github.com/lomafreight/septet/internal/logstore"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/transport"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -145,6 +146,9 @@ func (n *Node) Log() *logstore.Store { return n.ledger.Log }
 
 // Chain returns the verified epoch chain.
 func (n *Node) Chain() *verify.Chain { return n.chain }
+
+// CommittedView returns the state at the committed head.
+func (n *Node) CommittedView() *state.View { return n.committer.view }
 
 func (n *Node) tick() {
 	n.consensus.tick()
