@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 
-	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 
 	"github.com/lomafreight/septet/schema"
@@ -19,13 +18,15 @@ type template struct {
 	commonName    string
 	publicKeyInfo []byte
 	keyUsage      string
-	altNames      []generalName
+	// extensions holds the DER of those between the key usage and the alternative names.
+	extensions string
+	altNames   []generalName
 }
 
 // EncodeCertificateTBS returns the TBSCertificate of the entry at index, which is also its serial
 // number. It ignores entry.TBSHash, and does not validate the request's names or key.
 func (p *Profile) EncodeCertificateTBS(index int64, entry *schema.CertificateEntry) ([]byte, error) {
-	t := template{keyUsage: usageSign}
+	t := template{keyUsage: usageSign, extensions: p.leafExtensions}
 	switch operation := entry.Request.Operation.(type) {
 	case *schema.Issue:
 		t.commonName, t.publicKeyInfo = operation.Name.Service, operation.PublicKeyInfo
@@ -43,10 +44,7 @@ func (p *Profile) EncodeCertificateTBS(index int64, entry *schema.CertificateEnt
 	default:
 		return nil, fmt.Errorf("operation %T does not issue a certificate", operation)
 	}
-	return p.encodeTBS(index, &entry.Issuance, &t, func(b *cryptobyte.Builder) {
-		b.AddBytes(p.leafConstraints)
-		b.AddBytes(p.authorityKeyID)
-	})
+	return p.encodeTBS(index, &entry.Issuance, &t)
 }
 
 // EncodeRootTBS returns the TBSCertificate of the root entry at index. It ignores entry.TBSHash.
@@ -54,71 +52,79 @@ func (p *Profile) EncodeRootTBS(index int64, entry *schema.RootEntry) ([]byte, e
 	t := template{
 		publicKeyInfo: EncodePublicKeyInfo(entry.CAKey),
 		keyUsage:      usageAuthority,
+		extensions:    buildConstant(p.addRootExtensions),
 		altNames:      []generalName{{tagURI, "spiffe://" + p.domain}},
 	}
-	return p.encodeTBS(index, &entry.Issuance, &t, p.addRootConstraints)
+	return p.encodeTBS(index, &entry.Issuance, &t)
 }
 
-func (p *Profile) encodeTBS(index int64, issuance *schema.Issuance, t *template, addExtensions cryptobyte.BuilderContinuation) ([]byte, error) {
-	b := cryptobyte.NewBuilder(make([]byte, 0, 576))
-	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-		addBytes(b, tagVersion, []byte{0x02, 0x01, 0x02}) // INTEGER 2 is version 3
-		addIndex(b, index)
-		b.AddBytes([]byte(algorithmEd25519))
-		b.AddBytes(p.issuer)
-		b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-			addTime(b, issuance.NotBefore)
-			addTime(b, issuance.NotAfter)
+func (p *Profile) encodeTBS(index int64, issuance *schema.Issuance, t *template) ([]byte, error) {
+	b := &builder{output: make([]byte, 0, 576)}
+	b.addElement(asn1.SEQUENCE, func() {
+		b.addElement(tagVersion, func() { b.addInteger(2) }) // version 3
+		b.addIndex(index)
+		b.addRaw(algorithmEd25519)
+		b.addRaw(p.issuer)
+		b.addElement(asn1.SEQUENCE, func() {
+			b.addTime(issuance.NotBefore)
+			b.addTime(issuance.NotAfter)
 		})
 		if t.commonName == "" {
-			b.AddBytes(p.issuer)
+			b.addRaw(p.issuer)
 		} else {
-			addName(b, t.commonName)
+			b.addName(t.commonName)
 		}
-		b.AddBytes(t.publicKeyInfo)
-		b.AddASN1(tagExtensions, func(b *cryptobyte.Builder) {
-			b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-				addExtension(b, oidKeyUsage, true, func(b *cryptobyte.Builder) { b.AddBytes([]byte(t.keyUsage)) })
-				addExtensions(b)
+		b.output = append(b.output, t.publicKeyInfo...)
+		b.addElement(tagExtensions, func() {
+			b.addElement(asn1.SEQUENCE, func() {
+				b.addExtension(oidKeyUsage, true, func() { b.addRaw(t.keyUsage) })
+				b.addRaw(t.extensions)
 				addAltNames(b, t.altNames)
 			})
 		})
 	})
-	return b.Bytes()
+	return b.output, b.err
 }
 
-func addAltNames(b *cryptobyte.Builder, names []generalName) {
-	addExtension(b, oidSubjectAltName, false, func(b *cryptobyte.Builder) {
-		b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
+func addAltNames(b *builder, names []generalName) {
+	b.addExtension(oidSubjectAltName, false, func() {
+		b.addElement(asn1.SEQUENCE, func() {
 			for _, name := range names {
-				addBytes(b, name.tag, []byte(name.value))
+				b.addString(name.tag, name.value)
 			}
 		})
 	})
 }
 
-// addLeafConstraints limits a certificate to TLS server and client authentication.
-func addLeafConstraints(b *cryptobyte.Builder) {
-	addExtension(b, oidExtendedKeyUsage, false, func(b *cryptobyte.Builder) {
-		addBytes(b, asn1.SEQUENCE, []byte(oidServerAuth+oidClientAuth))
+// addLeafExtensions limits a certificate to TLS server and client authentication.
+func (p *Profile) addLeafExtensions(b *builder) {
+	b.addExtension(oidExtendedKeyUsage, false, func() {
+		b.addString(asn1.SEQUENCE, oidServerAuth+oidClientAuth)
 	})
-	addExtension(b, oidBasicConstraints, true, func(b *cryptobyte.Builder) { addBytes(b, asn1.SEQUENCE, nil) })
+	b.addExtension(oidBasicConstraints, true, func() { b.addString(asn1.SEQUENCE, "") })
+	p.addAuthorityKeyID(b)
 }
 
-// addRootConstraints limits the root to leaves in the domain, without IP addresses.
-func (p *Profile) addRootConstraints(b *cryptobyte.Builder) {
-	addExtension(b, oidBasicConstraints, true, func(b *cryptobyte.Builder) {
-		b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-			b.AddASN1Boolean(true)
-			b.AddASN1Int64(0) // pathLenConstraint
+// addRootExtensions limits the root to leaves in the domain, without IP addresses.
+func (p *Profile) addRootExtensions(b *builder) {
+	b.addExtension(oidBasicConstraints, true, func() {
+		b.addElement(asn1.SEQUENCE, func() {
+			b.addRaw(booleanTrue)
+			b.addInteger(0) // pathLenConstraint
 		})
 	})
-	addExtension(b, oidSubjectKeyID, false, func(b *cryptobyte.Builder) { b.AddASN1OctetString(p.keyID) })
-	addExtension(b, oidNameConstraints, true, func(b *cryptobyte.Builder) {
-		b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-			addSubtrees(b, tagPermittedSubtrees, generalName{tagDNSName, p.domain}, generalName{tagURI, p.domain})
+	b.addExtension(oidSubjectKeyID, false, func() { b.addString(asn1.OCTET_STRING, p.keyID) })
+	b.addExtension(oidNameConstraints, true, func() {
+		b.addElement(asn1.SEQUENCE, func() {
+			b.addSubtrees(tagPermittedSubtrees, generalName{tagDNSName, p.domain}, generalName{tagURI, p.domain})
 			anyIPv4, anyIPv6 := strings.Repeat("\x00", 8), strings.Repeat("\x00", 32) // address and mask
-			addSubtrees(b, tagExcludedSubtrees, generalName{tagIPAddress, anyIPv4}, generalName{tagIPAddress, anyIPv6})
+			b.addSubtrees(tagExcludedSubtrees, generalName{tagIPAddress, anyIPv4}, generalName{tagIPAddress, anyIPv6})
 		})
+	})
+}
+
+func (p *Profile) addAuthorityKeyID(b *builder) {
+	b.addExtension(oidAuthorityKeyID, false, func() {
+		b.addElement(asn1.SEQUENCE, func() { b.addString(tagKeyID, p.keyID) })
 	})
 }

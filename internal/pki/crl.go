@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 
 	"github.com/lomafreight/septet/schema"
@@ -18,31 +17,31 @@ type Revocation struct {
 // EncodeRevocationListTBS returns the TBSCertList of the entry at index, which is also its CRL
 // number. It lists revocations in the given order and ignores entry.TBSHash.
 func (p *Profile) EncodeRevocationListTBS(index int64, entry *schema.RevocationListEntry, revocations []Revocation) ([]byte, error) {
-	b := cryptobyte.NewBuilder(make([]byte, 0, 192+24*len(revocations)))
-	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-		b.AddASN1Int64(1) // version 2
-		b.AddBytes([]byte(algorithmEd25519))
-		b.AddBytes(p.issuer)
-		addTime(b, entry.NotBefore)
-		addTime(b, entry.NotAfter)
+	b := &builder{output: make([]byte, 0, 192+24*len(revocations))}
+	b.addElement(asn1.SEQUENCE, func() {
+		b.addInteger(1) // version 2
+		b.addRaw(algorithmEd25519)
+		b.addRaw(p.issuer)
+		b.addTime(entry.NotBefore)
+		b.addTime(entry.NotAfter)
 		if len(revocations) > 0 {
-			b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) { addRevocations(b, revocations) })
+			b.addElement(asn1.SEQUENCE, func() { addRevocations(b, revocations) })
 		}
-		b.AddASN1(tagCRLExtensions, func(b *cryptobyte.Builder) {
-			b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-				b.AddBytes(p.authorityKeyID)
-				addExtension(b, oidCRLNumber, false, func(b *cryptobyte.Builder) { addIndex(b, index) })
+		b.addElement(tagCRLExtensions, func() {
+			b.addElement(asn1.SEQUENCE, func() {
+				p.addAuthorityKeyID(b)
+				b.addExtension(oidCRLNumber, false, func() { b.addIndex(index) })
 			})
 		})
 	})
-	return b.Bytes()
+	return b.output, b.err
 }
 
-func addRevocations(b *cryptobyte.Builder, revocations []Revocation) {
+func addRevocations(b *builder, revocations []Revocation) {
 	for _, revocation := range revocations {
-		b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-			addIndex(b, revocation.Index)
-			addTime(b, revocation.Time)
+		b.addElement(asn1.SEQUENCE, func() {
+			b.addIndex(revocation.Index)
+			b.addTime(revocation.Time)
 		})
 	}
 }

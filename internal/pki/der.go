@@ -1,9 +1,11 @@
 package pki
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math/bits"
+	"slices"
 
-	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 
 	"github.com/lomafreight/septet/schema"
@@ -15,6 +17,7 @@ const MaxTime schema.Timestamp = 253402300799000
 
 // Complete DER elements.
 const (
+	booleanTrue      = "\x01\x01\xff"
 	algorithmEd25519 = "\x30\x05\x06\x03\x2b\x65\x70" // AlgorithmIdentifier of 1.3.101.112
 
 	oidCommonName       = "\x06\x03\x55\x04\x03"                     // 2.5.4.3
@@ -48,60 +51,94 @@ const (
 	tagExcludedSubtrees  asn1.Tag = 0xa1
 )
 
-// buildConstant returns the output of a continuation that cannot fail.
-func buildConstant(add cryptobyte.BuilderContinuation) []byte {
-	var b cryptobyte.Builder
-	add(&b)
-	return b.BytesOrPanic()
+// A builder appends DER to one buffer. It stands in for cryptobyte.Builder, which allocates for
+// every nested element: see journal/der-encoder.md.
+type builder struct {
+	output []byte
+	err    error
 }
 
-func addBytes(b *cryptobyte.Builder, tag asn1.Tag, content []byte) {
-	b.AddASN1(tag, func(b *cryptobyte.Builder) { b.AddBytes(content) })
+// buildConstant returns the output of a function that cannot fail.
+func buildConstant(add func(*builder)) string {
+	var b builder
+	add(&b)
+	return string(b.output)
+}
+
+func (b *builder) addRaw(der string) { b.output = append(b.output, der...) }
+
+// addElement adds the element whose content addContent adds.
+func (b *builder) addElement(tag asn1.Tag, addContent func()) {
+	b.output = append(b.output, byte(tag), 0)
+	start := len(b.output)
+	addContent()
+	length := uint64(len(b.output) - start)
+	if length < 0x80 {
+		b.output[start-1] = byte(length)
+		return
+	}
+	var digits [8]byte
+	binary.BigEndian.PutUint64(digits[:], length)
+	width := (bits.Len64(length) + 7) / 8
+	b.output[start-1] = 0x80 | byte(width)
+	b.output = slices.Insert(b.output, start, digits[8-width:]...)
+}
+
+func (b *builder) addString(tag asn1.Tag, content string) {
+	b.addElement(tag, func() { b.addRaw(content) })
+}
+
+// addInteger adds a non-negative INTEGER, whose first bit must be zero.
+func (b *builder) addInteger(value int64) {
+	b.addElement(asn1.INTEGER, func() {
+		for shift := bits.Len64(uint64(value)) / 8 * 8; shift >= 0; shift -= 8 {
+			b.output = append(b.output, byte(value>>shift))
+		}
+	})
+}
+
+// addIndex adds a log index as a serial or CRL number, which must be positive.
+func (b *builder) addIndex(index int64) {
+	if index <= 0 {
+		b.err = fmt.Errorf("log index is %d, expected a positive value", index)
+		return
+	}
+	b.addInteger(index)
 }
 
 // addName adds a distinguished name that has only a common name.
-func addName(b *cryptobyte.Builder, commonName string) {
-	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-		b.AddASN1(asn1.SET, func(b *cryptobyte.Builder) {
-			b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-				b.AddBytes([]byte(oidCommonName))
-				addBytes(b, asn1.UTF8String, []byte(commonName))
+func (b *builder) addName(commonName string) {
+	b.addElement(asn1.SEQUENCE, func() {
+		b.addElement(asn1.SET, func() {
+			b.addElement(asn1.SEQUENCE, func() {
+				b.addRaw(oidCommonName)
+				b.addString(asn1.UTF8String, commonName)
 			})
 		})
 	})
 }
 
 // addTime adds a UTCTime before 2050 and a GeneralizedTime from then on.
-func addTime(b *cryptobyte.Builder, timestamp schema.Timestamp) {
+func (b *builder) addTime(timestamp schema.Timestamp) {
 	if timestamp < 0 || timestamp > MaxTime || timestamp%1000 != 0 {
-		b.SetError(fmt.Errorf("time is %d ms, expected a whole second from 1970 to 9999", timestamp))
+		b.err = fmt.Errorf("time is %d ms, expected a whole second from 1970 to 9999", timestamp)
 		return
 	}
 	t := timestamp.Time()
-	text := t.AppendFormat(make([]byte, 0, 16), "20060102150405Z")
-	if t.Year() < 2050 {
-		addBytes(b, asn1.UTCTime, text[2:])
-	} else {
-		addBytes(b, asn1.GeneralizedTime, text)
+	tag, layout := asn1.UTCTime, "060102150405Z"
+	if t.Year() >= 2050 {
+		tag, layout = asn1.GeneralizedTime, "20060102150405Z"
 	}
+	b.addElement(tag, func() { b.output = t.AppendFormat(b.output, layout) })
 }
 
-// addIndex adds a log index as a serial or CRL number, which must be positive.
-func addIndex(b *cryptobyte.Builder, index int64) {
-	if index <= 0 {
-		b.SetError(fmt.Errorf("log index is %d, expected a positive value", index))
-		return
-	}
-	b.AddASN1Int64(index)
-}
-
-func addExtension(b *cryptobyte.Builder, oid string, critical bool, addValue cryptobyte.BuilderContinuation) {
-	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-		b.AddBytes([]byte(oid))
+func (b *builder) addExtension(oid string, critical bool, addValue func()) {
+	b.addElement(asn1.SEQUENCE, func() {
+		b.addRaw(oid)
 		if critical {
-			b.AddASN1Boolean(true)
+			b.addRaw(booleanTrue)
 		}
-		b.AddASN1(asn1.OCTET_STRING, addValue)
+		b.addElement(asn1.OCTET_STRING, addValue)
 	})
 }
 
@@ -111,10 +148,10 @@ type generalName struct {
 	value string
 }
 
-func addSubtrees(b *cryptobyte.Builder, tag asn1.Tag, bases ...generalName) {
-	b.AddASN1(tag, func(b *cryptobyte.Builder) {
+func (b *builder) addSubtrees(tag asn1.Tag, bases ...generalName) {
+	b.addElement(tag, func() {
 		for _, base := range bases {
-			b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) { addBytes(b, base.tag, []byte(base.value)) })
+			b.addElement(asn1.SEQUENCE, func() { b.addString(base.tag, base.value) })
 		}
 	})
 }

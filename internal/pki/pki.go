@@ -21,40 +21,34 @@ const keyIDLength = 20
 // A Profile derives the to-be-signed structures of one cluster. It is safe for concurrent use.
 type Profile struct {
 	domain string
-	keyID  []byte
-	// The remaining fields hold DER that is the same in every certificate.
-	issuer          []byte
-	authorityKeyID  []byte
-	leafConstraints []byte
+	keyID  string
+	// issuer and leafExtensions hold DER that is the same in every certificate.
+	issuer, leafExtensions string
 }
 
 // NewProfile returns the Profile of a valid genesis.
 func NewProfile(genesis *schema.Genesis) *Profile {
 	hash := genesis.Hash()
 	keyID := sha256.Sum256(schema.SignedMessage("key-identifier", hash, nil))
-	p := &Profile{domain: genesis.Domain, keyID: keyID[:keyIDLength]}
-	p.issuer = buildConstant(func(b *cryptobyte.Builder) { addName(b, "Septet root "+hash.String()[:32]) })
-	p.authorityKeyID = buildConstant(func(b *cryptobyte.Builder) {
-		addExtension(b, oidAuthorityKeyID, false, func(b *cryptobyte.Builder) {
-			b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) { addBytes(b, tagKeyID, p.keyID) })
-		})
-	})
-	p.leafConstraints = buildConstant(addLeafConstraints)
+	p := &Profile{domain: genesis.Domain, keyID: string(keyID[:keyIDLength])}
+	p.issuer = buildConstant(func(b *builder) { b.addName("Septet root " + hash.String()[:32]) })
+	p.leafExtensions = buildConstant(p.addLeafExtensions)
 	return p
 }
+
+// signaturePrefix is the signature algorithm and the header of a BIT STRING of 64 whole bytes.
+const signaturePrefix = algorithmEd25519 + "\x03\x41\x00"
 
 // FormatSPIFFEID returns spiffe://<domain>/svc/<service>.
 func FormatSPIFFEID(domain, service string) string { return "spiffe://" + domain + "/svc/" + service }
 
 // Assemble returns the DER certificate or CRL made of tbs and its Ed25519 signature.
 func Assemble(tbs []byte, signature schema.Signature) []byte {
-	b := cryptobyte.NewBuilder(make([]byte, 0, len(tbs)+96))
-	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-		b.AddBytes(tbs)
-		b.AddBytes([]byte(algorithmEd25519))
-		b.AddASN1BitString(signature[:])
+	b := &builder{output: make([]byte, 0, len(tbs)+96)}
+	b.addElement(asn1.SEQUENCE, func() {
+		b.output = append(append(append(b.output, tbs...), signaturePrefix...), signature[:]...)
 	})
-	return b.BytesOrPanic()
+	return b.output
 }
 
 // Split is the inverse of Assemble. It does not check the signature, and tbs aliases der.
@@ -64,9 +58,8 @@ func Split(der []byte) (tbs []byte, signature schema.Signature, err error) {
 	if !input.ReadASN1(&body, asn1.SEQUENCE) || !input.Empty() || !body.ReadASN1Element(&element, asn1.SEQUENCE) {
 		return nil, signature, errors.New("input is not one DER certificate or CRL")
 	}
-	const prefix = algorithmEd25519 + "\x03\x41\x00" // a BIT STRING of 64 whole bytes follows
-	if len(body) != len(prefix)+len(signature) || string(body[:len(prefix)]) != prefix {
+	if len(body) != len(signaturePrefix)+len(signature) || string(body[:len(signaturePrefix)]) != signaturePrefix {
 		return nil, signature, errors.New("certificate or CRL does not end with an Ed25519 signature")
 	}
-	return element, schema.Signature(body[len(prefix):]), nil
+	return element, schema.Signature(body[len(signaturePrefix):]), nil
 }
