@@ -19,6 +19,8 @@ const certificatesPerPage = 16
 type instance struct {
 	Name schema.InstanceName
 	Host string
+	// Address is that of the endpoint, if there is one, so a renewal does not read the name trie.
+	Address string
 	// Revoked makes the tombstone permanent.
 	Revoked  bool
 	Sequence uint64
@@ -38,6 +40,7 @@ type instance struct {
 func (i *instance) Wire(c *wire.Codec) {
 	i.Name.Wire(c)
 	c.String(&i.Host, schema.MaxLabelLength)
+	c.String(&i.Address, schema.MaxAddressLength)
 	c.Bool(&i.Revoked)
 	wire.Uint64(c, &i.Sequence)
 	schema.WireDuration(c, &i.LeaseEnd)
@@ -154,7 +157,8 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 		if _, isIssue := request.Operation.(*schema.Issue); isIssue {
 			t.addCertificate(target, issuedCertificate{t.getNextIndex(), t.makeIssuance().NotAfter, endAge})
 		}
-		if address != "" {
+		if address != "" && address != target.Address {
+			target.Address = address
 			t.storeEndpoint(&schema.Endpoint{InstanceName: target.Name, Address: address, Datacenter: host.Datacenter})
 		}
 		t.recordHostRequest(request, target, host)
@@ -174,7 +178,7 @@ func (t *transaction) planDeregister(request *VerifiedRequest, target *instance)
 		return nil, refusal
 	}
 	return func() {
-		t.names.Delete(names.Key(target.Name))
+		t.withdrawEndpoint(target)
 		t.recordHostRequest(request, target, host)
 	}, nil
 }
@@ -228,6 +232,12 @@ func (t *transaction) listCertificates(target *instance) (certificates []issuedC
 	return append(certificates, target.Certificates...)
 }
 
+// withdrawEndpoint removes the endpoint of target, which the caller then stores.
+func (t *transaction) withdrawEndpoint(target *instance) {
+	t.names.Delete(names.Key(target.Name))
+	target.Address = ""
+}
+
 // releaseInstance ends a lease, if there is one, and stores the tombstone. The instance's
 // certificates have expired or been revoked.
 func (t *transaction) releaseInstance(target *instance) {
@@ -236,7 +246,7 @@ func (t *transaction) releaseInstance(target *instance) {
 		host.InstanceCount--
 		t.storeHost(host)
 		t.indexes.removeOwnership(target.Host, makeInstanceKey(target.Name))
-		t.names.Delete(names.Key(target.Name))
+		t.withdrawEndpoint(target)
 	}
 	target.Host, target.LeaseEnd, target.Certificates = "", 0, nil
 	t.storeInstance(target)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
 )
@@ -97,6 +98,8 @@ func (h *harness) checkInvariants() {
 	for _, value := range view.records.Subtree(kindInstance.prefix()).All() {
 		record := decodeRecord[instance](value)
 		leases[record.Host]++
+		endpoint, _ := loadRecord[schema.Endpoint](view.Names(), names.Key(record.Name))
+		requireEqual(h, "address of "+record.Name.String(), endpoint.Address, record.Address)
 		if record.getDeadline() < view.Seal().Age {
 			h.Fatalf("instance %s has deadline %v at age %v", record.Name, record.getDeadline(), view.Seal().Age)
 		}
@@ -108,9 +111,9 @@ func (h *harness) checkInvariants() {
 		requireEqual(h, "revoked host holds a lease", record.Revoked && record.InstanceCount > 0, false)
 	}
 	for _, value := range view.Names().All() {
-		name := decodeRecord[schema.Endpoint](value).InstanceName
-		if _, leased := view.FindInstance(name); !leased && !strings.HasSuffix(name.Service, schema.ReplicaSuffix) {
-			h.Fatalf("endpoint %s has no lease", name)
+		endpoint := decodeRecord[schema.Endpoint](value)
+		if _, leased := view.FindInstance(endpoint.InstanceName); !leased && !strings.HasSuffix(endpoint.Service, schema.ReplicaSuffix) {
+			h.Fatalf("endpoint %s has no lease", endpoint.InstanceName)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/pki"
 	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/internal/wire"
@@ -48,7 +47,7 @@ func (t *transaction) planRevokeCertificate(request *VerifiedRequest, scope scop
 	}
 	return func() {
 		if t.revokeCertificate(certificates[position]) { // a repeat must not undo a later registration
-			t.names.Delete(names.Key(o.Name))
+			t.withdrawEndpoint(target)
 			t.advanceSequence(target, request.Sequence)
 			t.storeInstance(target)
 		}

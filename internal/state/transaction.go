@@ -113,13 +113,8 @@ func (t *transaction) storePrincipal(key schema.PublicKey, role principalRole, n
 	t.storeRecord(kindPrincipal.hashKey(key[:]), &principal{role, name})
 }
 
-// storeEndpoint leaves the name trie untouched if it already has endpoint.
 func (t *transaction) storeEndpoint(endpoint *schema.Endpoint) {
-	key := names.Key(endpoint.InstanceName)
-	t.scratch = wire.Append(t.scratch[:0], endpoint)
-	if current, _ := t.names.Get(key); !bytes.Equal(current, t.scratch) {
-		t.names.Set(key, bytes.Clone(t.scratch))
-	}
+	t.names.Set(names.Key(endpoint.InstanceName), t.encodeValue(endpoint))
 }
 
 // makeIssuance returns the validity period of a certificate or CRL of this batch. It starts one
