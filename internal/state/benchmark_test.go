@@ -2,7 +2,6 @@ package state
 
 import (
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -75,7 +74,7 @@ func BenchmarkFleet(b *testing.B) {
 		}
 		reportElapsed(sampleCount/10, "µs/batch-of-1")
 
-		revocation := h.verify(h.signAsAdmins(&schema.RevokeInstance{Name: schema.InstanceName{Service: "web-service-0", Instance: fmt.Sprint("instance-", 0)}}))
+		revocation := h.verify(h.signAsAdmins(&schema.RevokeInstance{Name: schema.InstanceName{Service: "web-service-0", Instance: "instance-0"}}))
 		executeBatch(revocation)
 		reportElapsed(1, "µs/revocation")
 	}

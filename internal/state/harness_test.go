@@ -181,7 +181,7 @@ func (h *harness) accept(requests ...*schema.Request) int64 {
 }
 
 // refuse requires that the dry run and the execution give the same refusal, and that nothing changes.
-func (h *harness) refuse(code schema.RefusalCode, reason string, request *schema.Request) *schema.Refusal {
+func (h *harness) refuse(code schema.RefusalCode, reason string, request *schema.Request) (retryAfter time.Duration) {
 	h.Helper()
 	h.execute()
 	before := h.getView()
@@ -195,7 +195,7 @@ func (h *harness) refuse(code schema.RefusalCode, reason string, request *schema
 	}
 	requireEqual(h, "state root after a refusal", h.getView().Seal().StateRoot, before.Seal().StateRoot)
 	requireEqual(h, "name root after a refusal", h.getView().Seal().NameRoot, before.Seal().NameRoot)
-	return refusal
+	return refusal.RetryAfter
 }
 
 // advanceAge runs empty batches for duration, and keeps the members' certificates valid.

@@ -102,7 +102,7 @@ func TestHostRequestsAreBoundedByGrant(t *testing.T) {
 
 	h.accept(h.sign("h1", makeIssue("a", "")), h.sign("h1", makeIssue("a", "")))
 	limited := h.sign("h1", makeIssue("a", ""))
-	h.advanceAge(h.refuse(schema.Overloaded, "3 operations per minute", limited).RetryAfter)
+	h.advanceAge(h.refuse(schema.Overloaded, "3 operations per minute", limited))
 	h.accept(limited)
 
 	h.advanceAge(testLifetime + time.Second)

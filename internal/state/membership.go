@@ -71,7 +71,7 @@ func (t *transaction) planChangeMembership(request *VerifiedRequest, o *schema.C
 	if refusal != nil {
 		return nil, refusal
 	}
-	// More new members at once could be a faulty quorum's worth of replicas that have never voted.
+	// New members start without a certificate, so a larger step would suspend service requests.
 	if limit := max(2, t.cluster.Membership.MaxFaulty()); max(len(change.Remove), len(change.Add)) > limit {
 		return nil, schema.Refuse(schema.Conflict, "change removes %d members and adds %d, expected at most %d of each", len(change.Remove), len(change.Add), limit)
 	}

@@ -1,0 +1,171 @@
+package schema
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lomafreight/septet/internal/wire"
+)
+
+var updateGolden = flag.Bool("update", false, "rewrite testdata/golden.txt")
+
+func makeKey(seed byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
+}
+
+func makeGenesis() *Genesis {
+	genesis := &Genesis{
+		Domain: "example.test", Time: 1_800_000_000_000, Parameters: DefaultParameters(6 * time.Hour),
+		Admins: Admins{Threshold: 1, Keys: []PublicKey{PublicKeyOf(makeKey(9))}},
+	}
+	for id := range byte(4) {
+		name := fmt.Sprint("r", id+1)
+		genesis.Members = append(genesis.Members, Member{MemberID(id + 1), name, PublicKeyOf(makeKey(id + 1)), "east", name + ":7000"})
+	}
+	return genesis
+}
+
+var sampleOperations = []Operation{
+	&Issue{}, &Register{}, &Deregister{}, &Enroll{}, &RotateHostKey{},
+	&SetGroup{}, &DeleteGroup{}, &CreateToken{}, &RevokeToken{}, &RevokeCertificate{}, &RevokeInstance{}, &RevokeHost{},
+	&SetOperator{}, &SetAdmins{}, &SetParameters{}, &ChangeMembership{}, &SetMemberAddress{}, &RefreshShares{}, &RequireRotation{},
+	&RenewTransport{}, &RotateSigningKey{}, &KeyCeremony{}, &PublishAuthority{},
+}
+
+// fillFields gives every exported field a distinct value, so a field that Wire omits or swaps shows.
+func fillFields(value reflect.Value, counter *byte) {
+	*counter++
+	switch value.Kind() {
+	case reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		fillFields(value.Elem(), counter)
+	case reflect.Struct:
+		for _, field := range value.Fields() {
+			if field.CanSet() {
+				fillFields(field, counter)
+			}
+		}
+	case reflect.Slice:
+		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
+		fillFields(value.Index(0), counter)
+	case reflect.Array:
+		reflect.Copy(value, reflect.ValueOf(bytes.Repeat([]byte{*counter}, value.Len())))
+	case reflect.Interface:
+		operation := new(Register)
+		fillFields(reflect.ValueOf(operation).Elem(), counter)
+		value.Set(reflect.ValueOf(operation))
+	case reflect.String:
+		value.SetString(fmt.Sprint("s", *counter))
+	case reflect.Int64:
+		value.SetInt(int64(*counter))
+		if value.Type() == reflect.TypeFor[time.Duration]() {
+			value.SetInt(int64(*counter) * int64(time.Millisecond))
+		}
+	default:
+		value.SetUint(uint64(*counter))
+	}
+}
+
+func makeFilled[T any](example T) T {
+	value := reflect.New(reflect.TypeOf(example)).Elem()
+	fillFields(value, new(byte))
+	filled, _ := reflect.TypeAssert[T](value)
+	return filled
+}
+
+type namedMessage struct {
+	name    string
+	message wire.Message
+}
+
+// makeSamples returns a filled value of every operation, entry and other encoded structure.
+func makeSamples() (samples []namedMessage) {
+	for _, operation := range sampleOperations {
+		samples = append(samples, namedMessage{fmt.Sprintf("request %T", operation), &Request{Operation: makeFilled(operation)}})
+	}
+	for _, entry := range []Entry{&Genesis{}, &Seal{}, &CertificateEntry{}, &ChangeEntry{}, &RootEntry{}, &RevocationListEntry{}} {
+		samples = append(samples, namedMessage{fmt.Sprintf("entry %T", entry), &versionedEntry{makeFilled(entry)}})
+	}
+	for _, message := range []wire.Message{&SignedGenesis{}, &Membership{}, &Endpoint{}, &Head{}, &EpochLink{}, &Receipt{}, &Recovery{}, &Refusal{}} {
+		samples = append(samples, namedMessage{fmt.Sprintf("%T", message), makeFilled(message)})
+	}
+	return samples
+}
+
+func makeEmpty(example wire.Message) wire.Message {
+	empty, _ := reflect.TypeAssert[wire.Message](reflect.New(reflect.TypeOf(example).Elem()))
+	return empty
+}
+
+func TestRoundTrip(t *testing.T) {
+	for _, sample := range makeSamples() {
+		encoded, decoded := wire.Marshal(sample.message), makeEmpty(sample.message)
+		if err := wire.Unmarshal(encoded, decoded); err != nil || !reflect.DeepEqual(decoded, sample.message) {
+			t.Errorf("%s decodes as %+v with error %v, expected %+v", sample.name, decoded, err, sample.message)
+		}
+		for length := range encoded {
+			if wire.Unmarshal(encoded[:length], makeEmpty(sample.message)) == nil {
+				t.Errorf("%s decodes from its first %d of %d bytes", sample.name, length, len(encoded))
+			}
+		}
+	}
+}
+
+// These bytes are signed and logged. A change to an existing line needs a new format version.
+func TestGoldenBytes(t *testing.T) {
+	var actual []byte
+	for _, sample := range makeSamples() {
+		actual = fmt.Appendf(actual, "%s: %x\n", sample.name, wire.Marshal(sample.message))
+	}
+	genesis := makeGenesis()
+	hash := genesis.Hash()
+	request, err := NewRequest(hash, makeKey(7), NextSequence(0, 2), time.Minute, &Deregister{Name: InstanceName{"web", "a"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual = fmt.Appendf(actual, "example genesis: %x\ngenesis hash: %s\ngenesis approval message: %x\nmembership digest: %s\n",
+		wire.Marshal(genesis), hash, genesis.ApprovalMessage(), genesis.Membership().Digest(hash))
+	actual = fmt.Appendf(actual, "example request: %x\nrequest ID: %s\nrecovery approval message: %x\ncosignature message: %q\n",
+		request.Marshal(), request.ID(hash), makeFilled(&Recovery{}).ApprovalMessage(hash), Tree{2, tlog.Hash{1}}.CosignatureMessage(genesis.Origin(), 1_800_000_000))
+
+	path := filepath.Join("testdata", "golden.txt")
+	if *updateGolden {
+		if err := os.WriteFile(path, actual, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expected, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range bytes.Lines(expected) {
+		if !bytes.Contains(actual, line) {
+			t.Errorf("output lacks this line of %s: %s", path, line)
+		}
+	}
+}
+
+func FuzzEncodingIsCanonical(f *testing.F) {
+	samples := makeSamples()
+	for i, sample := range samples {
+		f.Add(uint8(i), wire.Marshal(sample.message))
+	}
+	f.Fuzz(func(t *testing.T, kind uint8, data []byte) {
+		decoded := makeEmpty(samples[int(kind)%len(samples)].message)
+		if wire.Unmarshal(data, decoded) == nil && !bytes.Equal(wire.Marshal(decoded), data) {
+			t.Errorf("%T from %x encodes again as %x", decoded, data, wire.Marshal(decoded))
+		}
+		if signed, isGenesis := decoded.(*SignedGenesis); isGenesis {
+			_ = signed.Genesis.Validate() // must not panic
+		}
+	})
+}
