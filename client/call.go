@@ -41,6 +41,8 @@ type call struct {
 	targets []*target
 	// checkAt is the next time to consider a hedge.
 	checkAt time.Time
+	// surveyAt, unless zero, is when to probe all replicas.
+	surveyAt time.Time
 	// pauseEnd delays all attempts after f+1 members have reported overload.
 	pauseEnd time.Time
 }
@@ -74,6 +76,9 @@ func newCall[R protocol.Message](c *Client, message protocol.Message, accept fun
 // run returns nil once accept has, a *RejectedError, or an *UnavailableError.
 func (c *call) run(ctx context.Context) error {
 	defer c.cancelAttempts()
+	if deadline, ok := ctx.Deadline(); ok && c.isSubmit() {
+		c.surveyAt = deadline.Add(-min(surveyLead, time.Until(deadline)/2))
+	}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
@@ -273,6 +278,9 @@ func (t *target) describeState() (hasFailed bool, err error) {
 		} else if t.err == nil {
 			return state.isSilent, errNoResponse
 		}
+	}
+	if t.err == nil && t.probe != nil && time.Since(t.probe.startedAt) > minSilence && t.probe.getState().isSilent {
+		return true, errNoResponse
 	}
 	refusal := getRefusal(t.err)
 	return t.err != nil && (refusal == nil || refusal.Code == schema.Unavailable), t.err

@@ -26,6 +26,10 @@ const (
 	// stalledHedgeDelay separates further hedges once f+1 attempts are pending. One of those is at
 	// an honest replica, so the cluster itself is probably stalled.
 	stalledHedgeDelay = time.Second
+	// surveyLead is how long before its deadline a Submit probes all replicas, so that its error can
+	// say whether there is a quorum. By then a probe that is silent for minSilence counts as failed.
+	surveyLead = 2 * time.Second
+	minSilence = 500 * time.Millisecond
 	// readHedgeDelay is the first delay between the attempts of a call other than Submit.
 	readHedgeDelay = 100 * time.Millisecond
 )
@@ -48,20 +52,53 @@ func (c *call) advance(now time.Time) time.Time {
 			// The attempts may have made progress since the probe returned.
 			if t.hedgeAt = t.estimate.computeHedgeTime(now, pending); !t.hedgeAt.IsZero() && !now.Before(t.hedgeAt) {
 				c.startAttempt(t, now, len(pending))
-				return c.checkAt
+				return getEarlier(c.checkAt, c.surveyAt)
 			}
 		}
 	}
 	if len(pending) == 0 || !now.Before(c.checkAt) {
 		c.check(now, pending)
 	}
-	next := c.checkAt
-	for _, t := range c.targets {
-		if !t.hedgeAt.IsZero() && t.hedgeAt.Before(next) {
-			next = t.hedgeAt
+	if !c.surveyAt.IsZero() && !now.Before(c.surveyAt) {
+		c.surveyAt = time.Time{}
+		for _, t := range c.listCandidates() {
+			c.startProbe(t, now, pending)
 		}
 	}
+	next := getEarlier(c.checkAt, c.surveyAt)
+	for _, t := range c.targets {
+		next = getEarlier(next, t.hedgeAt)
+	}
 	return next
+}
+
+// getEarlier returns the earlier of two times, or the first if the second is zero.
+func getEarlier(first, second time.Time) time.Time {
+	if !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
+}
+
+func (c *call) isSubmit() bool {
+	_, isSubmit := c.message.(*protocol.Submit)
+	return isSubmit
+}
+
+// startProbe asks t for its estimate, unless a probe or a retry there is already pending.
+func (c *call) startProbe(t *target, now time.Time, pending []pendingAttempt) {
+	if t.probe != nil || !t.hedgeAt.IsZero() || now.Before(t.retryAt) {
+		return
+	}
+	// Silence is suspect only if a message that was sent later has been answered.
+	var notBefore time.Time
+	for _, attempt := range pending {
+		if attempt.isSilent && attempt.startedAt.After(notBefore) {
+			notBefore = attempt.startedAt
+		}
+	}
+	t.probe, t.estimate.requestedAt = t.requestEstimate(notBefore, c.wakeup), now
+	signal(c.wakeup) // a shared probe may be done already
 }
 
 func (c *call) listPendingAttempts() []pendingAttempt {
@@ -88,22 +125,17 @@ func (c *call) check(now time.Time, pending []pendingAttempt) {
 	}
 	// Checks back off in proportion to the time already waited.
 	c.checkAt = now.Add(addJitter(min(max(now.Sub(newestStart), firstCheckDelay), maxCheckInterval)))
-	_, isSubmit := c.message.(*protocol.Submit)
 	probeCount := max(1, c.getMaxFaulty()+1-len(pending))
 	for _, t := range c.listCandidates() {
-		switch {
-		case now.Before(t.retryAt):
-			if t.retryAt.Before(c.checkAt) {
-				c.checkAt = t.retryAt
-			}
+		if now.Before(t.retryAt) {
+			c.checkAt = getEarlier(c.checkAt, t.retryAt)
 			continue
-		case len(pending) == 0 || !isSubmit:
+		}
+		if len(pending) == 0 || !c.isSubmit() {
 			c.startAttempt(t, now, len(pending))
 			return
-		case t.probe == nil && t.hedgeAt.IsZero():
-			t.probe = t.requestEstimate(c.wakeup)
-			signal(c.wakeup) // a shared probe may be done already
 		}
+		c.startProbe(t, now, pending)
 		if probeCount--; probeCount == 0 {
 			return
 		}
@@ -121,12 +153,9 @@ func (a *pendingAttempt) getTrustedUntil() time.Time {
 func addMargin(estimate time.Duration) time.Duration { return estimate*5/4 + 10*time.Millisecond }
 
 func (c *call) startAttempt(t *target, now time.Time, pendingCount int) {
-	for _, other := range c.targets {
-		other.probe, other.hedgeAt = nil, time.Time{}
-	}
-	t.attempt = t.connect().start(c.message, c.wakeup)
+	t.attempt, t.probe, t.hedgeAt = t.connect().start(c.message, c.wakeup), nil, time.Time{}
 	delay := addJitter(firstCheckDelay)
-	if _, isSubmit := c.message.(*protocol.Submit); !isSubmit {
+	if !c.isSubmit() {
 		delay = computeBackoff(readHedgeDelay, stalledHedgeDelay, pendingCount+1)
 	} else if pendingCount >= c.getMaxFaulty() {
 		delay = addJitter(stalledHedgeDelay)
@@ -159,15 +188,18 @@ func (c *call) collectProbes(now time.Time, pending []pendingAttempt) {
 			t.refuser, c.checkAt = nil, time.Time{}
 			continue
 		}
-		t.estimate = estimate{min(reply.EstimatedWait, maxEstimate), probe.startedAt, state.doneAt}
+		if getRefusal(t.err) == nil {
+			t.err = nil
+		}
+		t.estimate.wait, t.estimate.returnedAt, t.estimate.roundTrip = min(reply.EstimatedWait, maxEstimate), state.doneAt, state.doneAt.Sub(probe.startedAt)
 		t.hedgeAt = t.estimate.computeHedgeTime(now, pending)
 	}
 }
 
 // An estimate is the result of a probe.
 type estimate struct {
-	wait                  time.Duration
-	startedAt, returnedAt time.Time
+	wait, roundTrip         time.Duration
+	requestedAt, returnedAt time.Time
 }
 
 // computeHedgeTime returns the time from which the estimate justifies a hedge against all pending
@@ -177,10 +209,12 @@ func (e *estimate) computeHedgeTime(now time.Time, pending []pendingAttempt) tim
 	for _, attempt := range pending {
 		var justifiedAt time.Time
 		switch isIdle := e.wait <= idleEstimate; {
+		case !attempt.startedAt.Before(e.requestedAt):
+			return time.Time{} // the attempt has not had its own first check yet
 		case attempt.isSilent && isIdle:
 		case attempt.isSilent:
 			// Under load every reply is slow, so the attempt gets the probe's round trip once more.
-			justifiedAt = e.returnedAt.Add(e.returnedAt.Sub(e.startedAt) + firstCheckDelay)
+			justifiedAt = e.returnedAt.Add(e.roundTrip + min(e.wait/2, minSilence))
 		case isIdle:
 			justifiedAt = attempt.startedAt.Add(addMargin(e.wait))
 		default:

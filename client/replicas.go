@@ -192,8 +192,8 @@ func (r *replica) recordSuccess() {
 }
 
 // requestEstimate returns a GetEstimate exchange that wakes wakeup. Concurrent calls share one,
-// and a reply is reused for an eighth of the wait that it estimates.
-func (r *replica) requestEstimate(wakeup chan<- struct{}) *exchange {
+// and a reply is reused for an eighth of the wait that it estimates unless it predates notBefore.
+func (r *replica) requestEstimate(notBefore time.Time, wakeup chan<- struct{}) *exchange {
 	connection := r.connect()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -203,7 +203,7 @@ func (r *replica) requestEstimate(wakeup chan<- struct{}) *exchange {
 		if !state.isDone() && time.Since(probe.startedAt) < probeTimeout {
 			return probe
 		}
-		if reply != nil && time.Since(state.doneAt) < min(reply.EstimatedWait, maxCheckInterval)/8 {
+		if reply != nil && probe.startedAt.After(notBefore) && time.Since(state.doneAt) < min(reply.EstimatedWait, maxCheckInterval)/8 {
 			return probe
 		}
 		probe.cancel()

@@ -1,0 +1,238 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/mockcluster"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// onSubmit returns a fault that handles Submit, and serves other calls honestly.
+func onSubmit(handle mockcluster.Fault) mockcluster.Fault {
+	return func(call mockcluster.Call) {
+		if _, isSubmit := call.Message.(*protocol.Submit); isSubmit {
+			handle(call)
+		} else {
+			call.Serve(call.Reply)
+		}
+	}
+}
+
+func refuseSubmit(code schema.RefusalCode, reason string) mockcluster.Fault {
+	return onSubmit(func(call mockcluster.Call) { call.Reply(mockcluster.Refuse(code, reason)) })
+}
+
+func editCommitted(edit func(*protocol.Committed)) mockcluster.Fault {
+	return onSubmit(func(call mockcluster.Call) {
+		call.Serve(func(reply protocol.Message) {
+			if committed, ok := reply.(*protocol.Committed); ok {
+				committed.Signed = slices.Clone(committed.Signed)
+				edit(committed)
+			}
+			call.Reply(reply)
+		})
+	})
+}
+
+// claimWait returns a fault that announces wait in every estimate and never commits.
+func claimWait(wait time.Duration) mockcluster.Fault {
+	return func(call mockcluster.Call) {
+		switch call.Message.(type) {
+		case *protocol.Submit:
+			call.Reply(&protocol.Accepted{EstimatedWait: wait})
+		case *protocol.GetEstimate:
+			call.Reply(&protocol.EstimateReply{EstimatedWait: wait})
+		default:
+			call.Serve(call.Reply)
+		}
+	}
+}
+
+func commitAndRefuse(code schema.RefusalCode) mockcluster.Fault {
+	return onSubmit(func(call mockcluster.Call) {
+		call.Serve(func(protocol.Message) {})
+		call.Reply(mockcluster.Refuse(code, "lie"))
+	})
+}
+
+func TestTwoFaultyReplicasNeitherFailNorDuplicateARequest(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]mockcluster.Fault{
+		"silent":                func(mockcluster.Call) {},
+		"silent on Submit":      onSubmit(func(mockcluster.Call) {}),
+		"short estimate":        claimWait(0),
+		"long estimate":         claimWait(time.Hour),
+		"unauthorized":          refuseSubmit(schema.Unauthorized, "lie"),
+		"committed, superseded": commitAndRefuse(schema.Superseded),
+		"committed, expired":    commitAndRefuse(schema.Expired),
+		"wrong type":            func(call mockcluster.Call) { call.Reply(&protocol.ConsistencyReply{}) },
+		"forged signature":      editCommitted(func(c *protocol.Committed) { c.Signed[len(c.Signed)-1] ^= 1 }),
+		"four cosignatures":     editCommitted(func(c *protocol.Committed) { c.Receipt.Head.Cosignatures = c.Receipt.Head.Cosignatures[1:] }),
+		"no origin signature":   editCommitted(func(c *protocol.Committed) { c.Receipt.Head.OriginSignature = nil }),
+		"invented epoch":        editCommitted(func(c *protocol.Committed) { c.Receipt.Head.Seal.Epoch = 99 }),
+		"retry-after of a day": func(call mockcluster.Call) {
+			call.Reply(&protocol.Refused{Refusal: schema.Refusal{Code: schema.Overloaded, RetryAfter: 24 * time.Hour}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cluster := startCluster(t)
+			// Across the clients, the second faulty replica takes every position in the ranking.
+			const clientCount = 12
+			var clients sync.WaitGroup
+			cluster.SetFault(fault, 1, 2)
+			for i := range clientCount {
+				c := newInformedClient(t, cluster)
+				clients.Go(func() {
+					if _, err := issue(ctx, c, schema.InstanceName{Service: "web", Instance: fmt.Sprint(i)}); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			clients.Wait()
+			if count := cluster.CountRequests(); count != clientCount {
+				t.Errorf("log has %d requests, expected %d", count, clientCount)
+			}
+		})
+	}
+}
+
+func TestClientLeavesAFaultyHomeReplica(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newInformedClient(t, cluster)
+	cluster.SetFault(claimWait(time.Hour), 1)
+	for range 5 {
+		_, err := issue(ctx, c, webInstance)
+		expectNoError(t, err)
+	}
+	if count := cluster.CountCalls(&protocol.Submit{}, 1); count != 1 {
+		t.Errorf("the faulty replica received %d requests, expected 1", count)
+	}
+}
+
+func TestBusyClusterGetsNoDuplicates(t *testing.T) {
+	testCtx, cluster := startCluster(t)
+	c := newInformedClient(t, cluster)
+	cluster.SetFault(claimWait(time.Minute), allMembers...)
+	const requestCount = 50
+	ctx, cancel := context.WithCancel(testCtx)
+	defer cancel()
+	_, err := c.GetStatus(ctx) // so that no handshake delays an Accepted
+	expectNoError(t, err)
+	var requests sync.WaitGroup
+	for range requestCount {
+		requests.Go(func() {
+			_, err := issue(ctx, c, webInstance)
+			if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); !isUnknown || errors.Is(err, client.ErrNoQuorum) {
+				t.Errorf("error is %v, expected an unknown outcome with a quorum", err)
+			}
+		})
+	}
+	waitUntil(ctx, t, "two replicas have each given three estimates", func() bool {
+		return cluster.CountCalls(&protocol.Submit{}) >= requestCount && cluster.CountCalls(&protocol.GetEstimate{}) >= 6
+	})
+	cancel()
+	requests.Wait()
+	if count := cluster.CountCalls(&protocol.Submit{}); count != requestCount {
+		t.Errorf("replicas received %d requests, expected %d", count, requestCount)
+	}
+}
+
+func TestOverloadStopsAtThreeReplicas(t *testing.T) {
+	_, cluster := startCluster(t)
+	c := newInformedClient(t, cluster)
+	_, err := c.GetStatus(t.Context()) // so that no handshake delays a refusal
+	expectNoError(t, err)
+	cluster.SetFault(func(call mockcluster.Call) {
+		call.Reply(&protocol.Refused{Refusal: schema.Refusal{Code: schema.Overloaded, Reason: "queue is full", RetryAfter: time.Minute}})
+	}, allMembers...)
+	_, err = issue(newContext(t, 2*time.Second), c, webInstance)
+	expectError(t, err, "overloaded: queue is full")
+	if count := cluster.CountCalls(&protocol.Submit{}); count > 3 {
+		t.Errorf("replicas received %d requests before their retry-after, expected at most 3", count)
+	}
+}
+
+func TestRejectionNeedsThreeMembers(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	cluster.SetFault(refuseSubmit(schema.Unauthorized, "outside the grant"), allMembers...)
+	cluster.SetFault(refuseSubmit(schema.Unauthorized, "lie"), 1)
+	_, err := issue(ctx, newInformedClient(t, cluster), webInstance)
+	rejected, ok := errors.AsType[*client.RejectedError](err)
+	if !ok || len(rejected.Members) < 3 || rejected.Refusal.Reason != "outside the grant" {
+		t.Errorf("error is %v, expected the reason that most of three members gave", err)
+	}
+
+	cluster.SetFault(refuseSubmit(schema.Superseded, "always"), allMembers...)
+	c := newInformedClient(t, cluster)
+	if _, err = issue(newContext(t, 2*time.Second), c, webInstance); err == nil || cluster.CountRequests() != 0 {
+		t.Errorf("error is %v, expected one", err)
+	}
+}
+
+func TestAliasesAndNonMembersDoNotCountAsRefusers(t *testing.T) {
+	_, cluster := startCluster(t)
+	fault := refuseSubmit(schema.Unauthorized, "lie")
+	cluster.SetFault(fault, 1, 2)
+	c := newClient(t, cluster, func(config *client.Config) {
+		alias := "[::ffff:127.0.0.1]" + cluster.Addresses[0][len("127.0.0.1"):]
+		config.Replicas = []string{alias, cluster.Impersonate(fault), cluster.Impersonate(fault)}
+	})
+	for _, id := range allMembers[2:] {
+		cluster.Stop(id)
+	}
+	if _, err := issue(newContext(t, 2*time.Second), c, webInstance); !errors.Is(err, client.ErrNoQuorum) {
+		t.Errorf("error is %v, expected ErrNoQuorum", err)
+	}
+	if count := cluster.CountCalls(&protocol.Submit{}, 8, 9); count != 0 {
+		t.Errorf("non-members received %d requests, expected none", count)
+	}
+}
+
+func TestErrorSaysWhyThereIsNoQuorum(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		survivors mockcluster.Fault
+		isPaused  bool
+	}{
+		"survivors refuse":                {survivors: refuseSubmit(schema.Unavailable, "no leader")},
+		"survivors accept":                {survivors: claimWait(10 * time.Millisecond)},
+		"survivors claim load":            {survivors: claimWait(time.Minute), isPaused: true},
+		"survivors accept, others paused": {survivors: claimWait(10 * time.Millisecond), isPaused: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, cluster := startCluster(t)
+			c := newInformedClient(t, cluster)
+			cluster.SetFault(testCase.survivors, allMembers...)
+			for _, id := range allMembers[4:] {
+				if cluster.SetFault(func(mockcluster.Call) {}, id); !testCase.isPaused {
+					cluster.Stop(id)
+				}
+			}
+			_, err := issue(newContext(t, 5*time.Second), c, webInstance)
+			if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); !isUnknown || !errors.Is(err, client.ErrNoQuorum) {
+				t.Errorf("error is %v, expected an unknown outcome for lack of a quorum", err)
+			}
+			expectError(t, err, "unknown until log age 10m0s")
+		})
+	}
+}
+
+func TestRequestThatWasNeverSentHasAKnownOutcome(t *testing.T) {
+	_, cluster := startCluster(t)
+	c := newInformedClient(t, cluster)
+	for _, id := range allMembers {
+		cluster.Stop(id)
+	}
+	_, err := issue(newContext(t, 2*time.Second), c, webInstance)
+	if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); isUnknown || !errors.Is(err, client.ErrNoQuorum) {
+		t.Errorf("error is %v, expected only ErrNoQuorum", err)
+	}
+}

@@ -1,0 +1,102 @@
+package verify_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
+)
+
+// An issuedCertificate is a committed certificate of a log that has its Authority.
+type issuedCertificate struct {
+	request *schema.Request
+	der     []byte
+	receipt *schema.Receipt
+}
+
+func issueCertificate(t testing.TB, log *verifytest.Log, instance string) issuedCertificate {
+	if log.Chain.Root() == nil {
+		log.PublishAuthority()
+	}
+	request, err := schema.NewRequest(log.Chain.GenesisHash(), verifytest.DeriveKey("host"), 1, time.Minute, &schema.Issue{
+		Name:          schema.InstanceName{Service: "web", Instance: instance},
+		PublicKeyInfo: pki.EncodePublicKeyInfo(schema.PublicKeyOf(verifytest.DeriveKey("leaf"))),
+	})
+	expectNoError(t, err)
+	index, der := log.AppendCertificate(request)
+	log.Commit()
+	return issuedCertificate{request, der, log.BuildReceipt(index)}
+}
+
+func TestVerifyCertificate(t *testing.T) {
+	log := verifytest.NewLog(7)
+	first, second := issueCertificate(t, log, "a"), issueCertificate(t, log, "b")
+	check := func(der []byte, receipt *schema.Receipt, expected *schema.Request) error {
+		_, err := log.Chain.VerifyCertificate(der, receipt, expected)
+		return err
+	}
+	expectNoError(t, check(first.der, first.receipt, first.request))
+	expectNoError(t, check(first.der, log.BuildReceipt(first.receipt.Index), nil))
+	expectError(t, check(second.der, second.receipt, first.request), "does not hold request")
+	expectError(t, check(second.der, first.receipt, nil), "signed content has hash")
+	expectError(t, check(first.der, log.BuildReceipt(0), nil), "is a *schema.Genesis")
+
+	moved := *first.receipt
+	moved.Index--
+	expectError(t, check(first.der, &moved, nil), "proof does not show")
+	underOtherHead := *first.receipt
+	underOtherHead.Head = second.receipt.Head
+	expectError(t, check(first.der, &underOtherHead, nil), "proof does not show")
+	for i := range first.der {
+		corrupted := slices.Clone(first.der)
+		corrupted[i] ^= 1
+		if check(corrupted, first.receipt, nil) == nil {
+			t.Errorf("accepted a certificate with byte %d corrupted", i)
+		}
+	}
+
+	log.CAKey = verifytest.DeriveKey("another CA")
+	forged := issueCertificate(t, log, "c")
+	expectError(t, check(forged.der, forged.receipt, forged.request), "root's signature")
+}
+
+func TestVerifyRevocationList(t *testing.T) {
+	log := verifytest.NewLog(7)
+	certificate := issueCertificate(t, log, "a")
+	_, emptyList := log.AppendRevocationList()
+	index, der := log.AppendRevocationList(certificate.receipt.Index)
+	log.Commit()
+	list, err := log.Chain.VerifyRevocationList(der, log.BuildReceipt(index))
+	expectNoError(t, err)
+	if entries := list.RevokedCertificateEntries; len(entries) != 1 || entries[0].SerialNumber.Int64() != certificate.receipt.Index {
+		t.Errorf("revoked entries are %v, expected serial %d", entries, certificate.receipt.Index)
+	}
+	_, err = log.Chain.VerifyRevocationList(emptyList, log.BuildReceipt(index))
+	expectError(t, err, "signed content has hash")
+	_, err = log.Chain.VerifyRevocationList(append(der, 0), log.BuildReceipt(index))
+	expectError(t, err, "trailing")
+}
+
+func BenchmarkVerifyCertificate(b *testing.B) {
+	log := verifytest.NewLog(7)
+	issued := issueCertificate(b, log, "a")
+	b.Run("known-head", func(b *testing.B) {
+		for b.Loop() {
+			_, err := log.Chain.VerifyCertificate(issued.der, issued.receipt, issued.request)
+			expectNoError(b, err)
+		}
+	})
+	b.Run("new-head", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			log.Commit()
+			receipt := log.BuildReceipt(issued.receipt.Index)
+			b.StartTimer()
+			_, err := log.Chain.VerifyCertificate(issued.der, receipt, issued.request)
+			expectNoError(b, err)
+		}
+	})
+}
