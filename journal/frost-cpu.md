@@ -48,7 +48,7 @@ about 5 µs per signer. A lone signature costs 700 µs. Command: `go test ./inte
 `go test ./internal/issuer -bench Cluster -cpu 1 -benchtime 70000x` runs the whole protocol, with
 the codec and garbage collection. It reports a mean, so it includes the machine's contention: 856 µs,
 against 1284 µs before the two batch checks, run at the same time. Three shorter pairs (14,000
-signatures) gave 1,101–1,120 against 1,360–1,593 µs. I first took those for a regression; they
+signatures) gave 1,101–1,120 against 1,360–1,593 µs. Those are higher because they
 include filling every pool to 2,048, a one-time cost of 100,000 nonces.
 
 ## Rejected: eight lanes in assembly
