@@ -1,8 +1,8 @@
 // Package ledger keeps a replica's log and its state machine in step, on disk.
 //
 // The log is the only record that matters. The epoch chain, the latest heads and the state
-// snapshot beside it verify themselves and can be fetched again, so damage to one of them costs
-// time and nothing else.
+// snapshots beside it verify themselves and can be fetched or derived again, so damage to one of
+// them costs time and nothing else.
 //
 // Invariants: a batch is durable when the method that returns it does; the state is always the
 // replay of a prefix of the log; and Open costs the size of the state plus the entries since the
@@ -12,6 +12,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 
@@ -34,9 +35,10 @@ var ErrUnproven = errors.New("data does not match the committed head")
 type Ledger struct {
 	Log *logstore.Store
 
-	directory     disk.FS
-	machine       *state.Machine
-	needsSnapshot atomic.Bool
+	directory, snapshots disk.FS
+	logger               *slog.Logger
+	machine              *state.Machine
+	needsSnapshot        atomic.Bool
 }
 
 // A Decision is a batch that consensus has ordered.

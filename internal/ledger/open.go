@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/lomafreight/septet/internal/disk"
 	"github.com/lomafreight/septet/internal/logstore"
@@ -17,11 +18,11 @@ import (
 
 // The content of a data directory.
 const (
-	genesisName  = "genesis-hash"
-	logName      = "log"
-	chainName    = "chain"
-	headsName    = "heads"
-	snapshotName = "snapshot"
+	genesisName   = "genesis-hash"
+	logName       = "log"
+	chainName     = "chain"
+	headsName     = "heads"
+	snapshotsName = "snapshots"
 )
 
 // Stored is what Open found and verified.
@@ -48,12 +49,16 @@ func Open(directory disk.FS, genesis *schema.Genesis, logger *slog.Logger) (*Led
 	if err != nil {
 		return nil, nil, err
 	}
+	snapshots, err := directory.Sub(snapshotsName)
+	if err != nil {
+		return nil, nil, err
+	}
 	log, err := logstore.Open(logDirectory)
 	if err != nil {
 		return nil, nil, err
 	}
-	l := &Ledger{Log: log, directory: directory}
-	stored, err := l.load(genesis, logger)
+	l := &Ledger{Log: log, directory: directory, snapshots: snapshots, logger: logger}
+	stored, err := l.load(genesis)
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
@@ -70,20 +75,22 @@ func DiscardDamagedTail(directory disk.FS) error {
 }
 
 // bindToGenesis refuses the data of another cluster, which would otherwise pass for damage and be
-// overwritten.
+// overwritten. The file holds the hash twice, so that its own damage is not taken for that.
 func bindToGenesis(directory disk.FS, hash schema.Hash) error {
-	expected := hash.String() + "\n"
 	content, err := directory.ReadFile(genesisName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return disk.WriteFile(directory, genesisName, []byte(expected), 0o600)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	if err == nil && string(content) != expected {
-		return fmt.Errorf("file %q in the data directory holds %q, expected the configured genesis %s", genesisName, content, hash)
+	switch lines := strings.Fields(string(content)); {
+	case len(lines) != 2 || lines[0] != lines[1]:
+		return disk.WriteFile(directory, genesisName, fmt.Appendf(nil, "%s\n%[1]s\n", hash), 0o600)
+	case lines[0] != hash.String():
+		return fmt.Errorf("the data directory belongs to genesis %q, expected the configured %s", lines[0], hash)
 	}
-	return err
+	return nil
 }
 
-func (l *Ledger) load(genesis *schema.Genesis, logger *slog.Logger) (*Stored, error) {
+func (l *Ledger) load(genesis *schema.Genesis) (*Stored, error) {
 	machine, first, err := state.New(genesis)
 	if err != nil {
 		return nil, err
@@ -100,16 +107,16 @@ func (l *Ledger) load(genesis *schema.Genesis, logger *slog.Logger) (*Stored, er
 	for _, file := range []struct {
 		name string
 		load func(*Stored) error
-	}{{chainName, l.loadChain}, {headsName, l.loadHeads}, {snapshotName, l.loadSnapshot}} {
+	}{{chainName, l.loadChain}, {headsName, l.loadHeads}, {snapshotsName, l.loadNewestSnapshot}} {
 		if err := file.load(stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			logger.Warn("ignoring an unusable file in the data directory", "file", file.name, "error", err)
+			l.logger.Warn("ignoring an unusable file in the data directory", "file", file.name, "error", err)
 		}
 	}
 	stored.SnapshotSeal, stored.SnapshotSize = l.machine.View().Seal(), l.machine.View().LogSize()
 
 	err = l.replayStored(stored)
 	if tileErr := new(logstore.TileError); errors.As(err, &tileErr) || errors.Is(err, errUnsealed) {
-		logger.Warn("the state cannot be rebuilt from the log; a peer's snapshot is needed", "error", err)
+		l.logger.Warn("the state cannot be rebuilt from the log; a peer's snapshot is needed", "error", err)
 		l.needsSnapshot.Store(true)
 		stored.Batches = []*Batch{{View: first.View, Tree: schema.Tree{Size: first.View.LogSize()}}}
 		return stored, nil

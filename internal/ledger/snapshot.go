@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
 
-	"github.com/lomafreight/septet/internal/disk"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
@@ -57,35 +55,6 @@ func ReadSnapshot(input io.Reader, chain *verify.Chain) (*schema.Head, *state.Ma
 	}
 	machine, err := restorer.Finish()
 	return head, machine, err
-}
-
-// SaveSnapshot durably replaces the snapshot from which Open starts its replay.
-func (l *Ledger) SaveSnapshot(head *schema.Head, view *state.View) error {
-	return disk.WriteStream(l.directory, snapshotName, 0o600, func(output io.Writer) error { return WriteSnapshot(output, head, view) })
-}
-
-func (l *Ledger) loadSnapshot(stored *Stored) error {
-	file, err := l.directory.Open(snapshotName)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	size, err := file.Size()
-	if err != nil {
-		return err
-	}
-	head, machine, err := ReadSnapshot(bufio.NewReader(io.NewSectionReader(file, 0, size)), stored.Chain)
-	if err != nil {
-		return err
-	}
-	if stored.Head == nil || stored.Head.Size < head.Size {
-		stored.Head = head
-	}
-	if tree, err := l.Log.TreeAt(head.Size); err != nil || fromTlog(tree) != head.Tree {
-		return fmt.Errorf("the log of %d entries does not contain the snapshot's tree of size %d", l.Log.Size(), head.Size)
-	}
-	l.machine = machine
-	return nil
 }
 
 func writeRecord(output io.Writer, record []byte) error {

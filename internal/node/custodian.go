@@ -25,7 +25,7 @@ const (
 )
 
 // The custodian does the background work on the disk: it compresses the log, saves heads and
-// snapshots, finds damage, and fills missing or damaged tiles from peers.
+// snapshots, prunes, finds damage, and fills missing or damaged tiles from peers.
 type custodian struct {
 	*Node
 	maintaining               bool
@@ -33,7 +33,7 @@ type custodian struct {
 	nextScrub                 time.Duration
 
 	snapshotting, snapshotRequired bool
-	snapshotSlot                   uint64
+	snapshotSeal                   schema.Seal
 	snapshotSize                   int64
 
 	fetch   fetch
@@ -42,7 +42,7 @@ type custodian struct {
 
 func (c *custodian) restore(stored *ledger.Stored) {
 	c.savedHead, c.savedPublished = stored.Head, stored.Published
-	c.snapshotSlot, c.snapshotSize = stored.SnapshotSeal.Slot, stored.SnapshotSize
+	c.snapshotSeal, c.snapshotSize = stored.SnapshotSeal, stored.SnapshotSize
 }
 
 func (c *custodian) maintain() {
@@ -71,8 +71,9 @@ func (c *custodian) maintain() {
 	})
 }
 
+// saveSnapshotIfDue saves a snapshot and then prunes. Each retention period starts with one.
 func (c *custodian) saveSnapshotIfDue() {
-	head, view := c.committer.head, c.committer.view
+	head, view, chain := c.committer.head, c.committer.view, c.chain
 	if c.snapshotting || getHeadSize(head) <= c.snapshotSize {
 		return
 	}
@@ -80,14 +81,20 @@ func (c *custodian) saveSnapshotIfDue() {
 	if c.intake.queue.Len() > 0 {
 		threshold *= maxSnapshotDeferral
 	}
-	replayCost := head.Size - c.snapshotSize + batchReplayCost*int64(head.Seal.Slot-c.snapshotSlot)
-	if replayCost < threshold && !c.snapshotRequired {
+	replayCost := head.Size - c.snapshotSize + batchReplayCost*int64(head.Seal.Slot-c.snapshotSeal.Slot)
+	retention := view.Parameters().Retention
+	startsPeriod := ledger.GetPeriod(head.Seal.Age, retention) != ledger.GetPeriod(c.snapshotSeal.Age, retention)
+	if replayCost < threshold && !startsPeriod && !c.snapshotRequired {
 		return
 	}
 	c.snapshotting, c.snapshotRequired = true, false
 	var err error
-	c.scheduler.Go(sched.Urgent, func() { err = c.ledger.SaveSnapshot(head, view) }, func() {
-		c.snapshotting, c.snapshotSlot, c.snapshotSize = false, head.Seal.Slot, head.Size
+	c.scheduler.Go(sched.Urgent, func() {
+		if err = c.ledger.SaveSnapshot(head, view); err == nil {
+			err = c.ledger.Prune(chain, head.Seal.Age, retention)
+		}
+	}, func() {
+		c.snapshotting, c.snapshotSeal, c.snapshotSize = false, head.Seal, head.Size
 		c.succeeded(err)
 	})
 }
@@ -133,6 +140,7 @@ func (c *custodian) receiveTiles(from *peer, reply *Tiles) {
 		return
 	}
 	c.filling = true
+	view := c.committer.view
 	var err error
 	var filledCount int64
 	c.scheduler.Go(sched.Bulk, func() {
@@ -143,6 +151,9 @@ func (c *custodian) receiveTiles(from *peer, reply *Tiles) {
 			}
 		}
 		filledCount = before - c.ledger.Log.Stats().MissingTileCount
+		if len(reply.Tiles) == 0 {
+			err = c.ledger.AbandonExpiredBackfill(view.Seal().Age, view.Parameters().Retention)
+		}
 	}, func() {
 		// A failed write is not lost here: it fails the next Maintain too.
 		if c.filling = false; errors.Is(err, logstore.ErrMismatch) {

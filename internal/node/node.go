@@ -144,6 +144,10 @@ func (n *Node) Close() error {
 // Log returns the log, which is safe for concurrent readers.
 func (n *Node) Log() *logstore.Store { return n.ledger.Log }
 
+// OpenReplayStart opens the oldest snapshot from which the stored entries can be replayed.
+// It is safe for concurrent use.
+func (n *Node) OpenReplayStart() (*ledger.SnapshotFile, error) { return n.ledger.OpenReplayStart() }
+
 // Chain returns the verified epoch chain.
 func (n *Node) Chain() *verify.Chain { return n.chain }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,12 +10,15 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strconv"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/tiles"
+	"github.com/lomafreight/septet/internal/wire"
 )
 
 // serveHTTP serves handler until the replica stops.
@@ -33,7 +37,10 @@ func (p *process) serveHTTP(listener net.Listener, handler http.Handler) {
 
 func (p *process) newLogHandler() http.Handler {
 	var readers singleflight.Group // concurrent readers share one callback on the loop
-	return tiles.NewHandler(tiles.Config{
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /chain", p.serveChain)
+	mux.Handle("GET /snapshot", p.newSnapshotHandler())
+	mux.Handle("/", tiles.NewHandler(tiles.Config{
 		Store:         p.node.Log(),
 		CommittedSize: p.node.CommittedSize,
 		Checkpoint: func() []byte {
@@ -41,7 +48,50 @@ func (p *process) newLogHandler() http.Handler {
 			note, _ := shared.([]byte)
 			return note
 		},
-	})
+	}))
+	return mux
+}
+
+// serveChain answers /chain?epoch=N with a protocol.ChainReply that includes the genesis.
+func (p *process) serveChain(w http.ResponseWriter, r *http.Request) {
+	epoch, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("epoch"), "0"), 10, 64)
+	if err != nil {
+		http.Error(w, "parameter epoch is not a number", http.StatusBadRequest)
+		return
+	}
+	replies := make(chan *protocol.ChainReply, 1)
+	p.post(p.readerGate, func() { replies <- p.node.BuildChainReply(&protocol.GetChain{WithGenesis: true, Epoch: epoch}) })
+	select {
+	case reply := <-replies:
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Cache-Control", "no-store")
+		_, _ = w.Write(wire.Marshal(reply)) // fails only if the client has gone
+	case <-r.Context().Done():
+	}
+}
+
+// newSnapshotHandler serves the snapshot from which an auditor replays a pruned log.
+func (p *process) newSnapshotHandler() http.HandlerFunc {
+	const maxDownloads, downloadTimeout = 2, 10 * time.Minute
+	downloads := semaphore.NewWeighted(maxDownloads)
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !downloads.TryAcquire(1) {
+			w.Header().Set("Retry-After", "5")
+			http.Error(w, "too many snapshot downloads", http.StatusServiceUnavailable)
+			return
+		}
+		defer downloads.Release(1)
+		snapshot, err := p.node.OpenReplayStart()
+		if err != nil {
+			http.Error(w, "no snapshot is stored; unless entries are pruned, replay starts at entry 0", http.StatusNotFound)
+			return
+		}
+		defer snapshot.Close()
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(downloadTimeout)) // net/http supports it
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Cache-Control", "no-store")
+		http.ServeContent(w, r, "", time.Time{}, snapshot)
+	}
 }
 
 func (p *process) getCheckpoint() []byte {

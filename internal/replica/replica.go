@@ -45,6 +45,8 @@ type process struct {
 	node   *node.Node
 
 	network *network
+	// readerGate admits the HTTP listeners' callbacks one at a time.
+	readerGate gate
 	// background holds the goroutines that Run waits for.
 	background sync.WaitGroup
 }
@@ -74,7 +76,7 @@ func Run(ctx context.Context, settings *config.Replica, genesis *schema.SignedGe
 		defer listeners[i].Close()
 	}
 
-	p := &process{logger: logger, loop: sched.NewLoop()}
+	p := &process{logger: logger, loop: sched.NewLoop(), readerGate: make(gate, 1)}
 	p.ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
 	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash())
