@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/internal/node"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/transport"
 	"github.com/lomafreight/septet/internal/wire"
@@ -80,14 +79,14 @@ func (n *network) receive(from schema.MemberID, lane transport.Lane, payload []b
 		stored, _ = n.peerGates.LoadOrStore(peerLane{from, lane}, make(gate, peerGateSize))
 	}
 	peerGate, _ := stored.(gate)
-	n.post(peerGate, func() { n.node.Receive(from, payload) })
+	n.post(peerGate, func() { n.inbox.Receive(from, payload) })
 }
 
 func (n *network) acceptClient(conn *transport.Conn) transport.Handlers {
 	// A failed Send closes the connection, which the client notices.
 	send := func(frame protocol.Frame) { _ = conn.Send(wire.Marshal(&frame)) }
-	var session *node.Session
-	n.post(n.clientGate, func() { session = n.node.NewSession(conn.PeerKey(), send) })
+	var session Session
+	n.post(n.clientGate, func() { session = n.inbox.NewSession(conn.PeerKey(), send) })
 	return transport.Handlers{
 		OnFrame: func(payload []byte) {
 			var call protocol.Frame

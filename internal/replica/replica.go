@@ -43,6 +43,7 @@ type process struct {
 	logger *slog.Logger
 	loop   *sched.Loop
 	node   *node.Node
+	inbox  Inbox
 
 	network *network
 	// readerGate admits the HTTP listeners' callbacks one at a time.
@@ -52,7 +53,12 @@ type process struct {
 }
 
 // Run runs a replica until ctx is done, which is a clean shutdown, or until it fails.
-func Run(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger) (err error) {
+func Run(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger) error {
+	return RunWith(ctx, settings, genesis, logger, openNode)
+}
+
+// RunWith is Run with another Opener.
+func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, open Opener) (err error) {
 	if err := verify.CheckGenesis(genesis); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
@@ -80,7 +86,7 @@ func Run(ctx context.Context, settings *config.Replica, genesis *schema.SignedGe
 	p.ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
 	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash())
-	p.node, err = node.Open(node.Config{
+	p.node, p.inbox, err = open(node.Config{
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
 		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: p.stop,
 	})

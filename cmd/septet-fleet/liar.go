@@ -1,0 +1,109 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/liar"
+	"github.com/lomafreight/septet/internal/node"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/replica"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	behaviourPollInterval = 100 * time.Millisecond
+	lieReportInterval     = time.Second
+)
+
+// liarOptions are the flags of the liar command.
+type liarOptions struct {
+	settingsPath, behaviourPath string
+	plan                        liar.Plan
+}
+
+func newLiarCommand() *cobra.Command {
+	var options liarOptions
+	help := "Liar replaces `septet replica run` for one member of a test cluster. It logs how often each\nbehaviour has lied.\n\nBehaviours:"
+	for _, name := range liar.ListBehaviours() {
+		help += fmt.Sprintf("\n  %-21s %s", name, liar.DescribeBehaviour(name))
+	}
+	command := &cobra.Command{
+		Use:     "liar --config FILE",
+		Short:   "Run a replica that lies",
+		Long:    help,
+		Example: "  septet-fleet liar --config r1/replica.toml --behaviour equivocate,bad-shares --accomplice r2",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := options.plan.Validate(); err != nil {
+				return err
+			}
+			settings, err := config.LoadReplica(options.settingsPath)
+			if err != nil {
+				return err
+			}
+			genesis, err := config.LoadGenesis(settings.GenesisFile)
+			if err != nil {
+				return err
+			}
+			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			return replica.RunWith(command.Context(), settings, genesis, logger, options.openNode)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.settingsPath, "config", "", "the replica's replica.toml `file`")
+	flags.StringSliceVar(&options.plan.Behaviours, "behaviour", nil, "behaviours, by `name`")
+	flags.StringSliceVar(&options.plan.Accomplices, "accomplice", nil, "member `name` of another liar to collude with")
+	flags.StringVar(&options.behaviourPath, "behaviour-file", "",
+		"`file` of comma-separated behaviours, read every 100 ms; while it exists it replaces --behaviour, and an empty one means honest")
+	_ = command.MarkFlagRequired("config") // fails only for an undefined flag
+	return command
+}
+
+// openNode implements replica.Opener.
+func (o *liarOptions) openNode(nodeConfig node.Config) (*node.Node, replica.Inbox, error) {
+	opened, err := liar.Open(nodeConfig)
+	if err != nil {
+		return nil, replica.Inbox{}, err
+	}
+	var lastChange, lastCounts string
+	applyPlan := func() {
+		plan, err := o.readPlan()
+		if err == nil {
+			err = opened.SetPlan(plan)
+		}
+		if change := fmt.Sprint(plan.Behaviours, err); change != lastChange {
+			lastChange = change
+			nodeConfig.Logger.Warn("behaviours requested", "behaviours", plan.Behaviours, "error", err)
+		}
+	}
+	applyPlan()
+	sched.Every(nodeConfig.Scheduler, behaviourPollInterval, applyPlan)
+	sched.Every(nodeConfig.Scheduler, lieReportInterval, func() {
+		if counts := fmt.Sprint(opened.GetLieCounts()); counts != lastCounts {
+			lastCounts = counts
+			nodeConfig.Logger.Info("lies told", "counts", counts)
+		}
+	})
+	newSession := func(key schema.PublicKey, send func(protocol.Frame)) replica.Session {
+		return opened.NewSession(key, send)
+	}
+	return opened.Node, replica.Inbox{Receive: opened.Receive, NewSession: newSession}, nil
+}
+
+func (o *liarOptions) readPlan() (liar.Plan, error) {
+	text, err := os.ReadFile(o.behaviourPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return o.plan, nil
+	}
+	return liar.Plan{Behaviours: strings.Fields(strings.ReplaceAll(string(text), ",", " ")), Accomplices: o.plan.Accomplices}, err
+}

@@ -1,0 +1,48 @@
+package liar
+
+import (
+	"github.com/lomafreight/septet/internal/issuer"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/node"
+	"github.com/lomafreight/septet/internal/pbft"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// floodRoundCount is how often per tick each kind of message goes to each peer.
+const floodRoundCount = 10
+
+func (l *Liar) floodPeers() bool {
+	view, epoch := l.Node.CommittedView(), l.Node.Chain().Epoch()
+	for range floodRoundCount {
+		// The request is well formed and its author is not enrolled.
+		request := schema.Request{Author: schema.PublicKey(l.drawBytes(32)), Operation: &schema.Deregister{}}
+		junk := [][]byte{l.drawBytes(1024), request.Marshal()}
+		future := pbft.Vote{Statement: pbft.Statement{Phase: pbft.PhasePrepare, Epoch: epoch + 1, Slot: l.random.Uint64()}}
+		messages := []node.Message{
+			&node.Hello{Nonce: schema.Hash(l.drawBytes(32))},
+			&node.Announce{Voting: true},
+			&node.Cosign{Size: view.LogSize() + l.random.Int64N(1<<20)},
+			&node.Forward{Requests: junk, Urgent: l.random.IntN(2) == 0},
+			&node.Watch{Requests: junk},
+			&node.FetchEntries{Goal: view.LogSize()},
+			&node.FetchSnapshot{Size: view.LogSize() * l.random.Int64N(2)},
+			&node.FetchTiles{Tiles: []node.Tile{{}, {Level: uint8(l.random.Uint32()), Index: l.random.Int64()}}},
+			&node.Freshness{Payload: wire.Marshal(&names.PeerMessage{NonceRoot: [32]byte(l.drawBytes(32))})},
+			wrapConsensus(epoch, &pbft.Status{}),
+			wrapConsensus(epoch+1, &pbft.Proposal{Vote: future, Payload: junk[0]}),
+		}
+		if sharing := view.Sharing(); sharing != nil {
+			commitments := &issuer.CommitmentRequest{Sharing: sharing.ID, Count: 64, Urgent: l.random.IntN(2) == 0}
+			messages = append(messages, &node.Signing{Payload: issuer.Messages.Marshal(commitments)})
+		}
+		for _, message := range messages {
+			payload := node.Messages.Marshal(message)
+			l.broadcastPayload(payload)
+			mutated := append([]byte(nil), payload...)
+			l.flipBit(mutated)
+			l.broadcastPayload(mutated[:len(mutated)-l.random.IntN(2)])
+		}
+	}
+	return true
+}
