@@ -1,0 +1,36 @@
+# Telling a torn write from corruption
+
+**Problem.** Dropping a torn tail is safe, since nothing in it was acknowledged. Dropping a damaged
+but acknowledged record makes a replica forget a vote. Refusing to start on a torn tail is the
+opposite failure (Tendermint #3089 and #3246).
+
+| Option | Flaw |
+|---|---|
+| A checksum per record; corrupt if a valid record follows | Sectors of one write persist in any order, so a torn group can have a valid record after an invalid one |
+| A frame per group; corrupt if a valid frame follows | A flipped bit in the last group looks torn |
+| The same, with an empty frame appended after each sync | That frame is unsynced. If it is lost and the next group persists, a crash looks like corruption |
+| The same, and the next group overwrites the empty frame | **Chosen.** Undetected only if power fails before the marker's writeback and that group is damaged too |
+
+The first three were rejected on paper. Tests flip every bit, truncate at every byte, and inject
+power loss, ENOSPC and a failed sync at every operation. The header checksum covers the file offset,
+so a copy of a frame inside a record is not mistaken for a frame. It has no random salt, to keep the
+simulator deterministic; a record crafted for its exact offset can at worst turn a torn write into a
+corruption report.
+
+After a failed `fsync`, Linux keeps the pages readable and marks them clean. A restarted process
+would read a vote that is not on disk. So Open writes the last frame again before it syncs.
+
+**Preallocation.** `go test -bench . ./internal/wal`, three alternating runs, µs per append:
+
+| Record | Growing file | Zero-filled ahead, at most 256 KiB |
+|---|---|---|
+| 500 bytes | 251, 274, 299 | 172, 167, 200 |
+| 300 KB | 1,923, 685, 1,172 | 781, 921, 800 |
+
+Small appends gain a third. For large ones the difference is within the noise.
+
+**A wrong guess.** The log store starts a new journal about once a second, and each must grow again
+from 4 KiB. I expected those steps to set the append p99, and preallocated each new journal off the
+append path (b047d35). Six alternating pairs on a busy machine, p99 in ms, without → with: 2.1 → 1.5,
+2.0 → 1.5, 1.8 → 2.2, 3.9 → 13.2, 7.6 → 9.9, 2.6 → 1.2. Three were better and three worse, so
+0dfc6a0 removed it.
