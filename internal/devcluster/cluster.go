@@ -143,13 +143,18 @@ func (c *Cluster) enrollHost(ctx context.Context) error {
 
 // StartReplica starts the replica with a number from 1, which must not be running.
 func (c *Cluster) StartReplica(number int) (*Process, error) {
+	return c.StartReplicaProgram(number, c.Executable, "replica", "run", "--config", c.Path(ReplicaName(number), "replica.toml"))
+}
+
+// StartReplicaProgram is StartReplica with another command line, such as a wrapper that injects faults.
+func (c *Cluster) StartReplicaProgram(number int, executable string, arguments ...string) (*Process, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	name := ReplicaName(number)
 	if previous := c.replicas[number]; previous != nil && previous.Running() {
 		return nil, fmt.Errorf("replica %s is already running as process %d", name, previous.PID())
 	}
-	process, err := StartProcess(c.Path(name, "replica.log"), c.Executable, "replica", "run", "--config", c.Path(name, "replica.toml"))
+	process, err := StartProcess(c.Path(name, "replica.log"), executable, arguments...)
 	if err == nil {
 		c.replicas[number] = process
 	}

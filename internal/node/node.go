@@ -28,6 +28,7 @@ import (
 	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/logstore"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/sched"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/transport"
@@ -69,6 +70,8 @@ type Config struct {
 	// Random is read on the loop only.
 	Random io.Reader
 	Logger *slog.Logger
+	// CountRecoveryConnections, unless nil, is called on the loop for Status.
+	CountRecoveryConnections func() protocol.ConnectionCounts
 	// OnFailure is called once, on the loop, when the Node has stopped and must not be used again.
 	OnFailure func(error)
 }

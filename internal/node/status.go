@@ -60,6 +60,9 @@ func (n *Node) Status() protocol.Status {
 		Parameters: *view.Parameters(), Admins: *view.Admins(), Evidence: slices.Clone(n.evidence.stored),
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
+	if n.config.CountRecoveryConnections != nil {
+		status.Recovery = n.config.CountRecoveryConnections()
+	}
 	if n.upkeep.certificate != nil {
 		status.CertificateExpiry = n.upkeep.validity.NotAfter.Time()
 	}

@@ -59,6 +59,8 @@ type Status struct {
 	CertificateExpiry time.Time    `json:"certificate_expiry,omitzero"`
 	Peers             []PeerStatus `json:"peers"`
 	QueuedRequests    int          `json:"queued_requests"`
+	// Recovery counts connections on the recovery channel. Only a start or a fault opens one.
+	Recovery ConnectionCounts `json:"recovery_connections"`
 	// Sharing identifies the active sharing of the threshold keys. It is 0 before the first.
 	Sharing uint64 `json:"sharing"`
 	// CeremonyWaitingFor names the members for which a pending key ceremony waits.
@@ -70,6 +72,13 @@ type Status struct {
 	Parameters  schema.Parameters `json:"parameters"`
 	Admins      schema.Admins     `json:"admins"`
 	Evidence    []EvidenceStatus  `json:"evidence,omitempty"`
+}
+
+// ConnectionCounts count the connections of one channel, in both directions.
+type ConnectionCounts struct {
+	Open int64 `json:"open"`
+	// Opened includes the connections that have closed since the replica started.
+	Opened int64 `json:"opened"`
 }
 
 // PeerStatus is what a replica knows about one peer.

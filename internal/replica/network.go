@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"crypto/sha256"
+	"crypto/x509"
 	"net"
 	"sync"
 	"time"
@@ -28,6 +30,8 @@ type network struct {
 	server     *transport.Server
 	peerGates  sync.Map // by peerLane
 	clientGate gate
+	// loggedCertificates maps each peer's ID to the TBS hash of its last logged certificate.
+	loggedCertificates sync.Map
 	// fetching holds the addresses that are being asked for the epoch chain.
 	fetching map[string]bool
 }
@@ -55,7 +59,7 @@ func (n *network) Update(directory transport.Directory) {
 		err = n.server.Update(directory)
 	} else {
 		n.server, err = transport.Serve(n.listener, transport.Config{
-			Genesis: n.genesis, Logger: n.logger, OnMessage: n.receive, AcceptClient: n.acceptClient,
+			Genesis: n.genesis, Logger: n.logger, OnMessage: n.receive, AcceptClient: n.acceptClient, OnCertificate: n.logCertificate,
 			OnChannel: func(peer schema.MemberID, channel protocol.Channel) {
 				n.loop.Post(func() { n.node.SetChannel(peer, channel) })
 			},
@@ -64,6 +68,22 @@ func (n *network) Update(directory transport.Directory) {
 	if err != nil {
 		n.stop(err)
 	}
+}
+
+// logCertificate records a peer's certificate, so that an operator can compare it with the log.
+func (n *network) logCertificate(peer schema.MemberID, certificate *x509.Certificate) {
+	tbsHash := schema.Hash(sha256.Sum256(certificate.RawTBSCertificate))
+	if previous, _ := n.loggedCertificates.Swap(peer, tbsHash); previous != tbsHash {
+		n.logger.Info("accepted peer certificate", "peer", certificate.DNSNames[0], "index", certificate.SerialNumber, "tbs_hash", tbsHash)
+	}
+}
+
+func (n *network) countRecoveryConnections() protocol.ConnectionCounts {
+	if n.server == nil {
+		return protocol.ConnectionCounts{}
+	}
+	counters := n.server.GetCounters()
+	return protocol.ConnectionCounts{Open: counters.RecoveryOpen, Opened: counters.RecoveryOpened}
 }
 
 // Send implements node.Network.

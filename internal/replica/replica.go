@@ -89,6 +89,7 @@ func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.Sign
 	p.node, p.inbox, err = open(node.Config{
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
 		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: p.stop,
+		CountRecoveryConnections: p.network.countRecoveryConnections,
 	})
 	if err != nil {
 		return err

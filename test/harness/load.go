@@ -25,7 +25,13 @@ type Load struct {
 // StartLoad starts a Load that ends with Stop or with the test. For measurements use septet-fleet.
 func (c *Cluster) StartLoad() *Load {
 	c.t.Helper()
-	const workerCount, pause = 4, 20 * time.Millisecond
+	return c.StartPacedLoad(20 * time.Millisecond)
+}
+
+// StartPacedLoad is StartLoad with the given pause between the requests of each of its four workers.
+func (c *Cluster) StartPacedLoad(pause time.Duration) *Load {
+	c.t.Helper()
+	const workerCount = 4
 	issuer := c.OpenClient()
 	key, err := client.GenerateKey("")
 	Check(c.t, err)
