@@ -70,6 +70,8 @@ type Client struct {
 	// requestSlots is a semaphore of maxConcurrentRequests.
 	requestSlots chan struct{}
 
+	counters struct{ dials, submits, hedges, probes atomic.Int64 }
+
 	// lifetime ends with Close, which then waits for background.
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -136,6 +138,22 @@ func (c *Client) Chain() *verify.Chain { return c.trust.getChain() }
 func (c *Client) Head() *schema.Head {
 	head, _ := c.trust.getHead()
 	return head
+}
+
+// Stats counts what a client has done since New.
+type Stats struct {
+	Dials int64 `json:"dials"`
+	// Submits counts the attempts to submit a request. Hedges counts those among them that were
+	// made while another attempt was pending, each of which can cost the cluster a signature.
+	Submits int64 `json:"submits"`
+	Hedges  int64 `json:"hedges"`
+	// Probes counts the wait estimates that were requested to decide on a hedge.
+	Probes int64 `json:"probes"`
+}
+
+// Stats returns the counters.
+func (c *Client) Stats() Stats {
+	return Stats{c.counters.dials.Load(), c.counters.submits.Load(), c.counters.hedges.Load(), c.counters.probes.Load()}
 }
 
 // runInBackground starts a task that Close waits for. It returns false if the client is closed.

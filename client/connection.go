@@ -147,6 +147,7 @@ func (c *connection) failLocked(err error) {
 
 // run dials, and then reads frames until the connection fails.
 func (c *connection) run() {
+	c.client.counters.dials.Add(1)
 	dialCtx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	socket, err := transport.Dial(dialCtx, c.replica.address, c.hostKey)
 	cancel()

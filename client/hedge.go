@@ -154,13 +154,17 @@ func addMargin(estimate time.Duration) time.Duration { return estimate*5/4 + 10*
 
 func (c *call) startAttempt(t *target, now time.Time, pendingCount int) {
 	t.attempt, t.probe, t.hedgeAt = t.connect().start(c.message, c.wakeup), nil, time.Time{}
-	delay := addJitter(firstCheckDelay)
 	if !c.isSubmit() {
-		delay = computeBackoff(readHedgeDelay, stalledHedgeDelay, pendingCount+1)
-	} else if pendingCount >= c.getMaxFaulty() {
-		delay = addJitter(stalledHedgeDelay)
+		c.checkAt = now.Add(computeBackoff(readHedgeDelay, stalledHedgeDelay, pendingCount+1))
+		return
 	}
-	c.checkAt = now.Add(delay)
+	c.client.counters.submits.Add(1)
+	c.client.counters.hedges.Add(int64(min(pendingCount, 1)))
+	delay := firstCheckDelay
+	if pendingCount >= c.getMaxFaulty() {
+		delay = stalledHedgeDelay
+	}
+	c.checkAt = now.Add(addJitter(delay))
 }
 
 // collectProbes handles the probes that have ended or timed out.
@@ -193,6 +197,26 @@ func (c *call) collectProbes(now time.Time, pending []pendingAttempt) {
 		}
 		t.estimate.wait, t.estimate.returnedAt, t.estimate.roundTrip = min(reply.EstimatedWait, maxEstimate), state.doneAt, state.doneAt.Sub(probe.startedAt)
 		t.hedgeAt = t.estimate.computeHedgeTime(now, pending)
+		if t.hedgeAt.IsZero() && t.estimate.wait > idleEstimate {
+			c.postponeCheck(now)
+		}
+	}
+}
+
+// postponeCheck spares a busy cluster further probes, once all probes of a check agree that it is
+// busy. It relies on the smallest estimate, so a liar cannot lengthen the delay.
+func (c *call) postponeCheck(now time.Time) {
+	delay := maxCheckInterval
+	for _, t := range c.targets {
+		if t.probe != nil || !t.hedgeAt.IsZero() || c.checkAt.IsZero() {
+			return
+		}
+		if !t.estimate.returnedAt.IsZero() {
+			delay = min(delay, t.estimate.wait/2)
+		}
+	}
+	if postponed := now.Add(addJitter(delay)); postponed.After(c.checkAt) {
+		c.checkAt = postponed
 	}
 }
 

@@ -208,6 +208,7 @@ func (r *replica) requestEstimate(notBefore time.Time, wakeup chan<- struct{}) *
 		}
 		probe.cancel()
 	}
+	r.client.counters.probes.Add(1)
 	r.probe = connection.start(&protocol.GetEstimate{}, wakeup)
 	return r.probe
 }

@@ -18,9 +18,9 @@ import (
 
 func newStormCommand() *cobra.Command {
 	var (
-		options    fleet.Options
-		output     reportOutput
-		configFile string
+		options                 fleet.Options
+		output                  reportOutput
+		configFile, profileFile string
 	)
 	command := &cobra.Command{
 		Use:   "storm",
@@ -44,6 +44,14 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := loadConfiguration(configFile, &options); err != nil {
 				return err
+			}
+			if profileFile != "" {
+				profile, err := os.Create(profileFile)
+				if err != nil {
+					return err
+				}
+				defer profile.Close()
+				options.CPUProfile = profile
 			}
 			options.Progress = command.ErrOrStderr()
 			report, err := fleet.RunStorm(command.Context(), options)
@@ -69,6 +77,7 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 	flags.BoolVar(&options.Renew, "renew", false, "renew the instances of the run with the same ID and counts, on new connections")
 	flags.IntVar(&options.ShardCount, "shards", 1, "number of processes that share the storm")
 	flags.IntVar(&options.ShardIndex, "shard", 0, "index of this process among the shards, from 0")
+	flags.StringVar(&profileFile, "cpu-profile", "", "`file` for a CPU profile of the generator")
 	flags.Func("start-at", "`time` at which timing starts, in RFC 3339 or Unix seconds", func(text string) (err error) {
 		options.StartTime, err = parseTime(text)
 		return err

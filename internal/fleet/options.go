@@ -50,6 +50,8 @@ type Options struct {
 	StartTime time.Time
 	// Progress gets a line for each step of the setup.
 	Progress io.Writer
+	// CPUProfile, unless nil, gets a profile of the generator while timing.
+	CPUProfile io.Writer
 }
 
 func (o *Options) validate() error {

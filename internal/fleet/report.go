@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/lomafreight/septet/client"
 )
 
 // maxErrorSamples bounds the error messages of each kind in a Report.
@@ -38,6 +40,8 @@ type Report struct {
 	// LookupCallP99 excludes the generator's delay between a lookup's scheduled and actual start.
 	LookupCallP99 float64 `json:"lookup_call_p99_ms"`
 
+	// Stats is the sum over all hosts while timing.
+	client.Stats
 	// CPUSeconds is the generator's own processor time while timing.
 	CPUSeconds   float64  `json:"generator_cpu_seconds"`
 	Errors       []string `json:"errors,omitempty"`
@@ -137,6 +141,7 @@ func (r *Report) add(other *Report) {
 	r.Lookups += other.Lookups
 	r.LookupsRefused += other.LookupsRefused
 	r.LookupsWrong += other.LookupsWrong
+	addStats(&r.Stats, other.Stats, 1)
 	r.CPUSeconds += other.CPUSeconds
 	r.Seconds, r.Max, r.MaxStall = max(r.Seconds, other.Seconds), max(r.Max, other.Max), max(r.MaxStall, other.MaxStall)
 	r.Errors = appendSamples(r.Errors, other.Errors...)
@@ -186,7 +191,7 @@ func (r *Report) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "lookups: %d correct (%.0f/s), %d refused, %d wrong; p50 %.3f ms, p99 %.3f ms (%.4f ms in the call)\n",
 			r.Lookups, r.LookupsPerSecond, r.LookupsRefused, r.LookupsWrong, r.LookupP50, r.LookupP99, r.LookupCallP99)
 	}
-	fmt.Fprintf(w, "generator: %.1f s of CPU\n", r.CPUSeconds)
+	fmt.Fprintf(w, "generator: %.1f s of CPU, %d submits, %d hedges, %d probes, %d dials\n", r.CPUSeconds, r.Submits, r.Hedges, r.Probes, r.Dials)
 	for _, message := range slices.Concat(r.Errors, r.LookupErrors) {
 		fmt.Fprintln(w, "error:", message)
 	}
@@ -211,4 +216,12 @@ func appendSamples(samples []string, messages ...string) []string {
 
 func toMilliseconds(duration time.Duration) float64 {
 	return float64(duration.Round(100*time.Nanosecond)) / float64(time.Millisecond)
+}
+
+// addStats adds factor times stats to sum.
+func addStats(sum *client.Stats, stats client.Stats, factor int64) {
+	sum.Dials += factor * stats.Dials
+	sum.Submits += factor * stats.Submits
+	sum.Hedges += factor * stats.Hedges
+	sum.Probes += factor * stats.Probes
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"runtime/pprof"
 	"strings"
 	"sync"
 	"syscall"
@@ -57,8 +58,18 @@ func RunStorm(ctx context.Context, options Options) (*Report, error) {
 	if err := s.waitForStart(ctx); err != nil {
 		return nil, err
 	}
+	if s.CPUProfile != nil {
+		if err := pprof.StartCPUProfile(s.CPUProfile); err != nil {
+			return nil, err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	return s.run(ctx, workers), nil
+}
 
-	cpuTimeAtStart := readCPUTime()
+// run is the timed part of the storm.
+func (s *storm) run(ctx context.Context, workers []*lookupWorker) *Report {
+	cpuTimeAtStart, statsAtStart := readCPUTime(), s.sumStats()
 	lookupCtx, stopLookups := context.WithCancel(ctx)
 	var lookups sync.WaitGroup
 	for _, worker := range workers {
@@ -71,10 +82,19 @@ func RunStorm(ctx context.Context, options Options) (*Report, error) {
 
 	report := summarizeOutcomes(s.RunID, outcomes)
 	report.CPUSeconds = cpuTime.Round(time.Millisecond).Seconds()
+	report.Stats = s.sumStats()
+	addStats(&report.Stats, statsAtStart, -1)
 	for _, worker := range workers {
 		report.add(worker.report)
 	}
-	return report, nil
+	return report
+}
+
+func (s *storm) sumStats() (sum client.Stats) {
+	for _, h := range s.hosts {
+		addStats(&sum, h.Stats(), 1)
+	}
+	return sum
 }
 
 // findHostIndex returns the index in s.hosts of an instance's host, or -1 if another shard has it.
