@@ -15,7 +15,7 @@ const (
 	// firstCheckDelay is the time after which an attempt without an Accepted is checked, and
 	// maxTrustedEstimate the longest estimate that postpones that check.
 	firstCheckDelay    = 50 * time.Millisecond
-	maxTrustedEstimate = maxEstimate
+	maxTrustedEstimate = 100 * time.Millisecond
 	maxCheckInterval   = 4 * time.Second
 	// idleEstimate is the largest estimate of a replica that has capacity for duplicates.
 	idleEstimate = 250 * time.Millisecond
@@ -33,9 +33,6 @@ const (
 	// readHedgeDelay is the first delay between the attempts of a call other than Submit.
 	readHedgeDelay = 100 * time.Millisecond
 )
-
-// hedgeOnTimer hedges on silence or a missed estimate without asking other replicas first.
-const hedgeOnTimer = true
 
 // A pendingAttempt is an attempt's start time with its state.
 type pendingAttempt struct {
@@ -134,7 +131,7 @@ func (c *call) check(now time.Time, pending []pendingAttempt) {
 			c.checkAt = getEarlier(c.checkAt, t.retryAt)
 			continue
 		}
-		if len(pending) == 0 || !c.isSubmit() || hedgeOnTimer {
+		if len(pending) == 0 || !c.isSubmit() {
 			c.startAttempt(t, now, len(pending))
 			return
 		}
