@@ -181,13 +181,18 @@ func (s *fileStore) sendReloadSignal() error {
 	} else if err != nil {
 		return err
 	}
-	// Zero and negative IDs would signal whole process groups.
-	pid, err := strconv.ParseInt(strings.TrimSpace(text), 10, 32)
-	if err != nil || pid <= 0 {
+	pid, ok := parsePID(text)
+	if !ok {
 		return fmt.Errorf("%s does not hold a positive process ID", s.settings.PIDFile)
 	}
-	if err := syscall.Kill(int(pid), s.settings.ParseReloadSignal()); err != nil && !errors.Is(err, syscall.ESRCH) {
+	if err := syscall.Kill(pid, s.settings.ParseReloadSignal()); err != nil && !errors.Is(err, syscall.ESRCH) {
 		return fmt.Errorf("send %s to process %d: %w", s.settings.ReloadSignal, pid, err)
 	}
 	return nil
+}
+
+// parsePID rejects zero and negative IDs, which would signal whole process groups.
+func parsePID(text string) (pid int, ok bool) {
+	parsed, err := strconv.ParseInt(strings.TrimSpace(text), 10, 32)
+	return int(parsed), err == nil && parsed > 0
 }

@@ -130,19 +130,3 @@ func checkURL(ctx context.Context, url string) error {
 	}
 	return nil
 }
-
-// checkPortsFree fails before a genesis would fix ports that another program holds.
-func (c *Cluster) checkPortsFree() error {
-	offsets := []int{DNSPortOffset, agentStatusPortOffset, ExamplePortOffset}
-	for number := 1; number <= ReplicaCount; number++ {
-		offsets = append(offsets, replicaPortOffset+number, logPortOffset+number, statusPortOffset+number)
-	}
-	for _, offset := range offsets {
-		listener, err := net.Listen("tcp", c.Address(offset))
-		if err != nil {
-			return fmt.Errorf("%w; choose another base port", err)
-		}
-		listener.Close()
-	}
-	return nil
-}

@@ -7,7 +7,6 @@ package harness
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -107,11 +106,9 @@ func ReservePorts(t testing.TB) int {
 
 func arePortsFree(basePort int) bool {
 	for port := basePort; port < basePort+devcluster.PortCount; port++ {
-		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
-		if err != nil {
+		if devcluster.CheckPortFree(port) != nil {
 			return false
 		}
-		listener.Close()
 	}
 	return true
 }

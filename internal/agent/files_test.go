@@ -1,0 +1,113 @@
+package agent
+
+import (
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/credentials"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newTestStore(t *testing.T, settings config.Files) *fileStore {
+	settings.Directory = filepath.Join(t.TempDir(), "tls")
+	store, err := newFileStore(&settings)
+	requireNoError(t, err)
+	return store
+}
+
+func makeGeneration(number int) map[string][]byte {
+	content := []byte(strings.Repeat(strconv.Itoa(number)+"\n", 100))
+	return map[string][]byte{credentials.CertificateFile: content, credentials.KeyFile: content}
+}
+
+func TestReadersSeeWholeGenerations(t *testing.T) {
+	store := newTestStore(t, config.Files{})
+	requireNoError(t, store.write(makeGeneration(0)))
+	var isDone atomic.Bool
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for !isDone.Load() {
+			generation := credentials.ResolveGeneration(store.settings.Directory)
+			certificate, certificateErr := os.ReadFile(filepath.Join(generation, credentials.CertificateFile))
+			key, keyErr := os.ReadFile(filepath.Join(generation, credentials.KeyFile))
+			// A reader that sleeps through two renewals gets an error, never wrong content.
+			if certificateErr == nil && keyErr == nil && (string(certificate) != string(key) || strings.Count(string(key), "\n") != 100) {
+				t.Errorf("read certificate %.10q with key %.10q", certificate, key)
+				return
+			}
+		}
+	})
+	for number := 1; number <= 50; number++ {
+		requireNoError(t, store.write(makeGeneration(number)))
+	}
+	isDone.Store(true)
+	reader.Wait()
+	if generations, _ := filepath.Glob(store.getPath(generationPrefix + "*")); len(generations) != 2 {
+		t.Errorf("found generations %v, expected the current and the previous", generations)
+	}
+}
+
+func TestWriteReplacesRegularFilesAndRemainsOfACrash(t *testing.T) {
+	store := newTestStore(t, config.Files{KeyMode: "0440", Owner: strconv.Itoa(os.Getuid())})
+	requireNoError(t, os.WriteFile(store.getPath(credentials.KeyFile), []byte("from cert issue"), 0o600))
+	requireNoError(t, os.Symlink("absent", store.getPath(".link.tmp")))
+	requireNoError(t, os.Mkdir(store.getPath(generationPrefix+"partial"), 0o700))
+	requireNoError(t, store.write(makeGeneration(1)))
+	info, err := os.Stat(store.getPath(credentials.KeyFile))
+	requireNoError(t, err)
+	if entries, _ := os.ReadDir(store.settings.Directory); info.Mode() != 0o440 || info.Size() != 200 || len(entries) != 4 {
+		t.Errorf("key has mode %v and size %d among %v, expected 0440 and 200 among three links and one generation", info.Mode(), info.Size(), entries)
+	}
+}
+
+func TestFailedWriteKeepsTheCurrentGeneration(t *testing.T) {
+	store := newTestStore(t, config.Files{})
+	requireNoError(t, store.write(makeGeneration(1)))
+	files := makeGeneration(2)
+	files[strings.Repeat("n", 300)] = nil
+	if err := store.write(files); err == nil {
+		t.Fatal("wrote a file whose name is too long")
+	}
+	if content, _ := os.ReadFile(store.getPath(credentials.KeyFile)); !strings.HasPrefix(string(content), "1\n") {
+		t.Errorf("key is %.10q, expected generation 1", content)
+	}
+}
+
+func TestReload(t *testing.T) {
+	failing := newTestStore(t, config.Files{ReloadCommand: []string{"sh", "-c", "echo invalid configuration; exit 3"}})
+	if err := failing.reload(t.Context()); err == nil || !strings.Contains(err.Error(), "exit status 3: invalid configuration") {
+		t.Errorf("reload gave %v, expected the command's status and output", err)
+	}
+
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGWINCH)
+	defer signal.Stop(signals)
+	pidPath := filepath.Join(t.TempDir(), "pid")
+	store := newTestStore(t, config.Files{ReloadSignal: "winch", PIDFile: pidPath})
+	requireNoError(t, store.reload(t.Context())) // the workload has not started
+	requireNoError(t, os.WriteFile(pidPath, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o600))
+	requireNoError(t, store.reload(t.Context()))
+	<-signals
+}
+
+func TestParsePIDRejectsProcessGroups(t *testing.T) {
+	for _, text := range []string{"", "0", "-1", "12x", "99999999999"} {
+		if pid, ok := parsePID(text); ok {
+			t.Errorf("%q gave process ID %d", text, pid)
+		}
+	}
+}

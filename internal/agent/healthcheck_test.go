@@ -1,0 +1,52 @@
+package agent
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/config"
+)
+
+func TestHealthCheckReportsChangesAfterTheThreshold(t *testing.T) {
+	statusCodes := []int{500, 500, 200, 200, 500, 404, 302, 500, 500, 503, 500, 204}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var probeCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		if index := int(probeCount.Add(1)) - 1; index < len(statusCodes) {
+			response.Header().Set("Location", "/redirected")
+			response.WriteHeader(statusCodes[index])
+		} else {
+			cancel()
+		}
+	}))
+	defer server.Close()
+	type report struct {
+		probeCount int64
+		isHealthy  bool
+	}
+	var reports []report
+	check := &config.HealthCheck{HTTP: server.URL, Interval: config.Duration{Duration: time.Millisecond}, Timeout: config.Duration{Duration: time.Minute}, FailureThreshold: 3}
+	runHealthCheck(ctx, check, func(err error) { reports = append(reports, report{probeCount.Load(), err == nil}) })
+	if expected := []report{{3, true}, {10, false}, {12, true}}; !slices.Equal(reports, expected) {
+		t.Errorf("reports are %v, expected %v", reports, expected)
+	}
+}
+
+func TestProbeTCPAndTimeout(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
+	tcpCheck := &config.HealthCheck{TCP: server.Listener.Addr().String(), Timeout: config.Duration{Duration: time.Minute}}
+	requireNoError(t, probeInstance(t.Context(), tcpCheck))
+	if probeInstance(t.Context(), &config.HealthCheck{HTTP: server.URL, Timeout: config.Duration{Duration: 10 * time.Millisecond}}) == nil {
+		t.Error("a server that never answers passed an HTTP check")
+	}
+	server.Close()
+	if probeInstance(t.Context(), tcpCheck) == nil {
+		t.Error("a closed port passed a TCP check")
+	}
+}
