@@ -7,11 +7,9 @@ import (
 )
 
 // After a checkpoint, the window keeps the hashes and the bodies of this many entries before it.
-// The hashes take 4 MiB and cover three seconds at 20,000 entries a second.
-const (
-	retainedHashCount  = 1 << 16
-	retainedEntryCount = 1 << 12
-)
+// They take about 24 MiB and cover three seconds at 20,000 entries a second, which is longer than a
+// certificate waits for its signature. Reading one entry from a file decompresses its whole bundle.
+const retainedCount = 1 << 16
 
 // A window is a snapshot of the part of the log that is in memory: the right edge, all tiles that
 // are not in files yet, and some recent ones. A published window never changes. Its successors
@@ -100,9 +98,9 @@ func (w *window) updateRoot() {
 func (w *window) evictTiles(flushed *window) *window {
 	next := *w
 	next.pendingBytes -= flushed.pendingBytes
-	next.bundles.dropBefore(findEdgeTile(BundleLevel, max(flushed.tree.N-retainedEntryCount, 0)).N)
+	next.bundles.dropBefore(findEdgeTile(BundleLevel, max(flushed.tree.N-retainedCount, 0)).N)
 	for level := range next.levels {
-		next.levels[level].dropBefore(findEdgeTile(level, max(flushed.tree.N-retainedHashCount, 0)).N)
+		next.levels[level].dropBefore(findEdgeTile(level, max(flushed.tree.N-retainedCount, 0)).N)
 	}
 	return &next
 }
