@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"runtime/debug"
 	"sync"
 
 	"github.com/lomafreight/septet/internal/config"
@@ -34,6 +36,10 @@ func Init(keyDirectory, dataDirectory string) (schema.PublicKey, error) {
 	}
 	return node.Init(keys, data, rand.Reader)
 }
+
+// gcPercent trades memory for processor time: the state is millions of small nodes, and at the
+// default of 100 the collector takes a quarter of a storm. See journal/storm-tuning.md.
+const gcPercent = 300
 
 // A process is one running replica.
 type process struct {
@@ -61,6 +67,9 @@ func Run(ctx context.Context, settings *config.Replica, genesis *schema.SignedGe
 func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, open Opener) (err error) {
 	if err := verify.CheckGenesis(genesis); err != nil {
 		return fmt.Errorf("genesis: %w", err)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
 	}
 	keys := disk.Directory(settings.KeyDirectory)
 	data, err := disk.MakeDirectory(settings.DataDirectory)
