@@ -168,6 +168,7 @@ func (n *Node) poll() {
 	n.startup.poll()
 	n.consensus.reconcile()
 	n.committer.poll()
+	n.publisher.poll()
 	n.catchUp.advance()
 	n.custodian.repair()
 	n.intake.poll()
@@ -175,7 +176,7 @@ func (n *Node) poll() {
 }
 
 func (n *Node) maintain() {
-	n.publisher.publish(func() {})
+	n.revocations.refresh()
 	n.custodian.maintain()
 	n.transfer.releaseIdleOffers()
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,9 @@ const publishTimeout = 500 * time.Millisecond
 type publisher struct {
 	*Node
 	head *schema.Head
+	// polledHead is head as of the previous poll, and publishing is set until a poll's signature ends.
+	polledHead *schema.Head
+	publishing bool
 	// size is the committed size, for readers on other goroutines.
 	size atomic.Int64
 }
@@ -36,6 +40,16 @@ func (p *publisher) observeSigned(head *schema.Head) {
 	}
 }
 
+// poll keeps the checkpoint close behind the committed head, since none can be signed once the
+// quorum is lost. While the replica issues certificates, their receipts do that already.
+func (p *publisher) poll() {
+	if p.head == p.polledHead && !p.publishing {
+		p.publishing = true
+		p.publish(func() { p.publishing = false })
+	}
+	p.polledHead = p.head
+}
+
 // publish brings the checkpoint up to the committed head if a quorum can sign, then calls done.
 func (p *publisher) publish(done func()) {
 	if p.committer.getSize() <= getHeadSize(p.head) || !p.hasQuorum() || p.chain.Latest().Authority == nil {
@@ -46,11 +60,11 @@ func (p *publisher) publish(done func()) {
 }
 
 // GetCheckpoint calls done with the published checkpoint as a signed note, or with nil if there is
-// none yet.
+// none yet. Until the first origin signature it has cosignatures only.
 func (n *Node) GetCheckpoint(done func(note []byte)) {
 	n.publisher.publish(func() {
 		var note []byte
-		if head := n.publisher.head; head != nil {
+		if head := cmp.Or(n.publisher.head, n.committer.head); head != nil {
 			note, _ = n.chain.FormatCheckpoint(head) // fails only before the authority is published
 		}
 		done(note)

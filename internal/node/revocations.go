@@ -14,11 +14,18 @@ const (
 	maxRevocationWaiters     = 65536
 )
 
-// The revocationCache has the latest CRL signed when a client first asks for it.
+// The revocationCache holds the latest CRL with its signature.
 type revocationCache struct {
 	*Node
 	latest  *protocol.Committed
 	waiters []func(protocol.Message)
+}
+
+// refresh has a new CRL signed before a client asks, so that it can be read without a quorum.
+func (r *revocationCache) refresh() {
+	if len(r.waiters) == 0 && r.hasQuorum() {
+		_ = r.get(func(protocol.Message) {}) // a refusal only says that there is no list yet
+	}
 }
 
 func (r *revocationCache) get(reply func(protocol.Message)) *schema.Refusal {
