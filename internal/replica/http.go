@@ -3,13 +3,11 @@ package replica
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"strconv"
 	"time"
 
@@ -103,18 +101,4 @@ func (p *process) getCheckpoint() []byte {
 	case <-p.ctx.Done():
 		return nil
 	}
-}
-
-func (p *process) newStatusHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /status.json", func(w http.ResponseWriter, r *http.Request) {
-		var status protocol.Status
-		if p.loop.Call(r.Context(), func() { status = p.node.Status() }) == nil {
-			w.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(w).Encode(status) // fails only if the client has gone
-		}
-	})
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	return mux
 }

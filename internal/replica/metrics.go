@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lomafreight/septet/internal/protocol"
+)
+
+// A metricsCollector derives all of a replica's metrics from one report per scrape.
+type metricsCollector struct{ *process }
+
+// Describe implements prometheus.Collector. It declares nothing, since the loop may not run yet.
+func (metricsCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
+	r, err := c.getReport(c.ctx)
+	if err != nil {
+		metrics <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	add := func(name, help string, kind prometheus.ValueType, value float64, labels prometheus.Labels) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("septet_replica_"+name, help, nil, labels), kind, value)
+	}
+	gauge := func(name, help string, value float64) { add(name, help, prometheus.GaugeValue, value, nil) }
+	counter := func(name, help string, value uint64) {
+		add(name+"_total", help, prometheus.CounterValue, float64(value), nil)
+	}
+
+	gauge("ready", "Whether the replica admits service requests.", toFloat(r.WaitingFor == ""))
+	gauge("learner", "Whether the replica follows without voting.", toFloat(r.Phase == protocol.PhaseLearner))
+	gauge("leader", "Whether the replica leads the current view.", toFloat(r.Leader == r.Name))
+	gauge("quorum_margin", "Voting members that may fail before the quorum is lost.", float64(r.Stats.Voters-r.Stats.Quorum))
+	gauge("epoch", "Latest epoch in the chain.", float64(r.Epoch))
+	gauge("sharing", "ID of the active sharing of the threshold keys.", float64(r.Sharing))
+	gauge("ceremony_waiting_members", "Members for which a key ceremony waits.", float64(len(r.CeremonyWaitingFor)))
+	gauge("certificate_expiry_timestamp_seconds", "End of the transport certificate, or 0 without one.", float64(max(0, r.CertificateExpiry.Unix())))
+	gauge("certificate_lifetime_seconds", "Configured lifetime of certificates.", r.Parameters.CertificateLifetime.Seconds())
+	gauge("evidence", "Stored proofs of misbehaviour.", float64(len(r.Evidence)))
+	counter("view_changes", "Views entered after the first of an epoch.", r.Stats.ViewChanges)
+	counter("renewals", "Transport certificates obtained.", r.Stats.Renewals)
+	counter("peer_faults", "Invalid messages and shares from peers.", r.Stats.PeerFaults)
+
+	gauge("queued_requests", "Unanswered requests for which this replica is the entry.", float64(r.QueuedRequests))
+	gauge("request_latency_seconds", "Smoothed time from forwarding a request to answering it.", r.Stats.Latency.Seconds())
+	counter("requests_committed", "Requests answered with a receipt.", r.Stats.RequestsCommitted)
+	counter("requests_refused", "Requests refused after they were accepted for checking.", r.Stats.RequestsRefused)
+	counter("requests_overdue", "Requests forwarded again because the leader did not propose them.", r.Stats.OverdueRequests)
+	counter("batches", "Batches executed.", r.Stats.Batches)
+	counter("signatures", "Threshold signatures coordinated.", r.Stats.Issuer.Signatures)
+	counter("signature_shares", "Shares produced for other coordinators.", r.Stats.Issuer.Shares)
+	counter("signing_sessions", "Batches sent to a signer set.", r.Stats.Issuer.Sessions)
+	counter("signing_retries", "Batches sent again, to another signer set.", r.Stats.Issuer.Retries)
+	counter("syncs", "Resolver syncs answered.", r.Stats.Names.Syncs)
+	counter("sync_refusals", "Resolver syncs refused.", r.Stats.Names.Refusals)
+	counter("sync_reply_bytes", "Bytes of the replies to syncs.", r.Stats.Names.ReplyBytes)
+
+	gauge("log_size", "Size of the committed head.", float64(r.Size))
+	gauge("log_first_index", "Index of the first entry that is not pruned.", float64(r.Stats.Log.FirstIndex))
+	gauge("log_missing_tiles", "Tiles that await backfill or repair.", float64(r.Stats.Log.MissingTileCount))
+	counter("log_corrupt_tiles", "Tiles found corrupt.", uint64(r.Stats.Log.CorruptTileCount))
+	counter("snapshots_installed", "Snapshots fetched from peers.", r.Stats.SnapshotsInstalled)
+
+	gauge("client_connections", "Open client connections.", float64(r.Transport.ClientsOpen))
+	gauge("recovery_connections", "Open connections on the recovery channel.", float64(r.Transport.RecoveryOpen))
+	counter("recovery_connections_opened", "Connections opened on the recovery channel.", uint64(r.Transport.RecoveryOpened))
+	counter("peer_sent_bytes", "Payload bytes sent to peers.", uint64(r.Transport.BytesSent))
+	counter("peer_dropped_messages", "Messages to peers that were never written.", uint64(r.Transport.MessagesDropped))
+	for _, peer := range r.Peers {
+		labels := prometheus.Labels{"peer": peer.Name}
+		add("peer_up", "Whether there is a connection to the peer.", prometheus.GaugeValue, toFloat(peer.Channel != protocol.ChannelDown), labels)
+		add("peer_round_trip_seconds", "Smoothed round-trip time to the peer.", prometheus.GaugeValue, peer.RoundTrip.Seconds(), labels)
+	}
+}
+
+func toFloat(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
