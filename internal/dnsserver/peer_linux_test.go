@@ -60,7 +60,7 @@ func BenchmarkAgainstNSD(b *testing.B) {
 	own := startServer(b, "127.0.0.1:0", names.ResolverConfig{Mirror: true}, endpoints)
 	waitForAnswer(b, own.Addr().String())
 	servers := []measuredServer{{"septet", int(own.Addr().Port()), []int{os.Getpid()}}, startNSD(b, directory)}
-	for range 3 {
+	for range 10 {
 		for _, server := range servers {
 			b.Run(server.name, func(b *testing.B) { measureServer(b, server, queryFile) })
 		}
@@ -147,7 +147,8 @@ func readCPUSeconds(b *testing.B, server measuredServer) (seconds float64) {
 }
 
 func measureServer(b *testing.B, server measuredServer, queryFile string) {
-	const seconds = 5
+	const seconds = 2
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // package testing resets it for each benchmark
 	before := readCPUSeconds(b, server)
 	output, err := exec.Command("dnsperf", "-s", "127.0.0.1", "-p", strconv.Itoa(server.port), "-d", queryFile,
 		"-l", strconv.Itoa(seconds), "-T", "3", "-c", "12", "-q", "200").CombinedOutput()
