@@ -145,9 +145,9 @@ func (r *Resolver) tryNextMember(e *exchange) {
 }
 
 // getHedgeDelay passes over two silent members quickly. It then waits longer, because more than
-// two suggest overload, which hedges would add to.
+// two suggest overload, which hedges would add to. A mirror's hedge may cost the whole trie.
 func (r *Resolver) getHedgeDelay(e *exchange) time.Duration {
-	if e.attemptCount > r.config.Cluster.Chain().Latest().MaxFaulty() || e.mirror && e.base.head == nil {
+	if e.attemptCount > r.config.Cluster.Chain().Latest().MaxFaulty() || e.mirror {
 		return maxHedgeDelay
 	}
 	return min(max(4*r.server.latency, minHedgeDelay), maxHedgeDelay)

@@ -17,10 +17,11 @@ const (
 	maxStoredSelectors = 4 << 20
 
 	// A session is charged time for its requests and replies, and is refused while it owes more
-	// than sessionBurst: about 500 syncs or 8 MB a second.
+	// than sessionBurst: about 500 syncs or 10 MB a second. The largest reply is paid down to that
+	// within RefreshInterval.
 	syncCost     = 2 * time.Millisecond
 	selectorCost = 250 * time.Nanosecond
-	byteCost     = 125 * time.Nanosecond
+	byteCost     = 100 * time.Nanosecond
 	sessionBurst = time.Second
 )
 
