@@ -1,0 +1,51 @@
+# DNS: one response builder, and a cache of its output
+
+## Problem
+
+The agent should answer as many queries per core as NSD, and check the freshness deadline for each.
+Earlier prototypes, on one core with 40,000 names: NSD 118,000 to 161,000 a second, Knot 106,000 to
+112,000, a miekg/dns server 55,000 to 57,000, CoreDNS 18,000 to 29,000, and Go with `recvmmsg` and
+prepared answers 117,000 to 143,000.
+
+## Design
+
+A second response builder for speed would have to repeat truncation, EDNS and negative answers.
+Instead the general path, on miekg/dns, produces a template, and both paths render it by patching the
+ID, flags, letter case and TTLs. The fast path is only a key parser and a map. Addresses rotate by the
+query ID, not by a counter, so the two paths give identical bytes and a fuzzer compares them.
+
+A template points to the resolver's record. The resolver clears a flag on a replaced record before it
+publishes the next deadline, so revalidation is two atomic loads and a clock read. In process, the
+fast path takes 124 ns and the general path 13.8 µs (`BenchmarkQuery`, busy machine).
+
+## Against NSD
+
+`BenchmarkAgainstNSD`: dnsperf, Zipf over 40,000 services of four addresses, one thread each, ten
+alternating runs of 2 s. The agent's side is a mirror, and its process also holds seven name servers.
+The machine's load average was 25 to 45 and queries per second varied twofold, so the comparison is
+in queries per second of CPU time.
+
+| Sockets | Septet, median | NSD, median | Ratio per pair: median (range) |
+|---|---|---|---|
+| on Go's poller (kept) | 77,700 | 78,800 | 0.99 (0.82 to 1.08) |
+| blocking, outside the poller | 86,700 | 90,800 | 0.99 (0.81 to 1.08) |
+
+That is parity, not a win. System calls are 88% of the serving goroutine's time and `sendmmsg` alone
+80%, since on loopback it also delivers the packet. User space could gain 12% at most.
+
+I guessed that Go's edge-triggered registration for writability made each send dearer than NSD's.
+Blocking sockets changed nothing, so that experiment was not committed. UDP segmentation offload could
+merge replies to one peer. I did not try it: it would help dnsperf, which has 12 sockets, and not stub
+resolvers, which use one per query.
+
+An early run was unfair without my noticing: package testing resets GOMAXPROCS for each sub-benchmark,
+so the Go side had four processors. The benchmark now sets it inside each.
+
+## Smaller decisions
+
+- **Local endpoints come first, and remote ones are not hidden**, so a client can fail over without
+  another query. SRV priorities say the same.
+- **A truncated response keeps the answers that fit.** An empty one, which Consul has sent for SRV,
+  is useless to a client that does not retry over TCP. Dropping additional records does not set the flag.
+- **Stale data has its own zone, off by default.** Serving stale under the normal name (RFC 8767) would
+  break the 5 s promise for clients that never asked for it.
