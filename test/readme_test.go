@@ -57,7 +57,7 @@ func TestReadme(t *testing.T) {
 	}
 	directory := t.TempDir()
 	startDev(t, filepath.Join(directory, "septet-dev"), "--base-port", strconv.Itoa(harness.ReservePorts(t)))
-	runShell(t, directory, readme.GetBlock("first-steps")).Expect(0, "verified", "\n10.0.0.7\n", "5 of 7 members are serving")
+	runShell(t, directory, readme.GetBlock("first-steps")).Expect(0, "verified", "\n10.0.0.7:8443 ", "\n127.0.0.1\n", "5 of 7 members are serving")
 }
 
 func TestDevResumesAndSuggestsWorkingCommands(t *testing.T) {

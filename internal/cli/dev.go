@@ -3,9 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,9 +11,6 @@ import (
 	"github.com/lomafreight/septet/internal/devcluster"
 	"github.com/lomafreight/septet/schema"
 )
-
-// devStartTimeout leaves room for a first boot on a slow and busy machine.
-const devStartTimeout = 2 * time.Minute
 
 func newDevCommand() *cobra.Command {
 	var options devcluster.Options
@@ -49,8 +44,9 @@ func newDevCommand() *cobra.Command {
 }
 
 func runDevCluster(command *cobra.Command, options devcluster.Options) error {
-	ctx, cancel := context.WithTimeoutCause(command.Context(), devStartTimeout, fmt.Errorf("timed out after %v", devStartTimeout))
-	defer cancel()
+	// There is no timeout, since a resumed cluster may wait for an admin to run `septet recover`.
+	ctx := command.Context()
+	options.OnDelay = func(cause error) { command.PrintErrf("septet: still starting:\n%v\n", cause) }
 	cluster, err := devcluster.Open(ctx, options)
 	if err != nil {
 		return err
@@ -81,7 +77,7 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 		return err
 	}
 	command.Println("ready")
-	<-command.Context().Done()
+	<-ctx.Done()
 	return nil
 }
 

@@ -54,18 +54,24 @@ func (s *session) buildRecovery(ctx context.Context, receiptPaths []string) (*sc
 		return nil, err
 	}
 	recovery := new(schema.Recovery)
+	var learners []string
+	intactCount := 0
 	for _, member := range statuses {
-		if member.Status != nil && member.Status.LearnerMark != nil {
-			recovery.Marks = append(recovery.Marks, *member.Status.LearnerMark)
+		switch {
+		case member.Status == nil:
+		case member.Status.LearnerMark == nil:
+			intactCount++
+		default:
+			recovery.Marks, learners = append(recovery.Marks, *member.Status.LearnerMark), append(learners, member.Member.Name)
 		}
 	}
-	switch membership := s.Chain().Latest(); {
-	case len(recovery.Marks) == 0:
+	switch {
+	case len(learners) == 0:
 		return nil, errors.New("no reachable member has lost its data, so there is nothing to recover")
-	case len(membership.Members)-len(recovery.Marks) >= membership.Quorum():
-		return nil, fmt.Errorf("%d of %d members have lost their data; they rejoin without a recovery once %d others are running",
-			len(recovery.Marks), len(membership.Members), membership.Quorum())
+	case intactCount >= s.Chain().Latest().Quorum():
+		return nil, fmt.Errorf("%d members have their data, which is a quorum, so %s can rejoin without a recovery", intactCount, strings.Join(learners, ", "))
 	}
+	s.command.PrintErrf("members that report lost data: %s; unreachable members: %d\n", strings.Join(learners, ", "), len(statuses)-intactCount-len(learners))
 	head, err := s.GetHead(ctx)
 	if err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ import (
 
 // A clusterStatus combines what the members say about themselves with the verified head.
 type clusterStatus struct {
-	// Leader is empty unless a majority of members name the same one.
+	// Leader is empty unless a quorum is serving and a majority of members name the same one.
 	Leader string `json:"leader"`
 	// Epoch is that of the verified epoch chain, and Size that of the largest verified head.
 	Epoch        uint64          `json:"epoch"`
@@ -69,7 +69,6 @@ func newStatusCommand() *cobra.Command {
 func (s *session) summarizeStatus(members []client.MemberStatus) *clusterStatus {
 	chain := s.Chain()
 	status := &clusterStatus{Epoch: chain.Epoch(), Domain: chain.Genesis().Domain, GenesisHash: chain.GenesisHash(), Quorum: chain.Latest().Quorum()}
-	status.Leader, _ = findMajority(members, func(status *client.Status) string { return status.Leader })
 	if head := s.Head(); head != nil {
 		status.Size = head.Size
 	}
@@ -82,7 +81,9 @@ func (s *session) summarizeStatus(members []client.MemberStatus) *clusterStatus 
 		}
 		status.Replicas = append(status.Replicas, replica)
 	}
-	status.HasQuorum = status.ServingCount >= status.Quorum
+	if status.HasQuorum = status.ServingCount >= status.Quorum; status.HasQuorum {
+		status.Leader, _ = findMajority(members, func(status *client.Status) string { return status.Leader })
+	}
 	return status
 }
 
@@ -92,7 +93,7 @@ func (s *clusterStatus) format(now time.Time) string {
 	if !s.HasQuorum {
 		margin = "NO QUORUM, so writes and fresh lookups are refused"
 	}
-	fmt.Fprintf(&text, "%s: leader %s, epoch %d, size %d\n", s.Domain, cmp.Or(sanitizeText(s.Leader), "unknown"), s.Epoch, s.Size)
+	fmt.Fprintf(&text, "%s: leader %s, epoch %d, size %d\n", s.Domain, cmp.Or(sanitizeText(s.Leader), "none"), s.Epoch, s.Size)
 	fmt.Fprintf(&text, "%d of %d members are serving and the quorum is %d: %s\n\n", s.ServingCount, len(s.Replicas), s.Quorum, margin)
 	text.WriteString("MEMBER\tDATACENTER\tADDRESS\tPHASE\tEPOCH\tVIEW\tSIZE\tPEERS\tCERTIFICATE\n")
 	for _, replica := range s.Replicas {

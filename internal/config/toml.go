@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"regexp"
 	"sort"
 	"strconv"
 	"strings"
@@ -84,12 +85,26 @@ func decodeDocument(path string, target any) (*document, error) {
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := syntax.Position()
-		return nil, fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(syntax.Error(), "toml: "))
+		return nil, fmt.Errorf("%s:%d: %s", path, line, describeSyntaxError(syntax, strings.Split(text+"\n", "\n")[line-1]))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s:%d: %w", path, findFailingLine(text, target), err)
 	}
 	return &document{path: path, lines: indexLines(text)}, nil
+}
+
+var typeMismatch = regexp.MustCompile(`^toml: cannot decode TOML (.+?) into .* of type \*?(\S+)$`)
+
+// describeSyntaxError rewords the decoder's messages that name Go structs or the wrong character.
+// It never quotes the line, since the file could be a secret that was given by mistake.
+func describeSyntaxError(syntax error, line string) string {
+	if match := typeMismatch.FindStringSubmatch(syntax.Error()); match != nil {
+		return fmt.Sprintf("the value is a TOML %s, expected type %s", match[1], match[2])
+	}
+	if strings.ContainsAny(line, "\u00a0“”‘’") {
+		return "the line has a non-breaking space or a typographic quote, expected plain spaces and quotes"
+	}
+	return strings.TrimPrefix(syntax.Error(), "toml: ")
 }
 
 // findFailingLine locates the one kind of error for which the decoder gives no position: a bare

@@ -35,6 +35,8 @@ type Options struct {
 	CertificateLifetime time.Duration
 	// GenesisArguments are further flags of `septet genesis create`.
 	GenesisArguments []string
+	// OnDelay, if not nil, is told every few seconds what a wait is waiting for.
+	OnDelay func(cause error)
 }
 
 // Validate checks the port range and the lifetime.

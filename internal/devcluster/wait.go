@@ -17,14 +17,17 @@ import (
 )
 
 const (
-	pollInterval = 50 * time.Millisecond
+	pollInterval        = 50 * time.Millisecond
+	delayReportInterval = 10 * time.Second
 	// stragglerTimeout bounds the wait for the last members once a quorum serves.
 	stragglerTimeout = 5 * time.Second
 )
 
 // poll repeats check until it returns no pending cause. A fatal error ends it at once.
-func poll(ctx context.Context, check func() (pending, fatal error)) error {
+func (c *Cluster) poll(ctx context.Context, check func() (pending, fatal error)) error {
 	var lastPending error
+	reports := time.NewTicker(delayReportInterval)
+	defer reports.Stop()
 	for {
 		pending, fatal := check()
 		if pending == nil || fatal != nil {
@@ -36,6 +39,10 @@ func poll(ctx context.Context, check func() (pending, fatal error)) error {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", context.Cause(ctx), lastPending)
+		case <-reports.C:
+			if c.OnDelay != nil {
+				c.OnDelay(pending)
+			}
 		case <-time.After(pollInterval):
 		}
 	}
@@ -45,7 +52,7 @@ func poll(ctx context.Context, check func() (pending, fatal error)) error {
 // other members that are running. It fails at once if too many members have exited.
 func (c *Cluster) WaitUntilServing(ctx context.Context) error {
 	var quorumTime time.Time
-	return poll(ctx, func() (pending, fatal error) {
+	return c.poll(ctx, func() (pending, fatal error) {
 		statuses, membership, err := c.getStatuses(ctx)
 		if err != nil {
 			return err, nil
@@ -100,7 +107,7 @@ func (c *Cluster) getStatuses(ctx context.Context) ([]client.MemberStatus, *sche
 
 // WaitUntilAgentReady waits until the agent's readiness endpoint succeeds and the example resolves.
 func (c *Cluster) WaitUntilAgentReady(ctx context.Context) error {
-	return poll(ctx, func() (pending, fatal error) {
+	return c.poll(ctx, func() (pending, fatal error) {
 		if process := c.Agent(); !process.Running() {
 			return nil, fmt.Errorf("agent: %w", process.describeExit())
 		}
