@@ -32,6 +32,10 @@ func TestReplicasFailOneByOne(t *testing.T) {
 	}
 
 	// A third fails: writes are refused, lookups are refused within 5 s, and signed data stays readable.
+	// A checkpoint needs a quorum's origin signature, so the last receipts before this failure can be
+	// above it until the quorum returns. Older ones must be under every survivor's checkpoint.
+	olderCertificates := load.ListCertificates()
+	time.Sleep(2 * time.Second)
 	cluster.KillReplicas(getFollower(2))
 	time.Sleep(5 * time.Second)
 	certificates := load.Stop()
@@ -52,13 +56,17 @@ func TestReplicasFailOneByOne(t *testing.T) {
 	cluster.RunSeptet("status").Expect(0, "NO QUORUM")
 	cluster.RunSeptet("status", "--require-quorum").Expect(exitUnavailable)
 	cluster.RunSeptet("cert", "verify", issued).Expect(0)
-	cluster.CheckReceipts(getFollower(3), certificates)
+	for distance := 3; distance < devcluster.ReplicaCount; distance++ {
+		cluster.CheckReceipts(getFollower(distance), olderCertificates)
+	}
 
 	// One returns, which restores the quorum.
 	cluster.StartReplicas(leader)
 	cluster.IssueCertificate("billing", "after")
 	cluster.WaitForDNS("billing.svc", dns.RcodeSuccess)
-	cluster.CheckReceipts(leader, certificates)
+	for distance := 3; distance <= devcluster.ReplicaCount; distance++ {
+		cluster.CheckReceipts(getFollower(distance), certificates)
+	}
 }
 
 func TestReceiptsSurviveKillingEveryReplica(t *testing.T) {

@@ -64,7 +64,8 @@ func (l *Load) issue(ctx context.Context, issuer *client.Client, request client.
 	}
 }
 
-func (l *Load) listCertificates() []*client.Certificate {
+// ListCertificates returns the certificates that have been issued so far.
+func (l *Load) ListCertificates() []*client.Certificate {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Clone(l.certificates)
@@ -74,12 +75,12 @@ func (l *Load) listCertificates() []*client.Certificate {
 func (l *Load) WaitForProgress(count int) {
 	t := l.cluster.t
 	t.Helper()
-	start := len(l.listCertificates())
+	start := len(l.ListCertificates())
 	WaitUntil(t, "issuance continues", func() error {
 		if t.Failed() {
 			t.FailNow()
 		}
-		if issued := len(l.listCertificates()) - start; issued < count {
+		if issued := len(l.ListCertificates()) - start; issued < count {
 			return fmt.Errorf("%d of %d certificates were issued", issued, count)
 		}
 		return nil
@@ -90,5 +91,5 @@ func (l *Load) WaitForProgress(count int) {
 func (l *Load) Stop() []*client.Certificate {
 	l.cancel()
 	l.workers.Wait()
-	return l.listCertificates()
+	return l.ListCertificates()
 }
