@@ -10,7 +10,7 @@ size, which costs 13–20 KB per entry at our rates. We store only full tiles an
 **Journal plus checkpoint.** Appends go uncompressed to a write-ahead log. `Maintain` switches to a
 new journal, writes the completed tiles, and then replaces a checkpoint that holds the right edge.
 It holds the append lock only to swap pointers. I rejected rewriting a single journal, because that
-holds the lock across two syncs and a rename. Open took 7–20 ms cold at 120 million entries.
+holds the lock across two syncs and a rename. Open took 4–20 ms cold at 120 million entries.
 
 The checkpoint's edge is also the state-transfer message, and one function verifies both. The edge
 includes the last tile even when it is full. With only partial tiles, a log installed at a multiple

@@ -7,7 +7,7 @@ reader. A tile holds only its 256 bottom hashes, so each tile on the path costs 
 | Option | Result |
 |---|---|
 | Hash each whole tile on read | 105 µs p50 at 12 million entries (a one-line patch of the final code) |
-| Store the 16 roots of height 4 with each tile; hash only the path, 30 calls a tile | 25–27 µs at 12 million, 35 µs at 120 million. Costs 2 bytes per entry. **Chosen.** |
+| Store the 16 roots of height 4 with each tile; hash only the path, 30 calls a tile | 25–27 µs at 12 million, 32–35 µs at 120 million. Costs 2 bytes per entry. **Chosen.** |
 | Cache all of level 1, expanded | Not built: 30 MB at 120 million and growing, and cold after each restart |
 | Store every interior node | Not built: 64 bytes per entry puts a certificate near 400 bytes, over the 350 budget |
 | Store no leaf hashes while the bodies exist | Not built: each proof would decompress and hash a bundle; a scrub does that in about 300 µs |
@@ -28,6 +28,6 @@ an atomic pointer: 4.3 µs on the idle machine, 5–7 µs under load.
 
 **Not shown: the cold target.** The idle machine gave a cold p99 of 0.46 ms at 1 million entries. By
 the time the large log was built, the load average was 19–122 and the p99 was 2.8–11 ms at 120
-million. I added a bare 8 KiB read to the tool as a baseline, and its own p99 was 2.9–3.6 ms in those
+million. I added a bare 8 KiB read to the tool as a baseline, and its own p99 was 2.1–3.8 ms in those
 runs. Measure again on a quiet machine. If it still misses, read the path's two or three tiles in
 parallel: their offsets are known up front.
