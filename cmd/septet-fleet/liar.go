@@ -29,6 +29,7 @@ const (
 type liarOptions struct {
 	settingsPath, behaviourPath string
 	plan                        liar.Plan
+	logLevel                    slog.Level
 }
 
 func newLiarCommand() *cobra.Command {
@@ -55,7 +56,7 @@ func newLiarCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: options.logLevel}))
 			return replica.RunWith(command.Context(), settings, genesis, logger, options.openNode)
 		},
 	}
@@ -65,6 +66,8 @@ func newLiarCommand() *cobra.Command {
 	flags.StringSliceVar(&options.plan.Accomplices, "accomplice", nil, "member `name` of another liar to collude with")
 	flags.StringVar(&options.behaviourPath, "behaviour-file", "",
 		"`file` of comma-separated behaviours, read every 100 ms; while it exists it replaces --behaviour, and an empty one means honest")
+	flags.DurationVar(&options.plan.ClockOffset, "clock-offset", 0, "`duration` to add to the wall clock, which may be negative")
+	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	_ = command.MarkFlagRequired("config") // fails only for an undefined flag
 	return command
 }
@@ -105,5 +108,7 @@ func (o *liarOptions) readPlan() (liar.Plan, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return o.plan, nil
 	}
-	return liar.Plan{Behaviours: strings.Fields(strings.ReplaceAll(string(text), ",", " ")), Accomplices: o.plan.Accomplices}, err
+	plan := o.plan
+	plan.Behaviours = strings.Fields(strings.ReplaceAll(string(text), ",", " "))
+	return plan, err
 }

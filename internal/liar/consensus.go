@@ -168,7 +168,7 @@ func (l *Liar) skewClock() bool {
 	if l.config.Scheduler.Now()/time.Second%2 == 1 {
 		offset = -offset
 	}
-	l.clock.offset.Store(int64(offset))
+	l.clock.offset.Store(int64(l.plan.ClockOffset + offset))
 	return true
 }
 

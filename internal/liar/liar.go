@@ -32,6 +32,8 @@ type Plan struct {
 	// Accomplices names the other liars. Liars that name each other favour the same honest
 	// members and vote for both sides of each other's equivocations.
 	Accomplices []string
+	// ClockOffset is added to the wall clock.
+	ClockOffset time.Duration
 }
 
 // Validate checks that every behaviour exists.
@@ -80,8 +82,9 @@ func (l *Liar) SetPlan(plan Plan) error {
 	if err := plan.Validate(); err != nil {
 		return err
 	}
-	l.plan = plan
-	l.clock.offset.Store(0)
+	if l.plan = plan; !slices.Contains(plan.Behaviours, "skew-time") {
+		l.clock.offset.Store(int64(plan.ClockOffset))
+	}
 	return nil
 }
 
@@ -98,7 +101,7 @@ func (l *Liar) applyPlan(apply func(*behaviour) bool) {
 }
 
 func (l *Liar) tick() {
-	if l.directory.Self != 0 {
+	if l.directory.Self != 0 && len(l.plan.Behaviours) > 0 {
 		l.memory.observeHead(l)
 		l.applyPlan(func(b *behaviour) bool { return b.onTick != nil && b.onTick(l) })
 	}

@@ -53,7 +53,9 @@ func (c *consensus) reconcile() {
 		c.core, c.idleRecords = nil, c.core.CompactRecords()
 		c.proposer.observeView()
 	}
-	if c.core == nil && !c.writing && c.mayVote() && c.executor.getView().Membership().Epoch == c.chain.Epoch() {
+	// The state is one epoch ahead while its boundary is executed and not committed. The core must
+	// run then too: after a restart, other members may need its votes to decide that batch again.
+	if c.core == nil && !c.writing && c.mayVote() && c.executor.getView().Membership().Epoch >= c.chain.Epoch() {
 		c.startCore()
 	}
 }

@@ -157,6 +157,9 @@ func (n *Node) Chain() *verify.Chain { return n.chain }
 // CommittedView returns the state at the committed head.
 func (n *Node) CommittedView() *state.View { return n.committer.view }
 
+// WallTime returns the replica's clock. It is safe for concurrent use.
+func (n *Node) WallTime() time.Time { return n.scheduler.WallTime() }
+
 func (n *Node) tick() {
 	n.consensus.tick()
 	n.proposer.tick()

@@ -23,6 +23,8 @@ type checker struct {
 	hashes  []tlog.Hash
 	// commits records when each committed size was first seen, in order.
 	commits []commit
+	// votes holds the digest of every vote that an honest member has sent, under its statement without one.
+	votes map[voteKey]schema.Hash
 }
 
 type commit struct {
@@ -50,6 +52,9 @@ func (k *checker) checkLogs() {
 			}
 		}
 		k.observeCommit(replica.Node.CommittedSize())
+		if !replica.hasBeenLearner {
+			replica.hasBeenLearner = replica.Node.Status().LearnerMark != nil
+		}
 	}
 }
 

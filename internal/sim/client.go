@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/node"
+	"github.com/lomafreight/septet/internal/liar"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
@@ -17,6 +17,7 @@ import (
 const (
 	callTimeout     = time.Second
 	retryDelay      = 50 * time.Millisecond
+	avoidDuration   = 10 * time.Second
 	requestValidity = 10 * time.Minute
 )
 
@@ -30,9 +31,11 @@ type Client struct {
 	chain    *verify.Chain
 	head     *schema.Head
 	sequence uint64
-	sessions map[*process]*node.Session
-	calls    map[uint64]func(protocol.Message, error)
-	lastCall uint64
+	sessions map[*process]*liar.Session
+	// avoidUntil holds, by name, the replicas that have timed out or given an invalid reply.
+	avoidUntil map[string]time.Duration
+	calls      map[uint64]func(protocol.Message, error)
+	lastCall   uint64
 }
 
 // NewClient returns a client with a new key, which is not enrolled.
@@ -41,7 +44,7 @@ func (c *Cluster) NewClient() *Client {
 	c.require(err)
 	return &Client{
 		Key: c.GenerateKey(), cluster: c, chain: chain,
-		sessions: map[*process]*node.Session{}, calls: map[uint64]func(protocol.Message, error){},
+		sessions: map[*process]*liar.Session{}, avoidUntil: map[string]time.Duration{}, calls: map[uint64]func(protocol.Message, error){},
 	}
 }
 
@@ -57,13 +60,18 @@ func (c *Client) Call(to *Replica, message protocol.Message, done func(protocol.
 	} else {
 		p.After(network.drawDelay(), func() { c.getSession(p).Handle(c.reencode(protocol.Frame{CallID: id, Message: message})) })
 	}
-	c.cluster.After(timeout, func() { c.finishCall(id, nil, errTimeout) })
+	c.cluster.After(timeout, func() {
+		if p != nil && c.calls[id] != nil {
+			c.avoid(to)
+		}
+		c.finishCall(id, nil, errTimeout)
+	})
 }
 
-func (c *Client) getSession(p *process) *node.Session {
+func (c *Client) getSession(p *process) *liar.Session {
 	if c.sessions[p] == nil {
-		maps.DeleteFunc(c.sessions, func(old *process, _ *node.Session) bool { return !old.isRunning() })
-		c.sessions[p] = p.node.NewSession(schema.PublicKeyOf(c.Key), func(frame protocol.Frame) {
+		maps.DeleteFunc(c.sessions, func(old *process, _ *liar.Session) bool { return !old.isRunning() })
+		c.sessions[p] = p.inbox.NewSession(schema.PublicKeyOf(c.Key), func(frame protocol.Frame) {
 			frame = c.reencode(frame)
 			c.cluster.After(c.cluster.Network.drawDelay(), func() {
 				switch reply := frame.Message.(type) {
@@ -95,15 +103,26 @@ func (c *Client) finishCall(id uint64, reply protocol.Message, err error) {
 // findReplica returns the machine of a member of the client's latest epoch, or any machine.
 func (c *Client) findReplica(id schema.MemberID) *Replica {
 	if member := c.chain.Latest().ByID(id); member != nil {
-		if index := slices.IndexFunc(c.cluster.Replicas, func(r *Replica) bool { return r.Address == member.Address }); index >= 0 {
-			return c.cluster.Replicas[index]
+		// Twins share an address.
+		machines := slices.DeleteFunc(slices.Clone(c.cluster.Replicas), func(r *Replica) bool { return r.Address != member.Address })
+		if len(machines) > 0 {
+			return machines[c.cluster.Random.IntN(len(machines))]
 		}
 	}
 	return c.cluster.Replicas[c.cluster.Random.IntN(len(c.cluster.Replicas))]
 }
 
+func (c *Client) avoid(replica *Replica) {
+	c.avoidUntil[replica.Name] = c.cluster.Now() + avoidDuration
+}
+
+// drawReplica avoids at most f members. If more have failed, the cause is not theirs.
 func (c *Client) drawReplica() *Replica {
-	members := c.chain.Latest().Members
+	latest := c.chain.Latest()
+	members := slices.DeleteFunc(slices.Clone(latest.Members), func(m schema.Member) bool { return c.cluster.Now() < c.avoidUntil[m.Name] })
+	if len(members) < latest.Quorum() {
+		members = latest.Members
+	}
 	return c.findReplica(members[c.cluster.Random.IntN(len(members))].ID)
 }
 
@@ -139,7 +158,7 @@ type Submission struct {
 	operation schema.Operation
 	signers   []ed25519.PrivateKey
 	request   *schema.Request
-	refusedBy []*Replica
+	refusedBy []string
 	done      func(*Submission)
 }
 
@@ -183,8 +202,8 @@ func (s *Submission) send() {
 			}
 		}
 		var refusal *schema.Refusal
-		if errors.As(err, &refusal) && !refusal.Code.Temporary() && !slices.Contains(s.refusedBy, to) {
-			s.refusedBy = append(s.refusedBy, to)
+		if errors.As(err, &refusal) && !refusal.Code.Temporary() && !slices.Contains(s.refusedBy, to.Name) {
+			s.refusedBy = append(s.refusedBy, to.Name)
 		}
 		switch {
 		case len(s.refusedBy) <= c.chain.Latest().MaxFaulty():

@@ -71,6 +71,7 @@ func (p *process) Send(to schema.MemberID, lane transport.Lane, payload []byte) 
 	if l == nil || !p.isRunning() {
 		return
 	}
+	n.cluster.checker.checkMessage(p, payload)
 	payloads := [][]byte{payload}
 	if n.Intercept != nil {
 		payloads = n.Intercept(p.replica, l.to.replica, payload)
@@ -84,7 +85,7 @@ func (p *process) Send(to schema.MemberID, lane transport.Lane, payload []byte) 
 			arrival = max(arrival, l.lastArrival[lane])
 		}
 		l.lastArrival[lane] = arrival
-		l.to.After(arrival-p.Now(), func() { l.to.node.Receive(l.fromID, payload) })
+		l.to.After(arrival-p.Now(), func() { l.to.inbox.Receive(l.fromID, payload) })
 	}
 }
 
@@ -94,8 +95,11 @@ func (p *process) FetchChain(address string, epoch uint64) {
 	for _, other := range n.cluster.Replicas {
 		if source := other.process; other.Address == address && source != nil && !n.isLost(p.replica, other) && !n.isLost(other, p.replica) {
 			source.After(n.drawDelay(), func() {
-				reply := source.node.BuildChainReply(&protocol.GetChain{Epoch: epoch})
-				p.After(n.drawDelay(), func() { p.node.ReceiveChain(reply) })
+				source.inbox.NewSession(schema.PublicKey{}, func(frame protocol.Frame) {
+					if reply, isChain := frame.Message.(*protocol.ChainReply); isChain {
+						p.After(n.drawDelay(), func() { p.node.ReceiveChain(reply) })
+					}
+				}).Handle(protocol.Frame{Message: &protocol.GetChain{Epoch: epoch}})
 			})
 		}
 	}
@@ -135,7 +139,7 @@ func (n *Network) reconnect() {
 func (n *Network) dial(p *process, peer transport.Peer, existing *link) *link {
 	for _, replica := range n.cluster.Replicas {
 		to := replica.process
-		if to == nil || !slices.Contains(peer.Addresses, replica.Address) {
+		if to == nil || !slices.Contains(peer.Addresses, replica.Address) || !p.replica.canReach(replica) {
 			continue
 		}
 		isCurrent := existing != nil && existing.to == to

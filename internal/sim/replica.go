@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"syscall"
 	"time"
 
 	"github.com/lomafreight/septet/internal/disk/memdisk"
+	"github.com/lomafreight/septet/internal/keystore"
+	"github.com/lomafreight/septet/internal/liar"
 	"github.com/lomafreight/septet/internal/node"
 	"github.com/lomafreight/septet/internal/sched"
 	"github.com/lomafreight/septet/schema"
@@ -27,8 +30,18 @@ type Replica struct {
 	Node    *node.Node
 	Failure error
 
+	// IsFaulty exempts it from the checks that hold only for honest members.
+	IsFaulty bool
+
 	cluster *Cluster
 	process *process
+	plan    liar.Plan
+	// unreachable lists the replicas that are connected to its twin instead.
+	unreachable []*Replica
+	// For the checker: the largest size that it has cosigned, and its signing key when it was last wiped.
+	cosignedSize                int64
+	forgetfulKey                schema.PublicKey
+	hasLostData, hasBeenLearner bool
 }
 
 // AddReplica initializes a machine, as `septet replica init` does.
@@ -54,7 +67,7 @@ func (r *Replica) Start() {
 	}
 	p := &process{replica: r}
 	r.process, r.Failure = p, nil
-	opened, err := node.Open(node.Config{
+	opened, err := liar.Open(node.Config{
 		Name: r.Name, Genesis: c.Genesis, KeyDirectory: r.Keys, DataDirectory: r.Data, PeerHints: hints,
 		Scheduler: p, Network: p, Random: c.entropy, Logger: r.newLogger(), OnFailure: r.fail,
 	})
@@ -62,8 +75,9 @@ func (r *Replica) Start() {
 		r.fail(err)
 		return
 	}
-	r.Node, p.node = opened, opened
-	opened.Start()
+	r.Node, p.node, p.inbox = opened.Node, opened.Node, opened
+	c.require(opened.SetPlan(r.plan))
+	r.Node.Start()
 }
 
 // fail stops a replica that has reported an error. Only an injected fault may cause one.
@@ -93,7 +107,16 @@ func (r *Replica) Pause(duration time.Duration) {
 // WipeData crashes the replica and gives it an empty data directory.
 func (r *Replica) WipeData() {
 	r.Crash()
-	r.Data = memdisk.New(r.cluster.Random.Uint64())
+	r.Data, r.hasLostData = memdisk.New(r.cluster.Random.Uint64()), true
+	if keys, err := keystore.Open(r.Keys, nil); r.cluster.require(err) {
+		r.forgetfulKey = schema.PublicKeyOf(keys.Signing)
+	}
+}
+
+// cancelDiskFaults drops the faults that have not happened yet.
+func (r *Replica) cancelDiskFaults() {
+	r.Keys.FailAt(math.MaxInt32, memdisk.PowerLoss)
+	r.Data.FailAt(math.MaxInt32, memdisk.PowerLoss)
 }
 
 // IsServing reports whether the replica admits service requests.
@@ -118,12 +141,15 @@ func (r *Replica) newLogger() *slog.Logger {
 
 // A process is one run of a replica. It implements sched.Scheduler and node.Network.
 type process struct {
-	replica     *Replica
-	node        *node.Node
+	replica *Replica
+	node    *node.Node
+	// inbox passes everything to node unchanged while the replica has no plan to lie.
+	inbox       *liar.Liar
 	pausedUntil time.Duration
 	connections
 	// checkedSize is how much of its log the checker has seen.
 	checkedSize int64
+	lastPayload []byte
 }
 
 func (p *process) isRunning() bool { return p != nil && p.replica.process == p }

@@ -34,6 +34,8 @@ type Workload struct {
 	AnsweredLookups, FailedLookups int
 
 	resolver *names.Resolver
+	// lookupSize is that of the head of the latest answer.
+	lookupSize int64
 	// registered holds each service's endpoints with the log index that added them.
 	registered [workloadServiceCount][]registration
 }
@@ -122,7 +124,7 @@ func (w *Workload) lookUp() {
 			w.FailedLookups++
 			return
 		}
-		w.AnsweredLookups++
+		w.AnsweredLookups, w.lookupSize = w.AnsweredLookups+1, answer.Head.Size
 		w.cluster.checker.checkHead(answer.Head)
 		w.cluster.checker.checkFreshness(answer)
 		if answer.Head.Seal.Age >= w.cluster.Genesis.Parameters.CertificateLifetime {

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/lomafreight/septet/internal/liar"
+)
+
+// Lie makes liars collude with behaviours, also across restarts. No behaviours make them honest.
+func (c *Cluster) Lie(liars []*Replica, behaviours ...string) {
+	for _, replica := range liars {
+		replica.IsFaulty, replica.plan = true, liar.Plan{Behaviours: behaviours}
+		for _, other := range liars {
+			if other != replica {
+				replica.plan.Accomplices = append(replica.plan.Accomplices, other.Name)
+			}
+		}
+		if replica.process != nil {
+			c.require(replica.process.inbox.SetPlan(replica.plan))
+		}
+	}
+}
+
+// CountLies returns how often the running process has lied with behaviour.
+func (r *Replica) CountLies(behaviour string) int {
+	if r.process == nil {
+		return 0
+	}
+	return r.process.inbox.GetLieCounts()[behaviour]
+}
+
+// AddTwin restarts the replica together with a second machine that has copies of its disks, and so
+// its keys and its address. Both run the honest code, and equivocate because they see different
+// messages. Until SplitTwins, the twin is connected to no replica.
+func (r *Replica) AddTwin() *Replica {
+	r.Crash()
+	twin := &Replica{Member: r.Member, Keys: r.Keys.Clone(), Data: r.Data.Clone(), IsFaulty: true, cluster: r.cluster}
+	twin.unreachable = slices.Clone(r.cluster.Replicas)
+	r.IsFaulty, r.cluster.Replicas = true, append(r.cluster.Replicas, twin)
+	r.Start()
+	twin.Start()
+	return twin
+}
+
+// SplitTwins connects the replicas of one side only to twins, and all others only to their originals.
+func (c *Cluster) SplitTwins(twins []*Replica, side []*Replica) {
+	side = slices.Concat(side, twins)
+	for _, replica := range c.Replicas {
+		switch {
+		case slices.Contains(twins, replica):
+			replica.unreachable = slices.DeleteFunc(slices.Clone(c.Replicas), func(r *Replica) bool { return slices.Contains(side, r) })
+		case slices.ContainsFunc(twins, func(twin *Replica) bool { return twin.Name == replica.Name }):
+			replica.unreachable = side
+		}
+	}
+	c.Network.reconnect()
+}
+
+func (r *Replica) canReach(other *Replica) bool {
+	return !slices.Contains(r.unreachable, other) && !slices.Contains(other.unreachable, r)
+}

@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/quorum"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	memberCount = 7
+	// faultPhaseDuration is how long faults are drawn, and recoveryTimeout how long each later phase
+	// may take. It covers the longest backoff of the view change timeout.
+	faultPhaseDuration    = 6 * time.Second
+	recoveryTimeout       = time.Minute
+	randomRequestInterval = 400 * time.Millisecond
+)
+
+// A randomRun is one seed's history.
+type randomRun struct {
+	*Cluster
+	workload *Workload
+	hostile  *Client
+	// enabled holds the faults that this seed draws from. With all of them in every run, the ones
+	// that halt the cluster would hide the others.
+	enabled []fault
+	// isHealed cancels the pending end of each fault.
+	isHealed bool
+
+	twins []*Replica
+	// damaged lists the honest replicas that have lost data and do not vote again yet.
+	damaged []*Replica
+	// replacedCount bounds the membership changes.
+	replacedCount int
+}
+
+// RunRandom runs the history that seed determines and returns the first violation. Log, which may
+// be nil, receives the faults and the replicas' logs. The phases are:
+//
+//  1. The first boot, for some seeds under faults.
+//  2. Faults, with at most two faulty members. Safety is checked in this phase and all others.
+//  3. Liveness: five healthy replicas must finish every request and answer lookups, while the
+//     other two are stopped or go on lying.
+//  4. Convergence: all members return, and must reach the same log and finish any key ceremony.
+func RunRandom(seed uint64, log io.Writer) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("seed %d: panic: %v\n%s", seed, cause, debug.Stack())
+		}
+	}()
+	r := &randomRun{Cluster: New(Options{Seed: seed, Log: log})}
+	for _, phase := range []func() error{r.runBoot, r.runFaults, r.runLiveness, r.runConvergence} {
+		if err := phase(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *randomRun) logf(format string, arguments ...any) {
+	if r.options.Log != nil {
+		fmt.Fprintf(r.options.Log, "sim=%v %s\n", r.Now().Truncate(time.Millisecond), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (r *randomRun) drawChance(denominator int) bool { return r.Random.IntN(denominator) == 0 }
+
+func drawElement[T any](r *randomRun, elements []T) T { return elements[r.Random.IntN(len(elements))] }
+
+func (r *randomRun) runBoot() (err error) {
+	r.Network.MaxDelay = drawElement(r, []time.Duration{2 * time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond})
+	for _, replica := range r.Replicas {
+		replica.ClockOffset = r.DrawDuration(-5*time.Second, 5*time.Second)
+		replica.Start()
+	}
+	if r.drawChance(4) {
+		r.enabled = environmentFaults
+		if err := r.injectFaults(faultPhaseDuration / 4); err != nil {
+			return err
+		}
+	}
+	r.workload, err = r.Boot(randomRequestInterval)
+	return err
+}
+
+func (r *randomRun) runFaults() error {
+	r.hostile = r.NewClient()
+	r.enabled = slices.DeleteFunc(slices.Concat(environmentFaults, memberFaults, operations), func(fault) bool { return r.drawChance(2) })
+	for range r.Random.IntN(3) {
+		r.startLiar()
+	}
+	return r.injectFaults(faultPhaseDuration)
+}
+
+// injectFaults draws faults for duration, then heals the network and the disks.
+func (r *randomRun) injectFaults(duration time.Duration) error {
+	r.isHealed = false
+	meanGap := r.DrawDuration(100*time.Millisecond, 600*time.Millisecond)
+	for end := r.Now() + duration; r.Now() < end; {
+		if len(r.enabled) > 0 {
+			drawElement(r, r.enabled)(r)
+		}
+		if err := r.RunFor(r.DrawDuration(0, 2*meanGap)); err != nil {
+			return err
+		}
+	}
+	r.logf("heal")
+	r.isHealed = true
+	r.Network.LossRate, r.Network.Reorder, r.Network.IsBlocked, r.Network.Intercept = 0, false, nil, nil
+	for _, replica := range r.Replicas {
+		replica.cancelDiskFaults()
+		replica.Start()
+	}
+	return nil
+}
+
+// undoAfter runs undo after a random delay of at most maxDelay, unless everything is healed by then.
+func (r *randomRun) undoAfter(maxDelay time.Duration, undo func()) {
+	// A product of two draws makes most faults short.
+	r.After(r.DrawDuration(0, r.DrawDuration(0, maxDelay)), func() {
+		if !r.isHealed {
+			undo()
+		}
+	})
+}
+
+func (c *Cluster) getLatestMembership() *schema.Membership {
+	latest := c.Genesis.Membership()
+	for _, replica := range c.Replicas {
+		if replica.Node != nil && replica.Node.Chain().Epoch() > latest.Epoch {
+			latest = replica.Node.Chain().Latest()
+		}
+	}
+	return latest
+}
+
+// listMembers returns the machines of the latest members, without the second of any twins.
+func (r *randomRun) listMembers() []*Replica {
+	latest := r.getLatestMembership()
+	return slices.DeleteFunc(slices.Clone(r.Replicas), func(m *Replica) bool { return latest.ByName(m.Name) == nil || slices.Contains(r.twins, m) })
+}
+
+// listUnhealthy returns the replicas that count against f.
+func (r *randomRun) listUnhealthy() []*Replica {
+	r.damaged = slices.DeleteFunc(r.damaged, func(m *Replica) bool { return m.IsServing() && m.Node.Status().LearnerMark == nil })
+	return slices.DeleteFunc(slices.Clone(r.Replicas), func(m *Replica) bool {
+		return !m.IsFaulty && !slices.Contains(r.damaged, m) || slices.Contains(r.twins, m)
+	})
+}
+
+func (r *randomRun) runLiveness() error {
+	unhealthy, members := r.listUnhealthy(), r.listMembers()
+	for len(unhealthy) < quorum.MaxFaulty(memberCount) {
+		if stopped := drawElement(r, members); !slices.Contains(unhealthy, stopped) {
+			r.logf("stop %s", stopped.Name)
+			stopped.Crash()
+			unhealthy = append(unhealthy, stopped)
+		}
+	}
+	w := r.workload
+	w.Interval = 0
+	w.Issue()
+	if err := w.Drain(recoveryTimeout); err != nil {
+		return err
+	}
+	newest := w.Issued[len(w.Issued)-1].Receipt.Index
+	return r.RunUntil(recoveryTimeout, "a lookup is answered from the latest head", func() bool { return w.lookupSize > newest })
+}
+
+func (r *randomRun) runConvergence() error {
+	r.logf("converge")
+	for _, replica := range r.Replicas {
+		if replica.IsFaulty {
+			replica.ClockOffset = 0
+			r.Lie([]*Replica{replica})
+		}
+		replica.Start()
+	}
+	// Faulty members may have lost keys, and with them the means to return.
+	listHonest := func() []*Replica {
+		return slices.DeleteFunc(r.listMembers(), func(m *Replica) bool { return m.IsFaulty })
+	}
+	err := r.RunUntil(recoveryTimeout, "the honest members serve and wait only for faulty ones", func() bool {
+		honest := listHonest()
+		return !slices.ContainsFunc(honest, func(m *Replica) bool { return !m.IsServing() }) && !r.isCeremonyPending(honest[0])
+	})
+	if err == nil {
+		err = r.workload.Drain(recoveryTimeout, listHonest()...)
+	}
+	if err != nil {
+		return err
+	}
+	r.CheckEvidence()
+	for _, replica := range r.Replicas {
+		if !replica.IsFaulty && !replica.hasLostData && replica.hasBeenLearner {
+			r.violate("%s became a learner without a loss of data", replica.Name)
+		}
+	}
+	return r.Err()
+}
+
+// isCeremonyPending reports whether a ceremony waits for honest members only.
+func (r *randomRun) isCeremonyPending(observer *Replica) bool {
+	waitingFor := observer.Node.Status().CeremonyWaitingFor
+	return len(waitingFor) > 0 && !slices.ContainsFunc(r.Replicas, func(m *Replica) bool { return m.IsFaulty && slices.Contains(waitingFor, m.Name) })
+}
