@@ -27,9 +27,9 @@ const (
 
 // liarOptions are the flags of the liar command.
 type liarOptions struct {
-	settingsPath, behaviourPath string
-	plan                        liar.Plan
-	logLevel                    slog.Level
+	settingsPath, behaviourPath, clockOffsetPath string
+	plan                                         liar.Plan
+	logLevel                                     slog.Level
 }
 
 func newLiarCommand() *cobra.Command {
@@ -68,12 +68,19 @@ func newLiarCommand() *cobra.Command {
 		"`file` of comma-separated behaviours, read every 100 ms; while it exists it replaces --behaviour, and an empty one means honest")
 	flags.DurationVar(&options.plan.ClockOffset, "clock-offset", 0, "`duration` to add to the wall clock, which may be negative")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	flags.StringVar(&options.clockOffsetPath, "clock-offset-file", "", "`file` with a duration such as -8760h, read every 100 ms and added to the wall clock")
 	_ = command.MarkFlagRequired("config") // fails only for an undefined flag
 	return command
 }
 
 // openNode implements replica.Opener.
 func (o *liarOptions) openNode(nodeConfig node.Config) (*node.Node, replica.Inbox, error) {
+	clock := &offsetClock{Scheduler: nodeConfig.Scheduler, path: o.clockOffsetPath}
+	if err := clock.readOffset(); err != nil {
+		return nil, replica.Inbox{}, fmt.Errorf("--clock-offset-file: %w", err)
+	}
+	sched.Every(clock, behaviourPollInterval, func() { _ = clock.readOffset() }) // fails while the file is being written
+	nodeConfig.Scheduler = clock
 	opened, err := liar.Open(nodeConfig)
 	if err != nil {
 		return nil, replica.Inbox{}, err
@@ -100,7 +107,7 @@ func (o *liarOptions) openNode(nodeConfig node.Config) (*node.Node, replica.Inbo
 	newSession := func(key schema.PublicKey, send func(protocol.Frame)) replica.Session {
 		return opened.NewSession(key, send)
 	}
-	return opened.Node, replica.Inbox{Receive: opened.Receive, NewSession: newSession}, nil
+	return opened.Node, replica.Inbox{Receive: opened.Receive, NewSession: newSession, Now: clock.WallTime}, nil
 }
 
 func (o *liarOptions) readPlan() (liar.Plan, error) {

@@ -1,0 +1,157 @@
+package dataloss
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/credentials"
+	"github.com/lomafreight/septet/test/harness"
+	"github.com/lomafreight/septet/test/scenario"
+)
+
+const lossMessage = "data was lost"
+
+func eraseData(t *testing.T, cluster *scenario.Cluster, numbers ...int) {
+	t.Helper()
+	cluster.KillReplicas(numbers...)
+	for _, number := range numbers {
+		harness.Check(t, os.RemoveAll(cluster.ReplicaPath(number, "data")))
+	}
+}
+
+// requireRejoin calls start, and checks that each of the replicas notices its loss and votes again
+// only with a new signing key.
+func requireRejoin(t *testing.T, cluster *scenario.Cluster, start func(), numbers ...int) {
+	t.Helper()
+	oldKeys, lossCounts := map[int]string{}, map[int]int{}
+	for _, number := range numbers {
+		oldKeys[number], lossCounts[number] = string(cluster.ReadKeys(number).Signing), cluster.CountLogLines(number, lossMessage)
+	}
+	start()
+	for _, number := range numbers {
+		cluster.WaitForReplica(number, "serves", func(status *client.Status) bool { return status.WaitingFor == "" })
+		if string(cluster.ReadKeys(number).Signing) == oldKeys[number] {
+			t.Errorf("r%d serves with the signing key whose votes it has lost", number)
+		}
+		if cluster.CountLogLines(number, lossMessage) == lossCounts[number] {
+			t.Errorf("r%d has not logged %q", number, lossMessage)
+		}
+	}
+	cluster.WaitUntilHealthy(scenario.AllReplicas...)
+}
+
+func TestReplicasWithEmptyDataDirectoriesRejoin(t *testing.T) {
+	cluster := scenario.StartCluster(t, scenario.Options{})
+	runbook := cluster.OpenRunbook("lost-data")
+	leader := cluster.GetLeader()
+	lost := []int{leader, scenario.ListOthers(leader)[2]}
+	cluster.KillReplicas(lost...)
+	for _, number := range lost {
+		runbook.Run("discard", "DIR="+cluster.ReplicaPath(number))
+	}
+	requireRejoin(t, cluster, func() { runbook.StartReplicas("start", lost...) }, lost...)
+	runbook.WaitForOutput("log", "LOG="+cluster.ReplicaPath(leader, "replica.log"))
+	runbook.WaitForOutput("result")
+
+	// The two have kept their shares: without two others, nothing is signed unless they sign.
+	stopped := scenario.ListOthers(lost...)[:2]
+	cluster.KillReplicas(stopped...)
+	cluster.WaitForProgress(20)
+	cluster.StartReplicas(stopped...)
+	cluster.Verify()
+}
+
+func TestReplicaWithARolledBackDataDirectoryRejoins(t *testing.T) {
+	const victim = 4
+	cluster := scenario.StartCluster(t, scenario.Options{})
+	restore := cluster.BackUp(victim, "data")
+	cluster.WaitUntilHealthy(scenario.AllReplicas...)
+	cluster.WaitForProgress(20)
+	cluster.KillReplicas(victim)
+	restore()
+	requireRejoin(t, cluster, func() { cluster.StartReplicas(victim) }, victim)
+
+	// The peers still prove the rollback after they have restarted themselves.
+	restore = cluster.BackUp(victim, "data")
+	cluster.WaitUntilHealthy(scenario.AllReplicas...)
+	cluster.WaitForProgress(20)
+	cluster.BeginOutage()
+	cluster.KillReplicas()
+	restore()
+	cluster.WaitForExpiry()
+	requireRejoin(t, cluster, func() { cluster.StartReplicas() }, victim)
+	cluster.Verify()
+}
+
+func TestReplicaRejoinsThroughASnapshotDespiteLyingSources(t *testing.T) {
+	const victim = 7
+	cluster := scenario.StartCluster(t, scenario.Options{GenesisArguments: []string{"--retention=10s"}, LoadPause: 100 * time.Millisecond})
+	liars := map[int]string{1: "forge-transfers", 2: "stall-transfers"}
+	cluster.ConvertToLiars(1, 2)
+	for number, behaviour := range liars {
+		cluster.SetBehaviours(number, behaviour)
+	}
+	for _, number := range scenario.AllReplicas {
+		harness.WaitUntil(t, "the first entries are pruned", func() error {
+			response, err := http.Get(cluster.LogURL(number) + "/tile/entries/000")
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			if response.StatusCode != http.StatusGone {
+				return fmt.Errorf("r%d answers %s", number, response.Status)
+			}
+			return nil
+		})
+	}
+	// The second loss follows a transfer.
+	for count := 1; count <= 2; count++ {
+		eraseData(t, cluster, victim)
+		requireRejoin(t, cluster, func() { cluster.StartReplicas(victim) }, victim)
+		if installed := cluster.CountLogLines(victim, "installed a snapshot"); installed < count {
+			t.Fatalf("%d snapshots were installed after %d losses", installed, count)
+		}
+	}
+	for number, behaviour := range liars {
+		cluster.WaitForLie(number, behaviour)
+	}
+
+	// The transferred state is right: without the liars, no head has a quorum unless the victim agrees.
+	cluster.KillReplicas(1, 2)
+	cluster.WaitForProgress(20)
+	cluster.StartReplicas(1, 2)
+	cluster.VerifyPruned()
+}
+
+func TestAdminsRecoverFromThreeLostDataDirectories(t *testing.T) {
+	cluster := scenario.StartCluster(t, scenario.Options{})
+	runbook := cluster.OpenRunbook("recovery")
+	issued := cluster.IssueCertificate("billing", "before")
+	lost := []int{1, 4, 6}
+	cluster.BeginOutage()
+	eraseData(t, cluster, lost...)
+	cluster.StartReplicas(lost...)
+	runbook.WaitForOutput("symptom")
+
+	// The cluster stays halted, here until every certificate has expired.
+	size := cluster.GetStatus().Size
+	cluster.WaitForExpiry()
+	if current := cluster.GetStatus().Size; current != size {
+		t.Fatalf("four voters extended the log from size %d to %d", size, current)
+	}
+	runbook.Run("request", "RECEIPT="+filepath.Join(issued, credentials.ReceiptFile))
+	runbook.Try("submit").Expect(3)
+	runbook.Run("sign")
+	harness.Check(t, runbook.MatchOutput("submit", runbook.Run("submit").Stdout))
+	cluster.EndOutage(scenario.AllReplicas...)
+	runbook.WaitForOutput("result")
+	for _, number := range lost {
+		cluster.WaitForReplica(number, "rotates its key", func(*client.Status) bool { return cluster.ReadKeys(number).Learner == nil })
+	}
+	cluster.Verify()
+}

@@ -1,0 +1,78 @@
+package dataloss
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lomafreight/septet/test/harness"
+	"github.com/lomafreight/septet/test/scenario"
+)
+
+// requireCleanStop waits until a replica exits by itself with code 1, and returns its last line.
+func requireCleanStop(t *testing.T, cluster *scenario.Cluster, number int) string {
+	t.Helper()
+	process := cluster.Replica(number)
+	harness.WaitUntil(t, "the replica stops", func() error {
+		if process.Running() {
+			return errors.New("it is running")
+		}
+		return nil
+	})
+	if exit, exited := errors.AsType[*exec.ExitError](process.Wait()); !exited || exit.ExitCode() != 1 {
+		t.Fatalf("r%d ended with %v, expected exit code 1", number, process.Wait())
+	}
+	cluster.WaitForProgress(10)
+	return process.ReadLogTail(1)
+}
+
+func requireNoLoss(t *testing.T, cluster *scenario.Cluster, number int) {
+	t.Helper()
+	cluster.WaitUntilHealthy(scenario.AllReplicas...)
+	if cluster.CountLogLines(number, lossMessage) > 0 {
+		t.Errorf("r%d took a failed write for a loss of data", number)
+	}
+}
+
+func TestFullDiskStopsTheReplica(t *testing.T) {
+	cluster := scenario.StartCluster(t, scenario.Options{})
+	leader := cluster.GetLeader()
+	// The limit cuts a write short, as a full disk does. It leaves room for the replica's last lines.
+	output, err := os.Stat(cluster.Replica(leader).LogPath)
+	harness.Check(t, err)
+	limit := uint64(output.Size()) + 64<<10
+	harness.Check(t, unix.Prlimit(cluster.Replica(leader).PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+	if line := requireCleanStop(t, cluster, leader); !strings.Contains(line, unix.EFBIG.Error()) {
+		t.Errorf("the last line is %q, expected the cause %q", line, unix.EFBIG)
+	}
+	cluster.StartReplicas(leader)
+	requireNoLoss(t, cluster, leader)
+	cluster.Verify()
+}
+
+func TestFailedSyncStopsTheReplica(t *testing.T) {
+	const victim = 3
+	harness.RequirePrograms(t, "strace")
+	if output, err := exec.Command("strace", "-D", "-o", os.DevNull, "true").CombinedOutput(); err != nil {
+		t.Skipf("strace cannot trace a child here: %v: %s", err, output)
+	}
+	cluster := scenario.StartCluster(t, scenario.Options{})
+	runbook := cluster.OpenRunbook("disk-error")
+	for _, failure := range []struct{ name, block string }{{"ENOSPC", "full"}, {"EIO", "failed"}} {
+		harness.Check(t, cluster.Replica(victim).Stop())
+		// Only the 20th call of a thread fails, so a replica that retried would continue.
+		_, err := cluster.StartReplicaProgram(victim, "strace", "-D", "-f", "--seccomp-bpf", "-o", os.DevNull,
+			"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:when=20:error="+failure.name,
+			cluster.Executable, "replica", "run", "--config", cluster.ReplicaPath(victim, "replica.toml"))
+		harness.Check(t, err)
+		harness.Check(t, runbook.MatchOutput(failure.block, requireCleanStop(t, cluster, victim)))
+		runbook.WaitForOutput("symptom")
+		runbook.StartReplicas("start", victim)
+		requireNoLoss(t, cluster, victim)
+	}
+	cluster.Verify()
+}

@@ -1,0 +1,152 @@
+package renewal
+
+import (
+	"fmt"
+	"maps"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/test/harness"
+	"github.com/lomafreight/septet/test/scenario"
+)
+
+// countRecoveryConnections returns how many recovery connections each replica has ever opened.
+func countRecoveryConnections(t *testing.T, cluster *scenario.Cluster) map[int]int64 {
+	t.Helper()
+	counts := map[int]int64{}
+	for _, number := range scenario.AllReplicas {
+		status, err := cluster.GetReplicaStatus(number)
+		harness.Check(t, err)
+		if counts[number] = status.Recovery.Opened; counts[number] == 0 {
+			t.Fatalf("%s counts no recovery connection, although every start opens one", status.Name)
+		}
+	}
+	return counts
+}
+
+func requireNoRecoverySince(t *testing.T, cluster *scenario.Cluster, before map[int]int64) {
+	t.Helper()
+	if after := countRecoveryConnections(t, cluster); !maps.Equal(before, after) {
+		t.Errorf("the counts of recovery connections rose from %v to %v", before, after)
+	}
+}
+
+// countRenewals checks that each replica's certificate was logged before its predecessor expired,
+// and returns the number of certificates by member name.
+func countRenewals(t *testing.T, entries []schema.Entry) map[string]int {
+	t.Helper()
+	counts, renewalTimes := map[string]int{}, map[string]schema.Timestamp{}
+	var batchTime schema.Timestamp
+	// A batch's seal follows its entries, so the log is read backwards.
+	for index := len(entries) - 1; index >= 0; index-- {
+		switch entry := entries[index].(type) {
+		case *schema.Seal:
+			batchTime = entry.Time
+		case *schema.CertificateEntry:
+			if renewal, isRenewal := entry.Request.Operation.(*schema.RenewTransport); isRenewal {
+				if successorTime, isRenewed := renewalTimes[renewal.Member]; isRenewed && successorTime >= entry.NotAfter {
+					t.Errorf("certificate %d of %s expired at %v and was renewed at %v", index, renewal.Member, entry.NotAfter.Time(), successorTime.Time())
+				}
+				counts[renewal.Member]++
+				renewalTimes[renewal.Member] = batchTime
+			}
+		}
+	}
+	return counts
+}
+
+func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
+	lifetimeCount := 20
+	if testing.Short() {
+		lifetimeCount = 3
+	}
+	cluster := scenario.StartCluster(t, scenario.Options{})
+	runbook, before := cluster.OpenRunbook("renewal"), countRecoveryConnections(t, cluster)
+	for range lifetimeCount {
+		time.Sleep(cluster.CertificateLifetime)
+		cluster.WaitForProgress(1)
+	}
+	runbook.WaitForOutput("status")
+	runbook.WaitForOutput("accepted", "LOG="+cluster.ReplicaPath(1, "replica.log"))
+	requireNoRecoverySince(t, cluster, before)
+	counts := countRenewals(t, cluster.Verify())
+	for _, number := range scenario.AllReplicas {
+		if name := devcluster.ReplicaName(number); counts[name] <= lifetimeCount {
+			t.Errorf("%s had %d certificates in %d lifetimes", name, counts[name], lifetimeCount)
+		}
+	}
+}
+
+func TestReplicasRenewAheadOfABacklog(t *testing.T) {
+	// A fleet of 160,000 on 32 cores, and a backlog of the same duration on fewer.
+	instanceCount := min(160_000, 5_000*runtime.NumCPU())
+	if testing.Short() || harness.RaceEnabled() {
+		instanceCount = 4_000
+	}
+	cluster := scenario.StartCluster(t, scenario.Options{})
+	before := countRecoveryConnections(t, cluster)
+
+	// Storms follow each other until each replica has renewed between two samples with a backlog.
+	overtaken := map[int]bool{}
+	for stormCount := 0; len(overtaken) < devcluster.ReplicaCount && !t.Failed(); stormCount++ {
+		if stormCount == 20 {
+			t.Fatalf("only replicas %v renewed during the backlogs of %d storms", overtaken, stormCount)
+		}
+		storm := harness.StartProcess(t, cluster.Path("storm.log"), harness.BuildProgram(t, "septet-fleet"), "storm",
+			"--config", cluster.HostConfigPath(), "--instances", fmt.Sprint(instanceCount), "--hosts", fmt.Sprint(instanceCount/160), "--timeout", "5m")
+		var previous map[int]time.Time
+		for ; storm.Running(); time.Sleep(100 * time.Millisecond) {
+			expiries, backlog := sampleReplicas(t, cluster)
+			if backlog < instanceCount/10 {
+				expiries = nil
+			}
+			for number, expiry := range expiries {
+				if previous != nil && expiry.After(previous[number]) {
+					overtaken[number] = true
+				}
+			}
+			previous = expiries
+		}
+		harness.Check(t, storm.Wait())
+	}
+	requireNoRecoverySince(t, cluster, before)
+	countRenewals(t, cluster.Verify())
+}
+
+// sampleReplicas returns the expiry of each replica's certificate, and the total of queued requests.
+func sampleReplicas(t *testing.T, cluster *scenario.Cluster) (expiries map[int]time.Time, backlog int) {
+	t.Helper()
+	expiries = map[int]time.Time{}
+	for _, number := range scenario.AllReplicas {
+		status, err := cluster.GetReplicaStatus(number)
+		harness.Check(t, err)
+		expiries[number] = status.CertificateExpiry
+		backlog += status.QueuedRequests
+	}
+	return expiries, backlog
+}
+
+func TestReplicasRenewUnderACensoringLeader(t *testing.T) {
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 2 * scenario.ShortLifetime})
+	// Every replica can lie, since a restart moves the leadership. The leader and its successor do.
+	cluster.ConvertToLiars(scenario.AllReplicas...)
+	before, leader := countRecoveryConnections(t, cluster), cluster.GetLeader()
+	censors := []int{leader, leader%devcluster.ReplicaCount + 1}
+	for _, number := range censors {
+		cluster.SetBehaviours(number, "censor-renewals")
+	}
+	cluster.WaitForLie(leader, "censor-renewals")
+	horizon := time.Now().Add(cluster.CertificateLifetime + time.Second)
+	for _, number := range scenario.AllReplicas {
+		cluster.WaitForReplica(number, "has renewed under censorship", func(status *client.Status) bool { return status.CertificateExpiry.After(horizon) })
+	}
+	if current := cluster.GetLeader(); current == censors[0] || current == censors[1] {
+		t.Errorf("the censor r%d leads", current)
+	}
+	requireNoRecoverySince(t, cluster, before)
+	countRenewals(t, cluster.Verify())
+}
