@@ -164,7 +164,9 @@ func TestReplicaReturnsWithARetiredKey(t *testing.T) {
 	// It does not complete a quorum of four others.
 	cluster.StartReplicas(1, 2, stale, 4, 5)
 	cluster.WaitForReplica(stale, "knows that its key is retired", func(status *client.Status) bool { return status.Phase == protocol.PhaseRetired })
-	cluster.WaitForReplica(1, "waits for it", func(status *client.Status) bool { return strings.Contains(status.WaitingFor, "no reply from r3, r6, r7") })
+	cluster.WaitForReplica(1, "waits for it", func(status *client.Status) bool {
+		return strings.Contains(status.WaitingFor, "no reply from r3, r6, r7")
+	})
 	cluster.StartReplicas(6, 7)
 	startAgent(t, cluster)
 	cluster.EndOutage(scenario.ListOthers(stale)...)
