@@ -68,19 +68,13 @@ func newLiarCommand() *cobra.Command {
 		"`file` of comma-separated behaviours, read every 100 ms; while it exists it replaces --behaviour, and an empty one means honest")
 	flags.DurationVar(&options.plan.ClockOffset, "clock-offset", 0, "`duration` to add to the wall clock, which may be negative")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
-	flags.StringVar(&options.clockOffsetPath, "clock-offset-file", "", "`file` with a duration such as -8760h, read every 100 ms and added to the wall clock")
+	flags.StringVar(&options.clockOffsetPath, "clock-offset-file", "", "`file` of one duration, read every 100 ms; while it exists it replaces --clock-offset")
 	_ = command.MarkFlagRequired("config") // fails only for an undefined flag
 	return command
 }
 
 // openNode implements replica.Opener.
 func (o *liarOptions) openNode(nodeConfig node.Config) (*node.Node, replica.Inbox, error) {
-	clock := &offsetClock{Scheduler: nodeConfig.Scheduler, path: o.clockOffsetPath}
-	if err := clock.readOffset(); err != nil {
-		return nil, replica.Inbox{}, fmt.Errorf("--clock-offset-file: %w", err)
-	}
-	sched.Every(clock, behaviourPollInterval, func() { _ = clock.readOffset() }) // fails while the file is being written
-	nodeConfig.Scheduler = clock
 	opened, err := liar.Open(nodeConfig)
 	if err != nil {
 		return nil, replica.Inbox{}, err
@@ -107,15 +101,21 @@ func (o *liarOptions) openNode(nodeConfig node.Config) (*node.Node, replica.Inbo
 	newSession := func(key schema.PublicKey, send func(protocol.Frame)) replica.Session {
 		return opened.NewSession(key, send)
 	}
-	return opened.Node, replica.Inbox{Receive: opened.Receive, NewSession: newSession, Now: clock.WallTime}, nil
+	return opened.Node, replica.Inbox{Receive: opened.Receive, NewSession: newSession}, nil
 }
 
 func (o *liarOptions) readPlan() (liar.Plan, error) {
-	text, err := os.ReadFile(o.behaviourPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return o.plan, nil
-	}
 	plan := o.plan
-	plan.Behaviours = strings.Fields(strings.ReplaceAll(string(text), ",", " "))
+	text, err := os.ReadFile(o.behaviourPath)
+	if err == nil {
+		plan.Behaviours = strings.Fields(strings.ReplaceAll(string(text), ",", " "))
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return plan, err
+	}
+	if text, err = os.ReadFile(o.clockOffsetPath); err == nil {
+		plan.ClockOffset, err = time.ParseDuration(strings.TrimSpace(string(text)))
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return plan, nil
+	}
 	return plan, err
 }

@@ -59,7 +59,7 @@ func (n *network) Update(directory transport.Directory) {
 		err = n.server.Update(directory)
 	} else {
 		n.server, err = transport.Serve(n.listener, transport.Config{
-			Genesis: n.genesis, Now: n.node.WallTime, Logger: n.logger, OnMessage: n.receive, AcceptClient: n.acceptClient, OnCertificate: n.logCertificate, Now: n.inbox.Now,
+			Genesis: n.genesis, Now: n.node.WallTime, Logger: n.logger, OnMessage: n.receive, AcceptClient: n.acceptClient, OnCertificate: n.logCertificate,
 			OnChannel: func(peer schema.MemberID, channel protocol.Channel) {
 				n.loop.Post(func() { n.node.SetChannel(peer, channel) })
 			},

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/lomafreight/septet/internal/node"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
@@ -15,8 +13,6 @@ type Opener func(node.Config) (*node.Node, Inbox, error)
 type Inbox struct {
 	Receive    func(from schema.MemberID, payload []byte)
 	NewSession func(key schema.PublicKey, send func(protocol.Frame)) Session
-	// Now, unless nil, replaces time.Now for checking peers' certificates. Any goroutine calls it.
-	Now func() time.Time
 }
 
 // A Session takes the calls of one client, as a node.Session does.

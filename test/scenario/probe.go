@@ -2,10 +2,10 @@ package scenario
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/netip"
-	"path/filepath"
 	"sort"
 	"sync"
 	"testing"
@@ -164,7 +164,11 @@ func (p *probe) checkAgentEndpoint() error {
 
 func (p *probe) checkAgentCertificate() error {
 	now := time.Now()
-	leaf, err := config.LoadCertificate(filepath.Join(p.cluster.Path(devcluster.ExampleInstance.Service), credentials.CertificateFile))
+	blocks, err := config.ReadPEM(p.cluster.Path(devcluster.ExampleInstance.Service, credentials.CertificateFile), "CERTIFICATE")
+	if err != nil {
+		return err
+	}
+	leaf, err := x509.ParseCertificate(blocks[0].Bytes)
 	if err == nil && (now.After(leaf.NotAfter) || time.Now().Before(leaf.NotBefore)) {
 		return fmt.Errorf("certificate %v is valid from %v to %v", leaf.SerialNumber, leaf.NotBefore, leaf.NotAfter)
 	}
