@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/wire"
 )
 
 // maxEstimate bounds the wait that a replica can announce.
@@ -53,10 +54,14 @@ func (e *exchange) subscribe(wakeup chan<- struct{}) exchangeState {
 	return state
 }
 
-// cancel ends the exchange if it is pending. The replica is not told.
+// cancel ends the exchange if it is pending, and withdraws a request that the replica has queued.
 func (e *exchange) cancel() {
 	e.connection.mutex.Lock()
 	defer e.connection.mutex.Unlock()
+	if !e.state.isDone() && !e.state.dueAt.IsZero() {
+		// If this is lost, the replica only does needless work.
+		_ = e.connection.socket.Send(wire.Marshal(&protocol.Frame{CallID: e.id, Message: &protocol.Cancel{}}))
+	}
 	e.finishLocked(nil, errNoResponse)
 }
 

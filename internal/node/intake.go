@@ -80,6 +80,7 @@ type submission struct {
 type waiter struct {
 	// session is nil for the replica's own requests.
 	session *Session
+	callID  uint64
 	reply   func(protocol.Message)
 }
 
@@ -224,8 +225,8 @@ func (i *intake) forward() {
 
 // dispatch moves a submission from its queue into its window.
 func (i *intake) dispatch(s *submission) {
-	if !slices.ContainsFunc(s.waiters, func(w waiter) bool { return w.session == nil || !w.session.closed }) {
-		i.finish(s, &protocol.Refused{Refusal: *schema.Refuse(schema.Unavailable, "the connection has closed")})
+	if !slices.ContainsFunc(s.waiters, func(w waiter) bool { return w.session == nil || w.session.awaited[w.callID] }) {
+		i.finish(s, &protocol.Refused{Refusal: *schema.Refuse(schema.Unavailable, "the call was cancelled")})
 		return
 	}
 	s.inWindow, s.forwardedAt = true, i.scheduler.Now()

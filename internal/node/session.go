@@ -33,7 +33,9 @@ type Session struct {
 	key  schema.PublicKey
 	send func(protocol.Frame)
 
-	closed          bool
+	closed bool
+	// awaited holds the call IDs of the submissions that are neither answered nor cancelled.
+	awaited         map[uint64]bool
 	submissionCount int
 	queries         *rate.Limiter
 	names           *names.Session
@@ -42,19 +44,19 @@ type Session struct {
 // NewSession returns the Session of a client that has proved key, which is zero if it is anonymous.
 // Send is called on the loop and must not block.
 func (n *Node) NewSession(key schema.PublicKey, send func(protocol.Frame)) *Session {
-	return &Session{node: n, key: key, send: send, queries: rate.NewLimiter(queryRate, queryBurst)}
+	return &Session{node: n, key: key, send: send, awaited: map[uint64]bool{}, queries: rate.NewLimiter(queryRate, queryBurst)}
 }
 
 // Close releases the Session. Its requests that are still queued are dropped.
 func (s *Session) Close() {
-	if s.closed = true; s.names != nil {
+	if s.closed, s.awaited = true, nil; s.names != nil {
 		s.names.Close()
 	}
 }
 
 // Handle serves one call.
 func (s *Session) Handle(call protocol.Frame) {
-	if s.node.failed {
+	if s.node.failed || s.closed {
 		return
 	}
 	reply := func(message protocol.Message) {
@@ -62,17 +64,20 @@ func (s *Session) Handle(call protocol.Frame) {
 			s.send(protocol.Frame{CallID: call.CallID, Message: message})
 		}
 	}
-	if refusal := s.dispatch(call.Message, reply); refusal != nil {
+	if refusal := s.dispatch(call.CallID, call.Message, reply); refusal != nil {
 		reply(&protocol.Refused{Refusal: *refusal})
 	}
 }
 
-// dispatch either returns a refusal or arranges for reply to be called.
-func (s *Session) dispatch(call protocol.Message, reply func(protocol.Message)) *schema.Refusal {
+// dispatch either returns a refusal or arranges for reply to be called, unless the call is cancelled.
+func (s *Session) dispatch(id uint64, call protocol.Message, reply func(protocol.Message)) *schema.Refusal {
 	n := s.node
 	switch call := call.(type) {
 	case *protocol.Submit:
-		return s.submit(call.Request, reply)
+		return s.submit(id, call.Request, reply)
+	case *protocol.Cancel:
+		delete(s.awaited, id)
+		return nil
 	case *protocol.Sync:
 		return s.sync(call.Payload, reply)
 	case *protocol.GetEstimate:
@@ -129,7 +134,7 @@ func (s *Session) checkEnrolled() *schema.Refusal {
 	}
 }
 
-func (s *Session) submit(encoded []byte, reply func(protocol.Message)) *schema.Refusal {
+func (s *Session) submit(id uint64, encoded []byte, reply func(protocol.Message)) *schema.Refusal {
 	n := s.node
 	if refusal := n.checkQuorum(); refusal != nil {
 		return refusal
@@ -146,12 +151,15 @@ func (s *Session) submit(encoded []byte, reply func(protocol.Message)) *schema.R
 			n.guestSubmissionCount += change
 		}
 	}
-	refusal := n.intake.submit(encoded, waiter{s, func(message protocol.Message) {
-		count(-1)
-		reply(message)
+	refusal := n.intake.submit(encoded, waiter{s, id, func(message protocol.Message) {
+		if count(-1); s.awaited[id] {
+			delete(s.awaited, id)
+			reply(message)
+		}
 	}})
 	if refusal == nil {
 		count(+1)
+		s.awaited[id] = true
 		reply(&protocol.Accepted{EstimatedWait: n.intake.estimateWait()})
 	}
 	return refusal

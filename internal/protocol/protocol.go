@@ -27,7 +27,7 @@ type Message wire.Message
 
 var messages = wire.NewUnion(map[uint8]Message{
 	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
-	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{},
+	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{}, 10: &Cancel{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{},
@@ -86,6 +86,13 @@ type Submit struct {
 
 // Wire implements wire.Message.
 func (m *Submit) Wire(c *wire.Codec) { c.Bytes(&m.Request, schema.MaxRequestLength) }
+
+// Cancel has the call ID of a Submit whose reply is no longer needed, and gets none itself. If that
+// request is still queued it is dropped, which saves a threshold signature after a hedge.
+type Cancel struct{}
+
+// Wire implements wire.Message.
+func (*Cancel) Wire(*wire.Codec) {}
 
 // Accepted says that a Submit is queued.
 type Accepted struct {
