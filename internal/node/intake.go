@@ -392,7 +392,13 @@ func (i *intake) refuseClients(reply protocol.Message) {
 	i.removeExecuted()
 }
 
+// estimateWait is what clients are told. All replicas share the signing, so in a busy cluster one
+// with a short queue has no capacity to spare, and must not attract hedges.
 func (i *intake) estimateWait() time.Duration {
+	return max(i.estimateOwnWait(), i.peers.getCommonWait())
+}
+
+func (i *intake) estimateOwnWait() time.Duration {
 	return i.estimator.estimate(i.scheduler.Now(), len(i.submissions))
 }
 

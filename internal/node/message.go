@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/lomafreight/septet/internal/admission"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/state"
@@ -58,6 +60,8 @@ type Announce struct {
 	Epoch  uint64
 	Size   int64
 	Voting bool
+	// Wait is the estimate for the sender's own backlog.
+	Wait time.Duration
 }
 
 // Wire implements wire.Message.
@@ -65,6 +69,7 @@ func (m *Announce) Wire(c *wire.Codec) {
 	wire.Uint64(c, &m.Epoch)
 	wire.Int64(c, &m.Size)
 	c.Bool(&m.Voting)
+	schema.WireDuration(c, &m.Wait)
 }
 
 // HeadUpdate carries a committed head, if there is one, and the links that the recipient lacks.

@@ -255,7 +255,7 @@ func (t *peerTable) fetchChains() {
 }
 
 func (t *peerTable) buildAnnounce() *Announce {
-	return &Announce{Epoch: t.chain.Epoch(), Size: t.committer.getSize(), Voting: t.mayVote()}
+	return &Announce{Epoch: t.chain.Epoch(), Size: t.committer.getSize(), Voting: t.mayVote(), Wait: t.intake.estimateOwnWait()}
 }
 
 func (t *peerTable) announceTo(id schema.MemberID) { t.send(id, t.buildAnnounce()) }
@@ -287,6 +287,22 @@ func (t *peerTable) countVoters() int {
 		}
 	}
 	return count
+}
+
+// getCommonWait returns the longest wait that more than f responsive peers announce.
+func (t *peerTable) getCommonWait() time.Duration {
+	var buffer [2 * schema.MaxMembers]time.Duration
+	waits := buffer[:0]
+	for _, other := range t.list {
+		if t.isVoter(other) {
+			waits = append(waits, other.announced.Wait)
+		}
+	}
+	slices.Sort(waits)
+	if index := len(waits) - 1 - t.chain.Latest().MaxFaulty(); index >= 0 {
+		return waits[index]
+	}
+	return 0
 }
 
 // reportFault logs err, if it is not nil, as the misbehaviour of a peer.
