@@ -22,6 +22,10 @@ const (
 	// A session that is still incomplete after the hedge timeout gets a competitor. The timeout is
 	// twice the expected latency plus hedgeMargin.
 	hedgeMargin = 15 * time.Millisecond
+	// With busyTargetCount targets pending, processors are the limit and response times vary widely,
+	// so a hedge is mostly wasted work. The expected latency then counts busyHedgeFactor times.
+	busyTargetCount = 4 * MaxBatchSize
+	busyHedgeFactor = 3
 	// maxRetryDelay bounds the backoff of a batch whose sessions keep failing.
 	maxRetryDelay = time.Second
 	// After lossFactor hedge timeouts a message is presumed lost, and its recipient is asked again.
