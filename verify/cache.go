@@ -2,45 +2,35 @@ package verify
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/lomafreight/septet/schema"
 )
 
-// cacheGenerationSize is the number of results after which the older generation is dropped.
-const cacheGenerationSize = 1024
+// cacheSlotCount is the number of results that a signatureCache can hold.
+const cacheSlotCount = 1024
 
 // A signatureCache keeps the results of recent head checks, since all receipts of a batch carry
-// the same head. Concurrent checks of one head run once.
+// the same head. Concurrent checks of one head run once. It is direct-mapped, so that the
+// goroutines of a storm share no lock.
 type signatureCache struct {
-	mutex             sync.Mutex
-	current, previous map[schema.Hash]*cachedResult
+	slots [cacheSlotCount]atomic.Pointer[cachedResult]
 }
 
 type cachedResult struct {
+	key  schema.Hash
 	once sync.Once
 	err  error
 }
 
 // check returns the result of verify, which must depend only on what key is the hash of.
 func (c *signatureCache) check(key schema.Hash, verify func() error) error {
-	result := c.getResult(key)
+	slot := &c.slots[(int(key[0])<<8|int(key[1]))%cacheSlotCount]
+	result := slot.Load()
+	if result == nil || result.key != key {
+		result = &cachedResult{key: key}
+		slot.Store(result)
+	}
 	result.once.Do(func() { result.err = verify() })
 	return result.err
-}
-
-func (c *signatureCache) getResult(key schema.Hash) *cachedResult {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if result := c.current[key]; result != nil {
-		return result
-	}
-	result := c.previous[key]
-	if result == nil {
-		result = new(cachedResult)
-	}
-	if c.current == nil || len(c.current) >= cacheGenerationSize {
-		c.current, c.previous = make(map[schema.Hash]*cachedResult), c.current
-	}
-	c.current[key] = result
-	return result
 }

@@ -71,7 +71,7 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 	flags.DurationVar(&options.Timeout, "timeout", 15*time.Minute, "time after its scheduled start at which a request fails")
 	flags.StringVar(&options.Datacenter, "datacenter", "", "datacenter of this process's hosts (default: spread like the replicas)")
 	flags.Float64Var(&options.LookupRate, "lookups-per-second", 0, "rate of Zipf lookups while requests are outstanding")
-	flags.IntVar(&options.ResolverCount, "resolvers", 0, "number of hosts that look up names (default: all)")
+	flags.IntVar(&options.ResolverCount, "resolvers", 64, "largest number of hosts that look up names; each costs this process an agent's work")
 	flags.IntVar(&options.ServicesPerResolver, "services-per-resolver", 100, "number of services that each of those hosts depends on")
 	flags.StringVar(&options.RunID, "run-id", "", "label that is part of every name (default: random)")
 	flags.BoolVar(&options.Renew, "renew", false, "renew the instances of the run with the same ID and counts, on new connections")

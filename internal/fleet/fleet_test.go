@@ -110,7 +110,7 @@ func TestCheckAnswerDetectsWrongAnswers(t *testing.T) {
 func newOptions(cluster *mockcluster.Cluster) Options {
 	return Options{
 		GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, AdminKeys: []ed25519.PrivateKey{client.GenerateSigningKey()},
-		InstanceCount: 40, HostCount: 4, Timeout: time.Minute, ServicesPerResolver: 5, ShardCount: 1,
+		InstanceCount: 40, HostCount: 4, Timeout: time.Minute, ResolverCount: 4, ServicesPerResolver: 5, ShardCount: 1,
 	}
 }
 

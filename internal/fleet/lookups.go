@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,10 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/names"
@@ -50,21 +46,28 @@ type lookup struct {
 	minSize int64
 }
 
-// A lookupWorker makes the lookups of some hosts on one goroutine.
-type lookupWorker struct {
-	storm   *storm
-	hosts   []*resolvingHost
-	rate    float64
-	waiting *semaphore.Weighted
+// A lookupResult is a lookup with its outcome.
+type lookupResult struct {
+	lookup
+	answer client.Answer
+	err    error
+	ended  time.Duration
+}
 
-	// mutex guards report and the dependencies against the lookups that have to wait, each on its own goroutine.
-	mutex  sync.Mutex
+// A lookupWorker makes and checks the lookups of some hosts on one goroutine.
+type lookupWorker struct {
+	storm  *storm
+	hosts  []*resolvingHost
+	rate   float64
 	report *Report
+	// results has room for all waitingCount lookups that wait on goroutines of their own.
+	results      chan *lookupResult
+	waitingCount int
 }
 
 // prepareLookups starts the resolvers and has each cache its dependencies, as a running host has.
 func (s *storm) prepareLookups(ctx context.Context) ([]*lookupWorker, error) {
-	resolverCount := cmp.Or(s.ResolverCount, s.HostCount)
+	resolverCount := min(s.ResolverCount, s.HostCount)
 	var hosts []*resolvingHost
 	for _, h := range s.hosts {
 		if s.LookupRate > 0 && h.number < resolverCount {
@@ -81,10 +84,11 @@ func (s *storm) prepareLookups(ctx context.Context) ([]*lookupWorker, error) {
 	ratePerHost := s.LookupRate / float64(resolverCount)
 	workers := make([]*lookupWorker, min(len(hosts), int(math.Ceil(ratePerHost*float64(len(hosts))/lookupsPerWorker))))
 	for i := range workers {
-		workers[i] = &lookupWorker{storm: s, waiting: semaphore.NewWeighted(maxWaitingLookups), report: newReport(s.RunID)}
+		workers[i] = &lookupWorker{storm: s, report: newReport(s.RunID), results: make(chan *lookupResult, maxWaitingLookups)}
 	}
 	for i, h := range hosts {
 		worker := workers[i%len(workers)]
+		worker.report.Resolvers++
 		worker.hosts, worker.rate = append(worker.hosts, h), worker.rate+ratePerHost
 	}
 	return workers, nil
@@ -122,28 +126,28 @@ func (w *lookupWorker) run(ctx context.Context, stop <-chan struct{}) {
 	for scheduled, count := time.Duration(0), 0; scheduled < end && ctx.Err() == nil; scheduled += lookupTick {
 		time.Sleep(time.Until(w.storm.start.Add(scheduled)))
 		minSize := w.storm.registry.getMinSize(time.Since(w.storm.start))
-		w.mutex.Lock()
+		w.collectResults(len(w.results))
 		for ; float64(count) < w.rate*(scheduled+lookupTick).Seconds(); count++ {
 			h := w.hosts[count%len(w.hosts)]
 			w.lookUp(ctx, lookup{host: h.host, dependency: &h.dependencies[popularity.Uint64()], scheduled: scheduled, minSize: minSize})
 		}
-		w.mutex.Unlock()
 		select {
 		case <-stop:
 			end, stop = time.Since(w.storm.start), nil
 		default:
 		}
 	}
-	_ = w.waiting.Acquire(context.WithoutCancel(ctx), maxWaitingLookups) // It fails only if its context ends.
+	w.collectResults(w.waitingCount)
 }
 
 // lookUp answers a cached name at once. A lookup that has to wait gets a goroutine, so that it does
-// not delay the others. The caller holds the mutex.
+// not delay the others.
 func (w *lookupWorker) lookUp(ctx context.Context, l lookup) {
 	l.started = time.Since(w.storm.start)
 	answer, err := l.host.ResolveCached(client.Query{Service: w.storm.plan.serviceNames[l.service]})
 	if errors.Is(err, client.ErrNotCached) {
-		if w.waiting.TryAcquire(1) {
+		if w.waitingCount < maxWaitingLookups {
+			w.waitingCount++
 			go w.lookUpAndWait(ctx, l)
 			return
 		}
@@ -153,18 +157,23 @@ func (w *lookupWorker) lookUp(ctx context.Context, l lookup) {
 }
 
 func (w *lookupWorker) lookUpAndWait(ctx context.Context, l lookup) {
-	defer w.waiting.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	answer, err := l.host.Lookup(ctx, w.storm.plan.serviceNames[l.service])
-	ended := time.Since(w.storm.start)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.recordResult(&l, &answer, err, ended)
+	w.results <- &lookupResult{l, answer, err, time.Since(w.storm.start)}
+}
+
+func (w *lookupWorker) collectResults(count int) {
+	for range count {
+		result := <-w.results
+		w.waitingCount--
+		w.recordResult(&result.lookup, &result.answer, result.err, result.ended)
+	}
 }
 
 func (w *lookupWorker) recordResult(l *lookup, answer *client.Answer, err error, ended time.Duration) {
 	report, second := w.report, w.report.getSecond(ended)
+	report.LookupSeconds = max(report.LookupSeconds, ended.Seconds())
 	if err != nil {
 		report.LookupsRefused++
 		second.LookupsRefused++

@@ -35,7 +35,7 @@ type Options struct {
 	Datacenter string
 
 	LookupRate float64
-	// ResolverCount is the number of hosts that look up names. If it is 0, all do.
+	// ResolverCount bounds the number of hosts that look up names.
 	ResolverCount int
 	// ServicesPerResolver is the number of services that each of those hosts depends on.
 	ServicesPerResolver int
@@ -67,8 +67,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--rate is %v and --lookups-per-second is %v, expected 0 or %v to %v", o.Rate, o.LookupRate, minRate, maxRate)
 	case o.Timeout <= 0:
 		return fmt.Errorf("--timeout is %v, expected a positive duration", o.Timeout)
-	case o.ResolverCount < 0 || o.ResolverCount > o.HostCount:
-		return fmt.Errorf("--resolvers is %d, expected 0 to the %d hosts", o.ResolverCount, o.HostCount)
+	case o.ResolverCount < 1:
+		return fmt.Errorf("--resolvers is %d, expected at least 1", o.ResolverCount)
 	case o.ServicesPerResolver < 1 || o.ServicesPerResolver > names.MaxSelectors:
 		return fmt.Errorf("--services-per-resolver is %d, expected 1 to %d", o.ServicesPerResolver, names.MaxSelectors)
 	case o.ShardCount < 1 || o.ShardCount > min(o.HostCount, o.InstanceCount):

@@ -23,7 +23,9 @@ type registry struct {
 	// confirmedCounts holds the number of registrations of each service.
 	confirmedCounts []atomic.Int32
 
-	mutex sync.Mutex
+	// largestSize lets most confirmations skip the mutex.
+	largestSize atomic.Int64
+	mutex       sync.Mutex
 	// sizes holds each increase of the largest head in a receipt.
 	sizes []observedSize
 }
@@ -50,7 +52,7 @@ type checkedAnswer struct {
 
 func newRegistry(p *plan, getDatacenter func(int) string) *registry {
 	return &registry{
-		plan: p, getDatacenter: getDatacenter,
+		plan: p, getDatacenter: getDatacenter, sizes: []observedSize{{}},
 		registrations:   make([]atomic.Pointer[registration], len(p.instances)),
 		confirmedCounts: make([]atomic.Int32, len(p.serviceNames)),
 	}
@@ -63,12 +65,14 @@ func (r *registry) confirm(instance int, certificate *client.Certificate, elapse
 	remaining := leaf.NotAfter.Sub(head.Seal.Time.Time()) - leaf.NotAfter.Sub(leaf.NotBefore)/4
 	r.registrations[instance].Store(&registration{certificate.Receipt.Index, head.Seal.Age + remaining})
 	r.confirmedCounts[r.plan.instances[instance].service].Add(1)
+	if head.Size <= r.largestSize.Load() {
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.sizes) == 0 {
-		r.sizes = append(r.sizes, observedSize{elapsed, head.Size})
-	} else if last := r.sizes[len(r.sizes)-1]; head.Size > last.size {
+	if last := r.sizes[len(r.sizes)-1]; head.Size > last.size {
 		r.sizes = append(r.sizes, observedSize{max(elapsed, last.elapsed), head.Size})
+		r.largestSize.Store(head.Size)
 	}
 }
 

@@ -30,9 +30,12 @@ type Report struct {
 	MaxStall float64 `json:"max_stall_ms"`
 
 	// Lookups counts correct answers, LookupsRefused errors and LookupsWrong incorrect answers.
-	Lookups          int64   `json:"lookups"`
-	LookupsRefused   int64   `json:"lookups_refused"`
-	LookupsWrong     int64   `json:"lookups_wrong"`
+	Lookups        int64 `json:"lookups"`
+	LookupsRefused int64 `json:"lookups_refused"`
+	LookupsWrong   int64 `json:"lookups_wrong"`
+	Resolvers      int   `json:"resolvers"`
+	// LookupSeconds ends with the last lookup. It exceeds Seconds if the lookups fell behind.
+	LookupSeconds    float64 `json:"lookup_seconds"`
 	LookupsPerSecond float64 `json:"lookups_per_second"`
 	LookupP50        float64 `json:"lookup_p50_ms"`
 	LookupP99        float64 `json:"lookup_p99_ms"`
@@ -141,6 +144,8 @@ func (r *Report) add(other *Report) {
 	r.Lookups += other.Lookups
 	r.LookupsRefused += other.LookupsRefused
 	r.LookupsWrong += other.LookupsWrong
+	r.Resolvers += other.Resolvers
+	r.LookupSeconds = max(r.LookupSeconds, other.LookupSeconds)
 	addStats(&r.Stats, other.Stats, 1)
 	r.CPUSeconds += other.CPUSeconds
 	r.Seconds, r.Max, r.MaxStall = max(r.Seconds, other.Seconds), max(r.Max, other.Max), max(r.MaxStall, other.MaxStall)
@@ -163,7 +168,7 @@ func (r *Report) add(other *Report) {
 // computeFigures sets the rates and quantiles from the counts and histograms.
 func (r *Report) computeFigures() {
 	if r.Seconds > 0 {
-		r.PerSecond, r.LookupsPerSecond = math.Round(float64(r.Verified)/r.Seconds), math.Round(float64(r.Lookups)/r.Seconds)
+		r.PerSecond, r.LookupsPerSecond = math.Round(float64(r.Verified)/r.Seconds), math.Round(float64(r.Lookups)/max(r.Seconds, r.LookupSeconds))
 	}
 	compute := func(h *Histogram, quantile float64) float64 { return toMilliseconds(h.ComputeQuantile(quantile)) }
 	requests, lookups := &r.Histograms.Request, &r.Histograms.Lookup
@@ -188,8 +193,8 @@ func (r *Report) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "run %s: %d verified and %d failed in %.2f s (%.0f/s)\n", r.RunID, r.Verified, r.Failed, r.Seconds, r.PerSecond)
 	fmt.Fprintf(w, "latency: p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms; longest stall %.1f ms\n", r.P50, r.P99, r.P999, r.Max, r.MaxStall)
 	if r.Lookups+r.LookupsRefused+r.LookupsWrong > 0 {
-		fmt.Fprintf(w, "lookups: %d correct (%.0f/s), %d refused, %d wrong; p50 %.3f ms, p99 %.3f ms (%.4f ms in the call)\n",
-			r.Lookups, r.LookupsPerSecond, r.LookupsRefused, r.LookupsWrong, r.LookupP50, r.LookupP99, r.LookupCallP99)
+		fmt.Fprintf(w, "lookups on %d hosts: %d correct (%.0f/s), %d refused, %d wrong; p50 %.3f ms, p99 %.3f ms (%.4f ms in the call)\n",
+			r.Resolvers, r.Lookups, r.LookupsPerSecond, r.LookupsRefused, r.LookupsWrong, r.LookupP50, r.LookupP99, r.LookupCallP99)
 	}
 	fmt.Fprintf(w, "generator: %.1f s of CPU, %d submits, %d hedges, %d probes, %d dials\n", r.CPUSeconds, r.Submits, r.Hedges, r.Probes, r.Dials)
 	for _, message := range slices.Concat(r.Errors, r.LookupErrors) {

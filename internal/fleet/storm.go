@@ -16,6 +16,11 @@ import (
 	"github.com/lomafreight/septet/client"
 )
 
+// launchBatchSize requests are started before the launching goroutine yields. Starting all at once
+// would queue the connections' readers and the resolvers behind seconds of signing. Requests are
+// timed from their scheduled start in any case.
+const launchBatchSize = 64
+
 // A storm is one shard of a run.
 type storm struct {
 	Options
@@ -131,17 +136,27 @@ func (s *storm) waitForStart(ctx context.Context) error {
 // issueAll starts each request at its scheduled time, whatever has become of the earlier ones.
 func (s *storm) issueAll(ctx context.Context) []outcome {
 	outcomes := make([]outcome, len(s.positions))
+	// Each host has its own parent context, because a parent has one mutex for all its children.
+	hostContexts := make([]context.Context, len(s.hosts))
+	for i := range hostContexts {
+		hostCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		hostContexts[i] = hostCtx
+	}
 	var requests sync.WaitGroup
 	for i, position := range s.positions {
 		result := &outcomes[i]
 		if s.Rate > 0 {
 			result.scheduled = time.Duration(float64(position) / s.Rate * float64(time.Second))
 			sleepUntil(ctx, s.start.Add(result.scheduled))
+		} else if i%launchBatchSize == 0 {
+			runtime.Gosched()
 		}
 		requests.Go(func() {
-			ctx, cancel := context.WithDeadline(ctx, s.start.Add(result.scheduled+s.Timeout))
+			instance := s.plan.order[position]
+			ctx, cancel := context.WithDeadline(hostContexts[s.findHostIndex(instance)], s.start.Add(result.scheduled+s.Timeout))
 			defer cancel()
-			result.err = s.issue(ctx, s.plan.order[position], s.leafKeys[i%len(s.leafKeys)])
+			result.err = s.issue(ctx, instance, s.leafKeys[i%len(s.leafKeys)])
 			result.ended = time.Since(s.start)
 		})
 	}
