@@ -34,8 +34,11 @@ type Client struct {
 	sessions map[*process]*liar.Session
 	// avoidUntil holds, by name, the replicas that have timed out or given an invalid reply.
 	avoidUntil map[string]time.Duration
-	calls      map[uint64]func(protocol.Message, error)
-	lastCall   uint64
+	// preferred replicas are its resolver's first choice, and get the next preferredCount requests.
+	preferred      []*Replica
+	preferredCount int
+	calls          map[uint64]func(protocol.Message, error)
+	lastCall       uint64
 }
 
 // NewClient returns a client with a new key, which is not enrolled.
@@ -159,6 +162,7 @@ type Submission struct {
 	signers   []ed25519.PrivateKey
 	request   *schema.Request
 	refusedBy []string
+	isSent    bool
 	done      func(*Submission)
 }
 
@@ -193,6 +197,11 @@ func (s *Submission) sign() {
 
 func (s *Submission) send() {
 	c, to := s.client, s.client.drawReplica()
+	if !s.isSent && c.preferredCount > 0 {
+		c.preferredCount--
+		to = c.preferred[c.preferredCount%len(c.preferred)]
+	}
+	s.isSent = true
 	c.Call(to, &protocol.Submit{Request: s.request.Marshal()}, func(message protocol.Message, err error) {
 		if reply, isCommitted := message.(*protocol.Committed); isCommitted {
 			if err = s.verify(reply); err == nil {

@@ -144,8 +144,8 @@ type process struct {
 	replica *Replica
 	node    *node.Node
 	// inbox passes everything to node unchanged while the replica has no plan to lie.
-	inbox       *liar.Liar
-	pausedUntil time.Duration
+	inbox                   *liar.Liar
+	pausedUntil, bulkIdleAt time.Duration
 	connections
 	// checkedSize is how much of its log the checker has seen.
 	checkedSize int64
@@ -174,9 +174,14 @@ func (p *process) After(delay time.Duration, callback func()) {
 }
 
 // Go implements sched.Scheduler. Other callbacks, and a crash, can come between work and done.
-func (p *process) Go(_ sched.Class, work, done func()) {
+func (p *process) Go(class sched.Class, work, done func()) {
 	c := p.replica.cluster
-	p.After(c.DrawDuration(0, maxWorkDuration/2), func() {
+	delay := c.DrawDuration(0, maxWorkDuration/2)
+	if class == sched.Bulk && c.BulkWorkDuration > 0 {
+		p.bulkIdleAt = max(p.bulkIdleAt, p.Now()) + c.BulkWorkDuration
+		delay = p.bulkIdleAt - p.Now()
+	}
+	p.After(delay, func() {
 		if work(); done != nil {
 			p.After(c.DrawDuration(0, maxWorkDuration/2), done)
 		}

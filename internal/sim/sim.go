@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/keystore"
@@ -37,7 +38,9 @@ type Cluster struct {
 	Network   Network
 	// ClockOffset is added to every wall clock.
 	ClockOffset time.Duration
-	Random      *rand.Rand
+	// BulkWorkDuration is added to each job of class sched.Bulk, of which a replica runs one at a time.
+	BulkWorkDuration time.Duration
+	Random           *rand.Rand
 
 	options    Options
 	clock      *sched.Virtual
@@ -45,6 +48,10 @@ type Cluster struct {
 	checker    checker
 	violations []error
 }
+
+// IsShortened reports whether a test should run only a few scenarios. The simulator has one
+// thread, so the race detector finds nothing in it and makes it ten times slower.
+func IsShortened() bool { return hasRaceDetector || testing.Short() }
 
 // New returns a cluster whose replicas are initialized and not started.
 func New(options Options) *Cluster {

@@ -96,16 +96,36 @@ func (w *Workload) issuePeriodically() {
 	w.cluster.After(max(w.Interval, time.Millisecond), w.issuePeriodically)
 }
 
+// Prefer has the resolver rank replicas first, and sends the next few requests to them first.
+func (w *Workload) Prefer(replicas ...*Replica) {
+	w.preferred, w.preferredCount = replicas, 4*len(replicas)
+}
+
+// Flood sends count valid requests to one replica, and ignores the replies.
+func (w *Workload) Flood(to *Replica, count int) {
+	for number := range count {
+		w.sequence = schema.NextSequence(w.sequence, w.head.Size)
+		request, err := schema.NewRequest(w.chain.GenesisHash(), w.Key, w.sequence, w.head.Seal.Age+requestValidity, w.buildIssue("flood", number))
+		if w.cluster.require(err) {
+			w.Call(to, &protocol.Submit{Request: request.Marshal()}, func(protocol.Message, error) {})
+		}
+	}
+}
+
+func (w *Workload) buildIssue(service string, number int) *schema.Issue {
+	return &schema.Issue{
+		Name:          schema.InstanceName{Service: service, Instance: fmt.Sprint(w.getHostName(), "-", number)},
+		Address:       fmt.Sprintf("10.0.%d.%d:443", number/256%256, number%256),
+		PublicKeyInfo: pki.EncodePublicKeyInfo(schema.PublicKeyOf(w.Key)),
+	}
+}
+
 // Issue requests a certificate for a new instance, and registers it.
 func (w *Workload) Issue() {
 	number, start := w.StartedCount, w.cluster.Now()
 	w.StartedCount++
 	service := number % workloadServiceCount
-	operation := &schema.Issue{
-		Name:          schema.InstanceName{Service: fmt.Sprint("service-", service), Instance: fmt.Sprint(w.getHostName(), "-", number)},
-		Address:       fmt.Sprintf("10.0.%d.%d:443", number/256%256, number%256),
-		PublicKeyInfo: pki.EncodePublicKeyInfo(schema.PublicKeyOf(w.Key)),
-	}
+	operation := w.buildIssue(fmt.Sprint("service-", service), number)
 	w.Submit(operation, []ed25519.PrivateKey{w.Key}, func(s *Submission) {
 		if s.Refusal != nil {
 			w.cluster.violate("a valid request was rejected: %w", s.Refusal)
@@ -184,7 +204,12 @@ func (a resolverAccess) ExtendChain(member schema.MemberID, done func(error)) {
 func (a resolverAccess) RankMembers() (ranked []schema.MemberID) {
 	members := a.chain.Latest().Members
 	for i := range members {
-		ranked = append(ranked, members[(i+int(a.Key[0]))%len(members)].ID)
+		member := members[(i+int(a.Key[0]))%len(members)]
+		if slices.ContainsFunc(a.preferred, func(r *Replica) bool { return r.Name == member.Name }) {
+			ranked = slices.Insert(ranked, 0, member.ID)
+		} else {
+			ranked = append(ranked, member.ID)
+		}
 	}
 	return ranked
 }

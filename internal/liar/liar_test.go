@@ -1,0 +1,191 @@
+package liar_test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/evidence"
+	"github.com/lomafreight/septet/internal/liar"
+	"github.com/lomafreight/septet/internal/sim"
+	"github.com/lomafreight/septet/schema"
+)
+
+var (
+	seedFlag = flag.Uint64("seed", 1, "seed of the scenarios")
+	logFlag  = flag.Bool("log", false, "print the replicas' logs")
+)
+
+// The bounds are in virtual time, with one-way delays of 1 to 10 ms.
+const (
+	requestInterval = 200 * time.Millisecond
+	// maxFirstLatency covers a client's timeout of 1 s on each of two liars, and their replacement.
+	maxFirstLatency = 3500 * time.Millisecond
+	// maxSettledLatency holds once the liars are replaced or avoided, though they go on lying.
+	maxSettledLatency = 400 * time.Millisecond
+)
+
+// A scenario is a cluster that has booted honestly. Its liars are the first leader and its successor.
+type scenario struct {
+	*testing.T
+	*sim.Cluster
+	workload      *sim.Workload
+	liars, honest []*sim.Replica
+}
+
+func newScenario(t *testing.T, liarCount int) *scenario {
+	t.Parallel()
+	options := sim.Options{Seed: *seedFlag}
+	if *logFlag {
+		options.Log = os.Stderr
+	}
+	s := &scenario{T: t, Cluster: sim.New(options)}
+	var err error
+	s.workload, err = s.Boot(requestInterval)
+	s.require(err)
+	s.liars, s.honest = s.Replicas[:liarCount], s.Replicas[liarCount:]
+	if leader := s.getLeader(); leader != s.liars[0].Name {
+		t.Fatalf("the leader is %q, expected %s", leader, s.liars[0].Name)
+	}
+	return s
+}
+
+func (s *scenario) require(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *scenario) getLeader() string { return s.honest[len(s.honest)-1].Node.Status().Leader }
+
+func (s *scenario) requireLies(behaviours ...string) {
+	s.Helper()
+	for _, behaviour := range behaviours {
+		if !slices.ContainsFunc(s.liars, func(r *sim.Replica) bool { return r.CountLies(behaviour) > 0 }) {
+			s.Fatalf("no replica has lied with %s", behaviour)
+		}
+	}
+}
+
+// measureLatency runs the workload for duration, and returns the latency of its slowest request.
+func (s *scenario) measureLatency(duration time.Duration) time.Duration {
+	s.Helper()
+	s.workload.Interval, s.workload.MaxLatency = requestInterval, 0
+	s.require(s.RunFor(duration))
+	s.require(s.workload.Drain(10 * time.Second))
+	return s.workload.MaxLatency
+}
+
+// An expectation is what a behaviour needs beyond a steady workload, and what must follow from it.
+type expectation struct {
+	// prepare makes the cluster do what the behaviour lies about.
+	prepare func(*scenario)
+	// isReplaced requires an honest leader in the end, and evidence a proof against the first liar.
+	isReplaced bool
+	evidence   evidence.Kind
+}
+
+var expectations = map[string]expectation{
+	"silent":             {isReplaced: true},
+	"equivocate":         {isReplaced: true, evidence: evidence.KindEquivocation},
+	"slow-leader":        {isReplaced: true},
+	"forge-time":         {isReplaced: true},
+	"censor-host":        {isReplaced: true},
+	"censor-datacenter":  {isReplaced: true},
+	"forge-heads":        {evidence: evidence.KindFalseCosignature},
+	"censor-renewals":    {isReplaced: true, prepare: func(s *scenario) { s.ClockOffset += 4 * time.Hour }},
+	"forge-view-changes": {prepare: func(s *scenario) { s.liars[0].Pause(time.Second) }},
+	"sign-unlogged":      {prepare: watchShares},
+	"replay":             {prepare: func(s *scenario) { s.administer(&schema.RequireRotation{Member: s.honest[0].Name}) }},
+	"bad-dealing":        {prepare: func(s *scenario) { s.administer(&schema.RefreshShares{}) }},
+	"no-ceremony":        {prepare: func(s *scenario) { s.administer(&schema.RefreshShares{}) }},
+	"forge-transfers":    {prepare: wipeOneReplica},
+	"stall-transfers":    {prepare: wipeOneReplica},
+}
+
+func (s *scenario) administer(operation schema.Operation) {
+	s.workload.Submit(operation, s.AdminKeys[:2], nil)
+}
+
+func wipeOneReplica(s *scenario) {
+	s.honest[0].WipeData()
+	s.honest[0].Start()
+}
+
+func TestEachBehaviourCostsBoundedTimeAndNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	for _, behaviour := range liar.ListBehaviours() {
+		for liarCount := 1; liarCount <= 2; liarCount++ {
+			if sim.IsShortened() && (liarCount == 1 || expectations[behaviour].evidence == "") {
+				continue
+			}
+			t.Run(fmt.Sprint(behaviour, "/", liarCount), func(t *testing.T) { checkBehaviour(newScenario(t, liarCount), behaviour) })
+		}
+	}
+}
+
+func checkBehaviour(s *scenario, behaviour string) {
+	expected := expectations[behaviour]
+	s.Lie(s.liars, behaviour)
+	s.workload.Prefer(s.liars...)
+	if expected.prepare != nil {
+		expected.prepare(s)
+	}
+	first, settled := s.measureLatency(3*time.Second), s.measureLatency(time.Second)
+	s.Logf("slowest certificate: %v at first, %v when settled", first.Round(time.Millisecond), settled.Round(time.Millisecond))
+	s.requireLies(behaviour)
+	if first > maxFirstLatency || settled > maxSettledLatency {
+		s.Errorf("expected at most %v at first and %v when settled", maxFirstLatency, maxSettledLatency)
+	}
+	if s.workload.FailedLookups > 0 || s.workload.AnsweredLookups == 0 {
+		s.Errorf("%d lookups failed and %d were answered", s.workload.FailedLookups, s.workload.AnsweredLookups)
+	}
+	if leader := s.getLeader(); expected.isReplaced && !slices.ContainsFunc(s.honest, func(r *sim.Replica) bool { return r.Name == leader }) {
+		s.Errorf("the leader is %q, expected an honest one", leader)
+	}
+	findings := s.CheckEvidence()
+	if expected.evidence != "" && !slices.ContainsFunc(findings, func(f *evidence.Finding) bool {
+		return f.Kind == expected.evidence && f.Culprits[0].Name == s.liars[0].Name
+	}) {
+		s.Errorf("no replica holds %s evidence against %s", expected.evidence, s.liars[0].Name)
+	}
+	s.require(s.WaitUntilServing(5*time.Second, s.honest...))
+	s.require(s.workload.Drain(5*time.Second, s.honest...))
+}
+
+func TestTwoLiarsWithEveryBehaviourAtOnce(t *testing.T) {
+	s := newScenario(t, 2)
+	s.Lie(s.liars, slices.DeleteFunc(liar.ListBehaviours(), func(name string) bool { return name == "silent" || strings.HasPrefix(name, "no-") })...)
+	s.workload.Prefer(s.liars...)
+	if first, settled := s.measureLatency(3*time.Second), s.measureLatency(time.Second); first > maxFirstLatency || settled > maxSettledLatency {
+		t.Errorf("the slowest certificate took %v at first and %v when settled", first, settled)
+	}
+	s.CheckEvidence()
+	s.require(s.workload.Drain(5*time.Second, s.honest...))
+}
+
+func TestUnknownBehaviourIsRefused(t *testing.T) {
+	if err := (liar.Plan{Behaviours: []string{"silent", "loud"}}).Validate(); err == nil || !strings.Contains(err.Error(), `"loud"`) {
+		t.Errorf("error is %v, expected one that names the behaviour", err)
+	}
+}
+
+func TestSeptetContainsNoLyingCode(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "../../cmd/septet").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	dependencies := strings.Fields(string(output))
+	imports := func(name string) bool {
+		return slices.Contains(dependencies, "github.com/lomafreight/septet/internal/"+name)
+	}
+	if !imports("node") || imports("liar") || imports("sim") {
+		t.Errorf("cmd/septet imports node: %v, liar: %v, sim: %v; expected node only", imports("node"), imports("liar"), imports("sim"))
+	}
+}
