@@ -22,7 +22,7 @@ That is cheap enough for each end-to-end test to have its own cluster.
 
 **What failed.**
 
-- The harness probed ports with `net.Listen` and `Close`, and one test in 14 then found its own port in
+- The harness probed ports with `net.Listen` and `Close`, and one test in 16 then found its own port in
   use. The likely cause is that another test forked while the probe was open, and the child held the
   socket until its `exec`. The probe now only binds, and holds `syscall.ForkLock`.
 - The first version gave up after two minutes. A resumed cluster that has lost three disks waits for an
