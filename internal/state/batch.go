@@ -12,6 +12,8 @@ import (
 const (
 	MaxBatchLength   = 1 << 20
 	MaxBatchRequests = 8192
+	// MaxBatchEntries adds the root entry, the revocation list entry and the seal.
+	MaxBatchEntries = MaxBatchRequests + 3
 	// BatchOverhead and RequestOverhead are the bytes that the encoding adds per batch and per request.
 	BatchOverhead   = 13
 	RequestOverhead = 2

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/lomafreight/septet/schema"
 )
@@ -59,6 +60,16 @@ func PrepareReplay(genesis schema.Hash, entries [][]byte, mode ReplayMode) *Seal
 		checkCryptography(genesis, batch.requests)
 	}
 	return batch
+}
+
+// ReplayGenesis is New for a log whose first batch is entries. Unless it derives exactly those
+// bytes, it returns a *ReplayError.
+func ReplayGenesis(genesis *schema.Genesis, entries [][]byte) (*Machine, error) {
+	machine, result, err := New(genesis)
+	if err == nil && !slices.EqualFunc(entries, result.Entries, bytes.Equal) {
+		return nil, &ReplayError{0, errors.New("first batch is not the genesis and its seal")}
+	}
+	return machine, err
 }
 
 // Replay executes the next slot from its entries, which end with its seal. Unless it derives

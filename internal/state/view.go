@@ -73,6 +73,9 @@ func (v *View) FindHost(key schema.PublicKey) (name string, found bool) {
 	return "", false
 }
 
+// GetKeyOwner returns the name of the host, operator or member that has or had key, or "".
+func (v *View) GetKeyOwner(key schema.PublicKey) string { return loadPrincipal(v.records, key).Name }
+
 // An InstanceStatus describes an instance that a host holds.
 type InstanceStatus struct {
 	Host string
