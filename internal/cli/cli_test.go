@@ -125,13 +125,13 @@ func TestLeaderNeedsAMajorityOfAllMembers(t *testing.T) {
 
 func TestStatusTextMergesRemarksAndRemovesControlCharacters(t *testing.T) {
 	waiting := &client.Status{Phase: protocol.PhaseStarting, WaitingFor: "status from 1 more member"}
-	lying := &client.Status{Phase: "\x1b[2J", Evidence: []protocol.EvidenceStatus{{Member: "r1\x1b[2J", Kind: "equivocation", File: "e1"}}}
+	lying := &client.Status{Phase: "\x1b[2J", WallTime: time.Time{}.Add(time.Hour), Evidence: []protocol.EvidenceStatus{{Member: "r1\x1b[2J", Kind: "equivocation", File: "e1"}}}
 	text := (&clusterStatus{Quorum: 3, Replicas: []replicaStatus{
 		{Member: schema.Member{Name: "r1"}, Status: waiting}, {Member: schema.Member{Name: "r2"}, Status: waiting},
 		{Member: schema.Member{Name: "r3"}, Status: lying}, {Member: schema.Member{Name: "r4"}, Error: "connection refused"},
-	}}).format(time.Now())
+	}}).format(time.Time{}, time.Time{})
 	isAbsent := func(fragment string) bool { return !strings.Contains(text, fragment) }
-	expected := []string{"NO QUORUM", "r1, r2: waiting for status from 1 more member", "r3: holds evidence against r1", "r4: connection refused"}
+	expected := []string{"NO QUORUM", "r1, r2: waiting for status from 1 more member", "r3: holds evidence against r1", "r3: its clock is 1h0m0s ahead", "r4: connection refused"}
 	if slices.ContainsFunc(expected, isAbsent) || !isAbsent("\x1b") {
 		t.Errorf("status is %q, expected %q and no escape character", text, expected)
 	}

@@ -47,12 +47,13 @@ func newStatusCommand() *cobra.Command {
 		Example: "  septet status\n  septet status --json | jq -r .leader",
 		Args:    cobra.NoArgs,
 	}, loadNoKey, func(ctx context.Context, s *session, _ []string) error {
+		start := time.Now()
 		members, err := s.GetStatus(ctx)
 		if err != nil {
 			return err
 		}
 		status := s.summarizeStatus(members)
-		if err := s.printResult(status, status.format(time.Now())); err != nil {
+		if err := s.printResult(status, status.format(start, time.Now())); err != nil {
 			return err
 		}
 		for _, member := range members {
@@ -87,7 +88,8 @@ func (s *session) summarizeStatus(members []client.MemberStatus) *clusterStatus 
 	return status
 }
 
-func (s *clusterStatus) format(now time.Time) string {
+// format returns the text of reports that were made between start and now.
+func (s *clusterStatus) format(start, now time.Time) string {
 	var text strings.Builder
 	margin := fmt.Sprintf("%d more may fail", s.ServingCount-s.Quorum)
 	if !s.HasQuorum {
@@ -103,7 +105,7 @@ func (s *clusterStatus) format(now time.Time) string {
 	var remarks []string
 	reporters := map[string][]string{}
 	for _, replica := range s.Replicas {
-		for _, remark := range replica.listRemarks() {
+		for _, remark := range replica.listRemarks(start, now) {
 			if reporters[remark] == nil {
 				remarks = append(remarks, remark)
 			}
@@ -142,7 +144,7 @@ func (r *replicaStatus) formatColumns(now time.Time) string {
 }
 
 // listRemarks returns what an operator should know about the member beyond its columns.
-func (r *replicaStatus) listRemarks() []string {
+func (r *replicaStatus) listRemarks(start, now time.Time) []string {
 	status := r.Status
 	if status == nil {
 		return []string{r.Error}
@@ -150,6 +152,11 @@ func (r *replicaStatus) listRemarks() []string {
 	var remarks []string
 	if status.WaitingFor != "" {
 		remarks = append(remarks, "waiting for "+status.WaitingFor)
+	}
+	if lead := status.WallTime.Sub(now); lead > status.Parameters.MaxClockSkew {
+		remarks = append(remarks, fmt.Sprintf("its clock is %v ahead of this machine's", lead.Round(time.Second)))
+	} else if lag := start.Sub(status.WallTime); lag > status.Parameters.MaxClockSkew {
+		remarks = append(remarks, fmt.Sprintf("its clock is %v behind this machine's", lag.Round(time.Second)))
 	}
 	if status.LearnerMark != nil {
 		remarks = append(remarks, "has lost its data and does not vote; learner mark "+status.LearnerMark.String())

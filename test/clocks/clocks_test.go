@@ -1,11 +1,13 @@
 package clocks
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 	"github.com/lomafreight/septet/test/scenario"
@@ -46,10 +48,18 @@ func jumpClocks(cluster *scenario.Cluster, offset time.Duration) {
 	cluster.SetClockOffset(offset, scenario.AllReplicas...)
 	for _, number := range scenario.AllReplicas {
 		cluster.WaitForReplica(number, "renews by its new clock", func(status *client.Status) bool {
-			return status.CertificateExpiry.Sub(status.WallTime).Abs() < 2*cluster.CertificateLifetime
+			return status.WaitingFor == "" && status.CertificateExpiry.Sub(status.WallTime).Abs() < 2*cluster.CertificateLifetime
 		})
 	}
-	cluster.WaitUntilHealthy(scenario.AllReplicas...)
+	if offset >= 0 {
+		cluster.WaitUntilHealthy(scenario.AllReplicas...)
+		return
+	}
+	// Before the genesis the root is not yet valid, and no expiry check is ever shifted.
+	cluster.WaitForReplica(1, "uses only the recovery channel", func(status *client.Status) bool {
+		return !slices.ContainsFunc(status.Peers, func(peer protocol.PeerStatus) bool { return peer.Channel != protocol.ChannelRecovery })
+	})
+	cluster.WaitForProgress(8)
 }
 
 // The agent and the client keep the machine's clock, so they are wrong relative to the whole cluster.

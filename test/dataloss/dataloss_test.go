@@ -109,14 +109,18 @@ func TestReplicaRejoinsThroughASnapshotDespiteLyingSources(t *testing.T) {
 			return nil
 		})
 	}
-	// The second loss follows a transfer.
-	for count := 1; count <= 2; count++ {
+	// The victim chooses its sources, so it loses its data until it has tried each liar.
+	for lossCount := 1; cluster.CountLogLines(victim, `snapshot" source=r1`) == 0 || cluster.CountLogLines(victim, `snapshot" source=r2`) == 0; lossCount++ {
+		if lossCount > 10 {
+			t.Fatalf("the liars were not both sources in %d transfers", lossCount-1)
+		}
 		eraseData(t, cluster, victim)
 		requireRejoin(t, cluster, func() { cluster.StartReplicas(victim) }, victim)
-		if installed := cluster.CountLogLines(victim, "installed a snapshot"); installed < count {
-			t.Fatalf("%d snapshots were installed after %d losses", installed, count)
+		if installed := cluster.CountLogLines(victim, "installed a snapshot"); installed < lossCount {
+			t.Fatalf("%d snapshots were installed after %d losses", installed, lossCount)
 		}
 	}
+	t.Logf("%d transfers were started", cluster.CountLogLines(victim, "fetching a snapshot"))
 	for number, behaviour := range liars {
 		cluster.WaitForLie(number, behaviour)
 	}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +16,7 @@ import (
 	"github.com/lomafreight/septet/test/scenario"
 )
 
-const exitRejected = 3
+const exitRejected, exitUnavailable = 3, 4
 
 // commitOffline runs a command with --out, has two admins sign the file in turn, and submits it.
 func commitOffline(t *testing.T, cluster *scenario.Cluster, arguments ...string) {
@@ -73,6 +74,12 @@ func TestAdminsReplaceAllSevenMembers(t *testing.T) {
 	if harness.ReadFile(t, cluster.HostConfigPath()) != settings {
 		t.Error("the host's configuration has changed")
 	}
+	// A host that knows only the genesis members needs the address of one current member.
+	sleeperPath := filepath.Join(t.TempDir(), "septet.toml")
+	cluster.RunSeptet("config", "create", "--config", sleeperPath, "--genesis", cluster.Path("genesis.pem")).Expect(0)
+	cluster.RunSeptet("status", "--config", sleeperPath, "--timeout=2s").Expect(exitUnavailable)
+	harness.WriteFile(t, sleeperPath, strings.ReplaceAll(harness.ReadFile(t, sleeperPath), cluster.ReplicaAddress(1), cluster.ReplicaAddress(members[0])))
+	cluster.RunSeptet("status", "--config", sleeperPath, "--require-quorum", "--timeout=2m").Expect(0)
 
 	// The new members alone restart from cold.
 	cluster.EndOutage(members...)
@@ -118,16 +125,18 @@ func TestAdminsReplaceABadDealerAndAWithholder(t *testing.T) {
 	const dealer, withholder = 2, 6
 	cluster := scenario.StartCluster(t, scenario.Options{})
 	runbook := cluster.OpenRunbook("stalled-ceremony")
-	// Several attempts may pass before a dealing of one member is among the first five.
 	cluster.ConvertToLiars(dealer, withholder)
 	cluster.SetBehaviours(dealer, "bad-dealing")
-	for !cluster.HasLied(dealer, "bad-dealing") {
+	harness.WaitUntil(t, "a resharing survives a bad dealing", func() error {
 		before, err := cluster.GetReplicaStatus(1)
 		harness.Check(t, err)
 		cluster.RunSeptet("shares", "refresh", "--timeout=2m").Expect(0)
 		cluster.WaitForReplica(1, "reshares despite the dealer", func(status *client.Status) bool { return status.Sharing > before.Sharing })
-		time.Sleep(time.Second)
-	}
+		if !cluster.HasLied(dealer, "bad-dealing") {
+			return errors.New("the dealer has not dealt")
+		}
+		return nil
+	})
 
 	cluster.SetBehaviours(withholder, "no-ceremony", "no-shares")
 	cluster.WaitForLie(withholder, "no-shares")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -134,17 +135,29 @@ func TestReplicasRenewUnderACensoringLeader(t *testing.T) {
 	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 2 * scenario.ShortLifetime})
 	// Every replica can lie, since a restart moves the leadership. The leader and its successor do.
 	cluster.ConvertToLiars(scenario.AllReplicas...)
-	before, leader := countRecoveryConnections(t, cluster), cluster.GetLeader()
-	censors := []int{leader, leader%devcluster.ReplicaCount + 1}
-	for _, number := range censors {
-		cluster.SetBehaviours(number, "censor-renewals")
-	}
-	cluster.WaitForLie(leader, "censor-renewals")
+	before := countRecoveryConnections(t, cluster)
+	var censors []int
+	harness.WaitUntil(t, "a leader censors a renewal", func() error {
+		if slices.ContainsFunc(censors, func(number int) bool { return cluster.HasLied(number, "censor-renewals") }) {
+			return nil
+		}
+		// A loaded machine can replace a leader before any renewal is due.
+		if leader := cluster.GetLeader(); !slices.Contains(censors, leader) {
+			censors = []int{leader, leader%devcluster.ReplicaCount + 1}
+			for _, number := range scenario.ListOthers(censors...) {
+				cluster.SetBehaviours(number)
+			}
+			for _, number := range censors {
+				cluster.SetBehaviours(number, "censor-renewals")
+			}
+		}
+		return fmt.Errorf("replicas %v have not lied", censors)
+	})
 	horizon := time.Now().Add(cluster.CertificateLifetime + time.Second)
 	for _, number := range scenario.AllReplicas {
 		cluster.WaitForReplica(number, "has renewed under censorship", func(status *client.Status) bool { return status.CertificateExpiry.After(horizon) })
 	}
-	if current := cluster.GetLeader(); current == censors[0] || current == censors[1] {
+	if current := cluster.GetLeader(); slices.Contains(censors, current) {
 		t.Errorf("the censor r%d leads", current)
 	}
 	requireNoRecoverySince(t, cluster, before)

@@ -33,7 +33,8 @@ const (
 	AgentCertificate Check = "certificate of the agent's instance"
 )
 
-var allChecks = []Check{ClientLookup, AgentLookup, AgentEndpoint, AgentCertificate}
+// The certificate precedes the endpoint, whose lease is safe only once the agent has renewed.
+var allChecks = []Check{ClientLookup, AgentLookup, AgentCertificate, AgentEndpoint}
 
 const (
 	registrationPause = 500 * time.Millisecond
