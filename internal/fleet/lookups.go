@@ -18,9 +18,11 @@ const (
 	// popularityExponent skews the services that hosts depend on, and each host's use of them.
 	popularityExponent = 1.1
 	// Lookups are scheduled in one burst per tick.
-	lookupTick        = time.Millisecond
-	lookupsPerWorker  = 250_000
-	maxWaitingLookups = 16384
+	lookupTick = time.Millisecond
+	// lookupsPerWorker is so low that a worker catches up within one time slice after the Go
+	// scheduler has queued it behind a storm's requests.
+	lookupsPerWorker  = 5000
+	maxWaitingLookups = 8192
 	lookupTimeout     = 5 * time.Second
 )
 
