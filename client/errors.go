@@ -64,7 +64,7 @@ func (e *UnavailableError) Error() string {
 	case e.MemberCount == 0:
 		text.WriteString("no quorum: no replica supplied the genesis")
 	case e.Is(ErrNoQuorum):
-		fmt.Fprintf(&text, "no quorum: %d of %d replicas are unreachable or unavailable, and %d are needed", e.FailedCount, e.MemberCount, e.Quorum)
+		fmt.Fprintf(&text, "no quorum: fewer than %d of the %d replicas are available", e.Quorum, e.MemberCount)
 	default:
 		fmt.Fprintf(&text, "no result: %v", e.Cause)
 	}
