@@ -17,11 +17,11 @@ const year = 365 * 24 * time.Hour
 
 func TestTwoWrongReplicaClocksChangeNoAnswer(t *testing.T) {
 	start := time.Now()
-	cluster := scenario.StartCluster(t, scenario.Options{})
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 20 * time.Second})
 	runbook := cluster.OpenRunbook("clocks")
 	cluster.ConvertToLiars(scenario.AllReplicas...)
-	// The errors are far beyond the skew bound of 2 s, just beyond it, and within it.
-	for _, offset := range []time.Duration{year, 3 * time.Second, time.Second} {
+	// The errors are far beyond the skew bound of 4 s, just beyond it, and within it.
+	for _, offset := range []time.Duration{year, 5 * time.Second, 1500 * time.Millisecond} {
 		leader := cluster.GetLeader()
 		wrong := []int{leader, leader%devcluster.ReplicaCount + 1}
 		cluster.SetClockOffset(offset, wrong[0])
@@ -64,7 +64,7 @@ func jumpClocks(cluster *scenario.Cluster, offset time.Duration) {
 
 // The agent and the client keep the machine's clock, so they are wrong relative to the whole cluster.
 func TestWrongResolverClockChangesNoAnswer(t *testing.T) {
-	cluster := scenario.StartCluster(t, scenario.Options{})
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime})
 	cluster.ConvertToLiars(scenario.AllReplicas...)
 	for _, offset := range []time.Duration{year, -year} {
 		jumpClocks(cluster, offset)
@@ -79,7 +79,7 @@ func TestWrongResolverClockChangesNoAnswer(t *testing.T) {
 
 func TestAllClocksJumpAYearAndReturn(t *testing.T) {
 	// Leases and retention outlast the test, and a year of log age would end both.
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 10 * time.Minute, GenesisArguments: []string{"--retention=1h", "--max-clock-skew=2s"}})
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 10 * time.Minute, GenesisArguments: []string{"--retention=1h"}})
 	cluster.ConvertToLiars(scenario.AllReplicas...)
 	cluster.IssueCertificate("billing", "b1", "--address=192.0.2.7:443")
 	for _, offset := range []time.Duration{year, 0, -year, 0} {

@@ -65,7 +65,7 @@ func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
 	if testing.Short() {
 		lifetimeCount = 3
 	}
-	cluster := scenario.StartCluster(t, scenario.Options{})
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 13 * time.Second})
 	runbook, before := cluster.OpenRunbook("renewal"), countRecoveryConnections(t, cluster)
 	for range lifetimeCount {
 		time.Sleep(cluster.CertificateLifetime)
@@ -88,7 +88,8 @@ func TestReplicasRenewAheadOfABacklog(t *testing.T) {
 	if testing.Short() || harness.RaceEnabled() {
 		instanceCount = 4_000
 	}
-	cluster := scenario.StartCluster(t, scenario.Options{})
+	// Certificates are backdated by 12 s, so each replica renews every 12 to 18 s.
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: time.Minute})
 	before := countRecoveryConnections(t, cluster)
 
 	// Storms follow each other until each replica has renewed between two samples with a backlog.
@@ -100,7 +101,7 @@ func TestReplicasRenewAheadOfABacklog(t *testing.T) {
 		storm := harness.StartProcess(t, cluster.Path("storm.log"), harness.BuildProgram(t, "septet-fleet"), "storm",
 			"--config", cluster.HostConfigPath(), "--instances", fmt.Sprint(instanceCount), "--hosts", fmt.Sprint(instanceCount/160), "--timeout", "5m")
 		var previous map[int]time.Time
-		for ; storm.Running(); time.Sleep(100 * time.Millisecond) {
+		for ; storm.Running(); time.Sleep(50 * time.Millisecond) {
 			expiries, backlog := sampleReplicas(t, cluster)
 			if backlog < instanceCount/10 {
 				expiries = nil
@@ -108,11 +109,15 @@ func TestReplicasRenewAheadOfABacklog(t *testing.T) {
 			for number, expiry := range expiries {
 				if previous != nil && expiry.After(previous[number]) {
 					overtaken[number] = true
+					lifetime := cluster.CertificateLifetime
+					due := previous[number].Add(-lifetime/2 - lifetime/10*time.Duration(number-1)/devcluster.ReplicaCount)
+					t.Logf("r%d renewed within %v of its due time, behind %d requests", number, time.Since(due).Round(time.Millisecond), backlog)
 				}
 			}
 			previous = expiries
 		}
 		harness.Check(t, storm.Wait())
+		t.Log(storm.ReadLogTail(3))
 	}
 	requireNoRecoverySince(t, cluster, before)
 	countRenewals(t, cluster.Verify())
@@ -132,7 +137,7 @@ func sampleReplicas(t *testing.T, cluster *scenario.Cluster) (expiries map[int]t
 }
 
 func TestReplicasRenewUnderACensoringLeader(t *testing.T) {
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 2 * scenario.ShortLifetime})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 	// Every replica can lie, since a restart moves the leadership. The leader and its successor do.
 	cluster.ConvertToLiars(scenario.AllReplicas...)
 	before := countRecoveryConnections(t, cluster)

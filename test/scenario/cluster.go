@@ -30,8 +30,10 @@ import (
 )
 
 const (
-	// ShortLifetime is the shortest certificate lifetime that a genesis accepts.
+	// ShortLifetime is for tests that wait for expiry. It leaves the agent 3 s for a renewal.
 	ShortLifetime = 10 * time.Second
+	// defaultLifetime makes every certificate renew each 6 to 13 s, with 10 s to do so.
+	defaultLifetime = 30 * time.Second
 	// maxClusterCount bounds the clusters that one test process runs at once.
 	maxClusterCount = 2
 	// defaultLoadPause gives about 10 certificates a second, so that several clusters fit on two cores.
@@ -45,7 +47,7 @@ var clusterSlots = make(chan struct{}, maxClusterCount)
 
 // Options configure a Cluster.
 type Options struct {
-	// CertificateLifetime defaults to ShortLifetime.
+	// CertificateLifetime defaults to 30 s.
 	CertificateLifetime time.Duration
 	// GenesisArguments are further flags of `septet genesis create`.
 	GenesisArguments []string
@@ -73,7 +75,7 @@ func StartCluster(t *testing.T, options Options) *Cluster {
 	// Compiling during the test would load the machine and lengthen an outage.
 	harness.BuildProgram(t, "septet-fleet")
 	c := &Cluster{t: t, Cluster: harness.StartCluster(t, devcluster.Options{
-		CertificateLifetime: cmp.Or(options.CertificateLifetime, ShortLifetime), GenesisArguments: options.GenesisArguments,
+		CertificateLifetime: cmp.Or(options.CertificateLifetime, defaultLifetime), GenesisArguments: options.GenesisArguments,
 	})}
 	c.StartReadyAgent()
 	c.load = c.StartPacedLoad(cmp.Or(options.LoadPause, defaultLoadPause))
