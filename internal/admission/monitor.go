@@ -11,7 +11,9 @@ const (
 	// slowTurnaround, plus two round trips, is the turnaround that counts as slow.
 	slowTurnaround = 40 * time.Millisecond
 	// A leader is slow after slowPeriodCount consecutive sample periods in which at least a
-	// quarter of the turnarounds were slow.
+	// quarter of the turnarounds were slow. At a low request rate a period lasts until it has
+	// minSlowSamples samples.
+	minSlowSamples  = 2
 	samplePeriod    = 250 * time.Millisecond
 	slowPeriodCount = 2
 	// maxTickStep keeps this replica's own pauses from being charged to the leader.
@@ -54,8 +56,8 @@ func (m *Monitor) Tick(now, roundTrip time.Duration, pipelineHasRoom bool) {
 	if now-m.lastDecay >= backoffDecay {
 		m.lastDecay, m.leaderChanges = now, max(0, m.leaderChanges-1)
 	}
-	if now-m.periodStart >= samplePeriod {
-		if m.slowPeriods++; m.slowSamples < 2 || m.slowSamples*4 < m.samples {
+	if now-m.periodStart >= samplePeriod && m.samples >= minSlowSamples {
+		if m.slowPeriods++; m.slowSamples < minSlowSamples || m.slowSamples*4 < m.samples {
 			m.slowPeriods = 0
 		}
 		m.periodStart, m.samples, m.slowSamples = now, 0, 0

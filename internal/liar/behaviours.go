@@ -65,6 +65,7 @@ var behaviours = map[string]*behaviour{
 		summary: "replay old signed heads, votes, certificates and name answers",
 		onSend:  (*Liar).replayToPeer, onReceive: (*Liar).recordPacket, onReply: (*Session).replayToClient, onTick: (*Liar).replayRecorded,
 	},
+	"deny-rollback": {summary: "go on voting when peers prove that this member has forgotten votes", onReceive: forMessage(hideRollback)},
 	"forge-heads": {
 		summary: "offer forked and huge heads and forged epoch links",
 		onSend:  (*Liar).forgeHeadForPeer, onReply: forFrame((*Session).forgeChainReply), onTick: (*Liar).broadcastForgedHead,

@@ -106,6 +106,12 @@ func (l *Liar) replayToPeer(p *packet) bool {
 	return true
 }
 
+// hideRollback lets a second process with the same keys vote, as one of twins.
+func hideRollback(_ *Liar, _ *packet, reply *node.HelloReply) bool {
+	reply.NewestVote, reply.NewestCosigned, reply.Head = nil, nil, nil
+	return true
+}
+
 // forgeHead returns a head that differs from genuine, or nil if that is nil. It keeps the other
 // members' cosignatures or repeats this member's, which is valid.
 func (l *Liar) forgeHead(genuine *schema.Head) *schema.Head {

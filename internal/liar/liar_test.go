@@ -26,8 +26,8 @@ const (
 	requestInterval = 200 * time.Millisecond
 	// maxFirstLatency covers a client's timeout of 1 s on each of two liars, and their replacement.
 	maxFirstLatency = 3500 * time.Millisecond
-	// maxSettledLatency holds once the liars are replaced or avoided, though they go on lying.
-	maxSettledLatency = 400 * time.Millisecond
+	// maxSettledLatency holds at honest entry replicas from three seconds after the first lie.
+	maxSettledLatency = 200 * time.Millisecond
 )
 
 // A scenario is a cluster that has booted honestly. Its liars are the first leader and its successor.
@@ -82,6 +82,17 @@ func (s *scenario) measureLatency(duration time.Duration) time.Duration {
 	return s.workload.MaxLatency
 }
 
+// measureFirstAndSettledLatency starts at the liars, and ends at the honest replicas.
+func (s *scenario) measureFirstAndSettledLatency() (first, settled time.Duration) {
+	s.Helper()
+	s.workload.Prefer(s.liars...)
+	first = s.measureLatency(3 * time.Second)
+	s.workload.Avoid(s.liars...)
+	settled = s.measureLatency(time.Second)
+	s.Logf("slowest certificate: %v at first, %v when settled", first.Round(time.Millisecond), settled.Round(time.Millisecond))
+	return first, settled
+}
+
 // An expectation is what a behaviour needs beyond a steady workload, and what must follow from it.
 type expectation struct {
 	// prepare makes the cluster do what the behaviour lies about.
@@ -94,13 +105,17 @@ type expectation struct {
 var expectations = map[string]expectation{
 	"silent":             {isReplaced: true},
 	"equivocate":         {isReplaced: true, evidence: evidence.KindEquivocation},
-	"slow-leader":        {isReplaced: true},
+	"slow-leader":        {isReplaced: true, prepare: runAtFleetRate},
 	"forge-time":         {isReplaced: true},
 	"censor-host":        {isReplaced: true},
 	"censor-datacenter":  {isReplaced: true},
 	"forge-heads":        {evidence: evidence.KindFalseCosignature},
 	"censor-renewals":    {isReplaced: true, prepare: func(s *scenario) { s.ClockOffset += 4 * time.Hour }},
 	"forge-view-changes": {prepare: func(s *scenario) { s.liars[0].Pause(time.Second) }},
+	"no-attestations":    {prepare: addResolverAtHonestReplica},
+	"bad-attestations":   {prepare: addResolverAtHonestReplica},
+	"deny-rollback":      {prepare: restartLiar},
+	"flood":              {isReplaced: true},
 	"sign-unlogged":      {prepare: watchShares},
 	"replay":             {prepare: func(s *scenario) { s.administer(&schema.RequireRotation{Member: s.honest[0].Name}) }},
 	"bad-dealing":        {prepare: func(s *scenario) { s.administer(&schema.RefreshShares{}) }},
@@ -111,6 +126,30 @@ var expectations = map[string]expectation{
 
 func (s *scenario) administer(operation schema.Operation) {
 	s.workload.Submit(operation, s.AdminKeys[:2], nil)
+}
+
+// runAtFleetRate gives each replica two samples of the leader's turnaround per second.
+func runAtFleetRate(s *scenario) {
+	s.workload.Interval = time.Second / 15
+	s.require(s.RunFor(4 * time.Second))
+}
+
+func addResolverAtHonestReplica(s *scenario) {
+	added, err := s.StartWorkload(0)
+	s.require(err)
+	added.Avoid(s.liars...)
+	s.Cleanup(func() { s.checkLookups(added) })
+}
+
+func (s *scenario) checkLookups(workload *sim.Workload) {
+	if workload.FailedLookups > 0 || workload.AnsweredLookups == 0 {
+		s.Errorf("%d lookups failed and %d were answered", workload.FailedLookups, workload.AnsweredLookups)
+	}
+}
+
+func restartLiar(s *scenario) {
+	s.liars[0].Crash()
+	s.liars[0].Start()
 }
 
 func wipeOneReplica(s *scenario) {
@@ -133,19 +172,15 @@ func TestEachBehaviourCostsBoundedTimeAndNoWrongAnswer(t *testing.T) {
 func checkBehaviour(s *scenario, behaviour string) {
 	expected := expectations[behaviour]
 	s.Lie(s.liars, behaviour)
-	s.workload.Prefer(s.liars...)
 	if expected.prepare != nil {
 		expected.prepare(s)
 	}
-	first, settled := s.measureLatency(3*time.Second), s.measureLatency(time.Second)
-	s.Logf("slowest certificate: %v at first, %v when settled", first.Round(time.Millisecond), settled.Round(time.Millisecond))
+	first, settled := s.measureFirstAndSettledLatency()
 	s.requireLies(behaviour)
 	if first > maxFirstLatency || settled > maxSettledLatency {
 		s.Errorf("expected at most %v at first and %v when settled", maxFirstLatency, maxSettledLatency)
 	}
-	if s.workload.FailedLookups > 0 || s.workload.AnsweredLookups == 0 {
-		s.Errorf("%d lookups failed and %d were answered", s.workload.FailedLookups, s.workload.AnsweredLookups)
-	}
+	s.checkLookups(s.workload)
 	if leader := s.getLeader(); expected.isReplaced && !slices.ContainsFunc(s.honest, func(r *sim.Replica) bool { return r.Name == leader }) {
 		s.Errorf("the leader is %q, expected an honest one", leader)
 	}
@@ -162,8 +197,7 @@ func checkBehaviour(s *scenario, behaviour string) {
 func TestTwoLiarsWithEveryBehaviourAtOnce(t *testing.T) {
 	s := newScenario(t, 2)
 	s.Lie(s.liars, slices.DeleteFunc(liar.ListBehaviours(), func(name string) bool { return name == "silent" || strings.HasPrefix(name, "no-") })...)
-	s.workload.Prefer(s.liars...)
-	if first, settled := s.measureLatency(3*time.Second), s.measureLatency(time.Second); first > maxFirstLatency || settled > maxSettledLatency {
+	if first, settled := s.measureFirstAndSettledLatency(); first > maxFirstLatency || settled > maxSettledLatency {
 		t.Errorf("the slowest certificate took %v at first and %v when settled", first, settled)
 	}
 	s.CheckEvidence()

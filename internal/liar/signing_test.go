@@ -96,7 +96,7 @@ func TestBadDealersAreExcludedAndReplaced(t *testing.T) {
 		message, _ := node.Messages.Unmarshal(payload)
 		switch message.(type) {
 		case *node.Forward, *node.Watch:
-			if len(payload) > 600 && slices.Contains(s.honest[3:], from) && ceremony != nil && len(ceremony.Excluded()) < 2 {
+			if len(payload) > 600 && slices.Contains(s.honest[3:], from) && ceremony != nil && len(ceremony.Excluded()) == 0 {
 				return nil
 			}
 		}

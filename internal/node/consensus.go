@@ -137,7 +137,12 @@ func (c *consensus) receive(from schema.MemberID, payload []byte) error {
 		}
 		c.requestDrain()
 		c.core.Tick(c.scheduler.Now()) // round trips are measured on this clock
-		return c.core.Step(from, payload)
+		err := c.core.Step(from, payload)
+		if err != nil && from == c.proposer.term.leader {
+			// The core ignores the sender for a while, which delays its proposals.
+			c.proposer.complain("it sends invalid messages")
+		}
+		return err
 	}
 	if c.mayVote() && epoch == c.epoch+1 && c.earlyBytes[from]+len(payload) <= maxEarlyBytes {
 		if c.earlyBytes == nil {

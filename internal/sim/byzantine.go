@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/internal/liar"
 )
@@ -31,10 +32,11 @@ func (r *Replica) CountLies(behaviour string) int {
 
 // AddTwin restarts the replica together with a second machine that has copies of its disks, and so
 // its keys and its address. Both run the honest code, and equivocate because they see different
-// messages. Until SplitTwins, the twin is connected to no replica.
+// messages. Until ShuffleTwins, the twin is connected to no replica.
 func (r *Replica) AddTwin() *Replica {
 	r.Crash()
-	twin := &Replica{Member: r.Member, Keys: r.Keys.Clone(), Data: r.Data.Clone(), IsFaulty: true, cluster: r.cluster}
+	r.plan.Behaviours = append(slices.Clip(r.plan.Behaviours), "deny-rollback")
+	twin := &Replica{Member: r.Member, Keys: r.Keys.Clone(), Data: r.Data.Clone(), IsFaulty: true, cluster: r.cluster, plan: r.plan}
 	twin.unreachable = slices.Clone(r.cluster.Replicas)
 	r.IsFaulty, r.cluster.Replicas = true, append(r.cluster.Replicas, twin)
 	r.Start()
@@ -42,8 +44,19 @@ func (r *Replica) AddTwin() *Replica {
 	return twin
 }
 
-// SplitTwins connects the replicas of one side only to twins, and all others only to their originals.
-func (c *Cluster) SplitTwins(twins []*Replica, side []*Replica) {
+// ShuffleTwins splits the other replicas between twins and their originals anew every interval,
+// while isActive, so that every process hears from a quorum.
+func (c *Cluster) ShuffleTwins(twins []*Replica, interval time.Duration, isActive func() bool) {
+	if isActive() {
+		c.splitTwins(twins, slices.DeleteFunc(slices.Clone(c.Replicas), func(r *Replica) bool {
+			return c.Random.IntN(2) == 0 || slices.ContainsFunc(twins, func(twin *Replica) bool { return twin.Name == r.Name })
+		}))
+		c.After(interval, func() { c.ShuffleTwins(twins, interval, isActive) })
+	}
+}
+
+// splitTwins connects the replicas of one side only to twins, and all others only to their originals.
+func (c *Cluster) splitTwins(twins []*Replica, side []*Replica) {
 	side = slices.Concat(side, twins)
 	for _, replica := range c.Replicas {
 		switch {

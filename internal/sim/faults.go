@@ -6,6 +6,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/disk/memdisk"
 	"github.com/lomafreight/septet/internal/liar"
+	"github.com/lomafreight/septet/internal/logstore"
 	"github.com/lomafreight/septet/internal/node"
 	"github.com/lomafreight/septet/internal/pbft"
 	"github.com/lomafreight/septet/internal/quorum"
@@ -18,7 +19,8 @@ type fault func(*randomRun)
 var (
 	// environmentFaults may hit any number of replicas without a risk to safety.
 	environmentFaults = []fault{
-		(*randomRun).loseMessages, (*randomRun).delayMessages, (*randomRun).dropOneKind, (*randomRun).partition, (*randomRun).pauseReplica,
+		(*randomRun).loseMessages, (*randomRun).delayMessages, (*randomRun).dropOneKind, (*randomRun).refuseEntries,
+		(*randomRun).partition, (*randomRun).pauseReplica,
 		(*randomRun).crashReplica, (*randomRun).crashLeader, (*randomRun).failWrite, (*randomRun).crashAll,
 	}
 	// memberFaults count against f.
@@ -28,7 +30,7 @@ var (
 	// operations are what admins and clients do meanwhile.
 	operations = []fault{
 		(*randomRun).rotateKey, (*randomRun).refreshShares, (*randomRun).replaceMember, (*randomRun).advanceClocks,
-		(*randomRun).issueBurst, (*randomRun).makeHostileCalls,
+		(*randomRun).issueBurst, (*randomRun).fillTile, (*randomRun).makeHostileCalls,
 	}
 )
 
@@ -78,6 +80,19 @@ func (r *randomRun) dropOneKind() {
 		return [][]byte{payload}
 	}
 	r.undoAfter(4*time.Second, func() { r.Network.Intercept = nil })
+}
+
+// refuseEntries makes the sources seem to have pruned their logs, so catch-up takes a snapshot.
+func (r *randomRun) refuseEntries() {
+	r.logf("serve no entries")
+	r.Network.Intercept = func(_, _ *Replica, payload []byte) [][]byte {
+		if message, _ := decodePayload(payload); isType[*node.Entries](message) {
+			entries, _ := message.(*node.Entries)
+			payload = node.Messages.Marshal(&node.Entries{FetchEntries: entries.FetchEntries})
+		}
+		return [][]byte{payload}
+	}
+	r.undoAfter(10*time.Second, func() { r.Network.Intercept = nil })
 }
 
 // decodePayload returns a payload's message and the consensus message inside. Either may be nil.
@@ -200,6 +215,7 @@ func (r *randomRun) startLiar() {
 	if r.drawChance(3) {
 		behaviours = append(behaviours, "equivocate")
 	}
+	behaviours = append(behaviours, "deny-rollback") // in case it has a twin
 	r.logf("%v lie: %v", listNames(liars), behaviours)
 	r.Lie(liars, behaviours...)
 }
@@ -209,11 +225,10 @@ func (r *randomRun) startTwin() {
 	if !slices.ContainsFunc(r.twins, func(twin *Replica) bool { return twin.Name == original.Name }) {
 		r.twins = append(r.twins, original.AddTwin())
 	}
-	side := slices.DeleteFunc(r.drawSubset(), func(m *Replica) bool {
-		return slices.ContainsFunc(r.twins, func(twin *Replica) bool { return twin.Name == m.Name })
-	})
-	r.logf("twins %v are connected to %v", listNames(r.twins), listNames(side))
-	r.SplitTwins(r.twins, side)
+	r.shuffleCount++
+	current, interval := r.shuffleCount, drawElement(r, []time.Duration{30 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second})
+	r.logf("twins %v change sides every %v", listNames(r.twins), interval)
+	r.ShuffleTwins(r.twins, interval, func() bool { return r.shuffleCount == current })
 }
 
 func (r *randomRun) breakClock() {
@@ -292,6 +307,13 @@ func (r *randomRun) advanceClocks() {
 func (r *randomRun) issueBurst() {
 	for range 4 {
 		r.After(r.DrawDuration(0, 30*time.Millisecond), r.workload.Issue)
+	}
+}
+
+// fillTile makes the log long enough for tile files, and so for backfill and repair.
+func (r *randomRun) fillTile() {
+	if len(r.Entries()) < logstore.TileWidth {
+		r.workload.FloodRegistrations(drawElement(r, r.Replicas), logstore.TileWidth)
 	}
 }
 

@@ -125,7 +125,8 @@ func (n *Network) reconnect() {
 			if after != nil {
 				p.links[peer.ID] = after
 			}
-			if before != nil && (after == nil || after.to != before.to) {
+			// A change from one of twins to the other looks like one process.
+			if before != nil && (after == nil || !before.to.isRunning()) {
 				p.node.SetChannel(peer.ID, protocol.ChannelDown)
 			}
 			if after != nil && after != before {

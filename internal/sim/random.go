@@ -32,6 +32,8 @@ type randomRun struct {
 	isHealed bool
 
 	twins []*Replica
+	// shuffleCount identifies the latest call to ShuffleTwins.
+	shuffleCount int
 	// damaged lists the honest replicas that have lost data and do not vote again yet.
 	damaged []*Replica
 	// replacedCount bounds the membership changes.

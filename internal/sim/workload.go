@@ -36,6 +36,7 @@ type Workload struct {
 	resolver *names.Resolver
 	// lookupSize is that of the head of the latest answer.
 	lookupSize int64
+	floodCount int
 	// registered holds each service's endpoints with the log index that added them.
 	registered [workloadServiceCount][]registration
 }
@@ -101,11 +102,31 @@ func (w *Workload) Prefer(replicas ...*Replica) {
 	w.preferred, w.preferredCount = replicas, 4*len(replicas)
 }
 
-// Flood sends count valid requests to one replica, and ignores the replies.
+// Avoid undoes Prefer, and uses replicas only if the others fail.
+func (w *Workload) Avoid(replicas ...*Replica) {
+	w.preferred, w.preferredCount = slices.DeleteFunc(slices.Clone(w.cluster.Replicas), func(r *Replica) bool { return slices.Contains(replicas, r) }), 0
+	for _, replica := range replicas {
+		w.avoid(replica)
+	}
+}
+
+// Flood asks one replica for count certificates, and ignores the replies.
 func (w *Workload) Flood(to *Replica, count int) {
-	for number := range count {
+	w.flood(to, count, func(issue *schema.Issue) schema.Operation { return issue })
+}
+
+// FloodRegistrations is Flood without certificates, which fills the log at a fraction of the cost.
+func (w *Workload) FloodRegistrations(to *Replica, count int) {
+	w.flood(to, count, func(issue *schema.Issue) schema.Operation {
+		return &schema.Register{Name: issue.Name, Address: issue.Address}
+	})
+}
+
+func (w *Workload) flood(to *Replica, count int, convert func(*schema.Issue) schema.Operation) {
+	for range count {
+		w.floodCount++
 		w.sequence = schema.NextSequence(w.sequence, w.head.Size)
-		request, err := schema.NewRequest(w.chain.GenesisHash(), w.Key, w.sequence, w.head.Seal.Age+requestValidity, w.buildIssue("flood", number))
+		request, err := schema.NewRequest(w.chain.GenesisHash(), w.Key, w.sequence, w.head.Seal.Age+requestValidity, convert(w.buildIssue("flood", w.floodCount)))
 		if w.cluster.require(err) {
 			w.Call(to, &protocol.Submit{Request: request.Marshal()}, func(protocol.Message, error) {})
 		}
