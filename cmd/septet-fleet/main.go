@@ -3,12 +3,17 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/internal/chaos"
+	"github.com/lomafreight/septet/internal/cli"
 )
 
 func main() {
@@ -18,12 +23,17 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newStormCommand(), newMergeCommand(), newLiarCommand())
+	root.AddCommand(newStormCommand(), newMergeCommand(), newLiarCommand(), newChaosCommand(), newRecordCommand(), newCheckCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	if filepath.Base(os.Args[0]) == chaos.SeptetProgram { // A chaos run links this name, to need no other program.
+		os.Exit(cli.Run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+	}
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "septet-fleet:", err)
+		if !errors.Is(err, errViolation) {
+			fmt.Fprintln(os.Stderr, "septet-fleet:", err)
+		}
 		os.Exit(1)
 	}
 }

@@ -1,0 +1,180 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+// Options supply what the records lack.
+type Options struct {
+	// ClockTolerance bounds the difference between the clocks of any two recorders.
+	ClockTolerance time.Duration
+	// Intervals holds further events of KindOutage and KindDegraded.
+	Intervals []*Event
+	// Log, unless nil, replaces the final log of the records.
+	Log [][]byte
+}
+
+// An observation is an event with its origin.
+type observation struct {
+	*Event
+	recorder string
+	// head is the verified head that the event holds or refers to, and olderHead that of OlderHeadID.
+	head, olderHead *head
+}
+
+// A sighting says that a tree was committed by the end of an observation.
+type sighting struct {
+	tlog.Tree
+	source *observation
+}
+
+type checker struct {
+	Options
+	report       *Report
+	chain        *chain
+	observations map[Kind][]*observation
+	sightings    []sighting
+	// subtrees holds the hashes of complete subtrees, by level and index, that heads have revealed.
+	subtrees map[[2]int64]tlog.Hash
+	// receipts holds the first verified receipt of each index.
+	receipts map[int64]receipt
+}
+
+// Check merges the records of one cluster and checks them against every promise. It returns an
+// error only if the records cannot be interpreted.
+func Check(records []*Record, options Options) (*Report, error) {
+	if len(records) == 0 || len(records[0].GenesisHash) != tlog.HashSize {
+		return nil, errors.New("no record with a genesis hash of 32 bytes")
+	}
+	c := &checker{
+		Options: options,
+		report:  &Report{Results: map[Promise]*Result{}, EventCounts: map[Kind]int{}, ErrorCounts: map[Kind]int{}, RecordCount: len(records)},
+		chain:   &chain{genesisHash: tlog.Hash(records[0].GenesisHash), verifiedHeads: map[tlog.Hash]bool{}},
+
+		observations: map[Kind][]*observation{}, subtrees: map[[2]int64]tlog.Hash{}, receipts: map[int64]receipt{},
+	}
+	for _, promise := range promises {
+		c.report.Results[promise] = new(Result)
+	}
+	records = append(slices.Clone(records), &Record{Header: Header{Recorder: "options", GenesisHash: records[0].GenesisHash}, Events: options.Intervals})
+	var chainResults []func()
+	for _, record := range records {
+		if !bytes.Equal(record.GenesisHash, c.chain.genesisHash[:]) {
+			return nil, fmt.Errorf("record of %s has genesis hash %x, expected %x", record.Recorder, record.GenesisHash, c.chain.genesisHash[:])
+		}
+		for _, event := range record.Events {
+			if event.Kind == KindChain {
+				err := c.chain.mergeChain(event.Data)
+				chainResults = append(chainResults, func() { c.recordResult(KeyChanges, &observation{Event: event, recorder: record.Recorder}, err) })
+			}
+		}
+	}
+	if c.chain.memberships == nil {
+		return nil, errors.New("no record holds the genesis")
+	}
+	for _, record := range records {
+		if err := c.addRecord(record); err != nil {
+			return nil, fmt.Errorf("record of %s: %w", record.Recorder, err)
+		}
+	}
+	for _, recordResult := range chainResults {
+		recordResult()
+	}
+	c.report.EpochCount = len(c.chain.memberships)
+	c.checkWrites()
+	c.checkCheckpoints()
+	c.checkConsistencyProofs()
+	c.checkLog()
+	c.checkFreshness()
+	c.checkOutages()
+	c.checkAvailability()
+	return c.report, nil
+}
+
+// addRecord indexes the events of record and verifies its heads.
+func (c *checker) addRecord(record *Record) error {
+	if record.Truncated {
+		c.report.TruncatedCount++
+	}
+	heads := map[int]*head{}
+	for i, event := range record.Events {
+		o := &observation{Event: event, recorder: record.Recorder}
+		switch event.Kind {
+		case KindHead:
+			h, err := decode(event.Data, (*decoder).readHead)
+			if err != nil {
+				c.recordResult(QuorumHeads, o, err)
+			} else if c.checkHead(o, h) {
+				o.head = h
+			}
+			heads[event.HeadID] = o.head
+		case KindLookup, KindConsistency:
+			var isDefined bool
+			if o.head, isDefined = heads[event.HeadID]; !isDefined && event.Error == "" {
+				return fmt.Errorf("line %d: head_id %d is undefined", i+2, event.HeadID)
+			}
+			o.olderHead = heads[event.OlderHeadID]
+		case KindStall:
+			c.report.MaxStall = max(c.report.MaxStall, event.End.Sub(event.Start))
+		case KindChain, KindCheckpoint, KindIssue, KindRegister, KindDeregister, KindEntry, KindOutage, KindDegraded, KindFault, KindFailure:
+		default:
+			return fmt.Errorf("line %d: unknown kind %q", i+2, event.Kind)
+		}
+		c.observations[event.Kind] = append(c.observations[event.Kind], o)
+		if event.Error == "" {
+			c.report.EventCounts[event.Kind]++
+		} else {
+			c.report.ErrorCounts[event.Kind]++
+		}
+	}
+	return nil
+}
+
+func (c *checker) listObservations(kinds ...Kind) (observations []*observation) {
+	for _, kind := range kinds {
+		observations = append(observations, c.observations[kind]...)
+	}
+	return observations
+}
+
+// recordResult counts a check of promise, and reports whether err is nil. source may be nil.
+func (c *checker) recordResult(promise Promise, source *observation, err error) bool {
+	result := c.report.Results[promise]
+	result.CheckCount++
+	if err == nil {
+		return true
+	}
+	if result.ViolationCount++; result.ViolationCount <= maxExampleCount {
+		result.Examples = append(result.Examples, c.describeViolation(source, err))
+	}
+	return false
+}
+
+// describeViolation names source, and the faults and the longest stall in the 5 s before its end.
+func (c *checker) describeViolation(source *observation, err error) string {
+	if source == nil {
+		return err.Error()
+	}
+	text := fmt.Sprintf("%s by %s at %v, for %v: %v", source.Kind, source.recorder, source.Start, source.End.Sub(source.Start), err)
+	var longestStall time.Duration
+	for _, o := range c.listObservations(KindFault, KindStall) {
+		if o.Start > source.End || o.End < source.Start.Add(-maxStaleness) {
+			continue
+		}
+		if o.Kind == KindFault {
+			text += "; fault: " + o.Text
+		} else {
+			longestStall = max(longestStall, o.End.Sub(o.Start))
+		}
+	}
+	if longestStall > 0 {
+		text += fmt.Sprintf("; machine stall of %v", longestStall)
+	}
+	return text
+}

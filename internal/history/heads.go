@@ -1,0 +1,155 @@
+package history
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+var writeTags = map[Kind]uint64{KindIssue: tagIssue, KindRegister: tagRegister, KindDeregister: tagDeregister}
+
+func (c *checker) listWrites() []*observation {
+	return c.listObservations(KindIssue, KindRegister, KindDeregister)
+}
+
+// checkHead verifies a head that a client accepted, and reports whether it is valid.
+func (c *checker) checkHead(source *observation, h *head) bool {
+	if !c.recordResult(QuorumHeads, source, c.chain.verifyHead(h)) {
+		return false
+	}
+	c.addSighting(source, h.Tree)
+	c.recordResult(Prefix, source, c.mergeSubtrees(h))
+	return true
+}
+
+func (c *checker) addSighting(source *observation, tree tlog.Tree) {
+	c.sightings = append(c.sightings, sighting{tree, source})
+	c.report.TreeSize = max(c.report.TreeSize, tree.N)
+}
+
+// mergeSubtrees compares the complete subtrees in the seal proof of h with those of other heads,
+// which exposes a fork between recorders without the log. The proof of the last leaf has one such
+// subtree for each set bit of that leaf's index.
+func (c *checker) mergeSubtrees(h *head) error {
+	index, proof := h.N-1, h.sealProof
+	subtrees := map[[2]int64]tlog.Hash{{0, index}: hashSeal(h.seal)}
+	for level := int64(0); len(proof) > 0; level++ {
+		if index>>level&1 == 1 {
+			subtrees[[2]int64{level, index>>level - 1}], proof = proof[0], proof[1:]
+		}
+	}
+	var err error
+	for position, hash := range subtrees {
+		if known, isKnown := c.subtrees[position]; !isKnown {
+			c.subtrees[position] = hash
+		} else if known != hash {
+			err = fmt.Errorf("head of size %d and another head differ in a subtree that both contain", h.N)
+		}
+	}
+	return err
+}
+
+func (c *checker) checkCheckpoints() {
+	largestHeadSize := c.report.TreeSize
+	for _, o := range c.observations[KindCheckpoint] {
+		if o.Error != "" {
+			continue
+		}
+		tree, err := parseCheckpoint(o.Data)
+		if err == nil {
+			if err = c.chain.verifyCheckpoint(o.Data, tree); err != nil && tree.N > largestHeadSize {
+				continue // Its epoch may have started after the last recorded chain.
+			}
+		}
+		if c.recordResult(QuorumHeads, o, err) {
+			c.addSighting(o, tree)
+		}
+	}
+	roots := map[int64]tlog.Hash{}
+	for _, s := range c.sightings {
+		if root, isKnown := roots[s.N]; isKnown && root != s.Hash {
+			c.recordResult(Prefix, s.source, fmt.Errorf("size %d has roots %v and %v", s.N, root, s.Hash))
+		}
+		roots[s.N] = s.Hash
+	}
+}
+
+func (c *checker) checkConsistencyProofs() {
+	for _, o := range c.observations[KindConsistency] {
+		if o.Error != "" || o.head == nil || o.olderHead == nil {
+			continue
+		}
+		proof, err := decode(o.Data, (*decoder).readProof)
+		if err != nil || tlog.CheckTree(proof, o.head.N, o.head.Hash, o.olderHead.N, o.olderHead.Hash) != nil {
+			err = fmt.Errorf("invalid consistency proof from size %d to size %d", o.olderHead.N, o.head.N)
+		}
+		c.recordResult(Prefix, o, err)
+	}
+}
+
+func (c *checker) checkWrites() {
+	for _, o := range c.listWrites() {
+		if o.Error != "" {
+			continue
+		}
+		r, err := decode(o.Data, (*decoder).readReceipt)
+		if err != nil {
+			c.recordResult(Issuance, o, fmt.Errorf("decode receipt: %w", err))
+			continue
+		}
+		if !c.checkHead(o, r.head) || !c.recordResult(Issuance, o, c.verifyWrite(o, r)) {
+			continue
+		}
+		if known, isKnown := c.receipts[r.index]; !isKnown {
+			c.receipts[r.index] = r
+		} else if !bytes.Equal(known.entry, r.entry) {
+			err = fmt.Errorf("receipts show two entries at index %d", r.index)
+		}
+		c.recordResult(StableIndex, o, err)
+	}
+}
+
+// verifyWrite checks that r proves the request of o, and its certificate.
+func (c *checker) verifyWrite(o *observation, r receipt) error {
+	if tlog.CheckRecord(r.proof, r.head.N, r.head.Hash, r.index, tlog.RecordHash(r.entry)) != nil {
+		return fmt.Errorf("invalid inclusion proof for index %d in size %d", r.index, r.head.N)
+	}
+	e, err := decode(r.entry, (*decoder).readEntry)
+	if err != nil {
+		return fmt.Errorf("decode entry %d: %w", r.index, err)
+	}
+	if e.request == nil || e.request.tag != writeTags[o.Kind] || e.request.name != (instanceName{o.Service, o.Instance}) ||
+		e.request.address != o.Address || !bytes.Equal(e.request.publicKeyInfo, o.PublicKeyInfo) {
+		return fmt.Errorf("entry %d is not the request that was sent", r.index)
+	}
+	if o.Kind != KindIssue {
+		return nil
+	}
+	leaf, err := x509.ParseCertificate(o.Certificate)
+	if err != nil {
+		return err
+	}
+	root, err := x509.ParseCertificate(c.chain.getLatest().rootCertificate)
+	if err != nil {
+		return fmt.Errorf("parse root certificate: %w", err)
+	}
+	serviceName := o.Service + ".svc." + c.chain.genesis.domain
+	switch {
+	case !isLoggedAt(leaf, r.index, e):
+		return fmt.Errorf("certificate with serial number %v is not entry %d", leaf.SerialNumber, r.index)
+	case leaf.IsCA || !bytes.Equal(leaf.RawSubjectPublicKeyInfo, o.PublicKeyInfo):
+		return errors.New("certificate is not a leaf for the requested key")
+	case !slices.Equal(leaf.DNSNames, []string{serviceName, o.Instance + "." + serviceName}):
+		return fmt.Errorf("certificate has DNS names %q, expected those of instance %s of %s", leaf.DNSNames, o.Instance, o.Service)
+	}
+	return leaf.CheckSignatureFrom(root)
+}
+
+func isLoggedAt(certificate *x509.Certificate, index int64, e entry) bool {
+	return certificate.SerialNumber.IsInt64() && certificate.SerialNumber.Int64() == index && e.tbsHash == sha256.Sum256(certificate.RawTBSCertificate)
+}

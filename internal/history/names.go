@@ -1,0 +1,161 @@
+package history
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+// maxExactInstanceCount is the number of instances up to which a batch expires every lease and
+// tombstone that is due. With more, a lapsed lease may remain for an unspecified number of batches.
+const maxExactInstanceCount = 1024
+
+type host struct{ name, datacenter string }
+
+type lease struct {
+	holder *host
+	// address is empty without an endpoint.
+	address string
+	endAge  int64
+	// isOptional is set if the endpoint may or may not have been removed by a lapse.
+	isOptional bool
+}
+
+// A nameModel derives the endpoints from log entries. Ages are in milliseconds.
+type nameModel struct {
+	age, lifetime int64
+	hosts         map[publicKey]*host
+	// leases holds every instance that the log has named, by service and instance.
+	leases        map[string]map[string]*lease
+	instanceCount int
+}
+
+func newNameModel(lifetime int64) *nameModel {
+	return &nameModel{lifetime: lifetime, hosts: map[publicKey]*host{}, leases: map[string]map[string]*lease{}}
+}
+
+func (m *nameModel) isExact() bool { return m.instanceCount <= maxExactInstanceCount }
+
+// getLease returns the lease of name at the current age.
+func (m *nameModel) getLease(name instanceName) *lease {
+	if m.leases[name.service] == nil {
+		m.leases[name.service] = map[string]*lease{}
+	}
+	l := m.leases[name.service][name.instance]
+	if l == nil {
+		l = new(lease)
+		m.leases[name.service][name.instance] = l
+		m.instanceCount++
+	}
+	if l.endAge <= m.age {
+		if m.isExact() {
+			l.address = ""
+		}
+		l.isOptional = true
+	}
+	return l
+}
+
+func (m *nameModel) applySlot(requests []*request, age int64) {
+	for _, r := range requests {
+		switch r.tag {
+		case tagIssue, tagRegister:
+			l := m.getLease(r.name)
+			l.holder, l.endAge = m.hosts[r.author], age+m.lifetime
+			if r.address != "" {
+				l.address, l.isOptional = r.address, false
+			}
+		case tagDeregister, tagRevokeCertificate, tagRevokeInstance:
+			m.getLease(r.name).address = ""
+		case tagEnroll:
+			m.hosts[r.key] = &host{r.subject, r.datacenter}
+		case tagRotateHostKey:
+			m.hosts[r.key] = m.hosts[r.author]
+		case tagRevokeHost:
+			for _, instances := range m.leases {
+				for _, l := range instances {
+					if l.holder != nil && l.holder.name == r.subject {
+						l.address = ""
+					}
+				}
+			}
+		case tagSetParameters:
+			m.lifetime = r.lifetime
+		}
+	}
+	m.age = age
+}
+
+// verifyAnswer compares a lookup under the current seal with the model.
+func (m *nameModel) verifyAnswer(o *observation) error {
+	for _, instance := range slices.Sorted(maps.Keys(o.Endpoints)) {
+		if m.leases[o.Service][instance] == nil {
+			return fmt.Errorf("answer at size %d has instance %s of %s, which the log does not name", o.head.N, instance, o.Service)
+		}
+	}
+	for _, instance := range slices.Sorted(maps.Keys(m.leases[o.Service])) {
+		l := m.getLease(instanceName{o.Service, instance})
+		if actual := o.Endpoints[instance]; actual != l.address && (actual != "" || !o.Partial && !l.isOptional) {
+			return fmt.Errorf("answer at size %d has address %q for instance %s of %s, expected %q", o.head.N, actual, instance, o.Service, l.address)
+		}
+	}
+	return nil
+}
+
+type trieLeaf struct {
+	key  [32]byte
+	hash tlog.Hash
+}
+
+func newTrieLeaf(name instanceName, address, datacenter string) trieLeaf {
+	service, instance := sha256.Sum256([]byte(name.service)), sha256.Sum256([]byte(name.instance))
+	key := slices.Concat(service[:16], instance[:16])
+	input := slices.Concat([]byte{0}, key, []byte{1})
+	for _, field := range []string{name.service, name.instance, address, datacenter} {
+		input = append(append(input, byte(len(field))), field...)
+	}
+	return trieLeaf{[32]byte(key), sha256.Sum256(input)}
+}
+
+// computeRoot returns the name root for the model's endpoints and those of members.
+func (m *nameModel) computeRoot(members *membership) tlog.Hash {
+	var leaves []trieLeaf
+	for _, member := range members.members {
+		leaves = append(leaves, newTrieLeaf(instanceName{member.name + ".replica", member.name}, member.address, member.datacenter))
+	}
+	for service, instances := range m.leases {
+		for instance := range instances {
+			name := instanceName{service, instance}
+			if l := m.getLease(name); l.address != "" && l.holder != nil {
+				leaves = append(leaves, newTrieLeaf(name, l.address, l.holder.datacenter))
+			}
+		}
+	}
+	slices.SortFunc(leaves, func(a, b trieLeaf) int { return bytes.Compare(a.key[:], b.key[:]) })
+	return hashTrie(slices.CompactFunc(leaves, func(a, b trieLeaf) bool { return a.key == b.key }))
+}
+
+// hashTrie returns the root of a crit-bit trie. The keys of leaves ascend strictly.
+func hashTrie(leaves []trieLeaf) tlog.Hash {
+	switch len(leaves) {
+	case 0:
+		return tlog.Hash{}
+	case 1:
+		return leaves[0].hash
+	}
+	var prefix [32]byte
+	depth := 0
+	getBit := func(leaf trieLeaf) byte { return leaf.key[depth/8] & (0x80 >> (depth % 8)) }
+	for ; getBit(leaves[0]) == getBit(leaves[len(leaves)-1]); depth++ {
+		prefix[depth/8] |= getBit(leaves[0])
+	}
+	leftCount := slices.IndexFunc(leaves, func(leaf trieLeaf) bool { return getBit(leaf) != 0 })
+	left, right := hashTrie(leaves[:leftCount]), hashTrie(leaves[leftCount:])
+	leafCount := binary.BigEndian.AppendUint32(nil, uint32(len(leaves)))
+	return sha256.Sum256(slices.Concat([]byte{1}, prefix[:], []byte{byte(depth)}, leafCount, left[:], right[:]))
+}

@@ -1,0 +1,116 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+)
+
+// maxStaleness is the promised bound on how far an answer is behind the latest committed change.
+const maxStaleness = 5 * time.Second
+
+// checkFreshness compares each answer with the earliest time at which any client held a larger head.
+func (c *checker) checkFreshness() {
+	// Afterwards each element has the earliest source among the trees of at least its size.
+	earliest := slices.SortedFunc(slices.Values(c.sightings), func(a, b sighting) int { return cmp.Compare(a.N, b.N) })
+	for i := len(earliest) - 2; i >= 0; i-- {
+		if earliest[i+1].source.End < earliest[i].source.End {
+			earliest[i].source = earliest[i+1].source
+		}
+	}
+	for _, o := range c.observations[KindLookup] {
+		if o.head == nil || o.Stale && o.AllowStale {
+			continue
+		}
+		var err error
+		if i := sort.Search(len(earliest), func(i int) bool { return earliest[i].N > o.head.N }); i < len(earliest) {
+			witness := earliest[i].source
+			staleness := o.Start.Sub(witness.End)
+			c.report.MaxStaleness = max(c.report.MaxStaleness, staleness)
+			c.report.MaxStalenessWithTTL = max(c.report.MaxStalenessWithTTL, staleness+o.TTL)
+			if staleness+o.TTL > maxStaleness+c.ClockTolerance {
+				err = fmt.Errorf("answer has size %d and TTL %v, and %s held a larger head %v earlier", o.head.N, o.TTL, witness.recorder, staleness)
+			}
+		}
+		if o.Stale {
+			err = errors.New("answer is marked stale, which the caller did not allow")
+		}
+		c.recordResult(Freshness, o, err)
+	}
+}
+
+// isWithin reports whether o started more than delay after the start of interval, and ended in it.
+func (c *checker) isWithin(o, interval *observation, delay time.Duration) bool {
+	return o.Start > interval.Start.Add(delay+c.ClockTolerance) && o.End < interval.End.Add(-c.ClockTolerance)
+}
+
+// checkOutages checks that no write succeeded without a quorum, and no fresh lookup after 5 s.
+func (c *checker) checkOutages() {
+	for _, outage := range c.observations[KindOutage] {
+		for _, o := range c.listObservations(KindIssue, KindRegister, KindDeregister, KindLookup, KindHead, KindCheckpoint, KindConsistency) {
+			_, isWrite := writeTags[o.Kind]
+			needsQuorum := isWrite || o.Kind == KindLookup && !o.Stale
+			switch {
+			case !c.isWithin(o, outage, 0):
+				// A write that outlasts the outage has not succeeded in it.
+				if isWrite && o.Start > outage.Start && o.Start < outage.End {
+					c.recordResult(NoQuorum, o, nil)
+				}
+			case !needsQuorum:
+				if o.Error == "" {
+					c.report.OutageReadCount++
+				}
+			case o.Error != "":
+				c.recordResult(NoQuorum, o, nil)
+			case isWrite || c.isWithin(o, outage, maxStaleness-o.TTL):
+				c.recordResult(NoQuorum, o, fmt.Errorf("succeeded %v after the quorum was lost", o.Start.Sub(outage.Start)))
+			}
+		}
+	}
+}
+
+// checkAvailability checks that calls succeeded whenever a quorum was healthy, and that some did.
+func (c *checker) checkAvailability() {
+	intervals := c.listObservations(KindOutage, KindDegraded)
+	for _, o := range c.listObservations(KindIssue, KindRegister, KindDeregister, KindLookup, KindConsistency) {
+		isExcused := slices.ContainsFunc(intervals, func(interval *observation) bool {
+			return (interval.Recorder == "" || interval.Recorder == o.recorder) &&
+				o.Start <= interval.End.Add(c.ClockTolerance) && o.End >= interval.Start.Add(-c.ClockTolerance)
+		})
+		switch _, isWrite := writeTags[o.Kind]; {
+		case o.Rejected && o.Kind == KindConsistency:
+			c.recordResult(Prefix, o, errors.New(o.Error))
+		case o.Rejected, o.Error != "" && !isExcused:
+			c.recordResult(Availability, o, errors.New(o.Error))
+		case isExcused:
+		case o.Stale:
+			c.recordResult(Availability, o, errors.New("answer is stale although a quorum was healthy"))
+		default:
+			c.recordResult(Availability, o, nil)
+			if isWrite {
+				c.report.MaxWriteLatency = max(c.report.MaxWriteLatency, o.End.Sub(o.Start))
+			}
+		}
+	}
+	for _, o := range c.observations[KindFailure] {
+		c.recordResult(Progress, o, errors.New(o.Text))
+	}
+	c.checkProgress(0)
+	for _, outage := range c.observations[KindOutage] {
+		c.checkProgress(outage.End)
+	}
+}
+
+// checkProgress requires a certificate and a fresh answer for calls that started after start.
+func (c *checker) checkProgress(start Time) {
+	for _, kind := range []Kind{KindIssue, KindLookup} {
+		var err error
+		if !slices.ContainsFunc(c.observations[kind], func(o *observation) bool { return o.Start > start && o.Error == "" && !o.Stale }) {
+			err = fmt.Errorf("no %s succeeded after %v", kind, start)
+		}
+		c.recordResult(Progress, nil, err)
+	}
+}
