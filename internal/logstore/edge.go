@@ -29,12 +29,14 @@ func (e *edge) Wire(c *wire.Codec) {
 	}
 }
 
-func (r *reader) readEdge(size int64) (result edge, err error) {
+func (r *reader) readEdge(size int64) (edge, error) { return collectEdge(size, r.readTile) }
+
+func collectEdge(size int64, readTile func(tlog.Tile) ([]byte, error)) (result edge, err error) {
 	if size > 0 {
-		result.bundle, err = r.readTile(findEdgeTile(BundleLevel, size))
+		result.bundle, err = readTile(findEdgeTile(BundleLevel, size))
 	}
 	for level := 0; err == nil && countHashes(level, size) > 0; level++ {
-		result.tiles[level], err = r.readTile(findEdgeTile(level, size))
+		result.tiles[level], err = readTile(findEdgeTile(level, size))
 	}
 	return result, err
 }
@@ -85,7 +87,12 @@ func (s *Store) ExportEdge(size int64) ([]byte, error) {
 	if err := checkRange("size", size, 0, r.window.tree.N); err != nil {
 		return nil, err
 	}
-	rightEdge, err := r.readEdge(size)
+	return BuildEdge(size, r.readTile)
+}
+
+// BuildEdge is ExportEdge for a log whose tiles are stored elsewhere.
+func BuildEdge(size int64, readTile func(tlog.Tile) ([]byte, error)) ([]byte, error) {
+	rightEdge, err := collectEdge(size, readTile)
 	if err != nil {
 		return nil, err
 	}

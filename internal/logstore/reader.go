@@ -153,7 +153,7 @@ func (r *reader) readTile(tile tlog.Tile) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		return encodeBundle(entries), nil
+		return EncodeBundle(entries), nil
 	}
 	nodes := r.window.levels[tile.L].getTile(tile.N)
 	if nodes == nil {

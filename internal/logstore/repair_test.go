@@ -198,7 +198,7 @@ func FuzzEdge(f *testing.F) {
 func FuzzBundle(f *testing.F) {
 	f.Add(uint8(2), []byte("\x00\x01a\x00\x00"))
 	f.Fuzz(func(t *testing.T, width uint8, data []byte) {
-		if entries, err := parseBundle(data, int(width)); err == nil && !bytes.Equal(encodeBundle(entries[:width]), data) {
+		if entries, err := parseBundle(data, int(width)); err == nil && !bytes.Equal(EncodeBundle(entries[:width]), data) {
 			t.Fatal("bundle has two encodings")
 		}
 	})

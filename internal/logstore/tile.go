@@ -69,8 +69,8 @@ type bundle [TileWidth][]byte
 // MaxBundleLength is the size of the largest entry bundle.
 const MaxBundleLength = TileWidth * (2 + MaxEntryLength)
 
-// encodeBundle returns entries as a C2SP entry bundle.
-func encodeBundle(entries [][]byte) []byte {
+// EncodeBundle returns entries as a C2SP entry bundle.
+func EncodeBundle(entries [][]byte) []byte {
 	length := 0
 	for _, entry := range entries {
 		length += 2 + len(entry)
@@ -99,6 +99,15 @@ func parseBundle(data []byte, width int) (*bundle, error) {
 		return nil, fmt.Errorf("bundle has %d bytes after %d entries", len(data), width)
 	}
 	return entries, nil
+}
+
+// SplitBundle returns the entries of a C2SP entry bundle of a width up to TileWidth. They alias data.
+func SplitBundle(data []byte, width int) ([][]byte, error) {
+	entries, err := parseBundle(data, width)
+	if err != nil {
+		return nil, err
+	}
+	return entries[:width], nil
 }
 
 // hashEntries returns the level 0 tile of entries.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +35,11 @@ func (p *process) serveHTTP(listener net.Listener, handler http.Handler) {
 func (p *process) newLogHandler() http.Handler {
 	var readers singleflight.Group // concurrent readers share one callback on the loop
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /chain", p.serveChain)
+	mux.HandleFunc("GET /chain/{epoch}", p.serveChain)
+	mux.HandleFunc("GET /first-index", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		fmt.Fprintln(w, p.node.Log().FirstIndex())
+	})
 	mux.Handle("GET /snapshot", p.newSnapshotHandler())
 	mux.Handle("/", tiles.NewHandler(tiles.Config{
 		Store:         p.node.Log(),
@@ -50,11 +53,11 @@ func (p *process) newLogHandler() http.Handler {
 	return mux
 }
 
-// serveChain answers /chain?epoch=N with a protocol.ChainReply that includes the genesis.
+// serveChain answers /chain/N with a protocol.ChainReply that includes the genesis.
 func (p *process) serveChain(w http.ResponseWriter, r *http.Request) {
-	epoch, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("epoch"), "0"), 10, 64)
+	epoch, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
 	if err != nil {
-		http.Error(w, "parameter epoch is not a number", http.StatusBadRequest)
+		http.Error(w, "the path does not end with an epoch number", http.StatusBadRequest)
 		return
 	}
 	replies := make(chan *protocol.ChainReply, 1)

@@ -67,7 +67,7 @@ func (g *parsedGrant) checkService(service string) *schema.Refusal {
 	switch {
 	case g.Deleted:
 		return schema.Refuse(schema.Unauthorized, "group %s has been deleted", g.name)
-	case !coversPattern(g.Services, service):
+	case !CoversPattern(g.Services, service):
 		return schema.Refuse(schema.Unauthorized, "group %s is not granted service %s, only %v", g.name, service, g.Services)
 	default:
 		return nil

@@ -27,7 +27,7 @@ type scope []string
 
 func (s scope) checkPatterns(patterns ...string) *schema.Refusal {
 	for _, pattern := range patterns {
-		if !coversPattern(s, pattern) {
+		if !CoversPattern(s, pattern) {
 			return schema.Refuse(schema.Unauthorized, "service %s is outside the operator's scope %v", pattern, []string(s))
 		}
 	}

@@ -41,26 +41,40 @@ type SealedBatch struct {
 	err error
 }
 
-// PrepareReplay decodes and checks the entries of one slot. It is safe to call concurrently, ahead
-// of ReplayPrepared, which reports any error.
-func PrepareReplay(genesis schema.Hash, entries [][]byte, mode ReplayMode) *SealedBatch {
-	batch := &SealedBatch{encoded: entries, entries: make([]schema.Entry, 0, len(entries)), requests: make([]VerifiedRequest, 0, len(entries))}
-	for i, encoded := range entries {
-		entry, err := schema.ParseEntry(encoded)
-		if err != nil {
-			batch.err = err
-			return batch
+// PrepareReplay decodes and checks the entries of several slots, whose signatures it verifies
+// together. It is safe to call concurrently, ahead of ReplayPrepared, which reports any error.
+func PrepareReplay(genesis schema.Hash, slots [][][]byte, mode ReplayMode) []SealedBatch {
+	entryCount := 0
+	for _, entries := range slots {
+		entryCount += len(entries)
+	}
+	batches, requests := make([]SealedBatch, len(slots)), make([]VerifiedRequest, 0, entryCount)
+	for i, entries := range slots {
+		batch, first := &batches[i], len(requests)
+		batch.encoded, batch.entries = entries, make([]schema.Entry, 0, len(entries))
+		for position, encoded := range entries {
+			var entry schema.Entry
+			if entry, batch.err = schema.ParseEntry(encoded); batch.err != nil {
+				break
+			}
+			if request := schema.RequestOf(entry); request != nil && len(requests)-first == position {
+				requests = append(requests, checkSyntax(genesis, request))
+			}
+			batch.entries = append(batch.entries, entry)
 		}
-		if request := schema.RequestOf(entry); request != nil && len(batch.requests) == i {
-			batch.requests = append(batch.requests, checkSyntax(genesis, request))
-		}
-		batch.entries = append(batch.entries, entry)
+		batch.requests = requests[first:]
 	}
 	if mode == CheckSignatures {
-		checkCryptography(genesis, batch.requests)
+		checkCryptography(genesis, requests)
 	}
-	return batch
+	return batches
 }
+
+// Encoded returns the entries as they stand in the log.
+func (b *SealedBatch) Encoded() [][]byte { return b.encoded }
+
+// Entries returns the decoded entries. They are complete if the batch replays.
+func (b *SealedBatch) Entries() []schema.Entry { return b.entries }
 
 // ReplayGenesis is New for a log whose first batch is entries. Unless it derives exactly those
 // bytes, it returns a *ReplayError.
@@ -75,7 +89,7 @@ func ReplayGenesis(genesis *schema.Genesis, entries [][]byte) (*Machine, error) 
 // Replay executes the next slot from its entries, which end with its seal. Unless it derives
 // exactly those bytes, it returns a *ReplayError and leaves the Machine unchanged.
 func (m *Machine) Replay(entries [][]byte, mode ReplayMode) (*Result, error) {
-	return m.ReplayPrepared(PrepareReplay(m.view.origin.hash, entries, mode))
+	return m.ReplayPrepared(&PrepareReplay(m.view.origin.hash, [][][]byte{entries}, mode)[0])
 }
 
 // ReplayPrepared is Replay for a batch that was prepared with this Machine's genesis hash.

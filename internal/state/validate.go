@@ -38,7 +38,7 @@ func validateOperation(operation schema.Operation) error {
 	case *schema.RevokeInstance:
 		return o.Name.Validate()
 	case *schema.SetOperator:
-		return cmp.Or(schema.ValidateLabel("operator name", o.Operator), validatePatterns(o.Services))
+		return cmp.Or(schema.ValidateLabel("operator name", o.Operator), ValidatePatterns(o.Services))
 	case *schema.SetAdmins:
 		return o.Admins.Validate()
 	case *schema.SetParameters:
@@ -119,10 +119,11 @@ func ValidateGrant(grant *schema.Grant) error {
 			return fmt.Errorf("network %q is not canonical, expected %q", network, prefix.Masked())
 		}
 	}
-	return validatePatterns(grant.Services)
+	return ValidatePatterns(grant.Services)
 }
 
-func validatePatterns(patterns []string) error {
+// ValidatePatterns returns an error unless each pattern is a service name or a prefix with "*".
+func ValidatePatterns(patterns []string) error {
 	for _, pattern := range patterns {
 		example := pattern
 		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
@@ -135,9 +136,9 @@ func validatePatterns(patterns []string) error {
 	return nil
 }
 
-// coversPattern reports whether one of patterns matches every service that other matches. A
+// CoversPattern reports whether one of patterns matches every service that other matches. A
 // service name is the pattern that matches only itself.
-func coversPattern(patterns []string, other string) bool {
+func CoversPattern(patterns []string, other string) bool {
 	for _, pattern := range patterns {
 		prefix, isPrefix := strings.CutSuffix(pattern, "*")
 		if pattern == other || isPrefix && strings.HasPrefix(other, prefix) {

@@ -1,0 +1,168 @@
+// Package audit checks the log without trusting any replica, given the genesis hash and a source.
+//
+// A pass collects the heads of the sources, of the members and of files, proves that each is a
+// prefix of the largest served head, and replays the new entries with every signature check.
+//
+// Invariants: misbehaviour is reported only with evidence that verifies offline, and stays
+// reported while that file exists. Whatever could not be checked is an error of its own, never a
+// success. The saved state is always a replayed prefix of a committed head.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/logclient"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// saveInterval bounds the work that a crash loses, and so the alerts that are repeated after it.
+const saveInterval = time.Minute
+
+var (
+	// ErrMisbehaviour reports proof of a fork or of an invalid entry.
+	ErrMisbehaviour = errors.New("the log is proven faulty")
+	// ErrIncomplete reports entries or heads that could not be checked.
+	ErrIncomplete = errors.New("the audit is incomplete")
+)
+
+// Config configures an Auditor.
+type Config struct {
+	Client *logclient.Client
+	// Directory holds the saved state, the search index and the evidence.
+	Directory string
+	// HeadPaths are checkpoints, receipts and directories of them. Each pass reads them again.
+	HeadPaths []string
+	// WatchedServices are patterns of services whose certificates cause an Alert.
+	WatchedServices []string
+	// SkipMembers leaves out the members' own heads.
+	SkipMembers bool
+	// OnEvent gets an Alert, Gap, Progress, Warning or Misbehaviour. Calls do not overlap.
+	OnEvent func(Event)
+}
+
+// An Auditor is an open state directory. It is not safe for concurrent use.
+type Auditor struct {
+	Config
+	directory disk.Directory
+	lock      io.Closer
+	index     *indexWriter
+
+	// chain verifies head, and view is the state after a prefix of head. All are nil at first.
+	chain *verify.Chain
+	head  *schema.Head
+	view  *state.View
+	// machine is at view, or nil if it must be rebuilt from view.
+	machine *state.Machine
+	// firstIndex starts the entries that have been replayed without a gap.
+	firstIndex int64
+	// unconfirmed holds heads of a quorum that were larger than any served tree.
+	unconfirmed []schema.Head
+
+	// savedAt is zero until there is a state file, so a search works soon after the first start.
+	savedAt time.Time
+	isDirty bool
+}
+
+// Open creates or resumes the state in config.Directory, and locks it.
+func Open(config Config) (_ *Auditor, err error) {
+	a := &Auditor{Config: config}
+	if a.directory, err = disk.MakeDirectory(config.Directory); err != nil {
+		return nil, err
+	}
+	if a.lock, err = a.directory.Lock(); err != nil {
+		return nil, err
+	}
+	if err = a.load(); err == nil {
+		a.index, err = openIndexWriter(a.directory, a.getSize())
+	}
+	if err != nil {
+		return nil, errors.Join(err, a.lock.Close())
+	}
+	return a, nil
+}
+
+// Close saves the state and releases the directory.
+func (a *Auditor) Close() error { return errors.Join(a.save(), a.lock.Close()) }
+
+// getSize returns the number of entries that are behind the Auditor.
+func (a *Auditor) getSize() int64 {
+	if a.view == nil {
+		return 0
+	}
+	return a.view.LogSize()
+}
+
+// RunPass audits the log up to its latest head. An error that matches ErrMisbehaviour is final.
+// After one that matches ErrIncomplete, a later pass may succeed.
+func (a *Auditor) RunPass(ctx context.Context) (*Summary, error) {
+	if err := a.checkStoredEvidence(); err != nil {
+		return nil, err
+	}
+	summary := new(Summary)
+	var err error
+	// A source that prunes during the pass has a later head, which justifies that.
+	a.Client.Retry(ctx, func() bool {
+		err = a.auditLatest(ctx, summary)
+		_, isPruned := errors.AsType[*logclient.PrunedError](err)
+		return !isPruned
+	})
+	if errors.Is(err, logclient.ErrUnavailable) {
+		err = fmt.Errorf("%w after %d entries: %w", ErrIncomplete, a.getSize(), err)
+	}
+	if saveErr := a.saveIfDue(); saveErr != nil {
+		return nil, saveErr
+	}
+	if err != nil {
+		return nil, err
+	}
+	if summary.missed != nil {
+		return nil, fmt.Errorf("%w: entries %d to %d were pruned before this auditor read them", ErrIncomplete, summary.missed.Start, summary.missed.End-1)
+	}
+	summary.Tree, summary.Epoch, summary.FirstIndex = a.head.Tree, a.chain.Epoch(), a.firstIndex
+	return summary, nil
+}
+
+func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
+	tree, witnesses, err := a.collectHeads(ctx)
+	if err != nil {
+		return err
+	}
+	unconfirmedErr, err := a.compareHeads(ctx, tree, witnesses, summary)
+	if err != nil {
+		return err
+	}
+	if a.head == nil || a.head.Size <= tree.Head.Size {
+		a.chain, a.head = tree.Chain, tree.Head
+		if err := a.replayRetained(ctx, tree, summary); err != nil {
+			return err
+		}
+	}
+	return unconfirmedErr
+}
+
+// replayRetained replays up to the head of tree, from a snapshot if the next entry is pruned.
+func (a *Auditor) replayRetained(ctx context.Context, tree *logclient.Tree, summary *Summary) error {
+	for {
+		err := a.replay(ctx, tree, summary)
+		pruned, isPruned := errors.AsType[*logclient.PrunedError](err)
+		if !isPruned {
+			return err
+		}
+		_, machine, err := tree.ReadSnapshot(ctx, max(pruned.FirstIndex, a.getSize()+1))
+		if err != nil {
+			return fmt.Errorf("%w, and %w", pruned, err)
+		}
+		gap := &Gap{Start: a.getSize(), End: machine.View().LogSize()}
+		if a.OnEvent(gap); gap.Start > 0 {
+			summary.missed = gap
+		}
+		a.machine, a.view, a.firstIndex, a.isDirty = machine, machine.View(), gap.End, true
+	}
+}

@@ -1,0 +1,49 @@
+package audit
+
+import (
+	"context"
+	"iter"
+	"sync"
+)
+
+// mapOrdered yields transform of each input, in order. It runs up to depth calls concurrently, ahead
+// of the consumer, and stops after the first error. All calls have returned when it ends.
+func mapOrdered[In, Out any](ctx context.Context, depth int, inputs iter.Seq2[In, error], transform func(context.Context, In) (Out, error)) iter.Seq2[Out, error] {
+	type result struct {
+		output Out
+		err    error
+	}
+	return func(yield func(Out, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		defer cancel()
+		pending := make(chan chan result, depth)
+		isStopped := make(chan struct{})
+		defer close(isStopped)
+		workers.Go(func() {
+			defer close(pending)
+			for input, err := range inputs {
+				done := make(chan result, 1)
+				select {
+				case pending <- done:
+				case <-isStopped:
+					return
+				}
+				if err != nil {
+					done <- result{err: err}
+					return
+				}
+				workers.Go(func() {
+					output, err := transform(ctx, input)
+					done <- result{output, err}
+				})
+			}
+		})
+		for done := range pending {
+			if next := <-done; !yield(next.output, next.err) || next.err != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lomafreight/septet/internal/state"
+)
+
+// A Query selects records. An empty field matches all.
+type Query struct {
+	// Service is a name or a prefix followed by "*".
+	Service, Instance, Host string
+	Since, Until            time.Time
+	// AllOperations also selects the records that are not certificates.
+	AllOperations bool
+	// Limit is the maximum number of records, at least 1.
+	Limit int
+}
+
+// A SearchResult holds the newest matches of a Query.
+type SearchResult struct {
+	// Records is in descending order of index.
+	Records []Record `json:"records"`
+	// IsTruncated reports that older records match too.
+	IsTruncated bool `json:"truncated"`
+	// LogSize is the number of entries that the auditor had reached.
+	LogSize int64 `json:"log_size"`
+}
+
+// Search reads the index in an Auditor's directory. It takes no lock, so the Auditor may be running.
+func Search(ctx context.Context, directory string, query Query) (*SearchResult, error) {
+	numbers, err := listSegments(directory)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(numbers) == 0 {
+		err = fmt.Errorf("%s has no search index; run `septet audit` with it first: %w", directory, fs.ErrNotExist)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result := &SearchResult{Records: []Record{}}
+	for _, number := range slices.Backward(numbers) {
+		if err := errors.Join(query.searchSegment(directory, number, result), ctx.Err()); err != nil {
+			return nil, err
+		}
+		if result.IsTruncated = len(result.Records) > query.Limit; result.IsTruncated {
+			result.Records = result.Records[:query.Limit]
+			break
+		}
+	}
+	return result, nil
+}
+
+func (q *Query) searchSegment(directory string, number int64, result *SearchResult) error {
+	file, err := openSegment(directory, number)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	first, end := q.selectBuckets()
+	matches := make([][]Record, end-first)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range matches {
+		group.Go(func() error {
+			return file.scanBucket(first+i, func(record *Record) {
+				if q.matches(record) {
+					matches[i] = append(matches[i], *record)
+				}
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	records := slices.Concat(matches...)
+	slices.SortFunc(records, func(a, b Record) int { return cmp.Compare(b.Index, a.Index) })
+	result.Records, result.LogSize = append(result.Records, records...), max(result.LogSize, file.logSize)
+	return nil
+}
+
+// selectBuckets returns a range of buckets that holds each match exactly once.
+func (q *Query) selectBuckets() (first, end int) {
+	switch {
+	case q.Host != "":
+		return getHostBucket(q.Host), getHostBucket(q.Host) + 1
+	case q.Service == "" || strings.HasSuffix(q.Service, "*"):
+		return 0, bucketsPerField
+	default:
+		return getServiceBucket(q.Service), getServiceBucket(q.Service) + 1
+	}
+}
+
+func (q *Query) matches(record *Record) bool {
+	return (q.Service == "" || record.Service != "" && state.CoversPattern([]string{q.Service}, record.Service)) &&
+		(q.Instance == "" || record.Instance == q.Instance) && (q.Host == "" || record.Host == q.Host) &&
+		(q.AllOperations || record.Operation == OperationIssue) &&
+		!record.Time.Before(q.Since) && (q.Until.IsZero() || record.Time.Before(q.Until))
+}

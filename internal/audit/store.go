@@ -1,0 +1,109 @@
+package audit
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"time"
+
+	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+const (
+	stateName     = "state"
+	formatVersion = 1
+)
+
+// savedState is the content of the state file, which ends with its SHA-256.
+type savedState struct {
+	chain       []byte
+	head        schema.Head
+	unconfirmed []schema.Head
+	firstIndex  int64
+	image       *state.Image
+}
+
+func (s *savedState) Wire(c *wire.Codec) {
+	c.Version(formatVersion)
+	c.Bytes(&s.chain, math.MaxInt32)
+	s.head.Wire(c)
+	wire.List(c, &s.unconfirmed, maxUnconfirmedHeads)
+	wire.Int64(c, &s.firstIndex)
+	wire.Optional(c, &s.image)
+}
+
+func (a *Auditor) saveIfDue() error {
+	if time.Since(a.savedAt) < saveInterval {
+		return nil
+	}
+	return a.save()
+}
+
+// save writes the index first. After a crash in between, Open drops its surplus records.
+func (a *Auditor) save() error {
+	if !a.isDirty || a.head == nil {
+		return nil
+	}
+	if err := a.index.flush(a.getSize()); err != nil {
+		return fmt.Errorf("save the search index: %w", err)
+	}
+	saved := &savedState{chain: a.chain.Marshal(), head: *a.head, unconfirmed: a.unconfirmed, firstIndex: a.firstIndex}
+	if a.view != nil {
+		image, err := a.view.BuildImage()
+		if err != nil {
+			return err
+		}
+		saved.image = &image
+	}
+	data := wire.Marshal(saved)
+	checksum := sha256.Sum256(data)
+	if err := disk.WriteFile(a.directory, stateName, append(data, checksum[:]...), 0o600); err != nil {
+		return fmt.Errorf("save the audit state: %w", err)
+	}
+	a.savedAt, a.isDirty = time.Now(), false
+	return nil
+}
+
+func (a *Auditor) load() error {
+	data, err := a.directory.ReadFile(stateName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = a.decodeState(data)
+	}
+	if err != nil {
+		return fmt.Errorf("audit state in %s is unusable; give another directory to audit from the start: %w", a.Directory, err)
+	}
+	a.savedAt = time.Now()
+	return nil
+}
+
+func (a *Auditor) decodeState(data []byte) (err error) {
+	length := max(0, len(data)-sha256.Size)
+	if checksum := sha256.Sum256(data[:length]); !bytes.Equal(checksum[:], data[length:]) {
+		return errors.New("checksum does not match")
+	}
+	var saved savedState
+	if err := wire.Unmarshal(data[:length], &saved); err != nil {
+		return err
+	}
+	if a.chain, err = verify.ParseChain(saved.chain, a.Client.GenesisHash()); err != nil {
+		return err
+	}
+	a.head, a.unconfirmed, a.firstIndex = &saved.head, saved.unconfirmed, saved.firstIndex
+	if saved.image != nil {
+		if a.machine, err = saved.image.Restore(a.chain.Genesis()); err != nil {
+			return err
+		}
+		a.view = a.machine.View()
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/internal/audit"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/logclient"
+	"github.com/lomafreight/septet/internal/state"
+)
+
+// The exit codes that only an audit has.
+const (
+	exitMisbehaviour = 6
+	exitAlert        = 7
+)
+
+const (
+	defaultAuditDirectory = "septet-audit"
+	// auditGCPercent trades memory for replay speed. See journal/audit-replay-pipeline.md.
+	auditGCPercent = 300
+)
+
+func newAuditCommand() *cobra.Command {
+	var settings audit.Config
+	var once bool
+	var interval time.Duration
+	command := newSourceCommand(&cobra.Command{
+		Use:   "audit",
+		Short: "Check the whole log, trusting no replica",
+		Long: "Audit compares the heads of all members, replays every entry, and checks each signature, grant and\n" +
+			"seal. It resumes from --dir, where it also keeps evidence and the index of `septet log search`.\n\n" +
+			"Exit code 4 means that entries or a head could not be checked, 6 that a fork or an invalid entry is\n" +
+			"proven, and 7, with --once, that a watched service got a certificate.",
+		Example: "  septet audit --once --genesis-hash HASH --log r1.example.net:7701\n" +
+			"  septet audit --log r1.example.net:7701 --watch 'payments*' --head ./receipts --json",
+		Args: cobra.NoArgs,
+	}, func(command *cobra.Command, source *logclient.Client, _ []string) (err error) {
+		if err := checkAuditSettings(&settings, interval); err != nil {
+			return invalidInput(err)
+		}
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(auditGCPercent)
+		}
+		settings.Client, settings.OnEvent = source, func(event audit.Event) { printEvent(command, event) }
+		auditor, err := audit.Open(settings)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, auditor.Close()) }()
+		if once {
+			return auditOnce(command, auditor)
+		}
+		return auditContinuously(command, auditor, interval)
+	})
+	flags := command.Flags()
+	flags.BoolVar(&once, "once", false, "exit after the latest head")
+	flags.StringVar(&settings.Directory, "dir", defaultAuditDirectory, "`directory` of the saved state, the search index and the evidence")
+	flags.StringArrayVar(&settings.HeadPaths, "head", nil, "a checkpoint, a receipt or a directory of them, whose `path` is read at each pass (repeatable)")
+	flags.StringArrayVar(&settings.WatchedServices, "watch", nil, "alert on certificates for a service or a `pattern` such as 'billing-*' (repeatable)")
+	flags.BoolVar(&settings.SkipMembers, "skip-members", false, "do not ask the members for their heads, as when auditing an old mirror")
+	addDurationFlag(command, &interval, "interval", 10*time.Second, "pause between passes")
+	flags.Lookup("json").Usage = "print each event as one line of JSON"
+	return command
+}
+
+func checkAuditSettings(settings *audit.Config, interval time.Duration) error {
+	if interval <= 0 {
+		return fmt.Errorf("--interval is %v, expected more than 0", interval)
+	}
+	for _, path := range settings.HeadPaths {
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			continue
+		}
+		if _, err := audit.ReadHeadFile(path); err != nil {
+			return fmt.Errorf("--head %s: %w", path, err)
+		}
+	}
+	for i, pattern := range settings.WatchedServices {
+		settings.WatchedServices[i] = config.NormalizeName(pattern)
+	}
+	return state.ValidatePatterns(settings.WatchedServices)
+}
+
+func auditOnce(command *cobra.Command, auditor *audit.Auditor) error {
+	summary, err := auditor.RunPass(command.Context())
+	if err != nil {
+		return err
+	}
+	if printEvent(command, summary); summary.AlertCount > 0 {
+		return &exitError{exitAlert, fmt.Errorf("watched services got %d certificates", summary.AlertCount)}
+	}
+	return nil
+}
+
+// auditContinuously outlasts unavailable sources, and ends without an error at a signal.
+func auditContinuously(command *cobra.Command, auditor *audit.Auditor, interval time.Duration) error {
+	for ctx := command.Context(); ; {
+		summary, err := auditor.RunPass(ctx)
+		switch {
+		case err == nil:
+			printEvent(command, summary)
+		case errors.Is(err, audit.ErrMisbehaviour):
+			return err
+		case ctx.Err() != nil:
+		case errors.Is(err, audit.ErrIncomplete):
+			printEvent(command, &audit.Incomplete{Message: err.Error()})
+		default:
+			return err
+		}
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// printEvent prints one line. Without --json, progress and warnings go to standard error.
+func printEvent(command *cobra.Command, event audit.Event) {
+	if asJSON, _ := command.Flags().GetBool("json"); asJSON {
+		fields, _ := json.Marshal(event) // an event is an object with at least one field
+		fmt.Fprintf(command.OutOrStdout(), "{\"event\":%q,%s\n", event.Name(), fields[1:])
+		return
+	}
+	output := command.OutOrStdout()
+	switch event.(type) {
+	case *audit.Progress, *audit.Warning:
+		output = command.ErrOrStderr()
+	}
+	fmt.Fprintf(output, "%s: %s\n", event.Name(), event)
+}

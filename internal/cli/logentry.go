@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/audit"
+	"github.com/lomafreight/septet/schema"
+)
+
+// An entryDescription is the result of `septet log get`.
+type entryDescription struct {
+	Index int64  `json:"index"`
+	Type  string `json:"type"`
+	// Operation, RequestID and Signers are set for an entry with a request.
+	Operation string             `json:"operation,omitempty"`
+	RequestID *schema.Hash       `json:"request_id,omitempty"`
+	Signers   []schema.PublicKey `json:"signers,omitempty"`
+	// Fields holds those of the operation, or of an entry without a request.
+	Fields   any              `json:"fields,omitempty"`
+	Issuance *schema.Issuance `json:"issuance,omitempty"`
+	Encoded  []byte           `json:"encoded"`
+}
+
+func describeEntry(genesis schema.Hash, receipt *schema.Receipt, entry schema.Entry) *entryDescription {
+	d := &entryDescription{Index: receipt.Index, Encoded: receipt.Entry}
+	switch e := entry.(type) {
+	case *schema.Genesis:
+		d.Type, d.Fields = "genesis", e
+	case *schema.Seal:
+		d.Type, d.Fields = "seal", e
+	case *schema.CertificateEntry:
+		d.Type, d.Issuance = "certificate", &e.Issuance
+	case *schema.ChangeEntry:
+		d.Type = "change"
+	case *schema.RootEntry:
+		d.Type, d.Issuance, d.Fields = "root", &e.Issuance, map[string]any{"ca_key": e.CAKey}
+	case *schema.RevocationListEntry:
+		d.Type, d.Issuance = "revocation list", &e.Issuance
+	}
+	if request := schema.RequestOf(entry); request != nil {
+		d.Operation, d.RequestID, d.Signers, d.Fields = audit.GetTypeName(request.Operation), new(request.ID(genesis)), request.Signers(), request.Operation
+	}
+	return d
+}
+
+// format returns one line per field. Values are in JSON, which escapes control characters.
+func (d *entryDescription) format() string {
+	text := fmt.Sprintf("index\t%d\ntype\t%s\n", d.Index, d.Type)
+	if d.RequestID != nil {
+		text += fmt.Sprintf("operation\t%s\nrequest ID\t%s\nsigners\t%s\n", d.Operation, d.RequestID, d.Signers)
+	}
+	var fields map[string]json.RawMessage
+	if encoded, err := json.Marshal(d.Fields); err == nil && json.Unmarshal(encoded, &fields) == nil {
+		for _, name := range slices.Sorted(maps.Keys(fields)) {
+			text += fmt.Sprintf("%s\t%s\n", name, bytes.Trim(fields[name], `"`))
+		}
+	}
+	if i := d.Issuance; i != nil {
+		text += fmt.Sprintf("valid\t%s to %s\nTBS hash\t%s\n", i.NotBefore.Time().UTC().Format(audit.TimeLayout), i.NotAfter.Time().UTC().Format(audit.TimeLayout), i.TBSHash)
+	}
+	return text
+}

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/internal/logclient"
+	"github.com/lomafreight/septet/internal/mirror"
+)
+
+func newLogMirrorCommand() *cobra.Command {
+	var options mirror.Options
+	command := newSourceCommand(&cobra.Command{
+		Use:   "mirror DIR",
+		Short: "Create or update a verified copy of the log, which is also the backup",
+		Long: "Mirror copies what is new: tiles, the epoch chain, the checkpoint and a snapshot. Any static web\n" +
+			"server can serve DIR, and every --log flag accepts it. It holds no secret, but it shows the topology.",
+		Example: "  septet log mirror /srv/septet-log --log r1.example.net:7701 --log r2.example.net:7701",
+		Args:    cobra.ExactArgs(1),
+	}, func(command *cobra.Command, source *logclient.Client, arguments []string) error {
+		reportedAt := time.Now()
+		options.Directory, options.OnProgress = arguments[0], func(done, total int64) {
+			if time.Since(reportedAt) >= time.Second {
+				reportedAt = time.Now()
+				command.PrintErrf("progress: %d of %d entries\n", done, total)
+			}
+		}
+		result, err := mirror.Sync(command.Context(), source, options)
+		if err != nil {
+			return err
+		}
+		if result.PreviousSize > 0 && result.FirstIndex > result.PreviousSize {
+			command.PrintErrf("warning: entries %d to %d were pruned before they were mirrored\n", result.PreviousSize, result.FirstIndex-1)
+		}
+		return printResult(command, result, fmt.Sprintf("%s has entries %d to %d (%d new), epoch %d, root %v\n",
+			options.Directory, result.FirstIndex, result.Size-1, result.Size-max(result.PreviousSize, result.FirstIndex), result.Epoch, result.Root))
+	})
+	command.Flags().BoolVar(&options.Repair, "repair", false, "also verify the files of earlier runs, and replace damaged ones")
+	return command
+}
+
+func newLogRestoreCommand() *cobra.Command {
+	return newSourceCommand(&cobra.Command{
+		Use:   "restore DATA_DIR",
+		Short: "Fill a replica's empty data directory from a mirror",
+		Long: "A replica needs this only if no other replica has the log. It then starts as a learner, and\n" +
+			"`septet recover` lets the learners vote again.",
+		Example: "  septet log restore /var/lib/septet/data --log /srv/septet-log",
+		Args:    cobra.ExactArgs(1),
+	}, func(command *cobra.Command, source *logclient.Client, arguments []string) error {
+		head, err := mirror.Restore(command.Context(), source, arguments[0], slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+		if errors.Is(err, mirror.ErrNotEmpty) {
+			return invalidInput(err)
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(command, head.Tree, fmt.Sprintf("restored %d entries with root %v to %s\n", head.Size, head.Root, arguments[0]))
+	})
+}
