@@ -67,7 +67,7 @@ func (*Alert) Name() string        { return "alert" }
 func (*Gap) Name() string          { return "gap" }
 func (*Progress) Name() string     { return "progress" }
 func (*Warning) Name() string      { return "warning" }
-func (*Incomplete) Name() string { return "incomplete" }
+func (*Incomplete) Name() string   { return "incomplete" }
 func (*Misbehaviour) Name() string { return "misbehaviour" }
 func (*Summary) Name() string      { return "verified" }
 

@@ -40,8 +40,10 @@ var (
 	})
 )
 
-func getServiceBucket(service string) int { return int(crc32.ChecksumIEEE([]byte(service)) % bucketsPerField) }
-func getHostBucket(host string) int       { return bucketsPerField + getServiceBucket(host) }
+func getServiceBucket(service string) int {
+	return int(crc32.ChecksumIEEE([]byte(service)) % bucketsPerField)
+}
+func getHostBucket(host string) int { return bucketsPerField + getServiceBucket(host) }
 
 func formatSegmentName(number int64) string { return fmt.Sprintf("%06d", number) }
 

@@ -9,7 +9,8 @@ import (
 )
 
 func newLogCommand() *cobra.Command {
-	return newCommandGroup("log", "Print what a log client needs", newLogPolicyCommand(), newLogCheckpointCommand())
+	return newCommandGroup("log", "Read, search and mirror the log", newLogGetCommand(), newLogSearchCommand(), newLogProveCommand(),
+		newLogConsistencyCommand(), newLogMirrorCommand(), newLogRestoreCommand(), newLogPolicyCommand(), newLogCheckpointCommand())
 }
 
 func newLogPolicyCommand() *cobra.Command {

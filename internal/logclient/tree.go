@@ -144,7 +144,9 @@ func (t *Tree) cacheTile(tile tlog.Tile, data []byte) {
 // NewTileChecker returns a function that reports whether data is the content of a tile from GetTile.
 func (t *Tree) NewTileChecker(ctx context.Context, tile tlog.Tile) (func(data []byte) bool, error) {
 	level := max(tile.L, 0)
-	matches := func(hashes []byte) bool { return string(hashes) == string(t.partial[GetTile(level, tile.N, t.Head.Size)]) }
+	matches := func(hashes []byte) bool {
+		return string(hashes) == string(t.partial[GetTile(level, tile.N, t.Head.Size)])
+	}
 	if tile.W == logstore.TileWidth {
 		parent, err := t.readHash(ctx, tlog.StoredHashIndex((level+1)*logstore.TileHeight, tile.N))
 		if err != nil {
