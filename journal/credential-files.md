@@ -25,6 +25,12 @@ generation is kept for a reader that has already resolved it.
 reads its directory concurrently, and people copy those files and run `stat` on them, which links
 would break.
 
+**What failed.** The first version used the general durable-write helper for each of the five files: ten
+syncs in sequence before the swap. With many test clusters on one disk and a 10-second lifetime, a
+certificate that was issued at 43.9 s had still not replaced the one that expired at 46.0 s. Nobody can see
+the generation before the swap, so the files need no temporary names. They are now synced concurrently,
+then the directory once: two rounds. The syncs are the suspected cause; they were not timed separately.
+
 **Related decisions.**
 
 - The agent verifies and reuses the stored credential at start, so restarting the agents of a whole

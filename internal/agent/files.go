@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/credentials"
 	"github.com/lomafreight/septet/internal/disk"
@@ -111,20 +113,29 @@ func (s *fileStore) write(files map[string][]byte) error {
 }
 
 // fillGeneration writes the files, and opens the directory to readers only once all are final.
+// They are written concurrently, since on a busy disk each sync in a sequence delays the delivery.
 func (s *fileStore) fillGeneration(generation string, files map[string][]byte) error {
+	var writes errgroup.Group
 	for name, content := range files {
-		mode := fs.FileMode(0o644)
-		if name == credentials.KeyFile {
-			mode = s.keyMode
-		}
-		if err := disk.WriteFile(disk.Directory(generation), name, content, mode); err != nil {
-			return err
-		}
-		if err := os.Lchown(filepath.Join(generation, name), s.ownerID, s.groupID); err != nil {
-			return err
-		}
+		writes.Go(func() error { return s.createFile(generation, name, content) })
 	}
-	return os.Chmod(generation, 0o755)
+	if err := errors.Join(writes.Wait(), os.Chmod(generation, 0o755)); err != nil {
+		return err
+	}
+	return disk.Directory(generation).Sync()
+}
+
+func (s *fileStore) createFile(generation, name string, content []byte) error {
+	mode := fs.FileMode(0o644)
+	if name == credentials.KeyFile {
+		mode = s.keyMode
+	}
+	file, err := disk.Directory(generation).Create(name, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, os.Lchown(filepath.Join(generation, name), s.ownerID, s.groupID), file.Sync(), file.Close())
 }
 
 func (s *fileStore) replaceLink(name, target string) error {
