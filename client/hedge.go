@@ -19,8 +19,9 @@ const (
 	maxCheckInterval   = 4 * time.Second
 	// idleEstimate is the largest estimate of a replica that has capacity for duplicates.
 	idleEstimate = 250 * time.Millisecond
-	// busyHedgeFactor is how many times a busy replica's estimate must fit into the time that an
-	// attempt still needs or is overdue.
+	// In a busy cluster an attempt is hedged once it has waited busyHedgeFactor times the longest
+	// estimate of the probed replica. Its own replica's estimate is no evidence: at the start of a
+	// storm no replica knows its drain rate.
 	busyHedgeFactor = 4
 	probeTimeout    = 2 * time.Second
 	// stalledHedgeDelay separates further hedges once f+1 attempts are pending. One of those is at
@@ -196,6 +197,7 @@ func (c *call) collectProbes(now time.Time, pending []pendingAttempt) {
 			t.err = nil
 		}
 		t.estimate.wait, t.estimate.returnedAt, t.estimate.roundTrip = min(reply.EstimatedWait, maxEstimate), state.doneAt, state.doneAt.Sub(probe.startedAt)
+		t.estimate.longestWait = max(t.estimate.longestWait, t.estimate.wait)
 		t.hedgeAt = t.estimate.computeHedgeTime(now, pending)
 		if t.hedgeAt.IsZero() && t.estimate.wait > idleEstimate {
 			c.postponeCheck(now)
@@ -222,7 +224,9 @@ func (c *call) postponeCheck(now time.Time) {
 
 // An estimate is the result of a probe.
 type estimate struct {
-	wait, roundTrip         time.Duration
+	wait, roundTrip time.Duration
+	// longestWait is the largest wait of this call's probes of the replica.
+	longestWait             time.Duration
 	requestedAt, returnedAt time.Time
 }
 
@@ -241,14 +245,8 @@ func (e *estimate) computeHedgeTime(now time.Time, pending []pendingAttempt) tim
 			justifiedAt = e.returnedAt.Add(e.roundTrip + min(e.wait/2, minSilence))
 		case isIdle:
 			justifiedAt = attempt.startedAt.Add(addMargin(e.wait))
-		default:
-			dueAt := attempt.dueAt
-			if dueAt.IsZero() {
-				dueAt = attempt.startedAt
-			}
-			if now.Sub(dueAt).Abs() <= busyHedgeFactor*e.wait {
-				return time.Time{}
-			}
+		case now.Sub(attempt.startedAt) <= busyHedgeFactor*e.longestWait:
+			return time.Time{}
 		}
 		if justifiedAt.After(hedgeAt) {
 			hedgeAt = justifiedAt
