@@ -18,6 +18,8 @@ const (
 	snapshotReplayCost  = 100_000
 	batchReplayCost     = 8
 	maxSnapshotDeferral = 8
+	// maxUncompressedEntries take about 80 MiB of memory.
+	maxUncompressedEntries = 200_000
 	// scrubTileCount tiles are verified per maintenance run: 120 million entries in about 4 hours.
 	scrubTileCount   = 64
 	scrubPassPause   = 10 * time.Second
@@ -30,6 +32,7 @@ type custodian struct {
 	*Node
 	maintaining               bool
 	savedHead, savedPublished *schema.Head
+	compressedSize            int64
 	nextScrub                 time.Duration
 
 	snapshotting, snapshotRequired bool
@@ -51,13 +54,22 @@ func (c *custodian) maintain() {
 		return
 	}
 	c.maintaining = true
+	// New entries are durable in the log's journal. Their compression can wait for a backlog to drain.
+	isIdle := c.intake.queue.Len() == 0
+	compress := isIdle || c.executor.tree.Size-c.compressedSize >= maxUncompressedEntries
+	if compress {
+		c.compressedSize = c.executor.tree.Size
+	}
 	head, published := c.committer.head, c.publisher.head
 	saveHeads := head != nil && (head != c.savedHead || published != c.savedPublished)
-	scrub := c.scheduler.Now() >= c.nextScrub
+	scrub := isIdle && c.scheduler.Now() >= c.nextScrub
 	var passCompleted bool
 	var err error
 	c.scheduler.Go(sched.Urgent, func() {
-		if err = c.ledger.Log.Maintain(); err == nil && saveHeads {
+		if compress {
+			err = c.ledger.Log.Maintain()
+		}
+		if err == nil && saveHeads {
 			err = c.ledger.SaveHeads(head, published)
 		}
 		if err == nil && scrub {
@@ -124,10 +136,8 @@ func (c *custodian) serveTiles(to *peer, request *FetchTiles) {
 		reply, length := new(Tiles), 0
 		for _, tile := range request.Tiles {
 			data, err := c.ledger.Log.ReadTile(tile.toTlog())
-			if length += len(data); length > maxFetchBytes {
-				break
-			}
-			if err == nil {
+			if err == nil && length+len(data) <= maxFetchBytes {
+				length += len(data)
 				reply.Tiles = append(reply.Tiles, Tile{tile.Level, tile.Index, data})
 			}
 		}
