@@ -32,10 +32,6 @@ func TestReplicasFailOneByOne(t *testing.T) {
 	}
 
 	// A third fails: writes are refused, lookups are refused within 5 s, and signed data stays readable.
-	// A checkpoint needs a quorum's origin signature, so the last receipts before this failure can be
-	// above it until the quorum returns. Older ones must be under every survivor's checkpoint.
-	olderCertificates := load.ListCertificates()
-	time.Sleep(2 * time.Second)
 	cluster.KillReplicas(getFollower(2))
 	time.Sleep(5 * time.Second)
 	certificates := load.Stop()
@@ -57,7 +53,7 @@ func TestReplicasFailOneByOne(t *testing.T) {
 	cluster.RunSeptet("status", "--require-quorum").Expect(exitUnavailable)
 	cluster.RunSeptet("cert", "verify", issued).Expect(0)
 	for distance := 3; distance < devcluster.ReplicaCount; distance++ {
-		cluster.CheckReceipts(getFollower(distance), olderCertificates)
+		cluster.CheckReceipts(getFollower(distance), certificates)
 	}
 
 	// One returns, which restores the quorum.

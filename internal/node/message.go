@@ -20,6 +20,7 @@ var Messages = wire.NewUnion(map[uint8]Message{
 	6: &Forward{}, 7: &Watch{},
 	8: &Consensus{}, 9: &Signing{}, 10: &Freshness{},
 	11: &FetchEntries{}, 12: &Entries{}, 13: &FetchSnapshot{}, 14: &SnapshotPart{}, 15: &FetchTiles{}, 16: &Tiles{},
+	17: &Published{},
 })
 
 const maxPayloadLength = transport.MaxPeerPayloadLength
@@ -83,6 +84,12 @@ func (m *HeadUpdate) Wire(c *wire.Codec) {
 	wire.List(c, &m.Links, protocol.MaxLinksPerReply)
 	wire.Optional(c, &m.Head)
 }
+
+// Published carries a committed head with the origin signature that the sender has obtained.
+type Published struct{ Head schema.Head }
+
+// Wire implements wire.Message.
+func (m *Published) Wire(c *wire.Codec) { m.Head.Wire(c) }
 
 // Cosign is the sender's cosignature of its tree of Size entries.
 type Cosign struct {

@@ -39,6 +39,8 @@ type peer struct {
 	addresses []string
 	channel   protocol.Channel
 	announced Announce
+	// published is the peer's latest origin-signed head, unverified.
+	published *schema.Head
 	// The peer is responsive until silentAt. The other times limit how often it is answered.
 	silentAt, nextHeadUpdate, nextHelloReply, nextFaultLog time.Duration
 	// serving is set while a fetch from this peer is being answered.
@@ -68,6 +70,8 @@ func (n *Node) dispatch(from *peer, message Message) error {
 		n.peers.receiveAnnounce(from, message)
 	case *HeadUpdate:
 		return ignoreUnknownEpoch(n.receiveHeadUpdate(message))
+	case *Published:
+		from.published = &message.Head
 	case *Cosign:
 		n.committer.receiveCosign(from, message)
 	case *Forward:

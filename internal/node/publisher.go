@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,17 +34,38 @@ func (p *publisher) restore(stored *ledger.Stored) {
 
 func (p *publisher) observeCommit(head *schema.Head) { p.size.Store(max(head.Size, p.size.Load())) }
 
-// observeSigned takes a committed head that has received its origin signature.
+// observeSigned takes a committed head that has received its origin signature. The peers get it
+// before any client does, so that their checkpoints cover every receipt if the quorum is lost.
 func (p *publisher) observeSigned(head *schema.Head) {
 	if head.Size > getHeadSize(p.head) {
 		p.head = head
+		p.peers.broadcast(&Published{*head})
+	}
+}
+
+// adoptFromPeers takes the largest valid head that a peer has published. They are verified only
+// here, since most are superseded before anyone reads them.
+func (p *publisher) adoptFromPeers() {
+	candidates := slices.DeleteFunc(slices.Clone(p.peers.list), func(from *peer) bool { return from.published == nil })
+	slices.SortStableFunc(candidates, func(a, b *peer) int { return cmp.Compare(b.published.Size, a.published.Size) })
+	for _, from := range candidates {
+		head := from.published
+		if head.Size <= getHeadSize(p.head) || head.OriginSignature == nil {
+			continue
+		}
+		if err := p.chain.VerifyHead(head); err != nil {
+			from.published = nil
+			p.peers.reportFault(from, ignoreUnknownEpoch(err))
+		} else if p.committer.learnHead(head); head.Size <= p.committer.getSize() {
+			p.head = head
+		}
 	}
 }
 
 // poll keeps the checkpoint close behind the committed head, since none can be signed once the
-// quorum is lost. While the replica issues certificates, their receipts do that already.
+// quorum is lost. While certificates are issued, their receipts do that already.
 func (p *publisher) poll() {
-	if p.head == p.polledHead && !p.publishing {
+	if p.adoptFromPeers(); p.head == p.polledHead && !p.publishing {
 		p.publishing = true
 		p.publish(func() { p.publishing = false })
 	}
