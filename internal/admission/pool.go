@@ -9,7 +9,7 @@ import (
 
 // The window of an entry replica: how much it may have forwarded and not yet answered.
 const (
-	WindowRequests = 1024
+	WindowRequests = 2048
 	WindowBytes    = 1 << 20
 )
 

@@ -14,7 +14,7 @@ import (
 
 const (
 	// verificationChunk is the number of requests whose signatures one job checks as a batch.
-	verificationChunk = 128
+	verificationChunk = 512
 	// maxPreparedBatches bounds the batches that await a decision or execution. A replica that is
 	// further behind fetches the committed entries instead.
 	maxPreparedBatches = 2 * pbft.SlotCapacity

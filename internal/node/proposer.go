@@ -22,7 +22,7 @@ const (
 	complaintDuration = time.Second
 	// Proposals in flight are at least minProposalSpacing apart and at most maxProposalSpacing.
 	minProposalSpacing = 2 * time.Millisecond
-	maxProposalSpacing = 25 * time.Millisecond
+	maxProposalSpacing = 60 * time.Millisecond
 )
 
 // The proposer is both sides of the leader's duty: as the leader it makes batches, and as any
