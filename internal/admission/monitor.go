@@ -7,7 +7,7 @@ const (
 	overdueTimeout = 250 * time.Millisecond
 	// maxSkippedProposals is how many proposals may pass a request by. It covers a pipeline that
 	// was already in flight and the other senders' full windows.
-	maxSkippedProposals = 24
+	maxSkippedProposals = 32
 	// slowTurnaround, plus two round trips, is the turnaround that counts as slow.
 	slowTurnaround = 40 * time.Millisecond
 	// A leader is slow after slowPeriodCount consecutive sample periods in which at least a

@@ -15,7 +15,7 @@ import (
 
 const (
 	// pipelineDepth bounds the leader's proposals above the committed head.
-	pipelineDepth = 8
+	pipelineDepth = 16
 	// compactionThreshold is the WAL size above which it is rewritten.
 	compactionThreshold = 32 << 20
 	// maxEarlyBytes bounds what is kept of one peer's messages for the next epoch.
