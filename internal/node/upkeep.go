@@ -101,13 +101,14 @@ func (u *upkeep) renewTransport() bool {
 		return false
 	}
 	operation := &schema.RenewTransport{Member: u.config.Name, TransportKey: schema.PublicKeyOf(key), MaxStateVersion: state.MaxStateVersion}
+	start := u.scheduler.Now()
 	return u.submit(dutyRenewal, operation, nil, func(committed *protocol.Committed) {
 		entry, err := schema.ParseEntry(committed.Receipt.Entry)
 		if logged, isCertificate := entry.(*schema.CertificateEntry); u.succeeded(err) && isCertificate {
 			u.transportKey, u.certificate, u.validity = key, committed.Signed, logged.Issuance
 			u.notBefore[dutyRenewal] = u.scheduler.Now() + minRenewalInterval
 			u.counters.Renewals++
-			u.logger.Info("renewed transport certificate", "index", committed.Receipt.Index, "not_after", logged.NotAfter.Time())
+			u.logger.Info("renewed transport certificate", "index", committed.Receipt.Index, "not_after", logged.NotAfter.Time(), "latency", u.scheduler.Now()-start)
 			u.peers.update()
 		}
 	})

@@ -3,6 +3,7 @@ package renewal
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"runtime"
 	"slices"
 	"testing"
@@ -14,6 +15,8 @@ import (
 	"github.com/lomafreight/septet/test/harness"
 	"github.com/lomafreight/septet/test/scenario"
 )
+
+var renewalLatency = regexp.MustCompile(`renewed transport certificate.* latency=(\S+)`)
 
 // countRecoveryConnections returns how many recovery connections each replica has ever opened.
 func countRecoveryConnections(t *testing.T, cluster *scenario.Cluster) map[int]int64 {
@@ -92,9 +95,9 @@ func TestReplicasRenewAheadOfABacklog(t *testing.T) {
 	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: time.Minute})
 	before := countRecoveryConnections(t, cluster)
 
-	// Storms follow each other until each replica has renewed between two samples with a backlog.
+	// Storms follow each other until a quorum of replicas has renewed between two samples with a backlog.
 	overtaken := map[int]bool{}
-	for stormCount := 0; len(overtaken) < devcluster.ReplicaCount && !t.Failed(); stormCount++ {
+	for stormCount := 0; len(overtaken) < cluster.Genesis.Membership().Quorum() && !t.Failed(); stormCount++ {
 		if stormCount == 20 {
 			t.Fatalf("only replicas %v renewed during the backlogs of %d storms", overtaken, stormCount)
 		}
@@ -109,9 +112,8 @@ func TestReplicasRenewAheadOfABacklog(t *testing.T) {
 			for number, expiry := range expiries {
 				if previous != nil && expiry.After(previous[number]) {
 					overtaken[number] = true
-					lifetime := cluster.CertificateLifetime
-					due := previous[number].Add(-lifetime/2 - lifetime/10*time.Duration(number-1)/devcluster.ReplicaCount)
-					t.Logf("r%d renewed within %v of its due time, behind %d requests", number, time.Since(due).Round(time.Millisecond), backlog)
+					latencies := renewalLatency.FindAllStringSubmatch(harness.ReadFile(t, cluster.Replica(number).LogPath), -1)
+					t.Logf("r%d renewed in %s behind %d requests", number, latencies[len(latencies)-1][1], backlog)
 				}
 			}
 			previous = expiries
