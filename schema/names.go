@@ -70,6 +70,16 @@ func InstanceDNSName(domain string, name InstanceName) string {
 // ReplicaDNSName returns <member>.replica.<domain>.
 func ReplicaDNSName(domain, member string) string { return member + ReplicaSuffix + "." + domain }
 
+// SplitDNSName is the inverse of the three functions above, and also accepts a name without its
+// suffixes. The name must be in lower case. The result is not validated, and its Instance may be empty.
+func SplitDNSName(domain, name string) InstanceName {
+	service, hasServiceSuffix := strings.CutSuffix(strings.TrimSuffix(strings.TrimSuffix(name, "."), "."+domain), ".svc")
+	if instance, rest, found := strings.Cut(service, "."); found && hasServiceSuffix {
+		return InstanceName{Service: rest, Instance: instance}
+	}
+	return InstanceName{Service: service}
+}
+
 // ValidateLabel reports whether label is a lower-case DNS label. Kind names it in the error.
 func ValidateLabel(kind, label string) error {
 	if len(label) == 0 || len(label) > MaxLabelLength {

@@ -113,12 +113,8 @@ func newNameLookupCommand() *cobra.Command {
 
 // parseLookupName accepts a service name, <member>.replica, and the DNS names of all three kinds.
 func parseLookupName(name, instanceFlag, domain string) (service, instance string) {
-	service = strings.TrimSuffix(strings.TrimSuffix(config.NormalizeName(name), "."), "."+domain)
-	service, hasServiceSuffix := strings.CutSuffix(service, ".svc")
-	if first, rest, found := strings.Cut(service, "."); found && hasServiceSuffix {
-		instance, service = first, rest
-	}
-	return service, cmp.Or(config.NormalizeName(instanceFlag), instance)
+	parsed := schema.SplitDNSName(domain, config.NormalizeName(name))
+	return parsed.Service, cmp.Or(config.NormalizeName(instanceFlag), parsed.Instance)
 }
 
 func (r lookupResult) String() string {

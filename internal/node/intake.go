@@ -64,8 +64,8 @@ type submission struct {
 	request
 	waiters []waiter
 	// admitted is set once request.verified is valid.
-	admitted bool
-	deadline time.Duration
+	admitted            bool
+	arrivedAt, deadline time.Duration
 
 	timing
 	inWindow, executed bool
@@ -121,7 +121,7 @@ func (i *intake) add(encoded []byte, from waiter) *submission {
 		i.submissions = map[schema.Hash]*submission{} // releases the buckets of a past storm
 		i.estimator.resume(i.scheduler.Now())
 	}
-	added := &submission{request: request{encoded: encoded, digest: digest}, waiters: []waiter{from}}
+	added := &submission{request: request{encoded: encoded, digest: digest}, waiters: []waiter{from}, arrivedAt: i.scheduler.Now()}
 	i.submissions[digest] = added
 	i.backlogBytes += len(encoded)
 	return added
@@ -353,6 +353,7 @@ func (i *intake) finish(s *submission, reply protocol.Message) {
 		i.counters.RequestsRefused++
 	} else {
 		i.counters.RequestsCommitted++
+		i.counters.RequestDurations.Observe(i.scheduler.Now() - s.arrivedAt)
 	}
 	for _, w := range s.waiters {
 		w.reply(reply)

@@ -23,6 +23,8 @@ type Counters struct {
 	RequestsCommitted, RequestsRefused, OverdueRequests uint64
 	// PeerFaults counts invalid messages and shares from peers.
 	PeerFaults uint64
+	// RequestDurations holds the time from the arrival of each committed request to its answer.
+	RequestDurations Histogram
 }
 
 // Stats are the figures for metrics that Status does not hold.
@@ -70,7 +72,7 @@ func (n *Node) Status() protocol.Status {
 		status.LearnerMark = &n.keys.Learner.Mark
 	}
 	for _, other := range n.peers.list {
-		described := protocol.PeerStatus{Name: other.Name, Channel: other.channel, Size: other.announced.Size}
+		described := protocol.PeerStatus{Name: other.Name, Channel: other.channel, Voting: n.peers.isVoter(other), Size: other.announced.Size}
 		if core := n.consensus.core; core != nil {
 			described.RoundTrip, _ = core.RoundTripTime(other.ID)
 		}

@@ -85,6 +85,8 @@ type ConnectionCounts struct {
 type PeerStatus struct {
 	Name    string  `json:"name"`
 	Channel Channel `json:"channel"`
+	// Voting holds while the peer is a responsive member and announces that it votes.
+	Voting bool `json:"voting"`
 	// Size is that of the latest head that the peer has announced.
 	Size      int64         `json:"size"`
 	RoundTrip time.Duration `json:"round_trip_ns"`

@@ -3,8 +3,11 @@ package replica
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lomafreight/septet/internal/node"
 	"github.com/lomafreight/septet/internal/protocol"
 )
+
+const metricPrefix = "septet_replica_"
 
 // A metricsCollector derives all of a replica's metrics from one report per scrape.
 type metricsCollector struct{ *process }
@@ -20,7 +23,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	add := func(name, help string, kind prometheus.ValueType, value float64, labels prometheus.Labels) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("septet_replica_"+name, help, nil, labels), kind, value)
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), kind, value)
 	}
 	gauge := func(name, help string, value float64) { add(name, help, prometheus.GaugeValue, value, nil) }
 	counter := func(name, help string, value uint64) {
@@ -36,6 +39,8 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	gauge("ceremony_waiting_members", "Members for which a key ceremony waits.", float64(len(r.CeremonyWaitingFor)))
 	gauge("certificate_expiry_timestamp_seconds", "End of the transport certificate, or 0 without one.", float64(max(0, r.CertificateExpiry.Unix())))
 	gauge("certificate_lifetime_seconds", "Configured lifetime of certificates.", r.Parameters.CertificateLifetime.Seconds())
+	gauge("time_seconds", "The replica's wall clock, as a Unix time.", float64(r.WallTime.UnixMilli())/1000)
+	gauge("max_clock_skew_seconds", "Difference between clocks beyond which a backup refuses a batch.", r.Parameters.MaxClockSkew.Seconds())
 	gauge("evidence", "Stored proofs of misbehaviour.", float64(len(r.Evidence)))
 	counter("view_changes", "Views entered after the first of an epoch.", r.Stats.ViewChanges)
 	counter("renewals", "Transport certificates obtained.", r.Stats.Renewals)
@@ -43,6 +48,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 
 	gauge("queued_requests", "Unanswered requests for which this replica is the entry.", float64(r.QueuedRequests))
 	gauge("request_latency_seconds", "Smoothed time from forwarding a request to answering it.", r.Stats.Latency.Seconds())
+	metrics <- convertHistogram("request_duration_seconds", "Time from the arrival of a committed request to its answer.", &r.Stats.RequestDurations)
 	counter("requests_committed", "Requests answered with a receipt.", r.Stats.RequestsCommitted)
 	counter("requests_refused", "Requests refused after they were accepted for checking.", r.Stats.RequestsRefused)
 	counter("requests_overdue", "Requests forwarded again because the leader did not propose them.", r.Stats.OverdueRequests)
@@ -56,6 +62,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	counter("sync_reply_bytes", "Bytes of the replies to syncs.", r.Stats.Names.ReplyBytes)
 
 	gauge("log_size", "Size of the committed head.", float64(r.Size))
+	gauge("log_head_timestamp_seconds", "Time of the committed head.", float64(r.View.Seal().Time)/1000)
 	gauge("log_first_index", "Index of the first entry that is not pruned.", float64(r.Stats.Log.FirstIndex))
 	gauge("log_missing_tiles", "Tiles that await backfill or repair.", float64(r.Stats.Log.MissingTileCount))
 	counter("log_corrupt_tiles", "Tiles found corrupt.", uint64(r.Stats.Log.CorruptTileCount))
@@ -71,6 +78,15 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		add("peer_up", "Whether there is a connection to the peer.", prometheus.GaugeValue, toFloat(peer.Channel != protocol.ChannelDown), labels)
 		add("peer_round_trip_seconds", "Smoothed round-trip time to the peer.", prometheus.GaugeValue, peer.RoundTrip.Seconds(), labels)
 	}
+}
+
+func convertHistogram(name, help string, histogram *node.Histogram) prometheus.Metric {
+	buckets, cumulativeCount := map[float64]uint64{}, uint64(0)
+	for index, bound := range node.HistogramBounds {
+		cumulativeCount += histogram.Counts[index]
+		buckets[bound.Seconds()] = cumulativeCount
+	}
+	return prometheus.MustNewConstHistogram(prometheus.NewDesc(metricPrefix+name, help, nil, nil), histogram.Count(), histogram.SumSeconds, buckets)
 }
 
 func toFloat(condition bool) float64 {

@@ -114,7 +114,10 @@ func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.Sign
 	if ctx.Err() == nil {
 		err = errors.Join(context.Cause(p.ctx), err)
 	}
-	return errors.Join(err, p.node.Close())
+	if err = errors.Join(err, p.node.Close()); err == nil {
+		logger.Info("replica stopped")
+	}
+	return err
 }
 
 // A gate bounds the callbacks that its users have on the loop.

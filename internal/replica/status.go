@@ -12,8 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/lomafreight/septet/internal/node"
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/statuspage"
 	"github.com/lomafreight/septet/internal/transport"
 )
 
@@ -22,8 +21,7 @@ const loopTimeout = 5 * time.Second
 
 // A report is the replica's state at one moment.
 type report struct {
-	protocol.Status
-	Stats     node.Stats
+	statuspage.Snapshot
 	Transport transport.Counters
 }
 
@@ -32,7 +30,8 @@ func (p *process) getReport(ctx context.Context) (*report, error) {
 	defer cancel()
 	r := new(report)
 	err := p.loop.Call(ctx, func() {
-		if r.Status, r.Stats = p.node.Status(), p.node.Stats(); p.network.server != nil {
+		r.Snapshot = statuspage.Snapshot{Status: p.node.Status(), Stats: p.node.Stats(), Chain: p.node.Chain(), View: p.node.CommittedView()}
+		if p.network.server != nil {
 			r.Transport = p.network.server.GetCounters()
 		}
 	})
@@ -46,7 +45,17 @@ func (p *process) newStatusHandler() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(metricsCollector{p}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
+	page := statuspage.New(p.node.Log(), func(ctx context.Context) (*statuspage.Snapshot, error) {
+		r, err := p.getReport(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &r.Snapshot, nil
+	})
+	p.background.Go(func() { page.RecordHistory(p.ctx) })
+
 	mux := http.NewServeMux()
+	mux.Handle("GET /", page)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -34,7 +34,7 @@ func TestIssueLogsCertificateAndRegisters(t *testing.T) {
 	requireEqual(t, "lifetime", certificate.NotAfter.Sub(certificate.NotBefore), testLifetime)
 	h.requireAddresses("web-shop", "10.0.0.1:80")
 	status, _ := h.getView().FindInstance(makeName("a"))
-	requireEqual(t, "status", status, InstanceStatus{"h1", schema.TimestampOf(certificate.NotAfter), testLifetime})
+	requireEqual(t, "status", status, InstanceStatus{"h1", schema.TimestampOf(certificate.NotAfter), testLifetime, certificate.SerialNumber.Int64()})
 }
 
 func TestRenewalExtendsLeaseWithoutTouchingNames(t *testing.T) {

@@ -83,6 +83,8 @@ type InstanceStatus struct {
 	CertificateExpiry schema.Timestamp
 	// LeaseEnd is in log age.
 	LeaseEnd time.Duration
+	// CertificateIndex is the log index of the latest certificate, or zero without one.
+	CertificateIndex int64
 }
 
 // FindInstance returns the status of an instance, if a host holds its lease.
@@ -90,7 +92,7 @@ func (v *View) FindInstance(name schema.InstanceName) (status InstanceStatus, fo
 	record, _ := loadRecord[instance](v.records, makeInstanceKey(name))
 	status = InstanceStatus{Host: record.Host, LeaseEnd: record.LeaseEnd}
 	if count := len(record.Certificates); count > 0 {
-		status.CertificateExpiry = record.Certificates[count-1].NotAfter
+		status.CertificateExpiry, status.CertificateIndex = record.Certificates[count-1].NotAfter, record.Certificates[count-1].Index
 	}
 	return status, record.Host != ""
 }

@@ -1,0 +1,119 @@
+package statuspage
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+)
+
+// The viewBox of a chart, as in overview.html.
+const chartWidth, chartHeight = 1000, 100
+
+// A chart is a plot over the time up to the latest sample.
+type chart struct {
+	Title, Scope string
+	// Maximum labels the top of the vertical axis, and Span the start of the horizontal one.
+	Maximum, Span string
+	Lines         []line
+}
+
+// A line is one series as an SVG path, with the text of its latest value.
+type line struct {
+	Name, Class, Path, Latest string
+}
+
+// A series derives a value from two consecutive samples. NaN leaves a gap.
+type series struct {
+	name, class string
+	getValue    func(previous, current *sample) float64
+}
+
+func buildCharts(samples []sample) []chart {
+	getRate := func(increase float64, previous, current *sample) float64 {
+		return increase / current.takenAt.Sub(previous.takenAt).Seconds()
+	}
+	newQuantileSeries := func(name, class string, quantile float64) series {
+		return series{name, class, func(previous, current *sample) float64 {
+			if durations := current.durations.Subtract(&previous.durations); durations.Count() > 0 {
+				return durations.EstimateQuantile(quantile).Seconds()
+			}
+			return math.NaN()
+		}}
+	}
+	formatSeconds := func(seconds float64) string { return formatDuration(time.Duration(seconds * float64(time.Second))) }
+	memberCount := 1.0
+	if len(samples) > 0 {
+		memberCount = float64(samples[len(samples)-1].members)
+	}
+	return []chart{
+		plot(samples, "Committed changes", "whole cluster", 10, formatNumber, series{"per second", "primary", func(previous, current *sample) float64 {
+			if !previous.isCurrent {
+				return math.NaN()
+			}
+			return getRate(float64(current.changeCount-previous.changeCount), previous, current)
+		}}),
+		plot(samples, "Request latency", "through this replica", 0.01, formatSeconds,
+			newQuantileSeries("p99", "secondary", 0.99), newQuantileSeries("median", "primary", 0.5)),
+		plot(samples, "Voting members", "as this replica hears them", memberCount, formatNumber,
+			series{"quorum", "threshold", func(_, current *sample) float64 { return float64(current.quorum) }},
+			series{"voting", "primary", func(_, current *sample) float64 { return float64(current.voters) }}),
+		plot(samples, "Resolver syncs", "answered by this replica", 10, formatNumber, series{"per second", "primary", func(previous, current *sample) float64 {
+			return getRate(float64(current.syncCount-previous.syncCount), previous, current)
+		}}),
+	}
+}
+
+// plot draws each interval between two samples as a horizontal step. The vertical axis runs from 0
+// to at least minimumRange.
+func plot(samples []sample, title, scope string, minimumRange float64, formatValue func(float64) string, allSeries ...series) chart {
+	values, maximum := make([][]float64, len(allSeries)), minimumRange
+	for i, s := range allSeries {
+		for j := 1; j < len(samples); j++ {
+			value := s.getValue(&samples[j-1], &samples[j])
+			if values[i] = append(values[i], value); value > maximum {
+				maximum = roundUp(value)
+			}
+		}
+	}
+	span := selectSpan(samples)
+	getX := func(index int) float64 {
+		return max(0, chartWidth*(1-samples[len(samples)-1].takenAt.Sub(samples[index].takenAt).Seconds()/span.Seconds()))
+	}
+	result := chart{Title: title, Scope: scope, Maximum: formatValue(maximum), Span: formatDuration(span)}
+	for i, s := range allSeries {
+		var path strings.Builder
+		latest, command := "–", 'M'
+		for j, value := range values[i] {
+			if math.IsNaN(value) {
+				latest, command = "–", 'M'
+				continue
+			}
+			fmt.Fprintf(&path, "%c%.1f %.1fH%.1f", command, getX(j), chartHeight*(1-value/maximum), getX(j+1))
+			latest, command = formatValue(value), 'L'
+		}
+		result.Lines = append(result.Lines, line{Name: s.name, Class: s.class, Path: path.String(), Latest: latest})
+	}
+	return result
+}
+
+// selectSpan returns the shortest of three spans that covers the samples.
+func selectSpan(samples []sample) time.Duration {
+	for _, span := range []time.Duration{time.Minute, 5 * time.Minute} {
+		if len(samples) == 0 || samples[len(samples)-1].takenAt.Sub(samples[0].takenAt) <= span {
+			return span
+		}
+	}
+	return historyLength
+}
+
+// roundUp returns the smallest of 1, 2 or 5 times a power of ten that is at least value.
+func roundUp(value float64) float64 {
+	power := math.Pow(10, math.Floor(math.Log10(value)))
+	for _, factor := range []float64{1, 2, 5} {
+		if factor*power >= value {
+			return factor * power
+		}
+	}
+	return 10 * power
+}

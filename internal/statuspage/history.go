@@ -1,0 +1,67 @@
+package statuspage
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/internal/node"
+	"github.com/lomafreight/septet/internal/protocol"
+)
+
+const (
+	sampleInterval = 2 * time.Second
+	historyLength  = 15 * time.Minute
+	maxSampleCount = int(historyLength/sampleInterval) + 1
+)
+
+// A sample holds the figures of one Snapshot that the charts need.
+type sample struct {
+	// takenAt has a monotonic reading, so a clock step does not distort a rate.
+	takenAt time.Time
+	// changeCount counts the committed entries that are not seals. It follows the cluster's rate
+	// only if isCurrent holds, since catch-up also raises it.
+	changeCount             int64
+	isCurrent               bool
+	voters, quorum, members int
+	syncCount               uint64
+	durations               node.Histogram
+}
+
+// A history holds the latest maxSampleCount samples, oldest first.
+type history struct {
+	mutex   sync.Mutex
+	samples []sample
+}
+
+// RecordHistory samples the replica for the charts until ctx is done.
+func (p *Page) RecordHistory(ctx context.Context) {
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		if snapshot, err := p.getSnapshot(ctx); err == nil {
+			p.history.add(sample{
+				takenAt: time.Now(), changeCount: snapshot.View.LogSize() - int64(snapshot.View.Seal().Slot), isCurrent: snapshot.Phase == protocol.PhaseServing,
+				voters: snapshot.Stats.Voters, quorum: snapshot.Stats.Quorum, members: len(snapshot.Chain.Latest().Members),
+				syncCount: snapshot.Stats.Names.Syncs, durations: snapshot.Stats.RequestDurations,
+			})
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (h *history) add(latest sample) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.samples = append(h.samples[max(0, len(h.samples)-maxSampleCount+1):], latest)
+}
+
+func (h *history) listSamples() []sample {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Clone(h.samples)
+}
