@@ -4,8 +4,10 @@
 //	logbench proofs -directory DIR                      open time, memory, proofs and reads
 //	logbench transfer -directory DIR                    scrub, install, backfill and HTTP throughput
 //	logbench append -directory DIR [-batch N] [-rate N] append latency, open loop
+//	logbench graft -directory DATA_DIR -size N [-keep N] -genesis FILE KEY_DIR...
+//	                                                    give a stopped test replica a long history
 //
-// All commands but transfer append generated entries: never use a replica's directory.
+// All commands but transfer append generated entries: never use a production replica's directory.
 package main
 
 import (
@@ -13,6 +15,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,7 +36,7 @@ func main() {
 }
 
 func runCommand(arguments []string) error {
-	errUsage := errors.New("usage: logbench build|proofs|transfer|append -directory DIR [-size N] [-batch N] [-rate N]")
+	errUsage := errors.New("usage: logbench build|proofs|transfer|append|graft -directory DIR [-size N] [-batch N] [-rate N]")
 	if len(arguments) == 0 {
 		return errUsage
 	}
@@ -42,6 +45,8 @@ func runCommand(arguments []string) error {
 	size := flags.Int64("size", 1_000_000, "entries to build")
 	batchSize := flags.Int("batch", 1, "certificates per seal")
 	rate := flags.Int("rate", 270, "batches to append per second")
+	keptCount := flags.Int64("keep", math.MaxInt64, "entries whose bodies graft keeps")
+	genesisPath := flags.String("genesis", "", "the genesis file for graft")
 	if err := flags.Parse(arguments[1:]); err != nil || *path == "" || *batchSize < 1 || *rate < 1 {
 		return errUsage
 	}
@@ -58,6 +63,8 @@ func runCommand(arguments []string) error {
 		return measureLog(directory, (*benchmark).measureScrub, (*benchmark).measureJoin, (*benchmark).measureServing)
 	case "append":
 		return measureAppends(directory, *batchSize, *rate)
+	case "graft":
+		return graftHistory(directory, *genesisPath, flags.Args(), *size, *keptCount)
 	default:
 		return errUsage
 	}
