@@ -32,10 +32,6 @@ func (l *Liar) floodPeers() bool {
 			wrapConsensus(epoch, &pbft.Status{}),
 			wrapConsensus(epoch+1, &pbft.Proposal{Vote: future, Payload: junk[0]}),
 		}
-		if sharing := view.Sharing(); sharing != nil {
-			commitments := &issuer.CommitmentRequest{Sharing: sharing.ID, Count: 64, Urgent: l.random.IntN(2) == 0}
-			messages = append(messages, &node.Signing{Payload: issuer.Messages.Marshal(commitments)})
-		}
 		for _, message := range messages {
 			payload := node.Messages.Marshal(message)
 			l.broadcastPayload(payload)
@@ -43,6 +39,10 @@ func (l *Liar) floodPeers() bool {
 			l.flipBit(mutated)
 			l.broadcastPayload(mutated[:len(mutated)-l.random.IntN(2)])
 		}
+	}
+	if sharing := view.Sharing(); sharing != nil {
+		request := &issuer.CommitmentRequest{Sharing: sharing.ID, Count: 2 * floodRoundCount, Urgent: l.random.IntN(2) == 0}
+		l.broadcast(&node.Signing{Payload: issuer.Messages.Marshal(request)})
 	}
 	return true
 }

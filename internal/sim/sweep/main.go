@@ -21,6 +21,7 @@ func main() {
 	count := flag.Uint64("count", 100, "`number` of seeds")
 	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "`number` of seeds to run at once")
 	timeout := flag.Duration("timeout", 0, "start no seed after this `duration`; 0 means no limit")
+	failFast := flag.Bool("failfast", false, "start no seed after a failure")
 	verbose := flag.Bool("log", false, "print the faults, the replicas' logs and each failure in full")
 	flag.Parse()
 	debug.SetGCPercent(400)
@@ -36,7 +37,7 @@ func main() {
 		workers.Go(func() {
 			for *timeout == 0 || time.Since(start) < *timeout {
 				offset := startedCount.Add(1) - 1
-				if offset >= *count {
+				if offset >= *count || *failFast && failureCount.Load() > 0 {
 					return
 				}
 				if err := sim.RunRandom(*first+offset, log); err != nil {

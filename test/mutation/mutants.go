@@ -1,0 +1,133 @@
+package main
+
+// A mutant is one bug: in file, original becomes replacement. Some test of testPackage that
+// matches tests must then fail.
+type mutant struct {
+	name                        string
+	file, original, replacement string
+	testPackage, tests          string
+}
+
+var mutants = []mutant{
+	{
+		"quorum of four", "internal/quorum/quorum.go",
+		"MaxFaulty(memberCount) + 2) / 2", "1) / 2",
+		"internal/liar", "EachBehaviour/equivocate/2",
+	},
+	{
+		"cosign before decision", "internal/node/consensus.go",
+		"range ready.Decisions {", "range ready.Accepted {",
+		"internal/liar", "EachBehaviour/equivocate",
+	},
+	{
+		"vote before its record is durable", "internal/node/consensus.go",
+		"c.unwritten, c.writing = nil, true", "c.unwritten, c.writing = nil, true; if c.core != nil { c.core.MarkDurable(serial); c.requestDrain() }",
+		"internal/sim", "PowerLossAtEveryWrite|PowerLossDuring",
+	},
+	{
+		"no fsync in a WAL", "internal/wal/wal.go",
+		"if err := l.file.Sync(); err != nil {\n\t\treturn err\n\t}\n\t_, err := l.file.WriteAt(", "_, err := l.file.WriteAt(",
+		"internal/sim", "ColdRestart",
+	},
+	{
+		"prepared certificates dropped in a view change", "internal/pbft/viewchange.go",
+		"if s.prepared != nil {", "if false {",
+		"internal/pbft", ".",
+	},
+	{
+		"lowest prepared view wins", "internal/pbft/newview.go",
+		"prepared.View > highest.View", "prepared.View < highest.View",
+		"internal/pbft", ".",
+	},
+	{
+		"one member counts twice in a certificate", "internal/pbft/ballot.go",
+		"return e.Member == endorsement.Member", "return false",
+		"internal/liar", "EachBehaviour/forge-view-changes",
+	},
+	{
+		"one complaint ends a view", "internal/pbft/ballot.go",
+		"return c.maxFaulty + 1", "return 1",
+		"internal/liar", "EachBehaviour/forge-view-changes",
+	},
+	{
+		"epoch missing from votes", "internal/pbft/vote.go",
+		"encoded := wire.Marshal(v)", "unbound := *v; unbound.Epoch = 0; encoded := wire.Marshal(&unbound)",
+		"internal/pbft", ".",
+	},
+	{
+		"slots after an epoch boundary are executed", "internal/node/executor.go",
+		" && batch.epoch == e.getView().Membership().Epoch", "",
+		"internal/sim", "Boundary",
+	},
+	{
+		"freshness from four attestations", "verify/freshness.go",
+		"len(proof.Attestations) < membership.Quorum()", "len(proof.Attestations) < membership.Quorum()-1",
+		"verify", ".",
+	},
+	{
+		"freshness ignores the attested size", "verify/freshness.go",
+		"case attestation.Size > head.Size:", "case false:",
+		"internal/liar", "EachBehaviour/split-heads",
+	},
+	{
+		"attestation of the committed size", "internal/node/node.go",
+		"return n.executor.tree.Size, n.keys.Signing", "return n.committer.getSize(), n.keys.Signing",
+		"internal/sim", "Attest",
+	},
+	{
+		"resolver answers for 8 s", "internal/names/view.go",
+		"t.startedAt+MaxStaleness-driftMargin", "t.startedAt+MaxStaleness*8/5-driftMargin",
+		"internal/names", ".",
+	},
+	{
+		"a learner votes", "internal/node/node.go",
+		"n.startup.isComplete() && n.keys.MayVote() &&", "n.startup.isComplete() &&",
+		"internal/sim", "EmptyData|ThreeLost",
+	},
+	{
+		"any old vote proves a rollback", "internal/pbft/evidence.go",
+		"vote.Serial > highWaterMark", "vote.Serial > 0",
+		"internal/liar", "ColdRestart",
+	},
+	{
+		"a peer's head is adopted unverified", "internal/node/chain.go",
+		"if err := n.chain.VerifyHead(update.Head); err != nil {", "if err := error(nil); err != nil {",
+		"internal/liar", "ColdRestart",
+	},
+	{
+		"cosignatures are not verified", "internal/node/committer.go",
+		"c.chain.VerifyCosignature(pending.Tree, &pending.Seal, next)", "error(nil)",
+		"internal/liar", "EachBehaviour/bad-cosignatures",
+	},
+	{
+		"fetched entries are not proven", "internal/ledger/ledger.go",
+		"err = verify.CheckConsistency(fromTlog(tree), goal, proof)", "_ = verify.CheckConsistency(fromTlog(tree), goal, proof)",
+		"internal/liar", "EntriesAndTiles",
+	},
+	{
+		"batch time is not checked", "internal/node/consensus.go",
+		"skew > maxSkew {", "skew < 0 {",
+		"internal/liar", "EachBehaviour/forge-time",
+	},
+	{
+		"a share for any log entry", "internal/node/signing.go",
+		"return s.deriveTBS(target.Index, encoded)",
+		"if tbs, control, err := s.deriveTBS(target.Index, encoded); err == nil { return tbs, control, nil }; return encoded, true, nil",
+		"internal/liar", "EachBehaviour/sign-unlogged",
+	},
+	{
+		"sequence numbers are not checked", "internal/state/request.go",
+		"if request.Sequence <= last {", "if false {",
+		"internal/state", ".",
+	},
+	{
+		"a sharing activates with five acknowledgements", "internal/dkg/ceremony.go",
+		"c.hasAllDealings() && len(c.WaitingFor()) == 0", "c.hasAllDealings() && len(c.acknowledged) >= c.Threshold()",
+		"internal/dkg", ".",
+	},
+	{
+		"no vote while an executed boundary is uncommitted", "internal/node/consensus.go",
+		"Membership().Epoch >= c.chain.Epoch() {", "Membership().Epoch == c.chain.Epoch() {",
+		"internal/sim", "Boundary",
+	},
+}
