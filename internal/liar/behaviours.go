@@ -38,8 +38,9 @@ var behaviours = map[string]*behaviour{
 	},
 	"no-votes":  {summary: "withhold prepare and commit votes", onSend: dropMessage[*pbft.Vote]},
 	"bad-votes": {summary: "send votes with bad signatures, digests, views and slots", onSend: forMessage((*Liar).corruptVote)},
+	"complain":  {summary: "complain about every leader", onSend: forMessage((*Liar).complain)},
 	"forge-view-changes": {
-		summary: "complain about every leader, and forge complaints, view changes and new views",
+		summary: "forge complaint certificates, view changes and new views",
 		onSend:  (*Liar).forgeViewChange,
 	},
 	"slow-leader":          {summary: "delay each proposal to just under the timeout", onSend: delayMessage[*pbft.Proposal](200 * time.Millisecond)},

@@ -96,14 +96,24 @@ func (l *Liar) corruptVote(p *packet, vote *pbft.Vote) bool {
 	)
 }
 
+func (l *Liar) makeComplaint(view uint64) pbft.Statement {
+	return pbft.Statement{Phase: pbft.PhaseComplaint, Epoch: l.Node.Chain().Epoch(), View: view}
+}
+
+func (l *Liar) complain(_ *packet, status *pbft.Status) bool {
+	status.Complaint = l.signVote(pbft.Vote{Statement: l.makeComplaint(status.View)})
+	return true
+}
+
 func (l *Liar) forgeViewChange(p *packet) bool {
 	switch message := p.message.(type) {
 	case *pbft.Status:
-		statement := pbft.Statement{Phase: pbft.PhaseComplaint, Epoch: l.Node.Chain().Epoch(), View: message.View}
-		message.Complaint = l.signVote(pbft.Vote{Statement: statement})
-		l.send(p.peer, p.wrap(l.forgeCertificate(statement, l.getMembership().MaxFaulty()+1)))
-		l.send(p.peer, p.wrap(l.forgeNewView(statement)))
-		return true
+		// A peer ignores the sender of an invalid message for a while, so frequent ones would hide the others.
+		statement := l.makeComplaint(message.View)
+		return l.random.IntN(8) == 0 && l.runOneOf(
+			func() { p.message = l.forgeCertificate(statement, l.getMembership().MaxFaulty()+1) },
+			func() { p.message = l.forgeNewView(statement) },
+		)
 	case *pbft.ViewChange:
 		l.alterViewChange(message)
 		return true

@@ -184,6 +184,9 @@ func checkBehaviour(s *scenario, behaviour string) {
 	if leader := s.getLeader(); expected.isReplaced && !slices.ContainsFunc(s.honest, func(r *sim.Replica) bool { return r.Name == leader }) {
 		s.Errorf("the leader is %q, expected an honest one", leader)
 	}
+	if view := s.honest[len(s.honest)-1].Node.Status().View; view > uint64(len(s.liars)) {
+		s.Errorf("the view is %d: an honest leader was replaced", view)
+	}
 	findings := s.CheckEvidence()
 	if expected.evidence != "" && !slices.ContainsFunc(findings, func(f *evidence.Finding) bool {
 		return f.Kind == expected.evidence && f.Culprits[0].Name == s.liars[0].Name

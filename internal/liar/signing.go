@@ -9,6 +9,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/lomafreight/septet/internal/frost"
 	"github.com/lomafreight/septet/internal/issuer"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/node"
@@ -83,25 +84,49 @@ func (l *Liar) corruptShares(_ *packet, response *issuer.SignResponse) bool {
 	)
 }
 
+// forgeSignRequest keeps the request cryptographically valid, so that only the signer's own rules
+// can refuse it.
 func (l *Liar) forgeSignRequest(p *packet, request *issuer.SignRequest) bool {
-	if len(request.Targets) == 0 {
+	log, sharing := l.Node.Log(), l.Node.CommittedView().Sharing()
+	if len(request.Targets) == 0 || sharing == nil {
 		return false
 	}
-	target, size := &request.Targets[0], l.Node.Log().Size()
+	request.Commitments = request.Commitments[:len(request.Signers)]
+	type item struct {
+		target  issuer.Target
+		message []byte
+	}
+	entryAt := func(index int64) item {
+		entry, _ := log.ReadEntry(min(index, log.Size()-1))
+		return item{issuer.Target{Kind: issuer.Certificate, Index: index}, entry}
+	}
+	headAt := func(size int64) item {
+		tree, _ := log.TreeAt(size)
+		return item{issuer.Target{Kind: issuer.Head, Index: size}, schema.Tree{Size: size, Root: tree.Hash}.NoteText(l.Node.Chain().Origin())}
+	}
+	// ask puts items in the request, all with the same nonces.
+	ask := func(items ...item) {
+		request.Targets, request.Commitments = nil, slices.Repeat(request.Commitments, len(items))
+		var inputs []frost.Input
+		for _, added := range items {
+			key, _ := frost.NewKey(map[issuer.Kind]*frost.Group{issuer.Certificate: &sharing.CA, issuer.Head: &sharing.Log}[added.target.Kind])
+			request.Targets, inputs = append(request.Targets, added.target), append(inputs, frost.Input{Key: key, Message: added.message})
+		}
+		if signers, err := frost.NewSignerSet(&sharing.CA, request.Signers); err == nil {
+			_, request.GroupCommitments, _ = frost.NewBatch(signers, inputs, request.Commitments)
+		}
+	}
+	committedSize := l.Node.CommittedSize()
 	return l.runOneOf(
-		func() { *target = issuer.Target{Kind: issuer.Certificate, Index: size + 1<<40} },
-		func() { *target = issuer.Target{Kind: issuer.Certificate, Index: size - 1} }, // a seal
-		func() { *target = issuer.Target{Kind: issuer.Certificate} },                  // the genesis
-		func() { *target = issuer.Target{Kind: issuer.Head, Index: size + 1<<40} },
-		func() { // one nonce twice in a session
-			request.Targets = []issuer.Target{*target, {Kind: issuer.Head, Index: size}}
-			request.Commitments = slices.Repeat(request.Commitments[:len(request.Signers)], 2)
-			request.GroupCommitments = slices.Repeat(request.GroupCommitments[:1], 2)
-		},
-		func() { // one nonce in two sessions
+		func() { ask(entryAt(committedSize + 1<<40)) },
+		func() { ask(entryAt(committedSize - 1)) }, // a seal
+		func() { ask(headAt(1)) },                  // inside the first batch
+		func() { ask(headAt(committedSize), headAt(log.Size())) },
+		func() {
+			ask(headAt(committedSize))
 			l.send(p.peer, p.wrap(request))
 			request.Session += 1 << 62
-			*target = issuer.Target{Kind: issuer.Head, Index: size}
+			ask(headAt(log.Size()))
 		},
 	)
 }

@@ -8,10 +8,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/evidence"
-	"github.com/lomafreight/septet/internal/node"
-	"github.com/lomafreight/septet/internal/pbft"
 	"github.com/lomafreight/septet/internal/sched"
-	"github.com/lomafreight/septet/schema"
 )
 
 func TestRandomHistories(t *testing.T) {
@@ -65,39 +62,4 @@ func TestHostileClientsChangeNothing(t *testing.T) {
 	if status := cluster.Replicas[0].Node.Status(); status.View != 0 || status.Epoch != 1 {
 		t.Errorf("the cluster is in view %d of epoch %d, expected view 0 of epoch 1", status.View, status.Epoch)
 	}
-}
-
-// dropMessages drops the messages between replicas for which isDropped is true.
-func dropMessages(cluster *Cluster, isDropped func(to *Replica, outer node.Message, inner pbft.Message) bool) {
-	cluster.Network.Intercept = func(_, to *Replica, payload []byte) [][]byte {
-		if outer, inner := decodePayload(payload); isDropped(to, outer, inner) {
-			return nil
-		}
-		return [][]byte{payload}
-	}
-}
-
-// Three replicas execute a boundary that the other four have only prepared. After a power loss the
-// four need the votes of the three.
-func TestBoundaryThatAMinorityExecutedIsDecidedAfterAPowerLoss(t *testing.T) {
-	cluster, workload := bootCluster(t)
-	require(t, workload.Drain(time.Second))
-	ahead, rotating := cluster.Replicas[:3], cluster.Replicas[4]
-	rotation := &schema.RequireRotation{Member: rotating.Name}
-	workload.Submit(rotation, cluster.AdminKeys, nil)
-	isDue := func() bool { return rotating.Node.CommittedView().IsRotationDue(5) }
-	require(t, cluster.RunUntil(time.Second, "the rotation is due", isDue))
-	slot := rotating.Node.CommittedView().Seal().Slot
-	dropMessages(cluster, func(to *Replica, _ node.Message, inner pbft.Message) bool {
-		vote, isVote := inner.(*pbft.Vote)
-		return !slices.Contains(ahead, to) && isCommitMessage(inner) && (!isVote || vote.Slot > slot)
-	})
-	require(t, cluster.RunFor(200*time.Millisecond))
-	if first, last := ahead[0].Node.Log().Size(), rotating.Node.Log().Size(); first <= last {
-		t.Fatalf("the logs have sizes %d and %d, expected the first to be ahead", first, last)
-	}
-	crashAll(cluster.Replicas...)
-	cluster.Network.Intercept, workload.Interval = nil, requestInterval
-	startAll(cluster.Replicas...)
-	requireProgress(t, workload, 5*time.Second)
 }

@@ -21,7 +21,7 @@ var (
 	environmentFaults = []fault{
 		(*randomRun).loseMessages, (*randomRun).delayMessages, (*randomRun).dropOneKind, (*randomRun).refuseEntries,
 		(*randomRun).partition, (*randomRun).pauseReplica,
-		(*randomRun).crashReplica, (*randomRun).crashLeader, (*randomRun).failWrite, (*randomRun).crashAll,
+		(*randomRun).crashReplica, (*randomRun).crashLeader, (*randomRun).crashAfterSigning, (*randomRun).failWrite, (*randomRun).crashAll,
 	}
 	// memberFaults count against f.
 	memberFaults = []fault{
@@ -166,6 +166,23 @@ func (r *randomRun) drawLeader() *Replica {
 }
 
 func (r *randomRun) crashLeader() { r.crashAndRestart(r.drawLeader()) }
+
+// crashAfterSigning finds a signature that is sent before it is durable.
+func (r *randomRun) crashAfterSigning() {
+	victim, skipCount := drawElement(r, r.Replicas), r.Random.IntN(20)
+	r.Network.Intercept = func(from, _ *Replica, payload []byte) [][]byte {
+		if outer, inner := decodePayload(payload); from == victim && isSignedMessage(outer, inner) {
+			if skipCount--; skipCount == -1 {
+				r.After(0, func() { r.crashAndRestart(victim) })
+			}
+		}
+		return [][]byte{payload}
+	}
+}
+
+func isSignedMessage(outer node.Message, inner pbft.Message) bool {
+	return isType[*node.Cosign](outer) || isType[*pbft.Vote](inner) || isType[*pbft.Proposal](inner) || isType[*pbft.ViewChange](inner)
+}
 
 func (r *randomRun) crashAll() {
 	for _, replica := range r.Replicas {

@@ -113,6 +113,9 @@ func (r *randomRun) injectFaults(duration time.Duration) error {
 	r.logf("heal")
 	r.isHealed = true
 	r.Network.LossRate, r.Network.Reorder, r.Network.IsBlocked, r.Network.Intercept = 0, false, nil, nil
+	if err := r.RunFor(0); err != nil { // a crash may be due now
+		return err
+	}
 	for _, replica := range r.Replicas {
 		replica.cancelDiskFaults()
 		replica.Start()

@@ -62,7 +62,11 @@ func (m *mutant) run(directory string) error {
 	if err != nil {
 		return err
 	}
-	output, _ := exec.Command("go", "test", overlay, "-vet=off", "-parallel", *workerCount, "-run", m.tests, "./"+m.testPackage).CombinedOutput()
+	arguments := []string{"test", "-vet=off", "-parallel", *workerCount, "-run", m.tests, "./" + m.testPackage}
+	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("the tests fail without the bug:\n%s", output)
+	}
+	output, _ := exec.Command("go", slices.Insert(arguments, 1, overlay)...).CombinedOutput()
 	if strings.Contains(string(output), "[build failed]") {
 		return fmt.Errorf("does not compile:\n%s", output)
 	}

@@ -22,7 +22,7 @@ var mutants = []mutant{
 	{
 		"vote before its record is durable", "internal/node/consensus.go",
 		"c.unwritten, c.writing = nil, true", "c.unwritten, c.writing = nil, true; if c.core != nil { c.core.MarkDurable(serial); c.requestDrain() }",
-		"internal/sim", "PowerLossAtEveryWrite|PowerLossDuring",
+		"internal/sim", "RightAfter",
 	},
 	{
 		"no fsync in a WAL", "internal/wal/wal.go",
@@ -47,7 +47,7 @@ var mutants = []mutant{
 	{
 		"one complaint ends a view", "internal/pbft/ballot.go",
 		"return c.maxFaulty + 1", "return 1",
-		"internal/liar", "EachBehaviour/forge-view-changes",
+		"internal/liar", "EachBehaviour/complain",
 	},
 	{
 		"epoch missing from votes", "internal/pbft/vote.go",
@@ -57,7 +57,7 @@ var mutants = []mutant{
 	{
 		"slots after an epoch boundary are executed", "internal/node/executor.go",
 		" && batch.epoch == e.getView().Membership().Epoch", "",
-		"internal/sim", "Boundary",
+		"internal/sim", "BehindABoundary",
 	},
 	{
 		"freshness from four attestations", "verify/freshness.go",
@@ -67,7 +67,7 @@ var mutants = []mutant{
 	{
 		"freshness ignores the attested size", "verify/freshness.go",
 		"case attestation.Size > head.Size:", "case false:",
-		"internal/liar", "EachBehaviour/split-heads",
+		"verify", ".",
 	},
 	{
 		"attestation of the committed size", "internal/node/node.go",
