@@ -19,8 +19,10 @@ type Status = protocol.Status
 
 // A MemberStatus holds either a member's Status or the reason why there is none.
 type MemberStatus struct {
-	Member    schema.Member
-	Status    *Status
+	Member schema.Member
+	Status *Status
+	// The member read its clock within RoundTrip after SentAt.
+	SentAt    time.Time
 	RoundTrip time.Duration
 	Err       error
 }
@@ -41,7 +43,7 @@ func (c *Client) GetStatus(ctx context.Context) ([]MemberStatus, error) {
 		group.Go(func() {
 			start := time.Now()
 			status, err := c.callForStatus(ctx, &member, &protocol.GetStatus{})
-			statuses[i] = MemberStatus{Member: member, Status: status, RoundTrip: time.Since(start), Err: err}
+			statuses[i] = MemberStatus{Member: member, Status: status, SentAt: start, RoundTrip: time.Since(start), Err: err}
 		})
 	}
 	group.Wait()

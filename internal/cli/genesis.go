@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/doctor"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -163,44 +164,12 @@ func printGenesis(command *cobra.Command, signed *schema.SignedGenesis) error {
 	result := struct {
 		Hash schema.Hash `json:"hash"`
 		*schema.Genesis
-		Approved   bool       `json:"approved"`
-		SiteLosses []siteLoss `json:"site_losses"`
-	}{signed.Genesis.Hash(), &signed.Genesis, verify.CheckGenesis(signed) == nil, listSiteLosses(signed.Genesis.Membership())}
+		Approved   bool              `json:"approved"`
+		SiteLosses []doctor.SiteLoss `json:"site_losses"`
+	}{signed.Genesis.Hash(), &signed.Genesis, verify.CheckGenesis(signed) == nil, doctor.ListSiteLosses(signed.Genesis.Membership())}
 	text := config.SummarizeGenesis(signed) + "\n"
 	for _, loss := range result.SiteLosses {
 		text += loss.String() + "\n"
 	}
 	return printResult(command, result, text)
-}
-
-// A siteLoss is the effect of losing every member in one datacenter.
-type siteLoss struct {
-	Datacenter     string `json:"datacenter"`
-	RemainingCount int    `json:"remaining"`
-	Quorum         int    `json:"quorum"`
-	Survives       bool   `json:"survives"`
-}
-
-func (l siteLoss) String() string {
-	effect := "the cluster continues"
-	if !l.Survives {
-		effect = "WRITES AND FRESH LOOKUPS STOP"
-	}
-	return fmt.Sprintf("loss of %s leaves %d members for a quorum of %d: %s", l.Datacenter, l.RemainingCount, l.Quorum, effect)
-}
-
-// listSiteLosses returns one siteLoss per datacenter, in the order of their first members.
-func listSiteLosses(membership *schema.Membership) []siteLoss {
-	var losses []siteLoss
-	for _, member := range membership.Members {
-		index := slices.IndexFunc(losses, func(loss siteLoss) bool { return loss.Datacenter == member.Datacenter })
-		if index < 0 {
-			index = len(losses)
-			losses = append(losses, siteLoss{Datacenter: member.Datacenter, RemainingCount: len(membership.Members), Quorum: membership.Quorum()})
-		}
-		loss := &losses[index]
-		loss.RemainingCount--
-		loss.Survives = loss.RemainingCount >= loss.Quorum
-	}
-	return losses
 }

@@ -19,7 +19,7 @@ import (
 )
 
 func newReplicaCommand() *cobra.Command {
-	return newCommandGroup("replica", "Initialize and run a replica", newReplicaInitCommand(), newReplicaRunCommand())
+	return newCommandGroup("replica", "Initialize, run and restart a replica", newReplicaInitCommand(), newReplicaRunCommand(), newSafeToStopCommand())
 }
 
 func newReplicaInitCommand() *cobra.Command {

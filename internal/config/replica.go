@@ -1,6 +1,10 @@
 package config
 
-import "github.com/lomafreight/septet/schema"
+import (
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/lomafreight/septet/schema"
+)
 
 // Replica is the content of replica.toml.
 type Replica struct {
@@ -28,6 +32,13 @@ func DefaultReplica() Replica {
 		GenesisFile: "genesis.pem", KeyDirectory: "keys", DataDirectory: "data",
 		Listen: ":7700", LogListen: "127.0.0.1:7701", StatusListen: "127.0.0.1:7702",
 	}
+}
+
+// IsReplicaFile reports whether path is TOML with the key "name", which a host configuration lacks.
+func IsReplicaFile(path string) bool {
+	var keys struct{ Name any }
+	text, err := ReadText(path)
+	return err == nil && toml.Unmarshal([]byte(text), &keys) == nil && keys.Name != nil
 }
 
 // LoadReplica reads a replica.toml. The paths in the result are absolute.

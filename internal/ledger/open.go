@@ -77,17 +77,23 @@ func DiscardDamagedTail(directory disk.FS) error {
 // bindToGenesis refuses the data of another cluster, which would otherwise pass for damage and be
 // overwritten. The file holds the hash twice, so that its own damage is not taken for that.
 func bindToGenesis(directory disk.FS, hash schema.Hash) error {
-	content, err := directory.ReadFile(genesisName)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if isBound, err := CheckGenesisBinding(directory, hash); isBound || err != nil {
 		return err
 	}
-	switch lines := strings.Fields(string(content)); {
-	case len(lines) != 2 || lines[0] != lines[1]:
-		return disk.WriteFile(directory, genesisName, fmt.Appendf(nil, "%s\n%[1]s\n", hash), 0o600)
-	case lines[0] != hash.String():
-		return fmt.Errorf("the data directory belongs to genesis %q, expected the configured %s", lines[0], hash)
+	return disk.WriteFile(directory, genesisName, fmt.Appendf(nil, "%s\n%[1]s\n", hash), 0o600)
+}
+
+// CheckGenesisBinding fails if directory holds the data of a genesis other than hash. It only reads.
+func CheckGenesisBinding(directory disk.FS, hash schema.Hash) (isBound bool, err error) {
+	content, err := directory.ReadFile(genesisName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
 	}
-	return nil
+	lines := strings.Fields(string(content))
+	if isBound = len(lines) == 2 && lines[0] == lines[1]; isBound && lines[0] != hash.String() {
+		return true, fmt.Errorf("the data directory belongs to genesis %q, expected the configured %s", lines[0], hash)
+	}
+	return isBound, nil
 }
 
 func (l *Ledger) load(genesis *schema.Genesis) (*Stored, error) {

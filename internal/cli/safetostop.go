@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/doctor"
+)
+
+const surveyInterval = 250 * time.Millisecond
+
+func newSafeToStopCommand() *cobra.Command {
+	var spareCount uint8
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "safe-to-stop [MEMBER...]",
+		Short: "Wait until the other members can carry the cluster",
+		Long: "Safe-to-stop exits with 0 once a quorum and --spare more members would remain, each of which\n" +
+			"serves, has caught up, and is heard to vote by a quorum. It exits with 1 at --timeout.\n" +
+			"If --config is a replica.toml, MEMBER defaults to that replica. It takes no lock, so\n" +
+			"restart members from one script.",
+		Example: "  septet replica safe-to-stop r3 --timeout 5m\n" +
+			"  septet replica safe-to-stop --config /var/lib/septet/replica.toml && systemctl restart septet-replica",
+		RunE: func(command *cobra.Command, stopping []string) error {
+			cluster, ownName, err := openAnonymousClient(command)
+			if err != nil {
+				return err
+			}
+			defer cluster.Close()
+			if len(stopping) == 0 && ownName == "" {
+				return invalidInputf("name the member to stop, or give its replica.toml as --config")
+			} else if len(stopping) == 0 {
+				stopping = []string{ownName}
+			}
+			for i := range stopping {
+				stopping[i] = config.NormalizeName(stopping[i])
+			}
+			verdict, err := waitUntilSafeToStop(command.Context(), cluster, stopping, int(spareCount), timeout)
+			if err != nil {
+				return err
+			}
+			if err := printResult(command, verdict, formatStopVerdict(stopping, verdict)); err != nil || verdict.Safe {
+				return err
+			}
+			if len(verdict.Healthy) >= verdict.Quorum {
+				return fmt.Errorf("a quorum would remain, with too few spares; --spare %d accepts that", len(verdict.Healthy)-verdict.Quorum)
+			}
+			return errors.New("no quorum would remain")
+		},
+	}
+	command.Flags().Uint8Var(&spareCount, "spare", 1, "`count` of healthy members that must remain beyond the quorum, as far as the cluster has them")
+	addDurationFlag(command, &timeout, "timeout", defaultTimeout, "how long to wait for a positive answer")
+	addJSONFlag(command)
+	return command
+}
+
+// openAnonymousClient accepts either kind of --config. MemberName is empty for a host's.
+func openAnonymousClient(command *cobra.Command) (cluster *client.Client, memberName string, err error) {
+	if path := getHostConfigPath(command); config.IsReplicaFile(path) {
+		settings, err := config.LoadReplica(path)
+		if err != nil {
+			return nil, "", invalidInput(err)
+		}
+		signed, err := loadApprovedGenesis(settings.GenesisFile)
+		if err != nil {
+			return nil, "", err
+		}
+		cluster, err = doctor.NewReplicaClient(settings, &signed.Genesis)
+		return cluster, settings.Name, invalidInput(err)
+	}
+	host, err := loadHostConfig(command)
+	if err != nil {
+		return nil, "", err
+	}
+	cluster, err = client.New(host.BuildClientConfig(nil))
+	return cluster, "", invalidInput(err)
+}
+
+// waitUntilSafeToStop returns the first positive verdict, or the last one before timeout. The
+// timeout never interrupts a survey, which would make healthy members look unreachable.
+func waitUntilSafeToStop(ctx context.Context, cluster *client.Client, stopping []string, spareCount int, timeout time.Duration) (*doctor.StopVerdict, error) {
+	var previousSize int64
+	for deadline := time.Now().Add(timeout); ; time.Sleep(surveyInterval) {
+		surveyContext, cancel := context.WithTimeout(ctx, max(defaultTimeout, time.Until(deadline)))
+		survey, err := doctor.TakeSurvey(surveyContext, cluster)
+		cancel()
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		for _, name := range stopping {
+			if survey.Membership.ByName(name) == nil {
+				return nil, &exitError{exitNotFound, fmt.Errorf("epoch %d has no member named %q", survey.Membership.Epoch, name)}
+			}
+		}
+		// Under load a distant member always trails the latest head, so the previous survey's suffices.
+		latestSize := survey.Size
+		if previousSize > 0 {
+			survey.Size = previousSize
+		}
+		if verdict := survey.CheckStop(stopping, spareCount); verdict.Safe || time.Now().After(deadline) {
+			return &verdict, nil
+		}
+		previousSize = latestSize
+	}
+}
+
+func formatStopVerdict(stopping []string, verdict *doctor.StopVerdict) string {
+	answer := "safe"
+	if !verdict.Safe {
+		answer = "NOT SAFE"
+	}
+	text := fmt.Sprintf("%s to stop %s: %d healthy members would remain, and %d are required for a quorum of %d\n",
+		answer, strings.Join(stopping, ", "), len(verdict.Healthy), verdict.RequiredCount, verdict.Quorum)
+	for _, problem := range verdict.Problems {
+		text += sanitizeText(problem) + "\n"
+	}
+	return text
+}

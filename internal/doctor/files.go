@@ -1,0 +1,158 @@
+package doctor
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A replica needs room for snapshots and a WAL rewrite besides its log. The rest write kilobytes.
+	replicaLowSpace = 5 << 30
+	smallLowSpace   = 64 << 20
+	// slowSyncThreshold is the fsync time at which the disk dominates a request's latency.
+	slowSyncThreshold = 50 * time.Millisecond
+)
+
+// checkSecret reports a file or directory to which anyone but its owner has access.
+func (r *Report) checkSecret(path string) {
+	if info := r.stat(path); info != nil && info.Mode().Perm()&0o077 != 0 {
+		r.fail(fmt.Sprintf("%s has mode %04o, which gives other users access to a private key", path, info.Mode().Perm()),
+			"Run `chmod go= %s`. If anyone may have read the key, replace it; see runbooks/rotation.md.", path)
+	}
+}
+
+// checkProtected reports a file or directory that every user may change.
+func (r *Report) checkProtected(path string) {
+	if info := r.stat(path); info != nil && info.Mode().Perm()&0o002 != 0 && info.Mode()&fs.ModeSticky == 0 {
+		r.fail(fmt.Sprintf("%s has mode %04o, which lets every user change it", path, info.Mode().Perm()), "Run `chmod o-w %s`.", path)
+	}
+}
+
+// checkOwners reports a file in directory that has another owner, as after one run with sudo.
+func (r *Report) checkOwners(directory string) {
+	info := r.stat(directory)
+	if info == nil || getOwner(info) == 0 {
+		return
+	}
+	_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { // checkDisk reports a lack of access
+		// A running replica may have removed the file since the listing.
+		if child, err := os.Lstat(path); err == nil && getOwner(child) != getOwner(info) {
+			r.fail(fmt.Sprintf("%s belongs to user %d, expected %d like its directory", path, getOwner(child), getOwner(info)),
+				"Run `chown -R %d %s`, and start the replica only as that user.", getOwner(info), directory)
+			return fs.SkipAll
+		}
+		return nil
+	})
+}
+
+func getOwner(info fs.FileInfo) uint32 { return info.Sys().(*syscall.Stat_t).Uid }
+
+// stat returns nil on failure. The check that needs the file reports its absence.
+func (r *Report) stat(path string) fs.FileInfo {
+	info, err := os.Stat(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		r.warn(err.Error(), "Run `septet doctor` as the user that runs Septet.")
+	}
+	return info
+}
+
+// checkDisk checks that directory, or its nearest existing parent, is writable and has free space.
+// It returns that directory, or "" if it is unusable.
+func (r *Report) checkDisk(directory string, lowSpace uint64) (existing string, freeBytes uint64) {
+	for errors.Is(unix.Access(directory, unix.F_OK), fs.ErrNotExist) && directory != filepath.Dir(directory) {
+		directory = filepath.Dir(directory)
+	}
+	var fileSystem unix.Statfs_t
+	if err := errors.Join(unix.Statfs(directory, &fileSystem), unix.Access(directory, unix.W_OK)); err != nil {
+		r.fail(fmt.Sprintf("%s is not writable: %v", directory, err), "Run `septet doctor` as the user that runs Septet. If you did, fix the owner or the mount.")
+		return "", 0
+	}
+	freeBytes = fileSystem.Bavail * uint64(fileSystem.Bsize)
+	const remedy = "Free space or enlarge the file system; see runbooks/disk-error.md."
+	switch summary := fmt.Sprintf("%s has %s free", directory, formatBytes(freeBytes)); {
+	case freeBytes < lowSpace/16:
+		r.fail(summary, remedy)
+	case fileSystem.Files > 0 && fileSystem.Ffree == 0:
+		r.fail(directory+" has no free inode", remedy)
+	case freeBytes < lowSpace:
+		r.warn(summary+", expected at least "+formatBytes(lowSpace), remedy)
+	}
+	return directory, freeBytes
+}
+
+// checkDurability checks that a write to directory is durable soon, and survives a reboot.
+func (r *Report) checkDurability(directory string) (syncTime time.Duration) {
+	if isInMemory(directory) {
+		r.warn(directory+" is in memory, and a reboot erases it", "Move it to a local disk.")
+	}
+	syncTime, err := measureSync(directory)
+	if err != nil {
+		r.fail(err.Error(), "See runbooks/disk-error.md.")
+	} else if syncTime > slowSyncThreshold {
+		r.warn(fmt.Sprintf("fsync in %s takes %v", directory, syncTime.Round(time.Millisecond)), "Every request waits for several. Use a local SSD.")
+	}
+	return syncTime
+}
+
+// measureSync returns the median time of five small synchronous writes.
+func measureSync(directory string) (time.Duration, error) {
+	file, err := os.CreateTemp(directory, ".doctor-")
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return 0, err
+	}
+	durations := make([]time.Duration, 5)
+	for i := range durations {
+		start := time.Now()
+		if _, err := file.Write(make([]byte, 4096)); err != nil {
+			return 0, err
+		}
+		if err := file.Sync(); err != nil {
+			return 0, err
+		}
+		durations[i] = time.Since(start)
+	}
+	return findMedian(durations), nil
+}
+
+func formatBytes(count uint64) string {
+	if count < 1<<30 {
+		return fmt.Sprintf("%d MiB", count>>20)
+	}
+	return fmt.Sprintf("%.1f GiB", float64(count)/(1<<30))
+}
+
+// checkUnauthenticatedListener reports a listener that other machines can reach.
+func (r *Report) checkUnauthenticatedListener(setting, address string) {
+	if address != "" && !isLoopback(address) {
+		r.warn(fmt.Sprintf("%s is %q, which other machines can reach without authentication", setting, address),
+			"It reveals the names of services and hosts. Bind it to 127.0.0.1, or restrict it with a firewall.")
+	}
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+// getDialAddress returns where this machine reaches its own listener.
+func getDialAddress(listenAddress string) string {
+	host, port, _ := net.SplitHostPort(listenAddress)
+	if ip, err := netip.ParseAddr(host); host == "" || err == nil && ip.IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return net.JoinHostPort(host, port)
+}

@@ -1,0 +1,8 @@
+package doctor
+
+import "golang.org/x/sys/unix"
+
+func isInMemory(directory string) bool {
+	var fileSystem unix.Statfs_t
+	return unix.Statfs(directory, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC
+}

@@ -1,0 +1,150 @@
+package doctor
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/schema"
+)
+
+// probeTimeout bounds a check that makes one call, so that it leaves time for the others.
+const probeTimeout = 5 * time.Second
+
+// CheckHost checks the host or admin machine whose configuration is at path.
+func CheckHost(ctx context.Context, path string, host *config.Host) *Report {
+	r := new(Report)
+	hostKey := r.checkHostKeys(host)
+	r.checkHostModes(path, host)
+	if host.HostKeyFile != "" {
+		r.checkHostDisks(host)
+		end := r.beginCheck("listeners")
+		r.checkUnauthenticatedListener("agent.dns_listen", host.Agent.DNSListen)
+		r.checkUnauthenticatedListener("agent.status_listen", host.Agent.StatusListen)
+		end("those without authentication are on loopback")
+		r.checkAgent(ctx, host)
+	}
+	end := r.beginCheck("genesis")
+	cluster, err := client.New(host.BuildClientConfig(hostKey))
+	if err != nil {
+		r.fail(err.Error(), "Correct %s.", path)
+		return r
+	}
+	defer cluster.Close()
+	if chain, err := cluster.GetChain(ctx); err == nil {
+		end("the replicas prove that they serve %s, with hash %s", chain.Genesis().Domain, host.GenesisHash)
+	}
+	if survey := r.checkCluster(ctx, cluster); survey != nil && hostKey != nil && len(survey.listReporters("", isServing)) > survey.Membership.MaxFaulty() {
+		r.checkEnrolment(ctx, cluster, survey.Size-1)
+	}
+	return r
+}
+
+// checkHostKeys returns the host key, or nil.
+func (r *Report) checkHostKeys(host *config.Host) (hostKey ed25519.PrivateKey) {
+	paths := listKeyFiles(host)
+	defer r.beginCheck("keys")("configured key files: %d, all valid", len(paths))
+	for _, path := range paths {
+		key, err := config.LoadPrivateKey(path)
+		if err != nil {
+			r.fail(err.Error(), "Run `septet doctor` as the file's owner. `septet host join` creates a host key, and `septet key generate` the others.")
+		} else if path == host.HostKeyFile {
+			hostKey = key
+		}
+	}
+	return hostKey
+}
+
+func listKeyFiles(host *config.Host) (paths []string) {
+	for _, path := range append(host.ListSigningKeyPaths(), &host.HostKeyFile) {
+		if *path != "" {
+			paths = append(paths, *path)
+		}
+	}
+	return paths
+}
+
+func (r *Report) checkHostModes(path string, host *config.Host) {
+	defer r.beginCheck("file modes")("only their owner can read the keys, and no file is writable by all")
+	for _, keyFile := range listKeyFiles(host) {
+		r.checkSecret(keyFile)
+	}
+	for _, protected := range []string{path, filepath.Dir(path), host.StateDirectory} {
+		r.checkProtected(protected)
+	}
+	for _, service := range host.Services {
+		if service.Files == nil {
+			continue
+		}
+		r.checkProtected(service.Files.Directory)
+		if mode, _ := service.Files.ParseKeyMode(); mode&0o007 != 0 {
+			r.warn(fmt.Sprintf("key_mode of %s is %04o, which gives every user its private key", service.InstanceName(), mode),
+				"Set files.owner, or files.group with key_mode = \"0640\".")
+		}
+	}
+}
+
+func (r *Report) checkHostDisks(host *config.Host) {
+	defer r.beginCheck("disks")("the state and credential directories are writable and have space")
+	r.checkDisk(host.StateDirectory, smallLowSpace)
+	for _, service := range host.Services {
+		if service.Files != nil {
+			r.checkDisk(service.Files.Directory, smallLowSpace)
+		}
+	}
+}
+
+func (r *Report) checkAgent(ctx context.Context, host *config.Host) {
+	if host.Agent.StatusListen == "" {
+		return
+	}
+	defer r.beginCheck("agent")("it is running and ready")
+	status, err := getAgentStatus(ctx, getDialAddress(host.Agent.StatusListen))
+	if err != nil {
+		r.warn("it does not answer: "+err.Error(), "Start `septet agent`. Without it this host renews no certificate and serves no DNS.")
+		return
+	}
+	for _, problem := range status.Problems {
+		r.fail(problem, "Fix the other findings first, then read the agent's log. It retries by itself.")
+	}
+	for _, instance := range status.Instances {
+		if instance.Withdrawn != "" {
+			r.warn(fmt.Sprintf("the endpoint of %s is withdrawn: %s", instance.InstanceName, instance.Withdrawn), "Check the workload and its [service.health] settings.")
+		}
+	}
+}
+
+func getAgentStatus(ctx context.Context, address string) (*agent.Status, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/readyz", nil)
+	if err != nil {
+		return nil, err
+	}
+	// The agent is local, so no proxy applies.
+	response, err := (&http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	status := new(agent.Status)
+	return status, json.NewDecoder(io.LimitReader(response.Body, 16<<20)).Decode(status)
+}
+
+// checkEnrolment makes a read that only an enrolled key may make.
+func (r *Report) checkEnrolment(ctx context.Context, cluster *client.Client, index int64) {
+	defer r.beginCheck("enrolment")("the cluster accepts the host key")
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if _, _, err := cluster.GetReceipt(ctx, index); client.IsRejected(err, schema.Unauthorized) {
+		r.fail("the host key is not enrolled, or has been revoked", "Run `septet host join` with a token. A revoked host needs a new key, so remove the old one first.")
+	} else if err != nil {
+		r.warn(err.Error(), "Run `septet doctor` again, with a longer --timeout.")
+	}
+}
