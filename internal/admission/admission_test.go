@@ -72,11 +72,12 @@ func TestPoolServesSendersInTurnAndUrgentRequestsFirst(t *testing.T) {
 	if batch := pool.TakeBatch(100, 7); len(batch) != 7 {
 		t.Errorf("batch has %d bytes, expected the limit of 7", len(batch))
 	}
-	if pool.Add(4, []byte("u"), true); pool.HasUrgent() {
+	length := pool.Len()
+	if pool.Add(4, []byte("u"), true); pool.Len() != length {
 		t.Error("pool accepted a duplicate of a proposed urgent request")
 	}
 	pool.Forget(sha256.Sum256([]byte("u")))
-	if pool.Add(4, []byte("u"), true); !pool.HasUrgent() {
+	if pool.Add(4, []byte("u"), true); pool.Len() != length+1 {
 		t.Error("pool refused an urgent request whose batch has executed")
 	}
 }

@@ -46,9 +46,6 @@ func (p *Pool) ForgetProposed() { p.urgentDigests = nil }
 // Len returns the number of waiting requests.
 func (p *Pool) Len() int { return p.urgent.length + p.normal.length }
 
-// HasUrgent reports whether an urgent request waits.
-func (p *Pool) HasUrgent() bool { return p.urgent.length > 0 }
-
 // TakeBatch removes requests within the limits, one from each sender in turn. Urgent requests go
 // first, and fill at most half of the batch.
 func (p *Pool) TakeBatch(maxRequests, maxBytes int) [][]byte {

@@ -18,6 +18,13 @@ const (
 	silenceTimeout = 3 * time.Second
 	// chainFetchInterval is how often an unreachable peer's address is asked for the epoch chain.
 	chainFetchInterval = time.Second
+	// A peer that sends more than maxFaultsPerPoll invalid messages in one poll interval is ignored
+	// for muteDuration. No correct peer sends that many, even of a type that this version lacks.
+	maxFaultsPerPoll = 100
+	muteDuration     = 2 * time.Second
+	// A peer may fetch servingBurst at full speed, which covers a snapshot, and then servingRate.
+	servingRate  = 8 << 20 // bytes per second
+	servingBurst = 16 * time.Second
 	// faultLogInterval keeps a lying peer from filling the operator's log.
 	faultLogInterval = 10 * time.Second
 )
@@ -45,12 +52,16 @@ type peer struct {
 	silentAt, nextHeadUpdate, nextHelloReply, nextFaultLog time.Duration
 	// serving is set while a fetch from this peer is being answered.
 	serving bool
+	// servedUntil is when what it has fetched would end at servingRate.
+	servedUntil time.Duration
+	faultCount  int
+	mutedUntil  time.Duration
 }
 
 // Receive handles a payload from an authenticated peer.
 func (n *Node) Receive(from schema.MemberID, payload []byte) {
 	sender := n.peers.find(from)
-	if sender == nil || n.failed {
+	if sender == nil || n.failed || n.scheduler.Now() < sender.mutedUntil {
 		return
 	}
 	message, err := Messages.Unmarshal(payload)
@@ -215,10 +226,14 @@ func (t *peerTable) serve(to *peer, buildReply func() Message) {
 		return
 	}
 	to.serving = true
-	var reply Message
-	t.scheduler.Go(sched.Urgent, func() { reply = buildReply() }, func() {
-		to.serving = false
-		t.sendOn(transport.LaneBulk, to.ID, reply)
+	var reply []byte
+	t.scheduler.Go(sched.Urgent, func() { reply = Messages.Marshal(buildReply()) }, func() {
+		now := t.scheduler.Now()
+		to.servedUntil = max(to.servedUntil, now) + time.Duration(len(reply))*time.Second/servingRate
+		t.scheduler.After(to.servedUntil-now-servingBurst, func() {
+			to.serving = false
+			t.config.Network.Send(to.ID, transport.LaneBulk, reply)
+		})
 	})
 }
 
@@ -234,6 +249,9 @@ func (t *peerTable) selectSource(previous schema.MemberID, minSize int64) *peer 
 }
 
 func (t *peerTable) poll() {
+	for _, other := range t.list {
+		other.faultCount = 0
+	}
 	t.broadcast(t.buildAnnounce())
 	if t.isDue(&t.nextChainFetch, chainFetchInterval) {
 		t.fetchChains()
@@ -315,6 +333,9 @@ func (t *peerTable) reportFault(culprit *peer, err error) {
 		return
 	}
 	t.counters.PeerFaults++
+	if culprit.faultCount++; culprit.faultCount > maxFaultsPerPoll {
+		culprit.mutedUntil = t.scheduler.Now() + muteDuration
+	}
 	if t.isDue(&culprit.nextFaultLog, faultLogInterval) {
 		t.logger.Warn("invalid message from peer", "peer", culprit.Name, "error", err)
 	}

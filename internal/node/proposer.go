@@ -164,7 +164,7 @@ func (p *proposer) propose() {
 	if p.pool.Len() == 0 && now < p.lastActivity+view.Parameters().HeartbeatInterval() {
 		return
 	}
-	if core.UndecidedCount() > 0 && now < p.nextProposal && !p.pool.HasUrgent() {
+	if core.UndecidedCount() > 0 && now < p.nextProposal {
 		if !p.timerPending {
 			p.timerPending = true
 			p.scheduler.After(p.nextProposal-now, func() {
