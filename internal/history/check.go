@@ -83,6 +83,7 @@ func Check(records []*Record, options Options) (*Report, error) {
 			return nil, fmt.Errorf("record of %s: %w", record.Recorder, err)
 		}
 	}
+	c.summarizeStalls()
 	for _, recordResult := range chainResults {
 		recordResult()
 	}
@@ -120,9 +121,7 @@ func (c *checker) addRecord(record *Record) error {
 				return fmt.Errorf("line %d: head_id %d is undefined", i+2, event.HeadID)
 			}
 			o.olderHead = heads[event.OlderHeadID]
-		case KindStall:
-			c.report.MaxStall = max(c.report.MaxStall, event.End.Sub(event.Start))
-		case KindChain, KindCheckpoint, KindIssue, KindRegister, KindDeregister, KindEntry, KindOutage, KindDegraded, KindFault, KindFailure:
+		case KindChain, KindCheckpoint, KindIssue, KindRegister, KindDeregister, KindEntry, KindOutage, KindDegraded, KindFault, KindStall, KindFailure:
 		default:
 			return fmt.Errorf("line %d: unknown kind %q", i+2, event.Kind)
 		}
@@ -134,6 +133,17 @@ func (c *checker) addRecord(record *Record) error {
 		}
 	}
 	return nil
+}
+
+// summarizeStalls discards the stalls of a recorder that was paused on purpose, and reports the rest.
+func (c *checker) summarizeStalls() {
+	c.observations[KindStall] = slices.DeleteFunc(c.observations[KindStall], func(stall *observation) bool {
+		return slices.ContainsFunc(c.observations[KindDegraded], func(o *observation) bool { return o.Recorder == stall.recorder && c.overlaps(stall, o) })
+	})
+	for _, stall := range c.observations[KindStall] {
+		c.report.MaxStall = max(c.report.MaxStall, stall.End.Sub(stall.Start))
+	}
+	c.report.EventCounts[KindStall] = len(c.observations[KindStall])
 }
 
 func (c *checker) listObservations(kinds ...Kind) (observations []*observation) {

@@ -32,16 +32,22 @@ func (c *checker) addSighting(source *observation, tree tlog.Tree) {
 	c.report.TreeSize = max(c.report.TreeSize, tree.N)
 }
 
-// mergeSubtrees compares the complete subtrees in the seal proof of h with those of other heads,
-// which exposes a fork between recorders without the log. The proof of the last leaf has one such
-// subtree for each set bit of that leaf's index.
+// mergeSubtrees compares the complete subtrees that the seal proof of h reveals with those of other
+// heads, which can expose a fork between recorders without the log. The proof of the last leaf has one
+// such subtree for each set bit of that leaf's index, and the trailing set bits complete more.
 func (c *checker) mergeSubtrees(h *head) error {
-	index, proof := h.N-1, h.sealProof
-	subtrees := map[[2]int64]tlog.Hash{{0, index}: hashSeal(h.seal)}
+	index, proof, rightmost := h.N-1, h.sealProof, hashSeal(h.seal)
+	subtrees := map[[2]int64]tlog.Hash{{0, index}: rightmost}
 	for level := int64(0); len(proof) > 0; level++ {
-		if index>>level&1 == 1 {
-			subtrees[[2]int64{level, index>>level - 1}], proof = proof[0], proof[1:]
+		if index>>level&1 == 0 {
+			continue
 		}
+		subtrees[[2]int64{level, index>>level - 1}] = proof[0]
+		if h.N%(2<<level) == 0 {
+			rightmost = tlog.NodeHash(proof[0], rightmost)
+			subtrees[[2]int64{level + 1, index >> (level + 1)}] = rightmost
+		}
+		proof = proof[1:]
 	}
 	var err error
 	for position, hash := range subtrees {

@@ -47,6 +47,11 @@ func (c *checker) isWithin(o, interval *observation, delay time.Duration) bool {
 	return o.Start > interval.Start.Add(delay+c.ClockTolerance) && o.End < interval.End.Add(-c.ClockTolerance)
 }
 
+// overlaps reports whether o may have overlapped interval.
+func (c *checker) overlaps(o, interval *observation) bool {
+	return o.Start <= interval.End.Add(c.ClockTolerance) && o.End >= interval.Start.Add(-c.ClockTolerance)
+}
+
 // checkOutages checks that no write succeeded without a quorum, and no fresh lookup after 5 s.
 func (c *checker) checkOutages() {
 	for _, outage := range c.observations[KindOutage] {
@@ -77,8 +82,7 @@ func (c *checker) checkAvailability() {
 	intervals := c.listObservations(KindOutage, KindDegraded)
 	for _, o := range c.listObservations(KindIssue, KindRegister, KindDeregister, KindLookup, KindConsistency) {
 		isExcused := slices.ContainsFunc(intervals, func(interval *observation) bool {
-			return (interval.Recorder == "" || interval.Recorder == o.recorder) &&
-				o.Start <= interval.End.Add(c.ClockTolerance) && o.End >= interval.Start.Add(-c.ClockTolerance)
+			return (interval.Recorder == "" || interval.Recorder == o.recorder) && c.overlaps(o, interval)
 		})
 		switch _, isWrite := writeTags[o.Kind]; {
 		case o.Rejected && o.Kind == KindConsistency:

@@ -1,0 +1,242 @@
+package history
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"fmt"
+	"go/build"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+// forkLog records two certificates at one index, and then extends the second history.
+func forkLog(f *fixture) {
+	log := f.log
+	f.issueCertificate("b", "10.0.0.2:1")
+	delete(f.endpoints, "b")
+	f.log = log
+	f.issueCertificate("c", "10.0.0.3:1")
+}
+
+func rotateKey(f *fixture, author byte, approvers ...byte) {
+	f.memberKeys[0] = rotatedKey
+	f.commitBoundary(encode(1, tagChange, f.signRequest(author, encode(tagRotateSigningKey, getPublicKey(rotatedKey)), approvers...)))
+	f.lookUp()
+}
+
+// repeatLookup repeats an answer when delay has passed since a client saw a later change.
+func repeatLookup(f *fixture, delay time.Duration) *Event {
+	lookup := f.lookUp()
+	f.issueCertificate("b", "10.0.0.2:1")
+	f.advanceTime(delay)
+	return f.repeatEvent(lookup)
+}
+
+func recordCheckpoint(f *fixture, cosignatureCount int) {
+	text := f.getNoteText() + "\n"
+	for _, key := range f.signingKeys[:cosignatureCount] {
+		name := fmt.Sprintf("r%d.replica.%s", key, testDomain)
+		keyID := sha256.Sum256(append([]byte(name+"\n\x04"), getPublicKey(key)...))
+		signature := ed25519.Sign(getPrivateKey(key), buildCosignatureMessage(0, f.getNoteText()))
+		text += "— " + name + " " + base64.StdEncoding.EncodeToString(encode(keyID[:4], int64(0), signature)) + "\n"
+	}
+	f.addEvent(&Event{Kind: KindCheckpoint, Data: []byte(text)})
+}
+
+func recordConsistencyProof(f *fixture) *Event {
+	olderID, olderSize := f.recordHead(), int64(len(f.log))
+	f.commitSlot()
+	proof := requireValue(tlog.ProveTree(int64(len(f.log)), olderSize, hashEntries(f.log)))
+	return f.addEvent(&Event{Kind: KindConsistency, OlderHeadID: olderID, HeadID: f.recordHead(), Data: encode(len(proof), []tlog.Hash(proof))})
+}
+
+func recordRefusal(f *fixture) *Event {
+	return f.addEvent(&Event{Kind: KindLookup, Error: "not fresh"})
+}
+
+// recordOutage records an outage around addEvents, and a recovery.
+func recordOutage(f *fixture, addEvents func()) {
+	f.addInterval(KindOutage, addEvents)
+	f.issueCertificate("z", "10.0.0.9:1")
+	f.lookUp()
+}
+
+func TestCheckFindsEachViolation(t *testing.T) {
+	type expected = []Promise
+	for _, test := range []struct {
+		name   string
+		modify func(*fixture)
+		// withLog and withoutLog are the violated promises, with and without the final log.
+		withLog, withoutLog expected
+	}{
+		{"correct history", func(f *fixture) {
+			recordCheckpoint(f, 5)
+			recordConsistencyProof(f)
+			rotateKey(f, 1, rotatedKey)
+			repeatLookup(f, 4900*time.Millisecond)
+			stale := repeatLookup(f, time.Minute)
+			stale.AllowStale, stale.Stale = true, true
+			f.addEvent(&Event{Kind: KindDegraded}).Start = stale.Start
+			recordOutage(f, func() { f.lookUp(); f.advanceTime(time.Minute); recordRefusal(f) })
+			partial := f.lookUp()
+			partial.Endpoints, partial.Partial = nil, true
+		}, nil, nil},
+
+		{"four cosignatures on a head", func(f *fixture) { f.cosignatureCount = 4; f.commitSlot(); f.lookUp() }, expected{QuorumHeads}, expected{QuorumHeads}},
+		{"four cosignatures on a receipt", func(f *fixture) { f.cosignatureCount = 4; f.issueCertificate("b", "") }, expected{QuorumHeads}, expected{QuorumHeads}},
+		{"four cosignatures on a checkpoint", func(f *fixture) { recordCheckpoint(f, 4) }, expected{QuorumHeads}, expected{QuorumHeads}},
+		{"cosignature by a retired key", func(f *fixture) {
+			rotateKey(f, 1, rotatedKey)
+			f.signingKeys[0] = 1
+			f.commitSlot()
+			f.lookUp()
+		}, expected{QuorumHeads}, expected{QuorumHeads}},
+
+		{"unlogged certificate", func(f *fixture) {
+			unlogged := f.signCertificate(&x509.Certificate{DNSNames: []string{"web.svc." + testDomain, "b.web.svc." + testDomain}, NotAfter: time.Unix(1, 0)}, leafKey)
+			f.issueCertificate("b", "10.0.0.2:1").Certificate = unlogged.Raw
+		}, expected{Issuance}, expected{Issuance}},
+		{"certificate with a bad signature", func(f *fixture) {
+			certificate := f.issueCertificate("b", "10.0.0.2:1").Certificate
+			certificate[len(certificate)-10]++
+		}, expected{Issuance}, expected{Issuance}},
+		{"receipt of another request", func(f *fixture) { f.issueCertificate("b", "10.0.0.2:1").Address = "10.0.0.3:1" }, expected{Issuance}, expected{Issuance}},
+		{"receipt with another index", func(f *fixture) { f.issueCertificate("b", "10.0.0.2:1").Data[8]-- }, expected{Issuance}, expected{Issuance}},
+
+		{"two entries at one index", forkLog, expected{StableIndex, Prefix}, expected{StableIndex, Prefix}},
+		{"entry moved to a later index", func(f *fixture) {
+			log := f.log
+			entry := f.issueCertificate("b", "10.0.0.2:1")
+			f.log = log
+			delete(f.endpoints, "b")
+			f.commitSlot()
+			f.issueCertificate("b", entry.Address)
+		}, expected{StableIndex, Prefix}, expected{Prefix}},
+		{"final log that lacks a certificate", func(f *fixture) {
+			log := f.log
+			f.issueCertificate("b", "10.0.0.2:1")
+			f.log = log
+		}, expected{StableIndex, Prefix}, nil},
+		{"fork between heads of different sizes", func(f *fixture) {
+			log := f.log
+			for _, tbsHash := range []byte{1, 2} {
+				f.log = log
+				f.commitSlot(slices.Repeat([][]byte{encode(1, tagRevocationList, int64(0), int64(0), tlog.Hash{tbsHash})}, int(tbsHash))...)
+				f.recordHead()
+			}
+		}, expected{Prefix}, expected{Prefix}},
+		{"invalid consistency proof", func(f *fixture) { recordConsistencyProof(f).Data[1]++ }, expected{Prefix}, expected{Prefix}},
+
+		{"stale answer", func(f *fixture) { repeatLookup(f, 5*time.Second) }, expected{Freshness}, expected{Freshness}},
+		{"TTL beyond the bound", func(f *fixture) { repeatLookup(f, 3*time.Second).TTL = 2 * time.Second }, expected{Freshness}, expected{Freshness}},
+		{"stale answer that was not allowed", func(f *fixture) { f.lookUp().Stale = true }, expected{Freshness, Availability}, expected{Freshness, Availability}},
+
+		{"omitted endpoint", func(f *fixture) { f.lookUp().Endpoints = nil }, expected{Answers}, nil},
+		{"altered endpoint", func(f *fixture) { f.lookUp().Endpoints["a"] = "10.6.6.6:1" }, expected{Answers}, nil},
+		{"added endpoint", func(f *fixture) { f.lookUp().Endpoints["x"] = "10.6.6.6:1" }, expected{Answers}, nil},
+		{"name root without an entry", func(f *fixture) { f.endpoints["x"] = "10.6.6.6:1"; f.commitSlot(); f.recordHead() }, expected{Answers}, nil},
+
+		{"key change without an entry", func(f *fixture) { f.memberKeys[0] = rotatedKey; f.commitBoundary(); f.lookUp() }, expected{KeyChanges}, nil},
+		{"key change by another member", func(f *fixture) { rotateKey(f, 2, rotatedKey) }, expected{KeyChanges}, nil},
+		{"key change without the new key's approval", func(f *fixture) { rotateKey(f, 1) }, expected{KeyChanges}, nil},
+		{"member removed without an entry", func(f *fixture) { f.memberKeys = f.memberKeys[:6]; f.commitBoundary(); f.lookUp() }, expected{KeyChanges}, nil},
+		{"epoch link with four cosignatures", func(f *fixture) { f.cosignatureCount = 4; f.commitBoundary() }, expected{KeyChanges}, expected{KeyChanges}},
+
+		{"write without a quorum", func(f *fixture) { recordOutage(f, func() { f.issueCertificate("b", "10.0.0.2:1") }) }, expected{NoQuorum}, expected{NoQuorum}},
+		{"fresh answer 5 s into an outage", func(f *fixture) { recordOutage(f, func() { f.advanceTime(5 * time.Second); f.lookUp() }) }, expected{NoQuorum}, expected{NoQuorum}},
+
+		{"refusal with a healthy quorum", func(f *fixture) { recordRefusal(f) }, expected{Availability}, expected{Availability}},
+		{"refusal while another recorder is cut off", func(f *fixture) {
+			f.addInterval(KindDegraded, func() { recordRefusal(f) }).Recorder = "other"
+		}, expected{Availability}, expected{Availability}},
+		{"rejection of a valid request in an outage", func(f *fixture) {
+			recordOutage(f, func() { f.addEvent(&Event{Kind: KindIssue, Error: "conflict", Rejected: true}) })
+		}, expected{Availability}, expected{Availability}},
+
+		{"no progress", func(f *fixture) { f.events = nil; f.recordHead() }, expected{Progress}, expected{Progress}},
+		{"no progress after an outage", func(f *fixture) { f.addInterval(KindOutage, func() {}) }, expected{Progress}, expected{Progress}},
+		{"replica failure", func(f *fixture) { f.addEvent(&Event{Kind: KindFailure, Text: "r1 exited"}) }, expected{Progress}, expected{Progress}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixture(t)
+			test.modify(f)
+			for withLog, expected := range map[bool]expected{true: test.withLog, false: test.withoutLog} {
+				report := requireValue(Check([]*Record{f.readRecord(withLog)}, Options{}))
+				if actual := report.ListViolated(); !slices.Equal(actual, expected) {
+					var text strings.Builder
+					report.WriteText(&text)
+					t.Errorf("withLog=%v: violated promises are %v, expected %v\n%s", withLog, actual, expected, &text)
+				}
+			}
+		})
+	}
+}
+
+func TestStalenessUsesOtherRecordersWithinClockTolerance(t *testing.T) {
+	f := newFixture(t)
+	repeatLookup(f, 5100*time.Millisecond)
+	reader, writer := f.readRecord(false), f.readRecord(false)
+	reader.Events = slices.DeleteFunc(reader.Events, func(event *Event) bool { return event.Instance == "b" })
+	writer.Events = slices.DeleteFunc(writer.Events, func(event *Event) bool { return event.Kind == KindLookup })
+	for _, test := range []struct {
+		records   []*Record
+		tolerance time.Duration
+		expected  []Promise
+	}{
+		{[]*Record{reader}, 0, nil},
+		{[]*Record{reader, writer}, 100 * time.Millisecond, []Promise{Freshness}},
+		{[]*Record{reader, writer}, 200 * time.Millisecond, nil},
+	} {
+		if actual := requireValue(Check(test.records, Options{ClockTolerance: test.tolerance})).ListViolated(); !slices.Equal(actual, test.expected) {
+			t.Errorf("%d records with tolerance %v violate %v, expected %v", len(test.records), test.tolerance, actual, test.expected)
+		}
+	}
+}
+
+func TestCheckRefusesUninterpretableRecords(t *testing.T) {
+	for expected, modify := range map[string]func(*Record){
+		"has genesis hash": func(r *Record) { r.GenesisHash[0]++ },
+		"unknown kind":     func(r *Record) { r.Events[1].Kind = "renew" },
+		"is undefined":     func(r *Record) { r.Events[len(r.Events)-1].HeadID = 99 },
+	} {
+		f := newFixture(t)
+		records := []*Record{f.readRecord(false), f.readRecord(false)}
+		modify(records[1])
+		if _, err := Check(records, Options{}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected one with %q", err, expected)
+		}
+	}
+}
+
+func TestCheckerSharesNoCodeWithTheSystem(t *testing.T) {
+	for _, path := range requireValue(build.ImportDir(".", 0)).Imports {
+		if firstElement, _, _ := strings.Cut(path, "/"); strings.Contains(firstElement, ".") && !strings.HasPrefix(path, "golang.org/x/mod/") {
+			t.Errorf("the checker imports %s, expected only the standard library and golang.org/x/mod", path)
+		}
+	}
+}
+
+// FuzzCheck replaces the data of one event.
+func FuzzCheck(f *testing.F) {
+	history := newFixture(f)
+	recordCheckpoint(history, 5)
+	recordConsistencyProof(history)
+	rotateKey(history, 1, rotatedKey)
+	original := history.readRecord(true)
+	for i, event := range original.Events {
+		f.Add(uint8(i), event.Data)
+	}
+	f.Fuzz(func(_ *testing.T, position uint8, data []byte) {
+		record := &Record{Header: original.Header, Events: slices.Clone(original.Events)}
+		index := int(position) % len(record.Events)
+		event := *record.Events[index]
+		event.Data, record.Events[index] = data, &event
+		_, _ = Check([]*Record{record}, Options{}) // It must not panic.
+	})
+}

@@ -1,0 +1,31 @@
+package test
+
+import (
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	// The go command caches a test's result by its imports, and cannot see what `go build` compiles.
+	_ "github.com/lomafreight/septet/internal/chaos"
+	"github.com/lomafreight/septet/test/harness"
+)
+
+func TestChaosRunKeepsEveryPromise(t *testing.T) {
+	if runtime.GOOS != "linux" || testing.Short() {
+		t.Skip("a chaos run needs Linux and about a minute")
+	}
+	fleet, directory := harness.BuildProgram(t, "septet-fleet"), filepath.Join(t.TempDir(), "run")
+	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=disk-loss,minority-partition,cold-restart", "--cert-lifetime=15s", "--dir", directory)
+	harness.Check(t, result.Match(0, "1 outages", "\nPASS\n"))
+
+	records, err := filepath.Glob(filepath.Join(directory, "*.jsonl.gz"))
+	harness.Check(t, err)
+	harness.Check(t, harness.Run(t, fleet, append([]string{"check"}, records...)...).Match(0, result.Stdout))
+
+	// The same records violate the promises if the whole run is declared an outage.
+	result = harness.Run(t, fleet, append([]string{"check", "--outage=1,9999999999"}, records...)...)
+	if harness.Check(t, result.Match(exitFailure)); !strings.HasSuffix(result.Stdout, "FAIL [no-quorum progress]\n") {
+		t.Errorf("output does not end with the violated promises:\n%s", result.Stdout)
+	}
+}
