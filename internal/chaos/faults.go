@@ -11,40 +11,11 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/devcluster"
 	"github.com/lomafreight/septet/internal/history"
 	"github.com/lomafreight/septet/internal/liar"
 	"github.com/lomafreight/septet/schema"
 )
-
-const (
-	// reconnectTime is how long calls may still fail once a client can reach a healthy quorum again.
-	reconnectTime = 5 * time.Second
-	// minFaultTime exceeds the staleness bound, so that an affected resolver has to refuse or move.
-	minFaultTime, maxFaultTime = 6 * time.Second, 10 * time.Second
-)
-
-// A scenario injects faults into a healthy cluster, and removes them again.
-type scenario struct {
-	name string
-	run  func(*episode, context.Context) error
-}
-
-var scenarios = []scenario{
-	{"liars", (*episode).runLiars},
-	{"mixed-faults", (*episode).runMixedFaults},
-	{"disk-loss", (*episode).runDiskLoss},
-	{"minority-partition", (*episode).runMinorityPartition},
-	{"quorum-loss", (*episode).runQuorumLoss},
-	{"cold-restart", (*episode).runColdRestart},
-}
-
-// ListScenarios returns the names that Options.Scenarios accepts.
-func ListScenarios() (names []string) {
-	for _, s := range scenarios {
-		names = append(names, s.name)
-	}
-	return names
-}
 
 // An episode is one run of a scenario.
 type episode struct {
@@ -54,10 +25,12 @@ type episode struct {
 	targets []string
 	// repairs holds what ends each active fault.
 	repairs []func() error
+	// isKilled holds the replicas that a fault has killed, as opposed to those that have exited.
+	isKilled map[string]bool
 }
 
 func newEpisode(r *runner, random *rand.Rand, leader string) *episode {
-	e := &episode{runner: r, random: random, targets: slices.Clone(replicaNames)}
+	e := &episode{runner: r, random: random, targets: slices.Clone(replicaNames), isKilled: map[string]bool{}}
 	random.Shuffle(len(e.targets), func(i, j int) { e.targets[i], e.targets[j] = e.targets[j], e.targets[i] })
 	for position := range 2 {
 		name := []string{leader, getAccomplice(e.targets[0])}[position]
@@ -91,10 +64,6 @@ func (e *episode) repairFaults(keepCount int) (err error) {
 	return err
 }
 
-func (e *episode) holdFaults(ctx context.Context) error {
-	return sleep(ctx, minFaultTime+time.Duration(e.random.Int64N(int64(maxFaultTime-minFaultTime))))
-}
-
 func (e *episode) injectLiarFile(name, file, content string) error {
 	e.addFault(func() error { return errors.Join(e.checkRunning([]string{name}), os.Remove(e.Path(name, file))) }, "%s has %s %s", name, file, content)
 	return e.writeLiarFile(name, file, content)
@@ -124,26 +93,48 @@ func (e *episode) injectCrash(names ...string) error {
 	}
 	for _, name := range names {
 		canLie := e.random.IntN(3) > 0 || e.hasLiarFile(name)
-		e.addFault(func() error { return e.startReplica(name, canLie) }, "%s is killed", name)
+		e.addFault(func() error { e.isKilled[name] = false; return e.startReplica(name, canLie) }, "%s is killed", name)
+		e.isKilled[name] = true
 		e.getProcess(name).Kill()
 	}
 	return nil
 }
 
 func (e *episode) hasLiarFile(name string) bool {
-	_, err := os.Stat(e.Path(name, behaviourFile))
-	return err == nil
+	_, behaviourErr := os.Stat(e.Path(name, behaviourFile))
+	_, clockErr := os.Stat(e.Path(name, clockOffsetFile))
+	return behaviourErr == nil || clockErr == nil
 }
 
 func (e *episode) injectPause(names ...string) error {
 	for _, name := range names {
 		process := e.getProcess(name)
 		e.addFault(func() error { process.Resume(); return nil }, "%s is paused", name)
-		for process.Pause(); process.Running() && !isStopped(process.PID()); {
-			time.Sleep(time.Millisecond)
-		}
+		pauseProcess(process)
 	}
 	return nil
+}
+
+func pauseProcess(process *devcluster.Process) {
+	for process.Pause(); process.Running() && !isStopped(process.PID()); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// injectRollback copies the data directories of replicas, and restarts them from those copies when
+// the fault is repaired.
+func (e *episode) injectRollback(names ...string) (err error) {
+	for _, name := range names {
+		path, copyPath, process := e.Path(name, "data"), e.Path(name, "old-data"), e.getProcess(name)
+		e.addFault(func() error {
+			e.getProcess(name).Kill()
+			return errors.Join(os.RemoveAll(path), os.Rename(copyPath, path), e.startReplica(name, false))
+		}, "%s will return to its present data", name)
+		pauseProcess(process)
+		err = errors.Join(err, os.CopyFS(copyPath, os.DirFS(path)))
+		process.Resume()
+	}
+	return err
 }
 
 // injectDiskLoss restarts replicas at once with empty data directories.
@@ -180,6 +171,12 @@ func (e *episode) injectIsolation(names ...string) error {
 	return nil
 }
 
+// injectSplit separates the named replicas from the others, and leaves the recorders connected to all.
+func (e *episode) injectSplit(names ...string) error {
+	e.injectPartition(names, "to and from", true)
+	return nil
+}
+
 // changeKeys makes an honest replica rotate its signing key, or starts a resharing.
 func (e *episode) changeKeys(ctx context.Context) error {
 	name := drawElement(e.random, e.targets[2:]...)
@@ -198,76 +195,4 @@ func (e *episode) changeKeys(ctx context.Context) error {
 	defer cancel()
 	_, err := e.observer.Execute(ctx, operation, author, approver)
 	return err
-}
-
-// tolerateFaults injects one fault into each of two replicas, and changes keys meanwhile.
-func (e *episode) tolerateFaults(ctx context.Context, injectFirst func(...string) error) error {
-	injectSecond := drawElement(e.random, e.injectLies, e.injectWrongClock, e.injectCrash, e.injectPause, e.injectIsolation, e.injectDiskLoss)
-	return errors.Join(injectFirst(e.targets[0]), injectSecond(e.targets[1]), e.changeKeys(ctx), e.holdFaults(ctx))
-}
-
-func (e *episode) runLiars(ctx context.Context) error {
-	return errors.Join(e.injectLies(e.targets[:2]...), e.holdFaults(ctx), e.changeKeys(ctx), sleep(ctx, minFaultTime/2))
-}
-
-func (e *episode) runMixedFaults(ctx context.Context) error {
-	return e.tolerateFaults(ctx, drawElement(e.random, e.injectLies, e.injectWrongClock, e.injectCrash, e.injectPause, e.injectIsolation))
-}
-
-func (e *episode) runDiskLoss(ctx context.Context) error {
-	return e.tolerateFaults(ctx, e.injectDiskLoss)
-}
-
-// runMinorityPartition leaves one recorder with only two liars, or pauses it, while the others write.
-func (e *episode) runMinorityPartition(ctx context.Context) error {
-	name := drawElement(e.random, recorderNames...)
-	defer e.appendInterval(&history.Event{Kind: history.KindDegraded, Start: history.Now(), Recorder: name, Text: "cut off from the quorum"})
-	err := e.injectLies(e.targets[:2]...)
-	if e.random.IntN(3) == 0 {
-		err = errors.Join(err, e.injectPause(name))
-	} else {
-		e.injectPartition([]string{e.targets[0], e.targets[1], name}, "to and from", false)
-	}
-	return errors.Join(err, e.holdFaults(ctx), e.repairFaults(0), sleep(ctx, reconnectTime))
-}
-
-// runOutage makes up to two replicas lie, removes the quorum with inject for the time that hold
-// takes, and then requires the honest replicas to recover while the liars go on.
-func (e *episode) runOutage(ctx context.Context, inject func() error, hold func(context.Context) error) error {
-	liarCount := e.random.IntN(3)
-	if err := e.injectLies(e.targets[:liarCount]...); err != nil {
-		return err
-	}
-	defer e.appendInterval(&history.Event{Kind: history.KindDegraded, Start: history.Now(), Text: "outage and recovery"})
-	if err := inject(); err != nil {
-		return err
-	}
-	outage := &history.Event{Kind: history.KindOutage, Start: history.Now()}
-	err := hold(ctx)
-	e.appendInterval(outage)
-	if err = errors.Join(err, e.repairFaults(liarCount)); err != nil {
-		return err
-	}
-	if _, err := e.waitUntilHealthy(ctx, e.targets[liarCount:]); err != nil {
-		return err
-	}
-	e.printProgress("  the honest replicas serve %.1f s after the outage", history.Now().Sub(outage.End).Seconds())
-	return sleep(ctx, reconnectTime)
-}
-
-// runQuorumLoss leaves four replicas, which include the liars.
-func (e *episode) runQuorumLoss(ctx context.Context) error {
-	injectSplit := func(names ...string) error {
-		e.injectPartition(names, "to and from", true)
-		return nil
-	}
-	inject := drawElement(e.random, e.injectCrash, e.injectPause, injectSplit)
-	return e.runOutage(ctx, func() error { return inject(e.targets[4:]...) }, e.holdFaults)
-}
-
-// runColdRestart kills every replica until all certificates have expired.
-func (e *episode) runColdRestart(ctx context.Context) error {
-	return e.runOutage(ctx, func() error { return e.injectCrash(e.targets...) }, func(ctx context.Context) error {
-		return sleep(ctx, e.CertificateLifetime+time.Second)
-	})
 }

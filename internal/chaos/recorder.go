@@ -62,17 +62,20 @@ func (w *Workload) getInstance(startTime history.Time, number int) string {
 	return fmt.Sprintf("%s-%s-%d", w.Name, strconv.FormatInt(int64(startTime)/1000, 36), number)
 }
 
-// drawService returns a service. Those with low numbers are the busiest.
 func (w *Workload) drawService(random *rand.Rand) string {
-	return w.getService(random.IntN(1 + random.IntN(w.ServiceCount)))
+	return w.getService(drawSkewed(random, w.ServiceCount))
 }
+
+// drawSkewed returns a number below count. High numbers are so rare that their leases lapse.
+func drawSkewed(random *rand.Rand, count int) int { return random.IntN(1 + random.IntN(count)) }
 
 type recorder struct {
 	Workload
 	client *client.Client
 	writer *history.Writer
-	// idleInstances holds the instances that have no pending write.
-	idleInstances chan schema.InstanceName
+	// instances[i] has a pending write while instanceLocks[i] is held.
+	instances     []schema.InstanceName
+	instanceLocks []sync.Mutex
 
 	mutex      sync.Mutex
 	epochCount uint64
@@ -97,13 +100,13 @@ func Record(ctx context.Context, config client.Config, workload Workload, output
 	defer septet.Close()
 	r := &recorder{
 		Workload: workload, client: septet, writer: history.NewWriter(output, workload.Name, config.GenesisHash),
-		idleInstances: make(chan schema.InstanceName, workload.InstanceCount),
+		instanceLocks: make([]sync.Mutex, workload.InstanceCount),
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	random, startTime := rand.New(rand.NewPCG(r.Seed, 0)), history.Now()
 	for number := range r.InstanceCount {
-		r.idleInstances <- schema.InstanceName{Service: r.drawService(random), Instance: r.getInstance(startTime, number)}
+		r.instances = append(r.instances, schema.InstanceName{Service: r.drawService(random), Instance: r.getInstance(startTime, number)})
 	}
 	var group sync.WaitGroup
 	runLoad := func(rate float64, call func(context.Context, *rand.Rand)) {
@@ -181,13 +184,12 @@ func (r *recorder) recordHead(head *schema.Head, seenTime history.Time) int {
 }
 
 func (r *recorder) recordWrite(ctx context.Context, random *rand.Rand) {
-	var name schema.InstanceName
-	select {
-	case name = <-r.idleInstances:
-		defer func() { r.idleInstances <- name }()
-	default:
-		return // Every instance waits for a write.
+	number := drawSkewed(random, r.InstanceCount)
+	if !r.instanceLocks[number].TryLock() {
+		return
 	}
+	defer r.instanceLocks[number].Unlock()
+	name := r.instances[number]
 	kinds := []history.Kind{history.KindIssue, history.KindIssue, history.KindRegister, history.KindDeregister}
 	event := &history.Event{Kind: kinds[random.IntN(len(kinds))], Service: name.Service, Instance: name.Instance}
 	if event.Kind == history.KindRegister || event.Kind == history.KindIssue && random.IntN(4) > 0 {
