@@ -52,7 +52,7 @@ func (m *nameModel) getLease(name instanceName) *lease {
 		m.leases[name.service][name.instance] = l
 		m.instanceCount++
 	}
-	if l.endAge <= m.age {
+	if l.endAge < m.age {
 		if m.isExact() {
 			l.address = ""
 		}
