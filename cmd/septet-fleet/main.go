@@ -24,6 +24,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newStormCommand(), newMergeCommand(), newLiarCommand(), newChaosCommand(), newRecordCommand(), newCheckCommand())
+	root.AddCommand(newServicesCommand(), newHostCommand(), newSummarizeCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	if filepath.Base(os.Args[0]) == chaos.SeptetProgram { // A chaos run links this name, to need no other program.
 		os.Exit(cli.Run(ctx, os.Args[1:], os.Stdout, os.Stderr))

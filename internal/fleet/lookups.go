@@ -73,7 +73,7 @@ func (s *storm) prepareLookups(ctx context.Context) ([]*lookupWorker, error) {
 	var hosts []*resolvingHost
 	for _, h := range s.hosts {
 		if s.LookupRate > 0 && h.number < resolverCount {
-			hosts = append(hosts, &resolvingHost{host: h, dependencies: s.drawDependencies(h)})
+			hosts = append(hosts, &resolvingHost{host: h, dependencies: s.plan.drawDependencies(h.number, s.ServicesPerResolver)})
 		}
 	}
 	if len(hosts) == 0 {
@@ -96,13 +96,13 @@ func (s *storm) prepareLookups(ctx context.Context) ([]*lookupWorker, error) {
 	return workers, nil
 }
 
-// drawDependencies returns distinct services, of which the large ones are the most likely.
-func (s *storm) drawDependencies(h *host) []dependency {
-	serviceCount := len(s.plan.serviceNames)
-	popularity := rand.NewZipf(s.plan.newRandom("dependencies/"+strconv.Itoa(h.number)), popularityExponent, 1, uint64(serviceCount-1))
+// drawDependencies returns up to count distinct services, of which the large ones are the most likely.
+func (p *plan) drawDependencies(host, count int) []dependency {
+	serviceCount := len(p.serviceNames)
+	popularity := rand.NewZipf(p.newRandom("dependencies/"+strconv.Itoa(host)), popularityExponent, 1, uint64(serviceCount-1))
 	var dependencies []dependency
 	isDrawn := make(map[int]bool)
-	for len(dependencies) < min(s.ServicesPerResolver, serviceCount) {
+	for len(dependencies) < min(count, serviceCount) {
 		if service := int(popularity.Uint64()); !isDrawn[service] {
 			isDrawn[service] = true
 			dependencies = append(dependencies, dependency{service: service})

@@ -1,8 +1,9 @@
-// Package fleet simulates a fleet of hosts against a running cluster, through package client.
+// Package fleet loads a running cluster through package client. RunStorm simulates many hosts in one
+// process. RunHost loads one real host and its agent, as part of a scenario on many machines.
 //
 // Invariants: load is open loop, and each operation is timed from its scheduled start, retries
 // included. Every certificate, receipt and lookup answer is verified. The fleet is a function of the
-// run ID and the counts, so the shards of one storm agree on it without communicating.
+// run ID and the counts, so shards and hosts agree on it without communicating.
 package fleet
 
 import (
@@ -93,4 +94,9 @@ func getAddress(instance int) string {
 	offset := instance % addressCount
 	ip := netip.AddrFrom4([4]byte{198, byte(18 + offset>>16), byte(offset >> 8), byte(offset)})
 	return netip.AddrPortFrom(ip, uint16(firstPort+instance/addressCount)).String()
+}
+
+// getAddressOffset returns, for the IP address of getAddress(instance), instance modulo addressCount.
+func getAddressOffset(ip [4]byte) (offset int, ok bool) {
+	return int(ip[1]&1)<<16 | int(ip[2])<<8 | int(ip[3]), ip[0] == 198 && ip[1]&^1 == 18
 }

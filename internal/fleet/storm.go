@@ -164,18 +164,25 @@ func (s *storm) issueAll(ctx context.Context) []outcome {
 	return outcomes
 }
 
-// issue relies on the client for the certificate's signature and receipt, and checks its name.
 func (s *storm) issue(ctx context.Context, instance int, key crypto.PublicKey) error {
-	request := client.IssueRequest{Name: s.plan.getName(instance), PublicKey: key, Address: getAddress(instance)}
-	certificate, err := s.hosts[s.findHostIndex(instance)].Issue(ctx, request)
+	certificate, err := s.plan.issueCertificate(ctx, s.hosts[s.findHostIndex(instance)].Client, instance, key)
+	if err == nil {
+		s.registry.confirm(instance, certificate, time.Since(s.start))
+	}
+	return err
+}
+
+// issueCertificate relies on the client for the certificate's signature and receipt, and checks its name.
+func (p *plan) issueCertificate(ctx context.Context, cluster *client.Client, instance int, key crypto.PublicKey) (*client.Certificate, error) {
+	request := client.IssueRequest{Name: p.getName(instance), PublicKey: key, Address: getAddress(instance)}
+	certificate, err := cluster.Issue(ctx, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if name, err := client.ParseInstanceName(certificate.Leaf); err != nil || name != request.Name {
-		return fmt.Errorf("certificate %d names %q, expected %s", certificate.Receipt.Index, certificate.Leaf.DNSNames, request.Name)
+		return nil, fmt.Errorf("certificate %d names %q, expected %s", certificate.Receipt.Index, certificate.Leaf.DNSNames, request.Name)
 	}
-	s.registry.confirm(instance, certificate, time.Since(s.start))
-	return nil
+	return certificate, nil
 }
 
 func (s *storm) closeHosts() {
