@@ -103,6 +103,7 @@ func (c *coordinator) expireCall(expired *call) {
 		}
 		c.notifyWaiter(expired, pending.target, schema.Signature{}, ErrTimeout)
 	}
+	expired.lane.startEarlyJobs()
 }
 
 func (c *coordinator) finishTask(pending *task, signature schema.Signature, err error) {
@@ -136,6 +137,7 @@ func (c *coordinator) notifyWaiter(waiter *call, target Target, signature schema
 
 func (c *coordinator) advance() {
 	for _, lane := range c.lanes {
+		lane.startEarlyJobs()
 		if waiting := lane.unavailable; len(waiting) > 0 {
 			lane.unavailable = nil
 			for _, pending := range waiting {
@@ -154,6 +156,10 @@ func (c *coordinator) switchSharing() {
 				lane.failSigner(member.unanswered[0], member)
 			}
 		}
+		for _, early := range lane.earlyJobs {
+			early.session.failed = true
+		}
+		lane.startEarlyJobs()
 		previous := lane.members
 		lane.members = nil
 		for _, member := range c.sharing.group.Members {

@@ -18,6 +18,7 @@ type coordinatorLane struct {
 	unavailable []*task
 	ready       [kindCount][]*task
 	batches     []*batch // oldest first
+	earlyJobs   []earlyJob
 
 	poolSize     int
 	hedgeTimeout time.Duration // as of the latest dispatch
@@ -84,6 +85,7 @@ func (l *coordinatorLane) dispatch() {
 	now := l.config.Scheduler.Now()
 	l.hedgeTimeout = l.computeHedgeTimeout(now)
 	l.expireSessions(now)
+	l.startEarlyJobs()
 
 	targetCount := 0
 	l.batches = slices.DeleteFunc(l.batches, func(b *batch) bool {

@@ -44,7 +44,8 @@ type SignRequest struct {
 	Targets []Target
 	// Commitments holds those of all signers for the first target, then for the second, and so on.
 	Commitments []frost.Commitment
-	// GroupCommitments has one element per target. Signers verify them.
+	// GroupCommitments has one element per target. Signers verify them. It is empty in a request
+	// that precedes its targets, and signers then compute them.
 	GroupCommitments []frost.Eighth
 }
 

@@ -20,6 +20,7 @@ type session struct {
 	tasks     []*task
 	startedAt time.Duration // and again when the request is sent
 	failed    bool
+	isEarly   bool // the request was sent before its targets were available
 
 	// These have one element per signer.
 	signers         []*peerLane
@@ -54,7 +55,8 @@ func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*p
 			request.Commitments[i*len(signers)+position] = commitment
 		}
 	}
-	if !l.startOwnJob(s, request) {
+	job := l.prepareOwnJob(s, request)
+	if job == nil {
 		s.failed = true
 		return
 	}
@@ -65,6 +67,12 @@ func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*p
 			member.unanswered = append(member.unanswered, s)
 			member.unansweredTargets += len(s.tasks)
 		}
+	}
+	if s.isEarly = len(l.listUnavailable(s.tasks)) > 0; s.isEarly {
+		l.earlyJobs = append(l.earlyJobs, earlyJob{s, job})
+		l.sendRequest(s, request)
+	} else {
+		l.runOwnJob(s, job)
 	}
 }
 
@@ -83,12 +91,12 @@ func (l *coordinatorLane) sendRequest(s *session, request *SignRequest) {
 	}
 }
 
-// startOwnJob derives the public values of the session, and the coordinator's own shares if it is
-// a signer, and then sends the request. It reports whether the job has started.
-func (l *coordinatorLane) startOwnJob(s *session, request *SignRequest) bool {
+// prepareOwnJob returns the coordinator's part of a session, with its nonces if it is a signer, or
+// nil if it lacks them.
+func (l *coordinatorLane) prepareOwnJob(s *session, request *SignRequest) *signingJob {
 	signers, err := l.sharing.getSignerSet(request.Signers)
 	if err != nil {
-		return false
+		return nil
 	}
 	job := &signingJob{request: request, isCoordinator: true, signers: signers, keys: l.sharing.keys}
 	position := slices.Index(request.Signers, l.config.Self)
@@ -98,15 +106,26 @@ func (l *coordinatorLane) startOwnJob(s *session, request *SignRequest) bool {
 		}
 		if job.nonces == nil {
 			s.signers[position].pool.reset()
-			return false
+			return nil
 		}
 		job.secrets = l.sharing.shares
 	}
+	return job
+}
+
+// runOwnJob derives the public values of the session and the coordinator's own shares, and then
+// sends the request unless that is done.
+func (l *coordinatorLane) runOwnJob(s *session, job *signingJob) {
+	request := job.request
+	position := slices.Index(request.Signers, l.config.Self)
 	var rejected []*targetError
+	var err error
 	l.config.Scheduler.Go(l.class, func() { rejected, err = job.run(&l.config) }, func() {
 		elapsed := l.config.Scheduler.Now() - s.startedAt
 		s.failed = s.failed || rejected != nil || err != nil
-		l.sendRequest(s, request)
+		if !s.isEarly || s.failed {
+			l.sendRequest(s, request)
+		}
 		if s.failed {
 			for _, rejection := range rejected {
 				l.finishTask(s.tasks[slices.Index(request.Targets, rejection.target)], schema.Signature{}, rejection)
@@ -115,12 +134,11 @@ func (l *coordinatorLane) startOwnJob(s *session, request *SignRequest) bool {
 			return
 		}
 		if s.prepared = job.batch; position >= 0 {
-			s.signers[position].latency.record(s.startedAt, elapsed)
+			s.signers[position].latency.record(l.config.Scheduler.Now(), elapsed)
 			s.shares[position] = job.shares
 		}
 		l.aggregateIfComplete(s)
 	})
-	return true
 }
 
 func (c *coordinator) handleSignResponse(from schema.MemberID, response *SignResponse) error {
@@ -135,15 +153,22 @@ func (c *coordinator) handleSignResponse(from schema.MemberID, response *SignRes
 	member, now := s.signers[position], c.config.Scheduler.Now()
 	elapsed := now - s.startedAt
 	if response.Refusal == NotRefused && len(response.Shares) == len(s.tasks) {
-		member.recordRoundTrip(elapsed)
-		member.latency.record(now, elapsed)
+		if !s.isEarly {
+			member.recordRoundTrip(elapsed)
+		}
+		if s.prepared != nil {
+			member.latency.record(now, elapsed)
+		}
 		s.shares[position] = response.Shares
 		s.lane.removeUnanswered(s, member)
 		s.lane.aggregateIfComplete(s)
 		return nil
 	}
 
-	member.penalty.record(now, max(elapsed, refusalPenalty))
+	// Until the coordinator's own job has confirmed an early request, it may be a wrong prediction.
+	if s.prepared != nil || response.Refusal != Unsignable {
+		member.penalty.record(now, max(elapsed, refusalPenalty))
+	}
 	s.lane.failSigner(s, member)
 	s.lane.scheduleDispatch()
 	if response.Refusal == UnknownNonce && member.pool.generation == s.poolGenerations[position] {

@@ -132,6 +132,8 @@ func (j *signingJob) run(config *Config) (rejected []*targetError, err error) {
 	}
 	if j.isCoordinator {
 		j.batch, j.request.GroupCommitments, err = frost.NewBatch(j.signers, inputs, j.request.Commitments)
+	} else if len(j.request.GroupCommitments) == 0 {
+		j.batch, _, err = frost.NewBatch(j.signers, inputs, j.request.Commitments)
 	} else {
 		j.batch, err = frost.VerifyBatch(j.signers, inputs, j.request.Commitments, j.request.GroupCommitments)
 	}

@@ -124,6 +124,19 @@ func (e *executor) findDecided(slot uint64) *preparedBatch {
 	return nil
 }
 
+// predictFirstIndex returns the log index at which slot starts, if the proposals before it are
+// known and each of their requests adds one entry.
+func (e *executor) predictFirstIndex(slot uint64) (index int64, predictable bool) {
+	index, count := e.tree.Size, uint64(0)
+	for _, batch := range e.prepared {
+		if batch.slot < slot {
+			index += int64(len(batch.digests)) + 1
+			count++
+		}
+	}
+	return index, e.getSlot()+count+1 == slot
+}
+
 // executeReady executes all consecutive slots that are decided and verified, with one fsync.
 func (e *executor) executeReady() {
 	if e.busy || e.ledger.NeedsSnapshot() {

@@ -290,14 +290,21 @@ func (i *intake) retryOverdue() {
 }
 
 func (i *intake) observeProposal(batch *preparedBatch) {
-	for _, digest := range batch.digests {
+	var positions []int
+	for position, digest := range batch.digests {
 		if s := i.submissions[digest]; s != nil && s.inWindow && s.slot == 0 {
 			s.slot = batch.slot
 			// Behind a backlog, turnaround measures the load and not the leader.
 			if !s.isControl() && !s.executed && i.queue.Len() == 0 {
 				i.proposer.monitor.ObserveTurnaround(s.stamp)
+				if s.isCertificate() {
+					positions = append(positions, position)
+				}
 			}
 		}
+	}
+	if len(positions) > 0 {
+		i.signing.signEarly(batch, positions)
 	}
 }
 

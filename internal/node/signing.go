@@ -129,6 +129,20 @@ func (s *signing) sign(targets []issuer.Target, urgent bool, timeout time.Durati
 	}
 }
 
+// signEarly asks for the signatures of the certificates at positions in a proposal, and of its
+// head, at the indexes that they get if the pipeline is decided and every request is accepted.
+func (s *signing) signEarly(batch *preparedBatch, positions []int) {
+	firstIndex, predictable := s.executor.predictFirstIndex(batch.slot)
+	if s.issuer == nil || !predictable {
+		return
+	}
+	targets := []issuer.Target{{Kind: issuer.Head, Index: firstIndex + int64(len(batch.digests)) + 1}}
+	for _, position := range positions {
+		targets = append(targets, issuer.Target{Kind: issuer.Certificate, Index: firstIndex + int64(position)})
+	}
+	s.issuer.SignEarly(targets)
+}
+
 // signHead calls done with a copy of a committed head that has its origin signature.
 func (s *signing) signHead(head *schema.Head, timeout time.Duration, done func(*schema.Head, error)) {
 	s.sign([]issuer.Target{{Kind: issuer.Head, Index: head.Size}}, false, timeout, func(_ issuer.Target, signature schema.Signature, err error) {

@@ -1,0 +1,82 @@
+package issuer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// earlyTimeout is how long targets that were only predicted are pursued.
+const earlyTimeout = time.Second
+
+// SignEarly sends the request for targets that the host expects to become available, so that each
+// signer answers as soon as it has them itself. That saves a later Sign one message delay. Signers
+// still sign only what their own hosts derive, so a wrong prediction costs nonces and nothing else.
+//
+// It does nothing under load, because each signer must then compute the group commitments itself,
+// which costs twice as much as checking the coordinator's.
+func (i *Issuer) SignEarly(targets []Target) {
+	lane := i.coordinator.lanes[bulkLane]
+	if len(lane.members) == 0 || len(targets) > MaxBatchSize || lane.waiterCount >= busyTargetCount {
+		return
+	}
+	now := i.config.Scheduler.Now()
+	signers := lane.selectSigners(now, len(targets), func(*peerLane) bool { return false })
+	if signers == nil {
+		return
+	}
+	queued := lane.unavailable
+	lane.unavailable = nil
+	i.Sign(targets, false, earlyTimeout, func(Target, schema.Signature, error) {})
+	early := &batch{tasks: lane.unavailable}
+	if lane.unavailable = queued; len(early.tasks) > 0 {
+		lane.batches = append(lane.batches, early)
+		lane.startSession(now, early, signers)
+	}
+}
+
+// An earlyJob is the coordinator's own part of a session whose targets are not available yet.
+type earlyJob struct {
+	session *session
+	job     *signingJob
+}
+
+// startEarlyJobs starts the own jobs whose targets have become available, and drops those of
+// sessions that have ended. A session is timed from here.
+func (l *coordinatorLane) startEarlyJobs() {
+	waiting := l.earlyJobs
+	l.earlyJobs = nil
+	for _, early := range waiting {
+		s := early.session
+		unavailable := l.listUnavailable(s.tasks)
+		switch {
+		case len(unavailable) == 0 && !s.failed:
+			s.startedAt = l.config.Scheduler.Now()
+			l.runOwnJob(s, early.job)
+		case len(unavailable) == len(s.tasks) && !s.failed && !slices.ContainsFunc(s.tasks, isFinished):
+			l.earlyJobs = append(l.earlyJobs, early)
+		default:
+			// The prediction was wrong. Targets that are available must not wait for the others.
+			early.job.eraseSecrets()
+			s.failed = true
+			l.sendRequest(s, early.job.request)
+			for _, pending := range unavailable {
+				l.requeueTask(s.batch, pending)
+			}
+			l.scheduleDispatch()
+		}
+	}
+}
+
+// requeueTask takes a task out of its batch, to wait until its target is available.
+func (l *coordinatorLane) requeueTask(from *batch, pending *task) {
+	if index := slices.Index(from.tasks, pending); index >= 0 {
+		from.tasks = slices.Delete(from.tasks, index, index+1)
+		l.enqueueTask(pending)
+	}
+}
+
+func (l *coordinatorLane) listUnavailable(tasks []*task) []*task {
+	return slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return l.config.IsAvailable(t.target) })
+}

@@ -1,0 +1,64 @@
+package issuer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// setAvailable makes the targets below index available on every node.
+func (c *testCluster) setAvailable(index int64) {
+	for _, id := range allMembers {
+		c.nodes[id].availableBelow = index
+		c.nodes[id].Advance()
+	}
+}
+
+func TestEarlyRequestSavesOneDelayAndReleasesNoShareBeforeItsTarget(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.runLoad(1, 4, 100*time.Millisecond)
+	targets := c.createTargets(2)
+	c.setAvailable(targets[0].Index)
+	c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
+		if _, isResponse := message.(*SignResponse); isResponse && c.nodes[1].availableBelow == targets[0].Index {
+			t.Error("a signer responded before the target was available")
+		}
+		return 0
+	}
+	c.nodes[1].SignEarly(targets)
+	c.clock.RunFor(3 * oneWayDelay)
+
+	c.latencies = nil
+	c.setAvailable(targets[1].Index + 1)
+	c.signTargets(1, false, targets...)
+	c.waitForSignatures()
+	if latency := c.getLatency(100); latency != oneWayDelay {
+		t.Errorf("signing took %v of virtual time, expected one delay of %v", latency, oneWayDelay)
+	}
+}
+
+func TestWrongPredictionDelaysNoAvailableTarget(t *testing.T) {
+	for name, wrongIndex := range map[string]int64{"never available": 2 * rejectedIndex, "rejected": rejectedIndex} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			c.runLoad(1, 4, 100*time.Millisecond)
+			target := c.createTargets(1)[0]
+			c.setAvailable(target.Index)
+			c.nodes[1].SignEarly([]Target{{Index: wrongIndex}, target})
+			c.clock.RunFor(3 * oneWayDelay)
+
+			c.latencies = nil
+			c.setAvailable(rejectedIndex + 1)
+			c.signTargets(1, false, target)
+			c.waitForSignatures()
+			if latency := c.getLatency(100); latency > 3*oneWayDelay {
+				t.Errorf("signing took %v of virtual time, expected one round trip", latency)
+			}
+			c.clock.RunFor(2 * earlyTimeout)
+			if pending := c.nodes[1].Stats().PendingTargets; pending != 0 || len(c.culprits) != 0 {
+				t.Errorf("%d targets are still pending, and the culprits are %v", pending, c.culprits)
+			}
+		})
+	}
+}
