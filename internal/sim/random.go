@@ -15,16 +15,21 @@ const (
 	memberCount = 7
 	// faultPhaseDuration is how long faults are drawn, and recoveryTimeout how long each later phase
 	// may take. It covers the longest backoff of the view change timeout.
-	faultPhaseDuration    = 6 * time.Second
-	recoveryTimeout       = time.Minute
-	randomRequestInterval = 400 * time.Millisecond
+	faultPhaseDuration = 6 * time.Second
+	recoveryTimeout    = time.Minute
+	// For one in shortPeriodSeedInterval seeds, leases, retention, rotation and resharing all have
+	// shortPeriod, so that what the state machine schedules happens under faults too.
+	shortPeriod             = 10 * time.Second
+	shortPeriodSeedInterval = 16
+	randomRequestInterval   = 400 * time.Millisecond
 )
 
 // A randomRun is one seed's history.
 type randomRun struct {
 	*Cluster
-	workload *Workload
-	hostile  *Client
+	workload      *Workload
+	hostile       *Client
+	faultDuration time.Duration
 	// enabled holds the faults that this seed draws from. With all of them in every run, the ones
 	// that halt the cluster would hide the others.
 	enabled []fault
@@ -54,7 +59,13 @@ func RunRandom(seed uint64, log io.Writer) (err error) {
 			err = fmt.Errorf("seed %d: panic: %v\n%s", seed, cause, debug.Stack())
 		}
 	}()
-	r := &randomRun{Cluster: New(Options{Seed: seed, Log: log})}
+	options, duration := Options{Seed: seed, Log: log}, faultPhaseDuration
+	if seed%shortPeriodSeedInterval == 0 {
+		p := schema.DefaultParameters(shortPeriod)
+		p.Retention, p.KeyRotationInterval, p.ShareRefreshInterval = shortPeriod, shortPeriod, shortPeriod
+		options.Parameters, duration = p, 2*shortPeriod
+	}
+	r := &randomRun{Cluster: New(options), faultDuration: duration}
 	for _, phase := range []func() error{r.runBoot, r.runFaults, r.runLiveness, r.runConvergence} {
 		if err := phase(); err != nil {
 			return err
@@ -75,8 +86,9 @@ func drawElement[T any](r *randomRun, elements []T) T { return elements[r.Random
 
 func (r *randomRun) runBoot() (err error) {
 	r.Network.MaxDelay = drawElement(r, []time.Duration{2 * time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond})
+	maxOffset := r.Genesis.Parameters.MaxClockSkew / 4
 	for _, replica := range r.Replicas {
-		replica.ClockOffset = r.DrawDuration(-5*time.Second, 5*time.Second)
+		replica.ClockOffset = r.DrawDuration(-maxOffset, maxOffset)
 		replica.Start()
 	}
 	if r.drawChance(4) {
@@ -95,7 +107,7 @@ func (r *randomRun) runFaults() error {
 	for range r.Random.IntN(3) {
 		r.startLiar()
 	}
-	return r.injectFaults(faultPhaseDuration)
+	return r.injectFaults(r.faultDuration)
 }
 
 // injectFaults draws faults for duration, then heals the network and the disks.
