@@ -1,0 +1,105 @@
+# Alert rules for replicas and agents. They expect the jobs "septet-replica" and "septet-agent".
+# Each replica reports its own view and may lie, so the rules about the cluster use the median.
+groups:
+  - name: septet-cluster
+    rules:
+      - alert: SeptetNoQuorum
+        expr: quantile by (job) (0.5, septet_replica_quorum_margin) < 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Writes and fresh lookups have stopped. Run `septet doctor`.
+      - alert: SeptetNoQuorumMargin
+        expr: 0 <= quantile by (job) (0.5, septet_replica_quorum_margin) < 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: One more failure stops the cluster. Run `septet doctor`.
+      - alert: SeptetLogStalled
+        expr: time() - quantile by (job) (0.5, septet_replica_log_head_timestamp_seconds) > 120
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No batch has committed for two minutes. Run `septet doctor`.
+      - alert: SeptetNotScraped
+        expr: absent(up{job="septet-replica"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No replica answers a scrape, so the other rules have no data.
+      - alert: SeptetFrequentViewChanges
+        expr: quantile by (job) (0.5, increase(septet_replica_view_changes_total[10m])) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: The leader changes often. Check the replicas' disks, network and clocks.
+      - alert: SeptetCeremonyStalled
+        expr: quantile by (job) (0.5, septet_replica_ceremony_waiting_members) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A key ceremony does not finish. See runbooks/stalled-ceremony.md.
+      - alert: SeptetSlowRequests
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(septet_replica_request_duration_seconds_bucket[5m]))) > 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of requests take more than 2 seconds. Check the backlog on the status page.
+
+  - name: septet-replica
+    rules:
+      - alert: SeptetReplicaDown
+        expr: up{job="septet-replica"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica does not answer. Run `septet doctor` on its machine.
+      - alert: SeptetReplicaNotReady
+        expr: septet_replica_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica admits no request. Its /readyz says what it waits for.
+      - alert: SeptetReplicaCertificateExpiring
+        expr: septet_replica_certificate_expiry_timestamp_seconds - time() < septet_replica_certificate_lifetime_seconds / 4
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The replica has missed the renewal at half-life. See runbooks/renewal.md.
+      - alert: SeptetReplicaClockSkew
+        expr: abs(septet_replica_time_seconds - timestamp(septet_replica_time_seconds)) > septet_replica_max_clock_skew_seconds / 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica's clock differs from that of Prometheus. See runbooks/clocks.md.
+      - alert: SeptetEvidence
+        expr: septet_replica_evidence > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The replica holds a proof that a member is faulty. Run `septet evidence verify`.
+      - alert: SeptetLogCorruption
+        expr: increase(septet_replica_log_corrupt_tiles_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The replica found damaged tiles, which it repairs from its peers. Check its disk.
+
+  - name: septet-agent
+    rules:
+      - alert: SeptetAgentDown
+        expr: up{job="septet-agent"} == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The agent does not answer, so its host renews no certificate.
+      - alert: SeptetAgentNotReady
+        expr: septet_agent_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The agent has a problem. Its /readyz lists it.
+      # Renewal is due with 2.4 hours left of the default lifetime. Scale the threshold for another.
+      - alert: SeptetCertificateExpiring
+        expr: septet_agent_certificate_expiry_timestamp_seconds - time() < 90 * 60
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: A workload's certificate expires within 90 minutes. Run `septet doctor` on its host.
