@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds static archives, Debian packages and SHA256SUMS. The same commit gives the same bytes.
+# Builds static archives, Debian packages and SHA256SUMS. One commit and toolchain give the same bytes.
 #
 # Usage: deploy/release.sh VERSION [OUTPUT_DIRECTORY [OS/ARCH...]]
 # Needs Go, GNU tar, GNU coreutils and dpkg-deb.
@@ -64,7 +64,7 @@ build_package() {
 	ln -s LICENSE "$root/usr/share/doc/septet/copyright"
 	install -D -t "$root/DEBIAN" deploy/debian/postinst deploy/debian/prerm
 	sed -e "s/@VERSION@/$package_version/" -e "s/@ARCHITECTURE@/$1/" \
-		-e "s/@INSTALLED_SIZE@/$(du -sk --apparent-size "$root/usr" | cut -f1)/" deploy/debian/control >"$root/DEBIAN/control"
+		-e "s/@INSTALLED_SIZE@/$(($(find "$root/usr" -type f -exec cat {} + | wc -c) / 1024))/" deploy/debian/control >"$root/DEBIAN/control"
 	(cd "$root" && find usr -type f -print0 | LC_ALL=C sort -z | xargs -0 md5sum) >"$root/DEBIAN/md5sums"
 	dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/$name" >/dev/null
 	artifacts+=("$name")

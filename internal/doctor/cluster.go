@@ -20,8 +20,8 @@ func (r *Report) checkCluster(ctx context.Context, cluster *client.Client) *Surv
 		return nil
 	}
 	r.checkReachability(survey)
-	if slices.ContainsFunc(survey.Members, func(member client.MemberStatus) bool { return member.Status != nil }) {
-		r.checkMembers(survey)
+	r.checkMembers(survey)
+	if survey.countAnswers() > 0 {
 		r.checkClocks(survey)
 	}
 	r.checkPlacement(survey.Membership)
@@ -51,9 +51,9 @@ func (r *Report) checkReachability(s *Survey) {
 func (r *Report) checkMembers(s *Survey) {
 	servingCount, quorum := len(s.listReporters("", isServing)), s.Membership.Quorum()
 	defer r.beginCheck("quorum")("%d of %d members serve and the quorum is %d, so %d more may fail", servingCount, len(s.Members), quorum, servingCount-quorum)
-	switch summary := fmt.Sprintf("%d of %d members serve and the quorum is %d", servingCount, len(s.Members), quorum); {
+	switch summary := fmt.Sprintf("%d of %d members answer, %d admit requests, and the quorum is %d", s.countAnswers(), len(s.Members), servingCount, quorum); {
 	case servingCount < quorum:
-		r.fail(summary+", so writes and fresh lookups are refused", "Start the missing members. `septet status` shows what each running one waits for.")
+		r.fail(summary+", so writes and fresh lookups may be refused", "Start the missing members. `septet status` shows what each running one waits for.")
 	case servingCount < len(s.Members):
 		r.warn(fmt.Sprintf("%s, so %d more may fail", summary, servingCount-quorum), "Restore the missing members before any maintenance.")
 	}
@@ -65,7 +65,7 @@ func (r *Report) checkMembers(s *Survey) {
 		case status.LearnerMark != nil:
 			r.warn(name+" has lost its data and does not vote", "With a quorum it recovers by itself; see runbooks/lost-data.md and runbooks/recovery.md.")
 		case !isServing(status) && servingCount >= quorum:
-			r.warn(fmt.Sprintf("%s is %s and waits for %s", name, status.Phase, status.WaitingFor), "If this lasts, read the log of %s.", name)
+			r.warn(fmt.Sprintf("%s is in phase %s and waits for %s", name, status.Phase, status.WaitingFor), "If this lasts, read the log of %s.", name)
 		}
 		for _, evidence := range status.Evidence {
 			if s.Membership.ByName(evidence.Member) != nil {

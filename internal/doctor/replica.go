@@ -110,7 +110,7 @@ func (r *Report) checkIdentity(settings *config.Replica, survey *Survey) {
 		r.fail(err.Error(), "Run `septet doctor` as the user that runs the replica. If the keys are lost, see runbooks/replace-member.md.")
 		return
 	}
-	if survey == nil || len(survey.listReporters("", func(*client.Status) bool { return true })) == 0 {
+	if survey == nil || survey.countAnswers() == 0 {
 		end("the keys are readable; no member answered with the current membership")
 		return
 	}

@@ -50,9 +50,9 @@ func (s *Survey) describeUnhealthy(member client.MemberStatus) string {
 	})
 	switch status, expectedCount := member.Status, s.Membership.Quorum()-1; {
 	case status == nil:
-		return fmt.Sprintf("is unreachable: %v", member.Err)
+		return fmt.Sprintf("does not answer: %v", member.Err)
 	case !isServing(status):
-		return fmt.Sprintf("is %s and waits for %s", status.Phase, status.WaitingFor)
+		return fmt.Sprintf("is in phase %s and waits for %s", status.Phase, status.WaitingFor)
 	case status.Size < s.Size:
 		return fmt.Sprintf("has log size %d, expected at least %d", status.Size, s.Size)
 	case len(witnesses) < expectedCount:

@@ -30,6 +30,10 @@ func TakeSurvey(ctx context.Context, cluster *client.Client) (*Survey, error) {
 	return survey, nil
 }
 
+func (s *Survey) countAnswers() int {
+	return len(s.listReporters("", func(*client.Status) bool { return true }))
+}
+
 // listReporters returns the members, other than the one named subject, whose status meets condition.
 func (s *Survey) listReporters(subject string, condition func(*client.Status) bool) (reporters []string) {
 	for _, member := range s.Members {

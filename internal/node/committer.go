@@ -194,6 +194,7 @@ func (c *committer) commitIfExecuted(head *schema.Head) {
 	}
 	c.head, c.view = head, pending.view
 	c.pending = slices.DeleteFunc(c.pending, func(p *pendingHead) bool { return p.Size <= head.Size })
+	c.executor.commitTimer.stop(head.Seal.Slot, c.scheduler.Now(), &c.counters.CommitDurations)
 	c.publisher.observeCommit(head)
 	if c.view.EndsEpoch() && !c.succeeded(c.extendChain([]schema.EpochLink{{Boundary: *head, Next: *c.view.Membership()}})) {
 		return

@@ -29,7 +29,8 @@ type executor struct {
 	// busy is set while a job owns the ledger.
 	busy bool
 	// prepared holds proposals and decisions in the order of their arrival.
-	prepared []*preparedBatch
+	prepared    []*preparedBatch
+	commitTimer commitTimer
 }
 
 // A preparedBatch is a proposal whose signatures are checked while its votes are in flight.
@@ -61,6 +62,7 @@ func (e *executor) prepare(proposal pbft.Batch) *preparedBatch {
 			return batch
 		}
 	}
+	e.commitTimer.start(proposal.Slot, e.scheduler.Now())
 	parsed, err := state.ParseBatch(proposal.Payload)
 	if err != nil {
 		parsed = new(state.Batch) // every replica executes it as the null batch

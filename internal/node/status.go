@@ -25,6 +25,8 @@ type Counters struct {
 	PeerFaults uint64
 	// RequestDurations holds the time from the arrival of each committed request to its answer.
 	RequestDurations Histogram
+	// CommitDurations holds the time from the arrival of each proposal to its committed head.
+	CommitDurations Histogram
 }
 
 // Stats are the figures for metrics that Status does not hold.

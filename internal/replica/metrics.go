@@ -52,6 +52,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	counter("requests_committed", "Requests answered with a receipt.", r.Stats.RequestsCommitted)
 	counter("requests_refused", "Requests refused after they were accepted for checking.", r.Stats.RequestsRefused)
 	counter("requests_overdue", "Requests forwarded again because the leader did not propose them.", r.Stats.OverdueRequests)
+	metrics <- convertHistogram("commit_duration_seconds", "Time from the arrival of a proposal to its committed head.", &r.Stats.CommitDurations)
 	counter("batches", "Batches executed.", r.Stats.Batches)
 	counter("signatures", "Threshold signatures coordinated.", r.Stats.Issuer.Signatures)
 	counter("signature_shares", "Shares produced for other coordinators.", r.Stats.Issuer.Shares)

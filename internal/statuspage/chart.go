@@ -5,6 +5,8 @@ import (
 	"math"
 	"strings"
 	"time"
+
+	"github.com/lomafreight/septet/internal/node"
 )
 
 // The viewBox of a chart, as in overview.html.
@@ -18,7 +20,7 @@ type chart struct {
 	Lines         []line
 }
 
-// A line is one series as an SVG path, with the text of its latest value.
+// A line is one series as an SVG path, with the text of the last value that it has.
 type line struct {
 	Name, Class, Path, Latest string
 }
@@ -29,39 +31,47 @@ type series struct {
 	getValue    func(previous, current *sample) float64
 }
 
+// buildCharts returns three charts of the cluster, then three of this replica's own clients.
 func buildCharts(samples []sample) []chart {
-	getRate := func(increase float64, previous, current *sample) float64 {
-		return increase / current.takenAt.Sub(previous.takenAt).Seconds()
+	memberCount := 1
+	if len(samples) > 0 {
+		memberCount = samples[len(samples)-1].members
 	}
-	newQuantileSeries := func(name, class string, quantile float64) series {
+	return []chart{
+		plot(samples, "Voting members", "heard by this replica", float64(memberCount), formatNumber,
+			series{"quorum", "threshold", func(_, current *sample) float64 { return float64(current.quorum) }},
+			series{"voting", "primary", func(_, current *sample) float64 { return float64(current.voters) }}),
+		plotRate(samples, "Committed changes", "in the whole cluster", func(s *sample) float64 {
+			if !s.isCurrent {
+				return math.NaN()
+			}
+			return float64(s.changeCount)
+		}),
+		plotLatency(samples, "Commit latency", "proposal to cosigned head", func(s *sample) *node.Histogram { return &s.commitDurations }),
+		plot(samples, "Queued requests", "from this replica's clients", 10, formatNumber,
+			series{"requests", "primary", func(_, current *sample) float64 { return float64(current.queueLength) }}),
+		plotRate(samples, "Resolver syncs", "from this replica's clients", func(s *sample) float64 { return float64(s.syncCount) }),
+		plotLatency(samples, "Request latency", "from this replica's clients", func(s *sample) *node.Histogram { return &s.requestDurations }),
+	}
+}
+
+func plotRate(samples []sample, title, scope string, getCounter func(*sample) float64) chart {
+	return plot(samples, title, scope, 10, formatNumber, series{"per second", "primary", func(previous, current *sample) float64 {
+		return (getCounter(current) - getCounter(previous)) / current.takenAt.Sub(previous.takenAt).Seconds()
+	}})
+}
+
+func plotLatency(samples []sample, title, scope string, getHistogram func(*sample) *node.Histogram) chart {
+	newSeries := func(name, class string, quantile float64) series {
 		return series{name, class, func(previous, current *sample) float64 {
-			if durations := current.durations.Subtract(&previous.durations); durations.Count() > 0 {
+			if durations := getHistogram(current).Subtract(getHistogram(previous)); durations.Count() > 0 {
 				return durations.EstimateQuantile(quantile).Seconds()
 			}
 			return math.NaN()
 		}}
 	}
 	formatSeconds := func(seconds float64) string { return formatDuration(time.Duration(seconds * float64(time.Second))) }
-	memberCount := 1.0
-	if len(samples) > 0 {
-		memberCount = float64(samples[len(samples)-1].members)
-	}
-	return []chart{
-		plot(samples, "Committed changes", "whole cluster", 10, formatNumber, series{"per second", "primary", func(previous, current *sample) float64 {
-			if !previous.isCurrent {
-				return math.NaN()
-			}
-			return getRate(float64(current.changeCount-previous.changeCount), previous, current)
-		}}),
-		plot(samples, "Request latency", "through this replica", 0.01, formatSeconds,
-			newQuantileSeries("p99", "secondary", 0.99), newQuantileSeries("median", "primary", 0.5)),
-		plot(samples, "Voting members", "as this replica hears them", memberCount, formatNumber,
-			series{"quorum", "threshold", func(_, current *sample) float64 { return float64(current.quorum) }},
-			series{"voting", "primary", func(_, current *sample) float64 { return float64(current.voters) }}),
-		plot(samples, "Resolver syncs", "answered by this replica", 10, formatNumber, series{"per second", "primary", func(previous, current *sample) float64 {
-			return getRate(float64(current.syncCount-previous.syncCount), previous, current)
-		}}),
-	}
+	return plot(samples, title, scope, 0.01, formatSeconds, newSeries("p99", "secondary", 0.99), newSeries("median", "primary", 0.5))
 }
 
 // plot draws each interval between two samples as a horizontal step. The vertical axis runs from 0
@@ -83,10 +93,10 @@ func plot(samples []sample, title, scope string, minimumRange float64, formatVal
 	result := chart{Title: title, Scope: scope, Maximum: formatValue(maximum), Span: formatDuration(span)}
 	for i, s := range allSeries {
 		var path strings.Builder
-		latest, command := "–", 'M'
+		latest, command := "", 'M'
 		for j, value := range values[i] {
 			if math.IsNaN(value) {
-				latest, command = "–", 'M'
+				command = 'M'
 				continue
 			}
 			fmt.Fprintf(&path, "%c%.1f %.1fH%.1f", command, getX(j), chartHeight*(1-value/maximum), getX(j+1))

@@ -22,11 +22,12 @@ type sample struct {
 	takenAt time.Time
 	// changeCount counts the committed entries that are not seals. It follows the cluster's rate
 	// only if isCurrent holds, since catch-up also raises it.
-	changeCount             int64
-	isCurrent               bool
-	voters, quorum, members int
-	syncCount               uint64
-	durations               node.Histogram
+	changeCount                       int64
+	isCurrent                         bool
+	voters, quorum, members           int
+	syncCount                         uint64
+	queueLength                       int
+	requestDurations, commitDurations node.Histogram
 }
 
 // A history holds the latest maxSampleCount samples, oldest first.
@@ -44,7 +45,8 @@ func (p *Page) RecordHistory(ctx context.Context) {
 			p.history.add(sample{
 				takenAt: time.Now(), changeCount: snapshot.View.LogSize() - int64(snapshot.View.Seal().Slot), isCurrent: snapshot.Phase == protocol.PhaseServing,
 				voters: snapshot.Stats.Voters, quorum: snapshot.Stats.Quorum, members: len(snapshot.Chain.Latest().Members),
-				syncCount: snapshot.Stats.Names.Syncs, durations: snapshot.Stats.RequestDurations,
+				syncCount: snapshot.Stats.Names.Syncs, queueLength: snapshot.QueuedRequests,
+				requestDurations: snapshot.Stats.RequestDurations, commitDurations: snapshot.Stats.CommitDurations,
 			})
 		}
 		select {
