@@ -48,6 +48,7 @@ type intake struct {
 	forwarded, control []*submission
 	// The window also covers executed requests until they are answered, so signing has no backlog.
 	windowRequests, windowBytes int
+	windowLimit                 admission.WindowLimit
 
 	estimator waitEstimator
 }
@@ -215,7 +216,7 @@ func (i *intake) forward() {
 		i.dispatch(s)
 	}
 	first := len(i.forwarded)
-	for i.windowRequests < admission.WindowRequests && i.windowBytes < admission.WindowBytes && i.queue.Len() > 0 {
+	for i.windowRequests < i.windowLimit.Get() && i.windowBytes < admission.WindowBytes && i.queue.Len() > 0 {
 		s, _ := i.queue.Pop()
 		i.dispatch(s)
 	}
@@ -353,6 +354,7 @@ func (i *intake) finish(s *submission, reply protocol.Message) {
 		s.inWindow = false
 		i.windowRequests--
 		i.windowBytes -= len(s.encoded)
+		i.windowLimit.ObserveAnswer(i.scheduler.Now()-s.forwardedAt, i.queue.Len() > 0)
 		i.estimator.observeAnswer(i.scheduler.Now(), s.forwardedAt)
 		i.forwarding.request(i.scheduler, i.forward)
 	}

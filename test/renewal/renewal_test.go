@@ -70,9 +70,10 @@ func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
 	}
 	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 13 * time.Second})
 	runbook, before := cluster.OpenRunbook("renewal"), countRecoveryConnections(t, cluster)
-	for range lifetimeCount {
-		time.Sleep(cluster.CertificateLifetime)
+	start := time.Now()
+	for index := range lifetimeCount {
 		cluster.WaitForProgress(1)
+		time.Sleep(time.Until(start.Add(time.Duration(index+1) * cluster.CertificateLifetime)))
 	}
 	runbook.WaitForOutput("status")
 	runbook.WaitForOutput("accepted", "LOG="+cluster.ReplicaPath(1, "replica.log"))

@@ -61,7 +61,10 @@ func TestFourReplicasWaitAndFiveServe(t *testing.T) {
 		t.Fatalf("four replicas extended the log from size %d to %d", size, current)
 	}
 
+	start := time.Now()
 	runbook.StartReplicas("start", 6)
+	cluster.WaitForProgress(1)
+	t.Logf("first certificate %v after the fifth start", time.Since(start).Round(time.Millisecond))
 	cluster.EndOutage(2, 3, 5, 6, 7)
 	runbook.WaitForOutput("serving")
 	runbook.WaitForOutput("agent", "CREDENTIALS="+cluster.Path("hello"))

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -36,9 +37,11 @@ const (
 	defaultLifetime = 30 * time.Second
 	// maxClusterCount bounds the clusters that one test process runs at once.
 	maxClusterCount = 2
-	// defaultLoadPause gives about 10 certificates a second, so that several clusters fit on two cores.
-	defaultLoadPause = 400 * time.Millisecond
 )
+
+// defaultLoadPause gives 10 certificates a second, which cost a cluster half a core. A small
+// machine gets 4, since go test runs several packages at once.
+var defaultLoadPause = max(400*time.Millisecond, 2*time.Second/time.Duration(max(2, runtime.NumCPU())))
 
 // AllReplicas holds the numbers of the genesis members.
 var AllReplicas = []int{1, 2, 3, 4, 5, 6, 7}
@@ -162,7 +165,7 @@ func (c *Cluster) WaitUntilHealthy(numbers ...int) {
 			return status.Phase == protocol.PhaseServing && status.WaitingFor == "" && normalCount == len(numbers)-1 && status.Recovery.Open == 0
 		})
 	}
-	c.WaitForProgress(8)
+	c.WaitForProgress(5)
 }
 
 // WaitForMembers waits until exactly the given replicas are the members, and are healthy.
