@@ -1,0 +1,41 @@
+# The entry window adapts to the cluster's speed
+
+## Problem
+
+The backlog test was run on two cores that three other clusters shared. Its storm of 10,000
+requests had not finished after four minutes, and the log grew by about 20 entries a second. My first
+guess was an overloaded machine, and my second was hedging, because the replicas' queues together held
+more requests than the storm had. One replica's counters said otherwise: it had produced 12,266
+signature shares and 103 signatures, and 574 of its 867 signing sessions were retries.
+
+Each entry replica had a fixed window of 2,048 requests, and up to 1,024 targets in signing sessions.
+A session is abandoned after 4 s. Seven coordinators therefore need about 1,800 signatures a second
+to empty their sessions in time. Below that, signers compute shares that arrive after their session
+has ended, the session is started again, and the useful rate falls further. The same window
+also holds the requests that a renewal cannot overtake, since priorities apply only before it.
+
+## Options
+
+- **A longer session timeout** moves the threshold and lets a withholder hold a batch for longer. Not built.
+- **An adaptive window in the issuer** would end the wasted shares, but requests would still wait in
+  first-in, first-out order until the 30 s signing timeout. Not built.
+- **An adaptive window at the entry** bounds everything behind it. It starts at 128 requests, grows
+  by one for each answer within 1 s while a backlog waits, and shrinks by a half for each later
+  answer and by one for each after 4 s. Its range is 16 to 2,048. Chosen.
+
+## Numbers
+
+`septet dev --cert-lifetime 60s` and `septet-fleet storm` with 160 instances per host, all pinned to the same
+cores. The machine's load average was 110 to 155 on 32 cores, so the cores were shared, and the old and
+new versions ran at the same time on different cores. These are all the runs. "Renewal" is the longest
+that a replica waited for its own certificate.
+
+| Cores | Requests | Fixed window | Adaptive window |
+|---|---|---|---|
+| 1 | 5,000 | 10/s; 4,387 failed at 60 s; renewal 1.6 s | 119/s; none failed; renewal 2.1 s |
+| 2 | 10,000 | 304/s; longest stall 4.1 s; renewal 3.7 s | 454/s; longest stall 0.8 s; renewal 0.6 s |
+| 8 | 60,000 | 1,980/s; replicas' CPU 161 s; renewal 2.8 s | 2,068/s; 147 s; renewal 1.4 s |
+| 8, cores swapped | 60,000 | 1,749/s; 155 s; renewal 3.5 s | 1,523/s; 158 s; renewal 1.6 s |
+
+On eight cores the throughput differs by less than the noise. Above 14,336 requests a second the limit
+stays at its maximum, so the cost there is the four doublings at the start of a storm. That was not measured.
