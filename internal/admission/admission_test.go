@@ -66,10 +66,10 @@ func TestPoolServesSendersInTurnAndUrgentRequestsFirst(t *testing.T) {
 	pool.Add(2, []byte("b"), false)
 	pool.Add(3, []byte("u"), true)
 	pool.Add(4, []byte("u"), true)
-	if batch := string(slices.Concat(pool.TakeBatch(5, 100)...)); batch != "uabaa" {
+	if batch := string(slices.Concat(pool.TakeBatch(5, 100).Requests...)); batch != "uabaa" {
 		t.Errorf("batch is %q, expected uabaa", batch)
 	}
-	if batch := pool.TakeBatch(100, 7); len(batch) != 7 {
+	if batch := pool.TakeBatch(100, 7).Requests; len(batch) != 7 {
 		t.Errorf("batch has %d bytes, expected the limit of 7", len(batch))
 	}
 	length := pool.Len()

@@ -14,7 +14,7 @@ const (
 )
 
 // A Pool holds the requests that wait at the leader. It does not look inside them: a batch may
-// hold junk, which costs only its sender's window.
+// hold junk, which a WasteMeter bounds.
 //
 // Each sender has two lanes. The urgent one carries control operations and overdue requests,
 // which every replica forwards, so only there are duplicates worth removing.
@@ -48,10 +48,16 @@ func (p *Pool) Len() int { return p.urgent.length + p.normal.length }
 
 // TakeBatch removes requests within the limits, one from each sender in turn. Urgent requests go
 // first, and fill at most half of the batch.
-func (p *Pool) TakeBatch(maxRequests, maxBytes int) [][]byte {
-	batch, usedBytes := p.urgent.take(nil, maxRequests/2, maxBytes/2)
-	batch, _ = p.normal.take(batch, maxRequests, maxBytes-usedBytes)
+func (p *Pool) TakeBatch(maxRequests, maxBytes int) (batch Batch) {
+	usedBytes := p.urgent.take(&batch, maxRequests/2, maxBytes/2)
+	p.normal.take(&batch, maxRequests, maxBytes-usedBytes)
 	return batch
+}
+
+// A Batch is requests with the sender of each.
+type Batch struct {
+	Requests [][]byte
+	Senders  []schema.MemberID
 }
 
 type lane struct {
@@ -80,19 +86,20 @@ func (l *lane) add(sender schema.MemberID, request []byte) bool {
 	return true
 }
 
-func (l *lane) take(batch [][]byte, maxRequests, maxBytes int) (extended [][]byte, usedBytes int) {
-	for len(l.windows) > 0 && len(batch) < maxRequests {
+func (l *lane) take(batch *Batch, maxRequests, maxBytes int) (usedBytes int) {
+	for len(l.windows) > 0 && len(batch.Requests) < maxRequests {
 		w := l.windows[0]
 		request := w.requests[0]
 		if usedBytes+len(request) > maxBytes {
 			break
 		}
-		batch, usedBytes = append(batch, request), usedBytes+len(request)
+		batch.Requests, batch.Senders = append(batch.Requests, request), append(batch.Senders, w.sender)
+		usedBytes += len(request)
 		w.requests[0], w.requests, w.bytes = nil, w.requests[1:], w.bytes-len(request)
 		l.length--
 		if l.windows = l.windows[1:]; len(w.requests) > 0 {
 			l.windows = append(l.windows, w)
 		}
 	}
-	return batch, usedBytes
+	return usedBytes
 }

@@ -30,7 +30,9 @@ var behaviours = map[string]*behaviour{
 		onSend:  func(_ *Liar, p *packet) bool { return p.drop() },
 		onCall:  func(_ *Session, f *frame) bool { return f.drop() },
 	},
-	"flood": {summary: "send peers junk and the valid messages that cost them most", onTick: (*Liar).floodPeers},
+	"flood":         {summary: "send peers junk and the valid messages that cost them most", onTick: (*Liar).floodPeers},
+	"junk-requests": {summary: "forward full windows of badly signed requests to the leader", onTick: (*Liar).forwardJunk},
+	"junk-batches":  {summary: "fill each proposal with badly signed requests", onSend: (*Liar).proposeJunk},
 
 	"equivocate": {
 		summary: "propose two batches for one slot, and vote for both",
@@ -74,12 +76,15 @@ var behaviours = map[string]*behaviour{
 	"forge-transfers": {summary: "serve altered entries, snapshots and tiles", onSend: (*Liar).forgeTransfer},
 	"stall-transfers": {summary: "claim a huge log, and serve entries, snapshots and tiles late or never", onSend: (*Liar).stallTransfer},
 
-	"split-heads":     {summary: "show each resolver its own fork or old head", onReply: forSync((*Session).splitHead)},
-	"forge-names":     {summary: "alter name updates and absence proofs", onReply: forSync((*Session).forgeNames)},
-	"omit-names":      {summary: "leave out name updates", onReply: forSync((*Session).omitNames)},
-	"forge-receipts":  {summary: "answer with altered certificates and the receipts of others", onReply: forFrame((*Session).forgeReceipt)},
-	"false-refusals":  {summary: "refuse valid requests, and submit them later", onCall: forFrame((*Session).refuseFalsely)},
-	"false-estimates": {summary: "accept requests with a false wait estimate, and discard them", onCall: (*Session).estimateFalsely},
+	"split-heads":    {summary: "show each resolver its own fork or old head", onReply: forSync((*Session).splitHead)},
+	"forge-names":    {summary: "alter name updates and absence proofs", onReply: forSync((*Session).forgeNames)},
+	"omit-names":     {summary: "leave out name updates", onReply: forSync((*Session).omitNames)},
+	"forge-receipts": {summary: "answer with altered certificates and the receipts of others", onReply: forFrame((*Session).forgeReceipt)},
+	"false-refusals": {summary: "refuse valid requests, and submit them later", onCall: forFrame((*Session).refuseFalsely)},
+	"false-estimates": {
+		summary: "give clients and peers false wait estimates, and discard accepted requests",
+		onCall:  (*Session).estimateFalsely, onSend: forMessage(announceLongWait),
+	},
 }
 
 // ListBehaviours returns the names of all behaviours, sorted.

@@ -1,10 +1,12 @@
 package liar
 
 import (
+	"github.com/lomafreight/septet/internal/admission"
 	"github.com/lomafreight/septet/internal/issuer"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/node"
 	"github.com/lomafreight/septet/internal/pbft"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
 )
@@ -45,4 +47,44 @@ func (l *Liar) floodPeers() bool {
 		l.broadcast(&node.Signing{Payload: issuer.Messages.Marshal(request)})
 	}
 	return true
+}
+
+// getJunkRequests returns a full window of distinct requests that no state accepts.
+func (l *Liar) getJunkRequests() [][]byte {
+	for len(l.memory.junk) < admission.WindowRequests {
+		encoded := l.drawBytes(8)
+		if !l.plan.HasCheapJunk {
+			// The signature is that of another message, so only its full check fails.
+			operation := &schema.Deregister{Name: schema.InstanceName{Service: "junk", Instance: "junk"}}
+			request := schema.Request{Author: schema.PublicKeyOf(l.getKey()), Sequence: l.random.Uint64(), Operation: operation, Signature: schema.Sign(l.getKey(), encoded)}
+			encoded = request.Marshal()
+		}
+		l.memory.junk = append(l.memory.junk, encoded)
+	}
+	return l.memory.junk
+}
+
+func (l *Liar) forwardJunk() bool {
+	leader := l.getMembership().ByName(l.Node.Status().Leader)
+	if leader == nil || leader.ID == l.directory.Self {
+		return false
+	}
+	l.send(leader.ID, &node.Forward{Requests: l.getJunkRequests()})
+	return true
+}
+
+func (l *Liar) proposeJunk(p *packet) bool {
+	switch message := p.message.(type) {
+	case *pbft.Proposal:
+		p.message = l.rewriteBatch(message, func(batch *state.Batch) {
+			if len(message.Payload) < state.MaxBatchLength/2 {
+				batch.Requests = append(batch.Requests, l.getJunkRequests()...)
+			}
+		})
+		return true
+	case *pbft.Vote:
+		// The node's votes for its own batches would be evidence.
+		return l.Node.Status().Leader == l.config.Name && p.drop()
+	}
+	return false
 }

@@ -33,6 +33,7 @@ type memory struct {
 	censoredRequests []schema.Signature
 	lastCommitted    *protocol.Committed
 	heldRequestCount int
+	junk             [][]byte
 }
 
 func appendBounded[T any](list []T, element T) []T {
@@ -65,7 +66,7 @@ func (l *Liar) recordPacket(p *packet) bool {
 		if m.firstVotes[p.peer] == nil {
 			m.firstVotes[p.peer] = message
 		}
-	case *pbft.Certificate, *pbft.ViewChange, *pbft.NewView, *pbft.Checkpoint, *node.Watch, *node.HeadUpdate:
+	case *pbft.Certificate, *pbft.ViewChange, *pbft.NewView, *pbft.Checkpoint, *node.Watch, *node.HeadUpdate, *node.Published:
 	default:
 		return false
 	}
@@ -158,6 +159,11 @@ func (l *Liar) forgeHeadForPeer(p *packet) bool {
 	case *node.Announce:
 		message.Size, message.Epoch = math.MaxInt64, math.MaxUint64
 		return true
+	case *node.Published:
+		genuine := message.Head
+		message.Head = *l.forgeHead(&genuine)
+		message.Head.OriginSignature = genuine.OriginSignature
+		return true
 	case *pbft.Checkpoint:
 		message.Slot += 1000
 		return true
@@ -174,6 +180,10 @@ func (l *Liar) broadcastForgedHead() bool {
 	update := new(node.HeadUpdate)
 	l.forgeHeadUpdate(update)
 	l.broadcast(update)
+	if head := l.forgeHead(l.memory.lastHead); head != nil {
+		head.OriginSignature = new(schema.Signature)
+		l.broadcast(&node.Published{Head: *head})
+	}
 	return l.memory.lastHead != nil
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"github.com/lomafreight/septet/internal/evidence"
 	"github.com/lomafreight/septet/internal/liar"
+	"github.com/lomafreight/septet/internal/node"
+	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/sim"
 	"github.com/lomafreight/septet/schema"
 )
@@ -116,6 +118,8 @@ var expectations = map[string]expectation{
 	"bad-attestations":   {prepare: addResolverAtHonestReplica},
 	"deny-rollback":      {prepare: restartLiar},
 	"flood":              {isReplaced: true},
+	"junk-requests":      {prepare: replaceLeadingLiars},
+	"junk-batches":       {isReplaced: true, prepare: runAtFleetRate},
 	"sign-unlogged":      {prepare: watchShares},
 	"replay":             {prepare: func(s *scenario) { s.administer(&schema.RequireRotation{Member: s.honest[0].Name}) }},
 	"bad-dealing":        {prepare: func(s *scenario) { s.administer(&schema.RefreshShares{}) }},
@@ -152,9 +156,36 @@ func restartLiar(s *scenario) {
 	s.liars[0].Start()
 }
 
+func replaceLeadingLiars(s *scenario) {
+	for _, replica := range s.liars {
+		replica.Pause(800 * time.Millisecond)
+		s.require(s.RunFor(time.Second))
+	}
+}
+
 func wipeOneReplica(s *scenario) {
-	s.honest[0].WipeData()
-	s.honest[0].Start()
+	victim := s.honest[0]
+	victim.WipeData()
+	victim.Start()
+	s.hideHonestSources(victim)
+}
+
+// hideHonestSources has the honest replicas announce an empty log to victim until it asks a liar.
+func (s *scenario) hideHonestSources(victim *sim.Replica) {
+	s.Network.Intercept = func(from, to *sim.Replica, payload []byte) [][]byte {
+		switch message, _ := node.Messages.Unmarshal(payload); message := message.(type) {
+		case *node.Announce:
+			if to == victim && !slices.Contains(s.liars, from) {
+				message.Size = 0
+				payload = node.Messages.Marshal(message)
+			}
+		case *node.FetchEntries, *node.FetchSnapshot:
+			if from == victim {
+				s.After(50*time.Millisecond, func() { s.Network.Intercept = nil })
+			}
+		}
+		return [][]byte{payload}
+	}
 }
 
 func TestEachBehaviourCostsBoundedTimeAndNoWrongAnswer(t *testing.T) {
@@ -187,6 +218,7 @@ func checkBehaviour(s *scenario, behaviour string) {
 	if view := s.honest[len(s.honest)-1].Node.Status().View; view > uint64(len(s.liars)) {
 		s.Errorf("the view is %d: an honest leader was replaced", view)
 	}
+	s.checkHonestAnswers()
 	findings := s.CheckEvidence()
 	if expected.evidence != "" && !slices.ContainsFunc(findings, func(f *evidence.Finding) bool {
 		return f.Kind == expected.evidence && f.Culprits[0].Name == s.liars[0].Name
@@ -195,6 +227,43 @@ func checkBehaviour(s *scenario, behaviour string) {
 	}
 	s.require(s.WaitUntilServing(5*time.Second, s.honest...))
 	s.require(s.workload.Drain(5*time.Second, s.honest...))
+}
+
+// checkHonestAnswers checks the answers that clients cannot verify or that stock clients read.
+func (s *scenario) checkHonestAnswers() {
+	replica := s.honest[len(s.honest)-1]
+	pendingCount := 2
+	s.workload.Call(replica, &protocol.GetEstimate{}, func(reply protocol.Message, err error) {
+		if estimate, isEstimate := reply.(*protocol.EstimateReply); !isEstimate || estimate.EstimatedWait > time.Second {
+			s.Errorf("the estimate of an idle replica is %v, with error %v", reply, err)
+		}
+		pendingCount--
+	})
+	s.workload.Call(replica, &protocol.GetReceipt{}, func(reply protocol.Message, err error) {
+		if committed, isCommitted := reply.(*protocol.Committed); isCommitted {
+			err = replica.Node.Chain().VerifyHead(&committed.Receipt.Head)
+		}
+		if err != nil {
+			s.Errorf("the published head: %v", err)
+		}
+		pendingCount--
+	})
+	s.require(s.RunUntil(2*time.Second, "the replica has answered", func() bool { return pendingCount == 0 }))
+}
+
+// Each junk request costs every replica a signature check, which takes no time in the simulator.
+func TestJunkRequestsAreThrottled(t *testing.T) {
+	s := newScenario(t, 2)
+	replaceLeadingLiars(s)
+	s.Lie(s.liars, "junk-requests")
+	s.measureLatency(time.Second)
+	before := s.honest[1].Node.Stats().WastedRequests
+	s.require(s.RunFor(2 * time.Second))
+	perSecond := (s.honest[1].Node.Stats().WastedRequests - before) / 2
+	t.Logf("%d junk requests at first, then %d per second", before, perSecond)
+	if before == 0 || perSecond > 1500 {
+		t.Error("expected some at first, then at most 1500 per second")
+	}
 }
 
 func TestTwoLiarsWithEveryBehaviourAtOnce(t *testing.T) {

@@ -167,3 +167,8 @@ func (s *Session) estimateFalsely(f *frame) bool {
 	}
 	return f.drop()
 }
+
+func announceLongWait(_ *Liar, _ *packet, announce *node.Announce) bool {
+	announce.Wait = time.Hour
+	return true
+}

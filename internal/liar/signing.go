@@ -115,6 +115,9 @@ func (l *Liar) forgeSignRequest(p *packet, request *issuer.SignRequest) bool {
 		if signers, err := frost.NewSignerSet(&sharing.CA, request.Signers); err == nil {
 			_, request.GroupCommitments, _ = frost.NewBatch(signers, inputs, request.Commitments)
 		}
+		if l.random.IntN(2) == 0 {
+			request.GroupCommitments = nil // as in a request that precedes its targets
+		}
 	}
 	committedSize := l.Node.CommittedSize()
 	return l.runOneOf(

@@ -16,7 +16,6 @@ import (
 )
 
 // newTransferScenario registers instanceCount instances, and returns the replica that tests damage.
-// Its sources take turns starting with the liars.
 func newTransferScenario(t *testing.T, instanceCount int) (*scenario, *sim.Replica) {
 	if sim.IsShortened() {
 		t.Skip("too slow")
@@ -88,6 +87,7 @@ func TestSnapshotOfSeveralChunksPassesFaultySources(t *testing.T) {
 		s.Lie(s.liars, behaviour)
 		s.require(s.RunFor(200 * time.Millisecond))
 		s.forceSnapshot(victim)
+		s.hideHonestSources(victim)
 		s.requireRepair(victim, 10*time.Second)
 		s.requireLies(behaviour)
 		if installed := victim.Node.Stats().SnapshotsInstalled; installed != 1 {
@@ -121,6 +121,7 @@ func TestEntriesAndTilesPassFaultySources(t *testing.T) {
 		victim.Crash()
 		s.workload.FloodRegistrations(s.honest[1], 300)
 		s.require(s.RunFor(2 * time.Second))
+		s.hideHonestSources(victim)
 		s.requireRepair(victim, 5*time.Second)
 		s.requireLies(behaviour)
 		s.damageFiles(victim, "log/hashes-0")

@@ -39,6 +39,7 @@ type preparedBatch struct {
 	slot    uint64
 	digest  schema.Hash
 	digests []schema.Hash // of each request's encoding
+	lengths []int
 	// pendingJobs counts the verification jobs that still write to Requests.
 	pendingJobs int
 	decided     bool
@@ -71,7 +72,7 @@ func (e *executor) prepare(proposal pbft.Batch) *preparedBatch {
 	batch.Decision = ledger.Decision{Proposer: parsed.Proposer, Time: parsed.Time, Requests: make([]state.VerifiedRequest, len(parsed.Requests))}
 	var unverified []int
 	for i, encoded := range parsed.Requests {
-		batch.digests[i] = sha256.Sum256(encoded)
+		batch.digests[i], batch.lengths = sha256.Sum256(encoded), append(batch.lengths, len(encoded))
 		if own := e.intake.findVerified(batch.digests[i]); own != nil {
 			batch.Requests[i] = *own
 		} else {
@@ -160,6 +161,7 @@ func (e *executor) executeReady() {
 		for i, batch := range executed {
 			e.counters.Batches++
 			e.proposer.observeExecution(ready[i].digests)
+			e.proposer.chargeWaste(ready[i], batch.Outcomes)
 			e.intake.observeExecution(batch, ready[i].digests)
 		}
 	})

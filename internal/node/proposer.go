@@ -31,6 +31,7 @@ type proposer struct {
 	*Node
 	pool    admission.Pool
 	monitor admission.Monitor
+	waste   admission.WasteMeter
 	term    term
 
 	attempt      deferredCall
@@ -39,6 +40,7 @@ type proposer struct {
 	nextProposal time.Duration
 	// proposedAt holds when this leader proposed its recent slots, by slot modulo its length.
 	proposedAt    [pipelineDepth]time.Duration
+	proposals     [pipelineDepth]ownProposal
 	commitLatency time.Duration
 	// highestSlot is the newest accepted proposal, and lastActivity the time of the last one.
 	highestSlot  uint64
@@ -98,6 +100,7 @@ func (p *proposer) observeView() {
 		p.monitor.ObserveLeaderChange()
 		p.logger.Info("entered view", "epoch", current.epoch, "view", current.view, "leader", p.getLeaderName())
 	}
+	p.waste.ObserveLeaderChange()
 	if p.pool.ForgetProposed(); current.leader != p.peers.self {
 		p.pool = admission.Pool{}
 	}
@@ -132,7 +135,7 @@ func (p *proposer) forward(requests [][]byte, urgent bool) {
 func (p *proposer) receiveForward(from schema.MemberID, forward *Forward) {
 	for _, encoded := range forward.Requests {
 		// Every member forwards an urgent request, and some copies arrive after it has executed.
-		if !forward.Urgent || !p.isLogged(encoded) {
+		if (!forward.Urgent || !p.isLogged(encoded)) && p.waste.Admit(p.scheduler.Now(), from, len(encoded)) {
 			p.pool.Add(from, encoded, forward.Urgent)
 		}
 	}
@@ -174,12 +177,11 @@ func (p *proposer) propose() {
 		}
 		return
 	}
-	slot, err := core.Propose(wire.Marshal(&state.Batch{
-		Proposer: p.peers.self,
-		Time:     schema.TimestampOf(p.scheduler.WallTime()),
-		Requests: p.pool.TakeBatch(maxBatchRequests, maxBatchBytes),
-	}))
+	batch := p.pool.TakeBatch(maxBatchRequests, maxBatchBytes)
+	payload := wire.Marshal(&state.Batch{Proposer: p.peers.self, Time: schema.TimestampOf(p.scheduler.WallTime()), Requests: batch.Requests})
+	slot, err := core.Propose(payload)
 	if p.succeeded(err) {
+		p.proposals[slot%pipelineDepth] = ownProposal{term: p.term, slot: slot, senders: batch.Senders}
 		p.proposedAt[slot%pipelineDepth], p.lastActivity = now, now
 		p.nextProposal = now + min(max(p.commitLatency/(pipelineDepth-2), minProposalSpacing), maxProposalSpacing)
 		p.consensus.handleReady()

@@ -23,6 +23,8 @@ type Counters struct {
 	RequestsCommitted, RequestsRefused, OverdueRequests uint64
 	// PeerFaults counts invalid messages and shares from peers.
 	PeerFaults uint64
+	// WastedRequests counts the executed requests that added no entry.
+	WastedRequests uint64
 	// RequestDurations holds the time from the arrival of each committed request to its answer.
 	RequestDurations Histogram
 	// CommitDurations holds the time from the arrival of each proposal to its committed head.

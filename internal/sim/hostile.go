@@ -47,6 +47,7 @@ func (c *Client) MakeHostileCall(to *Replica) {
 		&protocol.GetConsistency{OldSize: drawInteger(), NewSize: drawInteger()},
 		&protocol.GetRevocationList{},
 		&protocol.Recover{Recovery: schema.Recovery{Tree: schema.Tree{Size: drawInteger()}}},
+		&protocol.Cancel{},
 		&protocol.Accepted{},
 	)
 	call := calls[random.IntN(len(calls))]

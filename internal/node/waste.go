@@ -1,0 +1,36 @@
+package node
+
+import (
+	"github.com/lomafreight/septet/internal/admission"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+// An ownProposal records who gave this leader each request of a batch.
+type ownProposal struct {
+	term    term
+	slot    uint64
+	senders []schema.MemberID
+}
+
+// chargeWaste charges the requests of an executed batch that added no entry to their senders, if
+// this replica proposed it, and otherwise to the leader.
+func (p *proposer) chargeWaste(batch *preparedBatch, outcomes []state.Outcome) {
+	now, own := p.scheduler.Now(), &p.proposals[batch.slot%pipelineDepth]
+	isOwn := own.term == p.term && own.slot == batch.slot && len(own.senders) == len(outcomes)
+	cost, waste := 0, 0
+	for i, outcome := range outcomes {
+		length := batch.lengths[i]
+		if cost += admission.MeasureCost(length); outcome.Refusal == nil && !outcome.Duplicate {
+			continue
+		}
+		waste += admission.MeasureCost(length)
+		p.counters.WastedRequests++
+		if isOwn && own.senders[i] != p.peers.self {
+			p.waste.ChargeSender(now, own.senders[i], length)
+		}
+	}
+	if p.term.leader != 0 && batch.Proposer == p.term.leader && p.waste.ChargeLeader(now, cost, waste) {
+		p.complain("its batches hold mostly requests that add no entry")
+	}
+}
