@@ -63,6 +63,8 @@ func fillFields(value reflect.Value, counter *byte) {
 		operation := new(Register)
 		fillFields(reflect.ValueOf(operation).Elem(), counter)
 		value.Set(reflect.ValueOf(operation))
+	case reflect.Bool:
+		value.SetBool(true)
 	case reflect.String:
 		value.SetString(fmt.Sprint("s", *counter))
 	case reflect.Int64:

@@ -81,17 +81,21 @@ type RevokeToken struct {
 // Wire implements the canonical encoding.
 func (o *RevokeToken) Wire(c *wire.Codec) { o.TokenKey.Wire(c) }
 
-// RevokeCertificate revokes the certificate at a log index, and removes its instance's endpoint.
+// RevokeCertificate revokes the certificate at a log index, removes its instance's endpoint and
+// blocks the instance's renewal.
 type RevokeCertificate struct {
 	removalPriority
 	Name  InstanceName
 	Index int64
+	// KeepInstance leaves the endpoint and allows renewal, for a leaked key of a trusted instance.
+	KeepInstance bool
 }
 
 // Wire implements the canonical encoding.
 func (o *RevokeCertificate) Wire(c *wire.Codec) {
 	o.Name.Wire(c)
 	wire.Int64(c, &o.Index)
+	c.Bool(&o.KeepInstance)
 }
 
 // RevokeInstance revokes an instance's certificates, removes its endpoint and blocks its renewal.

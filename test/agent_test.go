@@ -89,9 +89,9 @@ func TestAgentFollowsHealthChecksAndRevocation(t *testing.T) {
 		cluster.WaitForDNS("billing-api.svc", responseCode)
 	}
 
-	// A revoked certificate is replaced, and the endpoint returns with the new one.
+	// A revoked certificate is replaced if its instance is kept.
 	revoked := harness.ReadFile(t, filepath.Join(directory, "cert.pem"))
-	cluster.RunSeptet("cert", "revoke", directory).Expect(0)
+	cluster.RunSeptet("cert", "revoke", directory, "--keep-instance").Expect(0)
 	harness.WaitUntil(t, "the workload is reloaded with a new certificate", func() error {
 		if harness.ReadFile(t, filepath.Join(directory, "reloaded.pem")) == revoked {
 			return errors.New("it has the revoked certificate")

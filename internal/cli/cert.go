@@ -182,12 +182,14 @@ func loadWithChain[T any](ctx context.Context, s *session, path string, load fun
 func newCertRevokeCommand() *cobra.Command {
 	var instance string
 	var index int64
+	var keepInstance bool
 	command := newClusterChangeCommand(&cobra.Command{
 		Use:   "revoke {DIR | SERVICE --instance ID --index N}",
-		Short: "Revoke one certificate and remove its instance's endpoint",
+		Short: "Revoke one certificate, remove its instance's endpoint and block its renewal",
 		Long: "Name the certificate by the directory that holds its receipt, or by its log index, which is also\n" +
-			"its serial number. The host can get another; `septet instance revoke` prevents that.",
-		Example: "  septet cert revoke ./b1\n  septet cert revoke billing --instance b1 --index 4711",
+			"its serial number. The instance ID is blocked forever, unless --keep-instance is given. The\n" +
+			"instance's other certificates stay valid; `septet instance revoke` revokes them all.",
+		Example: "  septet cert revoke ./b1 --keep-instance\n  septet cert revoke billing --instance b1 --index 4711",
 		Args:    cobra.ExactArgs(1),
 	}, operatorRole, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
 		if instance != "" {
@@ -195,7 +197,7 @@ func newCertRevokeCommand() *cobra.Command {
 			if err == nil && index <= 0 {
 				err = invalidInputf("--index is %d, expected a positive log index", index)
 			}
-			return &schema.RevokeCertificate{Name: name, Index: index}, err
+			return &schema.RevokeCertificate{Name: name, Index: index, KeepInstance: keepInstance}, err
 		}
 		receipt, err := loadWithChain(ctx, s, filepath.Join(arguments[0], credentials.ReceiptFile), credentials.LoadReceipt)
 		if err != nil {
@@ -204,13 +206,14 @@ func newCertRevokeCommand() *cobra.Command {
 		entry, _ := schema.ParseEntry(receipt.Entry)
 		if request := schema.RequestOf(entry); request != nil {
 			if issue, ok := request.Operation.(*schema.Issue); ok {
-				return &schema.RevokeCertificate{Name: issue.Name, Index: receipt.Index}, nil
+				return &schema.RevokeCertificate{Name: issue.Name, Index: receipt.Index, KeepInstance: keepInstance}, nil
 			}
 		}
 		return nil, invalidInputf("%s: the entry at index %d is not a service certificate", arguments[0], receipt.Index)
 	})
 	command.Flags().StringVar(&instance, "instance", "", "instance `ID`")
 	command.Flags().Int64Var(&index, "index", 0, "log `index` of the certificate")
+	command.Flags().BoolVar(&keepInstance, "keep-instance", false, "keep the endpoint and allow renewal, so that the agent replaces the certificate")
 	command.MarkFlagsRequiredTogether("instance", "index")
 	return command
 }

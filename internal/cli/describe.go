@@ -24,6 +24,9 @@ func describeOperation(operation schema.Operation) (string, bool) {
 	case *schema.RevokeToken:
 		return describe("revoke token %s", o.TokenKey)
 	case *schema.RevokeCertificate:
+		if !o.KeepInstance {
+			return describe("revoke the certificate of %q at index %d, remove its endpoint and block its renewal", o.Name, o.Index)
+		}
 		return describe("revoke the certificate of %q at index %d", o.Name, o.Index)
 	case *schema.RevokeInstance:
 		return describe("revoke instance %q", o.Name)

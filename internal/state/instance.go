@@ -21,7 +21,7 @@ type instance struct {
 	Host string
 	// Address is that of the endpoint, if there is one, so a renewal does not read the name trie.
 	Address string
-	// Revoked makes the tombstone permanent.
+	// Revoked blocks every host request, and makes the tombstone permanent.
 	Revoked  bool
 	Sequence uint64
 	// LeaseEnd and TombstoneEnd are in log age.
@@ -200,16 +200,11 @@ func (t *transaction) recordHostRequest(request *VerifiedRequest, target *instan
 		t.storeRecord(target.LatestRequest, &committedRequest{target.LatestIndex})
 	}
 	target.LatestRequest, target.LatestIndex = makeRequestKey(request), t.getNextIndex()
-	t.advanceSequence(target, request.Sequence)
+	// The requests that the sequence number blocks have seen no later age than this batch's, so all
+	// of them expire within MaxValidity.
+	target.Sequence, target.TombstoneEnd = max(target.Sequence, request.Sequence), t.seal.Age+schema.MaxValidity
 	t.storeInstance(target)
 	t.storeHost(host)
-}
-
-// advanceSequence blocks requests up to sequence. Their authors had seen no later age than this
-// batch's, so all of them expire within MaxValidity.
-func (t *transaction) advanceSequence(target *instance, sequence uint64) {
-	target.Sequence = max(target.Sequence, sequence)
-	target.TombstoneEnd = t.seal.Age + schema.MaxValidity
 }
 
 func (t *transaction) addCertificate(target *instance, certificate issuedCertificate) {

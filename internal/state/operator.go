@@ -122,7 +122,7 @@ func (t *transaction) planOperatorRequest(request *VerifiedRequest) (effect, *sc
 	case *schema.RevokeToken:
 		return t.planRevokeToken(scope, o)
 	case *schema.RevokeCertificate:
-		return t.planRevokeCertificate(request, scope, o)
+		return t.planRevokeCertificate(scope, o)
 	case *schema.RevokeInstance:
 		return t.planRevokeInstance(scope, o)
 	case *schema.RevokeHost:

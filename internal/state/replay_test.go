@@ -76,7 +76,7 @@ func (h *harness) signRandomRequest(random *rand.Rand, hostKeys []string) *schem
 	case choice < 82:
 		return h.sign(author, &schema.Deregister{Name: makeName(instance)})
 	case choice < 88:
-		return h.signAsAdmins(&schema.RevokeCertificate{Name: makeName(instance), Index: max(0, h.getView().LogSize()-random.Int64N(20))})
+		return h.signAsAdmins(&schema.RevokeCertificate{Name: makeName(instance), Index: max(0, h.getView().LogSize()-random.Int64N(20)), KeepInstance: h.getView().LogSize()%4 != 0})
 	case choice < 89:
 		return h.signAsAdmins(&schema.RevokeInstance{Name: makeName(fmt.Sprint("i", 5+random.IntN(7)))})
 	case choice < 92:

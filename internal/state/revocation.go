@@ -35,7 +35,7 @@ func (t *transaction) loadRevocationTarget(scope scope, name schema.InstanceName
 	return target, refusal
 }
 
-func (t *transaction) planRevokeCertificate(request *VerifiedRequest, scope scope, o *schema.RevokeCertificate) (effect, *schema.Refusal) {
+func (t *transaction) planRevokeCertificate(scope scope, o *schema.RevokeCertificate) (effect, *schema.Refusal) {
 	target, refusal := t.loadRevocationTarget(scope, o.Name)
 	if refusal != nil {
 		return nil, refusal
@@ -46,9 +46,11 @@ func (t *transaction) planRevokeCertificate(request *VerifiedRequest, scope scop
 		return nil, schema.Refuse(schema.NotFound, "entry %d is not an unexpired certificate of instance %s", o.Index, o.Name)
 	}
 	return func() {
-		if t.revokeCertificate(certificates[position]) { // a repeat must not undo a later registration
+		t.revokeCertificate(certificates[position])
+		if !o.KeepInstance {
+			// The lease stays, so that the instance's other certificates can still be revoked.
+			target.Revoked = true
 			t.withdrawEndpoint(target)
-			t.advanceSequence(target, request.Sequence)
 			t.storeInstance(target)
 		}
 	}, nil
@@ -89,15 +91,14 @@ func (t *transaction) revokeLease(target *instance) {
 	t.releaseInstance(target)
 }
 
-// revokeCertificate reports whether the certificate was not revoked before.
-func (t *transaction) revokeCertificate(certificate issuedCertificate) bool {
+// revokeCertificate adds certificate to the CRL, unless it is there.
+func (t *transaction) revokeCertificate(certificate issuedCertificate) {
 	key := kindRevocation.orderedKey(certificate.Index)
 	if _, found := t.records.Get(key); found {
-		return false
+		return
 	}
 	t.storeRecord(key, &revocation{certificate, truncateToSecond(t.seal.Time)})
 	t.revocationsChanged = true
-	return true
 }
 
 // publishRevocationList appends a CRL entry if one is due. Revocation records change only in a

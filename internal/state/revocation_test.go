@@ -37,18 +37,26 @@ func TestRevokeCertificate(t *testing.T) {
 	h.requireRevoked()
 	index := h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")), h.sign("h1", makeIssue("b", "10.0.0.2:80")))
 	h.refuse(schema.NotFound, "not an unexpired certificate", h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("a"), Index: index + 1}))
+	h.accept(h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("a"), Index: index, KeepInstance: true}))
+	h.requireRevoked(index)
+	h.requireAddresses("web-shop", "10.0.0.1:80", "10.0.0.2:80")
+	replacement := h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")))
+
 	delayed := h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:80"})
 	h.accept(h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("a"), Index: index}))
 	h.requireRevoked(index)
 	h.requireAddresses("web-shop", "10.0.0.2:80")
-	h.refuse(schema.Superseded, "instance", delayed)
+	h.refuse(schema.Unauthorized, "revoked", delayed)
 
-	h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")), h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("a"), Index: index}))
-	h.requireAddresses("web-shop", "10.0.0.1:80", "10.0.0.2:80")
+	// The instance's other certificates can still be revoked, which does not lift the block.
+	h.accept(h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("a"), Index: replacement, KeepInstance: true}))
+	h.refuse(schema.Unauthorized, "revoked", h.sign("h1", makeIssue("a", "")))
 	h.advanceAge(testLifetime)
-	h.requireRevoked(index)
+	h.requireRevoked(index, replacement)
 	h.advanceAge(testLifetime)
 	h.requireRevoked()
+	h.advanceAge(2 * schema.MaxValidity)
+	h.refuse(schema.Unauthorized, "revoked", h.sign("h2", makeIssue("a", "")))
 }
 
 func TestRevokeInstanceCoversEveryPageAndIsPermanent(t *testing.T) {
