@@ -12,6 +12,18 @@ import (
 // replicaCommonName contains a space, so that it differs from that of every service.
 const replicaCommonName = "Septet replica"
 
+// maxCommonNameLength is ub-common-name of RFC 5280.
+const maxCommonNameLength = 64
+
+// FormatCommonName returns the common name of a service's certificates: its DNS name, under which
+// ACME clients renew, or only the service name if the DNS name is too long.
+func FormatCommonName(domain, service string) string {
+	if dnsName := schema.ServiceDNSName(domain, service); len(dnsName) <= maxCommonNameLength {
+		return dnsName
+	}
+	return service
+}
+
 // A template holds the fields in which certificates differ.
 type template struct {
 	// commonName is empty for the root, whose subject is the issuer.
@@ -29,7 +41,7 @@ func (p *Profile) EncodeCertificateTBS(index int64, entry *schema.CertificateEnt
 	t := template{keyUsage: usageSign, extensions: p.leafExtensions}
 	switch operation := entry.Request.Operation.(type) {
 	case *schema.Issue:
-		t.commonName, t.publicKeyInfo = operation.Name.Service, operation.PublicKeyInfo
+		t.commonName, t.publicKeyInfo = FormatCommonName(p.domain, operation.Name.Service), operation.PublicKeyInfo
 		if isRSA(t.publicKeyInfo) {
 			t.keyUsage = usageSignAndEncipher
 		}

@@ -125,6 +125,9 @@ func TestGoVerifiesCertificates(t *testing.T) {
 					t.Errorf("%v key for %s: %v", leaf.PublicKeyAlgorithm, dnsName, err)
 				}
 			}
+			if commonName := leaf.Subject.CommonName; len(commonName) > 64 || (commonName != leaf.DNSNames[0]) != (len(leaf.DNSNames[0]) > 64) {
+				t.Errorf("common name is %q, expected %q if that has at most 64 characters", commonName, leaf.DNSNames[0])
+			}
 			isSVID := len(leaf.URIs) == 1 && leaf.URIs[0].String() == "spiffe://"+domain+"/svc/"+name.Service &&
 				leaf.BasicConstraintsValid && !leaf.IsCA && leaf.KeyUsage&^x509.KeyUsageKeyEncipherment == x509.KeyUsageDigitalSignature
 			if !isSVID || leaf.SerialNumber.Int64() != 255 {
