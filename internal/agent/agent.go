@@ -32,6 +32,8 @@ type agent struct {
 	instances []*instance
 	// resolver is nil until a replica or the state file has supplied the epoch chain.
 	resolver atomic.Pointer[names.Blocking]
+	// resolverStarted is closed when resolver is set.
+	resolverStarted chan struct{}
 }
 
 // A component runs until ctx is done and then returns nil. An error stops the agent.
@@ -58,12 +60,12 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, log
 		return err
 	}
 	defer cluster.Close()
-	a := &agent{host: host, client: cluster, logger: logger, registry: prometheus.NewRegistry()}
+	a := &agent{host: host, client: cluster, logger: logger, registry: prometheus.NewRegistry(), resolverStarted: make(chan struct{})}
 	return a.run(ctx)
 }
 
 func (a *agent) run(ctx context.Context) error {
-	components := []component{a.serveNames, a.serveStatus}
+	components := []component{a.serveNames, a.serveStatus, a.serveWorkloadAPI, a.serveACME}
 	for i := range a.host.Services {
 		instance, err := startInstance(a.client, &a.host.Services[i], a.logger)
 		if err != nil {

@@ -41,6 +41,7 @@ func (a *agent) startResolver(ctx context.Context) {
 		attempt, cancel := context.WithTimeout(ctx, firstContactTimeout)
 		if resolver, err := a.client.StartResolver(attempt); err == nil {
 			a.resolver.Store(resolver)
+			close(a.resolverStarted)
 		} else if <-attempt.Done(); ctx.Err() == nil {
 			a.logger.Warn("cannot fetch the epoch chain", "error", err)
 		}

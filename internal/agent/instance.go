@@ -23,6 +23,9 @@ const (
 	// revocationListTimeout bounds how long the first delivery waits for a CRL, so that a workload
 	// that needs one normally finds it together with its first certificate.
 	revocationListTimeout = 2 * time.Second
+	// minGenerationLifetime separates two writes, unless it exceeds a tenth of the certificate's
+	// lifetime. A write removes the generation before the previous one, which a reader may be opening.
+	minGenerationLifetime = 5 * time.Second
 )
 
 // A snapshot is what the agent has verified for an instance. Either field may be nil.
@@ -152,7 +155,7 @@ func (i *instance) followHealthCheck(ctx context.Context) error {
 // which the agent starts, which applies new owners and modes and repeats a reload that a crash lost.
 func (i *instance) deliverFiles(ctx context.Context) error {
 	var written snapshot
-	var firstCredentialTime time.Time
+	var firstCredentialTime, nextWriteTime time.Time
 	for delay := minDeliveryDelay; ; {
 		current, changed := i.getSnapshot()
 		if current.credential != nil && firstCredentialTime.IsZero() {
@@ -163,8 +166,11 @@ func (i *instance) deliverFiles(ctx context.Context) error {
 		case current.credential == nil:
 		case current.revocationList == nil && remaining > 0:
 			retry = time.After(remaining)
+		case current != written && time.Now().Before(nextWriteTime):
+			retry = time.After(time.Until(nextWriteTime))
 		case i.deliver(ctx, current, &written):
-			delay = minDeliveryDelay
+			leaf := current.credential.Leaf
+			delay, nextWriteTime = minDeliveryDelay, time.Now().Add(min(minGenerationLifetime, leaf.NotAfter.Sub(leaf.NotBefore)/10))
 		default:
 			retry, delay = time.After(delay/2+rand.N(delay/2)), min(2*delay, maxDeliveryDelay)
 		}

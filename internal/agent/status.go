@@ -119,9 +119,7 @@ func (a *agent) serveStatus(ctx context.Context) error {
 	routes.HandleFunc("GET /readyz", a.handleReadiness)
 	routes.HandleFunc("GET /healthz", a.handleReadiness)
 	routes.Handle("GET /metrics", promhttp.HandlerFor(a.registry, promhttp.HandlerOpts{}))
-	server := &http.Server{Handler: routes, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout, MaxHeaderBytes: 16 << 10}
-	context.AfterFunc(ctx, func() { server.Close() })
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := a.serveHTTP(ctx, listener, routes); err != nil {
 		return fmt.Errorf("agent.status_listen: %w", err)
 	}
 	return nil

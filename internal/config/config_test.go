@@ -108,6 +108,7 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 	loadReplica := func(path string) error { _, err := LoadReplica(path); return err }
 	loadPolicy := func(path string) error { _, err := LoadPolicy(path); return err }
 	loadKey := func(path string) error { _, err := LoadPrivateKey(path); return err }
+	loadBindingKey := func(path string) error { _, err := (&ACME{KeyFile: path}).LoadKey(); return err }
 	const service = "[[service]]\nname = 'a'\ninstance = 'b'\n"
 	for _, test := range []struct {
 		load           func(string) error
@@ -128,6 +129,14 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		{loadHost, hostPrefix + service + "[service.health]\ntcp = 'a:1'", `:3: key "address" is required`},
 		{loadHost, hostPrefix + service + "[service.health]\ninterval = '5 parsecs'", `:7: "5 parsecs" is not a duration`},
 		{loadHost, hostPrefix + service + "[service.health]\ninterval = 5", `:7: `},
+		{loadHost, hostPrefix + service + "[service.workload]\nuser = 'a'", `:6: [service.workload] needs the key "workload_socket"`},
+		{loadHost, hostPrefix + service + "[service.workload]", `:6: a workload needs at least one`},
+		{loadHost, hostPrefix + service + "[service.acme]\nkey_file = 'a'", `:6: [service.acme] needs the key "acme_listen"`},
+		{loadHost, hostPrefix + "[agent]\nworkload_socket = '/" + strings.Repeat("a", 103) + "'", `:4: socket path`},
+		{loadHost, hostPrefix + "[agent]\nacme_listen = ':7755'", `:4: acme_listen is ":7755", expected a loopback`},
+		{loadHost, hostPrefix + "[agent]\nacme_listen = ':7755'\nacme_certificate = 'a/c'\n" + service, `:5: acme_certificate is "a/c"`},
+		{loadBindingKey, "c2hvcnQ\n", `:1: expected at least 32 bytes`},
+		{loadBindingKey, strings.Repeat("a+", 32), `:1: expected at least 32 bytes`},
 		{loadPolicy, "[[group]]\nname = 'a'\nservices = ['a*b']", `:3: service pattern "a*b"`},
 		{loadPolicy, "[[group]]\nname = 'a'\nservices = ['*']\nnetworks = ['10.1.2.3/8']", `:4: network "10.1.2.3/8" has host bits set`},
 		{loadKey, "comment\n-----BEGIN PRIVATE KEY-----\nAAAA\n", `:2: PEM block "PRIVATE KEY" is truncated`},

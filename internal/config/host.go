@@ -54,6 +54,12 @@ type Agent struct {
 	StaleZone bool `toml:"stale_zone,omitempty"`
 	// MirrorNames holds every name in memory. See client.Config.MirrorNames for its cost.
 	MirrorNames bool `toml:"mirror_names,omitempty"`
+	// WorkloadSocket is the path of the Unix socket that serves the SPIFFE Workload API.
+	WorkloadSocket string `toml:"workload_socket,omitempty"`
+	// ACMEListen serves ACME, over plain HTTP on loopback unless ACMECertificate is set.
+	ACMEListen string `toml:"acme_listen,omitempty"`
+	// ACMECertificate is the SERVICE/INSTANCE, one of Host.Services, whose certificate ACMEListen presents.
+	ACMECertificate string `toml:"acme_certificate,omitempty"`
 }
 
 // A Service is one instance for which the agent keeps a certificate and an endpoint.
@@ -67,6 +73,10 @@ type Service struct {
 	Files *Files `toml:"files,omitempty"`
 	// Health is nil if the endpoint is registered unconditionally.
 	Health *HealthCheck `toml:"health,omitempty"`
+	// Workload is nil if the Workload API does not offer the instance.
+	Workload *Workload `toml:"workload,omitempty"`
+	// ACME is nil if no ACME account can be bound to the instance.
+	ACME *ACME `toml:"acme,omitempty"`
 }
 
 // Files says where an instance's credentials are written and how the workload learns of it.
@@ -127,6 +137,7 @@ func LoadHost(path string) (*Host, error) {
 		return nil, err
 	}
 	host.checkServices(file)
+	host.checkWorkloadServers(file)
 	if err := file.joinErrors(); err != nil {
 		return nil, err
 	}
@@ -159,8 +170,11 @@ func (h *Host) ListSigningKeyPaths() []*string {
 }
 
 func (h *Host) listPaths() []*string {
-	paths := append(h.ListSigningKeyPaths(), &h.HostKeyFile, &h.StateDirectory)
+	paths := append(h.ListSigningKeyPaths(), &h.HostKeyFile, &h.StateDirectory, &h.Agent.WorkloadSocket)
 	for _, service := range h.Services {
+		if service.ACME != nil {
+			paths = append(paths, &service.ACME.KeyFile)
+		}
 		if files := service.Files; files != nil {
 			paths = append(paths, &files.Directory, &files.PIDFile)
 			if len(files.ReloadCommand) > 0 && strings.Contains(files.ReloadCommand[0], "/") {

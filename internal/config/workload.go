@@ -1,0 +1,79 @@
+package config
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+const (
+	// maxSocketPathLength is the smallest limit of the supported systems, less the terminator.
+	maxSocketPathLength = 103
+	minBindingKeyLength = 32
+)
+
+// A Workload selects the processes to which the Workload API gives an instance's credentials.
+type Workload struct {
+	// User and Group are names or numeric IDs. Each that is not empty must be the caller's effective one.
+	User  string `toml:"user,omitempty"`
+	Group string `toml:"group,omitempty"`
+}
+
+// ACME lets the holders of a key obtain an instance's certificates from the agent's ACME server.
+type ACME struct {
+	// KeyFile holds the MAC key for external account binding.
+	KeyFile string `toml:"key_file"`
+}
+
+// LoadKey reads the key, which is in unpadded base64url, as ACME clients take it.
+func (a *ACME) LoadKey() ([]byte, error) {
+	text, err := ReadText(a.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	key, err := base64.RawURLEncoding.DecodeString(strings.TrimSpace(text))
+	if err != nil || len(key) < minBindingKeyLength {
+		return nil, fmt.Errorf("%s:1: expected at least %d bytes in unpadded base64url, such as the output of `openssl rand -hex 32`", a.KeyFile, minBindingKeyLength)
+	}
+	return key, nil
+}
+
+// checkWorkloadServers checks the settings of the Workload API and of the ACME server.
+func (h *Host) checkWorkloadServers(file *document) {
+	agent := &h.Agent
+	if len(agent.WorkloadSocket) > maxSocketPathLength {
+		file.check("agent.workload_socket", fmt.Errorf("socket path %s has %d bytes, expected at most %d", agent.WorkloadSocket, len(agent.WorkloadSocket), maxSocketPathLength))
+	}
+	if agent.ACMECertificate = NormalizeName(agent.ACMECertificate); agent.ACMECertificate != "" {
+		file.require("agent.acme_listen", agent.ACMEListen != "")
+		if h.FindACMEServerInstance() < 0 {
+			file.check("agent.acme_certificate", fmt.Errorf("acme_certificate is %q, expected SERVICE/INSTANCE of a [[service]] in this file", agent.ACMECertificate))
+		}
+	}
+	if agent.ACMEListen != "" {
+		file.checkListenAddress("agent.acme_listen", agent.ACMEListen)
+		if address, _ := netip.ParseAddrPort(agent.ACMEListen); agent.ACMECertificate == "" && !address.Addr().IsLoopback() {
+			file.check("agent.acme_listen", fmt.Errorf("acme_listen is %q, expected a loopback IP address unless acme_certificate enables TLS", agent.ACMEListen))
+		}
+	}
+	for i, service := range h.Services {
+		key := fmt.Sprintf("service.%d", i)
+		if service.Workload != nil && *service.Workload == (Workload{}) {
+			file.check(key+".workload", errors.New(`a workload needs at least one of the keys "user" and "group"`))
+		}
+		if service.Workload != nil && agent.WorkloadSocket == "" {
+			file.check(key+".workload", errors.New(`[service.workload] needs the key "workload_socket" in [agent]`))
+		}
+		if service.ACME != nil && file.require(key+".acme.key_file", service.ACME.KeyFile != "") && agent.ACMEListen == "" {
+			file.check(key+".acme", errors.New(`[service.acme] needs the key "acme_listen" in [agent]`))
+		}
+	}
+}
+
+// FindACMEServerInstance returns the index in Services that Agent.ACMECertificate names, or -1.
+func (h *Host) FindACMEServerInstance() int {
+	return slices.IndexFunc(h.Services, func(service Service) bool { return service.InstanceName().String() == h.Agent.ACMECertificate })
+}

@@ -1,0 +1,171 @@
+// Package workloadapi serves the X.509 profile of the SPIFFE Workload API on a Unix socket.
+//
+// Invariants: a caller is identified only by the credentials that the kernel reports for its
+// connection. It receives the keys of the instances that select it and of no others, and is never
+// sent a certificate that has expired or that the CRL lists. Connections and streams are bounded.
+package workloadapi
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"net"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/spiffe/go-spiffe/v2/proto/spiffe/workload"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// securityHeader must be "true", which a request that a workload merely forwards would lack.
+	securityHeader = "workload.spiffe.io"
+
+	maxStreamsPerConnection = 32
+	maxRequestSize          = 4 << 10
+	maxHeaderSize           = 16 << 10
+	handshakeTimeout        = 10 * time.Second
+)
+
+// AnyID is the UserID or GroupID that matches every caller.
+const AnyID = -1
+
+// An Instance is a service instance and the callers that may act as it.
+type Instance struct {
+	Name schema.InstanceName
+	// UserID and GroupID must both equal the caller's effective IDs.
+	UserID, GroupID int
+	// GetState returns the current state and a channel that is closed when there is a newer one.
+	GetState func() (State, <-chan struct{})
+}
+
+// State is what the agent holds for an instance. Either pointer may be nil.
+type State struct {
+	Credential     *client.Credential
+	RevocationList *client.RevocationList
+	// Err is the error of the latest request for a certificate.
+	Err error
+}
+
+// Serve serves instances on a listener from Listen until ctx is done. A caller's default SVID is
+// that of the first instance that selects it.
+func Serve(ctx context.Context, listener *net.UnixListener, instances []Instance) error {
+	server := grpc.NewServer(grpc.MaxConcurrentStreams(maxStreamsPerConnection), grpc.MaxRecvMsgSize(maxRequestSize),
+		grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(handshakeTimeout))
+	workload.RegisterSpiffeWorkloadAPIServer(server, service{})
+	defer context.AfterFunc(ctx, server.Stop)()
+	err := server.Serve(&callerListener{UnixListener: listener, instances: instances, connectionCounts: map[int]int{}})
+	if errors.Is(err, grpc.ErrServerStopped) {
+		return nil
+	}
+	return err
+}
+
+// A service answers the JWT and WIT calls with the code Unimplemented.
+type service struct {
+	workload.UnimplementedSpiffeWorkloadAPIServer
+}
+
+func (service) FetchX509SVID(_ *workload.X509SVIDRequest, stream grpc.ServerStreamingServer[workload.X509SVIDResponse]) error {
+	return streamResponses(stream, buildSVIDResponse)
+}
+
+func (service) FetchX509Bundles(_ *workload.X509BundlesRequest, stream grpc.ServerStreamingServer[workload.X509BundlesResponse]) error {
+	return streamResponses(stream, buildBundlesResponse)
+}
+
+// streamResponses sends the response for the caller's instances, and again whenever it differs.
+func streamResponses[T proto.Message](stream grpc.ServerStream, buildResponse func([]Instance, []State) (T, error)) error {
+	ctx := stream.Context()
+	if !slices.Equal(metadata.ValueFromIncomingContext(ctx, securityHeader), []string{"true"}) {
+		return status.Errorf(codes.InvalidArgument, "the request lacks the metadata %s: true", securityHeader)
+	}
+	caller := getCaller(ctx)
+	if len(caller.instances) == 0 {
+		return status.Errorf(codes.PermissionDenied, "no service is configured for %s", caller)
+	}
+	var sent T
+	for ctx.Err() == nil {
+		var states []State
+		events := []reflect.SelectCase{{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(ctx.Done())}}
+		for _, instance := range caller.instances {
+			state, changed := instance.GetState()
+			states = append(states, state)
+			events = append(events, reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(changed)})
+		}
+		response, err := buildResponse(caller.instances, states)
+		if err == nil && !proto.Equal(response, sent) {
+			sent, err = response, stream.SendMsg(response)
+		}
+		if err != nil {
+			return err
+		}
+		reflect.Select(events)
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}
+
+// buildSVIDResponse omits the instances without a usable certificate, and fails if that leaves none.
+func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVIDResponse, error) {
+	response := &workload.X509SVIDResponse{Crl: encodeRevocationLists(states)}
+	var omission error
+	for i, state := range states {
+		name, credential := instances[i].Name, state.Credential
+		switch {
+		case credential == nil && state.Err == nil:
+			// Omitting it would make the caller's default SVID depend on which reply came first.
+			return nil, status.Errorf(codes.Unavailable, "the first certificate of %s is being issued", name)
+		case credential == nil:
+			omission = status.Errorf(codes.Unavailable, "%s has no certificate: %v", name, state.Err)
+		case state.RevocationList.IsRevoked(credential.Leaf):
+			omission = status.Errorf(codes.PermissionDenied, "the certificate of %s is revoked", name)
+		case time.Now().After(credential.Leaf.NotAfter):
+			omission = status.Errorf(codes.Unavailable, "the certificate of %s expired at %s", name, credential.Leaf.NotAfter.Format(time.RFC3339))
+		default:
+			key, err := x509.MarshalPKCS8PrivateKey(credential.Key)
+			if err != nil {
+				return nil, status.Errorf(codes.Internal, "encode the key of %s: %v", name, err)
+			}
+			response.Svids = append(response.Svids, &workload.X509SVID{
+				SpiffeId: credential.Leaf.URIs[0].String(), X509Svid: credential.Leaf.Raw, X509SvidKey: key,
+				Bundle: credential.Root.Raw, Hint: name.String(),
+			})
+		}
+	}
+	if len(response.Svids) == 0 {
+		return nil, omission
+	}
+	return response, nil
+}
+
+func buildBundlesResponse(_ []Instance, states []State) (*workload.X509BundlesResponse, error) {
+	for _, state := range states {
+		if state.Credential != nil {
+			root := state.Credential.Root
+			return &workload.X509BundlesResponse{Crl: encodeRevocationLists(states), Bundles: map[string][]byte{root.URIs[0].String(): root.Raw}}, nil
+		}
+	}
+	return nil, status.Error(codes.Unavailable, "no certificate has been issued yet")
+}
+
+// encodeRevocationLists returns the newest CRL in states, if there is one.
+func encodeRevocationLists(states []State) [][]byte {
+	var newest *client.RevocationList
+	for _, state := range states {
+		if list := state.RevocationList; list != nil && (newest == nil || list.Number.Cmp(newest.Number) > 0) {
+			newest = list
+		}
+	}
+	if newest == nil {
+		return nil
+	}
+	return [][]byte{newest.Raw}
+}
