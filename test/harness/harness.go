@@ -75,12 +75,19 @@ func BuildProgram(t testing.TB, name string) string {
 func RequirePrograms(t testing.TB, names ...string) {
 	t.Helper()
 	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil && os.Getenv(requireProgramsVariable) != "" {
-			t.Fatalf("%s is not installed, and $%s is set", name, requireProgramsVariable)
-		} else if err != nil {
-			t.Skipf("%s is not installed; .ci/run installs it", name)
+		if _, err := exec.LookPath(name); err != nil {
+			SkipForMissingRequirement(t, name+" is not installed; .ci/run installs it")
 		}
 	}
+}
+
+// SkipForMissingRequirement skips the test, or fails it where every test must run.
+func SkipForMissingRequirement(t testing.TB, reason string) {
+	t.Helper()
+	if os.Getenv(requireProgramsVariable) != "" {
+		t.Fatalf("%s, and $%s is set", reason, requireProgramsVariable)
+	}
+	t.Skip(reason)
 }
 
 // ReservePorts returns the first of devcluster.PortCount loopback ports, which belong to the test

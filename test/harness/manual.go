@@ -21,10 +21,7 @@ type Manual struct {
 // LoadManual reads a page, and fails the test unless it goes on to use every marked block.
 func LoadManual(t testing.TB, path string) *Manual {
 	t.Helper()
-	manual := &Manual{t: t, blocks: map[string]string{}}
-	for _, match := range manualBlock.FindAllStringSubmatch(strings.ReplaceAll(ReadFile(t, path), "\r\n", "\n"), -1) {
-		manual.blocks[match[1]] = match[2]
-	}
+	manual := parseManual(t, path)
 	t.Cleanup(func() {
 		for _, name := range slices.Sorted(maps.Keys(manual.blocks)) {
 			if _, used := manual.used.Load(name); !used && !t.Failed() && !t.Skipped() {
@@ -32,6 +29,21 @@ func LoadManual(t testing.TB, path string) *Manual {
 			}
 		}
 	})
+	return manual
+}
+
+// ReadManualBlock returns one block of a page whose blocks several tests share.
+func ReadManualBlock(t testing.TB, path, name string) string {
+	t.Helper()
+	return parseManual(t, path).GetBlock(name)
+}
+
+func parseManual(t testing.TB, path string) *Manual {
+	t.Helper()
+	manual := &Manual{t: t, blocks: map[string]string{}}
+	for _, match := range manualBlock.FindAllStringSubmatch(strings.ReplaceAll(ReadFile(t, path), "\r\n", "\n"), -1) {
+		manual.blocks[match[1]] = match[2]
+	}
 	return manual
 }
 

@@ -1,0 +1,133 @@
+//go:build linux
+
+package workloads
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/test/harness"
+)
+
+// An acmeHost is the manual's ACME example, with an instance ID and a port of its own.
+type acmeHost struct {
+	*host
+	replacements []string
+}
+
+func testACME(t *testing.T, cluster *harness.Cluster) {
+	var group sync.WaitGroup
+	for i, client := range []struct {
+		name, program string
+		usesTLS       bool
+		test          func(*testing.T, *acmeHost)
+	}{
+		{"Lego", "lego", true, testLego},
+		{"Certbot", "certbot", true, testCertbot},
+		{"Caddy", "caddy", true, testCaddy},
+		{"CertbotWithoutTLS", "certbot", false, testCertbot},
+	} {
+		group.Go(func() {
+			t.Run(client.name, func(t *testing.T) {
+				harness.RequirePrograms(t, client.program, "openssl", "curl")
+				name := strings.ToLower(client.name)
+				h := &acmeHost{joinHost(t, cluster, name, "dc1"), []string{"web-17", name, "w1", name, "7755", fmt.Sprint(7755 + i)}}
+				if !client.usesTLS {
+					h.replacements = append(h.replacements, "acme_certificate", "# acme_certificate", "https://web-17.acme.svc."+devcluster.Domain, "http://127.0.0.1")
+				}
+				h.runScript(h.getBlock("acme-key")).Expect(0)
+				h.configureAgent(h.getBlock("acme-config"))
+				h.startReadyAgent()
+				waitForAddresses(t, name+".acme.svc", "127.0.0.1")
+				client.test(t, h)
+				h.checkKeyIsNotLogged()
+			})
+		})
+	}
+	group.Wait()
+}
+
+func (h *acmeHost) getBlock(name string) string { return getManualBlock(h.t, name, h.replacements...) }
+
+func (h *acmeHost) runClient(script string) harness.Result {
+	return h.runScript(h.getBlock("acme-environment") + script)
+}
+
+// checkRenewals runs renew before and after a restart of the agent, and verifies each result.
+func (h *acmeHost) checkRenewals(renew, certificatePath, keyPath string) {
+	serials := serialSet{}
+	checkFiles := func() {
+		h.runScript("openssl verify -x509_strict -CAfile root.pem -verify_hostname wiki.svc."+devcluster.Domain+" "+certificatePath).Expect(0, "OK")
+		pair, err := tls.LoadX509KeyPair(h.getPath(certificatePath), h.getPath(keyPath))
+		harness.Check(h.t, err)
+		harness.Check(h.t, serials.addCertificate(pair.Leaf, len(serials)+1))
+	}
+	checkFiles()
+	h.runClient(renew).Expect(0)
+	checkFiles()
+	h.agent.Kill()
+	h.startReadyAgent()
+	h.runClient(renew).Expect(0)
+	checkFiles()
+}
+
+// checkKeyIsNotLogged looks for the binding key in the cluster's log and in the agent's.
+func (h *acmeHost) checkKeyIsNotLogged() {
+	encoded := strings.TrimSpace(harness.ReadFile(h.t, h.getPath("wiki.key")))
+	key, err := base64.RawURLEncoding.DecodeString(encoded)
+	harness.Check(h.t, err)
+	_, records := h.cluster.ReadLog(1, h.cluster.GetStatus().Size)
+	for _, record := range append(records, []byte(harness.ReadFile(h.t, h.agent.LogPath))) {
+		if bytes.Contains(record, key) || bytes.Contains(record, []byte(encoded)) {
+			h.t.Errorf("the binding key is in %q", record)
+		}
+	}
+}
+
+func testLego(_ *testing.T, h *acmeHost) {
+	run := h.getBlock("lego")
+	h.runClient("ACME_KEY=$(openssl rand -hex 32)\n"+run).Expect(1, "external account binding")
+	h.runClient(strings.Replace(run, "--domains wiki.", "--domains billing.", 1)).Expect(1, "rejectedIdentifier")
+	h.runClient(run).Expect(0)
+	renew := strings.Replace(run, " run\n", " renew --no-random-sleep\n", 1)
+	const prefix = "lego/certificates/wiki.svc." + devcluster.Domain
+	h.checkRenewals(renew, prefix+".crt", prefix+".key")
+
+	h.runAsAdmin("instance", "revoke", "wiki", "--instance", "lego").Expect(0)
+	h.runClient(renew).Expect(1, "unauthorized", "is revoked")
+}
+
+func testCertbot(_ *testing.T, h *acmeHost) {
+	const directories, live = " --config-dir certbot --work-dir certbot --logs-dir certbot", "certbot/live/wiki.svc." + devcluster.Domain
+	h.runClient(strings.TrimSpace(h.getBlock("certbot")) + directories).Expect(0)
+	h.checkRenewals("REQUESTS_CA_BUNDLE=root.pem certbot renew --no-random-sleep-on-renew"+directories, live+"/cert.pem", live+"/privkey.pem")
+}
+
+func testCaddy(t *testing.T, h *acmeHost) {
+	const serverName = "wiki.svc." + devcluster.Domain
+	// By default Caddy looks for due renewals every 10 minutes.
+	const options = "{\n\trenew_interval 1s\n\tadmin off\n\tocsp_stapling off\n\tauto_https disable_redirects\n\tskip_install_trust\n"
+	harness.WriteFile(t, h.getPath("Caddyfile"), strings.Replace(h.getBlock("caddy"), "{\n", options, 1))
+	h.startScript("caddy", h.getBlock("acme-environment")+"exec caddy run --config Caddyfile")
+	serials := serialSet{}
+	waitForCertificates := func(expectedCount int) {
+		harness.WaitUntil(t, "Caddy presents a new certificate", func() error {
+			served, err := getServerCertificate("127.0.0.1:9443", serverName)
+			if err != nil {
+				return err
+			}
+			return serials.addCertificate(served, expectedCount)
+		})
+		h.runScript("curl -fsS --cacert root.pem --connect-to ::127.0.0.1:9443 https://"+serverName).Expect(0, "wiki")
+	}
+	waitForCertificates(1)
+	h.agent.Kill()
+	h.startReadyAgent()
+	waitForCertificates(len(serials) + 1)
+}
