@@ -35,6 +35,8 @@ type Options struct {
 	CertificateLifetime time.Duration
 	// GenesisArguments are further flags of `septet genesis create`.
 	GenesisArguments []string
+	// GetReplicaWrapper, if not nil, returns the command that a replica runs under, such as taskset.
+	GetReplicaWrapper func(number int) []string
 	// OnDelay, if not nil, is told every few seconds what a wait is waiting for.
 	OnDelay func(cause error)
 }
@@ -145,7 +147,11 @@ func (c *Cluster) enrollHost(ctx context.Context) error {
 
 // StartReplica starts the replica with a number from 1, which must not be running.
 func (c *Cluster) StartReplica(number int) (*Process, error) {
-	return c.StartReplicaProgram(number, c.Executable, "replica", "run", "--config", c.Path(ReplicaName(number), "replica.toml"))
+	command := []string{c.Executable, "replica", "run", "--config", c.Path(ReplicaName(number), "replica.toml")}
+	if c.GetReplicaWrapper != nil {
+		command = append(c.GetReplicaWrapper(number), command...)
+	}
+	return c.StartReplicaProgram(number, command[0], command[1:]...)
 }
 
 // StartReplicaProgram is StartReplica with another command line, such as a wrapper that injects faults.
