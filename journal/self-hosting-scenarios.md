@@ -28,7 +28,8 @@ agent or a real disk. The operator stories need those, and must finish in minute
   lifetime, which leaves about 4 s, and the agent's ten sequential fsyncs were part of that.
   The check stayed as it was. The lifetime became 30 s where a test does not wait for expiry, 20 s for four
   that wait for it or for pruning while the agent must stay valid, 13 s for the twenty lifetimes and 60 s
-  behind a backlog. The agent now syncs its files concurrently.
+  behind a backlog. The agent now syncs its files concurrently. On two shared cores beside a storm, two of the
+  remaining 10 s tests failed the same check, so below 16 cores or with the race detector they use 20 s.
 - **The backlog at a 10 s lifetime** also lost an endpoint and opened about 150 recovery connections per
   replica. Part of that was a real defect: see [adaptive-window.md](adaptive-window.md).
 - **I expected the normal channel with all clocks a year behind.** That is before the root's

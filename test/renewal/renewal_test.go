@@ -68,7 +68,7 @@ func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
 	if testing.Short() {
 		lifetimeCount = 3
 	}
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 13 * time.Second})
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: max(13*time.Second, scenario.ShortLifetime)})
 	runbook, before := cluster.OpenRunbook("renewal"), countRecoveryConnections(t, cluster)
 	start := time.Now()
 	for index := range lifetimeCount {
@@ -87,10 +87,10 @@ func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
 }
 
 func TestReplicasRenewAheadOfABacklog(t *testing.T) {
-	// A fleet of 160,000 on 32 cores, and a backlog of the same duration on fewer.
-	instanceCount := min(160_000, 5_000*runtime.NumCPU())
-	if testing.Short() || harness.RaceEnabled() {
-		instanceCount = 4_000
+	// The whole fleet on 32 cores. A smaller machine must leave room for the other tests.
+	instanceCount := 2_000
+	if coreCount := min(runtime.NumCPU(), 32); !testing.Short() && !harness.RaceEnabled() {
+		instanceCount = max(instanceCount, 160_000*coreCount*coreCount/(32*32))
 	}
 	// Certificates are backdated by 12 s, so each replica renews every 12 to 18 s.
 	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: time.Minute})
@@ -98,9 +98,9 @@ func TestReplicasRenewAheadOfABacklog(t *testing.T) {
 
 	// Storms follow each other until a quorum of replicas has renewed between two samples with a backlog.
 	overtaken := map[int]bool{}
-	for stormCount := 0; len(overtaken) < cluster.Genesis.Membership().Quorum() && !t.Failed(); stormCount++ {
-		if stormCount == 20 {
-			t.Fatalf("only replicas %v renewed during the backlogs of %d storms", overtaken, stormCount)
+	for deadline := time.Now().Add(2 * harness.Timeout); len(overtaken) < cluster.Genesis.Membership().Quorum() && !t.Failed(); {
+		if time.Now().After(deadline) {
+			t.Fatalf("only replicas %v renewed during a backlog", overtaken)
 		}
 		storm := harness.StartProcess(t, cluster.Path("storm.log"), harness.BuildProgram(t, "septet-fleet"), "storm",
 			"--config", cluster.HostConfigPath(), "--instances", fmt.Sprint(instanceCount), "--hosts", fmt.Sprint(instanceCount/160), "--timeout", "5m")

@@ -92,7 +92,7 @@ func TestReplicasReturnInAnyOrderWithGaps(t *testing.T) {
 }
 
 func TestRestartWithOnlySomeCertificatesExpired(t *testing.T) {
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 2 * scenario.ShortLifetime})
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 20 * time.Second})
 	cluster.KillReplicas(1, 2)
 	cluster.WaitForExpiry()
 	// Two more stop with valid certificates, and the quorum needs the two whose certificates have expired.

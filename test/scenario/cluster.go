@@ -31,8 +31,6 @@ import (
 )
 
 const (
-	// ShortLifetime is for tests that wait for expiry. It leaves the agent 3 s for a renewal.
-	ShortLifetime = 10 * time.Second
 	// defaultLifetime makes every certificate renew each 6 to 13 s, with 10 s to do so.
 	defaultLifetime = 30 * time.Second
 	// maxClusterCount bounds the clusters that one test process runs at once.
@@ -42,6 +40,17 @@ const (
 // defaultLoadPause gives 10 certificates a second, which cost a cluster half a core. A small
 // machine gets 4, since go test runs several packages at once.
 var defaultLoadPause = max(400*time.Millisecond, 2*time.Second/time.Duration(max(2, runtime.NumCPU())))
+
+// ShortLifetime is for tests that wait for expiry. The agent has 40% of it for a renewal, which
+// must suffice while other packages saturate a small machine.
+var ShortLifetime = selectShortLifetime()
+
+func selectShortLifetime() time.Duration {
+	if runtime.NumCPU() < 16 || harness.RaceEnabled() {
+		return 20 * time.Second
+	}
+	return 10 * time.Second
+}
 
 // AllReplicas holds the numbers of the genesis members.
 var AllReplicas = []int{1, 2, 3, 4, 5, 6, 7}
