@@ -16,8 +16,8 @@ import (
 const (
 	magic         = "septet-evidence\n"
 	formatVersion = 1
-	// MaxLength bounds a file. It holds the epoch chain of more than fifty years of weekly rotations.
-	MaxLength = 64 << 20
+	// MaxLength bounds a file. An InvalidBatch holds a snapshot of the state.
+	MaxLength = 1 << 30
 )
 
 // A Kind classifies misbehaviour.
@@ -33,7 +33,7 @@ const (
 	KindFork Kind = "fork"
 )
 
-// A Proof is an *Equivocation or a *Conflict.
+// A Proof is an *Equivocation, a *Conflict or an *InvalidBatch.
 type Proof interface {
 	wire.Message
 	// Verify returns what the proof shows, or an error if it shows no misbehaviour.
@@ -41,7 +41,7 @@ type Proof interface {
 }
 
 // The tags are part of the file format: never renumber them.
-var proofs = wire.NewUnion(map[uint8]Proof{1: &Equivocation{}, 2: &Conflict{}})
+var proofs = wire.NewUnion(map[uint8]Proof{1: &Equivocation{}, 2: &Conflict{}, 3: &InvalidBatch{}})
 
 // A Finding is what a valid Proof shows.
 type Finding struct {

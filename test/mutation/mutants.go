@@ -50,6 +50,16 @@ var mutants = []mutant{
 		"internal/liar", "EachBehaviour/complain",
 	},
 	{
+		"a withdrawn complaint still counts", "internal/pbft/status.go",
+		"sender.complaint = ballot{}\n", "if status.Complaint == nil { sender.complaintAt = c.clock }\n",
+		"internal/pbft", "ComplaintsAtDifferentTimes",
+	},
+	{
+		"the complaint of a dead member still counts", "internal/pbft/viewchange.go",
+		"c.clock-p.complaintAt < 3*c.config.StatusInterval && ", "",
+		"internal/pbft", "ComplaintsAtDifferentTimes",
+	},
+	{
 		"epoch missing from votes", "internal/pbft/vote.go",
 		"encoded := wire.Marshal(v)", "unbound := *v; unbound.Epoch = 0; encoded := wire.Marshal(&unbound)",
 		"internal/pbft", ".",
@@ -124,6 +134,16 @@ var mutants = []mutant{
 		"a sharing activates with five acknowledgements", "internal/dkg/ceremony.go",
 		"c.hasAllDealings() && len(c.WaitingFor()) == 0", "c.hasAllDealings() && len(c.acknowledged) >= c.Threshold()",
 		"internal/dkg", ".",
+	},
+	{
+		"junk from a peer is not throttled", "internal/admission/waste.go",
+		"s.throttledUntil = now + throttleDuration", "",
+		"internal/liar", "JunkRequests",
+	},
+	{
+		"junk from the leader draws no complaint", "internal/admission/waste.go",
+		"return !m.wastefulBatches.AllowN(toTime(now), 1)", "return false",
+		"internal/liar", "EachBehaviour/junk-batches",
 	},
 	{
 		"no vote while an executed boundary is uncommitted", "internal/node/consensus.go",
