@@ -42,7 +42,8 @@ type laneLimits struct {
 	maxWaiters  int // calls to Sign, counted per target, that await a result
 	window      int // targets that a coordinator has in sessions; a signer queues twice as many
 	minPoolSize int // commitments that a coordinator holds before any demand
-	maxPoolSize int
+	maxPoolSize int // commitments that demand makes it hold
+	maxReserve  int // commitments that it may collect while idle
 	maxJobs     int // concurrent signing jobs, and concurrent nonce jobs, at a signer
 	// itemInterval limits a signer to one share or nonce per interval, after a burst of one second's
 	// worth. The bulk lane needs none, because the worker pool serves all coordinators in turn.
@@ -56,8 +57,8 @@ const (
 )
 
 var limitsByLane = [laneCount]laneLimits{
-	bulkLane:   {class: sched.Bulk, maxWaiters: 1 << 18, window: 1024, minPoolSize: 8, maxPoolSize: 2048, maxJobs: 6},
-	urgentLane: {class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64, maxJobs: 1, itemInterval: time.Millisecond},
+	bulkLane:   {class: sched.Bulk, maxWaiters: 1 << 18, window: 1024, minPoolSize: 8, maxPoolSize: 2048, maxReserve: 16384, maxJobs: 6},
+	urgentLane: {class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64, maxReserve: 64, maxJobs: 1, itemInterval: time.Millisecond},
 }
 
 func selectLane(urgent bool) int {

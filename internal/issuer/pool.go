@@ -51,15 +51,32 @@ func (l *coordinatorLane) refillPools(now time.Duration) {
 			pool.requestedCount = 0
 		}
 		missingCount := l.poolSize - len(pool.commitments) - pool.requestedCount
-		if missingCount < l.poolSize/4 {
-			continue
+		if missingCount >= l.poolSize/4 {
+			l.requestCommitments(now, member, missingCount, !presumedLost)
 		}
-		if pool.requestedCount == 0 {
-			pool.progressAt, pool.timed = now, !presumedLost
-		}
-		pool.requestedCount += missingCount
-		l.sendMessage(member.id, l.urgent, &CommitmentRequest{l.sharing.id, l.urgent, uint16(missingCount)})
 	}
+}
+
+// BuildReserve collects a few more commitments toward what signatureCount signatures would use,
+// unless the Issuer is busy. Nonces are a quarter of the cost of a signature, and a reserve takes
+// them out of the next storm. Call it periodically.
+func (i *Issuer) BuildReserve(signatureCount int) {
+	l := i.coordinator.lanes[bulkLane]
+	for _, member := range l.members {
+		reserve := min(signatureCount*int(l.sharing.group.Threshold)/len(l.members), l.maxReserve)
+		if l.waiterCount < busyTargetCount && member.pool.requestedCount == 0 && len(member.pool.commitments)+MaxCommitmentCount <= reserve {
+			l.requestCommitments(i.config.Scheduler.Now(), member, MaxCommitmentCount, false)
+		}
+	}
+}
+
+// requestCommitments asks member for count more. If timed, the response measures the round trip.
+func (l *coordinatorLane) requestCommitments(now time.Duration, member *peerLane, count int, timed bool) {
+	if member.pool.requestedCount == 0 {
+		member.pool.progressAt, member.pool.timed = now, timed
+	}
+	member.pool.requestedCount += count
+	l.sendMessage(member.id, l.urgent, &CommitmentRequest{l.sharing.id, l.urgent, uint16(count)})
 }
 
 func (c *coordinator) handleCommitmentResponse(from schema.MemberID, response *CommitmentResponse) error {
@@ -69,7 +86,7 @@ func (c *coordinator) handleCommitmentResponse(from schema.MemberID, response *C
 		return nil // sent under another sharing
 	}
 	pool, now := &member.pool, c.config.Scheduler.Now()
-	if len(pool.commitments) >= lane.maxPoolSize {
+	if len(pool.commitments) >= lane.maxReserve {
 		return nil // the response to a request that was presumed lost
 	}
 	for i := range response.Commitments {

@@ -51,7 +51,7 @@ func (s *signer) getLane(coordinator schema.MemberID, urgent bool) (*signerLane,
 		return nil, fmt.Errorf("more than %d coordinators", maxCoordinators)
 	}
 	lane := &signerLane{laneLimits: &limitsByLane[selectLane(urgent)], coordinator: coordinator, urgent: urgent}
-	lane.nonces.capacity = 2 * lane.maxPoolSize // a full pool, and a window of requests in transit
+	lane.nonces.capacity = lane.maxReserve + lane.maxPoolSize // a full pool, and a window of requests in transit
 	s.lanes = append(s.lanes, lane)
 	return lane, nil
 }

@@ -175,6 +175,7 @@ func (n *Node) poll() {
 	n.catchUp.advance()
 	n.custodian.repair()
 	n.intake.poll()
+	n.signing.poll()
 	n.upkeep.run()
 }
 

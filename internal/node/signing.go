@@ -12,8 +12,12 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// signingTimeout bounds one threshold signature, the wait behind others included.
-const signingTimeout = 30 * time.Second
+const (
+	// signingTimeout bounds one threshold signature, the wait behind others included.
+	signingTimeout = 30 * time.Second
+	// minReserveFleetSize is the number of endpoints below which a storm is too short to prepare for.
+	minReserveFleetSize = 20_000
+)
 
 var errNoIssuer = errors.New("replica is not a member")
 
@@ -162,6 +166,13 @@ func (s *signing) receive(from schema.MemberID, payload []byte) error {
 		return nil
 	}
 	return s.issuer.Receive(from, payload)
+}
+
+// poll prepares, while the replica is idle, for its share of a renewal of the whole fleet.
+func (s *signing) poll() {
+	if view := s.committer.view; s.issuer != nil && s.intake.queue.Len() == 0 && view.Names().Len() >= minReserveFleetSize {
+		s.issuer.BuildReserve(view.Names().Len() / len(view.Membership().Members))
+	}
 }
 
 func (s *signing) advance() {
