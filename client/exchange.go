@@ -34,7 +34,8 @@ type exchangeState struct {
 	doneAt time.Time
 	reply  protocol.Message
 	err    error
-	// isSilent says that the connection has received nothing since the exchange started.
+	// isSilent says that the connection has received nothing since the exchange started, or for
+	// probeTimeout since a later message.
 	isSilent bool
 }
 
@@ -50,7 +51,8 @@ func (e *exchange) subscribe(wakeup chan<- struct{}) exchangeState {
 		e.wakeups = append(e.wakeups, wakeup)
 	}
 	state := e.state
-	state.isSilent = !e.connection.receivedAt.After(e.startedAt)
+	unansweredSince := e.connection.unansweredSince
+	state.isSilent = !e.connection.receivedAt.After(e.startedAt) || !unansweredSince.IsZero() && time.Since(unansweredSince) > probeTimeout
 	return state
 }
 

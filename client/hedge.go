@@ -126,6 +126,12 @@ func (c *call) check(now time.Time, pending []pendingAttempt) {
 	}
 	// Checks back off in proportion to the time already waited.
 	c.checkAt = now.Add(addJitter(min(max(now.Sub(newestStart), firstCheckDelay), maxCheckInterval)))
+	for _, t := range c.targets {
+		// A replica with a backlog is as quiet as one that has stopped. Only the first answers this.
+		if t.attempt != nil && now.Sub(t.attempt.startedAt) > probeTimeout {
+			t.requestEstimate(time.Time{}, c.wakeup)
+		}
+	}
 	probeCount := max(1, c.getMaxFaulty()+1-len(pending))
 	for _, t := range c.listCandidates() {
 		if now.Before(t.retryAt) {
