@@ -107,6 +107,8 @@ func TestTwoFaultyReplicasNeitherFailNorDuplicateARequest(t *testing.T) {
 func TestClientLeavesAFaultyHomeReplica(t *testing.T) {
 	ctx, cluster := startCluster(t)
 	c := newInformedClient(t, cluster)
+	_, err := c.GetStatus(ctx) // so that no handshake keeps the first request from the home replica
+	expectNoError(t, err)
 	cluster.SetFault(claimWait(time.Hour), 1)
 	for range 5 {
 		_, err := issue(ctx, c, webInstance)
