@@ -7,10 +7,10 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// The window of an entry replica: how much it may have forwarded and not yet answered.
+// The window of an entry replica covers its whole backlog, which so waits at the leader.
 const (
-	WindowRequests = 2048
-	WindowBytes    = 1 << 20
+	WindowRequests = 400_000
+	WindowBytes    = 192 << 20
 )
 
 // A Pool holds the requests that wait at the leader. It does not look inside them: a batch may

@@ -255,7 +255,9 @@ func (i *intake) send(submissions []*submission) {
 	for j, s := range submissions {
 		requests[j], s.timing = s.encoded, timing{stamp: i.proposer.monitor.Stamp()}
 	}
-	i.proposer.forward(requests, false)
+	for chunk := range slices.Chunk(requests, 2048) {
+		i.proposer.forward(chunk, false)
+	}
 }
 
 // forwardAgain gives the window to a new leader.
