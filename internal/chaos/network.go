@@ -52,13 +52,14 @@ func (n *network) addProxy(listener net.Listener, node, address string) {
 
 func (n *network) runTunnel(inbound net.Conn, node, address string) {
 	defer inbound.Close()
-	source, err := n.identifyNode(inbound)
-	if err != nil {
-		return // The dialler has closed the connection.
-	}
 	outbound, err := net.Dial("tcp", address)
 	if err != nil {
 		return
+	}
+	defer outbound.Close()
+	source, err := n.identifyNode(inbound)
+	if err != nil {
+		return // The dialler has closed the connection.
 	}
 	t := &tunnel{[2]string{source, node}, [2]net.Conn{inbound, outbound}}
 	n.update(func() {
