@@ -32,6 +32,8 @@ const (
 	maxSettledLatency = 200 * time.Millisecond
 )
 
+func isShortened() bool { return sim.HasRaceDetector || testing.Short() }
+
 // A scenario is a cluster that has booted honestly. Its liars are the first leader and its successor.
 type scenario struct {
 	*testing.T
@@ -41,6 +43,9 @@ type scenario struct {
 }
 
 func newScenario(t *testing.T, liarCount int) *scenario {
+	if isShortened() && !strings.Contains(t.Name(), "/equivocate/2") {
+		t.Skip("skipped with -short or -race")
+	}
 	t.Parallel()
 	options := sim.Options{Seed: *seedFlag}
 	if *logFlag {
@@ -192,9 +197,6 @@ func TestEachBehaviourCostsBoundedTimeAndNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	for _, behaviour := range liar.ListBehaviours() {
 		for liarCount := 1; liarCount <= 2; liarCount++ {
-			if sim.IsShortened() && (liarCount == 1 || expectations[behaviour].evidence == "") {
-				continue
-			}
 			t.Run(fmt.Sprint(behaviour, "/", liarCount), func(t *testing.T) { checkBehaviour(newScenario(t, liarCount), behaviour) })
 		}
 	}

@@ -66,9 +66,6 @@ func TestRenewalPassesACensoringLeader(t *testing.T) {
 }
 
 func TestRenewalPassesABacklog(t *testing.T) {
-	if sim.IsShortened() {
-		t.Skip("too slow")
-	}
 	s := newScenario(t, 1)
 	s.require(s.RunFor(time.Second))
 	// Bulk work is slow, so that signing and not ordering limits the rate, as on real machines.

@@ -17,9 +17,6 @@ import (
 
 // newTransferScenario registers instanceCount instances, and returns the replica that tests damage.
 func newTransferScenario(t *testing.T, instanceCount int) (*scenario, *sim.Replica) {
-	if sim.IsShortened() {
-		t.Skip("too slow")
-	}
 	s := newScenario(t, 2)
 	s.workload.Interval = 0
 	s.workload.FloodRegistrations(s.honest[1], instanceCount)

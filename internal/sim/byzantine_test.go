@@ -14,7 +14,7 @@ import (
 func TestRandomHistories(t *testing.T) {
 	t.Parallel()
 	count := uint64(8)
-	if IsShortened() {
+	if isShortened() {
 		count = 1
 	}
 	for seed := *seedFlag; seed < *seedFlag+count; seed++ {

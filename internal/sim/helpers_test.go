@@ -16,7 +16,18 @@ var (
 
 const requestInterval = 200 * time.Millisecond
 
+func isShortened() bool { return HasRaceDetector || testing.Short() }
+
+// skipIfShortened leaves a shortened run with one random history and the test of reproducibility.
+func skipIfShortened(t *testing.T) {
+	t.Helper()
+	if isShortened() {
+		t.Skip("skipped with -short or -race")
+	}
+}
+
 func newCluster(t *testing.T) *Cluster {
+	skipIfShortened(t)
 	t.Parallel()
 	options := Options{Seed: *seedFlag}
 	if *logFlag {

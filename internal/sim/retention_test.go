@@ -19,6 +19,7 @@ const shortRetention = 10 * time.Second
 // bootPruningCluster returns a cluster that logs about one bundle per retention period.
 func bootPruningCluster(t *testing.T) (*Cluster, *Workload) {
 	t.Helper()
+	skipIfShortened(t)
 	t.Parallel()
 	parameters := schema.DefaultParameters(shortRetention)
 	parameters.Retention = shortRetention

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/keystore"
@@ -48,10 +47,6 @@ type Cluster struct {
 	checker    checker
 	violations []error
 }
-
-// IsShortened reports whether a test should run only a few scenarios. The simulator has one
-// thread, so the race detector finds nothing in it and makes it ten times slower.
-func IsShortened() bool { return hasRaceDetector || testing.Short() }
 
 // New returns a cluster whose replicas are initialized and not started.
 func New(options Options) *Cluster {
