@@ -33,14 +33,14 @@ func (h *hostLoad) hasLookups() bool {
 func (h *hostLoad) changeProbe(ctx context.Context) error {
 	offset := probeChangeInterval * time.Duration(h.HostIndex) / maxProbeCount
 	for h.HostIndex < maxProbeCount {
-		sequence := max(0, h.getTime()-offset)/probeChangeInterval + 1
-		if !h.waitUntil(ctx, sequence*probeChangeInterval+offset) {
+		sequence := int(max(0, h.getTime()-offset)/probeChangeInterval) + 1
+		if !h.waitUntil(ctx, time.Duration(sequence)*probeChangeInterval+offset) {
 			break
 		}
 		if !h.hasLookups() {
 			continue
 		}
-		_, err := h.client.Register(ctx, h.plan.getProbeName(h.HostIndex), getAddress(int(sequence)))
+		_, err := h.client.Register(ctx, h.plan.getProbeName(h.HostIndex), getAddress(sequence))
 		if change := [2]int64{int64(sequence), h.getTime().Microseconds()}; err == nil {
 			h.recorder.update(func(entry *hostEntry) { entry.Changes = append(entry.Changes, change) })
 		} else {
