@@ -1,0 +1,81 @@
+# Draining 160,000 requests: what each change gained
+
+## Problem
+
+The first complete version, commit c256e0b (tag `baseline`), took 33.3 and 35.4 s for 160,000
+requests at once, against a target of 15 s.
+
+All figures are from seven 4-core virtual machines in three sites 20 ms apart, with 1,000 hosts and
+200,000 lookups a second on six 8-core machines. The virtual network runs in user space and takes
+about 0.7 of each replica's 4 cores. Each line is **one run** on a fresh cluster, and identical runs
+differ by about 2 s, so only the large steps are certain.
+
+## The first profile
+
+Of 58 s of processor time on one replica, the threshold signatures that I expected to dominate took
+16.5 s. Garbage collection took 16 s, and reading log entries 9 s.
+
+| Change | Commit | Seconds | What it was |
+|---|---|---|---|
+| Baseline | c256e0b | 35.4 | |
+| Keep 65,536 entries in memory, not 4,096 | f43749f | 32.3 | A signer read each entry just after it had moved to a compressed bundle, and decompressed 256 entries for it. |
+| `GOGC` 300 | bf0a75b | 29.6 | Collection fell from 28% to 7% of the profile. Peak memory rose from 0.53 to 1.07 GB. This run also included unrelated small commits. |
+| Cancel a queued duplicate | 08e7c28 | 24.3 | See below. Signatures fell from 219,000 to 175,000. |
+| Estimates include the peers' backlogs | 4e3d6a6 | 23.8 | Within the noise. |
+| Hedge signing sessions later under a backlog | b951564 | 21.9 | Repeated sessions fell from about 200 to 42 per replica. |
+| Judge an attempt by the time that it has waited | 77eaaa5 | 18.8 | Hedges fell from 69,100 to 33. **Confounded:** the generator's default also fell from 1,000 to 384 resolvers here. |
+| Postpone compression while requests are queued | 48ad2c2 | 18.3 | 4% of the profile. |
+
+From there, three changes were each tried alone, against 18.3 s:
+
+| Change | Seconds | Kept |
+|---|---|---|
+| Window of 2,048 instead of 1,024 | 16.6 | yes, ce88c8b |
+| Proposals up to 60 ms apart, signatures verified 512 at a time | 17.1 | yes, ce88c8b |
+| Four bulk workers instead of three | 17.5 | no: it takes the core that keeps votes and freshness prompt, and memory rose to 1.33 GB |
+
+With all kept changes and 1,000 resolvers again, the storm took 20.1 s. So about 3 s of it is the
+cost of keeping 1,000 resolvers in sync while every name changes.
+
+## The hedges, and three wrong guesses
+
+The timeline showed 8,000 certificates a second and then a long tail at 1,000. I first blamed an
+uneven split between sites, then the generator's processor. Counters showed the cause: clients had
+hedged 74,751 of 160,000 requests, and the replicas signed most of those twice.
+
+My second guess was that idle replicas attracted the hedges at the end of the storm, so I made
+estimates reflect the peers. Hedges stayed at 70,655. My third was that a starved generator took
+replicas for silent.
+
+The real cause was my own caution. A replica that has not measured its drain rate assumes 250
+requests a second, so that clients will not hedge on a missed estimate. It therefore promised up to
+138 s. A few seconds later its peers, having measured, said 20 s, and the client took the difference
+for a lie. Both halves were reasonable alone. The client now ignores how far away the promise is,
+and hedges in a busy cluster only when it has waited four times the longest estimate that the other
+replica gave.
+
+Cancelling is still worth having, since it makes every remaining hedge nearly free.
+
+## What is left
+
+Processor time per certificate on one replica, from the profile at 21.9 s:
+
+| Stage | µs |
+|---|---|
+| Threshold signatures (five of seven replicas sign each) | 120 |
+| Execution, mostly cache misses in the tries | 49 |
+| Request signatures, with the duplicates of that run | 47 |
+| Event loop | 30 |
+| Resolver syncs | 26 |
+| Garbage collection | 20 |
+| TLS and system calls | 15 |
+| Compression | 15 |
+
+These virtual cores are hardware threads, and curve arithmetic takes 1.5 to 2 times as long on them
+as its best case. The one large step left is in [frost-cpu.md](frost-cpu.md): assembly would take
+about 90 µs off, and was rejected because the system is written in Go.
+
+Nonces are 33 of the 120 µs. Commit 0d06dca prepares them while idle, in proportion to the number of
+endpoints, so it helps a renewal storm and not a first issuance. A fixed reserve would have helped
+the benchmark on a fresh cluster too, at the price of 3.5 s of processor time on every replica after
+every start and every resharing, development clusters included.
