@@ -9,8 +9,8 @@ func TestHistogramQuantilesCoverOnlyTheInterval(t *testing.T) {
 	var histogram Histogram
 	histogram.Observe(time.Hour)
 	earlier := histogram
-	for _, milliseconds := range []time.Duration{11, 15, 20, 700} {
-		histogram.Observe(milliseconds * time.Millisecond)
+	for _, milliseconds := range []int{11, 15, 20, 700} {
+		histogram.Observe(time.Duration(milliseconds) * time.Millisecond)
 	}
 	interval := histogram.Subtract(&earlier)
 	for quantile, expected := range map[float64]time.Duration{0.375: 15 * time.Millisecond, 0.75: 20 * time.Millisecond, 1: time.Second} {

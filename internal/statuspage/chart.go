@@ -12,6 +12,9 @@ import (
 // The viewBox of a chart, as in overview.html.
 const chartWidth, chartHeight = 1000, 100
 
+// maxLegendAge bounds the age of a value in a legend. It spans the heartbeats of an idle leader.
+const maxLegendAge = 12 * time.Second
+
 // A chart is a plot over the time up to the latest sample.
 type chart struct {
 	Title, Scope string
@@ -20,7 +23,7 @@ type chart struct {
 	Lines         []line
 }
 
-// A line is one series as an SVG path, with the text of the last value that it has.
+// A line is one series as an SVG path, with the text of its latest value if that is recent.
 type line struct {
 	Name, Class, Path, Latest string
 }
@@ -32,13 +35,10 @@ type series struct {
 }
 
 // buildCharts returns three charts of the cluster, then three of this replica's own clients.
+// Samples must not be empty.
 func buildCharts(samples []sample) []chart {
-	memberCount := 1
-	if len(samples) > 0 {
-		memberCount = samples[len(samples)-1].members
-	}
 	return []chart{
-		plot(samples, "Voting members", "heard by this replica", float64(memberCount), formatNumber,
+		plot(samples, "Voting members", "heard by this replica", float64(samples[len(samples)-1].members), formatNumber,
 			series{"quorum", "threshold", func(_, current *sample) float64 { return float64(current.quorum) }},
 			series{"voting", "primary", func(_, current *sample) float64 { return float64(current.voters) }}),
 		plotRate(samples, "Committed changes", "in the whole cluster", func(s *sample) float64 {
@@ -87,9 +87,8 @@ func plot(samples []sample, title, scope string, minimumRange float64, formatVal
 		}
 	}
 	span := selectSpan(samples)
-	getX := func(index int) float64 {
-		return max(0, chartWidth*(1-samples[len(samples)-1].takenAt.Sub(samples[index].takenAt).Seconds()/span.Seconds()))
-	}
+	getAge := func(index int) time.Duration { return samples[len(samples)-1].takenAt.Sub(samples[index].takenAt) }
+	getX := func(index int) float64 { return max(0, chartWidth*(1-getAge(index).Seconds()/span.Seconds())) }
 	result := chart{Title: title, Scope: scope, Maximum: formatValue(maximum), Span: formatDuration(span)}
 	for i, s := range allSeries {
 		var path strings.Builder
@@ -100,7 +99,9 @@ func plot(samples []sample, title, scope string, minimumRange float64, formatVal
 				continue
 			}
 			fmt.Fprintf(&path, "%c%.1f %.1fH%.1f", command, getX(j), chartHeight*(1-value/maximum), getX(j+1))
-			latest, command = formatValue(value), 'L'
+			if command = 'L'; getAge(j+1) <= maxLegendAge {
+				latest = formatValue(value)
+			}
 		}
 		result.Lines = append(result.Lines, line{Name: s.name, Class: s.class, Path: path.String(), Latest: latest})
 	}
@@ -110,7 +111,7 @@ func plot(samples []sample, title, scope string, minimumRange float64, formatVal
 // selectSpan returns the shortest of three spans that covers the samples.
 func selectSpan(samples []sample) time.Duration {
 	for _, span := range []time.Duration{time.Minute, 5 * time.Minute} {
-		if len(samples) == 0 || samples[len(samples)-1].takenAt.Sub(samples[0].takenAt) <= span {
+		if samples[len(samples)-1].takenAt.Sub(samples[0].takenAt) <= span {
 			return span
 		}
 	}

@@ -30,6 +30,15 @@ type sample struct {
 	requestDurations, commitDurations node.Histogram
 }
 
+func newSample(snapshot *Snapshot) sample {
+	stats := &snapshot.Stats
+	return sample{
+		takenAt: time.Now(), changeCount: snapshot.View.LogSize() - int64(snapshot.View.Seal().Slot), isCurrent: snapshot.Phase == protocol.PhaseServing,
+		voters: stats.Voters, quorum: stats.Quorum, members: len(snapshot.Chain.Latest().Members),
+		syncCount: stats.Names.Syncs, queueLength: snapshot.QueuedRequests, requestDurations: stats.RequestDurations, commitDurations: stats.CommitDurations,
+	}
+}
+
 // A history holds the latest maxSampleCount samples, oldest first.
 type history struct {
 	mutex   sync.Mutex
@@ -42,12 +51,7 @@ func (p *Page) RecordHistory(ctx context.Context) {
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		if snapshot, err := p.getSnapshot(ctx); err == nil {
-			p.history.add(sample{
-				takenAt: time.Now(), changeCount: snapshot.View.LogSize() - int64(snapshot.View.Seal().Slot), isCurrent: snapshot.Phase == protocol.PhaseServing,
-				voters: snapshot.Stats.Voters, quorum: snapshot.Stats.Quorum, members: len(snapshot.Chain.Latest().Members),
-				syncCount: snapshot.Stats.Names.Syncs, queueLength: snapshot.QueuedRequests,
-				requestDurations: snapshot.Stats.RequestDurations, commitDurations: snapshot.Stats.CommitDurations,
-			})
+			p.history.add(newSample(snapshot))
 		}
 		select {
 		case <-ticker.C:
@@ -62,8 +66,11 @@ func (h *history) add(latest sample) {
 	h.samples = append(h.samples[max(0, len(h.samples)-maxSampleCount+1):], latest)
 }
 
-func (h *history) listSamples() []sample {
+// listSamples returns the history with current appended, so that the charts agree with the rest of
+// the page. It omits a sample that is too close to current to give a meaningful rate.
+func (h *history) listSamples(current sample) []sample {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return slices.Clone(h.samples)
+	samples := slices.DeleteFunc(slices.Clone(h.samples), func(s sample) bool { return current.takenAt.Sub(s.takenAt) < sampleInterval/2 })
+	return append(samples, current)
 }

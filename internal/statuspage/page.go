@@ -63,7 +63,7 @@ type Page struct {
 func New(log Log, getSnapshot func(context.Context) (*Snapshot, error)) *Page {
 	p := &Page{log: log, getSnapshot: getSnapshot, routes: http.NewServeMux(), renders: semaphore.NewWeighted(maxConcurrentRenders)}
 	p.addView("GET /{$}", "overview.html", func(snapshot *Snapshot, request *http.Request) any {
-		return buildOverview(snapshot, p.history.listSamples(), !request.URL.Query().Has("paused"))
+		return buildOverview(snapshot, p.history.listSamples(newSample(snapshot)), !request.URL.Query().Has("paused"))
 	})
 	p.addView("GET /search", "search.html", func(snapshot *Snapshot, request *http.Request) any {
 		return runSearch(snapshot, p.log, request.URL.Query().Get("q"))

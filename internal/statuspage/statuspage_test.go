@@ -76,7 +76,7 @@ func TestChartsLeaveGapsAndHistoryIsBounded(t *testing.T) {
 	for index := range 2 * maxSampleCount {
 		recorded.add(sample{takenAt: start.Add(time.Duration(index) * sampleInterval), changeCount: int64(index) * 300, isCurrent: index%100 != 0, members: 7})
 	}
-	samples := recorded.listSamples()
+	samples := recorded.listSamples(recorded.samples[len(recorded.samples)-1])
 	if len(samples) != maxSampleCount {
 		t.Fatalf("the history has %d samples, expected %d", len(samples), maxSampleCount)
 	}

@@ -26,8 +26,8 @@ func listListeners(t *testing.T, process *devcluster.Process) (addresses []strin
 	descriptors, err := entry.FileDescriptorTargets()
 	harness.Check(t, err)
 	// The IPv6 tables are absent if the kernel has no IPv6.
-	tcp4, _ := proc.NetTCP()
-	tcp6, _ := proc.NetTCP6()
+	tcp4, _ := proc.NetTCP()  //nolint:staticcheck // its replacement is another module
+	tcp6, _ := proc.NetTCP6() //nolint:staticcheck // likewise
 	udp4, _ := proc.NetUDP()
 	udp6, _ := proc.NetUDP6()
 	for state, sockets := range map[uint64]procfs.NetTCP{tcpListen: append(tcp4, tcp6...), udpUnconnected: procfs.NetTCP(append(udp4, udp6...))} {

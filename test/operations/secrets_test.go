@@ -31,7 +31,7 @@ func findSecret(text string, secret []byte) bool {
 		}
 		encodings := []string{
 			string(window), hex.EncodeToString(window), base64.StdEncoding.EncodeToString(window), base64.URLEncoding.EncodeToString(window),
-			strings.Trim(fmt.Sprint(window), "[]"), strings.Trim(strconv.Quote(string(window)), `"`),
+			strings.Trim(fmt.Sprintf("%d", window), "[]"), strings.Trim(strconv.Quote(string(window)), `"`),
 		}
 		if slices.ContainsFunc(encodings, func(encoding string) bool { return strings.Contains(text, encoding) }) {
 			return true

@@ -64,10 +64,10 @@ func TestStatusPageInChromium(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	address := cluster.StatusURL(7) + "/?paused"
 	load := cluster.StartLoad()
-	waitForText(t, address, "7 voting")
+	waitForText(t, address, "Healthy")
 	waitForText(t, address, " median ")
 	document, red, green := renderPage(t, "healthy", address)
-	requireFragments(t, extractText(document), "Healthy 7 of 7 members vote", "Quorum margin 2", " leader ", "r7 this replica voting", "normal", "5 h 5", "median")
+	requireFragments(t, extractText(document), "Healthy 7 of 7 members vote", "Quorum margin 2", " leader ", "r7 this replica voting", "normal", "5 h 5", "5 quorum 7 voting", "median")
 	if green <= red {
 		t.Errorf("the healthy banner has red %d and green %d, expected more green", red, green)
 	}
@@ -83,9 +83,9 @@ func TestStatusPageInChromium(t *testing.T) {
 	cluster.KillReplicas(1, 2)
 	waitForText(t, address, "Degraded, no margin 5 of 7 members vote")
 	cluster.KillReplicas(3)
-	waitForText(t, address, "4 voting")
+	waitForText(t, address, "No quorum")
 	document, red, green = renderPage(t, "no-quorum", address)
-	requireFragments(t, extractText(document), "No quorum 4 of 7 members vote", "Not voting: r1, r2, r3.", "Quorum margin -1", "Leader none", "r3 unreachable")
+	requireFragments(t, extractText(document), "No quorum 4 of 7 members vote", "Not voting: r1, r2, r3.", "Quorum margin -1", "Leader none", "r3 unreachable", "5 quorum 4 voting")
 	if red <= green {
 		t.Errorf("the banner without a quorum has red %d and green %d, expected more red", red, green)
 	}
@@ -95,7 +95,7 @@ func TestStatusPageSearchAndEvidence(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	base := cluster.StatusURL(7)
-	getSearchURL := func(query string) string { return base + "/search?q=" + url.QueryEscape(query) }
+	getSearchURL := func(query string) string { return base + "/search?q=" + url.QueryEscape(" "+query) }
 	cluster.IssueCertificate("billing", "b1")
 	cluster.IssueCertificate("unregistered", "u1")
 	var commit struct{ Index int64 }
@@ -103,7 +103,7 @@ func TestStatusPageSearchAndEvidence(t *testing.T) {
 	const row = "billing/b1 10.1.0.7:8443 dc1 dev-host entry "
 	waitForText(t, getSearchURL("billing"), row)
 	for query, expected := range map[string]string{
-		"billing/b1": row, " B1.Billing.svc.septet.internal. ": row, "spiffe://septet.internal/svc/billing": row,
+		"billing/b1": row, "B1.Billing.svc.septet.internal.": row, "spiffe://septet.internal/svc/billing": row,
 		"unregistered": "Issue unregistered/u1", "unregistered/u1": "unregistered/u1 – – dev-host", "absent": "No endpoint has this name",
 		"r1.replica": cluster.ReplicaAddress(1), devcluster.HostName: "Enroll dev-host", "": "Register billing/b1",
 		fmt.Sprint(commit.Index): "Register Name billing/b1 Address 10.1.0.7:8443", "0": "Entry 0: Genesis",
