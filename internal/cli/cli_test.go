@@ -79,6 +79,7 @@ func TestOfflineCommands(t *testing.T) {
 		{"replica init --dir r1 --name r1 --datacenter dc --address a.invalid:1", exitInvalidInput, "already exists"},
 		{"replica init --dir r5 --name r5 --datacenter dc --address a.invalid:1 --log-listen 80", exitInvalidInput, "listen address"},
 		{"replica init --dir r5 --name r5 --datacenter dc --address a.invalid:1", 0, "signing key"},
+		{"status --config r5/replica.toml", exitInvalidInput, "holds a replica's settings"},
 		{"key generate a.key", 0, "a.pub"},
 		{"key generate a.key", exitInvalidInput, "already exists"},
 		{"key generate b.key", 0, "b.pub"},

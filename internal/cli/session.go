@@ -84,7 +84,9 @@ func (s *session) printResult(result any, text string) error {
 func loadHostConfig(command *cobra.Command) (*config.Host, error) {
 	path := getHostConfigPath(command)
 	host, err := config.LoadHost(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if err != nil && config.IsReplicaFile(path) {
+		err = fmt.Errorf("%s holds a replica's settings, expected a host configuration; `septet config create --genesis FILE` writes one", path)
+	} else if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w; set $%s or --config to a file from `septet dev`, `septet host join` or `septet config create`", err, config.HostEnvironmentVariable)
 	}
 	return host, invalidInput(err)

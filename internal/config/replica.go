@@ -1,6 +1,9 @@
 package config
 
 import (
+	"cmp"
+	"os"
+
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/lomafreight/septet/schema"
@@ -34,11 +37,14 @@ func DefaultReplica() Replica {
 	}
 }
 
-// IsReplicaFile reports whether path is TOML with the key "name", which a host configuration lacks.
+// IsReplicaFile reports whether path is TOML with a key that only a replica.toml has.
 func IsReplicaFile(path string) bool {
-	var keys struct{ Name any }
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false // a pipe cannot be read again by the loader
+	}
+	var keys map[string]any
 	text, err := ReadText(path)
-	return err == nil && toml.Unmarshal([]byte(text), &keys) == nil && keys.Name != nil
+	return err == nil && toml.Unmarshal([]byte(text), &keys) == nil && cmp.Or(keys["name"], keys["key_directory"], keys["listen"]) != nil
 }
 
 // LoadReplica reads a replica.toml. The paths in the result are absolute.

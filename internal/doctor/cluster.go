@@ -59,6 +59,10 @@ func (r *Report) checkMembers(s *Survey) {
 	}
 	for _, member := range s.Members {
 		name, status := member.Member.Name, member.Status
+		isAwaited := func(other *client.Status) bool { return slices.Contains(other.CeremonyWaitingFor, name) }
+		if len(s.listReporters(name, isAwaited)) > s.Membership.MaxFaulty() {
+			r.warn("a key ceremony waits for "+name, "The first boot and each resharing need every member. If this lasts, see runbooks/stalled-ceremony.md.")
+		}
 		switch {
 		case status == nil:
 			continue
@@ -72,10 +76,6 @@ func (r *Report) checkMembers(s *Survey) {
 				r.warn(fmt.Sprintf("%s reports evidence against %s (%s)", name, evidence.Member, evidence.Kind),
 					"Check %s in the data directory of %s with `septet evidence verify`, then see runbooks/replace-member.md.", evidence.File, name)
 			}
-		}
-		isAwaited := func(other *client.Status) bool { return slices.Contains(other.CeremonyWaitingFor, name) }
-		if len(s.listReporters(name, isAwaited)) > s.Membership.MaxFaulty() {
-			r.warn("a key ceremony waits for "+name, "If this lasts, see runbooks/stalled-ceremony.md.")
 		}
 	}
 }

@@ -120,6 +120,16 @@ func TestReachabilityLocatesTheFault(t *testing.T) {
 		"warning r1 does not answer this machine, although", "warning r2 does not answer: timeout", "warning r3 answers, but has no connection according to r7")
 }
 
+func TestCeremonyThatWaitsForADeadMemberIsReported(t *testing.T) {
+	survey := newSurvey("aabbccd")
+	survey.Members[6].Status = nil
+	for number := 1; number <= 3; number++ {
+		survey.getStatus(number).CeremonyWaitingFor = []string{"r7"}
+	}
+	survey.getStatus(4).CeremonyWaitingFor = []string{"r1"}
+	requireFindings(t, func(r *Report) { r.checkMembers(survey) }, "warning 6 of 7 members answer", "warning a key ceremony waits for r7")
+}
+
 func TestPlacement(t *testing.T) {
 	requireFindings(t, func(r *Report) { r.checkPlacement(newSurvey("aabbccd").Membership) }, "ok")
 	requireFindings(t, func(r *Report) { r.checkPlacement(newSurvey("aaabbcc").Membership) }, "warning loss of a leaves 4 members")
