@@ -81,6 +81,13 @@ func (r *Report) checkHostModes(path string, host *config.Host) {
 		r.checkProtected(protected)
 	}
 	for _, service := range host.Services {
+		if service.ACME != nil {
+			// The group may read it, since the workload's ACME client needs it too.
+			if info := r.stat(service.ACME.KeyFile); info != nil && info.Mode().Perm()&0o007 != 0 {
+				r.fail(fmt.Sprintf("%s has mode %04o, which lets every user obtain certificates of %s", service.ACME.KeyFile, info.Mode().Perm(), service.InstanceName()),
+					"Run `chmod o= %s`, and replace the key.", service.ACME.KeyFile)
+			}
+		}
 		if service.Files == nil {
 			continue
 		}
