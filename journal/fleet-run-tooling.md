@@ -25,6 +25,8 @@ return about 50 KB. The load has to come from real hosts with real agents, and s
 - The first replica was assumed to lead after a restart of all seven. Stopping them some 20 ms apart had
   already caused two view changes, so the replica that was killed as the leader was a follower. The
   leader has to be looked up.
+- The plan was to kill a lying leader at peak, which keeps the faults at two. Both liars were deposed
+  within a second of their first lie. So one liar turns honest, and then the current leader is killed.
 - 161 instances, each with five synced files, were expected to make the agent slow or large. It delivered
   them all 1.2 s after its start, and within 3.0 s when it was pinned to one core with the load and the
   replicas were starting too. Its peak was 36 MB. The agent was left as it is.
