@@ -19,7 +19,7 @@ func TestCohortSpreadsOutWithEachRenewal(t *testing.T) {
 		countsByInterval, peak := map[time.Time]int{}, 0
 		for i, issued := range issuedAt {
 			var identity Identity
-			identity.scheduleRenewal(&Credential{Leaf: &x509.Certificate{NotBefore: issued, NotAfter: issued.Add(lifetime)}}, issued)
+			identity.scheduleRenewal(&Credential{Certificate: Certificate{Leaf: &x509.Certificate{NotBefore: issued, NotAfter: issued.Add(lifetime)}}}, issued)
 			issuedAt[i] = identity.renewalTime
 			interval := identity.renewalTime.Truncate(10 * time.Minute)
 			countsByInterval[interval]++
