@@ -9,6 +9,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,8 +59,9 @@ type Auditor struct {
 	chain *verify.Chain
 	head  *schema.Head
 	view  *state.View
-	// machine is at view, or nil if it must be rebuilt from view.
+	// machine is at view between passes, unless failure is set.
 	machine *state.Machine
+	failure error
 	// firstIndex starts the entries that have been replayed without a gap.
 	firstIndex int64
 	// unconfirmed holds heads of a quorum that were larger than any served tree.
@@ -102,7 +104,7 @@ func (a *Auditor) getSize() int64 {
 // RunPass audits the log up to its latest head. An error that matches ErrMisbehaviour is final.
 // After one that matches ErrIncomplete, a later pass may succeed.
 func (a *Auditor) RunPass(ctx context.Context) (*Summary, error) {
-	if err := a.checkStoredEvidence(); err != nil {
+	if err := cmp.Or(a.failure, a.checkStoredEvidence()); err != nil {
 		return nil, err
 	}
 	summary := new(Summary)

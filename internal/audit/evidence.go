@@ -11,6 +11,7 @@ import (
 	"github.com/lomafreight/septet/internal/disk"
 	"github.com/lomafreight/septet/internal/evidence"
 	"github.com/lomafreight/septet/internal/logclient"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/verify"
 )
 
@@ -74,8 +75,12 @@ func (a *Auditor) checkStoredEvidence() error {
 	return nil
 }
 
-// reportInvalidBatch proves that entries, which follow the Auditor's view, do not replay.
-func (a *Auditor) reportInvalidBatch(ctx context.Context, tree *logclient.Tree, entries [][]byte, cause error) error {
+// reportReplayError proves that entries, which follow the Auditor's view, are invalid. It returns
+// any other cause, such as an unknown state version, unchanged.
+func (a *Auditor) reportReplayError(ctx context.Context, tree *logclient.Tree, entries [][]byte, cause error) error {
+	if _, isInvalid := errors.AsType[*state.ReplayError](cause); !isInvalid {
+		return cause
+	}
 	proof, err := a.proveInvalidBatch(ctx, tree, entries)
 	if err == nil {
 		err = a.reportProof(tree.Chain, proof)

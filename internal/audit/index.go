@@ -76,6 +76,15 @@ func openIndexWriter(stateDirectory disk.Directory, logSize int64) (*indexWriter
 		return nil, err
 	}
 	w := &indexWriter{directory: directory, number: logSize / segmentLength}
+	numbers, err := listSegments(string(stateDirectory))
+	for _, number := range numbers {
+		if number > w.number { // it was written after the last saved state
+			err = errors.Join(err, directory.Remove(formatSegmentName(number)))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
 	if logSize == 0 {
 		return w, nil
 	}

@@ -47,3 +47,19 @@ func mapOrdered[In, Out any](ctx context.Context, depth int, inputs iter.Seq2[In
 		}
 	}
 }
+
+// mapSequential is mapOrdered for a transform whose calls must not overlap.
+func mapSequential[In, Out any](ctx context.Context, depth int, inputs iter.Seq2[In, error], transform func(In) Out) iter.Seq2[Out, error] {
+	outputs := func(yield func(Out, error) bool) {
+		for input, err := range inputs {
+			var output Out
+			if err == nil {
+				output = transform(input)
+			}
+			if !yield(output, err) {
+				return
+			}
+		}
+	}
+	return mapOrdered(ctx, depth, outputs, func(_ context.Context, output Out) (Out, error) { return output, nil })
+}

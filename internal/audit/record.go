@@ -43,9 +43,13 @@ func (r *Record) Wire(c *wire.Codec) {
 // GetTypeName returns the name that docs/formats.md gives an operation.
 func GetTypeName(operation schema.Operation) string { return reflect.TypeOf(operation).Elem().Name() }
 
-// buildRecord describes the request at index, in the batch that view follows. It reports false
-// for a request that is about neither an instance nor a host.
-func buildRecord(index int64, request *schema.Request, view *state.View) (Record, bool) {
+// buildRecord describes the entry at index, in the batch that view follows. It reports false for
+// an entry that is about neither an instance nor a host.
+func buildRecord(index int64, entry schema.Entry, view *state.View) (Record, bool) {
+	request := schema.RequestOf(entry)
+	if request == nil {
+		return Record{}, false
+	}
 	record := Record{Index: index, Time: view.Seal().Time.Time().UTC(), Operation: GetTypeName(request.Operation)}
 	var name schema.InstanceName
 	switch o := request.Operation.(type) {

@@ -14,103 +14,143 @@ import (
 )
 
 const (
-	// minGroupLength entries are prepared together, so that small batches share a signature check.
-	minGroupLength   = 512
+	// minGroupLength entries pass each stage together, so that small batches share a signature check.
+	minGroupLength = 512
+	// stageDepth groups can wait after each sequential stage.
+	stageDepth       = 8
 	progressInterval = time.Second
 )
 
-// readBatches yields the batches of tree from index start on, in groups. A batch ends with a seal,
-// or at the maximum length if the log is invalid.
-func readBatches(ctx context.Context, tree *logclient.Tree, start int64) iter.Seq2[[][][]byte, error] {
+// A group is consecutive batches. A batch ends with a seal, or at its maximum length in an invalid log.
+type group struct {
+	firstIndex, endIndex int64
+	batches              [][][]byte
+}
+
+// readGroups yields the batches of tree from index start on.
+func readGroups(ctx context.Context, tree *logclient.Tree, start int64) iter.Seq2[group, error] {
 	numbers := func(yield func(int64, error) bool) {
 		for number := start / logstore.TileWidth; number*logstore.TileWidth < tree.Head.Size && yield(number, ctx.Err()); {
 			number++
 		}
 	}
-	return func(yield func([][][]byte, error) bool) {
-		var group [][][]byte
-		var batch [][]byte
-		var bundle [][]byte
+	return func(yield func(group, error) bool) {
+		var batch, bundle [][]byte
 		var err error
-		skipCount, groupLength := start%logstore.TileWidth, 0
+		next, skipCount := group{firstIndex: start, endIndex: start}, start%logstore.TileWidth
 		for bundle, err = range mapOrdered(ctx, logclient.Concurrency, numbers, tree.ReadBundle) {
 			if err != nil {
 				break
 			}
 			for _, entry := range bundle[skipCount:] {
 				if batch = append(batch, entry); schema.IsSeal(entry) || len(batch) == state.MaxBatchEntries {
-					group, groupLength, batch = append(group, batch), groupLength+len(batch), nil
+					next.batches, next.endIndex, batch = append(next.batches, batch), next.endIndex+int64(len(batch)), nil
 				}
 			}
-			if skipCount = 0; groupLength >= minGroupLength {
-				if !yield(group, nil) {
+			if skipCount = 0; next.endIndex-next.firstIndex >= minGroupLength {
+				if !yield(next, nil) {
 					return
 				}
-				group, groupLength = nil, 0
+				next = group{firstIndex: next.endIndex, endIndex: next.endIndex}
 			}
 		}
-		if (len(group) == 0 || yield(group, nil)) && err != nil {
-			yield(nil, err)
+		if yield(next, nil) && err != nil {
+			yield(group{}, err)
 		}
 	}
 }
 
+// A replayedBatch has either the state after it or an error.
+type replayedBatch struct {
+	*state.SealedBatch
+	view *state.View
+	err  error
+}
+
+// replayGroups is a pipeline: parallel fetches, parallel stateless checks, execution, and hashing.
+// See journal/audit-replay-pipeline.md.
+func replayGroups(ctx context.Context, tree *logclient.Tree, machine *state.Machine) iter.Seq2[[]replayedBatch, error] {
+	start := machine.View()
+	prepared := mapOrdered(ctx, 2*runtime.GOMAXPROCS(0), readGroups(ctx, tree, start.LogSize()), func(_ context.Context, g group) ([]state.SealedBatch, error) {
+		return start.PrepareReplay(g.firstIndex, g.batches, state.CheckSignatures), nil
+	})
+	executed := mapSequential(ctx, stageDepth, prepared, func(batches []state.SealedBatch) (replays []*state.DeferredReplay) {
+		for i := range batches {
+			replays = append(replays, machine.ReplayDeferred(&batches[i]))
+		}
+		return replays
+	})
+	return mapSequential(ctx, stageDepth, executed, func(replays []*state.DeferredReplay) (batches []replayedBatch) {
+		for _, replay := range replays {
+			view, err := replay.Finish()
+			batches = append(batches, replayedBatch{replay.Batch, view, err})
+		}
+		return batches
+	})
+}
+
 // replay checks the entries from the Auditor's view to the head of tree.
 func (a *Auditor) replay(ctx context.Context, tree *logclient.Tree, summary *Summary) error {
+	if a.view == nil {
+		if err := a.replayGenesis(ctx, tree, summary); err != nil {
+			return err
+		}
+	}
 	if a.getSize() == tree.Head.Size {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	prepare := func(_ context.Context, group [][][]byte) ([]state.SealedBatch, error) {
-		return state.PrepareReplay(tree.Chain.GenesisHash(), group, state.CheckSignatures), nil
-	}
 	reportedAt, reportedSize := time.Now(), a.getSize()
-	for batches, err := range mapOrdered(ctx, 2*runtime.GOMAXPROCS(0), readBatches(ctx, tree, a.getSize()), prepare) {
+	for batches, err := range replayGroups(ctx, tree, a.machine) {
 		if err != nil {
-			return err
+			return err // it follows everything that the machine has executed
 		}
-		for i := range batches {
-			if err := a.replayBatch(ctx, tree, &batches[i], summary); err != nil {
-				cancel()
-				return err
-			}
+		for i := 0; i < len(batches) && err == nil; i++ {
+			err = a.acceptBatch(ctx, tree, &batches[i], summary)
 		}
-		if elapsed := time.Since(reportedAt); elapsed >= progressInterval {
+		if elapsed := time.Since(reportedAt); err == nil && elapsed >= progressInterval {
 			a.OnEvent(&Progress{a.getSize(), tree.Head.Size, int64(float64(a.getSize()-reportedSize) / elapsed.Seconds())})
-			reportedAt, reportedSize = time.Now(), a.getSize()
-			if err := a.saveIfDue(); err != nil {
-				cancel()
-				return err
-			}
+			reportedAt, reportedSize, err = time.Now(), a.getSize(), a.saveIfDue()
+		}
+		if a.failure = err; err != nil {
+			cancel() // ends the fetches, for which the loop waits
+			return err
 		}
 	}
 	return nil
 }
 
-func (a *Auditor) replayBatch(ctx context.Context, tree *logclient.Tree, batch *state.SealedBatch, summary *Summary) (err error) {
-	if a.view == nil {
-		a.machine, err = state.ReplayGenesis(tree.Chain.Genesis(), batch.Encoded())
-	} else {
-		_, err = a.machine.ReplayPrepared(batch)
-	}
-	if _, isInvalid := errors.AsType[*state.ReplayError](err); isInvalid {
-		return a.reportInvalidBatch(ctx, tree, batch.Encoded(), err)
-	}
-	if err != nil {
+func (a *Auditor) replayGenesis(ctx context.Context, tree *logclient.Tree, summary *Summary) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for first, err := range readGroups(ctx, tree, 0) {
+		if err != nil {
+			return err
+		}
+		if len(first.batches) == 0 {
+			continue // the error follows
+		}
+		machine, err := state.ReplayGenesis(tree.Chain.Genesis(), first.batches[0])
+		if err == nil {
+			a.machine, a.view, a.isDirty = machine, machine.View(), true
+			summary.ReplayedCount += a.getSize()
+		} else {
+			err = a.reportReplayError(ctx, tree, first.batches[0], err)
+		}
+		cancel()
 		return err
 	}
-	return a.acceptBatch(batch, a.machine.View(), summary)
+	return errors.New("the log has no first batch")
 }
 
-// acceptBatch indexes a batch that has replayed to view, and raises its alerts.
-func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summary *Summary) error {
+// acceptBatch indexes a valid batch and raises its alerts.
+func (a *Auditor) acceptBatch(ctx context.Context, tree *logclient.Tree, batch *replayedBatch, summary *Summary) error {
+	if batch.err != nil {
+		return a.reportReplayError(ctx, tree, batch.Encoded(), batch.err)
+	}
 	for i, entry := range batch.Entries() {
-		request := schema.RequestOf(entry)
-		if request == nil {
-			continue
-		}
-		record, isIndexed := buildRecord(a.getSize()+int64(i), request, view)
+		record, isIndexed := buildRecord(a.getSize()+int64(i), entry, batch.view)
 		if !isIndexed {
 			continue
 		}
@@ -124,6 +164,6 @@ func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summar
 		}
 	}
 	summary.ReplayedCount += int64(len(batch.Entries()))
-	a.view, a.isDirty = view, true
+	a.view, a.isDirty = batch.view, true
 	return nil
 }

@@ -59,6 +59,9 @@ type VerifiedRequest struct {
 	ID schema.Hash
 	// Refusal is nil if the request is well formed and all its signatures are valid.
 	Refusal *schema.Refusal
+
+	// logged is nil unless a replay has found the request in a certificate entry with the right TBS hash.
+	logged *loggedCertificate
 }
 
 // VerifyRequests runs the stateless checks and returns one result per input. It is the expensive

@@ -44,7 +44,7 @@ type Outcome struct {
 	Index int64
 	// Duplicate reports that an earlier copy of the request made the entry.
 	Duplicate bool
-	// TBS is the TBSCertificate of a new certificate entry.
+	// TBS is the TBSCertificate of a new certificate entry. A replay leaves it nil.
 	TBS []byte
 }
 
@@ -86,12 +86,13 @@ func (m *Machine) View() *View { return m.view }
 // leaves time and age as they are. The caller must stop at a View whose state version exceeds
 // MaxStateVersion.
 func (m *Machine) Execute(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) *Result {
-	return m.commit(m.runSlot(proposer, time, requests))
+	return m.commit(m.runSlot(proposer, time, requests, nil))
 }
 
 // runSlot executes a slot. The caller must then commit it or roll back the indexes.
-func (m *Machine) runSlot(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) *Result {
+func (m *Machine) runSlot(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest, deferred *DeferredReplay) *Result {
 	t := newTransaction(m.view, m.indexes)
+	t.deferred, t.entries = deferred, make([][]byte, 0, len(requests)+1)
 	t.beginSlot(proposer, time)
 	outcomes := make([]Outcome, len(requests))
 	for i := range requests {

@@ -2,11 +2,13 @@ package state
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -41,9 +43,17 @@ type SealedBatch struct {
 	err error
 }
 
-// PrepareReplay decodes and checks the entries of several slots, whose signatures it verifies
-// together. It is safe to call concurrently, ahead of ReplayPrepared, which reports any error.
-func PrepareReplay(genesis schema.Hash, slots [][][]byte, mode ReplayMode) []SealedBatch {
+// A loggedCertificate is a certificate entry whose TBS hash is right for its index and validity.
+type loggedCertificate struct {
+	index   int64
+	entry   *schema.CertificateEntry
+	encoded []byte
+}
+
+// PrepareReplay decodes and checks the entries of consecutive slots from firstIndex on, and
+// verifies their signatures together. It uses nothing of the View but its genesis, and is safe to
+// call concurrently, ahead of the replay, which reports any error.
+func (v *View) PrepareReplay(firstIndex int64, slots [][][]byte, mode ReplayMode) []SealedBatch {
 	entryCount := 0
 	for _, entries := range slots {
 		entryCount += len(entries)
@@ -58,16 +68,28 @@ func PrepareReplay(genesis schema.Hash, slots [][][]byte, mode ReplayMode) []Sea
 				break
 			}
 			if request := schema.RequestOf(entry); request != nil && len(requests)-first == position {
-				requests = append(requests, checkSyntax(genesis, request))
+				verified := checkSyntax(v.origin.hash, request)
+				verified.logged = v.origin.checkCertificate(firstIndex+int64(position), entry, encoded)
+				requests = append(requests, verified)
 			}
 			batch.entries = append(batch.entries, entry)
 		}
-		batch.requests = requests[first:]
+		batch.requests, firstIndex = requests[first:], firstIndex+int64(len(entries))
 	}
 	if mode == CheckSignatures {
-		checkCryptography(genesis, requests)
+		checkCryptography(v.origin.hash, requests)
 	}
 	return batches
+}
+
+// checkCertificate returns nil unless entry is a certificate entry with the right TBS hash.
+func (o *origin) checkCertificate(index int64, entry schema.Entry, encoded []byte) *loggedCertificate {
+	if certificate, isCertificate := entry.(*schema.CertificateEntry); isCertificate {
+		if tbs, err := o.profile.EncodeCertificateTBS(index, certificate); err == nil && sha256.Sum256(tbs) == certificate.TBSHash {
+			return &loggedCertificate{index, certificate, encoded}
+		}
+	}
+	return nil
 }
 
 // Encoded returns the entries as they stand in the log.
@@ -89,11 +111,47 @@ func ReplayGenesis(genesis *schema.Genesis, entries [][]byte) (*Machine, error) 
 // Replay executes the next slot from its entries, which end with its seal. Unless it derives
 // exactly those bytes, it returns a *ReplayError and leaves the Machine unchanged.
 func (m *Machine) Replay(entries [][]byte, mode ReplayMode) (*Result, error) {
-	return m.ReplayPrepared(&PrepareReplay(m.view.origin.hash, [][][]byte{entries}, mode)[0])
+	return m.replayBatch(&m.view.PrepareReplay(m.view.logSize, [][][]byte{entries}, mode)[0], nil)
 }
 
-// ReplayPrepared is Replay for a batch that was prepared with this Machine's genesis hash.
-func (m *Machine) ReplayPrepared(batch *SealedBatch) (*Result, error) {
+// A DeferredReplay is a replayed batch whose tries are not hashed yet.
+type DeferredReplay struct {
+	Batch   *SealedBatch
+	logged  *schema.Seal
+	backlog trie.Backlog
+	view    *View
+	err     error
+}
+
+// nodesPerRequest estimates the trie nodes that a request changes. A batch of one has twice that.
+const nodesPerRequest = 24
+
+// ReplayDeferred is Replay without the hashing, which Finish can do on another goroutine while the
+// Machine continues. Once one is used, the Machine takes no other kind of call until all are
+// finished, and none at all after an error.
+func (m *Machine) ReplayDeferred(batch *SealedBatch) *DeferredReplay {
+	deferred := &DeferredReplay{Batch: batch}
+	deferred.backlog.Grow(nodesPerRequest * len(batch.entries))
+	_, deferred.err = m.replayBatch(batch, deferred)
+	deferred.view = m.view
+	return deferred
+}
+
+// Finish checks the roots in the seal, and returns the state after the batch or a *ReplayError.
+// It must follow the Finish of the previous batch.
+func (d *DeferredReplay) Finish() (*View, error) {
+	if d.err != nil {
+		return nil, d.err
+	}
+	d.backlog.Hash()
+	derived := d.view.seal
+	if derived.NameRoot, derived.StateRoot = d.view.names.Root(), d.view.records.Root(); derived != *d.logged {
+		return nil, &ReplayError{d.view.logSize - 1, describeDifference(d.logged, &derived)}
+	}
+	return d.view, nil
+}
+
+func (m *Machine) replayBatch(batch *SealedBatch, deferred *DeferredReplay) (*Result, error) {
 	firstIndex, count := m.view.logSize, int64(len(batch.entries))
 	if version := m.view.seal.StateVersion; version > MaxStateVersion {
 		return nil, fmt.Errorf("log has state version %d, expected at most %d: upgrade this program", version, MaxStateVersion)
@@ -108,7 +166,10 @@ func (m *Machine) ReplayPrepared(batch *SealedBatch) (*Result, error) {
 	if !isSeal {
 		return nil, &ReplayError{firstIndex + count - 1, errors.New("last entry of the batch is not a seal")}
 	}
-	result := m.runSlot(seal.Proposer, seal.Time, batch.requests)
+	if deferred != nil {
+		deferred.logged = seal
+	}
+	result := m.runSlot(seal.Proposer, seal.Time, batch.requests, deferred)
 	if position, err := batch.findDifference(result); err != nil {
 		m.indexes.rollBack()
 		return nil, &ReplayError{firstIndex + int64(position), err}

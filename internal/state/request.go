@@ -48,15 +48,25 @@ func (t *transaction) executeRequest(request *VerifiedRequest) Outcome {
 	}
 	switch request.Operation.(type) {
 	case *schema.Issue, *schema.RenewTransport:
-		entry := &schema.CertificateEntry{Request: *request.Request, Issuance: t.makeIssuance()}
-		tbs, err := t.base.origin.profile.EncodeCertificateTBS(outcome.Index, entry)
-		outcome.TBS, entry.TBSHash = tbs, hashTBS(tbs, err)
-		t.appendEntry(entry)
-		t.recordTransportCertificate(outcome.Index, entry)
+		t.recordTransportCertificate(outcome.Index, t.appendCertificate(request, &outcome))
 	default:
 		t.appendEntry(&schema.ChangeEntry{Request: *request.Request})
 	}
 	return outcome
+}
+
+// appendCertificate derives the entry for request, unless a replay has done so ahead of time.
+func (t *transaction) appendCertificate(request *VerifiedRequest, outcome *Outcome) *schema.CertificateEntry {
+	issuance := t.makeIssuance()
+	if l := request.logged; l != nil && l.index == outcome.Index && l.entry.NotBefore == issuance.NotBefore && l.entry.NotAfter == issuance.NotAfter {
+		t.entries = append(t.entries, l.encoded)
+		return l.entry
+	}
+	entry := &schema.CertificateEntry{Request: *request.Request, Issuance: issuance}
+	tbs, err := t.base.origin.profile.EncodeCertificateTBS(outcome.Index, entry)
+	outcome.TBS, entry.TBSHash = tbs, hashTBS(tbs, err)
+	t.appendEntry(entry)
+	return entry
 }
 
 // planRequest decides a request without changing anything. The effect is nil for a refusal and

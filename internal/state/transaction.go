@@ -27,6 +27,9 @@ type transaction struct {
 	ceremony       *ceremony
 	entries        [][]byte
 
+	// deferred is nil unless the hashing of the tries is left to it.
+	deferred *DeferredReplay
+
 	revocationsChanged bool
 	// grants caches decoded groups by name.
 	grants  map[string]*parsedGrant
@@ -71,8 +74,14 @@ func (t *transaction) sealBatch() *Result {
 	if t.ceremony != t.base.ceremony {
 		t.storeRecord(ceremonyKey, t.ceremony)
 	}
-	view := &View{origin: t.base.origin, records: t.records.Commit(), names: t.names.Commit(), cluster: t.cluster, ceremony: t.ceremony}
-	t.seal.NameRoot, t.seal.StateRoot = view.names.Root(), view.records.Root()
+	view := &View{origin: t.base.origin, cluster: t.cluster, ceremony: t.ceremony}
+	if d := t.deferred; d != nil {
+		view.records, view.names = t.records.CommitUnhashed(&d.backlog), t.names.CommitUnhashed(&d.backlog)
+		t.seal.NameRoot, t.seal.StateRoot = d.logged.NameRoot, d.logged.StateRoot
+	} else {
+		view.records, view.names = t.records.Commit(), t.names.Commit()
+		t.seal.NameRoot, t.seal.StateRoot = view.names.Root(), view.records.Root()
+	}
 	t.appendEntry(&t.seal)
 	view.seal, view.logSize = t.seal, t.getNextIndex()
 	return &Result{FirstIndex: t.base.logSize, Entries: t.entries, View: view}

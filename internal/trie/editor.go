@@ -1,6 +1,9 @@
 package trie
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // An Editor accumulates updates to a Trie. It copies a shared node the first time that it changes
 // it, and hashes only in Commit. It is not safe for concurrent use.
@@ -45,6 +48,39 @@ func (e *Editor) Commit() Trie {
 	return Trie{e.root}
 }
 
+// A Backlog holds the nodes whose hashes CommitUnhashed has left out, children first.
+type Backlog struct {
+	nodes []*node
+}
+
+// CommitUnhashed is Commit without the hashing, which it adds to backlog. The result can be edited
+// and its contents read at once, concurrently with backlog.Hash. Its root and proofs are valid
+// after Hash of this and of all earlier backlogs.
+func (e *Editor) CommitUnhashed(backlog *Backlog) Trie {
+	backlog.freezeNode(e.root)
+	return Trie{e.root}
+}
+
+func (b *Backlog) freezeNode(n *node) {
+	if n == nil || !n.mutable {
+		return
+	}
+	b.freezeNode(n.children[0])
+	b.freezeNode(n.children[1])
+	b.nodes, n.mutable = append(b.nodes, n), false
+}
+
+// Grow reserves room for nodeCount more nodes.
+func (b *Backlog) Grow(nodeCount int) { b.nodes = slices.Grow(b.nodes, nodeCount) }
+
+// Hash computes the hashes, once the backlogs of all earlier versions are hashed.
+func (b *Backlog) Hash() {
+	for _, n := range b.nodes {
+		n.computeHash()
+	}
+	b.nodes = nil
+}
+
 func insertLeaf(n, leaf *node) *node {
 	if n == nil {
 		return leaf
@@ -87,9 +123,8 @@ func makeMutable(n *node) *node {
 	if n.mutable {
 		return n
 	}
-	copied := *n
-	copied.mutable = true
-	return &copied
+	// The hash is not read, since a Backlog may be writing it. Only inner nodes are copied.
+	return &node{children: n.children, leafCount: n.leafCount, depth: n.depth, kind: n.kind, mutable: true, key: n.key}
 }
 
 func freezeNode(n *node) {
