@@ -185,7 +185,11 @@ func TestAuditResumesAndFollowsEpochs(t *testing.T) {
 func TestForkIsProven(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(f, fork *fixture, config Config) outcome{
-		"SavedHead":    func(f, fork *fixture, config Config) outcome { f.runAudit(config); fork.issue("web", 9); return fork.runAudit(config) },
+		"SavedHead": func(f, fork *fixture, config Config) outcome {
+			f.runAudit(config)
+			fork.issue("web", 9)
+			return fork.runAudit(config)
+		},
 		"SecondSource": func(f, fork *fixture, config Config) outcome { return f.runAudit(config, f.url, fork.url) },
 		"CheckpointFile": func(f, fork *fixture, config Config) outcome {
 			config.HeadPaths = []string{filepath.Dir(fork.writeCheckpoint(fork.GetHead()))}
@@ -195,7 +199,7 @@ func TestForkIsProven(t *testing.T) {
 		"DifferentEpochChains": func(f, fork *fixture, config Config) outcome {
 			f.RotateKey(0)
 			f.runAudit(config)
-			fork.RotateKey(1)
+			fork.RotateKey(6)
 			fork.issue("web", 9)
 			return fork.runAudit(config)
 		},
@@ -258,7 +262,9 @@ func TestInvalidEntryIsProven(t *testing.T) {
 		"signature by key": func(f *fixture, entries [][]byte) {
 			editEntry(f.t, &entries[0], func(e certificate) { e.Request.Signature[40] ^= 1 })
 		},
-		"TBSHash":  func(f *fixture, entries [][]byte) { editEntry(f.t, &entries[0], func(e certificate) { e.TBSHash[0] ^= 1 }) },
+		"TBSHash": func(f *fixture, entries [][]byte) {
+			editEntry(f.t, &entries[0], func(e certificate) { e.TBSHash[0] ^= 1 })
+		},
 		"NotAfter": func(f *fixture, entries [][]byte) {
 			editEntry(f.t, &entries[0], func(e certificate) {
 				e.NotAfter += 1000
@@ -267,9 +273,15 @@ func TestInvalidEntryIsProven(t *testing.T) {
 				e.TBSHash = sha256.Sum256(tbs)
 			})
 		},
-		"StateRoot": func(f *fixture, entries [][]byte) { editEntry(f.t, &entries[1], func(s *schema.Seal) { s.StateRoot[0] ^= 1 }) },
-		"NameRoot":  func(f *fixture, entries [][]byte) { editEntry(f.t, &entries[1], func(s *schema.Seal) { s.NameRoot[0] ^= 1 }) },
-		"Seal.Age":  func(f *fixture, entries [][]byte) { editEntry(f.t, &entries[1], func(s *schema.Seal) { s.Age += time.Hour }) },
+		"StateRoot": func(f *fixture, entries [][]byte) {
+			editEntry(f.t, &entries[1], func(s *schema.Seal) { s.StateRoot[0] ^= 1 })
+		},
+		"NameRoot": func(f *fixture, entries [][]byte) {
+			editEntry(f.t, &entries[1], func(s *schema.Seal) { s.NameRoot[0] ^= 1 })
+		},
+		"Seal.Age": func(f *fixture, entries [][]byte) {
+			editEntry(f.t, &entries[1], func(s *schema.Seal) { s.Age += time.Hour })
+		},
 		"truncated": func(_ *fixture, entries [][]byte) { entries[0] = entries[0][:50] },
 	} {
 		t.Run(fragment, func(t *testing.T) {
