@@ -54,6 +54,7 @@ type Auditor struct {
 	directory disk.Directory
 	lock      io.Closer
 	index     *indexWriter
+	hostNames map[schema.PublicKey]string
 
 	// chain verifies head, and view is the state after a prefix of head. All are nil at first.
 	chain *verify.Chain
@@ -74,7 +75,7 @@ type Auditor struct {
 
 // Open creates or resumes the state in config.Directory, and locks it.
 func Open(config Config) (_ *Auditor, err error) {
-	a := &Auditor{Config: config}
+	a := &Auditor{Config: config, hostNames: map[schema.PublicKey]string{}}
 	if a.directory, err = disk.MakeDirectory(config.Directory); err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func GetTypeName(operation schema.Operation) string { return reflect.TypeOf(oper
 
 // buildRecord describes the entry at index, in the batch that view follows. It reports false for
 // an entry that is about neither an instance nor a host.
-func buildRecord(index int64, entry schema.Entry, view *state.View) (Record, bool) {
+func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View) (Record, bool) {
 	request := schema.RequestOf(entry)
 	if request == nil {
 		return Record{}, false
@@ -54,11 +54,11 @@ func buildRecord(index int64, entry schema.Entry, view *state.View) (Record, boo
 	var name schema.InstanceName
 	switch o := request.Operation.(type) {
 	case *schema.Issue:
-		name, record.Address, record.Host = o.Name, o.Address, view.GetKeyOwner(request.Author)
+		name, record.Address, record.Host = o.Name, o.Address, a.getHostName(request.Author, view)
 	case *schema.Register:
-		name, record.Address, record.Host = o.Name, o.Address, view.GetKeyOwner(request.Author)
+		name, record.Address, record.Host = o.Name, o.Address, a.getHostName(request.Author, view)
 	case *schema.Deregister:
-		name, record.Host = o.Name, view.GetKeyOwner(request.Author)
+		name, record.Host = o.Name, a.getHostName(request.Author, view)
 	case *schema.RevokeCertificate:
 		name = o.Name
 	case *schema.RevokeInstance:
@@ -66,7 +66,7 @@ func buildRecord(index int64, entry schema.Entry, view *state.View) (Record, boo
 	case *schema.Enroll:
 		record.Host = o.Host
 	case *schema.RotateHostKey:
-		record.Host = view.GetKeyOwner(request.Author)
+		record.Host = a.getHostName(request.Author, view)
 	case *schema.RevokeHost:
 		record.Host = o.Host
 	default:
@@ -74,4 +74,14 @@ func buildRecord(index int64, entry schema.Entry, view *state.View) (Record, boo
 	}
 	record.Service, record.Instance = name.Service, name.Instance
 	return record, true
+}
+
+// getHostName caches the owner of a key, which never changes.
+func (a *Auditor) getHostName(key schema.PublicKey, view *state.View) string {
+	name, isCached := a.hostNames[key]
+	if !isCached {
+		name = view.GetKeyOwner(key)
+		a.hostNames[key] = name
+	}
+	return name
 }

@@ -74,16 +74,11 @@ func replayGroups(ctx context.Context, tree *logclient.Tree, machine *state.Mach
 	prepared := mapOrdered(ctx, 2*runtime.GOMAXPROCS(0), readGroups(ctx, tree, start.LogSize()), func(_ context.Context, g group) ([]state.SealedBatch, error) {
 		return start.PrepareReplay(g.firstIndex, g.batches, state.CheckSignatures), nil
 	})
-	executed := mapSequential(ctx, stageDepth, prepared, func(batches []state.SealedBatch) (replays []*state.DeferredReplay) {
-		for i := range batches {
-			replays = append(replays, machine.ReplayDeferred(&batches[i]))
-		}
-		return replays
-	})
-	return mapSequential(ctx, stageDepth, executed, func(replays []*state.DeferredReplay) (batches []replayedBatch) {
-		for _, replay := range replays {
-			view, err := replay.Finish()
-			batches = append(batches, replayedBatch{replay.Batch, view, err})
+	executed := mapSequential(ctx, stageDepth, prepared, machine.ReplayDeferred)
+	return mapSequential(ctx, stageDepth, executed, func(replays []state.DeferredReplay) (batches []replayedBatch) {
+		for i := range replays {
+			view, err := replays[i].Finish()
+			batches = append(batches, replayedBatch{replays[i].Batch, view, err})
 		}
 		return batches
 	})
@@ -150,7 +145,7 @@ func (a *Auditor) acceptBatch(ctx context.Context, tree *logclient.Tree, batch *
 		return a.reportReplayError(ctx, tree, batch.Encoded(), batch.err)
 	}
 	for i, entry := range batch.Entries() {
-		record, isIndexed := buildRecord(a.getSize()+int64(i), entry, batch.view)
+		record, isIndexed := a.buildRecord(a.getSize()+int64(i), entry, batch.view)
 		if !isIndexed {
 			continue
 		}

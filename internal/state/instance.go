@@ -114,13 +114,8 @@ func loadInstance(records recordSource, name schema.InstanceName) (record *insta
 
 // loadTargetInstance returns the instance that a host's request is about, or nil for other requests.
 func loadTargetInstance(records recordSource, request *VerifiedRequest) (target *instance) {
-	switch o := request.Operation.(type) {
-	case *schema.Issue:
-		target, _ = loadInstance(records, o.Name)
-	case *schema.Register:
-		target, _ = loadInstance(records, o.Name)
-	case *schema.Deregister:
-		target, _ = loadInstance(records, o.Name)
+	if name := getTargetName(request); name != nil {
+		target, _ = loadInstance(records, *name)
 	}
 	return target
 }

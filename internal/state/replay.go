@@ -123,18 +123,25 @@ type DeferredReplay struct {
 	err     error
 }
 
-// nodesPerRequest estimates the trie nodes that a request changes. A batch of one has twice that.
-const nodesPerRequest = 24
-
-// ReplayDeferred is Replay without the hashing, which Finish can do on another goroutine while the
-// Machine continues. Once one is used, the Machine takes no other kind of call until all are
-// finished, and none at all after an error.
-func (m *Machine) ReplayDeferred(batch *SealedBatch) *DeferredReplay {
-	deferred := &DeferredReplay{Batch: batch}
-	deferred.backlog.Grow(nodesPerRequest * len(batch.entries))
-	_, deferred.err = m.replayBatch(batch, deferred)
-	deferred.view = m.view
-	return deferred
+// ReplayDeferred is Replay of consecutive batches without the hashing, which Finish can do on
+// another goroutine while the Machine continues. The Machine takes no other kind of call until
+// all of them are finished, and none at all after an error.
+func (m *Machine) ReplayDeferred(batches []SealedBatch) []DeferredReplay {
+	replays, prefetchEnd := make([]DeferredReplay, len(batches)), 0
+	upcoming := make([]VerifiedRequest, 0, prefetchCount)
+	for i := range batches {
+		// A large batch prefetches for itself, and small ones do so together.
+		if i >= prefetchEnd {
+			for upcoming, prefetchEnd = upcoming[:0], i; prefetchEnd < len(batches) && len(upcoming)+len(batches[prefetchEnd].requests) <= prefetchCount; prefetchEnd++ {
+				upcoming = append(upcoming, batches[prefetchEnd].requests...)
+			}
+			prefetchRecords(m.view.records.Edit(), upcoming)
+		}
+		replay := &replays[i]
+		_, replay.err = m.replayBatch(&batches[i], replay)
+		replay.Batch, replay.view = &batches[i], m.view
+	}
+	return replays
 }
 
 // Finish checks the roots in the seal, and returns the state after the batch or a *ReplayError.

@@ -35,11 +35,11 @@ type node struct {
 	// depth is the number of leading bits of key that all leaves below share: KeyBits for a leaf.
 	depth uint16
 	kind  nodeKind
-	// mutable marks a node that belongs to one Editor and has no hash yet.
-	mutable bool
-	key     Key // zero after depth bits
-	hash    schema.Hash
-	value   []byte
+	// edits is nonzero for a node that belongs to one Editor and has no hash yet.
+	edits editFlags
+	key   Key // zero after depth bits
+	hash  schema.Hash
+	value []byte
 }
 
 // computeHash sets the hash of a leaf, or of an inner node whose children have theirs.

@@ -24,7 +24,9 @@ import (
 func TestAuditorFollowsTheCluster(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
-	run := func(arguments ...string) harness.Result { return runReader(t, cluster, cluster.LogURL(1), arguments...) }
+	run := func(arguments ...string) harness.Result {
+		return runReader(t, cluster, cluster.LogURL(1), arguments...)
+	}
 	receiptPath := filepath.Join(cluster.IssueCertificate("billing", "b1"), "receipt.tlog-proof")
 	waitUntilAllServe(cluster)
 	run("audit", "--once", "--dir", directory, "--watch", "Bill*", "--head", receiptPath).

@@ -29,7 +29,9 @@ func TestRetentionPrunesBodiesAndKeepsProofs(t *testing.T) {
 	t.Parallel()
 	const retention = 20 * time.Second
 	cluster := harness.StartCluster(t, devcluster.Options{CertificateLifetime: retention, GenesisArguments: []string{"--retention", retention.String()}})
-	run := func(arguments ...string) harness.Result { return runReader(t, cluster, cluster.LogURL(1), arguments...) }
+	run := func(arguments ...string) harness.Result {
+		return runReader(t, cluster, cluster.LogURL(1), arguments...)
+	}
 	auditPath, fullMirror, lateMirror := t.TempDir(), t.TempDir(), t.TempDir()
 	receiptPath := filepath.Join(cluster.IssueCertificate("billing", "old"), "receipt.tlog-proof")
 	load := cluster.StartLoad()
