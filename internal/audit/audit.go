@@ -142,6 +142,9 @@ func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
 		return err
 	}
 	if a.head == nil || a.head.Size <= tree.Head.Size {
+		if err := a.checkExtension(ctx, tree); err != nil {
+			return err
+		}
 		a.chain, a.head = tree.Chain, tree.Head
 		if err := a.replayRetained(ctx, tree, summary); err != nil {
 			return err

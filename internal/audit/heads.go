@@ -146,18 +146,44 @@ func (a *Auditor) compareHeads(ctx context.Context, tree *logclient.Tree, witnes
 }
 
 func (a *Auditor) compareHead(ctx context.Context, tree *logclient.Tree, witness witness) (isPrefix bool, err error) {
-	conflict := &evidence.Conflict{Committed: *tree.Head, Other: *witness.head}
-	if conflict.PrefixRoot, err = tree.GetRoot(ctx, witness.head.Size); err != nil || conflict.PrefixRoot == witness.head.Root {
+	conflict, err := findConflict(ctx, tree, witness.head)
+	if conflict == nil {
 		return err == nil, err
-	}
-	if witness.head.Size > 0 {
-		if conflict.PrefixProof, err = tree.ProveConsistency(ctx, witness.head.Size, tree.Head.Size); err != nil {
-			return false, err
-		}
 	}
 	if err = a.reportProof(tree.Chain, conflict); errors.Is(err, errUnproven) {
 		a.OnEvent(&Warning{witness.source, fmt.Sprintf("its head is not in the log: %v", err)})
 		return false, nil
 	}
 	return false, err
+}
+
+// checkExtension returns an error unless tree extends the Auditor's head. After compareHeads that
+// fails only if the old members continue an epoch that has ended, which the saved chain proves.
+func (a *Auditor) checkExtension(ctx context.Context, tree *logclient.Tree) error {
+	if a.head == nil {
+		return nil
+	}
+	conflict, err := findConflict(ctx, tree, a.head)
+	if conflict == nil {
+		return err
+	}
+	conflict.Committed, conflict.Other = conflict.Other, conflict.Committed
+	if err := a.reportProof(a.chain, conflict); errors.Is(err, ErrMisbehaviour) {
+		return err
+	}
+	return fmt.Errorf("%w: the head of size %d does not extend that of the previous audit", ErrIncomplete, tree.Head.Size)
+}
+
+// findConflict returns nil if head, which is not larger than tree, is a prefix of it.
+func findConflict(ctx context.Context, tree *logclient.Tree, head *schema.Head) (_ *evidence.Conflict, err error) {
+	conflict := &evidence.Conflict{Committed: *tree.Head, Other: *head}
+	if conflict.PrefixRoot, err = tree.GetRoot(ctx, head.Size); err != nil || conflict.PrefixRoot == head.Root {
+		return nil, err
+	}
+	if head.Size > 0 {
+		if conflict.PrefixProof, err = tree.ProveConsistency(ctx, head.Size, tree.Head.Size); err != nil {
+			return nil, err
+		}
+	}
+	return conflict, nil
 }

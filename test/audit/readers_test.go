@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -61,7 +62,7 @@ func TestPythonVerifierChecksReceipts(t *testing.T) {
 	verify(receipt, "--genesis-hash", strings.Repeat("0", 64)).Expect(1, "genesis hash is")
 	verify(strings.Replace(receipt, "\nindex ", "\nindex 1", 1)).Expect(1, "proof does not show")
 	lines := strings.SplitAfter(receipt, "\n")
-	firstSignature := strings.Count(receipt[:strings.Index(receipt, "— ")], "\n")
+	firstSignature := slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, "— ") })
 	verify(strings.Join(lines[:firstSignature+1+4], "")).Expect(1, "4 cosignatures")
 	// One character changes in the seal proof, a proof hash, the root, the origin signature and a cosignature.
 	for _, number := range []int{1, 3, firstSignature - 2, firstSignature, firstSignature + 1} {
