@@ -19,6 +19,7 @@ import (
 	"github.com/lomafreight/septet/internal/logclient"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
 )
 
 const testRetention = time.Hour
@@ -57,9 +58,9 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) signIssue(author, service string) *schema.Request {
+func (f *fixture) signIssue(service string) *schema.Request {
 	f.count++
-	return f.Sign(author, audittest.NewIssue(service, fmt.Sprint("i", f.count), "10.0.0.1:443"))
+	return f.Sign("h1", audittest.NewIssue(service, fmt.Sprint("i", f.count), "10.0.0.1:443"))
 }
 
 // issue publishes count certificates, in batches of up to 7.
@@ -67,7 +68,7 @@ func (f *fixture) issue(service string, count int) {
 	for ; count > 0; count -= 7 {
 		var requests []*schema.Request
 		for range min(count, 7) {
-			requests = append(requests, f.signIssue("h1", service))
+			requests = append(requests, f.signIssue(service))
 		}
 		f.Time += 10
 		f.Execute(requests...)
@@ -257,7 +258,11 @@ func TestInvalidEntryIsProven(t *testing.T) {
 	type certificate = *schema.CertificateEntry
 	for fragment, tamper := range map[string]func(f *fixture, entries [][]byte){
 		"is not the key of an enrolled host": func(f *fixture, entries [][]byte) {
-			editEntry(f.t, &entries[0], func(e certificate) { e.Request = *f.signIssue("stranger", "web") })
+			editEntry(f.t, &entries[0], func(e certificate) {
+				request, err := schema.NewRequest(f.GenesisHash(), verifytest.DeriveKey("stranger"), e.Request.Sequence, e.Request.Expiry, e.Request.Operation)
+				check(f.t, err)
+				e.Request = *request
+			})
 		},
 		"signature by key": func(f *fixture, entries [][]byte) {
 			editEntry(f.t, &entries[0], func(e certificate) { e.Request.Signature[40] ^= 1 })
@@ -288,7 +293,7 @@ func TestInvalidEntryIsProven(t *testing.T) {
 			t.Parallel()
 			f, config := newFixture(t), Config{Directory: t.TempDir()}
 			validSize := f.GetHead().Size
-			tamper(f, f.Execute(f.signIssue("h1", "web")))
+			tamper(f, f.Execute(f.signIssue("web")))
 			f.issue("web", 700)
 			f.expectProof(f.runAudit(config), evidence.KindInvalidEntry, fragment)
 			if result, err := Search(t.Context(), config.Directory, Query{Limit: 1}); err != nil || result.LogSize != validSize {
@@ -303,7 +308,7 @@ func TestValidBatchIsNoEvidence(t *testing.T) {
 	f := newFixture(t)
 	image, err := f.Machine.View().BuildImage()
 	check(t, err)
-	entries := f.Execute(f.signIssue("h1", "web"), f.signIssue("h1", "web"))
+	entries := f.Execute(f.signIssue("web"), f.signIssue("web"))
 	valid := evidence.InvalidBatch{Head: *f.Publish(), State: &image, Entries: entries}
 	for index := image.LogSize - 1; index < valid.Head.Size; index++ {
 		proof, err := f.Store.ProveInclusion(index, valid.Head.Size)
