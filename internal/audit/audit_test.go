@@ -228,6 +228,24 @@ func TestForkIsProven(t *testing.T) {
 	}
 }
 
+func TestContinuationOfAnEndedEpochIsProven(t *testing.T) {
+	t.Parallel()
+	f, fork, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
+	f.RotateKey(6)
+	f.issue("web", 1)
+	f.expectSuccess(f.runAudit(config), 0)
+
+	// The fork contains the boundary too, but its later seals stay in the old epoch.
+	ended, oldSeal := fork.GetChain(), fork.GetHead().Seal
+	fork.RotateKey(6)
+	fork.ForgetEpochs(ended)
+	for range 5 {
+		editEntry(t, &fork.Execute()[0], func(seal *schema.Seal) { *seal = oldSeal })
+	}
+	fork.Publish()
+	f.expectProof(fork.runAudit(config), evidence.KindFork, "contradicts")
+}
+
 func TestHeadOfAMinorityDoesNotFailTheAudit(t *testing.T) {
 	t.Parallel()
 	f, fork := newFixture(t), newFixture(t)

@@ -80,6 +80,13 @@ func (l *Log) GenesisHash() schema.Hash { return l.hash }
 // GetChain returns the epoch chain.
 func (l *Log) GetChain() *verify.Chain { return l.chain }
 
+// ForgetEpochs replaces the epoch chain by an earlier one, whose members then sign the heads.
+func (l *Log) ForgetEpochs(earlier *verify.Chain) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.chain = earlier
+}
+
 // GetHead returns the head of the last Publish.
 func (l *Log) GetHead() *schema.Head { return l.head }
 
