@@ -66,7 +66,7 @@ func testGoClientRenewsAndAuthorizes(t *testing.T, cluster *harness.Cluster) {
 
 func testGoExamplesRun(t *testing.T, cluster *harness.Cluster) {
 	for example, expected := range map[string]string{"mutualtls": "hello, storefront/example", "grpc": "inventory/example is SERVING"} {
-		command := exec.CommandContext(t.Context(), "go", "run", "-buildvcs=false", "../../examples/"+example)
+		command := exec.CommandContext(t.Context(), "nice", "go", "run", "-buildvcs=false", "../../examples/"+example)
 		command.Env = append(command.Environ(), cluster.Environment()...)
 		harness.RunCommand(t, command).Expect(0, expected)
 	}

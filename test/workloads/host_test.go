@@ -58,20 +58,21 @@ func (h *host) runSeptet(arguments ...string) harness.Result {
 	return h.runAsAdmin(append(arguments, "--config", h.getPath("septet.toml"))...)
 }
 
-// buildShellArguments returns the arguments with which sh runs script in the host's directory,
-// which also replaces the directories that programs use by default.
-func (h *host) buildShellArguments(script string) []string {
+// buildNiceArguments returns the arguments with which nice runs script in the host's directory,
+// which also replaces the directories that programs use by default. The lower priority keeps the
+// clients from starving the replicas, with which only a test shares its cores.
+func (h *host) buildNiceArguments(script string) []string {
 	const prologue = `cd "$1"; PATH="$2:$PATH"; export HOME="$1" XDG_CONFIG_HOME="$1/config" XDG_DATA_HOME="$1/data" SEPTET_CONFIG="$1/septet.toml"`
-	return []string{"-ec", prologue + "\n" + script, "sh", h.directory, filepath.Dir(h.cluster.Executable)}
+	return []string{"sh", "-ec", prologue + "\n" + script, "sh", h.directory, filepath.Dir(h.cluster.Executable)}
 }
 
 func (h *host) runScript(script string) harness.Result {
-	return harness.RunCommand(h.t, exec.CommandContext(harness.NewContext(h.t), "sh", h.buildShellArguments(script)...))
+	return harness.RunCommand(h.t, exec.CommandContext(harness.NewContext(h.t), "nice", h.buildNiceArguments(script)...))
 }
 
 // startScript starts a script that ends in exec, and stops the process when the test ends.
 func (h *host) startScript(name, script string) *devcluster.Process {
-	return harness.StartProcess(h.t, h.getPath(name+".log"), "sh", h.buildShellArguments(script)...)
+	return harness.StartProcess(h.t, h.getPath(name+".log"), "nice", h.buildNiceArguments(script)...)
 }
 
 // configureAgent replaces the agent's settings and services. DNS is off unless text enables it.
