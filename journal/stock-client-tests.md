@@ -23,3 +23,10 @@ renewal in quick succession remove the generation that a client has just resolve
 **A wrong assumption in the test.** It expected every request after nginx's first refusal of a revoked client
 to fail too. One succeeded: during a reload the old worker, with the old CRL, still accepts connections for
 a moment.
+
+**A failure on two contended cores.** With about 0.9 of a core in all, one run had renewals take 5 s and
+more, and a certificate and a CRL expired. The clients (a Java compilation, two Go links, certbot) all
+started at once and competed with the replicas, so they now run under `nice`. The next run on the same two
+cores passed in 73 s, with the lifetime and the assertions unchanged. That is one run each, so the cause is
+likely and not proven. The failing run also showed that a replica refuses a CRL that the next one replaces
+before it is signed. At 170 revocations a second on unpinned cores, 31 of 31 fetches succeeded within 2 s.

@@ -32,7 +32,7 @@ import (
 // startWorkloadHost returns a host that maps userID to an instance of ledger, and its socket's URL.
 func startWorkloadHost(t *testing.T, cluster *harness.Cluster, instance string, userID int) (h *host, socketURL string) {
 	h = joinHost(t, cluster, instance, "dc1")
-	h.configureAgent(getManualBlock(t, "workload-config", `user = "ledger"`, "user = '"+strconv.Itoa(userID)+"'", "l1", instance))
+	h.configureAgent(getManualBlock(t, "workload-config", `user = "ledger"`, "user = '"+strconv.Itoa(userID)+"'", "l1", instance, "/run/septet/", ""))
 	h.startReadyAgent()
 	return h, "unix://" + h.getPath("workload.sock")
 }
