@@ -43,6 +43,8 @@ type call struct {
 	checkAt time.Time
 	// surveyAt, unless zero, is when to probe all replicas.
 	surveyAt time.Time
+	// ownProbe is the latest GetEstimate to the replica of the only attempt.
+	ownProbe *exchange
 	// pauseEnd delays all attempts after f+1 members have reported overload.
 	pauseEnd time.Time
 }

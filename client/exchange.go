@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/internal/protocol"
@@ -23,6 +24,9 @@ type exchange struct {
 	state   exchangeState
 	// isAwaitingChain is set while a reply waits for the epoch that it needs.
 	isAwaitingChain bool
+	// reportedWait is the result of verifyBacklogs, which calls that share a probe compute once.
+	reportedWait time.Duration
+	reportedOnce sync.Once
 }
 
 type exchangeState struct {

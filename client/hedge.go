@@ -88,7 +88,7 @@ func (c *call) isSubmit() bool {
 
 // startProbe asks t for its estimate, unless a probe or a retry there is already pending.
 func (c *call) startProbe(t *target, now time.Time, pending []pendingAttempt) {
-	if t.probe != nil || !t.hedgeAt.IsZero() || now.Before(t.retryAt) {
+	if t.probe != nil || !t.hedgeAt.IsZero() || now.Before(t.retryAt) || !t.connectForProbe() {
 		return
 	}
 	// Silence is suspect only if a message that was sent later has been answered.
@@ -126,11 +126,8 @@ func (c *call) check(now time.Time, pending []pendingAttempt) {
 	}
 	// Checks back off in proportion to the time already waited.
 	c.checkAt = now.Add(addJitter(min(max(now.Sub(newestStart), firstCheckDelay), maxCheckInterval)))
-	for _, t := range c.targets {
-		// A replica with a backlog is as quiet as one that has stopped. Only the first answers this.
-		if t.attempt != nil && now.Sub(t.attempt.startedAt) > probeTimeout {
-			t.requestEstimate(time.Time{}, c.wakeup)
-		}
+	if len(pending) == 1 && c.isSubmit() && c.deferToBacklogReports(now, pending[0]) {
+		return
 	}
 	probeCount := max(1, c.getMaxFaulty()+1-len(pending))
 	for _, t := range c.listCandidates() {

@@ -63,6 +63,8 @@ type Announce struct {
 	Voting bool
 	// Wait is the estimate for the sender's own backlog.
 	Wait time.Duration
+	// Backlog is for clients. It is nil unless the cluster is busy.
+	Backlog *protocol.BacklogReport
 }
 
 // Wire implements wire.Message.
@@ -71,6 +73,7 @@ func (m *Announce) Wire(c *wire.Codec) {
 	wire.Int64(c, &m.Size)
 	c.Bool(&m.Voting)
 	schema.WireDuration(c, &m.Wait)
+	wire.Optional(c, &m.Backlog)
 }
 
 // HeadUpdate carries a committed head, if there is one, and the links that the recipient lacks.

@@ -277,7 +277,24 @@ func (t *peerTable) fetchChains() {
 }
 
 func (t *peerTable) buildAnnounce() *Announce {
-	return &Announce{Epoch: t.chain.Epoch(), Size: t.committer.getSize(), Voting: t.mayVote(), Wait: t.intake.estimateOwnWait()}
+	announce := &Announce{Epoch: t.chain.Epoch(), Size: t.committer.getSize(), Voting: t.mayVote(), Wait: t.intake.estimateOwnWait()}
+	if wait := t.intake.estimateWait(); announce.Voting && wait >= protocol.MinReportedWait {
+		announce.Backlog = &protocol.BacklogReport{Member: t.self, Size: announce.Size, Wait: wait}
+		announce.Backlog.Signature = schema.Sign(t.keys.Signing, announce.Backlog.SignedMessage(t.chain.GenesisHash()))
+	}
+	return announce
+}
+
+// listBacklogs returns the reports of f peers, unverified. They rotate with the committed size, so
+// that a liar's spoils only some replies.
+func (t *peerTable) listBacklogs() (reports []protocol.BacklogReport) {
+	for offset := range t.list {
+		other := t.list[(offset+int(t.committer.getSize()))%len(t.list)]
+		if t.isVoter(other) && other.announced.Backlog != nil && len(reports) < t.chain.Latest().MaxFaulty() {
+			reports = append(reports, *other.announced.Backlog)
+		}
+	}
+	return reports
 }
 
 func (t *peerTable) announceTo(id schema.MemberID) { t.send(id, t.buildAnnounce()) }

@@ -83,7 +83,7 @@ func (s *Session) dispatch(id uint64, call protocol.Message, reply func(protocol
 	case *protocol.GetEstimate:
 		refusal := n.checkServing()
 		if refusal == nil {
-			reply(&protocol.EstimateReply{EstimatedWait: n.intake.estimateWait()})
+			reply(&protocol.EstimateReply{EstimatedWait: n.intake.estimateWait(), Backlogs: n.peers.listBacklogs()})
 		}
 		return refusal
 	}

@@ -113,10 +113,40 @@ func (*GetEstimate) Wire(*wire.Codec) {}
 // EstimateReply answers GetEstimate.
 type EstimateReply struct {
 	EstimatedWait time.Duration
+	// Backlogs holds the reports of up to f other members. They spare the client of a busy cluster
+	// a connection to each.
+	Backlogs []BacklogReport
 }
 
 // Wire implements wire.Message.
-func (m *EstimateReply) Wire(c *wire.Codec) { schema.WireDuration(c, &m.EstimatedWait) }
+func (m *EstimateReply) Wire(c *wire.Codec) {
+	schema.WireDuration(c, &m.EstimatedWait)
+	wire.List(c, &m.Backlogs, schema.MaxMembers)
+}
+
+// MinReportedWait is the smallest wait for which a member signs a BacklogReport.
+const MinReportedWait = 500 * time.Millisecond
+
+// A BacklogReport is a member's signed estimate, at the time when its committed head had Size.
+type BacklogReport struct {
+	Member    schema.MemberID
+	Size      int64
+	Wait      time.Duration
+	Signature schema.Signature
+}
+
+// Wire implements wire.Message.
+func (r *BacklogReport) Wire(c *wire.Codec) {
+	r.Member.Wire(c)
+	wire.Int64(c, &r.Size)
+	schema.WireDuration(c, &r.Wait)
+	r.Signature.Wire(c)
+}
+
+// SignedMessage returns what the member signs.
+func (r *BacklogReport) SignedMessage(genesis schema.Hash) []byte {
+	return schema.SignedMessage("backlog", genesis, wire.Marshal(&BacklogReport{Member: r.Member, Size: r.Size, Wait: r.Wait}))
+}
 
 // Committed answers Submit, GetReceipt and GetRevocationList.
 type Committed struct {
