@@ -29,7 +29,10 @@ and f+1 complaints follow in one round.
 | SIGSTOP | 492, 479, 524, 435, 523 | 525 |
 
 The real runs alternated, on loopback with a load average above 100 on 32 cores, and include a 10 ms sleep and
-the command's start. Three gated rolling restarts in a row, 21 restarts in 15 s, failed none of 575
+the command's start. The simulated times end at the new leader's first batch, with one request every 200 ms;
+the first was 245 ms after later changes to the replica.
+
+Three gated rolling restarts in a row, 21 restarts in 15 s, failed none of 575
 `septet cert issue` commands from four closed loops: median 100 ms, maximum 263 ms.
 
 My first measurement gave 10 s for both signals. It waited for the log to grow on an idle cluster, and so
