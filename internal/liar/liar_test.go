@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -31,6 +32,11 @@ const (
 	// maxSettledLatency holds at honest entry replicas from three seconds after the first lie.
 	maxSettledLatency = 200 * time.Millisecond
 )
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // a run allocates much and keeps little
+	m.Run()
+}
 
 func isShortened() bool { return sim.HasRaceDetector || testing.Short() }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"os"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -15,6 +16,11 @@ var (
 )
 
 const requestInterval = 200 * time.Millisecond
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // a run allocates much and keeps little
+	m.Run()
+}
 
 func isShortened() bool { return HasRaceDetector || testing.Short() }
 
