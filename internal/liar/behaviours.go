@@ -45,6 +45,7 @@ var behaviours = map[string]*behaviour{
 		summary: "forge complaint certificates, view changes and new views",
 		onSend:  (*Liar).forgeViewChange,
 	},
+	"starve-minority":      {summary: "send proposals, votes and cosignatures to just enough members for a quorum", onSend: (*Liar).starveMinority},
 	"slow-leader":          {summary: "delay each proposal to just under the timeout", onSend: delayMessage[*pbft.Proposal](200 * time.Millisecond)},
 	"slightly-slow-leader": {summary: "delay each proposal by less than is detectable", onSend: delayMessage[*pbft.Proposal](35 * time.Millisecond)},
 	"skew-time":            {summary: "move batch time to either end of the skew bound", onTick: (*Liar).skewClock},

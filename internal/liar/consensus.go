@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/node"
 	"github.com/lomafreight/septet/internal/pbft"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/wire"
@@ -76,6 +77,16 @@ func (l *Liar) supportEquivocation(p *packet, proposal *pbft.Proposal) bool {
 func (l *Liar) sendVote(to schema.MemberID, vote pbft.Vote, phase pbft.Phase) {
 	vote.Phase = phase
 	l.send(to, wrapConsensus(vote.Epoch, l.signVote(vote)))
+}
+
+// starveMinority leaves at most f honest members behind, too few to replace a leader.
+func (l *Liar) starveMinority(p *packet) bool {
+	switch p.message.(type) {
+	case *pbft.Proposal, *pbft.Vote, *pbft.Certificate, *pbft.PayloadReply, *node.Cosign:
+		honest := l.listHonestMembers()
+		return slices.Index(honest, p.peer) >= len(honest)-l.getMembership().MaxFaulty() && p.drop()
+	}
+	return false
 }
 
 func (l *Liar) corruptVote(p *packet, vote *pbft.Vote) bool {

@@ -62,12 +62,25 @@ func TestSlotsBehindABoundaryAreProposedAgain(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	workload.Interval = 5 * time.Millisecond
 	highestVotes := map[uint64]uint64{} // by epoch
-	dropMessages(cluster, func(_ *Replica, _ node.Message, inner pbft.Message) bool {
+	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
+		outer, inner := decodePayload(payload)
 		if vote, isVote := inner.(*pbft.Vote); isVote && vote.Phase == pbft.PhaseCommit {
 			highestVotes[vote.Epoch] = max(highestVotes[vote.Epoch], vote.Slot)
 		}
-		return false
-	})
+		last, err := from.Node.Log().ReadEntry(from.Node.Log().Size() - 1)
+		require(t, err)
+		entry, _ := schema.ParseEntry(last)
+		if seal, _ := entry.(*schema.Seal); seal.Epoch > from.Node.Chain().Epoch() {
+			t.Fatalf("%s executed slot %d before the boundary ahead of it had committed", from.Name, seal.Slot)
+		}
+		if !isType[*node.Cosign](outer) {
+			return [][]byte{payload}
+		}
+		// Late cosignatures leave the old epoch time to decide the slots behind its boundary.
+		sender, p := from.process.directory.Self, to.process
+		p.After(40*time.Millisecond, func() { p.inbox.Receive(sender, payload) })
+		return nil
+	}
 	require(t, cluster.RunFor(requestInterval))
 	rotate(t, workload, cluster.Replicas[2:4]...)
 	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
