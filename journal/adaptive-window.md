@@ -20,14 +20,14 @@ also holds the requests that a renewal cannot overtake, since priorities apply o
 - **An adaptive window in the issuer** would end the wasted shares, but requests would still wait in
   first-in, first-out order until the 30 s signing timeout. Not built.
 - **An adaptive window at the entry** bounds everything behind it. It starts at 128 requests, grows
-  by one for each answer within 1 s while a backlog waits, and shrinks by a half for each later
+  by one for each answer within a target latency while a backlog waits, and shrinks by a half for each later
   answer and by one for each after 4 s. Its range is 16 to 2,048. Chosen.
 
 ## Numbers
 
 `septet dev --cert-lifetime 60s` and `septet-fleet storm` with 160 instances per host, all pinned to the same
 cores. The machine's load average was 110 to 155 on 32 cores, so the cores were shared, and the old and
-new versions ran at the same time on different cores. These are all the runs. "Renewal" is the longest
+new versions ran at the same time on different cores. The target was 1 s. "Renewal" is the longest
 that a replica waited for its own certificate.
 
 | Cores | Requests | Fixed window | Adaptive window |
@@ -37,5 +37,17 @@ that a replica waited for its own certificate.
 | 8 | 60,000 | 1,980/s; replicas' CPU 161 s; renewal 2.8 s | 2,068/s; 147 s; renewal 1.4 s |
 | 8, cores swapped | 60,000 | 1,749/s; 155 s; renewal 3.5 s | 1,523/s; 158 s; renewal 1.6 s |
 
-On eight cores the throughput differs by less than the noise. Above 14,336 requests a second the limit
-stays at its maximum, so the cost there is the four doublings at the start of a storm. That was not measured.
+On eight cores the throughput differs by less than the noise. But a latency above the target need not come
+from a queue: long round trips or a starved scheduler would shrink the window for nothing. So three
+versions ran at once on the same 24 cores, with 40,000 requests each, at a load average of 250. One run:
+
+| Window | Throughput | Replicas' CPU | Renewal |
+|---|---|---|---|
+| Fixed | 945/s | 120 s | 16.4 s |
+| Target 1 s | 789/s | 131 s | 1.3 s |
+| Target 2.5 s | 901/s | 122 s | 2.6 s |
+
+On one core the 2.5 s target gave 131/s with no failure. But the unit test showed the latency overshooting to
+4.7 s, past the session timeout, because the window doubles before its answers return. The target is therefore
+1.8 s, between the two measured values and not itself measured. Above 8,000 requests a second the limit stays at
+its maximum, so the cost there is the four doublings at the start of a storm. That, and long round trips, were not measured.

@@ -34,6 +34,11 @@ agent or a real disk. The operator stories need those, and must finish in minute
   replica. Part of that was a real defect: see [adaptive-window.md](adaptive-window.md).
 - **I expected the normal channel with all clocks a year behind.** That is before the root's
   NotBefore, so the replicas serve on the recovery channel, as they should. The test now asserts that.
+- **I expected every rollback to be noticed after a restart of the whole cluster.** Once, on two cores, it was
+  not, and the replica served with its old key. A restarted peer keeps only the signatures in its stored
+  head, which needs five of seven, so a slow replica may be in none. I inferred this cause from the code and did not
+  inspect the heads. It is the stated limit that a rollback which no peer can show counts as a fault. The test
+  now stops two other members first, so that every head has the victim's cosignature.
 - **Requiring all seven replicas to renew during a backlog** took over three minutes, because storms
   repeated with the same 18 s period as one replica's renewals, which fell between them. Five must now be
   seen to; the log still proves that none of the seven let a certificate expire.

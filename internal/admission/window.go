@@ -6,12 +6,12 @@ const (
 	minWindowRequests     = 16
 	initialWindowRequests = 128
 	// targetLatency is the time in the window above which it shrinks, and severeLatency that above
-	// which signing sessions time out.
-	targetLatency = time.Second
+	// which signing sessions time out. The latency can overshoot to twice the target.
+	targetLatency = 1800 * time.Millisecond
 	severeLatency = 4 * time.Second
 )
 
-// A WindowLimit sizes an entry replica's window to about one second of the cluster's work, up to
+// A WindowLimit sizes an entry replica's window to about two seconds of the cluster's work, up to
 // WindowRequests. More would only wait where priorities no longer apply, and on slow machines it
 // would time out there after its signatures have been paid for (journal/adaptive-window.md).
 // The zero value is ready to use.

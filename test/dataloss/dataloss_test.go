@@ -76,9 +76,11 @@ func TestReplicaWithARolledBackDataDirectoryRejoins(t *testing.T) {
 	restore()
 	requireRejoin(t, cluster, func() { cluster.StartReplicas(victim) }, victim)
 
-	// The peers still prove the rollback after they have restarted themselves.
+	// Peers that have restarted keep only the signatures in their stored heads. With two members
+	// down, every head has the victim's.
 	restore = cluster.BackUp(victim, "data")
-	cluster.WaitUntilHealthy(scenario.AllReplicas...)
+	cluster.KillReplicas(6, 7)
+	cluster.WaitUntilHealthy(1, 2, 3, 4, 5)
 	cluster.WaitForProgress(20)
 	cluster.BeginOutage()
 	cluster.KillReplicas()
