@@ -88,8 +88,9 @@ func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
 
 func TestReplicasRenewAheadOfABacklog(t *testing.T) {
 	// The whole fleet on 32 cores. A smaller machine must leave room for the other tests.
-	instanceCount := 2_000
-	if coreCount := min(runtime.NumCPU(), 32); !testing.Short() && !harness.RaceEnabled() {
+	coreCount := min(runtime.NumCPU(), 32)
+	instanceCount := max(2_000, 500*coreCount)
+	if !testing.Short() && !harness.RaceEnabled() {
 		instanceCount = max(instanceCount, 160_000*coreCount*coreCount/(32*32))
 	}
 	// Certificates are backdated by 12 s, so each replica renews every 12 to 18 s.
