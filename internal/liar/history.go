@@ -126,7 +126,7 @@ func (l *Liar) forgeHead(genuine *schema.Head) *schema.Head {
 	for _, sibling := range head.SealProof {
 		head.Root = tlog.NodeHash(sibling, head.Root)
 	}
-	l.runOneOf(func() {}, func() {}, func() { head.Size += 1 << 40 }, func() { head.Size = math.MaxInt64 })
+	l.runOneOf(func() {}, func() {}, func() { head.Size |= 1 << 40 }, func() { head.Size = math.MaxInt64 })
 	own := schema.Cosignature{
 		Member: l.directory.Self, Signature: schema.Sign(l.getKey(), head.CosignatureMessage(l.Node.Chain().Origin(), head.Seal.CosignatureTime())),
 	}

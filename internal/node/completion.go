@@ -42,6 +42,11 @@ func (s *submission) needsOrigin() bool { return s.isCertificate() && !s.isContr
 
 func (c *completion) add(s *submission, index int64) {
 	s.executed, s.index = true, index
+	if s.isCertificate() && index < c.ledger.Log.FirstIndex() {
+		// Retention is at least a certificate's lifetime. This refusal makes the author sign a new request.
+		c.intake.finish(s, &protocol.Refused{Refusal: *schema.Refuse(schema.Expired, "the certificate at index %d has expired and is pruned", index)})
+		return
+	}
 	c.added = append(c.added, s)
 }
 

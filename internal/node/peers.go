@@ -301,9 +301,13 @@ func (t *peerTable) announceTo(id schema.MemberID) { t.send(id, t.buildAnnounce(
 
 func (t *peerTable) receiveAnnounce(from *peer, announce *Announce) {
 	from.announced, from.silentAt = *announce, t.scheduler.Now()+silenceTimeout
-	isBehind := announce.Size < t.committer.getSize() || announce.Epoch < t.chain.Epoch()
+	// The target is passed on before it is executed here. Peers that hold its entries but missed its
+	// quorum announce a smaller size, and would never be asked for them.
+	isBehind := announce.Size < t.committer.getTargetSize() || announce.Epoch < t.chain.Epoch()
 	if isBehind && t.isDue(&from.nextHeadUpdate, pollInterval/2) {
-		t.send(from.ID, t.buildHeadUpdate(announce.Epoch))
+		update := t.buildHeadUpdate(announce.Epoch)
+		update.Head = t.committer.target
+		t.send(from.ID, update)
 	}
 	t.catchUp.advance()
 }

@@ -42,7 +42,12 @@ func (s *signing) reconcile() {
 	}
 	sharing := issuer.Sharing{ID: active.ID, CAGroup: &active.CA, LogGroup: &active.Log}
 	if shares := s.keys.Threshold.GetShares(active); shares != nil {
-		sharing.CAShare, sharing.LogShare = &shares.CA, &shares.Log
+		// Shares of the right sharing are wrong if a copy of the key directory has acknowledged others.
+		if err := active.CheckShares(shares); err != nil {
+			s.logger.Error("the stored shares are unusable; the next resharing replaces them", "error", err)
+		} else {
+			sharing.CAShare, sharing.LogShare = &shares.CA, &shares.Log
+		}
 	}
 	if s.succeeded(s.issuer.SetSharing(sharing)) {
 		s.sharingID = active.ID

@@ -53,11 +53,23 @@ func (k *checker) checkMessage(sender *process, payload []byte) {
 		var inner names.PeerMessage
 		if k.cluster.require(wire.Unmarshal(message.Payload, &inner)) && inner.Attestation != nil {
 			k.checkVoter(sender, "attestation")
-			if cosigned := sender.replica.cosignedSize; inner.Attestation.Size < cosigned {
+			// A key attests only for heads from the boundary that put it in force.
+			attested := max(inner.Attestation.Size, findFirstSizeOfKey(sender))
+			if cosigned := sender.replica.cosignedSize; attested < cosigned {
 				k.cluster.violate("%s attests size %d after it has cosigned size %d", name, inner.Attestation.Size, cosigned)
 			}
 		}
 	}
+}
+
+func findFirstSizeOfKey(p *process) int64 {
+	key, chain := schema.PublicKeyOf(p.directory.SigningKey), p.node.Chain()
+	for _, link := range chain.LinksFrom(0) {
+		if link.Next.ByKey(key) != nil && chain.Genesis().Membership().ByKey(key) == nil {
+			return link.Boundary.Size
+		}
+	}
+	return 0
 }
 
 func (k *checker) checkVote(sender *process, vote *pbft.Vote) {

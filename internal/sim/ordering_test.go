@@ -204,3 +204,26 @@ func TestLearnerIsNotRestoredByAnEarlierRotation(t *testing.T) {
 		t.Error("the replica serves with a key from before its loss of data")
 	}
 }
+
+// One replica knows of a quorum for a head whose entries it lacks. The four others that it needs
+// hold the entries, and have missed that quorum.
+func TestHeadThatOnlyALaggingReplicaKnowsReachesTheOthers(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	require(t, workload.Drain(time.Second, cluster.Replicas...))
+	lagging, witness := cluster.Replicas[4], cluster.Replicas[6]
+	lagging.Crash()
+	dropMessages(cluster, func(to *Replica, outer node.Message, inner pbft.Message) bool {
+		carriesQuorum := isType[*node.Cosign](outer) || isType[*node.HeadUpdate](outer) || isType[*node.HelloReply](outer) || isType[*pbft.Checkpoint](inner)
+		return to != witness && to != lagging && carriesQuorum || isType[*node.Entries](outer)
+	})
+	size := witness.Node.CommittedSize()
+	workload.Issue()
+	require(t, cluster.RunUntil(time.Second, "one replica has seen the quorum", func() bool { return witness.Node.CommittedSize() > size }))
+	cluster.Replicas[5].Crash()
+	lagging.Start()
+	require(t, cluster.RunFor(500*time.Millisecond))
+	witness.Crash()
+	require(t, cluster.RunFor(50*time.Millisecond))
+	cluster.Network.Intercept = nil
+	require(t, workload.Drain(10*time.Second, cluster.Replicas[:5]...))
+}

@@ -206,7 +206,7 @@ func (r *randomRun) runConvergence() error {
 		return !slices.ContainsFunc(honest, func(m *Replica) bool { return !m.IsServing() }) && !r.isCeremonyPending(honest[0])
 	})
 	if err == nil {
-		err = r.workload.Drain(recoveryTimeout, listHonest()...)
+		err = r.workload.drain(recoveryTimeout, listHonest)
 	}
 	if err != nil {
 		return err

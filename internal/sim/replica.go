@@ -91,6 +91,7 @@ func (r *Replica) fail(err error) {
 
 // Crash cuts the power: the process ends, and unsynced writes are lost or torn.
 func (r *Replica) Crash() {
+	r.cluster.checker.checkLogs() // it may hold the only copy that the checker can read for a while
 	r.Node, r.process = nil, nil
 	r.Keys.Crash()
 	r.Data.Crash()

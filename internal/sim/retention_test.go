@@ -9,6 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/disk/memdisk"
 	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/logstore"
+	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -126,5 +127,19 @@ func TestEmptyReplicaJoinsAPrunedLogThroughASnapshot(t *testing.T) {
 	require(t, cluster.WaitUntilServing(5*time.Second, joiner))
 	if installed := joiner.Node.Stats().SnapshotsInstalled; installed != 0 {
 		t.Errorf("a restart installed %d snapshots", installed)
+	}
+}
+
+func TestRetryOfAPrunedCertificateIsRefusedAsExpired(t *testing.T) {
+	cluster, workload := bootPruningCluster(t)
+	replica := cluster.Replicas[2]
+	require(t, cluster.RunUntil(time.Minute, "entries are pruned", func() bool { return replica.Node.Log().FirstIndex() > 0 }))
+	entry, err := schema.ParseEntry(workload.Issued[0].Receipt.Entry)
+	require(t, err)
+	logged, _ := entry.(*schema.CertificateEntry)
+	workload.Call(replica, &protocol.Submit{Request: logged.Request.Marshal()}, func(_ protocol.Message, callErr error) { err = callErr })
+	require(t, cluster.RunFor(callTimeout))
+	if refusal, isRefusal := errors.AsType[*schema.Refusal](err); !isRefusal || refusal.Code != schema.Expired {
+		t.Errorf("the retry ends with %v, expected a refusal that makes the client sign again", err)
 	}
 }

@@ -186,6 +186,11 @@ func (w *Workload) lookUp() {
 // Drain stops new requests, waits for the others, and checks that every receipt still holds on
 // each of replicas.
 func (w *Workload) Drain(timeout time.Duration, replicas ...*Replica) error {
+	return w.drain(timeout, func() []*Replica { return replicas })
+}
+
+// drain is Drain for a membership that may change meanwhile.
+func (w *Workload) drain(timeout time.Duration, listReplicas func() []*Replica) error {
 	c := w.cluster
 	w.Interval = 0
 	if err := c.RunUntil(timeout, "every request has its certificate", func() bool { return len(w.Issued) == w.StartedCount }); err != nil {
@@ -193,11 +198,11 @@ func (w *Workload) Drain(timeout time.Duration, replicas ...*Replica) error {
 	}
 	size := int64(len(c.Entries()))
 	err := c.RunUntil(timeout, "the replicas hold the whole log", func() bool {
-		return !slices.ContainsFunc(replicas, func(r *Replica) bool {
+		return !slices.ContainsFunc(listReplicas(), func(r *Replica) bool {
 			return r.Node == nil || r.Node.CommittedSize() < size || r.Node.Log().Stats().MissingTileCount > 0
 		})
 	})
-	for _, replica := range replicas {
+	for _, replica := range listReplicas() {
 		for _, issued := range w.Issued {
 			if err != nil {
 				return err
