@@ -31,6 +31,8 @@ type Stored struct {
 	// Head is the largest stored head, and Published the largest with an origin signature.
 	// Either may be nil.
 	Head, Published *schema.Head
+	// Cosigned is that of Heads.
+	Cosigned []schema.Head
 	// Batches holds the last batches and that of Head, in order. It is never empty.
 	Batches     []*Batch
 	GenesisView *state.View
@@ -178,17 +180,27 @@ func (l *Ledger) loadChain(stored *Stored) error {
 	return err
 }
 
-type storedHeads struct{ committed, published *schema.Head }
-
-func (h *storedHeads) Wire(c *wire.Codec) {
-	c.Version(1)
-	wire.Optional(c, &h.committed)
-	wire.Optional(c, &h.published)
+// Heads are what a replica keeps besides its log. Any of them may be missing.
+type Heads struct {
+	// Committed is the largest head, and Published the largest with an origin signature. The replica
+	// serves them after a restart without a quorum.
+	Committed, Published *schema.Head
+	// Cosigned holds each peer's newest cosignature, unverified, in a head of its own. It proves that
+	// peer's rollback after a restart of the whole cluster.
+	Cosigned []schema.Head
 }
 
-// SaveHeads durably stores the heads that the replica serves after a restart without a quorum.
-func (l *Ledger) SaveHeads(committed, published *schema.Head) error {
-	return disk.WriteFile(l.directory, headsName, wire.Marshal(&storedHeads{committed, published}), 0o600)
+// Wire implements the stored encoding.
+func (h *Heads) Wire(c *wire.Codec) {
+	c.Version(1)
+	wire.Optional(c, &h.Committed)
+	wire.Optional(c, &h.Published)
+	wire.List(c, &h.Cosigned, 2*schema.MaxMembers)
+}
+
+// SaveHeads durably replaces the stored heads.
+func (l *Ledger) SaveHeads(heads *Heads) error {
+	return disk.WriteFile(l.directory, headsName, wire.Marshal(heads), 0o600)
 }
 
 func (l *Ledger) loadHeads(stored *Stored) error {
@@ -196,17 +208,17 @@ func (l *Ledger) loadHeads(stored *Stored) error {
 	if err != nil {
 		return err
 	}
-	var heads storedHeads
+	var heads Heads
 	if err := wire.Unmarshal(data, &heads); err != nil {
 		return err
 	}
-	for _, head := range []*schema.Head{heads.committed, heads.published} {
+	for _, head := range []*schema.Head{heads.Committed, heads.Published} {
 		if head != nil {
 			if err := stored.Chain.VerifyHead(head); err != nil {
 				return err
 			}
 		}
 	}
-	stored.Head, stored.Published = heads.committed, heads.published
+	stored.Head, stored.Published, stored.Cosigned = heads.Committed, heads.Published, heads.Cosigned
 	return nil
 }

@@ -100,7 +100,7 @@ func copyLedger(ctx context.Context, tree *logclient.Tree, directory disk.FS, lo
 	if err != nil {
 		return err
 	}
-	return errors.Join(opened.SaveChain(tree.Chain), opened.SaveHeads(tree.Head, nil))
+	return errors.Join(opened.SaveChain(tree.Chain), opened.SaveHeads(&ledger.Heads{Committed: tree.Head}))
 }
 
 // fillTiles stores every tile that log lacks, newest first, down to the first pruned bundle.

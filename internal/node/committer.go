@@ -25,7 +25,9 @@ type committer struct {
 	target *schema.Head
 	// pending holds the executed batches above head, in order.
 	pending []*pendingHead
-	early   map[schema.MemberID][]Cosign
+	// recent holds the last committed heads, for the cosignatures of slow peers.
+	recent []*schema.Head
+	early  map[schema.MemberID][]Cosign
 	// newestCosigned holds each peer's latest cosignature, unverified, as evidence of a rollback.
 	newestCosigned map[schema.MemberID]*schema.Head
 	// stalledSize is the executed size at the previous poll.
@@ -46,6 +48,11 @@ func (c *committer) restore(stored *ledger.Stored) {
 	c.view = stored.GenesisView
 	c.early, c.newestCosigned = map[schema.MemberID][]Cosign{}, map[schema.MemberID]*schema.Head{}
 	c.target = stored.Head
+	for _, head := range stored.Cosigned {
+		for _, cosignature := range head.Cosignatures {
+			c.rememberCosignature(&head, cosignature)
+		}
+	}
 	c.appendPending(stored.Batches)
 }
 
@@ -122,8 +129,8 @@ func (c *committer) receiveCosign(from *peer, cosign *Cosign) {
 		return
 	}
 	cosignature := schema.Cosignature{Member: from.ID, Signature: cosign.Signature}
-	if cosign.Size == c.getSize() && c.head != nil {
-		c.rememberCosignature(c.head, cosignature)
+	if index := slices.IndexFunc(c.recent, func(h *schema.Head) bool { return h.Size == cosign.Size }); index >= 0 {
+		c.rememberCosignature(c.recent[index], cosignature)
 	}
 	if pending := c.findPending(cosign.Size); pending != nil && !slices.Contains(pending.heardFrom, from.ID) {
 		c.rememberCosignature(&pending.Head, cosignature)
@@ -136,6 +143,15 @@ func (c *committer) rememberCosignature(head *schema.Head, cosignature schema.Co
 	if head.Size >= getHeadSize(c.newestCosigned[cosignature.Member]) {
 		c.newestCosigned[cosignature.Member] = &schema.Head{Tree: head.Tree, Seal: head.Seal, Cosignatures: []schema.Cosignature{cosignature}}
 	}
+}
+
+func (c *committer) listNewestCosigned() (heads []schema.Head) {
+	for _, member := range c.peers.list {
+		if head := c.newestCosigned[member.ID]; head != nil {
+			heads = append(heads, *head)
+		}
+	}
+	return heads
 }
 
 func (c *committer) findPending(size int64) *pendingHead {
@@ -193,6 +209,7 @@ func (c *committer) commitIfExecuted(head *schema.Head) {
 		return // its state is no longer held, so a later head must commit
 	}
 	c.head, c.view = head, pending.view
+	c.recent = append(c.recent[max(0, len(c.recent)-pbft.SlotCapacity):], head)
 	c.pending = slices.DeleteFunc(c.pending, func(p *pendingHead) bool { return p.Size <= head.Size })
 	c.executor.commitTimer.stop(head.Seal.Slot, c.scheduler.Now(), &c.counters.CommitDurations)
 	c.publisher.observeCommit(head)

@@ -61,6 +61,7 @@ func (c *custodian) maintain() {
 		c.compressedSize = c.executor.tree.Size
 	}
 	head, published := c.committer.head, c.publisher.head
+	heads := &ledger.Heads{Committed: head, Published: published, Cosigned: c.committer.listNewestCosigned()}
 	saveHeads := head != nil && (head != c.savedHead || published != c.savedPublished)
 	scrub := isIdle && c.scheduler.Now() >= c.nextScrub
 	var passCompleted bool
@@ -70,7 +71,7 @@ func (c *custodian) maintain() {
 			err = c.ledger.Log.Maintain()
 		}
 		if err == nil && saveHeads {
-			err = c.ledger.SaveHeads(head, published)
+			err = c.ledger.SaveHeads(heads)
 		}
 		if err == nil && scrub {
 			passCompleted, err = c.ledger.Log.Scrub(scrubTileCount)

@@ -1,6 +1,7 @@
 package dataloss
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -66,6 +67,21 @@ func TestReplicasWithEmptyDataDirectoriesRejoin(t *testing.T) {
 	cluster.Verify()
 }
 
+// waitForStoredHeads waits until a replica has stored heads that it collected after the call.
+func waitForStoredHeads(t *testing.T, cluster *scenario.Cluster, number int) {
+	t.Helper()
+	path := filepath.Join(cluster.ReplicaPath(number, "data"), "heads")
+	for range 2 { // the first write may have begun already
+		previous := harness.ReadFile(t, path)
+		harness.WaitUntil(t, path+" changes", func() error {
+			if harness.ReadFile(t, path) == previous {
+				return errors.New("it is unchanged")
+			}
+			return nil
+		})
+	}
+}
+
 func TestReplicaWithARolledBackDataDirectoryRejoins(t *testing.T) {
 	const victim = 4
 	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime})
@@ -76,12 +92,11 @@ func TestReplicaWithARolledBackDataDirectoryRejoins(t *testing.T) {
 	restore()
 	requireRejoin(t, cluster, func() { cluster.StartReplicas(victim) }, victim)
 
-	// Peers that have restarted keep only the signatures in their stored heads. With two members
-	// down, every head has the victim's.
+	// The peers still prove the rollback after they have restarted themselves.
 	restore = cluster.BackUp(victim, "data")
-	cluster.KillReplicas(6, 7)
-	cluster.WaitUntilHealthy(1, 2, 3, 4, 5)
+	cluster.WaitUntilHealthy(scenario.AllReplicas...)
 	cluster.WaitForProgress(20)
+	waitForStoredHeads(t, cluster, 1)
 	cluster.BeginOutage()
 	cluster.KillReplicas()
 	restore()

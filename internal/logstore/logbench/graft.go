@@ -58,7 +58,7 @@ func graftHistory(directory disk.Directory, genesisPath string, keyDirectories [
 		return err
 	}
 	fmt.Printf("grafted: size %d, root %v\n", tree.N, tree.Hash)
-	return errors.Join(opened.SaveSnapshot(head, view), opened.SaveHeads(head, nil))
+	return errors.Join(opened.SaveSnapshot(head, view), opened.SaveHeads(&ledger.Heads{Committed: head}))
 }
 
 func cosignHead(head *schema.Head, chain *verify.Chain, keyDirectories []string) error {
