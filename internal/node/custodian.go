@@ -137,7 +137,7 @@ func (c *custodian) serveTiles(to *peer, request *FetchTiles) {
 		reply, length := new(Tiles), 0
 		for _, tile := range request.Tiles {
 			data, err := c.ledger.Log.ReadTile(tile.toTlog())
-			if err == nil && length+len(data) <= maxFetchBytes {
+			if err == nil && (length == 0 || length+len(data) <= maxFetchBytes) {
 				length += len(data)
 				reply.Tiles = append(reply.Tiles, Tile{tile.Level, tile.Index, data})
 			}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/admission"
+	"github.com/lomafreight/septet/internal/logstore"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/transport"
@@ -20,7 +21,7 @@ var Messages = wire.NewUnion(map[uint8]Message{
 	6: &Forward{}, 7: &Watch{},
 	8: &Consensus{}, 9: &Signing{}, 10: &Freshness{},
 	11: &FetchEntries{}, 12: &Entries{}, 13: &FetchSnapshot{}, 14: &SnapshotPart{}, 15: &FetchTiles{}, 16: &Tiles{},
-	17: &Published{},
+	17: &Published{}, 18: &Fragment{},
 })
 
 const maxPayloadLength = transport.MaxPeerPayloadLength
@@ -195,7 +196,7 @@ type SnapshotPart struct {
 func (m *SnapshotPart) Wire(c *wire.Codec) {
 	m.FetchSnapshot.Wire(c)
 	wire.Optional(c, &m.Head)
-	c.Bytes(&m.Data, maxPayloadLength)
+	c.Bytes(&m.Data, logstore.MaxEdgeLength)
 }
 
 // A Tile is a full hash tile or entry bundle.
@@ -211,7 +212,7 @@ type Tile struct {
 func (t *Tile) Wire(c *wire.Codec) {
 	wire.Uint8(c, &t.Level)
 	wire.Int64(c, &t.Index)
-	c.Bytes(&t.Data, maxPayloadLength)
+	c.Bytes(&t.Data, logstore.MaxBundleLength)
 }
 
 // FetchTiles asks for tiles that are missing or corrupt.
@@ -220,7 +221,7 @@ type FetchTiles struct{ Tiles []Tile }
 // Wire implements wire.Message.
 func (m *FetchTiles) Wire(c *wire.Codec) { wire.List(c, &m.Tiles, maxTilesPerFetch) }
 
-// Tiles answers FetchTiles with as many of the tiles as fit.
+// Tiles answers FetchTiles with as many of the tiles as fit in maxFetchBytes, or with one that is larger.
 type Tiles struct{ Tiles []Tile }
 
 // Wire implements wire.Message.

@@ -56,6 +56,7 @@ type peer struct {
 	servedUntil time.Duration
 	faultCount  int
 	mutedUntil  time.Duration
+	fragments   reassembly
 }
 
 // Receive handles a payload from an authenticated peer.
@@ -107,6 +108,12 @@ func (n *Node) dispatch(from *peer, message Message) error {
 		n.custodian.serveTiles(from, message)
 	case *Tiles:
 		n.custodian.receiveTiles(from, message)
+	case *Fragment:
+		reply, err := from.fragments.addFragment(message)
+		if reply == nil {
+			return err
+		}
+		return n.dispatch(from, reply)
 	default:
 		return fmt.Errorf("unexpected message %T", message)
 	}
@@ -232,7 +239,9 @@ func (t *peerTable) serve(to *peer, buildReply func() Message) {
 		to.servedUntil = max(to.servedUntil, now) + time.Duration(len(reply))*time.Second/servingRate
 		t.scheduler.After(to.servedUntil-now-servingBurst, func() {
 			to.serving = false
-			t.config.Network.Send(to.ID, transport.LaneBulk, reply)
+			for _, payload := range splitReply(reply) {
+				t.config.Network.Send(to.ID, transport.LaneBulk, payload)
+			}
 		})
 	})
 }

@@ -163,7 +163,7 @@ func (t *transfer) servePart(to *peer, request *FetchSnapshot) {
 		case request.Size == offered.view.LogSize():
 			data, _, err = offered.view.EncodeSnapshotChunk(request.Cursor)
 		}
-		if err == nil && len(data) <= maxFetchBytes {
+		if err == nil {
 			reply.Data = data
 		}
 		return reply
