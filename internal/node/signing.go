@@ -19,7 +19,10 @@ const (
 	minReserveFleetSize = 20_000
 )
 
-var errNoIssuer = errors.New("replica is not a member")
+var (
+	errNoIssuer               = errors.New("replica is not a member")
+	errRevocationListReplaced = errors.New("a newer revocation list has replaced it")
+)
 
 // The signing connects the threshold issuer to the log. What a share is released for is decided
 // here alone, in loadMessage.
@@ -116,7 +119,10 @@ func (s *signing) deriveTBS(index int64, encoded []byte) (tbs []byte, isControl 
 		logged, isControl = entry.Issuance, true
 		tbs, err = view.Profile().EncodeRootTBS(index, entry)
 	case *schema.RevocationListEntry:
-		// Only the latest list can be derived. An older one fails the comparison below.
+		// Only the latest list can be derived.
+		if latest := view.RevocationList(); latest != nil && latest.Index > index {
+			return nil, false, errRevocationListReplaced
+		}
 		logged = entry.Issuance
 		tbs, err = view.EncodeRevocationListTBS()
 	default:
