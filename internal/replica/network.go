@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/x509"
+	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -104,7 +105,7 @@ func (n *network) receive(from schema.MemberID, lane transport.Lane, payload []b
 
 func (n *network) acceptClient(conn *transport.Conn) transport.Handlers {
 	// A failed Send closes the connection, which the client notices.
-	send := func(frame protocol.Frame) { _ = conn.Send(wire.Marshal(&frame)) }
+	send := func(frame protocol.Frame) { _ = conn.Send(encodeReply(frame)) }
 	var session Session
 	n.post(n.clientGate, func() { session = n.inbox.NewSession(conn.PeerKey(), send) })
 	return transport.Handlers{
@@ -118,6 +119,19 @@ func (n *network) acceptClient(conn *transport.Conn) transport.Handlers {
 		},
 		OnClose: func(error) { n.post(n.clientGate, func() { session.Close() }) },
 	}
+}
+
+// encodeReply replaces a reply that exceeds the protocol's limits, as a CRL can, with a refusal.
+func encodeReply(frame protocol.Frame) []byte {
+	encoded, err := wire.Encode(&frame)
+	if err == nil && len(encoded) > protocol.MaxReplyLength {
+		err = fmt.Errorf("it has %d bytes, expected at most %d", len(encoded), protocol.MaxReplyLength)
+	}
+	if err == nil {
+		return encoded
+	}
+	frame.Message = &protocol.Refused{Refusal: *schema.Refuse(schema.Unavailable, "cannot encode the reply: %v", err)}
+	return wire.Marshal(&frame)
 }
 
 // FetchChain implements node.Network.
