@@ -20,6 +20,7 @@ const (
 	maxEnrolledSubmissions = maxBacklogRequests / 2
 	maxGuestSubmissions    = 1024
 	maxAllGuestSubmissions = maxBacklogRequests / 8
+	maxAllGuestBytes       = maxBacklogBytes / 4
 	// One connection may make queryBurst calls at once and queryRate per second, of those that
 	// cost the replica more than they cost the caller.
 	queryRate, queryBurst = 200, 1000
@@ -146,9 +147,14 @@ func (s *Session) submit(id uint64, encoded []byte, reply func(protocol.Message)
 	if s.submissionCount >= limit {
 		return refuseFor(time.Second, schema.Overloaded, "the connection has %d unanswered requests", s.submissionCount)
 	}
+	if isGuest && n.guestSubmissionBytes+len(encoded) > maxAllGuestBytes {
+		return refuseFor(time.Second, schema.Overloaded, "keys that are not enrolled have %d bytes of unanswered requests", n.guestSubmissionBytes)
+	}
+	length := len(encoded)
 	count := func(change int) {
 		if s.submissionCount += change; isGuest {
 			n.guestSubmissionCount += change
+			n.guestSubmissionBytes += change * length
 		}
 	}
 	refusal := n.intake.submit(encoded, waiter{s, id, func(message protocol.Message) {
