@@ -102,7 +102,7 @@ func (b *benchmark) alternateSides(ctx context.Context, sides ...func(ctx contex
 			if err := os.RemoveAll(directory); err != nil {
 				return err
 			}
-			syscall.Sync() //nolint:errcheck // It has a result only on macOS. The next side must not pay for this one's writes.
+			syscall.Sync() // The next side must not pay for this one's writes.
 		}
 	}
 	return nil
