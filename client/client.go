@@ -69,6 +69,8 @@ type Client struct {
 	resolver      atomic.Pointer[names.Blocking]
 	// requestSlots is a semaphore of maxConcurrentRequests.
 	requestSlots chan struct{}
+	// updateSlots bounds the identities that are making a request.
+	updateSlots chan struct{}
 
 	counters struct{ dials, submits, hedges, probes atomic.Int64 }
 
@@ -93,7 +95,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
-	c := &Client{config: config, trust: trust, hostKey: config.HostKey, requestSlots: make(chan struct{}, maxConcurrentRequests)}
+	c := &Client{config: config, trust: trust, hostKey: config.HostKey, requestSlots: make(chan struct{}, maxConcurrentRequests), updateSlots: make(chan struct{}, maxConcurrentRequests)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.replicas = &replicaSet{client: c}
 	c.revocations = &revocationTracker{client: c, changed: make(chan struct{})}

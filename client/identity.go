@@ -180,8 +180,15 @@ func (i *Identity) SetAddress(address string) error {
 func (i *Identity) run(ctx context.Context) {
 	defer close(i.done)
 	for failureCount := 0; ctx.Err() == nil; {
+		// Waiting here keeps a queued identity from holding a key and a grown stack, and from timing out.
+		select {
+		case i.client.updateSlots <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
 		list, _, listChanged := i.client.revocations.getState()
 		isIdle, err := i.update(ctx, list, computeBackoff(updateTimeout, DefaultValidity, failureCount+1))
+		<-i.client.updateSlots
 		if errors.Is(err, context.Canceled) || errors.Is(err, ErrClosed) {
 			continue
 		}
