@@ -15,6 +15,8 @@ const (
 	estimateHalfLife = 2 * time.Second
 	// refusalPenalty is the latency that a refusal counts as when signers are ranked.
 	refusalPenalty = 500 * time.Millisecond
+	// penaltyResetInterval is how often a reconnection, which may be a restart, clears the penalty.
+	penaltyResetInterval = time.Minute
 	// unknownRoundTrip is assumed for a member that has not responded yet.
 	unknownRoundTrip = 50 * time.Millisecond
 	// targetLatency is the delay expected for each target that a member has yet to answer.
@@ -27,10 +29,11 @@ const (
 
 // A peer is what a coordinator knows about one member, itself included. It outlives sharings.
 type peer struct {
-	id              schema.MemberID
-	disconnected    bool
-	distrustedUntil time.Duration
-	minRoundTrip    time.Duration // zero if unknown
+	id               schema.MemberID
+	disconnected     bool
+	distrustedUntil  time.Duration
+	nextPenaltyReset time.Duration
+	minRoundTrip     time.Duration // zero if unknown
 }
 
 // A peerLane is a coordinator's state for one lane to one member of the active sharing.
@@ -151,6 +154,12 @@ func (i *Issuer) SetPeerConnected(member schema.MemberID, connected bool) {
 	peer := i.coordinator.getPeer(member)
 	reconnected := connected && peer.disconnected
 	peer.disconnected = !connected
+	// If every reconnection cleared the penalty, a liar could stay the first choice by reconnecting.
+	now := i.config.Scheduler.Now()
+	clearsPenalty := reconnected && now >= peer.nextPenaltyReset
+	if clearsPenalty {
+		peer.nextPenaltyReset = now + penaltyResetInterval
+	}
 	if reconnected {
 		peer.minRoundTrip = 0
 	}
@@ -161,11 +170,14 @@ func (i *Issuer) SetPeerConnected(member schema.MemberID, connected bool) {
 			continue
 		case reconnected: // it may have restarted
 			state.pool.reset()
-			state.latency, state.penalty = peakEstimate{}, peakEstimate{}
+			if state.latency = (peakEstimate{}); clearsPenalty {
+				state.penalty = peakEstimate{}
+			}
 		case connected: // a request may have preceded the first connection
 			state.pool.requestedCount = 0
 		default:
 			for len(state.unanswered) > 0 {
+				state.penalty.record(now, refusalPenalty)
 				lane.failSigner(state.unanswered[0], state)
 			}
 		}

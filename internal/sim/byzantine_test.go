@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/evidence"
+	"github.com/lomafreight/septet/internal/issuer"
+	"github.com/lomafreight/septet/internal/node"
+	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/sched"
 )
 
@@ -61,5 +64,34 @@ func TestHostileClientsChangeNothing(t *testing.T) {
 	}
 	if status := cluster.Replicas[0].Node.Status(); status.View != 0 || status.Epoch != 1 {
 		t.Errorf("the cluster is in view %d of epoch %d, expected view 0 of epoch 1", status.View, status.Epoch)
+	}
+}
+
+// Two members give commitments, and close their connections instead of giving shares. A new
+// connection must not restore their rank, or every session would include one of them.
+func TestSignersThatReconnectInEverySessionAreAvoided(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	liars := cluster.Replicas[5:]
+	cluster.Lie(liars, "no-shares")
+	workload.Avoid(liars...)
+	reconnectCount := 0
+	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
+		outer, _ := decodePayload(payload)
+		if signing, isSigning := outer.(*node.Signing); isSigning && slices.Contains(liars, to) {
+			if message, _ := issuer.Messages.Unmarshal(signing.Payload); isType[*issuer.SignRequest](message) {
+				reconnectCount++
+				id := to.process.directory.Self
+				from.process.After(10*time.Millisecond, func() {
+					from.Node.SetChannel(id, protocol.ChannelDown)
+					from.Node.SetChannel(id, protocol.ChannelNormal)
+				})
+			}
+		}
+		return [][]byte{payload}
+	}
+	require(t, cluster.RunFor(4*time.Second))
+	require(t, workload.Drain(time.Second))
+	if reconnectCount == 0 || workload.MaxLatency > 300*time.Millisecond {
+		t.Errorf("with %d reconnections the slowest certificate took %v", reconnectCount, workload.MaxLatency)
 	}
 }

@@ -216,6 +216,7 @@ func TestHeadThatOnlyALaggingReplicaKnowsReachesTheOthers(t *testing.T) {
 		carriesQuorum := isType[*node.Cosign](outer) || isType[*node.HeadUpdate](outer) || isType[*node.HelloReply](outer) || isType[*pbft.Checkpoint](inner)
 		return to != witness && to != lagging && carriesQuorum || isType[*node.Entries](outer)
 	})
+	cluster.Network.IsBlocked = func(from, to *Replica) bool { return from == witness && to != lagging }
 	size := witness.Node.CommittedSize()
 	workload.Issue()
 	require(t, cluster.RunUntil(time.Second, "one replica has seen the quorum", func() bool { return witness.Node.CommittedSize() > size }))

@@ -146,6 +146,16 @@ var mutants = []mutant{
 		"internal/liar", "EachBehaviour/junk-batches",
 	},
 	{
+		"a head is passed on only once it is executed", "internal/node/peers.go",
+		"update.Head = t.committer.target", "",
+		"internal/sim", "OnlyALaggingReplica",
+	},
+	{
+		"a reconnection clears a signer's penalty", "internal/issuer/peer.go",
+		"reconnected && now >= peer.nextPenaltyReset", "reconnected",
+		"internal/sim", "ReconnectInEverySession",
+	},
+	{
 		"no vote while an executed boundary is uncommitted", "internal/node/consensus.go",
 		"Membership().Epoch >= c.chain.Epoch() {", "Membership().Epoch == c.chain.Epoch() {",
 		"internal/sim", "Boundary",
