@@ -1,0 +1,16 @@
+# Evidence files
+
+A proof is useful only if someone who trusts no replica can check it, possibly years later.
+
+The first files held two bare votes. Checking them needed the epoch chain from a running cluster, which
+may be the accused. Each file now embeds the genesis and the chain, so the genesis hash suffices. The
+cost is one copy of the chain per file, and a replica keeps one file per member and kind.
+
+Two cosignatures of different trees of one size would be the obvious proof against a cosigner, but a liar
+can simply use two sizes. One structure covers both that and a fork: a committed head, any cosigned head,
+and a consistency proof that gives the larger tree's root at the smaller size. If the second head lacks a
+quorum, its cosigners lied. If it has one, either head may be the false one, so only the keys on both
+are named.
+
+A cosignature between replicas carries a size and no root, so a wrong one is just an invalid signature
+and proves nothing. Adding the root was rejected: a liar would then send invalid signatures instead.

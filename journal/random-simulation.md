@@ -1,0 +1,50 @@
+# Random whole-cluster simulation
+
+Directed scenarios find what their author thought of. A seed now draws the faults.
+
+## Design
+
+- Each seed enables about half of the fault kinds, so that the ones which halt the cluster do not hide the rest.
+- A fork needs several faults to coincide. The checker therefore also inspects what each honest replica
+  signs, which fails on the first wrong step.
+- Snapshots need a long log, which is slow to make. A fault makes all sources refuse entries instead.
+
+## Cost
+
+A run is mostly curve arithmetic; `ed25519.Verify` was 31% of the directed scenarios.
+
+| Option | CPU per seed |
+|---|---|
+| Plain build | 2.3 s (24 seeds, loaded machine) |
+| `crypto/ed25519` memoized through `-overlay`, for sweeps only | 1.5 s; the log of the one seed compared was identical |
+| A cache switch in the product's verification path | not built: no test is worth that switch in a CA |
+| Fake signatures | not built: forgeries would go untested |
+
+One behaviour, the flood, had made nonce generation 34% of eight runs. It now asks for fewer.
+
+## Results
+
+About 1,900 seeds on the development machine found nothing, although most seeded bugs fail within 12.
+A sweep of seeds from 1,000,000 on other machines, at commit 238c71c, had reported 163 failures when
+they were diagnosed:
+
+| Seeds | Cause | Where | Fix |
+|---|---|---|---|
+| 118 | All replicas crashed between two readings of their logs, and a client then showed a newer head | checker | read the logs at every crash |
+| most of 33 | With 10 s retention, a retried request's entry was pruned, and every replica answered "unavailable" until the request expired | system | answer "expired", so the client signs again |
+| at least 1 of the 33 | Two signers reconnected during each session. That cleared their penalties, so they were always chosen; one signature took 21 sessions and 12 s | system | a reconnection clears a penalty once a minute at most |
+| 1 of the 33 | The fifth replica knew a committed head whose entries it lacked. The other four held them, but had missed the quorum and announced a smaller size, so it asked nobody: a halt | system | pass on a head before executing it |
+| 5 | A twin had acknowledged other shares, and the replica stopped at every start | system | run without shares until the next resharing |
+| 3 | The last phase waited for a member that had just retired (one seed examined) | checker | follow the membership |
+| 3 | A head that was forged twice overflowed its size | liar | |
+| 1 | After a wipe and a rotation, the new key attested less than the old one had cosigned. It counts only from its boundary on, so this is safe | checker | compare from that boundary |
+
+For the reconnecting signers the first guess was exhausted hedge credit. Removing that limit changed
+nothing in the run; a trace of the chosen signer sets showed the cause.
+
+A directed scenario had found one more halt. Three replicas had executed an epoch boundary and four had
+only prepared it. After a power loss the three did not start consensus, since their state was in the next
+epoch, and the four could not decide it. Fifteen random histories do not find this bug when it is seeded.
+
+Seeds mean other histories after any protocol change, so the system's failures are kept as directed tests,
+except the twin's shares, which only the random histories cover.
