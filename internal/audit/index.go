@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -97,7 +98,7 @@ func openIndexWriter(stateDirectory disk.Directory, logSize int64) (*indexWriter
 	}
 	defer file.Close()
 	for bucket := range w.buckets {
-		err := file.scanBucket(bucket, func(record *Record) {
+		err := file.scanBucket(bucket, nil, func(record *Record) {
 			if record.Index < logSize {
 				w.appendRecord(bucket, record)
 			}
@@ -209,8 +210,9 @@ func (s *segment) describeDamage(err error) error {
 	return fmt.Errorf("search index %s is damaged; audit into a new directory to rebuild it: %w", s.Name(), err)
 }
 
-// scanBucket calls visit with each record of a bucket, in order. It reuses the Record.
-func (s *segment) scanBucket(bucket int, visit func(*Record)) error {
+// scanBucket calls visit with each record of a bucket whose encoding contains substring, in order.
+// It reuses the Record.
+func (s *segment) scanBucket(bucket int, substring []byte, visit func(*Record)) error {
 	data, err := s.readBucket(bucket)
 	var record Record
 	for err == nil && len(data) > 0 {
@@ -218,8 +220,10 @@ func (s *segment) scanBucket(bucket int, visit func(*Record)) error {
 			return s.describeDamage(wire.ErrTruncated)
 		}
 		end := 2 + int(binary.BigEndian.Uint16(data))
-		if err = wire.Unmarshal(data[2:end], &record); err == nil {
-			visit(&record)
+		if bytes.Contains(data[2:end], substring) {
+			if err = wire.Unmarshal(data[2:end], &record); err == nil {
+				visit(&record)
+			}
 		}
 		data = data[end:]
 	}

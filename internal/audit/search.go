@@ -67,11 +67,12 @@ func (q *Query) searchSegment(directory string, number int64, result *SearchResu
 	defer file.Close()
 	first, end := q.selectBuckets()
 	matches := make([][]Record, end-first)
+	substring := []byte(cmp.Or(q.Host, q.Instance, strings.TrimSuffix(q.Service, "*")))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range matches {
 		group.Go(func() error {
-			return file.scanBucket(first+i, func(record *Record) {
+			return file.scanBucket(first+i, substring, func(record *Record) {
 				if q.matches(record) {
 					matches[i] = append(matches[i], *record)
 				}
