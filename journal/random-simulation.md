@@ -24,7 +24,8 @@ One behaviour, the flood, had made nonce generation 34% of eight runs. It now as
 
 ## Results
 
-About 1,900 seeds on the development machine found nothing, although most seeded bugs fail within 12.
+About 1,900 seeds on the development machine found nothing, although most seeded bugs fail within 12;
+804 later ones had two timeouts, both with 10 s periods.
 A sweep of seeds from 1,000,000 on other machines, at commit 238c71c, had reported 163 failures when
 they were diagnosed:
 
@@ -35,9 +36,12 @@ they were diagnosed:
 | at least 1 of the 33 | Two signers reconnected during each session. That cleared their penalties, so they were always chosen; one signature took 21 sessions and 12 s | system | a reconnection clears a penalty once a minute at most |
 | 1 of the 33 | The fifth replica knew a committed head whose entries it lacked. The other four held them, but had missed the quorum and announced a smaller size, so it asked nobody: a halt | system | pass on a head before executing it |
 | 5 | A twin had acknowledged other shares, and the replica stopped at every start | system | run without shares until the next resharing |
-| 3 | The last phase waited for a member that had just retired (one seed examined) | checker | follow the membership |
+| 3 | The last phase waited for a member that had just retired | checker | follow the membership |
 | 3 | A head that was forged twice overflowed its size | liar | |
 | 1 | After a wipe and a rotation, the new key attested less than the old one had cosigned. It counts only from its boundary on, so this is safe | checker | compare from that boundary |
+
+All 163 pass on that commit with the fixes applied. That is weak evidence, since a fix also changes the
+history; the directed tests, which fail without their fix, are the stronger.
 
 For the reconnecting signers the first guess was exhausted hedge credit. Removing that limit changed
 nothing in the run; a trace of the chosen signer sets showed the cause.
