@@ -74,7 +74,6 @@ type batchSocket struct {
 	received  [batchSize]messageHeader
 	responses [batchSize]messageHeader
 	datagrams [batchSize]datagram
-	merger    responseMerger
 }
 
 func newBatchSocket(socket *net.UDPConn) (*batchSocket, error) {
@@ -136,7 +135,7 @@ func (b *batchSocket) writeBatch(batch []datagram) error {
 			unsent = append(unsent, b.received[i])
 		}
 	}
-	err := b.sendMessages(b.merger.mergeResponses(unsent))
+	err := b.sendMessages(unsent)
 	for i := range batch {
 		b.resetSlot(i)
 	}
@@ -150,9 +149,6 @@ func (b *batchSocket) sendMessages(unsent []messageHeader) error {
 			count, errno := transferMessages(unix.SYS_SENDMMSG, descriptor, unsent)
 			if errno == unix.EAGAIN {
 				return false
-			}
-			if errno != 0 && unsent[0].Iovlen > 1 {
-				b.merger.isDisabled = true
 			}
 			unsent = unsent[max(count, 1):]
 		}
