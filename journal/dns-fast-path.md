@@ -20,7 +20,7 @@ fast path takes 124 ns and the general path 13.8 µs (`BenchmarkQuery`, busy mac
 
 ## Against NSD
 
-`BenchmarkAgainstNSD`: dnsperf, Zipf over 40,000 services of four addresses, one thread each, ten
+`BenchmarkAgainstNSD`, which `tools/peers` has since replaced: dnsperf, Zipf over 40,000 services of four addresses, one thread each, ten
 alternating runs of 2 s. The agent's side is a mirror, and its process also holds seven name servers.
 The machine's load average was 25 to 45 and queries per second varied twofold, so the comparison is
 in queries per second of CPU time.
@@ -35,8 +35,7 @@ That is parity, not a win. System calls are 88% of the serving goroutine's time 
 
 I guessed that Go's edge-triggered registration for writability made each send dearer than NSD's.
 Blocking sockets changed nothing, so that experiment was not committed. UDP segmentation offload could
-merge replies to one peer. I did not try it: it would help dnsperf, which has 12 sockets, and not stub
-resolvers, which use one per query.
+merge replies to one peer; [dns-segmentation-offload.md](dns-segmentation-offload.md) has that experiment.
 
 An early run was unfair without my noticing: package testing resets GOMAXPROCS for each sub-benchmark,
 so the Go side had four processors. The benchmark now sets it inside each.
