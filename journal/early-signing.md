@@ -25,7 +25,7 @@ Option 4 against its parent, alternately, while other work loaded the machines' 
 | | p50, ms | p99, ms |
 |---|---|---|
 | Parent | 91, 93, 98 | 154, 151, 162 |
-| Early request | 79, 82 | 123, 125 |
+| Early request | 79, 82, 82 | 123, 125, 133 |
 
 ## Choice
 
