@@ -23,7 +23,7 @@ replicas leave it would alone take 23 s, so it shares all 32.
 
 ## The worst gap between interfaces
 
-The key type does not matter to the client. Through the command line and the agent, RSA is slow, but
+At 1 and 100 instances the key type does not matter to the client. Through the command line and the agent, RSA is slow, but
 that is key generation, which the client's timing excludes.
 
 The gap was memory: one agent with 160,000 instances peaked at 4 GB. I guessed that the cause was
@@ -35,7 +35,8 @@ identities that had generated a key, and grown their stacks, before waiting for 
 | Parent | 1,121 MB (1,070 to 1,135) | 6.0 s (5.6 to 6.1) |
 | Waiting first (51a0e4e) | 1,016 MB (989 to 1,059) | 5.9 s (5.9 to 6.4) |
 
-It stays for the 9%, and because a queued update no longer spends its timeout. A trace at 8,000
+At 160,000 instances, single runs with other key types still peaked at 3.9 and 4.1 GB, so the gap is
+open. The change stays because a queued update no longer spends its timeout. A trace at 8,000
 instances showed the real cost: each identity keeps a goroutine with an 8 KB stack and about 6 KB of
 live heap, which the collector doubles. One scheduler for all identities would remove the stacks. It
 was not built: an agent with 100 instances peaks at 37 MB, and a dense host has 160.
