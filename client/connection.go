@@ -84,6 +84,13 @@ func (c *connection) isUsable() bool {
 	return c.ctx.Err() == nil && slices.Equal(c.hostKey, c.client.getHostKey())
 }
 
+// hasReceivedSince reports whether the connection is open and has received a frame after start.
+func (c *connection) hasReceivedSince(start time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.err == nil && c.receivedAt.After(start)
+}
+
 // start sends message, or holds it until the connection is ready. The end of the exchange signals wakeup.
 func (c *connection) start(message protocol.Message, wakeup chan<- struct{}) *exchange {
 	c.mutex.Lock()

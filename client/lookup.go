@@ -181,7 +181,11 @@ func (r *resolverCluster) callMember(id schema.MemberID, done func(error), work 
 		ctx, cancel := context.WithTimeout(r.client.lifetime, syncTimeout)
 		defer cancel()
 		replica := r.client.replicas.findMember(member)
-		if err = work(ctx, replica.connect()); err != nil && getRefusal(err) == nil {
+		connection, startedAt := replica.connect(), time.Now()
+		if err = work(ctx, connection); errors.Is(err, errNoResponse) && connection.hasReceivedSince(startedAt) {
+			return // The replica is slow, and a penalty would move the client's other calls too.
+		}
+		if err != nil && getRefusal(err) == nil {
 			replica.penalize(penaltyUnavailable)
 			r.client.rediscoverMembers()
 		}

@@ -2,12 +2,15 @@ package client
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/transport"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -19,10 +22,14 @@ const (
 	maxPenalty         = 10 * time.Minute // also the penalty for an invalid reply
 )
 
-// A failed dial is repeated no sooner than after a backoff within these bounds.
+// A failed dial is repeated no sooner than after a backoff within these bounds. A refused TCP
+// connection costs a replica nothing, and a restarted one should be found soon. A handshake that is
+// refused or times out indicates overload, which further handshakes would add to.
 const (
-	minRedialDelay = 50 * time.Millisecond
-	maxRedialDelay = time.Second
+	minRedialDelay         = 50 * time.Millisecond
+	maxRedialDelay         = time.Second
+	minOverloadRedialDelay = time.Second
+	maxOverloadRedialDelay = 16 * time.Second
 )
 
 // A replicaSet holds a replica for each address of the latest epoch and of the configuration.
@@ -47,10 +54,12 @@ type replica struct {
 	member           *schema.Member
 	connection       *connection
 	dialFailureCount int
-	redialAt         time.Time
-	failureCount     int
-	penaltyEnd       time.Time
-	probe            *exchange
+	// overloadCount counts the latest consecutive dial failures that indicate overload.
+	overloadCount int
+	redialAt      time.Time
+	failureCount  int
+	penaltyEnd    time.Time
+	probe         *exchange
 }
 
 // rank returns the replicas, most preferred first: those without a penalty, then members before
@@ -163,10 +172,15 @@ func (r *replica) recordDial(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {
-		r.dialFailureCount = 0
+		r.dialFailureCount, r.overloadCount = 0, 0
 		return
 	}
-	r.dialFailureCount++
+	if errors.Is(err, transport.ErrHandshakeRefused) || errors.Is(err, context.DeadlineExceeded) {
+		r.overloadCount++
+		r.redialAt = time.Now().Add(computeBackoff(minOverloadRedialDelay, maxOverloadRedialDelay, r.overloadCount))
+		return
+	}
+	r.dialFailureCount, r.overloadCount = r.dialFailureCount+1, 0
 	r.redialAt = time.Now().Add(computeBackoff(minRedialDelay, maxRedialDelay, r.dialFailureCount))
 }
 

@@ -30,3 +30,24 @@ them, and a client cannot tell that from a paused replica. The 50 ms is what kee
 two replicas are paused, so the two targets pull against each other. The replicas also reached their
 limit on open files, and refused 0.05% of the lookups. Next to try: one probe on silence instead of
 two, and fewer handshake slots while a replica has a backlog.
+
+## Congestion collapse with 40,000 resolvers
+
+`septet-fleet storm --instances 54000 --rate 2700 --hosts 40000 --resolvers 40000 --lookups-per-second
+200000` on seven 4-core replicas refused 95% of its lookups and never recovered. The resolvers had
+evicted their absent names during the setup, so all began cold at once. Slow syncs were hedged to all
+seven replicas, the hedges made 2,008,149 dials in 55 s, the replicas reached their limit of 16,900
+clients, and refused dials were repeated within a second. Real agents would do the same after an outage.
+
+Changes, **not yet measured at scale**:
+
+- A sync goes to at most f+1 replicas, and the first hedge waits at least twice the last latency, up to 1.5 s.
+- When f+1 are slow or overloaded, hedges back off exponentially and a slow sync is not abandoned. Only
+  a response starts the backoff: silence may be an outage, after which recovery must be quick. The price
+  is that a replica that hangs during an overload holds its resolvers until their backoff ends.
+- The return to the first-choice replica has jitter, and a replica that still sends frames gets no penalty.
+- Refused and timed-out handshakes back off from 1 to 16 s.
+- The storm keeps its resolvers' names cached, so it now measures the steady state and not a cold start.
+
+Submit's probes on silence are unchanged. Postponing the second probe by one check would save little
+when acknowledgements take longer than that, and would cost latency with two paused replicas.

@@ -24,6 +24,8 @@ const (
 	lookupsPerWorker  = 5000
 	maxWaitingLookups = 8192
 	lookupTimeout     = 5 * time.Second
+	// keepWarmInterval is well below the 30 s after which a resolver evicts an unused absent name.
+	keepWarmInterval = 8 * time.Second
 )
 
 var errTooManyWaiting = fmt.Errorf("more than %d lookups are waiting", maxWaitingLookups)
@@ -68,6 +70,7 @@ type lookupWorker struct {
 }
 
 // prepareLookups starts the resolvers and has each cache its dependencies, as a running host has.
+// They stay cached until ctx ends.
 func (s *storm) prepareLookups(ctx context.Context) ([]*lookupWorker, error) {
 	resolverCount := min(s.ResolverCount, s.HostCount)
 	var hosts []*resolvingHost
@@ -80,6 +83,7 @@ func (s *storm) prepareLookups(ctx context.Context) ([]*lookupWorker, error) {
 		return nil, nil
 	}
 	fmt.Fprintf(s.Progress, "starting %d resolvers\n", len(hosts))
+	go s.keepCachesWarm(ctx, hosts)
 	if err := runConcurrently(ctx, len(hosts), setupConcurrency, func(ctx context.Context, i int) error { return s.fillCache(ctx, hosts[i]) }); err != nil {
 		return nil, fmt.Errorf("start a resolver: %w", err)
 	}
@@ -118,6 +122,19 @@ func (s *storm) fillCache(ctx context.Context, h *resolvingHost) error {
 		_, err := h.Lookup(ctx, s.plan.serviceNames[h.dependencies[i].service])
 		return err
 	})
+}
+
+// keepCachesWarm uses every cached dependency periodically until ctx ends. The services are absent
+// before the storm, so the resolvers would otherwise evict them and stop syncing.
+func (s *storm) keepCachesWarm(ctx context.Context, hosts []*resolvingHost) {
+	for ctx.Err() == nil {
+		for _, h := range hosts {
+			for i := range h.dependencies {
+				_, _ = h.ResolveCached(client.Query{Service: s.plan.serviceNames[h.dependencies[i].service]})
+			}
+		}
+		sleepUntil(ctx, time.Now().Add(keepWarmInterval))
+	}
 }
 
 // run makes the lookups that are scheduled before stop is closed, and waits for their answers.

@@ -56,7 +56,9 @@ func RunStorm(ctx context.Context, options Options) (*Report, error) {
 	if err := s.setUp(ctx); err != nil {
 		return nil, err
 	}
-	workers, err := s.prepareLookups(ctx)
+	warmCtx, stopWarming := context.WithCancel(ctx)
+	defer stopWarming()
+	workers, err := s.prepareLookups(warmCtx)
 	if err != nil {
 		return nil, err
 	}

@@ -14,26 +14,25 @@ import (
 )
 
 const (
-	// exchangeTimeout ends a sync that no member has answered.
-	exchangeTimeout = 3 * time.Second
-	// A sync is also sent to the next member after four times its usual latency, within these bounds.
-	minHedgeDelay = 150 * time.Millisecond
-	maxHedgeDelay = 600 * time.Millisecond
-	// A failed sync is repeated after one to three times retryDelay.
+	// exchangeTimeout ends a sync that no member has answered. In an overloaded cluster a repeat
+	// would only join the same queue, so the sync continues until overloadedExchangeTimeout.
+	exchangeTimeout           = 3 * time.Second
+	overloadedExchangeTimeout = 9 * time.Second
+	// A failed sync is repeated after one to three times retryDelay, or a multiple under overload.
 	retryDelay = 100 * time.Millisecond
 	// Syncs start at least minSyncInterval apart, plus missInterval for each name added. That
 	// limits a flood of misses to 10,000 a second, in full batches.
 	minSyncInterval = 4 * time.Millisecond
 	missInterval    = 100 * time.Microsecond
-	// affinityTimeout is how long a resolver stays with a member that is not its first choice.
+	// affinityTimeout is the mean time that a resolver stays with a member that is not its first choice.
 	affinityTimeout = 5 * time.Minute
 )
 
 // A serverChoice is the member that answered the last sync, and whose session has the selection.
 type serverChoice struct {
-	member   schema.MemberID
-	chosenAt time.Duration
-	// latency is a moving average over the syncs with a nonce.
+	member    schema.MemberID
+	expiresAt time.Duration
+	// latency is a moving average over the syncs with a nonce, and at least half of the last one.
 	latency time.Duration
 }
 
@@ -43,8 +42,11 @@ type exchange struct {
 	request SyncRequest
 	untried []schema.MemberID
 	// attemptCount counts the members tried, and failures holds the errors of those that failed.
-	attemptCount int
-	failures     []error
+	attemptCount  int
+	failures      []error
+	lastAttemptAt time.Duration
+	// isClassified is set once the exchange has updated the resolver's hedgeBackoff.
+	isClassified bool
 }
 
 // scheduleExchange sets the timer for the next sync, if the resolver needs one.
@@ -101,17 +103,35 @@ func (r *Resolver) startExchange() {
 
 	e.untried = slices.Clone(r.config.Cluster.RankMembers())
 	if index := slices.Index(e.untried, r.server.member); index > 0 {
-		if now-r.server.chosenAt < affinityTimeout {
+		if now < r.server.expiresAt || now < r.backoff.endsAt {
 			e.untried = slices.Insert(slices.Delete(e.untried, index, index+1), 0, r.server.member)
 		} else {
-			r.server.chosenAt = now
+			r.chooseServer(r.server.member)
 		}
 	}
 	r.exchange, r.nextSyncAt = e, now+minSyncInterval+missInterval*time.Duration(len(e.added))
-	r.config.Scheduler.After(exchangeTimeout, r.guardExchange(e, func(e *exchange) {
-		r.failExchange(e, fmt.Errorf("no valid reply from %d replicas within %v", e.attemptCount, exchangeTimeout))
-	}))
+	r.config.Scheduler.After(exchangeTimeout, r.guardExchange(e, r.handleTimeout))
 	r.tryNextMember(e)
+}
+
+// chooseServer sends the next syncs to member first. The jitter keeps the resolvers that one fault
+// has moved from returning together.
+func (r *Resolver) chooseServer(member schema.MemberID) {
+	r.server.member, r.server.expiresAt = member, r.config.Scheduler.Now()+r.addJitter(affinityTimeout)
+}
+
+func (r *Resolver) handleTimeout(e *exchange) {
+	err := fmt.Errorf("no valid reply from %d replicas within %v", e.attemptCount, exchangeTimeout)
+	if r.backoff.level == 0 || e.countRefusals(schema.Unavailable) > 0 || r.hasStaleWaiter() {
+		r.failExchange(e, err)
+		return
+	}
+	r.config.Scheduler.After(overloadedExchangeTimeout-exchangeTimeout, r.guardExchange(e, func(e *exchange) { r.failExchange(e, err) }))
+	if e.nonce != nil {
+		r.setRefreshError(fmt.Errorf("%w: cluster is overloaded: %w", ErrNotFresh, err))
+		r.answerWaiters(nil)
+		r.notifyWatches()
+	}
 }
 
 // guardExchange returns a timer callback that runs action if e is still in progress. It does not
@@ -125,34 +145,6 @@ func (r *Resolver) guardExchange(e *exchange, action func(*exchange)) func() {
 	}
 }
 
-func (r *Resolver) tryNextMember(e *exchange) {
-	if len(e.untried) == 0 {
-		if len(e.failures) == e.attemptCount {
-			r.failExchange(e, fmt.Errorf("all %d replicas failed", e.attemptCount))
-		}
-		return
-	}
-	member := e.untried[0]
-	e.untried = e.untried[1:]
-	e.attemptCount++
-	attemptCount := e.attemptCount
-	r.config.Scheduler.After(r.getHedgeDelay(e), r.guardExchange(e, func(e *exchange) {
-		if e.attemptCount == attemptCount {
-			r.tryNextMember(e)
-		}
-	}))
-	r.sendRequest(e, member, member != r.server.member)
-}
-
-// getHedgeDelay passes over two silent members quickly. It then waits longer, because more than
-// two suggest overload, which hedges would add to. A mirror's hedge may cost the whole trie.
-func (r *Resolver) getHedgeDelay(e *exchange) time.Duration {
-	if e.attemptCount > r.config.Cluster.Chain().Latest().MaxFaulty() || e.mirror {
-		return maxHedgeDelay
-	}
-	return min(max(4*r.server.latency, minHedgeDelay), maxHedgeDelay)
-}
-
 func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelection bool) {
 	request, sentAt := e.request, r.config.Scheduler.Now()
 	if withSelection {
@@ -163,6 +155,10 @@ func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelectio
 		refusal, refused := errors.AsType[*schema.Refusal](err)
 		switch {
 		case r.exchange != e:
+			if err == nil && !e.isClassified && e.countRefusals(schema.Unavailable) == 0 && r.isEveryAttemptSlow(e) {
+				r.chooseServer(member)
+				r.increaseBackoff(e)
+			}
 		case refused && refusal.Code == schema.NotFound && !withSelection:
 			r.sendRequest(e, member, true)
 		case err != nil:
@@ -210,18 +206,27 @@ func (r *Resolver) failAttempt(e *exchange, id schema.MemberID, err error) {
 		err = fmt.Errorf("%s: %w", member.Name, err)
 	}
 	e.failures = append(e.failures, err)
-	r.tryNextMember(e)
+	if e.countRefusals(schema.Overloaded) > r.getMaxFaulty() {
+		r.increaseBackoff(e)
+	}
+	switch {
+	case r.canFailOver(e, err):
+		r.tryNextMember(e)
+	case len(e.failures) == e.attemptCount:
+		r.failExchange(e, fmt.Errorf("all %d replicas that were tried failed", e.attemptCount))
+	}
 }
 
 func (r *Resolver) completeExchange(e *exchange, reply receivedReply, verified *update) {
 	now := r.config.Scheduler.Now()
 	if reply.member != r.server.member {
-		r.server.member, r.server.chosenAt = reply.member, now
+		r.chooseServer(reply.member)
 	}
+	r.updateBackoff(e, reply.latency)
 	r.publishView(verified)
 	if e.nonce != nil {
 		r.refreshAt = e.startedAt + verified.refreshInterval
-		r.server.latency += (reply.latency - r.server.latency) / 8
+		r.server.latency = max(r.server.latency+(reply.latency-r.server.latency)/8, min(reply.latency, maxFirstHedgeDelay)/2)
 		r.config.Scheduler.After(verified.view.deadline-now, r.notifyWatches)
 	}
 	r.finishExchange(nil)
@@ -232,7 +237,7 @@ func (r *Resolver) failExchange(e *exchange, summary error) {
 	if len(e.failures) > 0 {
 		err = fmt.Errorf("%w; %w", err, chooseCause(e.failures))
 	}
-	retryAt := r.config.Scheduler.Now() + retryDelay + time.Duration(r.random.Uint64()%uint64(2*retryDelay))
+	retryAt := r.config.Scheduler.Now() + r.addJitter(2*retryDelay<<min(r.backoff.level, 3))
 	if e.nonce == nil {
 		r.nextSyncAt = retryAt
 		r.finishExchange(err)
@@ -246,7 +251,7 @@ func (r *Resolver) failExchange(e *exchange, summary error) {
 
 // chooseCause prefers a refusal, which says more than a connection error.
 func chooseCause(failures []error) error {
-	index := slices.IndexFunc(failures, func(err error) bool { return errors.As(err, new(*schema.Refusal)) })
+	index := slices.IndexFunc(failures, isRefusal)
 	return failures[max(index, 0)]
 }
 

@@ -85,6 +85,7 @@ type Resolver struct {
 	refreshAt  time.Duration
 	nextSyncAt time.Duration
 	server     serverChoice
+	backoff    hedgeBackoff
 }
 
 // A waiter is a Resolve call that awaits a sync.

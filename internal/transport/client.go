@@ -222,6 +222,9 @@ type ReplicaConn struct {
 	*Conn
 }
 
+// ErrHandshakeRefused reports a server that accepted the TCP connection and rejected the handshake.
+var ErrHandshakeRefused = errors.New("refused the handshake (it has too many clients or is not a replica)")
+
 // Dial connects to the replica at address, as the holder of hostKey or, if that is nil,
 // anonymously. It accepts any replica key and reads no wall clock: the caller must check PeerKey
 // against its epoch chain. The context bounds only the dial and the handshake.
@@ -243,7 +246,7 @@ func Dial(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*Rep
 	if err := conn.HandshakeContext(ctx); err != nil {
 		socket.abort()
 		if isRejection(err) {
-			return nil, fmt.Errorf("%s refused the handshake (it has too many clients or is not a replica): %w", address, err)
+			return nil, fmt.Errorf("%s %w: %w", address, ErrHandshakeRefused, err)
 		}
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}

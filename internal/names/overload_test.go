@@ -1,0 +1,62 @@
+package names_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/namestest"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A slowClient delays each sync by *delay, and counts the attempts per member.
+type slowClient struct {
+	*namestest.Client
+	fixture       *fixture
+	delay         *time.Duration
+	attemptCounts map[schema.MemberID]int
+}
+
+func (c *slowClient) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
+	c.attemptCounts[member]++
+	c.fixture.clock.After(*c.delay, func() { c.Client.Sync(member, payload, reply) })
+}
+
+func TestOverloadBoundsAttemptsAndRecovers(t *testing.T) {
+	const overloadDuration, maxAttemptCount = 2 * time.Minute, 75
+	for _, overloadDelay := range []time.Duration{3500 * time.Millisecond, 7 * time.Second} {
+		f, delay := newFixture(t, names.ResolverConfig{}), overloadDelay
+		var clients []*slowClient
+		var resolvers []*names.Resolver
+		for i := range byte(20) {
+			_, base := f.NewResolver(names.ResolverConfig{})
+			client := &slowClient{base, f, &delay, map[schema.MemberID]int{}}
+			resolver, err := names.NewResolver(names.ResolverConfig{Scheduler: f.clock, Cluster: client, Random: rand.NewChaCha8([32]byte{i, 1}), Continuous: true})
+			if err != nil {
+				t.Fatal(err)
+			}
+			clients, resolvers = append(clients, client), append(resolvers, resolver)
+		}
+		f.clock.RunFor(overloadDuration)
+		for _, client := range clients {
+			attemptCount := 0
+			for _, count := range client.attemptCounts {
+				attemptCount += count
+			}
+			if len(client.attemptCounts) > 3 || attemptCount > maxAttemptCount {
+				t.Fatalf("delay %v: attempts per member are %v, expected at most %d on 3 members", overloadDelay, client.attemptCounts, maxAttemptCount)
+			}
+		}
+		isStale := func(resolver *names.Resolver) bool { return resolver.Status().TTL == 0 }
+		delay = 0
+		if f.clock.RunFor(overloadDelay + time.Second); slices.ContainsFunc(resolvers, isStale) {
+			t.Fatalf("delay %v: a resolver is stale 1 s after the last slow reply", overloadDelay)
+		}
+		f.setDown(true, 1, 2)
+		if f.clock.RunUntil(10*time.Second, func() bool { return slices.ContainsFunc(resolvers, isStale) }) {
+			t.Fatalf("delay %v: a resolver is stale with two silent replicas after the overload", overloadDelay)
+		}
+	}
+}
