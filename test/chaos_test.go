@@ -16,6 +16,7 @@ func TestChaosRunKeepsEveryPromise(t *testing.T) {
 		t.Skip("a chaos run needs Linux and about a minute")
 	}
 	fleet, directory := harness.BuildProgram(t, "septet-fleet"), filepath.Join(t.TempDir(), "run")
+	harness.AcquireSlots(t, 2)
 	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=disk-loss,minority-partition,cold-restart", "--cert-lifetime=15s", "--dir", directory)
 	harness.Check(t, result.Match(0, "1 outages", "\nPASS\n"))
 

@@ -22,7 +22,11 @@ import (
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
-const testRetention = time.Hour
+const (
+	testRetention = time.Hour
+	// retryTimeout is for an audit that is expected to retry until its timeout.
+	retryTimeout = 10 * time.Second
+)
 
 func check(t testing.TB, err error) {
 	t.Helper()
@@ -100,13 +104,18 @@ type outcome struct {
 }
 
 // runAudit runs one pass of a new Auditor, which reads from f unless other sources are given.
-func (f *fixture) runAudit(config Config, sources ...string) (o outcome) {
+func (f *fixture) runAudit(config Config, sources ...string) outcome {
+	f.t.Helper()
+	return f.runAuditWithTimeout(time.Minute, config, sources...)
+}
+
+func (f *fixture) runAuditWithTimeout(timeout time.Duration, config Config, sources ...string) (o outcome) {
 	f.t.Helper()
 	if len(sources) == 0 {
 		sources = []string{f.url}
 	}
 	var err error
-	config.Client, err = logclient.New(f.GenesisHash(), sources, 2*time.Second)
+	config.Client, err = logclient.New(f.GenesisHash(), sources, timeout)
 	check(f.t, err)
 	defer config.Client.Close()
 	config.SkipMembers, config.OnEvent = true, func(event Event) { o.events = append(o.events, event) }
@@ -206,14 +215,14 @@ func TestForkIsProven(t *testing.T) {
 		},
 		"LargerHeadIsKeptUntilTheLogGrows": func(f, fork *fixture, config Config) outcome {
 			fork.issue("web", 9)
-			f.expectIncomplete(f.runAudit(Config{Directory: config.Directory, HeadPaths: []string{fork.writeCheckpoint(fork.GetHead())}}), "sources serve only")
+			f.expectIncomplete(f.runAuditWithTimeout(retryTimeout, Config{Directory: config.Directory, HeadPaths: []string{fork.writeCheckpoint(fork.GetHead())}}), "sources serve only")
 			f.issue("web", 20)
 			return f.runAudit(config)
 		},
 		"ShorterForkIsKeptUntilTheLogReturns": func(f, fork *fixture, config Config) outcome {
 			f.issue("web", 9)
 			f.runAudit(config)
-			f.expectIncomplete(fork.runAudit(config), "the previous audit")
+			f.expectIncomplete(fork.runAuditWithTimeout(retryTimeout, config), "the previous audit")
 			return f.runAudit(config)
 		},
 	} {
@@ -370,7 +379,7 @@ func TestWithheldTileIsNeverASuccess(t *testing.T) {
 				}
 				return r.URL.Path == "/tile/entries/001"
 			}
-			f.expectIncomplete(f.runAudit(config), "tile/entries/001")
+			f.expectIncomplete(f.runAuditWithTimeout(retryTimeout, config), "tile/entries/001")
 			f.expectSuccess(f.runAudit(config, f.url, honest.url), 0)
 			if result, err := Search(t.Context(), config.Directory, Query{Service: "web", Limit: 1000}); err != nil || len(result.Records) != 600 {
 				t.Fatalf("search gives %d records and %v, expected each of 600 once", len(result.Records), err)
@@ -389,7 +398,7 @@ func TestPruningMustRespectTheRetention(t *testing.T) {
 	snapshotSize := f.GetHead().Size
 	check(t, f.Store.Prune(snapshotSize))
 	f.issue("web", 1)
-	f.expectIncomplete(f.runAudit(late), "but the retention is 1h")
+	f.expectIncomplete(f.runAuditWithTimeout(retryTimeout, late), "but the retention is 1h")
 
 	f.advanceAge(testRetention)
 	f.expectSuccess(f.runAudit(Config{Directory: t.TempDir()}), snapshotSize)

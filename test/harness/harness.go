@@ -1,8 +1,9 @@
 // Package harness runs the real programs for end-to-end tests.
 //
 // Invariants: each program is built once per test process, with the race detector if the test has
-// it. Concurrent tests and test processes never share a port. Every process that a test starts is
-// stopped by its ID when the test ends, and its log is printed if the test failed.
+// it. Concurrent tests and test processes never share a port, and run at most SlotCount clusters.
+// Every process that a test starts is stopped by its ID when the test ends, and its log is printed
+// if the test failed.
 package harness
 
 import (
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -42,6 +44,9 @@ func Main(m *testing.M) {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+	processorCount := min(runtime.GOMAXPROCS(0), maxProcessorCount)
+	runtime.GOMAXPROCS(processorCount)
+	os.Setenv("GOMAXPROCS", strconv.Itoa(processorCount))
 	exitCode := m.Run()
 	os.RemoveAll(binaryDirectory)
 	os.Exit(exitCode)
@@ -95,13 +100,14 @@ func SkipForMissingRequirement(t testing.TB, reason string) {
 func ReservePorts(t testing.TB) int {
 	t.Helper()
 	const firstPort, rangeCount = 10000, 100
+	AcquireSlots(t, 1)
 	for i := range rangeCount {
 		basePort := firstPort + (os.Getpid()+i)%rangeCount*devcluster.PortCount
-		lock, err := os.OpenFile(filepath.Join(os.TempDir(), fmt.Sprintf("septet-test-ports-%d.lock", basePort)), os.O_RDONLY|os.O_CREATE, 0o644)
+		lock, err := lockFile(fmt.Sprint("ports-", basePort), unix.LOCK_EX|unix.LOCK_NB)
 		if err != nil {
 			continue
 		}
-		if unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil && arePortsFree(basePort) {
+		if arePortsFree(basePort) {
 			t.Cleanup(func() { lock.Close() })
 			return basePort
 		}

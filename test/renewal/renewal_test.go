@@ -1,6 +1,7 @@
 package renewal
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"regexp"
@@ -15,6 +16,9 @@ import (
 	"github.com/lomafreight/septet/test/harness"
 	"github.com/lomafreight/septet/test/scenario"
 )
+
+// The default leaves CPU time for the other tests. The whole fleet, 160000, needs a large machine to itself.
+var instanceCountFlag = flag.Int("instances", max(2_000, 500*min(runtime.NumCPU(), 32)), "`number` of requests in the backlog")
 
 var renewalLatency = regexp.MustCompile(`renewed transport certificate.* latency=(\S+)`)
 
@@ -87,14 +91,9 @@ func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
 }
 
 func TestReplicasRenewAheadOfABacklog(t *testing.T) {
-	// The whole fleet on 32 cores. A smaller machine must leave room for the other tests.
-	coreCount := min(runtime.NumCPU(), 32)
-	instanceCount := max(2_000, 500*coreCount)
-	if !testing.Short() && !harness.RaceEnabled() {
-		instanceCount = max(instanceCount, 160_000*coreCount*coreCount/(32*32))
-	}
+	instanceCount := *instanceCountFlag
 	// Certificates are backdated by 12 s, so each replica renews every 12 to 18 s.
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: time.Minute})
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: time.Minute, SlotCount: harness.SlotCount / 2})
 	before := countRecoveryConnections(t, cluster)
 
 	// Storms follow each other until a quorum of replicas has renewed between two samples with a backlog.

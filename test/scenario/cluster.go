@@ -30,12 +30,8 @@ import (
 	"github.com/lomafreight/septet/test/harness"
 )
 
-const (
-	// defaultLifetime makes every certificate renew each 6 to 13 s, with 10 s to do so.
-	defaultLifetime = 30 * time.Second
-	// maxClusterCount bounds the clusters that one test process runs at once.
-	maxClusterCount = 2
-)
+// defaultLifetime makes every certificate renew each 6 to 13 s, with 10 s to do so.
+const defaultLifetime = 30 * time.Second
 
 // defaultLoadPause gives 10 certificates a second, which cost a cluster half a core. A small
 // machine gets 4, since go test runs several packages at once.
@@ -55,8 +51,6 @@ func selectShortLifetime() time.Duration {
 // AllReplicas holds the numbers of the genesis members.
 var AllReplicas = []int{1, 2, 3, 4, 5, 6, 7}
 
-var clusterSlots = make(chan struct{}, maxClusterCount)
-
 // Options configure a Cluster.
 type Options struct {
 	// CertificateLifetime defaults to 30 s.
@@ -65,6 +59,8 @@ type Options struct {
 	GenesisArguments []string
 	// LoadPause is the pause between the requests of each load worker.
 	LoadPause time.Duration
+	// SlotCount is the cluster's share of harness.SlotCount. It defaults to 1.
+	SlotCount int
 }
 
 // A Cluster has seven replicas, an agent and a load. Its methods end the test on failure.
@@ -82,10 +78,9 @@ type Cluster struct {
 func StartCluster(t *testing.T, options Options) *Cluster {
 	t.Helper()
 	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
 	// Compiling during the test would load the machine and lengthen an outage.
 	harness.BuildProgram(t, "septet-fleet")
+	harness.AcquireSlots(t, cmp.Or(options.SlotCount, 1))
 	c := &Cluster{t: t, Cluster: harness.StartCluster(t, devcluster.Options{
 		CertificateLifetime: cmp.Or(options.CertificateLifetime, defaultLifetime), GenesisArguments: options.GenesisArguments,
 	})}
