@@ -93,7 +93,7 @@ func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
 func TestReplicasRenewAheadOfABacklog(t *testing.T) {
 	instanceCount := *instanceCountFlag
 	// Certificates are backdated by 12 s, so each replica renews every 12 to 18 s.
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: time.Minute, SlotCount: harness.SlotCount / 2})
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: time.Minute, SlotCount: max(1, runtime.NumCPU()/8)})
 	before := countRecoveryConnections(t, cluster)
 
 	// Storms follow each other until a quorum of replicas has renewed between two samples with a backlog.
