@@ -1,0 +1,46 @@
+# How many test clusters run at once
+
+## Problem
+
+Every package passed alone, but the first complete `go test ./...` failed three tests. The machine was
+a VM with 32 virtual cores and up to 50% steal time. `go test` started all real-process packages beside
+the simulators, every child had `GOMAXPROCS=32`, and the load average reached 570.
+
+## Starvation or a bug
+
+In two failures an agent's 10 s certificate expired. The agent has at least 4 s for a renewal. The logs
+showed replicas' renewals taking 1.2 to 1.7 s. In both tests the agent had logged the new certificate,
+0.7 s and 1.1 s before the expiry, and had not yet switched the files. No request had failed. The third failure
+was the storm of 160,000 requests, which ran at 852 certificates a second while replicas missed the 1 s
+limit of a freshness round.
+
+One effect belongs to the product. `Identity` converts the renewal time to its boot clock with the time
+of the seal, so a slow reply delays the next renewal by its own latency. That is seconds out of more than
+two hours at the default lifetime, and it keeps the wall clock out of the schedule, so it stays.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Longer lifetimes in the tests | Not tried: it would make the fault tests less strict and longer. |
+| `go test -p 5`, with `-race -short` | Load average 973, since `-p` bounds packages and one package starts 17 clusters. No real-process package had finished when the run was stopped. |
+| 10 machine-wide slots (file locks), `GOMAXPROCS=4` for children, no simulator beside them | Every test but the storm, which was not run, passed at 25 to 50% steal time in 370 s. Mean renewal latency by cluster was 0.04 to 0.26 s, and the maximum 1.7 s. |
+| A lower priority for the simulators | Not tried: priority inside the guest does not reduce steal time. |
+
+The three changes of the third row were made together, so their separate gains are unknown.
+
+## Choice
+
+One slot per 4 cores, for more margin than the run above had, and one per 8 under the race detector.
+The minimum is 4, which is what `go test` runs on 2 cores, since a wait for a slot counts towards the
+package's timeout of 10 minutes. Pinned to 2 cores, the slowest packages took 430 s (`renewal`), 353 s
+(`restart`), 119 s (`sim`) and 90 s (`liar`).
+
+The storm defaults to 500 requests per core, and CI runs it alone. Its assertions are unchanged, and
+`-instances 160000` restores the full size.
+
+Under the race detector all real-process packages passed once, in about 10 minutes. CI leaves
+`clocks`, `dataloss`, `membership`, `renewal`, `restart` and `rotation` out of that step to save the time.
+
+The race step also showed that the auditor's and mirror's unit tests gave their own HTTP server 2 s to
+answer, and one auditor test missed that. They now allow at least 10 s.
