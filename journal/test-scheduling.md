@@ -36,6 +36,9 @@ The minimum is 4, which is what `go test` runs on 2 cores, since a wait for a sl
 package's timeout of 10 minutes. Pinned to 2 cores, the slowest packages took 430 s (`renewal`), 353 s
 (`restart`), 119 s (`sim`) and 90 s (`liar`).
 
+The test of twenty lifetimes takes no slot. It lasts 260 s, and waiting 200 s for one brought its
+package to 466 s and left the machine idle at the end.
+
 The storm defaults to 500 requests per core, and CI runs it alone. Its assertions are unchanged, and
 `-instances 160000` restores the full size.
 

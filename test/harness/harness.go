@@ -1,7 +1,7 @@
 // Package harness runs the real programs for end-to-end tests.
 //
 // Invariants: each program is built once per test process, with the race detector if the test has
-// it. Concurrent tests and test processes never share a port, and run at most SlotCount clusters.
+// it. Concurrent tests and test processes never share a port, and share SlotCount slots for clusters.
 // Every process that a test starts is stopped by its ID when the test ends, and its log is printed
 // if the test failed.
 package harness

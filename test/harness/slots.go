@@ -17,7 +17,7 @@ import (
 // each of a hundred replicas schedule threads as if it had the whole machine.
 const maxProcessorCount = 4
 
-// SlotCount bounds the clusters of all test processes on the machine.
+// SlotCount is the number of slots, each for one cluster, that all test processes on the machine share.
 var SlotCount = computeSlotCount()
 
 func computeSlotCount() int {
@@ -31,10 +31,10 @@ func computeSlotCount() int {
 var slotHolders sync.Map // a set of testing.TB
 
 // AcquireSlots blocks until the test holds count of the machine's slots, which it keeps until it
-// ends. ReservePorts acquires one, unless the test holds some already.
+// ends. ReservePorts acquires one, unless the test has called AcquireSlots already, even with 0.
 func AcquireSlots(t testing.TB, count int) {
 	t.Helper()
-	if _, isHolder := slotHolders.LoadOrStore(t, true); isHolder {
+	if _, isHolder := slotHolders.LoadOrStore(t, true); isHolder || count == 0 {
 		return
 	}
 	// Only the holder of the queue lock collects slots, so two tests cannot deadlock with a part each.

@@ -72,7 +72,7 @@ func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
 	if testing.Short() {
 		lifetimeCount = 3
 	}
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: max(13*time.Second, scenario.ShortLifetime)})
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: max(13*time.Second, scenario.ShortLifetime), BypassSlots: true})
 	runbook, before := cluster.OpenRunbook("renewal"), countRecoveryConnections(t, cluster)
 	start := time.Now()
 	for index := range lifetimeCount {

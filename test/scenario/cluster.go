@@ -61,6 +61,8 @@ type Options struct {
 	LoadPause time.Duration
 	// SlotCount is the cluster's share of harness.SlotCount. It defaults to 1.
 	SlotCount int
+	// BypassSlots starts the cluster at once, for a test that needs most of its package's timeout.
+	BypassSlots bool
 }
 
 // A Cluster has seven replicas, an agent and a load. Its methods end the test on failure.
@@ -80,7 +82,11 @@ func StartCluster(t *testing.T, options Options) *Cluster {
 	t.Parallel()
 	// Compiling during the test would load the machine and lengthen an outage.
 	harness.BuildProgram(t, "septet-fleet")
-	harness.AcquireSlots(t, cmp.Or(options.SlotCount, 1))
+	if options.BypassSlots {
+		harness.AcquireSlots(t, 0)
+	} else {
+		harness.AcquireSlots(t, cmp.Or(options.SlotCount, 1))
+	}
 	c := &Cluster{t: t, Cluster: harness.StartCluster(t, devcluster.Options{
 		CertificateLifetime: cmp.Or(options.CertificateLifetime, defaultLifetime), GenesisArguments: options.GenesisArguments,
 	})}
