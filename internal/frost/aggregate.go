@@ -5,6 +5,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/lomafreight/septet/internal/curve"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -39,50 +40,50 @@ func (b *Batch) Aggregate(shares [][]edwards25519.Scalar) ([]schema.Signature, e
 		copy(signatures[i][:32], b.encodedGroupCommitments[i][:])
 		copy(signatures[i][32:], sums[i].Bytes())
 	}
-	if len(sums) > 1 && b.verifyTogether(sums) {
-		return signatures, nil
-	}
-	for i, key := range b.keys {
-		negatedKey := new(edwards25519.Point).Negate(key.point)
-		if new(edwards25519.Point).VarTimeDoubleScalarBaseMult(&b.challenges[i], negatedKey, &sums[i]).Equal(&b.groupCommitments[i]) != 1 {
-			return nil, &InvalidShareError{b.findCulprits(i, shares)}
+	if !b.verifySignatures(0, sums) {
+		for i := range sums {
+			if !b.verifySignatures(i, sums[i:i+1]) {
+				return nil, &InvalidShareError{b.findCulprits(i, shares)}
+			}
 		}
 	}
 	return signatures, nil
 }
 
-// verifyTogether checks R + c·A - z·B = 0 for each input. That is the equation of crypto/ed25519,
-// with which a batch cannot disagree here: R and A have prime order and canonical encodings.
-func (b *Batch) verifyTogether(sums []edwards25519.Scalar) bool {
+// verifySignatures checks R + c·A - z·B = 0 for the inputs from firstIndex, whose z are sums. That is
+// the equation of crypto/ed25519, with which a batch cannot disagree here: R and A have prime order
+// and canonical encodings.
+func (b *Batch) verifySignatures(firstIndex int, sums []edwards25519.Scalar) bool {
+	keys, challenges := b.keys[firstIndex:], b.challenges[firstIndex:]
 	transcript := []byte("septet/v1/signatures")
 	for i := range sums {
-		transcript = append(append(transcript, b.challenges[i].Bytes()...), sums[i].Bytes()...)
+		transcript = append(append(transcript, challenges[i].Bytes()...), sums[i].Bytes()...)
 	}
-	var sum linearCombination
-	weights, baseScalar := deriveWeights(transcript, len(sums)), edwards25519.NewScalar()
-	keyScalars := map[*Key]*edwards25519.Scalar{}
-	for i, key := range b.keys {
-		if keyScalars[key] == nil {
-			keyScalars[key] = edwards25519.NewScalar()
-			sum.addTerm(keyScalars[key], key.point)
-		}
-		keyScalars[key].MultiplyAdd(&weights[i], &b.challenges[i], keyScalars[key])
-		baseScalar.MultiplyAdd(&weights[i], &sums[i], baseScalar)
-		sum.addTerm(&weights[i], &b.groupCommitments[i])
+	var sum curve.Combination
+	baseScalar, keyScalars := edwards25519.NewScalar(), map[*Key]edwards25519.Scalar{}
+	for i, weight := range curve.DeriveWeights(transcript, len(sums)) {
+		keyScalar := keyScalars[keys[i]]
+		keyScalars[keys[i]] = *keyScalar.MultiplyAdd(&weight, &challenges[i], &keyScalar)
+		baseScalar.MultiplyAdd(&weight, &sums[i], baseScalar)
+		sum.AddTerm(&weight, &b.groupCommitments[firstIndex+i])
 	}
-	sum.addTerm(baseScalar.Negate(baseScalar), edwards25519.NewGeneratorPoint())
-	return sum.isIdentity()
+	for key, scalar := range keyScalars { // the order does not affect the sum
+		sum.AddTerm(&scalar, key.point)
+	}
+	sum.AddBaseTerm(baseScalar.Negate(baseScalar))
+	total := sum.Evaluate()
+	return total.IsIdentity()
 }
 
 // findCulprits implements section 5.4 of the RFC for the input at index.
 func (b *Batch) findCulprits(index int, shares [][]edwards25519.Scalar) (culprits []schema.MemberID) {
 	for signer, id := range b.signers.ids {
 		term := index*len(b.signers.ids) + signer
-		var products linearCombination
-		products.addTerm(&b.bindingFactors[term], &b.binding[term])
-		products.addTerm(edwards25519.NewScalar().Multiply(&b.challenges[index], b.signers.coefficients[signer]), b.keys[index].verificationShares[id])
-		expected := products.evaluate()
-		if new(edwards25519.Point).ScalarBaseMult(&shares[signer][index]).Equal(expected.Add(expected, &b.hiding[term])) != 1 {
+		var products curve.Combination
+		products.AddTerm(&b.bindingFactors[term], &b.binding[term])
+		products.AddTerm(edwards25519.NewScalar().Multiply(&b.challenges[index], b.signers.coefficients[signer]), b.keys[index].verificationShares[id])
+		products.AddBaseTerm(edwards25519.NewScalar().Negate(&shares[signer][index]))
+		if sum := products.Evaluate(); !sum.Add(&sum, &b.hiding[term]).IsIdentity() {
 			culprits = append(culprits, id)
 		}
 	}

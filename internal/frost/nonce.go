@@ -6,6 +6,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/lomafreight/septet/internal/curve"
 	"github.com/lomafreight/septet/internal/wire"
 )
 
@@ -32,11 +33,11 @@ func (m *Commitment) Wire(c *wire.Codec) {
 
 // Check returns an error unless both halves stand for points of prime order.
 func (m *Commitment) Check() error {
-	var hiding, binding edwards25519.Point
+	var hiding, binding curve.Point
 	return m.decode(&hiding, &binding)
 }
 
-func (m *Commitment) decode(hiding, binding *edwards25519.Point) error {
+func (m *Commitment) decode(hiding, binding *curve.Point) error {
 	return cmp.Or(m.Hiding.decode(hiding), m.Binding.decode(binding))
 }
 
@@ -44,7 +45,7 @@ func (m *Commitment) decode(hiding, binding *edwards25519.Point) error {
 // which must be fresh and secret. The nonces may sign under any key; share only hedges the entropy.
 func GenerateNonces(share *SecretShare, entropy []byte) ([]Nonce, []Commitment) {
 	nonces := make([]Nonce, len(entropy)/NonceEntropySize)
-	points := make([]edwards25519.Point, 2*len(nonces))
+	points := make([]curve.Point, 2*len(nonces))
 
 	const prefix = contextString + "nonce"
 	var input [len(prefix) + 64]byte
@@ -56,14 +57,14 @@ func GenerateNonces(share *SecretShare, entropy []byte) ([]Nonce, []Commitment) 
 			copy(input[len(prefix):][:32], entropy[i*NonceEntropySize+32*half:])
 			digest := sha512.Sum512(input[:])
 			reduceDigest(scalar, digest[:])
-			points[2*i+half].ScalarBaseMult(edwards25519.NewScalar().Multiply(scalar, inverseCofactor))
+			points[2*i+half].MultiplyBase(edwards25519.NewScalar().Multiply(scalar, inverseCofactor))
 		}
 	}
 
-	eighths := encodeEighths(points)
+	eighths := curve.Normalize(points)
 	commitments := make([]Commitment, len(nonces))
 	for i := range commitments {
-		commitments[i] = Commitment{eighths[2*i], eighths[2*i+1]}
+		commitments[i] = Commitment{Eighth(eighths[2*i]), Eighth(eighths[2*i+1])}
 	}
 	return nonces, commitments
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"filippo.io/edwards25519"
+
+	"github.com/lomafreight/septet/internal/curve"
 )
 
 // An Input is one message to sign.
@@ -24,11 +26,11 @@ type Batch struct {
 	signers *SignerSet
 	// These have one element per input.
 	keys                    []*Key
-	groupCommitments        []edwards25519.Point
+	groupCommitments        []curve.Point
 	encodedGroupCommitments [][32]byte
 	challenges              []edwards25519.Scalar
 	// These have one element per input and signer.
-	hiding, binding []edwards25519.Point
+	hiding, binding []curve.Point
 	bindingFactors  []edwards25519.Scalar
 }
 
@@ -42,16 +44,21 @@ func NewBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Ba
 	}
 	hiding, binding := eighths[:len(commitments)], eighths[len(commitments):]
 	for i := range inputs {
-		var products linearCombination
+		var products curve.Combination
+		products.Grow(len(signers.ids))
 		for term := range b.listTerms(i) {
-			products.addTerm(&b.bindingFactors[term], &binding[term])
+			products.AddTerm(&b.bindingFactors[term], &binding[term])
 		}
-		sum := b.groupCommitments[i].Set(products.evaluate())
+		sum := &b.groupCommitments[i]
+		*sum = products.Evaluate()
 		for term := range b.listTerms(i) {
 			sum.Add(sum, &hiding[term])
 		}
 	}
-	groupCommitments := encodeEighths(b.groupCommitments)
+	groupCommitments := make([]Eighth, len(inputs))
+	for i, coordinates := range curve.Normalize(b.groupCommitments) {
+		groupCommitments[i] = Eighth(coordinates)
+	}
 	b.deriveChallenges(inputs)
 	return b, groupCommitments, nil
 }
@@ -80,17 +87,18 @@ func VerifyBatch(signers *SignerSet, inputs []Input, commitments []Commitment, g
 		transcript = append(transcript, b.encodedGroupCommitments[i][:]...)
 	}
 	// Each equation is Σ hiding - R + Σ bindingFactor·binding = 0.
-	var sum linearCombination
-	weights, products := deriveWeights(transcript, len(inputs)), make([]edwards25519.Scalar, len(commitments))
+	var sum curve.Combination
+	sum.Grow(len(commitments) + len(inputs))
+	weights := curve.DeriveWeights(transcript, len(inputs))
 	for i := range inputs {
-		difference := new(edwards25519.Point).Negate(&b.groupCommitments[i])
+		difference := new(curve.Point).Negate(&b.groupCommitments[i])
 		for term := range b.listTerms(i) {
 			difference.Add(difference, &b.hiding[term])
-			sum.addTerm(products[term].Multiply(&weights[i], &b.bindingFactors[term]), &b.binding[term])
+			sum.AddTerm(edwards25519.NewScalar().Multiply(&weights[i], &b.bindingFactors[term]), &b.binding[term])
 		}
-		sum.addTerm(&weights[i], difference)
+		sum.AddTerm(&weights[i], difference)
 	}
-	if !sum.isIdentity() {
+	if total := sum.Evaluate(); !total.IsIdentity() {
 		return nil, errors.New("a group commitment does not match the signers' commitments")
 	}
 	return b, nil
@@ -98,28 +106,30 @@ func VerifyBatch(signers *SignerSet, inputs []Input, commitments []Commitment, g
 
 // decodeBatch returns a Batch that lacks group commitments and challenges, and the eighths of its
 // hiding points followed by those of its binding points.
-func decodeBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Batch, []edwards25519.Point, error) {
+func decodeBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Batch, []curve.Point, error) {
 	termCount := len(commitments)
 	if termCount != len(inputs)*len(signers.ids) {
 		return nil, nil, fmt.Errorf("%d commitments for %d inputs and %d signers", termCount, len(inputs), len(signers.ids))
 	}
-	eighths := make([]edwards25519.Point, 2*termCount)
+	eighths := make([]curve.Point, 2*termCount)
 	for i := range commitments {
 		if err := commitments[i].decode(&eighths[i], &eighths[termCount+i]); err != nil {
 			return nil, nil, fmt.Errorf("commitment %d: %w", i, err)
 		}
 	}
 	points := slices.Clone(eighths)
-	encodings := clearCofactors(points)
+	coordinates := clearCofactors(points)
 	b := &Batch{
-		signers:          signers,
-		groupCommitments: make([]edwards25519.Point, len(inputs)),
-		challenges:       make([]edwards25519.Scalar, len(inputs)),
-		hiding:           points[:termCount],
-		binding:          points[termCount:],
-		bindingFactors:   make([]edwards25519.Scalar, termCount),
+		signers:                 signers,
+		keys:                    make([]*Key, len(inputs)),
+		encodedGroupCommitments: make([][32]byte, len(inputs)),
+		groupCommitments:        make([]curve.Point, len(inputs)),
+		challenges:              make([]edwards25519.Scalar, len(inputs)),
+		hiding:                  points[:termCount],
+		binding:                 points[termCount:],
+		bindingFactors:          make([]edwards25519.Scalar, termCount),
 	}
-	b.deriveBindingFactors(inputs, encodings[:termCount], encodings[termCount:])
+	b.deriveBindingFactors(inputs, coordinates[:termCount], coordinates[termCount:])
 	return b, eighths, nil
 }
 
@@ -137,10 +147,10 @@ func (b *Batch) listTerms(index int) iter.Seq[int] {
 // deriveChallenges implements section 4.6 of the RFC. It first multiplies groupCommitments, which
 // hold eighths until then, by 8.
 func (b *Batch) deriveChallenges(inputs []Input) {
-	b.encodedGroupCommitments = clearCofactors(b.groupCommitments)
+	coordinates := clearCofactors(b.groupCommitments)
 	var buffer []byte
 	for i, input := range inputs {
-		b.keys = append(b.keys, input.Key)
+		b.keys[i], b.encodedGroupCommitments[i] = input.Key, coordinates[i].Bytes()
 		buffer = append(append(buffer[:0], b.encodedGroupCommitments[i][:]...), input.Key.encoding[:]...)
 		buffer = append(buffer, input.Message...)
 		digest := sha512.Sum512(buffer)
@@ -156,7 +166,7 @@ type resumableHash interface {
 }
 
 // deriveBindingFactors implements section 4.4 of the RFC.
-func (b *Batch) deriveBindingFactors(inputs []Input, hiding, binding [][32]byte) {
+func (b *Batch) deriveBindingFactors(inputs []Input, hiding, binding []curve.Affine) {
 	var buffer, prefixState []byte
 	hasher, _ := sha512.New().(resumableHash)
 	for i, input := range inputs {
@@ -166,7 +176,8 @@ func (b *Batch) deriveBindingFactors(inputs []Input, hiding, binding [][32]byte)
 
 		buffer = append(buffer[:0], contextString+"com"...)
 		for signer, id := range b.signers.encodedIDs {
-			buffer = append(append(append(buffer, id...), hiding[firstTerm+signer][:]...), binding[firstTerm+signer][:]...)
+			encodedHiding, encodedBinding := hiding[firstTerm+signer].Bytes(), binding[firstTerm+signer].Bytes()
+			buffer = append(append(append(buffer, id...), encodedHiding[:]...), encodedBinding[:]...)
 		}
 		commitmentDigest := sha512.Sum512(buffer)
 

@@ -6,14 +6,15 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/lomafreight/septet/internal/curve"
 	"github.com/lomafreight/septet/schema"
 )
 
 // A Key is a Group whose points are checked and decoded. It is immutable.
 type Key struct {
 	encoding           schema.PublicKey
-	point              *edwards25519.Point
-	verificationShares map[schema.MemberID]*edwards25519.Point
+	point              *curve.Point
+	verificationShares map[schema.MemberID]*curve.Point
 }
 
 // NewKey returns the Key of group, or an error unless all its points have prime order.
@@ -25,7 +26,7 @@ func NewKey(group *Group) (*Key, error) {
 	if err != nil {
 		return nil, fmt.Errorf("group key: %w", err)
 	}
-	key := &Key{group.PublicKey, point, map[schema.MemberID]*edwards25519.Point{}}
+	key := &Key{group.PublicKey, point, map[schema.MemberID]*curve.Point{}}
 	for _, member := range group.Members {
 		if key.verificationShares[member.ID], err = decodePoint(member.VerificationShare); err != nil {
 			return nil, fmt.Errorf("verification share of member %d: %w", member.ID, err)
@@ -34,11 +35,12 @@ func NewKey(group *Group) (*Key, error) {
 	return key, nil
 }
 
-func decodePoint(encoding schema.PublicKey) (*edwards25519.Point, error) {
+func decodePoint(encoding schema.PublicKey) (*curve.Point, error) {
 	if err := encoding.Validate(); err != nil {
 		return nil, err
 	}
-	return new(edwards25519.Point).SetBytes(encoding[:])
+	point := new(curve.Point)
+	return point, point.SetBytes(encoding)
 }
 
 // A SignerSet is the members that sign together, with their Lagrange coefficients. It is immutable.
