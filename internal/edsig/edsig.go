@@ -5,7 +5,15 @@
 // signatures that crypto/ed25519 rejects, so it is not for signatures that stock clients will check.
 package edsig
 
-import "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+import (
+	"crypto/rand"
+	"crypto/sha512"
+
+	"filippo.io/edwards25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/lomafreight/septet/internal/curve"
+)
 
 var options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
@@ -23,15 +31,55 @@ type Item struct {
 
 // VerifyBatch returns the ascending indexes of the items that Verify rejects.
 func VerifyBatch(items []Item) (invalid []int) {
-	verifier := ed25519.NewBatchVerifierWithCapacity(len(items))
-	for i := range items {
-		verifier.AddWithOptions(items[i].PublicKey[:], items[i].Message, items[i].Signature[:], options)
+	if len(items) > 1 && verifyTogether(items) {
+		return nil
 	}
-	_, isValid := verifier.Verify(nil) // checks each item if the batch fails
-	for i := range items {
-		if !isValid[i] {
+	for i, item := range items {
+		if !Verify(item.PublicKey, item.Message, item.Signature) {
 			invalid = append(invalid, i)
 		}
 	}
 	return invalid
+}
+
+// verifyTogether reports whether every item satisfies 8·(R + k·A - S·B) = 0, by checking one random
+// combination of the equations. The items of one key share its term.
+func verifyTogether(items []Item) bool {
+	type keyTerm struct {
+		point  curve.Point
+		scalar edwards25519.Scalar
+	}
+	keyTerms, commitments := map[[32]byte]*keyTerm{}, make([]curve.Point, len(items))
+	var sum curve.Combination
+	sum.Grow(2*len(items) + 1)
+	var baseScalar, response, challenge edwards25519.Scalar
+	var buffer []byte
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // never fails
+	for i, weight := range curve.DeriveWeights(seed[:], len(items)) {
+		item := &items[i]
+		key := keyTerms[item.PublicKey]
+		if key == nil {
+			key = new(keyTerm)
+			if keyTerms[item.PublicKey] = key; key.point.SetBytes(item.PublicKey) != nil {
+				return false
+			}
+		}
+		if _, err := response.SetCanonicalBytes(item.Signature[32:]); err != nil || commitments[i].SetBytes([32]byte(item.Signature[:])) != nil {
+			return false
+		}
+		buffer = append(append(append(buffer[:0], item.Signature[:32]...), item.PublicKey[:]...), item.Message...)
+		digest := sha512.Sum512(buffer)
+		_, _ = challenge.SetUniformBytes(digest[:]) // fails only on a wrong length
+
+		sum.AddTerm(&weight, &commitments[i])
+		key.scalar.MultiplyAdd(&weight, &challenge, &key.scalar)
+		baseScalar.MultiplyAdd(&weight, &response, &baseScalar)
+	}
+	for _, key := range keyTerms { // the order does not affect the sum
+		sum.AddTerm(&key.scalar, &key.point)
+	}
+	sum.AddBaseTerm(baseScalar.Negate(&baseScalar))
+	total := sum.Evaluate()
+	return total.HasSmallOrder()
 }

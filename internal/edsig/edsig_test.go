@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -12,13 +11,13 @@ import (
 	"github.com/hdevalence/ed25519consensus"
 )
 
-func generateItems(count int) []Item {
-	random := rand.NewChaCha8([32]byte{})
+// generateItems returns count valid items, signed by keyCount keys in turn.
+func generateItems(count, keyCount int) []Item {
 	items := make([]Item, count)
 	for i := range items {
-		publicKey, privateKey, _ := ed25519.GenerateKey(random)
-		message := fmt.Appendf(nil, "%0200d", i)
-		items[i] = Item{[32]byte(publicKey), message, [64]byte(ed25519.Sign(privateKey, message))}
+		privateKey := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%032d", i%keyCount))
+		message := fmt.Appendf(nil, "%0100d", i)
+		items[i] = Item{[32]byte(privateKey[32:]), message, [64]byte(ed25519.Sign(privateKey, message))}
 	}
 	return items
 }
@@ -34,13 +33,17 @@ func checkAllVerifiers(t *testing.T, items []Item, expected []int) {
 	if invalid := VerifyBatch(items); !slices.Equal(invalid, expected) {
 		t.Errorf("VerifyBatch rejects %v, expected %v", invalid, expected)
 	}
+	// VerifyBatch would hide a wrong rejection here behind its fallback.
+	if isValid := verifyTogether(items); isValid != (len(expected) == 0) {
+		t.Errorf("verifyTogether returns %v for a batch whose invalid items are %v", isValid, expected)
+	}
 }
 
 func TestBatchNamesInvalidItems(t *testing.T) {
 	for _, count := range []int{0, 1, 2, 9} {
-		checkAllVerifiers(t, generateItems(count), nil)
+		checkAllVerifiers(t, generateItems(count, 4), nil)
 	}
-	items := generateItems(200)
+	items := generateItems(200, 200)
 	var expected []int
 	for i := range 96 { // every byte of the signature and of the key
 		if item := &items[2*i]; i < 64 {
@@ -52,6 +55,24 @@ func TestBatchNamesInvalidItems(t *testing.T) {
 	}
 	items[199].Message = nil
 	checkAllVerifiers(t, items, append(expected, 199))
+}
+
+func TestBatchRejectsOneInvalidItem(t *testing.T) {
+	for _, count := range []int{3, 150} { // for each method of curve.Combination
+		checkAllVerifiers(t, generateItems(count, 2), nil)
+		for _, index := range []int{0, count - 1} {
+			items := generateItems(count, 2)
+			items[index].Message = nil
+			checkAllVerifiers(t, items, []int{index})
+		}
+	}
+}
+
+func TestBatchRejectsErrorsThatCancel(t *testing.T) {
+	items := generateItems(3, 1)
+	first, second := (*[32]byte)(items[1].Signature[32:]), (*[32]byte)(items[2].Signature[32:])
+	*first, *second = *second, *first
+	checkAllVerifiers(t, items, []int{1, 2})
 }
 
 // listSmallOrderEncodings returns all 14 encodings, canonical or not, of the points of small order.
@@ -91,16 +112,18 @@ func TestInvalidEncodingsAreRejected(t *testing.T) {
 	one, _ := edwards25519.NewScalar().SetCanonicalBytes(identity[:])
 	groupOrder := one.Negate(one).Bytes()
 	groupOrder[0]++
-	checkAllVerifiers(t, []Item{
-		{PublicKey: identity, Signature: [64]byte{1}},
+	valid := Item{PublicKey: identity, Signature: [64]byte{1}}
+	for _, invalid := range []Item{
 		{PublicKey: offCurve, Signature: [64]byte{1}},
 		{PublicKey: identity, Signature: [64]byte{2}},
 		{PublicKey: identity, Signature: [64]byte(append(identity[:], groupOrder...))},
-	}, []int{1, 2, 3})
+	} {
+		checkAllVerifiers(t, []Item{valid, invalid}, []int{1})
+	}
 }
 
 func FuzzVerifiersAgree(f *testing.F) {
-	valid := generateItems(1)[0]
+	valid := generateItems(1, 1)[0]
 	f.Add(slices.Concat(valid.PublicKey[:], valid.Signature[:], valid.Message))
 	f.Add(make([]byte, 96))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -117,9 +140,10 @@ func FuzzVerifiersAgree(f *testing.F) {
 }
 
 func BenchmarkVerifyBatch(b *testing.B) {
-	for _, count := range []int{1, 2, 8, 64, 256} {
-		b.Run(fmt.Sprint(count), func(b *testing.B) {
-			items := generateItems(count)
+	for _, shape := range [][2]int{{1, 1}, {2, 2}, {8, 8}, {64, 64}, {512, 512}, {512, 128}, {512, 8}} {
+		count, keyCount := shape[0], shape[1]
+		b.Run(fmt.Sprintf("signatures=%d/keys=%d", count, keyCount), func(b *testing.B) {
+			items := generateItems(count, keyCount)
 			for b.Loop() {
 				VerifyBatch(items)
 			}
