@@ -78,7 +78,7 @@ func (b *Batch) verifySignatures(firstIndex int, sums []edwards25519.Scalar) boo
 // findCulprits implements section 5.4 of the RFC for the input at index.
 func (b *Batch) findCulprits(index int, shares [][]edwards25519.Scalar) (culprits []schema.MemberID) {
 	for signer, id := range b.signers.ids {
-		term := index*len(b.signers.ids) + signer
+		term := b.getTermIndex(index, signer)
 		var products curve.Combination
 		products.AddTerm(&b.bindingFactors[term], &b.binding[term])
 		products.AddTerm(edwards25519.NewScalar().Multiply(&b.challenges[index], b.signers.coefficients[signer]), b.keys[index].verificationShares[id])

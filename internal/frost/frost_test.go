@@ -66,9 +66,8 @@ func newFixture(signerMask uint, inputCount int) *fixture {
 	return f
 }
 
-func buildBatches(signers *frost.SignerSet, inputs []frost.Input, commitments []frost.Commitment) (coordinator, signer *frost.Batch) {
-	batch, groupCommitments, err := frost.NewBatch(signers, inputs, commitments)
-	return must(batch, err), must(frost.VerifyBatch(signers, inputs, commitments, groupCommitments))
+func (f *fixture) verifyBatch(signer int, groupCommitments []frost.Eighth) (*frost.Batch, error) {
+	return frost.VerifyBatch(f.signers, f.inputs, f.commitments, groupCommitments, f.shares[signer].ID, f.nonces[signer])
 }
 
 // addPoint returns the sum of an Eighth and any point.
@@ -81,14 +80,15 @@ func addPoint(eighth frost.Eighth, addend *edwards25519.Point) frost.Eighth {
 }
 
 func (f *fixture) signAll() (*frost.Batch, [][]edwards25519.Scalar) {
-	batch, signerBatch := buildBatches(f.signers, f.inputs, f.commitments)
+	batch, groupCommitments, err := frost.NewBatch(f.signers, f.inputs, f.commitments)
 	shares := make([][]edwards25519.Scalar, len(f.shares))
 	for signer, share := range f.shares {
+		signerBatch := must(f.verifyBatch(signer, groupCommitments))
 		for input := range f.inputs {
 			shares[signer] = append(shares[signer], must(signerBatch.Sign(input, share, &f.nonces[signer][input])))
 		}
 	}
-	return batch, shares
+	return must(batch, err), shares
 }
 
 func (f *fixture) checkSignatures(t *testing.T) {
@@ -146,11 +146,24 @@ func TestWrongGroupCommitmentsAreRejected(t *testing.T) {
 		"off the curve":      {correct[0], correct[1], {}},
 		"too few":            correct[:2],
 	} {
-		if _, err := frost.VerifyBatch(f.signers, f.inputs, f.commitments, claimed); err == nil {
+		if _, err := f.verifyBatch(2, claimed); err == nil {
 			t.Errorf("%s: VerifyBatch accepts the group commitments", name)
 		}
 	}
 }
+
+func TestVerifyBatchRejectsOtherNonces(t *testing.T) {
+	f := newFixture(0b11111, 2)
+	_, groupCommitments, _ := frost.NewBatch(f.signers, f.inputs, f.commitments)
+	f.nonces[0], f.nonces[1], f.shares[2].ID = f.nonces[4], f.nonces[1][:1], 4
+	for signer, name := range []string{"nonces of another signer", "too few nonces", "a member that is not a signer"} {
+		if _, err := f.verifyBatch(signer, groupCommitments); err == nil {
+			t.Errorf("VerifyBatch accepts %s", name)
+		}
+	}
+}
+
+func TestLargeBatchSigns(t *testing.T) { newFixture(0b11111, 128).checkSignatures(t) }
 
 func TestAggregateRejectsErrorsThatCancel(t *testing.T) {
 	batch, shares := newFixture(0b11111, 2).signAll()
@@ -241,9 +254,11 @@ func TestRFC9591Vector(t *testing.T) {
 		ids, nonces, commitments = append(ids, id), append(nonces, nonce...), append(commitments, commitment...)
 	}
 	inputs := []frost.Input{{Key: must(frost.NewKey(group)), Message: getBytes(vector["inputs"], "message")}}
-	batch, signerBatch := buildBatches(must(frost.NewSignerSet(group, ids)), inputs, commitments)
+	signers := must(frost.NewSignerSet(group, ids))
+	batch, groupCommitments, _ := frost.NewBatch(signers, inputs, commitments)
 	var shares [][]edwards25519.Scalar
 	for i, output := range getList("round_two_outputs", "outputs") {
+		signerBatch := must(frost.VerifyBatch(signers, inputs, commitments, groupCommitments, ids[i], nonces[i:i+1]))
 		share := must(signerBatch.Sign(0, secrets[ids[i]], &nonces[i]))
 		if expected := getBytes(output, "sig_share"); !slices.Equal(share.Bytes(), expected) {
 			t.Errorf("share of member %d is %x, expected %x", ids[i], share.Bytes(), expected)
@@ -268,16 +283,16 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 		_, _ = frost.NewKey(group)
-		_, _ = frost.VerifyBatch(seed.signers, seed.inputs, slices.Repeat([]frost.Commitment{*commitment}, 5), []frost.Eighth{commitment.Hiding})
+		_, _ = frost.VerifyBatch(seed.signers, seed.inputs, slices.Repeat([]frost.Commitment{*commitment}, 5), []frost.Eighth{commitment.Hiding}, members[0], seed.nonces[0])
 	})
 }
 
 // BenchmarkStep times each step per signature. A signature takes five nonces, one
 // NewBatch, four VerifyBatch and one Aggregate.
 func BenchmarkStep(b *testing.B) {
-	for _, count := range []int{1, 32} {
+	for _, count := range []int{1, 32, 128, 256} {
 		f := newFixture(0b11111, count)
-		batch, shares := f.signAll()
+		batch, shares := newFixture(0b11111, count).signAll()
 		_, groupCommitments, _ := frost.NewBatch(f.signers, f.inputs, f.commitments)
 		entropy := make([]byte, count*frost.NonceEntropySize)
 		for _, step := range []struct {
@@ -286,7 +301,7 @@ func BenchmarkStep(b *testing.B) {
 		}{
 			{"GenerateNonces", func() { frost.GenerateNonces(f.shares[0], entropy) }},
 			{"NewBatch", func() { _, _, _ = frost.NewBatch(f.signers, f.inputs, f.commitments) }},
-			{"VerifyBatch", func() { must(frost.VerifyBatch(f.signers, f.inputs, f.commitments, groupCommitments)) }},
+			{"VerifyBatch", func() { must(f.verifyBatch(0, groupCommitments)) }},
 			{"Aggregate", func() { must(batch.Aggregate(shares)) }},
 		} {
 			b.Run(fmt.Sprintf("%s/%d", step.name, count), func(b *testing.B) {

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"hash"
-	"iter"
 	"slices"
 
 	"filippo.io/edwards25519"
 
 	"github.com/lomafreight/septet/internal/curve"
+	"github.com/lomafreight/septet/schema"
 )
 
 // An Input is one message to sign.
@@ -46,14 +46,15 @@ func NewBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Ba
 	for i := range inputs {
 		var products curve.Combination
 		products.Grow(len(signers.ids))
-		for term := range b.listTerms(i) {
+		for signer := range signers.ids {
+			term := b.getTermIndex(i, signer)
 			products.AddTerm(&b.bindingFactors[term], &binding[term])
 		}
-		sum := &b.groupCommitments[i]
-		*sum = products.Evaluate()
-		for term := range b.listTerms(i) {
-			sum.Add(sum, &hiding[term])
+		sum := products.Evaluate()
+		for signer := range signers.ids {
+			sum.Add(&sum, &hiding[b.getTermIndex(i, signer)])
 		}
+		b.groupCommitments[i] = sum
 	}
 	groupCommitments := make([]Eighth, len(inputs))
 	for i, coordinates := range curve.Normalize(b.groupCommitments) {
@@ -64,10 +65,15 @@ func NewBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Ba
 }
 
 // VerifyBatch returns the same Batch as NewBatch, or an error if groupCommitments are not those of
-// NewBatch. Checking them together takes fewer doublings than computing each.
-func VerifyBatch(signers *SignerSet, inputs []Input, commitments []Commitment, groupCommitments []Eighth) (*Batch, error) {
-	if len(groupCommitments) != len(inputs) {
-		return nil, fmt.Errorf("%d group commitments for %d inputs", len(groupCommitments), len(inputs))
+// NewBatch. Checking them together takes fewer doublings than computing each. Nonces are those of
+// the commitments of the signer self, one for each input, and remain unused.
+func VerifyBatch(signers *SignerSet, inputs []Input, commitments []Commitment, groupCommitments []Eighth, self schema.MemberID, nonces []Nonce) (*Batch, error) {
+	if len(groupCommitments) != len(inputs) || len(nonces) != len(inputs) {
+		return nil, fmt.Errorf("%d group commitments and %d nonces for %d inputs", len(groupCommitments), len(nonces), len(inputs))
+	}
+	ownSigner, err := signers.findSigner(self)
+	if err != nil {
+		return nil, err
 	}
 	b, _, err := decodeBatch(signers, inputs, commitments)
 	if err != nil {
@@ -79,29 +85,41 @@ func VerifyBatch(signers *SignerSet, inputs []Input, commitments []Commitment, g
 		}
 	}
 	b.deriveChallenges(inputs)
-
-	// Any binding factor of an input is a hash of its key, its message and all its commitments.
-	transcript := []byte("septet/v1/group-commitments")
-	for i := range inputs {
-		transcript = append(transcript, b.bindingFactors[i*len(signers.ids)].Bytes()...)
-		transcript = append(transcript, b.encodedGroupCommitments[i][:]...)
-	}
-	// Each equation is Σ hiding - R + Σ bindingFactor·binding = 0.
-	var sum curve.Combination
-	sum.Grow(len(commitments) + len(inputs))
-	weights := curve.DeriveWeights(transcript, len(inputs))
-	for i := range inputs {
-		difference := new(curve.Point).Negate(&b.groupCommitments[i])
-		for term := range b.listTerms(i) {
-			difference.Add(difference, &b.hiding[term])
-			sum.AddTerm(edwards25519.NewScalar().Multiply(&weights[i], &b.bindingFactors[term]), &b.binding[term])
-		}
-		sum.AddTerm(&weights[i], difference)
-	}
-	if total := sum.Evaluate(); !total.IsIdentity() {
+	if !b.verifyGroupCommitments(ownSigner, nonces) {
 		return nil, errors.New("a group commitment does not match the signers' commitments")
 	}
 	return b, nil
+}
+
+// verifyGroupCommitments checks Σ hiding - R + Σ bindingFactor·binding = 0 for each input. The binding
+// points of ownSigner are known multiples of the base point, so their terms merge into one.
+func (b *Batch) verifyGroupCommitments(ownSigner int, nonces []Nonce) bool {
+	// Any binding factor of an input is a hash of its key, its message and all its commitments.
+	transcript := []byte("septet/v1/group-commitments")
+	for i := range nonces {
+		transcript = append(transcript, b.bindingFactors[b.getTermIndex(i, 0)].Bytes()...)
+		transcript = append(transcript, b.encodedGroupCommitments[i][:]...)
+	}
+	var sum curve.Combination
+	sum.Grow(len(b.binding))
+	var product, secretScalar edwards25519.Scalar
+	differences := make([]curve.Point, len(nonces))
+	for i, weight := range curve.DeriveWeights(transcript, len(nonces)) {
+		difference := differences[i].Negate(&b.groupCommitments[i])
+		for signer := range b.signers.ids {
+			term := b.getTermIndex(i, signer)
+			difference.Add(difference, &b.hiding[term])
+			if product.Multiply(&weight, &b.bindingFactors[term]); signer == ownSigner {
+				secretScalar.MultiplyAdd(&product, &nonces[i].binding, &secretScalar)
+			} else {
+				sum.AddTerm(&product, &b.binding[term])
+			}
+		}
+		sum.AddTerm(&weight, difference)
+	}
+	// The merged scalar would reveal a nonce, so it stays out of the variable-time sum.
+	total, ownTerm := sum.Evaluate(), new(curve.Point).MultiplyBase(&secretScalar)
+	return total.Add(&total, ownTerm).IsIdentity()
 }
 
 // decodeBatch returns a Batch that lacks group commitments and challenges, and the eighths of its
@@ -133,16 +151,8 @@ func decodeBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (
 	return b, eighths, nil
 }
 
-// listTerms yields the indexes in hiding, binding and bindingFactors of the input at index.
-func (b *Batch) listTerms(index int) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for signer := range b.signers.ids {
-			if !yield(index*len(b.signers.ids) + signer) {
-				return
-			}
-		}
-	}
-}
+// getTermIndex returns the index in hiding, binding and bindingFactors for an input and a signer.
+func (b *Batch) getTermIndex(input, signer int) int { return input*len(b.signers.ids) + signer }
 
 // deriveChallenges implements section 4.6 of the RFC. It first multiplies groupCommitments, which
 // hold eighths until then, by 8.
@@ -170,7 +180,7 @@ func (b *Batch) deriveBindingFactors(inputs []Input, hiding, binding []curve.Aff
 	var buffer, prefixState []byte
 	hasher, _ := sha512.New().(resumableHash)
 	for i, input := range inputs {
-		firstTerm := i * len(b.signers.ids)
+		firstTerm := b.getTermIndex(i, 0)
 		buffer = append(append(buffer[:0], contextString+"msg"...), input.Message...)
 		messageDigest := sha512.Sum512(buffer)
 
@@ -200,15 +210,15 @@ func (b *Batch) deriveBindingFactors(inputs []Input, hiding, binding []curve.Aff
 func (b *Batch) Sign(index int, share *SecretShare, nonce *Nonce) (edwards25519.Scalar, error) {
 	defer func() { *nonce = Nonce{} }()
 	var result edwards25519.Scalar
-	signer := slices.Index(b.signers.ids, share.ID)
-	if signer < 0 {
-		return result, fmt.Errorf("member %d is not among the signers %v", share.ID, b.signers.ids)
+	signer, err := b.signers.findSigner(share.ID)
+	if err != nil {
+		return result, err
 	}
 	if nonce.hiding.Equal(&result) == 1 {
 		return result, errors.New("nonce is already used")
 	}
 	result.Multiply(b.signers.coefficients[signer], &b.challenges[index])
 	result.MultiplyAdd(&result, &share.Scalar, &nonce.hiding)
-	result.MultiplyAdd(&nonce.binding, &b.bindingFactors[index*len(b.signers.ids)+signer], &result)
+	result.MultiplyAdd(&nonce.binding, &b.bindingFactors[b.getTermIndex(index, signer)], &result)
 	return result, nil
 }

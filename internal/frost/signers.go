@@ -70,3 +70,12 @@ func NewSignerSet(group *Group, ids []schema.MemberID) (*SignerSet, error) {
 	}
 	return set, nil
 }
+
+// findSigner returns the index of id in the set.
+func (s *SignerSet) findSigner(id schema.MemberID) (int, error) {
+	index := slices.Index(s.ids, id)
+	if index < 0 {
+		return 0, fmt.Errorf("member %d is not among the signers %v", id, s.ids)
+	}
+	return index, nil
+}

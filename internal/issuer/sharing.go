@@ -135,7 +135,7 @@ func (j *signingJob) run(config *Config) (rejected []*targetError, err error) {
 	} else if len(j.request.GroupCommitments) == 0 {
 		j.batch, _, err = frost.NewBatch(j.signers, inputs, j.request.Commitments)
 	} else {
-		j.batch, err = frost.VerifyBatch(j.signers, inputs, j.request.Commitments, j.request.GroupCommitments)
+		j.batch, err = frost.VerifyBatch(j.signers, inputs, j.request.Commitments, j.request.GroupCommitments, config.Self, j.nonces)
 	}
 	if err != nil {
 		return nil, err
