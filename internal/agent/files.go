@@ -90,6 +90,9 @@ func (s *fileStore) write(files map[string][]byte) error {
 	if err := os.MkdirAll(s.settings.Directory, 0o755); err != nil {
 		return err
 	}
+	if err := credentials.CheckKeyReplaceable(s.settings.Directory); err != nil {
+		return err
+	}
 	generation, err := os.MkdirTemp(s.settings.Directory, generationPrefix)
 	if err != nil {
 		return err

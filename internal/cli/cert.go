@@ -37,7 +37,8 @@ func newCertIssueCommand() *cobra.Command {
 		Short: "Issue one certificate, with its receipt",
 		Long: "Issue writes cert.pem, key.pem (mode 0600), bundle.pem and receipt.tlog-proof to DIR, after it has\n" +
 			"verified the certificate and the receipt. With --csr it takes only the public key from the request\n" +
-			"and writes no key.pem. It does not renew: `septet agent` does.",
+			"and writes no key.pem. It replaces an earlier certificate in DIR, but no other key.pem. It does not\n" +
+			"renew: `septet agent` does.",
 		Example: "  septet cert issue billing --instance b1 --out ./b1\n" +
 			"  septet cert issue billing --instance b2 --out ./b2 --csr b2.csr --address 10.1.0.7:8443",
 		Args: cobra.ExactArgs(1),
@@ -63,7 +64,7 @@ func newCertIssueCommand() *cobra.Command {
 		if err != nil {
 			return invalidInput(err)
 		}
-		if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
+		if err := prepareOutputDirectory(outputDirectory, request.CSR); err != nil {
 			return invalidInput(err)
 		}
 		ctx, cancel := s.startTimeout() // Generating an RSA key can take seconds.
@@ -104,6 +105,25 @@ func loadCSR(path string) (*x509.CertificateRequest, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return request, nil
+}
+
+// prepareOutputDirectory creates directory, and refuses one in which `cert issue` would destroy a
+// key, leave a certificate beside another's key, or compete with the agent. csr may be nil.
+func prepareOutputDirectory(directory string, csr *x509.CertificateRequest) error {
+	if credentials.ResolveGeneration(directory) != directory {
+		return fmt.Errorf("%s has the link %q of an agent, which would replace the files; use another directory", directory, credentials.CurrentLink)
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return fmt.Errorf("--out: %w", err)
+	}
+	if csr == nil {
+		return credentials.CheckKeyReplaceable(directory)
+	}
+	keyPath := filepath.Join(directory, credentials.KeyFile)
+	if key, err := config.LoadSigner(keyPath); err == nil && !credentials.IsKeyPair(key, csr.PublicKey) {
+		return fmt.Errorf("%s is not the key of --csr; move it or use another directory", keyPath)
+	}
+	return nil
 }
 
 // writeCredential writes regular files, each atomically, so that they can be copied elsewhere.

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/lomafreight/septet/client"
@@ -71,6 +72,17 @@ func ResolveGeneration(directory string) string {
 	return directory
 }
 
+// CheckKeyReplaceable fails if directory holds a KeyFile that is not part of a credential, since
+// that key may have no other copy.
+func CheckKeyReplaceable(directory string) error {
+	keyPath := filepath.Join(directory, KeyFile)
+	key, keyErr := os.Lstat(keyPath)
+	if _, receiptErr := os.Lstat(filepath.Join(directory, ReceiptFile)); keyErr == nil && key.Mode().IsRegular() && receiptErr != nil {
+		return fmt.Errorf("%s is not overwritten, since no %s shows that it belongs to a Septet certificate; move it or use another directory", keyPath, ReceiptFile)
+	}
+	return nil
+}
+
 // Load reads and verifies the credential in directory. Its Key is nil if there is no KeyFile. Load
 // checks neither the validity period nor revocation.
 func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
@@ -99,10 +111,15 @@ func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return nil, err
-	case !credential.Key.Public().(interface{ Equal(crypto.PublicKey) bool }).Equal(credential.Leaf.PublicKey):
+	case !IsKeyPair(credential.Key, credential.Leaf.PublicKey):
 		return nil, fmt.Errorf("%s: the private key does not belong to %s", keyPath, CertificateFile)
 	}
 	return credential, nil
+}
+
+// IsKeyPair reports whether publicKey belongs to key, which is a key of the standard library.
+func IsKeyPair(key crypto.Signer, publicKey crypto.PublicKey) bool {
+	return key.Public().(interface{ Equal(crypto.PublicKey) bool }).Equal(publicKey)
 }
 
 // LoadReceipt reads and verifies a C2SP tlog-proof file.
