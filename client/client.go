@@ -64,13 +64,12 @@ type Client struct {
 	trust       *trustStore
 	replicas    *replicaSet
 	revocations *revocationTracker
+	identities  *identitySet
 	// resolverMutex serializes the start of resolver.
 	resolverMutex sync.Mutex
 	resolver      atomic.Pointer[names.Blocking]
 	// requestSlots is a semaphore of maxConcurrentRequests.
 	requestSlots chan struct{}
-	// updateSlots bounds the identities that are making a request.
-	updateSlots chan struct{}
 
 	counters struct{ dials, submits, hedges, probes atomic.Int64 }
 
@@ -95,9 +94,10 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
-	c := &Client{config: config, trust: trust, hostKey: config.HostKey, requestSlots: make(chan struct{}, maxConcurrentRequests), updateSlots: make(chan struct{}, maxConcurrentRequests)}
+	c := &Client{config: config, trust: trust, hostKey: config.HostKey, requestSlots: make(chan struct{}, maxConcurrentRequests)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.replicas = &replicaSet{client: c}
+	c.identities = &identitySet{client: c}
 	c.revocations = &revocationTracker{client: c, changed: make(chan struct{})}
 	return c, nil
 }

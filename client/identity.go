@@ -5,26 +5,11 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/workqueue"
 	"github.com/lomafreight/septet/schema"
-)
-
-const (
-	// A certificate is renewed at a uniformly random fraction of its lifetime within these bounds.
-	// Each renewal draws again, so instances that started together spread out further every time.
-	minRenewalFraction = 0.4
-	maxRenewalFraction = 0.6
-	// maxSleep bounds how late a renewal is after a suspension, during which timers stop.
-	maxSleep = 5 * time.Second
-	// updateTimeout doubles with each failure, so that a long backlog cannot outlast every request.
-	updateTimeout = 30 * time.Second
-	// A failed update is repeated after a backoff within these bounds.
-	minUpdateDelay = 500 * time.Millisecond
-	maxUpdateDelay = 30 * time.Second
 )
 
 // A Credential is a certificate with its private key.
@@ -43,8 +28,13 @@ type IdentityConfig struct {
 	// Stored is a verified credential from an earlier run. It is used until its renewal is due,
 	// and is ignored if it is for another name or key.
 	Stored *Credential
-	// OnIssue is called with each new credential, on the identity's goroutine.
+	// OnIssue is called with each new credential. The identity's next request waits for it, and so
+	// do the client's other identities once 256 calls are running.
 	OnIssue func(*Credential)
+	// DiscardCredential gives each credential only to OnIssue, which saves about 6 KB. It is for a
+	// program that stores the credentials of many instances itself. Credential then returns nil, and
+	// WaitForCredential and the TLS configurations fail. See journal/agent-memory.md.
+	DiscardCredential bool
 }
 
 // An Identity keeps one instance's certificate renewed and its endpoint registered. It never gives
@@ -52,14 +42,15 @@ type IdentityConfig struct {
 type Identity struct {
 	client *Client
 	config IdentityConfig
-	cancel context.CancelFunc
-	done   chan struct{}
-	wakeup chan struct{}
+	// task runs update. Only that function uses failureCount.
+	task         *workqueue.Task
+	failureCount int
 
 	mutex      sync.Mutex
 	credential *Credential
 	err        error
-	// changed is closed and replaced when credential or err changes.
+	isClosed   bool
+	// changed, unless nil, is closed when credential, err or isClosed changes.
 	changed chan struct{}
 	address string
 	// isAddressManaged is false until an address is configured or set. Until then the endpoint is left alone.
@@ -68,7 +59,10 @@ type Identity struct {
 	isAddressPending bool
 	interruptUpdate  context.CancelFunc
 
-	// Renewal is due at this boot time, or at this time of a seal. Only run uses them.
+	// serial and lifetime are those of the latest certificate. Without one, lifetime is 0.
+	serial   int64
+	lifetime time.Duration
+	// Renewal is due at this boot time, or at this time of a seal.
 	renewalBootTime time.Duration
 	renewalTime     time.Time
 }
@@ -81,23 +75,17 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 	if err := validateEndpoint(config.Name, config.Address); err != nil {
 		return nil, err
 	}
+	if c.lifetime.Err() != nil {
+		return nil, ErrClosed
+	}
 	if config.GenerateKey == nil {
 		config.GenerateKey = func() (crypto.Signer, error) { return GenerateKey("") }
 	}
-	ctx, cancel := context.WithCancel(c.lifetime)
-	i := &Identity{
-		client: c, config: config, cancel: cancel,
-		address: config.Address, isAddressManaged: config.Address != "", isAddressPending: config.Address != "",
-		done: make(chan struct{}), wakeup: make(chan struct{}, 1), changed: make(chan struct{}),
+	i := &Identity{client: c, config: config, address: config.Address, isAddressManaged: config.Address != "", isAddressPending: config.Address != ""}
+	if i.config.Stored = nil; config.Stored != nil && config.Stored.matches(config.Name) {
+		i.setCredential(config.Stored, time.Now())
 	}
-	if config.Stored != nil && config.Stored.matches(config.Name) {
-		i.credential = config.Stored
-		i.scheduleRenewal(config.Stored, time.Now())
-	}
-	if !c.runInBackground(func() { i.run(ctx) }) {
-		cancel()
-		return nil, ErrClosed
-	}
+	c.identities.add(i)
 	c.revocations.startPolling()
 	return i, nil
 }
@@ -113,8 +101,12 @@ func (c *Credential) matches(name schema.InstanceName) bool {
 
 // Close stops renewal. The endpoint stays until its lease lapses or Client.Deregister removes it.
 func (i *Identity) Close() {
-	i.cancel()
-	<-i.done
+	i.publish(func() {
+		if i.isClosed = true; i.interruptUpdate != nil {
+			i.interruptUpdate()
+		}
+	})
+	i.client.identities.remove(i)
 }
 
 // Credential returns the latest credential, which may have expired, or nil before the first.
@@ -134,9 +126,15 @@ func (i *Identity) Err() error {
 // WaitForCredential returns an unexpired credential, once the client has also tried to fetch the
 // CRL. It returns early if the cluster rejects the request, although the Identity keeps trying.
 func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
+	if i.config.DiscardCredential {
+		return nil, errors.New("WaitForCredential is not available with IdentityConfig.DiscardCredential")
+	}
 	for {
 		i.mutex.Lock()
-		credential, err, changed := i.credential, i.err, i.changed
+		if i.changed == nil {
+			i.changed = make(chan struct{})
+		}
+		credential, err, isClosed, changed := i.credential, i.err, i.isClosed, i.changed
 		i.mutex.Unlock()
 		_, hasPolled, listChanged := i.client.revocations.getState()
 		if credential != nil && time.Now().Before(credential.Leaf.NotAfter) {
@@ -146,10 +144,13 @@ func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
 		} else if _, isRejected := errors.AsType[*RejectedError](err); isRejected {
 			return nil, err
 		}
+		if isClosed {
+			return nil, ErrClosed
+		}
 		select {
 		case <-changed:
 		case <-listChanged:
-		case <-i.done:
+		case <-i.client.lifetime.Done():
 			return nil, ErrClosed
 		case <-ctx.Done():
 			return nil, fmt.Errorf("wait for a certificate for %s: %w", i.config.Name, errors.Join(context.Cause(ctx), err))
@@ -173,117 +174,26 @@ func (i *Identity) SetAddress(address string) error {
 		// The next request has a higher sequence number, so the interrupted one cannot undo it.
 		i.interruptUpdate()
 	}
-	signal(i.wakeup)
+	i.task.Schedule()
 	return nil
 }
 
-func (i *Identity) run(ctx context.Context) {
-	defer close(i.done)
-	for failureCount := 0; ctx.Err() == nil; {
-		// Waiting here keeps a queued identity from holding a key and a grown stack, and from timing out.
-		select {
-		case i.client.updateSlots <- struct{}{}:
-		case <-ctx.Done():
-			return
-		}
-		list, _, listChanged := i.client.revocations.getState()
-		isIdle, err := i.update(ctx, list, computeBackoff(updateTimeout, DefaultValidity, failureCount+1))
-		<-i.client.updateSlots
-		if errors.Is(err, context.Canceled) || errors.Is(err, ErrClosed) {
-			continue
-		}
-		delay := min(i.renewalBootTime-sched.BootTime(), maxSleep)
-		if !isIdle {
-			i.publish(func() { i.err = err })
-			if err == nil {
-				failureCount = 0
-				continue
-			}
-			i.client.config.Logger.Warn("cannot update the identity", "instance", i.config.Name.String(), "error", err)
-			failureCount++
-			delay = computeBackoff(minUpdateDelay, i.getMaxUpdateDelay(), failureCount)
-		}
-		select {
-		case <-time.After(delay):
-		case <-i.wakeup:
-		case <-listChanged:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// getMaxUpdateDelay leaves a certificate with a short lifetime several attempts before it expires.
-func (i *Identity) getMaxUpdateDelay() time.Duration {
-	if credential := i.Credential(); credential != nil {
-		return min(maxUpdateDelay, credential.Leaf.NotAfter.Sub(credential.Leaf.NotBefore)/10)
-	}
-	return maxUpdateDelay
-}
-
-// update makes the one request that is most urgent, or reports that none is needed.
-func (i *Identity) update(ctx context.Context, list *RevocationList, timeout time.Duration) (isIdle bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	i.mutex.Lock()
-	credential, address, isAddressPending := i.credential, i.address, i.isAddressPending
-	i.interruptUpdate = cancel
-	i.mutex.Unlock()
-	switch {
-	case isAddressPending && address == "":
-		_, err = i.client.Deregister(ctx, i.config.Name)
-	case credential == nil || i.isRenewalDue() || list.IsRevoked(credential.Leaf):
-		err = i.renew(ctx, address)
-	case isAddressPending:
-		_, err = i.client.Register(ctx, i.config.Name, address)
-	default:
-		return true, nil
-	}
+// Renew makes the renewal due now, for a program that has lost the credential.
+func (i *Identity) Renew() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	// A change of address since the request was made has cancelled ctx.
-	if err == nil && ctx.Err() == nil {
-		i.isAddressPending = false
+	if i.renewalBootTime != 0 {
+		i.renewalBootTime = 0
+		i.task.Schedule()
 	}
-	return false, err
-}
-
-func (i *Identity) renew(ctx context.Context, address string) error {
-	key, err := i.config.GenerateKey()
-	if err != nil {
-		return fmt.Errorf("generate a key: %w", err)
-	}
-	certificate, err := i.client.Issue(ctx, IssueRequest{Name: i.config.Name, PublicKey: key.Public(), Address: address})
-	if err != nil {
-		return err
-	}
-	credential := &Credential{Certificate: *certificate, Key: key}
-	i.scheduleRenewal(credential, certificate.Receipt.Head.Seal.Time.Time())
-	if i.config.OnIssue != nil {
-		i.config.OnIssue(credential)
-	}
-	i.publish(func() { i.credential, i.err = credential, nil })
-	return nil
-}
-
-// scheduleRenewal converts the renewal time to the boot clock, given the current time. For a new
-// certificate that is the cluster's time, so a wrong local clock neither delays nor repeats renewal.
-func (i *Identity) scheduleRenewal(credential *Credential, now time.Time) {
-	lifetime := credential.Leaf.NotAfter.Sub(credential.Leaf.NotBefore)
-	offset := time.Duration(float64(lifetime) * (minRenewalFraction + (maxRenewalFraction-minRenewalFraction)*rand.Float64()))
-	i.renewalTime = credential.Leaf.NotBefore.Add(offset)
-	i.renewalBootTime = sched.BootTime() + min(i.renewalTime.Sub(now), offset)
-}
-
-func (i *Identity) isRenewalDue() bool {
-	head := i.client.Head()
-	return sched.BootTime() >= i.renewalBootTime || (head != nil && head.Seal.Time.Time().After(i.renewalTime))
 }
 
 // publish applies change and wakes the callers of WaitForCredential.
 func (i *Identity) publish(change func()) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	change()
-	close(i.changed)
-	i.changed = make(chan struct{})
+	if change(); i.changed != nil {
+		close(i.changed)
+		i.changed = nil
+	}
 }

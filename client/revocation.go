@@ -26,8 +26,11 @@ type RevocationList struct {
 
 // IsRevoked reports whether the list names certificate. A nil list names none.
 func (l *RevocationList) IsRevoked(certificate *x509.Certificate) bool {
-	return l != nil && l.serials[certificate.SerialNumber.Int64()]
+	return l.IsSerialRevoked(certificate.SerialNumber.Int64())
 }
+
+// IsSerialRevoked is IsRevoked for a serial number, which is the certificate's log index.
+func (l *RevocationList) IsSerialRevoked(serial int64) bool { return l != nil && l.serials[serial] }
 
 // GetRevocationList returns a verified CRL that is at least as new as any that the client has
 // returned before. A replica can withhold a newer list, so each call starts at another replica.

@@ -21,6 +21,7 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/disk"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/workqueue"
 )
 
 // An agent is the state that its components share.
@@ -30,6 +31,8 @@ type agent struct {
 	logger    *slog.Logger
 	registry  *prometheus.Registry
 	instances []*instance
+	// commandDeliveries is for instances with a reload command, so that slow commands delay no other.
+	deliveries, commandDeliveries *workqueue.Queue
 	// resolver is nil until a replica or the state file has supplied the epoch chain.
 	resolver atomic.Pointer[names.Blocking]
 	// resolverStarted is closed when resolver is set.
@@ -38,7 +41,7 @@ type agent struct {
 
 // A component runs until ctx is done and then returns nil. An error stops the agent.
 //
-// A new way to deliver credentials is a component that follows instance.getSnapshot.
+// A new way to deliver credentials is a component that follows instance.watchSnapshot.
 type component func(ctx context.Context) error
 
 // Run runs the agent until ctx is done. It fails only for a local cause, such as a port in use.
@@ -60,19 +63,32 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, log
 		return err
 	}
 	defer cluster.Close()
-	a := &agent{host: host, client: cluster, logger: logger, registry: prometheus.NewRegistry(), resolverStarted: make(chan struct{})}
-	return a.run(ctx)
+	return newAgent(host, cluster, logger).run(ctx)
+}
+
+func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *agent {
+	return &agent{
+		host: host, client: cluster, logger: logger, registry: prometheus.NewRegistry(), resolverStarted: make(chan struct{}),
+		deliveries: workqueue.New(maxConcurrentDeliveries), commandDeliveries: workqueue.New(maxConcurrentCommands),
+	}
 }
 
 func (a *agent) run(ctx context.Context) error {
+	defer a.deliveries.Close()
+	defer a.commandDeliveries.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	components := []component{a.serveNames, a.serveStatus, a.serveWorkloadAPI, a.serveACME}
+	acmeServerIndex := a.host.FindACMEServerInstance()
 	for i := range a.host.Services {
-		instance, err := startInstance(a.client, &a.host.Services[i], a.logger)
+		instance, err := a.startInstance(ctx, &a.host.Services[i], i == acmeServerIndex)
 		if err != nil {
 			return fmt.Errorf("instance %s: %w", a.host.Services[i].InstanceName(), err)
 		}
 		a.instances = append(a.instances, instance)
-		components = append(components, instance.listComponents()...)
+		if instance.service.Health != nil {
+			components = append(components, instance.followHealthCheck)
+		}
 	}
 	if len(a.instances) > 0 {
 		components = append(components, a.distributeRevocationLists)
@@ -90,6 +106,7 @@ func (a *agent) distributeRevocationLists(ctx context.Context) error {
 	_ = a.client.WatchRevocationList(ctx, func(list *client.RevocationList) { // It returns only when ctx is done.
 		for _, instance := range a.instances {
 			instance.updateSnapshot(func(current *snapshot) { current.revocationList = list })
+			instance.scheduleDelivery()
 		}
 	})
 	return nil

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,80 +15,92 @@ import (
 	"github.com/lomafreight/septet/internal/credentials"
 )
 
-const (
-	// A failed delivery is repeated after a backoff within these bounds.
-	minDeliveryDelay = 500 * time.Millisecond
-	maxDeliveryDelay = 30 * time.Second
-	// revocationListTimeout bounds how long the first delivery waits for a CRL, so that a workload
-	// that needs one normally finds it together with its first certificate.
-	revocationListTimeout = 2 * time.Second
-	// minGenerationLifetime separates two writes, unless it exceeds a tenth of the certificate's
-	// lifetime. A write removes the generation before the previous one, which a reader may be opening.
-	minGenerationLifetime = 5 * time.Second
-)
+// A certificateSummary is all that stays in memory of a certificate that only the files need.
+// The zero value stands for no certificate.
+type certificateSummary struct {
+	index               int64
+	notBefore, notAfter time.Time
+}
 
-// A snapshot is what the agent has verified for an instance. Either field may be nil.
+func summarizeCertificate(credential *client.Credential) certificateSummary {
+	return certificateSummary{credential.Receipt.Index, credential.Leaf.NotBefore, credential.Leaf.NotAfter}
+}
+
+// A snapshot is what the agent has verified for an instance.
 type snapshot struct {
+	certificate certificateSummary
+	// credential belongs to certificate. Unless a listener serves it, it is nil once it is in the files.
 	credential     *client.Credential
 	revocationList *client.RevocationList
 }
 
-// An instance is one configured service instance.
+// An instance is one configured service instance. Only a health check gives it a goroutine.
 type instance struct {
+	agent    *agent
 	service  *config.Service
-	client   *client.Client
 	identity *client.Identity
-	logger   *slog.Logger
-	// store is nil if the instance has no files.
-	store *fileStore
+	// delivery is nil if the instance has no files.
+	delivery *delivery
 
-	renewalCount, deliveryFailureCount atomic.Uint64
+	renewalCount, deliveryFailureCount atomic.Int64
 
 	mutex   sync.Mutex
 	current snapshot
-	// changed is closed and replaced when current changes.
+	// changed, unless nil, is closed when current changes.
 	changed chan struct{}
-	// delivered is the credential in the files, and deliveryErr the result of the last write and reload.
-	delivered   *client.Credential
+	// delivered is the certificate in the files, and deliveryErr the result of the last write and reload.
+	delivered   certificateSummary
 	deliveryErr error
 	// healthErr is why the health check has withdrawn the endpoint.
 	healthErr error
 }
 
-// startInstance starts renewal and registration. They end when cluster is closed.
-func startInstance(cluster *client.Client, service *config.Service, logger *slog.Logger) (*instance, error) {
-	i := &instance{service: service, client: cluster, logger: logger.With("instance", service.InstanceName().String()), changed: make(chan struct{})}
+// startInstance starts renewal and registration, which end when the client is closed, and delivery,
+// which ends with ctx.
+func (a *agent) startInstance(ctx context.Context, service *config.Service, isACMEServer bool) (*instance, error) {
+	i := &instance{agent: a, service: service}
 	settings := client.IdentityConfig{
-		Name:        service.InstanceName(),
-		GenerateKey: func() (crypto.Signer, error) { return client.GenerateKey(service.KeyType) },
-		OnIssue:     i.acceptCredential,
+		Name:              service.InstanceName(),
+		GenerateKey:       func() (crypto.Signer, error) { return client.GenerateKey(service.KeyType) },
+		OnIssue:           i.acceptCredential,
+		DiscardCredential: !isACMEServer,
 	}
 	if service.Health == nil {
 		settings.Address = service.Address
 	}
 	var err error
 	if service.Files != nil {
-		if i.store, err = newFileStore(service.Files); err != nil {
+		if i.delivery, err = newDelivery(ctx, i); err != nil {
 			return nil, err
 		}
-		settings.Stored = i.loadStoredCredential()
-		i.current.credential = settings.Stored
+		if settings.Stored = i.loadStoredCredential(); settings.Stored != nil {
+			i.current = snapshot{certificate: summarizeCertificate(settings.Stored), credential: settings.Stored}
+			i.releaseCredential(settings.Stored)
+		}
 	}
-	i.identity, err = cluster.NewIdentity(settings)
-	return i, err
+	if i.identity, err = a.client.NewIdentity(settings); err != nil {
+		return nil, err
+	}
+	// This applies new owners and modes to a stored credential, and repeats a reload that a crash lost.
+	i.scheduleDelivery()
+	return i, nil
+}
+
+func (i *instance) getLogger() *slog.Logger {
+	return i.agent.logger.With("instance", i.service.InstanceName().String())
 }
 
 // loadStoredCredential returns the credential in the files, so that restarting every agent in a
 // datacenter issues nothing. It returns nil unless the credential verifies and fits the settings.
 func (i *instance) loadStoredCredential() *client.Credential {
-	chain := i.client.Chain()
+	chain := i.agent.client.Chain()
 	if chain == nil {
 		return nil
 	}
 	credential, err := credentials.Load(i.service.Files.Directory, chain)
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
-			i.logger.Warn("ignoring the stored credential", "error", err)
+			i.getLogger().Warn("ignoring the stored credential", "error", err)
 		}
 		return nil
 	}
@@ -102,120 +113,87 @@ func (i *instance) loadStoredCredential() *client.Credential {
 
 func (i *instance) acceptCredential(credential *client.Credential) {
 	i.renewalCount.Add(1)
-	i.logger.Info("certificate issued", "index", credential.Receipt.Index, "not_after", credential.Leaf.NotAfter)
-	i.updateSnapshot(func(current *snapshot) { current.credential = credential })
+	i.getLogger().Info("certificate issued", "index", credential.Receipt.Index, "not_after", credential.Leaf.NotAfter)
+	i.updateSnapshot(func(current *snapshot) {
+		current.certificate, current.credential = summarizeCertificate(credential), credential
+	})
+	if i.delivery == nil {
+		i.releaseCredential(credential)
+		return
+	}
+	i.scheduleDelivery()
+	// Waiting for the write slows issuance to the disk's rate, which bounds the credentials in memory.
+	for timeout := time.After(writeWaitTimeout); i.service.Workload == nil; {
+		current, changed := i.watchSnapshot()
+		if current.credential != credential {
+			return
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+// releaseCredential drops credential from memory, unless the Workload API serves it.
+func (i *instance) releaseCredential(credential *client.Credential) {
+	if i.service.Workload != nil {
+		return
+	}
+	i.updateSnapshot(func(current *snapshot) {
+		if current.credential == credential {
+			current.credential = nil
+		}
+	})
 }
 
 func (i *instance) updateSnapshot(change func(*snapshot)) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	change(&i.current)
-	close(i.changed)
-	i.changed = make(chan struct{})
+	if change(&i.current); i.changed != nil {
+		close(i.changed)
+		i.changed = nil
+	}
 }
 
-// getSnapshot returns the current snapshot and a channel that is closed when there is a newer one.
-func (i *instance) getSnapshot() (snapshot, <-chan struct{}) {
+func (i *instance) getSnapshot() snapshot {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	return i.current
+}
+
+// watchSnapshot returns the current snapshot and a channel that is closed when there is a newer one.
+func (i *instance) watchSnapshot() (snapshot, <-chan struct{}) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.changed == nil {
+		i.changed = make(chan struct{})
+	}
 	return i.current, i.changed
 }
 
-func (i *instance) listComponents() []component {
-	var components []component
-	if i.store != nil {
-		components = append(components, i.deliverFiles)
+func (i *instance) scheduleDelivery() {
+	if i.delivery != nil {
+		i.delivery.task.Schedule()
 	}
-	if i.service.Health != nil {
-		components = append(components, i.followHealthCheck)
-	}
-	return components
 }
 
 func (i *instance) followHealthCheck(ctx context.Context) error {
 	runHealthCheck(ctx, i.service.Health, func(healthErr error) {
 		address := i.service.Address
 		if healthErr == nil {
-			i.logger.Info("health check passed; registering the endpoint", "address", address)
+			i.getLogger().Info("health check passed; registering the endpoint", "address", address)
 		} else {
-			i.logger.Warn("health check failed; withdrawing the endpoint", "error", healthErr)
+			i.getLogger().Warn("health check failed; withdrawing the endpoint", "error", healthErr)
 			address = ""
 		}
 		i.mutex.Lock()
 		i.healthErr = healthErr
 		i.mutex.Unlock()
 		if err := i.identity.SetAddress(address); err != nil {
-			i.logger.Error("cannot change the endpoint", "error", err)
+			i.getLogger().Error("cannot change the endpoint", "error", err)
 		}
 	})
 	return nil
-}
-
-// deliverFiles writes each snapshot and reloads the workload. It also delivers the snapshot with
-// which the agent starts, which applies new owners and modes and repeats a reload that a crash lost.
-func (i *instance) deliverFiles(ctx context.Context) error {
-	var written snapshot
-	var firstCredentialTime, nextWriteTime time.Time
-	for delay := minDeliveryDelay; ; {
-		current, changed := i.getSnapshot()
-		if current.credential != nil && firstCredentialTime.IsZero() {
-			firstCredentialTime = time.Now()
-		}
-		var retry <-chan time.Time
-		switch remaining := revocationListTimeout - time.Since(firstCredentialTime); {
-		case current.credential == nil:
-		case current.revocationList == nil && remaining > 0:
-			retry = time.After(remaining)
-		case current != written && time.Now().Before(nextWriteTime):
-			retry = time.After(time.Until(nextWriteTime))
-		case i.deliver(ctx, current, &written):
-			leaf := current.credential.Leaf
-			delay, nextWriteTime = minDeliveryDelay, time.Now().Add(min(minGenerationLifetime, leaf.NotAfter.Sub(leaf.NotBefore)/10))
-		default:
-			retry, delay = time.After(delay/2+rand.N(delay/2)), min(2*delay, maxDeliveryDelay)
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-changed:
-		case <-retry:
-		}
-	}
-}
-
-// deliver writes current unless it equals *written, reloads the workload and reports success.
-func (i *instance) deliver(ctx context.Context, current snapshot, written *snapshot) bool {
-	var err error
-	if current != *written {
-		if err = i.writeFiles(current); err == nil {
-			*written = current
-		}
-	}
-	if err == nil {
-		err = i.store.reload(ctx)
-	}
-	if err != nil && ctx.Err() == nil {
-		i.deliveryFailureCount.Add(1)
-		i.logger.Error("cannot deliver the files", "directory", i.service.Files.Directory, "error", err)
-	}
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.delivered, i.deliveryErr = written.credential, err
-	return err == nil
-}
-
-func (i *instance) writeFiles(current snapshot) error {
-	files, err := credentials.Encode(current.credential, i.client.Chain())
-	if err != nil {
-		return err
-	}
-	// After a restart, a replica could serve an older CRL than the one in the files, or none.
-	list, _ := credentials.LoadRevocationList(i.service.Files.Directory, current.credential.Root)
-	if fetched := current.revocationList; fetched != nil && (list == nil || fetched.Number.Cmp(list.Number) > 0) {
-		list = fetched.RevocationList
-	}
-	if list != nil {
-		files[credentials.RevocationListFile] = credentials.EncodeRevocationList(list)
-	}
-	return i.store.write(files)
 }

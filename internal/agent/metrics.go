@@ -1,39 +1,66 @@
 package agent
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"bufio"
+	"fmt"
+	"net/http"
 
-// A statusCollector derives the metrics from the Status at each scrape, so that they cannot
-// disagree with the readiness endpoint.
-type statusCollector struct{ agent *agent }
+	"github.com/prometheus/common/expfmt"
+)
 
-// Describe implements prometheus.Collector. It sends nothing, which makes the collector unchecked.
-func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+// instanceMetrics lists the metrics that have one series per instance.
+var instanceMetrics = []struct {
+	name, metricType, help string
+	getValue               func(*instance, *InstanceStatus) int64
+}{
+	{"instance_ready", "gauge", "Whether the instance has a valid certificate and its last update succeeded.",
+		func(_ *instance, status *InstanceStatus) int64 { return convertBool(len(status.Problems) == 0) }},
+	{"certificate_expiry_timestamp_seconds", "gauge", "End of the delivered certificate's validity, or 0.",
+		func(_ *instance, status *InstanceStatus) int64 { return max(0, status.NotAfter.Unix()) }},
+	{"endpoint_withdrawn", "gauge", "Whether the health check has withdrawn the endpoint.",
+		func(_ *instance, status *InstanceStatus) int64 { return convertBool(status.Withdrawn != "") }},
+	{"certificates_issued_total", "counter", "Certificates issued for the instance.",
+		func(i *instance, _ *InstanceStatus) int64 { return i.renewalCount.Load() }},
+	{"delivery_failures_total", "counter", "Failed attempts to write the files or reload the workload.",
+		func(i *instance, _ *InstanceStatus) int64 { return i.deliveryFailureCount.Load() }},
+}
 
-// Collect implements prometheus.Collector.
-func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
-	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-	var labels prometheus.Labels
-	emit := func(valueType prometheus.ValueType, name, help string, value float64) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("septet_agent_"+name, help, nil, labels), valueType, value)
+// handleMetrics derives the agent's metrics from the Status, so that they cannot disagree with the
+// readiness endpoint. It streams them, since a registry would hold every series in memory at once.
+func (a *agent) handleMetrics(response http.ResponseWriter, _ *http.Request) {
+	families, err := a.registry.Gather()
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusInternalServerError)
+		return
 	}
-	status := c.agent.getStatus()
-	emit(gauge, "ready", "Whether the agent has no problem to report.", convertBool(status.Ready))
-	emit(gauge, "names_fresh", "Whether lookups are being answered.", convertBool(status.NamesFresh))
-	emit(gauge, "cached_names", "Names that the resolver holds.", float64(status.CachedNames))
-	emit(gauge, "log_size", "Size of the largest verified tree head.", float64(status.LogSize))
-	for index, instance := range c.agent.instances {
-		instanceStatus := status.Instances[index]
-		// Prometheus reserves the label "instance" for the scrape target.
-		labels = prometheus.Labels{"service": instanceStatus.Service, "instance_id": instanceStatus.Instance}
-		emit(gauge, "instance_ready", "Whether the instance has a valid certificate and its last update succeeded.", convertBool(len(instanceStatus.Problems) == 0))
-		emit(gauge, "certificate_expiry_timestamp_seconds", "End of the delivered certificate's validity, or 0.", float64(max(0, instanceStatus.NotAfter.Unix())))
-		emit(gauge, "endpoint_withdrawn", "Whether the health check has withdrawn the endpoint.", convertBool(instanceStatus.Withdrawn != ""))
-		emit(counter, "certificates_issued_total", "Certificates issued for the instance.", float64(instance.renewalCount.Load()))
-		emit(counter, "delivery_failures_total", "Failed attempts to write the files or reload the workload.", float64(instance.deliveryFailureCount.Load()))
+	response.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+	output := bufio.NewWriter(response) // A write fails only if the caller has disconnected.
+	defer output.Flush()
+	for _, family := range families {
+		_, _ = expfmt.MetricFamilyToText(output, family)
+	}
+	writeHeader := func(name, metricType, help string) {
+		fmt.Fprintf(output, "# HELP septet_agent_%s %s\n# TYPE septet_agent_%[1]s %[3]s\n", name, help, metricType)
+	}
+	writeGauge := func(name, help string, value int64) {
+		writeHeader(name, "gauge", help)
+		fmt.Fprintf(output, "septet_agent_%s %d\n", name, value)
+	}
+	status := a.getStatus()
+	writeGauge("ready", "Whether the agent has no problem to report.", convertBool(status.Ready))
+	writeGauge("names_fresh", "Whether lookups are being answered.", convertBool(status.NamesFresh))
+	writeGauge("cached_names", "Names that the resolver holds.", int64(status.CachedNames))
+	writeGauge("log_size", "Size of the largest verified tree head.", status.LogSize)
+	for _, metric := range instanceMetrics {
+		writeHeader(metric.name, metric.metricType, metric.help)
+		for index, i := range a.instances {
+			// Prometheus reserves the label "instance" for the scrape target. A DNS label needs no escaping.
+			fmt.Fprintf(output, "septet_agent_%s{instance_id=%q,service=%q} %d\n", metric.name, i.service.Instance, i.service.Name, metric.getValue(i, &status.Instances[index]))
+		}
 	}
 }
 
-func convertBool(value bool) float64 {
+func convertBool(value bool) int64 {
 	if value {
 		return 1
 	}

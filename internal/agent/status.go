@@ -11,16 +11,19 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/lomafreight/septet/schema"
 )
 
-const httpTimeout = 10 * time.Second
+const (
+	httpTimeout = 10 * time.Second
+	// maxListedProblems bounds Status.Problems, which repeats the problems of the instances.
+	maxListedProblems = 20
+)
 
 // Status is the body of the agent's readiness endpoint.
 type Status struct {
-	// Ready holds if Problems is empty.
+	// Ready holds if Problems is empty. That lists the first problems, and Instances has the rest.
 	Ready    bool     `json:"ready"`
 	Problems []string `json:"problems"`
 	// NamesFresh says that a lookup would be answered now.
@@ -43,7 +46,7 @@ type InstanceStatus struct {
 }
 
 func (a *agent) getStatus() Status {
-	status := Status{Problems: []string{}, Instances: []InstanceStatus{}}
+	status := Status{Problems: []string{}, Instances: make([]InstanceStatus, 0, len(a.instances))}
 	cause := errors.New("no replica has supplied the epoch chain")
 	if resolver := a.resolver.Load(); resolver != nil {
 		names := resolver.Status()
@@ -60,7 +63,9 @@ func (a *agent) getStatus() Status {
 		instanceStatus := instance.getStatus(time.Now())
 		status.Instances = append(status.Instances, instanceStatus)
 		for _, problem := range instanceStatus.Problems {
-			status.Problems = append(status.Problems, instanceStatus.String()+": "+problem)
+			if len(status.Problems) < maxListedProblems {
+				status.Problems = append(status.Problems, instanceStatus.String()+": "+problem)
+			}
 		}
 	}
 	status.Ready = len(status.Problems) == 0
@@ -77,21 +82,21 @@ func (i *instance) getStatus(now time.Time) InstanceStatus {
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	credential := i.current.credential
-	if i.store != nil {
-		credential = i.delivered
+	certificate := i.current.certificate
+	if i.delivery != nil {
+		certificate = i.delivered
 	}
-	if credential == nil {
+	if certificate == (certificateSummary{}) {
 		addProblem("no certificate has been delivered")
 	} else {
-		status.Index, status.NotAfter = credential.Receipt.Index, credential.Leaf.NotAfter
+		status.Index, status.NotAfter = certificate.index, certificate.notAfter
 		if now.After(status.NotAfter) {
 			addProblem("the certificate expired at %s", status.NotAfter.Format(time.RFC3339))
 		}
-		if now.Before(credential.Leaf.NotBefore) {
-			addProblem("by the local clock the certificate is not valid before %s", credential.Leaf.NotBefore.Format(time.RFC3339))
+		if now.Before(certificate.notBefore) {
+			addProblem("by the local clock the certificate is not valid before %s", certificate.notBefore.Format(time.RFC3339))
 		}
-		if i.current.revocationList.IsRevoked(credential.Leaf) {
+		if i.current.revocationList.IsSerialRevoked(certificate.index) {
 			addProblem("the certificate is revoked")
 		}
 	}
@@ -113,12 +118,12 @@ func (a *agent) serveStatus(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("agent.status_listen: %w", err)
 	}
-	a.registry.MustRegister(statusCollector{a}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	a.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	routes.HandleFunc("GET /readyz", a.handleReadiness)
 	routes.HandleFunc("GET /healthz", a.handleReadiness)
-	routes.Handle("GET /metrics", promhttp.HandlerFor(a.registry, promhttp.HandlerOpts{}))
+	routes.HandleFunc("GET /metrics", a.handleMetrics)
 	if err := a.serveHTTP(ctx, listener, routes); err != nil {
 		return fmt.Errorf("agent.status_listen: %w", err)
 	}

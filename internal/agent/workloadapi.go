@@ -39,6 +39,6 @@ func (a *agent) serveWorkloadAPI(ctx context.Context) error {
 }
 
 func (i *instance) getWorkloadState() (workloadapi.State, <-chan struct{}) {
-	current, changed := i.getSnapshot()
+	current, changed := i.watchSnapshot()
 	return workloadapi.State{Credential: current.credential, RevocationList: current.revocationList, Err: i.identity.Err()}, changed
 }

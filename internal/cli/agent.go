@@ -1,10 +1,16 @@
 package cli
 
 import (
+	"os"
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/internal/agent"
 )
+
+// agentGCPercent trades collector time for memory, which every host pays. See journal/agent-memory.md.
+const agentGCPercent = 40
 
 func newAgentCommand() *cobra.Command {
 	var logging logFlags
@@ -23,6 +29,9 @@ func newAgentCommand() *cobra.Command {
 			key, err := loadHostKey(host)
 			if err != nil {
 				return invalidInput(err)
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(agentGCPercent)
 			}
 			return agent.Run(command.Context(), host, key, logging.newLogger(command))
 		},

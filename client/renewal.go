@@ -1,0 +1,199 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/workqueue"
+)
+
+const (
+	// A certificate is renewed at a uniformly random fraction of its lifetime within these bounds.
+	// Each renewal draws again, so instances that started together spread out further every time.
+	minRenewalFraction = 0.4
+	maxRenewalFraction = 0.6
+	// scanInterval bounds how late a renewal is after a suspension, during which timers stop.
+	scanInterval = 5 * time.Second
+	// updateTimeout doubles with each failure, so that a long backlog cannot outlast every request.
+	updateTimeout = 30 * time.Second
+	// A failed update is repeated after a backoff within these bounds.
+	minUpdateDelay = 500 * time.Millisecond
+	maxUpdateDelay = 30 * time.Second
+	// maxConcurrentUpdates bounds the identities of one Client that are making a request. A queued
+	// identity holds no key and no stack, and its timeout has not started.
+	maxConcurrentUpdates = 256
+)
+
+// An identitySet runs the updates of a client's identities. Each has a timer for its next update,
+// and the set finds those that a CRL, a later head or a suspension has made due before that.
+type identitySet struct {
+	client    *Client
+	startOnce sync.Once
+	queue     *workqueue.Queue
+
+	mutex   sync.Mutex
+	members map[*Identity]struct{}
+}
+
+func (s *identitySet) add(i *Identity) {
+	s.startOnce.Do(func() {
+		s.queue, s.members = workqueue.New(maxConcurrentUpdates), map[*Identity]struct{}{}
+		s.client.runInBackground(s.scanUntilClosed)
+	})
+	i.task = s.queue.NewTask(i.update)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.members[i] = struct{}{}
+	i.task.Schedule()
+}
+
+func (s *identitySet) remove(i *Identity) {
+	i.task.Close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.members, i)
+}
+
+func (s *identitySet) scanUntilClosed() {
+	var scannedList *RevocationList
+	for s.client.lifetime.Err() == nil {
+		list, _, listChanged := s.client.revocations.getState()
+		s.mutex.Lock()
+		for i := range s.members {
+			i.mutex.Lock()
+			// A failed update keeps its backoff, unless a new CRL shows that the cluster works.
+			if i.interruptUpdate == nil && (i.err == nil || list != scannedList) && i.isRenewalDue(list) {
+				i.task.Schedule()
+			}
+			i.mutex.Unlock()
+		}
+		s.mutex.Unlock()
+		scannedList = list
+		select {
+		case <-time.After(scanInterval):
+		case <-listChanged:
+		case <-s.client.lifetime.Done():
+		}
+	}
+	s.queue.Close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range s.members {
+		i.task.Close() // Its timer would keep the identity and the client in memory.
+	}
+}
+
+// update makes the most urgent request, if any, and schedules the next update.
+func (i *Identity) update() {
+	if i.client.lifetime.Err() != nil {
+		return
+	}
+	isIdle, err := i.sendUrgentRequest(computeBackoff(updateTimeout, DefaultValidity, i.failureCount+1))
+	if errors.Is(err, context.Canceled) || errors.Is(err, ErrClosed) {
+		i.task.Schedule()
+		return
+	}
+	i.publish(func() {
+		switch {
+		case isIdle:
+			i.task.ScheduleAfter(i.renewalBootTime - sched.BootTime())
+		case err == nil:
+			i.err, i.failureCount = nil, 0
+			i.task.Schedule()
+		default:
+			i.err, i.failureCount = err, i.failureCount+1
+			i.task.ScheduleAfter(computeBackoff(minUpdateDelay, i.getMaxUpdateDelay(), i.failureCount))
+		}
+	})
+	if err != nil {
+		i.client.config.Logger.Warn("cannot update the identity", "instance", i.config.Name.String(), "error", err)
+	}
+}
+
+// getMaxUpdateDelay leaves a certificate with a short lifetime several attempts before it expires.
+// The caller holds the mutex.
+func (i *Identity) getMaxUpdateDelay() time.Duration {
+	if i.lifetime == 0 {
+		return maxUpdateDelay
+	}
+	return min(maxUpdateDelay, i.lifetime/10)
+}
+
+// sendUrgentRequest makes the one request that is most urgent, or reports that none is needed.
+func (i *Identity) sendUrgentRequest(timeout time.Duration) (isIdle bool, err error) {
+	ctx, cancel := context.WithTimeout(i.client.lifetime, timeout)
+	defer cancel()
+	list, _, _ := i.client.revocations.getState()
+	i.mutex.Lock()
+	address, isAddressPending, isRenewalDue := i.address, i.isAddressPending, i.isRenewalDue(list)
+	if isIdle = i.isClosed || (!isAddressPending && !isRenewalDue); !isIdle {
+		i.interruptUpdate = cancel
+	}
+	i.mutex.Unlock()
+	switch {
+	case isIdle:
+		return true, nil
+	case isAddressPending && address == "":
+		_, err = i.client.Deregister(ctx, i.config.Name)
+	case isRenewalDue:
+		err = i.renewCertificate(ctx, address)
+	default:
+		_, err = i.client.Register(ctx, i.config.Name, address)
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	// A change of address since the request was made has cancelled ctx.
+	if i.interruptUpdate = nil; err == nil && ctx.Err() == nil {
+		i.isAddressPending = false
+	}
+	return false, err
+}
+
+func (i *Identity) renewCertificate(ctx context.Context, address string) error {
+	key, err := i.config.GenerateKey()
+	if err != nil {
+		return fmt.Errorf("generate a key: %w", err)
+	}
+	certificate, err := i.client.Issue(ctx, IssueRequest{Name: i.config.Name, PublicKey: key.Public(), Address: address})
+	if err != nil {
+		return err
+	}
+	credential, receivedAt := &Credential{Certificate: *certificate, Key: key}, time.Now()
+	if i.config.OnIssue != nil {
+		i.config.OnIssue(credential)
+	}
+	i.publish(func() {
+		i.setCredential(credential, certificate.Receipt.Head.Seal.Time.Time().Add(time.Since(receivedAt)))
+		i.err = nil
+	})
+	return nil
+}
+
+// setCredential makes credential the latest. The caller holds the mutex.
+func (i *Identity) setCredential(credential *Credential, now time.Time) {
+	if !i.config.DiscardCredential {
+		i.credential = credential
+	}
+	i.serial = credential.Leaf.SerialNumber.Int64()
+	i.scheduleRenewal(credential, now)
+}
+
+// scheduleRenewal converts the renewal time to the boot clock, given the current time. For a new
+// certificate that is the cluster's time, so a wrong local clock neither delays nor repeats renewal.
+func (i *Identity) scheduleRenewal(credential *Credential, now time.Time) {
+	i.lifetime = credential.Leaf.NotAfter.Sub(credential.Leaf.NotBefore)
+	offset := time.Duration(float64(i.lifetime) * (minRenewalFraction + (maxRenewalFraction-minRenewalFraction)*rand.Float64()))
+	i.renewalTime = credential.Leaf.NotBefore.Add(offset)
+	i.renewalBootTime = sched.BootTime() + min(i.renewalTime.Sub(now), offset)
+}
+
+// isRenewalDue also holds without a certificate, and if list names it. The caller holds the mutex.
+func (i *Identity) isRenewalDue(list *RevocationList) bool {
+	head := i.client.Head()
+	return sched.BootTime() >= i.renewalBootTime || (head != nil && head.Seal.Time.Time().After(i.renewalTime)) || list.IsSerialRevoked(i.serial)
+}

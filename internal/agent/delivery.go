@@ -1,0 +1,130 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/credentials"
+	"github.com/lomafreight/septet/internal/workqueue"
+)
+
+const (
+	// maxConcurrentDeliveries bounds the threads that wait for the disk: a write syncs five files at once.
+	maxConcurrentDeliveries = 16
+	// maxConcurrentCommands applies instead to instances with a reload command, which may run for reloadTimeout.
+	maxConcurrentCommands = 256
+	// writeWaitTimeout bounds how long a slow or failing disk delays an identity's next request.
+	writeWaitTimeout = 2 * time.Second
+	// A failed delivery is repeated after a backoff within these bounds.
+	minDeliveryDelay = 500 * time.Millisecond
+	maxDeliveryDelay = 30 * time.Second
+	// revocationListTimeout bounds how long the first delivery waits for a CRL, so that a workload
+	// that needs one normally finds it together with its first certificate.
+	revocationListTimeout = 2 * time.Second
+	// minGenerationLifetime separates two writes, unless it exceeds a tenth of the certificate's
+	// lifetime. A write removes the generation before the previous one, which a reader may be opening.
+	minGenerationLifetime = 5 * time.Second
+)
+
+// A delivery writes each snapshot of an instance to its files and reloads the workload.
+type delivery struct {
+	instance *instance
+	store    *fileStore
+	task     *workqueue.Task
+
+	// Only task uses the remaining fields.
+	writtenCertificate                  certificateSummary
+	writtenList                         *client.RevocationList
+	isReloadPending                     bool
+	firstCertificateTime, nextWriteTime time.Time
+	retryDelay                          time.Duration
+}
+
+func newDelivery(ctx context.Context, i *instance) (*delivery, error) {
+	store, err := newFileStore(i.service.Files)
+	if err != nil {
+		return nil, err
+	}
+	d := &delivery{instance: i, store: store, retryDelay: minDeliveryDelay}
+	queue := i.agent.deliveries
+	if len(i.service.Files.ReloadCommand) > 0 {
+		queue = i.agent.commandDeliveries
+	}
+	d.task = queue.NewTask(func() { d.deliverWhenDue(ctx) })
+	return d, nil
+}
+
+func (d *delivery) deliverWhenDue(ctx context.Context) {
+	current := d.instance.getSnapshot()
+	if current.certificate == (certificateSummary{}) || (d.isWritten(current) && !d.isReloadPending) {
+		return
+	}
+	if d.firstCertificateTime.IsZero() {
+		d.firstCertificateTime = time.Now()
+	}
+	switch remaining := revocationListTimeout - time.Since(d.firstCertificateTime); {
+	case current.revocationList == nil && remaining > 0:
+		d.task.ScheduleAfter(remaining)
+	case !d.isWritten(current) && time.Now().Before(d.nextWriteTime):
+		d.task.ScheduleAfter(time.Until(d.nextWriteTime))
+	case d.deliverSnapshot(ctx, current):
+		lifetime := current.certificate.notAfter.Sub(current.certificate.notBefore)
+		d.retryDelay, d.nextWriteTime = minDeliveryDelay, time.Now().Add(min(minGenerationLifetime, lifetime/10))
+	default:
+		d.task.ScheduleAfter(d.retryDelay/2 + rand.N(d.retryDelay/2))
+		d.retryDelay = min(2*d.retryDelay, maxDeliveryDelay)
+	}
+}
+
+func (d *delivery) isWritten(current snapshot) bool {
+	return current.certificate == d.writtenCertificate && current.revocationList == d.writtenList
+}
+
+// deliverSnapshot writes current unless it is in the files, reloads the workload and reports success.
+func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
+	i := d.instance
+	var err error
+	if !d.isWritten(current) {
+		if err = d.writeFiles(current); err == nil {
+			d.writtenCertificate, d.writtenList = current.certificate, current.revocationList
+			i.releaseCredential(current.credential)
+		}
+	}
+	if err == nil {
+		err = d.store.reload(ctx)
+	}
+	if d.isReloadPending = err != nil; err != nil && ctx.Err() == nil {
+		i.deliveryFailureCount.Add(1)
+		i.getLogger().Error("cannot deliver the files", "directory", i.service.Files.Directory, "error", err)
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.delivered, i.deliveryErr = d.writtenCertificate, err
+	return err == nil
+}
+
+func (d *delivery) writeFiles(current snapshot) error {
+	i, credential := d.instance, current.credential
+	if credential == nil {
+		if credential = i.loadStoredCredential(); credential == nil || credential.Receipt.Index != current.certificate.index {
+			i.identity.Renew()
+			return errors.New("the files no longer hold the latest credential; requesting a new one")
+		}
+	}
+	files, err := credentials.Encode(credential, i.agent.client.Chain())
+	if err != nil {
+		return err
+	}
+	// After a restart, a replica could serve an older CRL than the one in the files, or none.
+	list, _ := credentials.LoadRevocationList(i.service.Files.Directory, credential.Root)
+	if fetched := current.revocationList; fetched != nil && (list == nil || fetched.Number.Cmp(list.Number) > 0) {
+		list = fetched.RevocationList
+	}
+	if list != nil {
+		files[credentials.RevocationListFile] = credentials.EncodeRevocationList(list)
+	}
+	return d.store.write(files)
+}
