@@ -113,7 +113,10 @@ func (l *coordinatorLane) dispatch() {
 // startBatch starts a batch of ready tasks and returns their number. Heads go
 // first: there are few, and many receipts wait for each.
 func (l *coordinatorLane) startBatch(now time.Duration) int {
-	count := min(len(l.ready[Head])+len(l.ready[Certificate]), MaxBatchSize)
+	count := min(len(l.ready[Head])+len(l.ready[Certificate]), l.window, MaxBatchSize)
+	if l.waiterCount < busyTargetCount {
+		count = min(count, smallBatchSize)
+	}
 	if count == 0 {
 		return 0
 	}

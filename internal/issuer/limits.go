@@ -8,7 +8,10 @@ import (
 
 const (
 	// MaxBatchSize is the largest number of targets in a session, and so in one job of a signer.
-	MaxBatchSize = 32
+	// Only a busy coordinator makes such batches, which cost each signer a quarter less per target.
+	MaxBatchSize = 128
+	// smallBatchSize is the limit otherwise: small batches run in parallel, so they finish sooner.
+	smallBatchSize = 32
 	// MaxCommitmentCount is the largest number of commitments in a CommitmentResponse.
 	MaxCommitmentCount = 64
 
@@ -24,7 +27,7 @@ const (
 	hedgeMargin = 15 * time.Millisecond
 	// With busyTargetCount targets pending, processors are the limit and response times vary widely,
 	// so a hedge is mostly wasted work. The expected latency then counts busyHedgeFactor times.
-	busyTargetCount = 4 * MaxBatchSize
+	busyTargetCount = 4 * smallBatchSize
 	busyHedgeFactor = 3
 	// maxRetryDelay bounds the backoff of a batch whose sessions keep failing.
 	maxRetryDelay = time.Second
@@ -44,7 +47,9 @@ type laneLimits struct {
 	minPoolSize int // commitments that a coordinator holds before any demand
 	maxPoolSize int // commitments that demand makes it hold
 	maxReserve  int // commitments that it may collect while idle
-	maxJobs     int // concurrent signing jobs, and concurrent nonce jobs, at a signer
+	// maxJobs bounds the concurrent nonce jobs at a signer, and its concurrent signing jobs, each of
+	// which counts once per smallBatchSize targets.
+	maxJobs int
 	// itemInterval limits a signer to one share or nonce per interval, after a burst of one second's
 	// worth. The bulk lane needs none, because the worker pool serves all coordinators in turn.
 	itemInterval time.Duration

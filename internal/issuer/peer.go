@@ -136,7 +136,7 @@ func (l *coordinatorLane) computeHedgeTimeout(now time.Duration) time.Duration {
 		}
 		latencies[i] = max(member.latency.get(now), cmp.Or(member.minRoundTrip, unknownRoundTrip))
 		// Silence suggests overload if the member has a backlog, and otherwise a lost message.
-		if member.unansweredTargets >= MaxBatchSize {
+		if member.unansweredTargets >= smallBatchSize {
 			latencies[i] = max(latencies[i], member.estimateLatency(now))
 		}
 	}

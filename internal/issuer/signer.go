@@ -209,11 +209,12 @@ func (s *signer) spendQuota(lane *signerLane, itemCount int) bool {
 
 func (s *signer) startSigningJob(lane *signerLane, job *signingJob) {
 	job.keys, job.secrets = s.sharing.keys, s.sharing.shares
-	lane.signingJobs++
+	weight := (len(job.nonces) + smallBatchSize - 1) / smallBatchSize
+	lane.signingJobs += weight
 	var rejected []*targetError
 	var err error
 	s.config.Scheduler.Go(lane.class, func() { rejected, err = job.run(&s.config) }, func() {
-		lane.signingJobs--
+		lane.signingJobs -= weight
 		if err != nil {
 			s.reportCulprit(lane.coordinator, err) // a coordinator checks commitments on receipt
 		}
