@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -34,11 +35,25 @@ type Codec struct {
 	err      error
 }
 
+// encoders holds Codecs with their buffers, so that an encoding costs one allocation of its exact
+// length instead of a series of growing ones.
+var encoders = sync.Pool{New: func() any { return new(Codec) }}
+
+// maxPooledLength keeps a rare large message from pinning its buffer.
+const maxPooledLength = 1 << 20
+
 // Encode returns the encoding of message, or an error if a field exceeds its maximum.
 func Encode(message Message) ([]byte, error) {
-	c := Codec{output: make([]byte, 0, 256)}
-	message.Wire(&c)
-	return c.output, c.err
+	c, _ := encoders.Get().(*Codec)
+	message.Wire(c)
+	output, err := c.output, c.err
+	if cap(output) > maxPooledLength {
+		return output, err
+	}
+	encoded := append([]byte{}, output...)
+	*c = Codec{output: output[:0]}
+	encoders.Put(c)
+	return encoded, err
 }
 
 // Append appends the encoding of message to output. It panics if a field exceeds its maximum;
@@ -46,15 +61,20 @@ func Encode(message Message) ([]byte, error) {
 func Append(output []byte, message Message) []byte {
 	c := Codec{output: output}
 	message.Wire(&c)
-	if c.err != nil {
-		panic(fmt.Sprintf("wire: encode %T: %v", message, c.err))
-	}
-	return c.output
+	return mustEncode(message, c.output, c.err)
 }
 
 // Marshal returns the encoding of message. It panics where Append does.
 func Marshal(message Message) []byte {
-	return Append(make([]byte, 0, 256), message)
+	encoded, err := Encode(message)
+	return mustEncode(message, encoded, err)
+}
+
+func mustEncode(message Message, encoded []byte, err error) []byte {
+	if err != nil {
+		panic(fmt.Sprintf("wire: encode %T: %v", message, err))
+	}
+	return encoded
 }
 
 // Unmarshal decodes all of data into message.
