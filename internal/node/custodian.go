@@ -55,7 +55,7 @@ func (c *custodian) maintain() {
 	}
 	c.maintaining = true
 	// New entries are durable in the log's journal. Their compression can wait for a backlog to drain.
-	isIdle := c.intake.queue.Len() == 0
+	isIdle := !c.intake.isBusy()
 	compress := isIdle || c.executor.tree.Size-c.compressedSize >= maxUncompressedEntries
 	if compress {
 		c.compressedSize = c.executor.tree.Size
@@ -91,7 +91,7 @@ func (c *custodian) saveSnapshotIfDue() {
 		return
 	}
 	threshold := int64(snapshotReplayCost)
-	if c.intake.queue.Len() > 0 {
+	if c.intake.isBusy() {
 		threshold *= maxSnapshotDeferral
 	}
 	replayCost := head.Size - c.snapshotSize + batchReplayCost*int64(head.Seal.Slot-c.snapshotSeal.Slot)

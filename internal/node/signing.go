@@ -181,7 +181,7 @@ func (s *signing) receive(from schema.MemberID, payload []byte) error {
 
 // poll prepares, while the replica is idle, for its share of a renewal of the whole fleet.
 func (s *signing) poll() {
-	if view := s.committer.view; s.issuer != nil && s.intake.queue.Len() == 0 && view.Names().Len() >= minReserveFleetSize {
+	if view := s.committer.view; s.issuer != nil && !s.intake.isBusy() && view.Names().Len() >= minReserveFleetSize {
 		s.issuer.BuildReserve(view.Names().Len() / len(view.Membership().Members))
 	}
 }
