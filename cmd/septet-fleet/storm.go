@@ -107,8 +107,8 @@ func loadConfiguration(path string, options *fleet.Options) error {
 }
 
 func parseTime(text string) (time.Time, error) {
-	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
-		return time.Unix(seconds, 0), nil
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+		return time.UnixMilli(int64(seconds * 1000)), nil
 	}
 	return time.Parse(time.RFC3339, text)
 }
