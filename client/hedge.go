@@ -18,10 +18,10 @@ const (
 	maxTrustedEstimate = 100 * time.Millisecond
 	maxCheckInterval   = 4 * time.Second
 	// idleEstimate is the largest estimate of a replica that has capacity for duplicates.
-	idleEstimate = 250 * time.Millisecond
-	// In a busy cluster an attempt is hedged once it has waited busyHedgeFactor times the longest
-	// estimate of the probed replica. Its own replica's estimate is no evidence: at the start of a
-	// storm no replica knows its drain rate.
+	idleEstimate = protocol.MinReportedWait
+	// In a busy cluster an attempt is hedged once it has outlasted an estimate of the probed replica
+	// by busyHedgeFactor. Its own replica's estimate is no evidence: at the start of a storm no
+	// replica knows its drain rate.
 	busyHedgeFactor = 4
 	probeTimeout    = 2 * time.Second
 	// stalledHedgeDelay separates further hedges once f+1 attempts are pending. One of those is at
@@ -162,6 +162,9 @@ func (c *call) startAttempt(t *target, now time.Time, pendingCount int) {
 		c.checkAt = now.Add(computeBackoff(readHedgeDelay, stalledHedgeDelay, pendingCount+1))
 		return
 	}
+	for _, other := range c.targets {
+		other.estimate.overdueAt = time.Time{} // earlier estimates say nothing about this attempt
+	}
 	c.client.counters.submits.Add(1)
 	c.client.counters.hedges.Add(int64(min(pendingCount, 1)))
 	delay := firstCheckDelay
@@ -199,8 +202,7 @@ func (c *call) collectProbes(now time.Time, pending []pendingAttempt) {
 		if getRefusal(t.err) == nil {
 			t.err = nil
 		}
-		t.estimate.wait, t.estimate.returnedAt, t.estimate.roundTrip = min(reply.EstimatedWait, maxEstimate), state.doneAt, state.doneAt.Sub(probe.startedAt)
-		t.estimate.longestWait = max(t.estimate.longestWait, t.estimate.wait)
+		t.estimate.update(reply.EstimatedWait, probe.startedAt, state.doneAt)
 		t.hedgeAt = t.estimate.computeHedgeTime(now, pending)
 		if t.hedgeAt.IsZero() && t.estimate.wait > idleEstimate {
 			c.postponeCheck(now)
@@ -227,10 +229,18 @@ func (c *call) postponeCheck(now time.Time) {
 
 // An estimate is the result of a probe.
 type estimate struct {
-	wait, roundTrip time.Duration
-	// longestWait is the largest wait of this call's probes of the replica.
-	longestWait             time.Duration
+	wait, roundTrip         time.Duration
 	requestedAt, returnedAt time.Time
+	// overdueAt is the earliest time by which any of this call's probes of the replica, allowing for
+	// busyHedgeFactor, expected its backlog to have drained. A past stall cannot postpone it.
+	overdueAt time.Time
+}
+
+func (e *estimate) update(wait time.Duration, startedAt, returnedAt time.Time) {
+	e.wait, e.returnedAt, e.roundTrip = min(wait, maxEstimate), returnedAt, returnedAt.Sub(startedAt)
+	if e.wait > idleEstimate {
+		e.overdueAt = getEarlier(returnedAt.Add(busyHedgeFactor*e.wait), e.overdueAt)
+	}
 }
 
 // computeHedgeTime returns the time from which the estimate justifies a hedge against all pending
@@ -248,7 +258,7 @@ func (e *estimate) computeHedgeTime(now time.Time, pending []pendingAttempt) tim
 			justifiedAt = e.returnedAt.Add(e.roundTrip + min(e.wait/2, minSilence))
 		case isIdle:
 			justifiedAt = attempt.startedAt.Add(addMargin(e.wait))
-		case now.Sub(attempt.startedAt) <= busyHedgeFactor*e.longestWait:
+		case now.Before(e.overdueAt):
 			return time.Time{}
 		}
 		if justifiedAt.After(hedgeAt) {

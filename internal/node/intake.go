@@ -26,8 +26,6 @@ const (
 	// maxDeadline, so that nothing starves. A new instance is due after newInstanceDeadline.
 	maxDeadline         = time.Minute
 	newInstanceDeadline = 10 * time.Second
-	// busyWait is the estimated wait above which the cluster has no processor time to spare.
-	busyWait = 500 * time.Millisecond
 	// watchRepeatInterval is how often a control request is broadcast again.
 	watchRepeatInterval = 300 * time.Millisecond
 )
@@ -407,7 +405,7 @@ func (i *intake) refuseClients(reply protocol.Message) {
 // isBusy reports whether background work would delay requests: here, or at the peers for which this
 // replica signs. A backlog ends with a full window, about two seconds after its queue is empty.
 func (i *intake) isBusy() bool {
-	return i.queue.Len() > 0 || i.estimateWait() > busyWait
+	return i.queue.Len() > 0 || i.estimateWait() >= protocol.MinReportedWait
 }
 
 // estimateWait is what clients are told. All replicas share the signing, so in a busy cluster one

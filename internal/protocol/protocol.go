@@ -124,7 +124,7 @@ func (m *EstimateReply) Wire(c *wire.Codec) {
 	wire.List(c, &m.Backlogs, schema.MaxMembers)
 }
 
-// MinReportedWait is the smallest wait for which a member signs a BacklogReport.
+// MinReportedWait is the estimate from which a cluster counts as busy, and a member signs a BacklogReport.
 const MinReportedWait = 500 * time.Millisecond
 
 // A BacklogReport is a member's signed estimate, at the time when its committed head had Size.
