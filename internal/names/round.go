@@ -17,6 +17,9 @@ const (
 	// roundInterval is the least time between two rounds of one replica, which bounds the
 	// signatures that freshness costs at any number of resolvers.
 	roundInterval = 20 * time.Millisecond
+	// cohortInterval is the time between the rounds of throttled resolvers. All the resolvers of such
+	// a cohort get one version of the trie and return together, so their deltas share the work.
+	cohortInterval = 200 * time.Millisecond
 	// roundRetryInterval is the time after which the nonces of an open round also join the next
 	// one, in case a message was lost.
 	roundRetryInterval = 200 * time.Millisecond
@@ -32,8 +35,10 @@ type roundState struct {
 	// waiting holds the syncs for the next round, whose timer is set if waiting is not empty.
 	waiting     []*pendingSync
 	nextStartAt time.Duration
-	open        []*round
-	peerLimits  map[schema.MemberID]*rateLimit
+	// cohort holds the syncs that start to wait at the next multiple of cohortInterval.
+	cohort     []*pendingSync
+	open       []*round
+	peerLimits map[schema.MemberID]*rateLimit
 }
 
 // A round has the members attest to one tree of nonces.
@@ -105,6 +110,19 @@ func (s *Server) awaitRound(pending *pendingSync) {
 	if s.rounds.waiting = append(s.rounds.waiting, pending); len(s.rounds.waiting) == 1 {
 		s.config.Scheduler.After(s.rounds.nextStartAt-s.config.Scheduler.Now(), s.startRound)
 	}
+}
+
+func (s *Server) awaitCohortRound(pending *pendingSync) {
+	if s.rounds.cohort = append(s.rounds.cohort, pending); len(s.rounds.cohort) > 1 {
+		return
+	}
+	s.config.Scheduler.After(cohortInterval-s.config.Scheduler.Now()%cohortInterval, func() {
+		for _, pending := range s.rounds.cohort {
+			pending.deadline = s.config.Scheduler.Now() + quorumTimeout
+			s.awaitRound(pending)
+		}
+		s.rounds.cohort = nil
+	})
 }
 
 func (s *Server) startRound() {

@@ -88,6 +88,8 @@ type pendingSync struct {
 	oldSize  int64
 	// base has an empty trie if the resolver's version is no longer retained.
 	base trie.Version
+	// isRefresh is set if the sync has a nonce and a base, and no lookup of a new name waits for it.
+	isRefresh bool
 
 	// Once settled is set, no round refers to the sync, and a worker may own the fields below.
 	settled   bool
@@ -96,6 +98,8 @@ type pendingSync struct {
 	freshness *verify.FreshnessProof
 	payload   []byte
 	refusal   *schema.Refusal
+	// refreshInterval is that of the reply.
+	refreshInterval time.Duration
 }
 
 // NewServer returns a Server that refuses syncs until the first SetHead. It attests at once.
@@ -190,13 +194,21 @@ func (s *Server) buildReplies(batch []*pendingSync, sessionCount int) {
 			pending.refusal = schema.Refuse(schema.Unavailable, "prove consistency: %v", err)
 		default:
 			const headAndProofLength = 3 << 10
-			// A delta grows far less than in proportion to its interval, since changes share paths.
-			if reply.Delta = delta; pending.base.Trie.Len() > 0 {
-				reply.RefreshInterval = min(time.Second/targetDeltaRate*time.Duration(len(delta)*sessionCount), maxRefreshInterval)
+			if pending.base.Trie.Len() > 0 {
+				pending.refreshInterval = computeRefreshInterval(len(delta), sessionCount)
 			}
+			reply.Delta, reply.RefreshInterval = delta, pending.refreshInterval
 			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(reply.Delta)), &reply)
 		}
 	}
+}
+
+// computeRefreshInterval returns the interval at which sessionCount deltas of deltaLength bytes make
+// targetDeltaRate. A delta grows far less than in proportion to its interval, since changes share
+// paths. The result has few possible values, so that a cohort has few base versions.
+func computeRefreshInterval(deltaLength, sessionCount int) time.Duration {
+	interval := time.Second / targetDeltaRate * time.Duration(deltaLength*sessionCount)
+	return min(interval.Round(2*cohortInterval), maxRefreshInterval)
 }
 
 func (s *Server) finishSync(pending *pendingSync) {

@@ -43,6 +43,8 @@ type Session struct {
 	limit        rateLimit
 	// counted is set while the session is in the Server's sessionCount.
 	counted, closed bool
+	// throttled is set if the last refresh asked the resolver for more than RefreshInterval.
+	throttled bool
 }
 
 type storedSelection struct {
@@ -79,12 +81,15 @@ func (s *Session) HandleSync(payload []byte, reply func(payload []byte, refusal 
 	pending.callback = reply
 	s.pendingCount++
 	server.pendingCount++
-	if pending.nonce != nil {
+	switch {
+	case pending.nonce == nil:
+		server.queueReply(pending)
+		server.startWorkers()
+	case s.throttled && pending.isRefresh:
+		server.awaitCohortRound(pending)
+	default:
 		server.awaitRound(pending)
-		return
 	}
-	server.queueReply(pending)
-	server.startWorkers()
 }
 
 func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
@@ -116,13 +121,15 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	} else {
 		s.storeSelections(storedSelection{request.NextID, next}, storedSelection{request.HeldID, held})
 	}
+	base := server.findVersion(request.NameRoot)
 	return &pendingSync{
-		session:  s,
-		nonce:    request.Nonce,
-		deadline: now + quorumTimeout,
-		oldSize:  request.Size,
-		base:     trie.Version{Trie: server.findVersion(request.NameRoot), Selection: held},
-		next:     trie.Version{Selection: next},
+		isRefresh: request.Nonce != nil && len(request.Add) == 0 && base.Len() > 0,
+		session:   s,
+		nonce:     request.Nonce,
+		deadline:  now + quorumTimeout,
+		oldSize:   request.Size,
+		base:      trie.Version{Trie: base, Selection: held},
+		next:      trie.Version{Selection: next},
 	}, nil
 }
 
@@ -158,7 +165,9 @@ func (s *Session) finishSync(pending *pendingSync) {
 	s.pendingCount--
 	stats, length := &s.server.stats, len(pending.payload)
 	if pending.refusal == nil {
-		stats.Syncs++
+		if stats.Syncs++; pending.nonce != nil {
+			s.throttled = pending.refreshInterval > RefreshInterval
+		}
 		stats.ReplyBytes += uint64(length)
 	} else {
 		stats.Refusals++
