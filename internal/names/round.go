@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -17,8 +18,8 @@ const (
 	// roundInterval is the least time between two rounds of one replica, which bounds the
 	// signatures that freshness costs at any number of resolvers.
 	roundInterval = 20 * time.Millisecond
-	// cohortInterval is the time between the rounds of throttled resolvers. All the resolvers of such
-	// a cohort get one version of the trie and return together, so their deltas share the work.
+	// cohortInterval is the time between the rounds of resolvers with large deltas. All those of one
+	// cohort get one version of the trie and return together, so their deltas share the work.
 	cohortInterval = 200 * time.Millisecond
 	// roundRetryInterval is the time after which the nonces of an open round also join the next
 	// one, in case a message was lost.
@@ -130,6 +131,8 @@ func (s *Server) startRound() {
 	if s.rounds.waiting = nil; len(syncs) == 0 {
 		return
 	}
+	// Syncs from one head are then adjacent in a worker's batch.
+	slices.SortStableFunc(syncs, func(a, b *pendingSync) int { return cmp.Compare(b.oldSize, a.oldSize) })
 	s.stats.Rounds++
 	s.rounds.nextStartAt = s.config.Scheduler.Now() + roundInterval
 	leaves := make([]tlog.Hash, 0, len(syncs)+1)

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/sched"
@@ -16,14 +17,19 @@ import (
 const (
 	// maxPendingSyncs bounds the syncs of all sessions that await a round or a worker.
 	maxPendingSyncs = 1 << 16
-	// maxWorkers bounds the goroutines that build replies, and maxBatchSize the replies of each.
-	maxWorkers   = 2
-	maxBatchSize = 64
+	// maxWorkers bounds the goroutines that build replies, and maxBatchSize the replies of each. A
+	// batch grows to maxCohortSize to take further refreshes between the same two versions.
+	maxWorkers    = 2
+	maxBatchSize  = 64
+	maxCohortSize = 1024
 	// versionRetention is how long a served version of the trie remains a base for deltas.
 	versionRetention = 2 * maxRefreshInterval
 	// targetDeltaRate is the rate of delta bytes, per second, above which resolvers are asked to
-	// sync less often. It takes about half a core to produce.
+	// sync less often.
 	targetDeltaRate = 40_000_000
+	// minCohortDeltaLength is the length of a delta above which the resolver's next refresh waits for
+	// a cohort's round.
+	minCohortDeltaLength = 8 << 10
 )
 
 // A ServerConfig connects a Server to its replica. Every field is required, and every function but
@@ -71,7 +77,13 @@ type Server struct {
 	sessionCount int // of the open sessions that have synced
 	pendingCount int
 	ready        []*pendingSync
-	workerCount  int
+	idleWorkers  []*replyWorker
+}
+
+// A replyWorker holds the memory that one batch of replies after another uses.
+type replyWorker struct {
+	diff  trie.Diff
+	delta []byte
 }
 
 type servedVersion struct {
@@ -98,13 +110,16 @@ type pendingSync struct {
 	freshness *verify.FreshnessProof
 	payload   []byte
 	refusal   *schema.Refusal
-	// refreshInterval is that of the reply.
-	refreshInterval time.Duration
+	// isExpensive is set if the delta has a base and is worth computing in a cohort.
+	isExpensive bool
 }
 
 // NewServer returns a Server that refuses syncs until the first SetHead. It attests at once.
 func NewServer(config ServerConfig) *Server {
 	s := &Server{config: config, versions: map[schema.Hash]servedVersion{}}
+	for range maxWorkers {
+		s.idleWorkers = append(s.idleWorkers, new(replyWorker))
+	}
 	s.rounds.peerLimits = map[schema.MemberID]*rateLimit{}
 	sched.Every(config.Scheduler, time.Second, s.expireVersions)
 	return s
@@ -154,14 +169,11 @@ func (s *Server) startWorkers() {
 	if len(s.ready) > 0 {
 		s.versions[s.nameTrie.Root()] = servedVersion{s.nameTrie, s.config.Scheduler.Now()}
 	}
-	for len(s.ready) > 0 && s.workerCount < maxWorkers {
-		batch := append([]*pendingSync(nil), s.ready[:min(len(s.ready), maxBatchSize)]...)
-		clear(s.ready[:len(batch)])
-		s.ready = s.ready[len(batch):]
-		s.workerCount++
-		sessionCount := s.sessionCount
-		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(batch, sessionCount) }, func() {
-			s.workerCount--
+	for len(s.ready) > 0 && len(s.idleWorkers) > 0 {
+		batch, worker, sessionCount := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], s.sessionCount
+		s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
+		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, sessionCount) }, func() {
+			s.idleWorkers = append(s.idleWorkers, worker)
 			for _, pending := range batch {
 				s.finishSync(pending)
 			}
@@ -170,12 +182,30 @@ func (s *Server) startWorkers() {
 	}
 }
 
+func (s *Server) takeBatch() []*pendingSync {
+	size := min(len(s.ready), maxBatchSize)
+	for size < min(len(s.ready), maxCohortSize) && s.ready[size].isRefresh && s.ready[size].hasVersionsOf(s.ready[size-1]) {
+		size++
+	}
+	batch := slices.Clone(s.ready[:size])
+	clear(s.ready[:size])
+	s.ready = s.ready[size:]
+	return batch
+}
+
+func (p *pendingSync) hasVersionsOf(other *pendingSync) bool {
+	return p.base.Trie == other.base.Trie && p.next.Trie == other.next.Trie
+}
+
 // buildReplies runs off the loop. Resolvers that share a round mostly shared their previous one,
 // so a batch needs few distinct consistency proofs.
-func (s *Server) buildReplies(batch []*pendingSync, sessionCount int) {
+func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, sessionCount int) {
 	proofs := map[[2]int64]schema.Proof{}
-	var delta []byte
-	for _, pending := range batch {
+	defer worker.release()
+	for index, pending := range batch {
+		if index == 0 || !pending.hasVersionsOf(batch[index-1]) {
+			worker.diff.Reset(pending.base.Trie, pending.next.Trie)
+		}
 		reply := SyncReply{Freshness: pending.freshness}
 		var err error
 		if sizes := [2]int64{pending.oldSize, pending.head.Size}; sizes[0] < sizes[1] {
@@ -185,7 +215,7 @@ func (s *Server) buildReplies(batch []*pendingSync, sessionCount int) {
 			reply.Head, reply.Consistency = pending.head, proofs[sizes]
 		}
 		if err == nil {
-			delta, err = trie.AppendDelta(delta[:0], pending.base, pending.next, MaxDeltaLength)
+			worker.delta, err = worker.diff.AppendDelta(worker.delta[:0], pending.base.Selection, pending.next.Selection, MaxDeltaLength)
 		}
 		switch {
 		case errors.Is(err, trie.ErrDeltaTooLarge):
@@ -195,11 +225,19 @@ func (s *Server) buildReplies(batch []*pendingSync, sessionCount int) {
 		default:
 			const headAndProofLength = 3 << 10
 			if pending.base.Trie.Len() > 0 {
-				pending.refreshInterval = computeRefreshInterval(len(delta), sessionCount)
+				reply.RefreshInterval = computeRefreshInterval(len(worker.delta), sessionCount)
+				pending.isExpensive = len(worker.delta) > minCohortDeltaLength || reply.RefreshInterval > RefreshInterval
 			}
-			reply.Delta, reply.RefreshInterval = delta, pending.refreshInterval
+			reply.Delta = worker.delta
 			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(reply.Delta)), &reply)
 		}
+	}
+}
+
+// release drops the references to tries, and a buffer that only a mirror needs.
+func (w *replyWorker) release() {
+	if w.diff.Reset(trie.Trie{}, trie.Trie{}); cap(w.delta) > 1<<20 {
+		w.delta = nil
 	}
 }
 

@@ -43,8 +43,8 @@ type Session struct {
 	limit        rateLimit
 	// counted is set while the session is in the Server's sessionCount.
 	counted, closed bool
-	// throttled is set if the last refresh asked the resolver for more than RefreshInterval.
-	throttled bool
+	// joinsCohort is set if the last sync with a nonce was expensive.
+	joinsCohort bool
 }
 
 type storedSelection struct {
@@ -85,7 +85,7 @@ func (s *Session) HandleSync(payload []byte, reply func(payload []byte, refusal 
 	case pending.nonce == nil:
 		server.queueReply(pending)
 		server.startWorkers()
-	case s.throttled && pending.isRefresh:
+	case s.joinsCohort && pending.isRefresh:
 		server.awaitCohortRound(pending)
 	default:
 		server.awaitRound(pending)
@@ -166,7 +166,7 @@ func (s *Session) finishSync(pending *pendingSync) {
 	stats, length := &s.server.stats, len(pending.payload)
 	if pending.refusal == nil {
 		if stats.Syncs++; pending.nonce != nil {
-			s.throttled = pending.refreshInterval > RefreshInterval
+			s.joinsCohort = pending.isExpensive
 		}
 		stats.ReplyBytes += uint64(length)
 	} else {

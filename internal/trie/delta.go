@@ -36,20 +36,12 @@ type Version struct {
 // base it is a self-contained proof, which applies to any Partial. Its length is proportional to
 // what differs between the two, and at most maxLength.
 func ProveDelta(base, next Version, maxLength int) ([]byte, error) {
-	return AppendDelta(nil, base, next, maxLength)
-}
-
-// AppendDelta is ProveDelta for a caller that reuses a buffer. MaxLength includes output.
-func AppendDelta(output []byte, base, next Version, maxLength int) ([]byte, error) {
 	if next.Trie.root == nil {
-		return append(output, tagEmpty), nil
+		return []byte{tagEmpty}, nil
 	}
-	e := deltaEncoder{sample: &next.Selection.sample, maxLength: maxLength, output: output}
+	e := deltaEncoder{sample: &next.Selection.sample, maxLength: maxLength}
 	e.encodeNode(next.Trie.root, cursor{selectors: next.Selection.selectors}, 0, alignRoot(base.Trie.root, base.Selection, next.Selection))
-	if len(e.output) > maxLength {
-		return nil, ErrDeltaTooLarge
-	}
-	return e.output, nil
+	return e.finish()
 }
 
 // CheckDelta applies an untrusted delta to base. It returns the Partial that has root and covers
@@ -116,6 +108,23 @@ type deltaEncoder struct {
 	sample    *Sample
 	maxLength int
 	output    []byte
+	// subtrees may be nil.
+	subtrees *subtreeCache
+}
+
+func (e *deltaEncoder) finish() ([]byte, error) {
+	if len(e.output) > e.maxLength {
+		return nil, ErrDeltaTooLarge
+	}
+	return e.output, nil
+}
+
+func (e *deltaEncoder) appendInner(key []byte, depth, knownBits int, leafCount uint32) {
+	output := append(e.output, tagInner, byte(depth))
+	for _, keyByte := range key[knownBits/8 : (depth+7)/8] { // rarely more than one
+		output = append(output, keyByte)
+	}
+	e.output = binary.AppendUvarint(output, uint64(leafCount))
 }
 
 // encodeNode appends n, of whose key the decoder knows knownBits.
@@ -129,9 +138,10 @@ func (e *deltaEncoder) encodeNode(n *node, c cursor, knownBits int, base baseNod
 	case n.kind == kindLeaf:
 		e.output = append(append(e.output, tagLeaf), n.key[knownBits/8:]...)
 		e.output = append(binary.AppendUvarint(e.output, uint64(len(n.value))), n.value...)
+	case c.all && e.subtrees != nil && (base.cursor.all || !base.cursor.isActive()):
+		e.subtrees.encodeSubtree(e, n, knownBits, base)
 	default:
-		e.output = append(append(e.output, tagInner, byte(n.depth)), n.key[knownBits/8:(n.depth+7)/8]...)
-		e.output = binary.AppendUvarint(e.output, uint64(n.leafCount))
+		e.appendInner(n.key[:], int(n.depth), knownBits, n.leafCount)
 		cursors, bases := c.split(n, e.sample), base.alignChildren(n, e.sample)
 		for side, child := range n.children {
 			e.encodeNode(child, cursors[side], int(n.depth)+1, bases[side])
