@@ -10,7 +10,7 @@ import (
 // cacheSlotCount is the number of results that a signatureCache can hold.
 const cacheSlotCount = 1024
 
-// A signatureCache keeps the results of recent head checks, since all receipts of a batch carry
+// A signatureCache keeps the results of recent head and freshness checks, since all receipts of a batch carry
 // the same head. Concurrent checks of one head run once. It is direct-mapped, so that the
 // goroutines of a storm share no lock.
 type signatureCache struct {

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -71,6 +72,18 @@ func (c *Chain) VerifyFreshness(head *schema.Head, nonce schema.Hash, proof *Fre
 	if len(proof.Attestations) < membership.Quorum() {
 		return fmt.Errorf("%d attestations, expected at least %d", len(proof.Attestations), membership.Quorum())
 	}
+	// The resolvers of one round get the same attestations, and several may share this Chain.
+	input, err := wire.Encode(&FreshnessProof{Nonces: proof.Nonces, Attestations: proof.Attestations})
+	if err != nil {
+		return err
+	}
+	input = append(binary.BigEndian.AppendUint64(input, uint64(head.Size)), c.epochs[membership.Epoch].digest[:]...)
+	return c.signatures.check(sha256.Sum256(schema.SignedMessage("attestation", c.genesisHash, input)), func() error {
+		return c.verifyAttestations(head, membership, proof)
+	})
+}
+
+func (c *Chain) verifyAttestations(head *schema.Head, membership *schema.Membership, proof *FreshnessProof) error {
 	var previous schema.MemberID
 	for _, attestation := range proof.Attestations {
 		switch member := membership.ByID(attestation.Member); {
