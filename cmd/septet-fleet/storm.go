@@ -75,6 +75,7 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 	flags.IntVar(&options.ServicesPerResolver, "services-per-resolver", 100, "number of services that each of those hosts depends on")
 	flags.StringVar(&options.RunID, "run-id", "", "label that is part of every name (default: random)")
 	flags.BoolVar(&options.Renew, "renew", false, "renew the instances of the run with the same ID and counts, on new connections")
+	flags.BoolVar(&options.ColdStart, "cold-start", false, "start timing with no connections and no cached names, as after a datacenter restart")
 	flags.IntVar(&options.ShardCount, "shards", 1, "number of processes that share the storm")
 	flags.IntVar(&options.ShardIndex, "shard", 0, "index of this process among the shards, from 0")
 	flags.StringVar(&profileFile, "cpu-profile", "", "`file` for a CPU profile of the generator")

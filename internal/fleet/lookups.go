@@ -70,7 +70,7 @@ type lookupWorker struct {
 }
 
 // prepareLookups starts the resolvers and has each cache its dependencies, as a running host has.
-// They stay cached until ctx ends.
+// They stay cached until ctx ends. For a cold start, a host's first lookup starts its resolver.
 func (s *storm) prepareLookups(ctx context.Context) ([]*lookupWorker, error) {
 	resolverCount := min(s.ResolverCount, s.HostCount)
 	var hosts []*resolvingHost
@@ -82,10 +82,12 @@ func (s *storm) prepareLookups(ctx context.Context) ([]*lookupWorker, error) {
 	if len(hosts) == 0 {
 		return nil, nil
 	}
-	fmt.Fprintf(s.Progress, "starting %d resolvers\n", len(hosts))
-	go s.keepCachesWarm(ctx, hosts)
-	if err := runConcurrently(ctx, len(hosts), setupConcurrency, func(ctx context.Context, i int) error { return s.fillCache(ctx, hosts[i]) }); err != nil {
-		return nil, fmt.Errorf("start a resolver: %w", err)
+	if !s.ColdStart {
+		fmt.Fprintf(s.Progress, "starting %d resolvers\n", len(hosts))
+		go s.keepCachesWarm(ctx, hosts)
+		if err := runConcurrently(ctx, len(hosts), setupConcurrency, func(ctx context.Context, i int) error { return s.fillCache(ctx, hosts[i]) }); err != nil {
+			return nil, fmt.Errorf("start a resolver: %w", err)
+		}
 	}
 	ratePerHost := s.LookupRate / float64(resolverCount)
 	workers := make([]*lookupWorker, min(len(hosts), int(math.Ceil(ratePerHost*float64(len(hosts))/lookupsPerWorker))))

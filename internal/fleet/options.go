@@ -44,6 +44,8 @@ type Options struct {
 	RunID string
 	// Renew renews the instances of an earlier run with the same RunID and counts.
 	Renew bool
+	// ColdStart starts timing with no connections and no cached names, as after a datacenter restart.
+	ColdStart bool
 	// This process runs the hosts whose number is ShardIndex modulo ShardCount.
 	ShardIndex, ShardCount int
 	// StartTime, unless zero, is when timing starts. Setup must be complete by then.

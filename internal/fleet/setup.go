@@ -61,11 +61,7 @@ func (s *storm) setUp(ctx context.Context) error {
 		if h.datacenter == "" {
 			h.datacenter = members[number/s.ShardCount%len(members)].Datacenter
 		}
-		h.Client, err = client.New(client.Config{
-			GenesisHash: s.GenesisHash, Replicas: s.Replicas, Chain: admin.Chain(), Head: admin.Head(),
-			HostKey: s.deriveHostKey(number), Datacenter: h.datacenter,
-		})
-		if err != nil {
+		if err := s.startClient(h, admin); err != nil {
 			return err
 		}
 		s.hosts = append(s.hosts, h)
@@ -81,8 +77,24 @@ func (s *storm) setUp(ctx context.Context) error {
 		if _, err := s.hosts[i].Enroll(ctx, token, name); err != nil {
 			return fmt.Errorf("enrol host %s: %w", name, err)
 		}
-		return nil
+		if !s.ColdStart {
+			return nil
+		}
+		s.hosts[i].Close()
+		return s.startClient(s.hosts[i], s.hosts[i].Client)
 	})
+}
+
+// startClient gives h a new client, which starts with the chain and the head of informed.
+func (s *storm) startClient(h *host, informed *client.Client) error {
+	started, err := client.New(client.Config{
+		GenesisHash: s.GenesisHash, Replicas: s.Replicas, Chain: informed.Chain(), Head: informed.Head(),
+		HostKey: s.deriveHostKey(h.number), Datacenter: h.datacenter,
+	})
+	if err == nil {
+		h.Client = started
+	}
+	return err
 }
 
 // createToken creates the shard's group and a token for it. For a renewal it only fetches the head.
