@@ -60,6 +60,8 @@ type target struct {
 
 	failureCount int
 	retryAt      time.Time
+	// busyUntil delays probes and hedges after the replica has declined a speculative dial.
+	busyUntil time.Time
 	// err is the latest failure. If it is a refusal, refuser is the member that authenticated.
 	err     error
 	refuser *schema.Member
@@ -152,6 +154,10 @@ func (c *call) recordWinner(winner *target, attempt *exchange) {
 }
 
 func (c *call) recordFailure(t *target, failed *exchange, err error) {
+	if errors.Is(err, errBusy) {
+		t.busyUntil = t.getBusyUntil()
+		return
+	}
 	t.failureCount++
 	t.err, t.refuser = err, nil
 	delay := computeBackoff(minRetryDelay, maxRetryDelay, t.failureCount)

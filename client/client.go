@@ -71,7 +71,7 @@ type Client struct {
 	// requestSlots is a semaphore of maxConcurrentRequests.
 	requestSlots chan struct{}
 
-	counters struct{ dials, submits, hedges, probes atomic.Int64 }
+	counters struct{ dials, declinedDials, submits, hedges, probes atomic.Int64 }
 
 	// lifetime ends with Close, which then waits for background.
 	lifetime   context.Context
@@ -144,7 +144,9 @@ func (c *Client) Head() *schema.Head {
 
 // Stats counts what a client has done since New.
 type Stats struct {
-	Dials int64 `json:"dials"`
+	// DeclinedDials counts the Dials for a probe or hedge that a busy replica refused before the key exchange.
+	Dials         int64 `json:"dials"`
+	DeclinedDials int64 `json:"declined_dials"`
 	// Submits counts the attempts to submit a request. Hedges counts those among them that were
 	// made while another attempt was pending, each of which can cost the cluster a signature.
 	Submits int64 `json:"submits"`
@@ -155,7 +157,7 @@ type Stats struct {
 
 // Stats returns the counters.
 func (c *Client) Stats() Stats {
-	return Stats{c.counters.dials.Load(), c.counters.submits.Load(), c.counters.hedges.Load(), c.counters.probes.Load()}
+	return Stats{c.counters.dials.Load(), c.counters.declinedDials.Load(), c.counters.submits.Load(), c.counters.hedges.Load(), c.counters.probes.Load()}
 }
 
 // runInBackground starts a task that Close waits for. It returns false if the client is closed.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/transport"
 	"github.com/lomafreight/septet/internal/wire"
@@ -28,7 +29,9 @@ const (
 )
 
 var (
-	errNotMember      = errors.New("replica's key is not that of a current member")
+	errNotMember = errors.New("replica's key is not that of a current member")
+	// errBusy is not a fault of the replica.
+	errBusy           = names.ErrBusy
 	errConnectionIdle = errors.New("connection was closed while idle")
 )
 
@@ -38,6 +41,8 @@ type connection struct {
 	replica *replica
 	client  *Client
 	hostKey ed25519.PrivateKey
+	// isSpeculative makes the dial one that a busy replica refuses, with errBusy.
+	isSpeculative bool
 	// ctx ends when the connection has failed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -64,8 +69,8 @@ type heldFrame struct {
 	needsAuthentication bool
 }
 
-func openConnection(r *replica) *connection {
-	c := &connection{replica: r, client: r.client, hostKey: r.client.getHostKey(), pending: make(map[uint64]*exchange)}
+func openConnection(r *replica, isSpeculative bool) *connection {
+	c := &connection{replica: r, isSpeculative: isSpeculative, client: r.client, hostKey: r.client.getHostKey(), pending: make(map[uint64]*exchange)}
 	c.ctx, c.cancel = context.WithCancel(r.client.lifetime)
 	if !r.client.runInBackground(c.run) {
 		c.fail(ErrClosed)
@@ -154,13 +159,10 @@ func (c *connection) failLocked(err error) {
 
 // run dials, and then reads frames until the connection fails.
 func (c *connection) run() {
-	c.client.counters.dials.Add(1)
-	dialCtx, cancel := context.WithTimeout(c.ctx, dialTimeout)
-	socket, err := transport.Dial(dialCtx, c.replica.address, c.hostKey)
-	cancel()
+	socket, err := c.dial()
 	if err != nil {
 		c.replica.recordDial(err)
-		c.fail(fmt.Errorf("unreachable: %w", err))
+		c.fail(err)
 		return
 	}
 	context.AfterFunc(c.ctx, socket.Close)
@@ -179,6 +181,25 @@ func (c *connection) run() {
 		}
 	}
 	c.fail(fmt.Errorf("connection failed: %w", err))
+}
+
+func (c *connection) dial() (*transport.ReplicaConn, error) {
+	c.client.counters.dials.Add(1)
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	defer cancel()
+	dial := transport.Dial
+	if c.isSpeculative {
+		dial = transport.DialSpeculatively
+	}
+	switch socket, err := dial(ctx, c.replica.address, c.hostKey); {
+	case err == nil:
+		return socket, nil
+	case c.isSpeculative && errors.Is(err, transport.ErrHandshakeRefused):
+		c.client.counters.declinedDials.Add(1)
+		return nil, errBusy
+	default:
+		return nil, fmt.Errorf("unreachable: %w", err)
+	}
 }
 
 // tryAuthenticate releases the held frames if key is a member's in the latest known epoch.

@@ -135,11 +135,16 @@ func (c *call) check(now time.Time, pending []pendingAttempt) {
 			c.checkAt = getEarlier(c.checkAt, t.retryAt)
 			continue
 		}
-		if len(pending) == 0 || !c.isSubmit() {
+		switch {
+		case len(pending) > 0 && now.Before(t.busyUntil):
+			// That is the replica's opinion, and asking further ones would only add to the load.
+			c.checkAt = getEarlier(c.checkAt, t.busyUntil)
+		case len(pending) == 0 || !c.isSubmit():
 			c.startAttempt(t, now, len(pending))
 			return
+		default:
+			c.startProbe(t, now, pending)
 		}
-		c.startProbe(t, now, pending)
 		if probeCount--; probeCount == 0 {
 			return
 		}
@@ -157,7 +162,7 @@ func (a *pendingAttempt) getTrustedUntil() time.Time {
 func addMargin(estimate time.Duration) time.Duration { return estimate*5/4 + 10*time.Millisecond }
 
 func (c *call) startAttempt(t *target, now time.Time, pendingCount int) {
-	t.attempt, t.probe, t.hedgeAt = t.connect().start(c.message, c.wakeup), nil, time.Time{}
+	t.attempt, t.probe, t.hedgeAt = t.getConnection(pendingCount > 0).start(c.message, c.wakeup), nil, time.Time{}
 	if !c.isSubmit() {
 		c.checkAt = now.Add(computeBackoff(readHedgeDelay, stalledHedgeDelay, pendingCount+1))
 		return

@@ -32,6 +32,14 @@ const (
 	maxOverloadRedialDelay = 16 * time.Second
 )
 
+// A replica that declines a speculative dial gets the next one after busyRedialDelay, doubled each
+// time. Anyone can exhaust its quota, so the dial after maxDeclinedDials recent ones is an ordinary one.
+const (
+	busyRedialDelay    = 1500 * time.Millisecond
+	maxDeclinedDials   = 2
+	declinedDialExpiry = 5 * time.Second
+)
+
 // A replicaSet holds a replica for each address of the latest epoch and of the configuration.
 type replicaSet struct {
 	client *Client
@@ -57,6 +65,10 @@ type replica struct {
 	// overloadCount counts the latest consecutive dial failures that indicate overload.
 	overloadCount int
 	redialAt      time.Time
+	// declinedCount counts the latest consecutive speculative dials that were declined, and
+	// busyUntil delays the next.
+	declinedCount int
+	busyUntil     time.Time
 	failureCount  int
 	penaltyEnd    time.Time
 	probe         *exchange
@@ -158,13 +170,28 @@ func (r *replica) getName() string {
 
 // connect returns a connection without waiting for it. While a redial is delayed, that is the
 // failed connection, on which every exchange fails with the dial's error.
-func (r *replica) connect() *connection {
+func (r *replica) connect() *connection { return r.getConnection(false) }
+
+// getConnection is connect if isSpeculative is not set. A speculative caller still waits for another
+// replica, and its exchanges may fail with errBusy.
+func (r *replica) getConnection(isSpeculative bool) *connection {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.connection == nil || (!r.connection.isUsable() && time.Now().After(r.redialAt)) {
-		r.connection = openConnection(r)
+	now := time.Now()
+	if r.connection != nil && (r.connection.isUsable() || now.Before(r.redialAt) || isSpeculative && now.Before(r.busyUntil)) {
+		return r.connection
 	}
+	if now.Sub(r.busyUntil) > declinedDialExpiry {
+		r.declinedCount = 0
+	}
+	r.connection = openConnection(r, isSpeculative && r.declinedCount < maxDeclinedDials)
 	return r.connection
+}
+
+func (r *replica) getBusyUntil() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.busyUntil
 }
 
 // recordDial sets the delay before the next dial.
@@ -172,7 +199,12 @@ func (r *replica) recordDial(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {
-		r.dialFailureCount, r.overloadCount = 0, 0
+		r.dialFailureCount, r.overloadCount, r.declinedCount, r.busyUntil = 0, 0, 0, time.Time{}
+		return
+	}
+	if errors.Is(err, errBusy) {
+		r.declinedCount++
+		r.busyUntil = time.Now().Add(computeBackoff(busyRedialDelay, maxOverloadRedialDelay, r.declinedCount))
 		return
 	}
 	if errors.Is(err, transport.ErrHandshakeRefused) || errors.Is(err, context.DeadlineExceeded) {
@@ -208,7 +240,7 @@ func (r *replica) recordSuccess() {
 // requestEstimate returns a GetEstimate exchange that wakes wakeup. Concurrent calls share one,
 // and a reply is reused for an eighth of the wait that it estimates unless it predates notBefore.
 func (r *replica) requestEstimate(notBefore time.Time, wakeup chan<- struct{}) *exchange {
-	connection := r.connect()
+	connection := r.getConnection(true)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if probe := r.probe; probe != nil && probe.connection == connection {

@@ -196,7 +196,7 @@ func (r *Report) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "lookups on %d hosts: %d correct (%.0f/s), %d refused, %d wrong; p50 %.3f ms, p99 %.3f ms (%.4f ms in the call)\n",
 			r.Resolvers, r.Lookups, r.LookupsPerSecond, r.LookupsRefused, r.LookupsWrong, r.LookupP50, r.LookupP99, r.LookupCallP99)
 	}
-	fmt.Fprintf(w, "generator: %.1f s of CPU, %d submits, %d hedges, %d probes, %d dials\n", r.CPUSeconds, r.Submits, r.Hedges, r.Probes, r.Dials)
+	fmt.Fprintf(w, "generator: %.1f s of CPU, %d submits, %d hedges, %d probes, %d dials (%d declined)\n", r.CPUSeconds, r.Submits, r.Hedges, r.Probes, r.Dials, r.DeclinedDials)
 	for _, message := range slices.Concat(r.Errors, r.LookupErrors) {
 		fmt.Fprintln(w, "error:", message)
 	}
@@ -226,6 +226,7 @@ func toMilliseconds(duration time.Duration) float64 {
 // addStats adds factor times stats to sum.
 func addStats(sum *client.Stats, stats client.Stats, factor int64) {
 	sum.Dials += factor * stats.Dials
+	sum.DeclinedDials += factor * stats.DeclinedDials
 	sum.Submits += factor * stats.Submits
 	sum.Hedges += factor * stats.Hedges
 	sum.Probes += factor * stats.Probes

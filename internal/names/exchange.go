@@ -39,12 +39,15 @@ type serverChoice struct {
 // An exchange is one sync, sent to one member after another until a reply verifies.
 type exchange struct {
 	transition
-	request SyncRequest
-	untried []schema.MemberID
+	request     SyncRequest
+	untried     []schema.MemberID
+	firstMember schema.MemberID
 	// attemptCount counts the members tried, and failures holds the errors of those that failed.
 	attemptCount  int
 	failures      []error
 	lastAttemptAt time.Duration
+	// urgentAt is the time from which the deadline is at risk. It is 0 if there was none to keep.
+	urgentAt time.Duration
 	// isClassified is set once the exchange has updated the resolver's hedgeBackoff.
 	isClassified bool
 }
@@ -109,6 +112,10 @@ func (r *Resolver) startExchange() {
 			r.chooseServer(r.server.member)
 		}
 	}
+	e.firstMember = e.untried[0]
+	if ttl := base.getTTL(now); ttl > 0 {
+		e.urgentAt = now + ttl/3
+	}
 	r.exchange, r.nextSyncAt = e, now+minSyncInterval+missInterval*time.Duration(len(e.added))
 	r.config.Scheduler.After(exchangeTimeout, r.guardExchange(e, r.handleTimeout))
 	r.tryNextMember(e)
@@ -151,7 +158,7 @@ func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelectio
 		held := e.base.partial.Selection()
 		request.Held = &HeldSelection{held.Sample(), held.Selectors()}
 	}
-	r.config.Cluster.Sync(member, wire.Marshal(&request), func(payload []byte, err error) {
+	r.config.Cluster.Sync(member, wire.Marshal(&request), r.isSpeculative(e, member), func(payload []byte, err error) {
 		refusal, refused := errors.AsType[*schema.Refusal](err)
 		switch {
 		case r.exchange != e:
@@ -159,6 +166,8 @@ func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelectio
 				r.chooseServer(member)
 				r.increaseBackoff(e)
 			}
+		case errors.Is(err, ErrBusy):
+			r.config.Scheduler.After(r.addJitter(busyRetryDelay), r.guardExchange(e, func(e *exchange) { r.sendRequest(e, member, withSelection) }))
 		case refused && refusal.Code == schema.NotFound && !withSelection:
 			r.sendRequest(e, member, true)
 		case err != nil:

@@ -16,6 +16,9 @@ const (
 	minHedgeDelay      = 150 * time.Millisecond
 	maxHedgeDelay      = 600 * time.Millisecond
 	maxFirstHedgeDelay = 1500 * time.Millisecond
+	// A hedge is speculative for a third of the time to the deadline, and is repeated after about
+	// busyRetryDelay if it is declined.
+	busyRetryDelay = 300 * time.Millisecond
 	// Overload suspends hedges for about minHedgeBackoff, doubled for each level above 1.
 	minHedgeBackoff = 4 * time.Second
 	maxBackoffLevel = 4
@@ -40,14 +43,28 @@ func (r *Resolver) tryNextMember(e *exchange) {
 func (r *Resolver) scheduleHedge(e *exchange, delay time.Duration) {
 	attemptCount := e.attemptCount
 	r.config.Scheduler.After(delay, r.guardExchange(e, func(e *exchange) {
+		elapsed := r.config.Scheduler.Now() - e.lastAttemptAt
 		switch remaining := r.backoff.endsAt - r.config.Scheduler.Now(); {
 		case e.attemptCount != attemptCount || len(e.untried) == 0:
 		case remaining > 0:
 			r.scheduleHedge(e, remaining)
+		case r.isBackground(e) && elapsed < maxHedgeDelay:
+			r.scheduleHedge(e, min(maxHedgeDelay-elapsed, minHedgeDelay))
 		case e.attemptCount <= r.getMaxFaulty() || r.hasStaleWaiter():
 			r.tryNextMember(e)
 		}
 	}))
+}
+
+// isBackground reports whether no lookup waits for e, and the deadline leaves time for slow hedges.
+func (r *Resolver) isBackground(e *exchange) bool {
+	return len(r.waiters)+len(e.added) == 0 && e.base.getTTL(e.lastAttemptAt) > 3*maxHedgeDelay
+}
+
+// isSpeculative reports whether an attempt at member is a hedge that no deadline depends on yet.
+func (r *Resolver) isSpeculative(e *exchange, member schema.MemberID) bool {
+	isUrgent := e.urgentAt != 0 && r.config.Scheduler.Now() >= e.urgentAt
+	return member != e.firstMember && len(e.failures) < e.attemptCount-1 && !isUrgent
 }
 
 // getHedgeDelay returns the delay after the latest attempt. A mirror's hedge may cost the whole trie.

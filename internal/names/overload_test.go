@@ -19,9 +19,9 @@ type slowClient struct {
 	attemptCounts map[schema.MemberID]int
 }
 
-func (c *slowClient) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
+func (c *slowClient) Sync(member schema.MemberID, payload []byte, isSpeculative bool, reply func([]byte, error)) {
 	c.attemptCounts[member]++
-	c.fixture.clock.After(*c.delay, func() { c.Client.Sync(member, payload, reply) })
+	c.fixture.clock.After(*c.delay, func() { c.Client.Sync(member, payload, isSpeculative, reply) })
 }
 
 func TestOverloadBoundsAttemptsAndRecovers(t *testing.T) {
@@ -57,6 +57,39 @@ func TestOverloadBoundsAttemptsAndRecovers(t *testing.T) {
 		f.setDown(true, 1, 2)
 		if f.clock.RunUntil(10*time.Second, func() bool { return slices.ContainsFunc(resolvers, isStale) }) {
 			t.Fatalf("delay %v: a resolver is stale with two silent replicas after the overload", overloadDelay)
+		}
+	}
+}
+
+// A decliningClient fails every speculative sync with ErrBusy.
+type decliningClient struct {
+	*namestest.Client
+	fixture       *fixture
+	declinedCount int
+}
+
+func (c *decliningClient) Sync(member schema.MemberID, payload []byte, isSpeculative bool, reply func([]byte, error)) {
+	if !isSpeculative {
+		c.Client.Sync(member, payload, isSpeculative, reply)
+		return
+	}
+	c.declinedCount++
+	c.fixture.clock.After(oneWayDelay, func() { reply(nil, names.ErrBusy) })
+}
+
+func TestDeclinedHedgesDoNotMissTheDeadline(t *testing.T) {
+	for seed := range byte(20) {
+		f := newFixture(t, names.ResolverConfig{})
+		_, base := f.NewResolver(names.ResolverConfig{})
+		client := &decliningClient{Client: base, fixture: f}
+		resolver, err := names.NewResolver(names.ResolverConfig{Scheduler: f.clock, Cluster: client, Random: rand.NewChaCha8([32]byte{seed}), Continuous: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.clock.RunFor(2 * time.Second)
+		f.setDown(true, 1, 2)
+		if f.clock.RunUntil(10*time.Second, func() bool { return resolver.Status().TTL == 0 }) || client.declinedCount == 0 {
+			t.Fatalf("seed %d: TTL is %v after %d declined hedges, expected both to be positive", seed, resolver.Status().TTL, client.declinedCount)
 		}
 	}
 }

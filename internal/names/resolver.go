@@ -49,8 +49,13 @@ type Cluster interface {
 	// be stable for one client and differ between clients, since it balances the replicas' load.
 	RankMembers() []schema.MemberID
 	// Sync sends a protocol.Sync to member. The error of a refused call wraps its *schema.Refusal.
-	Sync(member schema.MemberID, payload []byte, reply func(payload []byte, err error))
+	// A speculative call is one that the resolver can do without for now. It may fail with ErrBusy,
+	// and so may another call that shares its connection.
+	Sync(member schema.MemberID, payload []byte, isSpeculative bool, reply func(payload []byte, err error))
 }
+
+// ErrBusy is the error of a Cluster whose member has declined the connection for a speculative call.
+var ErrBusy = errors.New("replica is too busy for a speculative connection")
 
 // A ResolverConfig configures a Resolver. Scheduler, Cluster and Random are required.
 type ResolverConfig struct {

@@ -240,7 +240,7 @@ func (a resolverAccess) RankMembers() (ranked []schema.MemberID) {
 	return ranked
 }
 
-func (a resolverAccess) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
+func (a resolverAccess) Sync(member schema.MemberID, payload []byte, _ bool, reply func([]byte, error)) {
 	a.Call(a.findReplica(member), &protocol.Sync{Payload: payload}, func(message protocol.Message, err error) {
 		if synced, isSync := message.(*protocol.SyncReply); isSync {
 			reply(synced.Payload, nil)

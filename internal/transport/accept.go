@@ -94,6 +94,9 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 		}
 		return config, s.admission.peerCPU.acquire(hello.Context(), h.socket)
 	case isOffered(alpnClient) && s.config.AcceptClient != nil:
+		if isOffered(alpnSpeculative) && !s.admission.admitSpeculative() {
+			return nil, errors.New("replica has no capacity for a speculative handshake")
+		}
 		if err := s.admission.addClient(); err != nil {
 			return nil, err
 		}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -17,6 +19,10 @@ const (
 	maxPeerHandshakes      = 256
 	// reservedFileCount is the part of the file limit that clients may not use.
 	reservedFileCount = 1024
+	// Speculative handshakes get about a sixth of a core, and none while more than
+	// maxSpeculativeQueueLength handshakes wait for the CPU. See journal/sparse-hosts.md.
+	speculativeRate, speculativeBurst = 400, 200
+	maxSpeculativeQueueLength         = 64
 )
 
 // admission bounds inbound connections. Peers and clients share nothing once the ClientHello has
@@ -31,6 +37,7 @@ type admission struct {
 	// unidentifiedReserve is the capacity of unidentified while every client slot is in use.
 	unidentifiedReserve int64
 	peerCPU, clientCPU  cpuLimiter
+	speculative         *rate.Limiter
 }
 
 func newAdmission(maxClients int) *admission {
@@ -43,8 +50,9 @@ func newAdmission(maxClients int) *admission {
 	return &admission{
 		unidentifiedReserve: int64(max(minUnidentifiedReserve, maxClients/clientsPerUnidentified)),
 		maxClients:          int64(maxClients),
-		peerCPU:             make(cpuLimiter, cpuCount),
-		clientCPU:           make(cpuLimiter, cpuCount),
+		peerCPU:             cpuLimiter{slots: make(chan struct{}, cpuCount)},
+		clientCPU:           cpuLimiter{slots: make(chan struct{}, cpuCount)},
+		speculative:         rate.NewLimiter(speculativeRate, speculativeBurst),
 	}
 }
 
@@ -55,6 +63,11 @@ func (a *admission) addUnidentified(evict context.CancelFunc) (remove func()) {
 
 func (a *admission) addPeerHandshake(evict context.CancelFunc) (remove func()) {
 	return a.peerHandshakes.add(evict, maxPeerHandshakes)
+}
+
+// admitSpeculative leaves the last quarter of the client slots to clients that have no other replica.
+func (a *admission) admitSpeculative() bool {
+	return a.clientCPU.waitingCount.Load() <= maxSpeculativeQueueLength && a.clientCount.Load() < a.maxClients-a.maxClients/4 && a.speculative.Allow()
 }
 
 func (a *admission) addClient() error {
@@ -92,14 +105,19 @@ func (w *waitingSet) add(evict context.CancelFunc, maxCount int) (remove func())
 
 // A cpuLimiter bounds the handshakes that compute at one time. Without it, thousands of runnable
 // handshakes would queue ahead of the replica's other goroutines.
-type cpuLimiter chan struct{}
+type cpuLimiter struct {
+	slots        chan struct{}
+	waitingCount atomic.Int64
+}
 
 // acquire takes a slot until the next write to s. That write sends the server's handshake flight,
 // so a slot is never held while waiting for the network.
-func (l cpuLimiter) acquire(ctx context.Context, s *socket) error {
+func (l *cpuLimiter) acquire(ctx context.Context, s *socket) error {
+	l.waitingCount.Add(1)
+	defer l.waitingCount.Add(-1)
 	select {
-	case l <- struct{}{}:
-		s.beforeWrite = func() { <-l }
+	case l.slots <- struct{}{}:
+		s.beforeWrite = func() { <-l.slots }
 		return nil
 	case <-ctx.Done():
 		return fmt.Errorf("wait for a handshake slot: %w", ctx.Err())

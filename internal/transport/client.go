@@ -229,6 +229,17 @@ var ErrHandshakeRefused = errors.New("refused the handshake (it has too many cli
 // anonymously. It accepts any replica key and reads no wall clock: the caller must check PeerKey
 // against its epoch chain. The context bounds only the dial and the handshake.
 func Dial(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*ReplicaConn, error) {
+	return dial(ctx, address, hostKey, alpnClient)
+}
+
+// DialSpeculatively is Dial for a client that still waits for another replica. A whole fleet does so
+// at once when the cluster is slow, so the replica limits the rate of these handshakes, and refuses
+// the excess with ErrHandshakeRefused before it has computed anything.
+func DialSpeculatively(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*ReplicaConn, error) {
+	return dial(ctx, address, hostKey, alpnClient, alpnSpeculative)
+}
+
+func dial(ctx context.Context, address string, hostKey ed25519.PrivateKey, alpns ...string) (*ReplicaConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, defaultTimeouts.clientHandshake)
 	defer cancel()
 	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -237,7 +248,7 @@ func Dial(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*Rep
 	}
 	socket := &socket{Conn: tcp}
 	config := newTLSConfig(alpnClient, nil, checkOptionalCertificate)
-	if hostKey != nil {
+	if config.NextProtos = alpns; hostKey != nil {
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return createSelfSignedCertificate(hostKey)
 		}

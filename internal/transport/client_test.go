@@ -220,7 +220,7 @@ func TestStalledHandshakesHoldNoCPUSlot(t *testing.T) {
 	t.Parallel()
 	n, _ := newEchoNode(t)
 	startNodes(n)
-	for range cap(n.admission.clientCPU) + 1 {
+	for range cap(n.admission.clientCPU.slots) + 1 {
 		requireNoError(t, tls.Client(&muteConn{Conn: n.dialWithoutTLS()}, newTLSConfig(alpnClient, nil, checkOptionalCertificate)).Handshake())
 	}
 	requireEcho(t, n.dialAsClient(nil), []byte{1})
@@ -282,4 +282,18 @@ func BenchmarkClientConnection(b *testing.B) {
 		n.dialAsClient(hostKey)
 	}
 	b.ReportMetric((measureMemory()-before)/float64(b.N), "B/connection")
+}
+
+func TestSpeculativeDialsAreLimitedAndOthersAreNot(t *testing.T) {
+	t.Parallel()
+	n, _ := newEchoNode(t)
+	startNodes(n)
+	conn, err := DialSpeculatively(t.Context(), n.entry.Addresses[0], generateKey())
+	requireNoError(t, err)
+	defer conn.Close()
+	requireEcho(t, conn, []byte{1})
+	n.admission.speculative.SetBurst(0)
+	_, err = DialSpeculatively(t.Context(), n.entry.Addresses[0], generateKey())
+	requireErrorIs(t, err, ErrHandshakeRefused)
+	requireEcho(t, n.dialAsClient(nil), []byte{1})
 }

@@ -185,7 +185,7 @@ func (c *Client) RankMembers() (ids []schema.MemberID) {
 }
 
 // Sync implements names.Cluster.
-func (c *Client) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
+func (c *Client) Sync(member schema.MemberID, payload []byte, _ bool, reply func([]byte, error)) {
 	c.SyncCount++
 	replica, scheduler := c.cluster.Replicas[member-1], c.cluster.Scheduler
 	scheduler.After(c.cluster.Delay, func() {
