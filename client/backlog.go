@@ -34,6 +34,10 @@ func (c *call) deferToBacklogReports(now time.Time, attempt pendingAttempt) bool
 		return false
 	}
 	home := c.targets[slices.IndexFunc(c.targets, func(t *target) bool { return t.attempt != nil })]
+	if busyUntil := home.attempt.connection.getReportedBusyUntil(); now.Before(busyUntil) {
+		c.ownProbe, c.checkAt = nil, busyUntil
+		return true
+	}
 	interval := max(firstCheckDelay, age/8)
 	if c.ownProbe == nil {
 		// This also shows whether the replica still runs: one with a backlog is quiet too.
@@ -48,14 +52,29 @@ func (c *call) deferToBacklogReports(now time.Time, attempt pendingAttempt) bool
 	c.ownProbe = nil
 	probe.reportedOnce.Do(func() {
 		if reply, isEstimate := state.reply.(*protocol.EstimateReply); isEstimate {
-			probe.reportedWait = c.client.verifyBacklogs(reply, probe.connection.getPeer())
+			probe.connection.recordReportedWait(c.client.verifyBacklogs(reply, probe.connection.getPeer()))
 		}
 	})
-	if probe.reportedWait >= protocol.MinReportedWait {
-		c.checkAt = now.Add(addJitter(min(probe.reportedWait/2, maxCheckInterval)))
+	if busyUntil := probe.connection.getReportedBusyUntil(); now.Before(busyUntil) {
+		c.checkAt = busyUntil
 		return true
 	}
 	return wasBusy && age < reportGrace
+}
+
+// recordReportedWait lets one verified reply postpone the checks of all the calls on the connection.
+func (c *connection) recordReportedWait(wait time.Duration) {
+	if wait >= protocol.MinReportedWait {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.reportedBusyUntil = time.Now().Add(addJitter(min(wait/2, maxCheckInterval)))
+	}
+}
+
+func (c *connection) getReportedBusyUntil() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.reportedBusyUntil
 }
 
 // verifyBacklogs returns the shortest wait that sender and f other members report, or 0.

@@ -61,6 +61,8 @@ type connection struct {
 	startedAt, receivedAt time.Time
 	// unansweredSince is the time of the first message since the last frame, or zero.
 	unansweredSince time.Time
+	// reportedBusyUntil ends the time for which the replica has proved that the cluster is busy.
+	reportedBusyUntil time.Time
 }
 
 type heldFrame struct {

@@ -24,8 +24,7 @@ type exchange struct {
 	state   exchangeState
 	// isAwaitingChain is set while a reply waits for the epoch that it needs.
 	isAwaitingChain bool
-	// reportedWait is the result of verifyBacklogs, which calls that share a probe compute once.
-	reportedWait time.Duration
+	// reportedOnce lets the calls that share a probe verify its reports once.
 	reportedOnce sync.Once
 }
 
