@@ -16,6 +16,7 @@ import (
 // asked to back it with the signed reports of f others. See journal/sparse-hosts.md.
 const (
 	// maxReportedDelay bounds how long reports, which a liar may replay, keep a call from probing.
+	// It starts again whenever f other replicas confirm the backlog directly.
 	maxReportedDelay = 30 * time.Second
 	// reportGrace is the time that the members need to exchange reports when a storm starts.
 	reportGrace = 250 * time.Millisecond
@@ -30,7 +31,7 @@ var probeConnectionCount atomic.Int64
 // replica has shown that the cluster is busy or is about to. It then sets the time of the next check.
 func (c *call) deferToBacklogReports(now time.Time, attempt pendingAttempt) bool {
 	age := now.Sub(attempt.startedAt)
-	if attempt.dueAt.IsZero() || age > maxReportedDelay {
+	if attempt.dueAt.IsZero() || min(age, now.Sub(c.confirmedBusyAt)) > maxReportedDelay {
 		return false
 	}
 	home := c.targets[slices.IndexFunc(c.targets, func(t *target) bool { return t.attempt != nil })]

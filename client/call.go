@@ -45,6 +45,8 @@ type call struct {
 	surveyAt time.Time
 	// ownProbe is the latest GetEstimate to the replica of the only attempt.
 	ownProbe *exchange
+	// confirmedBusyAt is when the probes of f other replicas last agreed that the cluster is busy.
+	confirmedBusyAt time.Time
 	// pauseEnd delays all attempts after f+1 members have reported overload.
 	pauseEnd time.Time
 }

@@ -218,7 +218,7 @@ func (c *call) collectProbes(now time.Time, pending []pendingAttempt) {
 // postponeCheck spares a busy cluster further probes, once all probes of a check agree that it is
 // busy. It relies on the smallest estimate, so a liar cannot lengthen the delay.
 func (c *call) postponeCheck(now time.Time) {
-	delay := maxCheckInterval
+	delay, busyCount := maxCheckInterval, 0
 	for _, t := range c.targets {
 		if t.probe != nil || !t.hedgeAt.IsZero() || c.checkAt.IsZero() {
 			return
@@ -226,6 +226,12 @@ func (c *call) postponeCheck(now time.Time) {
 		if !t.estimate.returnedAt.IsZero() {
 			delay = min(delay, t.estimate.wait/2)
 		}
+		if t.estimate.wait > idleEstimate && now.Sub(t.estimate.returnedAt) < 2*maxCheckInterval {
+			busyCount++
+		}
+	}
+	if busyCount >= c.getMaxFaulty() {
+		c.confirmedBusyAt = now
 	}
 	if postponed := now.Add(addJitter(delay)); postponed.After(c.checkAt) {
 		c.checkAt = postponed
