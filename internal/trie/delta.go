@@ -120,10 +120,7 @@ func (e *deltaEncoder) finish() ([]byte, error) {
 }
 
 func (e *deltaEncoder) appendInner(key []byte, depth, knownBits int, leafCount uint32) {
-	output := append(e.output, tagInner, byte(depth))
-	for _, keyByte := range key[knownBits/8 : (depth+7)/8] { // rarely more than one
-		output = append(output, keyByte)
-	}
+	output := append(append(e.output, tagInner, byte(depth)), key[knownBits/8:(depth+7)/8]...)
 	e.output = binary.AppendUvarint(output, uint64(leafCount))
 }
 
