@@ -45,11 +45,7 @@ func VerifyBatch(items []Item) (invalid []int) {
 // verifyTogether reports whether every item satisfies 8·(R + k·A - S·B) = 0, by checking one random
 // combination of the equations. The items of one key share its term.
 func verifyTogether(items []Item) bool {
-	type keyTerm struct {
-		point  curve.Point
-		scalar edwards25519.Scalar
-	}
-	keyTerms, commitments := map[[32]byte]*keyTerm{}, make([]curve.Point, len(items))
+	keyScalars, commitments := make(map[[32]byte]edwards25519.Scalar, len(items)), make([]curve.Point, len(items))
 	var sum curve.Combination
 	sum.Grow(2*len(items) + 1)
 	var baseScalar, response, challenge edwards25519.Scalar
@@ -58,13 +54,6 @@ func verifyTogether(items []Item) bool {
 	_, _ = rand.Read(seed[:]) // never fails
 	for i, weight := range curve.DeriveWeights(seed[:], len(items)) {
 		item := &items[i]
-		key := keyTerms[item.PublicKey]
-		if key == nil {
-			key = new(keyTerm)
-			if keyTerms[item.PublicKey] = key; key.point.SetBytes(item.PublicKey) != nil {
-				return false
-			}
-		}
 		if _, err := response.SetCanonicalBytes(item.Signature[32:]); err != nil || commitments[i].SetBytes([32]byte(item.Signature[:])) != nil {
 			return false
 		}
@@ -73,11 +62,16 @@ func verifyTogether(items []Item) bool {
 		_, _ = challenge.SetUniformBytes(digest[:]) // fails only on a wrong length
 
 		sum.AddTerm(&weight, &commitments[i])
-		key.scalar.MultiplyAdd(&weight, &challenge, &key.scalar)
+		keyScalar := keyScalars[item.PublicKey]
+		keyScalars[item.PublicKey] = *keyScalar.MultiplyAdd(&weight, &challenge, &keyScalar)
 		baseScalar.MultiplyAdd(&weight, &response, &baseScalar)
 	}
-	for _, key := range keyTerms { // the order does not affect the sum
-		sum.AddTerm(&key.scalar, &key.point)
+	for publicKey, scalar := range keyScalars { // the order does not affect the sum
+		point, err := decodeKey(publicKey)
+		if err != nil {
+			return false
+		}
+		sum.AddTerm(&scalar, point)
 	}
 	sum.AddBaseTerm(baseScalar.Negate(&baseScalar))
 	total := sum.Evaluate()

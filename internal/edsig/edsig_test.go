@@ -9,6 +9,8 @@ import (
 
 	"filippo.io/edwards25519"
 	"github.com/hdevalence/ed25519consensus"
+
+	"github.com/lomafreight/septet/internal/curve"
 )
 
 // generateItems returns count valid items, signed by keyCount keys in turn.
@@ -73,6 +75,21 @@ func TestBatchRejectsErrorsThatCancel(t *testing.T) {
 	first, second := (*[32]byte)(items[1].Signature[32:]), (*[32]byte)(items[2].Signature[32:])
 	*first, *second = *second, *first
 	checkAllVerifiers(t, items, []int{1, 2})
+}
+
+func TestKeyCacheDistinguishesKeysWithOneIndex(t *testing.T) {
+	key := generateItems(1, 1)[0].PublicKey
+	negatedKey := key
+	negatedKey[31] ^= 0x80
+	for _, expected := range [][32]byte{key, key, negatedKey, key} {
+		point, err := decodeKey(expected)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := curve.Normalize([]curve.Point{*point})[0].Bytes(); actual != expected {
+			t.Errorf("decodeKey returns %x, expected %x", actual, expected)
+		}
+	}
 }
 
 // listSmallOrderEncodings returns all 14 encodings, canonical or not, of the points of small order.
