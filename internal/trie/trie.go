@@ -57,10 +57,11 @@ func (n *node) computeHash() {
 
 // getValue returns the value of key below n, which may be nil.
 func (n *node) getValue(key *Key) ([]byte, bool) {
-	for n != nil && n.kind == kindInner {
+	// Without the comparison, a key of an absent prefix would walk a whole path of another one.
+	for n != nil && n.kind == kindInner && countCommonBits(&n.key, key) >= int(n.depth) {
 		n = n.children[getBit(key, int(n.depth))]
 	}
-	if n == nil || n.key != *key {
+	if n == nil || n.kind != kindLeaf || n.key != *key {
 		return nil, false
 	}
 	return n.value, true
