@@ -1,6 +1,7 @@
 package trie
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 )
@@ -15,15 +16,6 @@ const hashAheadCount = 64
 // A Backlog holds the nodes whose hashes CommitUnhashed has left out, children first.
 type Backlog struct {
 	nodes []*node
-}
-
-func (b *Backlog) freezeNode(n *node) {
-	for side, child := range n.children {
-		if n.edits&(editedLeft<<side) != 0 && child.edits != 0 {
-			b.freezeNode(child)
-		}
-	}
-	b.nodes, n.edits = append(b.nodes, n), 0
 }
 
 // Hash computes the hashes, once the backlogs of all earlier versions are hashed.
@@ -45,32 +37,46 @@ func (b *Backlog) Hash() {
 		}
 	}
 	runtime.KeepAlive(loaded)
-	b.nodes = nil
+	clear(b.nodes)
+	b.nodes = b.nodes[:0]
+}
+
+// A walk is a lookup of key that has reached node, which may be nil.
+type walk struct {
+	node *node
+	key  *Key
+}
+
+// advanceWalks moves all walks one level at a time, until none is at an inner node.
+func advanceWalks(walks []walk) {
+	var loaded byte
+	for hasMoved := true; hasMoved; {
+		hasMoved = false
+		for i := range walks {
+			if n := walks[i].node; n != nil && n.kind == kindInner {
+				n = n.children[getBit(walks[i].key, int(n.depth))]
+				walks[i].node, hasMoved = n, true
+				loaded |= n.key[31] | byte(n.leafCount)
+			}
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // GetMany returns the value of each key, or nil if it is absent. For a few dozen keys it is faster
 // than as many calls of Get, and it leaves their paths and values in the processor's cache.
 func (e *Editor) GetMany(keys []Key) [][]byte {
-	values := make([][]byte, len(keys))
-	if e.root == nil {
-		return values
+	values, walks := make([][]byte, len(keys)), make([]walk, 0, 64)
+	for i := range keys {
+		walks = append(walks, walk{cmp.Or(e.findUpdate(&keys[i]), e.root), &keys[i]})
+	}
+	advanceWalks(walks)
+	for i, w := range walks {
+		if w.node != nil && w.node.key == keys[i] {
+			values[i] = w.node.value
+		}
 	}
 	var loaded byte
-	nodes := slices.Repeat([]*node{e.root}, len(keys))
-	for hasMoved := true; hasMoved; {
-		hasMoved = false
-		for i, n := range nodes {
-			if n.kind == kindInner {
-				nodes[i], hasMoved = n.children[getBit(&keys[i], int(n.depth))], true
-				loaded |= nodes[i].key[31] | byte(nodes[i].leafCount)
-			}
-		}
-	}
-	for i, n := range nodes {
-		if n.key == keys[i] {
-			values[i] = n.value
-		}
-	}
 	for _, value := range values {
 		if len(value) > 0 {
 			loaded |= value[0] | value[len(value)-1]

@@ -35,8 +35,6 @@ type node struct {
 	// depth is the number of leading bits of key that all leaves below share: KeyBits for a leaf.
 	depth uint16
 	kind  nodeKind
-	// edits is nonzero for a node that belongs to one Editor and has no hash yet.
-	edits editFlags
 	key   Key // zero after depth bits
 	hash  schema.Hash
 	value []byte
