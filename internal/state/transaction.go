@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -32,8 +31,7 @@ type transaction struct {
 
 	revocationsChanged bool
 	// grants caches decoded groups by name.
-	grants  map[string]*parsedGrant
-	scratch []byte
+	grants map[string]*parsedGrant
 }
 
 func newTransaction(base *View, indexes *indexes) *transaction {
@@ -108,14 +106,8 @@ func (t *transaction) editMembership() *schema.Membership {
 	return membership
 }
 
-// encodeValue returns the encoding of message without spare capacity, since a trie retains it.
-func (t *transaction) encodeValue(message wire.Message) []byte {
-	t.scratch = wire.Append(t.scratch[:0], message)
-	return bytes.Clone(t.scratch)
-}
-
 func (t *transaction) storeRecord(key trie.Key, record wire.Message) {
-	t.records.Set(key, t.encodeValue(record))
+	t.records.Set(key, wire.Marshal(record))
 }
 
 func (t *transaction) storePrincipal(key schema.PublicKey, role principalRole, name string) {
@@ -123,7 +115,7 @@ func (t *transaction) storePrincipal(key schema.PublicKey, role principalRole, n
 }
 
 func (t *transaction) storeEndpoint(endpoint *schema.Endpoint) {
-	t.names.Set(names.Key(endpoint.InstanceName), t.encodeValue(endpoint))
+	t.names.Set(names.Key(endpoint.InstanceName), wire.Marshal(endpoint))
 }
 
 // makeIssuance returns the validity period of a certificate or CRL of this batch. It starts one

@@ -10,6 +10,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -59,9 +60,21 @@ func Encode(message Message) ([]byte, error) {
 // Append appends the encoding of message to output. It panics if a field exceeds its maximum;
 // use Encode for values that have been neither decoded nor validated.
 func Append(output []byte, message Message) []byte {
-	c := Codec{output: output}
-	message.Wire(&c)
+	c := runCodec(Codec{output: output}, message)
 	return mustEncode(message, c.output, c.err)
+}
+
+// codecs holds Codecs without buffers. One on the stack would escape through the Message interface.
+var codecs = sync.Pool{New: func() any { return new(Codec) }}
+
+// runCodec passes message to a Codec that starts as initial, and returns its final state.
+func runCodec(initial Codec, message Message) (final Codec) {
+	c, _ := codecs.Get().(*Codec)
+	*c = initial
+	message.Wire(c)
+	final, *c = *c, Codec{}
+	codecs.Put(c)
+	return final
 }
 
 // Marshal returns the encoding of message. It panics where Append does.
@@ -79,8 +92,7 @@ func mustEncode(message Message, encoded []byte, err error) []byte {
 
 // Unmarshal decodes all of data into message.
 func Unmarshal(data []byte, message Message) error {
-	c := Codec{input: data, decoding: true}
-	message.Wire(&c)
+	c := runCodec(Codec{input: data, decoding: true}, message)
 	if c.err == nil && !c.input.Empty() {
 		c.err = fmt.Errorf("%d trailing bytes", len(c.input))
 	}
@@ -235,13 +247,22 @@ func Optional[T any, P Pointer[T]](c *Codec, value **T) {
 
 func codeInteger[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int64](c *Codec, value *T, width int) {
 	if !c.decoding {
+		if width == 8 {
+			c.output = binary.BigEndian.AppendUint64(c.output, uint64(*value))
+			return
+		}
 		for shift := 8 * (width - 1); shift >= 0; shift -= 8 {
 			c.output = append(c.output, byte(uint64(*value)>>shift))
 		}
 		return
 	}
+	data := c.read(width)
+	if len(data) == 8 {
+		*value = T(binary.BigEndian.Uint64(data))
+		return
+	}
 	var decoded uint64
-	for _, b := range c.read(width) {
+	for _, b := range data {
 		decoded = decoded<<8 | uint64(b)
 	}
 	*value = T(decoded)
