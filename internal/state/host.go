@@ -36,7 +36,12 @@ func loadHost(records recordSource, name string) (*host, bool) {
 	return loadRecord[host](records, kindHost.nameKey(name))
 }
 
-func (t *transaction) storeHost(record *host) { t.storeRecord(kindHost.nameKey(record.Name), record) }
+func (t *transaction) storeHost(record *host) {
+	t.storeRecord(kindHost.nameKey(record.Name), record)
+	if cached := t.indexes.authors[record.Key]; cached != nil {
+		*cached = *record
+	}
+}
 
 // A parsedGrant is a group record in the form in which its hosts' requests are checked.
 type parsedGrant struct {
@@ -88,11 +93,15 @@ func (g *parsedGrant) checkAddress(address string) *schema.Refusal {
 
 // loadAuthorHost returns a copy of the host that signed request, and its grant.
 func (t *transaction) loadAuthorHost(request *VerifiedRequest) (*host, *parsedGrant, *schema.Refusal) {
+	if cached := t.indexes.findAuthor(request.Author); cached != nil {
+		return new(*cached), t.loadGrant(cached.Group), nil
+	}
 	author := loadPrincipal(t.records, request.Author)
 	if author.Role != roleHost {
 		return nil, nil, refuseAuthor(request, author, "an enrolled host")
 	}
 	record, _ := loadHost(t.records, author.Name)
+	t.indexes.addAuthor(request.Author, record)
 	return record, t.loadGrant(record.Group), nil
 }
 
@@ -131,7 +140,9 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 		token.RemainingUses--
 		t.storeRecord(makeTokenKey(request.Author), token)
 		t.storePrincipal(o.HostKey, roleHost, o.Host)
-		t.storeHost(&host{Name: o.Host, Group: token.Group, Datacenter: o.Datacenter, Key: o.HostKey, RevocationSequence: previous.RevocationSequence})
+		record := &host{Name: o.Host, Group: token.Group, Datacenter: o.Datacenter, Key: o.HostKey, RevocationSequence: previous.RevocationSequence}
+		t.storeHost(record)
+		t.indexes.addAuthor(o.HostKey, record)
 	}, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/schema"
 )
 
 const noDeadline time.Duration = math.MaxInt64
@@ -19,6 +20,9 @@ type indexes struct {
 	timers timerHeap
 	// owned has the keys of the instances of each host.
 	owned map[string]map[trie.Key]struct{}
+	// authors caches the host records of keys in the role of a host. Unlike the others it is exact:
+	// storeHost and storePrincipal update it, and a rollback clears it.
+	authors map[schema.PublicKey]*host
 
 	// popped and released are the removals of the current transaction.
 	popped   []timer
@@ -35,7 +39,24 @@ type ownership struct {
 	instance trie.Key
 }
 
-func newIndexes() *indexes { return &indexes{owned: map[string]map[trie.Key]struct{}{}} }
+func newIndexes() *indexes {
+	return &indexes{owned: map[string]map[trie.Key]struct{}{}, authors: map[schema.PublicKey]*host{}}
+}
+
+// findAuthor returns the cached record of the host with key, or nil. X is nil in a dry run.
+func (x *indexes) findAuthor(key schema.PublicKey) *host {
+	if x == nil {
+		return nil
+	}
+	return x.authors[key]
+}
+
+// addAuthor caches a copy of record, which the principal of key names. X is nil in a dry run.
+func (x *indexes) addAuthor(key schema.PublicKey, record *host) {
+	if x != nil && record.Key == key {
+		x.authors[key] = new(*record)
+	}
+}
 
 // addRecord indexes a record of a restored state.
 func (x *indexes) addRecord(key trie.Key, value []byte) {
@@ -95,6 +116,7 @@ func (x *indexes) rollBack() {
 	for _, timer := range x.popped {
 		x.addTimer(timer.deadline, timer.key)
 	}
+	clear(x.authors)
 	x.popped, x.released = nil, nil
 }
 

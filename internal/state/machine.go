@@ -97,7 +97,7 @@ func (m *Machine) runSlot(proposer schema.MemberID, time schema.Timestamp, reque
 	outcomes := make([]Outcome, len(requests))
 	for i := range requests {
 		if i%prefetchCount == 0 && len(requests)-i >= prefetchCount/2 {
-			prefetchRecords(t.records, requests[i:min(i+prefetchCount, len(requests))])
+			prefetchRecords(t.records, t.indexes, requests[i:min(i+prefetchCount, len(requests))])
 		}
 		outcomes[i] = t.executeRequest(&requests[i])
 	}

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"runtime"
+
 	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -8,21 +10,27 @@ import (
 // prefetchCount requests have their records loaded together.
 const prefetchCount = 32
 
-// prefetchRecords loads the records that the requests of hosts will read and change into the
-// processor's cache. It has no other effect. See journal/audit-replay-pipeline.md.
-func prefetchRecords(records *trie.Editor, requests []VerifiedRequest) {
+// prefetchRecords loads the records that the requests of hosts will read into the processor's
+// cache. It has no other effect. See journal/audit-replay-pipeline.md.
+func prefetchRecords(records *trie.Editor, indexes *indexes, requests []VerifiedRequest) {
 	var buffer [2 * prefetchCount]trie.Key
 	keys := buffer[:0]
+	var loaded uint64
 	for i := range requests {
-		if name := getTargetName(&requests[i]); name != nil {
-			keys = append(keys, kindPrincipal.hashKey(requests[i].Author[:]), makeInstanceKey(*name))
+		if request := requests[i].Request; request != nil {
+			if cached := indexes.authors[request.Author]; cached != nil {
+				loaded |= uint64(len(cached.Name)) | cached.RevocationSequence
+			}
 		}
 	}
-	values := records.GetMany(keys)
-	keys = buffer[:0]
-	for i := 0; i < len(values); i += 2 {
-		if values[i] != nil {
-			keys = append(keys, kindHost.nameKey(decodeRecord[principal](values[i]).Name))
+	runtime.KeepAlive(loaded)
+	for i := range requests {
+		if name := getTargetName(&requests[i]); name != nil {
+			keys = append(keys, makeInstanceKey(*name))
+		} else if requests[i].Request != nil {
+			if o, isEnroll := requests[i].Operation.(*schema.Enroll); isEnroll {
+				keys = append(keys, kindPrincipal.hashKey(o.HostKey[:]), kindHost.nameKey(o.Host))
+			}
 		}
 	}
 	records.GetMany(keys)

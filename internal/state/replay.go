@@ -135,7 +135,7 @@ func (m *Machine) ReplayDeferred(batches []SealedBatch) []DeferredReplay {
 			for upcoming, prefetchEnd = upcoming[:0], i; prefetchEnd < len(batches) && len(upcoming)+len(batches[prefetchEnd].requests) <= prefetchCount; prefetchEnd++ {
 				upcoming = append(upcoming, batches[prefetchEnd].requests...)
 			}
-			prefetchRecords(m.view.records.Edit(), upcoming)
+			prefetchRecords(m.view.records.Edit(), m.indexes, upcoming)
 		}
 		replay := &replays[i]
 		_, replay.err = m.replayBatch(&batches[i], replay)

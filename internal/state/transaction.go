@@ -112,6 +112,7 @@ func (t *transaction) storeRecord(key trie.Key, record wire.Message) {
 
 func (t *transaction) storePrincipal(key schema.PublicKey, role principalRole, name string) {
 	t.storeRecord(kindPrincipal.hashKey(key[:]), &principal{role, name})
+	delete(t.indexes.authors, key)
 }
 
 func (t *transaction) storeEndpoint(endpoint *schema.Endpoint) {
