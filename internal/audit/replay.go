@@ -60,28 +60,20 @@ func readGroups(ctx context.Context, tree *logclient.Tree, start int64) iter.Seq
 	}
 }
 
-// A replayedBatch has either the state after it or an error.
-type replayedBatch struct {
-	*state.SealedBatch
-	view *state.View
-	err  error
-}
-
-// replayGroups is a pipeline: parallel fetches, parallel stateless checks, execution, and hashing.
-// See journal/audit-replay-pipeline.md.
-func replayGroups(ctx context.Context, tree *logclient.Tree, machine *state.Machine) iter.Seq2[[]replayedBatch, error] {
-	start := machine.View()
+// replayGroups is a pipeline: parallel fetches, parallel stateless checks, execution, and the update
+// of each part of the tries. See journal/audit-replay-pipeline.md.
+func replayGroups(ctx context.Context, tree *logclient.Tree, start *state.View, replayer *state.Replayer) iter.Seq2[*state.ReplayGroup, error] {
 	prepared := mapOrdered(ctx, 2*runtime.GOMAXPROCS(0), readGroups(ctx, tree, start.LogSize()), func(_ context.Context, g group) ([]state.SealedBatch, error) {
 		return start.PrepareReplay(g.firstIndex, g.batches, state.CheckSignatures), nil
 	})
-	executed := mapSequential(ctx, stageDepth, prepared, machine.ReplayDeferred)
-	return mapSequential(ctx, stageDepth, executed, func(replays []state.DeferredReplay) (batches []replayedBatch) {
-		for i := range replays {
-			view, err := replays[i].Finish()
-			batches = append(batches, replayedBatch{replays[i].Batch, view, err})
-		}
-		return batches
-	})
+	groups := mapSequential(ctx, stageDepth, prepared, replayer.Execute)
+	for part := range state.ReplayPartCount {
+		groups = mapSequential(ctx, stageDepth, groups, func(group *state.ReplayGroup) *state.ReplayGroup {
+			replayer.UpdatePart(part, group)
+			return group
+		})
+	}
+	return groups
 }
 
 // replay checks the entries from the Auditor's view to the head of tree.
@@ -97,12 +89,16 @@ func (a *Auditor) replay(ctx context.Context, tree *logclient.Tree, summary *Sum
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reportedAt, reportedSize := time.Now(), a.getSize()
-	for batches, err := range replayGroups(ctx, tree, a.machine) {
+	replayer := a.machine.NewReplayer()
+	for group, err := range replayGroups(ctx, tree, a.view, replayer) {
 		if err != nil {
 			return err // it follows everything that the machine has executed
 		}
-		for i := 0; i < len(batches) && err == nil; i++ {
-			err = a.acceptBatch(ctx, tree, &batches[i], summary)
+		invalid, err := replayer.Finish(group, func(batch *state.SealedBatch, view *state.View) error {
+			return a.acceptBatch(batch, view, summary)
+		})
+		if invalid != nil {
+			err = a.reportReplayError(ctx, tree, invalid.Encoded(), err)
 		}
 		if elapsed := time.Since(reportedAt); err == nil && elapsed >= progressInterval {
 			a.OnEvent(&Progress{a.getSize(), tree.Head.Size, int64(float64(a.getSize()-reportedSize) / elapsed.Seconds())})
@@ -140,12 +136,9 @@ func (a *Auditor) replayGenesis(ctx context.Context, tree *logclient.Tree, summa
 }
 
 // acceptBatch indexes a valid batch and raises its alerts.
-func (a *Auditor) acceptBatch(ctx context.Context, tree *logclient.Tree, batch *replayedBatch, summary *Summary) error {
-	if batch.err != nil {
-		return a.reportReplayError(ctx, tree, batch.Encoded(), batch.err)
-	}
+func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summary *Summary) error {
 	for i, entry := range batch.Entries() {
-		record, isIndexed := a.buildRecord(a.getSize()+int64(i), entry, batch.view)
+		record, isIndexed := a.buildRecord(a.getSize()+int64(i), entry, view)
 		if !isIndexed {
 			continue
 		}
@@ -159,6 +152,6 @@ func (a *Auditor) acceptBatch(ctx context.Context, tree *logclient.Tree, batch *
 		}
 	}
 	summary.ReplayedCount += int64(len(batch.Entries()))
-	a.view, a.isDirty = batch.view, true
+	a.view, a.isDirty = view, true
 	return nil
 }

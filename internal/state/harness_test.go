@@ -30,12 +30,13 @@ var testLeafKey, _ = hex.DecodeString("3059301306072a8648ce3d020106082a8648ce3d0
 	"6b17d1f2e12c4247f8bce6e563a440f277037d812deb33a0f4a13945d898c296" +
 	"4fe342e2fe1a7f9b8ee7eb4a7c0f9e162bce33576b315ececbb6406837bf51f5")
 
-// A harness drives one Machine, and replays every batch on a second one.
+// A harness drives one Machine, and replays every batch on a second one and on a Replayer.
 type harness struct {
 	testing.TB
 	genesis           *schema.Genesis
 	hash              schema.Hash
 	machine, follower *Machine
+	replayer          *Replayer
 	now               schema.Timestamp
 	sequence          uint64
 	last              *Result
@@ -163,10 +164,32 @@ func (h *harness) verify(requests ...*schema.Request) []VerifiedRequest {
 // execute runs one batch at h.now, and requires that the follower derives the same entries.
 func (h *harness) execute(requests ...*schema.Request) []Outcome {
 	h.Helper()
+	before := h.getView()
 	h.last = h.machine.Execute(h.getView().Membership().Members[0].ID, h.now, h.verify(requests...))
 	_, err := h.follower.Replay(h.last.Entries, CheckSignatures)
 	h.requireNoError(err)
+	h.replayInStages(before)
 	return h.last.Outcomes
+}
+
+// replayInStages requires that a Replayer derives the last batch too. The Replayer restarts from the
+// View before every 20 slots, and after a batch that it has not seen.
+func (h *harness) replayInStages(before *View) {
+	h.Helper()
+	if h.replayer == nil || h.replayer.machine.view.seal != before.seal || before.seal.Slot%20 == 0 {
+		machine := &Machine{view: before, indexes: newIndexes()}
+		for key, value := range before.records.All() {
+			machine.indexes.addRecord(key, value)
+		}
+		h.replayer = machine.NewReplayer()
+	}
+	group := h.replayer.Execute(before.PrepareReplay(before.logSize, [][][]byte{h.last.Entries}, SkipSignatures))
+	for part := range ReplayPartCount {
+		h.replayer.UpdatePart(part, group)
+	}
+	_, err := h.replayer.Finish(group, func(*SealedBatch, *View) error { return nil })
+	h.requireNoError(err)
+	requireEqual(h, "state root of the Replayer", h.replayer.machine.view.records.Root(), h.getView().seal.StateRoot)
 }
 
 // accept requires that every request gets a new entry, and returns the index of the first.

@@ -51,8 +51,10 @@ type parsedGrant struct {
 }
 
 func (t *transaction) loadGrant(groupName string) *parsedGrant {
-	if grant := t.grants[groupName]; grant != nil {
-		return grant
+	if t.indexes != nil {
+		if grant := t.indexes.grants[groupName]; grant != nil {
+			return grant
+		}
 	}
 	record, _ := loadGroup(t.records, groupName)
 	grant := &parsedGrant{group: record, name: groupName}
@@ -61,10 +63,9 @@ func (t *transaction) loadGrant(groupName string) *parsedGrant {
 			grant.prefixes = append(grant.prefixes, prefix)
 		}
 	}
-	if t.grants == nil {
-		t.grants = map[string]*parsedGrant{}
+	if t.indexes != nil {
+		t.indexes.grants[groupName] = grant
 	}
-	t.grants[groupName] = grant
 	return grant
 }
 

@@ -20,9 +20,13 @@ type indexes struct {
 	timers timerHeap
 	// owned has the keys of the instances of each host.
 	owned map[string]map[trie.Key]struct{}
-	// authors caches the host records of keys in the role of a host. Unlike the others it is exact:
-	// storeHost and storePrincipal update it, and a rollback clears it.
+
+	// authors caches the record of each key in the role of a host, and grants that of each group.
+	// Both are exact: the functions that store those records update them, and a rollback clears them.
 	authors map[schema.PublicKey]*host
+	grants  map[string]*parsedGrant
+	// prefetchKeys is the buffer of prefetchRecords.
+	prefetchKeys [2 * prefetchCount]trie.Key
 
 	// popped and released are the removals of the current transaction.
 	popped   []timer
@@ -40,7 +44,7 @@ type ownership struct {
 }
 
 func newIndexes() *indexes {
-	return &indexes{owned: map[string]map[trie.Key]struct{}{}, authors: map[schema.PublicKey]*host{}}
+	return &indexes{owned: map[string]map[trie.Key]struct{}{}, authors: map[schema.PublicKey]*host{}, grants: map[string]*parsedGrant{}}
 }
 
 // findAuthor returns the cached record of the host with key, or nil. X is nil in a dry run.
@@ -100,7 +104,7 @@ func (x *indexes) removeOwnership(host string, instance trie.Key) {
 	x.released = append(x.released, ownership{host, instance})
 }
 
-func (x *indexes) commit(records trie.Trie) {
+func (x *indexes) commit(records recordSource) {
 	for _, released := range x.released {
 		if record, _ := loadRecord[instance](records, released.instance); record.Host != released.host {
 			delete(x.owned[released.host], released.instance)
@@ -117,6 +121,7 @@ func (x *indexes) rollBack() {
 		x.addTimer(timer.deadline, timer.key)
 	}
 	clear(x.authors)
+	clear(x.grants)
 	x.popped, x.released = nil, nil
 }
 

@@ -73,10 +73,11 @@ func New(genesis *schema.Genesis) (*Machine, *Result, error) {
 		return nil, nil, err
 	}
 	m := &Machine{view: &View{origin: origin, cluster: new(cluster), ceremony: new(ceremony)}, indexes: newIndexes()}
-	t := newTransaction(m.view, m.indexes)
-	t.seal.Time = genesis.Time
-	t.applyGenesis()
-	return m, m.commit(t.sealBatch()), nil
+	return m, m.commit(m.runTransaction(func(t *transaction) {
+		t.seal.Time = genesis.Time
+		t.applyGenesis()
+		t.storeSingletons()
+	})), nil
 }
 
 // View returns the state after the last slot.
@@ -86,26 +87,17 @@ func (m *Machine) View() *View { return m.view }
 // leaves time and age as they are. The caller must stop at a View whose state version exceeds
 // MaxStateVersion.
 func (m *Machine) Execute(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) *Result {
-	return m.commit(m.runSlot(proposer, time, requests, nil))
+	return m.commit(m.runTransaction(func(t *transaction) { t.runSlot(proposer, time, requests) }))
 }
 
-// runSlot executes a slot. The caller must then commit it or roll back the indexes.
-func (m *Machine) runSlot(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest, deferred *DeferredReplay) *Result {
-	t := newTransaction(m.view, m.indexes)
-	t.deferred, t.entries = deferred, make([][]byte, 0, len(requests)+1)
-	t.beginSlot(proposer, time)
-	outcomes := make([]Outcome, len(requests))
-	for i := range requests {
-		if i%prefetchCount == 0 && len(requests)-i >= prefetchCount/2 {
-			prefetchRecords(t.records, t.indexes, requests[i:min(i+prefetchCount, len(requests))])
-		}
-		outcomes[i] = t.executeRequest(&requests[i])
-	}
-	t.expireRecords()
-	t.advanceCeremony()
-	t.publishRevocationList()
-	result := t.sealBatch()
-	result.Outcomes = outcomes
+// runTransaction calls run and seals the batch. The caller must then commit it or roll back the indexes.
+func (m *Machine) runTransaction(run func(*transaction)) *Result {
+	recordEditor, nameEditor := m.view.records.Edit(), m.view.names.Edit()
+	t := newTransaction(m.view, m.indexes, recordEditor, nameEditor)
+	run(t)
+	records, names := recordEditor.Commit(), nameEditor.Commit()
+	result := t.appendSeal(records.Root(), names.Root())
+	result.View.records, result.View.names = records, names
 	return result
 }
 

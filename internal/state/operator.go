@@ -54,7 +54,7 @@ func loadGroup(records recordSource, name string) (*group, bool) {
 
 func (t *transaction) storeGroup(name string, record *group) {
 	t.storeRecord(kindGroup.nameKey(name), record)
-	delete(t.grants, name)
+	delete(t.indexes.grants, name)
 }
 
 // A token record outlives its expiry by the longest validity of a request, so that a delayed

@@ -3,7 +3,6 @@ package state
 import (
 	"runtime"
 
-	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -12,9 +11,8 @@ const prefetchCount = 32
 
 // prefetchRecords loads the records that the requests of hosts will read into the processor's
 // cache. It has no other effect. See journal/audit-replay-pipeline.md.
-func prefetchRecords(records *trie.Editor, indexes *indexes, requests []VerifiedRequest) {
-	var buffer [2 * prefetchCount]trie.Key
-	keys := buffer[:0]
+func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedRequest) {
+	keys := indexes.prefetchKeys[:0]
 	var loaded uint64
 	for i := range requests {
 		if request := requests[i].Request; request != nil {
@@ -33,7 +31,7 @@ func prefetchRecords(records *trie.Editor, indexes *indexes, requests []Verified
 			}
 		}
 	}
-	records.GetMany(keys)
+	records.PrefetchValues(keys)
 }
 
 // getTargetName returns the instance that a host's request is about, or nil.

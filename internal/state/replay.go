@@ -8,7 +8,6 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -111,77 +110,44 @@ func ReplayGenesis(genesis *schema.Genesis, entries [][]byte) (*Machine, error) 
 // Replay executes the next slot from its entries, which end with its seal. Unless it derives
 // exactly those bytes, it returns a *ReplayError and leaves the Machine unchanged.
 func (m *Machine) Replay(entries [][]byte, mode ReplayMode) (*Result, error) {
-	return m.replayBatch(&m.view.PrepareReplay(m.view.logSize, [][][]byte{entries}, mode)[0], nil)
-}
-
-// A DeferredReplay is a replayed batch whose tries are not hashed yet.
-type DeferredReplay struct {
-	Batch   *SealedBatch
-	logged  *schema.Seal
-	backlog trie.Backlog
-	view    *View
-	err     error
-}
-
-// ReplayDeferred is Replay of consecutive batches without the hashing, which Finish can do on
-// another goroutine while the Machine continues. The Machine takes no other kind of call until
-// all of them are finished, and none at all after an error.
-func (m *Machine) ReplayDeferred(batches []SealedBatch) []DeferredReplay {
-	replays, prefetchEnd := make([]DeferredReplay, len(batches)), 0
-	upcoming := make([]VerifiedRequest, 0, prefetchCount)
-	for i := range batches {
-		// A large batch prefetches for itself, and small ones do so together.
-		if i >= prefetchEnd {
-			for upcoming, prefetchEnd = upcoming[:0], i; prefetchEnd < len(batches) && len(upcoming)+len(batches[prefetchEnd].requests) <= prefetchCount; prefetchEnd++ {
-				upcoming = append(upcoming, batches[prefetchEnd].requests...)
-			}
-			prefetchRecords(m.view.records.Edit(), m.indexes, upcoming)
-		}
-		replay := &replays[i]
-		_, replay.err = m.replayBatch(&batches[i], replay)
-		replay.Batch, replay.view = &batches[i], m.view
+	batch := &m.view.PrepareReplay(m.view.logSize, [][][]byte{entries}, mode)[0]
+	seal, err := batch.getSeal(m.view)
+	if err != nil {
+		return nil, err
 	}
-	return replays
+	result := m.runTransaction(func(t *transaction) { t.runSlot(seal.Proposer, seal.Time, batch.requests) })
+	if err := batch.compareEntries(result); err != nil {
+		m.indexes.rollBack()
+		return nil, err
+	}
+	return m.commit(result), nil
 }
 
-// Finish checks the roots in the seal, and returns the state after the batch or a *ReplayError.
-// It must follow the Finish of the previous batch.
-func (d *DeferredReplay) Finish() (*View, error) {
-	if d.err != nil {
-		return nil, d.err
-	}
-	d.backlog.Hash()
-	derived := d.view.seal
-	if derived.NameRoot, derived.StateRoot = d.view.names.Root(), d.view.records.Root(); derived != *d.logged {
-		return nil, &ReplayError{d.view.logSize - 1, describeDifference(d.logged, &derived)}
-	}
-	return d.view, nil
-}
-
-func (m *Machine) replayBatch(batch *SealedBatch, deferred *DeferredReplay) (*Result, error) {
-	firstIndex, count := m.view.logSize, int64(len(batch.entries))
-	if version := m.view.seal.StateVersion; version > MaxStateVersion {
+// getSeal returns the last entry, if the batch is well formed and this package can replay it after base.
+func (b *SealedBatch) getSeal(base *View) (*schema.Seal, error) {
+	firstIndex, count := base.logSize, int64(len(b.entries))
+	if version := base.seal.StateVersion; version > MaxStateVersion {
 		return nil, fmt.Errorf("log has state version %d, expected at most %d: upgrade this program", version, MaxStateVersion)
 	}
-	if batch.err != nil {
-		return nil, &ReplayError{firstIndex + count, batch.err}
+	if b.err != nil {
+		return nil, &ReplayError{firstIndex + count, b.err}
 	}
 	if count == 0 {
 		return nil, &ReplayError{firstIndex, errors.New("batch is empty, expected at least a seal")}
 	}
-	seal, isSeal := batch.entries[count-1].(*schema.Seal)
+	seal, isSeal := b.entries[count-1].(*schema.Seal)
 	if !isSeal {
 		return nil, &ReplayError{firstIndex + count - 1, errors.New("last entry of the batch is not a seal")}
 	}
-	if deferred != nil {
-		deferred.logged = seal
+	return seal, nil
+}
+
+// compareEntries returns a *ReplayError unless result has exactly the entries of the batch.
+func (b *SealedBatch) compareEntries(result *Result) error {
+	if position, err := b.findDifference(result); err != nil {
+		return &ReplayError{result.FirstIndex + int64(position), err}
 	}
-	result := m.runSlot(seal.Proposer, seal.Time, batch.requests, deferred)
-	if position, err := batch.findDifference(result); err != nil {
-		m.indexes.rollBack()
-		return nil, &ReplayError{firstIndex + int64(position), err}
-	}
-	return m.commit(result), nil
+	return nil
 }
 
 // findDifference returns the position of the first entry that result does not have, and why.

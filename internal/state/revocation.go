@@ -131,7 +131,7 @@ func (t *transaction) isRevocationListDue() bool {
 	return t.seal.Time < last.NotBefore || t.seal.Time >= last.NotBefore+(last.NotAfter-last.NotBefore)/2
 }
 
-func listRevocations(records *trie.Editor) []pki.Revocation {
+func listRevocations(records recordStore) []pki.Revocation {
 	revocations := make([]pki.Revocation, 0, records.Count(kindRevocation.prefix()))
 	for _, value := range records.Scan(kindRevocation.prefix()) {
 		record := decodeRecord[revocation](value)

@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
@@ -20,25 +21,53 @@ type transaction struct {
 	// indexes is nil in a dry run, which applies no effect.
 	indexes *indexes
 	// seal has the batch's epoch, slot, time and age from the start.
-	seal           schema.Seal
-	records, names *trie.Editor
-	cluster        *cluster
-	ceremony       *ceremony
-	entries        [][]byte
-
-	// deferred is nil unless the hashing of the tries is left to it.
-	deferred *DeferredReplay
+	seal     schema.Seal
+	records  recordStore
+	names    leafWriter
+	cluster  *cluster
+	ceremony *ceremony
+	entries  [][]byte
+	outcomes []Outcome
 
 	revocationsChanged bool
-	// grants caches decoded groups by name.
-	grants map[string]*parsedGrant
 }
 
-func newTransaction(base *View, indexes *indexes) *transaction {
+// A leafWriter takes the updates of a trie.
+type leafWriter interface {
+	Set(key trie.Key, value []byte)
+	Delete(key trie.Key)
+}
+
+// A recordStore holds the records: a *trie.Editor, or the *flatRecords of a Replayer.
+type recordStore interface {
+	recordSource
+	leafWriter
+	Scan(prefix trie.Prefix) iter.Seq2[trie.Key, []byte]
+	Count(prefix trie.Prefix) int
+	PrefetchValues(keys []trie.Key)
+}
+
+func newTransaction(base *View, indexes *indexes, records recordStore, names leafWriter) *transaction {
 	return &transaction{
 		base: base, indexes: indexes, seal: base.seal,
-		records: base.records.Edit(), names: base.names.Edit(), cluster: base.cluster, ceremony: base.ceremony,
+		records: records, names: names, cluster: base.cluster, ceremony: base.ceremony,
 	}
+}
+
+// runSlot executes a slot up to its seal.
+func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) {
+	t.entries, t.outcomes = make([][]byte, 0, len(requests)+1), make([]Outcome, len(requests))
+	t.beginSlot(proposer, time)
+	for i := range requests {
+		if i%prefetchCount == 0 && len(requests)-i >= prefetchCount/2 {
+			prefetchRecords(t.records, t.indexes, requests[i:min(i+prefetchCount, len(requests))])
+		}
+		t.outcomes[i] = t.executeRequest(&requests[i])
+	}
+	t.expireRecords()
+	t.advanceCeremony()
+	t.publishRevocationList()
+	t.storeSingletons()
 }
 
 // beginSlot advances the slot, the wall time and the age.
@@ -62,8 +91,8 @@ func (t *transaction) beginSlot(proposer schema.MemberID, proposed schema.Timest
 	}
 }
 
-// sealBatch appends the seal and returns the new state.
-func (t *transaction) sealBatch() *Result {
+// storeSingletons stores the cluster and ceremony records, if they have changed.
+func (t *transaction) storeSingletons() {
 	if t.cluster != t.base.cluster {
 		t.storeRecord(clusterKey, t.cluster)
 		t.seal.StateVersion = t.cluster.Parameters.StateVersion
@@ -72,17 +101,14 @@ func (t *transaction) sealBatch() *Result {
 	if t.ceremony != t.base.ceremony {
 		t.storeRecord(ceremonyKey, t.ceremony)
 	}
-	view := &View{origin: t.base.origin, cluster: t.cluster, ceremony: t.ceremony}
-	if d := t.deferred; d != nil {
-		view.records, view.names = t.records.CommitUnhashed(&d.backlog), t.names.CommitUnhashed(&d.backlog)
-		t.seal.NameRoot, t.seal.StateRoot = d.logged.NameRoot, d.logged.StateRoot
-	} else {
-		view.records, view.names = t.records.Commit(), t.names.Commit()
-		t.seal.NameRoot, t.seal.StateRoot = view.names.Root(), view.records.Root()
-	}
+}
+
+// appendSeal ends the batch. The caller sets the tries of the new View.
+func (t *transaction) appendSeal(stateRoot, nameRoot schema.Hash) *Result {
+	t.seal.StateRoot, t.seal.NameRoot = stateRoot, nameRoot
 	t.appendEntry(&t.seal)
-	view.seal, view.logSize = t.seal, t.getNextIndex()
-	return &Result{FirstIndex: t.base.logSize, Entries: t.entries, View: view}
+	view := &View{origin: t.base.origin, seal: t.seal, logSize: t.getNextIndex(), cluster: t.cluster, ceremony: t.ceremony}
+	return &Result{FirstIndex: t.base.logSize, Entries: t.entries, Outcomes: t.outcomes, View: view}
 }
 
 func (t *transaction) getNextIndex() int64 { return t.base.logSize + int64(len(t.entries)) }

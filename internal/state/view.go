@@ -47,7 +47,7 @@ func (v *View) Names() trie.Trie { return v.names }
 // Check returns the refusal that request would get as the next entry at the seal's time and age.
 // It returns nil for a request that would be accepted or that FindRequest finds.
 func (v *View) Check(request *VerifiedRequest) *schema.Refusal {
-	_, outcome := newTransaction(v, nil).planRequest(request)
+	_, outcome := newTransaction(v, nil, v.records.Edit(), nil).planRequest(request)
 	return outcome.Refusal
 }
 

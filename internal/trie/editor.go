@@ -1,8 +1,6 @@
 package trie
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -16,7 +14,6 @@ type Editor struct {
 	updates map[Key]*node
 	// firstBytes has the bit of the first byte of each key in updates.
 	firstBytes [4]uint64
-	unhashed   Backlog
 }
 
 // Edit returns an Editor that starts with the contents of t and never modifies t.
@@ -45,21 +42,22 @@ func (e *Editor) Set(key Key, value []byte) { e.addUpdate(&key, value, 1) }
 // Delete removes key if it is present.
 func (e *Editor) Delete(key Key) { e.addUpdate(&key, nil, 0) }
 
-// Commit hashes the changed nodes and returns the result. The Editor remains usable, and later
-// updates do not affect the returned Trie.
+// Commit returns the result of the updates. The Editor remains usable, and later updates do not
+// affect the returned Trie.
 func (e *Editor) Commit() Trie {
-	e.mergeUpdates(true)
-	e.unhashed.Hash()
-	return Trie{e.root}
-}
-
-// CommitUnhashed is Commit without the hashing, which it adds to backlog. The result can be edited
-// and its contents read at once, concurrently with backlog.Hash. Its root and proofs are valid
-// after Hash of this and of all earlier backlogs.
-func (e *Editor) CommitUnhashed(backlog *Backlog) Trie {
-	e.unhashed.nodes = append(backlog.nodes, e.unhashed.nodes...)
-	e.mergeUpdates(false)
-	*backlog, e.unhashed = e.unhashed, Backlog{}
+	if len(e.updates) > 0 {
+		updates := make([]update, 0, len(e.updates))
+		for key, leaf := range e.updates {
+			updates = append(updates, update{binary.BigEndian.Uint64(key[:]), leaf})
+		}
+		slices.SortFunc(updates, compareUpdates)
+		e.root, _ = mergeUpdates(e.root, updates, false)
+		e.firstBytes = [4]uint64{}
+		// Clearing a map takes time in proportion to its largest size.
+		if clear(e.updates); len(updates) > walkCount {
+			e.updates = nil
+		}
+	}
 	return Trie{e.root}
 }
 
@@ -87,37 +85,10 @@ func (e *Editor) addUpdate(key *Key, value []byte, leafCount uint32) {
 	leaf.value, leaf.leafCount = value, leafCount
 }
 
-// findSubtree merges the updates first, unless none can be in prefix.
+// findSubtree commits first, unless no update can be in prefix.
 func (e *Editor) findSubtree(prefix Prefix) *node {
 	if prefix.length < 8 || e.hasUpdatesUnder(prefix.key[0]) {
-		e.mergeUpdates(false)
+		e.Commit()
 	}
 	return e.root.findSubtree(prefix)
-}
-
-// An update repeats the first 64 bits of its leaf's key, so that sorting seldom loads the leaf.
-type update struct {
-	leading uint64
-	leaf    *node
-}
-
-func compareUpdates(a, b update) int {
-	if a.leading != b.leading {
-		return cmp.Compare(a.leading, b.leading)
-	}
-	return bytes.Compare(a.leaf.key[:], b.leaf.key[:])
-}
-
-func (e *Editor) mergeUpdates(hashEarly bool) {
-	if len(e.updates) == 0 {
-		return
-	}
-	updates := make([]update, 0, len(e.updates))
-	for key, leaf := range e.updates {
-		updates = append(updates, update{binary.BigEndian.Uint64(key[:]), leaf})
-	}
-	slices.SortFunc(updates, compareUpdates)
-	e.updates, e.firstBytes = nil, [4]uint64{}
-	m := merger{unhashed: &e.unhashed, hashEarly: hashEarly}
-	e.root, _ = m.merge(e.root, updates)
 }

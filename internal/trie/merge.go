@@ -1,27 +1,33 @@
 package trie
 
-import "sort"
+import (
+	"bytes"
+	"cmp"
+	"sort"
+)
 
-// mergeGroupLength updates have their paths loaded together, and their new nodes fit in cache.
-const mergeGroupLength = 48
-
-// A merger applies sorted updates to a trie in one pass.
-type merger struct {
-	// unhashed gets each new node, children first.
-	unhashed *Backlog
-	// hashEarly hashes each group's nodes while they are in the processor's cache.
-	hashEarly bool
-	isInGroup bool
+// An update repeats the first 64 bits of its leaf's key, so that sorting seldom loads the leaf.
+type update struct {
+	leading uint64
+	leaf    *node
 }
 
-// merge returns the subtree n, which may be nil, with updates applied, and its gain in leaves. It
-// reads no hash, since a Backlog may be writing them, and loads no node off the updates' paths.
-func (m *merger) merge(n *node, updates []update) (merged *node, gain int) {
+func compareUpdates(a, b update) int {
+	if a.leading != b.leading {
+		return cmp.Compare(a.leading, b.leading)
+	}
+	return bytes.Compare(a.leaf.key[:], b.leaf.key[:])
+}
+
+// mergeUpdates returns the subtree n, which may be nil, with the sorted updates applied, and its
+// gain in leaves. IsPrefetched says that their paths are in the processor's cache.
+func mergeUpdates(n *node, updates []update, isPrefetched bool) (merged *node, gain int) {
 	if len(updates) == 0 {
 		return n, 0
 	}
-	if !m.isInGroup && len(updates) <= mergeGroupLength {
-		return m.mergeGroup(n, updates)
+	if !isPrefetched && len(updates) <= walkCount {
+		prefetchUpdates(n, updates)
+		isPrefetched = true
 	}
 	first := updates[0].leaf
 	depth := KeyBits
@@ -35,7 +41,7 @@ func (m *merger) merge(n *node, updates []update) (merged *node, gain int) {
 		if first.leafCount == 0 {
 			return nil, -n.countLeaves()
 		}
-		m.unhashed.nodes = append(m.unhashed.nodes, first)
+		first.computeHash()
 		return first, 1 - n.countLeaves()
 	}
 
@@ -50,8 +56,8 @@ func (m *merger) merge(n *node, updates []update) (merged *node, gain int) {
 	if len(updates) > 1 {
 		middle = sort.Search(len(updates), func(i int) bool { return getBit(&updates[i].leaf.key, depth) == 1 })
 	}
-	left, leftGain := m.merge(children[0], updates[:middle])
-	right, rightGain := m.merge(children[1], updates[middle:])
+	left, leftGain := mergeUpdates(children[0], updates[:middle], isPrefetched)
+	right, rightGain := mergeUpdates(children[1], updates[middle:], isPrefetched)
 	switch gain = leftGain + rightGain; {
 	case left == nil:
 		return right, gain
@@ -66,22 +72,32 @@ func (m *merger) merge(n *node, updates []update) (merged *node, gain int) {
 	} else {
 		merged.key = NewPrefix(first.key, depth).key
 	}
-	m.unhashed.nodes = append(m.unhashed.nodes, merged)
+	merged.computeHash()
 	return merged, gain
 }
 
-func (m *merger) mergeGroup(n *node, updates []update) (merged *node, gain int) {
-	if len(updates) > 2 {
-		var walks [mergeGroupLength]walk
-		for i, u := range updates {
-			walks[i] = walk{n, &u.leaf.key}
-		}
-		advanceWalks(walks[:len(updates)])
+func prefetchUpdates(n *node, updates []update) {
+	if n == nil || len(updates) <= 2 { // too few to overlap
+		return
 	}
-	m.isInGroup = true
-	merged, gain = m.merge(n, updates)
-	if m.isInGroup = false; m.hashEarly {
-		m.unhashed.Hash()
+	var walks [walkCount]walk
+	for i, u := range updates {
+		walks[i] = walk{n, &u.leaf.key}
 	}
-	return merged, gain
+	advanceWalks(walks[:len(updates)], true)
+}
+
+// Join returns the union of two Tries, where low has only keys of one prefix and high only keys of
+// a later, disjoint one. It takes constant time.
+func Join(low, high Trie) Trie {
+	if low.root == nil || high.root == nil {
+		return Trie{cmp.Or(low.root, high.root)}
+	}
+	prefix := NewPrefix(low.root.key, countCommonBits(&low.root.key, &high.root.key))
+	n := &node{
+		kind: kindInner, children: [2]*node{low.root, high.root},
+		key: prefix.key, depth: prefix.length, leafCount: low.root.leafCount + high.root.leafCount,
+	}
+	n.computeHash()
+	return Trie{n}
 }

@@ -59,11 +59,18 @@ func checkLeaves(t *testing.T, leaves iter.Seq2[Key, []byte], model map[Key][]by
 func TestTrieMatchesMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	editor, model := Trie{}.Edit(), map[Key][]byte{}
-	for range 200 {
+	for round := range 200 {
 		before, modelBefore := editor.Commit(), maps.Clone(model)
-		editRandomly(random, editor, model, random.IntN(8))
+		editRandomly(random, editor, model, random.IntN(8)+round%50/49*3*walkCount)
 		prefix, start := generatePrefix(random), generateKey(random)
 		isInPrefix := func(key Key) bool { return prefix.Contains(NewPrefix(key, KeyBits)) }
+		editor.PrefetchValues([]Key{start, prefix.First()})
+		editor.PrefetchPaths([]Key{start})
+		for key, expected := range modelBefore {
+			if value, present := editor.Get(key); present != (model[key] != nil) || !bytes.Equal(value, model[key]) {
+				t.Fatalf("uncommitted Get(%x) = %x, %t, expected %x after %x", key, value, present, model[key], expected)
+			}
+		}
 		checkLeaves(t, editor.Scan(prefix), model, isInPrefix)
 
 		after := editor.Commit()
@@ -79,6 +86,9 @@ func TestTrieMatchesMap(t *testing.T) {
 		}
 		if expected := computeNaiveRoot(slices.SortedFunc(maps.Keys(model), compareKeys), model); after.Root() != expected {
 			t.Fatalf("root is %s, expected %x", after.Root(), expected)
+		}
+		if joined := Join(after.Subtree(NewPrefix(Key{}, 1)), after.Subtree(NewPrefix(Key{0x80}, 1))); joined.Root() != after.Root() {
+			t.Fatalf("joined halves have root %s, expected %s", joined.Root(), after.Root())
 		}
 	}
 }

@@ -1,0 +1,180 @@
+package state
+
+import (
+	"github.com/lomafreight/septet/internal/trie"
+)
+
+// A Replayer maintains the tries in parts, of which the first two are the halves of the state trie.
+const (
+	partHosts     = iota // the kinds below kindInstance
+	partInstances        // the others
+	partEndpoints
+	// ReplayPartCount is the number of parts.
+	ReplayPartCount
+)
+
+// recordPartBits is the length of the two prefixes that the halves of the state trie have.
+const recordPartBits = 5
+
+func getRecordPart(key *trie.Key) int {
+	if recordKind(key[0]) < kindInstance {
+		return partHosts
+	}
+	return partInstances
+}
+
+// A Replayer is Replay as a pipeline. No decision depends on a hash, so Execute runs the rules
+// without the tries, taking the logged roots on trust, and Finish compares those later.
+//
+// Each ReplayGroup goes through Execute, UpdatePart for every part, and Finish. Each of these stages
+// takes the groups in order, and may have a goroutine of its own. The Machine takes no other call
+// until all groups are finished, and none at all after an error. See journal/audit-replay-pipeline.md.
+type Replayer struct {
+	machine *Machine
+
+	// executed is the state after the last Execute, without tries. It is nil after an error.
+	executed *View
+	records  flatRecords
+
+	parts [ReplayPartCount]*trie.Editor
+}
+
+// A ReplayGroup is consecutive batches on their way through a Replayer.
+type ReplayGroup struct {
+	batches []SealedBatch
+	// steps is parallel to the batches before the first that failed, with err.
+	steps   []replayStep
+	err     error
+	updates [ReplayPartCount]updateList
+}
+
+type replayStep struct {
+	view *View
+	// updateEnds has the length of each list of updates after the batch.
+	updateEnds [ReplayPartCount]int
+	parts      [ReplayPartCount]trie.Trie
+}
+
+// NewReplayer returns a Replayer that continues from the Machine's View.
+func (m *Machine) NewReplayer() *Replayer {
+	records := m.view.records
+	return &Replayer{
+		machine: m, executed: m.view,
+		records: flatRecords{Editor: records.Edit(), changed: map[trie.Key][]byte{}},
+		parts: [...]*trie.Editor{
+			partHosts:     records.Subtree(trie.NewPrefix(trie.Key{}, recordPartBits)).Edit(),
+			partInstances: records.Subtree(trie.NewPrefix(trie.Key{byte(kindInstance)}, recordPartBits)).Edit(),
+			partEndpoints: m.view.names.Edit(),
+		},
+	}
+}
+
+// Execute is the first stage. It checks everything in the next batches but the roots.
+func (r *Replayer) Execute(batches []SealedBatch) *ReplayGroup {
+	group := &ReplayGroup{batches: batches, steps: make([]replayStep, 0, len(batches))}
+	requestCount := 0
+	for i := range batches {
+		requestCount += len(batches[i].requests)
+	}
+	for _, part := range []int{partHosts, partInstances} {
+		group.updates[part] = make(updateList, 0, requestCount+requestCount/8)
+	}
+	r.records.updates = &group.updates
+	for i, prefetchEnd := 0, 0; i < len(batches) && r.executed != nil; i++ {
+		if i >= prefetchEnd {
+			prefetchEnd = i + r.prefetchSmallBatches(batches[i:])
+		}
+		if r.executed, group.err = r.executeBatch(&batches[i]); group.err == nil {
+			step := replayStep{view: r.executed}
+			for part, updates := range group.updates {
+				step.updateEnds[part] = len(updates)
+			}
+			group.steps = append(group.steps, step)
+		}
+	}
+	return group
+}
+
+// prefetchSmallBatches prefetches for the leading batches together, and returns their number. A
+// large batch prefetches for itself.
+func (r *Replayer) prefetchSmallBatches(batches []SealedBatch) (count int) {
+	requests := make([]VerifiedRequest, 0, prefetchCount)
+	for ; count < len(batches) && len(requests)+len(batches[count].requests) <= prefetchCount; count++ {
+		requests = append(requests, batches[count].requests...)
+	}
+	prefetchRecords(&r.records, r.machine.indexes, requests)
+	return count
+}
+
+func (r *Replayer) executeBatch(batch *SealedBatch) (*View, error) {
+	seal, err := batch.getSeal(r.executed)
+	if err != nil {
+		return nil, err
+	}
+	t := newTransaction(r.executed, r.machine.indexes, &r.records, &r.records.updates[partEndpoints])
+	t.runSlot(seal.Proposer, seal.Time, batch.requests)
+	result := t.appendSeal(seal.StateRoot, seal.NameRoot)
+	if err := batch.compareEntries(result); err != nil {
+		return nil, err
+	}
+	t.indexes.commit(&r.records)
+	return result.View, nil
+}
+
+// UpdatePart is the stage that derives one part of the tries after each batch. The parts are
+// independent, and each must be from 0 to ReplayPartCount-1.
+func (r *Replayer) UpdatePart(part int, group *ReplayGroup) {
+	editor, updates := r.parts[part], group.updates[part]
+	position, prefetchEnd := 0, 0
+	for i := range group.steps {
+		step := &group.steps[i]
+		end := step.updateEnds[part]
+		if end > prefetchEnd && end-position < prefetchCount {
+			keys := make([]trie.Key, 0, prefetchCount)
+			prefetchEnd = min(position+prefetchCount, len(updates))
+			for _, update := range updates[position:prefetchEnd] {
+				keys = append(keys, update.key)
+			}
+			editor.PrefetchPaths(keys)
+		}
+		for ; position < end; position++ {
+			if update := &updates[position]; update.value != nil {
+				editor.Set(update.key, update.value)
+			} else {
+				editor.Delete(update.key)
+			}
+		}
+		step.parts[part] = editor.Commit()
+	}
+}
+
+// Finish is the last stage. It checks the roots of each batch, and calls accept with the batch and
+// the state after it. It stops at an error of accept, or at a batch that does not replay, which it
+// returns with the error that Replay would.
+func (r *Replayer) Finish(group *ReplayGroup, accept func(*SealedBatch, *View) error) (invalid *SealedBatch, err error) {
+	for i := range group.steps {
+		step := &group.steps[i]
+		view := *step.view // Execute may still be reading the original
+		view.records, view.names = trie.Join(step.parts[partHosts], step.parts[partInstances]), step.parts[partEndpoints]
+		if err := checkRoots(&view); err != nil {
+			return &group.batches[i], err
+		}
+		r.machine.view = &view
+		if err := accept(&group.batches[i], &view); err != nil {
+			return nil, err
+		}
+	}
+	if group.err != nil {
+		return &group.batches[len(group.steps)], group.err
+	}
+	return nil, nil
+}
+
+func checkRoots(view *View) error {
+	if view.seal.StateRoot == view.records.Root() && view.seal.NameRoot == view.names.Root() {
+		return nil
+	}
+	derived := new(view.seal)
+	derived.StateRoot, derived.NameRoot = view.records.Root(), view.names.Root()
+	return &ReplayError{view.logSize - 1, describeDifference(&view.seal, derived)}
+}
