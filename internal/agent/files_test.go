@@ -71,7 +71,7 @@ func TestWriteReplacesRegularFilesAndRemainsOfACrash(t *testing.T) {
 	info, err := os.Stat(store.getPath(credentials.KeyFile))
 	requireNoError(t, err)
 	if entries, _ := os.ReadDir(store.settings.Directory); info.Mode() != 0o440 || info.Size() != 200 || len(entries) != 5 {
-		t.Errorf("key has mode %v and size %d among %v, expected 0440 and 200 among three links and one generation", info.Mode(), info.Size(), entries)
+		t.Errorf("key has mode %v and size %d among %v, expected 0440 and 200 among three links, one generation and the receipt", info.Mode(), info.Size(), entries)
 	}
 }
 

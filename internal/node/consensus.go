@@ -65,6 +65,7 @@ func (c *consensus) startCore() {
 	config := pbft.Config{
 		Genesis: c.chain.GenesisHash(), Epoch: c.epoch, Self: c.peers.self, Signer: pbft.Ed25519{Key: c.keys.Signing},
 		ValidateProposal: c.validateProposal, VerifyCheckpoint: c.verifyCheckpoint, Window: pipelineDepth,
+		HasLostVotes: c.keys.Learner != nil, // an admin recovery lets it vote
 	}
 	members := c.chain.Latest().Members
 	if boundary := c.getLastBoundary(); boundary != nil {

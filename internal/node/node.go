@@ -206,7 +206,8 @@ func (n *Node) newNameServer() *names.Server {
 		Self:       func() schema.MemberID { return n.peers.self },
 		Membership: func() *schema.Membership { return n.committer.view.Membership() },
 		Attest: func() (int64, ed25519.PrivateKey) {
-			if !n.mayVote() {
+			// After an admin recovery, the old key may have cosigned heads that the log lacks.
+			if !n.mayVote() || n.keys.Learner != nil {
 				return 0, nil
 			}
 			// Every cosigned head is in the durable log, so its size is never too small.

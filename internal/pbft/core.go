@@ -26,6 +26,11 @@ type Core struct {
 	// delivered is the last slot that was emitted as a decision or covered by the checkpoint.
 	delivered uint64
 
+	// isAbstaining starts as Config.HasLostVotes. It ends with a view that must be newer than the
+	// lost votes, because its NewView holds lastViewChange, which this Core signed, or is this Core's.
+	isAbstaining   bool
+	lastViewChange Vote
+
 	wal     walState
 	monitor monitor
 	ready   Ready
@@ -76,6 +81,8 @@ func New(config Config, records [][]byte) (*Core, error) {
 		checkpoint: Checkpoint{Slot: config.StartSlot},
 		delivered:  config.StartSlot,
 		monitor:    monitor{timeout: config.Timeout},
+
+		isAbstaining: config.HasLostVotes,
 	}
 	for index, member := range config.Members {
 		c.peers = append(c.peers, &peer{Member: member, index: index})

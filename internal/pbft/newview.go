@@ -66,6 +66,7 @@ func (c *Core) assembleNewView() {
 	newView := &NewView{ViewChanges: usable[:c.quorumSize]}
 	newView.Vote = *c.signVote(PhaseNewView, 0, newView.HashBody())
 	c.persistVote(&newViewRecord{*newView}, &newView.Vote)
+	c.isAbstaining = false
 	c.activateView(newView, computePlan(newView.ViewChanges))
 	c.advanceSlots()
 }
@@ -92,6 +93,9 @@ func (c *Core) handleNewView(newView *NewView) error {
 		return err
 	}
 	c.appendRecord(&newViewRecord{*newView})
+	if slices.ContainsFunc(newView.ViewChanges, func(v ViewChange) bool { return v.Vote == c.lastViewChange }) {
+		c.isAbstaining = false
+	}
 	c.activateView(newView, p)
 	c.advanceSlots()
 	return nil

@@ -8,7 +8,7 @@ import (
 
 // CanPropose reports whether this member leads an active view and has room in its Window.
 func (c *Core) CanPropose() bool {
-	return c.view.isActive && c.isLeader() && c.getNextSlot()-c.checkpoint.Slot <= uint64(c.config.Window)
+	return c.view.isActive && c.isLeader() && !c.isAbstaining && c.getNextSlot()-c.checkpoint.Slot <= uint64(c.config.Window)
 }
 
 // Propose assigns payload, which it retains, to the next slot. A view change may drop the proposal.
@@ -138,7 +138,7 @@ func (c *Core) advanceSlots() {
 // advanceSlot takes every step that the state of s allows. A member votes even in a slot that it
 // has decided, because its peers may need the vote.
 func (c *Core) advanceSlot(s *slot) {
-	if c.view.isActive {
+	if c.view.isActive && !c.isAbstaining {
 		c.prepareSlot(s)
 		c.commitSlot(s)
 	}

@@ -77,6 +77,7 @@ func (c *Core) startViewChange(complaints *Certificate) {
 	}
 	c.enterView(viewState{number: complaints.View + 1, complaints: complaints, viewChange: viewChange})
 	viewChange.Vote = *c.signVote(PhaseViewChange, c.checkpoint.Slot, viewChange.HashBody())
+	c.lastViewChange = viewChange.Vote
 	c.persistVote(&viewChangeRecord{*complaints, *viewChange}, &viewChange.Vote)
 }
 

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/disk/memdisk"
+	"github.com/lomafreight/septet/internal/node"
+	"github.com/lomafreight/septet/internal/pbft"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -91,7 +94,24 @@ func TestDiskErrorStopsTheReplica(t *testing.T) {
 
 func TestThreeLostDataDirectoriesNeedTheAdmins(t *testing.T) {
 	cluster, workload := bootCluster(t)
-	lost := cluster.Replicas[:3]
+	checkAdminRecovery(t, cluster, workload, cluster.Replicas[:3])
+}
+
+// The leader has forgotten its proposals, which the survivors have executed and nobody has committed.
+func TestRecoveredLeaderDoesNotProposeForASlotAgain(t *testing.T) {
+	for _, lostCount := range []int{3, 4} {
+		t.Run(fmt.Sprint(lostCount), func(t *testing.T) {
+			cluster, workload := bootCluster(t)
+			dropMessages(cluster, func(_ *Replica, outer node.Message, _ pbft.Message) bool { return isType[*node.Cosign](outer) })
+			require(t, cluster.RunFor(2*requestInterval))
+			cluster.Network.Intercept = nil
+			checkAdminRecovery(t, cluster, workload, cluster.Replicas[:lostCount])
+		})
+	}
+}
+
+// checkAdminRecovery wipes the lost replicas, and requires that only a valid recovery ends the halt.
+func checkAdminRecovery(t *testing.T, cluster *Cluster, workload *Workload, lost []*Replica) {
 	for _, replica := range lost {
 		replica.WipeData()
 	}
