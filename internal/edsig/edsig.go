@@ -75,5 +75,5 @@ func verifyTogether(items []Item) bool {
 	}
 	sum.AddBaseTerm(baseScalar.Negate(&baseScalar))
 	total := sum.Evaluate()
-	return total.HasSmallOrder()
+	return total.MultiplyByCofactor(&total).IsIdentity()
 }

@@ -2,6 +2,7 @@ package edsig
 
 import (
 	"crypto/ed25519"
+	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -119,6 +120,21 @@ func TestZIP215AcceptsSmallOrderPoints(t *testing.T) {
 			copy(item.Signature[:], commitment[:])
 			items = append(items, item)
 		}
+	}
+	checkAllVerifiers(t, items, nil)
+}
+
+func TestZIP215AcceptsMixedOrderPoints(t *testing.T) {
+	var items []Item
+	for i, encoding := range listSmallOrderEncodings() {
+		seed := sha512.Sum512([]byte{byte(i)})
+		secret, _ := edwards25519.NewScalar().SetUniformBytes(seed[:]) // serves as key and as nonce
+		point, _ := new(edwards25519.Point).SetBytes(encoding[:])
+		encoded := point.Add(point, new(edwards25519.Point).ScalarBaseMult(secret)).Bytes()
+		digest := sha512.Sum512(slices.Concat(encoded, encoded))
+		challenge, _ := edwards25519.NewScalar().SetUniformBytes(digest[:])
+		response := edwards25519.NewScalar().MultiplyAdd(challenge, secret, secret)
+		items = append(items, Item{PublicKey: [32]byte(encoded), Signature: [64]byte(slices.Concat(encoded, response.Bytes()))})
 	}
 	checkAllVerifiers(t, items, nil)
 }

@@ -9,8 +9,8 @@ import (
 
 // keyCache holds recently decoded keys, because a host signs many requests and the square root in
 // decoding its key is a quarter of the cost of each. A key replaces any other that has the same
-// index, so the cache takes at most 2.8 MB, and chosen keys can only cause misses.
-var keyCache [1 << 14]atomic.Pointer[decodedKey]
+// index, so the cache takes at most 11 MB, and chosen keys can only cause misses.
+var keyCache [1 << 16]atomic.Pointer[decodedKey]
 
 type decodedKey struct {
 	encoding [32]byte
@@ -19,7 +19,7 @@ type decodedKey struct {
 
 // decodeKey returns the point of publicKey, which the caller must not modify.
 func decodeKey(publicKey [32]byte) (*curve.Point, error) {
-	slot := &keyCache[int(binary.LittleEndian.Uint16(publicKey[:]))%len(keyCache)]
+	slot := &keyCache[binary.LittleEndian.Uint16(publicKey[:])]
 	key := slot.Load()
 	if key == nil || key.encoding != publicKey {
 		key = &decodedKey{encoding: publicKey}

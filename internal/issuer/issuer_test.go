@@ -25,6 +25,24 @@ func TestSigningTakesOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestOnlyABusyCoordinatorMakesLargeBatches(t *testing.T) {
+	for targetCount, expectedSize := range map[int]int{busyTargetCount - 1: smallBatchSize, 2 * busyTargetCount: MaxBatchSize} {
+		c := newTestCluster(t, 0)
+		largestSize := 0
+		c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
+			if request, ok := message.(*SignRequest); ok {
+				largestSize = max(largestSize, len(request.Targets))
+			}
+			return 0
+		}
+		c.signTargets(1, false, c.createTargets(targetCount)...)
+		c.waitForSignatures()
+		if largestSize != expectedSize {
+			t.Errorf("largest batch for %d targets has %d, expected %d", targetCount, largestSize, expectedSize)
+		}
+	}
+}
+
 func TestCallsShareOneSignature(t *testing.T) {
 	c := newTestCluster(t, 0)
 	target := Target{Certificate, 5}
