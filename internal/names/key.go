@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 
 	"github.com/lomafreight/septet/internal/trie"
-	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -27,17 +26,7 @@ func ServicePrefix(service string) trie.Prefix {
 // ListEndpoints returns the endpoints of service in a name trie, in key order. A replica is the
 // service member+schema.ReplicaSuffix.
 func ListEndpoints(nameTrie trie.Trie, service string) []schema.Endpoint {
-	return decodeEndpoints(nameTrie.Subtree(ServicePrefix(service)), service)
-}
-
-// decodeEndpoints returns the leaves of subtree that are endpoints of service.
-func decodeEndpoints(subtree trie.Trie, service string) []schema.Endpoint {
-	endpoints := make([]schema.Endpoint, 0, subtree.Len())
-	for _, value := range subtree.All() {
-		var endpoint schema.Endpoint
-		if wire.Unmarshal(value, &endpoint) == nil && endpoint.Service == service {
-			endpoints = append(endpoints, endpoint)
-		}
-	}
-	return endpoints
+	record := &Record{query: Query{Service: service}}
+	record.decodeEndpoints(nameTrie.Subtree(ServicePrefix(service)), absentRecord)
+	return record.Endpoints
 }

@@ -77,7 +77,8 @@ type Record struct {
 
 	query    Query
 	selector trie.Selector
-	digest   schema.Hash // of the subtree that holds Endpoints
+	digest   schema.Hash      // of the subtree that holds Endpoints
+	sources  []endpointSource // of each of Endpoints
 	// current is set while the latest view caches the Record.
 	current atomic.Bool
 	usedAt  atomic.Int64

@@ -1,9 +1,9 @@
 package names
 
 import (
+	"encoding/binary"
 	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/trie"
@@ -56,13 +56,43 @@ func (v *view) buildRecord(query Query, selector trie.Selector, previous *Record
 		return previous
 	}
 	record := &Record{Complete: complete, query: query, selector: selector, digest: leaves.Root()}
-	record.Endpoints = slices.DeleteFunc(decodeEndpoints(leaves, query.Service), func(endpoint schema.Endpoint) bool {
-		return query.Instance != "" && endpoint.Instance != query.Instance
-	})
-	if previous != nil {
-		record.usedAt.Store(previous.usedAt.Load())
+	if previous == nil {
+		previous = absentRecord
 	}
+	record.usedAt.Store(previous.usedAt.Load())
+	record.decodeEndpoints(leaves, previous)
 	return record
+}
+
+// An endpointSource identifies the leaf from which an endpoint was decoded.
+type endpointSource struct {
+	// order is the start of the instance's half of the key.
+	order uint64
+	// value is the address of the leaf's value, which the versions of a Partial share until it changes.
+	value *byte
+}
+
+// decodeEndpoints sets the Record's endpoints from leaves, and copies the unchanged ones from previous.
+func (r *Record) decodeEndpoints(leaves trie.Trie, previous *Record) {
+	r.Endpoints, r.sources = make([]schema.Endpoint, 0, leaves.Len()), make([]endpointSource, 0, leaves.Len())
+	index := 0
+	for key, value := range leaves.All() {
+		if len(value) == 0 {
+			continue
+		}
+		source := endpointSource{binary.BigEndian.Uint64(key[serviceBits/8:]), &value[0]}
+		for index < len(previous.sources) && previous.sources[index].order < source.order {
+			index++
+		}
+		if index < len(previous.sources) && previous.sources[index] == source {
+			r.Endpoints, r.sources = append(r.Endpoints, previous.Endpoints[index]), append(r.sources, source)
+			continue
+		}
+		var endpoint schema.Endpoint
+		if wire.Unmarshal(value, &endpoint) == nil && endpoint.Service == r.query.Service && (r.query.Instance == "" || endpoint.Instance == r.query.Instance) {
+			r.Endpoints, r.sources = append(r.Endpoints, endpoint), append(r.sources, source)
+		}
+	}
 }
 
 // A transition is the change of view that one sync asks for. It is immutable.
