@@ -121,7 +121,19 @@ func (s *storm) fillCache(ctx context.Context, h *resolvingHost) error {
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
 	return runConcurrently(ctx, len(h.dependencies), names.MaxChanges, func(ctx context.Context, i int) error {
-		_, err := h.Lookup(ctx, s.plan.serviceNames[h.dependencies[i].service])
+		// A lookup would not do: an absence that the resolver can already prove is not cached.
+		watchCtx, stopWatch := context.WithCancel(ctx)
+		defer stopWatch()
+		isCached := false
+		err := h.Watch(watchCtx, client.Query{Service: s.plan.serviceNames[h.dependencies[i].service]}, func(_ client.Answer, err error) {
+			if err == nil {
+				isCached = true
+				stopWatch()
+			}
+		})
+		if isCached {
+			return nil
+		}
 		return err
 	})
 }
