@@ -1,6 +1,7 @@
 package names_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/names/namestest"
+	"github.com/lomafreight/septet/internal/sched"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -91,5 +93,35 @@ func TestDeclinedHedgesDoNotMissTheDeadline(t *testing.T) {
 		if f.clock.RunUntil(10*time.Second, func() bool { return resolver.Status().TTL == 0 }) || client.declinedCount == 0 {
 			t.Fatalf("seed %d: TTL is %v after %d declined hedges, expected both to be positive", seed, resolver.Status().TTL, client.declinedCount)
 		}
+	}
+}
+
+func TestLargeDeltasShareRoundsAndMissesKeepTheHead(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	query, endpoints := names.Query{Service: "large", All: true}, namestest.MakeEndpoints("large", 300)
+	sched.Every(f.clock, 100*time.Millisecond, func() {
+		for i := range endpoints {
+			endpoints[i].Address = fmt.Sprintf("10.0.0.1:%d", f.Log.Head.Size)
+		}
+		f.Commit(endpoints...)
+	})
+	for i := range byte(16) {
+		resolver, _ := f.NewResolver(names.ResolverConfig{Random: rand.NewChaCha8([32]byte{i, 2})})
+		resolver.Resolve(query, func(names.Answer, error) {})
+		f.resolver = resolver
+		f.clock.RunFor(50 * time.Millisecond)
+	}
+	f.clock.RunFor(3 * time.Second)
+	before := f.Replicas[0].Server.Stats()
+	f.requireNoRefusal(query, 4*time.Second)
+	if after := f.Replicas[0].Server.Stats(); after.Rounds-before.Rounds > 21 || after.Syncs-before.Syncs < 16*4 {
+		t.Errorf("%d syncs took %d rounds in 4 s, expected a sync a second from each resolver in 5 rounds a second", after.Syncs-before.Syncs, after.Rounds-before.Rounds)
+	}
+	head := f.resolver.Status().Head
+	f.clock.RunUntil(time.Second, func() bool { return f.resolver.Status().Head != head })
+	head = f.resolver.Status().Head
+	f.clock.RunFor(300 * time.Millisecond)
+	if answer := f.requireCurrent("web"); answer.Head != head || f.Log.Head.Size == head.Size {
+		t.Errorf("answer has a head of size %d, expected the resolver's %d, below the latest %d", answer.Head.Size, head.Size, f.Log.Head.Size)
 	}
 }

@@ -27,6 +27,9 @@ const (
 	// targetDeltaRate is the rate of delta bytes, per second, above which resolvers are asked to
 	// sync less often.
 	targetDeltaRate = 40_000_000
+	// A sync that only adds names normally moves its resolver to the newest head as well. A replica
+	// does that 1,000 times a second, and serves further ones from the resolver's own version.
+	advanceCost, advanceBurst = time.Millisecond, 250 * time.Millisecond
 	// minCohortDeltaLength is the length of a delta above which the resolver's next refresh waits for
 	// a cohort's round.
 	minCohortDeltaLength = 8 << 10
@@ -74,6 +77,7 @@ type Server struct {
 	versions map[schema.Hash]servedVersion
 
 	rounds       roundState
+	advanceLimit rateLimit
 	sessionCount int // of the open sessions that have synced
 	pendingCount int
 	ready        []*pendingSync
@@ -105,7 +109,7 @@ type pendingSync struct {
 
 	// Once settled is set, no round refers to the sync, and a worker may own the fields below.
 	settled   bool
-	head      *schema.Head
+	head      *schema.Head // nil if the resolver stays at its own
 	next      trie.Version
 	freshness *verify.FreshnessProof
 	payload   []byte
@@ -160,6 +164,19 @@ func (s *Server) queueReply(pending *pendingSync) {
 	s.ready = append(s.ready, pending)
 }
 
+// queueMiss is queueReply for a sync without a nonce. Under load it leaves the resolver at its head,
+// which the resolver's deadline covers. The delta then holds only the added names.
+func (s *Server) queueMiss(pending *pendingSync) {
+	now := s.config.Scheduler.Now()
+	if pending.base.Trie.Len() > 0 && (pending.session.joinsCohort || s.advanceLimit.getDebt(now) > advanceBurst) {
+		pending.settled, pending.next.Trie = true, pending.base.Trie
+		s.ready = append(s.ready, pending)
+		return
+	}
+	s.advanceLimit.addCost(now, advanceCost)
+	s.queueReply(pending)
+}
+
 func (s *Server) refuseSync(pending *pendingSync, refusal *schema.Refusal) {
 	pending.settled, pending.refusal = true, refusal
 	s.finishSync(pending)
@@ -208,7 +225,8 @@ func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, session
 		}
 		reply := SyncReply{Freshness: pending.freshness}
 		var err error
-		if sizes := [2]int64{pending.oldSize, pending.head.Size}; sizes[0] < sizes[1] {
+		if pending.head != nil && pending.oldSize < pending.head.Size {
+			sizes := [2]int64{pending.oldSize, pending.head.Size}
 			if proofs[sizes] == nil && sizes[0] > 0 {
 				proofs[sizes], err = s.config.ProveConsistency(sizes[0], sizes[1])
 			}

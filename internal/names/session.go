@@ -83,7 +83,7 @@ func (s *Session) HandleSync(payload []byte, reply func(payload []byte, refusal 
 	server.pendingCount++
 	switch {
 	case pending.nonce == nil:
-		server.queueReply(pending)
+		server.queueMiss(pending)
 		server.startWorkers()
 	case s.joinsCohort && pending.isRefresh:
 		server.awaitCohortRound(pending)
