@@ -304,7 +304,8 @@ func (i *intake) observeProposal(batch *preparedBatch) {
 			}
 		}
 	}
-	if len(positions) > 0 {
+	// A signer that is asked early computes the group commitment, at twice the cost of checking it.
+	if len(positions) > 0 && !i.isBusy() {
 		i.signing.signEarly(batch, positions)
 	}
 }
