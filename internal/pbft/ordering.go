@@ -100,11 +100,12 @@ func (c *Core) storeVote(sender *peer, vote *Vote) (*slot, error) {
 }
 
 // exposeConflicts relays the leader's prepare vote to each backup that prepared another digest.
-// If that backup is correct, it then holds two conflicting votes of the leader.
+// If that backup is correct, it then holds two conflicting votes of the leader. The vote's view
+// need not be the current one, or a leader could escape by resigning at once.
 func (c *Core) exposeConflicts(s *slot, sender *peer, vote *Vote) {
-	leader := c.getLeader(c.view.number)
+	leader := c.getLeader(vote.View)
 	proposal := &s.prepares[leader.index]
-	if vote.Phase != PhasePrepare || vote.View != c.view.number || !proposal.isInView(vote.View) {
+	if vote.Phase != PhasePrepare || !proposal.isInView(vote.View) {
 		return
 	}
 	for _, p := range c.peers {
