@@ -18,7 +18,11 @@ const maxCommonNameLength = 64
 // FormatCommonName returns the common name of a service's certificates: its DNS name, under which
 // ACME clients renew, or only the service name if the DNS name is too long.
 func FormatCommonName(domain, service string) string {
-	if dnsName := schema.ServiceDNSName(domain, service); len(dnsName) <= maxCommonNameLength {
+	return chooseCommonName(schema.ServiceDNSName(domain, service), service)
+}
+
+func chooseCommonName(dnsName, service string) string {
+	if len(dnsName) <= maxCommonNameLength {
 		return dnsName
 	}
 	return service
@@ -32,7 +36,8 @@ type template struct {
 	keyUsage      string
 	// extensions holds the DER of those between the key usage and the alternative names.
 	extensions string
-	altNames   []generalName
+	// altNames ends with zero elements if there are fewer.
+	altNames [3]generalName
 }
 
 // EncodeCertificateTBS returns the TBSCertificate of the entry at index, which is also its serial
@@ -41,18 +46,19 @@ func (p *Profile) EncodeCertificateTBS(index int64, entry *schema.CertificateEnt
 	t := template{keyUsage: usageSign, extensions: p.leafExtensions}
 	switch operation := entry.Request.Operation.(type) {
 	case *schema.Issue:
-		t.commonName, t.publicKeyInfo = FormatCommonName(p.domain, operation.Name.Service), operation.PublicKeyInfo
+		// The three names are cut from one string, since each concatenation allocates.
+		name := &operation.Name
+		joined := name.Instance + "." + name.Service + p.serviceSuffix + p.spiffePrefix + name.Service
+		dnsLength := len(joined) - len(p.spiffePrefix) - len(name.Service)
+		serviceName, instanceName := joined[len(name.Instance)+1:dnsLength], joined[:dnsLength]
+		t.commonName, t.publicKeyInfo = chooseCommonName(serviceName, name.Service), operation.PublicKeyInfo
 		if isRSA(t.publicKeyInfo) {
 			t.keyUsage = usageSignAndEncipher
 		}
-		t.altNames = []generalName{
-			{tagDNSName, schema.ServiceDNSName(p.domain, operation.Name.Service)},
-			{tagDNSName, schema.InstanceDNSName(p.domain, operation.Name)},
-			{tagURI, FormatSPIFFEID(p.domain, operation.Name.Service)},
-		}
+		t.altNames = [...]generalName{{tagDNSName, serviceName}, {tagDNSName, instanceName}, {tagURI, joined[dnsLength:]}}
 	case *schema.RenewTransport:
 		t.commonName, t.publicKeyInfo = replicaCommonName, EncodePublicKeyInfo(operation.TransportKey)
-		t.altNames = []generalName{{tagDNSName, schema.ReplicaDNSName(p.domain, operation.Member)}}
+		t.altNames[0] = generalName{tagDNSName, schema.ReplicaDNSName(p.domain, operation.Member)}
 	default:
 		return nil, fmt.Errorf("operation %T does not issue a certificate", operation)
 	}
@@ -65,7 +71,7 @@ func (p *Profile) EncodeRootTBS(index int64, entry *schema.RootEntry) ([]byte, e
 		publicKeyInfo: EncodePublicKeyInfo(entry.CAKey),
 		keyUsage:      usageAuthority,
 		extensions:    buildConstant(p.addRootExtensions),
-		altNames:      []generalName{{tagURI, "spiffe://" + p.domain}},
+		altNames:      [3]generalName{{tagURI, "spiffe://" + p.domain}},
 	}
 	return p.encodeTBS(index, &entry.Issuance, &t)
 }
@@ -91,7 +97,7 @@ func (p *Profile) encodeTBS(index int64, issuance *schema.Issuance, t *template)
 			b.addElement(asn1.SEQUENCE, func() {
 				b.addExtension(oidKeyUsage, true, func() { b.addRaw(t.keyUsage) })
 				b.addRaw(t.extensions)
-				addAltNames(b, t.altNames)
+				addAltNames(b, t.altNames[:])
 			})
 		})
 	})
@@ -102,7 +108,9 @@ func addAltNames(b *builder, names []generalName) {
 	b.addExtension(oidSubjectAltName, false, func() {
 		b.addElement(asn1.SEQUENCE, func() {
 			for _, name := range names {
-				b.addString(name.tag, name.value)
+				if name.tag != 0 {
+					b.addString(name.tag, name.value)
+				}
 			}
 		})
 	})

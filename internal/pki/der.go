@@ -124,12 +124,18 @@ func (b *builder) addTime(timestamp schema.Timestamp) {
 		b.err = fmt.Errorf("time is %d ms, expected a whole second from 1970 to 9999", timestamp)
 		return
 	}
-	t := timestamp.Time()
-	tag, layout := asn1.UTCTime, "060102150405Z"
-	if t.Year() >= 2050 {
-		tag, layout = asn1.GeneralizedTime, "20060102150405Z"
+	t := timestamp.Time().UTC()
+	year, month, day := t.Date()
+	hour, minute, second := t.Clock()
+	tag, fields := asn1.GeneralizedTime, []int{year / 100, year % 100, int(month), day, hour, minute, second}
+	if year < 2050 {
+		tag, fields = asn1.UTCTime, fields[1:]
 	}
-	b.addElement(tag, func() { b.output = t.AppendFormat(b.output, layout) })
+	b.output = append(b.output, byte(tag), byte(2*len(fields)+1))
+	for _, field := range fields {
+		b.output = append(b.output, byte('0'+field/10), byte('0'+field%10))
+	}
+	b.output = append(b.output, 'Z')
 }
 
 func (b *builder) addExtension(oid string, critical bool, addValue func()) {

@@ -24,16 +24,23 @@ type Profile struct {
 	keyID  string
 	// issuer and leafExtensions hold DER that is the same in every certificate.
 	issuer, leafExtensions string
+	// serviceSuffix follows a service in its DNS name, and spiffePrefix precedes it in its SPIFFE ID.
+	serviceSuffix, spiffePrefix string
 }
 
 // NewProfile returns the Profile of a valid genesis.
 func NewProfile(genesis *schema.Genesis) *Profile {
 	hash := genesis.Hash()
 	keyID := sha256.Sum256(schema.SignedMessage("key-identifier", hash, nil))
-	p := &Profile{domain: genesis.Domain, keyID: string(keyID[:keyIDLength])}
+	p := &Profile{keyID: string(keyID[:keyIDLength])}
+	p.setDomain(genesis.Domain)
 	p.issuer = buildConstant(func(b *builder) { b.addName("Septet root " + hash.String()[:32]) })
 	p.leafExtensions = buildConstant(p.addLeafExtensions)
 	return p
+}
+
+func (p *Profile) setDomain(domain string) {
+	p.domain, p.serviceSuffix, p.spiffePrefix = domain, schema.ServiceDNSName(domain, ""), FormatSPIFFEID(domain, "")
 }
 
 // signaturePrefix is the signature algorithm and the header of a BIT STRING of 64 whole bytes.

@@ -165,7 +165,7 @@ func TestOpenSSLVerifiesCertificates(t *testing.T) {
 		requireOutput("certificate revoked", p, replica, makeRevocationList(p, 127, 128), "sslclient")
 
 		foreign := *p
-		foreign.domain = "other.test"
+		foreign.setDomain("other.test")
 		requireOutput("permitted subtree violation", p, makeLeaf(&foreign, 128, &schema.Issue{Name: name, PublicKeyInfo: keys[0]}), makeRevocationList(p), "sslserver")
 	}
 }
