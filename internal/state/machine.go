@@ -13,6 +13,7 @@ import (
 	"fmt"
 
 	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -23,6 +24,8 @@ const MaxStateVersion = 1
 type Machine struct {
 	view    *View
 	indexes *indexes
+	// The editors keep their buffers from one batch to the next.
+	recordEditor, nameEditor trie.Editor
 }
 
 // A Result is what one slot produced.
@@ -92,10 +95,11 @@ func (m *Machine) Execute(proposer schema.MemberID, time schema.Timestamp, reque
 
 // runTransaction calls run and seals the batch. The caller must then commit it or roll back the indexes.
 func (m *Machine) runTransaction(run func(*transaction)) *Result {
-	recordEditor, nameEditor := m.view.records.Edit(), m.view.names.Edit()
-	t := newTransaction(m.view, m.indexes, recordEditor, nameEditor)
+	m.recordEditor.Reset(m.view.records)
+	m.nameEditor.Reset(m.view.names)
+	t := newTransaction(m.view, m.indexes, &m.recordEditor, &m.nameEditor)
 	run(t)
-	records, names := recordEditor.Commit(), nameEditor.Commit()
+	records, names := m.recordEditor.Commit(), m.nameEditor.Commit()
 	result := t.appendSeal(records.Root(), names.Root())
 	result.View.records, result.View.names = records, names
 	return result

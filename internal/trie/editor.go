@@ -11,13 +11,20 @@ import (
 type Editor struct {
 	root *node
 	// updates holds the leaves that are not merged into root yet. A deletion has a leafCount of 0.
-	updates map[Key]*node
+	updates        map[Key]*node
+	maxUpdateCount int
 	// firstBytes has the bit of the first byte of each key in updates.
 	firstBytes [4]uint64
 }
 
 // Edit returns an Editor that starts with the contents of t and never modifies t.
 func (t Trie) Edit() *Editor { return &Editor{root: t.root} }
+
+// Reset makes the Editor start again from the contents of t.
+func (e *Editor) Reset(t Trie) {
+	clear(e.updates)
+	e.root, e.firstBytes = t.root, [4]uint64{}
+}
 
 // Get returns the value of key and whether key is present.
 func (e *Editor) Get(key Key) ([]byte, bool) {
@@ -53,10 +60,11 @@ func (e *Editor) Commit() Trie {
 		slices.SortFunc(updates, compareUpdates)
 		e.root, _ = mergeUpdates(e.root, updates, false)
 		e.firstBytes = [4]uint64{}
-		// Clearing a map takes time in proportion to its largest size.
-		if clear(e.updates); len(updates) > walkCount {
-			e.updates = nil
+		// Reusing the map saves growing it, but clearing it takes time in proportion to its largest size.
+		if e.maxUpdateCount = max(e.maxUpdateCount, len(updates)); e.maxUpdateCount > walkCount+16*len(updates) {
+			e.updates, e.maxUpdateCount = nil, 0
 		}
+		clear(e.updates)
 	}
 	return Trie{e.root}
 }
