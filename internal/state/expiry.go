@@ -50,7 +50,7 @@ func (t *transaction) expireRecords() {
 // expireRecord turns a lease into a tombstone, and deletes any other record.
 func (t *transaction) expireRecord(key trie.Key, value []byte) {
 	if recordKind(key[0]) == kindInstance {
-		if record := decodeRecord[instance](value); record.Host != "" {
+		if record := decodeInstance(key, value); record.Host != "" {
 			record.storedDeadline = noDeadline // its timer has just been removed
 			t.releaseInstance(record)
 			return

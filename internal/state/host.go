@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
 )
@@ -19,6 +20,9 @@ type host struct {
 	Operations              rateBucket
 	// RevocationSequence is that of the last RevokeHost for this name.
 	RevocationSequence uint64
+
+	// recordKey is not encoded.
+	recordKey trie.Key
 }
 
 func (h *host) Wire(c *wire.Codec) {
@@ -33,11 +37,14 @@ func (h *host) Wire(c *wire.Codec) {
 }
 
 func loadHost(records recordSource, name string) (*host, bool) {
-	return loadRecord[host](records, kindHost.nameKey(name))
+	key := kindHost.nameKey(name)
+	record, found := loadRecord[host](records, key)
+	record.recordKey = key
+	return record, found
 }
 
 func (t *transaction) storeHost(record *host) {
-	t.storeRecord(kindHost.nameKey(record.Name), record)
+	t.storeRecord(record.recordKey, record)
 	if cached := t.indexes.authors[record.Key]; cached != nil {
 		*cached = *record
 	}
@@ -141,7 +148,10 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 		token.RemainingUses--
 		t.storeRecord(makeTokenKey(request.Author), token)
 		t.storePrincipal(o.HostKey, roleHost, o.Host)
-		record := &host{Name: o.Host, Group: token.Group, Datacenter: o.Datacenter, Key: o.HostKey, RevocationSequence: previous.RevocationSequence}
+		record := &host{
+			Name: o.Host, Group: token.Group, Datacenter: o.Datacenter, Key: o.HostKey,
+			RevocationSequence: previous.RevocationSequence, recordKey: previous.recordKey,
+		}
 		t.storeHost(record)
 		t.indexes.addAuthor(o.HostKey, record)
 	}, nil

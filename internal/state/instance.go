@@ -33,7 +33,8 @@ type instance struct {
 	// Certificates holds the latest certificates that may be valid. Earlier ones are in pages.
 	Certificates []issuedCertificate
 
-	// storedDeadline is the deadline of the record as it was loaded, and is not encoded.
+	// key and storedDeadline, the deadline of the record as it was loaded, are not encoded.
+	key            trie.Key
 	storedDeadline time.Duration
 }
 
@@ -94,22 +95,26 @@ func makeInstanceKey(name schema.InstanceName) trie.Key {
 	return kindInstance.hashKey(append(append(append(buffer[:0], name.Service...), '/'), name.Instance...))
 }
 
-// makePagePrefix returns the first 24 bytes of the keys of an instance's pages. The index of a
-// page's first certificate follows.
-func makePagePrefix(name schema.InstanceName) []byte {
-	key := makeInstanceKey(name)
+// makePagePrefix returns the first 24 bytes of the keys of the pages of the instance with key. The
+// index of a page's first certificate follows.
+func makePagePrefix(key trie.Key) []byte {
 	key[0] = byte(kindCertificatePage)
 	return key[:24]
 }
 
 // loadInstance returns the record of name, or a new one if found is false.
 func loadInstance(records recordSource, name schema.InstanceName) (record *instance, found bool) {
-	record, found = loadRecord[instance](records, makeInstanceKey(name))
-	record.Name, record.storedDeadline = name, noDeadline
-	if found {
-		record.storedDeadline = record.getDeadline()
+	key := makeInstanceKey(name)
+	if value, found := records.Get(key); found {
+		return decodeInstance(key, value), true
 	}
-	return record, found
+	return &instance{Name: name, key: key, storedDeadline: noDeadline}, false
+}
+
+func decodeInstance(key trie.Key, value []byte) *instance {
+	record := decodeRecord[instance](value)
+	record.key, record.storedDeadline = key, record.getDeadline()
+	return record
 }
 
 // loadTargetInstance returns the instance that a host's request is about, or nil for other requests.
@@ -121,10 +126,9 @@ func loadTargetInstance(records recordSource, request *VerifiedRequest) (target 
 }
 
 func (t *transaction) storeInstance(record *instance) {
-	key := makeInstanceKey(record.Name)
-	t.storeRecord(key, record)
+	t.storeRecord(record.key, record)
 	if deadline := record.getDeadline(); deadline < record.storedDeadline {
-		t.indexes.addTimer(deadline, key)
+		t.indexes.addTimer(deadline, record.key)
 	}
 }
 
@@ -145,7 +149,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 		if target.Host == "" {
 			target.Host = host.Name
 			host.InstanceCount++
-			t.indexes.addOwnership(host.Name, makeInstanceKey(target.Name))
+			t.indexes.addOwnership(host.Name, target.key)
 		}
 		endAge := t.seal.Age + t.cluster.Parameters.CertificateLifetime
 		extendAge(&target.LeaseEnd, endAge)
@@ -206,7 +210,7 @@ func (t *transaction) addCertificate(target *instance, certificate issuedCertifi
 	target.Certificates = slices.DeleteFunc(target.Certificates, func(c issuedCertificate) bool { return c.EndAge < t.seal.Age })
 	if len(target.Certificates) == certificatesPerPage {
 		page := &certificatePage{target.Certificates}
-		key := trie.Key(binary.BigEndian.AppendUint64(makePagePrefix(target.Name), uint64(page.Certificates[0].Index)))
+		key := trie.Key(binary.BigEndian.AppendUint64(makePagePrefix(target.key), uint64(page.Certificates[0].Index)))
 		t.storeRecord(key, page)
 		t.indexes.addTimer(page.getDeadline(), key)
 		target.Certificates = nil
@@ -216,7 +220,7 @@ func (t *transaction) addCertificate(target *instance, certificate issuedCertifi
 
 // listCertificates returns the certificates of target that may be valid, oldest first.
 func (t *transaction) listCertificates(target *instance) (certificates []issuedCertificate) {
-	for _, value := range t.records.Scan(trie.BytePrefix(makePagePrefix(target.Name))) {
+	for _, value := range t.records.Scan(trie.BytePrefix(makePagePrefix(target.key))) {
 		certificates = append(certificates, decodeRecord[certificatePage](value).Certificates...)
 	}
 	return append(certificates, target.Certificates...)
@@ -235,7 +239,7 @@ func (t *transaction) releaseInstance(target *instance) {
 		host, _ := loadHost(t.records, target.Host)
 		host.InstanceCount--
 		t.storeHost(host)
-		t.indexes.removeOwnership(target.Host, makeInstanceKey(target.Name))
+		t.indexes.removeOwnership(target.Host, target.key)
 		t.withdrawEndpoint(target)
 	}
 	target.Host, target.LeaseEnd, target.Certificates = "", 0, nil

@@ -17,7 +17,7 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 	for i := range requests {
 		if request := requests[i].Request; request != nil {
 			if cached := indexes.authors[request.Author]; cached != nil {
-				loaded |= uint64(len(cached.Name)) | cached.RevocationSequence
+				loaded |= uint64(len(cached.Name)) | cached.RevocationSequence | uint64(cached.recordKey[31])
 			}
 		}
 	}

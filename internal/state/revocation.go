@@ -75,9 +75,10 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 		t.storePrincipal(record.Key, roleRetired, record.Name)
 		// The order does not matter: the releases commute, and the tries do not record it.
 		for key := range t.indexes.owned[o.Host] {
-			if target, _ := loadRecord[instance](t.records, key); target.Host == o.Host {
-				target.storedDeadline = target.getDeadline()
-				t.revokeLease(target)
+			if value, found := t.records.Get(key); found {
+				if target := decodeInstance(key, value); target.Host == o.Host {
+					t.revokeLease(target)
+				}
 			}
 		}
 	}, cmp.Or(scope.checkPatterns(t.loadGrant(record.Group).Services...), checkSequence(request, record.RevocationSequence, "host", o.Host))
