@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/heap"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/trie"
@@ -19,7 +20,7 @@ type indexes struct {
 	// lease does not move it.
 	timers timerHeap
 	// owned has the keys of the instances of each host.
-	owned map[string]map[trie.Key]struct{}
+	owned map[string]*instanceList
 
 	// authors caches the record of each key in the role of a host, and grants that of each group.
 	// Both are exact: the functions that store those records update them, and a rollback clears them.
@@ -28,9 +29,9 @@ type indexes struct {
 	// prefetchKeys is the buffer of prefetchRecords.
 	prefetchKeys [2 * prefetchCount]trie.Key
 
-	// popped and released are the removals of the current transaction.
+	// popped and released, which names the hosts of ended leases, are the removals of the current transaction.
 	popped   []timer
-	released []ownership
+	released []string
 }
 
 type timer struct {
@@ -38,13 +39,14 @@ type timer struct {
 	key      trie.Key
 }
 
-type ownership struct {
-	host     string
-	instance trie.Key
+// An instanceList may repeat a key, and keeps released ones until they are half of it.
+type instanceList struct {
+	keys          []trie.Key
+	releasedCount int
 }
 
 func newIndexes() *indexes {
-	return &indexes{owned: map[string]map[trie.Key]struct{}{}, authors: map[schema.PublicKey]*host{}, grants: map[string]*parsedGrant{}}
+	return &indexes{owned: map[string]*instanceList{}, authors: map[schema.PublicKey]*host{}, grants: map[string]*parsedGrant{}}
 }
 
 // findAuthor returns the cached record of the host with key, or nil. X is nil in a dry run.
@@ -93,24 +95,41 @@ func (x *indexes) popTimerBefore(age time.Duration) (timer, bool) {
 }
 
 func (x *indexes) addOwnership(host string, instance trie.Key) {
-	if x.owned[host] == nil {
-		x.owned[host] = map[trie.Key]struct{}{}
+	list := x.owned[host]
+	if list == nil {
+		list = new(instanceList)
+		x.owned[host] = list
 	}
-	x.owned[host][instance] = struct{}{}
+	list.keys = append(list.keys, instance)
 }
 
-// removeOwnership takes effect in commit.
-func (x *indexes) removeOwnership(host string, instance trie.Key) {
-	x.released = append(x.released, ownership{host, instance})
+// listOwned returns keys that include those of the instances of host.
+func (x *indexes) listOwned(host string) []trie.Key {
+	if list := x.owned[host]; list != nil {
+		return list.keys
+	}
+	return nil
 }
+
+// removeOwnership notes the end of one lease of host, and takes effect in commit.
+func (x *indexes) removeOwnership(host string) { x.released = append(x.released, host) }
 
 func (x *indexes) commit(records recordSource) {
-	for _, released := range x.released {
-		if record, _ := loadRecord[instance](records, released.instance); record.Host != released.host {
-			delete(x.owned[released.host], released.instance)
-			if len(x.owned[released.host]) == 0 {
-				delete(x.owned, released.host)
-			}
+	for _, host := range x.released {
+		list := x.owned[host]
+		if list == nil {
+			continue
+		}
+		if list.releasedCount++; 2*list.releasedCount < len(list.keys) {
+			continue
+		}
+		slices.SortFunc(list.keys, func(a, b trie.Key) int { return bytes.Compare(a[:], b[:]) })
+		list.keys, list.releasedCount = slices.Clone(slices.DeleteFunc(slices.Compact(list.keys), func(key trie.Key) bool {
+			record, _ := loadRecord[instance](records, key)
+			return record.Host != host
+		})), 0
+		if len(list.keys) == 0 {
+			delete(x.owned, host)
 		}
 	}
 	x.popped, x.released = nil, nil

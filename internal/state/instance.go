@@ -239,7 +239,7 @@ func (t *transaction) releaseInstance(target *instance) {
 		host, _ := loadHost(t.records, target.Host)
 		host.InstanceCount--
 		t.storeHost(host)
-		t.indexes.removeOwnership(target.Host, target.key)
+		t.indexes.removeOwnership(target.Host)
 		t.withdrawEndpoint(target)
 	}
 	target.Host, target.LeaseEnd, target.Certificates = "", 0, nil

@@ -98,6 +98,8 @@ func (h *harness) checkInvariants() {
 	for _, value := range view.records.Subtree(kindInstance.prefix()).All() {
 		record := decodeRecord[instance](value)
 		leases[record.Host]++
+		isIndexed := slices.Contains(h.machine.indexes.listOwned(record.Host), makeInstanceKey(record.Name))
+		requireEqual(h, "presence in the index of "+record.Name.String(), isIndexed, record.Host != "")
 		endpoint, _ := loadRecord[schema.Endpoint](view.Names(), names.Key(record.Name))
 		requireEqual(h, "address of "+record.Name.String(), endpoint.Address, record.Address)
 		if record.getDeadline() < view.Seal().Age {
@@ -107,7 +109,9 @@ func (h *harness) checkInvariants() {
 	for _, value := range view.records.Subtree(kindHost.prefix()).All() {
 		record := decodeRecord[host](value)
 		requireEqual(h, "instance count of "+record.Name, record.InstanceCount, leases[record.Name])
-		requireEqual(h, "indexed instances of "+record.Name, len(h.machine.indexes.owned[record.Name]), int(leases[record.Name]))
+		if count := len(h.machine.indexes.listOwned(record.Name)); count > 2*int(leases[record.Name]) {
+			h.Fatalf("host %s has %d indexed instances, expected at most twice its %d leases", record.Name, count, leases[record.Name])
+		}
 		requireEqual(h, "revoked host holds a lease", record.Revoked && record.InstanceCount > 0, false)
 	}
 	for _, value := range view.Names().All() {

@@ -74,7 +74,7 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 		t.storeHost(record)
 		t.storePrincipal(record.Key, roleRetired, record.Name)
 		// The order does not matter: the releases commute, and the tries do not record it.
-		for key := range t.indexes.owned[o.Host] {
+		for _, key := range t.indexes.listOwned(o.Host) {
 			if value, found := t.records.Get(key); found {
 				if target := decodeInstance(key, value); target.Host == o.Host {
 					t.revokeLease(target)
