@@ -158,16 +158,22 @@ func (w *indexWriter) writeSegment(logSize int64) error {
 	if err != nil {
 		return err
 	}
-	header, body := segmentHeader{logSize: logSize}, []byte(nil)
+	var frames [bucketCount][]byte
+	var workers sync.WaitGroup
 	for i, bucket := range w.buckets {
-		if len(bucket) > 0 {
-			body = encoder.EncodeAll(bucket, body)
+		if len(bucket) > 0 { // the encoder runs one call per processor at a time
+			workers.Go(func() { frames[i] = encoder.EncodeAll(bucket, nil) })
 		}
-		header.ends[i] = uint32(len(body))
+	}
+	workers.Wait()
+	header, length := segmentHeader{logSize: logSize}, 0
+	for i, frame := range frames {
+		length += len(frame)
+		header.ends[i] = uint32(length)
 	}
 	encoded := wire.Marshal(&header)
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
-	return disk.WriteFile(w.directory, formatSegmentName(w.number), append(encoded, body...), 0o600)
+	return disk.WriteFile(w.directory, formatSegmentName(w.number), slices.Concat(append([][]byte{encoded}, frames[:]...)...), 0o600)
 }
 
 // A segment is an open file of the index. Its methods are safe for concurrent use.

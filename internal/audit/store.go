@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/internal/disk"
@@ -51,24 +52,40 @@ func (a *Auditor) save() error {
 	if !a.isDirty || a.head == nil {
 		return nil
 	}
-	if err := a.index.flush(a.getSize()); err != nil {
+	var data []byte
+	var encodeErr error
+	var encoder sync.WaitGroup
+	encoder.Go(func() { data, encodeErr = a.encodeState() })
+	err := a.index.flush(a.getSize())
+	if encoder.Wait(); err != nil {
 		return fmt.Errorf("save the search index: %w", err)
 	}
-	saved := &savedState{chain: a.chain.Marshal(), head: *a.head, unconfirmed: a.unconfirmed, firstIndex: a.firstIndex}
-	if a.view != nil {
-		image, err := a.view.BuildImage()
-		if err != nil {
-			return err
-		}
-		saved.image = &image
+	if encodeErr != nil {
+		return encodeErr
 	}
-	data := wire.Marshal(saved)
-	checksum := sha256.Sum256(data)
-	if err := disk.WriteFile(a.directory, stateName, append(data, checksum[:]...), 0o600); err != nil {
+	if err := disk.WriteFile(a.directory, stateName, data, 0o600); err != nil {
 		return fmt.Errorf("save the audit state: %w", err)
 	}
 	a.savedAt, a.isDirty = time.Now(), false
 	return nil
+}
+
+func (a *Auditor) encodeState() ([]byte, error) {
+	saved := &savedState{chain: a.chain.Marshal(), head: *a.head, unconfirmed: a.unconfirmed, firstIndex: a.firstIndex}
+	estimatedLength := len(saved.chain) + 1<<16
+	if a.view != nil {
+		image, err := a.view.BuildImage()
+		if err != nil {
+			return nil, err
+		}
+		saved.image = &image
+		for _, chunk := range image.Chunks {
+			estimatedLength += len(chunk) + 4
+		}
+	}
+	data := wire.Append(make([]byte, 0, estimatedLength), saved)
+	checksum := sha256.Sum256(data)
+	return append(data, checksum[:]...), nil
 }
 
 func (a *Auditor) load() error {
