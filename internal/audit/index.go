@@ -68,6 +68,7 @@ type indexWriter struct {
 	directory disk.FS
 	number    int64
 	buckets   [bucketCount][]byte
+	scratch   []byte
 }
 
 // openIndexWriter returns a writer for the entries from index logSize on.
@@ -100,7 +101,7 @@ func openIndexWriter(stateDirectory disk.Directory, logSize int64) (*indexWriter
 	for bucket := range w.buckets {
 		err := file.scanBucket(bucket, nil, func(record *Record) {
 			if record.Index < logSize {
-				w.appendRecord(bucket, record)
+				w.appendRecord(bucket, w.encodeRecord(record))
 			}
 		})
 		if err != nil {
@@ -115,20 +116,29 @@ func (w *indexWriter) add(record *Record) error {
 	if err := w.advance(record.Index); err != nil {
 		return err
 	}
+	encoded := w.encodeRecord(record)
 	if record.Service != "" {
-		w.appendRecord(getServiceBucket(record.Service), record)
+		w.appendRecord(getServiceBucket(record.Service), encoded)
 	}
 	if record.Host != "" {
-		w.appendRecord(getHostBucket(record.Host), record)
+		w.appendRecord(getHostBucket(record.Host), encoded)
 	}
 	return nil
 }
 
-func (w *indexWriter) appendRecord(bucket int, record *Record) {
-	start := len(w.buckets[bucket])
-	data := wire.Append(append(w.buckets[bucket], 0, 0), record)
-	binary.BigEndian.PutUint16(data[start:], uint16(len(data)-start-2))
-	w.buckets[bucket] = data
+// encodeRecord returns record with its length, in a buffer that the next call reuses.
+func (w *indexWriter) encodeRecord(record *Record) []byte {
+	w.scratch = wire.Append(append(w.scratch[:0], 0, 0), record)
+	binary.BigEndian.PutUint16(w.scratch, uint16(len(w.scratch)-2))
+	return w.scratch
+}
+
+func (w *indexWriter) appendRecord(bucket int, encoded []byte) {
+	data := w.buckets[bucket]
+	if cap(data)-len(data) < len(encoded) {
+		data = slices.Grow(data, len(data)) // append would grow it by a quarter, and copy five times as much
+	}
+	w.buckets[bucket] = append(data, encoded...)
 }
 
 // advance moves to the segment of index, once all earlier entries have been added.
