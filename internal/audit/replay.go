@@ -15,9 +15,9 @@ import (
 
 const (
 	// minGroupLength entries pass each stage together, so that small batches share a signature check.
-	minGroupLength = 512
+	minGroupLength = 2048
 	// stageDepth groups can wait after each sequential stage.
-	stageDepth       = 8
+	stageDepth       = 2
 	progressInterval = time.Second
 )
 
