@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -67,8 +68,9 @@ func (h *segmentHeader) Wire(c *wire.Codec) {
 type indexWriter struct {
 	directory disk.FS
 	number    int64
-	buckets   [bucketCount][]byte
-	scratch   []byte
+	// records holds each encoded record once, and buckets their offsets in it.
+	records recordArena
+	buckets [bucketCount][]uint32
 }
 
 // openIndexWriter returns a writer for the entries from index logSize on.
@@ -101,7 +103,7 @@ func openIndexWriter(stateDirectory disk.Directory, logSize int64) (*indexWriter
 	for bucket := range w.buckets {
 		err := file.scanBucket(bucket, nil, func(record *Record) {
 			if record.Index < logSize {
-				w.appendRecord(bucket, w.encodeRecord(record))
+				w.buckets[bucket] = append(w.buckets[bucket], w.records.add(record))
 			}
 		})
 		if err != nil {
@@ -116,29 +118,16 @@ func (w *indexWriter) add(record *Record) error {
 	if err := w.advance(record.Index); err != nil {
 		return err
 	}
-	encoded := w.encodeRecord(record)
+	offset := w.records.add(record)
 	if record.Service != "" {
-		w.appendRecord(getServiceBucket(record.Service), encoded)
+		bucket := &w.buckets[getServiceBucket(record.Service)]
+		*bucket = append(*bucket, offset)
 	}
 	if record.Host != "" {
-		w.appendRecord(getHostBucket(record.Host), encoded)
+		bucket := &w.buckets[getHostBucket(record.Host)]
+		*bucket = append(*bucket, offset)
 	}
 	return nil
-}
-
-// encodeRecord returns record with its length, in a buffer that the next call reuses.
-func (w *indexWriter) encodeRecord(record *Record) []byte {
-	w.scratch = wire.Append(append(w.scratch[:0], 0, 0), record)
-	binary.BigEndian.PutUint16(w.scratch, uint16(len(w.scratch)-2))
-	return w.scratch
-}
-
-func (w *indexWriter) appendRecord(bucket int, encoded []byte) {
-	data := w.buckets[bucket]
-	if cap(data)-len(data) < len(encoded) {
-		data = slices.Grow(data, len(data)) // append would grow it by a quarter, and copy five times as much
-	}
-	w.buckets[bucket] = append(data, encoded...)
 }
 
 // advance moves to the segment of index, once all earlier entries have been added.
@@ -147,7 +136,7 @@ func (w *indexWriter) advance(index int64) error {
 		if err := w.writeSegment((w.number + 1) * segmentLength); err != nil {
 			return err
 		}
-		w.number = number
+		w.number, w.records = number, recordArena{}
 		for i := range w.buckets {
 			w.buckets[i] = w.buckets[i][:0]
 		}
@@ -170,10 +159,16 @@ func (w *indexWriter) writeSegment(logSize int64) error {
 	}
 	var frames [bucketCount][]byte
 	var workers sync.WaitGroup
-	for i, bucket := range w.buckets {
-		if len(bucket) > 0 { // the encoder runs one call per processor at a time
-			workers.Go(func() { frames[i] = encoder.EncodeAll(bucket, nil) })
-		}
+	workerCount := runtime.GOMAXPROCS(0)
+	for worker := range workerCount {
+		workers.Go(func() {
+			var data []byte
+			for i := worker; i < bucketCount; i += workerCount {
+				if data = w.records.appendRecords(data[:0], w.buckets[i]); len(data) > 0 {
+					frames[i] = encoder.EncodeAll(data, nil)
+				}
+			}
+		})
 	}
 	workers.Wait()
 	header, length := segmentHeader{logSize: logSize}, 0
