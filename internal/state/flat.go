@@ -71,12 +71,16 @@ func (f *flatRecords) Scan(prefix trie.Prefix) iter.Seq2[trie.Key, []byte] {
 	return f.Editor.Scan(prefix)
 }
 
-// PrefetchValues overwrites keys.
+// PrefetchValues takes at most 2*prefetchCount keys, and overwrites them.
 func (f *flatRecords) PrefetchValues(keys []trie.Key) {
+	var values [2 * prefetchCount][]byte
+	for i := range keys {
+		values[i] = f.changed[keys[i]]
+	}
 	var loaded byte
 	unchanged := keys[:0]
-	for _, key := range keys {
-		if value := f.changed[key]; value != nil {
+	for i, key := range keys {
+		if value := values[i]; value != nil {
 			loaded |= value[0] | value[len(value)/2] | value[len(value)-1]
 		} else {
 			unchanged = append(unchanged, key)

@@ -9,22 +9,39 @@ import (
 // prefetchCount requests have their records loaded together.
 const prefetchCount = 32
 
-// prefetchRecords loads the records that the requests of hosts will read into the processor's
-// cache. It has no other effect. See journal/audit-replay-pipeline.md.
+// prefetchRecords loads what the requests of hosts will read into the processor's cache. It has no
+// other effect. Each loop is short, so that its misses overlap. See journal/audit-replay-pipeline.md.
 func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedRequest) {
-	keys := indexes.prefetchKeys[:0]
-	var loaded uint64
+	var loaded byte
+	var authors [prefetchCount]*host
 	for i := range requests {
-		if request := requests[i].Request; request != nil {
-			if cached := indexes.authors[request.Author]; cached != nil {
-				loaded |= uint64(len(cached.Name)) | cached.RevocationSequence | uint64(cached.recordKey[31])
+		if request := &requests[i]; request.Request != nil {
+			loaded |= request.Author[0] | request.Signature[0] | byte(len(request.Approvals))
+			if name := getTargetName(request); name != nil {
+				loaded |= loadFirstBytes(name.Service, name.Instance)
 			}
 		}
 	}
+	for i := range requests {
+		if request := requests[i].Request; request != nil {
+			authors[i] = indexes.authors[request.Author]
+		}
+	}
+	for _, author := range authors {
+		if author != nil {
+			loaded |= loadFirstBytes(author.Name, author.Group, author.Datacenter) | author.recordKey[0] | author.recordKey[31]
+		}
+	}
 	runtime.KeepAlive(loaded)
+
+	keys := indexes.prefetchKeys[:0]
+	_, isFlat := records.(*flatRecords)
 	for i := range requests {
 		if name := getTargetName(&requests[i]); name != nil {
 			keys = append(keys, makeInstanceKey(*name))
+			if isFlat && authors[i] != nil { // a hash table reads the slot that it writes
+				keys = append(keys, authors[i].recordKey)
+			}
 		} else if requests[i].Request != nil {
 			if o, isEnroll := requests[i].Operation.(*schema.Enroll); isEnroll {
 				keys = append(keys, kindPrincipal.hashKey(o.HostKey[:]), kindHost.nameKey(o.Host))
@@ -32,6 +49,15 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 		}
 	}
 	records.PrefetchValues(keys)
+}
+
+func loadFirstBytes(values ...string) (loaded byte) {
+	for _, value := range values {
+		if value != "" {
+			loaded |= value[0]
+		}
+	}
+	return loaded
 }
 
 // getTargetName returns the instance that a host's request is about, or nil.
