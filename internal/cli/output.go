@@ -47,6 +47,9 @@ func replaceFile(path string, data []byte, mode fs.FileMode) error {
 
 // createFile is replaceFile for a file that must not exist yet.
 func createFile(path string, data []byte, mode fs.FileMode) error {
+	if path == "" {
+		return invalidInputf("the output file name is empty")
+	}
 	if err := checkAbsent(path); err != nil {
 		return err
 	}

@@ -40,7 +40,10 @@ func newReplicaInitCommand() *cobra.Command {
 			if err != nil {
 				return invalidInput(err)
 			}
-			_, port, _ := net.SplitHostPort(member.Address)
+			host, port, _ := net.SplitHostPort(member.Address)
+			if net.ParseIP(host).IsUnspecified() {
+				return invalidInputf("--address is %s, expected an address that peers can dial; --listen sets the listener", member.Address)
+			}
 			settings.Name, settings.Listen = member.Name, cmp.Or(settings.Listen, ":"+port)
 			if err := initReplica(directory, &settings, &member); err != nil {
 				return err
@@ -79,7 +82,9 @@ func initReplica(directory string, settings *config.Replica, member *schema.Memb
 	// Loading validates the flags and resolves the paths exactly as `replica run` will.
 	resolved, err := config.LoadReplica(settingsPath)
 	if err = invalidInput(err); err == nil {
-		member.SigningKey, err = replica.Init(resolved.KeyDirectory, resolved.DataDirectory)
+		if member.SigningKey, err = replica.Init(resolved.KeyDirectory, resolved.DataDirectory); err != nil {
+			err = fmt.Errorf("initialize %s and %s: %w", resolved.KeyDirectory, resolved.DataDirectory, err)
+		}
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(settingsPath))

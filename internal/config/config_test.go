@@ -117,6 +117,7 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		{loadReplica, "name = 'r1'\n\nlisten_address = ':1'", `:3: unknown key "listen_address"`},
 		{loadReplica, "name = 'r1'\nlisten = '7700'", `:2: listen address "7700"`},
 		{loadReplica, "name = 'r1'\nlisten = 7700", `:2: the value is a TOML integer, expected type string`},
+		{loadReplica, "name = 'r1'\nkey_directory = 'data/keys'", `:2: key_directory `},
 		{loadReplica, "name =\u00a0'r1'", `:1: the line has a non-breaking space`},
 		{loadPolicy, "[[group]]\nmax_instances = '5'", `:2: the value is a TOML string, expected type uint32`},
 		{loadReplica, "name = 'r1'\nname = 'r2'", `:2: `},

@@ -2,7 +2,9 @@ package config
 
 import (
 	"cmp"
+	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -69,10 +71,17 @@ func LoadReplica(path string) (*Replica, error) {
 		hints[name] = address
 	}
 	replica.PeerHints = hints
+	if err := resolvePaths(path, &replica.GenesisFile, &replica.KeyDirectory, &replica.DataDirectory, &replica.PIDFile); err != nil {
+		return nil, err
+	}
+	// Operators erase and restore a data directory, and either would destroy the keys.
+	if relative, err := filepath.Rel(replica.DataDirectory, replica.KeyDirectory); err == nil && replica.KeyDirectory != "" && filepath.IsLocal(relative) {
+		file.check("key_directory", fmt.Errorf("key_directory %s is within data_directory %s, expected a separate directory", replica.KeyDirectory, replica.DataDirectory))
+	}
 	if err := file.joinErrors(); err != nil {
 		return nil, err
 	}
-	return &replica, resolvePaths(path, &replica.GenesisFile, &replica.KeyDirectory, &replica.DataDirectory, &replica.PIDFile)
+	return &replica, nil
 }
 
 // Encode returns the settings as TOML.

@@ -84,7 +84,7 @@ func Open(ctx context.Context, options Options) (_ *Cluster, err error) {
 
 func (c *Cluster) prepareDirectory(ctx context.Context) error {
 	if !fileExists(c.Path("genesis.pem")) {
-		if err := errors.Join(c.Validate(), c.checkPortsFree()); err != nil {
+		if err := errors.Join(c.Validate(), c.checkPortsFree(), c.checkNoFileIsReplaced()); err != nil {
 			return err
 		}
 		if err := c.createGenesis(ctx, append([]string{"--cert-lifetime", c.CertificateLifetime.String()}, c.GenesisArguments...)); err != nil {
@@ -103,6 +103,16 @@ func (c *Cluster) prepareDirectory(ctx context.Context) error {
 	c.BasePort, c.CertificateLifetime = int(firstAddress.Port())-replicaPortOffset-1, c.Genesis.Parameters.CertificateLifetime
 	if !fileExists(c.HostConfigPath()) {
 		return c.writeHostConfig()
+	}
+	return nil
+}
+
+// checkNoFileIsReplaced refuses to create a cluster beside a file that writeEnvironment would replace.
+func (c *Cluster) checkNoFileIsReplaced() error {
+	for _, path := range []string{c.Path("env"), c.Path("bin", "septet")} {
+		if fileExists(path) && path != c.Executable {
+			return fmt.Errorf("%s already exists and is not overwritten; choose another directory", path)
+		}
 	}
 	return nil
 }
