@@ -66,7 +66,9 @@ type Config struct {
 	PeerHints map[string]string
 
 	Scheduler sched.Scheduler
-	Network   Network
+	// ProcessorCount is the number of jobs that can run at once. Zero counts as one.
+	ProcessorCount int
+	Network        Network
 	// Random is read on the loop only.
 	Random io.Reader
 	Logger *slog.Logger
