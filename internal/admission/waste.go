@@ -8,7 +8,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// The leader does not look inside requests, and every replica verifies all that it proposes. These
+// The leader looks inside only a sample of the requests, and every replica verifies all that it proposes. These
 // limits bound the waste, which is requests that add no entry. They are in units of MeasureCost.
 const (
 	// A sender that exceeds this rate and burst of waste is throttled for throttleDuration. The burst
@@ -63,6 +63,11 @@ func (m *WasteMeter) ChargeSender(now time.Duration, sender schema.MemberID, len
 	if !s.waste.AllowN(toTime(now), MeasureCost(length)) {
 		s.throttledUntil = now + throttleDuration
 	}
+}
+
+// ThrottleSender throttles a sender that is known to be faulty, without its burst.
+func (m *WasteMeter) ThrottleSender(now time.Duration, sender schema.MemberID) {
+	m.ChargeSender(now, sender, wasteBurst*bytesPerUnit)
 }
 
 // ChargeLeader records the cost of a batch and of its waste, and reports whether the leader has

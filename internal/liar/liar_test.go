@@ -274,6 +274,18 @@ func TestJunkRequestsAreThrottled(t *testing.T) {
 	}
 }
 
+func TestBadSignaturesThrottleTheirSenderBeforeTheyExecute(t *testing.T) {
+	s := newScenario(t, 2)
+	replaceLeadingLiars(s)
+	s.HasSignedJunk = true
+	s.Lie(s.liars, "junk-requests")
+	s.require(s.RunFor(500 * time.Millisecond))
+	// Each liar has at most 256 requests before a sample, a burst of 256, and 600 per second.
+	if count := s.honest[1].Node.Stats().WastedRequests; count == 0 || count > 2*(256+256+300) {
+		t.Errorf("%d badly signed requests were executed, expected 1 to 1624", count)
+	}
+}
+
 func TestTwoLiarsWithEveryBehaviourAtOnce(t *testing.T) {
 	s := newScenario(t, 2)
 	s.Lie(s.liars, slices.DeleteFunc(liar.ListBehaviours(), func(name string) bool { return name == "silent" || strings.HasPrefix(name, "no-") })...)

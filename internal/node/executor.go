@@ -31,8 +31,6 @@ type executor struct {
 	// prepared holds proposals and decisions in the order of their arrival.
 	prepared    []*preparedBatch
 	commitTimer commitTimer
-	// verificationJobCount counts the running jobs of all batches.
-	verificationJobCount int
 }
 
 // A preparedBatch is a proposal whose signatures are checked while its votes are in flight.
@@ -42,9 +40,6 @@ type preparedBatch struct {
 	digest  schema.Hash
 	digests []schema.Hash // of each request's encoding
 	lengths []int
-	// encoded holds the requests, and unverified the indexes of those that await a verification job.
-	encoded    [][]byte
-	unverified []int
 	// pendingJobs counts the verification jobs that still write to Requests.
 	pendingJobs int
 	decided     bool
@@ -75,14 +70,17 @@ func (e *executor) prepare(proposal pbft.Batch) *preparedBatch {
 	}
 	batch := &preparedBatch{slot: proposal.Slot, digest: proposal.Digest, digests: make([]schema.Hash, len(parsed.Requests))}
 	batch.Decision = ledger.Decision{Proposer: parsed.Proposer, Time: parsed.Time, Requests: make([]state.VerifiedRequest, len(parsed.Requests))}
-	batch.encoded = parsed.Requests
+	var unverified []int
 	for i, encoded := range parsed.Requests {
 		batch.digests[i], batch.lengths = sha256.Sum256(encoded), append(batch.lengths, len(encoded))
 		if own := e.intake.findVerified(batch.digests[i]); own != nil {
 			batch.Requests[i] = *own
 		} else {
-			batch.unverified = append(batch.unverified, i)
+			unverified = append(unverified, i)
 		}
+	}
+	for indexes := range slices.Chunk(unverified, verificationChunk) {
+		e.verify(batch, parsed.Requests, indexes)
 	}
 	if len(e.prepared) == maxPreparedBatches {
 		// Proposals of past views go first.
@@ -90,42 +88,22 @@ func (e *executor) prepare(proposal pbft.Batch) *preparedBatch {
 		e.prepared = slices.Delete(e.prepared, evicted, evicted+1)
 	}
 	e.prepared = append(e.prepared, batch)
-	e.startVerification()
 	return batch
 }
 
-// startVerification starts jobs on all processors but one, which the event loop needs to answer
-// lookups; see journal/flooding-peers.md. Decided batches go first, so that the abandoned proposals
-// of a faulty leader do not delay them.
-func (e *executor) startVerification() {
-	maxJobCount := max(1, e.config.ProcessorCount-1)
-	for _, isDecided := range []bool{true, false} {
-		for _, batch := range e.prepared {
-			for batch.decided == isDecided && len(batch.unverified) > 0 && e.verificationJobCount < maxJobCount {
-				e.verifyChunk(batch)
-			}
-		}
-	}
-}
-
-func (e *executor) verifyChunk(batch *preparedBatch) {
-	genesis, count := e.chain.GenesisHash(), min(len(batch.unverified), verificationChunk)
-	indexes := batch.unverified[:count]
-	batch.unverified = batch.unverified[count:]
+func (e *executor) verify(batch *preparedBatch, requests [][]byte, indexes []int) {
+	genesis := e.chain.GenesisHash()
 	batch.pendingJobs++
-	e.verificationJobCount++
 	e.scheduler.Go(sched.Urgent, func() {
 		encoded := make([][]byte, len(indexes))
 		for i, index := range indexes {
-			encoded[i] = batch.encoded[index]
+			encoded[i] = requests[index]
 		}
 		for i, verified := range state.VerifyRequests(genesis, encoded) {
 			batch.Requests[indexes[i]] = verified
 		}
 	}, func() {
 		batch.pendingJobs--
-		e.verificationJobCount--
-		e.startVerification()
 		e.executeReady()
 	})
 }
@@ -171,7 +149,7 @@ func (e *executor) executeReady() {
 	var decisions []ledger.Decision
 	for slot := e.getSlot() + 1; ; slot++ {
 		batch := e.findDecided(slot)
-		if batch == nil || batch.pendingJobs > 0 || len(batch.unverified) > 0 {
+		if batch == nil || batch.pendingJobs > 0 {
 			break
 		}
 		ready, decisions = append(ready, batch), append(decisions, batch.Decision)

@@ -66,9 +66,7 @@ type Config struct {
 	PeerHints map[string]string
 
 	Scheduler sched.Scheduler
-	// ProcessorCount is the number of jobs that can run at once. Zero counts as one.
-	ProcessorCount int
-	Network        Network
+	Network   Network
 	// Random is read on the loop only.
 	Random io.Reader
 	Logger *slog.Logger

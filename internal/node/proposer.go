@@ -49,7 +49,9 @@ type proposer struct {
 	watched []*watchedRequest
 	// verifyingCount counts each peer's requests that are on their way into watched.
 	verifyingCount map[schema.MemberID]int
-	complaintEnd   time.Duration
+	// unsampledCounts rises with each request of a peer, and starts at a random value after each sample.
+	unsampledCounts map[schema.MemberID]int
+	complaintEnd    time.Duration
 }
 
 // A term is a period with one leader. Its leader is zero during a view change.
@@ -137,6 +139,7 @@ func (p *proposer) receiveForward(from schema.MemberID, forward *Forward) {
 		// Every member forwards an urgent request, and some copies arrive after it has executed.
 		if (!forward.Urgent || !p.isLogged(encoded)) && p.waste.Admit(p.scheduler.Now(), from, len(encoded)) {
 			p.pool.Add(from, encoded, forward.Urgent)
+			p.sampleRequest(from, encoded)
 		}
 	}
 	p.requestProposal()

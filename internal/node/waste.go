@@ -1,10 +1,35 @@
 package node
 
 import (
+	"io"
+
 	"github.com/lomafreight/septet/internal/admission"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
+
+// meanSampleInterval is the mean number of a sender's requests per signature that the leader checks.
+const meanSampleInterval = 128
+
+// sampleRequest checks the signatures of a random sample of what each peer forwards. An honest peer
+// has checked them all, so one failure throttles the sender before its requests fill the pipeline.
+// See journal/flooding-peers.md.
+func (p *proposer) sampleRequest(from schema.MemberID, encoded []byte) {
+	if p.unsampledCounts == nil {
+		p.unsampledCounts = map[schema.MemberID]int{}
+	}
+	if p.unsampledCounts[from]++; from == p.peers.self || p.unsampledCounts[from] < 2*meanSampleInterval {
+		return
+	}
+	var random [1]byte
+	if _, err := io.ReadFull(p.config.Random, random[:]); !p.succeeded(err) {
+		return
+	}
+	p.unsampledCounts[from] = int(random[0]) % (2 * meanSampleInterval)
+	if refusal := state.VerifyRequests(p.chain.GenesisHash(), [][]byte{encoded})[0].Refusal; refusal != nil && refusal.Code == schema.Unauthorized {
+		p.waste.ThrottleSender(p.scheduler.Now(), from)
+	}
+}
 
 // An ownProposal records who gave this leader each request of a batch.
 type ownProposal struct {

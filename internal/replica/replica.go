@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"sync"
 
@@ -99,7 +98,7 @@ func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.Sign
 	p.node, p.inbox, err = open(node.Config{
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
 		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: p.stop,
-		CountRecoveryConnections: p.network.countRecoveryConnections, ProcessorCount: runtime.GOMAXPROCS(0),
+		CountRecoveryConnections: p.network.countRecoveryConnections,
 	})
 	if err != nil {
 		return err

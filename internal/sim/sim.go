@@ -30,6 +30,9 @@ type Options struct {
 
 // A Cluster is seven replicas, any that join later, and their clients.
 type Cluster struct {
+	// HasSignedJunk clears liar.Plan.HasCheapJunk in later calls of Lie.
+	HasSignedJunk bool
+
 	Genesis *schema.Genesis
 	// AdminKeys holds three keys, of which two must approve.
 	AdminKeys []ed25519.PrivateKey
