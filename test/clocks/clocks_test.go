@@ -17,11 +17,12 @@ const year = 365 * 24 * time.Hour
 
 func TestTwoWrongReplicaClocksChangeNoAnswer(t *testing.T) {
 	start := time.Now()
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 20 * time.Second})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 	runbook := cluster.OpenRunbook("clocks")
 	cluster.ConvertToLiars(scenario.AllReplicas...)
-	// The errors are far beyond the skew bound of 4 s, just beyond it, and within it.
-	for _, offset := range []time.Duration{year, 5 * time.Second, 1500 * time.Millisecond} {
+	// The errors are far beyond the skew bound, just beyond it, and within it.
+	skew := cluster.Genesis.Parameters.MaxClockSkew
+	for _, offset := range []time.Duration{year, skew + time.Second, skew / 2} {
 		leader := cluster.GetLeader()
 		wrong := []int{leader, leader%devcluster.ReplicaCount + 1}
 		cluster.SetClockOffset(offset, wrong[0])
@@ -34,7 +35,6 @@ func TestTwoWrongReplicaClocksChangeNoAnswer(t *testing.T) {
 		cluster.WaitUntilHealthy(scenario.AllReplicas...)
 	}
 	runbook.WaitForOutput("result")
-	skew := cluster.Genesis.Parameters.MaxClockSkew
 	for index, entry := range cluster.Verify() {
 		if seal, isSeal := entry.(*schema.Seal); isSeal && (seal.Time.Time().Before(start.Add(-skew)) || time.Until(seal.Time.Time()) > skew) {
 			t.Fatalf("seal %d has time %v, and the test began at %v", index, seal.Time.Time(), start)
@@ -64,7 +64,7 @@ func jumpClocks(cluster *scenario.Cluster, offset time.Duration) {
 
 // The agent and the client keep the machine's clock, so they are wrong relative to the whole cluster.
 func TestWrongResolverClockChangesNoAnswer(t *testing.T) {
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 	cluster.ConvertToLiars(scenario.AllReplicas...)
 	for _, offset := range []time.Duration{year, -year} {
 		jumpClocks(cluster, offset)
@@ -79,7 +79,7 @@ func TestWrongResolverClockChangesNoAnswer(t *testing.T) {
 
 func TestAllClocksJumpAYearAndReturn(t *testing.T) {
 	// Leases and retention outlast the test, and a year of log age would end both.
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 10 * time.Minute, GenesisArguments: []string{"--retention=1h"}})
+	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 10 * time.Minute, GenesisArguments: []string{"--retention=1h", "--max-clock-skew=2s"}})
 	cluster.ConvertToLiars(scenario.AllReplicas...)
 	cluster.IssueCertificate("billing", "b1", "--address=192.0.2.7:443")
 	for _, offset := range []time.Duration{year, 0, -year, 0} {

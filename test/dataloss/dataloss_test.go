@@ -84,7 +84,7 @@ func waitForStoredHeads(t *testing.T, cluster *scenario.Cluster, number int) {
 
 func TestReplicaWithARolledBackDataDirectoryRejoins(t *testing.T) {
 	const victim = 4
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 	restore := cluster.BackUp(victim, "data")
 	cluster.WaitUntilHealthy(scenario.AllReplicas...)
 	cluster.WaitForProgress(20)
@@ -107,7 +107,7 @@ func TestReplicaWithARolledBackDataDirectoryRejoins(t *testing.T) {
 
 func TestReplicaRejoinsThroughASnapshotDespiteLyingSources(t *testing.T) {
 	const victim = 7
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 20 * time.Second, GenesisArguments: []string{"--retention=20s"}, LoadPause: 100 * time.Millisecond})
+	cluster := scenario.StartCluster(t, scenario.Options{GenesisArguments: []string{"--retention=" + scenario.Lifetime.String()}, LoadPause: 100 * time.Millisecond})
 	liars := map[int]string{1: "forge-transfers", 2: "stall-transfers"}
 	cluster.ConvertToLiars(1, 2)
 	for number, behaviour := range liars {
@@ -150,7 +150,7 @@ func TestReplicaRejoinsThroughASnapshotDespiteLyingSources(t *testing.T) {
 }
 
 func TestAdminsRecoverFromThreeLostDataDirectories(t *testing.T) {
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 	runbook := cluster.OpenRunbook("recovery")
 	issued := cluster.IssueCertificate("billing", "before")
 	lost := []int{1, 4, 6}

@@ -54,7 +54,7 @@ func replaceMembers(t *testing.T, cluster *scenario.Cluster, members []int, old 
 }
 
 func TestAdminsReplaceAllSevenMembers(t *testing.T) {
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 20 * time.Second})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 	settings, issued := harness.ReadFile(t, cluster.HostConfigPath()), cluster.IssueCertificate("billing", "before")
 	members := scenario.AllReplicas
 	for _, old := range [][]int{{1}, {2, 3}, {4, 5}, {6, 7}} {

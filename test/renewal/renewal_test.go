@@ -72,7 +72,7 @@ func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
 	if testing.Short() {
 		lifetimeCount = 3
 	}
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: max(13*time.Second, scenario.ShortLifetime), BypassSlots: true})
+	cluster := scenario.StartCluster(t, scenario.Options{BypassSlots: true})
 	runbook, before := cluster.OpenRunbook("renewal"), countRecoveryConnections(t, cluster)
 	start := time.Now()
 	for index := range lifetimeCount {
@@ -92,13 +92,12 @@ func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
 
 func TestReplicasRenewAheadOfABacklog(t *testing.T) {
 	instanceCount := *instanceCountFlag
-	// Certificates are backdated by 12 s, so each replica renews every 12 to 18 s.
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: time.Minute, SlotCount: max(1, runtime.NumCPU()/8)})
+	cluster := scenario.StartCluster(t, scenario.Options{SlotCount: max(1, runtime.NumCPU()/8)})
 	before := countRecoveryConnections(t, cluster)
 
-	// Storms follow each other until a quorum of replicas has renewed between two samples with a backlog.
+	// Storms follow each other until each replica has renewed between two samples with a backlog.
 	overtaken := map[int]bool{}
-	for deadline := time.Now().Add(2 * harness.Timeout); len(overtaken) < cluster.Genesis.Membership().Quorum() && !t.Failed(); {
+	for deadline := time.Now().Add(2 * harness.Timeout); len(overtaken) < devcluster.ReplicaCount && !t.Failed(); {
 		if time.Now().After(deadline) {
 			t.Fatalf("only replicas %v renewed during a backlog", overtaken)
 		}

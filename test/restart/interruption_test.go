@@ -27,7 +27,7 @@ func startSeptet(t *testing.T, cluster *scenario.Cluster, arguments ...string) {
 
 func TestPowerFailsDuringABatchAndAViewChange(t *testing.T) {
 	// Without a pause, a batch is always in flight.
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime, LoadPause: time.Nanosecond})
+	cluster := scenario.StartCluster(t, scenario.Options{LoadPause: time.Nanosecond})
 	cutPower(cluster)
 	restorePower(t, cluster)
 
@@ -47,7 +47,7 @@ func TestPowerFailsDuringABatchAndAViewChange(t *testing.T) {
 
 func TestPowerFailsDuringARotationAndAResharing(t *testing.T) {
 	const observed = 4
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 
 	// The new key is durable and its request is in flight.
 	oldKey := cluster.ReadKeys(observed).Signing

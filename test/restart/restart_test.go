@@ -39,7 +39,7 @@ func restorePower(t *testing.T, cluster *scenario.Cluster) {
 }
 
 func TestColdRestartAfterEveryCertificateHasExpired(t *testing.T) {
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 	cutPower(cluster)
 	cluster.RunSeptet("cert", "verify", cluster.Path("hello")).Expect(1, "expired")
 	restorePower(t, cluster)
@@ -48,7 +48,7 @@ func TestColdRestartAfterEveryCertificateHasExpired(t *testing.T) {
 }
 
 func TestFourReplicasWaitAndFiveServe(t *testing.T) {
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 	runbook := cluster.OpenRunbook("cold-restart")
 	cutPower(cluster)
 	startAgent(t, cluster)
@@ -75,7 +75,7 @@ func TestFourReplicasWaitAndFiveServe(t *testing.T) {
 }
 
 func TestReplicasReturnInAnyOrderWithGaps(t *testing.T) {
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 	cutPower(cluster)
 	// The first waits for two lifetimes, and the last misses several renewals of the others.
 	order := []int{6, 1, 7, 4, 2, 5, 3}
@@ -116,7 +116,7 @@ func TestRestartWithOnlySomeCertificatesExpired(t *testing.T) {
 }
 
 func TestColdRestartWithTwoLiarsOfferingCheckpoints(t *testing.T) {
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 	// The liars keep running through the outage, so that they remember old heads and votes.
 	liars := []int{1, 2}
 	honest := scenario.ListOthers(liars...)
@@ -154,7 +154,7 @@ func TestColdRestartWithTwoLiarsOfferingCheckpoints(t *testing.T) {
 
 func TestReplicaReturnsWithARetiredKey(t *testing.T) {
 	const stale = 3
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: scenario.ShortLifetime})
+	cluster := scenario.StartCluster(t, scenario.Options{})
 	restoreKeys, restoreData := cluster.BackUp(stale, "keys"), cluster.BackUp(stale, "data")
 	retiredKey := cluster.ReadKeys(stale).Signing
 	cluster.RunSeptet("member", "rotate", devcluster.ReplicaName(stale), "--timeout=2m").Expect(0)

@@ -96,7 +96,7 @@ func TestAdminsRotateAKeyAndRefreshTheShares(t *testing.T) {
 
 func TestReplicaAndAgentSleepThroughEveryRotation(t *testing.T) {
 	const sleeper = 5
-	cluster := scenario.StartCluster(t, scenario.Options{CertificateLifetime: 20 * time.Second, GenesisArguments: shortSchedule})
+	cluster := scenario.StartCluster(t, scenario.Options{GenesisArguments: shortSchedule})
 	for _, sleep := range []struct {
 		begin, end func()
 	}{

@@ -13,6 +13,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"net/http"
 	"os"
@@ -30,18 +31,15 @@ import (
 	"github.com/lomafreight/septet/test/harness"
 )
 
-// defaultLifetime makes every certificate renew each 6 to 13 s, with 10 s to do so.
-const defaultLifetime = 30 * time.Second
-
 // defaultLoadPause gives 10 certificates a second, which cost a cluster half a core. A small
 // machine gets 4, since go test runs several packages at once.
 var defaultLoadPause = max(400*time.Millisecond, 2*time.Second/time.Duration(max(2, runtime.NumCPU())))
 
-// ShortLifetime is for tests that wait for expiry. The agent has 40% of it for a renewal, which
-// must suffice while other packages saturate a small machine.
-var ShortLifetime = selectShortLifetime()
+// Lifetime is the default certificate lifetime: the shortest that a genesis accepts, unless the
+// clusters of several packages saturate the machine. The agent has about 30% of it for a renewal.
+var Lifetime = flag.Duration("lifetime", selectLifetime(), "certificate `lifetime` in the scenarios")
 
-func selectShortLifetime() time.Duration {
+func selectLifetime() time.Duration {
 	if runtime.NumCPU() < 16 || harness.RaceEnabled() {
 		return 20 * time.Second
 	}
@@ -53,7 +51,7 @@ var AllReplicas = []int{1, 2, 3, 4, 5, 6, 7}
 
 // Options configure a Cluster.
 type Options struct {
-	// CertificateLifetime defaults to 30 s.
+	// CertificateLifetime defaults to *Lifetime.
 	CertificateLifetime time.Duration
 	// GenesisArguments are further flags of `septet genesis create`.
 	GenesisArguments []string
@@ -88,7 +86,7 @@ func StartCluster(t *testing.T, options Options) *Cluster {
 		harness.AcquireSlots(t, cmp.Or(options.SlotCount, 1))
 	}
 	c := &Cluster{t: t, Cluster: harness.StartCluster(t, devcluster.Options{
-		CertificateLifetime: cmp.Or(options.CertificateLifetime, defaultLifetime), GenesisArguments: options.GenesisArguments,
+		CertificateLifetime: cmp.Or(options.CertificateLifetime, *Lifetime), GenesisArguments: options.GenesisArguments,
 	})}
 	c.StartReadyAgent()
 	c.load = c.StartPacedLoad(cmp.Or(options.LoadPause, defaultLoadPause))
@@ -175,7 +173,7 @@ func (c *Cluster) WaitUntilHealthy(numbers ...int) {
 			return status.Phase == protocol.PhaseServing && status.WaitingFor == "" && normalCount == len(numbers)-1 && status.Recovery.Open == 0
 		})
 	}
-	c.WaitForProgress(5)
+	c.WaitForProgress(8)
 }
 
 // WaitForMembers waits until exactly the given replicas are the members, and are healthy.
