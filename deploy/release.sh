@@ -2,7 +2,8 @@
 # Builds static archives, Debian packages and SHA256SUMS. One commit and toolchain give the same bytes.
 #
 # Usage: deploy/release.sh VERSION [OUTPUT_DIRECTORY [OS/ARCH...]]
-# Needs Go, GNU tar, GNU coreutils and dpkg-deb.
+# Needs Go, GNU tar, GNU coreutils and dpkg-deb. A package's maintainer is $DEBFULLNAME <$DEBEMAIL>,
+# and by default the author of the commit or, outside a checkout, the user.
 set -euo pipefail
 umask 022
 
@@ -21,6 +22,8 @@ trap 'rm -rf "$work_directory"' EXIT
 SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || date +%s)}
 export SOURCE_DATE_EPOCH
 artifacts=()
+maintainer_name=${DEBFULLNAME:-$(git log -1 --format=%an 2>/dev/null || id -un)}
+maintainer_email=${DEBEMAIL:-$(git log -1 --format=%ae 2>/dev/null || echo "$(id -un)@$(uname -n)")}
 
 # build_binary OS ARCH builds that platform's binary once, and prints its path.
 build_binary() {
@@ -65,6 +68,7 @@ build_package() {
 	install -D -t "$root/DEBIAN" deploy/debian/postinst deploy/debian/prerm
 	sed -e "s/@VERSION@/$package_version/" -e "s/@ARCHITECTURE@/$1/" \
 		-e "s/@INSTALLED_SIZE@/$(($(find "$root/usr" -type f -exec cat {} + | wc -c) / 1024))/" deploy/debian/control >"$root/DEBIAN/control"
+	echo "Maintainer: $maintainer_name <$maintainer_email>" >>"$root/DEBIAN/control"
 	(cd "$root" && find usr -type f -print0 | LC_ALL=C sort -z | xargs -0 md5sum) >"$root/DEBIAN/md5sums"
 	dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/$name" >/dev/null
 	artifacts+=("$name")

@@ -39,4 +39,5 @@ At 160,000 instances, single runs with other key types still peaked at 3.9 and 4
 open. The change stays because a queued update no longer spends its timeout. A trace at 8,000
 instances showed the real cost: each identity keeps a goroutine with an 8 KB stack and about 6 KB of
 live heap, which the collector doubles. One scheduler for all identities would remove the stacks. It
-was not built: an agent with 100 instances peaks at 37 MB, and a dense host has 160.
+was not built at first: an agent with 100 instances peaked at 37 MB, and a dense host has 160. For what was
+done later, see [agent-memory.md](agent-memory.md).

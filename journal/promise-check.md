@@ -8,7 +8,7 @@ needed a judge that shares no code with the system, written by someone who had n
 
 ## What is promised
 
-The brief has five promises: a certificate has a 5-of-7 head and keeps its index; heads are prefixes of
+Septet makes five promises: a certificate has a 5-of-7 head and keeps its index; heads are prefixes of
 each other; a lookup is at most 5 s behind or refuses; keys rotate only through the log and a cold
 restart adds nothing outside it; and no write succeeds without a quorum. The manual adds that two faulty
 replicas make no call fail, that a view change refuses no lookup, that answers are complete, that the TTL

@@ -344,7 +344,7 @@ func (i *intake) removeExecuted() {
 	i.forwarding.request(i.scheduler, i.forward)
 }
 
-// finish answers a submission's waiters and frees its place in the window.
+// finish answers a submission's waiters and frees its slot in the window.
 func (i *intake) finish(s *submission, reply protocol.Message) {
 	if i.submissions[s.digest] != s {
 		return

@@ -60,13 +60,13 @@ func TestScheduledRotationAndResharingKeepTheRootAndOldReceipts(t *testing.T) {
 
 func TestReplicaSleepsThroughEveryOtherRotation(t *testing.T) {
 	cluster, workload := bootCluster(t)
-	sleeper := cluster.Replicas[6]
-	sleeper.Crash()
+	offline := cluster.Replicas[6]
+	offline.Crash()
 	rotate(t, workload, cluster.Replicas[:6]...)
 	rotate(t, workload, cluster.Replicas[:6]...)
 	cluster.ClockOffset = longOutage
-	sleeper.Start()
-	require(t, cluster.WaitUntilServing(5*time.Second, sleeper))
+	offline.Start()
+	require(t, cluster.WaitUntilServing(5*time.Second, offline))
 	crashAll(cluster.Replicas[:2]...)
 	requireProgress(t, workload, 10*time.Second)
 }

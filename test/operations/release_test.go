@@ -70,11 +70,11 @@ func TestReleaseArtifacts(t *testing.T) {
 		t.Skip("the package runs on Linux")
 	}
 	output, root, unpacked := t.TempDir(), t.TempDir(), t.TempDir()
-	runBuild(t, nil, "../../deploy/release.sh", "v1.2.3-rc.1", output, "linux/"+runtime.GOARCH)
+	runBuild(t, []string{"DEBFULLNAME=A & B", "DEBEMAIL=packages@example.com"}, "../../deploy/release.sh", "v1.2.3-rc.1", output, "linux/"+runtime.GOARCH)
 	harness.Run(t, "sh", "-ec", `cd "$0"; sha256sum --check SHA256SUMS`, output).Expect(0, ".deb: OK", ".tar.gz: OK")
 
 	packagePath, archiveName := filepath.Join(output, "septet_1.2.3~rc.1_"+runtime.GOARCH+".deb"), "septet_1.2.3-rc.1_linux_"+runtime.GOARCH
-	harness.Run(t, "dpkg-deb", "--field", packagePath, "Version").Expect(0, "1.2.3~rc.1")
+	harness.Run(t, "dpkg-deb", "--field", packagePath, "Version", "Maintainer").Expect(0, "1.2.3~rc.1", "A & B <packages@example.com>")
 	harness.Run(t, "dpkg-deb", "--contents", packagePath).Expect(0, "root/root", "septet-replica.service", "septet-agent.service", "sysusers.d/septet.conf",
 		"_septet", "septet.fish", "doc/septet/LICENSE", "doc/septet/CHANGELOG.md", "doc/septet/docs/operations.md", "alerts.yml")
 	harness.Run(t, "dpkg-deb", "--extract", packagePath, root).Expect(0)

@@ -101,7 +101,8 @@ func TestReplicasRenewAheadOfABacklog(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatalf("only replicas %v renewed during a backlog", overtaken)
 		}
-		storm := harness.StartProcess(t, cluster.Path("storm.log"), harness.BuildProgram(t, "septet-fleet"), "storm",
+		// With no more processors than one replica, the storm would send no faster than the cluster drains.
+		storm := harness.StartProcess(t, cluster.Path("storm.log"), "env", "-u", "GOMAXPROCS", harness.BuildProgram(t, "septet-fleet"), "storm",
 			"--config", cluster.HostConfigPath(), "--instances", fmt.Sprint(instanceCount), "--hosts", fmt.Sprint(instanceCount/160), "--timeout", "5m")
 		var previous map[int]time.Time
 		for ; storm.Running(); time.Sleep(50 * time.Millisecond) {

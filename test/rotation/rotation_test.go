@@ -95,30 +95,30 @@ func TestAdminsRotateAKeyAndRefreshTheShares(t *testing.T) {
 }
 
 func TestReplicaAndAgentSleepThroughEveryRotation(t *testing.T) {
-	const sleeper = 5
+	const offline = 5
 	cluster := scenario.StartCluster(t, scenario.Options{GenesisArguments: shortSchedule})
 	for _, sleep := range []struct {
 		begin, end func()
 	}{
 		{
-			begin: func() { cluster.KillReplicas(sleeper); cluster.Agent().Kill() },
-			end:   func() { cluster.StartReplicas(sleeper); cluster.StartReadyAgent() },
+			begin: func() { cluster.KillReplicas(offline); cluster.Agent().Kill() },
+			end:   func() { cluster.StartReplicas(offline); cluster.StartReadyAgent() },
 		},
 		{
-			begin: func() { cluster.Replica(sleeper).Pause(); cluster.Agent().Pause() },
-			end:   func() { cluster.Replica(sleeper).Resume(); cluster.Agent().Resume() },
+			begin: func() { cluster.Replica(offline).Pause(); cluster.Agent().Pause() },
+			end:   func() { cluster.Replica(offline).Resume(); cluster.Agent().Resume() },
 		},
 	} {
 		cluster.Tolerate(scenario.AgentLookup, scenario.AgentEndpoint, scenario.AgentCertificate)
 		sleep.begin()
-		waitForRotations(cluster, scenario.ListOthers(sleeper)...)
-		waitForRotations(cluster, scenario.ListOthers(sleeper)...)
+		waitForRotations(cluster, scenario.ListOthers(offline)...)
+		waitForRotations(cluster, scenario.ListOthers(offline)...)
 		sharing := getSharing(t, cluster)
 		start := time.Now()
 		sleep.end()
 		cluster.EndOutage(scenario.AllReplicas...)
 		t.Logf("healthy %v after the return", time.Since(start).Round(time.Millisecond))
-		// The resharing that was due has waited for the sleeper.
+		// The resharing that was due has waited for the offline replica.
 		waitForSharingAfter(cluster, sharing)
 	}
 	stopSchedule(cluster)
