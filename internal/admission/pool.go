@@ -14,7 +14,7 @@ const (
 )
 
 // A Pool holds the requests that wait at the leader. It does not look inside them: a batch may
-// hold junk, which a WasteMeter bounds.
+// hold invalid requests, which a WasteMeter bounds.
 //
 // Each sender has two lanes. The urgent one carries control operations and overdue requests,
 // which every replica forwards, so only there are duplicates worth removing.

@@ -105,12 +105,12 @@ func (c *cluster) checkSharing() {
 	for _, id := range holders {
 		c.requireNoError(c.active.CheckShares(c.loadSecrets(id).GetShares(c.active)))
 	}
-	for key, group := range c.active.groups() {
+	for key, group := range c.active.listGroups() {
 		c.requireNoError(group.PublicKey.Validate())
 		for _, subset := range [][]schema.MemberID{holders[:threshold], holders[len(holders)-threshold:], holders[:threshold-1]} {
 			var shares []*frost.SecretShare
 			for _, id := range subset {
-				shares = append(shares, c.loadSecrets(id).GetShares(c.active).secrets()[key])
+				shares = append(shares, c.loadSecrets(id).GetShares(c.active).listSecrets()[key])
 			}
 			if recovered := interpolatePublicKey(shares) == group.PublicKey; recovered != (len(subset) == threshold) {
 				c.Fatalf("shares of %v recover key %d: %v, with threshold %d", subset, key, recovered, threshold)
@@ -145,18 +145,18 @@ func (c *cluster) createModifiedDealing(dealer schema.MemberID, modify func(*dea
 	for key := range keyCount {
 		constantTerm := hashToScalar("coefficient", context, seed, []byte{byte(key), 0})
 		if previous != nil {
-			constantTerm = &previous.secrets()[key].Scalar
+			constantTerm = &previous.listSecrets()[key].Scalar
 		}
 		d.proofs[key] = provePossession(context, constantTerm, d.encodeStatement(key))
 	}
 	return d
 }
 
-// postInvalidShare posts a dealing in which the victim's share of one key is wrong.
-func (c *cluster) postInvalidShare(dealer, victim schema.MemberID, key int) {
+// postInvalidShare posts a dealing in which the target's share of one key is wrong.
+func (c *cluster) postInvalidShare(dealer, faultTarget schema.MemberID, key int) {
 	c.Helper()
 	c.requireNoError(c.ceremony.Apply(dealer, c.encodePayload(c.createModifiedDealing(dealer, func(d *dealing) {
-		d.polynomials[key].maskedShares[slices.Index(c.ceremony.Recipients, victim)] = *edwards25519.NewScalar()
+		d.polynomials[key].maskedShares[slices.Index(c.ceremony.Recipients, faultTarget)] = *edwards25519.NewScalar()
 	}))))
 }
 

@@ -72,7 +72,7 @@ func (c *Ceremony) createDealing(dealer schema.MemberID, seed []byte, previous *
 		for degree := range c.Threshold() {
 			coefficient := hashToScalar("coefficient", context, seed, []byte{byte(key), byte(degree)})
 			if degree == 0 && previous != nil {
-				coefficient = &previous.secrets()[key].Scalar
+				coefficient = &previous.listSecrets()[key].Scalar
 			}
 			coefficients[key] = append(coefficients[key], coefficient)
 			d.polynomials[key].commitments = append(d.polynomials[key].commitments, newElement(coefficient))
@@ -113,7 +113,7 @@ func (c *Ceremony) verifyDealing(d *dealing) error {
 	for key := range keyCount {
 		constantTerm := &d.polynomials[key].commitments[0].point
 		if c.Previous != nil {
-			group := c.Previous.groups()[key]
+			group := c.Previous.listGroups()[key]
 			index, _ := group.FindMember(d.dealer)
 			if schema.PublicKey(constantTerm.Bytes()) != group.Members[index].VerificationShare {
 				return fmt.Errorf("constant term is not the verification share of member %d in sharing %d", d.dealer, c.Previous.ID)
@@ -158,7 +158,7 @@ func (c *Ceremony) computeWeights() []*edwards25519.Scalar {
 // combineDealings returns the public result of a full set of dealings.
 func (c *Ceremony) combineDealings() *Sharing {
 	sharing, weights := &Sharing{ID: c.ID}, c.computeWeights()
-	for key, group := range sharing.groups() {
+	for key, group := range sharing.listGroups() {
 		commitments := make([]*edwards25519.Point, c.Threshold())
 		for degree := range commitments {
 			terms := make([]*edwards25519.Point, len(c.dealings))

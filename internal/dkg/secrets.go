@@ -158,7 +158,7 @@ func (s *Secrets) receiveDealings(self schema.MemberID, c *Ceremony) (message, e
 		if !valid {
 			return &complaint{dealer: d.dealer, decryptionKey: *decryptionKey}, nil
 		}
-		for key, sum := range combined.secrets() {
+		for key, sum := range combined.listSecrets() {
 			sum.ID = self
 			sum.Scalar.MultiplyAdd(weights[i], &shares[key], &sum.Scalar)
 		}

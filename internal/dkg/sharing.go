@@ -39,7 +39,7 @@ func (s *Sharing) CheckShares(shares *Shares) error {
 	return errors.Join(s.CA.CheckShare(&shares.CA), s.Log.CheckShare(&shares.Log))
 }
 
-func (s *Sharing) groups() [keyCount]*frost.Group { return [...]*frost.Group{&s.CA, &s.Log} }
+func (s *Sharing) listGroups() [keyCount]*frost.Group { return [...]*frost.Group{&s.CA, &s.Log} }
 
 func listMembers(group *frost.Group) []schema.MemberID {
 	ids := make([]schema.MemberID, len(group.Members))
@@ -63,6 +63,6 @@ func (s *Shares) Wire(c *wire.Codec) {
 	s.Log.Wire(c)
 }
 
-func (s *Shares) secrets() [keyCount]*frost.SecretShare {
+func (s *Shares) listSecrets() [keyCount]*frost.SecretShare {
 	return [...]*frost.SecretShare{&s.CA, &s.Log}
 }

@@ -30,9 +30,9 @@ var behaviours = map[string]*behaviour{
 		onSend:  func(_ *Liar, p *packet) bool { return p.drop() },
 		onCall:  func(_ *Session, f *frame) bool { return f.drop() },
 	},
-	"flood":         {summary: "send peers junk and the valid messages that cost them most", onTick: (*Liar).floodPeers},
-	"junk-requests": {summary: "forward full windows of badly signed requests to the leader", onTick: (*Liar).forwardJunk},
-	"junk-batches":  {summary: "fill each proposal with badly signed requests", onSend: (*Liar).proposeJunk},
+	"flood":            {summary: "send peers invalid messages and the valid messages that cost them most", onTick: (*Liar).floodPeers},
+	"invalid-requests": {summary: "forward full windows of badly signed requests to the leader", onTick: (*Liar).forwardInvalidRequests},
+	"invalid-batches":  {summary: "fill each proposal with badly signed requests", onSend: (*Liar).proposeInvalidRequests},
 
 	"equivocate": {
 		summary: "propose two batches for one slot, and vote for both",

@@ -33,7 +33,7 @@ type memory struct {
 	censoredRequests []schema.Signature
 	lastCommitted    *protocol.Committed
 	heldRequestCount int
-	junk             [][]byte
+	invalid          [][]byte
 }
 
 func appendBounded[T any](list []T, element T) []T {

@@ -34,9 +34,9 @@ type Plan struct {
 	Accomplices []string
 	// ClockOffset is added to the wall clock.
 	ClockOffset time.Duration
-	// HasCheapJunk makes junk requests malformed instead of badly signed. It is for the simulator,
+	// HasMalformedRequests makes invalid requests malformed instead of badly signed. It is for the simulator,
 	// which runs all replicas on one thread and does not model the cost of a signature check.
-	HasCheapJunk bool
+	HasMalformedRequests bool
 }
 
 // Validate checks that every behaviour exists.

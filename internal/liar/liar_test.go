@@ -129,8 +129,8 @@ var expectations = map[string]expectation{
 	"bad-attestations":   {prepare: addResolverAtHonestReplica},
 	"deny-rollback":      {prepare: restartLiar},
 	"flood":              {isReplaced: true},
-	"junk-requests":      {prepare: replaceLeadingLiars},
-	"junk-batches":       {isReplaced: true, prepare: runAtFleetRate},
+	"invalid-requests":   {prepare: replaceLeadingLiars},
+	"invalid-batches":    {isReplaced: true, prepare: runAtFleetRate},
 	"sign-unlogged":      {prepare: watchShares},
 	"replay":             {prepare: func(s *scenario) { s.administer(&schema.RequireRotation{Member: s.honest[0].Name}) }},
 	"bad-dealing":        {prepare: func(s *scenario) { s.administer(&schema.RefreshShares{}) }},
@@ -175,23 +175,23 @@ func replaceLeadingLiars(s *scenario) {
 }
 
 func wipeOneReplica(s *scenario) {
-	victim := s.honest[0]
-	victim.WipeData()
-	victim.Start()
-	s.hideHonestSources(victim)
+	faultTarget := s.honest[0]
+	faultTarget.WipeData()
+	faultTarget.Start()
+	s.hideHonestSources(faultTarget)
 }
 
-// hideHonestSources has the honest replicas announce an empty log to victim until it asks a liar.
-func (s *scenario) hideHonestSources(victim *sim.Replica) {
+// hideHonestSources has the honest replicas announce an empty log to faultTarget until it asks a liar.
+func (s *scenario) hideHonestSources(faultTarget *sim.Replica) {
 	s.Network.Intercept = func(from, to *sim.Replica, payload []byte) [][]byte {
 		switch message, _ := node.Messages.Unmarshal(payload); message := message.(type) {
 		case *node.Announce:
-			if to == victim && !slices.Contains(s.liars, from) {
+			if to == faultTarget && !slices.Contains(s.liars, from) {
 				message.Size = 0
 				payload = node.Messages.Marshal(message)
 			}
 		case *node.FetchEntries, *node.FetchSnapshot:
-			if from == victim {
+			if from == faultTarget {
 				s.After(50*time.Millisecond, func() { s.Network.Intercept = nil })
 			}
 		}
@@ -259,16 +259,16 @@ func (s *scenario) checkHonestAnswers() {
 	s.require(s.RunUntil(2*time.Second, "the replica has answered", func() bool { return pendingCount == 0 }))
 }
 
-// Each junk request costs every replica a signature check, which takes no time in the simulator.
-func TestJunkRequestsAreThrottled(t *testing.T) {
+// Each invalid request costs every replica a signature check, which takes no time in the simulator.
+func TestInvalidRequestsAreThrottled(t *testing.T) {
 	s := newScenario(t, 2)
 	replaceLeadingLiars(s)
-	s.Lie(s.liars, "junk-requests")
+	s.Lie(s.liars, "invalid-requests")
 	s.measureLatency(time.Second)
 	before := s.honest[1].Node.Stats().WastedRequests
 	s.require(s.RunFor(2 * time.Second))
 	perSecond := (s.honest[1].Node.Stats().WastedRequests - before) / 2
-	t.Logf("%d junk requests at first, then %d per second", before, perSecond)
+	t.Logf("%d invalid requests at first, then %d per second", before, perSecond)
 	if before == 0 || perSecond > 1500 {
 		t.Error("expected some at first, then at most 1500 per second")
 	}
@@ -277,8 +277,8 @@ func TestJunkRequestsAreThrottled(t *testing.T) {
 func TestBadSignaturesThrottleTheirSenderBeforeTheyExecute(t *testing.T) {
 	s := newScenario(t, 2)
 	replaceLeadingLiars(s)
-	s.HasSignedJunk = true
-	s.Lie(s.liars, "junk-requests")
+	s.HasBadlySignedRequests = true
+	s.Lie(s.liars, "invalid-requests")
 	s.require(s.RunFor(500 * time.Millisecond))
 	// Each liar has at most 256 requests before a sample, a burst of 256, and 600 per second.
 	if count := s.honest[1].Node.Stats().WastedRequests; count == 0 || count > 2*(256+256+300) {

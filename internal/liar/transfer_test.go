@@ -79,21 +79,21 @@ func (s *scenario) requireRepair(replica *sim.Replica, timeout time.Duration) {
 }
 
 func TestSnapshotOfSeveralChunksPassesFaultySources(t *testing.T) {
-	s, victim := newTransferScenario(t, 5000)
+	s, faultTarget := newTransferScenario(t, 5000)
 	for _, behaviour := range []string{"forge-transfers", "stall-transfers", "forge-heads", "replay"} {
 		s.Lie(s.liars, behaviour)
 		s.require(s.RunFor(200 * time.Millisecond))
-		s.forceSnapshot(victim)
-		s.hideHonestSources(victim)
-		s.requireRepair(victim, 10*time.Second)
+		s.forceSnapshot(faultTarget)
+		s.hideHonestSources(faultTarget)
+		s.requireRepair(faultTarget, 10*time.Second)
 		s.requireLies(behaviour)
-		if installed := victim.Node.Stats().SnapshotsInstalled; installed != 1 {
+		if installed := faultTarget.Node.Stats().SnapshotsInstalled; installed != 1 {
 			t.Errorf("with %s, %d snapshots were installed, expected 1", behaviour, installed)
 		}
 	}
 
 	s.Lie(s.liars)
-	s.forceSnapshot(victim)
+	s.forceSnapshot(faultTarget)
 	chunkCount := 0
 	s.Network.Intercept = func(from, _ *sim.Replica, payload []byte) [][]byte {
 		message, _ := node.Messages.Unmarshal(payload)
@@ -105,89 +105,89 @@ func TestSnapshotOfSeveralChunksPassesFaultySources(t *testing.T) {
 		}
 		return [][]byte{payload}
 	}
-	s.requireRepair(victim, 10*time.Second)
+	s.requireRepair(faultTarget, 10*time.Second)
 	if chunkCount < 2+3 {
 		t.Errorf("%d chunks were sent, expected two from a source that crashed and at least three from the next", chunkCount)
 	}
 }
 
 func TestEntriesAndTilesPassFaultySources(t *testing.T) {
-	s, victim := newTransferScenario(t, 600)
+	s, faultTarget := newTransferScenario(t, 600)
 	for _, behaviour := range []string{"forge-transfers", "stall-transfers"} {
 		s.Lie(s.liars, behaviour)
-		victim.Crash()
+		faultTarget.Crash()
 		s.workload.FloodRegistrations(s.honest[1], 300)
 		s.require(s.RunFor(2 * time.Second))
-		s.hideHonestSources(victim)
-		s.requireRepair(victim, 5*time.Second)
+		s.hideHonestSources(faultTarget)
+		s.requireRepair(faultTarget, 5*time.Second)
 		s.requireLies(behaviour)
-		s.damageFiles(victim, "log/hashes-0")
-		s.requireRepair(victim, 5*time.Second)
+		s.damageFiles(faultTarget, "log/hashes-0")
+		s.requireRepair(faultTarget, 5*time.Second)
 	}
 }
 
 func TestPowerLossAtEveryWriteOfASnapshotInstallation(t *testing.T) {
-	s, victim := newTransferScenario(t, 300)
-	s.forceSnapshot(victim)
-	damaged := victim.Data.Clone()
-	// The victim is cut off from consensus, so that each attempt can start from the same disk.
+	s, faultTarget := newTransferScenario(t, 300)
+	s.forceSnapshot(faultTarget)
+	damaged := faultTarget.Data.Clone()
+	// The target is cut off from consensus, so that each attempt can start from the same disk.
 	s.Network.Intercept = func(_, to *sim.Replica, payload []byte) [][]byte {
 		message, _ := node.Messages.Unmarshal(payload)
-		if _, isConsensus := message.(*node.Consensus); isConsensus && to == victim {
+		if _, isConsensus := message.(*node.Consensus); isConsensus && to == faultTarget {
 			return nil
 		}
 		return [][]byte{payload}
 	}
-	victim.IsFaulty = true // its cosignatures are rolled back
+	faultTarget.IsFaulty = true // its cosignatures are rolled back
 	hasInstalled := func() bool {
-		return victim.Node != nil && victim.Node.Status().Size > 300 && victim.Node.Log().Stats().MissingTileCount == 0
+		return faultTarget.Node != nil && faultTarget.Node.Status().Size > 300 && faultTarget.Node.Log().Stats().MissingTileCount == 0
 	}
 	for skipCount := 0; ; skipCount++ {
-		victim.Crash()
-		victim.Data = damaged.Clone()
-		victim.Data.FailAt(skipCount, memdisk.PowerLoss)
-		victim.Start()
-		s.require(s.RunUntil(5*time.Second, "the victim fails or has saved its snapshot", func() bool {
-			return victim.Node == nil || hasInstalled() && slices.ContainsFunc(victim.Data.ListPaths(), func(path string) bool { return strings.HasPrefix(path, "snapshots/") && !strings.Contains(path, "/.") })
+		faultTarget.Crash()
+		faultTarget.Data = damaged.Clone()
+		faultTarget.Data.FailAt(skipCount, memdisk.PowerLoss)
+		faultTarget.Start()
+		s.require(s.RunUntil(5*time.Second, "the target fails or has saved its snapshot", func() bool {
+			return faultTarget.Node == nil || hasInstalled() && slices.ContainsFunc(faultTarget.Data.ListPaths(), func(path string) bool { return strings.HasPrefix(path, "snapshots/") && !strings.Contains(path, "/.") })
 		}))
-		if victim.Node != nil {
+		if faultTarget.Node != nil {
 			t.Logf("%d writes", skipCount)
 			break
 		}
-		victim.Start()
-		s.require(s.RunUntil(5*time.Second, "the victim has installed a snapshot", hasInstalled))
+		faultTarget.Start()
+		s.require(s.RunUntil(5*time.Second, "the target has installed a snapshot", hasInstalled))
 	}
 	s.Network.Intercept = nil
-	victim.Crash()
-	s.requireRepair(victim, 10*time.Second)
+	faultTarget.Crash()
+	s.requireRepair(faultTarget, 10*time.Second)
 }
 
 func TestFlippedBitInEveryFileIsRepairedAndNeverServed(t *testing.T) {
-	s, victim := newTransferScenario(t, 600)
-	s.forceSnapshot(victim) // so that it stores one
-	s.requireRepair(victim, 10*time.Second)
+	s, faultTarget := newTransferScenario(t, 600)
+	s.forceSnapshot(faultTarget) // so that it stores one
+	s.requireRepair(faultTarget, 10*time.Second)
 	s.require(s.RunFor(2 * time.Second))
 	s.Lie(s.liars, "forge-transfers")
-	victim.IsFaulty = true // damage to the last record of a file is a rollback
+	faultTarget.IsFaulty = true // damage to the last record of a file is a rollback
 	// Some file names hold a counter, so a prefix selects each kind of file.
 	prefixes := []string{"chain", "genesis-hash", "heads", "log/checkpoint", bundlePrefix, "log/hashes-", "log/journal-", "snapshots/", "wal"}
-	for _, path := range victim.Data.ListPaths() {
+	for _, path := range faultTarget.Data.ListPaths() {
 		if !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(path, prefix) }) {
 			t.Errorf("the test does not damage %s", path)
 		}
 	}
 	for _, prefix := range prefixes {
-		if s.damageFiles(victim, prefix) == 0 {
+		if s.damageFiles(faultTarget, prefix) == 0 {
 			t.Errorf("no file with the prefix %s has content", prefix)
 		}
-		s.requireRepair(victim, time.Minute)
+		s.requireRepair(faultTarget, time.Minute)
 	}
 
-	victim.Crash()
-	for _, path := range victim.Keys.ListPaths() {
-		s.require(victim.Keys.FlipBit(path, -1))
+	faultTarget.Crash()
+	for _, path := range faultTarget.Keys.ListPaths() {
+		s.require(faultTarget.Keys.FlipBit(path, -1))
 	}
-	if victim.Start(); victim.Node != nil || !strings.Contains(s.Err().Error(), "must replace this member") {
+	if faultTarget.Start(); faultTarget.Node != nil || !strings.Contains(s.Err().Error(), "must replace this member") {
 		t.Errorf("a replica with damaged keys started, or stopped with %v", s.Err())
 	}
 }

@@ -219,5 +219,5 @@ func (c *committer) commitIfExecuted(head *schema.Head) {
 	c.proposer.observeCommit(&head.Seal)
 	c.names.SetHead(head, c.view.Names())
 	c.completion.observeCommit(head)
-	c.upkeep.requestRun()
+	c.selfMaintenance.requestRun()
 }

@@ -39,7 +39,7 @@ import (
 const (
 	// tickInterval drives the timers of consensus and of the leader's monitor.
 	tickInterval = 10 * time.Millisecond
-	// pollInterval drives announcements, retransmission and upkeep.
+	// pollInterval drives announcements, retransmission and selfMaintenance.
 	pollInterval = 100 * time.Millisecond
 	// maintenanceInterval drives the background work on the disk.
 	maintenanceInterval = time.Second
@@ -87,23 +87,23 @@ type Node struct {
 	failed    bool
 	counters  Counters
 
-	peers       peerTable
-	startup     startup
-	consensus   consensus
-	proposer    proposer
-	executor    executor
-	committer   committer
-	catchUp     catchUp
-	transfer    transfer
-	custodian   custodian
-	publisher   publisher
-	intake      intake
-	completion  completion
-	signing     signing
-	upkeep      upkeep
-	evidence    evidenceStore
-	revocations revocationCache
-	names       *names.Server
+	peers           peerTable
+	startup         startup
+	consensus       consensus
+	proposer        proposer
+	executor        executor
+	committer       committer
+	catchUp         catchUp
+	transfer        transfer
+	diskMaintenance diskMaintenance
+	publisher       publisher
+	intake          intake
+	completion      completion
+	signing         signing
+	selfMaintenance selfMaintenance
+	evidence        evidenceStore
+	revocations     revocationCache
+	names           *names.Server
 	// readCount is the number of clients' calls that are reading the log off the loop.
 	readCount int
 	// The number and the length of the unanswered requests from keys that are not enrolled.
@@ -117,8 +117,8 @@ func Open(config Config) (*Node, error) {
 	n.scheduler = haltingScheduler{config.Scheduler, n}
 	for _, owner := range []**Node{
 		&n.peers.Node, &n.startup.Node, &n.consensus.Node, &n.proposer.Node, &n.executor.Node, &n.committer.Node,
-		&n.catchUp.Node, &n.transfer.Node, &n.custodian.Node, &n.publisher.Node, &n.intake.Node, &n.completion.Node,
-		&n.signing.Node, &n.upkeep.Node, &n.evidence.Node, &n.revocations.Node,
+		&n.catchUp.Node, &n.transfer.Node, &n.diskMaintenance.Node, &n.publisher.Node, &n.intake.Node, &n.completion.Node,
+		&n.signing.Node, &n.selfMaintenance.Node, &n.evidence.Node, &n.revocations.Node,
 	} {
 		*owner = n
 	}
@@ -173,15 +173,15 @@ func (n *Node) poll() {
 	n.committer.poll()
 	n.publisher.poll()
 	n.catchUp.advance()
-	n.custodian.repair()
+	n.diskMaintenance.repair()
 	n.intake.poll()
 	n.signing.poll()
-	n.upkeep.run()
+	n.selfMaintenance.run()
 }
 
 func (n *Node) maintain() {
 	n.revocations.refresh()
-	n.custodian.maintain()
+	n.diskMaintenance.maintain()
 	n.transfer.releaseIdleOffers()
 }
 

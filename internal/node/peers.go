@@ -105,9 +105,9 @@ func (n *Node) dispatch(from *peer, message Message) error {
 	case *SnapshotPart:
 		n.transfer.receivePart(from, message)
 	case *FetchTiles:
-		n.custodian.serveTiles(from, message)
+		n.diskMaintenance.serveTiles(from, message)
 	case *Tiles:
-		n.custodian.receiveTiles(from, message)
+		n.diskMaintenance.receiveTiles(from, message)
 	case *Fragment:
 		reply, err := from.fragments.addFragment(message)
 		if reply == nil {
@@ -134,7 +134,7 @@ func (n *Node) SetChannel(id schema.MemberID, channel protocol.Channel) {
 		changed.silentAt = 0
 		n.consensus.reportPeerDown(id)
 	case wasDown:
-		n.startup.greet(changed)
+		n.startup.sendHello(changed)
 		n.peers.announceTo(id)
 	}
 }
@@ -152,7 +152,7 @@ func (t *peerTable) update() {
 		}
 	}
 
-	directory := transport.Directory{SigningKey: t.keys.Signing, Certificate: t.upkeep.certificate, TransportKey: t.upkeep.transportKey}
+	directory := transport.Directory{SigningKey: t.keys.Signing, Certificate: t.selfMaintenance.certificate, TransportKey: t.selfMaintenance.transportKey}
 	if authority := t.chain.Latest().Authority; authority != nil {
 		directory.Root = authority.RootCertificate
 	}

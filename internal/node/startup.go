@@ -41,13 +41,13 @@ func (s *startup) mayFetch() bool { return s.heard || !s.keys.MayVote() }
 
 func (s *startup) poll() {
 	for _, member := range s.peers.list {
-		s.greet(member)
+		s.sendHello(member)
 	}
 	s.checkReplies()
 }
 
-// greet asks a peer that has not replied yet. A late reply can still prove a rollback.
-func (s *startup) greet(to *peer) {
+// sendHello asks a peer that has not replied yet. A late reply can still prove a rollback.
+func (s *startup) sendHello(to *peer) {
 	if !slices.Contains(s.replied, to.ID) {
 		s.peers.send(to.ID, &Hello{Nonce: s.nonce, Epoch: s.chain.Epoch()})
 	}

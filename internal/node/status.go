@@ -69,8 +69,8 @@ func (n *Node) Status() protocol.Status {
 	if n.config.CountRecoveryConnections != nil {
 		status.Recovery = n.config.CountRecoveryConnections()
 	}
-	if n.upkeep.certificate != nil {
-		status.CertificateExpiry = n.upkeep.validity.NotAfter.Time()
+	if n.selfMaintenance.certificate != nil {
+		status.CertificateExpiry = n.selfMaintenance.validity.NotAfter.Time()
 	}
 	if !n.keys.MayVote() {
 		status.LearnerMark = &n.keys.Learner.Mark
@@ -104,7 +104,7 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 	case !n.keys.MayVote():
 		return protocol.PhaseLearner, "the rotation of its signing key, after a loss of data"
 	}
-	if phase = protocol.PhaseServing; !n.upkeep.hasCertificate() {
+	if phase = protocol.PhaseServing; !n.selfMaintenance.hasCertificate() {
 		phase, waitingFor = protocol.PhaseRenewing, "its transport certificate"
 	} else if !n.executor.getView().HasCertifiedQuorum(schema.TimestampOf(n.scheduler.WallTime())) {
 		phase, waitingFor = protocol.PhaseRenewing, "the transport certificates of a quorum"

@@ -47,7 +47,7 @@ func (n *Node) openStorage() (err error) {
 	n.chain = stored.Chain
 	n.executor.restore(stored)
 	n.committer.restore(stored)
-	n.custodian.restore(stored)
+	n.diskMaintenance.restore(stored)
 	n.publisher.restore(stored)
 	return n.evidence.open()
 }

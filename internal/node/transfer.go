@@ -135,7 +135,7 @@ func (t *transfer) install(d *download) {
 		t.counters.SnapshotsInstalled++
 		t.catchUp.goal = d.head
 		t.intake.observeReplay()
-		t.custodian.snapshotRequired = true
+		t.diskMaintenance.snapshotRequired = true
 	})
 }
 

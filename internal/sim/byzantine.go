@@ -10,7 +10,7 @@ import (
 // Lie makes liars collude with behaviours, also across restarts. No behaviours make them honest.
 func (c *Cluster) Lie(liars []*Replica, behaviours ...string) {
 	for _, replica := range liars {
-		replica.IsFaulty, replica.plan = true, liar.Plan{Behaviours: behaviours, HasCheapJunk: !c.HasSignedJunk}
+		replica.IsFaulty, replica.plan = true, liar.Plan{Behaviours: behaviours, HasMalformedRequests: !c.HasBadlySignedRequests}
 		for _, other := range liars {
 			if other != replica {
 				replica.plan.Accomplices = append(replica.plan.Accomplices, other.Name)

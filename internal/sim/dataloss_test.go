@@ -41,14 +41,14 @@ func TestRolledBackDataDirectoryRejoins(t *testing.T) {
 	for name, withKeys := range map[string]bool{"data": false, "data and keys": true} {
 		t.Run(name, func(t *testing.T) {
 			cluster, workload := bootCluster(t)
-			victim := cluster.Replicas[1]
-			keys, data := victim.Keys.Clone(), victim.Data.Clone()
+			faultTarget := cluster.Replicas[1]
+			keys, data := faultTarget.Keys.Clone(), faultTarget.Data.Clone()
 			requireProgress(t, workload, time.Second)
-			victim.Crash()
-			if victim.Data = data; withKeys {
-				victim.Keys = keys
+			faultTarget.Crash()
+			if faultTarget.Data = data; withKeys {
+				faultTarget.Keys = keys
 			}
-			requireRejoin(t, workload, victim)
+			requireRejoin(t, workload, faultTarget)
 			require(t, workload.Drain(5*time.Second, cluster.Replicas...))
 		})
 	}
@@ -56,17 +56,17 @@ func TestRolledBackDataDirectoryRejoins(t *testing.T) {
 
 func TestLearnerRestartsDuringItsRecovery(t *testing.T) {
 	cluster, workload := bootCluster(t)
-	victim := cluster.Replicas[4]
-	victim.WipeData()
-	for delay := 10 * time.Millisecond; !victim.IsServing(); delay += 15 * time.Millisecond {
-		victim.Crash()
-		victim.Start()
+	faultTarget := cluster.Replicas[4]
+	faultTarget.WipeData()
+	for delay := 10 * time.Millisecond; !faultTarget.IsServing(); delay += 15 * time.Millisecond {
+		faultTarget.Crash()
+		faultTarget.Start()
 		require(t, cluster.RunFor(delay))
 		if delay > 2*time.Second {
 			t.Fatalf("the learner did not rejoin\n%s", cluster.Describe())
 		}
 	}
-	if getMembership(cluster).ByKey(victim.SigningKey) != nil {
+	if getMembership(cluster).ByKey(faultTarget.SigningKey) != nil {
 		t.Fatal("the learner serves with its old key")
 	}
 	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
@@ -74,19 +74,19 @@ func TestLearnerRestartsDuringItsRecovery(t *testing.T) {
 
 func TestDiskErrorStopsTheReplica(t *testing.T) {
 	cluster, workload := bootCluster(t)
-	victim := cluster.Replicas[0]
+	faultTarget := cluster.Replicas[0]
 	for skipCount := range 6 {
 		for _, injected := range []struct {
 			fault memdisk.Fault
 			err   error
 		}{{memdisk.NoSpace, syscall.ENOSPC}, {memdisk.SyncFailure, syscall.EIO}} {
-			victim.Data.FailAt(skipCount, injected.fault)
-			require(t, cluster.RunUntil(5*time.Second, "the replica stops", func() bool { return victim.Node == nil }))
-			if !errors.Is(victim.Failure, injected.err) {
-				t.Fatalf("the replica stopped with %v, expected %v", victim.Failure, injected.err)
+			faultTarget.Data.FailAt(skipCount, injected.fault)
+			require(t, cluster.RunUntil(5*time.Second, "the replica stops", func() bool { return faultTarget.Node == nil }))
+			if !errors.Is(faultTarget.Failure, injected.err) {
+				t.Fatalf("the replica stopped with %v, expected %v", faultTarget.Failure, injected.err)
 			}
-			victim.Start()
-			require(t, cluster.WaitUntilServing(10*time.Second, victim))
+			faultTarget.Start()
+			require(t, cluster.WaitUntilServing(10*time.Second, faultTarget))
 		}
 	}
 	require(t, workload.Drain(5*time.Second, cluster.Replicas...))

@@ -71,10 +71,10 @@ func (r *randomRun) dropOneKind() {
 		},
 		func(_ node.Message, m pbft.Message) bool { return isCommitMessage(m) },
 	}
-	kind, victims := r.Random.IntN(len(kinds)), r.drawSubset()
-	r.logf("drop messages of kind %d to %v", kind, listNames(victims))
+	kind, faultTargets := r.Random.IntN(len(kinds)), r.drawSubset()
+	r.logf("drop messages of kind %d to %v", kind, listNames(faultTargets))
 	r.Network.Intercept = func(_, to *Replica, payload []byte) [][]byte {
-		if slices.Contains(victims, to) && kinds[kind](decodePayload(payload)) {
+		if slices.Contains(faultTargets, to) && kinds[kind](decodePayload(payload)) {
 			return nil
 		}
 		return [][]byte{payload}
@@ -169,11 +169,11 @@ func (r *randomRun) crashLeader() { r.crashAndRestart(r.drawLeader()) }
 
 // crashAfterSigning finds a signature that is sent before it is durable.
 func (r *randomRun) crashAfterSigning() {
-	victim, skipCount := drawElement(r, r.Replicas), r.Random.IntN(20)
+	faultTarget, skipCount := drawElement(r, r.Replicas), r.Random.IntN(20)
 	r.Network.Intercept = func(from, _ *Replica, payload []byte) [][]byte {
-		if outer, inner := decodePayload(payload); from == victim && isSignedMessage(outer, inner) {
+		if outer, inner := decodePayload(payload); from == faultTarget && isSignedMessage(outer, inner) {
 			if skipCount--; skipCount == -1 {
-				r.After(0, func() { r.crashAndRestart(victim) })
+				r.After(0, func() { r.crashAndRestart(faultTarget) })
 			}
 		}
 		return [][]byte{payload}

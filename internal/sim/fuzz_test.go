@@ -51,13 +51,13 @@ func FuzzReplicaInput(f *testing.F) {
 	} {
 		f.Add(wire.Marshal(&protocol.Frame{Message: call}))
 	}
-	victim := cluster.Replicas[6]
+	faultTarget := cluster.Replicas[6]
 	cluster.Replicas[1].IsFaulty = true
 	f.Fuzz(func(t *testing.T, input []byte) {
-		victim.Node.Receive(2, input)
+		faultTarget.Node.Receive(2, input)
 		var call protocol.Frame
 		if wire.Unmarshal(input, &call) == nil {
-			workload.getSession(victim.process).Handle(call)
+			workload.getSession(faultTarget.process).Handle(call)
 		}
 		require(t, cluster.RunFor(2*time.Millisecond))
 	})

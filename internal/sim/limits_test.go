@@ -32,17 +32,17 @@ func TestEdgeAndBundleAboveThePayloadLimitAreTransferred(t *testing.T) {
 	}
 	require(t, cluster.RunFor(2*time.Second)) // full bundles move to their own files
 
-	victim := cluster.Replicas[3]
-	victim.Crash()
-	for _, path := range victim.Data.ListPaths() {
+	faultTarget := cluster.Replicas[3]
+	faultTarget.Crash()
+	for _, path := range faultTarget.Data.ListPaths() {
 		if strings.HasPrefix(path, "snapshots/") || strings.HasPrefix(path, "log/entries/") {
-			_ = victim.Data.FlipBit(path, -1) // fails only for an empty file
+			_ = faultTarget.Data.FlipBit(path, -1) // fails only for an empty file
 		}
 	}
-	victim.Start()
-	require(t, cluster.RunUntil(5*time.Second, "a snapshot is installed", func() bool { return victim.Node.Stats().SnapshotsInstalled == 1 }))
+	faultTarget.Start()
+	require(t, cluster.RunUntil(5*time.Second, "a snapshot is installed", func() bool { return faultTarget.Node.Stats().SnapshotsInstalled == 1 }))
 	require(t, cluster.RunUntil(15*time.Second, "the bundles are repaired", func() bool {
-		_, err := victim.Node.Log().ReadEntries(0, finalSize, 1<<30)
+		_, err := faultTarget.Node.Log().ReadEntries(0, finalSize, 1<<30)
 		return err == nil
 	}))
 }

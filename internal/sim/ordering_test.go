@@ -95,13 +95,13 @@ func TestSlotsBehindABoundaryAreProposedAgain(t *testing.T) {
 func TestBatchThatIsBothFetchedAndDecidedExecutesOnce(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	workload.Interval = 30 * time.Millisecond
-	victim, fetchCount := cluster.Replicas[5], 0
+	faultTarget, fetchCount := cluster.Replicas[5], 0
 	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
 		outer, inner := decodePayload(payload)
-		if to == victim && isType[*node.Entries](outer) {
+		if to == faultTarget && isType[*node.Entries](outer) {
 			fetchCount++
 		}
-		if sender, p := from.process.directory.Self, to.process; to == victim && isCommitMessage(inner) {
+		if sender, p := from.process.directory.Self, to.process; to == faultTarget && isCommitMessage(inner) {
 			p.After(cluster.DrawDuration(0, 150*time.Millisecond), func() { p.inbox.Receive(sender, payload) })
 			return nil
 		}
@@ -109,7 +109,7 @@ func TestBatchThatIsBothFetchedAndDecidedExecutesOnce(t *testing.T) {
 	}
 	cluster.After(time.Second, findLeader(t, cluster).Crash)
 	require(t, cluster.RunFor(2*time.Second))
-	require(t, workload.Drain(5*time.Second, victim))
+	require(t, workload.Drain(5*time.Second, faultTarget))
 	for slot, seal := range listSeals(cluster) {
 		if seal.Slot != uint64(slot) {
 			t.Fatalf("seal number %d is that of slot %d", slot, seal.Slot)
@@ -122,23 +122,23 @@ func TestBatchThatIsBothFetchedAndDecidedExecutesOnce(t *testing.T) {
 
 func TestPowerLossRightAfterEachSignatureIsNoRollback(t *testing.T) {
 	cluster, workload := bootCluster(t)
-	victim := cluster.Replicas[3]
+	faultTarget := cluster.Replicas[3]
 	for skipCount := 0; skipCount < 36; skipCount += 3 {
 		remaining := skipCount
 		cluster.Network.Intercept = func(from, _ *Replica, payload []byte) [][]byte {
-			if from == victim && isSignedMessage(decodePayload(payload)) {
+			if from == faultTarget && isSignedMessage(decodePayload(payload)) {
 				if remaining--; remaining == -1 {
-					cluster.After(0, victim.Crash)
+					cluster.After(0, faultTarget.Crash)
 				}
 			}
 			return [][]byte{payload}
 		}
-		require(t, cluster.RunUntil(time.Second, "the victim has crashed", func() bool { return victim.Node == nil }))
-		victim.Start()
-		require(t, cluster.WaitUntilServing(time.Second, victim))
+		require(t, cluster.RunUntil(time.Second, "the target has crashed", func() bool { return faultTarget.Node == nil }))
+		faultTarget.Start()
+		require(t, cluster.WaitUntilServing(time.Second, faultTarget))
 	}
 	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
-	if victim.hasBeenLearner {
+	if faultTarget.hasBeenLearner {
 		t.Error("a peer holds a signature that was not durable")
 	}
 }
@@ -191,15 +191,15 @@ func TestFifthReplicaRenewsBehindServiceRequests(t *testing.T) {
 // The key of a rotation that was requested before the loss of data may have voted already.
 func TestLearnerIsNotRestoredByAnEarlierRotation(t *testing.T) {
 	cluster, workload := bootCluster(t)
-	victim := cluster.Replicas[4]
-	workload.Submit(&schema.RequireRotation{Member: victim.Name}, cluster.AdminKeys, nil)
+	faultTarget := cluster.Replicas[4]
+	workload.Submit(&schema.RequireRotation{Member: faultTarget.Name}, cluster.AdminKeys, nil)
 	var keys *keystore.Store
 	require(t, cluster.RunUntil(time.Second, "the rotation is requested", func() bool {
-		keys, _ = keystore.Open(victim.Keys, nil)
+		keys, _ = keystore.Open(faultTarget.Keys, nil)
 		return keys.Next != nil
 	}))
-	victim.WipeData()
-	requireRejoin(t, workload, victim)
+	faultTarget.WipeData()
+	requireRejoin(t, workload, faultTarget)
 	if getMembership(cluster).ByKey(schema.PublicKeyOf(keys.Next)) != nil {
 		t.Error("the replica serves with a key from before its loss of data")
 	}

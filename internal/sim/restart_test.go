@@ -118,15 +118,15 @@ func TestPowerLossAtEveryWriteOfTheFirstBoot(t *testing.T) {
 	for _, directory := range []string{"keys", "data"} {
 		t.Run(directory, func(t *testing.T) {
 			cluster := newCluster(t)
-			victim := cluster.Replicas[0]
-			target := map[string]*memdisk.Disk{"keys": victim.Keys, "data": victim.Data}[directory]
+			faultTarget := cluster.Replicas[0]
+			target := map[string]*memdisk.Disk{"keys": faultTarget.Keys, "data": faultTarget.Data}[directory]
 			startAll(cluster.Replicas[1:]...)
-			for skipCount := 0; !victim.IsServing(); skipCount++ {
+			for skipCount := 0; !faultTarget.IsServing(); skipCount++ {
 				target.FailAt(skipCount, memdisk.PowerLoss)
-				victim.Start()
-				require(t, cluster.RunUntil(time.Minute, "the victim fails or serves", func() bool { return victim.Node == nil || victim.IsServing() }))
+				faultTarget.Start()
+				require(t, cluster.RunUntil(time.Minute, "the target fails or serves", func() bool { return faultTarget.Node == nil || faultTarget.IsServing() }))
 			}
-			victim.Crash()
+			faultTarget.Crash()
 			workload, err := cluster.Boot(requestInterval)
 			require(t, err)
 			requireProgress(t, workload, time.Second)

@@ -58,13 +58,13 @@ func requireNothingYoungPruned(t *testing.T, cluster *Cluster, replica *Replica)
 
 func TestPruningOverManyCyclesWithPowerLoss(t *testing.T) {
 	cluster, workload := bootPruningCluster(t)
-	victim := cluster.Replicas[6]
+	faultTarget := cluster.Replicas[6]
 	for range 25 {
-		// The fault is armed just before the victim's second maintenance run, which prunes.
-		victim.Crash()
-		victim.Start()
+		// The fault is armed just before the target's second maintenance run, which prunes.
+		faultTarget.Crash()
+		faultTarget.Start()
 		require(t, cluster.RunFor(2*time.Second-time.Millisecond))
-		victim.Data.FailAt(cluster.Random.IntN(40), memdisk.PowerLoss)
+		faultTarget.Data.FailAt(cluster.Random.IntN(40), memdisk.PowerLoss)
 		require(t, cluster.RunFor(20*time.Millisecond))
 		for _, replica := range cluster.Replicas {
 			if replica.Node != nil {
@@ -72,8 +72,8 @@ func TestPruningOverManyCyclesWithPowerLoss(t *testing.T) {
 			}
 		}
 	}
-	victim.Crash()
-	victim.Start()
+	faultTarget.Crash()
+	faultTarget.Start()
 	require(t, cluster.RunFor(2*time.Second))
 	require(t, workload.Drain(20*time.Second, cluster.Replicas...))
 

@@ -30,8 +30,8 @@ type Options struct {
 
 // A Cluster is seven replicas, any that join later, and their clients.
 type Cluster struct {
-	// HasSignedJunk clears liar.Plan.HasCheapJunk in later calls of Lie.
-	HasSignedJunk bool
+	// HasBadlySignedRequests clears liar.Plan.HasMalformedRequests in later calls of Lie.
+	HasBadlySignedRequests bool
 
 	Genesis *schema.Genesis
 	// AdminKeys holds three keys, of which two must approve.

@@ -23,7 +23,7 @@ const (
 type Batch struct {
 	Proposer schema.MemberID
 	Time     schema.Timestamp
-	// Requests may hold junk and duplicates, which execution skips.
+	// Requests may hold invalid requests and duplicates, which execution skips.
 	Requests [][]byte
 }
 

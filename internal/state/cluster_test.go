@@ -35,7 +35,7 @@ func TestFirstBoot(t *testing.T) {
 	requireEqual(t, "membership digest", h.getView().Seal().MembershipDigest, h.genesis.Membership().Digest(h.hash))
 	h.requireAddresses("r2.replica", "r2.test:7000")
 	h.refuse(schema.Unavailable, "not yet logged", h.sign("r1", &schema.PublishAuthority{}))
-	h.refuse(schema.Conflict, "key ceremony 1", h.sign("r1", &schema.KeyCeremony{Payload: []byte("junk")}))
+	h.refuse(schema.Conflict, "key ceremony 1", h.sign("r1", &schema.KeyCeremony{Payload: []byte("invalid")}))
 	h.refuse(schema.Unauthorized, "not the key of a member", h.sign("admin1", &schema.KeyCeremony{}))
 	h.runCeremony()
 	h.refuse(schema.Unavailable, "not yet published", h.signRenewals(1)[0])

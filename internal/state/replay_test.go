@@ -172,12 +172,12 @@ func TestExpiryIsBoundedPerBatchAndSameAfterRestore(t *testing.T) {
 	}
 }
 
-func TestBatchSkipsJunkAndDuplicates(t *testing.T) {
+func TestBatchSkipsInvalidRequestsAndDuplicates(t *testing.T) {
 	h := newServingHarness(t)
 	valid := h.sign("h1", makeIssue("a", "")).Marshal()
 	forged := bytes.Clone(valid)
 	forged[len(forged)-9] ^= 1
-	payload := wire.Marshal(&Batch{Proposer: 1, Time: h.now, Requests: [][]byte{forged, nil, valid, []byte("junk"), valid}})
+	payload := wire.Marshal(&Batch{Proposer: 1, Time: h.now, Requests: [][]byte{forged, nil, valid, []byte("invalid"), valid}})
 	requireEqual(t, "payload length", len(payload), BatchOverhead+5*RequestOverhead+3*len(valid)+4)
 	batch, err := ParseBatch(payload)
 	h.requireNoError(err)

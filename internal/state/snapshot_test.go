@@ -71,10 +71,10 @@ func TestSnapshotRefusesProvenButTinyChunk(t *testing.T) {
 	}
 }
 
-func TestSnapshotRefusesSealedJunk(t *testing.T) {
+func TestSnapshotRefusesSealedInvalidRecords(t *testing.T) {
 	h := newHarness(t)
 	view, editor := *h.getView(), h.getView().records.Edit()
-	editor.Set(makeInstanceKey(makeName("a")), []byte("junk"))
+	editor.Set(makeInstanceKey(makeName("a")), []byte("invalid"))
 	view.records = editor.Commit()
 	view.seal.StateRoot = view.records.Root()
 	h.machine.view = &view

@@ -83,17 +83,17 @@ func waitForStoredHeads(t *testing.T, cluster *scenario.Cluster, number int) {
 }
 
 func TestReplicaWithARolledBackDataDirectoryRejoins(t *testing.T) {
-	const victim = 4
+	const faultTarget = 4
 	cluster := scenario.StartCluster(t, scenario.Options{})
-	restore := cluster.BackUp(victim, "data")
+	restore := cluster.BackUp(faultTarget, "data")
 	cluster.WaitUntilHealthy(scenario.AllReplicas...)
 	cluster.WaitForProgress(20)
-	cluster.KillReplicas(victim)
+	cluster.KillReplicas(faultTarget)
 	restore()
-	requireRejoin(t, cluster, func() { cluster.StartReplicas(victim) }, victim)
+	requireRejoin(t, cluster, func() { cluster.StartReplicas(faultTarget) }, faultTarget)
 
 	// The peers still prove the rollback after they have restarted themselves.
-	restore = cluster.BackUp(victim, "data")
+	restore = cluster.BackUp(faultTarget, "data")
 	cluster.WaitUntilHealthy(scenario.AllReplicas...)
 	cluster.WaitForProgress(20)
 	waitForStoredHeads(t, cluster, 1)
@@ -101,12 +101,12 @@ func TestReplicaWithARolledBackDataDirectoryRejoins(t *testing.T) {
 	cluster.KillReplicas()
 	restore()
 	cluster.WaitForExpiry()
-	requireRejoin(t, cluster, func() { cluster.StartReplicas() }, victim)
+	requireRejoin(t, cluster, func() { cluster.StartReplicas() }, faultTarget)
 	cluster.Verify()
 }
 
 func TestReplicaRejoinsThroughASnapshotDespiteLyingSources(t *testing.T) {
-	const victim = 7
+	const faultTarget = 7
 	cluster := scenario.StartCluster(t, scenario.Options{GenesisArguments: []string{"--retention=" + scenario.Lifetime.String()}, LoadPause: 100 * time.Millisecond})
 	liars := map[int]string{1: "forge-transfers", 2: "stall-transfers"}
 	cluster.ConvertToLiars(1, 2)
@@ -126,23 +126,23 @@ func TestReplicaRejoinsThroughASnapshotDespiteLyingSources(t *testing.T) {
 			return nil
 		})
 	}
-	// The victim chooses its sources, so it loses its data until it has tried each liar.
-	for lossCount := 1; cluster.CountLogLines(victim, `snapshot" source=r1`) == 0 || cluster.CountLogLines(victim, `snapshot" source=r2`) == 0; lossCount++ {
+	// The target chooses its sources, so it loses its data until it has tried each liar.
+	for lossCount := 1; cluster.CountLogLines(faultTarget, `snapshot" source=r1`) == 0 || cluster.CountLogLines(faultTarget, `snapshot" source=r2`) == 0; lossCount++ {
 		if lossCount > 10 {
 			t.Fatalf("the liars were not both sources in %d transfers", lossCount-1)
 		}
-		eraseData(t, cluster, victim)
-		requireRejoin(t, cluster, func() { cluster.StartReplicas(victim) }, victim)
-		if installed := cluster.CountLogLines(victim, "installed a snapshot"); installed < lossCount {
+		eraseData(t, cluster, faultTarget)
+		requireRejoin(t, cluster, func() { cluster.StartReplicas(faultTarget) }, faultTarget)
+		if installed := cluster.CountLogLines(faultTarget, "installed a snapshot"); installed < lossCount {
 			t.Fatalf("%d snapshots were installed after %d losses", installed, lossCount)
 		}
 	}
-	t.Logf("%d transfers were started", cluster.CountLogLines(victim, "fetching a snapshot"))
+	t.Logf("%d transfers were started", cluster.CountLogLines(faultTarget, "fetching a snapshot"))
 	for number, behaviour := range liars {
 		cluster.WaitForLie(number, behaviour)
 	}
 
-	// The transferred state is right: without the liars, no head has a quorum unless the victim agrees.
+	// The transferred state is right: without the liars, no head has a quorum unless the target agrees.
 	cluster.KillReplicas(1, 2)
 	cluster.WaitForProgress(20)
 	cluster.StartReplicas(1, 2)

@@ -55,7 +55,7 @@ func TestFullDiskStopsTheReplica(t *testing.T) {
 }
 
 func TestFailedSyncStopsTheReplica(t *testing.T) {
-	const victim = 3
+	const faultTarget = 3
 	harness.RequirePrograms(t, "strace")
 	if output, err := exec.Command("strace", "-D", "-o", os.DevNull, "true").CombinedOutput(); err != nil {
 		t.Skipf("strace cannot trace a child here: %v: %s", err, output)
@@ -63,16 +63,16 @@ func TestFailedSyncStopsTheReplica(t *testing.T) {
 	cluster := scenario.StartCluster(t, scenario.Options{})
 	runbook := cluster.OpenRunbook("disk-error")
 	for _, failure := range []struct{ name, block string }{{"ENOSPC", "full"}, {"EIO", "failed"}} {
-		harness.Check(t, cluster.Replica(victim).Stop())
+		harness.Check(t, cluster.Replica(faultTarget).Stop())
 		// Only the 20th call of a thread fails, so a replica that retried would continue.
-		_, err := cluster.StartReplicaProgram(victim, "strace", "-D", "-f", "--seccomp-bpf", "-o", os.DevNull,
+		_, err := cluster.StartReplicaProgram(faultTarget, "strace", "-D", "-f", "--seccomp-bpf", "-o", os.DevNull,
 			"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:when=20:error="+failure.name,
-			cluster.Executable, "replica", "run", "--config", cluster.ReplicaPath(victim, "replica.toml"))
+			cluster.Executable, "replica", "run", "--config", cluster.ReplicaPath(faultTarget, "replica.toml"))
 		harness.Check(t, err)
-		harness.Check(t, runbook.MatchOutput(failure.block, requireCleanStop(t, cluster, victim)))
+		harness.Check(t, runbook.MatchOutput(failure.block, requireCleanStop(t, cluster, faultTarget)))
 		runbook.WaitForOutput("symptom")
-		runbook.StartReplicas("start", victim)
-		requireNoLoss(t, cluster, victim)
+		runbook.StartReplicas("start", faultTarget)
+		requireNoLoss(t, cluster, faultTarget)
 	}
 	cluster.Verify()
 }

@@ -136,14 +136,14 @@ var mutants = []mutant{
 		"internal/dkg", ".",
 	},
 	{
-		"junk from a peer is not throttled", "internal/admission/waste.go",
+		"invalid requests from a peer are not throttled", "internal/admission/waste.go",
 		"s.throttledUntil = now + throttleDuration", "",
-		"internal/liar", "JunkRequests",
+		"internal/liar", "InvalidRequests",
 	},
 	{
-		"junk from the leader draws no complaint", "internal/admission/waste.go",
+		"invalid requests from the leader draw no complaint", "internal/admission/waste.go",
 		"return !m.wastefulBatches.AllowN(toTime(now), 1)", "return false",
-		"internal/liar", "EachBehaviour/junk-batches",
+		"internal/liar", "EachBehaviour/invalid-batches",
 	},
 	{
 		"a head is passed on only once it is executed", "internal/node/peers.go",

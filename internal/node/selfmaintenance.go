@@ -32,10 +32,10 @@ const (
 	dutyCount
 )
 
-// The upkeep closes the self-hosting loop: it makes the replica's own requests. Each run derives
+// The selfMaintenance closes the self-hosting loop: it makes the replica's own requests. Each run derives
 // what is due from the committed state and the keys alone, so the first boot, a cold restart and
 // steady operation are one path, and a crash loses nothing.
-type upkeep struct {
+type selfMaintenance struct {
 	*Node
 	running deferredCall
 
@@ -60,9 +60,9 @@ type upkeep struct {
 	notBefore  [dutyCount]time.Duration
 }
 
-func (u *upkeep) requestRun() { u.running.request(u.scheduler, u.run) }
+func (u *selfMaintenance) requestRun() { u.running.request(u.scheduler, u.run) }
 
-func (u *upkeep) run() {
+func (u *selfMaintenance) run() {
 	u.advanceCeremony()
 	u.signing.reconcile()
 	now := u.scheduler.Now()
@@ -78,13 +78,13 @@ func (u *upkeep) run() {
 }
 
 // hasCertificate reports whether the transport certificate is valid by the local clock.
-func (u *upkeep) hasCertificate() bool {
+func (u *selfMaintenance) hasCertificate() bool {
 	now := schema.TimestampOf(u.scheduler.WallTime())
 	return u.certificate != nil && u.validity.NotBefore <= now && now < u.validity.NotAfter
 }
 
 // isRenewalDue is true from about half-life. Members are staggered over a tenth of the lifetime.
-func (u *upkeep) isRenewalDue() bool {
+func (u *selfMaintenance) isRenewalDue() bool {
 	members := u.chain.Latest().Members
 	position := slices.IndexFunc(members, func(m schema.Member) bool { return m.ID == u.peers.self })
 	lifetime := min(u.committer.view.Parameters().CertificateLifetime, u.validity.NotAfter.Time().Sub(u.validity.NotBefore.Time()))
@@ -92,7 +92,7 @@ func (u *upkeep) isRenewalDue() bool {
 	return !u.hasCertificate() || u.validity.NotAfter.Time().Sub(u.scheduler.WallTime()) < remaining
 }
 
-func (u *upkeep) renewTransport() bool {
+func (u *selfMaintenance) renewTransport() bool {
 	if u.chain.Latest().Authority == nil || !u.peers.isMember || !u.isRenewalDue() {
 		return false
 	}
@@ -115,7 +115,7 @@ func (u *upkeep) renewTransport() bool {
 }
 
 // publishAuthority has the logged root signed, on the first boot.
-func (u *upkeep) publishAuthority() bool {
+func (u *selfMaintenance) publishAuthority() bool {
 	root := u.committer.view.UnpublishedRoot()
 	if root == nil || !u.peers.isMember {
 		return false
@@ -136,7 +136,7 @@ func (u *upkeep) publishAuthority() bool {
 }
 
 // advanceCeremony stores new shares, erases old ones and derives the next ceremony step.
-func (u *upkeep) advanceCeremony() {
+func (u *selfMaintenance) advanceCeremony() {
 	sharing, ceremony := u.committer.view.Sharing(), u.committer.view.Ceremony()
 	if u.signing.self == 0 || !u.startup.isComplete() && u.peers.isMember || sharing == u.sharing && ceremony == u.ceremony {
 		return
@@ -150,19 +150,19 @@ func (u *upkeep) advanceCeremony() {
 	}
 }
 
-func (u *upkeep) postCeremonyStep() bool {
+func (u *selfMaintenance) postCeremonyStep() bool {
 	return u.ceremonyPayload != nil && u.submit(dutyCeremony, &schema.KeyCeremony{Payload: u.ceremonyPayload}, nil, nil)
 }
 
 // rotateSigningKey rotates on schedule, on command, and to end the life of a learner's key.
-func (u *upkeep) rotateSigningKey() bool {
+func (u *selfMaintenance) rotateSigningKey() bool {
 	isDue := u.keys.Next != nil || u.keys.Learner != nil || u.committer.view.IsRotationDue(u.peers.self)
 	return isDue && u.peers.isMember && u.succeeded(u.keys.PrepareRotation()) &&
 		u.submit(dutyRotation, &schema.RotateSigningKey{NewKey: schema.PublicKeyOf(u.keys.Next)}, u.keys.Next, nil)
 }
 
 // submit signs and submits operation, and reports whether it did. Approver and done may be nil.
-func (u *upkeep) submit(duty int, operation schema.Operation, approver ed25519.PrivateKey, done func(*protocol.Committed)) bool {
+func (u *selfMaintenance) submit(duty int, operation schema.Operation, approver ed25519.PrivateKey, done func(*protocol.Committed)) bool {
 	genesis, view := u.chain.GenesisHash(), u.committer.view
 	u.sequence = schema.NextSequence(u.sequence, view.LogSize())
 	request, err := schema.NewRequest(genesis, u.keys.Signing, u.sequence, view.Seal().Age+ownRequestValidity, operation)

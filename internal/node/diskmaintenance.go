@@ -26,9 +26,9 @@ const (
 	maxTilesPerFetch = 64
 )
 
-// The custodian does the background work on the disk: it compresses the log, saves heads and
+// The diskMaintenance does the background work on the disk: it compresses the log, saves heads and
 // snapshots, prunes, finds damage, and fills missing or damaged tiles from peers.
-type custodian struct {
+type diskMaintenance struct {
 	*Node
 	maintaining               bool
 	savedHead, savedPublished *schema.Head
@@ -43,12 +43,12 @@ type custodian struct {
 	filling bool
 }
 
-func (c *custodian) restore(stored *ledger.Stored) {
+func (c *diskMaintenance) restore(stored *ledger.Stored) {
 	c.savedHead, c.savedPublished = stored.Head, stored.Published
 	c.snapshotSeal, c.snapshotSize = stored.SnapshotSeal, stored.SnapshotSize
 }
 
-func (c *custodian) maintain() {
+func (c *diskMaintenance) maintain() {
 	c.saveSnapshotIfDue()
 	if c.maintaining {
 		return
@@ -85,7 +85,7 @@ func (c *custodian) maintain() {
 }
 
 // saveSnapshotIfDue saves a snapshot and then prunes. Each retention period starts with one.
-func (c *custodian) saveSnapshotIfDue() {
+func (c *diskMaintenance) saveSnapshotIfDue() {
 	head, view, chain := c.committer.head, c.committer.view, c.chain
 	if c.snapshotting || getHeadSize(head) <= c.snapshotSize {
 		return
@@ -113,7 +113,7 @@ func (c *custodian) saveSnapshotIfDue() {
 }
 
 // repair asks the next peer for tiles that a snapshot skipped or that were found damaged.
-func (c *custodian) repair() {
+func (c *diskMaintenance) repair() {
 	now := c.scheduler.Now()
 	if c.filling || c.fetch.isOutstanding(now) {
 		return
@@ -132,7 +132,7 @@ func (t *Tile) toTlog() tlog.Tile {
 	return tlog.Tile{H: logstore.TileHeight, L: int(t.Level) + logstore.BundleLevel, N: t.Index, W: logstore.TileWidth}
 }
 
-func (c *custodian) serveTiles(to *peer, request *FetchTiles) {
+func (c *diskMaintenance) serveTiles(to *peer, request *FetchTiles) {
 	c.peers.serve(to, func() Message {
 		reply, length := new(Tiles), 0
 		for _, tile := range request.Tiles {
@@ -146,7 +146,7 @@ func (c *custodian) serveTiles(to *peer, request *FetchTiles) {
 	})
 }
 
-func (c *custodian) receiveTiles(from *peer, reply *Tiles) {
+func (c *diskMaintenance) receiveTiles(from *peer, reply *Tiles) {
 	if !c.fetch.end(from.ID) {
 		return
 	}
