@@ -33,9 +33,10 @@ The last column is a failing random history among the first 15 seeds, for the bu
 | a share for any log entry | `liar.EachBehaviour…/sign-unlogged` |  |
 | sequence numbers are not checked | `state.DelayedRegisterNeverUndoesDeregister` and 4 more |  |
 | a sharing activates with five acknowledgements | `dkg.CeremonyWaitsForEveryRecipient` and 7 more |  |
-| junk from a peer is not throttled | `liar.InvalidRequestsAreThrottled` |  |
-| junk from the leader draws no complaint | `liar.EachBehaviour…/junk-batches` |  |
+| invalid requests from a peer are not throttled | `liar.InvalidRequestsAreThrottled` |  |
+| invalid requests from the leader draw no complaint | `liar.EachBehaviour…/invalid-batches` |  |
 | no vote while an executed boundary is uncommitted | `sim.BoundaryThatAMinorityExecutedIsDecidedAfterAPowerLoss` | none of 15 |
+| a recovered member votes in the view of its lost votes | `sim.RecoveredLeaderDoesNotProposeForASlotAgain` |  |
 | a head is passed on only once it is executed | `sim.HeadThatOnlyALaggingReplicaKnowsReachesTheOthers` |  |
 | a reconnection clears a signer's penalty | `sim.SignersThatReconnectInEverySessionAreAvoided` |  |
 

@@ -146,6 +146,11 @@ var mutants = []mutant{
 		"internal/liar", "EachBehaviour/invalid-batches",
 	},
 	{
+		"a recovered member votes in the view of its lost votes", "internal/node/consensus.go",
+		"HasLostVotes: c.keys.Learner != nil,", "",
+		"internal/sim", "RecoveredLeader",
+	},
+	{
 		"a head is passed on only once it is executed", "internal/node/peers.go",
 		"update.Head = t.committer.target", "",
 		"internal/sim", "OnlyALaggingReplica",
