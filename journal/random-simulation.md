@@ -26,8 +26,7 @@ One behaviour, the flood, had made nonce generation 34% of eight runs. It now as
 
 About 1,900 seeds on the development machine found nothing, although most seeded bugs fail within 12;
 804 later ones had two timeouts, both with 10 s periods.
-A sweep of seeds from 1,000,000 on other machines, at commit 238c71c, had reported 163 failures when
-they were diagnosed:
+A sweep of 100,000 seeds from 1,000,000 on other machines, at commit 238c71c, had 163 failures:
 
 | Seeds | Cause | Where | Fix |
 |---|---|---|---|
@@ -50,5 +49,4 @@ A directed scenario had found one more halt. Three replicas had executed an epoc
 only prepared it. After a power loss the three did not start consensus, since their state was in the next
 epoch, and the four could not decide it. Fifteen random histories do not find this bug when it is seeded.
 
-Seeds mean other histories after any protocol change, so the system's failures are kept as directed tests,
-except the twin's shares, which only the random histories cover.
+Seeds mean other histories after any protocol change, so the system's failures are kept as directed tests.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/keystore"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -87,6 +88,25 @@ func TestReplicaWithARetiredKeyDoesNotVote(t *testing.T) {
 	}
 	cluster.Replicas[5].Start()
 	requireProgress(t, workload, 10*time.Second)
+}
+
+// A twin can acknowledge other shares of the same sharing. Their holder must vote without them.
+func TestReplicaWithWrongSharesServesUntilAResharingReplacesThem(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	holder, sharing := cluster.Replicas[2], cluster.Replicas[0].Node.CommittedView().Sharing()
+	holder.Crash()
+	keys, err := keystore.Open(holder.Keys, nil)
+	require(t, err)
+	shares := keys.Threshold.GetShares(sharing)
+	shares.CA, shares.Log = shares.Log, shares.CA
+	require(t, keys.SetThreshold(&keys.Threshold))
+	holder.Start()
+	require(t, cluster.WaitUntilServing(5*time.Second, holder))
+
+	require(t, workload.Administer(&schema.RefreshShares{}))
+	require(t, cluster.RunUntil(5*time.Second, "the resharing completes", func() bool { return holder.Node.Status().Sharing > sharing.ID }))
+	crashAll(cluster.Replicas[5:]...) // every signature now needs the holder's share
+	requireProgress(t, workload, 5*time.Second)
 }
 
 // replace swaps members for new machines, and returns the machines that are members afterwards.
