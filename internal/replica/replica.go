@@ -39,7 +39,7 @@ func Init(keyDirectory, dataDirectory string) (schema.PublicKey, error) {
 
 // gcPercent trades memory for processor time: the state is millions of small nodes, and at the
 // default of 100 the collector takes a quarter of a storm. See journal/storm-tuning.md.
-const gcPercent = 300
+const gcPercent = 200
 
 // A process is one running replica.
 type process struct {
