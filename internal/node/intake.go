@@ -17,6 +17,9 @@ const (
 	// The backlog of one replica. It holds ten times the fleet's share, and more than the whole fleet.
 	maxBacklogRequests = 400_000
 	maxBacklogBytes    = 192 << 20
+	// maxUnexecuted is the part of the window that may await execution. Slots execute in order, so
+	// a control operation cannot overtake it as it overtakes the part that awaits signatures.
+	maxUnexecuted = 512
 	// maxAdmissionJobs bounds the goroutines that check arriving requests.
 	maxAdmissionJobs = 2
 	// maxControlInFlight leaves part of the watch quota for the replica's own and overdue requests.
@@ -216,7 +219,7 @@ func (i *intake) forward() {
 		i.dispatch(s)
 	}
 	first := len(i.forwarded)
-	for i.windowRequests < i.windowLimit.Get() && i.windowBytes < admission.WindowBytes && i.queue.Len() > 0 {
+	for i.windowRequests < i.windowLimit.Get() && i.windowBytes < admission.WindowBytes && len(i.forwarded) < maxUnexecuted && i.queue.Len() > 0 {
 		s, _ := i.queue.Pop()
 		i.dispatch(s)
 	}
