@@ -116,6 +116,6 @@ func (r *replica) connectForProbe() bool {
 		probeConnectionCount.Add(-1)
 		return false
 	}
-	context.AfterFunc(r.getConnection(true).ctx, func() { probeConnectionCount.Add(-1) })
+	context.AfterFunc(r.getConnection(maxDeclinedCallDials).ctx, func() { probeConnectionCount.Add(-1) })
 	return true
 }

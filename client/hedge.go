@@ -162,7 +162,11 @@ func (a *pendingAttempt) getTrustedUntil() time.Time {
 func addMargin(estimate time.Duration) time.Duration { return estimate*5/4 + 10*time.Millisecond }
 
 func (c *call) startAttempt(t *target, now time.Time, pendingCount int) {
-	t.attempt, t.probe, t.hedgeAt = t.getConnection(pendingCount > 0).start(c.message, c.wakeup), nil, time.Time{}
+	maxDeclinedDials := 0
+	if pendingCount > 0 {
+		maxDeclinedDials = maxDeclinedCallDials
+	}
+	t.attempt, t.probe, t.hedgeAt = t.getConnection(maxDeclinedDials).start(c.message, c.wakeup), nil, time.Time{}
 	if !c.isSubmit() {
 		c.checkAt = now.Add(computeBackoff(readHedgeDelay, stalledHedgeDelay, pendingCount+1))
 		return

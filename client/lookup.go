@@ -156,12 +156,16 @@ func (r *resolverCluster) RankMembers() []schema.MemberID {
 }
 
 func (r *resolverCluster) ExtendChain(member schema.MemberID, done func(error)) {
-	r.callMember(member, false, done, func(ctx context.Context, connection *connection) error { return connection.syncChain(ctx) })
+	r.callMember(member, 0, done, func(ctx context.Context, connection *connection) error { return connection.syncChain(ctx) })
 }
 
 func (r *resolverCluster) Sync(member schema.MemberID, payload []byte, isSpeculative bool, callback func([]byte, error)) {
 	var replyPayload []byte
-	r.callMember(member, isSpeculative, func(err error) { callback(replyPayload, err) }, func(ctx context.Context, connection *connection) error {
+	maxDeclinedDials := 0
+	if isSpeculative {
+		maxDeclinedDials = maxDeclinedSyncDials
+	}
+	r.callMember(member, maxDeclinedDials, func(err error) { callback(replyPayload, err) }, func(ctx context.Context, connection *connection) error {
 		reply, err := roundTrip[*protocol.SyncReply](ctx, connection, &protocol.Sync{Payload: payload})
 		if err == nil {
 			replyPayload = reply.Payload
@@ -171,7 +175,7 @@ func (r *resolverCluster) Sync(member schema.MemberID, payload []byte, isSpecula
 }
 
 // callMember runs work off the loop with a connection to a member, and then done on the loop.
-func (r *resolverCluster) callMember(id schema.MemberID, isSpeculative bool, done func(error), work func(context.Context, *connection) error) {
+func (r *resolverCluster) callMember(id schema.MemberID, maxDeclinedDials int, done func(error), work func(context.Context, *connection) error) {
 	err := errNotMember
 	r.loop.Go(sched.Urgent, func() {
 		member := r.Chain().Latest().ByID(id)
@@ -181,7 +185,7 @@ func (r *resolverCluster) callMember(id schema.MemberID, isSpeculative bool, don
 		ctx, cancel := context.WithTimeout(r.client.lifetime, syncTimeout)
 		defer cancel()
 		replica := r.client.replicas.findMember(member)
-		connection, startedAt := replica.getConnection(isSpeculative), time.Now()
+		connection, startedAt := replica.getConnection(maxDeclinedDials), time.Now()
 		if err = work(ctx, connection); errors.Is(err, errNoResponse) && connection.hasReceivedSince(startedAt) {
 			return // The replica is slow, and a penalty would move the client's other calls too.
 		}

@@ -33,11 +33,13 @@ const (
 )
 
 // A replica that declines a speculative dial gets the next one after busyRedialDelay, doubled each
-// time. Anyone can exhaust its quota, so the dial after maxDeclinedDials recent ones is an ordinary one.
+// time. Anyone can exhaust its quota, so a caller tolerates only so many recent ones, and then makes
+// an ordinary dial. A resolver tolerates more, because it ceases to be speculative near its deadline.
 const (
-	busyRedialDelay    = 1500 * time.Millisecond
-	maxDeclinedDials   = 2
-	declinedDialExpiry = 5 * time.Second
+	busyRedialDelay      = 1500 * time.Millisecond
+	maxDeclinedCallDials = 2
+	maxDeclinedSyncDials = 5
+	declinedDialExpiry   = 10 * time.Second
 )
 
 // A replicaSet holds a replica for each address of the latest epoch and of the configuration.
@@ -170,21 +172,21 @@ func (r *replica) getName() string {
 
 // connect returns a connection without waiting for it. While a redial is delayed, that is the
 // failed connection, on which every exchange fails with the dial's error.
-func (r *replica) connect() *connection { return r.getConnection(false) }
+func (r *replica) connect() *connection { return r.getConnection(0) }
 
-// getConnection is connect if isSpeculative is not set. A speculative caller still waits for another
+// getConnection is connect if maxDeclinedDials is 0. Any other caller still waits for another
 // replica, and its exchanges may fail with errBusy.
-func (r *replica) getConnection(isSpeculative bool) *connection {
+func (r *replica) getConnection(maxDeclinedDials int) *connection {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
-	if r.connection != nil && (r.connection.isUsable() || now.Before(r.redialAt) || isSpeculative && now.Before(r.busyUntil)) {
+	if r.connection != nil && (r.connection.isUsable() || now.Before(r.redialAt) || maxDeclinedDials > 0 && now.Before(r.busyUntil)) {
 		return r.connection
 	}
 	if now.Sub(r.busyUntil) > declinedDialExpiry {
 		r.declinedCount = 0
 	}
-	r.connection = openConnection(r, isSpeculative && r.declinedCount < maxDeclinedDials)
+	r.connection = openConnection(r, r.declinedCount < maxDeclinedDials)
 	return r.connection
 }
 
@@ -240,7 +242,7 @@ func (r *replica) recordSuccess() {
 // requestEstimate returns a GetEstimate exchange that wakes wakeup. Concurrent calls share one,
 // and a reply is reused for an eighth of the wait that it estimates unless it predates notBefore.
 func (r *replica) requestEstimate(notBefore time.Time, wakeup chan<- struct{}) *exchange {
-	connection := r.getConnection(true)
+	connection := r.getConnection(maxDeclinedCallDials)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if probe := r.probe; probe != nil && probe.connection == connection {

@@ -13,13 +13,24 @@ const (
 	absentIdleTimeout  = 30 * time.Second
 	// maxCachedEndpoints bounds the endpoints of unwatched names, at about 450 bytes each.
 	maxCachedEndpoints = 50_000
+	// Every cached name lengthens every delta. In a congested cluster the idle timeout is therefore
+	// congestedIdleTimeout divided by the latency in seconds, so that the load follows the names in use.
+	congestedIdleTimeout = 6 * time.Second
 )
 
-func (r *Record) getExpiry() time.Duration {
-	if len(r.Endpoints) == 0 {
-		return time.Duration(r.usedAt.Load()) + absentIdleTimeout
+// getMaxIdleTime returns the longest idle timeout of any name. A mirror has nothing to save.
+func (r *Resolver) getMaxIdleTime() time.Duration {
+	if !r.isCongested() || r.config.Mirror {
+		return presentIdleTimeout
 	}
-	return time.Duration(r.usedAt.Load()) + presentIdleTimeout
+	return max(time.Duration(float64(congestedIdleTimeout)/r.congestion.latency.Seconds()), maxRefreshInterval)
+}
+
+func (r *Record) getExpiry(maxIdleTime time.Duration) time.Duration {
+	if len(r.Endpoints) == 0 {
+		return time.Duration(r.usedAt.Load()) + min(absentIdleTimeout, maxIdleTime)
+	}
+	return time.Duration(r.usedAt.Load()) + maxIdleTime
 }
 
 // listMisses returns the distinct uncached queries of the watches and waiters, oldest first.
@@ -46,6 +57,12 @@ func (r *Resolver) chooseEvictions(v *view, addedCount int, now time.Duration) [
 	for _, watch := range r.watches {
 		needed[watch.query.normalize()] = true
 	}
+	for _, waiter := range r.waiters {
+		if record := v.records[waiter.query.normalize()]; record != nil {
+			record.markUsed(now)
+		}
+	}
+	maxIdleTime := r.getMaxIdleTime()
 	type candidate struct {
 		record *Record
 		expiry time.Duration
@@ -53,9 +70,10 @@ func (r *Resolver) chooseEvictions(v *view, addedCount int, now time.Duration) [
 	candidates, endpointCount, anyIdle := make([]candidate, 0, len(v.subscribed)), 0, false
 	for _, record := range v.subscribed {
 		if !needed[record.query] {
-			candidates = append(candidates, candidate{record, record.getExpiry()})
+			expiry := record.getExpiry(maxIdleTime)
+			candidates = append(candidates, candidate{record, expiry})
 			endpointCount += len(record.Endpoints)
-			anyIdle = anyIdle || record.getExpiry() <= now
+			anyIdle = anyIdle || expiry <= now
 		}
 	}
 	// One selector is reserved for the mirror.

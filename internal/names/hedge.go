@@ -19,6 +19,8 @@ const (
 	// A hedge is speculative for a third of the time to the deadline, and is repeated after about
 	// busyRetryDelay if it is declined.
 	busyRetryDelay = 300 * time.Millisecond
+	// For congestionDuration after a slow reply, hedges are late and stay speculative, and the cache shrinks.
+	congestionDuration = 10 * time.Second
 	// Overload suspends hedges for about minHedgeBackoff, doubled for each level above 1.
 	minHedgeBackoff = 4 * time.Second
 	maxBackoffLevel = 4
@@ -30,6 +32,13 @@ type hedgeBackoff struct {
 	level  int
 	endsAt time.Duration
 }
+
+// A congestion is the latest reply that took more than maxHedgeDelay and still won its exchange.
+type congestion struct {
+	latency, endsAt time.Duration
+}
+
+func (r *Resolver) isCongested() bool { return r.config.Scheduler.Now() < r.congestion.endsAt }
 
 // tryNextMember starts an attempt and the timer for its hedge.
 func (r *Resolver) tryNextMember(e *exchange) {
@@ -63,7 +72,7 @@ func (r *Resolver) isBackground(e *exchange) bool {
 
 // isSpeculative reports whether an attempt at member is a hedge that no deadline depends on yet.
 func (r *Resolver) isSpeculative(e *exchange, member schema.MemberID) bool {
-	isUrgent := e.urgentAt != 0 && r.config.Scheduler.Now() >= e.urgentAt
+	isUrgent := e.urgentAt != 0 && r.config.Scheduler.Now() >= e.urgentAt && !r.isCongested()
 	return member != e.firstMember && len(e.failures) < e.attemptCount-1 && !isUrgent
 }
 
@@ -72,6 +81,8 @@ func (r *Resolver) getHedgeDelay(e *exchange) time.Duration {
 	switch {
 	case e.attemptCount > r.getMaxFaulty() || e.mirror:
 		return maxHedgeDelay
+	case e.attemptCount == 1 && r.isCongested():
+		return maxFirstHedgeDelay
 	case e.attemptCount == 1:
 		return min(max(4*r.server.latency, minHedgeDelay), maxFirstHedgeDelay)
 	default:
@@ -106,10 +117,14 @@ func (r *Resolver) isEveryAttemptSlow(e *exchange) bool {
 
 // updateBackoff classifies an exchange by its first valid reply.
 func (r *Resolver) updateBackoff(e *exchange, latency time.Duration) {
-	if latency <= maxHedgeDelay {
+	switch {
+	case latency > maxHedgeDelay:
+		r.congestion = congestion{latency, r.config.Scheduler.Now() + congestionDuration}
+		if r.isEveryAttemptSlow(e) {
+			r.increaseBackoff(e)
+		}
+	case e.nonce != nil: // a reply without one may be short enough to pass a congested network
 		r.backoff = hedgeBackoff{level: max(r.backoff.level-1, 0)}
-	} else if r.isEveryAttemptSlow(e) {
-		r.increaseBackoff(e)
 	}
 	e.isClassified = true
 }

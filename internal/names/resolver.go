@@ -91,6 +91,7 @@ type Resolver struct {
 	nextSyncAt time.Duration
 	server     serverChoice
 	backoff    hedgeBackoff
+	congestion congestion
 }
 
 // A waiter is a Resolve call that awaits a sync.

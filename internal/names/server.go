@@ -23,7 +23,7 @@ const (
 	maxBatchSize  = 64
 	maxCohortSize = 1024
 	// versionRetention is how long a served version of the trie remains a base for deltas.
-	versionRetention = 2 * maxRefreshInterval
+	versionRetention = MaxStaleness + time.Second
 	// targetDeltaRate is the rate of delta bytes, per second, above which resolvers are asked to
 	// sync less often.
 	targetDeltaRate = 40_000_000

@@ -95,6 +95,7 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 		return config, s.admission.peerCPU.acquire(hello.Context(), h.socket)
 	case isOffered(alpnClient) && s.config.AcceptClient != nil:
 		if isOffered(alpnSpeculative) && !s.admission.admitSpeculative() {
+			h.socket.reset() // four packets fewer than an alert and an orderly close
 			return nil, errors.New("replica has no capacity for a speculative handshake")
 		}
 		if err := s.admission.addClient(); err != nil {
@@ -117,7 +118,7 @@ type Handlers struct {
 }
 
 func (s *Server) startClient(conn *Conn) error {
-	conn.budget, conn.frameTimeout = &s.budget, s.config.timeouts.clientFrame
+	conn.budget, conn.output, conn.frameTimeout = &s.budget, &s.admission.output, s.config.timeouts.clientFrame
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -23,6 +24,9 @@ const (
 	// maxSpeculativeQueueLength handshakes wait for the CPU. See journal/sparse-hosts.md.
 	speculativeRate, speculativeBurst = 400, 200
 	maxSpeculativeQueueLength         = 64
+	// They also get none while clients are sent more than busyOutputRate bytes a second, since a new
+	// resolver costs a self-contained proof.
+	busyOutputRate = 20_000_000
 )
 
 // admission bounds inbound connections. Peers and clients share nothing once the ClientHello has
@@ -38,6 +42,7 @@ type admission struct {
 	unidentifiedReserve int64
 	peerCPU, clientCPU  cpuLimiter
 	speculative         *rate.Limiter
+	output              outputMeter
 }
 
 func newAdmission(maxClients int) *admission {
@@ -67,7 +72,31 @@ func (a *admission) addPeerHandshake(evict context.CancelFunc) (remove func()) {
 
 // admitSpeculative leaves the last quarter of the client slots to clients that have no other replica.
 func (a *admission) admitSpeculative() bool {
-	return a.clientCPU.waitingCount.Load() <= maxSpeculativeQueueLength && a.clientCount.Load() < a.maxClients-a.maxClients/4 && a.speculative.Allow()
+	return a.clientCPU.waitingCount.Load() <= maxSpeculativeQueueLength && a.clientCount.Load() < a.maxClients-a.maxClients/4 &&
+		!a.output.isBusy() && a.speculative.Allow()
+}
+
+// An outputMeter is a leaky bucket that drains at busyOutputRate and holds one second of it.
+type outputMeter struct {
+	mutex   sync.Mutex
+	emptyAt time.Time
+}
+
+// add does nothing on a nil meter.
+func (m *outputMeter) add(byteCount int) {
+	if m == nil {
+		return
+	}
+	now := time.Now()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.emptyAt = now.Add(min(max(m.emptyAt.Sub(now), 0)+time.Second/busyOutputRate*time.Duration(byteCount), time.Second))
+}
+
+func (m *outputMeter) isBusy() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Until(m.emptyAt) > time.Second/2
 }
 
 func (a *admission) addClient() error {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lomafreight/septet/internal/protocol"
@@ -79,8 +80,9 @@ type Conn struct {
 	peerKey      schema.PublicKey
 	limits       *connLimits
 	frameTimeout time.Duration
-	// budget is nil at the client's end.
+	// budget and output are nil at the client's end.
 	budget *byteBudget
+	output *outputMeter
 	writer sync.WaitGroup
 
 	mutex   sync.Mutex
@@ -161,6 +163,7 @@ func (c *Conn) writeQueue() {
 		c.socket.setWriteTimeout(c.frameTimeout)
 		err := writeFrames(recordWriter{c.tls, c.limits.maxRecordLength}, batch.payloads...)
 		c.budget.resize(batch.byteCount, 0)
+		c.output.add(batch.byteCount)
 		if err != nil {
 			c.abort(fmt.Errorf("write to %v: %w", c.RemoteAddr(), err))
 		}
@@ -256,7 +259,7 @@ func dial(ctx context.Context, address string, hostKey ed25519.PrivateKey, alpns
 	conn := tls.Client(socket, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		socket.abort()
-		if isRejection(err) {
+		if isRejection(err) || slices.Contains(alpns, alpnSpeculative) && errors.Is(err, syscall.ECONNRESET) {
 			return nil, fmt.Errorf("%s %w: %w", address, ErrHandshakeRefused, err)
 		}
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
