@@ -13,18 +13,7 @@ const (
 	absentIdleTimeout  = 30 * time.Second
 	// maxCachedEndpoints bounds the endpoints of unwatched names, at about 450 bytes each.
 	maxCachedEndpoints = 50_000
-	// Every cached name lengthens every delta. In a congested cluster the idle timeout is therefore
-	// congestedIdleTimeout divided by the latency in seconds, so that the load follows the names in use.
-	congestedIdleTimeout = 6 * time.Second
 )
-
-// getMaxIdleTime returns the longest idle timeout of any name. A mirror has nothing to save.
-func (r *Resolver) getMaxIdleTime() time.Duration {
-	if !r.isCongested() || r.config.Mirror {
-		return presentIdleTimeout
-	}
-	return max(time.Duration(float64(congestedIdleTimeout)/r.congestion.latency.Seconds()), maxRefreshInterval)
-}
 
 func (r *Record) getExpiry(maxIdleTime time.Duration) time.Duration {
 	if len(r.Endpoints) == 0 {
@@ -44,6 +33,7 @@ func (r *Resolver) listMisses(v *view, maxCount int) (misses []Query) {
 	for _, watch := range r.watches {
 		addMiss(watch.query)
 	}
+	maxCount = min(maxCount, r.countFreeSlots(v))
 	for _, waiter := range r.waiters {
 		addMiss(waiter.query)
 	}
@@ -62,7 +52,10 @@ func (r *Resolver) chooseEvictions(v *view, addedCount int, now time.Duration) [
 			record.markUsed(now)
 		}
 	}
-	maxIdleTime := r.getMaxIdleTime()
+	maxIdleTime := presentIdleTimeout
+	if r.isCongested() {
+		maxIdleTime = congestedIdleTimeout
+	}
 	type candidate struct {
 		record *Record
 		expiry time.Duration
@@ -76,8 +69,7 @@ func (r *Resolver) chooseEvictions(v *view, addedCount int, now time.Duration) [
 			anyIdle = anyIdle || expiry <= now
 		}
 	}
-	// One selector is reserved for the mirror.
-	excess := len(v.subscribed) + addedCount + 1 - MaxSelectors
+	excess := len(v.subscribed) + addedCount - r.getNameLimit()
 	if !anyIdle && excess <= 0 && endpointCount <= maxCachedEndpoints {
 		return nil
 	}

@@ -129,7 +129,7 @@ func (r *Resolver) chooseServer(member schema.MemberID) {
 
 func (r *Resolver) handleTimeout(e *exchange) {
 	err := fmt.Errorf("no valid reply from %d replicas within %v", e.attemptCount, exchangeTimeout)
-	if r.backoff.level == 0 || e.countRefusals(schema.Unavailable) > 0 || r.hasStaleWaiter() {
+	if r.backoff.level == 0 && !r.isCongested() || e.countRefusals(schema.Unavailable) > 0 || r.hasStaleWaiter() {
 		r.failExchange(e, err)
 		return
 	}
@@ -232,6 +232,7 @@ func (r *Resolver) completeExchange(e *exchange, reply receivedReply, verified *
 		r.chooseServer(reply.member)
 	}
 	r.updateBackoff(e, reply.latency)
+	r.updateCongestion(e, reply.latency)
 	r.publishView(verified)
 	if e.nonce != nil {
 		r.refreshAt = e.startedAt + verified.refreshInterval

@@ -19,8 +19,6 @@ const (
 	// A hedge is speculative for a third of the time to the deadline, and is repeated after about
 	// busyRetryDelay if it is declined.
 	busyRetryDelay = 300 * time.Millisecond
-	// For congestionDuration after a slow reply, hedges are late and stay speculative, and the cache shrinks.
-	congestionDuration = 10 * time.Second
 	// Overload suspends hedges for about minHedgeBackoff, doubled for each level above 1.
 	minHedgeBackoff = 4 * time.Second
 	maxBackoffLevel = 4
@@ -32,13 +30,6 @@ type hedgeBackoff struct {
 	level  int
 	endsAt time.Duration
 }
-
-// A congestion is the latest reply that took more than maxHedgeDelay and still won its exchange.
-type congestion struct {
-	latency, endsAt time.Duration
-}
-
-func (r *Resolver) isCongested() bool { return r.config.Scheduler.Now() < r.congestion.endsAt }
 
 // tryNextMember starts an attempt and the timer for its hedge.
 func (r *Resolver) tryNextMember(e *exchange) {
@@ -82,7 +73,7 @@ func (r *Resolver) getHedgeDelay(e *exchange) time.Duration {
 	case e.attemptCount > r.getMaxFaulty() || e.mirror:
 		return maxHedgeDelay
 	case e.attemptCount == 1 && r.isCongested():
-		return maxFirstHedgeDelay
+		return max(maxFirstHedgeDelay, 3*r.congestion.latency)
 	case e.attemptCount == 1:
 		return min(max(4*r.server.latency, minHedgeDelay), maxFirstHedgeDelay)
 	default:
@@ -119,7 +110,6 @@ func (r *Resolver) isEveryAttemptSlow(e *exchange) bool {
 func (r *Resolver) updateBackoff(e *exchange, latency time.Duration) {
 	switch {
 	case latency > maxHedgeDelay:
-		r.congestion = congestion{latency, r.config.Scheduler.Now() + congestionDuration}
 		if r.isEveryAttemptSlow(e) {
 			r.increaseBackoff(e)
 		}

@@ -1,6 +1,7 @@
 package names_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -123,5 +124,59 @@ func TestLargeDeltasShareRoundsAndMissesKeepTheHead(t *testing.T) {
 	f.clock.RunFor(300 * time.Millisecond)
 	if answer := f.requireCurrent("web"); answer.Head != head || f.Log.Head.Size == head.Size {
 		t.Errorf("answer has a head of size %d, expected the resolver's %d, below the latest %d", answer.Head.Size, head.Size, f.Log.Head.Size)
+	}
+}
+
+// A narrowbandClient delays each reply by *byteDelay for each of its bytes.
+type narrowbandClient struct {
+	*namestest.Client
+	fixture   *fixture
+	byteDelay *time.Duration
+}
+
+func (c *narrowbandClient) Sync(member schema.MemberID, payload []byte, isSpeculative bool, reply func([]byte, error)) {
+	c.Client.Sync(member, payload, isSpeculative, func(payload []byte, err error) {
+		c.fixture.clock.After(*c.byteDelay*time.Duration(len(payload)), func() { reply(payload, err) })
+	})
+}
+
+func TestCongestionShedsNamesAndKeepsTheBusiestFresh(t *testing.T) {
+	const serviceCount = 40
+	f, byteDelay := newFixture(t, names.ResolverConfig{}), time.Duration(0)
+	_, base := f.NewResolver(names.ResolverConfig{})
+	var err error
+	if f.resolver, err = names.NewResolver(names.ResolverConfig{Scheduler: f.clock, Cluster: &narrowbandClient{base, f, &byteDelay}, Random: rand.NewChaCha8([32]byte{})}); err != nil {
+		t.Fatal(err)
+	}
+	var endpoints []schema.Endpoint
+	for service := range serviceCount {
+		endpoints = append(endpoints, namestest.MakeEndpoints(fmt.Sprint("s", service), 5)...)
+	}
+	lookupCount, refusalCount := 0, 0
+	sched.Every(f.clock, 200*time.Millisecond, func() {
+		for i := range endpoints {
+			endpoints[i].Address = fmt.Sprintf("10.0.0.1:%d", f.Log.Head.Size)
+		}
+		f.Commit(endpoints...)
+		lookupCount++
+		f.resolver.Resolve(names.Query{Service: fmt.Sprint("s", lookupCount%serviceCount)}, func(_ names.Answer, err error) {
+			if errors.Is(err, names.ErrOverloaded) {
+				refusalCount++
+			}
+		})
+	})
+	f.requireCurrent("web")
+	// At the last delay, a delta of all the services takes about 8 s.
+	for ; byteDelay < 500*time.Microsecond; byteDelay += 10 * time.Microsecond {
+		f.requireNoRefusal(names.Query{Service: "web", All: true}, time.Second)
+	}
+	if refusalCount == 0 {
+		t.Error("no lookup of an uncached name was refused during the congestion")
+	}
+	byteDelay = 0
+	f.clock.RunFor(15 * time.Second)
+	refusalCount = 0
+	if f.clock.RunFor(10 * time.Second); refusalCount > 0 || f.resolver.Status().CachedNames < serviceCount {
+		t.Errorf("%d refusals and %d cached names after the congestion, expected 0 and at least %d", refusalCount, f.resolver.Status().CachedNames, serviceCount)
 	}
 }

@@ -129,6 +129,8 @@ func (r *Resolver) Resolve(query Query, done func(Answer, error)) {
 		done(answer, err)
 	case r.closed:
 		done(Answer{}, ErrClosed)
+	case r.isShed(query):
+		done(Answer{}, errCongested)
 	case len(r.waiters) >= maxWaiters:
 		done(Answer{}, ErrOverloaded)
 	default:
@@ -180,6 +182,8 @@ func (r *Resolver) answerWaiters(syncError error) {
 			waiter.done(Answer{}, ErrClosed)
 		case syncError != nil:
 			waiter.done(Answer{}, syncError)
+		case r.isShed(waiter.query):
+			waiter.done(Answer{}, errCongested)
 		case now > waiter.deadline && r.view.Load().getTTL(now) > 0:
 			waiter.done(Answer{}, ErrOverloaded)
 		default:
