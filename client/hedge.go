@@ -24,6 +24,8 @@ const (
 	// replica knows its drain rate.
 	busyHedgeFactor = 4
 	probeTimeout    = 2 * time.Second
+	// maxUncongestedRoundTrip bounds a probe's duration, with its handshakes, on a healthy network.
+	maxUncongestedRoundTrip = 250 * time.Millisecond
 	// stalledHedgeDelay separates further hedges once f+1 attempts are pending. One of those is at
 	// an honest replica, so the cluster itself is probably stalled.
 	stalledHedgeDelay = time.Second
@@ -262,6 +264,10 @@ func (e *estimate) update(wait time.Duration, startedAt, returnedAt time.Time) {
 // attempts, or zero if it does not.
 func (e *estimate) computeHedgeTime(now time.Time, pending []pendingAttempt) time.Time {
 	hedgeAt := now
+	// An estimate does not cover a congested network, which delays the attempt's reply as well.
+	if delayedUntil := e.returnedAt.Add(e.roundTrip - maxUncongestedRoundTrip); delayedUntil.After(now) {
+		hedgeAt = delayedUntil
+	}
 	for _, attempt := range pending {
 		var justifiedAt time.Time
 		switch isIdle := e.wait <= idleEstimate; {
