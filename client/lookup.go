@@ -124,7 +124,7 @@ func (c *Client) StartResolver(ctx context.Context) (*names.Blocking, error) {
 	}
 	loop := sched.NewLoop()
 	resolver, err := names.NewResolver(names.ResolverConfig{
-		Scheduler: loop, Cluster: &resolverCluster{c, loop}, Random: rand.Reader,
+		Scheduler: loop, Cluster: &resolverCluster{c, loop, map[schema.MemberID]bool{}}, Random: rand.Reader,
 		Continuous: c.config.KeepNamesFresh, Mirror: c.config.MirrorNames,
 	})
 	if err != nil {
@@ -141,6 +141,8 @@ func (c *Client) StartResolver(ctx context.Context) (*names.Blocking, error) {
 type resolverCluster struct {
 	client *Client
 	loop   *sched.Loop
+	// syncing holds the members that owe a reply to a sync. Another would only queue behind it.
+	syncing map[schema.MemberID]bool
 }
 
 func (r *resolverCluster) Chain() *verify.Chain { return r.client.Chain() }
@@ -160,12 +162,21 @@ func (r *resolverCluster) ExtendChain(member schema.MemberID, done func(error)) 
 }
 
 func (r *resolverCluster) Sync(member schema.MemberID, payload []byte, isSpeculative bool, callback func([]byte, error)) {
+	if r.syncing[member] {
+		r.loop.Post(func() { callback(nil, errBusy) })
+		return
+	}
+	r.syncing[member] = true
 	var replyPayload []byte
+	done := func(err error) {
+		delete(r.syncing, member)
+		callback(replyPayload, err)
+	}
 	maxDeclinedDials := 0
 	if isSpeculative {
 		maxDeclinedDials = maxDeclinedSyncDials
 	}
-	r.callMember(member, maxDeclinedDials, func(err error) { callback(replyPayload, err) }, func(ctx context.Context, connection *connection) error {
+	r.callMember(member, maxDeclinedDials, done, func(ctx context.Context, connection *connection) error {
 		reply, err := roundTrip[*protocol.SyncReply](ctx, connection, &protocol.Sync{Payload: payload})
 		if err == nil {
 			replyPayload = reply.Payload

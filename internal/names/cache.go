@@ -42,8 +42,8 @@ func (r *Resolver) listMisses(v *view, maxCount int) (misses []Query) {
 
 // chooseEvictions returns at most MaxChanges unwatched records: those that are idle, and then as
 // many as the limits require if addedCount names are added.
-func (r *Resolver) chooseEvictions(v *view, addedCount int, now time.Duration) []*Record {
-	needed := map[Query]bool{}
+func (r *Resolver) chooseEvictions(v *view, addedCount int, limits cacheLimits) []*Record {
+	needed, now := map[Query]bool{}, r.config.Scheduler.Now()
 	for _, watch := range r.watches {
 		needed[watch.query.normalize()] = true
 	}
@@ -52,10 +52,6 @@ func (r *Resolver) chooseEvictions(v *view, addedCount int, now time.Duration) [
 			record.markUsed(now)
 		}
 	}
-	maxIdleTime := presentIdleTimeout
-	if r.isCongested() {
-		maxIdleTime = congestedIdleTimeout
-	}
 	type candidate struct {
 		record *Record
 		expiry time.Duration
@@ -63,13 +59,13 @@ func (r *Resolver) chooseEvictions(v *view, addedCount int, now time.Duration) [
 	candidates, endpointCount, anyIdle := make([]candidate, 0, len(v.subscribed)), 0, false
 	for _, record := range v.subscribed {
 		if !needed[record.query] {
-			expiry := record.getExpiry(maxIdleTime)
+			expiry := record.getExpiry(limits.idleTime)
 			candidates = append(candidates, candidate{record, expiry})
 			endpointCount += len(record.Endpoints)
 			anyIdle = anyIdle || expiry <= now
 		}
 	}
-	excess := len(v.subscribed) + addedCount - r.getNameLimit()
+	excess := len(v.subscribed) + addedCount - limits.nameCount
 	if !anyIdle && excess <= 0 && endpointCount <= maxCachedEndpoints {
 		return nil
 	}

@@ -14,10 +14,13 @@ const (
 	congestionDuration   = 10 * time.Second
 	congestedIdleTimeout = 10 * time.Second
 	// A further reply that takes more than targetLatency scales the window down in proportion, and a
-	// fast refresh adds windowIncrement. Replies must take less than half of MaxStaleness.
-	targetLatency   = 1200 * time.Millisecond
-	windowIncrement = 2
-	minWindow       = 3
+	// fast refresh opens it. Replies must take less than half of MaxStaleness.
+	targetLatency = 1200 * time.Millisecond
+	minWindow     = 3
+	// A reduced transition of more than maxUnreducedNames keeps those used within reducedIdleTimeout,
+	// and only minWindow of them after two exchanges in a row have timed out.
+	maxUnreducedNames  = 16
+	reducedIdleTimeout = 2 * time.Second
 )
 
 var errCongested = fmt.Errorf("%w: the cluster is too slow to keep more names fresh", ErrOverloaded)
@@ -41,6 +44,25 @@ func (r *Resolver) getNameLimit() int {
 	return MaxSelectors - 1
 }
 
+// cacheLimits bound the names that a transition keeps.
+type cacheLimits struct {
+	nameCount int
+	idleTime  time.Duration
+}
+
+func (r *Resolver) getCacheLimits(v *view, isReduced bool) cacheLimits {
+	switch isReduced = isReduced && len(v.subscribed) > maxUnreducedNames; {
+	case isReduced && r.timeoutCount > 1:
+		return cacheLimits{minWindow, reducedIdleTimeout}
+	case isReduced:
+		return cacheLimits{r.getNameLimit(), reducedIdleTimeout}
+	case r.isCongested():
+		return cacheLimits{r.getNameLimit(), congestedIdleTimeout}
+	default:
+		return cacheLimits{r.getNameLimit(), presentIdleTimeout}
+	}
+}
+
 // countFreeSlots returns how many names lookups may add. Without congestion they evict other names.
 func (r *Resolver) countFreeSlots(v *view) int {
 	if limit := r.getNameLimit(); limit < MaxSelectors-1 {
@@ -52,19 +74,17 @@ func (r *Resolver) countFreeSlots(v *view) int {
 // isShed reports whether a lookup of query is refused because the window is full.
 func (r *Resolver) isShed(query Query) bool {
 	v := r.view.Load()
-	return r.countFreeSlots(v) <= 0 && v.records[query.normalize()] == nil
+	return r.countFreeSlots(v) <= 0 && v.records[query.normalize()] == nil && v.getTTL(r.config.Scheduler.Now()) > 0
 }
 
-// updateCongestion takes the latency of the reply that has completed e.
-func (r *Resolver) updateCongestion(e *exchange, latency time.Duration) {
+// updateCongestion takes the latency of a reply to t that no other reply has preceded.
+func (r *Resolver) updateCongestion(t *transition, latency time.Duration) {
 	switch c := &r.congestion; {
-	case !r.isCongested():
-		c.window = MaxSelectors - 1
-	case latency > targetLatency:
-		nameCount := min(c.window, len(e.selection.Selectors()))
+	case latency > targetLatency && (r.isCongested() || r.timeoutCount > 0):
+		nameCount := min(r.getNameLimit(), len(t.selection.Selectors()))
 		c.window = max(int(time.Duration(nameCount)*targetLatency/latency), minWindow)
-	case latency <= maxHedgeDelay && e.nonce != nil:
-		c.window = min(c.window+windowIncrement, MaxSelectors-1)
+	case !r.isCongested() || latency <= maxHedgeDelay && t.nonce != nil:
+		c.window = MaxSelectors - 1
 	}
 	if r.congestion.latency = latency; latency > maxHedgeDelay {
 		r.congestion.endsAt = r.config.Scheduler.Now() + congestionDuration

@@ -38,8 +38,9 @@ type serverChoice struct {
 
 // An exchange is one sync, sent to one member after another until a reply verifies.
 type exchange struct {
-	transition
-	request     SyncRequest
+	// transition is what the first member is asked for, and reduced, once it is needed, what the others are.
+	*transition
+	reduced     *transition
 	untried     []schema.MemberID
 	firstMember schema.MemberID
 	// attemptCount counts the members tried, and failures holds the errors of those that failed.
@@ -80,30 +81,13 @@ func (r *Resolver) scheduleExchange() {
 
 func (r *Resolver) startExchange() {
 	base, now := r.view.Load(), r.config.Scheduler.Now()
-	e := &exchange{transition: transition{base: base, startedAt: now, mirror: r.config.Mirror, selectionID: base.selectionID}}
+	t := transition{base: base, startedAt: now, mirror: r.config.Mirror}
 	if now >= r.refreshAt {
 		nonce := r.generateHash()
-		e.nonce = &nonce
+		t.nonce = &nonce
 	}
-	e.request = SyncRequest{Nonce: e.nonce, HeldID: base.selectionID}
-	if base.head != nil {
-		e.request.Size, e.request.NameRoot = base.head.Size, base.head.Seal.NameRoot
-	} else if e.mirror {
-		e.request.Add = append(e.request.Add, trie.Selector{})
-	}
-	e.added = r.listMisses(base, MaxChanges-len(e.request.Add))
-	for _, query := range e.added {
-		e.request.Add = append(e.request.Add, query.getSelector())
-	}
-	e.evicted = map[*Record]bool{}
-	for _, record := range r.chooseEvictions(base, len(e.added), now) {
-		e.request.Remove, e.evicted[record] = append(e.request.Remove, record.selector), true
-	}
-	if len(e.request.Add)+len(e.request.Remove) > 0 {
-		e.selectionID = r.random.Uint64()
-	}
-	e.request.NextID, e.selection = e.selectionID, base.partial.Selection().Update(e.request.Add, e.request.Remove)
-
+	t.added = r.listMisses(base, r.countMaxAdditions(base))
+	e := &exchange{transition: r.planTransition(t, r.timeoutCount > 0 && t.nonce != nil)}
 	e.untried = slices.Clone(r.config.Cluster.RankMembers())
 	if index := slices.Index(e.untried, r.server.member); index > 0 {
 		if now < r.server.expiresAt || now < r.backoff.endsAt {
@@ -121,6 +105,38 @@ func (r *Resolver) startExchange() {
 	r.tryNextMember(e)
 }
 
+// countMaxAdditions leaves room for the mirror's selector in its first sync.
+func (r *Resolver) countMaxAdditions(base *view) int {
+	if r.config.Mirror && base.head == nil {
+		return MaxChanges - 1
+	}
+	return MaxChanges
+}
+
+// planTransition completes t with its evictions and its request. A reduced transition is for a
+// replica that will probably send a self-contained proof, and leaves out the names that are not in use.
+func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
+	base := t.base
+	t.request = SyncRequest{Nonce: t.nonce, HeldID: base.selectionID}
+	if base.head != nil {
+		t.request.Size, t.request.NameRoot = base.head.Size, base.head.Seal.NameRoot
+	} else if t.mirror {
+		t.request.Add = append(t.request.Add, trie.Selector{})
+	}
+	for _, query := range t.added {
+		t.request.Add = append(t.request.Add, query.getSelector())
+	}
+	t.evicted, t.selectionID = map[*Record]bool{}, base.selectionID
+	for _, record := range r.chooseEvictions(base, len(t.added), r.getCacheLimits(base, isReduced)) {
+		t.request.Remove, t.evicted[record] = append(t.request.Remove, record.selector), true
+	}
+	if len(t.request.Add)+len(t.request.Remove) > 0 {
+		t.selectionID = r.random.Uint64()
+	}
+	t.request.NextID, t.selection = t.selectionID, base.partial.Selection().Update(t.request.Add, t.request.Remove)
+	return &t
+}
+
 // chooseServer sends the next syncs to member first. The jitter keeps the resolvers that one fault
 // has moved from returning together.
 func (r *Resolver) chooseServer(member schema.MemberID) {
@@ -129,6 +145,9 @@ func (r *Resolver) chooseServer(member schema.MemberID) {
 
 func (r *Resolver) handleTimeout(e *exchange) {
 	err := fmt.Errorf("no valid reply from %d replicas within %v", e.attemptCount, exchangeTimeout)
+	if r.timeoutCount++; e.countRefusals(schema.Unavailable) > 0 {
+		r.timeoutCount = 0
+	}
 	if r.backoff.level == 0 && !r.isCongested() || e.countRefusals(schema.Unavailable) > 0 || r.hasStaleWaiter() {
 		r.failExchange(e, err)
 		return
@@ -153,7 +172,14 @@ func (r *Resolver) guardExchange(e *exchange, action func(*exchange)) func() {
 }
 
 func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelection bool) {
-	request, sentAt := e.request, r.config.Scheduler.Now()
+	t := e.transition
+	if member != e.firstMember {
+		if e.reduced == nil {
+			e.reduced = r.planTransition(*t, true)
+		}
+		t = e.reduced
+	}
+	request, sentAt := t.request, r.config.Scheduler.Now()
 	if withSelection {
 		held := e.base.partial.Selection()
 		request.Held = &HeldSelection{held.Sample(), held.Selectors()}
@@ -162,6 +188,9 @@ func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelectio
 		refusal, refused := errors.AsType[*schema.Refusal](err)
 		switch {
 		case r.exchange != e:
+			if err == nil && r.timeoutCount > 0 && !e.isClassified {
+				r.updateCongestion(t, r.config.Scheduler.Now()-sentAt)
+			}
 			if err == nil && !e.isClassified && e.countRefusals(schema.Unavailable) == 0 && r.isEveryAttemptSlow(e) {
 				r.chooseServer(member)
 				r.increaseBackoff(e)
@@ -173,15 +202,16 @@ func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelectio
 		case err != nil:
 			r.failAttempt(e, member, err)
 		default:
-			r.handleReply(e, receivedReply{member: member, payload: payload, latency: r.config.Scheduler.Now() - sentAt})
+			r.handleReply(e, receivedReply{transition: t, member: member, payload: payload, latency: r.config.Scheduler.Now() - sentAt})
 		}
 	})
 }
 
 type receivedReply struct {
-	member  schema.MemberID
-	payload []byte
-	latency time.Duration
+	transition *transition
+	member     schema.MemberID
+	payload    []byte
+	latency    time.Duration
 	// extendedChain is set once the member has been asked for the epochs that its reply needs.
 	extendedChain bool
 }
@@ -190,7 +220,7 @@ func (r *Resolver) handleReply(e *exchange, reply receivedReply) {
 	chain := r.config.Cluster.Chain()
 	var verified *update
 	var err error
-	r.config.Scheduler.Go(sched.Urgent, func() { verified, err = e.verifyReply(chain, reply.payload) }, func() {
+	r.config.Scheduler.Go(sched.Urgent, func() { verified, err = reply.transition.verifyReply(chain, reply.payload) }, func() {
 		switch {
 		case r.exchange != e:
 		case errors.Is(err, verify.ErrUnknownEpoch) && !reply.extendedChain:
@@ -232,7 +262,8 @@ func (r *Resolver) completeExchange(e *exchange, reply receivedReply, verified *
 		r.chooseServer(reply.member)
 	}
 	r.updateBackoff(e, reply.latency)
-	r.updateCongestion(e, reply.latency)
+	r.updateCongestion(reply.transition, reply.latency)
+	r.timeoutCount = 0
 	r.publishView(verified)
 	if e.nonce != nil {
 		r.refreshAt = e.startedAt + verified.refreshInterval

@@ -50,12 +50,12 @@ type Cluster interface {
 	RankMembers() []schema.MemberID
 	// Sync sends a protocol.Sync to member. The error of a refused call wraps its *schema.Refusal.
 	// A speculative call is one that the resolver can do without for now. It may fail with ErrBusy,
-	// and so may another call that shares its connection.
+	// and so may any call that shares its connection or follows an unanswered one to the same member.
 	Sync(member schema.MemberID, payload []byte, isSpeculative bool, reply func(payload []byte, err error))
 }
 
-// ErrBusy is the error of a Cluster whose member has declined the connection for a speculative call.
-var ErrBusy = errors.New("replica is too busy for a speculative connection")
+// ErrBusy is the error of a call that has not been sent, to spare a busy member, and may be repeated.
+var ErrBusy = errors.New("replica is busy")
 
 // A ResolverConfig configures a Resolver. Scheduler, Cluster and Random are required.
 type ResolverConfig struct {
@@ -92,6 +92,8 @@ type Resolver struct {
 	server     serverChoice
 	backoff    hedgeBackoff
 	congestion congestion
+	// timeoutCount counts the exchanges that have timed out in silence since the last valid reply.
+	timeoutCount int
 }
 
 // A waiter is a Resolve call that awaits a sync.

@@ -107,6 +107,7 @@ type transition struct {
 	evicted     map[*Record]bool
 	selection   trie.Selection
 	selectionID uint64
+	request     SyncRequest
 }
 
 // An update is a verified view that is ready to be published.
