@@ -65,6 +65,7 @@ func RunStorm(ctx context.Context, options Options) (*Report, error) {
 	if err := s.waitForStart(ctx); err != nil {
 		return nil, err
 	}
+	stopWarming()
 	if s.CPUProfile != nil {
 		if err := pprof.StartCPUProfile(s.CPUProfile); err != nil {
 			return nil, err
