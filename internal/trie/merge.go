@@ -3,6 +3,7 @@ package trie
 import (
 	"bytes"
 	"cmp"
+	"runtime"
 	"sort"
 )
 
@@ -81,9 +82,12 @@ func prefetchUpdates(n *node, updates []update) {
 		return
 	}
 	var walks [walkCount]walk
+	var loaded byte
 	for i, u := range updates {
 		walks[i] = walk{n, &u.leaf.key}
+		loaded |= u.leaf.key[0] | loadValue(u.leaf.value)
 	}
+	runtime.KeepAlive(loaded)
 	advanceWalks(walks[:len(updates)], true)
 }
 

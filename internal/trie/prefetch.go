@@ -18,20 +18,20 @@ type walk struct {
 	key  *Key
 }
 
-// advanceWalks moves all walks one level at a time, until none is at an inner node. With
-// loadSiblings it also loads the hashes that an update of the paths needs.
+// advanceWalks moves all walks one level at a time, until each is at a leaf or outside its
+// node's prefix. With loadSiblings it also loads the hashes that an update of the paths needs.
 func advanceWalks(walks []walk, loadSiblings bool) {
 	var loaded byte
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
 		for i := range walks {
-			if n := walks[i].node; n.kind == kindInner {
+			if n := walks[i].node; n.kind == kindInner && countCommonBits(&n.key, walks[i].key) >= int(n.depth) {
 				side := getBit(walks[i].key, int(n.depth))
 				child := n.children[side]
 				walks[i].node, hasMoved = child, true
 				loaded |= child.key[31] | byte(child.leafCount)
-				if loadSiblings {
-					loaded |= n.children[1-side].hash[0] | n.children[1-side].hash[31]
+				if loadSiblings { // child is a sibling too if the key is inserted above it
+					loaded |= n.children[1-side].hash[0] | n.children[1-side].hash[31] | child.hash[31]
 				}
 			}
 		}
@@ -59,10 +59,18 @@ func (n *node) prefetch(keys []Key, isUpdate bool) {
 		}
 		advanceWalks(walks, isUpdate)
 		for _, w := range walks {
-			if !isUpdate && w.node.key == *w.key && len(w.node.value) > 0 {
-				loaded |= w.node.value[0] | w.node.value[len(w.node.value)-1]
+			if !isUpdate && w.node.key == *w.key {
+				loaded |= loadValue(w.node.value)
 			}
 		}
 	}
 	runtime.KeepAlive(loaded)
+}
+
+// loadValue reads each cache line of a short value.
+func loadValue(value []byte) byte {
+	if len(value) == 0 {
+		return 0
+	}
+	return value[0] | value[len(value)/2] | value[len(value)-1]
 }
