@@ -330,6 +330,20 @@ func TestInvalidEntryIsProven(t *testing.T) {
 	}
 }
 
+// The pipeline has executed later groups by the time that it compares the root.
+func TestWrongRootInALaterGroupIsProven(t *testing.T) {
+	t.Parallel()
+	f, config := newFixture(t), Config{Directory: t.TempDir()}
+	f.issue("web", minGroupLength)
+	validSize := f.GetHead().Size
+	editEntry(t, &f.Execute(f.signIssue("web"))[1], func(s *schema.Seal) { s.StateRoot[0] ^= 1 })
+	f.issue("web", minGroupLength)
+	f.expectProof(f.runAudit(config), evidence.KindInvalidEntry, "StateRoot")
+	if result, err := Search(t.Context(), config.Directory, Query{Limit: 1}); err != nil || result.LogSize != validSize {
+		t.Fatalf("search gives %+v, %v, expected the %d valid entries only", result, err, validSize)
+	}
+}
+
 func TestValidBatchIsNoEvidence(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

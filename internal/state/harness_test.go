@@ -40,6 +40,8 @@ type harness struct {
 	now               schema.Timestamp
 	sequence          uint64
 	last              *Result
+	// history has the entries of each batch of execute.
+	history [][][]byte
 	// keys holds every private key that the test has derived, and secrets those of the ceremonies.
 	keys    map[schema.PublicKey]ed25519.PrivateKey
 	secrets map[schema.MemberID]*dkg.Secrets
@@ -169,6 +171,7 @@ func (h *harness) execute(requests ...*schema.Request) []Outcome {
 	_, err := h.follower.Replay(h.last.Entries, CheckSignatures)
 	h.requireNoError(err)
 	h.replayInStages(before)
+	h.history = append(h.history, h.last.Entries)
 	return h.last.Outcomes
 }
 

@@ -153,7 +153,34 @@ func TestRandomHistoriesAreDeterministic(t *testing.T) {
 				}
 			}
 		}
+		h.replayHistoryInGroups(random)
 	}
+}
+
+// replayHistoryInGroups runs each stage of a Replayer over the whole log before the next stage starts.
+func (h *harness) replayHistoryInGroups(random *rand.Rand) {
+	machine, _, err := New(h.genesis)
+	h.requireNoError(err)
+	replayer, batches := machine.NewReplayer(), machine.view.PrepareReplay(machine.view.logSize, h.history, SkipSignatures)
+	var groups []*ReplayGroup
+	for len(batches) > 0 {
+		length := 1 + random.IntN(min(len(batches), 100))
+		groups, batches = append(groups, replayer.Execute(batches[:length])), batches[length:]
+	}
+	for part := range ReplayPartCount {
+		for _, group := range groups {
+			replayer.UpdatePart(part, group)
+		}
+	}
+	for _, group := range groups {
+		_, err := replayer.Finish(group, func(*SealedBatch, *View) error { return nil })
+		h.requireNoError(err)
+	}
+	requireEqual(h, "seal after the pipeline", machine.View().Seal(), h.getView().Seal())
+
+	// The Machine's indexes and caches must be those of its View.
+	revocation := h.verify(h.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
+	requireEqual(h, "next seal", machine.Execute(1, h.now+5000, revocation).View.Seal(), h.machine.Execute(1, h.now+5000, revocation).View.Seal())
 }
 
 func TestExpiryIsBoundedPerBatchAndSameAfterRestore(t *testing.T) {
