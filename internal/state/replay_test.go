@@ -205,7 +205,7 @@ func TestBatchSkipsInvalidRequestsAndDuplicates(t *testing.T) {
 	forged := bytes.Clone(valid)
 	forged[len(forged)-9] ^= 1
 	payload := wire.Marshal(&Batch{Proposer: 1, Time: h.now, Requests: [][]byte{forged, nil, valid, []byte("invalid"), valid}})
-	requireEqual(t, "payload length", len(payload), BatchOverhead+5*RequestOverhead+3*len(valid)+4)
+	requireEqual(t, "payload length", len(payload), BatchOverhead+5*RequestOverhead+3*len(valid)+len("invalid"))
 	batch, err := ParseBatch(payload)
 	h.requireNoError(err)
 	result := h.machine.Execute(batch.Proposer, batch.Time, VerifyRequests(h.hash, batch.Requests))
