@@ -92,7 +92,8 @@ func TestClusterRenewsItselfThroughTwentyLifetimes(t *testing.T) {
 
 func TestReplicasRenewAheadOfABacklog(t *testing.T) {
 	instanceCount := *instanceCountFlag
-	cluster := scenario.StartCluster(t, scenario.Options{SlotCount: max(1, runtime.NumCPU()/8)})
+	// The storm saturates what it shares, so on a small machine it takes every slot.
+	cluster := scenario.StartCluster(t, scenario.Options{SlotCount: min(harness.SlotCount, max(4, runtime.NumCPU()/8))})
 	before := countRecoveryConnections(t, cluster)
 
 	// Storms follow each other until each replica has renewed between two samples with a backlog.
