@@ -17,7 +17,7 @@ const (
 	// maxConcurrentCommands applies instead to instances with a reload command, which may run for reloadTimeout.
 	maxConcurrentCommands = 256
 	// writeWaitTimeout bounds how long a slow or failing disk delays an identity's next request.
-	writeWaitTimeout = 2 * time.Second
+	writeWaitTimeout = 5 * time.Second
 	// A failed delivery is repeated after a backoff within these bounds.
 	minDeliveryDelay = 500 * time.Millisecond
 	maxDeliveryDelay = 30 * time.Second

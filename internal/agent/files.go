@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/credentials"
@@ -87,6 +89,9 @@ func (s *fileStore) getPath(elements ...string) string {
 
 // write makes files, keyed by name, the current generation. A crash leaves either generation whole.
 func (s *fileStore) write(files map[string][]byte) error {
+	if s.isCurrent(files) {
+		return nil // as after most restarts
+	}
 	if err := os.MkdirAll(s.settings.Directory, 0o755); err != nil {
 		return err
 	}
@@ -115,6 +120,35 @@ func (s *fileStore) write(files map[string][]byte) error {
 	return s.removeGenerationsExcept(filepath.Base(generation), previous)
 }
 
+// isCurrent reports whether each visible name already links to its content, with its mode and owner.
+func (s *fileStore) isCurrent(files map[string][]byte) bool {
+	for name, content := range files {
+		var info unix.Stat_t
+		target, _ := os.Readlink(s.getPath(name))
+		stored, err := os.ReadFile(s.getPath(name))
+		if target != filepath.Join(credentials.CurrentLink, name) || err != nil || !bytes.Equal(stored, content) ||
+			unix.Stat(s.getPath(name), &info) != nil || fs.FileMode(info.Mode).Perm() != s.getMode(name) ||
+			int(info.Uid) != selectID(s.ownerID, os.Geteuid()) || int(info.Gid) != selectID(s.groupID, os.Getegid()) {
+			return false
+		}
+	}
+	return true
+}
+
+func selectID(configuredID, agentID int) int {
+	if configuredID < 0 {
+		return agentID
+	}
+	return configuredID
+}
+
+func (s *fileStore) getMode(name string) fs.FileMode {
+	if name == credentials.KeyFile {
+		return s.keyMode
+	}
+	return 0o644
+}
+
 // fillGeneration writes the files, and opens the directory to readers only once all are final.
 // They are written concurrently, since on a busy disk each sync in a sequence delays the delivery.
 func (s *fileStore) fillGeneration(generation string, files map[string][]byte) error {
@@ -129,11 +163,7 @@ func (s *fileStore) fillGeneration(generation string, files map[string][]byte) e
 }
 
 func (s *fileStore) createFile(generation, name string, content []byte) error {
-	mode := fs.FileMode(0o644)
-	if name == credentials.KeyFile {
-		mode = s.keyMode
-	}
-	file, err := disk.Directory(generation).Create(name, mode)
+	file, err := disk.Directory(generation).Create(name, s.getMode(name))
 	if err != nil {
 		return err
 	}

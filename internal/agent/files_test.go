@@ -61,6 +61,21 @@ func TestReadersSeeWholeGenerations(t *testing.T) {
 	}
 }
 
+func TestWriteSkipsOnlyIdenticalFiles(t *testing.T) {
+	store := newTestStore(t, config.Files{})
+	writeAndResolve := func() string {
+		requireNoError(t, store.write(makeGeneration(1)))
+		return credentials.ResolveGeneration(store.settings.Directory)
+	}
+	first, repeated := writeAndResolve(), writeAndResolve()
+	store.keyMode = 0o640
+	withNewMode := writeAndResolve()
+	requireNoError(t, os.Remove(store.getPath(credentials.KeyFile)))
+	if relinked := writeAndResolve(); repeated != first || withNewMode == first || relinked == withNewMode {
+		t.Errorf("the generations are %q, expected only the first two to be equal", []string{first, repeated, withNewMode, relinked})
+	}
+}
+
 func TestWriteReplacesRegularFilesAndRemainsOfACrash(t *testing.T) {
 	store := newTestStore(t, config.Files{KeyMode: "0440", Owner: strconv.Itoa(os.Getuid())})
 	requireNoError(t, os.WriteFile(store.getPath(credentials.KeyFile), []byte("from cert issue"), 0o600))
