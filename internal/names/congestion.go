@@ -9,12 +9,15 @@ import (
 // all replies arrive after their deadlines and no resolver is fresh. A resolver therefore treats the
 // number of its names as a congestion window. See journal/sparse-hosts.md.
 const (
-	// A reply that takes more than maxHedgeDelay, and still wins its exchange, starts congestionDuration.
+	// One member may be slow on purpose, so a reply that takes more than maxHedgeDelay only makes the
+	// next sync hedge early. If f+1 members then each leave it unanswered for minConfirmingDelay, the
+	// cluster is congested for congestionDuration. Half of that later, it is confirmed again.
+	minConfirmingDelay = maxHedgeDelay / 2
+	congestionDuration = 20 * time.Second
 	// Meanwhile hedges are late and stay speculative, and names are evicted after congestedIdleTimeout.
-	congestionDuration   = 10 * time.Second
 	congestedIdleTimeout = 10 * time.Second
-	// A further reply that takes more than targetLatency scales the window down in proportion, and a
-	// fast refresh opens it. Replies must take less than half of MaxStaleness.
+	// A reply that takes more than targetLatency scales the window down in proportion, and a fast
+	// refresh opens it. Replies must take less than half of MaxStaleness.
 	targetLatency = 1200 * time.Millisecond
 	minWindow     = 3
 	// A reduced transition of more than maxUnreducedNames keeps those used within reducedIdleTimeout,
@@ -34,6 +37,11 @@ type congestion struct {
 }
 
 func (r *Resolver) isCongested() bool { return r.config.Scheduler.Now() < r.congestion.endsAt }
+
+// needsConfirmation reports whether the next sync must find out if other members are slow too.
+func (r *Resolver) needsConfirmation() bool {
+	return r.congestion.latency > maxHedgeDelay && r.config.Scheduler.Now() >= r.congestion.endsAt-congestionDuration/2
+}
 
 // getNameLimit returns the number of names to cache. One selector is reserved for the mirror, whose
 // deltas do not depend on that number.
@@ -77,16 +85,19 @@ func (r *Resolver) isShed(query Query) bool {
 	return r.countFreeSlots(v) <= 0 && v.records[query.normalize()] == nil && v.getTTL(r.config.Scheduler.Now()) > 0
 }
 
-// updateCongestion takes the latency of a reply to t that no other reply has preceded.
-func (r *Resolver) updateCongestion(t *transition, latency time.Duration) {
-	switch c := &r.congestion; {
-	case latency > targetLatency && (r.isCongested() || r.timeoutCount > 0):
-		nameCount := min(r.getNameLimit(), len(t.selection.Selectors()))
-		c.window = max(int(time.Duration(nameCount)*targetLatency/latency), minWindow)
-	case !r.isCongested() || latency <= maxHedgeDelay && t.nonce != nil:
+// updateCongestion takes the latency of the first reply to e, which was for t.
+func (r *Resolver) updateCongestion(e *exchange, t *transition, latency time.Duration) {
+	c, now := &r.congestion, r.config.Scheduler.Now()
+	if !r.isCongested() || latency <= maxHedgeDelay && t.nonce != nil {
 		c.window = MaxSelectors - 1
 	}
-	if r.congestion.latency = latency; latency > maxHedgeDelay {
-		r.congestion.endsAt = r.config.Scheduler.Now() + congestionDuration
+	// A backoff rests on f+1 members too, and suspends the hedges that would confirm it.
+	isConfirmed := e.attemptCount > r.getMaxFaulty() && now-e.lastAttemptAt >= minConfirmingDelay || now < r.backoff.endsAt
+	if c.latency = latency; isConfirmed && latency > maxHedgeDelay {
+		c.endsAt = now + congestionDuration
+	}
+	if r.isCongested() && latency > targetLatency {
+		nameCount := min(c.window, len(t.selection.Selectors()))
+		c.window = max(int(time.Duration(nameCount)*targetLatency/latency), minWindow)
 	}
 }

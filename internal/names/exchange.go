@@ -189,7 +189,7 @@ func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelectio
 		switch {
 		case r.exchange != e:
 			if err == nil && r.timeoutCount > 0 && !e.isClassified {
-				r.updateCongestion(t, r.config.Scheduler.Now()-sentAt)
+				r.updateCongestion(e, t, r.config.Scheduler.Now()-sentAt)
 			}
 			if err == nil && !e.isClassified && e.countRefusals(schema.Unavailable) == 0 && r.isEveryAttemptSlow(e) {
 				r.chooseServer(member)
@@ -262,7 +262,7 @@ func (r *Resolver) completeExchange(e *exchange, reply receivedReply, verified *
 		r.chooseServer(reply.member)
 	}
 	r.updateBackoff(e, reply.latency)
-	r.updateCongestion(reply.transition, reply.latency)
+	r.updateCongestion(e, reply.transition, reply.latency)
 	r.timeoutCount = 0
 	r.publishView(verified)
 	if e.nonce != nil {

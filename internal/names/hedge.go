@@ -58,7 +58,7 @@ func (r *Resolver) scheduleHedge(e *exchange, delay time.Duration) {
 
 // isBackground reports whether no lookup waits for e, and the deadline leaves time for slow hedges.
 func (r *Resolver) isBackground(e *exchange) bool {
-	return len(r.waiters)+len(e.added) == 0 && e.base.getTTL(e.lastAttemptAt) > 3*maxHedgeDelay
+	return len(r.waiters)+len(e.added) == 0 && e.base.getTTL(e.lastAttemptAt) > 3*maxHedgeDelay && !r.needsConfirmation()
 }
 
 // isSpeculative reports whether an attempt at member is a hedge that no deadline depends on yet.
@@ -72,6 +72,8 @@ func (r *Resolver) getHedgeDelay(e *exchange) time.Duration {
 	switch {
 	case e.attemptCount > r.getMaxFaulty() || e.mirror:
 		return maxHedgeDelay
+	case r.needsConfirmation():
+		return minHedgeDelay
 	case e.attemptCount == 1 && r.isCongested():
 		return max(maxFirstHedgeDelay, 3*r.congestion.latency)
 	case e.attemptCount == 1:

@@ -1,0 +1,65 @@
+package names_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/namestest"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A delayingClient makes member 1 delay its correct replies. The delay grows to maxDelay by 100 ms a
+// second, which is slow enough to stay ahead of an adaptive hedge.
+type delayingClient struct {
+	*namestest.Client
+	fixture  *fixture
+	maxDelay time.Duration
+}
+
+func (c *delayingClient) Sync(member schema.MemberID, payload []byte, isSpeculative bool, reply func([]byte, error)) {
+	if member != 1 {
+		c.Client.Sync(member, payload, isSpeculative, reply)
+		return
+	}
+	delay := min(c.fixture.clock.Now()/10, c.maxDelay)
+	c.Client.Sync(member, payload, isSpeculative, func(payload []byte, err error) {
+		c.fixture.clock.After(delay, func() { reply(payload, err) })
+	})
+}
+
+func TestTwoFaultyReplicasCannotFakeCongestion(t *testing.T) {
+	const serviceCount = 20
+	for _, maxDelay := range []time.Duration{700 * time.Millisecond, 1300 * time.Millisecond, 2 * time.Second, 2800 * time.Millisecond, 4 * time.Second} {
+		// Member 2 is correct, or is silent, or is silent and member 1 stops answering after a minute.
+		for _, silentCount := range []int{0, 1, 2} {
+			t.Run(fmt.Sprintf("delay=%v/silent=%d", maxDelay, silentCount), func(t *testing.T) {
+				f := newFixture(t, names.ResolverConfig{})
+				_, base := f.NewResolver(names.ResolverConfig{})
+				resolver, err := names.NewResolver(names.ResolverConfig{
+					Scheduler: f.clock, Cluster: &delayingClient{Client: base, fixture: f, maxDelay: maxDelay}, Random: rand.NewChaCha8([32]byte{}),
+				})
+				if err != nil {
+					t.Fatal(err)
+				}
+				for service := range serviceCount {
+					f.Commit(namestest.MakeEndpoints(fmt.Sprint("s", service), 2)...)
+				}
+				f.setDown(silentCount > 0, 2)
+				for step := 0; step < 1800 && !t.Failed(); step++ {
+					f.setDown(silentCount > 1 && step >= 1200, 1)
+					resolver.Resolve(names.Query{Service: fmt.Sprint("s", step%serviceCount)}, func(_ names.Answer, err error) {
+						if err != nil {
+							t.Errorf("lookup at %v: %v", f.clock.Now(), err)
+						}
+					})
+					if f.clock.RunFor(50 * time.Millisecond); step > 40 && resolver.Status().TTL == 0 {
+						t.Errorf("resolver is stale at %v", f.clock.Now())
+					}
+				}
+			})
+		}
+	}
+}
