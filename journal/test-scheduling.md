@@ -47,3 +47,24 @@ Under the race detector all real-process packages passed once, in about 10 minut
 
 The race step also showed that the auditor's and mirror's unit tests gave their own HTTP server 2 s to
 answer, and one auditor test missed that. They now allow at least 10 s.
+
+## Restoring the original limits
+
+A review of the tests' history found limits that had been raised after failures on the overloaded machine.
+With the slots in place most were not needed: 29 scenarios passed with 10 s certificates, two at a time on 4 cores.
+
+| Loosened | Now |
+|---|---|
+| Lifetimes from 10 s to 13, 20, 30 or 60 s; retention and clock errors with them | Restored on 16 cores or more. Smaller machines and the race detector have 20 s. |
+| The backlog from 160,000 to 16,000 requests on 32 cores | CI runs 160,000 there. 20,000 on 4 cores, the same load per core, passed with 10 s certificates. |
+| Five replicas instead of seven must be seen to renew behind it | Restored. |
+| Progress means 5 certificates instead of 8 | Restored. |
+| 4 instead of 10 certificates a second on 2 cores | Kept. |
+| Six packages left the race step | One test each of four of them is back. The rest would add minutes. |
+| The auditor's tests wait 10 s or more for their own server, not 2 s | Kept: a longer timeout gives a wrong success more chances, and no assertion changed. |
+
+The first complete `go test ./...` on 2 cores took 27 minutes, with no package above 440 s, and failed two tests.
+Both were faults of the system: see [voting-after-a-recovery.md](voting-after-a-recovery.md) and
+[flooding-peers.md](flooding-peers.md). In the second run the backlog test, now at 20 s, shared its 2 cores with three
+clusters and drained about 60 requests a second. The replicas renewed in time and the agent did not, so that test
+now takes every slot of a small machine.

@@ -76,9 +76,17 @@ func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *a
 func (a *agent) run(ctx context.Context) error {
 	defer a.deliveries.Close()
 	defer a.commandDeliveries.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	components := []component{a.serveNames, a.serveStatus, a.serveWorkloadAPI, a.serveACME}
+	defer a.logger.Info("agent stopped")
+	group, ctx := errgroup.WithContext(ctx)
+	// DNS does not wait for the stored credentials, which take seconds to verify on a large host.
+	group.Go(func() error { return a.serveNames(ctx) })
+	group.Go(func() error { return a.startComponents(ctx, group) })
+	return group.Wait()
+}
+
+// startComponents starts the instances, and then runs in group every component that uses them.
+func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) error {
+	components := []component{a.serveStatus, a.serveWorkloadAPI, a.serveACME}
 	acmeServerIndex := a.host.FindACMEServerInstance()
 	for i := range a.host.Services {
 		instance, err := a.startInstance(ctx, &a.host.Services[i], i == acmeServerIndex)
@@ -94,12 +102,10 @@ func (a *agent) run(ctx context.Context) error {
 		components = append(components, a.distributeRevocationLists)
 	}
 	a.logger.Info("agent started", "instances", len(a.instances), "dns", a.host.Agent.DNSListen, "status", a.host.Agent.StatusListen)
-	defer a.logger.Info("agent stopped")
-	group, ctx := errgroup.WithContext(ctx)
 	for _, runComponent := range components {
 		group.Go(func() error { return runComponent(ctx) })
 	}
-	return group.Wait()
+	return nil
 }
 
 func (a *agent) distributeRevocationLists(ctx context.Context) error {

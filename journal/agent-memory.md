@@ -1,0 +1,47 @@
+# The agent's memory per instance
+
+## Problem
+
+One agent with 160,000 instances peaked at 4 GB, and one with 4,000 instances that have files at 186 to 252 MB.
+The goal is 50 MB, of which the mapped executable takes 19 MB and an agent with one instance 5 MB more. That
+leaves 6.5 KB for each of 4,000 instances, with the collector's headroom and the requests in flight. Each instance
+had two goroutines, a parsed certificate and a receipt, and up to 1,024 made requests at once.
+
+## Steps
+
+Peak resident memory with 4,000 instances, from an empty state to ready, in single runs. The agent shared 4 cores
+with its seven replicas, on a machine with a load average of 50 to 110.
+
+| Step | Peak |
+|---|---|
+| Before | 186 MB |
+| Work queues instead of goroutines, 256 requests at once, no credential in memory once it is written | 81 MB |
+| Issuance waits for its own write; 48 writes at once; streamed metrics | 60 MB |
+| `GOGC=50` | 53 MB |
+| 16 writes at once, `GOGC=40`, and at most 20 problems repeated in `/readyz` | 47 MB |
+
+- **The first backpressure did not work.** An identity passed through the writers' semaphore before it went on.
+  That admits as many credentials as it writes, so the queue never shrank: a heap profile held about 1,000.
+- **Each blocked fsync is a thread.** 48 writes of five files made 205 threads.
+- **A registry holds every series during a scrape,** which added 8 to 13 MB after a restart. The agent now writes its own series.
+- **Not built: an encoded credential in memory, with a weak pointer to the parsed one.** By my estimate it needs
+  2.7 KB per instance, which is 11 MB before the collector's headroom. The files already hold it, so a new CRL
+  reads them back, and damaged files cause a renewal.
+
+## Result and cost
+
+Three alternating runs of each:
+
+| | Peak, first start | Time to ready | Peak, restart | Time to ready |
+|---|---|---|---|---|
+| Before | 223, 236, 252 MB | 8, 31, 36 s | 225, 195, 223 MB | 10, 17, 17 s |
+| After | 47, 51, 47 MB | 31, 34, 33 s | 43, 42, 42 MB | 30, 29, 31 s |
+
+Fewer concurrent writes can make the first delivery to thousands of instances slower, and a restart rewrote every
+file. Identical files are now left alone, and DNS no longer waits for the stored credentials to be verified.
+A wait for the write that timed out after 2 s was the likely cause of the 51 MB, so it is now 5 s. One run with
+the first and the last of these changes had 49 MB and 21 s, then 42 MB and 21 s for the restart, which is bound by
+signature checks on the shared cores.
+
+Without files, 4,000 instances peaked at 41 MB, and 160,000 at 290 MB, or 323 MB after three scrapes. Instances
+with a health check still have a goroutine, so that slow probes do not delay each other.
