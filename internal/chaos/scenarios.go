@@ -124,7 +124,7 @@ func (e *episode) runOutage(ctx context.Context, inject func() error, hold func(
 		if err := inject(); err != nil {
 			return err
 		}
-		outage := &history.Event{Kind: history.KindOutage, Start: history.Now()}
+		outage := &history.Event{Kind: history.KindOutage, Start: history.Now(), Readable: len(e.listRunning()) > 0}
 		err := hold(ctx)
 		e.appendInterval(outage)
 		return errors.Join(err, e.repairFaults(keepCount))

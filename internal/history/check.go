@@ -94,6 +94,7 @@ func Check(records []*Record, options Options) (*Report, error) {
 	c.checkLog()
 	c.checkFreshness()
 	c.checkOutages()
+	c.checkOutageReads()
 	c.checkAvailability()
 	return c.report, nil
 }

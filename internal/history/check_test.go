@@ -61,10 +61,11 @@ func recordRefusal(f *fixture) *Event {
 }
 
 // recordOutage records an outage around addEvents, and a recovery.
-func recordOutage(f *fixture, addEvents func()) {
-	f.addInterval(KindOutage, addEvents)
+func recordOutage(f *fixture, addEvents func()) *Event {
+	outage := f.addInterval(KindOutage, addEvents)
 	f.issueCertificate("z", "10.0.0.9:1")
 	f.lookUp()
+	return outage
 }
 
 func TestCheckFindsEachViolation(t *testing.T) {
@@ -78,12 +79,14 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"correct history", func(f *fixture) {
 			recordCheckpoint(f, 5)
 			recordConsistencyProof(f)
+			recordOutage(f, func() { recordCheckpoint(f, 5); f.lookUp().AllowStale = true; recordRefusal(f) }).Readable = true
 			rotateKey(f, 1, rotatedKey)
 			repeatLookup(f, 4900*time.Millisecond)
 			stale := repeatLookup(f, time.Minute)
 			stale.AllowStale, stale.Stale = true, true
 			f.addEvent(&Event{Kind: KindDegraded}).Start = stale.Start
 			recordOutage(f, func() { f.lookUp(); f.advanceTime(time.Minute); recordRefusal(f) })
+			recordOutage(f, func() { recordRefusal(f).AllowStale = true })
 			partial := f.lookUp()
 			partial.Endpoints, partial.Partial = nil, true
 		}, nil, nil},
@@ -150,6 +153,11 @@ func TestCheckFindsEachViolation(t *testing.T) {
 
 		{"write without a quorum", func(f *fixture) { recordOutage(f, func() { f.issueCertificate("b", "10.0.0.2:1") }) }, expected{NoQuorum}, expected{NoQuorum}},
 		{"fresh answer 5 s into an outage", func(f *fixture) { recordOutage(f, func() { f.advanceTime(5 * time.Second); f.lookUp() }) }, expected{NoQuorum}, expected{NoQuorum}},
+
+		{"refused stale read in a readable outage", func(f *fixture) {
+			recordOutage(f, func() { recordCheckpoint(f, 5); recordRefusal(f).AllowStale = true }).Readable = true
+		}, expected{OutageReads}, expected{OutageReads}},
+		{"no checkpoint in a readable outage", func(f *fixture) { recordOutage(f, func() {}).Readable = true }, expected{OutageReads}, expected{OutageReads}},
 
 		{"refusal with a healthy quorum", func(f *fixture) { recordRefusal(f) }, expected{Availability}, expected{Availability}},
 		{"refusal while another recorder is cut off", func(f *fixture) {

@@ -85,6 +85,8 @@ type Event struct {
 	Stale      bool `json:"stale,omitempty"`
 
 	Recorder string `json:"recorder,omitempty"`
+	// Readable is set on an outage in which every recorder could reach a correct replica.
+	Readable bool `json:"readable,omitempty"`
 }
 
 // A Header is the first line of a record.

@@ -21,11 +21,12 @@ const (
 	Answers      Promise = "answers"
 	KeyChanges   Promise = "key-changes"
 	NoQuorum     Promise = "no-quorum"
+	OutageReads  Promise = "outage-reads"
 	Availability Promise = "availability"
 	Progress     Promise = "progress"
 )
 
-var promises = []Promise{QuorumHeads, Issuance, StableIndex, Prefix, Freshness, Answers, KeyChanges, NoQuorum, Availability, Progress}
+var promises = []Promise{QuorumHeads, Issuance, StableIndex, Prefix, Freshness, Answers, KeyChanges, NoQuorum, OutageReads, Availability, Progress}
 
 // maxExampleCount bounds the violations that a Report describes for each promise.
 const maxExampleCount = 10

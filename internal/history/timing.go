@@ -77,6 +77,31 @@ func (c *checker) checkOutages() {
 	}
 }
 
+// checkOutageReads checks that signed data stayed readable in the outages that promise it: every
+// lookup that allowed a stale answer got one, and some replica served its checkpoint.
+func (c *checker) checkOutageReads() {
+	for _, outage := range c.observations[KindOutage] {
+		if !outage.Readable {
+			continue
+		}
+		// A call that outlasts the outage may have failed because of it.
+		for _, o := range c.observations[KindLookup] {
+			if o.AllowStale && o.Start > outage.Start.Add(c.ClockTolerance) && o.Start < outage.End {
+				var err error
+				if o.Error != "" {
+					err = errors.New(o.Error)
+				}
+				c.recordResult(OutageReads, o, err)
+			}
+		}
+		var err error
+		if !slices.ContainsFunc(c.observations[KindCheckpoint], func(o *observation) bool { return o.Error == "" && c.isWithin(o, outage, 0) }) {
+			err = errors.New("no replica served a checkpoint")
+		}
+		c.recordResult(OutageReads, outage, err)
+	}
+}
+
 // checkAvailability checks that calls succeeded whenever a quorum was healthy, and that some did.
 func (c *checker) checkAvailability() {
 	intervals := c.listObservations(KindOutage, KindDegraded)
