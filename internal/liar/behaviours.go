@@ -80,6 +80,7 @@ var behaviours = map[string]*behaviour{
 	"split-heads":    {summary: "show each resolver its own fork or old head", onReply: forSync((*Session).splitHead)},
 	"forge-names":    {summary: "alter name updates and absence proofs", onReply: forSync((*Session).forgeNames)},
 	"omit-names":     {summary: "leave out name updates", onReply: forSync((*Session).omitNames)},
+	"slow-names":     {summary: "delay name updates by more each time, to stay ahead of a resolver's hedge", onReply: forFrame((*Session).delayNames)},
 	"forge-receipts": {summary: "answer with altered certificates and the receipts of others", onReply: forFrame((*Session).forgeReceipt)},
 	"false-refusals": {summary: "refuse valid requests, and submit them later", onCall: forFrame((*Session).refuseFalsely)},
 	"false-estimates": {

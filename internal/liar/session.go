@@ -10,8 +10,13 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// heldRequestDelay is how long after its false refusal a request is submitted.
-const heldRequestDelay = 2 * time.Second
+const (
+	// heldRequestDelay is how long after its false refusal a request is submitted.
+	heldRequestDelay = 2 * time.Second
+	// The delay of a sync grows within these bounds. A resolver hedges at twice the last latency, and
+	// at the latest after 1.5 s.
+	minSyncDelay, maxSyncDelay = 300 * time.Millisecond, 1400 * time.Millisecond
+)
 
 // A Session replaces a node.Session.
 type Session struct {
@@ -22,6 +27,8 @@ type Session struct {
 	send func(protocol.Frame)
 	// firstSync is the first answer that carried a head.
 	firstSync *names.SyncReply
+	// syncDelay is that of the last delayed answer.
+	syncDelay time.Duration
 }
 
 // A frame is a call or a reply, which behaviours may modify.
@@ -97,6 +104,12 @@ func (s *Session) omitNames(reply *names.SyncReply) bool {
 		func() { reply.Delta = reply.Delta[:length/2] },
 		func() { reply.Head, reply.Consistency, reply.Delta = nil, nil, nil },
 	)
+}
+
+func (s *Session) delayNames(f *frame, _ *protocol.SyncReply) bool {
+	s.syncDelay = min(max(s.syncDelay*7/4, minSyncDelay), maxSyncDelay)
+	s.liar.config.Scheduler.After(s.syncDelay, func() { s.send(f.Frame) })
+	return f.drop()
 }
 
 func (s *Session) replayToClient(f *frame) bool {
