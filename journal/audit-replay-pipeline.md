@@ -18,9 +18,9 @@ because load moved the results more than any change did.
 | B | TBS derived with the signatures; hashing and indexing in stages of their own | 16.2, 19.2 | 41.3, 31.5 | 30.9, 30.1 |
 | C | overlapped cache misses; edit flags per child; host names cached for the index | 14.3, 14.9 | 19.8, 18.0 | 20.6, 22.0 |
 
-C is the product. Its final runs gave 57,000 to 73,000 entries/s with one certificate per seal, and
+C was the product of the first round. Its final runs gave 57,000 to 73,000 entries/s with one certificate per seal, and
 55,000 to 60,000 with 1,000. Over single seconds of renewals it reported 64,000 to 100,000.
-**The goal is missed.** It uses under four cores: the sequential stage takes 14 µs per entry, where the goal
+**The goal was missed.** It used under four cores: the sequential stage took 14 µs per entry, where the goal
 allows 10. B and C each bundle several changes, which I did not time one by one.
 
 ## What each step does
@@ -49,3 +49,57 @@ allows 10. B and C each bundle several changes, which I did not time one by one.
 The remaining profile is flat, and a quarter of it is allocation for path copying. Not built: a scout that
 executes in place without hashing, and hands a copy of its state to a full replay of each span. That would
 remove the copying from the sequential stage, and needs the expiry indexes to be persistent too.
+
+## Second round: the tries leave the sequential stage
+
+The profile of C, for a million entries with 1,000 per seal, had 17 s in execution, 6 in hashing and 8 in the
+collector, of 71 s in all. At 130,000 entries/s, 8 cores have 61 s, and no stage may take more than about 6. So the
+sequential stage had to shrink to a third, and the total had to fall too.
+
+The figures are again seconds for a million entries, from start to exit, with the versions in turn. The auditor and
+the log's server shared the same 8 cores, at a load average of 55 to 90. Each row adds to the one above.
+
+| | Change | Commit | 1,000 per seal | Processor s | 1 per seal | Processor s |
+|---|---|---|---|---|---|---|
+| C | before | 01d5fef | 18.1, 19.6, 21.4 | 66–78 | 18.3, 17.2, 17.3 | 62–66 |
+| D | sorted merge at the commit, still in the sequential stage | 1f3bfdb | 18.5, 25.0, 21.4 | 67–78 | | |
+| E | cached hosts, fewer allocations in `wire` | 1489189 | 16.4, 16.8, 16.2 | 67–70 | | |
+| F | the terms of one key are merged in a batch of signatures | eb6c81c | 14.5, 14.5, 15.8 | 63–68 | 16.6, 16.1, 18.3 | 57–59 |
+| G | **execution on a hash table; three stages for the tries** | 7bebc12 | 11.5, 10.7, 12.2 | 59–67 | 10.8, 10.2, 10.0 | 51–55 |
+| H | cache of decoded keys; G to J of state-storm-cost.md | 2bd1fcb | 10.4, 11.1, 11.7 | 56–63 | 10.6, 10.0, 10.0 | 50–54 |
+| I | the last save compresses in parallel | 9bad55a | 9.4, 10.8, 10.3 | 56–63 | | |
+| J | a search record is encoded once | 5d30a36 | 9.7, 10.6, 10.2 | 57–64 | | |
+| K | groups of 2,048 entries instead of 512 | 1a5e6fe | 10.0, 10.2, 10.0 | 56–57 | 9.2, 8.8, 9.2 | 47–50 |
+| L | a search record is held once | aeacdba | 10.0, 10.6, 10.0 | 56–59 | | |
+| M | requests and cached hosts are prefetched | c5fd4bd | 9.2, 9.9, 9.9 | 53–58 | 8.5, 9.0, 8.2 | 45–50 |
+
+F cannot have gained much, since it is outside the limiting stage; that is the size of the noise. L lowered the
+peak memory from 2.3–2.5 GB to 2.0, which is that of C with 1,000 per seal. With one per seal, C had 1.6 GB.
+
+**G is the step that counts.** The rules never need a trie, only a map. So execution reads changed records from a hash
+table, and lists its updates. Three further stages apply the lists to the hosts' half of the state trie, to the
+instances' half and to the name trie. Each copies and hashes a node while it is in cache, and the last stage joins the
+halves with one hash and compares the roots. The rules are the replicas' code, behind an interface with two
+implementations. Every batch still has its persistent state, so evidence is made as before.
+
+The deferred hashing of B and C is the losing design: 1f3bfdb has its last form, and 7bebc12 removes it. It kept
+the path copying in the sequential stage, made a second core load every new node again, and let a trie exist without
+its hashes. With it, after E, that stage still took 12.5 s, of which 4.4 were the merge.
+
+| Not chosen | Why |
+|---|---|
+| The scout that I had proposed above | Its own execution is the same sequential 6 µs, and the full replays repeat it. |
+| Tries updated in place, with a persistent copy every few thousand entries | I estimated that it saves 12 of 58 s with one certificate per seal, but evidence would need a second replay from the last copy. Not built. |
+| Reusing replaced nodes | A reader of an old state would see them change. Not built. |
+| At most 6 workers for the signatures, since a quarter of the cores' time is idle and I suspected that workers displace the sequential stages | 10.0, 10.0, 10.0 s against 10.1, 10.1, 10.0. With queues of 8 groups as well: 10.1, 10.3, 10.0. |
+| `GOGC` 200 or 100 instead of 300 | 9.9 s and 1.7 GB, or 10.9 s and 1.1 GB, against 9.5 and 10.1 s and 2.2 GB; one run each. I had guessed that fewer page faults would pay for the collector. |
+
+I had also guessed that execution would fall to 3 µs without the tries. It takes 6, spread over decoding, encoding
+and misses in three hash tables, and it is again the limit with 1,000 per seal. Signatures take 16 µs of the 53 per
+entry, and the tries 10. The 40,000 enrolments at the start cost about a second, because checking the order of a new
+Ed25519 key takes 65 µs. A log of certificates for Ed25519 keys would pay that for each entry.
+
+**Result.** With 3 million entries the audit does 147,000 to 149,000 entries/s with one certificate per seal, and
+120,000 to 122,000 with 1,000. With 1 million, where the enrolments and the last save are a fifth of the time, it does
+115,000 to 127,000, and 93,000 to 104,000 over nine runs at a load average of 60 to 90. So the goal of 100,000 is met
+except by that short log on a busy machine, and the margin of 130,000 only with small batches.

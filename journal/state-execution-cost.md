@@ -5,6 +5,8 @@
 Execution is serial on every replica. The goals were 10 µs per Issue in a large batch, 100 µs for a
 batch of one, replay of 100,000 entries a second, and 1,600,000 instances well under 1.5 GB.
 
+This is the first round. [state-storm-cost.md](state-storm-cost.md) has the second.
+
 ## Measurements
 
 `GOMAXPROCS=4 go test ./internal/state -run x -bench Fleet -benchtime 1x [-instances N]` registers N
