@@ -105,7 +105,7 @@ func (c *Client) isLongBefore(size int64) bool {
 }
 
 // connectForProbe reports whether the replica is connected, or the process could afford to dial it.
-func (r *replica) connectForProbe() bool {
+func (r *replica) connectForProbe(maxDeclinedDials int) bool {
 	r.mutex.Lock()
 	isConnected := r.connection != nil && r.connection.isUsable()
 	r.mutex.Unlock()
@@ -116,6 +116,6 @@ func (r *replica) connectForProbe() bool {
 		probeConnectionCount.Add(-1)
 		return false
 	}
-	context.AfterFunc(r.getConnection(maxDeclinedCallDials).ctx, func() { probeConnectionCount.Add(-1) })
+	context.AfterFunc(r.getConnection(maxDeclinedDials).ctx, func() { probeConnectionCount.Add(-1) })
 	return true
 }

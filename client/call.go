@@ -43,6 +43,8 @@ type call struct {
 	checkAt time.Time
 	// surveyAt, unless zero, is when to probe all replicas.
 	surveyAt time.Time
+	// isSurveying is set from then on. No replica may decline such a probe, or it would pass for busy.
+	isSurveying bool
 	// ownProbe is the latest GetEstimate to the replica of the only attempt.
 	ownProbe *exchange
 	// confirmedBusyAt is when the probes of f other replicas last agreed that the cluster is busy.

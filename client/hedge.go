@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"time"
 
 	"github.com/lomafreight/septet/internal/protocol"
@@ -63,7 +64,7 @@ func (c *call) advance(now time.Time) time.Time {
 		c.check(now, pending)
 	}
 	if !c.surveyAt.IsZero() && !now.Before(c.surveyAt) {
-		c.surveyAt = time.Time{}
+		c.surveyAt, c.isSurveying = time.Time{}, true
 		for _, t := range c.listCandidates() {
 			c.startProbe(t, now, pending)
 		}
@@ -90,7 +91,11 @@ func (c *call) isSubmit() bool {
 
 // startProbe asks t for its estimate, unless a probe or a retry there is already pending.
 func (c *call) startProbe(t *target, now time.Time, pending []pendingAttempt) {
-	if t.probe != nil || !t.hedgeAt.IsZero() || now.Before(t.retryAt) || !t.connectForProbe() {
+	maxDeclinedDials := maxDeclinedCallDials
+	if c.isSurveying {
+		maxDeclinedDials = 0
+	}
+	if t.probe != nil || !t.hedgeAt.IsZero() || now.Before(t.retryAt) || !t.connectForProbe(maxDeclinedDials) {
 		return
 	}
 	// Silence is suspect only if a message that was sent later has been answered.
@@ -208,6 +213,9 @@ func (c *call) collectProbes(now time.Time, pending []pendingAttempt) {
 			c.recordFailure(t, probe, state.err)
 			// A refused probe says nothing about the request, and the next replica is probed at once.
 			t.refuser, c.checkAt = nil, time.Time{}
+			if c.isSurveying && errors.Is(state.err, errBusy) {
+				c.startProbe(t, now, pending) // its dial began before the survey
+			}
 			continue
 		}
 		if getRefusal(t.err) == nil {
