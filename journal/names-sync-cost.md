@@ -42,9 +42,34 @@ and leaves a fleet of 1,000 hosts at 800 ms. The resolver caps the interval at 2
 The price is that changes take up to 2 s to appear during a storm in the 40,000-host fleet, and that a
 lying replica can ask its own resolvers for 2 s at any time. The 5 s bound does not depend on it.
 
-## Result
+That left 1.1 to 1.6 cores before TLS.
 
-The steady goal is met five times over. **The storm misses it**, at 1.1 to 1.6 cores before TLS, for
-15 s. Reply building is confined to two goroutines, so the excess cannot take the other cores from
-consensus. Not tried: a compact array of the changed nodes, built once per pair of versions and walked
-by every resolver of a round, and the untrusted relay tier.
+## Cohorts and a compact diff
+
+Three runs of each, side by side on a busy machine. The replies are the same 95 MB/s.
+
+| Version | Commit | Cores |
+|---|---|---|
+| before | a815bd7 | 1.50 to 1.76 |
+| cohorts: one round every 200 ms for resolvers with large deltas | a136c79 | 1.54 to 1.60 |
+| cohorts and `trie.Diff` | 71d1213 and later | 0.64 to 0.70 |
+
+A diff for each 20 ms round would not pay: 7,000 changes touch about 40,000 nodes, and a round's 60
+resolvers visit little more than that. They did not even share a base version, since each had its own
+interval. So the replica holds their nonces until the next multiple of 200 ms and rounds the intervals,
+and about 570 resolvers share a pair of versions.
+
+I expected the processor's cache to exploit that by itself. It gained nothing: half of the profile was
+still loads in `encodeNode`. The diff copies each node on its first visit into a 56-byte array entry
+that says whether it changed, and keeps the encoding of each fully selected subtree. Where the two tries
+differ in shape it calls the old encoder, and a property test checks that the bytes are the same.
+
+The price is that a miss can wait 200 ms behind a held refresh during a storm. A miss would also move
+its resolver to a version of its own, so under load it is proven under the resolver's head (0486cc2).
+That change was not measured by itself.
+
+TLSRESULT
+
+The resolver's side costs about 1 ms a sync in a storm, which matters only to a generator that runs
+thousands. It now copies unchanged endpoints instead of decoding them (13f616e; decoding was 12% of
+such a generator's profile), and resolvers that share a chain check a round's attestations once (71eb9dc).

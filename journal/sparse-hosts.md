@@ -22,32 +22,95 @@ Options 2 and 3 were built together (206254f). On seven 4-core machines with 32 
 160,000 requests from 40,000 hosts then took 37.6 s with none failed. There is no run of the parent on
 those machines to compare it with.
 
-## What is left
+## Probes on silence
 
 That run still made 109,000 extra connections, and its first five seconds were nearly lost to them.
 When 23,000 requests arrive at once on 5,700 sockets, a replica needs more than 50 ms to acknowledge
 them, and a client cannot tell that from a paused replica. The 50 ms is what keeps p99 near 200 ms when
 two replicas are paused, so the two targets pull against each other. The replicas also reached their
-limit on open files, and refused 0.05% of the lookups. Next to try: one probe on silence instead of
-two, and fewer handshake slots while a replica has a backlog.
+limit on open files, and refused 0.05% of the lookups.
+
+Loopback figures below are from 12 cores of a shared machine with a load average of 40 to 130, and are
+**single runs** unless a range is given. Counts are better evidence than seconds. "Real machines" are
+seven 4-core replicas in three sites, with a network in user space that carries about 40 MB/s a node.
+
+| Option | Result |
+|---|---|
+| One probe instead of two | Not built. It only halves the dials, and 1 request in 21 meets both paused replicas, which is inside p99. |
+| Probe over UDP | Not built. It needs another open port, and a burst of 80,000 datagrams would be dropped and fall back to TLS. |
+| P-256 instead of X25519 | 64 to 74 µs against 88 to 91 µs for the key exchange, of 500 to 700 µs a handshake. Not worth a protocol change. |
+| Mark the dial in the ClientHello, and let the replica decline it before any computation | Chosen, fac1769. |
+
+A replica accepts 400 such dials a second. With two replicas paused at 270 requests a second it needs
+about 30, and declined none: p99 was 256 ms against 434 ms for a815bd7, with 4,050 hosts of one request
+each on six busy cores. On real machines the 40,000-host storm took 20.1 s, against 13.0 s from 1,000
+hosts; it had been 37.6 s against 19 s. Those runs include other speedups. 107,306 of 133,181 dials
+were declined. The first 3 s were still lost, probably to their packets, so a decline is now a TCP reset,
+which was not measured by itself.
+
+My first loopback run of that change showed no gain: 300,345 dials against 254,299, and 88 s against
+86 s. There were two causes.
+
+- Reports held a call for only 30 s. After that every host dialled two replicas every 4 s, because
+  probe connections close after 3 s. A direct confirmation now renews the 30 s (0cd3c11).
+- The generator was saturated. A starved client reads its replies late, takes the replica for silent,
+  and dials, which starves it further. With 12,000 hosts it made 84,160 dials on four cores, and 15,286
+  on six. All 40,000 hosts on six cores still make 314,880 dials and take 82 s, so loopback cannot
+  judge that size. A real agent does not share a processor with 10,000 others.
 
 ## Congestion collapse with 40,000 resolvers
 
 `septet-fleet storm --instances 54000 --rate 2700 --hosts 40000 --resolvers 40000 --lookups-per-second
-200000` on seven 4-core replicas refused 95% of its lookups and never recovered. The resolvers had
-evicted their absent names during the setup, so all began cold at once. Slow syncs were hedged to all
-seven replicas, the hedges made 2,008,149 dials in 55 s, the replicas reached their limit of 16,900
-clients, and refused dials were repeated within a second. Real agents would do the same after an outage.
+200000` on real machines refused 95% of its lookups, made 2,008,149 dials in 55 s and never recovered.
+Commit 72ef5ed limited a sync to f+1 replicas and added backoff to hedges and handshakes. With that and
+declined dials, `--cold-start` on real machines made 327,490 dials and **still refused 77%**.
 
-Changes, **not yet measured at scale**:
+I had assumed that handshakes were the cause. They were an amplifier. Each replica sent 1 GB of replies
+in 29 s, which was all that the network carried. A queue that is first in, first out and over 5 s long
+delivers every reply after its deadline, so goodput is zero at full throughput. Late resolvers then lose
+their base version and hedge, and both turn a delta into a self-contained proof several times as large.
 
-- A sync goes to at most f+1 replicas, and the first hedge waits at least twice the last latency, up to 1.5 s.
-- When f+1 are slow or overloaded, hedges back off exponentially and a slow sync is not abandoned. Only
-  a response starts the backoff: silence may be an outage, after which recovery must be quick. The price
-  is that a replica that hangs during an overload holds its resolvers until their backoff ends.
-- The return to the first-choice replica has jitter, and a replica that still sends frames gets no penalty.
-- Refused and timed-out handshakes back off from 1 to 16 s.
-- The storm keeps its resolvers' names cached, so it now measures the steady state and not a cold start.
+The "warm" storm had never been warm, either. Its services are absent before it starts, and an absence
+that a resolver can derive is not cached, so most lookups were misses (07e5284).
 
-Submit's probes on silence are unchanged. Postponing the second probe by one check would save little
-when acknowledgements take longer than that, and would cost latency with two paused replicas.
+To reproduce it I built a scale model, which is not committed: real processes, 2,000 resolvers, 10,000
+lookups and 700 new names a second for 30 s, the replica's rate constants divided by 20 or 40, and each
+replica's output to clients delayed by one queue of 1.0 or 1.5 MB/s. Without that queue a cold start
+refused 0 of 301,135 lookups, and sent 2.2 MB/s a replica. Lookups answered in a cold start:
+
+| Change, each on top of the last | 1.0 MB/s | 1.5 MB/s | Behaviour |
+|---|---|---|---|
+| Declined dials only | 7% | 17% | none answered after 10 to 15 s, no recovery, 41% and 48% of requests failed |
+| Evict idle names when slow; decline dials above 20 MB/s | 19% | 44% | falls to zero, then recovers; no request failed |
+| The number of names is a congestion window | 23% | | still falls to nearly zero |
+| A congested resolver neither abandons a sync nor hedges it early | 38% | 52% | a plateau; nearly all refusals are of uncached names |
+| Delay a request's hedge if its probe was slow | | 55% | request hedges fell from 18,618 to 10,149 |
+| Small hedges and retries, one sync per replica | | 57% | |
+| Congestion needs f+1 slow members | | COLD8 | |
+
+A warm start is harder, because 100 cached names make the demand jump to several times the capacity
+within one interval. At 1.5 MB/s:
+
+| Change | Replies | Behaviour |
+|---|---|---|
+| All of the above but the last two rows | 5.7 GB | no recovery; 17,673 of 21,000 requests failed |
+| Hedges and retries omit idle names; one sync per replica | 0.73 GB | no recovery; 7,244 failed |
+| Only 3 names after two timeouts | 0.39 GB | recovers after 30 s; 631 failed |
+| The generator stops touching every name every 8 s | 0.30 GB | nothing for 13 s, then the plateau; none failed |
+
+The first row's requests had a timeout of 40 s, and the others' 20 s.
+
+**A wrong guess that broke a promise.** I inferred congestion from one slow reply that had won its
+exchange, reasoning that a slow liar would lose to a hedge. The hedge delay adapts to the latency, so a
+liar that slows down gradually never does, and it could make its resolvers refuse all but three names.
+The promise check found it (`TestTwoFaultyReplicasCannotFakeCongestion`). A slow reply now only causes
+early hedges, and congestion needs f+1 slow members. A declined dial counts as slow, so a slow liar with
+thousands of resolvers can probably still make some of them shed names for up to 20 s.
+
+## Is a relay tier needed?
+
+Not for processor time: see [names-sync-cost.md](names-sync-cost.md). The limit is bandwidth. While 53,000
+names change in 15 s, 40,000 resolvers of 100 services need about 95 MB/s from each replica. That is a
+tenth of a 10 Gbit/s link, but we had no such network, so **40,000 resolvers without refusals were never
+observed**. At 40 MB/s seven replicas cannot carry them, and the resolvers fall back to their busiest
+names. The relay tier, which would remove that limit, was not built.

@@ -42,3 +42,20 @@ must be at least as large as any receipt's from 5 s earlier. An unchanged answer
 
 Hosts in one process share the cache of verified heads, which separate machines would not. That
 saves the generator about 0.5 ms for each further host that sees a head, and saves the cluster nothing.
+
+## Processor time per certificate
+
+In a storm of 1,000 hosts that lasted 49 s, the generator spent 780 µs a certificate: 170 µs verifying
+the certificate and receipt, 38 µs signing, and 170 µs deciding whether to hedge, half of it in verifying
+backlog reports. Each call asked for and checked its own. Now one verified report postpones all the
+calls on its connection (0329e6e).
+
+| 48,000 requests from 300 hosts, two alternating runs | µs a certificate | Probes | Seconds |
+|---|---|---|---|
+| a815bd7 | 550; 569 | 31,968; 24,025 | 13.2; 12.7 |
+| with shared reports | 421; 425 | 7,902; 8,309 | 7.8; 7.8 |
+
+The replicas had also become faster, and a shorter storm needs fewer checks, so not all of that is this
+change. Verifying with curve25519-voi under the standard library's rule takes 34 to 37 µs instead of 57.
+It was not adopted: the gain is about 5%, and package `verify` would no longer run the code that stock
+clients run.
