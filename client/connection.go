@@ -198,7 +198,10 @@ func (c *connection) dial() (*transport.ReplicaConn, error) {
 		return socket, nil
 	case c.isSpeculative && errors.Is(err, transport.ErrHandshakeRefused):
 		c.client.counters.declinedDials.Add(1)
-		return nil, errBusy
+		if errors.Is(err, transport.ErrRateLimited) {
+			return nil, errBusy
+		}
+		return nil, names.ErrSaturated
 	default:
 		return nil, fmt.Errorf("unreachable: %w", err)
 	}

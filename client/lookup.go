@@ -163,7 +163,7 @@ func (r *resolverCluster) ExtendChain(member schema.MemberID, done func(error)) 
 
 func (r *resolverCluster) Sync(member schema.MemberID, payload []byte, isSpeculative bool, callback func([]byte, error)) {
 	if r.syncing[member] {
-		r.loop.Post(func() { callback(nil, errBusy) })
+		r.loop.Post(func() { callback(nil, names.ErrSaturated) })
 		return
 	}
 	r.syncing[member] = true

@@ -68,7 +68,13 @@ The price is that a miss can wait 200 ms behind a held refresh during a storm. A
 its resolver to a version of its own, so under load it is proven under the resolver's head (0486cc2).
 That change was not measured by itself.
 
-TLSRESULT
+**With TLS, the goal of one core is not shown to be met.** I pointed 5,714 resolvers at one replica of
+`septet dev`, from a generator patched to skip their deltas, while 54,000 names were created in 14 to
+15 s. That replica sent about 90 MB/s, and in two runs used 1.3 cores more than the other six. This
+overstates the cost by an unknown amount, since it had three cores to itself and the others shared five.
+In its profile, building replies took 0.30 to 0.33 core, writing to all clients 0.23 to 0.30, and
+reading from them 0.1. Not tried: one system call for all the TLS records of a reply, and removing the
+two copies between a delta and its frame.
 
 The resolver's side costs about 1 ms a sync in a storm, which matters only to a generator that runs
 thousands. It now copies unchanged endpoints instead of decoding them (13f616e; decoding was 12% of

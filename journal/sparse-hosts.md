@@ -45,7 +45,7 @@ A replica accepts 400 such dials a second. With two replicas paused at 270 reque
 about 30, and declined none: p99 was 256 ms against 434 ms for a815bd7, with 4,050 hosts of one request
 each on six busy cores. On real machines the 40,000-host storm took 20.1 s, against 13.0 s from 1,000
 hosts; it had been 37.6 s against 19 s. Those runs include other speedups. 107,306 of 133,181 dials
-were declined. The first 3 s were still lost, probably to their packets, so a decline is now a TCP reset,
+were declined. The first 3 s were still lost, probably to their packets, so a decline for the rate is now a TCP reset,
 which was not measured by itself.
 
 My first loopback run of that change showed no gain: 300,345 dials against 254,299, and 88 s against
@@ -86,7 +86,7 @@ refused 0 of 301,135 lookups, and sent 2.2 MB/s a replica. Lookups answered in a
 | A congested resolver neither abandons a sync nor hedges it early | 38% | 52% | a plateau; nearly all refusals are of uncached names |
 | Delay a request's hedge if its probe was slow | | 55% | request hedges fell from 18,618 to 10,149 |
 | Small hedges and retries, one sync per replica | | 57% | |
-| Congestion needs f+1 slow members | | COLD8 | |
+| Congestion needs f+1 slow members | | 53% | |
 
 A warm start is harder, because 100 cached names make the demand jump to several times the capacity
 within one interval. At 1.5 MB/s:
@@ -104,8 +104,9 @@ The first row's requests had a timeout of 40 s, and the others' 20 s.
 exchange, reasoning that a slow liar would lose to a hedge. The hedge delay adapts to the latency, so a
 liar that slows down gradually never does, and it could make its resolvers refuse all but three names.
 The promise check found it (`TestTwoFaultyReplicasCannotFakeCongestion`). A slow reply now only causes
-early hedges, and congestion needs f+1 slow members. A declined dial counts as slow, so a slow liar with
-thousands of resolvers can probably still make some of them shed names for up to 20 s.
+early hedges, and congestion needs f+1 slow members. At first any declined dial counted as slow, but a
+liar's own resolvers can exhaust the quota of 400 a second. So only a saturated replica's refusal counts
+now, and a replica that is merely rate limited gets an ordinary dial after 1 s.
 
 ## Is a relay tier needed?
 

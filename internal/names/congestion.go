@@ -92,7 +92,7 @@ func (r *Resolver) updateCongestion(e *exchange, t *transition, latency time.Dur
 		c.window = MaxSelectors - 1
 	}
 	// A backoff rests on f+1 members too, and suspends the hedges that would confirm it.
-	isConfirmed := e.attemptCount > r.getMaxFaulty() && now-e.lastAttemptAt >= minConfirmingDelay || now < r.backoff.endsAt
+	isConfirmed := e.attemptCount > r.getMaxFaulty() && len(e.rateLimited) == 0 && now-e.lastAttemptAt >= minConfirmingDelay || now < r.backoff.endsAt
 	if c.latency = latency; isConfirmed && latency > maxHedgeDelay {
 		c.endsAt = now + congestionDuration
 	}

@@ -47,6 +47,8 @@ type exchange struct {
 	attemptCount  int
 	failures      []error
 	lastAttemptAt time.Duration
+	// rateLimited holds the members that have declined an attempt without being saturated.
+	rateLimited []schema.MemberID
 	// urgentAt is the time from which the deadline is at risk. It is 0 if there was none to keep.
 	urgentAt time.Duration
 	// isClassified is set once the exchange has updated the resolver's hedgeBackoff.
@@ -196,6 +198,9 @@ func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelectio
 				r.increaseBackoff(e)
 			}
 		case errors.Is(err, ErrBusy):
+			if !errors.Is(err, ErrSaturated) && !slices.Contains(e.rateLimited, member) {
+				e.rateLimited = append(e.rateLimited, member)
+			}
 			r.config.Scheduler.After(r.addJitter(busyRetryDelay), r.guardExchange(e, func(e *exchange) { r.sendRequest(e, member, withSelection) }))
 		case refused && refusal.Code == schema.NotFound && !withSelection:
 			r.sendRequest(e, member, true)

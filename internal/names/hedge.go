@@ -19,6 +19,8 @@ const (
 	// A hedge is speculative for a third of the time to the deadline, and is repeated after about
 	// busyRetryDelay if it is declined.
 	busyRetryDelay = 300 * time.Millisecond
+	// A member that is only rate limited gets an ordinary attempt after maxRateLimitedDelay.
+	maxRateLimitedDelay = time.Second
 	// Overload suspends hedges for about minHedgeBackoff, doubled for each level above 1.
 	minHedgeBackoff = 4 * time.Second
 	maxBackoffLevel = 4
@@ -63,7 +65,11 @@ func (r *Resolver) isBackground(e *exchange) bool {
 
 // isSpeculative reports whether an attempt at member is a hedge that no deadline depends on yet.
 func (r *Resolver) isSpeculative(e *exchange, member schema.MemberID) bool {
-	isUrgent := e.urgentAt != 0 && r.config.Scheduler.Now() >= e.urgentAt && !r.isCongested()
+	now := r.config.Scheduler.Now()
+	isUrgent := e.urgentAt != 0 && now >= e.urgentAt && !r.isCongested()
+	if slices.Contains(e.rateLimited, member) {
+		isUrgent = isUrgent || now-e.startedAt >= maxRateLimitedDelay
+	}
 	return member != e.firstMember && len(e.failures) < e.attemptCount-1 && !isUrgent
 }
 
@@ -105,7 +111,7 @@ func (r *Resolver) hasStaleWaiter() bool {
 
 // isEveryAttemptSlow reports whether f+1 members have each had maxHedgeDelay to answer e.
 func (r *Resolver) isEveryAttemptSlow(e *exchange) bool {
-	return e.attemptCount > r.getMaxFaulty() && r.config.Scheduler.Now()-e.lastAttemptAt > maxHedgeDelay
+	return e.attemptCount > r.getMaxFaulty() && len(e.rateLimited) == 0 && r.config.Scheduler.Now()-e.lastAttemptAt > maxHedgeDelay
 }
 
 // updateBackoff classifies an exchange by its first valid reply.

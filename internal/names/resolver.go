@@ -57,6 +57,9 @@ type Cluster interface {
 // ErrBusy is the error of a call that has not been sent, to spare a busy member, and may be repeated.
 var ErrBusy = errors.New("replica is busy")
 
+// ErrSaturated is an ErrBusy that shows overload. A plain one may be only a quota, which anyone can exhaust.
+var ErrSaturated = fmt.Errorf("%w: it is saturated", ErrBusy)
+
 // A ResolverConfig configures a Resolver. Scheduler, Cluster and Random are required.
 type ResolverConfig struct {
 	Scheduler sched.Scheduler

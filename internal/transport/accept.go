@@ -94,9 +94,13 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 		}
 		return config, s.admission.peerCPU.acquire(hello.Context(), h.socket)
 	case isOffered(alpnClient) && s.config.AcceptClient != nil:
-		if isOffered(alpnSpeculative) && !s.admission.admitSpeculative() {
-			h.socket.reset() // four packets fewer than an alert and an orderly close
+		switch {
+		case !isOffered(alpnSpeculative):
+		case s.admission.isSaturated():
 			return nil, errors.New("replica has no capacity for a speculative handshake")
+		case !s.admission.speculative.Allow():
+			h.socket.reset() // the common case in a storm, and four packets fewer than an alert
+			return nil, ErrRateLimited
 		}
 		if err := s.admission.addClient(); err != nil {
 			return nil, err

@@ -70,10 +70,9 @@ func (a *admission) addPeerHandshake(evict context.CancelFunc) (remove func()) {
 	return a.peerHandshakes.add(evict, maxPeerHandshakes)
 }
 
-// admitSpeculative leaves the last quarter of the client slots to clients that have no other replica.
-func (a *admission) admitSpeculative() bool {
-	return a.clientCPU.waitingCount.Load() <= maxSpeculativeQueueLength && a.clientCount.Load() < a.maxClients-a.maxClients/4 &&
-		!a.output.isBusy() && a.speculative.Allow()
+// isSaturated leaves the last quarter of the client slots to clients that have no other replica.
+func (a *admission) isSaturated() bool {
+	return a.clientCPU.waitingCount.Load() > maxSpeculativeQueueLength || a.clientCount.Load() >= a.maxClients-a.maxClients/4 || a.output.isBusy()
 }
 
 // An outputMeter is a leaky bucket that drains at busyOutputRate and holds one second of it.

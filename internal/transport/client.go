@@ -228,6 +228,10 @@ type ReplicaConn struct {
 // ErrHandshakeRefused reports a server that accepted the TCP connection and rejected the handshake.
 var ErrHandshakeRefused = errors.New("refused the handshake (it has too many clients or is not a replica)")
 
+// ErrRateLimited accompanies ErrHandshakeRefused if the replica has capacity, and only its quota of
+// speculative handshakes is exhausted.
+var ErrRateLimited = errors.New("too many speculative handshakes")
+
 // Dial connects to the replica at address, as the holder of hostKey or, if that is nil,
 // anonymously. It accepts any replica key and reads no wall clock: the caller must check PeerKey
 // against its epoch chain. The context bounds only the dial and the handshake.
@@ -259,7 +263,10 @@ func dial(ctx context.Context, address string, hostKey ed25519.PrivateKey, alpns
 	conn := tls.Client(socket, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		socket.abort()
-		if isRejection(err) || slices.Contains(alpns, alpnSpeculative) && errors.Is(err, syscall.ECONNRESET) {
+		if slices.Contains(alpns, alpnSpeculative) && errors.Is(err, syscall.ECONNRESET) {
+			return nil, fmt.Errorf("%s %w: %w", address, ErrHandshakeRefused, ErrRateLimited)
+		}
+		if isRejection(err) {
 			return nil, fmt.Errorf("%s %w: %w", address, ErrHandshakeRefused, err)
 		}
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
