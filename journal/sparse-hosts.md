@@ -93,7 +93,7 @@ within one interval. At 1.5 MB/s:
 
 | Change | Replies | Behaviour |
 |---|---|---|
-| All of the above but the last two rows | 5.7 GB | no recovery; 17,673 of 21,000 requests failed |
+| The cold table's first five rows | 5.7 GB | no recovery; 17,673 of 21,000 requests failed |
 | Hedges and retries omit idle names; one sync per replica | 0.73 GB | no recovery; 7,244 failed |
 | Only 3 names after two timeouts | 0.39 GB | recovers after 30 s; 631 failed |
 | The generator stops touching every name every 8 s | 0.30 GB | nothing for 13 s, then the plateau; none failed |
@@ -106,7 +106,9 @@ liar that slows down gradually never does, and it could make its resolvers refus
 The promise check found it (`TestTwoFaultyReplicasCannotFakeCongestion`). A slow reply now only causes
 early hedges, and congestion needs f+1 slow members. At first any declined dial counted as slow, but a
 liar's own resolvers can exhaust the quota of 400 a second. So only a saturated replica's refusal counts
-now, and a replica that is merely rate limited gets an ordinary dial after 1 s.
+now, and a replica that is merely rate limited gets an ordinary dial after 1 s. In 300 seeded runs with
+two liars and every speculative dial declined, the runs with refusals fell from 120 to 0, and the scale
+model's cold start stayed at 53%.
 
 ## Is a relay tier needed?
 
