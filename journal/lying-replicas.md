@@ -33,15 +33,15 @@ Slowest certificate in virtual time, one-way delays of 1 to 10 ms, about 70 ms w
 |---|---|---|---|
 | The leader delays proposals by 200 ms | never replaced at 5 requests/s: no replica had two samples in a 250 ms period | a period lasts until it has two samples | replaced within 4 s at 15 requests/s |
 | The leader floods, or replays old votes | 240 to 514 ms without end: backups muted it, lost its proposals and did not complain | an invalid message from the leader is a complaint | 69 ms |
-| Two backups forward junk | 40,960 junk requests/s executed, all that they sent | see below | 1,201/s |
-| The leader proposes junk | never replaced | see below | replaced |
+| Two backups forward invalid requests | 40,960 invalid requests/s executed, all that they sent | see below | 1,201/s |
+| The leader proposes invalid requests | never replaced | see below | replaced |
 
 With these changes and two liars, a client that starts at the liars sees at most 2.1 s (two of its own
 1 s timeouts). At honest replicas the figure is at most 75 ms, except for a leader that delays by 35 ms
 (109 ms) or sends only to a bare quorum (113 ms). Renewal took 125 ms behind 3,000 queued certificates,
 and 385 ms under a leader that censors it.
 
-## Junk
+## Invalid requests
 
 Requests are checked at execution, so a batch may hold anything, and every replica pays for each
 signature. The simulator charges no time for that; reading the code found it.

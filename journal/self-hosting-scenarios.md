@@ -37,7 +37,7 @@ agent or a real disk. The operator stories need those, and must finish in minute
 - **I expected every rollback to be noticed after a restart of the whole cluster.** Once, on two cores, it was
   not, and the replica served with its old key. A restarted peer keeps only the signatures in its stored
   head, which needs five of seven, so a slow replica may be in none. I inferred this cause from the code and did not
-  inspect the heads. I first changed the test to stop two other members, so that every head had the victim's
+  inspect the heads. I first changed the test to stop two other members, so that every head had that replica's
   cosignature. Review undid that: each replica now stores every peer's newest cosignature.
 - **Requiring all seven replicas to renew during a backlog** took over three minutes, because storms
   repeated with the same 18 s period as one replica's renewals, which fell between them. Five must now be

@@ -29,5 +29,5 @@ censorship timer needs no exceptions.
 The same reasoning moved the rule "only control operations while fewer than five members hold
 certificates" from proposal validation into execution, where the state is exactly known.
 
-The cost: junk from a lying replica still costs every replica a signature check and the log a seal.
+The cost: an invalid request from a lying replica still costs every replica a signature check and the log a seal.
 Both are bounded by the window and by the pacing of proposals.
