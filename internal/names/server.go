@@ -26,7 +26,7 @@ const (
 	versionRetention = MaxStaleness + time.Second
 	// targetDeltaRate is the rate of delta bytes, per second, above which resolvers are asked to
 	// sync less often.
-	targetDeltaRate = 40_000_000
+	targetDeltaRate = 12_000_000
 	// A sync that only adds names normally moves its resolver to the newest head as well. A replica
 	// does that 1,000 times a second, and serves further ones from the resolver's own version.
 	advanceCost, advanceBurst = time.Millisecond, 250 * time.Millisecond
