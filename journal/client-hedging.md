@@ -58,3 +58,32 @@ healthy; 181 ms with two backups paused in mid-run; a longest stall of 510 ms wi
 Option 3. It costs up to two more connections per client while requests are late, and about 0.7
 probes per request in a storm. It does not remove duplicates: storms of 160,000 requests on the
 overloaded machine had 6% to 9% hedges. Connections for 40,000 sparse hosts were not measured.
+
+## A request that a liar discards
+
+On real machines at 270 requests a second, with two replicas that accept requests and discard them, p99 was
+6.3 s and the slowest request took 12 s. The honest replicas had answered 99% of their requests within
+about a second, and most within 150 ms, so the wait was the client's.
+
+With two liars every quorum needs all five honest replicas, the slowest included. Their latency of
+130 to 200 ms, with its margin, gave estimates above 250 ms, so the client took an unloaded cluster for a busy one.
+In a busy cluster it hedged after four times the longest estimate that it had ever seen, and the view change at
+the start had produced estimates of up to 3 s. Loopback never showed this, because its latency is 10 ms.
+
+Commit a6e6786 makes "busy" start at 500 ms, the threshold that backlog reports already had. It also measures
+each estimate from the time at which it was given and keeps the earliest result, so a past stall counts for nothing.
+Runs of 24 s, in turn, in ms. Both liars start as the next leaders.
+
+| Liars | Version | p99 | p99.9 |
+|---|---|---|---|
+| false estimates, bad shares, bad votes | a815bd7 | 6,275; 2,005 | 10,805; 6,073 |
+| | a6e6786 | 919; 927 | 1,468; 2,038 |
+| equivocate, flood | a815bd7 | 1,812; 545 | 2,299; 1,862 |
+| | a6e6786 | 449 | 512 |
+
+The first figure of each pair for a815bd7 had an honest replica on a contended host. The newer version also has
+faster signatures, which matter little at this rate.
+
+A host's first request to such a liar still takes about 450 ms: up to 250 ms while the liar may yet prove that a
+storm has begun, a handshake and a probe, and the request itself. Sending every request to f+1 replicas would
+remove that, and triple the connections and the signatures. It was not built.

@@ -14,3 +14,10 @@ are named.
 
 A cosignature between replicas carries a size and no root, so a wrong one is just an invalid signature
 and proves nothing. Adding the root was rejected: a liar would then send invalid signatures instead.
+
+## A leader that resigns at once
+
+An unrelated change moved the timing of the twins scenario, and it ended without evidence. A trace showed that
+the leader had sent two proposals for one slot to disjoint groups, and that its view had ended 15 ms later.
+Backups held each other's conflicting prepares, but relayed the leader's vote only within the current view.
+They now relay it for any view (ec3a472). The test is unchanged.

@@ -56,7 +56,7 @@ replica gave.
 
 Cancelling is still worth having, since it makes every remaining hedge nearly free.
 
-## What is left
+## Where the time went at 18.5 to 20.9 s
 
 Processor time per certificate on one replica, from the profile at 21.9 s:
 
@@ -79,3 +79,41 @@ Nonces are 33 of the 120 µs. Commit 0d06dca prepares them while idle, in propor
 endpoints, so it helps a renewal storm and not a first issuance. A fixed reserve would have helped
 the benchmark on a fresh cluster too, at the price of 3.5 s of processor time on every replica after
 every start and every resharing, development clusters included.
+
+## From 18 s to 13 s
+
+The next steps have their own entries: [curve-arithmetic.md](curve-arithmetic.md),
+[state-storm-cost.md](state-storm-cost.md) and [names-sync-cost.md](names-sync-cost.md). With their first
+halves, commit 6398342 took 13.0 s on the same machines and in the same minute in which a815bd7 took 18.3 s.
+
+The smaller changes, on one 32-core machine unless stated:
+
+| Change | Measurement | Kept |
+|---|---|---|
+| Postpone compression, snapshots and the nonce reserve until the cluster is idle, not only this replica's queue (8bcf5ed) | 16.0, 15.9, 14.5 s against 18.6, 17.9, 15.4 s, alternately | yes |
+| Encode into a pooled buffer (e6d09fd) | Not timed by itself. Growing buffers were 3% of the profile and 15% of the allocated bytes. | yes |
+| No early signature requests in the tail of a storm (6398342) | Not timed by itself. They were 5.7% of a small storm's profile. | yes |
+| Profile-guided optimization | Median 32.4 s against 33.1 s on a heavily contended host, which shows nothing, and a build of 70 s instead of 25 s. By then the hot loops were a library's assembly. | no |
+| `edsig` instead of `crypto/ed25519` for votes | Not built. It would save 2% of a core at 270 requests a second, and 0.15 ms of latency. | no |
+
+A replica's queue empties two seconds before its window does, and earlier than its peers' queues. I had
+read "the queue is empty" as "the storm is over", so all the postponed work landed on the tail.
+
+### Memory, and the wait of a replica's own renewal
+
+The fleet scenario, in which a renewal storm follows a first issuance, peaked at 1.6 to 1.9 GB, and one of
+three replica renewals inside it took 896 ms. The idle live heap was 208 MB. The renewal was first in every
+queue, but slots execute in order, and up to 14,000 requests were ahead of it in the pipeline.
+
+Real machines, two runs each, in turn. The last column is the share of slots that took over 500 ms from
+proposal to committed head, which is what a renewal cannot avoid.
+
+| Version | Seconds | Largest replica, MB | Slots over 500 ms |
+|---|---|---|---|
+| 79591fe | 15.5, 12.5 | 1,031; 1,167 | 13%, 3.8% |
+| `GOGC` 200 instead of 300 (a670f7c) | 14.4, 12.6 | 940; 1,047 | 5.8%, 2.0% |
+| and at most 512 unexecuted requests per replica (ecb2364) | 13.5, 12.6 | 894; 1,001 | 0.9%, 0.03% |
+| 320 instead of 512 | 14.9, 15.0 | 818; 862 | none |
+
+I first meant to put that limit at the leader. Then requests would wait in its pool, where backups take
+waiting for censorship, and they would have needed the same rule to excuse it. At the entry replica it is one condition.
