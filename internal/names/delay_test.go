@@ -63,3 +63,67 @@ func TestTwoFaultyReplicasCannotFakeCongestion(t *testing.T) {
 		}
 	}
 }
+
+// An erraticClient makes members 1 and 2 delay, drop and refuse syncs at random. The other members
+// are correct, and have exhausted their quota of speculative handshakes.
+type erraticClient struct {
+	*namestest.Client
+	fixture     *fixture
+	random      *rand.Rand
+	delays      map[schema.MemberID]time.Duration
+	isConnected map[schema.MemberID]bool
+}
+
+func (c *erraticClient) Sync(member schema.MemberID, payload []byte, isSpeculative bool, reply func([]byte, error)) {
+	const maxDelay = 3 * time.Second
+	clock, delay := c.fixture.clock, c.delays[member]
+	switch draw := c.random.IntN(20); {
+	case member > 2 && isSpeculative && !c.isConnected[member]:
+		clock.After(oneWayDelay, func() { reply(nil, names.ErrBusy) })
+		return
+	case member > 2:
+		c.isConnected[member] = true
+	case draw == 0:
+		return
+	case draw == 1:
+		clock.After(delay+oneWayDelay, func() { reply(nil, schema.Refuse(schema.Overloaded, "false refusal")) })
+		return
+	case draw < 4:
+		delay = time.Duration(c.random.Int64N(int64(maxDelay)))
+	case draw < 6:
+		delay = 0
+	default:
+		delay = min(delay*time.Duration(10+c.random.IntN(10))/10+50*time.Millisecond, maxDelay)
+	}
+	c.delays[member] = delay
+	c.Client.Sync(member, payload, isSpeculative, func(payload []byte, err error) {
+		clock.After(delay, func() { reply(payload, err) })
+	})
+}
+
+func TestTwoErraticReplicasAndExhaustedQuotasCauseNoRefusal(t *testing.T) {
+	const serviceCount = 20
+	for seed := range byte(20) {
+		f := newFixture(t, names.ResolverConfig{})
+		_, base := f.NewResolver(names.ResolverConfig{})
+		client := &erraticClient{base, f, rand.New(rand.NewPCG(uint64(seed), 1)), map[schema.MemberID]time.Duration{}, map[schema.MemberID]bool{}}
+		resolver, err := names.NewResolver(names.ResolverConfig{Scheduler: f.clock, Cluster: client, Random: rand.NewChaCha8([32]byte{seed})})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, replica := range f.Replicas[:2*(seed%2)] {
+			replica.AlterReply = func(reply *names.SyncReply) { reply.RefreshInterval = time.Hour }
+		}
+		for service := range serviceCount {
+			f.Commit(namestest.MakeEndpoints(fmt.Sprint("s", service), 2)...)
+		}
+		for step := range 600 {
+			resolver.Resolve(names.Query{Service: fmt.Sprint("s", step%serviceCount)}, func(_ names.Answer, err error) {
+				if err != nil {
+					t.Fatalf("seed %d: lookup at %v: %v", seed, f.clock.Now(), err)
+				}
+			})
+			f.clock.RunFor(50 * time.Millisecond)
+		}
+	}
+}
