@@ -30,6 +30,9 @@ type Config struct {
 	GenesisHash schema.Hash
 	// Replicas holds host:port addresses for the first contact. They need not be trustworthy.
 	Replicas []string
+	// Relays holds the host:port addresses of relays, through which lookups go while one of them
+	// works. They need not be trustworthy either. Every other call goes to the replicas.
+	Relays []string
 	// HostKey signs Issue, Register and Deregister, and authenticates lookups and other reads. A
 	// client that only administers the cluster sets an admin or operator key here, or none.
 	HostKey ed25519.PrivateKey
@@ -118,6 +121,11 @@ func (c *Config) validate() error {
 	for _, address := range c.Replicas {
 		if err := schema.ValidateMemberAddress(address); err != nil {
 			return fmt.Errorf("replica %w", err)
+		}
+	}
+	for _, address := range c.Relays {
+		if err := schema.ValidateMemberAddress(address); err != nil {
+			return fmt.Errorf("relay %w", err)
 		}
 	}
 	return nil

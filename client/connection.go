@@ -123,7 +123,7 @@ func (c *connection) trySendLocked(frame heldFrame) bool {
 	if frame.exchange.state.isDone() {
 		return true
 	}
-	if c.socket == nil || (frame.needsAuthentication && c.getPeer() == nil) {
+	if c.socket == nil || (frame.needsAuthentication && c.getPeer() == nil && !c.replica.isRelay) {
 		return false
 	}
 	if err := c.socket.Send(frame.payload); err != nil {
@@ -173,7 +173,9 @@ func (c *connection) run() {
 	c.mutex.Unlock()
 	c.sendHeldFrames()
 	time.AfterFunc(addJitter(idleCheckInterval), c.closeIfUnneeded)
-	if !c.tryAuthenticate(socket.PeerKey()) {
+	if c.replica.isRelay {
+		c.replica.recordDial(nil)
+	} else if !c.tryAuthenticate(socket.PeerKey()) {
 		c.client.runInBackground(func() { c.authenticateAfterSync(socket.PeerKey()) })
 	}
 	for err == nil {

@@ -124,7 +124,7 @@ func (c *Client) StartResolver(ctx context.Context) (*names.Blocking, error) {
 	}
 	loop := sched.NewLoop()
 	resolver, err := names.NewResolver(names.ResolverConfig{
-		Scheduler: loop, Cluster: &resolverCluster{c, loop, map[schema.MemberID]bool{}}, Random: rand.Reader,
+		Scheduler: loop, Cluster: c.newResolverCluster(loop), Relays: c.newRelayClients(loop), Random: rand.Reader,
 		Continuous: c.config.KeepNamesFresh, Mirror: c.config.MirrorNames,
 	})
 	if err != nil {
@@ -143,6 +143,10 @@ type resolverCluster struct {
 	loop   *sched.Loop
 	// syncing holds the members that owe a reply to a sync. Another would only queue behind it.
 	syncing map[schema.MemberID]bool
+}
+
+func (c *Client) newResolverCluster(loop *sched.Loop) *resolverCluster {
+	return &resolverCluster{c, loop, map[schema.MemberID]bool{}}
 }
 
 func (r *resolverCluster) Chain() *verify.Chain { return r.client.Chain() }
@@ -172,17 +176,26 @@ func (r *resolverCluster) Sync(member schema.MemberID, payload []byte, isSpecula
 		delete(r.syncing, member)
 		callback(replyPayload, err)
 	}
-	maxDeclinedDials := 0
-	if isSpeculative {
-		maxDeclinedDials = maxDeclinedSyncDials
-	}
-	r.callMember(member, maxDeclinedDials, done, func(ctx context.Context, connection *connection) error {
-		reply, err := roundTrip[*protocol.SyncReply](ctx, connection, &protocol.Sync{Payload: payload})
-		if err == nil {
-			replyPayload = reply.Payload
-		}
+	r.callMember(member, getMaxDeclinedSyncDials(isSpeculative), done, func(ctx context.Context, connection *connection) (err error) {
+		replyPayload, err = connection.sync(ctx, payload)
 		return err
 	})
+}
+
+func getMaxDeclinedSyncDials(isSpeculative bool) int {
+	if isSpeculative {
+		return maxDeclinedSyncDials
+	}
+	return 0
+}
+
+// sync returns the payload of the reply to a protocol.Sync.
+func (c *connection) sync(ctx context.Context, payload []byte) ([]byte, error) {
+	reply, err := roundTrip[*protocol.SyncReply](ctx, c, &protocol.Sync{Payload: payload})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Payload, nil
 }
 
 // callMember runs work off the loop with a connection to a member, and then done on the loop.

@@ -58,6 +58,8 @@ type replica struct {
 	address string
 	// randomRank spreads the clients evenly over replicas that are otherwise equal.
 	randomRank uint32
+	// isRelay is set for a relay's address, which is in no replicaSet and is not authenticated.
+	isRelay bool
 
 	mutex sync.Mutex
 	// member is the latest epoch's member with this address, or nil.

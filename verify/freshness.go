@@ -55,6 +55,30 @@ func (p *FreshnessProof) Wire(c *wire.Codec) {
 	wire.List(c, &p.Attestations, schema.MaxMembers)
 }
 
+// A RelayProof places a nonce in a relay's RFC 6962 tree, whose root is the nonce of a
+// FreshnessProof. That root is hashed as a leaf of the outer tree, so it cannot be taken for an
+// inner node there, and it cannot have existed before the nonces under it.
+type RelayProof struct {
+	Nonces     schema.Tree
+	NonceIndex int64
+	NonceProof schema.Proof
+}
+
+// Wire implements the canonical encoding.
+func (p *RelayProof) Wire(c *wire.Codec) {
+	p.Nonces.Wire(c)
+	wire.Int64(c, &p.NonceIndex)
+	p.NonceProof.Wire(c)
+}
+
+// DeriveNonce returns the nonce to pass to VerifyFreshness in place of nonce.
+func (p *RelayProof) DeriveNonce(nonce schema.Hash) (schema.Hash, error) {
+	if err := checkInclusion(p.Nonces, p.NonceIndex, nonce[:], p.NonceProof); err != nil {
+		return schema.Hash{}, fmt.Errorf("relayed nonce: %w", err)
+	}
+	return schema.Hash(p.Nonces.Root), nil
+}
+
 // VerifyFreshness checks that no head larger than head, which VerifyHead has accepted, was
 // committed before nonce was created. A quorum of the members in force after head must attest a
 // size of at most head's: any larger head would share an honest cosigner with them.

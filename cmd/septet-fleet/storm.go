@@ -73,6 +73,7 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 	flags.Float64Var(&options.LookupRate, "lookups-per-second", 0, "rate of Zipf lookups while requests are outstanding")
 	flags.IntVar(&options.ResolverCount, "resolvers", 64, "largest number of hosts that look up names; each costs this process an agent's work")
 	flags.IntVar(&options.ServicesPerResolver, "services-per-resolver", 100, "number of services that each of those hosts depends on")
+	flags.StringSliceVar(&options.Relays, "relays", nil, "`addresses` of the relays that the resolvers use, separated by commas")
 	flags.StringVar(&options.RunID, "run-id", "", "label that is part of every name (default: random)")
 	flags.BoolVar(&options.Renew, "renew", false, "renew the instances of the run with the same ID and counts, on new connections")
 	flags.BoolVar(&options.ColdStart, "cold-start", false, "start timing with no connections and no cached names, as after a datacenter restart")

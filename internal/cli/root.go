@@ -57,7 +57,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().String("config", "", "host configuration `file` (default: $"+config.HostEnvironmentVariable+", then "+defaultHostConfigPath+")")
 	root.SetUsageTemplate(root.UsageTemplate() + "\n" + exitCodeHelp)
-	addCommandSection(root, "Run:", newDevCommand(), newReplicaCommand(), newAgentCommand())
+	addCommandSection(root, "Run:", newDevCommand(), newReplicaCommand(), newAgentCommand(), newRelayCommand())
 	addCommandSection(root, "Certificates and names:", newCertCommand(), newNameCommand(), newCRLCommand())
 	addCommandSection(root, "Inspect:", newStatusCommand(), newDoctorCommand(), newLogCommand(), newAuditCommand(), newEvidenceCommand())
 	addCommandSection(root, "Hosts and grants:", newGroupCommand(), newTokenCommand(), newHostCommand(), newInstanceCommand(),

@@ -33,6 +33,8 @@ type Host struct {
 	GenesisHash schema.Hash `toml:"genesis_hash"`
 	// Replicas holds addresses for the first contact. Later ones come from the epoch chain.
 	Replicas []string `toml:"replicas"`
+	// Relays holds the addresses of the relays through which names are synced, if any.
+	Relays []string `toml:"relays,omitempty"`
 	// HostKeyFile is empty on a machine that only administers the cluster.
 	HostKeyFile string `toml:"host_key,omitempty"`
 	Datacenter  string `toml:"datacenter,omitempty"`
@@ -124,6 +126,9 @@ func LoadHost(path string) (*Host, error) {
 	for i := range host.Replicas {
 		file.checkAddress("replicas", &host.Replicas[i])
 	}
+	for i := range host.Relays {
+		file.checkAddress("relays", &host.Relays[i])
+	}
 	if host.Datacenter != "" {
 		file.checkLabel("datacenter", "datacenter", &host.Datacenter)
 	}
@@ -152,7 +157,7 @@ func (h *Host) Encode() ([]byte, error) {
 // BuildClientConfig returns the settings of a client that authenticates with key, which may be nil.
 func (h *Host) BuildClientConfig(key ed25519.PrivateKey) client.Config {
 	return client.Config{
-		GenesisHash: h.GenesisHash, Replicas: h.Replicas, HostKey: key, Datacenter: h.Datacenter,
+		GenesisHash: h.GenesisHash, Replicas: h.Replicas, Relays: h.Relays, HostKey: key, Datacenter: h.Datacenter,
 		StateFile: filepath.Join(h.StateDirectory, "chain-"+h.GenesisHash.String()[:16]),
 	}
 }

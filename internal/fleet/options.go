@@ -22,6 +22,8 @@ const (
 type Options struct {
 	GenesisHash schema.Hash
 	Replicas    []string
+	// Relays, if any, serve the resolvers.
+	Relays []string
 	// AdminKeys create the hosts' group and token. The host keys are derived from the first.
 	AdminKeys []ed25519.PrivateKey
 

@@ -88,7 +88,7 @@ func (s *storm) setUp(ctx context.Context) error {
 // startClient gives h a new client, which starts with the chain and the head of informed.
 func (s *storm) startClient(h *host, informed *client.Client) error {
 	started, err := client.New(client.Config{
-		GenesisHash: s.GenesisHash, Replicas: s.Replicas, Chain: informed.Chain(), Head: informed.Head(),
+		GenesisHash: s.GenesisHash, Replicas: s.Replicas, Relays: s.Relays, Chain: informed.Chain(), Head: informed.Head(),
 		HostKey: s.deriveHostKey(h.number), Datacenter: h.datacenter,
 	})
 	if err == nil {

@@ -4,7 +4,8 @@
 // the part of the trie that changed under the caller's selectors, and has the members attest to
 // batches of nonces. A Resolver runs on each client. It keeps a verified partial copy of the trie,
 // so that a lookup is a memory read and the load on replicas does not depend on the lookup rate.
-// Both are deterministic components on a sched.Scheduler.
+// A Relay is an untrusted Server between the two, whose trie is that of a mirroring Resolver. All are
+// deterministic components on a sched.Scheduler.
 //
 // Invariants of a Resolver: every answer is proven under a committed head; its head only grows,
 // and each is proven to extend the last; head, records and deadline change together; and an answer

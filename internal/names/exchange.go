@@ -53,6 +53,7 @@ type exchange struct {
 	urgentAt time.Duration
 	// isClassified is set once the exchange has updated the resolver's hedgeBackoff.
 	isClassified bool
+	relays       relayAttempts
 }
 
 // scheduleExchange sets the timer for the next sync, if the resolver needs one.
@@ -83,13 +84,29 @@ func (r *Resolver) scheduleExchange() {
 
 func (r *Resolver) startExchange() {
 	base, now := r.view.Load(), r.config.Scheduler.Now()
-	t := transition{base: base, startedAt: now, mirror: r.config.Mirror}
+	t := transition{base: base, startedAt: now, mirror: r.config.Mirror, isForRelay: r.downstream != nil}
 	if now >= r.refreshAt {
 		nonce := r.generateHash()
+		if r.downstream != nil {
+			nonce = r.downstream.startRound(nonce)
+		}
 		t.nonce = &nonce
 	}
 	t.added = r.listMisses(base, r.countMaxAdditions(base))
 	e := &exchange{transition: r.planTransition(t, r.timeoutCount > 0 && t.nonce != nil)}
+	if ttl := base.getTTL(now); ttl > 0 {
+		e.urgentAt = now + ttl/3
+	}
+	r.exchange, r.nextSyncAt = e, now+minSyncInterval+missInterval*time.Duration(len(e.added))
+	if r.shouldTryRelays(e) {
+		r.startRelayAttempts(e)
+	} else {
+		r.startMemberAttempts(e)
+	}
+}
+
+func (r *Resolver) startMemberAttempts(e *exchange) {
+	now := r.config.Scheduler.Now()
 	e.untried = slices.Clone(r.config.Cluster.RankMembers())
 	if index := slices.Index(e.untried, r.server.member); index > 0 {
 		if now < r.server.expiresAt || now < r.backoff.endsAt {
@@ -98,11 +115,9 @@ func (r *Resolver) startExchange() {
 			r.chooseServer(r.server.member)
 		}
 	}
-	e.firstMember = e.untried[0]
-	if ttl := base.getTTL(now); ttl > 0 {
-		e.urgentAt = now + ttl/3
+	if e.relays.startedCount == 0 {
+		e.firstMember = e.untried[0]
 	}
-	r.exchange, r.nextSyncAt = e, now+minSyncInterval+missInterval*time.Duration(len(e.added))
 	r.config.Scheduler.After(exchangeTimeout, r.guardExchange(e, r.handleTimeout))
 	r.tryNextMember(e)
 }
@@ -121,7 +136,7 @@ func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 	base := t.base
 	t.request = SyncRequest{Nonce: t.nonce, HeldID: base.selectionID}
 	if base.head != nil {
-		t.request.Size, t.request.NameRoot = base.head.Size, base.head.Seal.NameRoot
+		t.request.Size, t.request.LogRoot, t.request.NameRoot = base.head.Size, base.head.Root, base.head.Seal.NameRoot
 	} else if t.mirror {
 		t.request.Add = append(t.request.Add, trie.Selector{})
 	}
@@ -173,20 +188,27 @@ func (r *Resolver) guardExchange(e *exchange, action func(*exchange)) func() {
 	}
 }
 
-func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelection bool) {
+// encodeRequest returns the transition that an attempt asks for, and its payload.
+func (r *Resolver) encodeRequest(e *exchange, isFirstAttempt, withSelection bool) (*transition, []byte) {
 	t := e.transition
-	if member != e.firstMember {
+	if !isFirstAttempt {
 		if e.reduced == nil {
 			e.reduced = r.planTransition(*t, true)
 		}
 		t = e.reduced
 	}
-	request, sentAt := t.request, r.config.Scheduler.Now()
+	request := t.request
 	if withSelection {
 		held := e.base.partial.Selection()
 		request.Held = &HeldSelection{held.Sample(), held.Selectors()}
 	}
-	r.config.Cluster.Sync(member, wire.Marshal(&request), r.isSpeculative(e, member), func(payload []byte, err error) {
+	return t, wire.Marshal(&request)
+}
+
+func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelection bool) {
+	t, request := r.encodeRequest(e, member == e.firstMember, withSelection)
+	sentAt := r.config.Scheduler.Now()
+	r.config.Cluster.Sync(member, request, r.isSpeculative(e, member), func(payload []byte, err error) {
 		refusal, refused := errors.AsType[*schema.Refusal](err)
 		switch {
 		case r.exchange != e:
@@ -214,15 +236,22 @@ func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelectio
 
 type receivedReply struct {
 	transition *transition
-	member     schema.MemberID
-	payload    []byte
-	latency    time.Duration
-	// extendedChain is set once the member has been asked for the epochs that its reply needs.
+	// The sender is relay, unless that is nil.
+	relay   RelayClient
+	member  schema.MemberID
+	payload []byte
+	latency time.Duration
+	// extendedChain is set once the sender has been asked for the epochs that its reply needs.
 	extendedChain bool
 }
 
 func (r *Resolver) handleReply(e *exchange, reply receivedReply) {
 	chain := r.config.Cluster.Chain()
+	extendChain := func(done func(error)) { r.config.Cluster.ExtendChain(reply.member, done) }
+	fail := func(err error) { r.failAttempt(e, reply.member, err) }
+	if reply.relay != nil {
+		extendChain, fail = reply.relay.ExtendChain, func(error) { r.failRelayAttempt(e) }
+	}
 	var verified *update
 	var err error
 	r.config.Scheduler.Go(sched.Urgent, func() { verified, err = reply.transition.verifyReply(chain, reply.payload) }, func() {
@@ -230,15 +259,15 @@ func (r *Resolver) handleReply(e *exchange, reply receivedReply) {
 		case r.exchange != e:
 		case errors.Is(err, verify.ErrUnknownEpoch) && !reply.extendedChain:
 			reply.extendedChain = true
-			r.config.Cluster.ExtendChain(reply.member, func(err error) {
+			extendChain(func(err error) {
 				if r.exchange == e && err != nil {
-					r.failAttempt(e, reply.member, fmt.Errorf("extend the epoch chain: %w", err))
+					fail(fmt.Errorf("extend the epoch chain: %w", err))
 				} else if r.exchange == e {
 					r.handleReply(e, reply)
 				}
 			})
 		case err != nil:
-			r.failAttempt(e, reply.member, fmt.Errorf("invalid reply: %w", err))
+			fail(fmt.Errorf("invalid reply: %w", err))
 		default:
 			r.completeExchange(e, reply, verified)
 		}
@@ -266,6 +295,7 @@ func (r *Resolver) completeExchange(e *exchange, reply receivedReply, verified *
 	if reply.member != r.server.member {
 		r.chooseServer(reply.member)
 	}
+	r.updateRelayChoice(e, reply.relay)
 	r.updateBackoff(e, reply.latency)
 	r.updateCongestion(e, reply.transition, reply.latency)
 	r.timeoutCount = 0
@@ -274,6 +304,9 @@ func (r *Resolver) completeExchange(e *exchange, reply receivedReply, verified *
 		r.refreshAt = e.startedAt + verified.refreshInterval
 		r.server.latency = max(r.server.latency+(reply.latency-r.server.latency)/8, min(reply.latency, maxFirstHedgeDelay)/2)
 		r.config.Scheduler.After(verified.view.deadline-now, r.notifyWatches)
+	}
+	if r.downstream != nil {
+		r.downstream.completeRound(verified)
 	}
 	r.finishExchange(nil)
 }
@@ -284,6 +317,7 @@ func (r *Resolver) failExchange(e *exchange, summary error) {
 		err = fmt.Errorf("%w; %w", err, chooseCause(e.failures))
 	}
 	retryAt := r.config.Scheduler.Now() + r.addJitter(2*retryDelay<<min(r.backoff.level, 3))
+	r.resetRelayChoice(e)
 	if e.nonce == nil {
 		r.nextSyncAt = retryAt
 		r.finishExchange(err)
@@ -292,6 +326,9 @@ func (r *Resolver) failExchange(e *exchange, summary error) {
 	// Until retryAt, syncs without a nonce serve the stale reads and the time left on the deadline.
 	r.refreshAt = retryAt
 	r.setRefreshError(err)
+	if r.downstream != nil {
+		r.downstream.failRound(err)
+	}
 	r.finishExchange(nil)
 }
 

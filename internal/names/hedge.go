@@ -66,11 +66,13 @@ func (r *Resolver) isBackground(e *exchange) bool {
 // isSpeculative reports whether an attempt at member is a hedge that no deadline depends on yet.
 func (r *Resolver) isSpeculative(e *exchange, member schema.MemberID) bool {
 	now := r.config.Scheduler.Now()
-	isUrgent := e.urgentAt != 0 && now >= e.urgentAt && !r.isCongested()
+	// Replicas cannot carry the resolvers of slow relays, so a saturated one may decline them throughout.
+	awaitsRelay := e.relays.failedCount < e.relays.startedCount
+	isUrgent := e.urgentAt != 0 && now >= e.urgentAt && !r.isCongested() && !awaitsRelay
 	if slices.Contains(e.rateLimited, member) {
 		isUrgent = isUrgent || now-e.startedAt >= maxRateLimitedDelay
 	}
-	return member != e.firstMember && len(e.failures) < e.attemptCount-1 && !isUrgent
+	return (awaitsRelay || member != e.firstMember && len(e.failures) < e.attemptCount-1) && !isUrgent
 }
 
 // getHedgeDelay returns the delay after the latest attempt. A mirror's hedge may cost the whole trie.
@@ -80,6 +82,8 @@ func (r *Resolver) getHedgeDelay(e *exchange) time.Duration {
 		return maxHedgeDelay
 	case r.needsConfirmation():
 		return minHedgeDelay
+	case e.relays.startedCount > 0 && !r.isCongested():
+		return fallbackHedgeDelay
 	case e.attemptCount == 1 && r.isCongested():
 		return max(maxFirstHedgeDelay, 3*r.congestion.latency)
 	case e.attemptCount == 1:

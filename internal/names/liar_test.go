@@ -14,12 +14,12 @@ import (
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
-// A lie configures a replica of f, after the resolver has cached web and before web changes.
-type lie func(f *fixture, liar *namestest.Replica)
+// A lie configures a replica or a relay of f, after the resolver has cached web and before web changes.
+type lie func(f *fixture, liar *namestest.Faults)
 
 // alterFreshness returns the lie that alters every freshness proof.
 func alterFreshness(alter func(f *fixture, proof *verify.FreshnessProof)) lie {
-	return func(f *fixture, liar *namestest.Replica) {
+	return func(f *fixture, liar *namestest.Faults) {
 		liar.AlterReply = func(reply *names.SyncReply) {
 			if reply.Freshness != nil {
 				alter(f, reply.Freshness)
@@ -30,33 +30,33 @@ func alterFreshness(alter func(f *fixture, proof *verify.FreshnessProof)) lie {
 
 // serveHead returns the lie that replies with another head and the empty delta.
 func serveHead(getHead func(f *fixture) *schema.Head) lie {
-	return func(f *fixture, liar *namestest.Replica) {
+	return func(f *fixture, liar *namestest.Faults) {
 		head := getHead(f)
 		liar.AlterReply = func(reply *names.SyncReply) { reply.Head, reply.Delta = head, []byte{0} }
 	}
 }
 
 var lies = map[string]lie{
-	"forged endpoint": func(_ *fixture, liar *namestest.Replica) {
+	"forged endpoint": func(_ *fixture, liar *namestest.Faults) {
 		liar.AlterReply = func(reply *names.SyncReply) {
 			reply.Delta = bytes.ReplaceAll(reply.Delta, []byte("10.0.0."), []byte("10.6.6."))
 		}
 	},
-	"omitted update": func(_ *fixture, liar *namestest.Replica) {
+	"omitted update": func(_ *fixture, liar *namestest.Faults) {
 		liar.AlterReply = func(reply *names.SyncReply) { reply.Delta = []byte{1} }
 	},
-	"update hidden behind a hash": func(_ *fixture, liar *namestest.Replica) {
+	"update hidden behind a hash": func(_ *fixture, liar *namestest.Faults) {
 		liar.AlterRequest = func(request *names.SyncRequest) {
 			request.Remove = []trie.Selector{{Prefix: names.ServicePrefix("web")}}
 		}
 	},
-	"absence proof of the empty trie": func(_ *fixture, liar *namestest.Replica) {
+	"absence proof of the empty trie": func(_ *fixture, liar *namestest.Faults) {
 		liar.AlterReply = func(reply *names.SyncReply) { reply.Delta = []byte{0} }
 	},
-	"old head with new attestations": func(_ *fixture, liar *namestest.Replica) {
+	"old head with new attestations": func(_ *fixture, liar *namestest.Faults) {
 		liar.AlterReply = func(reply *names.SyncReply) { reply.Head, reply.Consistency, reply.Delta = nil, nil, []byte{1} }
 	},
-	"old head with replayed attestations": func(f *fixture, liar *namestest.Replica) {
+	"old head with replayed attestations": func(f *fixture, liar *namestest.Faults) {
 		var recorded *names.SyncReply
 		liar.AlterReply = func(reply *names.SyncReply) {
 			if recorded == nil {
@@ -66,20 +66,20 @@ var lies = map[string]lie{
 		}
 		f.clock.RunFor(time.Second)
 	},
-	"old head with the liars' attestations": func(f *fixture, liar *namestest.Replica) {
+	"old head with the liars' attestations": func(f *fixture, liar *namestest.Faults) {
 		oldSize := f.Log.Head.Size
 		liar.AlterReply = func(reply *names.SyncReply) {
 			reply.Head, reply.Consistency, reply.Delta = nil, nil, []byte{1}
 			for i := 0; reply.Freshness != nil && i < len(reply.Freshness.Attestations); i++ {
 				message := verify.AttestationMessage(f.Log.Chain.GenesisHash(), reply.Freshness.Nonces.Root, oldSize)
-				reply.Freshness.Attestations[i].Size, reply.Freshness.Attestations[i].Signature = oldSize, schema.Sign(liar.Key, message)
+				reply.Freshness.Attestations[i].Size, reply.Freshness.Attestations[i].Signature = oldSize, schema.Sign(f.Replicas[0].Key, message)
 			}
 		}
 	},
-	"no freshness proof": func(_ *fixture, liar *namestest.Replica) {
+	"no freshness proof": func(_ *fixture, liar *namestest.Faults) {
 		liar.AlterRequest = func(request *names.SyncRequest) { request.Nonce = nil }
 	},
-	"another nonce": func(_ *fixture, liar *namestest.Replica) {
+	"another nonce": func(_ *fixture, liar *namestest.Faults) {
 		liar.AlterRequest = func(request *names.SyncRequest) { request.Nonce = new(schema.Hash) }
 	},
 	"four attestations": alterFreshness(func(_ *fixture, proof *verify.FreshnessProof) { proof.Attestations = proof.Attestations[:4] }),
@@ -87,7 +87,7 @@ var lies = map[string]lie{
 		proof.Attestations[4] = proof.Attestations[3]
 	}),
 	"attestation of a stranger": alterFreshness(func(_ *fixture, proof *verify.FreshnessProof) { proof.Attestations[4].Member = 99 }),
-	"attestation under a retired key": func(f *fixture, liar *namestest.Replica) {
+	"attestation under a retired key": func(f *fixture, liar *namestest.Faults) {
 		id := f.Log.Chain.Latest().Members[2].ID
 		retiredKey := f.Log.Keys[id]
 		f.Log.RotateKey(id)
@@ -96,7 +96,7 @@ var lies = map[string]lie{
 			attestation.Signature = schema.Sign(retiredKey, verify.AttestationMessage(f.Log.Chain.GenesisHash(), proof.Nonces.Root, attestation.Size))
 		})(f, liar)
 	},
-	"four cosignatures": func(_ *fixture, liar *namestest.Replica) {
+	"four cosignatures": func(_ *fixture, liar *namestest.Faults) {
 		liar.AlterReply = func(reply *names.SyncReply) {
 			if reply.Head != nil {
 				reply.Head.Cosignatures = reply.Head.Cosignatures[:4]
@@ -124,7 +124,7 @@ func TestTwoLiarsCauseNoWrongAnswerOrRefusal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, names.ResolverConfig{})
 			f.requireCurrent("web")
-			configureLiar(f, f.Replicas[0])
+			configureLiar(f, &f.Replicas[0].Faults)
 			f.Replicas[1].AlterRequest, f.Replicas[1].AlterReply = f.Replicas[0].AlterRequest, f.Replicas[0].AlterReply
 			f.Commit(namestest.MakeEndpoints("web", 5)...)
 			f.clock.RunFor(time.Second)
@@ -141,7 +141,7 @@ func TestResolverRefusesWhenEveryReplyLies(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, names.ResolverConfig{})
 			f.requireCurrent("web")
-			configureLiar(f, f.Replicas[0])
+			configureLiar(f, &f.Replicas[0].Faults)
 			for _, replica := range f.Replicas[1:] {
 				replica.AlterRequest, replica.AlterReply = f.Replicas[0].AlterRequest, f.Replicas[0].AlterReply
 			}

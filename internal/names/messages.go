@@ -27,8 +27,10 @@ const (
 type SyncRequest struct {
 	// Nonce asks for a freshness proof. A request without one is served without a quorum.
 	Nonce *schema.Hash
-	// Size and NameRoot are those of the resolver's head, or zero.
+	// Size, LogRoot and NameRoot are those of the resolver's head, or zero. A relay needs LogRoot to
+	// verify the consistency proof that it fetches.
 	Size     int64
+	LogRoot  tlog.Hash
 	NameRoot schema.Hash
 	// HeldID names the selection that the resolver holds. Held spells it out, and may be nil if
 	// the session has seen it. A session that has not refuses with schema.NotFound.
@@ -44,6 +46,7 @@ func (r *SyncRequest) Wire(c *wire.Codec) {
 	c.Version(schema.FormatVersion)
 	wire.Optional(c, &r.Nonce)
 	wire.Int64(c, &r.Size)
+	c.Fixed(r.LogRoot[:])
 	r.NameRoot.Wire(c)
 	wire.Uint64(c, &r.HeldID)
 	wire.Optional(c, &r.Held)
@@ -72,6 +75,8 @@ type SyncReply struct {
 	Consistency schema.Proof
 	// Freshness is present if the request had a nonce.
 	Freshness *verify.FreshnessProof
+	// Relayed is present if Freshness is for the root of a relay's nonce tree.
+	Relayed *verify.RelayProof
 	// Delta is the input of trie.CheckDelta for the head's name root.
 	Delta []byte
 	// RefreshInterval asks for a longer time between nonces than the default, to shed load. It is
@@ -85,6 +90,7 @@ func (r *SyncReply) Wire(c *wire.Codec) {
 	wire.Optional(c, &r.Head)
 	r.Consistency.Wire(c)
 	wire.Optional(c, &r.Freshness)
+	wire.Optional(c, &r.Relayed)
 	c.Bytes(&r.Delta, MaxDeltaLength)
 	schema.WireDuration(c, &r.RefreshInterval)
 }

@@ -64,6 +64,8 @@ var ErrSaturated = fmt.Errorf("%w: it is saturated", ErrBusy)
 type ResolverConfig struct {
 	Scheduler sched.Scheduler
 	Cluster   Cluster
+	// Relays, if any, are asked before the replicas.
+	Relays []RelayClient
 	// Random seeds the nonces, which must be unpredictable. It is read once.
 	Random io.Reader
 	// Continuous keeps the head fresh while no name is cached. Otherwise such a Resolver is silent.
@@ -97,6 +99,9 @@ type Resolver struct {
 	congestion congestion
 	// timeoutCount counts the exchanges that have timed out in silence since the last valid reply.
 	timeoutCount int
+	relays       relayChoice
+	// downstream is the Relay whose mirror this Resolver is, or nil.
+	downstream *Relay
 }
 
 // A waiter is a Resolve call that awaits a sync.

@@ -50,6 +50,17 @@ type round struct {
 	responses map[schema.MemberID]*response
 }
 
+// newRound returns the round whose tree holds the nonces of syncs and then lastLeaf.
+func newRound(syncs []*pendingSync, lastLeaf []byte) *round {
+	// Syncs from one head are then adjacent in a worker's batch.
+	slices.SortStableFunc(syncs, func(a, b *pendingSync) int { return cmp.Compare(b.oldSize, a.oldSize) })
+	leaves := make([]tlog.Hash, 0, len(syncs)+1)
+	for _, pending := range syncs {
+		leaves = append(leaves, tlog.RecordHash(pending.nonce[:]))
+	}
+	return &round{syncs: syncs, nonces: buildNonceTree(append(leaves, tlog.RecordHash(lastLeaf))), responses: map[schema.MemberID]*response{}}
+}
+
 // A response is a member's first attestation in a round. Its signature is checked only when it
 // would complete a quorum, and again only if the member's key changes.
 type response struct {
@@ -131,17 +142,10 @@ func (s *Server) startRound() {
 	if s.rounds.waiting = nil; len(syncs) == 0 {
 		return
 	}
-	// Syncs from one head are then adjacent in a worker's batch.
-	slices.SortStableFunc(syncs, func(a, b *pendingSync) int { return cmp.Compare(b.oldSize, a.oldSize) })
 	s.stats.Rounds++
 	s.rounds.nextStartAt = s.config.Scheduler.Now() + roundInterval
-	leaves := make([]tlog.Hash, 0, len(syncs)+1)
-	for _, pending := range syncs {
-		leaves = append(leaves, tlog.RecordHash(pending.nonce[:]))
-	}
 	// The round's number gives a retry of the same nonces another root.
-	leaves = append(leaves, tlog.RecordHash(binary.BigEndian.AppendUint64(nil, s.stats.Rounds)))
-	started := &round{syncs: syncs, nonces: buildNonceTree(leaves), responses: map[schema.MemberID]*response{}}
+	started := newRound(syncs, binary.BigEndian.AppendUint64(nil, s.stats.Rounds))
 	s.rounds.open = append(s.rounds.open, started)
 
 	request := wire.Marshal(&PeerMessage{NonceRoot: started.nonces.getRoot()})
@@ -193,7 +197,7 @@ func (s *Server) completeRounds() {
 			continue
 		}
 		s.rounds.open = slices.DeleteFunc(s.rounds.open, func(other *round) bool { return other == open })
-		nonces := schema.Tree{Size: int64(len(open.nonces[0])), Root: open.nonces.getRoot()}
+		nonces := open.nonces.getTree()
 		for index, pending := range open.syncs {
 			if !pending.settled {
 				pending.freshness = &verify.FreshnessProof{
@@ -260,6 +264,10 @@ func buildNonceTree(level []tlog.Hash) nonceTree {
 }
 
 func (t nonceTree) getRoot() tlog.Hash { return t[len(t)-1][0] }
+
+func (t nonceTree) getTree() schema.Tree {
+	return schema.Tree{Size: int64(len(t[0])), Root: t.getRoot()}
+}
 
 func (t nonceTree) proveLeaf(index int) schema.Proof {
 	proof := make(schema.Proof, 0, len(t))

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/lomafreight/septet/internal/sched"
 	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/internal/wire"
@@ -69,6 +71,8 @@ type ServerStats struct {
 type Server struct {
 	config ServerConfig
 	stats  ServerStats
+	// scheduleSync leads an admitted sync to its reply or refusal. A Relay replaces it.
+	scheduleSync func(*pendingSync)
 
 	head     *schema.Head
 	nameTrie trie.Trie
@@ -102,6 +106,7 @@ type pendingSync struct {
 	nonce    *schema.Hash
 	deadline time.Duration
 	oldSize  int64
+	oldRoot  tlog.Hash
 	// base has an empty trie if the resolver's version is no longer retained.
 	base trie.Version
 	// isRefresh is set if the sync has a nonce and a base, and no lookup of a new name waits for it.
@@ -112,8 +117,11 @@ type pendingSync struct {
 	head      *schema.Head // nil if the resolver stays at its own
 	next      trie.Version
 	freshness *verify.FreshnessProof
-	payload   []byte
-	refusal   *schema.Refusal
+	// Only a Relay sets relayed and consistency.
+	relayed     *verify.RelayProof
+	consistency schema.Proof
+	payload     []byte
+	refusal     *schema.Refusal
 	// isExpensive is set if the delta has a base and is worth computing in a cohort.
 	isExpensive bool
 }
@@ -121,6 +129,7 @@ type pendingSync struct {
 // NewServer returns a Server that refuses syncs until the first SetHead. It attests at once.
 func NewServer(config ServerConfig) *Server {
 	s := &Server{config: config, versions: map[schema.Hash]servedVersion{}}
+	s.scheduleSync = s.scheduleAtReplica
 	for range maxWorkers {
 		s.idleWorkers = append(s.idleWorkers, new(replyWorker))
 	}
@@ -154,13 +163,38 @@ func (s *Server) expireVersions() {
 	maps.DeleteFunc(s.versions, func(_ schema.Hash, version servedVersion) bool { return now-version.servedAt > versionRetention })
 }
 
-// queueReply fixes the head of a sync's reply. The caller then calls startWorkers.
-func (s *Server) queueReply(pending *pendingSync) {
+func (s *Server) scheduleAtReplica(pending *pendingSync) {
+	switch {
+	case pending.nonce == nil:
+		s.queueMiss(pending)
+		s.startWorkers()
+	case pending.session.joinsCohort && pending.isRefresh:
+		s.awaitCohortRound(pending)
+	default:
+		s.awaitRound(pending)
+	}
+}
+
+// settleAtHead fixes the head of a sync's reply. It returns false if it has refused the sync instead.
+func (s *Server) settleAtHead(pending *pendingSync) bool {
 	if pending.oldSize > s.head.Size {
 		s.refuseSync(pending, schema.Refuse(schema.Unavailable, "replica's head has size %d, expected at least the resolver's %d", s.head.Size, pending.oldSize))
-		return
+		return false
 	}
 	pending.settled, pending.head, pending.next.Trie = true, s.head, s.nameTrie
+	return true
+}
+
+// queueReply queues a reply under the newest head. The caller then calls startWorkers.
+func (s *Server) queueReply(pending *pendingSync) {
+	if s.settleAtHead(pending) {
+		s.ready = append(s.ready, pending)
+	}
+}
+
+// queueReplyAtBase is queueReply under the resolver's own head, whose version must be retained.
+func (s *Server) queueReplyAtBase(pending *pendingSync) {
+	pending.settled, pending.next.Trie = true, pending.base.Trie
 	s.ready = append(s.ready, pending)
 }
 
@@ -169,8 +203,7 @@ func (s *Server) queueReply(pending *pendingSync) {
 func (s *Server) queueMiss(pending *pendingSync) {
 	now := s.config.Scheduler.Now()
 	if pending.base.Trie.Len() > 0 && (pending.session.joinsCohort || s.advanceLimit.getDebt(now) > advanceBurst) {
-		pending.settled, pending.next.Trie = true, pending.base.Trie
-		s.ready = append(s.ready, pending)
+		s.queueReplyAtBase(pending)
 		return
 	}
 	s.advanceLimit.addCost(now, advanceCost)
@@ -182,9 +215,14 @@ func (s *Server) refuseSync(pending *pendingSync, refusal *schema.Refusal) {
 	s.finishSync(pending)
 }
 
+// retainVersion keeps the newest version as a base for deltas.
+func (s *Server) retainVersion() {
+	s.versions[s.nameTrie.Root()] = servedVersion{s.nameTrie, s.config.Scheduler.Now()}
+}
+
 func (s *Server) startWorkers() {
 	if len(s.ready) > 0 {
-		s.versions[s.nameTrie.Root()] = servedVersion{s.nameTrie, s.config.Scheduler.Now()}
+		s.retainVersion()
 	}
 	for len(s.ready) > 0 && len(s.idleWorkers) > 0 {
 		batch, worker, sessionCount := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], s.sessionCount
@@ -223,11 +261,13 @@ func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, session
 		if index == 0 || !pending.hasVersionsOf(batch[index-1]) {
 			worker.diff.Reset(pending.base.Trie, pending.next.Trie)
 		}
-		reply := SyncReply{Freshness: pending.freshness}
+		reply := SyncReply{Freshness: pending.freshness, Relayed: pending.relayed}
 		var err error
 		if pending.head != nil && pending.oldSize < pending.head.Size {
 			sizes := [2]int64{pending.oldSize, pending.head.Size}
-			if proofs[sizes] == nil && sizes[0] > 0 {
+			if pending.consistency != nil {
+				proofs[sizes] = pending.consistency
+			} else if proofs[sizes] == nil && sizes[0] > 0 {
 				proofs[sizes], err = s.config.ProveConsistency(sizes[0], sizes[1])
 			}
 			reply.Head, reply.Consistency = pending.head, proofs[sizes]

@@ -81,15 +81,7 @@ func (s *Session) HandleSync(payload []byte, reply func(payload []byte, refusal 
 	pending.callback = reply
 	s.pendingCount++
 	server.pendingCount++
-	switch {
-	case pending.nonce == nil:
-		server.queueMiss(pending)
-		server.startWorkers()
-	case s.joinsCohort && pending.isRefresh:
-		server.awaitCohortRound(pending)
-	default:
-		server.awaitRound(pending)
-	}
+	server.scheduleSync(pending)
 }
 
 func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
@@ -128,6 +120,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 		nonce:     request.Nonce,
 		deadline:  now + quorumTimeout,
 		oldSize:   request.Size,
+		oldRoot:   request.LogRoot,
 		base:      trie.Version{Trie: base, Selection: held},
 		next:      trie.Version{Selection: next},
 	}, nil

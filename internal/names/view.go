@@ -102,6 +102,8 @@ type transition struct {
 	nonce     *schema.Hash
 	startedAt time.Duration
 	mirror    bool
+	// isForRelay is set in the mirror of a Relay, which needs no records and nests the freshness proof.
+	isForRelay bool
 
 	added       []Query
 	evicted     map[*Record]bool
@@ -116,6 +118,7 @@ type update struct {
 	// retired and created are the records that only the old and only the new view holds.
 	retired, created []*Record
 	refreshInterval  time.Duration
+	freshness        *verify.FreshnessProof
 }
 
 // verifyReply checks an untrusted reply and returns the view that it proves. It runs off the loop.
@@ -140,10 +143,7 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 		return nil, errors.New("reply to the first sync has no head")
 	}
 	if t.nonce != nil {
-		if reply.Freshness == nil {
-			return nil, errors.New("reply to a nonce has no freshness proof")
-		}
-		if err := chain.VerifyFreshness(next.head, *t.nonce, reply.Freshness); err != nil {
+		if err := t.verifyFreshness(chain, next.head, &reply); err != nil {
 			return nil, err
 		}
 		next.deadline, next.refreshError = t.startedAt+MaxStaleness-driftMargin, nil
@@ -153,11 +153,27 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 		return nil, err
 	}
 	next.selectionID = t.selectionID
-	result := &update{view: &next, refreshInterval: min(max(reply.RefreshInterval, RefreshInterval), maxRefreshInterval)}
-	if next.partial.Root() != t.base.partial.Root() || next.selectionID != t.base.selectionID {
+	result := &update{view: &next, freshness: reply.Freshness, refreshInterval: min(max(reply.RefreshInterval, RefreshInterval), maxRefreshInterval)}
+	if !t.isForRelay && (next.partial.Root() != t.base.partial.Root() || next.selectionID != t.base.selectionID) {
 		t.rebuildRecords(result)
 	}
 	return result, nil
+}
+
+func (t *transition) verifyFreshness(chain *verify.Chain, head *schema.Head, reply *SyncReply) (err error) {
+	nonce := *t.nonce
+	switch {
+	case reply.Freshness == nil:
+		return errors.New("reply to a nonce has no freshness proof")
+	case reply.Relayed == nil:
+	case t.isForRelay:
+		return errors.New("freshness proof for a relay is already nested")
+	default:
+		if nonce, err = reply.Relayed.DeriveNonce(nonce); err != nil {
+			return err
+		}
+	}
+	return chain.VerifyFreshness(head, nonce, reply.Freshness)
 }
 
 // rebuildRecords brings the records of a view in line with its trie and selection.

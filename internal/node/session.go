@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,6 +25,8 @@ const (
 	// One connection may make queryBurst calls at once and queryRate per second, of those that
 	// cost the replica more than they cost the caller.
 	queryRate, queryBurst = 200, 1000
+	// keysPerQuery keys in a CheckKeys count as one further query.
+	keysPerQuery = 64
 	// maxLogReads bounds the calls that read the log at one time.
 	maxLogReads = 64
 )
@@ -103,6 +106,8 @@ func (s *Session) dispatch(id uint64, call protocol.Message, reply func(protocol
 		return s.replyWithStatus(reply)
 	case *protocol.GetConsistency:
 		return s.proveConsistency(call, reply)
+	case *protocol.CheckKeys:
+		return s.checkKeys(call.Keys, reply)
 	case *protocol.GetReceipt:
 		return s.getReceipt(call.Index, reply)
 	case *protocol.GetRevocationList:
@@ -185,6 +190,15 @@ func (s *Session) sync(payload []byte, reply func(protocol.Message)) *schema.Ref
 			reply(&protocol.SyncReply{Payload: payload})
 		}
 	})
+	return nil
+}
+
+func (s *Session) checkKeys(keys []schema.PublicKey, reply func(protocol.Message)) *schema.Refusal {
+	if refusal := s.checkEnrolled(); refusal != nil {
+		return refusal
+	}
+	s.queries.ReserveN(time.Time{}.Add(s.node.scheduler.Now()), len(keys)/keysPerQuery)
+	reply(&protocol.KeysReply{Denied: slices.DeleteFunc(slices.Clone(keys), s.node.executor.getView().MayReadNames)})
 	return nil
 }
 

@@ -5,7 +5,7 @@
 // number of Accepted. Calls are concurrent, and replies come in any order.
 //
 // Invariant: a client verifies every reply against the genesis hash, except for Accepted, Refused,
-// EstimateReply and StatusReply, which are one replica's word.
+// EstimateReply, KeysReply and StatusReply, which are one replica's word.
 package protocol
 
 import (
@@ -20,6 +20,7 @@ const (
 	MaxCallLength    = 128 << 10
 	MaxReplyLength   = 16 << 20
 	MaxLinksPerReply = 64
+	MaxKeysPerCheck  = 512
 )
 
 // A Message is a call or a reply.
@@ -28,9 +29,10 @@ type Message wire.Message
 var messages = wire.NewUnion(map[uint8]Message{
 	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
 	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{}, 10: &Cancel{},
+	11: &CheckKeys{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
-	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{},
+	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{}, 136: &KeysReply{},
 })
 
 // A Frame is a message with the ID of its call. ID 0 refuses a frame that could not be decoded.
@@ -177,6 +179,23 @@ type SyncReply struct {
 
 // Wire implements wire.Message.
 func (m *SyncReply) Wire(c *wire.Codec) { c.Bytes(&m.Payload, MaxReplyLength) }
+
+// CheckKeys asks, for a relay, which of Keys may read names. It needs an enrolled key.
+type CheckKeys struct {
+	Keys []schema.PublicKey
+}
+
+// Wire implements wire.Message.
+func (m *CheckKeys) Wire(c *wire.Codec) { wire.List(c, &m.Keys, MaxKeysPerCheck) }
+
+// KeysReply answers CheckKeys.
+type KeysReply struct {
+	// Denied holds the keys that may not read names.
+	Denied []schema.PublicKey
+}
+
+// Wire implements wire.Message.
+func (m *KeysReply) Wire(c *wire.Codec) { wire.List(c, &m.Denied, MaxKeysPerCheck) }
 
 // GetReceipt asks for the entry at Index under the latest head. It needs an enrolled key.
 type GetReceipt struct {

@@ -75,7 +75,7 @@ func TestReleaseArtifacts(t *testing.T) {
 
 	packagePath, archiveName := filepath.Join(output, "septet_1.2.3~rc.1_"+runtime.GOARCH+".deb"), "septet_1.2.3-rc.1_linux_"+runtime.GOARCH
 	harness.Run(t, "dpkg-deb", "--field", packagePath, "Version", "Maintainer").Expect(0, "1.2.3~rc.1", "A & B <packages@example.com>")
-	harness.Run(t, "dpkg-deb", "--contents", packagePath).Expect(0, "root/root", "septet-replica.service", "septet-agent.service", "sysusers.d/septet.conf",
+	harness.Run(t, "dpkg-deb", "--contents", packagePath).Expect(0, "root/root", "septet-replica.service", "septet-agent.service", "septet-relay.service", "sysusers.d/septet.conf",
 		"_septet", "septet.fish", "doc/septet/LICENSE", "doc/septet/CHANGELOG.md", "doc/septet/docs/operations.md", "alerts.yml")
 	harness.Run(t, "dpkg-deb", "--extract", packagePath, root).Expect(0)
 	harness.Run(t, "tar", "-C", unpacked, "-xf", filepath.Join(output, archiveName+".tar.gz")).Expect(0)
@@ -98,7 +98,7 @@ func TestSystemdUnits(t *testing.T) {
 	t.Parallel()
 	harness.RequirePrograms(t, "systemd-analyze")
 	// The thresholds are tenths of systemd's exposure level, on which an unhardened service has 9.6.
-	for name, threshold := range map[string]string{"septet-replica.service": "20", "septet-agent.service": "35"} {
+	for name, threshold := range map[string]string{"septet-replica.service": "20", "septet-agent.service": "35", "septet-relay.service": "20"} {
 		// The verifier requires that the executable exists.
 		unit := strings.ReplaceAll(harness.ReadFile(t, "../../deploy/systemd/"+name), "/usr/bin/septet", harness.BuildProgram(t, "septet"))
 		path := harness.WriteFile(t, filepath.Join(t.TempDir(), name), unit)

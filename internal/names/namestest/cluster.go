@@ -37,18 +37,27 @@ type Cluster struct {
 	clientCount byte
 }
 
+// Faults are those that both a Replica and a Relay can have.
+type Faults struct {
+	// Down discards every message to the server.
+	Down bool
+	// AlterRequest and AlterReply, if set, modify what the server receives and sends.
+	AlterRequest func(*names.SyncRequest)
+	AlterReply   func(*names.SyncReply)
+	// ReplyDelay is added to the delay of the server's replies to syncs.
+	ReplyDelay time.Duration
+}
+
 // A Replica is one member. Its fields inject faults.
 type Replica struct {
+	Faults
 	ID     schema.MemberID
 	Server *names.Server
-	// Down discards every message to the replica, and Lagging withholds new heads from it.
-	Down, Lagging bool
+	// Lagging withholds new heads from the replica.
+	Lagging bool
 	// Key is nil for a replica that cannot attest. CosignedSize is the size that it attests.
 	Key          ed25519.PrivateKey
 	CosignedSize int64
-	// AlterRequest and AlterReply, if set, modify what the replica receives and sends.
-	AlterRequest func(*names.SyncRequest)
-	AlterReply   func(*names.SyncReply)
 	// AheadHints counts the calls of OnPeerAhead.
 	AheadHints int
 
@@ -137,18 +146,27 @@ func MakeEndpoints(service string, count int) []schema.Endpoint {
 
 // A Client implements names.Cluster. It prefers the members in order of ID.
 type Client struct {
-	// SyncCount counts requests, and ReplyLength the bytes of their replies.
+	// SyncCount counts requests to replicas, and ReplyLength the bytes of all replies.
 	SyncCount, ReplyLength int
+	// IsPartitioned discards the requests to replicas.
+	IsPartitioned bool
 
 	cluster  *Cluster
 	chain    *verify.Chain
 	sessions map[schema.MemberID]*names.Session
 }
 
-// NewResolver returns a Resolver and its Client. Config needs only its options.
-func (c *Cluster) NewResolver(config names.ResolverConfig) (*names.Resolver, *Client) {
+func (c *Cluster) newClient() *Client {
 	c.clientCount++
-	client := &Client{cluster: c, chain: c.Log.Chain, sessions: map[schema.MemberID]*names.Session{}}
+	return &Client{cluster: c, chain: c.Log.Chain, sessions: map[schema.MemberID]*names.Session{}}
+}
+
+// NewResolver returns a Resolver that uses relays, and its Client. Config needs only its options.
+func (c *Cluster) NewResolver(config names.ResolverConfig, relays ...*Relay) (*names.Resolver, *Client) {
+	client := c.newClient()
+	for _, relay := range relays {
+		config.Relays = append(config.Relays, &relayClient{client, relay, relay.NewSession()})
+	}
 	config.Scheduler, config.Cluster, config.Random = c.Scheduler, client, rand.NewChaCha8([32]byte{c.clientCount})
 	resolver, err := names.NewResolver(config)
 	if err != nil {
@@ -186,21 +204,30 @@ func (c *Client) RankMembers() (ids []schema.MemberID) {
 
 // Sync implements names.Cluster.
 func (c *Client) Sync(member schema.MemberID, payload []byte, _ bool, reply func([]byte, error)) {
-	c.SyncCount++
-	replica, scheduler := c.cluster.Replicas[member-1], c.cluster.Scheduler
-	scheduler.After(c.cluster.Delay, func() {
-		if replica.Down {
-			return
-		}
+	if c.SyncCount++; c.IsPartitioned {
+		return
+	}
+	replica := c.cluster.Replicas[member-1]
+	c.deliverSync(&replica.Faults, payload, reply, func() *names.Session {
 		if c.sessions[member] == nil {
 			c.sessions[member] = replica.Server.NewSession()
 		}
-		c.sessions[member].HandleSync(alterMessage(payload, replica.AlterRequest), func(payload []byte, refusal *schema.Refusal) {
-			scheduler.After(c.cluster.Delay, func() {
+		return c.sessions[member]
+	})
+}
+
+func (c *Client) deliverSync(faults *Faults, payload []byte, reply func([]byte, error), getSession func() *names.Session) {
+	scheduler := c.cluster.Scheduler
+	scheduler.After(c.cluster.Delay, func() {
+		if faults.Down {
+			return
+		}
+		getSession().HandleSync(alterMessage(payload, faults.AlterRequest), func(payload []byte, refusal *schema.Refusal) {
+			scheduler.After(c.cluster.Delay+faults.ReplyDelay, func() {
 				if c.ReplyLength += len(payload); refusal != nil {
 					reply(nil, errors.Join(refusal))
 				} else {
-					reply(alterMessage(payload, replica.AlterReply), nil)
+					reply(alterMessage(payload, faults.AlterReply), nil)
 				}
 			})
 		})

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/internal/relay"
+)
+
+func newRelayCommand() *cobra.Command {
+	var logging logFlags
+	var settings relay.Config
+	command := &cobra.Command{
+		Use:   "relay --listen ADDRESS",
+		Short: "Serve names to other hosts' resolvers, in place of the replicas",
+		Long: "A relay runs on an enrolled host and mirrors every name. Hosts that list it under relays sync\n" +
+			"through it and verify every reply, so it need not be trusted. SIGINT and SIGTERM stop it.",
+		Example: "  septet relay --listen :7750",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			host, err := loadHostConfig(command)
+			if err != nil {
+				return err
+			}
+			key, err := loadHostKey(host)
+			if err != nil {
+				return invalidInput(err)
+			}
+			settings.Client, settings.Logger = host.BuildClientConfig(key), logging.newLogger(command)
+			return relay.Run(command.Context(), settings)
+		},
+	}
+	command.Flags().StringVar(&settings.Listen, "listen", "", "`address` on which to serve resolvers")
+	command.Flags().StringVar(&settings.StatusListen, "status-listen", "127.0.0.1:7751", "`address` of the health endpoints and metrics, or empty for none")
+	requireFlags(command, "listen")
+	logging.register(command)
+	return command
+}

@@ -1,0 +1,157 @@
+package names
+
+import (
+	"io"
+	"time"
+
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+const (
+	// relayRoundInterval is the least time between two upstream syncs of a relay. It bounds what a
+	// relay costs the replicas at any number of resolvers.
+	relayRoundInterval = 100 * time.Millisecond
+	// maxProofFetches bounds the consistency proofs that a relay awaits.
+	maxProofFetches = 64
+)
+
+// An Upstream is a Relay's access to the replicas. The rules of Cluster apply.
+type Upstream interface {
+	Cluster
+	// FetchConsistency obtains and verifies the proof between two trees, where 0 < older.Size < newer.Size.
+	FetchConsistency(older, newer schema.Tree, done func(schema.Proof, error))
+}
+
+// A Relay serves syncs from a verified mirror of the trie. The nonces of its waiting resolvers form
+// a tree whose root is the nonce of the mirror's next sync, so one attested round upstream covers
+// them all. Resolvers verify its replies as they do a replica's. See journal/relay-tier.md.
+//
+// Its methods, except for Status, and those of its sessions run on the loop.
+type Relay struct {
+	server   *Server
+	mirror   *Resolver
+	upstream Upstream
+
+	// waiting holds the syncs for the next round, and open is the round of the mirror's sync.
+	waiting     []*pendingSync
+	open        *round
+	nextStartAt time.Duration
+	// fetches holds the settled syncs that await each consistency proof.
+	fetches map[[2]schema.Tree][]*pendingSync
+}
+
+// NewRelay returns a Relay that refuses syncs until its mirror has a head. Random seeds the mirror's nonces.
+func NewRelay(scheduler sched.Scheduler, upstream Upstream, random io.Reader) (*Relay, error) {
+	mirror, err := NewResolver(ResolverConfig{Scheduler: scheduler, Cluster: upstream, Random: random, Mirror: true})
+	if err != nil {
+		return nil, err
+	}
+	r := &Relay{server: NewServer(ServerConfig{Scheduler: scheduler}), mirror: mirror, upstream: upstream, fetches: map[[2]schema.Tree][]*pendingSync{}}
+	r.server.scheduleSync, mirror.downstream = r.scheduleSync, r
+	return r, nil
+}
+
+// NewSession returns the Session for a connection. The caller must Close it.
+func (r *Relay) NewSession() *Session { return r.server.NewSession() }
+
+// Stats returns the counters.
+func (r *Relay) Stats() ServerStats { return r.server.Stats() }
+
+// Status describes the mirror. It may be called from any goroutine.
+func (r *Relay) Status() ResolverStatus { return r.mirror.Status() }
+
+func (r *Relay) scheduleSync(pending *pendingSync) {
+	switch {
+	case pending.nonce != nil:
+		r.waiting = append(r.waiting, pending)
+		r.scheduleRound()
+	case pending.base.Trie.Len() > 0: // the resolver's own head needs no proof from upstream
+		r.server.queueReplyAtBase(pending)
+	default:
+		r.queueReply(pending)
+	}
+	r.server.startWorkers()
+}
+
+// scheduleRound advances the mirror's next sync if a resolver waits for it.
+func (r *Relay) scheduleRound() {
+	if len(r.waiting) > 0 {
+		r.mirror.refreshAt = min(r.mirror.refreshAt, r.nextStartAt)
+		r.mirror.scheduleExchange()
+	}
+}
+
+// startRound returns the nonce of the mirror's sync. The tree includes ownNonce, which keeps the root
+// unpredictable and the mirror's own deadline valid.
+func (r *Relay) startRound(ownNonce schema.Hash) schema.Hash {
+	r.server.stats.Rounds++
+	r.open, r.waiting = newRound(r.waiting, ownNonce[:]), nil
+	r.nextStartAt = r.server.config.Scheduler.Now() + relayRoundInterval
+	return schema.Hash(r.open.nonces.getRoot())
+}
+
+// completeRound answers the open round from the mirror's verified reply.
+func (r *Relay) completeRound(verified *update) {
+	nameTrie, _, _ := verified.view.partial.Select(trie.Selector{})
+	r.server.SetHead(verified.view.head, nameTrie)
+	r.server.retainVersion()
+	nonces := r.open.nonces
+	for index, pending := range r.open.syncs {
+		pending.freshness = verified.freshness
+		pending.relayed = &verify.RelayProof{Nonces: nonces.getTree(), NonceIndex: int64(index), NonceProof: nonces.proveLeaf(index)}
+		r.queueReply(pending)
+	}
+	r.open = nil
+	r.server.startWorkers()
+	r.scheduleRound()
+}
+
+// failRound refuses the open round. The next one starts when the mirror retries.
+func (r *Relay) failRound(err error) {
+	r.refuseSyncs(r.open.syncs, schema.Refuse(schema.Unavailable, "relay: %v", err))
+	r.open, r.nextStartAt = nil, r.mirror.refreshAt
+}
+
+func (r *Relay) refuseSyncs(syncs []*pendingSync, refusal *schema.Refusal) {
+	for _, pending := range syncs {
+		r.server.refuseSync(pending, refusal)
+	}
+}
+
+// queueReply is Server.queueReply with a consistency proof from upstream, which all the resolvers
+// that are at one head share.
+func (r *Relay) queueReply(pending *pendingSync) {
+	server := r.server
+	if !server.settleAtHead(pending) {
+		return
+	}
+	trees := [2]schema.Tree{{Size: pending.oldSize, Root: pending.oldRoot}, server.head.Tree}
+	switch {
+	case pending.oldSize == 0 || pending.oldSize == server.head.Size:
+		server.ready = append(server.ready, pending)
+	case r.fetches[trees] != nil:
+		r.fetches[trees] = append(r.fetches[trees], pending)
+	case len(r.fetches) >= maxProofFetches:
+		server.refuseSync(pending, schema.Refuse(schema.Overloaded, "relay awaits %d consistency proofs", len(r.fetches)))
+	default:
+		r.fetches[trees] = []*pendingSync{pending}
+		r.upstream.FetchConsistency(trees[0], trees[1], func(proof schema.Proof, err error) { r.finishFetch(trees, proof, err) })
+	}
+}
+
+func (r *Relay) finishFetch(trees [2]schema.Tree, proof schema.Proof, err error) {
+	syncs := r.fetches[trees]
+	delete(r.fetches, trees)
+	if err != nil {
+		r.refuseSyncs(syncs, schema.Refuse(schema.Unavailable, "relay: fetch a consistency proof: %v", err))
+		return
+	}
+	for _, pending := range syncs {
+		pending.consistency = proof
+	}
+	r.server.ready = append(r.server.ready, syncs...)
+	r.server.startWorkers()
+}

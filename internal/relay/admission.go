@@ -1,0 +1,117 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// A replica's word admits a key for admissionLifetime, which bounds how long a revoked host still
+	// reads names. A key that is in use is checked again after half of that.
+	admissionLifetime = time.Minute
+	denialLifetime    = 10 * time.Second
+	// Checks start at least checkInterval apart, plus keyInterval for each key: 5,000 keys a second.
+	checkInterval = 20 * time.Millisecond
+	keyInterval   = 200 * time.Microsecond
+	// maxQueuedPermits bounds the connections that await a check. Each holds at most one call.
+	maxQueuedPermits = 4096
+)
+
+// A permit is what a relay knows about the key of one connection.
+type permit struct {
+	key                        schema.PublicKey
+	admittedUntil, deniedUntil time.Duration
+	isQueued                   bool
+	// waiting, unless nil, is the one call that awaits the check.
+	waiting func(*schema.Refusal)
+}
+
+// checkFunc is client.Upstream.CheckKeys.
+type checkFunc func(keys []schema.PublicKey, done func(denied []schema.PublicKey, err error))
+
+// admission asks the replicas which keys may read names, one batch at a time. It runs on the loop.
+type admission struct {
+	scheduler sched.Scheduler
+	checkKeys checkFunc
+	queue     []*permit
+	// isChecking is set from the scheduling of a batch to its result.
+	isChecking  bool
+	nextCheckAt time.Duration
+	deniedCount uint64
+}
+
+func newAdmission(scheduler sched.Scheduler, checkKeys checkFunc) *admission {
+	return &admission{scheduler: scheduler, checkKeys: checkKeys}
+}
+
+// admit calls done once, perhaps before it returns, with nil if the permit's key may read names.
+func (a *admission) admit(p *permit, done func(*schema.Refusal)) {
+	switch now := a.scheduler.Now(); {
+	case now < p.admittedUntil:
+		if now >= p.admittedUntil-admissionLifetime/2 {
+			a.enqueue(p)
+		}
+		done(nil)
+	case now < p.deniedUntil || p.key == schema.PublicKey{}:
+		done(refuseKey(p.key))
+	case p.waiting == nil && a.enqueue(p):
+		p.waiting = done
+	default:
+		done(schema.Refuse(schema.Overloaded, "relay awaits the check of %d keys, and holds one call for each", len(a.queue)))
+	}
+}
+
+func refuseKey(key schema.PublicKey) *schema.Refusal {
+	return schema.Refuse(schema.Unauthorized, "the connection's key %s is not enrolled", key)
+}
+
+// enqueue reports whether a check of the permit is pending.
+func (a *admission) enqueue(p *permit) bool {
+	if !p.isQueued && len(a.queue) < maxQueuedPermits {
+		p.isQueued, a.queue = true, append(a.queue, p)
+		a.scheduleCheck()
+	}
+	return p.isQueued
+}
+
+func (a *admission) scheduleCheck() {
+	if !a.isChecking && len(a.queue) > 0 {
+		a.isChecking = true
+		a.scheduler.After(a.nextCheckAt-a.scheduler.Now(), a.startCheck)
+	}
+}
+
+func (a *admission) startCheck() {
+	batch := slices.Clone(a.queue[:min(len(a.queue), protocol.MaxKeysPerCheck)])
+	a.queue = slices.Delete(a.queue, 0, len(batch))
+	keys := make([]schema.PublicKey, len(batch))
+	for index, p := range batch {
+		keys[index] = p.key
+	}
+	startedAt := a.scheduler.Now()
+	a.nextCheckAt = startedAt + checkInterval + keyInterval*time.Duration(len(batch))
+	a.checkKeys(keys, func(denied []schema.PublicKey, err error) {
+		for _, p := range batch {
+			var refusal *schema.Refusal
+			switch {
+			case err != nil:
+				refusal = schema.Refuse(schema.Unavailable, "relay: check the connection's key: %v", err)
+			case slices.Contains(denied, p.key):
+				a.deniedCount++
+				p.admittedUntil, p.deniedUntil, refusal = 0, startedAt+denialLifetime, refuseKey(p.key)
+			default:
+				p.admittedUntil = startedAt + admissionLifetime
+			}
+			done := p.waiting
+			if p.isQueued, p.waiting = false, nil; done != nil {
+				done(refusal)
+			}
+		}
+		a.isChecking = false
+		a.scheduleCheck()
+	})
+}

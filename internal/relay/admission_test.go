@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A fixture is an admission whose replicas deny the keys in denied, or fail with err.
+type fixture struct {
+	*testing.T
+	*admission
+	clock      *sched.Virtual
+	denied     []schema.PublicKey
+	err        error
+	checkCount int
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{T: t, clock: new(sched.Virtual)}
+	f.admission = newAdmission(f.clock, func(keys []schema.PublicKey, done func([]schema.PublicKey, error)) {
+		if f.checkCount++; len(keys) > protocol.MaxKeysPerCheck {
+			t.Errorf("check has %d keys, expected at most %d", len(keys), protocol.MaxKeysPerCheck)
+		}
+		f.clock.After(10*time.Millisecond, func() { done(f.denied, f.err) })
+	})
+	return f
+}
+
+// requireCode admits p and runs for a second. The code of an admission is 0.
+func (f *fixture) requireCode(p *permit, expected schema.RefusalCode) {
+	f.Helper()
+	var codes []schema.RefusalCode
+	f.admit(p, func(refusal *schema.Refusal) { codes = append(codes, getCode(refusal)) })
+	if f.clock.RunFor(time.Second); !slices.Equal(codes, []schema.RefusalCode{expected}) {
+		f.Fatalf("admit at %v gives %v, expected %v once", f.clock.Now(), codes, expected)
+	}
+}
+
+func getCode(refusal *schema.Refusal) schema.RefusalCode {
+	if refusal == nil {
+		return 0
+	}
+	return refusal.Code
+}
+
+func TestAdmissionFollowsEnrolmentAndRevocation(t *testing.T) {
+	f, p := newFixture(t), &permit{key: schema.PublicKey{1}}
+	f.requireCode(new(permit), schema.Unauthorized)
+	f.denied = []schema.PublicKey{p.key}
+	f.requireCode(p, schema.Unauthorized)
+	f.requireCode(p, schema.Unauthorized)
+	f.denied = nil
+	f.clock.RunFor(denialLifetime)
+	for range 100 {
+		f.requireCode(p, 0)
+	}
+	if f.checkCount != 5 {
+		t.Errorf("replicas got %d checks, expected one for the denial and 4 in 100 s", f.checkCount)
+	}
+	f.denied = []schema.PublicKey{p.key}
+	f.clock.RunFor(admissionLifetime)
+	f.requireCode(p, schema.Unauthorized)
+}
+
+func TestAdmissionExpiresWithoutReplicas(t *testing.T) {
+	f, p := newFixture(t), &permit{key: schema.PublicKey{1}}
+	f.requireCode(p, 0)
+	f.err = errors.New("unreachable")
+	for f.clock.Now() < admissionLifetime {
+		f.requireCode(p, 0)
+	}
+	f.requireCode(p, schema.Unavailable)
+}
+
+func TestAdmissionBoundsItsQueue(t *testing.T) {
+	f, countByCode := newFixture(t), map[schema.RefusalCode]int{}
+	for range maxQueuedPermits + 10 {
+		f.admit(&permit{key: schema.PublicKey{1}}, func(refusal *schema.Refusal) { countByCode[getCode(refusal)]++ })
+	}
+	f.clock.RunFor(2 * time.Second)
+	if countByCode[0] != maxQueuedPermits || countByCode[schema.Overloaded] != 10 || f.checkCount != maxQueuedPermits/protocol.MaxKeysPerCheck {
+		t.Errorf("%d checks give %v, expected full batches, %d admissions and 10 refusals", f.checkCount, countByCode, maxQueuedPermits)
+	}
+}

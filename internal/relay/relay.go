@@ -1,0 +1,138 @@
+// Package relay runs a names.Relay as a process: on a real event loop and network, with its status
+// listener.
+//
+// Invariants: it signs nothing that a resolver relies on, so it can delay an answer and cannot change
+// one. It serves names only to a key that a replica has admitted within admissionLifetime. It stores
+// nothing but the epoch chain, and the callbacks that its clients have on the loop are bounded.
+package relay
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/transport"
+)
+
+const (
+	// firstContactTimeout is how often a relay without an epoch chain logs why it has none.
+	firstContactTimeout = 10 * time.Second
+	// maxPostedCalls bounds the callbacks that all clients together have on the loop.
+	maxPostedCalls = 512
+)
+
+// Config configures Run. Every field but StatusListen is required.
+type Config struct {
+	// Client is that of an enrolled host.
+	Client client.Config
+	// Listen serves resolvers, and StatusListen the health endpoints and the metrics over HTTP.
+	Listen, StatusListen string
+	Logger               *slog.Logger
+}
+
+// A process is one running relay.
+type process struct {
+	config Config
+	client *client.Client
+	loop   *sched.Loop
+	// service is nil until a replica or the state file has supplied the epoch chain.
+	service atomic.Pointer[service]
+}
+
+// A service is the part of a process that needs the epoch chain.
+type service struct {
+	*process
+	// ctx ends when the relay stops.
+	ctx       context.Context
+	names     *names.Relay
+	admission *admission
+	server    *transport.Server
+	// postedCalls is a semaphore of maxPostedCalls.
+	postedCalls chan struct{}
+}
+
+// Run runs a relay until ctx is done. It fails only for a local cause, such as a port in use.
+func Run(ctx context.Context, config Config) error {
+	config.Client.Logger = config.Logger
+	cluster, err := client.New(config.Client)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.Listen)
+	if err != nil {
+		return fmt.Errorf("listen for resolvers: %w", err)
+	}
+	defer listener.Close()
+
+	p := &process{config: config, client: cluster, loop: sched.NewLoop()}
+	config.Logger.Info("relay started", "listen", config.Listen, "status", config.StatusListen)
+	defer config.Logger.Info("relay stopped")
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, cluster.Close) // ends the upstream calls that the loop waits for
+	group.Go(func() error { return p.serveStatus(ctx) })
+	group.Go(func() error { return p.serveNames(ctx, listener) })
+	return group.Wait()
+}
+
+func (p *process) serveNames(ctx context.Context, listener net.Listener) (err error) {
+	upstream := p.awaitUpstream(ctx)
+	if upstream == nil {
+		return nil
+	}
+	s := &service{process: p, ctx: ctx, admission: newAdmission(p.loop, upstream.CheckKeys), postedCalls: make(chan struct{}, maxPostedCalls)}
+	if s.names, err = names.NewRelay(p.loop, upstream, rand.Reader); err != nil {
+		return err
+	}
+	// Resolvers do not authenticate a relay, so its TLS key is not the host key and is not stored.
+	_, tlsKey, err := ed25519.GenerateKey(rand.Reader)
+	if err != nil {
+		return err
+	}
+	s.server, err = transport.Serve(listener, transport.Config{
+		Genesis: p.config.Client.GenesisHash, Logger: p.config.Logger, AcceptClient: s.acceptClient,
+	}, transport.Directory{SigningKey: tlsKey})
+	if err != nil {
+		return err
+	}
+	p.service.Store(s)
+	p.loop.Run(ctx)
+	return s.server.Close()
+}
+
+// awaitUpstream returns nil only once ctx is done.
+func (p *process) awaitUpstream(ctx context.Context) (upstream *client.Upstream) {
+	for ctx.Err() == nil && upstream == nil {
+		attempt, cancel := context.WithTimeout(ctx, firstContactTimeout)
+		var err error
+		if upstream, err = p.client.NewUpstream(attempt, p.loop); err != nil {
+			if <-attempt.Done(); ctx.Err() == nil {
+				p.config.Logger.Warn("cannot fetch the epoch chain", "error", err)
+			}
+		}
+		cancel()
+	}
+	return upstream
+}
+
+// post queues callback on the loop, and blocks while maxPostedCalls are queued.
+func (s *service) post(callback func()) {
+	select {
+	case s.postedCalls <- struct{}{}:
+		s.loop.Post(func() {
+			callback()
+			<-s.postedCalls
+		})
+	case <-s.ctx.Done():
+	}
+}

@@ -1,0 +1,92 @@
+package relay
+
+import (
+	"golang.org/x/time/rate"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/transport"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// One connection may ask for the epoch chain chainBurst times at once, and chainRate times a second.
+const chainRate, chainBurst = 10, 100
+
+// A session is one client's connection. Only its reader goroutine uses chainCalls, and only the loop
+// the fields after it.
+type session struct {
+	service    *service
+	conn       *transport.Conn
+	chainCalls *rate.Limiter
+
+	permit permit
+	names  *names.Session
+}
+
+func (s *service) acceptClient(conn *transport.Conn) transport.Handlers {
+	client := &session{service: s, conn: conn, chainCalls: rate.NewLimiter(chainRate, chainBurst), permit: permit{key: conn.PeerKey()}}
+	s.post(func() { client.names = s.names.NewSession() })
+	return transport.Handlers{OnFrame: client.handleFrame, OnClose: func(error) { s.post(client.close) }}
+}
+
+func (s *session) close() {
+	s.permit.waiting = nil
+	s.names.Close()
+}
+
+func (s *session) handleFrame(payload []byte) {
+	var frame protocol.Frame
+	if err := wire.Unmarshal(payload, &frame); err != nil {
+		s.sendRefusal(frame.CallID, schema.Refuse(schema.Malformed, "%v", err))
+		return
+	}
+	switch call := frame.Message.(type) {
+	case *protocol.Sync:
+		s.service.post(func() { s.handleSync(frame.CallID, call) })
+	case *protocol.GetChain:
+		s.handleGetChain(frame.CallID, call)
+	default:
+		s.sendRefusal(frame.CallID, schema.Refuse(schema.Malformed, "a relay serves only Sync and GetChain, not %T", call))
+	}
+}
+
+func (s *session) handleSync(callID uint64, call *protocol.Sync) {
+	s.service.admission.admit(&s.permit, func(refusal *schema.Refusal) {
+		if refusal != nil {
+			s.sendRefusal(callID, refusal)
+			return
+		}
+		s.names.HandleSync(call.Payload, func(payload []byte, refusal *schema.Refusal) {
+			if refusal != nil {
+				s.sendRefusal(callID, refusal)
+			} else {
+				s.sendReply(callID, &protocol.SyncReply{Payload: payload})
+			}
+		})
+	})
+}
+
+// handleGetChain needs no enrolment, as at a replica. The reply has no head.
+func (s *session) handleGetChain(callID uint64, call *protocol.GetChain) {
+	if !s.chainCalls.Allow() {
+		s.sendRefusal(callID, schema.Refuse(schema.Overloaded, "more than %d GetChain calls per second on one connection", chainRate))
+		return
+	}
+	chain := s.service.client.Chain()
+	links := chain.LinksFrom(call.Epoch)
+	reply := &protocol.ChainReply{Links: links[:min(len(links), protocol.MaxLinksPerReply)]}
+	if call.WithGenesis {
+		reply.Genesis = chain.Genesis()
+	}
+	s.sendReply(callID, reply)
+}
+
+func (s *session) sendRefusal(callID uint64, refusal *schema.Refusal) {
+	s.sendReply(callID, &protocol.Refused{Refusal: *refusal})
+}
+
+func (s *session) sendReply(callID uint64, reply protocol.Message) {
+	// A failed Send closes the connection, which the client notices.
+	_ = s.conn.Send(wire.Marshal(&protocol.Frame{CallID: callID, Message: reply}))
+}

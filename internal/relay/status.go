@@ -1,0 +1,100 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/lomafreight/septet/internal/names"
+)
+
+const httpTimeout = 10 * time.Second
+
+// serveStatus serves the health endpoints and the metrics.
+func (p *process) serveStatus(ctx context.Context) error {
+	if p.config.StatusListen == "" {
+		return nil
+	}
+	listener, err := new(net.ListenConfig).Listen(context.WithoutCancel(ctx), "tcp", p.config.StatusListen)
+	if err != nil {
+		return fmt.Errorf("listen for status requests: %w", err)
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(p, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
+	routes.HandleFunc("GET /readyz", p.handleReadiness)
+	routes.HandleFunc("GET /healthz", p.handleReadiness)
+	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	server := &http.Server{
+		Handler: routes, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(p.config.Logger.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve status requests: %w", err)
+	}
+	return nil
+}
+
+// checkReadiness returns nil if a quorum has confirmed the mirror's head within names.MaxStaleness.
+func (p *process) checkReadiness() error {
+	s := p.service.Load()
+	if s == nil {
+		return errors.New("no replica has supplied the epoch chain")
+	}
+	if status := s.names.Status(); status.TTL == 0 {
+		return cmp.Or(status.Err, errors.New("no quorum has confirmed the latest head"))
+	}
+	return nil
+}
+
+func (p *process) handleReadiness(response http.ResponseWriter, _ *http.Request) {
+	if err := p.checkReadiness(); err != nil {
+		http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(response, "ok")
+}
+
+// Describe implements prometheus.Collector. It describes nothing, so the metrics are unchecked.
+func (*process) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (p *process) Collect(metrics chan<- prometheus.Metric) {
+	emit := func(name, help string, valueType prometheus.ValueType, value float64) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("septet_relay_"+name, help, nil, nil), valueType, value)
+	}
+	ready := 0.0
+	if p.checkReadiness() == nil {
+		ready = 1
+	}
+	emit("ready", "Whether a quorum has confirmed the mirror's head in the last 5 seconds.", prometheus.GaugeValue, ready)
+	s := p.service.Load()
+	if s == nil {
+		return
+	}
+	if head := s.names.Status().Head; head != nil {
+		emit("log_size", "Size of the mirror's tree head.", prometheus.GaugeValue, float64(head.Size))
+	}
+	emit("connections", "Open client connections.", prometheus.GaugeValue, float64(s.server.GetCounters().ClientsOpen))
+	var stats names.ServerStats
+	var deniedCount uint64
+	if s.loop.Call(s.ctx, func() { stats, deniedCount = s.names.Stats(), s.admission.deniedCount }) != nil {
+		return
+	}
+	emit("syncs_total", "Syncs answered.", prometheus.CounterValue, float64(stats.Syncs))
+	emit("sync_refusals_total", "Syncs of admitted keys that were refused.", prometheus.CounterValue, float64(stats.Refusals))
+	emit("reply_bytes_total", "Bytes of sync replies.", prometheus.CounterValue, float64(stats.ReplyBytes))
+	emit("rounds_total", "Syncs with the replicas.", prometheus.CounterValue, float64(stats.Rounds))
+	emit("denied_keys_total", "Checks that found a client's key not to be enrolled.", prometheus.CounterValue, float64(deniedCount))
+}
