@@ -85,7 +85,7 @@ func (r *Resolver) scheduleExchange() {
 func (r *Resolver) startExchange() {
 	base, now := r.view.Load(), r.config.Scheduler.Now()
 	t := transition{base: base, startedAt: now, mirror: r.config.Mirror, isForRelay: r.downstream != nil}
-	if now >= r.refreshAt {
+	if now >= r.refreshAt || t.isForRelay { // a timer may fire early, and a relay's every sync is a round
 		nonce := r.generateHash()
 		if r.downstream != nil {
 			nonce = r.downstream.startRound(nonce)
@@ -134,7 +134,7 @@ func (r *Resolver) countMaxAdditions(base *view) int {
 // replica that will probably send a self-contained proof, and leaves out the names that are not in use.
 func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 	base := t.base
-	t.request = SyncRequest{Nonce: t.nonce, HeldID: base.selectionID}
+	t.request = SyncRequest{Nonce: t.nonce, IsFromRelay: t.isForRelay, HeldID: base.selectionID}
 	if base.head != nil {
 		t.request.Size, t.request.LogRoot, t.request.NameRoot = base.head.Size, base.head.Root, base.head.Seal.NameRoot
 	} else if t.mirror {

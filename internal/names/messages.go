@@ -27,6 +27,8 @@ const (
 type SyncRequest struct {
 	// Nonce asks for a freshness proof. A request without one is served without a quorum.
 	Nonce *schema.Hash
+	// IsFromRelay says that other resolvers wait for the reply, so it must not wait for a cohort.
+	IsFromRelay bool
 	// Size, LogRoot and NameRoot are those of the resolver's head, or zero. A relay needs LogRoot to
 	// verify the consistency proof that it fetches.
 	Size     int64
@@ -45,6 +47,7 @@ type SyncRequest struct {
 func (r *SyncRequest) Wire(c *wire.Codec) {
 	c.Version(schema.FormatVersion)
 	wire.Optional(c, &r.Nonce)
+	c.Bool(&r.IsFromRelay)
 	wire.Int64(c, &r.Size)
 	c.Fixed(r.LogRoot[:])
 	r.NameRoot.Wire(c)

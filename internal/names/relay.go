@@ -14,8 +14,9 @@ const (
 	// relayRoundInterval is the least time between two upstream syncs of a relay. It bounds what a
 	// relay costs the replicas at any number of resolvers.
 	relayRoundInterval = 100 * time.Millisecond
-	// maxProofFetches bounds the consistency proofs that a relay awaits.
-	maxProofFetches = 64
+	// A relay fetches 40 consistency proofs a second, with a burst of 80. Any resolver can ask for them,
+	// and they share a replica's query limit with the checks of keys.
+	fetchCost, fetchBurst = 25 * time.Millisecond, 2 * time.Second
 )
 
 // An Upstream is a Relay's access to the replicas. The rules of Cluster apply.
@@ -39,8 +40,11 @@ type Relay struct {
 	waiting     []*pendingSync
 	open        *round
 	nextStartAt time.Duration
-	// fetches holds the settled syncs that await each consistency proof.
-	fetches map[[2]schema.Tree][]*pendingSync
+	// proofs serves the resolvers whose head the mirror has had. For any other head, fetches holds the
+	// settled syncs that await each consistency proof.
+	proofs     proofCache
+	fetches    map[[2]schema.Tree][]*pendingSync
+	fetchLimit rateLimit
 }
 
 // NewRelay returns a Relay that refuses syncs until its mirror has a head. Random seeds the mirror's nonces.
@@ -49,7 +53,10 @@ func NewRelay(scheduler sched.Scheduler, upstream Upstream, random io.Reader) (*
 	if err != nil {
 		return nil, err
 	}
-	r := &Relay{server: NewServer(ServerConfig{Scheduler: scheduler}), mirror: mirror, upstream: upstream, fetches: map[[2]schema.Tree][]*pendingSync{}}
+	r := &Relay{
+		server: NewServer(ServerConfig{Scheduler: scheduler}), mirror: mirror, upstream: upstream,
+		proofs: proofCache{}, fetches: map[[2]schema.Tree][]*pendingSync{},
+	}
 	r.server.scheduleSync, mirror.downstream = r.scheduleSync, r
 	return r, nil
 }
@@ -68,7 +75,7 @@ func (r *Relay) scheduleSync(pending *pendingSync) {
 	case pending.nonce != nil:
 		r.waiting = append(r.waiting, pending)
 		r.scheduleRound()
-	case pending.base.Trie.Len() > 0: // the resolver's own head needs no proof from upstream
+	case pending.base.Trie.Len() > 0: // the delta then holds only the added names
 		r.server.queueReplyAtBase(pending)
 	default:
 		r.queueReply(pending)
@@ -96,6 +103,9 @@ func (r *Relay) startRound(ownNonce schema.Hash) schema.Hash {
 // completeRound answers the open round from the mirror's verified reply.
 func (r *Relay) completeRound(verified *update) {
 	nameTrie, _, _ := verified.view.partial.Select(trie.Selector{})
+	if previous, size := r.server.head, verified.view.head.Size; previous != nil && previous.Size < size {
+		r.proofs.addProof(previous.Tree, size, verified.consistency, r.server.config.Scheduler.Now())
+	}
 	r.server.SetHead(verified.view.head, nameTrie)
 	r.server.retainVersion()
 	nonces := r.open.nonces
@@ -121,22 +131,27 @@ func (r *Relay) refuseSyncs(syncs []*pendingSync, refusal *schema.Refusal) {
 	}
 }
 
-// queueReply is Server.queueReply with a consistency proof from upstream, which all the resolvers
-// that are at one head share.
+// queueReply is Server.queueReply with a consistency proof that is derived or fetched. All the resolvers
+// that are at one head share a fetch.
 func (r *Relay) queueReply(pending *pendingSync) {
-	server := r.server
+	server, now := r.server, r.server.config.Scheduler.Now()
 	if !server.settleAtHead(pending) {
 		return
 	}
 	trees := [2]schema.Tree{{Size: pending.oldSize, Root: pending.oldRoot}, server.head.Tree}
+	needsProof := pending.oldSize > 0 && pending.oldSize < server.head.Size
+	if needsProof {
+		pending.consistency = r.proofs.deriveProof(pending.oldSize, server.head.Size)
+	}
 	switch {
-	case pending.oldSize == 0 || pending.oldSize == server.head.Size:
+	case !needsProof || pending.consistency != nil:
 		server.ready = append(server.ready, pending)
 	case r.fetches[trees] != nil:
 		r.fetches[trees] = append(r.fetches[trees], pending)
-	case len(r.fetches) >= maxProofFetches:
-		server.refuseSync(pending, schema.Refuse(schema.Overloaded, "relay awaits %d consistency proofs", len(r.fetches)))
+	case r.fetchLimit.getDebt(now) > fetchBurst:
+		server.refuseSync(pending, schema.Refuse(schema.Overloaded, "relay fetches at most %d consistency proofs a second", time.Second/fetchCost))
 	default:
+		r.fetchLimit.addCost(now, fetchCost)
 		r.fetches[trees] = []*pendingSync{pending}
 		r.upstream.FetchConsistency(trees[0], trees[1], func(proof schema.Proof, err error) { r.finishFetch(trees, proof, err) })
 	}

@@ -79,6 +79,9 @@ func TestRelayCostsReplicasTheSameForAnyResolverCount(t *testing.T) {
 	if count := relays[0].Upstream.SyncCount - syncCount; count > 21 {
 		t.Errorf("relay sent %d syncs in 2 s, expected at most 21", count)
 	}
+	if count := relays[0].Upstream.FetchCount; count > 0 {
+		t.Errorf("relay fetched %d consistency proofs, expected 0", count)
+	}
 	f.clock.RunFor(time.Second)
 	for index, resolver := range resolvers {
 		if status := resolver.Status(); status.TTL == 0 || status.Head.Size != f.Log.Head.Size {
@@ -112,8 +115,8 @@ var relayFaults = map[string]lie{
 		}
 		f.clock.RunFor(time.Second)
 	},
-	"forged log root": func(_ *fixture, liar *namestest.Faults) {
-		liar.AlterRequest = func(request *names.SyncRequest) { request.LogRoot = tlog.Hash{1} }
+	"no consistency proof": func(_ *fixture, liar *namestest.Faults) {
+		liar.AlterReply = func(reply *names.SyncReply) { reply.Consistency = nil }
 	},
 }
 
@@ -130,7 +133,7 @@ func TestFaultyRelaysCauseNoRefusal(t *testing.T) {
 			for _, relay := range relays {
 				injectFault(f, &relay.Faults)
 			}
-			f.requireChanges(4)
+			f.requireChanges(3)
 		})
 	}
 }
@@ -176,6 +179,25 @@ func TestResolverMovesToAnotherRelayAndReturnsFromReplicas(t *testing.T) {
 	syncCount := f.client.SyncCount
 	f.requireChanges(2)
 	f.requireNoReplicaSync(syncCount)
+}
+
+func TestRelayFetchesTheProofForAHeadThatItSkipped(t *testing.T) {
+	f, relays := newRelayFixture(t, 1)
+	relays[0].Down, relays[0].Upstream.IsPartitioned = true, true
+	f.requireCurrent("web")
+	for range 10 {
+		f.Commit(namestest.MakeEndpoints("web", 4)...)
+		f.clock.RunFor(100 * time.Millisecond)
+	}
+	f.client.IsPartitioned = true
+	for range 20 {
+		f.Commit(namestest.MakeEndpoints("web", 5)...)
+	}
+	relays[0].Down, relays[0].Upstream.IsPartitioned = false, false
+	f.clock.RunFor(2 * names.MaxStaleness)
+	if f.requireCurrent("web"); relays[0].Upstream.FetchCount == 0 {
+		t.Error("relay fetched 0 consistency proofs, expected at least 1")
+	}
 }
 
 func TestRelayRefusesWithoutQuorumAndRecovers(t *testing.T) {

@@ -109,7 +109,8 @@ type pendingSync struct {
 	oldRoot  tlog.Hash
 	// base has an empty trie if the resolver's version is no longer retained.
 	base trie.Version
-	// isRefresh is set if the sync has a nonce and a base, and no lookup of a new name waits for it.
+	// isRefresh is set if the sync has a nonce and a base, and neither a lookup of a new name nor a
+	// relay's round waits for it.
 	isRefresh bool
 
 	// Once settled is set, no round refers to the sync, and a worker may own the fields below.

@@ -115,7 +115,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	}
 	base := server.findVersion(request.NameRoot)
 	return &pendingSync{
-		isRefresh: request.Nonce != nil && len(request.Add) == 0 && base.Len() > 0,
+		isRefresh: request.Nonce != nil && !request.IsFromRelay && len(request.Add) == 0 && base.Len() > 0,
 		session:   s,
 		nonce:     request.Nonce,
 		deadline:  now + quorumTimeout,

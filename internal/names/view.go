@@ -118,7 +118,9 @@ type update struct {
 	// retired and created are the records that only the old and only the new view holds.
 	retired, created []*Record
 	refreshInterval  time.Duration
-	freshness        *verify.FreshnessProof
+	// A Relay passes on the reply's proofs.
+	freshness   *verify.FreshnessProof
+	consistency schema.Proof
 }
 
 // verifyReply checks an untrusted reply and returns the view that it proves. It runs off the loop.
@@ -153,7 +155,10 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 		return nil, err
 	}
 	next.selectionID = t.selectionID
-	result := &update{view: &next, freshness: reply.Freshness, refreshInterval: min(max(reply.RefreshInterval, RefreshInterval), maxRefreshInterval)}
+	result := &update{
+		view: &next, freshness: reply.Freshness, consistency: reply.Consistency,
+		refreshInterval: min(max(reply.RefreshInterval, RefreshInterval), maxRefreshInterval),
+	}
 	if !t.isForRelay && (next.partial.Root() != t.base.partial.Root() || next.selectionID != t.base.selectionID) {
 		t.rebuildRecords(result)
 	}

@@ -148,6 +148,8 @@ func MakeEndpoints(service string, count int) []schema.Endpoint {
 type Client struct {
 	// SyncCount counts requests to replicas, and ReplyLength the bytes of all replies.
 	SyncCount, ReplyLength int
+	// FetchCount counts the consistency proofs that a relay has fetched.
+	FetchCount int
 	// IsPartitioned discards the requests to replicas.
 	IsPartitioned bool
 

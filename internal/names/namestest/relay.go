@@ -27,6 +27,7 @@ func (c *Cluster) NewRelay() *Relay {
 
 // FetchConsistency implements names.Upstream.
 func (c *Client) FetchConsistency(older, newer schema.Tree, done func(schema.Proof, error)) {
+	c.FetchCount++
 	c.cluster.Scheduler.After(2*c.cluster.Delay, func() {
 		proof := c.cluster.Log.ProveConsistency(older.Size, newer.Size)
 		done(proof, verify.CheckConsistency(older, newer, proof))
