@@ -116,4 +116,4 @@ Not for processor time: see [names-sync-cost.md](names-sync-cost.md). The limit 
 names change in 15 s, 40,000 resolvers of 100 services need about 95 MB/s from each replica. That is a
 tenth of a 10 Gbit/s link, but we had no such network, so **40,000 resolvers without refusals were never
 observed**. At 40 MB/s seven replicas cannot carry them, and the resolvers fall back to their busiest
-names. The relay tier, which would remove that limit, was not built.
+names. The [relay tier](relay-tier.md) was built later for that limit.
