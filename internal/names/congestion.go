@@ -16,8 +16,8 @@ const (
 	congestionDuration = 20 * time.Second
 	// Meanwhile hedges are late and stay speculative, and names are evicted after congestedIdleTimeout.
 	congestedIdleTimeout = 10 * time.Second
-	// A reply that takes more than targetLatency scales the window down in proportion, and a fast
-	// refresh opens it. Replies must take less than half of MaxStaleness.
+	// A reply that takes more than targetLatency scales the window down in proportion, unless it may be a
+	// single stall, and a fast refresh opens it. Replies must take less than half of MaxStaleness.
 	targetLatency = 1200 * time.Millisecond
 	minWindow     = 3
 	// A reduced transition of more than maxUnreducedNames keeps those used within reducedIdleTimeout,
@@ -93,10 +93,11 @@ func (r *Resolver) updateCongestion(e *exchange, t *transition, latency time.Dur
 	}
 	// A backoff rests on f+1 members too, and suspends the hedges that would confirm it.
 	isConfirmed := e.attemptCount > r.getMaxFaulty() && len(e.rateLimited) == 0 && now-e.lastAttemptAt >= minConfirmingDelay || now < r.backoff.endsAt
+	isSustained := c.latency > maxHedgeDelay || r.timeoutCount > 0
 	if c.latency = latency; isConfirmed && latency > maxHedgeDelay {
 		c.endsAt = now + congestionDuration
 	}
-	if r.isCongested() && latency > targetLatency {
+	if r.isCongested() && isSustained && latency > targetLatency {
 		nameCount := min(c.window, len(t.selection.Selectors()))
 		c.window = max(int(time.Duration(nameCount)*targetLatency/latency), minWindow)
 	}

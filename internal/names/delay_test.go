@@ -127,3 +127,32 @@ func TestTwoErraticReplicasAndExhaustedQuotasCauseNoRefusal(t *testing.T) {
 		}
 	}
 }
+
+// A lying leader can stall every replica once, with batches of invalid requests, before it is replaced.
+func TestOneStallOfAllReplicasShedsNoName(t *testing.T) {
+	const serviceCount = 8
+	for _, stallDuration := range []time.Duration{1500 * time.Millisecond, 2100 * time.Millisecond, 2700 * time.Millisecond} {
+		f := newFixture(t, names.ResolverConfig{})
+		for service := range serviceCount {
+			f.Commit(namestest.MakeEndpoints(fmt.Sprint("s", service), 2)...)
+		}
+		const stallStart, recoveryDelay = 3 * time.Second, 900 * time.Millisecond
+		for step := 0; f.clock.Now() < 10*time.Second; step++ {
+			var delay time.Duration
+			if elapsed := f.clock.Now() - stallStart; elapsed >= 0 && elapsed < time.Second {
+				delay = stallDuration
+			} else if elapsed >= 0 && elapsed < time.Second+stallDuration {
+				delay = recoveryDelay
+			}
+			for _, replica := range f.Replicas {
+				replica.ReplyDelay = delay
+			}
+			f.resolver.Resolve(names.Query{Service: fmt.Sprint("s", step%serviceCount)}, func(_ names.Answer, err error) {
+				if err != nil {
+					t.Fatalf("stall of %v: lookup at %v: %v", stallDuration, f.clock.Now(), err)
+				}
+			})
+			f.clock.RunFor(20 * time.Millisecond)
+		}
+	}
+}
