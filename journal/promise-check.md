@@ -13,7 +13,7 @@ each other; a lookup is at most 5 s behind or refuses; keys rotate only through 
 restart adds nothing outside it; and no write succeeds without a quorum. The manual adds that two faulty
 replicas make no call fail, that a view change refuses no lookup, that answers are complete, that the TTL
 is within the 5 s, that stale data is given only on request, and that restarts are unattended.
-`docs/chaos.md` maps these to ten checks.
+`docs/chaos.md` maps these to eleven checks.
 
 ## Decisions
 
@@ -73,3 +73,69 @@ To show that a live run can fail, two bugs were put into a copy of the system, o
 
 Thirteen runs of two minutes sample few interleavings. They show that the real processes, sockets and
 clients keep the promises under ordinary faults; rare orderings are the simulator's job.
+
+## Second check, after the speed work
+
+I wrote none of that work. I read its changes since a815bd7, compared the promises with the checks
+again, and ran new seeds.
+
+### What the review found
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| One replica that slowly raised its delay to 1.3 s stayed ahead of the hedge. Its resolvers inferred congestion and refused all but 3 names. | `names.TwoFaultyReplicasCannotFakeCongestion`: 12 of 15 cases failed, and none at a815bd7 | 934af41 |
+| A dial that was declined only for the handshake quota, which any client can exhaust, counted as a slow member. | With two erratic liars, 120 of 300 runs refused a lookup; 0 after the fix | 23210c4 |
+| A relay panicked if a timer fired before the scheduler's clock had reached its time. | `names.RelayToleratesEarlyTimers` | cc935c4 |
+| One enrolled host could fill a relay's proof fetches with invented heads, and so send all its resolvers to the replicas. | `names.FalseHeadsDoNotDisplaceOtherResolvers` | cc935c4 |
+
+All four cost availability. None gave a wrong answer. No existing test showed the first, because no liar sent
+correct replies late.
+
+I expected the new field arithmetic to be the weak point, and it was not. 1.5 million pairs of elements with extreme
+limbs agreed with `math/big` on each of the library's three back ends (ADX, plain amd64, pure Go). By reading, I found
+no nonce reuse, no skipped check in the audit pipeline and no stale entry in the state's caches. No changed test
+is less strict, except that the index of a host's instances may now hold twice its leases, as designed.
+
+One suspicion is unproven. Ed25519 is deterministic, so a recovered member's new view change equals its lost one if both
+are for the same view and checkpoint and hold no prepared slot. The old NewView would then end its abstention. That needs
+three lost disks, and no checkpoint since the view began.
+
+### Gaps in the check
+
+| Promise | Before | Now |
+|---|---|---|
+| Signed data stays readable without a quorum | reads were counted, and a failed one passed | the check `outage-reads` |
+| Two liars make no lookup fail | no behaviour delayed a correct reply | the behaviour `slow-names`; it changes the faults that each seed draws |
+| A relay cannot change or age an answer | no recorder used one | one separate record, below; `chaos` still starts no relay |
+| Replicas renew ahead of a storm; their own certificates are logged | not seen by a recorder | unchanged; `test/renewal` and `test/restart` hold them |
+
+### Runs
+
+`septet-fleet chaos --seed N --duration 110s`, each on 4 to 6 cores of a machine whose load average reached 110.
+The scenario runs use `--scenario liars,cold-restart,liars,quorum-loss,minority-partition,liars,cold-restart` instead.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 2a4f855 and the new check | 500, with `quorum-loss` four times | pass |
+| 34f0efc | 501 to 503 | pass |
+| 4664413 | 504, with `--writes-per-second 600` | pass |
+| aeb893c | 505 to 507, 509 to 511 | pass |
+| 98dabfb | 520 to 524; scenario run 526 | pass |
+| 98dabfb | 525 | **4 lookups violated `availability`** |
+| c060bf0 | 530 to 535; scenario run 536; 525 again | pass |
+
+The eight runs at c060bf0 had 472 faults and key changes, 10,919 certificates and 121,374 answered lookups. The largest
+staleness was 4.885 s, and 4.895 s with the TTL. The slowest write with at most two faults took 7.0 s.
+
+On both commits a separate record passed `check`: 100 s on `septet dev`, one recorder behind a relay and one not, while
+two replicas, the relay, and then three replicas were paused, and the relay was killed and restarted.
+
+**Seed 525.** The leader filled its batches with badly signed requests. For 2 s every resolver's sync went unanswered; the
+likely cause is their verification, by seven replicas on four cores, but I took no profile. Two resolvers read that one slow
+reply as congestion, halved their 8 names, and refused evicted ones until a refresh was fast again. Shedding cannot
+shorten a stall, so c060bf0 shrinks the cache only on a second slow reply in a row, or after a timeout.
+`names.OneStallOfAllReplicasShedsNoName` fails without it. That seed 525 now passes is weaker evidence, since a seed does not fix the timing.
+c060bf0 is on the branch `promise-stall`, and not yet in main.
+
+Two things remain. A stall that spans two syncs still sheds names. And the fix makes shedding under real congestion start
+one sync later, which only the unit tests have measured.

@@ -49,4 +49,7 @@ A directed scenario had found one more halt. Three replicas had executed an epoc
 only prepared it. After a power loss the three did not start consensus, since their state was in the next
 epoch, and the four could not decide it. Fifteen random histories do not find this bug when it is seeded.
 
+After the speed work, no seed failed in these sweeps: 4,000 from 2,000,000 at ec3a472, 2,200 from 5,000,000
+at c548474, and 3,000 from 3,000,000 at c060bf0.
+
 Seeds mean other histories after any protocol change, so the system's failures are kept as directed tests.
