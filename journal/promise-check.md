@@ -135,7 +135,6 @@ likely cause is their verification, by seven replicas on four cores, but I took 
 reply as congestion, halved their 8 names, and refused evicted ones until a refresh was fast again. Shedding cannot
 shorten a stall, so c060bf0 shrinks the cache only on a second slow reply in a row, or after a timeout.
 `names.OneStallOfAllReplicasShedsNoName` fails without it. That seed 525 now passes is weaker evidence, since a seed does not fix the timing.
-c060bf0 is on the branch `promise-stall`, and not yet in main.
 
 Two things remain. A stall that spans two syncs still sheds names. And the fix makes shedding under real congestion start
 one sync later, which only the unit tests have measured.
