@@ -3,3 +3,98 @@
 One file per design decision: the problem, the options with their numbers, what failed, and the
 choice. Entries record what was true when they were written. Current figures are in
 [docs/performance.md](../docs/performance.md).
+
+## Consensus and the replica
+
+- [A deterministic PBFT core, and serial numbers for durability](pbft-core-and-durability.md)
+- [View changes: who complains, and who holds the payload](pbft-view-change.md)
+- [One event loop per replica, with work moved off it](one-event-loop.md)
+- [Request signatures are checked at execution, not before the prepare vote](validity-at-execution.md)
+- [The backlog waits at the entry replicas](backlog-placement.md)
+- [The entry window adapts to the cluster's speed](adaptive-window.md)
+- [A peer that floods](flooding-peers.md)
+- [Evidence files](evidence-format.md)
+- [Keeping the published checkpoint current without a quorum](checkpoint-publication.md)
+
+## The self-hosting loop
+
+- [What a replica stores, and where](replica-start-and-keys.md)
+- [The root certificate and the log key live in the epoch chain](authority-in-the-epoch-chain.md)
+- [Key generation and resharing through the log](dkg-through-the-log.md)
+- [Peer channels: renewal without loss, and recovery without a flag](transport-peer-channels.md)
+- [Each snapshot chunk proves itself](snapshot-chunks.md)
+- [Voting after an admin recovery](voting-after-a-recovery.md)
+- [Stopping a replica on purpose](rolling-restart.md)
+
+## Certificates
+
+- [The CA key is shared with FROST](threshold-signature-scheme.md)
+- [Processor time per threshold signature](frost-cpu.md)
+- [A second point type, for batches](curve-arithmetic.md)
+- [Choosing signers, and when to hedge](signer-selection.md)
+- [Signatures are requested when a batch is proposed](early-signing.md)
+- [Certificates come from our own DER encoder](der-encoder.md)
+- [Revoking a certificate blocks its instance](certificate-revocation-blocks-renewal.md)
+
+## Requests and state
+
+- [One Ed25519 rule for requests](request-signature-verification.md)
+- [Sequence numbers come from the log size](sequence-numbers.md)
+- [Which requests carry no sequence check](request-ordering-exceptions.md)
+- [Expiry uses log age and a lazy heap outside the sealed state](expiry-in-log-age.md)
+- [What one request costs the state machine](state-execution-cost.md)
+- [Executing a storm of first issuances](state-storm-cost.md)
+- [When a client sends a request to a second replica](client-hedging.md)
+- [When a client signs a request again](client-signing-again.md)
+- [Client connections: framed TLS, and what each one costs](transport-client-connections.md)
+- [Checking a head once](verify-head-cache.md)
+
+## Names
+
+- [Freshness: batched nonces, and a deadline on the resolver's own clock](names-freshness.md)
+- [What a resolver holds: a partial trie, exact prefixes, sampled large services](names-partial-trie.md)
+- [The cost of 40,000 resolvers to a replica](names-sync-cost.md)
+- [40,000 hosts, each with one connection](sparse-hosts.md)
+- [Untrusted relays for names](relay-tier.md)
+- [DNS: one response builder, and a cache of its output](dns-fast-path.md)
+- [DNS: segmentation offload was built, measured and removed](dns-segmentation-offload.md)
+
+## Storage and auditing
+
+- [Telling a torn write from corruption](wal-framing.md)
+- [The log's files](log-store-layout.md)
+- [How stored tiles are verified, and what a proof costs](log-tile-verification.md)
+- [What an auditor may conclude from untrusted heads](audit-heads-and-evidence.md)
+- [How fast an auditor can replay](audit-replay-pipeline.md)
+- [The search index](audit-search-index.md)
+
+## Workloads and operators
+
+- [Swapping credential files](credential-files.md)
+- [The agent's memory per instance](agent-memory.md)
+- [Workload API callers are identified by user and group](workload-api-callers.md)
+- [ACME in the agent, without challenges](acme-in-the-agent.md)
+- [Reading the files that people save](configuration-errors.md)
+- [Collecting admin signatures offline](offline-admin-requests.md)
+- [The development cluster runs the manual](dev-cluster-runs-the-manual.md)
+- [The status page](status-page.md)
+- [Units and packages](packaging.md)
+
+## Testing
+
+- [How much the consensus tests can see](pbft-verification.md)
+- [Random whole-cluster simulation](random-simulation.md)
+- [Lying replicas as a wrapper](lying-replicas.md)
+- [Seeded bugs](seeded-bugs.md)
+- [Checking the promises from the clients' records](promise-check.md)
+- [Testing the self-hosting loop on real processes](self-hosting-scenarios.md)
+- [Stock clients run in a private network and mount namespace](stock-client-tests.md)
+- [How many test clusters run at once](test-scheduling.md)
+
+## Measuring
+
+- [Draining 160,000 requests: what each change gained](storm-tuning.md)
+- [Keeping the load generator out of its own measurements](storm-generator.md)
+- [Comparing with peers, and the agent's memory](peer-benchmarks.md)
+- [Running one scenario on 1,000 machines](fleet-run-tooling.md)
+- [Running the fleet](fleet-run.md)

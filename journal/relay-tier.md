@@ -90,6 +90,29 @@ both, in one run each. None of about 60,000 lookups was refused in any of them.
 A resolver draws about 23 kB/s in this storm, so on a network of 40 MB/s a relay runs out of bandwidth at
 1,700 resolvers, long before it runs out of processor. I had planned 24 relays for 40,000; it should be 48.
 
+## 40,000 resolvers on real machines: no gain yet
+
+Seven 4-core replicas and 48 relays of one core in three sites, with 3,600 changes and 200,000 lookups a second.
+One run each, and no request failed.
+
+| Commit | Generators | Start | Lookups refused |
+|---|---|---|---|
+| aeb893c | 39 × 2 cores | warm | 33% |
+| aeb893c | 39 × 2 cores | cold | 34% |
+| 98dabfb | 39 × 5 cores | warm | 39%; none in the first 6 s |
+
+Without relays it was 35%. In a run like the first two, the generators had 1 to 2% idle time, and I took that for
+the cause. It was not the only one: with 2.5 times the cores they were 20 to 50% idle, and the result was no better.
+
+The relay that I looked at in the last run sent 14 MB/s and had 20% idle time, of which its own process took only a third of
+the core. The 40 MB/s by which we had sized the tier was a figure for 4-core machines, whose user-space network has a
+core to itself. Its mean reply was 60 kB, because this storm fills every popular service from empty. Late
+resolvers added a second relay and then the replicas, whose dials and replies delayed their attestations to each other
+beyond a second. Then no relay could get a fresh round either.
+
+So the fallback couples the tier to the bottleneck that it was built to avoid. Next to try: relays of two or more
+cores, a replica that serves relays before resolvers that have relays, and shedding names when only relays are slow.
+
 ## Not done
 
 A slow relay alone does not make a resolver shed names; that still takes f+1 slow replicas. Relays are not

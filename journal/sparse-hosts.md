@@ -110,10 +110,25 @@ now, and a replica that is merely rate limited gets an ordinary dial after 1 s. 
 two liars and every speculative dial declined, the runs with refusals fell from 120 to 0, and the scale
 model's cold start stayed at 53%.
 
+## On real machines, after the congestion changes
+
+Seven 4-core replicas in three sites, 40,000 hosts and resolvers, one run each.
+
+| Commit | Generator cores | Load | Lookups refused | Requests |
+|---|---|---|---|---|
+| 934af41 | 48 | 160,000 at once, only 1,000 resolvers | 0.07% | 21.5 s; 120,035 of 136,324 dials declined |
+| 934af41 | 48 | 3,600 changes/s, cold | 40%, as a plateau | none failed |
+| 934af41 | 48 | 3,600 changes/s, warm | 35% | none failed |
+| 934af41 | 48 | 270 changes/s, warm | 9.7% | p99 6.1 s |
+| 98dabfb | 195 | 270 changes/s, warm | 0 of 4,017,630 | p99 667 ms |
+
+Declining by TCP reset did not win back the first three seconds. Between the last two rows, replicas began to lengthen
+the sync interval at 12 MB/s of deltas instead of 40 (2feaa66), which had been the network's whole capacity.
+The generators also got four times the cores, so **that gain is confounded**.
+
 ## Is a relay tier needed?
 
 Not for processor time: see [names-sync-cost.md](names-sync-cost.md). The limit is bandwidth. While 53,000
 names change in 15 s, 40,000 resolvers of 100 services need about 95 MB/s from each replica. That is a
-tenth of a 10 Gbit/s link, but we had no such network, so **40,000 resolvers without refusals were never
-observed**. At 40 MB/s seven replicas cannot carry them, and the resolvers fall back to their busiest
-names. The [relay tier](relay-tier.md) was built later for that limit.
+tenth of a 10 Gbit/s link, but we had no such network. At 40 MB/s seven replicas cannot carry them, so the
+tier was built: [relay-tier.md](relay-tier.md).

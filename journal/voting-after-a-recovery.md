@@ -27,3 +27,9 @@ With that fixed, the same test found a second fault: a recovered member attested
 
 A batch can still be dropped if the view changes come from the recovered members and two survivors that had
 not prepared it. Three lost disks exceed f, and the runbook states that limit.
+
+## Open
+
+A review suspected, and did not show, that a recovered member's view change can be byte for byte the one that it
+signed and lost. A replayed new view that holds it would then end the abstention early. That needs three lost data
+directories, an admin recovery and a lying member.
