@@ -59,3 +59,21 @@ The replicas had also become faster, and a shorter storm needs fewer checks, so 
 change. Verifying with curve25519-voi under the standard library's rule takes 34 to 37 µs instead of 57.
 It was not adopted: the gain is about 5%, and package `verify` would no longer run the code that stock
 clients run.
+
+## Open: refusals when the generator shares the replicas' machine
+
+Once the replicas had become faster and the resolvers really warm, a loopback storm of 160,000 requests had up to 3% of
+its lookups refused, and up to a quarter on a contended host. With the load on other machines it had none. The
+replicas had refused at most two syncs each. `GODEBUG=schedtrace` showed the generator with about 3,000 runnable goroutines on 30
+threads that got seven cores between them. A sync passes through several goroutines and waits in that queue each time, so it
+misses its deadline, and its hedges then evict names.
+
+I tried a process-wide semaphore of half the processors around the client's verification of replies:
+
+| Version, in turn, on a contended host | Refused | Seconds | Median request |
+|---|---|---|---|
+| Semaphore | 0; 28,319 | 14.9; 25.2 | 13.8 s; 23.5 s |
+| Without | 70,736; 956,072 | 14.9; 19.5 | 8.5 s; 9.1 s |
+
+Each handover of a slot waits for the scheduler too, so verification fell behind until the storm's end. It was not
+committed. Not built: the resolvers in a process of their own, which needs the generator's record of registrations shared with it.
