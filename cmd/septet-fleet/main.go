@@ -14,6 +14,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/chaos"
 	"github.com/lomafreight/septet/internal/cli"
+	"github.com/lomafreight/septet/internal/sites"
 )
 
 func main() {
@@ -24,7 +25,11 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newStormCommand(), newMergeCommand(), newLiarCommand(), newChaosCommand(), newRecordCommand(), newCheckCommand())
-	root.AddCommand(newServicesCommand(), newHostCommand(), newSummarizeCommand())
+	root.AddCommand(newServicesCommand(), newHostCommand(), newSummarizeCommand(), newSitesCommand())
+	if err := sites.InstallDelays(); err != nil {
+		fmt.Fprintln(os.Stderr, "septet-fleet:", err)
+		os.Exit(1)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	if filepath.Base(os.Args[0]) == chaos.SeptetProgram { // A chaos run links this name, to need no other program.
 		os.Exit(cli.Run(ctx, os.Args[1:], os.Stdout, os.Stderr))

@@ -35,8 +35,10 @@ type Options struct {
 	CertificateLifetime time.Duration
 	// GenesisArguments are further flags of `septet genesis create`.
 	GenesisArguments []string
-	// GetReplicaWrapper, if not nil, returns the command that a replica runs under, such as taskset.
-	GetReplicaWrapper func(number int) []string
+	// Datacenters, if not nil, holds the datacenter of each of the ReplicaCount replicas.
+	Datacenters []string
+	// GetReplicaCommand, if not nil, replaces a replica's command, for example to run it under taskset.
+	GetReplicaCommand func(number int, command []string) []string
 	// OnDelay, if not nil, is told every few seconds what a wait is waiting for.
 	OnDelay func(cause error)
 }
@@ -158,8 +160,8 @@ func (c *Cluster) enrollHost(ctx context.Context) error {
 // StartReplica starts the replica with a number from 1, which must not be running.
 func (c *Cluster) StartReplica(number int) (*Process, error) {
 	command := []string{c.Executable, "replica", "run", "--config", c.Path(ReplicaName(number), "replica.toml")}
-	if c.GetReplicaWrapper != nil {
-		command = append(c.GetReplicaWrapper(number), command...)
+	if c.GetReplicaCommand != nil {
+		command = c.GetReplicaCommand(number, command)
 	}
 	return c.StartReplicaProgram(number, command[0], command[1:]...)
 }

@@ -106,6 +106,9 @@ func (c *Cluster) InitReplica(ctx context.Context, number int) error {
 	name := ReplicaName(number)
 	// Four sites with 2+2+2+1 members survive the loss of any one.
 	datacenter := "dc" + strconv.Itoa((number-1)%ReplicaCount/2+1)
+	if c.Datacenters != nil {
+		datacenter = c.Datacenters[(number-1)%ReplicaCount]
+	}
 	return c.runUnlessExists(ctx, c.Path(name, "member.toml"), "replica", "init", "--dir", c.Path(name), "--name", name,
 		"--datacenter", datacenter, "--address", c.ReplicaAddress(number), "--listen", c.ReplicaAddress(number),
 		"--log-listen", c.Address(logPortOffset+number), "--status-listen", c.Address(statusPortOffset+number),

@@ -249,7 +249,7 @@ func DialSpeculatively(ctx context.Context, address string, hostKey ed25519.Priv
 func dial(ctx context.Context, address string, hostKey ed25519.PrivateKey, alpns ...string) (*ReplicaConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, defaultTimeouts.clientHandshake)
 	defer cancel()
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	tcp, err := DialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}

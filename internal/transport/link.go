@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -239,7 +238,9 @@ func (l *link) dialAddress(ctx context.Context, address string, recovery bool) (
 	if err != nil {
 		return nil, err
 	}
-	tcp, err := (&net.Dialer{Timeout: s.config.timeouts.peerSilence}).DialContext(ctx, "tcp", address)
+	dialCtx, cancelDial := context.WithTimeout(ctx, s.config.timeouts.peerSilence)
+	defer cancelDial()
+	tcp, err := DialTCP(dialCtx, address)
 	if err != nil {
 		return nil, err
 	}

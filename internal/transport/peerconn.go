@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -182,7 +181,7 @@ func (c *peerConn) writeFrames(payloads ...[]byte) error {
 func (c *peerConn) closeWrite() error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	tcp, _ := c.socket.Conn.(*net.TCPConn) // an outbound socket is always TCP
+	tcp, _ := c.socket.Conn.(OutboundSocket) // DialTCP has returned it
 	return tcp.CloseWrite()
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -104,6 +105,20 @@ func checkOptionalCertificate(leaf *x509.Certificate) (err error) {
 func isRejection(err error) bool {
 	operation, isOperation := errors.AsType[*net.OpError](err)
 	return errors.Is(err, errUntrustedPeer) || isOperation && operation.Op == "remote error" // a TLS alert
+}
+
+// An OutboundSocket is the part of a *net.TCPConn that the dialling end uses.
+type OutboundSocket interface {
+	net.Conn
+	CloseWrite() error
+}
+
+// DialTCP opens every connection to a replica. A program that emulates a network replaces it before
+// its first dial.
+var DialTCP = func(ctx context.Context, address string) (OutboundSocket, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	tcp, _ := conn.(OutboundSocket) // nil after an error
+	return tcp, err
 }
 
 // A socket is the TCP connection below TLS. Closing it never blocks, unlike closing a tls.Conn.

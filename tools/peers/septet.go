@@ -73,7 +73,9 @@ func (b *benchmark) startCluster(ctx context.Context, directory string) (*devclu
 	defer cancel()
 	cluster, err := devcluster.Open(ctx, devcluster.Options{
 		Executable: executable, Directory: filepath.Join(directory, "septet"), BasePort: b.basePort, CertificateLifetime: 6 * time.Hour,
-		GetReplicaWrapper: func(number int) []string { return b.cores.getNode(number - 1).wrapCommand() },
+		GetReplicaCommand: func(number int, command []string) []string {
+			return b.cores.getNode(number - 1).wrapCommand(command...)
+		},
 	})
 	if err != nil {
 		return nil, err
