@@ -161,7 +161,8 @@ type Submission struct {
 	operation schema.Operation
 	signers   []ed25519.PrivateKey
 	request   *schema.Request
-	refusedBy []string
+	// refusedBy lists, by code, the members that have refused request. Only f+1 with one code end it.
+	refusedBy map[schema.RefusalCode][]string
 	isSent    bool
 	done      func(*Submission)
 }
@@ -189,7 +190,7 @@ func (s *Submission) sign() {
 			for _, approver := range s.signers[1:] {
 				request.Approve(genesis, approver)
 			}
-			s.request, s.refusedBy = request, nil
+			s.request, s.refusedBy = request, map[schema.RefusalCode][]string{}
 			s.send()
 		}
 	})
@@ -211,11 +212,11 @@ func (s *Submission) send() {
 			}
 		}
 		var refusal *schema.Refusal
-		if errors.As(err, &refusal) && !refusal.Code.Temporary() && !slices.Contains(s.refusedBy, to.Name) {
-			s.refusedBy = append(s.refusedBy, to.Name)
+		if errors.As(err, &refusal) && !refusal.Code.Temporary() && !slices.Contains(s.refusedBy[refusal.Code], to.Name) {
+			s.refusedBy[refusal.Code] = append(s.refusedBy[refusal.Code], to.Name)
 		}
 		switch {
-		case len(s.refusedBy) <= c.chain.Latest().MaxFaulty():
+		case refusal == nil || len(s.refusedBy[refusal.Code]) <= c.chain.Latest().MaxFaulty():
 			c.refresh(to, func(error) { c.cluster.After(retryDelay, s.send) })
 		case refusal.Code == schema.Superseded || refusal.Code == schema.Expired:
 			s.sign()
