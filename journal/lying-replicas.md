@@ -25,6 +25,11 @@ Twins also did not equivocate at first: the second process was shown the first o
 a learner, and a twin that heard no quorum resigned. Twins now ignore proof of a rollback, and their
 peers are reshuffled every few tens of milliseconds.
 
+That gave the directed twins test only one or two equivocations, since the first one ends the view. It now
+delivers every message to both processes, and partitions the cluster 5 to 4 for 300 ms under each of two twinned
+leaders, with other requests on each side. That gives 48 equivocations for each of seeds 1 to 6, and evidence against
+both members. A version that kept the random shuffle between the partitions reached its views for only one seed of six.
+
 ## What the liars found
 
 Slowest certificate in virtual time, one-way delays of 1 to 10 ms, about 70 ms without liars.

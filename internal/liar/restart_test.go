@@ -80,3 +80,45 @@ func TestRenewalPassesABacklog(t *testing.T) {
 		t.Errorf("%d requests are queued after the renewals, expected at least 2000", queued)
 	}
 }
+
+// The leader and its successor fill their batches from every honest replica's backlog, and leave out
+// the renewals. The transport certificates have less time left than the backlog needs.
+func TestRenewalPassesCensoringLeadersUnderABacklog(t *testing.T) {
+	const backlogSize, remainingValidity = 700, 2 * time.Second
+	s := newScenario(t, 2)
+	s.require(s.RunFor(time.Second))
+	s.BulkWorkDuration = 50 * time.Millisecond
+	s.Lie(s.liars, "censor-renewals")
+	for _, entry := range s.honest {
+		s.workload.Flood(entry, backlogSize)
+	}
+	s.require(s.RunFor(100 * time.Millisecond))
+
+	status, recoveryConnectionCount := s.honest[0].Node.Status(), s.Network.RecoveryConnectionCount
+	s.ClockOffset += status.CertificateExpiry.Sub(status.WallTime) - remainingValidity
+	start := s.Now()
+	s.require(s.RunUntil(2*remainingValidity, "every replica has renewed", func() bool {
+		for _, replica := range s.Replicas {
+			if status := replica.Node.Status(); !status.WallTime.Before(status.CertificateExpiry) {
+				t.Fatalf("the certificate of %s has expired after %v", replica.Name, s.Now()-start)
+			}
+		}
+		return !slices.ContainsFunc(s.Replicas, func(r *sim.Replica) bool { return r.Node.Stats().Renewals < 2 })
+	}))
+	if t.Logf("the renewals took %v", s.Now()-start); s.Now()-start > 2*maxRenewalLatency {
+		t.Errorf("expected at most %v for two leaders", 2*maxRenewalLatency)
+	}
+	if count := s.Network.RecoveryConnectionCount - recoveryConnectionCount; count > 0 {
+		t.Errorf("%d recovery connections were opened, expected none", count)
+	}
+	for _, censor := range s.liars {
+		if censor.CountLies("censor-renewals") == 0 || s.getLeader() == censor.Name {
+			t.Errorf("%s censored %d times and the leader is %s, expected it to censor and be replaced", censor.Name, censor.CountLies("censor-renewals"), s.getLeader())
+		}
+	}
+	for _, entry := range s.honest {
+		if queued := entry.Node.Status().QueuedRequests; queued < backlogSize/2 {
+			t.Errorf("%s has %d queued requests after the renewals, expected at least %d", entry.Name, queued, backlogSize/2)
+		}
+	}
+}

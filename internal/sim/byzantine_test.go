@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/evidence"
 	"github.com/lomafreight/septet/internal/issuer"
 	"github.com/lomafreight/septet/internal/node"
 	"github.com/lomafreight/septet/internal/protocol"
@@ -29,21 +28,6 @@ func TestRandomHistories(t *testing.T) {
 				require(t, RunRandom(seed, nil))
 			}
 		})
-	}
-}
-
-func TestTwinsCauseNoForkAndLeaveEvidence(t *testing.T) {
-	cluster, workload := bootCluster(t)
-	honest := slices.Concat(cluster.Replicas[:1], cluster.Replicas[3:])
-	twins := []*Replica{cluster.Replicas[1].AddTwin(), cluster.Replicas[2].AddTwin()}
-	cluster.ShuffleTwins(twins, 50*time.Millisecond, func() bool { return true })
-	require(t, cluster.RunFor(time.Second))
-	honest[0].Pause(time.Second) // the next two leaders have twins
-	workload.Interval = 50 * time.Millisecond
-	require(t, cluster.RunFor(3*time.Second))
-	require(t, workload.Drain(10*time.Second, honest...))
-	if !slices.ContainsFunc(cluster.CheckEvidence(), func(f *evidence.Finding) bool { return f.Kind == evidence.KindEquivocation }) {
-		t.Error("no replica holds evidence of an equivocation")
 	}
 }
 

@@ -29,10 +29,13 @@ func bootPruningCluster(t *testing.T) (*Cluster, *Workload) {
 	require(t, err)
 	var issueBurst func()
 	issueBurst = func() {
-		for i := 0; i < 40 && workload.StartedCount < 2000; i++ {
+		for range 10 {
 			workload.Issue()
 		}
-		cluster.After(time.Second, issueBurst)
+		// Registrations fill the bundle without threshold signatures.
+		if workload.FloodRegistrations(cluster.Replicas[0], 30); workload.StartedCount < 500 {
+			cluster.After(time.Second, issueBurst)
+		}
 	}
 	issueBurst()
 	return cluster, workload
