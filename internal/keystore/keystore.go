@@ -2,7 +2,8 @@
 //
 // Invariants: all secrets are in one file that is replaced atomically, so a key and the facts
 // about it never disagree; and a change is durable before the caller can act on it. The learner
-// mark is kept here, not in the data directory, because it must survive that directory's loss.
+// mark and the view mark are kept here, not in the data directory, because they must survive that
+// directory's loss.
 package keystore
 
 import (
@@ -96,8 +97,8 @@ func Open(directory disk.FS, random io.Reader) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read keys: %w", err)
 	}
-	encoded := data[:max(0, len(data)-sha256.Size)]
-	if checksum := sha256.Sum256(encoded); !bytes.Equal(checksum[:], data[len(encoded):]) {
+	encoded, isIntact := splitChecksum(data)
+	if !isIntact {
 		return nil, fmt.Errorf("file %q in the key directory is corrupt; the admins must replace this member", fileName)
 	}
 	store := &Store{directory: directory, random: random}
@@ -175,11 +176,21 @@ func (s *Store) SetPeerAddresses(addresses []string) error {
 }
 
 func (s *Store) save(keys Keys) error {
-	encoded := wire.Marshal(&keys)
-	checksum := sha256.Sum256(encoded)
-	if err := disk.WriteFile(s.directory, fileName, append(encoded, checksum[:]...), 0o600); err != nil {
+	if err := disk.WriteFile(s.directory, fileName, appendChecksum(wire.Marshal(&keys)), 0o600); err != nil {
 		return fmt.Errorf("save keys: %w", err)
 	}
 	s.Keys = keys
 	return nil
+}
+
+func appendChecksum(encoded []byte) []byte {
+	checksum := sha256.Sum256(encoded)
+	return append(encoded, checksum[:]...)
+}
+
+// splitChecksum is the inverse of appendChecksum.
+func splitChecksum(data []byte) (encoded []byte, isIntact bool) {
+	encoded = data[:max(0, len(data)-sha256.Size)]
+	checksum := sha256.Sum256(encoded)
+	return encoded, bytes.Equal(checksum[:], data[len(encoded):])
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/keystore"
 	"github.com/lomafreight/septet/internal/pbft"
 	"github.com/lomafreight/septet/internal/sched"
 	"github.com/lomafreight/septet/internal/state"
@@ -34,7 +35,10 @@ type consensus struct {
 	wal             *wal.Log
 	unwritten       [][]byte
 	unwrittenSerial uint64
+	unwrittenView   keystore.ViewMark
 	writing         bool
+	// viewMark is in the key directory, or is written ahead of the records that are being written.
+	viewMark keystore.ViewMark
 
 	// early holds messages that overtook the boundary head of their epoch.
 	early      []earlyMessage
@@ -66,6 +70,7 @@ func (c *consensus) startCore() {
 		Genesis: c.chain.GenesisHash(), Epoch: c.epoch, Self: c.peers.self, Signer: pbft.Ed25519{Key: c.keys.Signing},
 		ValidateProposal: c.validateProposal, VerifyCheckpoint: c.verifyCheckpoint, Window: pipelineDepth,
 		HasLostVotes: c.keys.Learner != nil, // an admin recovery lets it vote
+		LastLostView: c.viewMark.GetView(c.epoch),
 	}
 	members := c.chain.Latest().Members
 	if boundary := c.getLastBoundary(); boundary != nil {
@@ -180,6 +185,7 @@ func (c *consensus) handleReady() {
 	}
 	if len(ready.Records) > 0 {
 		c.unwritten, c.unwrittenSerial = append(c.unwritten, ready.Records...), ready.Serial
+		c.unwrittenView = keystore.ViewMark{Epoch: c.epoch, View: c.core.View()}
 		c.writeRecords()
 	}
 	c.proposer.observeView()
@@ -218,6 +224,9 @@ func (c *consensus) writeRecords() {
 		compacted := c.getRecords()
 		write = func() error { return c.wal.Rewrite(compacted) }
 	}
+	if !c.viewMark.Covers(c.unwrittenView) {
+		c.viewMark, write = c.unwrittenView, c.prependViewMark(c.unwrittenView, write)
+	}
 	c.unwritten, c.writing = nil, true
 	var err error
 	c.scheduler.Go(sched.Urgent, func() { err = write() }, func() {
@@ -232,6 +241,17 @@ func (c *consensus) writeRecords() {
 		c.writeRecords()
 		c.reconcile()
 	})
+}
+
+// prependViewMark returns a job that stores mark before it runs writeWAL. The key directory outlives
+// the WAL, so the mark tells a recovered member in which views it may have voted.
+func (c *consensus) prependViewMark(mark keystore.ViewMark, writeWAL func() error) func() error {
+	return func() error {
+		if err := keystore.WriteViewMark(c.config.KeyDirectory, mark); err != nil {
+			return err
+		}
+		return writeWAL()
+	}
 }
 
 // getRecords returns records that are equivalent to the whole WAL, unwritten ones included.

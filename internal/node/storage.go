@@ -37,6 +37,9 @@ func (n *Node) openStorage() (err error) {
 	if n.keys, err = keystore.Open(n.config.KeyDirectory, n.config.Random); err != nil {
 		return err
 	}
+	if n.consensus.viewMark, err = keystore.ReadViewMark(n.config.KeyDirectory); err != nil {
+		n.logger.Warn("continuing without the view mark, which the next vote after a view change replaces", "error", err)
+	}
 	if err := n.openWAL(); err != nil {
 		return fmt.Errorf("open WAL: %w", err)
 	}

@@ -65,9 +65,11 @@ type Config struct {
 	// StartSlot is the epoch's starting checkpoint, which needs no proof. It must be the same on
 	// every member and at every restart; report later checkpoints with SetCheckpoint.
 	StartSlot uint64
-	// HasLostVotes says that Signer's key may have signed votes that the WAL lacks. The member then
-	// complains, and signs no prepare or commit, until it has helped to start a new view.
+	// HasLostVotes says that Signer's key may have signed votes that the WAL lacks, in views up to
+	// LastLostView. The member sends no vote but a complaint in those views. In case LastLostView is
+	// too low, it then signs no prepare or commit until it has helped to start a view.
 	HasLostVotes bool
+	LastLostView uint64
 
 	// ValidateProposal decides whether a backup prepares a fresh proposal. A refused proposal is
 	// offered again every StatusInterval. Payloads carried over by a view change are exempt.

@@ -26,8 +26,8 @@ type Core struct {
 	// delivered is the last slot that was emitted as a decision or covered by the checkpoint.
 	delivered uint64
 
-	// isAbstaining starts as Config.HasLostVotes. It ends with a view that must be newer than the
-	// lost votes, because its NewView holds lastViewChange, which this Core signed, or is this Core's.
+	// isAbstaining starts as Config.HasLostVotes. It ends with a view above LastLostView whose
+	// NewView is this Core's, or holds lastViewChange, which this Core signed.
 	isAbstaining   bool
 	lastViewChange Vote
 
@@ -219,6 +219,11 @@ func (c *Core) findPeer(id schema.MemberID) *peer {
 func (c *Core) getLeader(view uint64) *peer { return c.peers[view%uint64(len(c.peers))] }
 
 func (c *Core) isLeader() bool { return c.getLeader(c.view.number) == c.self }
+
+// isLostView reports whether this member may have signed votes in view that its WAL lacks.
+func (c *Core) isLostView(view uint64) bool {
+	return c.config.HasLostVotes && view <= c.config.LastLostView
+}
 
 func (c *Core) mutePeer(p *peer) { p.mutedUntil = c.clock + c.config.StatusInterval }
 

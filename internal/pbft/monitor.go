@@ -97,7 +97,8 @@ func (c *Core) shouldComplain() bool {
 	// Only the leader itself can see that its disk hangs or that it receives nothing.
 	hasResigned := leader != c.self && leader.complaint.isInView(c.view.number)
 	isStalled := c.clock-m.progressAt >= 2*m.timeout
-	return m.isSuspected || (c.isAbstaining && c.view.isActive) || hasResigned || isStalled || leader.hasEquivocated || c.isSilent(leader)
+	cannotVote := c.isLostView(c.view.number) || (c.isAbstaining && c.view.isActive)
+	return m.isSuspected || cannotVote || hasResigned || isStalled || leader.hasEquivocated || c.isSilent(leader)
 }
 
 // restartMonitor runs when a view ends. Up to f leaders in a row may be faulty, so only further

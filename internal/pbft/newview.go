@@ -60,7 +60,7 @@ func (c *Core) assembleNewView() {
 			usable = append(usable, *viewChange)
 		}
 	}
-	if len(usable) < c.quorumSize {
+	if len(usable) < c.quorumSize || c.isLostView(c.view.number) {
 		return
 	}
 	newView := &NewView{ViewChanges: usable[:c.quorumSize]}
@@ -93,7 +93,8 @@ func (c *Core) handleNewView(newView *NewView) error {
 		return err
 	}
 	c.appendRecord(&newViewRecord{*newView})
-	if slices.ContainsFunc(newView.ViewChanges, func(v ViewChange) bool { return v.Vote == c.lastViewChange }) {
+	hasOwnViewChange := slices.ContainsFunc(newView.ViewChanges, func(v ViewChange) bool { return v.Vote == c.lastViewChange })
+	if hasOwnViewChange && !c.isLostView(newView.Vote.View) {
 		c.isAbstaining = false
 	}
 	c.activateView(newView, p)

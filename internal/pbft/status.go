@@ -99,7 +99,7 @@ func (c *Core) retransmitView(to *peer, status *Status) {
 	if status.View < view.number {
 		c.sendMessage(to, view.complaints)
 	}
-	if to == c.getLeader(view.number) && c.isReleased(&view.viewChange.Vote) {
+	if to == c.getLeader(view.number) && c.isReleased(&view.viewChange.Vote) && !c.isLostView(view.number) {
 		c.sendMessage(to, view.viewChange)
 	}
 }

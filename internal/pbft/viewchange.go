@@ -94,9 +94,11 @@ func (c *Core) enterView(view viewState) {
 
 // releaseViewChange hands this member's view change, which is now durable, to the leader.
 func (c *Core) releaseViewChange() {
-	if c.isLeader() {
+	switch {
+	case c.isLostView(c.view.number):
+	case c.isLeader():
 		c.collectViewChange(c.view.viewChange)
-	} else {
+	default:
 		c.sendMessage(c.getLeader(c.view.number), c.view.viewChange)
 	}
 }

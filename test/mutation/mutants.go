@@ -15,6 +15,11 @@ var mutants = []mutant{
 		"internal/liar", "EachBehaviour/equivocate/2",
 	},
 	{
+		"quorum of four, against twins", "internal/quorum/quorum.go",
+		"MaxFaulty(memberCount) + 2) / 2", "1) / 2",
+		"internal/sim", "Twins",
+	},
+	{
 		"cosign before decision", "internal/node/consensus.go",
 		"range ready.Decisions {", "range ready.Accepted {",
 		"internal/liar", "EachBehaviour/equivocate",
@@ -149,6 +154,11 @@ var mutants = []mutant{
 		"a recovered member votes in the view of its lost votes", "internal/node/consensus.go",
 		"HasLostVotes: c.keys.Learner != nil,", "",
 		"internal/sim", "RecoveredLeader",
+	},
+	{
+		"a recovered member ignores its view mark", "internal/node/consensus.go",
+		"LastLostView: c.viewMark.GetView(c.epoch),", "",
+		"internal/sim", "DoesNotStartItsViewAgain",
 	},
 	{
 		"a head is passed on only once it is executed", "internal/node/peers.go",
