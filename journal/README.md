@@ -71,6 +71,7 @@ choice. Entries record what was true when they were written. Current figures are
 ## Workloads and operators
 
 - [Swapping credential files](credential-files.md)
+- [The tail of a cold restart](cold-restart-tail.md)
 - [The agent's memory per instance](agent-memory.md)
 - [Workload API callers are identified by user and group](workload-api-callers.md)
 - [ACME in the agent, without challenges](acme-in-the-agent.md)

@@ -24,6 +24,11 @@ import (
 	"github.com/lomafreight/septet/internal/workqueue"
 )
 
+// maxConcurrentStarts bounds the instances whose stored credentials are read at once. It is above
+// maxConcurrentDeliveries: on a cold cache every read waits behind the writes of the instances that
+// have started, and an instance requests no certificate until then. See journal/cold-restart-tail.md.
+const maxConcurrentStarts = 32
+
 // An agent is the state that its components share.
 type agent struct {
 	host      *config.Host
@@ -87,13 +92,10 @@ func (a *agent) run(ctx context.Context) error {
 // startComponents starts the instances, and then runs in group every component that uses them.
 func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) error {
 	components := []component{a.serveStatus, a.serveWorkloadAPI, a.serveACME}
-	acmeServerIndex := a.host.FindACMEServerInstance()
-	for i := range a.host.Services {
-		instance, err := a.startInstance(ctx, &a.host.Services[i], i == acmeServerIndex)
-		if err != nil {
-			return fmt.Errorf("instance %s: %w", a.host.Services[i].InstanceName(), err)
-		}
-		a.instances = append(a.instances, instance)
+	if err := a.startInstances(ctx); err != nil {
+		return err
+	}
+	for _, instance := range a.instances {
 		if instance.service.Health != nil {
 			components = append(components, instance.followHealthCheck)
 		}
@@ -106,6 +108,22 @@ func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) erro
 		group.Go(func() error { return runComponent(ctx) })
 	}
 	return nil
+}
+
+func (a *agent) startInstances(ctx context.Context) error {
+	a.instances = make([]*instance, len(a.host.Services))
+	acmeServerIndex := a.host.FindACMEServerInstance()
+	var starts errgroup.Group
+	starts.SetLimit(maxConcurrentStarts)
+	for i := range a.host.Services {
+		starts.Go(func() (err error) {
+			if a.instances[i], err = a.startInstance(ctx, &a.host.Services[i], i == acmeServerIndex); err != nil {
+				return fmt.Errorf("instance %s: %w", a.host.Services[i].InstanceName(), err)
+			}
+			return nil
+		})
+	}
+	return starts.Wait()
 }
 
 func (a *agent) distributeRevocationLists(ctx context.Context) error {

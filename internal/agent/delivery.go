@@ -24,6 +24,9 @@ const (
 	// revocationListTimeout bounds how long the first delivery waits for a CRL, so that a workload
 	// that needs one normally finds it together with its first certificate.
 	revocationListTimeout = 2 * time.Second
+	// expiredCertificateDelay bounds how long a stored certificate that has expired waits for its
+	// successor before it is written with a new CRL. That write would delay the successor's.
+	expiredCertificateDelay = 30 * time.Second
 	// minGenerationLifetime separates two writes, unless it exceeds a tenth of the certificate's
 	// lifetime. A write removes the generation before the previous one, which a reader may be opening.
 	minGenerationLifetime = 5 * time.Second
@@ -65,9 +68,11 @@ func (d *delivery) deliverWhenDue(ctx context.Context) {
 	if d.firstCertificateTime.IsZero() {
 		d.firstCertificateTime = time.Now()
 	}
-	switch remaining := revocationListTimeout - time.Since(d.firstCertificateTime); {
-	case current.revocationList == nil && remaining > 0:
-		d.task.ScheduleAfter(remaining)
+	switch elapsed := time.Since(d.firstCertificateTime); {
+	case current.revocationList == nil && elapsed < revocationListTimeout:
+		d.task.ScheduleAfter(revocationListTimeout - elapsed)
+	case d.instance.renewalCount.Load() == 0 && time.Now().After(current.certificate.notAfter) && elapsed < expiredCertificateDelay:
+		d.task.ScheduleAfter(expiredCertificateDelay - elapsed)
 	case !d.isWritten(current) && time.Now().Before(d.nextWriteTime):
 		d.task.ScheduleAfter(time.Until(d.nextWriteTime))
 	case d.deliverSnapshot(ctx, current):

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,15 +16,18 @@ import (
 	"github.com/lomafreight/septet/internal/mockcluster"
 )
 
-// startTestAgent runs an agent without listeners, whose one instance has files in directory.
-func startTestAgent(t *testing.T, directory string) (*mockcluster.Cluster, *client.Client) {
+// startTestAgent runs an agent without listeners, with an instance for the files in each directory.
+func startTestAgent(t *testing.T, directories ...string) (*mockcluster.Cluster, *client.Client) {
 	cluster := mockcluster.Start(t, time.Hour)
 	c, err := client.New(client.Config{
 		GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey(), RevocationInterval: 20 * time.Millisecond,
 	})
 	requireNoError(t, err)
 	t.Cleanup(c.Close)
-	host := &config.Host{Services: []config.Service{{Name: "web", Instance: "w1", KeyType: "p256", Files: &config.Files{Directory: directory}}}}
+	host := new(config.Host)
+	for i, directory := range directories {
+		host.Services = append(host.Services, config.Service{Name: "web", Instance: "w" + strconv.Itoa(i), KeyType: "p256", Files: &config.Files{Directory: directory}})
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
 	go func() { result <- newAgent(host, c, slog.New(slog.DiscardHandler)).run(ctx) }()
@@ -66,6 +71,46 @@ func TestNewRevocationListKeepsTheCredentialUnlessItsFilesAreDamaged(t *testing.
 				t.Errorf("the certificates have the indexes %d and %d", first.Receipt.Index, second.Receipt.Index)
 			}
 		})
+	}
+}
+
+func TestSlowReadOfOneCredentialDelaysNoOtherInstance(t *testing.T) {
+	t.Parallel()
+	slowDirectory, otherDirectory := t.TempDir(), t.TempDir()
+	// A read of the FIFO blocks until its writer closes it.
+	fifoPath := filepath.Join(slowDirectory, credentials.CertificateFile)
+	requireNoError(t, syscall.Mkfifo(fifoPath, 0o644))
+	writer, err := os.OpenFile(fifoPath, os.O_RDWR, 0)
+	requireNoError(t, err)
+	_, c := startTestAgent(t, slowDirectory, otherDirectory)
+	defer writer.Close()
+	defer os.Remove(fifoPath)
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		if chain := c.Chain(); chain != nil {
+			if _, err = credentials.Load(otherDirectory, chain); err == nil {
+				return
+			}
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the second instance has no credential: %v", err)
+		}
+	}
+}
+
+func TestUnchangedFileIsSharedWithThePreviousGeneration(t *testing.T) {
+	store, files := newTestStore(t, config.Files{}), makeGeneration(1)
+	writeAndStat := func() (certificate, key os.FileInfo) {
+		requireNoError(t, store.write(files))
+		certificate, err := os.Stat(store.getPath(credentials.CertificateFile))
+		requireNoError(t, err)
+		key, err = os.Stat(store.getPath(credentials.KeyFile))
+		requireNoError(t, err)
+		return certificate, key
+	}
+	oldCertificate, oldKey := writeAndStat()
+	files[credentials.KeyFile] = makeGeneration(2)[credentials.KeyFile]
+	if certificate, key := writeAndStat(); !os.SameFile(certificate, oldCertificate) || os.SameFile(key, oldKey) {
+		t.Errorf("shared certificate is %t and shared key is %t, expected only the certificate", os.SameFile(certificate, oldCertificate), os.SameFile(key, oldKey))
 	}
 }
 

@@ -123,16 +123,24 @@ func (s *fileStore) write(files map[string][]byte) error {
 // isCurrent reports whether each visible name already links to its content, with its mode and owner.
 func (s *fileStore) isCurrent(files map[string][]byte) bool {
 	for name, content := range files {
-		var info unix.Stat_t
-		target, _ := os.Readlink(s.getPath(name))
-		stored, err := os.ReadFile(s.getPath(name))
-		if target != filepath.Join(credentials.CurrentLink, name) || err != nil || !bytes.Equal(stored, content) ||
-			unix.Stat(s.getPath(name), &info) != nil || fs.FileMode(info.Mode).Perm() != s.getMode(name) ||
-			int(info.Uid) != selectID(s.ownerID, os.Geteuid()) || int(info.Gid) != selectID(s.groupID, os.Getegid()) {
+		if target, _ := os.Readlink(s.getPath(name)); target != filepath.Join(credentials.CurrentLink, name) || !s.isUnchanged(name, content) {
 			return false
 		}
 	}
 	return true
+}
+
+// isUnchanged reports whether the current generation's file has content, with its mode and owner.
+func (s *fileStore) isUnchanged(name string, content []byte) bool {
+	var info unix.Stat_t
+	path := s.getPath(credentials.CurrentLink, name)
+	if unix.Lstat(path, &info) != nil || info.Mode&unix.S_IFMT != unix.S_IFREG || info.Size != int64(len(content)) ||
+		fs.FileMode(info.Mode).Perm() != s.getMode(name) ||
+		int(info.Uid) != selectID(s.ownerID, os.Geteuid()) || int(info.Gid) != selectID(s.groupID, os.Getegid()) {
+		return false
+	}
+	stored, err := os.ReadFile(path)
+	return err == nil && bytes.Equal(stored, content)
 }
 
 func selectID(configuredID, agentID int) int {
@@ -151,10 +159,13 @@ func (s *fileStore) getMode(name string) fs.FileMode {
 
 // fillGeneration writes the files, and opens the directory to readers only once all are final.
 // They are written concurrently, since on a busy disk each sync in a sequence delays the delivery.
+// An unchanged file is already durable, and is hard-linked if the file system allows that.
 func (s *fileStore) fillGeneration(generation string, files map[string][]byte) error {
 	var writes errgroup.Group
 	for name, content := range files {
-		writes.Go(func() error { return s.createFile(generation, name, content) })
+		if !s.isUnchanged(name, content) || os.Link(s.getPath(credentials.CurrentLink, name), filepath.Join(generation, name)) != nil {
+			writes.Go(func() error { return s.createFile(generation, name, content) })
+		}
 	}
 	if err := errors.Join(writes.Wait(), os.Chmod(generation, 0o755)); err != nil {
 		return err

@@ -73,7 +73,9 @@ func (a *agent) startInstance(ctx context.Context, service *config.Service, isAC
 		if i.delivery, err = newDelivery(ctx, i); err != nil {
 			return nil, err
 		}
-		if settings.Stored = i.loadStoredCredential(); settings.Stored != nil {
+		if expired, found := i.findExpiredCertificate(); found && service.Workload == nil && !isACMEServer {
+			i.current.certificate = expired
+		} else if settings.Stored = i.loadStoredCredential(); settings.Stored != nil {
 			i.current = snapshot{certificate: summarizeCertificate(settings.Stored), credential: settings.Stored}
 			i.releaseCredential(settings.Stored)
 		}
@@ -88,6 +90,16 @@ func (a *agent) startInstance(ctx context.Context, service *config.Service, isAC
 
 func (i *instance) getLogger() *slog.Logger {
 	return i.agent.logger.With("instance", i.service.InstanceName().String())
+}
+
+// findExpiredCertificate summarizes the certificate in the files if it has expired. Such a certificate
+// is replaced whether or not it verifies, so a cold restart reads one file and checks no signature.
+func (i *instance) findExpiredCertificate() (summary certificateSummary, found bool) {
+	leaf, err := credentials.ReadUnverifiedCertificate(i.service.Files.Directory)
+	if err != nil || !time.Now().After(leaf.NotAfter) {
+		return certificateSummary{}, false
+	}
+	return certificateSummary{leaf.SerialNumber.Int64(), leaf.NotBefore, leaf.NotAfter}, true
 }
 
 // loadStoredCredential returns the credential in the files, so that restarting every agent in a

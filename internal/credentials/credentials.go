@@ -117,6 +117,15 @@ func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
 	return credential, nil
 }
 
+// ReadUnverifiedCertificate parses the CertificateFile in directory.
+func ReadUnverifiedCertificate(directory string) (*x509.Certificate, error) {
+	blocks, err := config.ReadPEM(filepath.Join(directory, CertificateFile), certificateBlockType)
+	if err != nil {
+		return nil, err
+	}
+	return x509.ParseCertificate(blocks[0].Bytes)
+}
+
 // IsKeyPair reports whether publicKey belongs to key, which is a key of the standard library.
 func IsKeyPair(key crypto.Signer, publicKey crypto.PublicKey) bool {
 	return key.Public().(interface{ Equal(crypto.PublicKey) bool }).Equal(publicKey)
