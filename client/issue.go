@@ -38,7 +38,7 @@ type Certificate struct {
 // Issue returns a certificate once its signature and its receipt are verified. It also extends
 // the lease of the instance's endpoint. Its errors are Submit's.
 func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate, error) {
-	publicKeyInfo, err := runOnWorker(request.encodePublicKey)
+	publicKeyInfo, err := request.encodePublicKey()
 	if err != nil {
 		return nil, err
 	}

@@ -69,7 +69,7 @@ func (c *Client) execute(ctx context.Context, operation schema.Operation, signer
 	defer c.releaseRequestSlot()
 	head, err := c.getRecentHead(ctx)
 	for attempt := 1; err == nil; attempt++ {
-		request, signErr := runOnWorker(func() (*schema.Request, error) { return c.signRequest(head, operation, c.config.Validity, signers) })
+		request, signErr := c.signRequest(head, operation, c.config.Validity, signers)
 		if signErr != nil {
 			return nil, signErr
 		}
@@ -110,12 +110,9 @@ func (c *Client) submit(ctx context.Context, request *schema.Request, check comm
 		return nil, err
 	}
 	var receipt *schema.Receipt
-	call := newCall(c, &protocol.Submit{Request: encoded}, func(reply *protocol.Committed) (err error) {
-		if err := c.Chain().VerifyHead(&reply.Receipt.Head); err != nil {
-			return err
-		}
-		receipt, err = runOnWorker(func() (*schema.Receipt, error) { return &reply.Receipt, check(c.Chain(), request, reply) })
-		return err
+	call := newCall(c, &protocol.Submit{Request: encoded}, func(reply *protocol.Committed) error {
+		receipt = &reply.Receipt
+		return check(c.Chain(), request, reply)
 	})
 	if err := call.run(ctx); err != nil {
 		if _, isUnavailable := errors.AsType[*UnavailableError](err); isUnavailable && call.wasSent {
