@@ -39,6 +39,8 @@ type Ledger struct {
 	logger               *slog.Logger
 	machine              *state.Machine
 	needsSnapshot        atomic.Bool
+	// unusableSnapshotSize is the largest size from which Install could not replay the rest of the log.
+	unusableSnapshotSize atomic.Int64
 }
 
 // A Decision is a batch that consensus has ordered.
@@ -104,10 +106,21 @@ func (l *Ledger) Replay(entries [][]byte, proof schema.Proof, goal schema.Tree) 
 	return batches, l.append(entries, batches)
 }
 
+// GetMinSnapshotSize returns the smallest head that Install may succeed with. It can be below the
+// log's size, because no peer may have the state after the last batches until this replica votes.
+func (l *Ledger) GetMinSnapshotSize() int64 {
+	return min(l.Log.Size(), l.unusableSnapshotSize.Load()+1)
+}
+
 // Install jumps to a committed head, given the state that was restored for it and a peer's
 // untrusted export of the log's right edge. The skipped tiles are then missing from the log. Until
 // the next SaveSnapshot a restart needs a snapshot from a peer again.
-func (l *Ledger) Install(head *schema.Head, edge []byte, machine *state.Machine) (*Batch, error) {
+//
+// It returns the batch of head and those that the log holds after it, or none if those do not replay.
+func (l *Ledger) Install(head *schema.Head, edge []byte, machine *state.Machine) ([]*Batch, error) {
+	if l.NeedsSnapshot() && head.Size < l.Log.Size() {
+		return l.replayTail(head, machine), nil
+	}
 	err := l.Log.Install(tlog.Tree{N: head.Size, Hash: head.Root}, edge)
 	if errors.Is(err, logstore.ErrMismatch) || errors.Is(err, logstore.ErrOutOfRange) {
 		return nil, fmt.Errorf("%w: %w", ErrUnproven, err)
@@ -117,7 +130,27 @@ func (l *Ledger) Install(head *schema.Head, edge []byte, machine *state.Machine)
 	}
 	l.machine = machine
 	l.needsSnapshot.Store(false)
-	return &Batch{View: machine.View(), Tree: head.Tree, SealProof: head.SealProof}, nil
+	return []*Batch{{View: machine.View(), Tree: head.Tree, SealProof: head.SealProof}}, nil
+}
+
+// replayTail rebuilds the state from machine, which is at head, and the entries after head.
+func (l *Ledger) replayTail(head *schema.Head, machine *state.Machine) []*Batch {
+	stored := &Stored{Head: head}
+	tree, err := l.Log.TreeAt(head.Size)
+	if err == nil && tree.Hash != head.Root {
+		err = errors.New("the log contradicts the snapshot's head")
+	}
+	if err == nil {
+		l.machine = machine
+		err = l.replayStored(stored)
+	}
+	if err != nil {
+		l.logger.Warn("the log does not replay from a peer's snapshot; a later one is needed", "size", head.Size, "error", err)
+		l.unusableSnapshotSize.Store(head.Size)
+		return nil
+	}
+	l.needsSnapshot.Store(false)
+	return stored.Batches
 }
 
 // ReadBatches returns whole batches from index start on, and the proof that the tree which ends

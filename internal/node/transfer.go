@@ -52,7 +52,7 @@ func (t *transfer) advance() {
 	case d != nil && d.restorer != nil && d.restorer.IsComplete():
 		t.install(d)
 	default:
-		minSize := max(t.executor.tree.Size+1, t.ledger.Log.Size(), t.committer.getTargetSize()-maxReplayGap/2)
+		minSize := max(t.executor.tree.Size+1, t.ledger.GetMinSnapshotSize(), t.committer.getTargetSize()-maxReplayGap/2)
 		if source := t.peers.selectSource(t.fetch.source, minSize); source != nil {
 			t.logger.Info("fetching a snapshot", "source", source.Name)
 			t.download = &download{minSize: minSize}
@@ -121,12 +121,12 @@ func (t *transfer) install(d *download) {
 		if err != nil {
 			return nil, err
 		}
-		batch, err := t.ledger.Install(d.head, d.edge, machine)
+		batches, err := t.ledger.Install(d.head, d.edge, machine)
 		if errors.Is(err, ledger.ErrUnproven) {
 			edgeErr = err
 			return nil, nil
 		}
-		return []*ledger.Batch{batch}, err
+		return batches, err
 	}, func(batches []*ledger.Batch) {
 		if t.peers.reportFault(source, edgeErr); len(batches) == 0 {
 			return

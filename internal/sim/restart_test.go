@@ -2,11 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/disk/memdisk"
+	"github.com/lomafreight/septet/internal/logstore"
+	"github.com/lomafreight/septet/internal/node"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -166,4 +169,43 @@ func requireNoLearner(t *testing.T, cluster *Cluster) {
 			t.Errorf("%s became a learner without a loss of data", replica.Name)
 		}
 	}
+}
+
+// The fifth voter restarts before it has saved the snapshot that it installed, so it needs another.
+// It has executed a batch that cannot commit without it, so no snapshot covers its whole log.
+func TestFifthReplicaRestartsBetweenInstallingAndSavingASnapshot(t *testing.T) {
+	cluster := newCluster(t)
+	workload, err := cluster.Boot(0)
+	require(t, err)
+	fifth := cluster.Replicas[4]
+	fifth.Crash()
+	workload.FloodRegistrations(cluster.Replicas[1], logstore.TileWidth)
+	require(t, cluster.RunFor(500*time.Millisecond))
+	crashAll(cluster.Replicas[5:]...)
+	// The gap stands for one that is too long to replay, and takes a while to backfill.
+	cluster.Network.Intercept = func(from, _ *Replica, payload []byte) [][]byte {
+		switch message, _ := decodePayload(payload); message := message.(type) {
+		case *node.Entries:
+			payload = node.Messages.Marshal(&node.Entries{FetchEntries: message.FetchEntries})
+		case *node.Tiles:
+			return nil
+		case *node.Cosign:
+			if from == fifth {
+				return nil
+			}
+		}
+		return [][]byte{payload}
+	}
+	fifth.Start()
+	require(t, cluster.RunUntil(5*time.Second, "a snapshot is installed", func() bool { return fifth.Node.Stats().SnapshotsInstalled == 1 }))
+	committedSize := cluster.Replicas[0].Node.CommittedSize()
+	require(t, cluster.RunUntil(time.Second, "a batch is executed", func() bool { return fifth.Node.Log().Size() > committedSize }))
+	fifth.Crash()
+	fifth.Start()
+	if paths := fifth.Data.ListPaths(); slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(path, "snapshots/0") }) {
+		t.Fatalf("the replica has saved its snapshot: %v", paths)
+	}
+	cluster.Network.Intercept = nil
+	workload.Issue()
+	require(t, workload.Drain(10*time.Second, cluster.Replicas[:5]...))
 }

@@ -161,6 +161,11 @@ var mutants = []mutant{
 		"internal/sim", "DoesNotStartItsViewAgain",
 	},
 	{
+		"a snapshot must cover the whole log", "internal/ledger/ledger.go",
+		"min(l.Log.Size(), l.unusableSnapshotSize.Load()+1)", "l.Log.Size()",
+		"internal/sim", "BetweenInstallingAndSaving",
+	},
+	{
 		"a head is passed on only once it is executed", "internal/node/peers.go",
 		"update.Head = t.committer.target", "",
 		"internal/sim", "OnlyALaggingReplica",
