@@ -77,6 +77,10 @@ func TestReplicaWithARetiredKeyDoesNotVote(t *testing.T) {
 	restored := cluster.Replicas[2]
 	keys, data := restored.Keys.Clone(), restored.Data.Clone()
 	rotate(t, workload, restored)
+	// Until they all know the boundary, the old copy is a rollback that none of them can prove.
+	require(t, cluster.RunUntil(time.Second, "every replica knows that the key is retired", func() bool {
+		return !slices.ContainsFunc(cluster.Replicas, func(r *Replica) bool { return r.Node.Chain().Epoch() < getMembership(cluster).Epoch })
+	}))
 	crashAll(cluster.Replicas...)
 	restored.Keys, restored.Data, cluster.ClockOffset = keys, data, longOutage
 	startAll(cluster.Replicas[:5]...)
