@@ -77,10 +77,10 @@ groups:
         annotations:
           summary: The replica holds a proof that a member is faulty. Run `septet evidence verify`.
       - alert: SeptetLogCorruption
-        expr: increase(septet_replica_log_corrupt_tiles_total[1h]) > 0
+        expr: increase(septet_replica_log_corrupt_tiles_total[1h]) > 0 or increase(septet_replica_corrupt_files_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: The replica found damaged tiles, which it repairs from its peers. Check its disk.
+          summary: The replica found damaged tiles or files, which it repairs. See runbooks/disk-error.md.
 
   - name: septet-agent
     rules:

@@ -77,6 +77,7 @@ tests:
       - {series: 'septet_replica_max_clock_skew_seconds{job="septet-replica", instance="r2"}', values: 30x30}
       - {series: 'septet_replica_evidence{job="septet-replica", instance="r1"}', values: 0x9 1x9}
       - {series: 'septet_replica_log_corrupt_tiles_total{job="septet-replica", instance="r1"}', values: 0x9 1x9}
+      - {series: 'septet_replica_corrupt_files_total{job="septet-replica", instance="r2"}', values: 0x9 1x9}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 4m
@@ -87,6 +88,7 @@ tests:
           - {labels: '{alertname="SeptetReplicaClockSkew", instance="r2"}', value: 1}
           - {labels: '{alertname="SeptetEvidence", instance="r1"}', value: 1}
           - {labels: '{alertname="SeptetLogCorruption", instance="r1"}', value: 1}
+          - {labels: '{alertname="SeptetLogCorruption", instance="r2"}', value: 1}
 
   - name: an overloaded cluster
     interval: 1m

@@ -7,11 +7,13 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 )
 
 // An FS is one directory. Names have no separators. It is safe for concurrent use, and errors for
@@ -76,6 +78,16 @@ func WriteStream(directory FS, name string, mode fs.FileMode, write func(io.Writ
 		return fmt.Errorf("write %s: %w", name, err)
 	}
 	return directory.Sync()
+}
+
+// ScrubFile replaces name with expected if its content differs or the device cannot read it. It
+// leaves an absent file absent, since only an operator removes one.
+func ScrubFile(directory FS, name string, expected []byte, mode fs.FileMode) (wasDamaged bool, err error) {
+	data, err := directory.ReadFile(name)
+	if err == nil && bytes.Equal(data, expected) || err != nil && !errors.Is(err, syscall.EIO) {
+		return false, nil
+	}
+	return true, WriteFile(directory, name, expected, mode)
 }
 
 // WritePath is WriteFile for an operating-system path whose directory exists.

@@ -91,7 +91,7 @@ func Create(directory disk.FS, random io.Reader) (*Store, error) {
 	return store, store.save(Keys{Identity: schema.PublicKeyOf(key), Signing: key})
 }
 
-// Open reads the keys in directory.
+// Open reads the keys in directory. It corrects one flipped bit in memory, and Scrub in the file.
 func Open(directory disk.FS, random io.Reader) (*Store, error) {
 	data, err := directory.ReadFile(fileName)
 	if err != nil {
@@ -106,6 +106,11 @@ func Open(directory disk.FS, random io.Reader) (*Store, error) {
 		return nil, fmt.Errorf("read keys: %w", err)
 	}
 	return store, nil
+}
+
+// Scrub rewrites the file if it differs from the keys in memory.
+func (s *Store) Scrub() (wasDamaged bool, err error) {
+	return disk.ScrubFile(s.directory, fileName, appendChecksum(wire.Marshal(&s.Keys)), 0o600)
 }
 
 // GenerateKey derives an Ed25519 key from exactly 32 bytes of random.
@@ -188,9 +193,21 @@ func appendChecksum(encoded []byte) []byte {
 	return append(encoded, checksum[:]...)
 }
 
-// splitChecksum is the inverse of appendChecksum.
+// splitChecksum is the inverse of appendChecksum. No peer has a copy of these files, so it corrects
+// one flipped bit in data, by a search that is quadratic in a length of about 1 KiB.
 func splitChecksum(data []byte) (encoded []byte, isIntact bool) {
+	const maxSearchLength = 16 << 10
 	encoded = data[:max(0, len(data)-sha256.Size)]
-	checksum := sha256.Sum256(encoded)
-	return encoded, bytes.Equal(checksum[:], data[len(encoded):])
+	hasValidChecksum := func() bool {
+		checksum := sha256.Sum256(encoded)
+		return bytes.Equal(checksum[:], data[len(encoded):])
+	}
+	isIntact = hasValidChecksum()
+	for bit := 0; !isIntact && len(data) <= maxSearchLength && bit < 8*len(data); bit++ {
+		data[bit/8] ^= 1 << (bit % 8)
+		if isIntact = hasValidChecksum(); !isIntact {
+			data[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+	return encoded, isIntact
 }

@@ -60,3 +60,8 @@ func WriteViewMark(directory disk.FS, mark ViewMark) error {
 	}
 	return nil
 }
+
+// ScrubViewMark rewrites the file if it differs from mark. It must not overlap with WriteViewMark.
+func ScrubViewMark(directory disk.FS, mark ViewMark) (wasDamaged bool, err error) {
+	return disk.ScrubFile(directory, viewMarkFileName, appendChecksum(wire.Marshal(&mark)), 0o600)
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/internal/disk/memdisk"
+	"github.com/lomafreight/septet/internal/wire"
 )
 
 func TestViewMarkSurvivesPowerLossAndDetectsCorruption(t *testing.T) {
@@ -19,9 +20,20 @@ func TestViewMarkSurvivesPowerLossAndDetectsCorruption(t *testing.T) {
 	if mark, err := ReadViewMark(directory); mark != expected || err != nil {
 		t.Fatalf("got %+v and %v, expected %+v", mark, err, expected)
 	}
-	if err := directory.FlipBit(viewMarkFileName, -1); err != nil {
-		t.Fatal(err)
+	flipBit := func(bitIndex int) {
+		if err := directory.FlipBit(viewMarkFileName, bitIndex); err != nil {
+			t.Fatal(err)
+		}
 	}
+	for bitIndex := range 8 * len(appendChecksum(wire.Marshal(&expected))) {
+		flipBit(bitIndex)
+		if mark, err := ReadViewMark(directory); mark != expected || err != nil {
+			t.Fatalf("with bit %d flipped, got %+v and %v, expected %+v", bitIndex, mark, err, expected)
+		}
+		flipBit(bitIndex)
+	}
+	flipBit(20)
+	flipBit(100)
 	if mark, err := ReadViewMark(directory); mark != (ViewMark{}) || err == nil {
 		t.Fatalf("a corrupt file gives %+v and %v, expected an error", mark, err)
 	}

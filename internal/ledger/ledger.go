@@ -6,7 +6,8 @@
 //
 // Invariants: a batch is durable when the method that returns it does; the state is always the
 // replay of a prefix of the log; and Open costs the size of the state plus the entries since the
-// last snapshot. Execute, Replay and Install must not overlap; all else is safe alongside them.
+// last snapshot. Execute, Replay and Install must not overlap, and neither must SaveSnapshot,
+// Prune, ScrubSnapshot and ListSnapshotNeeds; all else is safe alongside them.
 package ledger
 
 import (
@@ -14,7 +15,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -41,6 +44,20 @@ type Ledger struct {
 	needsSnapshot        atomic.Bool
 	// unusableSnapshotSize is the largest size from which Install could not replay the rest of the log.
 	unusableSnapshotSize atomic.Int64
+
+	// damagedSnapshots is the set of each snapshotName whose checksum failed. The file stays until it
+	// is replaced, so a scrub after a restart finds it again.
+	damagedSnapshots sync.Map
+	damagedFileCount atomic.Uint64
+	// isBackfillRefused is set while no peer has a missing bundle that is younger than the retention.
+	// replayStartSize is the size of the last replay start that ListSnapshotNeeds found, or 0.
+	isBackfillRefused atomic.Bool
+	replayStartSize   atomic.Int64
+	// scrubbedSize is the size of the snapshot that ScrubSnapshot verified last.
+	scrubbedSize int64
+	// oldestName and oldestRetention cache the retention in the state of the oldest snapshot.
+	oldestName      snapshotName
+	oldestRetention time.Duration
 }
 
 // A Decision is a batch that consensus has ordered.

@@ -82,8 +82,10 @@ func bindToGenesis(directory disk.FS, hash schema.Hash) error {
 	if isBound, err := CheckGenesisBinding(directory, hash); isBound || err != nil {
 		return err
 	}
-	return disk.WriteFile(directory, genesisName, fmt.Appendf(nil, "%s\n%[1]s\n", hash), 0o600)
+	return disk.WriteFile(directory, genesisName, formatGenesisBinding(hash), 0o600)
 }
+
+func formatGenesisBinding(hash schema.Hash) []byte { return fmt.Appendf(nil, "%s\n%[1]s\n", hash) }
 
 // CheckGenesisBinding fails if directory holds the data of a genesis other than hash. It only reads.
 func CheckGenesisBinding(directory disk.FS, hash schema.Hash) (isBound bool, err error) {
@@ -115,10 +117,13 @@ func (l *Ledger) load(genesis *schema.Genesis) (*Stored, error) {
 	for _, file := range []struct {
 		name string
 		load func(*Stored) error
-	}{{chainName, l.loadChain}, {headsName, l.loadHeads}, {snapshotsName, l.loadNewestSnapshot}} {
-		if err := file.load(stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			l.logger.Warn("ignoring an unusable file in the data directory", "file", file.name, "error", err)
+	}{{chainName, l.loadChain}, {headsName, l.loadHeads}} {
+		if err := file.load(stored); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, verify.ErrUnknownEpoch) {
+			l.ReportDamage(file.name, err)
 		}
+	}
+	if err := l.loadNewestSnapshot(stored); err != nil {
+		l.logger.Warn("ignoring an unusable snapshot", "error", err)
 	}
 	stored.SnapshotSeal, stored.SnapshotSize = l.machine.View().Seal(), l.machine.View().LogSize()
 
@@ -219,6 +224,10 @@ func (l *Ledger) loadHeads(stored *Stored) error {
 			}
 		}
 	}
-	stored.Head, stored.Published, stored.Cosigned = heads.Committed, heads.Published, heads.Cosigned
+	stored.Head, stored.Published = heads.Committed, heads.Published
+	// An invalid cosignature is a peer's lie or damage, and proves nothing in either case.
+	stored.Cosigned = slices.DeleteFunc(heads.Cosigned, func(head schema.Head) bool {
+		return len(head.Cosignatures) != 1 || stored.Chain.VerifyCosignature(head.Tree, &head.Seal, head.Cosignatures[0]) != nil
+	})
 	return nil
 }

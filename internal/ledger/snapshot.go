@@ -13,7 +13,10 @@ import (
 
 // A snapshot is a sequence of records, each with a 4-byte length: a committed head, then the
 // chunks of the state that its seal commits to. The head's format version is the snapshot's.
-const maxSnapshotRecordLength = 4 << 20
+const (
+	recordHeaderLength      = 4
+	maxSnapshotRecordLength = 4 << 20
+)
 
 // WriteSnapshot writes the snapshot of view, which is the state at head.
 func WriteSnapshot(output io.Writer, head *schema.Head, view *state.View) error {
@@ -33,12 +36,8 @@ func WriteSnapshot(output io.Writer, head *schema.Head, view *state.View) error 
 
 // ReadSnapshot verifies an untrusted snapshot against chain, and returns its head and state.
 func ReadSnapshot(input io.Reader, chain *verify.Chain) (*schema.Head, *state.Machine, error) {
-	record, err := readRecord(input)
+	head, err := readHead(input)
 	if err != nil {
-		return nil, nil, err
-	}
-	head := new(schema.Head)
-	if err := wire.Unmarshal(record, head); err != nil {
 		return nil, nil, err
 	}
 	if err := chain.VerifyHead(head); err != nil {
@@ -46,6 +45,7 @@ func ReadSnapshot(input io.Reader, chain *verify.Chain) (*schema.Head, *state.Ma
 	}
 	restorer, err := state.NewRestorer(chain.Genesis(), head.Seal, head.Size)
 	for err == nil && !restorer.IsComplete() {
+		var record []byte
 		if record, err = readRecord(input); err == nil {
 			err = restorer.AddChunk(record)
 		}
@@ -55,6 +55,15 @@ func ReadSnapshot(input io.Reader, chain *verify.Chain) (*schema.Head, *state.Ma
 	}
 	machine, err := restorer.Finish()
 	return head, machine, err
+}
+
+func readHead(input io.Reader) (*schema.Head, error) {
+	record, err := readRecord(input)
+	if err != nil {
+		return nil, err
+	}
+	head := new(schema.Head)
+	return head, wire.Unmarshal(record, head)
 }
 
 func writeRecord(output io.Writer, record []byte) error {

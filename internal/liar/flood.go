@@ -3,6 +3,7 @@ package liar
 import (
 	"github.com/lomafreight/septet/internal/admission"
 	"github.com/lomafreight/septet/internal/issuer"
+	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/node"
 	"github.com/lomafreight/septet/internal/pbft"
@@ -29,6 +30,7 @@ func (l *Liar) floodPeers() bool {
 			&node.Watch{Requests: invalid},
 			&node.FetchEntries{Goal: view.LogSize()},
 			&node.FetchSnapshot{Size: view.LogSize() * l.random.Int64N(2)},
+			&node.FetchStoredSnapshot{AgeRange: ledger.AgeRange{Max: view.Seal().Age}},
 			&node.FetchTiles{Tiles: []node.Tile{{}, {Level: uint8(l.random.Uint32()), Index: l.random.Int64()}}},
 			&node.Freshness{Payload: wire.Marshal(&names.PeerMessage{NonceRoot: [32]byte(l.drawBytes(32))})},
 			wrapConsensus(epoch, &pbft.Status{}),

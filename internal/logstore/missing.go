@@ -151,6 +151,13 @@ func (m *missingTiles) pruneBundles(firstBundle int64) {
 	m.changed = true
 }
 
+func (m *missingTiles) unpruneBundle() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state.firstBundle--
+	m.changed = true
+}
+
 func (m *missingTiles) listTiles(limit int) []tlog.Tile {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -20,14 +20,41 @@ func (s *Store) NextMissing(limit int) []tlog.Tile { return s.missing.listTiles(
 func (s *Store) Fill(tile tlog.Tile, data []byte) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	r := s.newReader()
-	defer r.close()
-	if !ContainsTile(r.window.tree.N, tile) || tile.W != TileWidth {
-		return fmt.Errorf("%w: tile %+v is not a full tile of a log of size %d", ErrOutOfRange, tile, r.window.tree.N)
+	if size := s.Size(); !ContainsTile(size, tile) || tile.W != TileWidth {
+		return fmt.Errorf("%w: tile %+v is not a full tile of a log of size %d", ErrOutOfRange, tile, size)
 	}
 	if err := s.checkWritable(); err != nil || !s.missing.containsTile(tile) {
 		return err
 	}
+	// A crash before the next checkpoint may lose the write, and the tile is then still listed.
+	err := s.storeUntrustedTile(tile, data)
+	if err == nil {
+		s.missing.removeTile(tile)
+	}
+	return err
+}
+
+// Unprune is Fill for the last pruned bundle, and lowers FirstIndex by TileWidth. It ignores any
+// other bundle number.
+func (s *Store) Unprune(number int64, data []byte) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if err := s.checkWritable(); err != nil || number < 0 || number != s.missing.getFirstBundle()-1 {
+		return err
+	}
+	// A crash before the next checkpoint may lose the write, and the bundle is then still pruned.
+	err := s.storeUntrustedTile(makeFullTile(BundleLevel, number), data)
+	if err == nil {
+		s.missing.unpruneBundle()
+	}
+	return err
+}
+
+// storeUntrustedTile verifies data against the tile's parent and writes it. The caller holds
+// maintenanceMutex.
+func (s *Store) storeUntrustedTile(tile tlog.Tile, data []byte) error {
+	r := s.newReader()
+	defer r.close()
 	nodes, err := hashFullTile(tile, data)
 	if err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrMismatch, describeTile(tile), err)
@@ -39,16 +66,10 @@ func (s *Store) Fill(tile tlog.Tile, data []byte) error {
 	if nodes.getRoot() != expectedRoot {
 		return fmt.Errorf("%w: %s has root %v, expected %v", ErrMismatch, describeTile(tile), nodes.getRoot(), expectedRoot)
 	}
-	// A crash before the next checkpoint may lose the write, and the tile is then still listed.
 	if tile.L == BundleLevel {
-		err = s.files.writeBundle(tile.N, data)
-	} else {
-		err = s.files.writeHashTile(tile, nodes)
+		return s.recordFailure(s.files.writeBundle(tile.N, data))
 	}
-	if err == nil {
-		s.missing.removeTile(tile)
-	}
-	return s.recordFailure(err)
+	return s.recordFailure(s.files.writeHashTile(tile, nodes))
 }
 
 func hashFullTile(tile tlog.Tile, data []byte) (*hashTile, error) {

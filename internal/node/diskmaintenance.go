@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lomafreight/septet/internal/keystore"
 	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/logstore"
 	"github.com/lomafreight/septet/internal/sched"
@@ -13,11 +14,6 @@ import (
 )
 
 const (
-	// A snapshot is due when replay since the last would cost about a second, counting a batch as
-	// batchReplayCost entries. A backlog of requests postpones it, up to a factor.
-	snapshotReplayCost  = 100_000
-	batchReplayCost     = 8
-	maxSnapshotDeferral = 8
 	// maxUncompressedEntries take about 80 MiB of memory.
 	maxUncompressedEntries = 200_000
 	// scrubTileCount tiles are verified per maintenance run: 120 million entries in about 4 hours.
@@ -26,30 +22,28 @@ const (
 	maxTilesPerFetch = 64
 )
 
-// The diskMaintenance does the background work on the disk: it compresses the log, saves heads and
-// snapshots, prunes, finds damage, and fills missing or damaged tiles from peers.
+// The diskMaintenance does the background work on the disk: it compresses the log, saves heads,
+// finds damage, and fills missing or damaged tiles from peers.
 type diskMaintenance struct {
 	*Node
 	maintaining               bool
 	savedHead, savedPublished *schema.Head
-	compressedSize            int64
-	nextScrub                 time.Duration
-
-	snapshotting, snapshotRequired bool
-	snapshotSeal                   schema.Seal
-	snapshotSize                   int64
+	// areHeadsDue forces a rewrite of the heads, which have no checksum.
+	areHeadsDue    bool
+	compressedSize int64
+	nextScrub      time.Duration
 
 	fetch   fetch
 	filling bool
+	// refusalCount counts the fetches since the last one that stored a tile.
+	refusalCount int
 }
 
 func (c *diskMaintenance) restore(stored *ledger.Stored) {
 	c.savedHead, c.savedPublished = stored.Head, stored.Published
-	c.snapshotSeal, c.snapshotSize = stored.SnapshotSeal, stored.SnapshotSize
 }
 
 func (c *diskMaintenance) maintain() {
-	c.saveSnapshotIfDue()
 	if c.maintaining {
 		return
 	}
@@ -62,7 +56,8 @@ func (c *diskMaintenance) maintain() {
 	}
 	head, published := c.committer.head, c.publisher.head
 	heads := &ledger.Heads{Committed: head, Published: published, Cosigned: c.committer.listNewestCosigned()}
-	saveHeads := head != nil && (head != c.savedHead || published != c.savedPublished)
+	saveHeads := head != nil && (head != c.savedHead || published != c.savedPublished || c.areHeadsDue)
+	c.areHeadsDue = false
 	scrub := isIdle && c.scheduler.Now() >= c.nextScrub
 	var passCompleted bool
 	var err error
@@ -84,35 +79,27 @@ func (c *diskMaintenance) maintain() {
 	})
 }
 
-// saveSnapshotIfDue saves a snapshot and then prunes. Each retention period starts with one.
-func (c *diskMaintenance) saveSnapshotIfDue() {
-	head, view, chain := c.committer.head, c.committer.view, c.chain
-	if c.snapshotting || getHeadSize(head) <= c.snapshotSize {
-		return
+// scrubSmallFiles restores from memory the files that start-up reads whole. It runs on the loop, so
+// that it overlaps with none of their writes.
+func (c *diskMaintenance) scrubSmallFiles() {
+	c.areHeadsDue = true
+	err := errors.Join(c.ledger.ScrubChain(c.chain), c.evidence.scrub())
+	c.succeeded(errors.Join(err, c.scrubKeyFile("secrets", c.keys.Scrub)))
+	if !c.consensus.writing {
+		c.succeeded(c.scrubKeyFile("view", func() (bool, error) { return keystore.ScrubViewMark(c.config.KeyDirectory, c.consensus.viewMark) }))
 	}
-	threshold := int64(snapshotReplayCost)
-	if c.intake.isBusy() {
-		threshold *= maxSnapshotDeferral
-	}
-	replayCost := head.Size - c.snapshotSize + batchReplayCost*int64(head.Seal.Slot-c.snapshotSeal.Slot)
-	retention := view.Parameters().Retention
-	startsPeriod := ledger.GetPeriod(head.Seal.Age, retention) != ledger.GetPeriod(c.snapshotSeal.Age, retention)
-	if replayCost < threshold && !startsPeriod && !c.snapshotRequired {
-		return
-	}
-	c.snapshotting, c.snapshotRequired = true, false
-	var err error
-	c.scheduler.Go(sched.Urgent, func() {
-		if err = c.ledger.SaveSnapshot(head, view); err == nil {
-			err = c.ledger.Prune(chain, head.Seal.Age, retention)
-		}
-	}, func() {
-		c.snapshotting, c.snapshotSeal, c.snapshotSize = false, head.Seal, head.Size
-		c.succeeded(err)
-	})
 }
 
-// repair asks the next peer for tiles that a snapshot skipped or that were found damaged.
+func (c *diskMaintenance) scrubKeyFile(name string, scrub func() (wasDamaged bool, err error)) error {
+	wasDamaged, err := scrub()
+	if wasDamaged {
+		c.ledger.ReportDamage(name+" in the key directory", ledger.ErrDiffers)
+	}
+	return err
+}
+
+// repair asks the next peer for tiles that a snapshot skipped or that were found damaged, and then
+// for the pruned bundles that follow a fetched snapshot.
 func (c *diskMaintenance) repair() {
 	now := c.scheduler.Now()
 	if c.filling || c.fetch.isOutstanding(now) {
@@ -122,11 +109,23 @@ func (c *diskMaintenance) repair() {
 	for _, tile := range c.ledger.Log.NextMissing(maxTilesPerFetch) {
 		request.Tiles = append(request.Tiles, Tile{Level: uint8(tile.L - logstore.BundleLevel), Index: tile.N})
 	}
-	if source := c.peers.selectSource(c.fetch.source, 1); source != nil && len(request.Tiles) > 0 {
+	if len(request.Tiles) == 0 {
+		first := c.ledger.Log.FirstIndex() / logstore.TileWidth
+		for number := first - 1; number >= max(c.snapshots.getFirstRequiredBundle(), first-maxTilesPerFetch); number-- {
+			request.Tiles = append(request.Tiles, Tile{Index: number})
+		}
+	}
+	if len(request.Tiles) == 0 {
+		c.refusalCount = 0
+	} else if source := c.peers.selectSource(c.fetch.source, 1); source != nil {
+		c.refusalCount++
 		c.fetch.begin(source.ID, now)
 		c.peers.send(source.ID, request)
 	}
 }
+
+// isRefusedByAll reports whether each peer has had its turn since the last tile was stored.
+func (c *diskMaintenance) isRefusedByAll() bool { return c.refusalCount > len(c.peers.list) }
 
 func (t *Tile) toTlog() tlog.Tile {
 	return tlog.Tile{H: logstore.TileHeight, L: int(t.Level) + logstore.BundleLevel, N: t.Index, W: logstore.TileWidth}
@@ -151,18 +150,25 @@ func (c *diskMaintenance) receiveTiles(from *peer, reply *Tiles) {
 		return
 	}
 	c.filling = true
-	view := c.committer.view
+	view, log := c.committer.view, c.ledger.Log
+	firstRequired, isRefusedByAll := c.snapshots.getFirstRequiredBundle(), c.isRefusedByAll()
 	var err error
-	var filledCount int64
+	var hasStored bool
 	c.scheduler.Go(sched.Bulk, func() {
-		before := c.ledger.Log.Stats().MissingTileCount
+		before := log.Stats()
 		for _, tile := range reply.Tiles {
-			if err = c.ledger.Log.Fill(tile.toTlog(), tile.Data); err != nil {
+			if tile.Level == 0 && tile.Index >= firstRequired && tile.Index < before.FirstIndex/logstore.TileWidth {
+				err = log.Unprune(tile.Index, tile.Data)
+			} else {
+				err = log.Fill(tile.toTlog(), tile.Data)
+			}
+			if err != nil {
 				break
 			}
 		}
-		filledCount = before - c.ledger.Log.Stats().MissingTileCount
-		if len(reply.Tiles) == 0 {
+		after := log.Stats()
+		hasStored = after.MissingTileCount < before.MissingTileCount || after.FirstIndex < before.FirstIndex
+		if len(reply.Tiles) == 0 && isRefusedByAll {
 			err = c.ledger.AbandonExpiredBackfill(view.Seal().Age, view.Parameters().Retention)
 		}
 	}, func() {
@@ -170,7 +176,8 @@ func (c *diskMaintenance) receiveTiles(from *peer, reply *Tiles) {
 		if c.filling = false; errors.Is(err, logstore.ErrMismatch) {
 			c.peers.reportFault(from, err)
 		}
-		if filledCount > 0 {
+		if hasStored {
+			c.refusalCount = 0
 			c.repair()
 		}
 	})

@@ -2,19 +2,23 @@ package node
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lomafreight/septet/internal/disk"
 	"github.com/lomafreight/septet/internal/evidence"
+	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/pbft"
 	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/sched"
 	"github.com/lomafreight/septet/schema"
 )
 
 const (
 	evidenceDirectory  = "evidence"
+	evidenceMode       = 0o644
 	inspectionInterval = 100 * time.Millisecond
 )
 
@@ -25,6 +29,10 @@ type evidenceStore struct {
 	directory      disk.FS
 	stored         []protocol.EvidenceStatus
 	nextInspection time.Duration
+	// contents holds each stored file. damaged lists the files that did not verify at start, which
+	// stay on disk until a peer's copy or a new proof replaces them.
+	contents map[string][]byte
+	damaged  []string
 }
 
 func (e *evidenceStore) open() (err error) {
@@ -32,12 +40,69 @@ func (e *evidenceStore) open() (err error) {
 		return fmt.Errorf("open evidence: %w", err)
 	}
 	files, err := e.directory.List()
+	e.contents = map[string][]byte{}
 	for _, file := range files {
-		if member, kind, found := strings.Cut(file, "."); found && member != "" {
-			e.stored = append(e.stored, protocol.EvidenceStatus{Member: member, Kind: kind, File: evidenceDirectory + "/" + file})
+		if strings.Index(file, ".") <= 0 {
+			continue
+		}
+		data, err := e.directory.ReadFile(file)
+		if err == nil {
+			_, err = evidence.Verify(data, e.chain.GenesisHash())
+		}
+		if err != nil {
+			e.ledger.ReportDamage(evidenceDirectory+"/"+file, err)
+			e.damaged = append(e.damaged, file)
+		} else {
+			e.addFile(file, data)
 		}
 	}
 	return err
+}
+
+func (e *evidenceStore) addFile(file string, data []byte) {
+	member, kind, _ := strings.Cut(file, ".")
+	e.stored = append(e.stored, protocol.EvidenceStatus{Member: member, Kind: kind, File: evidenceDirectory + "/" + file})
+	e.contents[file] = data
+	e.damaged = slices.DeleteFunc(e.damaged, func(other string) bool { return other == file })
+}
+
+// scrub rewrites the files that differ from memory, and asks the peers for a damaged one.
+func (e *evidenceStore) scrub() error {
+	for _, file := range slices.Sorted(maps.Keys(e.contents)) {
+		wasDamaged, err := disk.ScrubFile(e.directory, file, e.contents[file], evidenceMode)
+		if wasDamaged {
+			e.ledger.ReportDamage(evidenceDirectory+"/"+file, ledger.ErrDiffers)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(e.damaged) > 0 {
+		e.peers.broadcast(&FetchEvidence{File: e.damaged[0]})
+		e.damaged = append(e.damaged[1:], e.damaged[0]) // the next pass asks for another
+	}
+	return nil
+}
+
+func (e *evidenceStore) serveFile(to *peer, request *FetchEvidence) {
+	if data := e.contents[request.File]; data != nil && len(data) <= maxFetchBytes {
+		e.peers.serve(to, func() Message { return &Evidence{data} })
+	}
+}
+
+// receiveFile verifies at most one file from each peer per scrub pass.
+func (e *evidenceStore) receiveFile(from *peer, reply *Evidence) {
+	if len(e.damaged) == 0 || !e.isDue(&from.nextEvidence, scrubPassPause/2) {
+		return
+	}
+	genesis := e.chain.GenesisHash()
+	var finding *evidence.Finding
+	var err error
+	e.scheduler.Go(sched.Bulk, func() { finding, err = evidence.Verify(reply.Data, genesis) }, func() {
+		if e.peers.reportFault(from, err); err == nil {
+			e.saveFinding(finding, func() []byte { return reply.Data })
+		}
+	})
 }
 
 func (e *evidenceStore) saveEquivocation(proof *pbft.Equivocation) {
@@ -61,20 +126,25 @@ func (e *evidenceStore) inspectHead(head *schema.Head) {
 }
 
 func (e *evidenceStore) saveIfValid(proof evidence.Proof) {
-	finding, err := proof.Verify(e.chain)
-	if err != nil {
-		return
+	if finding, err := proof.Verify(e.chain); err == nil {
+		e.saveFinding(finding, func() []byte { return evidence.Marshal(e.chain, proof) })
 	}
+}
+
+// saveFinding writes a file for each culprit that has none of the finding's kind.
+func (e *evidenceStore) saveFinding(finding *evidence.Finding, encodeFile func() []byte) {
 	culprits := finding.Culprits
 	if len(culprits) == 0 {
 		culprits = []schema.Member{{Name: "unknown"}} // a fork across epochs
 	}
 	for _, culprit := range culprits {
 		file := culprit.Name + "." + string(finding.Kind)
-		status := protocol.EvidenceStatus{Member: culprit.Name, Kind: string(finding.Kind), File: evidenceDirectory + "/" + file}
-		if !slices.Contains(e.stored, status) && e.succeeded(disk.WriteFile(e.directory, file, evidence.Marshal(e.chain, proof), 0o644)) {
-			e.stored = append(e.stored, status)
-			e.logger.Error("a member is provably faulty", "member", culprit.Name, "kind", finding.Kind, "file", status.File)
+		if e.contents[file] != nil {
+			continue
+		}
+		if data := encodeFile(); e.succeeded(disk.WriteFile(e.directory, file, data, evidenceMode)) {
+			e.addFile(file, data)
+			e.logger.Error("a member is provably faulty", "member", culprit.Name, "kind", finding.Kind, "file", evidenceDirectory+"/"+file)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/admission"
+	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/logstore"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/state"
@@ -21,7 +22,7 @@ var Messages = wire.NewUnion(map[uint8]Message{
 	6: &Forward{}, 7: &Watch{},
 	8: &Consensus{}, 9: &Signing{}, 10: &Freshness{},
 	11: &FetchEntries{}, 12: &Entries{}, 13: &FetchSnapshot{}, 14: &SnapshotPart{}, 15: &FetchTiles{}, 16: &Tiles{},
-	17: &Published{}, 18: &Fragment{},
+	17: &Published{}, 18: &Fragment{}, 19: &FetchStoredSnapshot{}, 20: &FetchEvidence{}, 21: &Evidence{},
 })
 
 const maxPayloadLength = transport.MaxPeerPayloadLength
@@ -184,6 +185,10 @@ func (m *FetchSnapshot) Wire(c *wire.Codec) {
 	m.Cursor.Wire(c)
 }
 
+// FetchStoredSnapshot is a FetchSnapshot of Size 0 that asks the recipient to offer its oldest
+// stored snapshot in a range of log ages. The offer has no Data.
+type FetchStoredSnapshot struct{ ledger.AgeRange }
+
 // SnapshotPart answers FetchSnapshot. Its Data is empty if the sender cannot.
 type SnapshotPart struct {
 	FetchSnapshot
@@ -226,3 +231,15 @@ type Tiles struct{ Tiles []Tile }
 
 // Wire implements wire.Message.
 func (m *Tiles) Wire(c *wire.Codec) { wire.List(c, &m.Tiles, maxTilesPerFetch) }
+
+// FetchEvidence asks for the file MEMBER.KIND of the evidence directory.
+type FetchEvidence struct{ File string }
+
+// Wire implements wire.Message.
+func (m *FetchEvidence) Wire(c *wire.Codec) { c.String(&m.File, 255) }
+
+// Evidence answers FetchEvidence if the sender has the file.
+type Evidence struct{ Data []byte }
+
+// Wire implements wire.Message.
+func (m *Evidence) Wire(c *wire.Codec) { c.Bytes(&m.Data, maxFetchBytes) }

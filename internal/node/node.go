@@ -96,6 +96,7 @@ type Node struct {
 	catchUp         catchUp
 	transfer        transfer
 	diskMaintenance diskMaintenance
+	snapshots       snapshotKeeper
 	publisher       publisher
 	intake          intake
 	completion      completion
@@ -118,7 +119,7 @@ func Open(config Config) (*Node, error) {
 	for _, owner := range []**Node{
 		&n.peers.Node, &n.startup.Node, &n.consensus.Node, &n.proposer.Node, &n.executor.Node, &n.committer.Node,
 		&n.catchUp.Node, &n.transfer.Node, &n.diskMaintenance.Node, &n.publisher.Node, &n.intake.Node, &n.completion.Node,
-		&n.signing.Node, &n.selfMaintenance.Node, &n.evidence.Node, &n.revocations.Node,
+		&n.signing.Node, &n.selfMaintenance.Node, &n.evidence.Node, &n.revocations.Node, &n.snapshots.Node,
 	} {
 		*owner = n
 	}
@@ -174,6 +175,7 @@ func (n *Node) poll() {
 	n.publisher.poll()
 	n.catchUp.advance()
 	n.diskMaintenance.repair()
+	n.snapshots.repair()
 	n.intake.poll()
 	n.signing.poll()
 	n.selfMaintenance.run()
@@ -181,6 +183,7 @@ func (n *Node) poll() {
 
 func (n *Node) maintain() {
 	n.revocations.refresh()
+	n.snapshots.maintain()
 	n.diskMaintenance.maintain()
 	n.transfer.releaseIdleOffers()
 }

@@ -49,7 +49,7 @@ type peer struct {
 	// published is the peer's latest origin-signed head, unverified.
 	published *schema.Head
 	// The peer is responsive until silentAt. The other times limit how often it is answered.
-	silentAt, nextHeadUpdate, nextHelloReply, nextFaultLog time.Duration
+	silentAt, nextHeadUpdate, nextHelloReply, nextStoredOffer, nextEvidence, nextFaultLog time.Duration
 	// serving is set while a fetch from this peer is being answered.
 	serving bool
 	// servedUntil is when what it has fetched would end at servingRate.
@@ -102,12 +102,18 @@ func (n *Node) dispatch(from *peer, message Message) error {
 		n.catchUp.receiveEntries(from, message)
 	case *FetchSnapshot:
 		n.transfer.servePart(from, message)
+	case *FetchStoredSnapshot:
+		n.transfer.offerStoredSnapshot(from, message)
 	case *SnapshotPart:
 		n.transfer.receivePart(from, message)
 	case *FetchTiles:
 		n.diskMaintenance.serveTiles(from, message)
 	case *Tiles:
 		n.diskMaintenance.receiveTiles(from, message)
+	case *FetchEvidence:
+		n.evidence.serveFile(from, message)
+	case *Evidence:
+		n.evidence.receiveFile(from, message)
 	case *Fragment:
 		reply, err := from.fragments.addFragment(message)
 		if reply == nil {

@@ -19,6 +19,8 @@ const unavailableRetryDelay = 250 * time.Millisecond
 // Counters count events since the Node was opened.
 type Counters struct {
 	Batches, ViewChanges, Renewals, SnapshotsInstalled uint64
+	// SnapshotsRepaired counts the snapshots of past states that were fetched from peers.
+	SnapshotsRepaired uint64
 	// Requests are those for which this replica was the entry.
 	RequestsCommitted, RequestsRefused, OverdueRequests uint64
 	// PeerFaults counts invalid messages and shares from peers.
@@ -41,13 +43,15 @@ type Stats struct {
 	Issuer  issuer.Stats
 	Names   names.ServerStats
 	Log     logstore.Stats
+	// DamagedFileCount counts the damage found in files other than tiles.
+	DamagedFileCount uint64
 }
 
 // Stats returns the current figures.
 func (n *Node) Stats() Stats {
 	stats := Stats{
 		Counters: n.counters, Voters: n.peers.countVoters(), Quorum: n.chain.Latest().Quorum(),
-		Latency: n.intake.estimator.latency, Names: n.names.Stats(), Log: n.ledger.Log.Stats(),
+		Latency: n.intake.estimator.latency, Names: n.names.Stats(), Log: n.ledger.Log.Stats(), DamagedFileCount: n.ledger.CountDamagedFiles(),
 	}
 	if n.signing.issuer != nil {
 		stats.Issuer = n.signing.issuer.Stats()

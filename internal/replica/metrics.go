@@ -67,6 +67,8 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	gauge("log_first_index", "Index of the first entry that is not pruned.", float64(r.Stats.Log.FirstIndex))
 	gauge("log_missing_tiles", "Tiles that await backfill or repair.", float64(r.Stats.Log.MissingTileCount))
 	counter("log_corrupt_tiles", "Tiles found corrupt.", uint64(r.Stats.Log.CorruptTileCount))
+	counter("corrupt_files", "Files other than tiles found corrupt.", r.Stats.DamagedFileCount)
+	counter("snapshots_repaired", "Snapshots of past states fetched from peers.", r.Stats.SnapshotsRepaired)
 	counter("snapshots_installed", "Snapshots fetched from peers.", r.Stats.SnapshotsInstalled)
 
 	gauge("client_connections", "Open client connections.", float64(r.Transport.ClientsOpen))

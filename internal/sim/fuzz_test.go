@@ -43,6 +43,7 @@ func FuzzReplicaInput(f *testing.F) {
 	for _, message := range []node.Message{
 		&node.FetchEntries{Goal: 9}, &node.Entries{}, &node.FetchSnapshot{}, &node.SnapshotPart{Head: workload.head},
 		&node.FetchTiles{Tiles: []node.Tile{{}}}, &node.Tiles{Tiles: []node.Tile{{}}}, &node.HeadUpdate{Head: workload.head},
+		&node.FetchStoredSnapshot{}, &node.FetchEvidence{File: "r1.fork"}, &node.Evidence{},
 	} {
 		f.Add(node.Messages.Marshal(message))
 	}

@@ -42,7 +42,7 @@ func bootPruningCluster(t *testing.T) (*Cluster, *Workload) {
 }
 
 // requireNothingYoungPruned compares the last pruned entry's age with the newest seal's.
-func requireNothingYoungPruned(t *testing.T, cluster *Cluster, replica *Replica) {
+func requireNothingYoungPruned(t *testing.T, cluster *Cluster, replica *Replica, retention time.Duration) {
 	t.Helper()
 	first, entries := replica.Node.Log().FirstIndex(), cluster.Entries()
 	if first == 0 {
@@ -54,7 +54,7 @@ func requireNothingYoungPruned(t *testing.T, cluster *Cluster, replica *Replica)
 		seal, _ := entry.(*schema.Seal)
 		return seal.Age
 	}
-	if age := getAge(int64(len(entries))-1) - getAge(first-1); age < shortRetention {
+	if age := getAge(int64(len(entries))-1) - getAge(first-1); age < retention {
 		t.Fatalf("%s pruned entry %d at an age of %v", replica.Name, first-1, age)
 	}
 }
@@ -71,7 +71,7 @@ func TestPruningOverManyCyclesWithPowerLoss(t *testing.T) {
 		require(t, cluster.RunFor(20*time.Millisecond))
 		for _, replica := range cluster.Replicas {
 			if replica.Node != nil {
-				requireNothingYoungPruned(t, cluster, replica)
+				requireNothingYoungPruned(t, cluster, replica, shortRetention)
 			}
 		}
 	}
@@ -124,7 +124,7 @@ func TestEmptyReplicaJoinsAPrunedLogThroughASnapshot(t *testing.T) {
 		t.Errorf("%d snapshots were installed, expected 1", installed)
 	}
 	require(t, cluster.RunUntil(5*time.Second, "the backfill has ended", func() bool { return joiner.Node.Log().Stats().MissingTileCount == 0 }))
-	requireNothingYoungPruned(t, cluster, joiner)
+	requireNothingYoungPruned(t, cluster, joiner, shortRetention)
 	joiner.Crash()
 	joiner.Start()
 	require(t, cluster.WaitUntilServing(5*time.Second, joiner))

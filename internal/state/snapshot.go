@@ -41,6 +41,11 @@ func (s *SnapshotCursor) Wire(c *wire.Codec) {
 // IsEnd reports whether no chunk starts at the cursor.
 func (s *SnapshotCursor) IsEnd() bool { return s.part >= partCount }
 
+// GetChunkPrefix returns the bytes with which the encoded chunk at the cursor starts.
+func (s *SnapshotCursor) GetChunkPrefix() []byte {
+	return append([]byte{schema.FormatVersion}, wire.Marshal(s)...)
+}
+
 // A snapshotChunk holds all leaves of one trie from its cursor to a last key, with the hashes that
 // prove them against the trie's root.
 type snapshotChunk struct {

@@ -1,11 +1,9 @@
 package audit
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -74,61 +72,4 @@ func TestRetentionPrunesBodiesAndKeepsProofs(t *testing.T) {
 	harness.WaitUntil(t, "the recovery is accepted", func() error { return cluster.RunSeptet("recover").Match(0, "accepted") })
 	cluster.IssueCertificate("billing", "new")
 	run("audit", "--once", "--dir", auditPath, "--head", receiptPath).Expect(0, "entries 0 to")
-}
-
-func TestFlippedBitInEachStoredFileIsRepaired(t *testing.T) {
-	t.Parallel()
-	// The short retention makes a first snapshot early. The long one then keeps every entry.
-	cluster := harness.StartCluster(t, devcluster.Options{CertificateLifetime: time.Minute, GenesisArguments: []string{"--retention", "1m"}})
-	harness.WaitUntil(t, "every replica has a snapshot", func() error {
-		if paths, _ := filepath.Glob(cluster.Path("r?", "data", "snapshots", "0*")); len(paths) < devcluster.ReplicaCount {
-			return errors.New(strings.Join(paths, " "))
-		}
-		return nil
-	})
-	cluster.RunSeptet("parameters", "set", "--retention", "90d", "--cert-lifetime", "6h").Expect(0)
-	certificates := growLog(cluster).ListCertificates()
-	for i, file := range []struct {
-		pattern string
-		// offset is inside data that is in use, or -1 for the middle of the file.
-		offset int
-	}{
-		{"genesis-hash", 3}, {"chain", -1}, {"heads", -1}, {"snapshots/0*", -1}, {"wal", 20},
-		{"log/checkpoint", -1}, {"log/journal-*", 20}, {"log/hashes-0", 100}, {"log/entries/*", 4000},
-	} {
-		number := 1 + i%devcluster.ReplicaCount
-		harness.Check(t, cluster.Replica(number).Stop())
-		paths, _ := filepath.Glob(cluster.Path(devcluster.ReplicaName(number), "data", file.pattern))
-		if len(paths) == 0 {
-			t.Fatalf("r%d has no file %s", number, file.pattern)
-		}
-		path := paths[len(paths)-1]
-		damaged := []byte(harness.ReadFile(t, path))
-		if file.offset < 0 {
-			file.offset = len(damaged) / 2
-		}
-		damaged[file.offset] ^= 4
-		harness.WriteFile(t, path, string(damaged))
-		cluster.StartReplicas(number)
-		waitUntilAllServe(cluster)
-
-		harness.WaitUntil(t, "the replica serves the whole log after damage to "+path, func() error {
-			return runReader(t, cluster, cluster.LogURL(number), "audit", "--once", "--dir", t.TempDir()).Match(0, "entries 0 to")
-		})
-		if strings.HasPrefix(file.pattern, "snapshots") {
-			// A snapshot is derived data: a damaged one is ignored, and the next one replaces it.
-			if served := fetchBody(t, cluster.LogURL(number)+"/snapshot"); strings.HasPrefix(string(damaged), served) {
-				t.Fatalf("r%d serves the damaged %s", number, path)
-			}
-			continue
-		}
-		harness.WaitUntil(t, path+" is rewritten", func() error {
-			if content, _ := os.ReadFile(path); string(content) == string(damaged) {
-				return errors.New("it is still damaged")
-			}
-			return nil
-		})
-		cluster.CheckReceipts(number, certificates)
-	}
-	cluster.IssueCertificate("billing", "after")
 }

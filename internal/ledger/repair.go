@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// maxReplayStartAge, in retentions, bounds the history that a peer's snapshot can make a Ledger
+// store again. A correct peer's replay start is at most 2.25 retentions old, after it has joined.
+const maxReplayStartAge = 3
+
+// An AgeRange is the log ages from Min to Max, inclusive.
+type AgeRange struct{ Min, Max time.Duration }
+
+// Contains reports whether age is in the range.
+func (r AgeRange) Contains(age time.Duration) bool { return r.Min <= age && age <= r.Max }
+
+// Wire implements wire.Message. Ages are whole milliseconds.
+func (r *AgeRange) Wire(c *wire.Codec) {
+	schema.WireDuration(c, &r.Min)
+	schema.WireDuration(c, &r.Max)
+}
+
+// ReportDamage logs and counts a damaged file.
+func (l *Ledger) ReportDamage(file string, cause error) {
+	l.damagedFileCount.Add(1)
+	l.logger.Warn("found a damaged file", "file", file, "error", cause)
+}
+
+// CountDamagedFiles returns the number of ReportDamage calls since Open.
+func (l *Ledger) CountDamagedFiles() uint64 { return l.damagedFileCount.Load() }
+
+// ErrDiffers is the cause of the damage that a comparison with memory has found and repaired.
+var ErrDiffers = errors.New("it differed from the copy in memory, and was rewritten")
+
+// ScrubChain rewrites the stored genesis hash and chain if they differ from chain, which is the
+// last one saved. It must not overlap with SaveChain.
+func (l *Ledger) ScrubChain(chain *verify.Chain) error {
+	scrubFile := func(name string, expected []byte) error {
+		wasDamaged, err := disk.ScrubFile(l.directory, name, expected, 0o600)
+		if wasDamaged {
+			l.ReportDamage(name, ErrDiffers)
+		}
+		return err
+	}
+	return errors.Join(scrubFile(genesisName, formatGenesisBinding(chain.GenesisHash())), scrubFile(chainName, chain.Marshal()))
+}
+
+// ScrubSnapshot verifies the checksum of the next stored snapshot and returns its length. After the
+// last one it returns isComplete, and the next call starts a new pass.
+func (l *Ledger) ScrubSnapshot() (length int64, isComplete bool) {
+	names, _ := l.listSnapshots() // an error ends the pass
+	index := slices.IndexFunc(names, func(name snapshotName) bool { return name.size > l.scrubbedSize })
+	if index >= 0 {
+		l.scrubbedSize = names[index].size
+		if file, err := l.openSnapshot(names[index]); err == nil {
+			length = file.Size()
+			_ = file.Close() // nothing was written
+		}
+	}
+	if isComplete = index < 0 || index == len(names)-1; isComplete {
+		l.scrubbedSize = 0
+	}
+	return length, isComplete
+}
+
+// SnapshotNeeds lists the snapshots that a Ledger lacks.
+type SnapshotNeeds struct {
+	// Current asks for a snapshot of the current state, which replaces a damaged one of this period.
+	Current bool
+	// Past has one range for each snapshot that only a peer can supply. Any snapshot in it will do.
+	Past []AgeRange
+}
+
+// ListSnapshotNeeds says what the Ledger lacks at a log age: a replay start, or the replacement of a
+// damaged snapshot. It removes the damaged snapshots that need no replacement any more.
+func (l *Ledger) ListSnapshotNeeds(chain *verify.Chain, age, retention time.Duration) (needs SnapshotNeeds, err error) {
+	intact, damaged, _, err := l.classifySnapshots()
+	if err != nil {
+		return needs, err
+	}
+	if len(l.Log.NextMissing(1)) == 0 {
+		l.isBackfillRefused.Store(false)
+	}
+	switch {
+	case l.Log.FirstIndex() == 0 && !l.isBackfillRefused.Load(): // replay starts at the genesis
+	case len(intact) > 0 && l.isReplayStart(intact[0], chain, age, retention):
+		l.replayStartSize.Store(intact[0].size)
+	default:
+		// Any older snapshot is progress, so a cluster without a replay start soon stops transferring.
+		ages := AgeRange{Min: max(0, age-maxReplayStartAge*retention), Max: age}
+		if len(intact) > 0 {
+			ages.Max = max(0, intact[0].age-time.Millisecond)
+		}
+		needs.Past = append(needs.Past, ages)
+	}
+	var replaced []snapshotName
+	for _, name := range damaged {
+		period := GetPeriod(name.age, retention)
+		isCurrent := period == GetPeriod(age, retention)
+		switch {
+		case slices.ContainsFunc(intact, func(other snapshotName) bool {
+			isLater := other.size > name.size
+			return GetPeriod(other.age, retention) == period && (isLater || !isCurrent) || isLater && other.age <= age-retention
+		}):
+			replaced = append(replaced, name)
+		case isCurrent:
+			needs.Current = true
+		default:
+			needs.Past = append(needs.Past, getPeriodAges(period, retention))
+		}
+	}
+	return needs, l.removeSnapshots(replaced)
+}
+
+// isReplayStart reports whether an auditor accepts a snapshot in place of pruned entries. It must
+// be older than the current retention, or than the one in its own state if that was since raised.
+func (l *Ledger) isReplayStart(name snapshotName, chain *verify.Chain, age, retention time.Duration) bool {
+	if name.age <= age-retention {
+		return true
+	}
+	if name != l.oldestName {
+		l.oldestName, l.oldestRetention = name, retention
+		if _, machine, err := l.readSnapshot(name, chain); err == nil {
+			l.oldestRetention = machine.View().Parameters().Retention
+		}
+	}
+	return name.age <= age-l.oldestRetention
+}
