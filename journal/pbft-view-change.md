@@ -28,6 +28,29 @@ about itself (1.22 s and 1.65 s). That change caused a regression, which a test 
 backups paused for a minute resumed, read the leader's outdated complaint from their queues and
 changed the view. A member now treats its own pause as a partition and waits 200 ms before complaining.
 
+## A leader that keeps its window full
+
+A review found that two timers each left one case to the other. The replica charges the leader for a request's
+wait only while the window has room, and consensus timed only the gap between two decisions. A leader can send its
+proposals at once to three honest members, which with one member down is a vote short, and to the other two one
+at a time. Only those two complain.
+
+Whole nodes in the simulator, 14 requests/s for 60 s, one member stopped and the leader lying:
+
+| One slot released every | Before: replaced, slowest certificate | After |
+|---|---|---|
+| 900 ms | after 53 s, 52 s | after 2.3 s, 2.2 s |
+| 300 ms | never, 15.5 s | after 2.7 s, 2.2 s |
+| 110 ms | never, 2.0 s | unchanged |
+
+A backup now also complains when one proposal has waited four timeouts. The last row is the remaining limit.
+Relaying the leader's vote to the members that lack it was considered and not built: two liars get the same effect
+with a batch time at the edge of the skew bound, which some members refuse, so a deadline is needed anyway.
+
+The risk was more view changes on slow disks. Over five seeds of 60 s under load, with all members running, there
+were 0, 7, 80, 147 and 126 before and 0, 7, 77, 128 and 111 after, for fsyncs of up to 0.2, 0.4, 0.6, 0.8 and 1.2 s.
+They do not rise, probably because the same age now also keeps the timeout from being halved.
+
 ## Payloads
 
 A certificate prepared in view 0 and seen only by a liar can reappear in view 9. Options (argued):

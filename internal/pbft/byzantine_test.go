@@ -217,3 +217,30 @@ func TestFloodIsBounded(t *testing.T) {
 	c.checkpointsEnabled = true
 	c.requireProgress(time.Second, 3)
 }
+
+// The leader keeps its window full at three members, which is one vote short with member 7 down, and
+// gives the other two one proposal per interval. Some slot is decided before each timeout.
+func TestLeaderThatWithholdsAFullWindowIsReplaced(t *testing.T) {
+	const releaseInterval = 900 * time.Millisecond
+	c := startCluster(t, 7)
+	c.crashMembers(7)
+	leader, start := c.getNode(1), c.now
+	leader.isFaulty = true
+	c.rewrite = func(from *node, to schema.MemberID, data []byte) [][]byte {
+		envelope, _ := DecodeMessage(data)
+		if votes := listVotes(envelope.Message); to >= 5 && len(votes) == 1 && votes[0].Phase == PhasePrepare && votes[0].View == 0 {
+			c.schedule(max(0, start+time.Duration(votes[0].Slot)*releaseInterval-c.now), func() { c.transmit(from, to, data) })
+			return nil
+		}
+		return [][]byte{data}
+	}
+	c.isLoaded = true
+	if !c.runUntil(3*time.Second, func() bool { return c.getNode(2).core.View() == 1 }) {
+		t.Fatalf("the leader is not replaced:\n%s", c.describeNodes())
+	}
+	if c.checker.lastDecidedSlot < 2 {
+		t.Fatalf("%d slots were decided, expected the leader to make progress", c.checker.lastDecidedSlot)
+	}
+	c.requireProgress(2*time.Second, 10)
+	c.requireView(1)
+}

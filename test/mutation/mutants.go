@@ -166,6 +166,11 @@ var mutants = []mutant{
 		"internal/sim", "BetweenInstallingAndSaving",
 	},
 	{
+		"only the gap between decisions is timed", "internal/pbft/monitor.go",
+		"duration = max(duration, (c.clock-s.pendingSince)/2)", "",
+		"internal/pbft", "WithholdsAFullWindow",
+	},
+	{
 		"a head is passed on only once it is executed", "internal/node/peers.go",
 		"update.Head = t.committer.target", "",
 		"internal/sim", "OnlyALaggingReplica",
