@@ -23,6 +23,9 @@ const (
 	// Proposals in flight are at least minProposalSpacing apart and at most maxProposalSpacing.
 	minProposalSpacing = 2 * time.Millisecond
 	maxProposalSpacing = 60 * time.Millisecond
+	// A slot costs each replica more than its few requests do at a light load. So proposals are also
+	// a fifth of the commit latency apart, up to maxBatchingDelay. See journal/latency-under-faults.md.
+	maxBatchingDelay = 8 * time.Millisecond
 )
 
 // The proposer is both sides of the leader's duty: as the leader it makes batches, and as any
@@ -186,7 +189,8 @@ func (p *proposer) propose() {
 	if p.succeeded(err) {
 		p.proposals[slot%pipelineDepth] = ownProposal{term: p.term, slot: slot, senders: batch.Senders}
 		p.proposedAt[slot%pipelineDepth], p.lastActivity = now, now
-		p.nextProposal = now + min(max(p.commitLatency/(pipelineDepth-2), minProposalSpacing), maxProposalSpacing)
+		spacing := max(p.commitLatency/(pipelineDepth-2), min(p.commitLatency/5, maxBatchingDelay))
+		p.nextProposal = now + min(max(spacing, minProposalSpacing), maxProposalSpacing)
 		p.consensus.handleReady()
 	}
 }
