@@ -225,7 +225,12 @@ func (c *Core) isLostView(view uint64) bool {
 	return c.config.HasLostVotes && view <= c.config.LastLostView
 }
 
-func (c *Core) mutePeer(p *peer) { p.mutedUntil = c.clock + c.config.StatusInterval }
+// mutePeer also complains if p is the leader, whose proposals are then ignored.
+func (c *Core) mutePeer(p *peer) {
+	if p.mutedUntil = c.clock + c.config.StatusInterval; p == c.getLeader(c.view.number) {
+		c.Complain()
+	}
+}
 
 func (c *Core) makeStatement(phase Phase, slot uint64, digest schema.Hash) Statement {
 	return Statement{Phase: phase, Epoch: c.config.Epoch, View: c.view.number, Slot: slot, Digest: digest}

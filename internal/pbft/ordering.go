@@ -60,6 +60,7 @@ func (c *Core) handleProposal(sender *peer, proposal *Proposal) error {
 		return err
 	}
 	c.advanceSlot(s)
+	c.assembleNewView() // a late proposal may hold the last payload that it needs
 	return nil
 }
 

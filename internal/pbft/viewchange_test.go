@@ -1,0 +1,48 @@
+package pbft
+
+import (
+	"testing"
+	"time"
+)
+
+// The next leader lacks the payload that the others have prepared, and gets it from the old leader's
+// delayed proposal instead of a reply.
+func TestLateProposalCompletesAViewChange(t *testing.T) {
+	c := startCluster(t, 4)
+	var delayed Message
+	c.isDropped = func(_, to *node, message Message) bool {
+		switch message := message.(type) {
+		case *Proposal:
+			delayed = message
+			return to.config.Self == 2
+		case *Vote:
+			return message.Phase == PhaseCommit
+		case *PayloadReply:
+			return true
+		}
+		return false
+	}
+	c.propose(c.getNode(1), "a")
+	c.runFor(50 * time.Millisecond)
+	c.getNode(3).core.Complain()
+	c.getNode(4).core.Complain()
+	c.runFor(50 * time.Millisecond)
+	next := c.getNode(2).core
+	if next.View() != 1 || next.IsActive() {
+		t.Fatalf("expected member 2 to wait for a payload in view 1:\n%s", c.describeNodes())
+	}
+	if c.deliverMessage(1, delayed, 2); !next.IsActive() {
+		t.Errorf("member 2 holds every payload and has not started its view:\n%s", c.describeNodes())
+	}
+}
+
+func TestLeaderWithAnInvalidSignatureIsReplacedWithoutATimeout(t *testing.T) {
+	c := startCluster(t, 4)
+	c.getNode(1).isFaulty = true
+	payload := []byte("a")
+	vote := c.signAs(1, Statement{PhasePrepare, testEpoch, 0, 1, HashPayload(payload)})
+	vote.Signature[0]++
+	c.deliverMessage(1, &Proposal{vote, payload}, 2, 3, 4)
+	c.runFor(50 * time.Millisecond)
+	c.requireView(1)
+}
