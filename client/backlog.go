@@ -34,7 +34,7 @@ func (c *call) deferToBacklogReports(now time.Time, attempt pendingAttempt) bool
 	if attempt.dueAt.IsZero() || min(age, now.Sub(c.confirmedBusyAt)) > maxReportedDelay {
 		return false
 	}
-	home := c.targets[slices.IndexFunc(c.targets, func(t *target) bool { return t.attempt != nil })]
+	home := c.findAttempted()
 	if busyUntil := home.attempt.connection.getReportedBusyUntil(); now.Before(busyUntil) {
 		c.ownProbe, c.checkAt = nil, busyUntil
 		return true

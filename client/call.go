@@ -41,6 +41,8 @@ type call struct {
 	targets []*target
 	// checkAt is the next time to consider a hedge.
 	checkAt time.Time
+	// hasHedgedEarly is set by the first check of a pending Submit.
+	hasHedgedEarly bool
 	// surveyAt, unless zero, is when to probe all replicas.
 	surveyAt time.Time
 	// isSurveying is set from then on. No replica may decline such a probe, or it would pass for busy.
@@ -58,6 +60,8 @@ type target struct {
 	*replica
 	// attempt is the exchange of the call's message and probe that of a GetEstimate, while pending.
 	attempt, probe *exchange
+	// earlyHedge is the exchange of a Hedge, until the replica accepts it and it becomes the attempt.
+	earlyHedge *exchange
 	// estimate is that of the last probe. HedgeAt, unless zero, is when it justifies an attempt here.
 	estimate estimate
 	hedgeAt  time.Time
@@ -90,7 +94,7 @@ func (c *call) run(ctx context.Context) error {
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
-		if c.collectAttempts() {
+		if c.collectEarlyHedges(); c.collectAttempts() {
 			return nil
 		}
 		if rejected := c.findRejection(); rejected != nil {
@@ -149,8 +153,11 @@ func (c *call) collectAttempts() bool {
 func (c *call) recordWinner(winner *target, attempt *exchange) {
 	winner.recordSuccess()
 	for _, t := range c.targets {
+		if attempt.isEarlyHedge && t.attempt != nil {
+			t.awaitOutdoneAttempt()
+		}
 		refusal := getRefusal(t.err)
-		isLate := t.attempt != nil && t.attempt.startedAt.Before(attempt.startedAt)
+		isLate := t.attempt != nil && !t.attempt.isEarlyHedge && t.attempt.startedAt.Before(attempt.startedAt)
 		if t != winner && (isLate || (refusal != nil && !refusal.Code.Temporary())) {
 			t.penalize(penaltyOutdone)
 		}
@@ -258,7 +265,7 @@ func (c *call) listCandidates() []*target {
 
 func (c *call) cancelAttempts() {
 	for _, t := range c.targets {
-		if t.attempt != nil {
+		if c.cancelEarlyHedge(t); t.attempt != nil {
 			t.attempt.cancel()
 			c.wasSent = c.wasSent || t.attempt.getState().wasSent
 		}

@@ -159,7 +159,8 @@ type Stats struct {
 	// made while another attempt was pending, each of which can cost the cluster a signature.
 	Submits int64 `json:"submits"`
 	Hedges  int64 `json:"hedges"`
-	// Probes counts the wait estimates that were requested to decide on a hedge.
+	// Probes counts the wait estimates that were requested to decide on a hedge, and the early hedges,
+	// which a replica serves only if the request is neglected.
 	Probes int64 `json:"probes"`
 }
 

@@ -63,6 +63,9 @@ type connection struct {
 	unansweredSince time.Time
 	// reportedBusyUntil ends the time for which the replica has proved that the cluster is busy.
 	reportedBusyUntil time.Time
+	// earlyHedgeCount counts the pending exchanges of a Hedge, and nextEarlyHedge delays further ones.
+	earlyHedgeCount int
+	nextEarlyHedge  time.Time
 }
 
 type heldFrame struct {
@@ -105,6 +108,9 @@ func (c *connection) start(message protocol.Message, wakeup chan<- struct{}) *ex
 	c.lastID++
 	c.startedAt = time.Now()
 	e := &exchange{connection: c, id: c.lastID, startedAt: c.startedAt, wakeups: []chan<- struct{}{wakeup}}
+	if _, e.isEarlyHedge = message.(*protocol.Hedge); e.isEarlyHedge {
+		c.earlyHedgeCount++
+	}
 	payload, err := wire.Encode(&protocol.Frame{CallID: e.id, Message: message})
 	if err = cmp.Or(c.err, err); err != nil {
 		e.finishLocked(nil, err)

@@ -20,8 +20,9 @@ type exchange struct {
 	id         uint64
 	startedAt  time.Time
 
-	wakeups []chan<- struct{}
-	state   exchangeState
+	isEarlyHedge bool
+	wakeups      []chan<- struct{}
+	state        exchangeState
 	// isAwaitingChain is set while a reply waits for the epoch that it needs.
 	isAwaitingChain bool
 	// reportedOnce lets the calls that share a probe verify its reports once.
@@ -63,7 +64,7 @@ func (e *exchange) subscribe(wakeup chan<- struct{}) exchangeState {
 func (e *exchange) cancel() {
 	e.connection.mutex.Lock()
 	defer e.connection.mutex.Unlock()
-	if !e.state.isDone() && !e.state.dueAt.IsZero() {
+	if !e.state.isDone() && (!e.state.dueAt.IsZero() || e.isEarlyHedge && e.state.wasSent) {
 		// If this is lost, the replica only does needless work.
 		_ = e.connection.socket.Send(wire.Marshal(&protocol.Frame{CallID: e.id, Message: &protocol.Cancel{}}))
 	}
@@ -74,7 +75,9 @@ func (e *exchange) finishLocked(reply protocol.Message, err error) {
 	if e.state.isDone() {
 		return
 	}
-	delete(e.connection.pending, e.id)
+	if delete(e.connection.pending, e.id); e.isEarlyHedge {
+		e.connection.earlyHedgeCount--
+	}
 	e.state.doneAt, e.state.reply, e.state.err = time.Now(), reply, err
 	for _, wakeup := range e.wakeups {
 		signal(wakeup)

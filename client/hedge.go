@@ -16,7 +16,7 @@ const (
 	// firstCheckDelay is the time after which an attempt without an Accepted is checked, and
 	// maxTrustedEstimate the longest estimate that postpones that check.
 	firstCheckDelay    = 50 * time.Millisecond
-	maxTrustedEstimate = 100 * time.Millisecond
+	maxTrustedEstimate = 75 * time.Millisecond
 	maxCheckInterval   = 4 * time.Second
 	// idleEstimate is the largest estimate of a replica that has capacity for duplicates.
 	idleEstimate = protocol.MinReportedWait
@@ -133,7 +133,7 @@ func (c *call) check(now time.Time, pending []pendingAttempt) {
 	}
 	// Checks back off in proportion to the time already waited.
 	c.checkAt = now.Add(addJitter(min(max(now.Sub(newestStart), firstCheckDelay), maxCheckInterval)))
-	if len(pending) == 1 && c.isSubmit() && c.deferToBacklogReports(now, pending[0]) {
+	if len(pending) == 1 && c.isSubmit() && (c.startEarlyHedges(now) || c.deferToBacklogReports(now, pending[0])) {
 		return
 	}
 	probeCount := max(1, c.getMaxFaulty()+1-len(pending))
@@ -160,7 +160,7 @@ func (c *call) check(now time.Time, pending []pendingAttempt) {
 
 // getTrustedUntil returns the time until which a short estimate is believed without a probe.
 func (a *pendingAttempt) getTrustedUntil() time.Time {
-	if a.dueAt.IsZero() {
+	if a.dueAt.IsZero() || a.dueAt.Sub(a.startedAt) >= protocol.MinReportedWait {
 		return time.Time{}
 	}
 	return a.startedAt.Add(min(addMargin(a.dueAt.Sub(a.startedAt)), maxTrustedEstimate))
@@ -173,6 +173,7 @@ func (c *call) startAttempt(t *target, now time.Time, pendingCount int) {
 	if pendingCount > 0 {
 		maxDeclinedDials = maxDeclinedCallDials
 	}
+	c.cancelEarlyHedge(t)
 	t.attempt, t.probe, t.hedgeAt = t.getConnection(maxDeclinedDials).start(c.message, c.wakeup), nil, time.Time{}
 	if !c.isSubmit() {
 		c.checkAt = now.Add(computeBackoff(readHedgeDelay, stalledHedgeDelay, pendingCount+1))

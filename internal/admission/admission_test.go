@@ -126,3 +126,43 @@ func TestMonitorDetectsALeaderJustUnderTheTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestPoolRemovesAnotherSendersDuplicateOnlyFromAShortLane(t *testing.T) {
+	var pool Pool
+	pool.Add(1, []byte("a"), false)
+	pool.TakeBatch(100, 100)
+	if pool.Add(2, []byte("a"), false); pool.Len() != 0 {
+		t.Error("pool accepted a duplicate of a proposed request")
+	}
+	pool.Forget(sha256.Sum256([]byte("a")))
+	if pool.Add(2, []byte("a"), false); pool.Len() != 1 {
+		t.Error("pool refused a request whose batch has executed")
+	}
+	for range WindowRequests {
+		pool.Add(1, []byte("-"), false)
+	}
+	pool.Add(1, []byte("b"), false)
+	pool.Add(3, []byte("b"), false)
+	if batch := string(slices.Concat(pool.TakeBatch(3, 100).Requests...)); batch != "a-b" {
+		t.Errorf("batch is %q, expected a-b, in which b does not wait behind sender 1", batch)
+	}
+}
+
+func TestMonitorTellsAStallFromAShortPause(t *testing.T) {
+	for pause, expectedSlow := range map[time.Duration]bool{200 * time.Millisecond: false, 260 * time.Millisecond: true} {
+		var monitor Monitor
+		var stamps []Stamp
+		runMonitor(&monitor, pause, true, func() {
+			stamps = append(stamps, monitor.Stamp())
+			for _, stamp := range stamps {
+				monitor.ObserveUnproposed(stamp)
+			}
+		})
+		if monitor.IsLeaderSlow() != expectedSlow {
+			t.Errorf("no proposal for %v: IsLeaderSlow is %v", pause, !expectedSlow)
+		}
+		if monitor.ObserveTurnaround(monitor.Stamp()); monitor.IsLeaderSlow() {
+			t.Errorf("no proposal for %v: the leader is still slow after a timely one", pause)
+		}
+	}
+}

@@ -16,6 +16,9 @@ const (
 	minSlowSamples  = 2
 	samplePeriod    = 250 * time.Millisecond
 	slowPeriodCount = 2
+	// It is slow at once if all the requests that were forwarded during slowStreakDuration have been
+	// slow, whether or not they have been proposed yet.
+	slowStreakDuration = 150 * time.Millisecond
 	// maxTickStep keeps this replica's own pauses from being charged to the leader.
 	maxTickStep = 25 * time.Millisecond
 	// Each leader change beyond freeLeaderChanges doubles the timeouts, up to maxDoublings, because
@@ -39,6 +42,11 @@ type Monitor struct {
 
 	periodStart                       time.Duration
 	samples, slowSamples, slowPeriods int
+
+	// The slow streak is the charged times at which its first and its last request were forwarded.
+	// It holds only requests that were forwarded after lastTimelyStart.
+	hasSlowStreak                                  bool
+	firstSlowStart, lastSlowStart, lastTimelyStart time.Duration
 }
 
 // A Stamp is the moment at which a request was forwarded.
@@ -73,16 +81,34 @@ func (m *Monitor) ObserveProposal() { m.current.proposals++ }
 // ObserveTurnaround samples a request that was forwarded at start and has now been proposed.
 func (m *Monitor) ObserveTurnaround(start Stamp) {
 	m.samples++
-	if m.current.chargedTime-start.chargedTime > m.scale(slowTurnaround) {
+	if m.isSlow(start) {
 		m.slowSamples++
+	} else {
+		m.hasSlowStreak, m.lastTimelyStart = false, start.chargedTime
 	}
+}
+
+// ObserveUnproposed notes that a request which was forwarded at start still waits. Call it after
+// each Tick, for the oldest request first.
+func (m *Monitor) ObserveUnproposed(start Stamp) {
+	if !m.isSlow(start) || start.chargedTime < max(m.lastTimelyStart, m.lastSlowStart) {
+		return
+	}
+	if !m.hasSlowStreak || start.chargedTime-m.lastSlowStart > samplePeriod {
+		m.hasSlowStreak, m.firstSlowStart = true, start.chargedTime
+	}
+	m.lastSlowStart = start.chargedTime
+}
+
+func (m *Monitor) isSlow(start Stamp) bool {
+	return m.current.chargedTime-start.chargedTime > m.scale(slowTurnaround)
 }
 
 // ObserveLeaderChange starts timing a new leader. Stamps must be taken again.
 func (m *Monitor) ObserveLeaderChange() {
 	m.leaderChanges = min(m.leaderChanges+1, freeLeaderChanges+maxDoublings)
 	m.lastDecay = m.current.time
-	m.samples, m.slowSamples, m.slowPeriods = 0, 0, 0
+	m.samples, m.slowSamples, m.slowPeriods, m.hasSlowStreak = 0, 0, 0, false
 }
 
 // IsOverdue reports whether an honest leader would have proposed a request forwarded at start.
@@ -93,7 +119,10 @@ func (m *Monitor) IsOverdue(start Stamp) bool {
 }
 
 // IsLeaderSlow reports whether the leader's turnaround stays far above the round trip.
-func (m *Monitor) IsLeaderSlow() bool { return m.slowPeriods >= slowPeriodCount }
+func (m *Monitor) IsLeaderSlow() bool {
+	isStreakRecent := m.hasSlowStreak && m.current.chargedTime-m.lastSlowStart < m.scale(overdueTimeout)
+	return m.slowPeriods >= slowPeriodCount || isStreakRecent && m.lastSlowStart-m.firstSlowStart >= slowStreakDuration
+}
 
 func (m *Monitor) scale(base time.Duration) time.Duration {
 	return (base + 2*m.roundTrip) << max(0, m.leaderChanges-freeLeaderChanges)

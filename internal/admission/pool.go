@@ -13,20 +13,26 @@ const (
 	WindowBytes    = 1 << 20
 )
 
+// shortLaneLength is the length of the normal lane below which duplicates are removed.
+const shortLaneLength = 64
+
 // A Pool holds the requests that wait at the leader. It does not look inside them: a batch may
 // hold invalid requests, which a WasteMeter bounds.
 //
 // Each sender has two lanes. The urgent one carries control operations and overdue requests,
-// which every replica forwards, so only there are duplicates worth removing.
+// which every replica forwards. In the normal one, duplicates come from the early hedges of clients.
 type Pool struct {
 	urgent, normal lane
 	urgentDigests  map[schema.Hash]bool // waiting, or proposed and not yet executed
+	// normalSenders holds the sender of each such request that found the normal lane short. It is in
+	// the next batch, so a liar cannot delay another sender's request by forwarding it first.
+	normalSenders map[schema.Hash]schema.MemberID
 }
 
-// Add queues a request, unless it overflows the sender's window or is an urgent duplicate.
+// Add queues a request, unless it overflows the sender's window or is a known duplicate.
 func (p *Pool) Add(sender schema.MemberID, request []byte, urgent bool) {
 	if !urgent {
-		p.normal.add(sender, request)
+		p.addNormal(sender, request)
 		return
 	}
 	if digest := sha256.Sum256(request); !p.urgentDigests[digest] && p.urgent.add(sender, request) {
@@ -37,11 +43,28 @@ func (p *Pool) Add(sender schema.MemberID, request []byte, urgent bool) {
 	}
 }
 
+func (p *Pool) addNormal(sender schema.MemberID, request []byte) {
+	if p.normal.length >= shortLaneLength {
+		p.normal.add(sender, request)
+		return
+	}
+	digest := sha256.Sum256(request)
+	if first, isKnown := p.normalSenders[digest]; (!isKnown || first == sender) && p.normal.add(sender, request) {
+		if p.normalSenders == nil {
+			p.normalSenders = map[schema.Hash]schema.MemberID{}
+		}
+		p.normalSenders[digest] = sender
+	}
+}
+
 // Forget lets the request with digest be added again, once its batch has executed.
-func (p *Pool) Forget(digest schema.Hash) { delete(p.urgentDigests, digest) }
+func (p *Pool) Forget(digest schema.Hash) {
+	delete(p.urgentDigests, digest)
+	delete(p.normalSenders, digest)
+}
 
 // ForgetProposed lets every request be added again, after proposals may have been discarded.
-func (p *Pool) ForgetProposed() { p.urgentDigests = nil }
+func (p *Pool) ForgetProposed() { p.urgentDigests, p.normalSenders = nil, nil }
 
 // Len returns the number of waiting requests.
 func (p *Pool) Len() int { return p.urgent.length + p.normal.length }

@@ -31,7 +31,7 @@ type Session struct {
 	syncDelay time.Duration
 }
 
-// A frame is a call or a reply, which behaviours may modify.
+// A frame is a call, which behaviours may drop, or a reply, which they may also modify.
 type frame struct {
 	protocol.Frame
 	isDropped bool
@@ -54,7 +54,11 @@ func (l *Liar) NewSession(key schema.PublicKey, send func(protocol.Frame)) *Sess
 
 // Handle serves one call.
 func (s *Session) Handle(call protocol.Frame) {
-	s.filterFrame(call, func(b *behaviour) frameHook { return b.onCall }, s.honest.Handle)
+	shown := call
+	if hedge, isHedge := call.Message.(*protocol.Hedge); isHedge {
+		shown.Message = (*protocol.Submit)(hedge) // so that every lie about a Submit applies to it
+	}
+	s.filterFrame(shown, func(b *behaviour) frameHook { return b.onCall }, func(protocol.Frame) { s.honest.Handle(call) })
 }
 
 // Close releases the Session.
@@ -178,6 +182,17 @@ func (s *Session) estimateFalsely(f *frame) bool {
 	default:
 		return false
 	}
+	return f.drop()
+}
+
+// discardRequest passes for an honest replica: the node's own estimate and reports answer every probe.
+func (s *Session) discardRequest(f *frame, _ *protocol.Submit) bool {
+	s.liar.Node.NewSession(s.key, func(reply protocol.Frame) {
+		if estimate, isEstimate := reply.Message.(*protocol.EstimateReply); isEstimate {
+			reply.Message = &protocol.Accepted{EstimatedWait: estimate.EstimatedWait}
+		}
+		s.send(reply)
+	}).Handle(protocol.Frame{CallID: f.CallID, Message: &protocol.GetEstimate{}})
 	return f.drop()
 }
 

@@ -71,6 +71,8 @@ type Call struct {
 	Reply func(protocol.Message)
 	// Serve handles the call honestly, and passes the answers to reply.
 	Serve func(reply func(protocol.Message))
+	// ServeAs is Serve for another message.
+	ServeAs func(message protocol.Message, reply func(protocol.Message))
 }
 
 // A Fault handles every call to a replica, on the loop.
@@ -220,7 +222,8 @@ func (c *Cluster) handleFrame(id schema.MemberID, conn *transport.Conn, session 
 		Reply: func(message protocol.Message) {
 			_ = conn.Send(wire.Marshal(&protocol.Frame{CallID: frame.CallID, Message: message})) // The client may have left.
 		},
-		Serve: func(reply func(protocol.Message)) { c.serveCall(id, session, frame.Message, reply) },
+		Serve:   func(reply func(protocol.Message)) { c.serveCall(id, session, frame.Message, reply) },
+		ServeAs: func(message protocol.Message, reply func(protocol.Message)) { c.serveCall(id, session, message, reply) },
 	}
 	r := c.replicas[id]
 	r.callCounts[reflect.TypeOf(frame.Message)]++

@@ -34,6 +34,8 @@ func (c *Cluster) serveCall(id schema.MemberID, session *names.Session, message 
 	case *protocol.Submit:
 		reply(&protocol.Accepted{EstimatedWait: idleEstimate})
 		reply(c.submit(call.Request))
+	case *protocol.Hedge:
+		reply(Refuse(schema.Overloaded, "the mock takes no hedges"))
 	case *protocol.GetReceipt:
 		if call.Index >= c.log.Head.Size {
 			reply(Refuse(schema.NotFound, "index is beyond the head"))

@@ -29,6 +29,8 @@ const (
 	// maxDeadline, so that nothing starves. A new instance is due after newInstanceDeadline.
 	maxDeadline         = time.Minute
 	newInstanceDeadline = 10 * time.Second
+	// lightLoadRequests is what one replica collects in a second of stall at a few hundred requests a second.
+	lightLoadRequests = 128
 	// watchRepeatInterval is how often a control request is broadcast again.
 	watchRepeatInterval = 300 * time.Millisecond
 )
@@ -72,6 +74,8 @@ type submission struct {
 	arrivedAt, deadline time.Duration
 
 	timing
+	// isHedge says that another replica may have forwarded the request earlier.
+	isHedge            bool
 	inWindow, executed bool
 	overdueCount       int
 	// forwardedAt is when it entered the window, and nextWatch when to broadcast it again.
@@ -275,7 +279,11 @@ func (i *intake) forwardAgain() {
 func (i *intake) retryOverdue() {
 	var overdue []*submission
 	var watched []*request
+	isLoadLight := i.isLoadLight()
 	for _, s := range i.forwarded {
+		if s.slot == 0 && isLoadLight {
+			i.proposer.monitor.ObserveUnproposed(s.stamp)
+		}
 		if !i.proposer.isOverdue(s.timing) {
 			continue
 		}
@@ -300,7 +308,9 @@ func (i *intake) observeProposal(batch *preparedBatch) {
 			s.slot = batch.slot
 			// Behind a backlog, turnaround measures the load and not the leader.
 			if !s.isControl() && !s.executed && i.queue.Len() == 0 {
-				i.proposer.monitor.ObserveTurnaround(s.stamp)
+				if !s.isHedge {
+					i.proposer.monitor.ObserveTurnaround(s.stamp)
+				}
 				if s.isCertificate() {
 					positions = append(positions, position)
 				}
@@ -410,6 +420,16 @@ func (i *intake) refuseClients(reply protocol.Message) {
 // replica signs. A backlog ends with a full window, about two seconds after its queue is empty.
 func (i *intake) isBusy() bool {
 	return i.queue.Len() > 0 || i.estimateWait() >= protocol.MinReportedWait
+}
+
+// isLoadLight reports whether few requests are unanswered here or in proposals. Unlike isBusy, it
+// does not take a short stall for load.
+func (i *intake) isLoadLight() bool {
+	count := len(i.submissions)
+	for _, batch := range i.executor.prepared {
+		count += len(batch.digests)
+	}
+	return count < lightLoadRequests
 }
 
 // estimateWait is what clients are told. All replicas share the signing, so in a busy cluster one

@@ -95,6 +95,8 @@ func (s *Session) dispatch(id uint64, call protocol.Message, reply func(protocol
 		return refuseFor(time.Second, schema.Overloaded, "more than %d queries per second on one connection", queryRate)
 	}
 	switch call := call.(type) {
+	case *protocol.Hedge:
+		return s.hedge(id, call.Request, reply)
 	case *protocol.GetChain:
 		reply(n.BuildChainReply(call))
 	case *protocol.GetStatus:

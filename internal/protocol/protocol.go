@@ -1,8 +1,8 @@
 // Package protocol defines the messages between a client and a replica.
 //
 // A connection carries frames in both directions. Each frame is a call ID, which the client
-// chooses, and one message. A call ends with one reply or a Refused; a Submit may first get any
-// number of Accepted. Calls are concurrent, and replies come in any order.
+// chooses, and one message. A call ends with one reply or a Refused; a Submit or Hedge may first get
+// any number of Accepted. Calls are concurrent, and replies come in any order.
 //
 // Invariant: a client verifies every reply against the genesis hash, except for Accepted, Refused,
 // EstimateReply, KeysReply and StatusReply, which are one replica's word.
@@ -29,7 +29,7 @@ type Message wire.Message
 var messages = wire.NewUnion(map[uint8]Message{
 	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
 	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{}, 10: &Cancel{},
-	11: &CheckKeys{},
+	11: &CheckKeys{}, 12: &Hedge{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{}, 136: &KeysReply{},
@@ -89,7 +89,14 @@ type Submit struct {
 // Wire implements wire.Message.
 func (m *Submit) Wire(c *wire.Codec) { c.Bytes(&m.Request, schema.MaxRequestLength) }
 
-// Cancel has the call ID of a Submit whose reply is no longer needed, and gets none itself. If that
+// Hedge is a Submit of a request that is pending at another replica. It is refused as Overloaded
+// unless the replica is nearly idle, and it waits for a Cancel if the request is already ordered.
+type Hedge Submit
+
+// Wire implements wire.Message.
+func (m *Hedge) Wire(c *wire.Codec) { (*Submit)(m).Wire(c) }
+
+// Cancel has the call ID of a Submit or Hedge whose reply is no longer needed, and gets none itself. If that
 // request is still queued it is dropped, which saves a threshold signature after a hedge.
 type Cancel struct{}
 

@@ -48,7 +48,7 @@ func FuzzReplicaInput(f *testing.F) {
 		f.Add(node.Messages.Marshal(message))
 	}
 	for _, call := range []protocol.Message{
-		&protocol.GetChain{}, &protocol.GetReceipt{}, &protocol.GetConsistency{OldSize: 2, NewSize: 9}, &protocol.Recover{}, &protocol.Sync{}, &protocol.Submit{},
+		&protocol.GetChain{}, &protocol.GetReceipt{}, &protocol.GetConsistency{OldSize: 2, NewSize: 9}, &protocol.Recover{}, &protocol.Sync{}, &protocol.Submit{}, &protocol.Hedge{},
 	} {
 		f.Add(wire.Marshal(&protocol.Frame{Message: call}))
 	}
