@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +16,10 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/fleet"
 )
+
+// stormGCPercent spares the generator most scans of its waiting requests' stacks, which would make it
+// fall behind the cluster. See journal/storm-generator.md.
+const stormGCPercent = 300
 
 func newStormCommand() *cobra.Command {
 	var (
@@ -52,6 +57,9 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 				}
 				defer profile.Close()
 				options.CPUProfile = profile
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(stormGCPercent)
 			}
 			options.Progress = command.ErrOrStderr()
 			report, err := fleet.RunStorm(command.Context(), options)
