@@ -17,12 +17,8 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-const (
-	// DefaultValidity is the default of Config.Validity.
-	DefaultValidity = 10 * time.Minute
-	// maxConcurrentRequests bounds the requests that one Client has in flight. Others wait.
-	maxConcurrentRequests = 1024
-)
+// DefaultValidity is the default of Config.Validity.
+const DefaultValidity = 10 * time.Minute
 
 // Config configures a Client. GenesisHash is required, and so is Replicas unless Chain is set.
 type Config struct {
@@ -71,8 +67,7 @@ type Client struct {
 	// resolverMutex serializes the start of resolver.
 	resolverMutex sync.Mutex
 	resolver      atomic.Pointer[names.Blocking]
-	// requestSlots is a semaphore of maxConcurrentRequests.
-	requestSlots chan struct{}
+	requestSlots  *requestSlots
 
 	counters struct{ dials, declinedDials, submits, hedges, probes atomic.Int64 }
 
@@ -97,7 +92,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
-	c := &Client{config: config, trust: trust, hostKey: config.HostKey, requestSlots: make(chan struct{}, maxConcurrentRequests)}
+	c := &Client{config: config, trust: trust, hostKey: config.HostKey, requestSlots: newRequestSlots()}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.replicas = &replicaSet{client: c}
 	c.identities = &identitySet{client: c}

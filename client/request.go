@@ -38,11 +38,12 @@ func (c *Client) Prepare(ctx context.Context, operation schema.Operation, validi
 // The error is a *RejectedError, an *OutcomeUnknownError, or an *UnavailableError if the request
 // was not sent to any replica.
 func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.Receipt, error) {
-	if err := c.acquireRequestSlot(ctx); err != nil {
-		return nil, err
+	rank, err := c.requestSlots.acquire(ctx)
+	if err != nil {
+		return nil, c.newUnavailableError(err, nil, 0)
 	}
-	defer c.releaseRequestSlot()
-	return c.submit(ctx, request, checkCommit)
+	defer c.requestSlots.release(rank)
+	return c.submit(ctx, rank, request, checkCommit)
 }
 
 // Execute signs a request for operation with the keys of author and approvers, and commits it. If
@@ -63,17 +64,18 @@ func checkCommit(chain *verify.Chain, request *schema.Request, reply *protocol.C
 // execute is Execute with a head that may come from one replica. That is enough for an idempotent
 // operation, and for one on an instance, whose latest request the log always remembers.
 func (c *Client) execute(ctx context.Context, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Receipt, error) {
-	if err := c.acquireRequestSlot(ctx); err != nil {
-		return nil, err
+	rank, err := c.requestSlots.acquire(ctx)
+	if err != nil {
+		return nil, c.newUnavailableError(err, nil, 0)
 	}
-	defer c.releaseRequestSlot()
+	defer c.requestSlots.release(rank)
 	head, err := c.getRecentHead(ctx)
 	for attempt := 1; err == nil; attempt++ {
 		request, signErr := c.signRequest(head, operation, c.config.Validity, signers)
 		if signErr != nil {
 			return nil, signErr
 		}
-		receipt, submitErr := c.submit(ctx, request, check)
+		receipt, submitErr := c.submit(ctx, rank, request, check)
 		// With either code an honest member has found that this request can no longer commit.
 		isObsolete := IsRejected(submitErr, schema.Superseded) || IsRejected(submitErr, schema.Expired)
 		if !isObsolete || attempt == maxSigningAttempts {
@@ -104,7 +106,8 @@ func (c *Client) signRequest(head *schema.Head, operation schema.Operation, vali
 	return request, nil
 }
 
-func (c *Client) submit(ctx context.Context, request *schema.Request, check commitCheck) (*schema.Receipt, error) {
+// submit starts at the replica with the given rank.
+func (c *Client) submit(ctx context.Context, rank int, request *schema.Request, check commitCheck) (*schema.Receipt, error) {
 	encoded, err := encodeRequest(request)
 	if err != nil {
 		return nil, err
@@ -114,6 +117,7 @@ func (c *Client) submit(ctx context.Context, request *schema.Request, check comm
 		receipt = &reply.Receipt
 		return check(c.Chain(), request, reply)
 	})
+	call.rotation = rank
 	if err := call.run(ctx); err != nil {
 		if _, isUnavailable := errors.AsType[*UnavailableError](err); isUnavailable && call.wasSent {
 			return nil, &OutcomeUnknownError{Request: request, Cause: err}
@@ -134,14 +138,3 @@ func encodeRequest(request *schema.Request) ([]byte, error) {
 	}
 	return encoded, nil
 }
-
-func (c *Client) acquireRequestSlot(ctx context.Context) error {
-	select {
-	case c.requestSlots <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return c.newUnavailableError(context.Cause(ctx), nil, 0)
-	}
-}
-
-func (c *Client) releaseRequestSlot() { <-c.requestSlots }

@@ -47,6 +47,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Executing a storm of first issuances](state-storm-cost.md)
 - [When a client sends a request to a second replica](client-hedging.md)
 - [When a client signs a request again](client-signing-again.md)
+- [Spreading one client's requests over the replicas](busy-clients.md)
 - [Client connections: framed TLS, and what each one costs](transport-client-connections.md)
 - [Checking a head once](verify-head-cache.md)
 
