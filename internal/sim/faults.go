@@ -26,6 +26,7 @@ var (
 	// memberFaults count against f.
 	memberFaults = []fault{
 		(*randomRun).startLiar, (*randomRun).startTwin, (*randomRun).breakClock, (*randomRun).wipeData, (*randomRun).rollBackData, (*randomRun).flipBit,
+		(*randomRun).stopMembers,
 	}
 	// operations are what admins and clients do meanwhile.
 	operations = []fault{
@@ -246,6 +247,16 @@ func (r *randomRun) startTwin() {
 	current, interval := r.shuffleCount, drawElement(r, []time.Duration{30 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second})
 	r.logf("twins %v change sides every %v", listNames(r.twins), interval)
 	r.ShuffleTwins(r.twins, interval, func() bool { return r.shuffleCount == current })
+}
+
+// stopMembers uses up f until the convergence phase, so that every later fault hits a bare quorum.
+func (r *randomRun) stopMembers() {
+	for range quorum.MaxFaulty(memberCount) {
+		replica := r.drawUnhealthy()
+		r.logf("stop %s until the convergence phase", replica.Name)
+		replica.Crash()
+		replica.isOutOfService = true
+	}
 }
 
 func (r *randomRun) breakClock() {

@@ -165,7 +165,7 @@ func (r *randomRun) listMembers() []*Replica {
 func (r *randomRun) listUnhealthy() []*Replica {
 	r.damaged = slices.DeleteFunc(r.damaged, func(m *Replica) bool { return m.IsServing() && m.Node.Status().LearnerMark == nil })
 	return slices.DeleteFunc(slices.Clone(r.Replicas), func(m *Replica) bool {
-		return !m.IsFaulty && !slices.Contains(r.damaged, m) || slices.Contains(r.twins, m)
+		return !m.IsFaulty && !m.isOutOfService && !slices.Contains(r.damaged, m) || slices.Contains(r.twins, m)
 	})
 }
 
@@ -195,6 +195,7 @@ func (r *randomRun) runConvergence() error {
 			replica.ClockOffset = 0
 			r.Lie([]*Replica{replica})
 		}
+		replica.isOutOfService = false
 		replica.Start()
 	}
 	// Faulty members may have lost keys, and with them the means to return.

@@ -36,6 +36,8 @@ type Replica struct {
 	cluster *Cluster
 	process *process
 	plan    liar.Plan
+	// isOutOfService makes Start do nothing.
+	isOutOfService bool
 	// unreachable lists the replicas that are connected to its twin instead.
 	unreachable []*Replica
 	// For the checker: the largest size that it has cosigned, and its signing key when it was last wiped.
@@ -57,7 +59,7 @@ func (c *Cluster) AddReplica() *Replica {
 
 // Start starts a stopped replica. It has a hint for the address of every machine.
 func (r *Replica) Start() {
-	if r.Node != nil {
+	if r.Node != nil || r.isOutOfService {
 		return
 	}
 	c := r.cluster
