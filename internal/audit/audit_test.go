@@ -421,6 +421,23 @@ func TestPruningMustRespectTheRetention(t *testing.T) {
 	f.expectSuccess(f.runAudit(late), snapshotSize)
 }
 
+func TestPruningUnderAShortenedRetentionIsAccepted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.issue("web", 600)
+	f.SaveSnapshot()
+	snapshotSize := f.GetHead().Size
+	check(t, f.Store.Prune(snapshotSize))
+	f.issue("web", 300)
+	parameters := *f.Machine.View().Parameters()
+	parameters.Retention, parameters.CertificateLifetime = testRetention/2, testRetention/2
+	f.Execute(f.Sign("admin", &schema.SetParameters{Parameters: parameters}))
+	f.Publish()
+	f.expectIncomplete(f.runAuditWithTimeout(retryTimeout, Config{Directory: t.TempDir()}), "but the retention is 1h")
+	f.advanceAge(parameters.Retention)
+	f.expectSuccess(f.runAudit(Config{Directory: t.TempDir()}), snapshotSize)
+}
+
 func TestDamagedStateIsRefused(t *testing.T) {
 	t.Parallel()
 	f, config := newFixture(t), Config{Directory: t.TempDir()}

@@ -95,7 +95,7 @@ func auditOnce(command *cobra.Command, auditor *audit.Auditor) error {
 		return err
 	}
 	if printEvent(command, summary); summary.AlertCount > 0 {
-		return &exitError{exitAlert, fmt.Errorf("watched services got %d certificates", summary.AlertCount)}
+		return &exitError{exitAlert, fmt.Errorf("certificates issued for watched services: %d", summary.AlertCount)}
 	}
 	return nil
 }

@@ -36,6 +36,9 @@ func newLogMirrorCommand() *cobra.Command {
 		if result.PreviousSize > 0 && result.FirstIndex > result.PreviousSize {
 			command.PrintErrf("warning: entries %d to %d were pruned before they were mirrored\n", result.PreviousSize, result.FirstIndex-1)
 		}
+		if result.LostCount > 0 {
+			command.PrintErrf("warning: damaged bundles that every source has pruned were renamed to *.damaged: %d\n", result.LostCount)
+		}
 		return printResult(command, result, fmt.Sprintf("%s has entries %d to %d (%d new), epoch %d, root %v\n",
 			options.Directory, result.FirstIndex, result.Size-1, result.Size-max(result.PreviousSize, result.FirstIndex), result.Epoch, result.Root))
 	})

@@ -2,11 +2,15 @@ package logclient
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/logstore"
@@ -16,8 +20,8 @@ import (
 )
 
 // ReadSnapshot returns a snapshot from which to replay a log that is pruned before firstIndex.
-// Unless firstIndex is 0, the snapshot is older than the retention, so that a source cannot
-// withhold younger entries by calling them pruned.
+// Unless firstIndex is 0, the snapshot is older than the retention, or than one that the admins
+// have set since, so that a source cannot withhold younger entries by calling them pruned.
 func (t *Tree) ReadSnapshot(ctx context.Context, firstIndex int64) (head *schema.Head, machine *state.Machine, err error) {
 	err = t.client.ReadFrom(ctx, SnapshotPath, func(input io.Reader) (err error) {
 		if head, machine, err = ledger.ReadSnapshot(bufio.NewReader(input), t.Chain); err != nil {
@@ -29,12 +33,45 @@ func (t *Tree) ReadSnapshot(ctx context.Context, firstIndex int64) (head *schema
 		if head.Size < firstIndex {
 			return fmt.Errorf("it has size %d, expected at least %d", head.Size, firstIndex)
 		}
-		if age, retention := t.Head.Seal.Age-head.Seal.Age, machine.View().Parameters().Retention; firstIndex > 0 && age < retention {
-			return fmt.Errorf("it skips to index %d, which is %v old, but the retention is %v", head.Size, age, retention)
+		age, retention := t.Head.Seal.Age-head.Seal.Age, machine.View().Parameters().Retention
+		if firstIndex == 0 || age >= retention {
+			return nil
 		}
-		return nil
+		if isShortened, err := t.findRetentionChange(ctx, head.Size, age); isShortened || err != nil {
+			return err
+		}
+		return fmt.Errorf("it skips to index %d, which is %v old, but the retention is %v", head.Size, age, retention)
 	})
 	return head, machine, err
+}
+
+// findRetentionChange reports whether an entry from index start on sets a retention of at most
+// maxRetention. It may read all of them, so it is for a snapshot that would otherwise be refused.
+func (t *Tree) findRetentionChange(ctx context.Context, start int64, maxRetention time.Duration) (bool, error) {
+	var isFound atomic.Bool
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(Concurrency)
+	for number := start / logstore.TileWidth; number*logstore.TileWidth < t.Head.Size && !isFound.Load() && groupContext.Err() == nil; number++ {
+		group.Go(func() error {
+			entries, err := t.ReadBundle(groupContext, number)
+			if err != nil {
+				return err
+			}
+			for _, encoded := range entries[max(0, start-number*logstore.TileWidth):] {
+				entry, _ := schema.ParseEntry(encoded) // a replay reports an invalid one
+				if change, isChange := entry.(*schema.ChangeEntry); isChange {
+					if set, isSet := change.Request.Operation.(*schema.SetParameters); isSet && set.Parameters.Retention <= maxRetention {
+						isFound.Store(true)
+					}
+				}
+			}
+			return nil
+		})
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err()); !isFound.Load() {
+		return false, err
+	}
+	return true, nil
 }
 
 // CheckPrefix returns an error unless prefix is a prefix of the tree.

@@ -46,6 +46,8 @@ type Result struct {
 	PreviousSize int64 `json:"previous_size"`
 	// WrittenCount counts the files that were added or replaced.
 	WrittenCount int64 `json:"written_files"`
+	// LostCount counts the damaged bundles that every source has pruned.
+	LostCount int64 `json:"lost_bundles,omitempty"`
 }
 
 type mirror struct {
@@ -53,9 +55,9 @@ type mirror struct {
 	client *logclient.Client
 	tree   *logclient.Tree
 	// previous is the claim of the directory itself. Its Head is nil for a new mirror.
-	previous     logclient.Claim
-	firstIndex   int64
-	writtenCount atomic.Int64
+	previous                logclient.Claim
+	firstIndex              int64
+	writtenCount, lostCount atomic.Int64
 }
 
 // Sync brings the mirror up to the largest head that the client's sources serve.
@@ -90,7 +92,7 @@ func Sync(ctx context.Context, client *logclient.Client, options Options) (*Resu
 	if err := m.writeCheckpoint(ctx, checkpoint); err != nil {
 		return nil, err
 	}
-	return &Result{m.tree.Head.Tree, m.tree.Chain.Epoch(), m.firstIndex, m.getPreviousSize(), m.writtenCount.Load()}, nil
+	return &Result{m.tree.Head.Tree, m.tree.Chain.Epoch(), m.firstIndex, m.getPreviousSize(), m.writtenCount.Load(), m.lostCount.Load()}, nil
 }
 
 func (m *mirror) copyLatest(ctx context.Context) (err error) {
@@ -143,7 +145,11 @@ func openDirectory(genesisHash schema.Hash, directory string) (*logclient.Client
 func (m *mirror) copySnapshot(ctx context.Context) error {
 	own, _, err := ledger.ReadSnapshot(bytes.NewReader(m.readFile(logclient.SnapshotPath)), m.tree.Chain)
 	isUsable := err == nil && own.Size >= m.firstIndex && own.Size <= m.tree.Head.Size
-	head, machine, err := m.tree.ReadSnapshot(ctx, m.firstIndex)
+	// The check of a snapshot's age can read many entries, so it is only for one that will be stored.
+	head, machine, err := m.tree.ReadSnapshot(ctx, 0)
+	if m.firstIndex > 0 && (!isUsable || err == nil && head.Size > own.Size) {
+		head, machine, err = m.tree.ReadSnapshot(ctx, m.firstIndex)
+	}
 	switch {
 	case err != nil && !isUsable && m.firstIndex > 0:
 		return err

@@ -168,3 +168,31 @@ func TestMirrorOfAPrunedLog(t *testing.T) {
 	}
 	f.expectRestorable(f.GetHead(), f.Store.FirstIndex())
 }
+
+func TestRepairOfAMirrorThatOutlivesItsSource(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.grow(5 * time.Hour)
+	f.SaveSnapshot()
+	snapshotSize := f.GetHead().Size
+	f.grow(2 * time.Hour)
+	_, err := f.sync(false)
+	check(t, err)
+	check(t, f.Store.Prune(snapshotSize))
+	for _, text := range []string{"4\n", "600\n", "99999\n", "x\n"} {
+		check(t, os.WriteFile(filepath.Join(f.path, logclient.FirstIndexPath), []byte(text), 0o600))
+		if result, err := f.sync(true); err != nil || result.FirstIndex != 0 {
+			t.Fatalf("with the first index %q the result is %+v, %v, expected the first index 0", text, result, err)
+		}
+	}
+
+	bundlePath := filepath.Join(f.path, "tile/entries/001")
+	check(t, os.WriteFile(bundlePath, []byte("damaged"), 0o600))
+	if result, err := f.sync(true); err != nil || result.FirstIndex != 512 || result.LostCount != 1 {
+		t.Fatalf("result is %+v, %v, expected one lost bundle and the first index 512", result, err)
+	}
+	if _, err := os.Stat(bundlePath); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the damaged bundle is still served: %v", err)
+	}
+	f.expectRestorable(f.GetHead(), 512)
+}

@@ -1,9 +1,11 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"sync/atomic"
 
@@ -15,11 +17,15 @@ import (
 	"github.com/lomafreight/septet/internal/tiles"
 )
 
+// damagedSuffix ends the name of a damaged bundle that could not be replaced.
+const damagedSuffix = ".damaged"
+
 // copyTiles copies the bundles that are new and not pruned, and all new hash tiles.
 func (m *mirror) copyTiles(ctx context.Context) error {
 	size, start := m.tree.Head.Size, m.getPreviousSize()
 	if m.Repair {
-		start = 0
+		// The stored first index has no checksum, so lowerFirstIndex derives it again.
+		start, m.firstIndex = 0, min(m.firstIndex, start)/logstore.TileWidth*logstore.TileWidth
 	}
 	for {
 		err := m.copyLevel(ctx, logstore.BundleLevel, max(start, m.firstIndex))
@@ -41,7 +47,36 @@ func (m *mirror) copyTiles(ctx context.Context) error {
 			return err
 		}
 	}
+	if m.Repair {
+		return m.lowerFirstIndex(ctx)
+	}
 	return nil
+}
+
+// lowerFirstIndex extends the entries without a gap down to a bundle that neither the mirror nor a
+// source has.
+func (m *mirror) lowerFirstIndex(ctx context.Context) error {
+	for ; m.firstIndex > 0; m.firstIndex -= logstore.TileWidth {
+		err := m.copyTile(ctx, logclient.GetTile(logstore.BundleLevel, m.firstIndex/logstore.TileWidth-1, m.tree.Head.Size))
+		if _, isPruned := errors.AsType[*logclient.PrunedError](err); isPruned {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// quarantineTile renames a damaged bundle that no source has, so that readers see a gap instead.
+func (m *mirror) quarantineTile(tile tlog.Tile) error {
+	path := m.getPath(tiles.FormatPath(tile))
+	err := os.Rename(path, path+damagedSuffix)
+	if err == nil {
+		m.lostCount.Add(1)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // copyLevel copies the tiles of one level from the entry at index start on.
@@ -77,7 +112,9 @@ func (m *mirror) copyTile(ctx context.Context, tile tlog.Tile) error {
 		return err
 	}
 	data, err := m.tree.ReadTile(ctx, tile)
-	if err != nil {
+	if _, isPruned := errors.AsType[*logclient.PrunedError](err); isPruned {
+		return cmp.Or(m.quarantineTile(tile), err)
+	} else if err != nil {
 		return err
 	}
 	if tile.L == logstore.BundleLevel { // deriving the level 0 tile saves a request

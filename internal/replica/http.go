@@ -76,6 +76,7 @@ func (p *process) newSnapshotHandler() http.HandlerFunc {
 	const maxDownloads, downloadTimeout = 2, 10 * time.Minute
 	downloads := semaphore.NewWeighted(maxDownloads)
 	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
 		if !downloads.TryAcquire(1) {
 			w.Header().Set("Retry-After", "5")
 			http.Error(w, "too many snapshot downloads", http.StatusServiceUnavailable)
@@ -90,7 +91,6 @@ func (p *process) newSnapshotHandler() http.HandlerFunc {
 		defer snapshot.Close()
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(downloadTimeout)) // net/http supports it
 		w.Header().Set("Content-Type", "application/octet-stream")
-		w.Header().Set("Cache-Control", "no-store")
 		http.ServeContent(w, r, "", time.Time{}, snapshot)
 	}
 }
