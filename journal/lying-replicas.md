@@ -66,3 +66,8 @@ honest leader's pipeline before it notices. The cost of the first burst on real 
 A leader can delay fewer than a quarter of the requests by up to 250 ms, and stay. A snapshot source can
 send each chunk just under the 500 ms timeout and fail at the last, and the transfer then starts again.
 Both cost bounded time.
+
+One backup can have honest leaders replaced. A sender may waste 500 requests a second, and a leader one wasteful
+batch in 5 s, so a backup that forwarded 256 malformed requests every 450 ms ended six views in 75 s and then led.
+The slowest certificate meanwhile took 78 ms. Measuring the leader's allowance in requests would stop this pattern,
+but not full windows of waste after each throttle has ended, so it was not built.

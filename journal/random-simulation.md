@@ -53,3 +53,12 @@ After the speed work, no seed failed in these sweeps: 4,000 from 2,000,000 at ec
 at c548474, and 3,000 from 3,000,000 at c060bf0.
 
 Seeds mean other histories after any protocol change, so the system's failures are kept as directed tests.
+
+## A bare quorum under faults
+
+The histories stopped two members only after the last fault, so no crash ever hit a bare quorum, and a
+[halt of that kind](snapshot-below-the-log.md) was found by reading. A fault now stops two members until the
+convergence phase. With that halt fixed, a variant that forced the fault in every history passed 1,427 seeds.
+
+Seed 4000176 failed in the simulator's own client, which added up refusals of different codes: two liars and one
+honest `expired` ended a valid request. It now needs f+1 of one code, as the production client does.
