@@ -105,7 +105,7 @@ func BenchmarkReplicaSync(b *testing.B) {
 						if request.Held = nil; reply.Head != nil {
 							request.Size, request.NameRoot = reply.Head.Size, reply.Head.Seal.NameRoot
 						}
-						clock.After(startedAt+max(reply.RefreshInterval, names.RefreshInterval)-clock.Now(), startSync)
+						clock.After(startedAt+reply.GetRefreshInterval()-clock.Now(), startSync)
 					})
 				}
 				clock.After(names.RefreshInterval*time.Duration(i)/resolverCount, startSync)

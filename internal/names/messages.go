@@ -98,6 +98,11 @@ func (r *SyncReply) Wire(c *wire.Codec) {
 	schema.WireDuration(c, &r.RefreshInterval)
 }
 
+// GetRefreshInterval returns RefreshInterval within the resolver's bounds.
+func (r *SyncReply) GetRefreshInterval() time.Duration {
+	return min(max(r.RefreshInterval, RefreshInterval), maxRefreshInterval)
+}
+
 // A PeerMessage passes between replicas. Without an Attestation it asks for one.
 type PeerMessage struct {
 	NonceRoot   tlog.Hash

@@ -157,7 +157,7 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 	next.selectionID = t.selectionID
 	result := &update{
 		view: &next, freshness: reply.Freshness, consistency: reply.Consistency,
-		refreshInterval: min(max(reply.RefreshInterval, RefreshInterval), maxRefreshInterval),
+		refreshInterval: reply.GetRefreshInterval(),
 	}
 	if !t.isForRelay && (next.partial.Root() != t.base.partial.Root() || next.selectionID != t.base.selectionID) {
 		t.rebuildRecords(result)
