@@ -82,8 +82,8 @@ type SyncReply struct {
 	Relayed *verify.RelayProof
 	// Delta is the input of trie.CheckDelta for the head's name root.
 	Delta []byte
-	// RefreshInterval asks for a longer time between nonces than the default, to shed load. It is
-	// one replica's word, and the resolver bounds it.
+	// RefreshInterval, unless zero, asks for the time from this nonce to the next, to shed load and to
+	// meet a cohort. It is one replica's word, and the resolver bounds it.
 	RefreshInterval time.Duration
 }
 
@@ -100,7 +100,10 @@ func (r *SyncReply) Wire(c *wire.Codec) {
 
 // GetRefreshInterval returns RefreshInterval within the resolver's bounds.
 func (r *SyncReply) GetRefreshInterval() time.Duration {
-	return min(max(r.RefreshInterval, RefreshInterval), maxRefreshInterval)
+	if r.RefreshInterval == 0 {
+		return RefreshInterval
+	}
+	return min(max(r.RefreshInterval, RefreshInterval-cohortLead), maxRefreshInterval)
 }
 
 // A PeerMessage passes between replicas. Without an Attestation it asks for one.

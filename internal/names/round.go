@@ -18,9 +18,13 @@ const (
 	// roundInterval is the least time between two rounds of one replica, which bounds the
 	// signatures that freshness costs at any number of resolvers.
 	roundInterval = 20 * time.Millisecond
-	// cohortInterval is the time between the rounds of resolvers with large deltas. All those of one
-	// cohort get one version of the trie and return together, so their deltas share the work.
-	cohortInterval = 200 * time.Millisecond
+	// cohortInterval is the time between the rounds of refreshes, for which no lookup waits. All those of
+	// one cohort get one version of the trie and return together, so their deltas share the work.
+	// Resolvers with large deltas join only every second cohort.
+	cohortInterval = 100 * time.Millisecond
+	// cohortLead is how long before its cohort's round a resolver is asked to return. A resolver has one
+	// sync at a time, so a longer wait would delay its lookups of new names.
+	cohortLead = 20 * time.Millisecond
 	// roundRetryInterval is the time after which the nonces of an open round also join the next
 	// one, in case a message was lost.
 	roundRetryInterval = 200 * time.Millisecond
@@ -36,8 +40,8 @@ type roundState struct {
 	// waiting holds the syncs for the next round, whose timer is set if waiting is not empty.
 	waiting     []*pendingSync
 	nextStartAt time.Duration
-	// cohort holds the syncs that start to wait at the next multiple of cohortInterval.
-	cohort     []*pendingSync
+	// cohorts holds the syncs that start to wait at each coming multiple of cohortInterval.
+	cohorts    map[time.Duration][]*pendingSync
 	open       []*round
 	peerLimits map[schema.MemberID]*rateLimit
 }
@@ -125,15 +129,21 @@ func (s *Server) awaitRound(pending *pendingSync) {
 }
 
 func (s *Server) awaitCohortRound(pending *pendingSync) {
-	if s.rounds.cohort = append(s.rounds.cohort, pending); len(s.rounds.cohort) > 1 {
+	now, interval := s.config.Scheduler.Now(), cohortInterval
+	if pending.session.hasLargeDeltas {
+		interval *= 2
+	}
+	startAt := now.Truncate(interval) + interval
+	pending.phaseShift = startAt - now - cohortLead
+	if s.rounds.cohorts[startAt] = append(s.rounds.cohorts[startAt], pending); len(s.rounds.cohorts[startAt]) > 1 {
 		return
 	}
-	s.config.Scheduler.After(cohortInterval-s.config.Scheduler.Now()%cohortInterval, func() {
-		for _, pending := range s.rounds.cohort {
+	s.config.Scheduler.After(startAt-now, func() {
+		for _, pending := range s.rounds.cohorts[startAt] {
 			pending.deadline = s.config.Scheduler.Now() + quorumTimeout
 			s.awaitRound(pending)
 		}
-		s.rounds.cohort = nil
+		delete(s.rounds.cohorts, startAt)
 	})
 }
 

@@ -32,9 +32,9 @@ const (
 	// A sync that only adds names normally moves its resolver to the newest head as well. A replica
 	// does that 1,000 times a second, and serves further ones from the resolver's own version.
 	advanceCost, advanceBurst = time.Millisecond, 250 * time.Millisecond
-	// minCohortDeltaLength is the length of a delta above which the resolver's next refresh waits for
-	// a cohort's round.
-	minCohortDeltaLength = 8 << 10
+	// minLargeDeltaLength is the length of a delta above which the resolver's next refresh joins a
+	// larger cohort.
+	minLargeDeltaLength = 8 << 10
 )
 
 // A ServerConfig connects a Server to its replica. Every field is required, and every function but
@@ -112,6 +112,8 @@ type pendingSync struct {
 	// isRefresh is set if the sync has a nonce and a base, and neither a lookup of a new name nor a
 	// relay's round waits for it.
 	isRefresh bool
+	// phaseShift is added to the resolver's interval, so that its next refresh arrives cohortLead before a cohort's round.
+	phaseShift time.Duration
 
 	// Once settled is set, no round refers to the sync, and a worker may own the fields below.
 	settled   bool
@@ -123,7 +125,7 @@ type pendingSync struct {
 	consistency schema.Proof
 	payload     []byte
 	refusal     *schema.Refusal
-	// isExpensive is set if the delta has a base and is worth computing in a cohort.
+	// isExpensive is set if the delta has a base and is worth computing in a larger cohort.
 	isExpensive bool
 }
 
@@ -134,7 +136,7 @@ func NewServer(config ServerConfig) *Server {
 	for range maxWorkers {
 		s.idleWorkers = append(s.idleWorkers, new(replyWorker))
 	}
-	s.rounds.peerLimits = map[schema.MemberID]*rateLimit{}
+	s.rounds.peerLimits, s.rounds.cohorts = map[schema.MemberID]*rateLimit{}, map[time.Duration][]*pendingSync{}
 	sched.Every(config.Scheduler, time.Second, s.expireVersions)
 	return s
 }
@@ -169,7 +171,7 @@ func (s *Server) scheduleAtReplica(pending *pendingSync) {
 	case pending.nonce == nil:
 		s.queueMiss(pending)
 		s.startWorkers()
-	case pending.session.joinsCohort && pending.isRefresh:
+	case pending.isRefresh:
 		s.awaitCohortRound(pending)
 	default:
 		s.awaitRound(pending)
@@ -203,7 +205,7 @@ func (s *Server) queueReplyAtBase(pending *pendingSync) {
 // which the resolver's deadline covers. The delta then holds only the added names.
 func (s *Server) queueMiss(pending *pendingSync) {
 	now := s.config.Scheduler.Now()
-	if pending.base.Trie.Len() > 0 && (pending.session.joinsCohort || s.advanceLimit.getDebt(now) > advanceBurst) {
+	if pending.base.Trie.Len() > 0 && (pending.session.hasLargeDeltas || s.advanceLimit.getDebt(now) > advanceBurst) {
 		s.queueReplyAtBase(pending)
 		return
 	}
@@ -284,8 +286,9 @@ func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, session
 		default:
 			const headAndProofLength = 3 << 10
 			if pending.base.Trie.Len() > 0 {
-				reply.RefreshInterval = computeRefreshInterval(len(worker.delta), sessionCount)
-				pending.isExpensive = len(worker.delta) > minCohortDeltaLength || reply.RefreshInterval > RefreshInterval
+				interval := computeRefreshInterval(len(worker.delta), sessionCount)
+				pending.isExpensive = len(worker.delta) > minLargeDeltaLength || interval > RefreshInterval
+				reply.RefreshInterval = min(interval+pending.phaseShift, maxRefreshInterval)
 			}
 			reply.Delta = worker.delta
 			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(reply.Delta)), &reply)
@@ -305,7 +308,7 @@ func (w *replyWorker) release() {
 // paths. The result has few possible values, so that a cohort has few base versions.
 func computeRefreshInterval(deltaLength, sessionCount int) time.Duration {
 	interval := time.Second / targetDeltaRate * time.Duration(deltaLength*sessionCount)
-	return min(interval.Round(2*cohortInterval), maxRefreshInterval)
+	return min(max(interval.Round(4*cohortInterval), RefreshInterval), maxRefreshInterval)
 }
 
 func (s *Server) finishSync(pending *pendingSync) {

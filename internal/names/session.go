@@ -43,8 +43,8 @@ type Session struct {
 	limit        rateLimit
 	// counted is set while the session is in the Server's sessionCount.
 	counted, closed bool
-	// joinsCohort is set if the last sync with a nonce was expensive.
-	joinsCohort bool
+	// hasLargeDeltas is set if the last sync with a nonce was expensive.
+	hasLargeDeltas bool
 }
 
 type storedSelection struct {
@@ -159,7 +159,7 @@ func (s *Session) finishSync(pending *pendingSync) {
 	stats, length := &s.server.stats, len(pending.payload)
 	if pending.refusal == nil {
 		if stats.Syncs++; pending.nonce != nil {
-			s.joinsCohort = pending.isExpensive
+			s.hasLargeDeltas = pending.isExpensive
 		}
 		stats.ReplyBytes += uint64(length)
 	} else {
