@@ -259,6 +259,7 @@ func (c *Cluster) newNameServer(id schema.MemberID) *names.Server {
 				}
 			})
 		},
+		IsCongested: func() bool { return false },
 		OnPeerAhead: func(schema.MemberID, int64) {},
 	})
 }

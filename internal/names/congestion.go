@@ -20,6 +20,11 @@ const (
 	// single stall, and a fast refresh opens it. Replies must take less than half of MaxStaleness.
 	targetLatency = 1200 * time.Millisecond
 	minWindow     = 3
+	// A server whose network is congested asks for congestedRefreshInterval. That gets it maxRefreshInterval,
+	// and for congestionDuration its resolver evicts names after signalledIdleTimeout. No lookup is refused
+	// for this, so one server's word is enough. See journal/sync-congestion.md.
+	congestedRefreshInterval = MaxStaleness
+	signalledIdleTimeout     = 4 * time.Second
 	// A reduced transition of more than maxUnreducedNames keeps those used within reducedIdleTimeout,
 	// and only minWindow of them after two exchanges in a row have timed out.
 	maxUnreducedNames  = 16
@@ -34,6 +39,8 @@ type congestion struct {
 	latency time.Duration
 	// window bounds the cached names until endsAt. Watches may exceed it.
 	window int
+	// signalEndsAt is congestionDuration after the last reply from a congested server.
+	signalEndsAt time.Duration
 }
 
 func (r *Resolver) isCongested() bool { return r.config.Scheduler.Now() < r.congestion.endsAt }
@@ -64,6 +71,8 @@ func (r *Resolver) getCacheLimits(v *view, isReduced bool) cacheLimits {
 		return cacheLimits{minWindow, reducedIdleTimeout}
 	case isReduced:
 		return cacheLimits{r.getNameLimit(), reducedIdleTimeout}
+	case r.config.Scheduler.Now() < r.congestion.signalEndsAt:
+		return cacheLimits{r.getNameLimit(), signalledIdleTimeout}
 	case r.isCongested():
 		return cacheLimits{r.getNameLimit(), congestedIdleTimeout}
 	default:

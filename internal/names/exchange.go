@@ -298,7 +298,9 @@ func (r *Resolver) completeExchange(e *exchange, reply receivedReply, verified *
 	r.updateRelayChoice(e, reply.relay)
 	r.updateBackoff(e, reply.latency)
 	r.updateCongestion(e, reply.transition, reply.latency)
-	r.timeoutCount = 0
+	if r.timeoutCount = 0; verified.isServerCongested {
+		r.congestion.signalEndsAt = now + congestionDuration
+	}
 	r.publishView(verified)
 	if e.nonce != nil {
 		r.refreshAt = e.startedAt + verified.refreshInterval

@@ -47,14 +47,15 @@ type Relay struct {
 	fetchLimit rateLimit
 }
 
-// NewRelay returns a Relay that refuses syncs until its mirror has a head. Random seeds the mirror's nonces.
-func NewRelay(scheduler sched.Scheduler, upstream Upstream, random io.Reader) (*Relay, error) {
+// NewRelay returns a Relay that refuses syncs until its mirror has a head. Random seeds the mirror's nonces,
+// and isCongested is ServerConfig.IsCongested.
+func NewRelay(scheduler sched.Scheduler, upstream Upstream, random io.Reader, isCongested func() bool) (*Relay, error) {
 	mirror, err := NewResolver(ResolverConfig{Scheduler: scheduler, Cluster: upstream, Random: random, Mirror: true})
 	if err != nil {
 		return nil, err
 	}
 	r := &Relay{
-		server: NewServer(ServerConfig{Scheduler: scheduler}), mirror: mirror, upstream: upstream,
+		server: NewServer(ServerConfig{Scheduler: scheduler, IsCongested: isCongested}), mirror: mirror, upstream: upstream,
 		proofs: proofCache{}, fetches: map[[2]schema.Tree][]*pendingSync{},
 	}
 	r.server.scheduleSync, mirror.downstream = r.scheduleSync, r

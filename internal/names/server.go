@@ -58,6 +58,8 @@ type ServerConfig struct {
 	// OnPeerAhead reports that a round is stalled and that peer claims to have cosigned a head
 	// above the Server's. The peer may lie.
 	OnPeerAhead func(peer schema.MemberID, size int64)
+	// IsCongested reports whether replies are queueing in the network.
+	IsCongested func() bool
 }
 
 // ServerStats counts a Server's work since its start, except for StoredSelectors, a gauge.
@@ -92,6 +94,12 @@ type Server struct {
 type replyWorker struct {
 	diff  trie.Diff
 	delta []byte
+}
+
+// A serverLoad is what a worker needs to choose the resolvers' intervals.
+type serverLoad struct {
+	sessionCount int
+	isCongested  bool
 }
 
 type servedVersion struct {
@@ -228,9 +236,9 @@ func (s *Server) startWorkers() {
 		s.retainVersion()
 	}
 	for len(s.ready) > 0 && len(s.idleWorkers) > 0 {
-		batch, worker, sessionCount := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], s.sessionCount
+		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.config.IsCongested()}
 		s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
-		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, sessionCount) }, func() {
+		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, load) }, func() {
 			s.idleWorkers = append(s.idleWorkers, worker)
 			for _, pending := range batch {
 				s.finishSync(pending)
@@ -257,7 +265,7 @@ func (p *pendingSync) hasVersionsOf(other *pendingSync) bool {
 
 // buildReplies runs off the loop. Resolvers that share a round mostly shared their previous one,
 // so a batch needs few distinct consistency proofs.
-func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, sessionCount int) {
+func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, load serverLoad) {
 	proofs := map[[2]int64]schema.Proof{}
 	defer worker.release()
 	for index, pending := range batch {
@@ -286,9 +294,12 @@ func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, session
 		default:
 			const headAndProofLength = 3 << 10
 			if pending.base.Trie.Len() > 0 {
-				interval := computeRefreshInterval(len(worker.delta), sessionCount)
+				interval := computeRefreshInterval(len(worker.delta), load.sessionCount)
 				pending.isExpensive = len(worker.delta) > minLargeDeltaLength || interval > RefreshInterval
 				reply.RefreshInterval = min(interval+pending.phaseShift, maxRefreshInterval)
+			}
+			if load.isCongested {
+				reply.RefreshInterval = congestedRefreshInterval
 			}
 			reply.Delta = worker.delta
 			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(reply.Delta)), &reply)

@@ -118,6 +118,8 @@ type update struct {
 	// retired and created are the records that only the old and only the new view holds.
 	retired, created []*Record
 	refreshInterval  time.Duration
+	// isServerCongested is the server's own claim.
+	isServerCongested bool
 	// A Relay passes on the reply's proofs.
 	freshness   *verify.FreshnessProof
 	consistency schema.Proof
@@ -157,7 +159,7 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 	next.selectionID = t.selectionID
 	result := &update{
 		view: &next, freshness: reply.Freshness, consistency: reply.Consistency,
-		refreshInterval: reply.GetRefreshInterval(),
+		refreshInterval: reply.GetRefreshInterval(), isServerCongested: reply.RefreshInterval >= congestedRefreshInterval,
 	}
 	if !t.isForRelay && (next.partial.Root() != t.base.partial.Root() || next.selectionID != t.base.selectionID) {
 		t.rebuildRecords(result)

@@ -54,6 +54,8 @@ type Network interface {
 	// FetchChain asks whoever is at address, without authentication, for the epoch chain from
 	// epoch on. A reply goes to Node.ReceiveChain.
 	FetchChain(address string, epoch uint64)
+	// IsCongested reports whether replies to clients are queueing in the network.
+	IsCongested() bool
 }
 
 // Config is everything through which a Node reaches the world.
@@ -221,6 +223,7 @@ func (n *Node) newNameServer() *names.Server {
 		},
 		Send:        func(to schema.MemberID, payload []byte) { n.peers.send(to, &Freshness{payload}) },
 		OnPeerAhead: func(peer schema.MemberID, _ int64) { n.peers.announceTo(peer) },
+		IsCongested: n.config.Network.IsCongested,
 	})
 }
 

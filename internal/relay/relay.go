@@ -91,7 +91,7 @@ func (p *process) serveNames(ctx context.Context, listener net.Listener) (err er
 		return nil
 	}
 	s := &service{process: p, ctx: ctx, admission: newAdmission(p.loop, upstream.CheckKeys), postedCalls: make(chan struct{}, maxPostedCalls)}
-	if s.names, err = names.NewRelay(p.loop, upstream, rand.Reader); err != nil {
+	if s.names, err = names.NewRelay(p.loop, upstream, rand.Reader, func() bool { return s.server.IsCongested() }); err != nil {
 		return err
 	}
 	// Resolvers do not authenticate a relay, so its TLS key is not the host key and is not stored.

@@ -94,6 +94,9 @@ func (n *network) Send(to schema.MemberID, lane transport.Lane, payload []byte) 
 	}
 }
 
+// IsCongested implements node.Network.
+func (n *network) IsCongested() bool { return n.server != nil && n.server.IsCongested() }
+
 func (n *network) receive(from schema.MemberID, lane transport.Lane, payload []byte) {
 	stored, found := n.peerGates.Load(peerLane{from, lane})
 	if !found {

@@ -179,3 +179,6 @@ func (p *process) acceptsCertificate(peer transport.Peer, other *process) bool {
 		slices.Contains(peer.TransportKeys, schema.PublicKeyOf(other.directory.TransportKey)) &&
 		!p.WallTime().Before(certificate.NotBefore) && p.WallTime().Before(certificate.NotAfter)
 }
+
+// IsCongested implements node.Network. The simulated network has no bandwidth limit.
+func (p *process) IsCongested() bool { return false }

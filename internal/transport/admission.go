@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -24,9 +23,6 @@ const (
 	// maxSpeculativeQueueLength handshakes wait for the CPU. See journal/sparse-hosts.md.
 	speculativeRate, speculativeBurst = 400, 200
 	maxSpeculativeQueueLength         = 64
-	// They also get none while clients are sent more than busyOutputRate bytes a second, since a new
-	// resolver costs a self-contained proof.
-	busyOutputRate = 20_000_000
 )
 
 // admission bounds inbound connections. Peers and clients share nothing once the ClientHello has
@@ -42,7 +38,7 @@ type admission struct {
 	unidentifiedReserve int64
 	peerCPU, clientCPU  cpuLimiter
 	speculative         *rate.Limiter
-	output              outputMeter
+	output              congestionMeter
 }
 
 func newAdmission(maxClients int) *admission {
@@ -71,31 +67,9 @@ func (a *admission) addPeerHandshake(evict context.CancelFunc) (remove func()) {
 }
 
 // isSaturated leaves the last quarter of the client slots to clients that have no other replica.
+// Resolvers count it as proof that this replica is slow, so a high rate of output is not enough.
 func (a *admission) isSaturated() bool {
-	return a.clientCPU.waitingCount.Load() > maxSpeculativeQueueLength || a.clientCount.Load() >= a.maxClients-a.maxClients/4 || a.output.isBusy()
-}
-
-// An outputMeter is a leaky bucket that drains at busyOutputRate and holds one second of it.
-type outputMeter struct {
-	mutex   sync.Mutex
-	emptyAt time.Time
-}
-
-// add does nothing on a nil meter.
-func (m *outputMeter) add(byteCount int) {
-	if m == nil {
-		return
-	}
-	now := time.Now()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.emptyAt = now.Add(min(max(m.emptyAt.Sub(now), 0)+time.Second/busyOutputRate*time.Duration(byteCount), time.Second))
-}
-
-func (m *outputMeter) isBusy() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return time.Until(m.emptyAt) > time.Second/2
+	return a.clientCPU.waitingCount.Load() > maxSpeculativeQueueLength || a.clientCount.Load() >= a.maxClients-a.maxClients/4 || a.output.isCongested()
 }
 
 func (a *admission) addClient() error {

@@ -82,7 +82,7 @@ type Conn struct {
 	frameTimeout time.Duration
 	// budget and output are nil at the client's end.
 	budget *byteBudget
-	output *outputMeter
+	output *congestionMeter
 	writer sync.WaitGroup
 
 	mutex   sync.Mutex
@@ -163,7 +163,7 @@ func (c *Conn) writeQueue() {
 		c.socket.setWriteTimeout(c.frameTimeout)
 		err := writeFrames(recordWriter{c.tls, c.limits.maxRecordLength}, batch.payloads...)
 		c.budget.resize(batch.byteCount, 0)
-		c.output.add(batch.byteCount)
+		c.output.recordWrite(c.socket, batch.byteCount)
 		if err != nil {
 			c.abort(fmt.Errorf("write to %v: %w", c.RemoteAddr(), err))
 		}

@@ -23,7 +23,7 @@ const (
 	// peerResolverCount resolvers on each other replica make it ask the measured one for attestations.
 	peerResolverCount = 1000 / 7
 	// startDuration spreads the resolvers' first syncs, and settleDuration lets their intervals adapt.
-	startDuration, settleDuration = 4 * time.Second, 5 * time.Second
+	startDuration, settleDuration = 9 * time.Second, 4 * time.Second
 )
 
 func main() {

@@ -46,6 +46,8 @@ type Faults struct {
 	AlterReply   func(*names.SyncReply)
 	// ReplyDelay is added to the delay of the server's replies to syncs.
 	ReplyDelay time.Duration
+	// IsCongested is what the server's network reports.
+	IsCongested bool
 }
 
 // A Replica is one member. Its fields inject faults.
@@ -82,6 +84,7 @@ func NewCluster(scheduler sched.Scheduler, delay time.Duration) *Cluster {
 			},
 			Send:        func(to schema.MemberID, payload []byte) { c.sendToPeer(replica.ID, c.Replicas[to-1], payload) },
 			OnPeerAhead: func(schema.MemberID, int64) { replica.AheadHints++ },
+			IsCongested: func() bool { return replica.IsCongested },
 		})
 		c.Replicas = append(c.Replicas, replica)
 	}

@@ -17,12 +17,13 @@ type Relay struct {
 
 // NewRelay returns a Relay whose mirror starts to sync.
 func (c *Cluster) NewRelay() *Relay {
-	upstream := c.newClient()
-	relay, err := names.NewRelay(c.Scheduler, upstream, rand.NewChaCha8([32]byte{c.clientCount}))
+	relay := &Relay{Upstream: c.newClient()}
+	var err error
+	relay.Relay, err = names.NewRelay(c.Scheduler, relay.Upstream, rand.NewChaCha8([32]byte{c.clientCount}), func() bool { return relay.IsCongested })
 	if err != nil {
 		panic(err)
 	}
-	return &Relay{Relay: relay, Upstream: upstream}
+	return relay
 }
 
 // FetchConsistency implements names.Upstream.
