@@ -3,6 +3,8 @@ package names
 import (
 	"fmt"
 	"time"
+
+	"github.com/lomafreight/septet/schema"
 )
 
 // Every cached name lengthens every delta. If the deltas of a fleet exceed what the network carries,
@@ -77,6 +79,14 @@ func (r *Resolver) getCacheLimits(v *view, isReduced bool) cacheLimits {
 		return cacheLimits{r.getNameLimit(), congestedIdleTimeout}
 	default:
 		return cacheLimits{r.getNameLimit(), presentIdleTimeout}
+	}
+}
+
+// evictOnRequest plans e again if refusal is that of Session.requestEviction.
+func (r *Resolver) evictOnRequest(e *exchange, refusal *schema.Refusal) {
+	if refusal.RetryAfter > 0 {
+		r.congestion.signalEndsAt = r.config.Scheduler.Now() + congestionDuration
+		e.transition = r.planTransition(*e.transition, r.timeoutCount > 0)
 	}
 }
 

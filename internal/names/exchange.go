@@ -225,6 +225,7 @@ func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelectio
 			}
 			r.config.Scheduler.After(r.addJitter(busyRetryDelay), r.guardExchange(e, func(e *exchange) { r.sendRequest(e, member, withSelection) }))
 		case refused && refusal.Code == schema.NotFound && !withSelection:
+			r.evictOnRequest(e, refusal)
 			r.sendRequest(e, member, true)
 		case err != nil:
 			r.failAttempt(e, member, err)

@@ -100,6 +100,7 @@ func (r *Resolver) sendToRelay(e *exchange, relay RelayClient, isFirstAttempt, w
 		switch refusal, refused := errors.AsType[*schema.Refusal](err); {
 		case r.exchange != e:
 		case refused && refusal.Code == schema.NotFound && !withSelection:
+			r.evictOnRequest(e, refusal)
 			r.sendToRelay(e, relay, isFirstAttempt, true)
 		case err != nil:
 			r.failRelayAttempt(e)

@@ -84,6 +84,7 @@ type Server struct {
 
 	rounds       roundState
 	advanceLimit rateLimit
+	shedding     loadShedding
 	sessionCount int // of the open sessions that have synced
 	pendingCount int
 	ready        []*pendingSync
@@ -236,7 +237,7 @@ func (s *Server) startWorkers() {
 		s.retainVersion()
 	}
 	for len(s.ready) > 0 && len(s.idleWorkers) > 0 {
-		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.config.IsCongested()}
+		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.isSheddingLoad()}
 		s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
 		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, load) }, func() {
 			s.idleWorkers = append(s.idleWorkers, worker)
@@ -323,7 +324,9 @@ func computeRefreshInterval(deltaLength, sessionCount int) time.Duration {
 }
 
 func (s *Server) finishSync(pending *pendingSync) {
-	s.pendingCount--
+	if s.pendingCount--; pending.nonce != nil && pending.base.Trie.Len() > 0 {
+		s.recordDelta(len(pending.payload))
+	}
 	pending.session.finishSync(pending)
 	// A round may refer to the sync until it expires.
 	pending.base, pending.next, pending.payload = trie.Version{}, trie.Version{}, nil

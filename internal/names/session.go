@@ -45,6 +45,8 @@ type Session struct {
 	counted, closed bool
 	// hasLargeDeltas is set if the last sync with a nonce was expensive.
 	hasLargeDeltas bool
+	// informedUntil is the time until which the resolver remembers that this server sheds load.
+	informedUntil time.Duration
 }
 
 type storedSelection struct {
@@ -102,6 +104,9 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	held, found := s.findSelection(&request)
 	if !found {
 		return nil, schema.Refuse(schema.NotFound, "connection has no selection with ID %d", request.HeldID)
+	}
+	if refusal := s.requestEviction(&request, len(held.Selectors())); refusal != nil {
+		return nil, refusal
 	}
 	s.limit.addCost(now, selectorCost*time.Duration(len(held.Selectors())))
 	next := held.Update(request.Add, request.Remove)
