@@ -134,7 +134,7 @@ func (r *Resolver) countMaxAdditions(base *view) int {
 // replica that will probably send a self-contained proof, and leaves out the names that are not in use.
 func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 	base := t.base
-	t.request = SyncRequest{Nonce: t.nonce, IsFromRelay: t.isForRelay, HeldID: base.selectionID}
+	t.request = SyncRequest{Nonce: t.nonce, IsRelayTier: t.isForRelay || len(r.config.Relays) > 0 && !t.mirror, HeldID: base.selectionID}
 	if base.head != nil {
 		t.request.Size, t.request.LogRoot, t.request.NameRoot = base.head.Size, base.head.Root, base.head.Seal.NameRoot
 	} else if t.mirror {
@@ -286,6 +286,7 @@ func (r *Resolver) failAttempt(e *exchange, id schema.MemberID, err error) {
 	switch {
 	case r.canFailOver(e, err):
 		r.tryNextMember(e)
+	case e.relays.isPending() && e.countRefusals(schema.Overloaded) > 0: // a slow relay may still answer
 	case len(e.failures) == e.attemptCount:
 		r.failExchange(e, fmt.Errorf("all %d replicas that were tried failed", e.attemptCount))
 	}

@@ -67,7 +67,7 @@ func (r *Resolver) isBackground(e *exchange) bool {
 func (r *Resolver) isSpeculative(e *exchange, member schema.MemberID) bool {
 	now := r.config.Scheduler.Now()
 	// Replicas cannot carry the resolvers of slow relays, so a saturated one may decline them throughout.
-	awaitsRelay := e.relays.failedCount < e.relays.startedCount
+	awaitsRelay := e.relays.isPending()
 	isUrgent := e.urgentAt != 0 && now >= e.urgentAt && !r.isCongested() && !awaitsRelay
 	if slices.Contains(e.rateLimited, member) {
 		isUrgent = isUrgent || now-e.startedAt >= maxRateLimitedDelay

@@ -87,9 +87,10 @@ type Record struct {
 // absentRecord answers for every name whose absence the view proves without caching it.
 var absentRecord = &Record{Complete: true}
 
-// markUsed writes at most once a second, so that readers on many cores share the cache line.
+// markUsed writes at most every 100 ms, so that readers on many cores share the cache line. That still
+// ranks a busy name above occasional ones when only a few can stay.
 func (r *Record) markUsed(now time.Duration) {
-	if now-time.Duration(r.usedAt.Load()) > time.Second {
+	if now-time.Duration(r.usedAt.Load()) > 100*time.Millisecond {
 		r.usedAt.Store(int64(now))
 	}
 }

@@ -27,8 +27,9 @@ const (
 type SyncRequest struct {
 	// Nonce asks for a freshness proof. A request without one is served without a quorum.
 	Nonce *schema.Hash
-	// IsFromRelay says that other resolvers wait for the reply, so it must not wait for a cohort.
-	IsFromRelay bool
+	// IsRelayTier marks the sync of a relay, which selects the whole trie, and that of a resolver without
+	// a mirror that falls back from its relays. A replica serves the first before others, and the second last.
+	IsRelayTier bool
 	// Size, LogRoot and NameRoot are those of the resolver's head, or zero. A relay needs LogRoot to
 	// verify the consistency proof that it fetches.
 	Size     int64
@@ -47,7 +48,7 @@ type SyncRequest struct {
 func (r *SyncRequest) Wire(c *wire.Codec) {
 	c.Version(schema.FormatVersion)
 	wire.Optional(c, &r.Nonce)
-	c.Bool(&r.IsFromRelay)
+	c.Bool(&r.IsRelayTier)
 	wire.Int64(c, &r.Size)
 	c.Fixed(r.LogRoot[:])
 	r.NameRoot.Wire(c)
@@ -103,7 +104,7 @@ func (r *SyncReply) GetRefreshInterval() time.Duration {
 	if r.RefreshInterval == 0 {
 		return RefreshInterval
 	}
-	return min(max(r.RefreshInterval, RefreshInterval-cohortLead), maxRefreshInterval)
+	return min(max(r.RefreshInterval, RefreshInterval-cohortInterval-cohortLead), maxRefreshInterval)
 }
 
 // A PeerMessage passes between replicas. Without an Attestation it asks for one.

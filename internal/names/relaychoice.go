@@ -2,6 +2,7 @@ package names
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -46,6 +47,8 @@ type relayChoice struct {
 type relayAttempts struct {
 	startedCount, failedCount int
 }
+
+func (a relayAttempts) isPending() bool { return a.failedCount < a.startedCount }
 
 // shouldTryRelays sends a sync without a nonce to a relay only if that relay has the resolver's head.
 // Any other relay may be behind it.
@@ -113,7 +116,11 @@ func (r *Resolver) sendToRelay(e *exchange, relay RelayClient, isFirstAttempt, w
 // failRelayAttempt keeps no cause. If the exchange fails, a member's says more.
 func (r *Resolver) failRelayAttempt(e *exchange) {
 	e.relays.failedCount++
-	if !r.tryNextRelay(e) && e.relays.failedCount == e.relays.startedCount {
+	switch {
+	case r.tryNextRelay(e) || e.relays.isPending():
+	case e.attemptCount > 0 && len(e.failures) == e.attemptCount:
+		r.failExchange(e, fmt.Errorf("the relays and all %d replicas that were tried failed", e.attemptCount))
+	default:
 		r.fallBackToMembers(e)
 	}
 }

@@ -87,7 +87,10 @@ type Server struct {
 	shedding     loadShedding
 	sessionCount int // of the open sessions that have synced
 	pendingCount int
-	ready        []*pendingSync
+	// ready and readyForRelays hold the settled syncs that await a worker.
+	ready, readyForRelays []*pendingSync
+	// isRelayBatch says from which of the two the last batch came.
+	isRelayBatch bool
 	idleWorkers  []*replyWorker
 }
 
@@ -121,6 +124,10 @@ type pendingSync struct {
 	// isRefresh is set if the sync has a nonce and a base, and neither a lookup of a new name nor a
 	// relay's round waits for it.
 	isRefresh bool
+	// isNewSession is set if the request spells out its selection, as a hedge does, which is late already.
+	isNewSession bool
+	// isFromRelay and isFallback are the two meanings of SyncRequest.IsRelayTier. Any enrolled host can claim either.
+	isFromRelay, isFallback bool
 	// phaseShift is added to the resolver's interval, so that its next refresh arrives cohortLead before a cohort's round.
 	phaseShift time.Duration
 
@@ -176,13 +183,16 @@ func (s *Server) expireVersions() {
 }
 
 func (s *Server) scheduleAtReplica(pending *pendingSync) {
-	switch {
+	switch refusal := s.reserveForRelays(pending); {
+	case refusal != nil:
+		s.refuseSync(pending, refusal)
 	case pending.nonce == nil:
 		s.queueMiss(pending)
 		s.startWorkers()
-	case pending.isRefresh:
+	case pending.isRefresh && (!pending.isNewSession || pending.session.hasLargeDeltas):
 		s.awaitCohortRound(pending)
 	default:
+		pending.phaseShift = -s.config.Scheduler.Now()%cohortInterval - cohortLead
 		s.awaitRound(pending)
 	}
 }
@@ -199,7 +209,11 @@ func (s *Server) settleAtHead(pending *pendingSync) bool {
 
 // queueReply queues a reply under the newest head. The caller then calls startWorkers.
 func (s *Server) queueReply(pending *pendingSync) {
-	if s.settleAtHead(pending) {
+	switch {
+	case !s.settleAtHead(pending):
+	case pending.isFromRelay:
+		s.readyForRelays = append(s.readyForRelays, pending)
+	default:
 		s.ready = append(s.ready, pending)
 	}
 }
@@ -233,10 +247,10 @@ func (s *Server) retainVersion() {
 }
 
 func (s *Server) startWorkers() {
-	if len(s.ready) > 0 {
+	if len(s.ready)+len(s.readyForRelays) > 0 {
 		s.retainVersion()
 	}
-	for len(s.ready) > 0 && len(s.idleWorkers) > 0 {
+	for len(s.ready)+len(s.readyForRelays) > 0 && len(s.idleWorkers) > 0 {
 		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.isSheddingLoad()}
 		s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
 		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, load) }, func() {
@@ -249,14 +263,24 @@ func (s *Server) startWorkers() {
 	}
 }
 
+// takeBatch alternates between relays and other syncs while both wait, so that a relay waits for at most one
+// batch and hosts that claim to be relays cannot starve the others.
 func (s *Server) takeBatch() []*pendingSync {
-	size := min(len(s.ready), maxBatchSize)
-	for size < min(len(s.ready), maxCohortSize) && s.ready[size].isRefresh && s.ready[size].hasVersionsOf(s.ready[size-1]) {
+	if s.isRelayBatch = len(s.readyForRelays) > 0 && (!s.isRelayBatch || len(s.ready) == 0); s.isRelayBatch {
+		return takeBatchFrom(&s.readyForRelays)
+	}
+	return takeBatchFrom(&s.ready)
+}
+
+func takeBatchFrom(queue *[]*pendingSync) []*pendingSync {
+	ready := *queue
+	size := min(len(ready), maxBatchSize)
+	for size < min(len(ready), maxCohortSize) && ready[size].isRefresh && ready[size].hasVersionsOf(ready[size-1]) {
 		size++
 	}
-	batch := slices.Clone(s.ready[:size])
-	clear(s.ready[:size])
-	s.ready = s.ready[size:]
+	batch := slices.Clone(ready[:size])
+	clear(ready[:size])
+	*queue = ready[size:]
 	return batch
 }
 
@@ -294,11 +318,12 @@ func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, load se
 			pending.refusal = schema.Refuse(schema.Unavailable, "prove consistency: %v", err)
 		default:
 			const headAndProofLength = 3 << 10
+			interval := RefreshInterval
 			if pending.base.Trie.Len() > 0 {
-				interval := computeRefreshInterval(len(worker.delta), load.sessionCount)
+				interval = computeRefreshInterval(len(worker.delta), load.sessionCount)
 				pending.isExpensive = len(worker.delta) > minLargeDeltaLength || interval > RefreshInterval
-				reply.RefreshInterval = min(interval+pending.phaseShift, maxRefreshInterval)
 			}
+			reply.RefreshInterval = min(interval+pending.phaseShift, maxRefreshInterval)
 			if load.isCongested {
 				reply.RefreshInterval = congestedRefreshInterval
 			}

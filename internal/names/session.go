@@ -119,15 +119,19 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 		s.storeSelections(storedSelection{request.NextID, next}, storedSelection{request.HeldID, held})
 	}
 	base := server.findVersion(request.NameRoot)
+	isMirror := len(next.Selectors()) > 0 && next.Selectors()[0] == trie.Selector{}
 	return &pendingSync{
-		isRefresh: request.Nonce != nil && !request.IsFromRelay && len(request.Add) == 0 && base.Len() > 0,
-		session:   s,
-		nonce:     request.Nonce,
-		deadline:  now + quorumTimeout,
-		oldSize:   request.Size,
-		oldRoot:   request.LogRoot,
-		base:      trie.Version{Trie: base, Selection: held},
-		next:      trie.Version{Selection: next},
+		isFromRelay:  request.IsRelayTier && isMirror,
+		isFallback:   request.IsRelayTier && !isMirror,
+		isRefresh:    request.Nonce != nil && len(request.Add) == 0 && base.Len() > 0 && (!request.IsRelayTier || !isMirror),
+		isNewSession: request.Held != nil,
+		session:      s,
+		nonce:        request.Nonce,
+		deadline:     now + quorumTimeout,
+		oldSize:      request.Size,
+		oldRoot:      request.LogRoot,
+		base:         trie.Version{Trie: base, Selection: held},
+		next:         trie.Version{Selection: next},
 	}, nil
 }
 

@@ -20,6 +20,8 @@ type loadShedding struct {
 	deltaLimit rateLimit
 	// endsAt is when the last excess over maxDeltaRate ceases to count.
 	endsAt time.Duration
+	// servesRelaysUntil is MaxStaleness after the last sync of a relay.
+	servesRelaysUntil time.Duration
 }
 
 func (s *Server) isSheddingLoad() bool {
@@ -31,6 +33,19 @@ func (s *Server) recordDelta(length int) {
 	if limit.addCost(now, time.Second*time.Duration(length)/maxDeltaRate); limit.getDebt(now) > deltaBurst {
 		limit.fullAt, s.shedding.endsAt = now+deltaBurst, now+maxRefreshInterval
 	}
+}
+
+// reserveForRelays refuses a resolver that has relays while this replica sheds load and serves a relay.
+// A relay's sync refreshes thousands of resolvers, and would queue behind the replies to those that leave it.
+func (s *Server) reserveForRelays(pending *pendingSync) *schema.Refusal {
+	now := s.config.Scheduler.Now()
+	if pending.isFromRelay {
+		s.shedding.servesRelaysUntil = now + MaxStaleness
+	}
+	if pending.isFallback && now < s.shedding.servesRelaysUntil && s.isSheddingLoad() {
+		return schema.Refuse(schema.Overloaded, "replica is congested, and serves relays before their resolvers")
+	}
+	return nil
 }
 
 // requestEviction refuses a refresh once, so that its resolver evicts idle names before this delta and
