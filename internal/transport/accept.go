@@ -98,7 +98,7 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 		case !isOffered(alpnSpeculative):
 		case s.admission.isSaturated():
 			return nil, errors.New("replica has no capacity for a speculative handshake")
-		case !s.admission.speculative.Allow():
+		case !s.admission.allowSpeculative():
 			h.socket.reset() // the common case in a storm, and four packets fewer than an alert
 			return nil, ErrRateLimited
 		}

@@ -66,10 +66,15 @@ func (a *admission) addPeerHandshake(evict context.CancelFunc) (remove func()) {
 	return a.peerHandshakes.add(evict, maxPeerHandshakes)
 }
 
-// isSaturated leaves the last quarter of the client slots to clients that have no other replica.
-// Resolvers count it as proof that this replica is slow, so a high rate of output is not enough.
+// isSaturated reports a delay. Resolvers take it as proof that this replica is as slow as their own,
+// so neither many clients nor a high rate of output is enough.
 func (a *admission) isSaturated() bool {
-	return a.clientCPU.waitingCount.Load() > maxSpeculativeQueueLength || a.clientCount.Load() >= a.maxClients-a.maxClients/4 || a.output.isCongested()
+	return a.clientCPU.waitingCount.Load() > maxSpeculativeQueueLength || a.output.isCongested()
+}
+
+// allowSpeculative leaves the last quarter of the client slots to clients that have no other replica.
+func (a *admission) allowSpeculative() bool {
+	return a.clientCount.Load() < a.maxClients-a.maxClients/4 && a.speculative.Allow()
 }
 
 func (a *admission) addClient() error {
