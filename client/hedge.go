@@ -231,14 +231,15 @@ func (c *call) collectProbes(now time.Time, pending []pendingAttempt) {
 }
 
 // postponeCheck spares a busy cluster further probes, once all probes of a check agree that it is
-// busy. It relies on the smallest estimate, so a liar cannot lengthen the delay.
+// busy. It relies on the smallest estimate, so a liar cannot lengthen the delay. The delay shrinks as
+// the backlog drains, so that discarded requests arrive elsewhere before the cluster is idle.
 func (c *call) postponeCheck(now time.Time) {
 	delay, busyCount := maxCheckInterval, 0
 	for _, t := range c.targets {
 		if t.probe != nil || !t.hedgeAt.IsZero() || c.checkAt.IsZero() {
 			return
 		}
-		if !t.estimate.returnedAt.IsZero() {
+		if !t.estimate.returnedAt.IsZero() && t.attempt == nil {
 			delay = min(delay, t.estimate.wait/2)
 		}
 		if t.estimate.wait > idleEstimate && now.Sub(t.estimate.returnedAt) < 2*maxCheckInterval {
@@ -248,9 +249,7 @@ func (c *call) postponeCheck(now time.Time) {
 	if busyCount >= c.getMaxFaulty() {
 		c.confirmedBusyAt = now
 	}
-	if postponed := now.Add(addJitter(delay)); postponed.After(c.checkAt) {
-		c.checkAt = postponed
-	}
+	c.checkAt = now.Add(addJitter(max(delay, idleEstimate/2)))
 }
 
 // An estimate is the result of a probe.
