@@ -66,6 +66,7 @@ func (c *call) deferToBacklogReports(now time.Time, attempt pendingAttempt) bool
 // recordReportedWait lets one verified reply postpone the checks of all the calls on the connection.
 func (c *connection) recordReportedWait(wait time.Duration) {
 	if wait >= protocol.MinReportedWait {
+		c.client.confirmedWait.Store(int64(wait))
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.reportedBusyUntil = time.Now().Add(addJitter(min(wait/2, maxCheckInterval)))

@@ -161,6 +161,9 @@ func (c *call) recordWinner(winner *target, attempt *exchange) {
 		if t != winner && (isLate || (refusal != nil && !refusal.Code.Temporary())) {
 			t.penalize(penaltyOutdone)
 		}
+		if isLate {
+			t.attempt.connection.cancelNeglected(t.attempt, attempt.startedAt)
+		}
 	}
 }
 

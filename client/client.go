@@ -69,6 +69,9 @@ type Client struct {
 	resolver      atomic.Pointer[names.Blocking]
 	requestSlots  *requestSlots
 
+	// confirmedWait is the latest time.Duration of a backlog that f+1 replicas have reported.
+	confirmedWait atomic.Int64
+
 	counters struct{ dials, declinedDials, submits, hedges, probes atomic.Int64 }
 
 	// lifetime ends with Close, which then waits for background.

@@ -66,6 +66,8 @@ type connection struct {
 	// earlyHedgeCount counts the pending exchanges of a Hedge, and nextEarlyHedge delays further ones.
 	earlyHedgeCount int
 	nextEarlyHedge  time.Time
+	// committedAt is the time of the last Committed, and nextTrial the earliest for a further trial.
+	committedAt, nextTrial time.Time
 }
 
 type heldFrame struct {
@@ -276,6 +278,7 @@ func (c *connection) handleFrame(payload []byte) error {
 	case *protocol.Refused:
 		e.finishLocked(nil, &message.Refusal)
 	case *protocol.Committed:
+		c.committedAt = c.receivedAt
 		if !c.lacksEpochOf(&message.Receipt.Head) {
 			e.finishLocked(message, nil)
 		} else if !e.isAwaitingChain {

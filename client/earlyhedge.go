@@ -14,8 +14,10 @@ import (
 const (
 	// A replica that declines an early hedge gets none for earlyHedgeBackoff, and one connection has at
 	// most maxEarlyHedges pending. That keeps the start of a storm from sending every request three times.
-	earlyHedgeBackoff = time.Second
+	earlyHedgeBackoff = 3 * time.Second
 	maxEarlyHedges    = 8
+	// earlyHedgeTimeout ends an accepted early hedge, since only a nearly idle replica may accept one.
+	earlyHedgeTimeout = 2 * time.Second
 	// outdoneTimeout is how long after an early hedge has won the other attempts may still succeed.
 	outdoneTimeout = 100 * time.Millisecond
 )
@@ -46,9 +48,13 @@ func (c *call) findAttempted() *target {
 	return c.targets[slices.IndexFunc(c.targets, func(t *target) bool { return t.attempt != nil })]
 }
 
-// collectEarlyHedges turns those that were accepted into attempts, and drops those that have failed.
+// collectEarlyHedges turns those that were accepted into attempts, and drops those that have failed or timed out.
 func (c *call) collectEarlyHedges() {
 	for _, t := range c.targets {
+		if t.attempt != nil && t.attempt.isEarlyHedge && time.Since(t.attempt.startedAt) > earlyHedgeTimeout && t.attempt.getState().doneAt.IsZero() {
+			t.attempt.cancel()
+			t.attempt, c.checkAt = nil, time.Time{}
+		}
 		hedge := t.earlyHedge
 		if hedge == nil {
 			continue

@@ -64,11 +64,15 @@ func (e *exchange) subscribe(wakeup chan<- struct{}) exchangeState {
 func (e *exchange) cancel() {
 	e.connection.mutex.Lock()
 	defer e.connection.mutex.Unlock()
+	e.cancelLocked(errNoResponse)
+}
+
+func (e *exchange) cancelLocked(err error) {
 	if !e.state.isDone() && (!e.state.dueAt.IsZero() || e.isEarlyHedge && e.state.wasSent) {
 		// If this is lost, the replica only does needless work.
 		_ = e.connection.socket.Send(wire.Marshal(&protocol.Frame{CallID: e.id, Message: &protocol.Cancel{}}))
 	}
-	e.finishLocked(nil, errNoResponse)
+	e.finishLocked(nil, err)
 }
 
 func (e *exchange) finishLocked(reply protocol.Message, err error) {

@@ -133,6 +133,9 @@ func (c *call) check(now time.Time, pending []pendingAttempt) {
 	}
 	// Checks back off in proportion to the time already waited.
 	c.checkAt = now.Add(addJitter(min(max(now.Sub(newestStart), firstCheckDelay), maxCheckInterval)))
+	if c.startTrial(now, pending) {
+		return
+	}
 	if len(pending) == 1 && c.isSubmit() && (c.startEarlyHedges(now) || c.deferToBacklogReports(now, pending[0])) {
 		return
 	}
@@ -234,13 +237,13 @@ func (c *call) collectProbes(now time.Time, pending []pendingAttempt) {
 // busy. It relies on the smallest estimate, so a liar cannot lengthen the delay. The delay shrinks as
 // the backlog drains, so that discarded requests arrive elsewhere before the cluster is idle.
 func (c *call) postponeCheck(now time.Time) {
-	delay, busyCount := maxCheckInterval, 0
+	wait, busyCount := maxEstimate, 0
 	for _, t := range c.targets {
 		if t.probe != nil || !t.hedgeAt.IsZero() || c.checkAt.IsZero() {
 			return
 		}
 		if !t.estimate.returnedAt.IsZero() && t.attempt == nil {
-			delay = min(delay, t.estimate.wait/2)
+			wait = min(wait, t.estimate.wait)
 		}
 		if t.estimate.wait > idleEstimate && now.Sub(t.estimate.returnedAt) < 2*maxCheckInterval {
 			busyCount++
@@ -248,8 +251,9 @@ func (c *call) postponeCheck(now time.Time) {
 	}
 	if busyCount >= c.getMaxFaulty() {
 		c.confirmedBusyAt = now
+		c.client.confirmedWait.Store(int64(wait))
 	}
-	c.checkAt = now.Add(addJitter(max(delay, idleEstimate/2)))
+	c.checkAt = now.Add(addJitter(min(max(wait, idleEstimate)/2, maxCheckInterval)))
 }
 
 // An estimate is the result of a probe.
