@@ -65,6 +65,7 @@ choice. Entries record what was true when they were written. Current figures are
 
 - [Telling a torn write from corruption](wal-framing.md)
 - [The log's files](log-store-layout.md)
+- [Repairing a snapshot that no peer has](snapshot-repair.md)
 - [How stored tiles are verified, and what a proof costs](log-tile-verification.md)
 - [What an auditor may conclude from untrusted heads](audit-heads-and-evidence.md)
 - [How fast an auditor can replay](audit-replay-pipeline.md)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -88,9 +89,16 @@ func (l *Ledger) ListSnapshotNeeds(chain *verify.Chain, age, retention time.Dura
 	if len(l.Log.NextMissing(1)) == 0 {
 		l.isBackfillRefused.Store(false)
 	}
+	// After the retention is raised, a later snapshot may satisfy an auditor and still skip entries
+	// that must be retained.
+	isStartDamaged := l.Log.FirstIndex() > 0 && len(damaged) > 0 &&
+		(len(intact) == 0 || damaged[0].size < intact[0].size && intact[0].age > age-retention)
+	if isStartDamaged {
+		damaged, needs.Current = damaged[1:], len(intact) == 0
+	}
 	switch {
 	case l.Log.FirstIndex() == 0 && !l.isBackfillRefused.Load(): // replay starts at the genesis
-	case len(intact) > 0 && l.isReplayStart(intact[0], chain, age, retention):
+	case !isStartDamaged && len(intact) > 0 && l.isReplayStart(intact[0], chain, age, retention):
 		l.replayStartSize.Store(intact[0].size)
 	default:
 		// Any older snapshot is progress, so a cluster without a replay start soon stops transferring.
@@ -117,6 +125,23 @@ func (l *Ledger) ListSnapshotNeeds(chain *verify.Chain, age, retention time.Dura
 		}
 	}
 	return needs, l.removeSnapshots(replaced)
+}
+
+// SaveFetchedSnapshot is SaveSnapshot for one that meets a need. If it is now the oldest intact one,
+// it replaces a damaged replay start, even an earlier one.
+func (l *Ledger) SaveFetchedSnapshot(head *schema.Head, view *state.View) error {
+	// Maintain makes the unpruned entries after the snapshot durable first.
+	if err := l.Log.Maintain(); err != nil {
+		return err
+	}
+	if err := l.SaveSnapshot(head, view); err != nil {
+		return err
+	}
+	intact, damaged, _, err := l.classifySnapshots()
+	if err != nil || len(intact) == 0 || len(damaged) == 0 || intact[0].size != head.Size || damaged[0].size > head.Size {
+		return err
+	}
+	return l.removeSnapshots(damaged[:1])
 }
 
 // isReplayStart reports whether an auditor accepts a snapshot in place of pruned entries. It must

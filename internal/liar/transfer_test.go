@@ -186,7 +186,7 @@ func TestFlippedBitInEveryFileIsRepairedAndNeverServed(t *testing.T) {
 
 	faultTarget.Crash()
 	for _, path := range faultTarget.Keys.ListPaths() {
-		s.require(errors.Join(faultTarget.Keys.FlipBit(path, 100), faultTarget.Keys.FlipBit(path, 900))) // one would be corrected
+		s.require(errors.Join(faultTarget.Keys.FlipBit(path, 100), faultTarget.Keys.FlipBit(path, 200))) // one would be corrected
 	}
 	if faultTarget.Start(); faultTarget.Node != nil || !strings.Contains(s.Err().Error(), "must replace this member") {
 		t.Errorf("a replica with damaged keys started, or stopped with %v", s.Err())

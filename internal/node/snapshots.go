@@ -193,13 +193,10 @@ func (k *snapshotKeeper) storeFetched() {
 	k.fetched = nil
 	k.runJob(func() error {
 		machine, err := fetched.restorer.Finish()
-		if err == nil {
-			err = k.ledger.Log.Maintain() // makes the entries that follow it durable
-		}
 		if err != nil {
 			return err
 		}
-		return k.ledger.SaveSnapshot(fetched.head, machine.View())
+		return k.ledger.SaveFetchedSnapshot(fetched.head, machine.View())
 	}, func() {
 		k.logger.Info("stored a peer's snapshot of a past state", "size", fetched.head.Size)
 		k.counters.SnapshotsRepaired++

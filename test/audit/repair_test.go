@@ -134,5 +134,10 @@ func TestFlippedBitInEachStoredFileIsRepaired(t *testing.T) {
 	}
 	waitUntilReplaced(t, scrubbedPath, scrubbedContent)
 	requireAudit(7, scrubbedPath)
+	for _, number := range []int{4, 7} {
+		if log := harness.ReadFile(t, cluster.Path(devcluster.ReplicaName(number), "replica.log")); !strings.Contains(log, "stored a peer's snapshot") {
+			t.Errorf("r%d has replaced its damaged replay start without a peer", number)
+		}
+	}
 	cluster.IssueCertificate("billing", "after")
 }
