@@ -31,52 +31,98 @@ var probeConnectionCount atomic.Int64
 // replica has shown that the cluster is busy or is about to. It then sets the time of the next check.
 func (c *call) deferToBacklogReports(now time.Time, attempt pendingAttempt) bool {
 	age := now.Sub(attempt.startedAt)
-	if attempt.dueAt.IsZero() || min(age, now.Sub(c.confirmedBusyAt)) > maxReportedDelay {
+	remaining := maxReportedDelay - min(age, now.Sub(c.confirmedBusyAt))
+	if attempt.dueAt.IsZero() || attempt.isSilent || remaining <= 0 {
 		return false
 	}
 	home := c.findAttempted()
-	if busyUntil := home.attempt.connection.getReportedBusyUntil(); now.Before(busyUntil) {
-		c.ownProbe, c.checkAt = nil, busyUntil
-		return true
-	}
-	interval := max(firstCheckDelay, age/8)
-	if c.ownProbe == nil {
-		// This also shows whether the replica still runs: one with a backlog is quiet too.
-		c.ownProbe = home.requestEstimate(now.Add(-interval), c.wakeup)
-	}
-	probe, state := c.ownProbe, c.ownProbe.getState()
 	wasBusy := attempt.dueAt.Sub(attempt.startedAt) >= protocol.MinReportedWait
-	if !state.isDone() {
-		c.checkAt = now.Add(addJitter(interval))
-		return wasBusy && now.Sub(probe.startedAt) < min(max(2*age, reportGrace), probeTimeout)
-	}
-	c.ownProbe = nil
-	probe.reportedOnce.Do(func() {
-		if reply, isEstimate := state.reply.(*protocol.EstimateReply); isEstimate {
-			probe.connection.recordReportedWait(c.client.verifyBacklogs(reply, probe.connection.getPeer()))
+	if !home.attempt.connection.isReportedBusy.Load() {
+		interval := max(firstCheckDelay, age/8)
+		if c.ownProbe == nil {
+			// This also shows whether the replica still runs: one with a backlog is quiet too.
+			c.ownProbe = home.requestEstimate(now.Add(-interval), c.wakeup)
 		}
-	})
-	if busyUntil := probe.connection.getReportedBusyUntil(); now.Before(busyUntil) {
-		c.checkAt = busyUntil
+		probe, state := c.ownProbe, c.ownProbe.getState()
+		if deadline := probe.startedAt.Add(probeTimeout); !state.isDone() && wasBusy && now.Before(deadline) {
+			c.checkAt, c.checksOnWakeup = deadline, true
+			return true
+		} else if !state.isDone() {
+			c.checkAt = now.Add(addJitter(interval))
+			return false
+		}
+		probe.reportedOnce.Do(func() {
+			if reply, isEstimate := state.reply.(*protocol.EstimateReply); isEstimate {
+				probe.connection.startReportRenewal(c.client.verifyBacklogs(reply, probe.connection.getPeer()))
+			}
+		})
+	}
+	if c.ownProbe = nil; home.attempt.connection.isReportedBusy.Load() {
+		c.checkAt, c.checksOnWakeup = now.Add(remaining), true
 		return true
 	}
 	return wasBusy && age < reportGrace
 }
 
-// recordReportedWait lets one verified reply postpone the checks of all the calls on the connection.
-func (c *connection) recordReportedWait(wait time.Duration) {
-	if wait >= protocol.MinReportedWait {
-		c.client.confirmedWait.Store(int64(wait))
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.reportedBusyUntil = time.Now().Add(addJitter(min(wait/2, maxCheckInterval)))
+// startReportRenewal lets one verified wait postpone the checks of all the calls on the connection.
+// They have no timer meanwhile, because thousands of timers would starve the sockets' readers.
+func (c *connection) startReportRenewal(wait time.Duration) {
+	if wait >= protocol.MinReportedWait && c.isReportedBusy.CompareAndSwap(false, true) {
+		c.client.runInBackground(func() {
+			for wait >= protocol.MinReportedWait {
+				c.client.confirmedWait.Store(int64(wait))
+				wait = c.renewReport(addJitter(min(wait/2, maxCheckInterval)))
+			}
+			c.isReportedBusy.Store(false)
+			c.wakeCalls()
+		})
 	}
 }
 
-func (c *connection) getReportedBusyUntil() time.Time {
+// renewReport returns the verified wait after delay, or 0 if there is none or no request needs it.
+func (c *connection) renewReport(delay time.Duration) time.Duration {
+	select {
+	case <-time.After(delay):
+	case <-c.ctx.Done():
+		return 0
+	}
+	if !c.wakeOldestCall() { // it may be due for a trial
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+	defer cancel()
+	c.client.counters.probes.Add(1)
+	reply, err := roundTrip[*protocol.EstimateReply](ctx, c, &protocol.GetEstimate{})
+	if err != nil {
+		return 0
+	}
+	return c.client.verifyBacklogs(reply, c.getPeer())
+}
+
+func (c *connection) wakeCalls() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.reportedBusyUntil
+	for _, e := range c.pending {
+		if !e.state.dueAt.IsZero() {
+			e.wakeSubscribers()
+		}
+	}
+}
+
+// wakeOldestCall reports whether the replica has accepted any pending request.
+func (c *connection) wakeOldestCall() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var oldest *exchange
+	for _, e := range c.pending {
+		if !e.state.dueAt.IsZero() && (oldest == nil || e.id < oldest.id) {
+			oldest = e
+		}
+	}
+	if oldest != nil {
+		oldest.wakeSubscribers()
+	}
+	return oldest != nil
 }
 
 // verifyBacklogs returns the shortest wait that sender and f other members report, or 0.

@@ -41,6 +41,8 @@ type call struct {
 	targets []*target
 	// checkAt is the next time to consider a hedge.
 	checkAt time.Time
+	// checksOnWakeup makes any wakeup before checkAt a check as well.
+	checksOnWakeup bool
 	// hasHedgedEarly is set by the first check of a pending Submit.
 	hasHedgedEarly bool
 	// surveyAt, unless zero, is when to probe all replicas.

@@ -48,6 +48,8 @@ type connection struct {
 	cancel context.CancelFunc
 	// peer is nil until the replica has authenticated.
 	peer atomic.Pointer[schema.Member]
+	// isReportedBusy is set for as long as the replica keeps proving that the cluster is busy.
+	isReportedBusy atomic.Bool
 	// chainMutex lets one GetChain serve all the replies that wait for the same epoch.
 	chainMutex sync.Mutex
 
@@ -61,8 +63,6 @@ type connection struct {
 	startedAt, receivedAt time.Time
 	// unansweredSince is the time of the first message since the last frame, or zero.
 	unansweredSince time.Time
-	// reportedBusyUntil ends the time for which the replica has proved that the cluster is busy.
-	reportedBusyUntil time.Time
 	// earlyHedgeCount counts the pending exchanges of a Hedge, and nextEarlyHedge delays further ones.
 	earlyHedgeCount int
 	nextEarlyHedge  time.Time

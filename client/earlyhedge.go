@@ -26,7 +26,7 @@ const (
 // exactly one pending attempt.
 func (c *call) startEarlyHedges(now time.Time) (hasStarted bool) {
 	submit, isSubmit := c.message.(*protocol.Submit)
-	if !isSubmit || c.hasHedgedEarly || now.Before(c.findAttempted().attempt.connection.getReportedBusyUntil()) {
+	if !isSubmit || c.hasHedgedEarly || c.findAttempted().attempt.connection.isReportedBusy.Load() {
 		return false
 	}
 	c.hasHedgedEarly = true

@@ -83,10 +83,15 @@ func (e *exchange) finishLocked(reply protocol.Message, err error) {
 		e.connection.earlyHedgeCount--
 	}
 	e.state.doneAt, e.state.reply, e.state.err = time.Now(), reply, err
+	e.wakeSubscribers()
+	e.wakeups = nil
+}
+
+// wakeSubscribers needs the connection's mutex.
+func (e *exchange) wakeSubscribers() {
 	for _, wakeup := range e.wakeups {
 		signal(wakeup)
 	}
-	e.wakeups = nil
 }
 
 // signal wakes the receiver of a channel with a capacity of one, and never blocks.

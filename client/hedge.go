@@ -60,7 +60,8 @@ func (c *call) advance(now time.Time) time.Time {
 			}
 		}
 	}
-	if len(pending) == 0 || !now.Before(c.checkAt) {
+	if len(pending) == 0 || c.checksOnWakeup || !now.Before(c.checkAt) {
+		c.checksOnWakeup = false
 		c.check(now, pending)
 	}
 	if !c.surveyAt.IsZero() && !now.Before(c.surveyAt) {
