@@ -52,6 +52,7 @@ func (e *evidenceStore) open() (err error) {
 		if err != nil {
 			e.ledger.ReportDamage(evidenceDirectory+"/"+file, err)
 			e.damaged = append(e.damaged, file)
+			e.listFile(file) // damage must not end the alert
 		} else {
 			e.addFile(file, data)
 		}
@@ -59,9 +60,15 @@ func (e *evidenceStore) open() (err error) {
 	return err
 }
 
-func (e *evidenceStore) addFile(file string, data []byte) {
+func (e *evidenceStore) listFile(file string) {
 	member, kind, _ := strings.Cut(file, ".")
-	e.stored = append(e.stored, protocol.EvidenceStatus{Member: member, Kind: kind, File: evidenceDirectory + "/" + file})
+	if status := (protocol.EvidenceStatus{Member: member, Kind: kind, File: evidenceDirectory + "/" + file}); !slices.Contains(e.stored, status) {
+		e.stored = append(e.stored, status)
+	}
+}
+
+func (e *evidenceStore) addFile(file string, data []byte) {
+	e.listFile(file)
 	e.contents[file] = data
 	e.damaged = slices.DeleteFunc(e.damaged, func(other string) bool { return other == file })
 }
