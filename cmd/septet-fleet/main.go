@@ -24,7 +24,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newStormCommand(), newMergeCommand(), newLiarCommand(), newChaosCommand(), newRecordCommand(), newCheckCommand())
+	root.AddCommand(newStormCommand(), newResolversCommand(), newMergeCommand(), newLiarCommand(), newChaosCommand(), newRecordCommand(), newCheckCommand())
 	root.AddCommand(newServicesCommand(), newHostCommand(), newSummarizeCommand(), newSitesCommand())
 	if err := sites.InstallDelays(); err != nil {
 		fmt.Fprintln(os.Stderr, "septet-fleet:", err)

@@ -33,6 +33,7 @@ func newStormCommand() *cobra.Command {
 		Long: `Storm enrols new hosts with the configuration's admin keys, generates leaf keys and fills the
 resolvers' caches. Then it starts timing: each instance gets a certificate and an endpoint, open
 loop. Each host has its own key and connection. Every certificate, receipt and answer is verified.
+If at most a tenth of the hosts look up names, they do so from a second process, on connections of their own.
 
 The exit status is 1 if the storm could not start, a request failed or an answer was wrong.`,
 		Example: `  septet-fleet storm --instances 160000 --hosts 1000 --lookups-per-second 200000 --json
@@ -61,7 +62,11 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(stormGCPercent)
 			}
-			options.Progress = command.ErrOrStderr()
+			executable, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			options.Progress, options.ResolverCommand = command.ErrOrStderr(), []string{executable, resolversCommandName}
 			report, err := fleet.RunStorm(command.Context(), options)
 			if err != nil {
 				return err
@@ -94,6 +99,15 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 	})
 	output.addFlags(command)
 	return command
+}
+
+const resolversCommandName = "storm-resolvers"
+
+// newResolversCommand returns the command that a storm starts for its resolvers.
+func newResolversCommand() *cobra.Command {
+	return &cobra.Command{Use: resolversCommandName, Hidden: true, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+		return fleet.RunResolvers(command.Context(), command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr())
+	}}
 }
 
 func loadConfiguration(path string, options *fleet.Options) error {

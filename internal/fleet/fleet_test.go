@@ -82,7 +82,7 @@ func TestCheckAnswerDetectsWrongAnswers(t *testing.T) {
 	r := newRegistry(p, func(int) string { return "dc" })
 	newHead := func(size int64) *schema.Head { return &schema.Head{Tree: schema.Tree{Size: size}} }
 	leaf := &x509.Certificate{NotBefore: time.Unix(0, 0), NotAfter: time.Unix(3600, 0)}
-	r.confirm(0, &client.Certificate{Leaf: leaf, Receipt: &schema.Receipt{Index: 10, Head: *newHead(12)}}, time.Second)
+	r.confirm(newConfirmation(0, &client.Certificate{Leaf: leaf, Receipt: &schema.Receipt{Index: 10, Head: *newHead(12)}}, time.Second))
 	registered := schema.Endpoint{InstanceName: p.getName(0), Address: getAddress(0), Datacenter: "dc"}
 	moved, foreign := registered, registered
 	moved.Address, foreign.InstanceName, foreign.Address = getAddress(1), p.getName(7), getAddress(7)

@@ -2,12 +2,12 @@ package fleet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/client"
@@ -17,18 +17,31 @@ import (
 const (
 	// popularityExponent skews the services that hosts depend on, and each host's use of them.
 	popularityExponent = 1.1
-	// Lookups are scheduled in one burst per tick.
-	lookupTick = time.Millisecond
 	// lookupsPerWorker is so low that a worker catches up within one time slice after the Go
 	// scheduler has queued it behind a storm's requests.
-	lookupsPerWorker  = 5000
-	maxWaitingLookups = 8192
-	lookupTimeout     = 5 * time.Second
+	lookupsPerWorker = 5000
 	// keepWarmInterval is well below the 30 s after which a resolver evicts an unused absent name.
 	keepWarmInterval = 8 * time.Second
 )
 
-var errTooManyWaiting = fmt.Errorf("more than %d lookups are waiting", maxWaitingLookups)
+// A lookupLoad makes a storm's lookups, and checks their answers against its registrations.
+type lookupLoad interface {
+	begin(ctx context.Context, start time.Time)
+	// confirm is safe for concurrent use.
+	confirm(confirmation)
+	// finish schedules no more lookups, and returns when all have ended.
+	finish() (*Report, error)
+	close()
+}
+
+// localLookups is the lookupLoad that runs in this process.
+type localLookups struct {
+	*registry
+	workers     []*lookupWorker
+	stopWarming context.CancelFunc
+	stop        chan struct{}
+	running     sync.WaitGroup
+}
 
 // A resolvingHost is a host with the services that it depends on, most used first.
 type resolvingHost struct {
@@ -41,37 +54,9 @@ type dependency struct {
 	checked checkedAnswer
 }
 
-// A lookup is one use of a dependency. Its times are relative to the start.
-type lookup struct {
-	host *host
-	*dependency
-	scheduled, started time.Duration
-	// minSize is the size of the smallest head that is fresh at the lookup's start.
-	minSize int64
-}
-
-// A lookupResult is a lookup with its outcome.
-type lookupResult struct {
-	lookup
-	answer client.Answer
-	err    error
-	ended  time.Duration
-}
-
-// A lookupWorker makes and checks the lookups of some hosts on one goroutine.
-type lookupWorker struct {
-	storm  *storm
-	hosts  []*resolvingHost
-	rate   float64
-	report *Report
-	// results has room for all waitingCount lookups that wait on goroutines of their own.
-	results      chan *lookupResult
-	waitingCount int
-}
-
-// prepareLookups starts the resolvers and has each cache its dependencies, as a running host has.
-// They stay cached until ctx ends. For a cold start, a host's first lookup starts its resolver.
-func (s *storm) prepareLookups(ctx context.Context) ([]*lookupWorker, error) {
+// prepareLocalLookups starts the resolvers and has each cache its dependencies, as a running host has.
+// For a cold start, a host's first lookup starts its resolver.
+func (s *storm) prepareLocalLookups(ctx context.Context) (*localLookups, error) {
 	resolverCount := min(s.ResolverCount, s.HostCount)
 	var hosts []*resolvingHost
 	for _, h := range s.hosts {
@@ -79,28 +64,49 @@ func (s *storm) prepareLookups(ctx context.Context) ([]*lookupWorker, error) {
 			hosts = append(hosts, &resolvingHost{host: h, dependencies: s.plan.drawDependencies(h.number, s.ServicesPerResolver)})
 		}
 	}
-	if len(hosts) == 0 {
-		return nil, nil
-	}
-	if !s.ColdStart {
+	warmCtx, stopWarming := context.WithCancel(ctx)
+	if len(hosts) > 0 && !s.ColdStart {
 		fmt.Fprintf(s.Progress, "starting %d resolvers\n", len(hosts))
-		go s.keepCachesWarm(ctx, hosts)
+		go s.keepCachesWarm(warmCtx, hosts)
 		if err := runConcurrently(ctx, len(hosts), setupConcurrency, func(ctx context.Context, i int) error { return s.fillCache(ctx, hosts[i]) }); err != nil {
+			stopWarming()
 			return nil, fmt.Errorf("start a resolver: %w", err)
 		}
 	}
+	l := &localLookups{registry: newRegistry(s.plan, s.getDatacenter), stopWarming: stopWarming}
 	ratePerHost := s.LookupRate / float64(resolverCount)
-	workers := make([]*lookupWorker, min(len(hosts), int(math.Ceil(ratePerHost*float64(len(hosts))/lookupsPerWorker))))
-	for i := range workers {
-		workers[i] = &lookupWorker{storm: s, report: newReport(s.RunID), results: make(chan *lookupResult, maxWaitingLookups)}
+	l.workers = make([]*lookupWorker, min(len(hosts), int(math.Ceil(ratePerHost*float64(len(hosts))/lookupsPerWorker))))
+	for i := range l.workers {
+		l.workers[i] = &lookupWorker{registry: l.registry, report: newReport(s.RunID), results: make(chan *lookupResult, maxWaitingLookups)}
 	}
 	for i, h := range hosts {
-		worker := workers[i%len(workers)]
+		worker := l.workers[i%len(l.workers)]
 		worker.report.Resolvers++
 		worker.hosts, worker.rate = append(worker.hosts, h), worker.rate+ratePerHost
 	}
-	return workers, nil
+	return l, nil
 }
+
+func (l *localLookups) begin(ctx context.Context, start time.Time) {
+	l.stopWarming()
+	l.stop = make(chan struct{})
+	for _, worker := range l.workers {
+		worker.start = start
+		l.running.Go(func() { worker.run(ctx, l.stop) })
+	}
+}
+
+func (l *localLookups) finish() (*Report, error) {
+	close(l.stop)
+	l.running.Wait()
+	report := newReport(l.plan.runID)
+	for _, worker := range l.workers {
+		report.add(worker.report)
+	}
+	return report, nil
+}
+
+func (l *localLookups) close() { l.stopWarming() }
 
 // drawDependencies returns up to count distinct services, of which the large ones are the most likely.
 func (p *plan) drawDependencies(host, count int) []dependency {
@@ -148,80 +154,5 @@ func (s *storm) keepCachesWarm(ctx context.Context, hosts []*resolvingHost) {
 			}
 		}
 		sleepUntil(ctx, time.Now().Add(keepWarmInterval))
-	}
-}
-
-// run makes the lookups that are scheduled before stop is closed, and waits for their answers.
-func (w *lookupWorker) run(ctx context.Context, stop <-chan struct{}) {
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	popularity := rand.NewZipf(random, popularityExponent, 1, uint64(len(w.hosts[0].dependencies)-1))
-	end := time.Duration(math.MaxInt64)
-	for scheduled, count := time.Duration(0), 0; scheduled < end && ctx.Err() == nil; scheduled += lookupTick {
-		time.Sleep(time.Until(w.storm.start.Add(scheduled)))
-		minSize := w.storm.registry.getMinSize(time.Since(w.storm.start))
-		w.collectResults(len(w.results))
-		for ; float64(count) < w.rate*(scheduled+lookupTick).Seconds(); count++ {
-			h := w.hosts[count%len(w.hosts)]
-			w.lookUp(ctx, lookup{host: h.host, dependency: &h.dependencies[popularity.Uint64()], scheduled: scheduled, minSize: minSize})
-		}
-		select {
-		case <-stop:
-			end, stop = time.Since(w.storm.start), nil
-		default:
-		}
-	}
-	w.collectResults(w.waitingCount)
-}
-
-// lookUp answers a cached name at once. A lookup that has to wait gets a goroutine, so that it does
-// not delay the others.
-func (w *lookupWorker) lookUp(ctx context.Context, l lookup) {
-	l.started = time.Since(w.storm.start)
-	answer, err := l.host.ResolveCached(client.Query{Service: w.storm.plan.serviceNames[l.service]})
-	if errors.Is(err, client.ErrNotCached) {
-		if w.waitingCount < maxWaitingLookups {
-			w.waitingCount++
-			go w.lookUpAndWait(ctx, l)
-			return
-		}
-		err = errTooManyWaiting
-	}
-	w.recordResult(&l, &answer, err, time.Since(w.storm.start))
-}
-
-func (w *lookupWorker) lookUpAndWait(ctx context.Context, l lookup) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	answer, err := l.host.Lookup(ctx, w.storm.plan.serviceNames[l.service])
-	w.results <- &lookupResult{l, answer, err, time.Since(w.storm.start)}
-}
-
-func (w *lookupWorker) collectResults(count int) {
-	for range count {
-		result := <-w.results
-		w.waitingCount--
-		w.recordResult(&result.lookup, &result.answer, result.err, result.ended)
-	}
-}
-
-func (w *lookupWorker) recordResult(l *lookup, answer *client.Answer, err error, ended time.Duration) {
-	report, second := w.report, w.report.getSecond(ended)
-	report.LookupSeconds = max(report.LookupSeconds, ended.Seconds())
-	if err != nil {
-		report.LookupsRefused++
-		second.LookupsRefused++
-	} else if err = w.storm.registry.checkAnswer(l.service, answer, l.minSize, &l.checked); err != nil {
-		if report.LookupsWrong++; report.LookupsWrong == 1 {
-			report.LookupErrors = nil // so that refusals cannot hide a wrong answer
-		}
-	} else {
-		report.Lookups++
-		second.Lookups++
-		report.Histograms.Lookup.Record(ended - l.scheduled)
-		report.Histograms.LookupCall.Record(ended - l.started)
-		return
-	}
-	if len(report.LookupErrors) < maxErrorSamples {
-		report.LookupErrors = appendSamples(report.LookupErrors, err.Error())
 	}
 }

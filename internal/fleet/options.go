@@ -41,6 +41,8 @@ type Options struct {
 	ResolverCount int
 	// ServicesPerResolver is the number of services that each of those hosts depends on.
 	ServicesPerResolver int
+	// ResolverCommand, unless empty, is a program and its arguments that call RunResolvers.
+	ResolverCommand []string
 
 	// RunID is part of every name. If empty, it is random.
 	RunID string
@@ -53,9 +55,9 @@ type Options struct {
 	// StartTime, unless zero, is when timing starts. Setup must be complete by then.
 	StartTime time.Time
 	// Progress gets a line for each step of the setup.
-	Progress io.Writer
+	Progress io.Writer `json:"-"`
 	// CPUProfile, unless nil, gets a profile of the generator while timing.
-	CPUProfile io.Writer
+	CPUProfile io.Writer `json:"-"`
 }
 
 func (o *Options) validate() error {

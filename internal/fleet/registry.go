@@ -19,7 +19,7 @@ type registry struct {
 	// getDatacenter returns "" for an instance of another shard.
 	getDatacenter func(instance int) string
 	// registrations holds nil for an instance until its receipt is verified.
-	registrations []atomic.Pointer[registration]
+	registrations []atomic.Pointer[confirmation]
 	// confirmedCounts holds the number of registrations of each service.
 	confirmedCounts []atomic.Int32
 
@@ -30,10 +30,20 @@ type registry struct {
 	sizes []observedSize
 }
 
-type registration struct {
-	index int64
-	// leaseEnd is a log age until which the endpoint's lease certainly lasts.
-	leaseEnd time.Duration
+// A confirmation is a registration whose receipt was verified at Elapsed.
+type confirmation struct {
+	Instance        int
+	Index, HeadSize int64
+	Elapsed         time.Duration
+	// LeaseEnd is a log age until which the endpoint's lease certainly lasts.
+	LeaseEnd time.Duration
+}
+
+func newConfirmation(instance int, certificate *client.Certificate, elapsed time.Duration) confirmation {
+	head, leaf := &certificate.Receipt.Head, certificate.Leaf
+	// The lease is as long as the certificate, and the log ages no faster than the seals' time.
+	remaining := leaf.NotAfter.Sub(head.Seal.Time.Time()) - leaf.NotAfter.Sub(leaf.NotBefore)/4
+	return confirmation{instance, certificate.Receipt.Index, head.Size, elapsed, head.Seal.Age + remaining}
 }
 
 type observedSize struct {
@@ -53,26 +63,22 @@ type checkedAnswer struct {
 func newRegistry(p *plan, getDatacenter func(int) string) *registry {
 	return &registry{
 		plan: p, getDatacenter: getDatacenter, sizes: []observedSize{{}},
-		registrations:   make([]atomic.Pointer[registration], len(p.instances)),
+		registrations:   make([]atomic.Pointer[confirmation], len(p.instances)),
 		confirmedCounts: make([]atomic.Int32, len(p.serviceNames)),
 	}
 }
 
-// confirm records that the certificate of instance was verified at elapsed.
-func (r *registry) confirm(instance int, certificate *client.Certificate, elapsed time.Duration) {
-	head, leaf := &certificate.Receipt.Head, certificate.Leaf
-	// The lease is as long as the certificate, and the log ages no faster than the seals' time.
-	remaining := leaf.NotAfter.Sub(head.Seal.Time.Time()) - leaf.NotAfter.Sub(leaf.NotBefore)/4
-	r.registrations[instance].Store(&registration{certificate.Receipt.Index, head.Seal.Age + remaining})
-	r.confirmedCounts[r.plan.instances[instance].service].Add(1)
-	if head.Size <= r.largestSize.Load() {
+func (r *registry) confirm(confirmed confirmation) {
+	r.registrations[confirmed.Instance].Store(&confirmed)
+	r.confirmedCounts[r.plan.instances[confirmed.Instance].service].Add(1)
+	if confirmed.HeadSize <= r.largestSize.Load() {
 		return
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if last := r.sizes[len(r.sizes)-1]; head.Size > last.size {
-		r.sizes = append(r.sizes, observedSize{max(elapsed, last.elapsed), head.Size})
-		r.largestSize.Store(head.Size)
+	if last := r.sizes[len(r.sizes)-1]; confirmed.HeadSize > last.size {
+		r.sizes = append(r.sizes, observedSize{max(confirmed.Elapsed, last.elapsed), confirmed.HeadSize})
+		r.largestSize.Store(confirmed.HeadSize)
 	}
 }
 
@@ -111,13 +117,13 @@ func (r *registry) checkAnswer(service int, answer *client.Answer, minSize int64
 	}
 	for instance := r.plan.serviceStarts[service]; answer.Complete && instance < r.plan.serviceStarts[service+1]; instance++ {
 		registered := r.registrations[instance].Load()
-		if registered == nil || present[instance] || answer.Head.Seal.Age > registered.leaseEnd {
+		if registered == nil || present[instance] || answer.Head.Seal.Age > registered.LeaseEnd {
 			continue
 		}
-		if registered.index < answer.Head.Size {
-			return fmt.Errorf("answer under a head of size %d lacks %s, which entry %d registered", answer.Head.Size, r.plan.getName(instance), registered.index)
+		if registered.Index < answer.Head.Size {
+			return fmt.Errorf("answer under a head of size %d lacks %s, which entry %d registered", answer.Head.Size, r.plan.getName(instance), registered.Index)
 		}
-		checked.maxSize = min(checked.maxSize, registered.index)
+		checked.maxSize = min(checked.maxSize, registered.Index)
 	}
 	*last = checked
 	return nil

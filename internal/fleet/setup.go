@@ -38,7 +38,6 @@ type host struct {
 	datacenter string
 }
 
-// setUp creates this shard's hosts and leaf keys, and enrols the hosts unless they renew.
 func (s *storm) setUp(ctx context.Context) error {
 	if err := checkDescriptorLimit((s.HostCount + s.ShardCount - 1) / s.ShardCount); err != nil {
 		return err
@@ -46,6 +45,11 @@ func (s *storm) setUp(ctx context.Context) error {
 	if err := s.generateLeafKeys(ctx); err != nil {
 		return err
 	}
+	return s.setUpHosts(ctx)
+}
+
+// setUpHosts creates this shard's hosts, and enrols them unless they renew.
+func (s *storm) setUpHosts(ctx context.Context) error {
 	admin, err := client.New(client.Config{GenesisHash: s.GenesisHash, Replicas: s.Replicas, HostKey: s.AdminKeys[0]})
 	if err != nil {
 		return err

@@ -29,12 +29,11 @@ type storm struct {
 	positions []int
 	hosts     []*host
 	leafKeys  []crypto.PublicKey
-	registry  *registry
 	start     time.Time
 }
 
-// RunStorm issues a certificate for each instance and registers it, while hosts look up names. It
-// returns an error only if the storm could not start.
+// RunStorm issues a certificate for each instance and registers it, while hosts look up names. Failed
+// requests and wrong answers are in the report, and are not errors.
 func RunStorm(ctx context.Context, options Options) (*Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
@@ -45,57 +44,66 @@ func RunStorm(ctx context.Context, options Options) (*Report, error) {
 	if options.Progress == nil {
 		options.Progress = io.Discard
 	}
-	s := &storm{Options: options, plan: newPlan(options.RunID, options.InstanceCount, options.HostCount)}
+	s := newStorm(options)
 	for position, instance := range s.plan.order {
 		if s.findHostIndex(instance) >= 0 {
 			s.positions = append(s.positions, position)
 		}
 	}
-	s.registry = newRegistry(s.plan, s.getDatacenter)
 	defer s.closeHosts()
 	if err := s.setUp(ctx); err != nil {
 		return nil, err
 	}
-	warmCtx, stopWarming := context.WithCancel(ctx)
-	defer stopWarming()
-	workers, err := s.prepareLookups(warmCtx)
+	lookups, err := s.prepareLookups(ctx)
 	if err != nil {
 		return nil, err
 	}
+	defer lookups.close()
 	if err := s.waitForStart(ctx); err != nil {
 		return nil, err
 	}
-	stopWarming()
 	if s.CPUProfile != nil {
 		if err := pprof.StartCPUProfile(s.CPUProfile); err != nil {
 			return nil, err
 		}
 		defer pprof.StopCPUProfile()
 	}
-	return s.run(ctx, workers), nil
+	return s.run(ctx, lookups)
+}
+
+func newStorm(options Options) *storm {
+	return &storm{Options: options, plan: newPlan(options.RunID, options.InstanceCount, options.HostCount)}
+}
+
+func (s *storm) prepareLookups(ctx context.Context) (lookupLoad, error) {
+	if s.needsResolverProcess() {
+		return s.startResolverProcess()
+	}
+	return s.prepareLocalLookups(ctx)
 }
 
 // run is the timed part of the storm.
-func (s *storm) run(ctx context.Context, workers []*lookupWorker) *Report {
-	cpuTimeAtStart, statsAtStart := readCPUTime(), s.sumStats()
-	lookupCtx, stopLookups := context.WithCancel(ctx)
-	var lookups sync.WaitGroup
-	for _, worker := range workers {
-		lookups.Go(func() { worker.run(ctx, lookupCtx.Done()) })
+func (s *storm) run(ctx context.Context, lookups lookupLoad) (*Report, error) {
+	addUsage := s.measureUsage()
+	lookups.begin(ctx, s.start)
+	outcomes := s.issueAll(ctx, lookups)
+	report, err := lookups.finish()
+	if err != nil {
+		return nil, err
 	}
-	outcomes := s.issueAll(ctx)
-	stopLookups()
-	cpuTime := readCPUTime() - cpuTimeAtStart
-	lookups.Wait()
+	addUsage(report)
+	report.add(summarizeOutcomes(s.RunID, outcomes))
+	return report, nil
+}
 
-	report := summarizeOutcomes(s.RunID, outcomes)
-	report.CPUSeconds = cpuTime.Round(time.Millisecond).Seconds()
-	report.Stats = s.sumStats()
-	addStats(&report.Stats, statsAtStart, -1)
-	for _, worker := range workers {
-		report.add(worker.report)
+// measureUsage returns a function that adds this process's work since the call to a report.
+func (s *storm) measureUsage() func(*Report) {
+	cpuTimeAtStart, statsAtStart := readCPUTime(), s.sumStats()
+	return func(report *Report) {
+		report.CPUSeconds += (readCPUTime() - cpuTimeAtStart).Round(time.Millisecond).Seconds()
+		addStats(&report.Stats, s.sumStats(), 1)
+		addStats(&report.Stats, statsAtStart, -1)
 	}
-	return report
 }
 
 func (s *storm) sumStats() (sum client.Stats) {
@@ -137,7 +145,7 @@ func (s *storm) waitForStart(ctx context.Context) error {
 }
 
 // issueAll starts each request at its scheduled time, whatever has become of the earlier ones.
-func (s *storm) issueAll(ctx context.Context) []outcome {
+func (s *storm) issueAll(ctx context.Context, lookups lookupLoad) []outcome {
 	outcomes := make([]outcome, len(s.positions))
 	// Each host has its own parent context, because a parent has one mutex for all its children.
 	hostContexts := make([]context.Context, len(s.hosts))
@@ -157,22 +165,17 @@ func (s *storm) issueAll(ctx context.Context) []outcome {
 		}
 		requests.Go(func() {
 			instance := s.plan.order[position]
-			ctx, cancel := context.WithDeadline(hostContexts[s.findHostIndex(instance)], s.start.Add(result.scheduled+s.Timeout))
+			hostIndex := s.findHostIndex(instance)
+			ctx, cancel := context.WithDeadline(hostContexts[hostIndex], s.start.Add(result.scheduled+s.Timeout))
 			defer cancel()
-			result.err = s.issue(ctx, instance, s.leafKeys[i%len(s.leafKeys)])
-			result.ended = time.Since(s.start)
+			certificate, err := s.plan.issueCertificate(ctx, s.hosts[hostIndex].Client, instance, s.leafKeys[i%len(s.leafKeys)])
+			if result.ended, result.err = time.Since(s.start), err; err == nil {
+				lookups.confirm(newConfirmation(instance, certificate, result.ended))
+			}
 		})
 	}
 	requests.Wait()
 	return outcomes
-}
-
-func (s *storm) issue(ctx context.Context, instance int, key crypto.PublicKey) error {
-	certificate, err := s.plan.issueCertificate(ctx, s.hosts[s.findHostIndex(instance)].Client, instance, key)
-	if err == nil {
-		s.registry.confirm(instance, certificate, time.Since(s.start))
-	}
-	return err
 }
 
 // issueCertificate relies on the client for the certificate's signature and receipt, and checks its name.
