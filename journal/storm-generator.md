@@ -60,7 +60,7 @@ change. Verifying with curve25519-voi under the standard library's rule takes 34
 It was not adopted: the gain is about 5%, and package `verify` would no longer run the code that stock
 clients run.
 
-## Open: refusals when the generator shares the replicas' machine
+## Refusals when the generator shares the replicas' machine
 
 Once the replicas had become faster and the resolvers really warm, a loopback storm of 160,000 requests had up to 3% of
 its lookups refused, and up to a quarter on a contended host. With the load on other machines it had none. The
@@ -76,4 +76,33 @@ I tried a process-wide semaphore of half the processors around the client's veri
 | Without | 70,736; 956,072 | 14.9; 19.5 | 8.5 s; 9.1 s |
 
 Each handover of a slot waits for the scheduler too, so verification fell behind until the storm's end. It was not
-committed. Not built: the resolvers in a process of their own, which needs the generator's record of registrations shared with it.
+committed.
+
+### Four more attempts
+
+These ran on an otherwise idle 32-core machine, each beside its parent: `storm --instances 160000 --hosts 1000
+--lookups-per-second 200000`, with about 2,000,000 lookups. The first run on a new machine is always the slowest.
+
+| Version | Runs with refusals | Lookup p99, ms | Median request, s | Seconds |
+|---|---|---|---|---|
+| Before | 3 of 4, up to 309,014 | 1,309 to 8,489 | 7.2 to 8.7 | 12.4 to 21.5 |
+| Signing and verifying on a pool of workers | 0 of 4 | 359 to 638 | 9.1 to 14.0 | 11.8 to 17.7 |
+| `GOGC` 300 in the generator, and no workers (c4b6f3a) | 1 of 9, 2,941 | 167 to 1,946 | 4.9 to 6.1 | 8.7 to 10.8 |
+| The same with workers, and heads verified before the queue (8d6e1eb, removed in f73e6da) | 1 of 6, 44,331 | 152 to 3,758 | 4.9 to 14.1 | 8.7 to 16.9 |
+| No workers; a connection renews a backlog report for all its calls (68a682a) | 1 of 8, 74,988 | 170 to 4,396 | 5.5 to 6.9 | 9.7 to 11.9 |
+| The same, with the resolvers in their own process (f755c98) | 0 of 8 | 11 to 19 | 5.4 to 6.7 | 9.3 to 11.4 |
+
+The last two rows alternated with each other, on a slower day than the third and fourth.
+
+- **Workers** were meant to move the waiting out of the scheduler's queue. They added two handovers to each request, and in a trace the
+  queue stayed as long. Verification fell to 2,000 a second until the replicas had finished, and then ran at 45,000. Part of that was
+  all workers waiting for the one that verified a new head.
+- **I blamed long collections.** They took 70 to 250 ms. But with the collector off, five runs of six had no hedge at all, so a collection is
+  what tips the process over. From there it feeds itself: timers wake calls on the processors' local queues, the socket readers wait in the
+  global one, and their replicas look silent.
+- **The process cannot catch up**, because the kernel had placed its 29 runnable threads on 11 processors, beside the replicas' threads.
+  It needs 7.5 cores and gets about that.
+
+So no change inside the process was enough, and none is needed in the product: one client has at most 2,560 requests in flight, and only a
+generator has 50,000. The resolvers' process gets every verified registration through a pipe, so it checks answers as before.
+The requests' process still falls behind now and then: one run of those eight had 19,205 hedges.

@@ -117,3 +117,22 @@ proposal to committed head, which is what a renewal cannot avoid.
 
 I first meant to put that limit at the leader. Then requests would wait in its pool, where backups take
 waiting for censorship, and they would have needed the same rule to excuse it. At the entry replica it is one condition.
+
+### Where a slot's time goes on loopback
+
+On one saturated machine, 6 of 74 renewals still took 501 to 539 ms, with a median of about 350. These are a backup's mean times in a
+storm, in ms from its acceptance of a proposal, in three runs each.
+
+| Version | Decided | Executed | Storm, s |
+|---|---|---|---|
+| As it is | 60, 60, 52 | 142, 107, 100 | 11.3, 8.9, 8.5 |
+| A bulk worker sleeps 1 µs between jobs, instead of yielding | 59, 58, 56 | 121, 119, 104 | 9.2, 8.6, 8.5 |
+| It waits for the network poller between jobs, through a pipe | 48, 46, 52 | 104, 104, 110 | 9.1, 8.8, 9.0 |
+| As it is, in another set of runs | 61, 64, 58 | 156, 127, 112 | 11.8, 10.2, 9.1 |
+| Two bulk workers instead of three | 40, 46, 42 | 83, 104, 91 | 11.0, 10.8, 11.2 |
+| 320 unexecuted requests instead of 512 | 45, 45, 45 | 85, 95, 93 | 9.8, 11.1, 10.3 |
+
+A decision is three messages and two writes of 2 ms, so I expected to find the rest in Go's scheduler: a worker that yields stays runnable,
+and the network is then polled only every 10 ms. Making the workers truly last in line gained at most 12 ms. The remainder is probably the
+wait for a processor, with 60 busy threads on 32. None of these was kept. Not built: pausing all bulk work while a renewal is in flight, which
+would give a faulty member's control operations a way to slow the cluster.
