@@ -1,6 +1,10 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/protocol"
+)
 
 // Until it has been measured, the drain rate is assumed low: a client hedges when an estimate is
 // missed, and a needless hedge costs a threshold signature.
@@ -52,4 +56,30 @@ func (e *waitEstimator) estimate(now time.Duration, backlog int) time.Duration {
 	}
 	wait := e.latency + now - e.lastProgress + time.Duration(float64(backlog)/rate*float64(time.Second))
 	return time.Duration(estimateMargin * float64(wait))
+}
+
+// isBusy reports whether background work would delay requests: here, or at the peers for which this
+// replica signs. A backlog ends with a full window, about two seconds after its queue is empty.
+func (i *intake) isBusy() bool {
+	return i.queue.Len() > 0 || i.estimateWait() >= protocol.MinReportedWait
+}
+
+// isLoadLight reports whether few requests are unanswered here or in proposals. Unlike isBusy, it
+// does not take a short stall for load.
+func (i *intake) isLoadLight() bool {
+	count := len(i.submissions)
+	for _, batch := range i.executor.prepared {
+		count += len(batch.digests)
+	}
+	return count < lightLoadRequests
+}
+
+// estimateWait is what clients are told. All replicas share the signing, so in a busy cluster one
+// with a short queue has no capacity to spare, and must not attract hedges.
+func (i *intake) estimateWait() time.Duration {
+	return max(i.estimateOwnWait(), i.peers.getCommonWait())
+}
+
+func (i *intake) estimateOwnWait() time.Duration {
+	return i.estimator.estimate(i.scheduler.Now(), len(i.submissions))
 }

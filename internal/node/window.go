@@ -1,0 +1,164 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/admission"
+	"github.com/lomafreight/septet/internal/ledger"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// The window is the part of the intake's backlog that has been forwarded to the leader and not yet answered.
+const (
+	// maxUnexecuted is the part of the window that may await execution. Slots execute in order, so
+	// a control operation cannot overtake it as it overtakes the part that awaits signatures.
+	maxUnexecuted = 512
+	// maxControlInFlight leaves part of the watch quota for the replica's own and overdue requests.
+	maxControlInFlight = maxWatchedPerPeer / 2
+	maxWatchedOverdue  = maxWatchedPerPeer / 4
+	// watchRepeatInterval is how often a control request is broadcast again.
+	watchRepeatInterval = 300 * time.Millisecond
+)
+
+// forward fills the windows from the queues.
+func (i *intake) forward() {
+	for len(i.control) < maxControlInFlight && i.controlQueue.Len() > 0 {
+		s, _ := i.controlQueue.Pop()
+		i.dispatch(s)
+	}
+	first := len(i.forwarded)
+	for i.windowRequests < i.windowLimit.Get() && i.windowBytes < admission.WindowBytes && len(i.forwarded) < maxUnexecuted && i.queue.Len() > 0 {
+		s, _ := i.queue.Pop()
+		i.dispatch(s)
+	}
+	i.send(i.forwarded[first:])
+	i.completion.flush()
+}
+
+// dispatch moves a submission from its queue into its window.
+func (i *intake) dispatch(s *submission) {
+	if !slices.ContainsFunc(s.waiters, func(w waiter) bool { return w.session == nil || w.session.awaited[w.callID] }) {
+		i.finish(s, &protocol.Refused{Refusal: *schema.Refuse(schema.Unavailable, "the call was cancelled")})
+		return
+	}
+	s.inWindow, s.forwardedAt = true, i.scheduler.Now()
+	i.windowRequests++
+	i.windowBytes += len(s.encoded)
+	switch index, logged := i.executor.getView().FindRequest(&s.verified); {
+	case logged:
+		i.completion.add(s, index)
+	case s.isControl():
+		i.control = append(i.control, s)
+		i.watchControl(s)
+	default:
+		i.forwarded = append(i.forwarded, s)
+	}
+}
+
+func (i *intake) watchControl(s *submission) {
+	if i.isDue(&s.nextWatch, watchRepeatInterval) {
+		i.proposer.broadcastWatch(&s.request)
+	}
+}
+
+// send forwards submissions to the leader and starts to time them.
+func (i *intake) send(submissions []*submission) {
+	requests := make([][]byte, len(submissions))
+	for j, s := range submissions {
+		requests[j], s.timing = s.encoded, timing{stamp: i.proposer.monitor.Stamp()}
+	}
+	i.proposer.forward(requests, false)
+}
+
+// forwardAgain gives the window to a new leader.
+func (i *intake) forwardAgain() {
+	for _, s := range i.forwarded {
+		s.overdueCount = 0
+	}
+	i.send(i.forwarded)
+}
+
+// retryOverdue forwards neglected requests again, in case they were lost, and has all members time
+// the oldest. A leader that proposes only what all members time gets a complaint from this one.
+func (i *intake) retryOverdue() {
+	var overdue []*submission
+	var watched []*request
+	isLoadLight := i.isLoadLight()
+	for _, s := range i.forwarded {
+		if s.slot == 0 && isLoadLight {
+			i.proposer.monitor.ObserveUnproposed(s.stamp)
+		}
+		if !i.proposer.isOverdue(s.timing) {
+			continue
+		}
+		if s.overdueCount++; s.overdueCount > 1 {
+			i.proposer.complain("a request is overdue although it was forwarded twice")
+		}
+		if overdue = append(overdue, s); len(watched) < maxWatchedOverdue {
+			watched = append(watched, &s.request)
+		}
+	}
+	if len(overdue) > 0 {
+		i.counters.OverdueRequests += uint64(len(overdue))
+		i.proposer.broadcastWatch(watched...)
+		i.send(overdue)
+	}
+}
+
+func (i *intake) observeProposal(batch *preparedBatch) {
+	var positions []int
+	for position, digest := range batch.digests {
+		if s := i.submissions[digest]; s != nil && s.inWindow && s.slot == 0 {
+			s.slot = batch.slot
+			// Behind a backlog, turnaround measures the load and not the leader.
+			if !s.isControl() && !s.executed && i.queue.Len() == 0 {
+				if !s.isHedge {
+					i.proposer.monitor.ObserveTurnaround(s.stamp)
+				}
+				if s.isCertificate() {
+					positions = append(positions, position)
+				}
+			}
+		}
+	}
+	// A signer that is asked early computes the group commitment, at twice the cost of checking it.
+	if len(positions) > 0 && !i.isBusy() {
+		i.signing.signEarly(batch, positions)
+	}
+}
+
+// observeExecution takes the outcomes of a batch whose requests have the given digests.
+func (i *intake) observeExecution(batch *ledger.Batch, digests []schema.Hash) {
+	for j, digest := range digests {
+		s := i.submissions[digest]
+		if s == nil || !s.inWindow || s.executed {
+			continue
+		}
+		if outcome := batch.Outcomes[j]; outcome.Refusal != nil {
+			i.finish(s, &protocol.Refused{Refusal: *outcome.Refusal})
+		} else {
+			i.completion.add(s, outcome.Index)
+		}
+	}
+	i.removeExecuted()
+	i.completion.flushWithHead(batch.Tree.Size)
+}
+
+// observeReplay finds the window's requests in entries that were fetched and not executed here.
+func (i *intake) observeReplay() {
+	for _, s := range slices.Concat(i.forwarded, i.control) {
+		if index, logged := i.executor.getView().FindRequest(&s.verified); logged {
+			i.completion.add(s, index)
+		}
+	}
+	i.removeExecuted()
+	i.completion.flush()
+}
+
+func (i *intake) removeExecuted() {
+	isExecuted := func(s *submission) bool { return s.executed || !s.inWindow }
+	i.forwarded, i.control = slices.DeleteFunc(i.forwarded, isExecuted), slices.DeleteFunc(i.control, isExecuted)
+	i.forwarding.request(i.scheduler, i.forward)
+}
