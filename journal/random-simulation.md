@@ -62,3 +62,5 @@ convergence phase. With that halt fixed, a variant that forced the fault in ever
 
 Seed 4000176 failed in the simulator's own client, which added up refusals of different codes: two liars and one
 honest `expired` ended a valid request. It now needs f+1 of one code, as the production client does.
+
+Later sweeps with the new fault had no failure: 1,219 seeds from 4,200,000 at 74d6526, and 3,118 from 4,400,000 at 68a682a.
