@@ -83,7 +83,7 @@ type SyncReply struct {
 	Relayed *verify.RelayProof
 	// Delta is the input of trie.CheckDelta for the head's name root.
 	Delta []byte
-	// RefreshInterval, unless zero, asks for the time from this nonce to the next, to shed load and to
+	// RefreshInterval asks for the time from this nonce to the next, to shed load and to
 	// meet a cohort. It is one replica's word, and the resolver bounds it.
 	RefreshInterval time.Duration
 }
@@ -99,12 +99,12 @@ func (r *SyncReply) Wire(c *wire.Codec) {
 	schema.WireDuration(c, &r.RefreshInterval)
 }
 
-// GetRefreshInterval returns RefreshInterval within the resolver's bounds.
+// GetRefreshInterval returns RefreshInterval up to its maximum, or the default in place of one that is too short.
 func (r *SyncReply) GetRefreshInterval() time.Duration {
-	if r.RefreshInterval == 0 {
+	if r.RefreshInterval < RefreshInterval-cohortInterval-cohortLead {
 		return RefreshInterval
 	}
-	return min(max(r.RefreshInterval, RefreshInterval-cohortInterval-cohortLead), maxRefreshInterval)
+	return min(r.RefreshInterval, maxRefreshInterval)
 }
 
 // A PeerMessage passes between replicas. Without an Attestation it asks for one.
