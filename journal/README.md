@@ -57,6 +57,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [What a resolver holds: a partial trie, exact prefixes, sampled large services](names-partial-trie.md)
 - [The cost of 40,000 resolvers to a replica](names-sync-cost.md)
 - [40,000 hosts, each with one connection](sparse-hosts.md)
+- [Syncs on a congested network: measure delivery, evict idle names, relays first](sync-congestion.md)
 - [Untrusted relays for names](relay-tier.md)
 - [DNS: one response builder, and a cache of its output](dns-fast-path.md)
 - [DNS: segmentation offload was built, measured and removed](dns-segmentation-offload.md)

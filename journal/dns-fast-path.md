@@ -40,6 +40,30 @@ merge replies to one peer; [dns-segmentation-offload.md](dns-segmentation-offloa
 An early run was unfair without my noticing: package testing resets GOMAXPROCS for each sub-benchmark,
 so the Go side had four processors. The benchmark now sets it inside each.
 
+## The kernel's side
+
+`perf` on the agent, on one core with 256 dnsperf sockets and one name, has 96.5% of the time in the kernel.
+
+| Part | Share |
+|---|---|
+| Delivering the response to the client's socket, which loopback does inside `sendmmsg` | 39%, of which the wakeup is 10% |
+| The rest of `sendmmsg`: building the packet (13%), the loopback device (9%), the route (6%) and others | 47% |
+| `recvmmsg` | 10% |
+| The answer itself | 2% |
+
+I tried the two socket options that remove work from that path. Runs of 2 s, in this order, on a shared machine whose
+speed fell throughout; thousands of queries a second:
+
+| Socket | Runs |
+|---|---|
+| Unchanged | 207, 182, 146 |
+| `IP_PMTUDISC_PROBE`, which spares the IP identifier | 195, 164, 132 |
+| The same with `SO_NO_CHECK` | 194, 150, 143 |
+
+Neither gained, and neither was committed. Four times CoreDNS needs 17% less time for each query. io_uring would replace
+only the copying of message headers, about 7%, and was not tried. A connected socket would spare the route, but a stub
+resolver has a new port for each query.
+
 ## Smaller decisions
 
 - **Local endpoints come first, and remote ones are not hidden**, so a client can fail over without

@@ -12,7 +12,7 @@ const (
 	// When a storm starts, one interval's deltas can fill the network for seconds before any is late. So
 	// a server also sheds load once its deltas exceed maxDeltaRate bytes a second by deltaBurst.
 	maxDeltaRate = 80_000_000
-	deltaBurst   = 150 * time.Millisecond
+	deltaBurst   = 300 * time.Millisecond
 )
 
 // A loadShedding is the part of a Server that decides when to send less.
