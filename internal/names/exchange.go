@@ -134,7 +134,7 @@ func (r *Resolver) countMaxAdditions(base *view) int {
 // replica that will probably send a self-contained proof, and leaves out the names that are not in use.
 func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 	base := t.base
-	t.request = SyncRequest{Nonce: t.nonce, IsRelayTier: t.isForRelay || len(r.config.Relays) > 0 && !t.mirror, HeldID: base.selectionID}
+	t.request = SyncRequest{Nonce: t.nonce, IsRelayTier: t.isForRelay, HeldID: base.selectionID}
 	if base.head != nil {
 		t.request.Size, t.request.LogRoot, t.request.NameRoot = base.head.Size, base.head.Root, base.head.Seal.NameRoot
 	} else if t.mirror {
@@ -198,6 +198,7 @@ func (r *Resolver) encodeRequest(e *exchange, isFirstAttempt, withSelection bool
 		t = e.reduced
 	}
 	request := t.request
+	request.IsRelayTier = request.IsRelayTier || r.canYieldToRelays(e)
 	if withSelection {
 		held := e.base.partial.Selection()
 		request.Held = &HeldSelection{held.Sample(), held.Selectors()}
@@ -206,6 +207,7 @@ func (r *Resolver) encodeRequest(e *exchange, isFirstAttempt, withSelection bool
 }
 
 func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelection bool) {
+	canYield := r.canYieldToRelays(e)
 	t, request := r.encodeRequest(e, member == e.firstMember, withSelection)
 	sentAt := r.config.Scheduler.Now()
 	r.config.Cluster.Sync(member, request, r.isSpeculative(e, member), func(payload []byte, err error) {
@@ -224,6 +226,11 @@ func (r *Resolver) sendRequest(e *exchange, member schema.MemberID, withSelectio
 				e.rateLimited = append(e.rateLimited, member)
 			}
 			r.config.Scheduler.After(r.addJitter(busyRetryDelay), r.guardExchange(e, func(e *exchange) { r.sendRequest(e, member, withSelection) }))
+		case refused && refusal.Code == schema.Overloaded && canYield:
+			r.config.Scheduler.After(e.relays.yieldEndsAt-r.config.Scheduler.Now(), r.guardExchange(e, func(e *exchange) {
+				e.relays.yieldEndsAt = 0
+				r.sendRequest(e, member, withSelection)
+			}))
 		case refused && refusal.Code == schema.NotFound && !withSelection:
 			r.evictOnRequest(e, refusal)
 			r.sendRequest(e, member, true)
@@ -286,7 +293,6 @@ func (r *Resolver) failAttempt(e *exchange, id schema.MemberID, err error) {
 	switch {
 	case r.canFailOver(e, err):
 		r.tryNextMember(e)
-	case e.relays.isPending() && e.countRefusals(schema.Overloaded) > 0: // a slow relay may still answer
 	case len(e.failures) == e.attemptCount:
 		r.failExchange(e, fmt.Errorf("all %d replicas that were tried failed", e.attemptCount))
 	}

@@ -28,7 +28,7 @@ type SyncRequest struct {
 	// Nonce asks for a freshness proof. A request without one is served without a quorum.
 	Nonce *schema.Hash
 	// IsRelayTier marks the sync of a relay, which selects the whole trie, and that of a resolver without
-	// a mirror that falls back from its relays. A replica serves the first before others, and the second last.
+	// a mirror that still waits for a relay. A replica serves the first before others, and the second last.
 	IsRelayTier bool
 	// Size, LogRoot and NameRoot are those of the resolver's head, or zero. A relay needs LogRoot to
 	// verify the consistency proof that it fetches.

@@ -2,7 +2,6 @@ package names
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,6 +18,9 @@ const (
 	maxRelayDelay      = 2500 * time.Millisecond
 	fallbackReserve    = 1500 * time.Millisecond
 	fallbackHedgeDelay = 3 * minHedgeDelay / 2
+	// While a relay's reply is pending, a congested replica may turn the resolver away for maxYieldDelay.
+	// The rest of fallbackReserve suffices for a reply, so that a false claim to be a relay refuses no lookup.
+	maxYieldDelay = 900 * time.Millisecond
 	// After a replica has answered in their place, the relays are skipped for about minRelayBackoff,
 	// doubled for each level above 1.
 	minRelayBackoff = 4 * time.Second
@@ -46,9 +48,16 @@ type relayChoice struct {
 // relayAttempts is the part of an exchange that precedes, and then competes with, the members' attempts.
 type relayAttempts struct {
 	startedCount, failedCount int
+	// yieldEndsAt is maxYieldDelay after the first attempt at a member.
+	yieldEndsAt time.Duration
 }
 
 func (a relayAttempts) isPending() bool { return a.failedCount < a.startedCount }
+
+// canYieldToRelays reports whether a sync to a member is marked as a fallback. A mirror's would pass for a relay's.
+func (r *Resolver) canYieldToRelays(e *exchange) bool {
+	return e.relays.isPending() && !e.mirror && r.config.Scheduler.Now() < e.relays.yieldEndsAt
+}
 
 // shouldTryRelays sends a sync without a nonce to a relay only if that relay has the resolver's head.
 // Any other relay may be behind it.
@@ -92,6 +101,7 @@ func (r *Resolver) tryNextRelay(e *exchange) bool {
 
 func (r *Resolver) fallBackToMembers(e *exchange) {
 	if e.attemptCount == 0 {
+		e.relays.yieldEndsAt = r.config.Scheduler.Now() + maxYieldDelay
 		r.startMemberAttempts(e)
 	}
 }
@@ -116,11 +126,7 @@ func (r *Resolver) sendToRelay(e *exchange, relay RelayClient, isFirstAttempt, w
 // failRelayAttempt keeps no cause. If the exchange fails, a member's says more.
 func (r *Resolver) failRelayAttempt(e *exchange) {
 	e.relays.failedCount++
-	switch {
-	case r.tryNextRelay(e) || e.relays.isPending():
-	case e.attemptCount > 0 && len(e.failures) == e.attemptCount:
-		r.failExchange(e, fmt.Errorf("the relays and all %d replicas that were tried failed", e.attemptCount))
-	default:
+	if !r.tryNextRelay(e) && !e.relays.isPending() {
 		r.fallBackToMembers(e)
 	}
 }

@@ -35,14 +35,14 @@ func (s *Server) recordDelta(length int) {
 	}
 }
 
-// reserveForRelays refuses a resolver that has relays while this replica sheds load and serves a relay.
+// reserveForRelays refuses a resolver that still waits for a relay, while this replica is congested and serves a relay.
 // A relay's sync refreshes thousands of resolvers, and would queue behind the replies to those that leave it.
 func (s *Server) reserveForRelays(pending *pendingSync) *schema.Refusal {
 	now := s.config.Scheduler.Now()
 	if pending.isFromRelay {
 		s.shedding.servesRelaysUntil = now + MaxStaleness
 	}
-	if pending.isFallback && now < s.shedding.servesRelaysUntil && s.isSheddingLoad() {
+	if pending.isFallback && now < s.shedding.servesRelaysUntil && s.config.IsCongested() {
 		return schema.Refuse(schema.Overloaded, "replica is congested, and serves relays before their resolvers")
 	}
 	return nil

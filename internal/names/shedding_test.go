@@ -99,7 +99,7 @@ func TestCongestedReplicasServeRelaysBeforeTheirResolvers(t *testing.T) {
 	}
 }
 
-func TestResolverWaitsForItsRelayIfReplicasRefuse(t *testing.T) {
+func TestFaultyRelayCausesNoRefusalIfReplicasReserveCapacityForIt(t *testing.T) {
 	f, relays := newRelayFixture(t, 1)
 	for _, replica := range f.Replicas {
 		replica.IsCongested = true
@@ -107,9 +107,11 @@ func TestResolverWaitsForItsRelayIfReplicasRefuse(t *testing.T) {
 		session, request := replica.Server.NewSession(), names.SyncRequest{IsRelayTier: true, Held: &names.HeldSelection{Selectors: make([]trie.Selector, 1)}}
 		sched.Every(f.clock, time.Second, func() { session.HandleSync(wire.Marshal(&request), func([]byte, *schema.Refusal) {}) })
 	}
-	f.clock.RunFor(2 * time.Second)
-	relays[0].ReplyDelay = 3 * time.Second
-	if f.requireCurrent("web"); f.client.SyncCount == 0 {
-		t.Error("resolver sent 0 syncs to replicas, expected it to fall back before the relay's reply")
+	f.requireCurrent("web")
+	f.requireNoRefusal(allWebQuery, 2*time.Second)
+	relays[0].Down = true
+	f.setDown(true, 1, 2)
+	if f.requireChanges(10); f.Replicas[2].Server.Stats().Refusals == 0 {
+		t.Error("the first correct replica has refused 0 syncs, expected it to delay the fallback")
 	}
 }

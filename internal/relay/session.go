@@ -61,6 +61,7 @@ func (s *session) handleSync(callID uint64, call *protocol.Sync) {
 			if refusal != nil {
 				s.sendRefusal(callID, refusal)
 			} else {
+				s.conn.EnableSampling()
 				s.sendReply(callID, &protocol.SyncReply{Payload: payload})
 			}
 		})

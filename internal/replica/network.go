@@ -108,7 +108,12 @@ func (n *network) receive(from schema.MemberID, lane transport.Lane, payload []b
 
 func (n *network) acceptClient(conn *transport.Conn) transport.Handlers {
 	// A failed Send closes the connection, which the client notices.
-	send := func(frame protocol.Frame) { _ = conn.Send(encodeReply(frame)) }
+	send := func(frame protocol.Frame) {
+		if _, isForEnrolledKey := frame.Message.(*protocol.SyncReply); isForEnrolledKey {
+			conn.EnableSampling()
+		}
+		_ = conn.Send(encodeReply(frame))
+	}
 	var session Session
 	n.post(n.clientGate, func() { session = n.inbox.NewSession(conn.PeerKey(), send) })
 	return transport.Handlers{

@@ -81,9 +81,10 @@ type Conn struct {
 	limits       *connLimits
 	frameTimeout time.Duration
 	// budget and output are nil at the client's end.
-	budget *byteBudget
-	output *congestionMeter
-	writer sync.WaitGroup
+	budget    *byteBudget
+	output    *congestionMeter
+	writer    sync.WaitGroup
+	isSampled atomic.Bool
 
 	mutex   sync.Mutex
 	queue   frameQueue
@@ -163,7 +164,7 @@ func (c *Conn) writeQueue() {
 		c.socket.setWriteTimeout(c.frameTimeout)
 		err := writeFrames(recordWriter{c.tls, c.limits.maxRecordLength}, batch.payloads...)
 		c.budget.resize(batch.byteCount, 0)
-		c.output.recordWrite(c.socket, batch.byteCount)
+		c.output.recordWrite(c, batch.byteCount)
 		if err != nil {
 			c.abort(fmt.Errorf("write to %v: %w", c.RemoteAddr(), err))
 		}

@@ -2,8 +2,11 @@ package transport
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/lomafreight/septet/schema"
 )
 
 // A server cannot know its network's capacity, so it measures whether its clients receive what it
@@ -24,15 +27,23 @@ type congestionMeter struct {
 	unsampledByteCount int
 	sampledAt          time.Time
 	// lateBits has a bit for each of the last samples.
-	lateBits       uint16
+	lateBits uint16
+	// sampledKeys holds the clients of the last samples, oldest first. None is sampled again while it is
+	// there, so no 8 clients can make the server congested.
+	sampledKeys    [16]schema.PublicKey
 	congestedUntil time.Time
 }
 
-// recordWrite takes a completed write of byteCount bytes to s. It does nothing on a nil meter.
-func (m *congestionMeter) recordWrite(s *socket, byteCount int) {
-	if m == nil || !m.isSampleDue(byteCount) {
+// EnableSampling lets the connection count toward Server.IsCongested. Call it only for an enrolled key,
+// since anyone can create others.
+func (c *Conn) EnableSampling() { c.isSampled.Store(true) }
+
+// recordWrite takes a completed write of byteCount bytes to c. It does nothing on a nil meter.
+func (m *congestionMeter) recordWrite(c *Conn, byteCount int) {
+	if m == nil || !c.isSampled.Load() || !m.isSampleDue(c.peerKey, byteCount) {
 		return
 	}
+	s := c.socket
 	if deliveredCount, queuedCount, ok := readDelivery(s.Conn); ok {
 		time.AfterFunc(maxDeliveryDelay, func() {
 			if laterCount, _, ok := readDelivery(s.Conn); ok {
@@ -42,12 +53,15 @@ func (m *congestionMeter) recordWrite(s *socket, byteCount int) {
 	}
 }
 
-func (m *congestionMeter) isSampleDue(byteCount int) bool {
+func (m *congestionMeter) isSampleDue(key schema.PublicKey, byteCount int) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.unsampledByteCount += byteCount; m.unsampledByteCount < sampleByteCount || time.Since(m.sampledAt) < minSampleInterval {
+	if m.unsampledByteCount += byteCount; m.unsampledByteCount < sampleByteCount || time.Since(m.sampledAt) < minSampleInterval ||
+		slices.Contains(m.sampledKeys[:], key) {
 		return false
 	}
+	copy(m.sampledKeys[:], m.sampledKeys[1:])
+	m.sampledKeys[len(m.sampledKeys)-1] = key
 	m.unsampledByteCount, m.sampledAt = 0, time.Now()
 	return true
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"testing"
 	"time"
@@ -11,20 +12,28 @@ func TestOnlyUndeliveredOutputIsCongestion(t *testing.T) {
 	n, service := newEchoNode(t)
 	startNodes(n)
 	reply := make([]byte, 16*sampleByteCount)
-	reader, accepted := n.dialAsClient(nil), <-service.accepted
-	for range 20 {
+	sendReply := func(key ed25519.PrivateKey, isEnrolled bool) *ReplicaConn {
+		conn, accepted := n.dialAsClient(key), <-service.accepted
+		if isEnrolled {
+			accepted.EnableSampling()
+		}
 		requireNoError(t, accepted.Send(reply))
-		_, err := reader.Receive()
-		requireNoError(t, err)
-		time.Sleep(minSampleInterval)
+		time.Sleep(2 * minSampleInterval)
+		return conn
+	}
+	stalledKey := generateKey()
+	for i := range 12 {
+		sendReply(stalledKey, true)
+		if sendReply(generateKey(), false); i%3 == 0 {
+			_, err := sendReply(generateKey(), true).Receive()
+			requireNoError(t, err)
+		}
 	}
 	if time.Sleep(maxDeliveryDelay); n.IsCongested() {
-		t.Fatal("server is congested, although its client has received every reply")
+		t.Fatal("server is congested, although only one enrolled key has not received its replies")
 	}
 	waitUntil(t, "clients that do not read make the server congested", func() bool {
-		n.dialAsClient(nil)
-		requireNoError(t, (<-service.accepted).Send(reply))
-		time.Sleep(2 * minSampleInterval)
+		sendReply(generateKey(), true)
 		return n.IsCongested()
 	})
 	_, err := DialSpeculatively(t.Context(), n.entry.Addresses[0], generateKey())
