@@ -26,7 +26,7 @@ const (
 	// and for congestionDuration its resolver evicts names after signalledIdleTimeout. No lookup is refused
 	// for this, so one server's word is enough. See journal/sync-congestion.md.
 	congestedRefreshInterval = MaxStaleness
-	signalledIdleTimeout     = 4 * time.Second
+	signalledIdleTimeout     = 2 * time.Second
 	// A reduced transition of more than maxUnreducedNames keeps those used within reducedIdleTimeout,
 	// and only minWindow of them after two exchanges in a row have timed out.
 	maxUnreducedNames  = 16
