@@ -31,6 +31,7 @@ func (c *delayingClient) Sync(member schema.MemberID, payload []byte, isSpeculat
 }
 
 func TestTwoFaultyReplicasCannotFakeCongestion(t *testing.T) {
+	t.Parallel()
 	const serviceCount = 20
 	for _, maxDelay := range []time.Duration{700 * time.Millisecond, 1300 * time.Millisecond, 2 * time.Second, 2800 * time.Millisecond, 4 * time.Second} {
 		// Member 2 is correct, or is silent, or is silent and member 1 stops answering after a minute.
@@ -102,6 +103,7 @@ func (c *erraticClient) Sync(member schema.MemberID, payload []byte, isSpeculati
 }
 
 func TestTwoErraticReplicasAndExhaustedQuotasCauseNoRefusal(t *testing.T) {
+	t.Parallel()
 	const serviceCount = 20
 	for seed := range byte(20) {
 		f := newFixture(t, names.ResolverConfig{})

@@ -137,6 +137,7 @@ func TestTwoLiarsCauseNoWrongAnswerOrRefusal(t *testing.T) {
 
 // When every reply is altered on its way, the only correct outcome is a refusal.
 func TestResolverRefusesWhenEveryReplyLies(t *testing.T) {
+	t.Parallel()
 	for name, configureLiar := range lies {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, names.ResolverConfig{})

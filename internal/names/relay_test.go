@@ -122,6 +122,7 @@ var relayFaults = map[string]lie{
 
 // TestFaultyRelaysCauseNoRefusal has every relay faulty and the first two replicas silent.
 func TestFaultyRelaysCauseNoRefusal(t *testing.T) {
+	t.Parallel()
 	faults := maps.Clone(lies)
 	maps.Copy(faults, relayFaults)
 	for name, injectFault := range faults {
@@ -140,6 +141,7 @@ func TestFaultyRelaysCauseNoRefusal(t *testing.T) {
 
 // TestFaultyRelayCannotExtendTheDeadline leaves the resolver no replica to fall back to.
 func TestFaultyRelayCannotExtendTheDeadline(t *testing.T) {
+	t.Parallel()
 	faults := maps.Clone(lies)
 	maps.Copy(faults, relayFaults)
 	for name, injectFault := range faults {
@@ -165,6 +167,7 @@ func TestFaultyRelayCannotExtendTheDeadline(t *testing.T) {
 }
 
 func TestResolverMovesToAnotherRelayAndReturnsFromReplicas(t *testing.T) {
+	t.Parallel()
 	f, relays := newRelayFixture(t, 2)
 	f.requireCurrent("web")
 	used := slices.IndexFunc(relays, func(relay *namestest.Relay) bool { return relay.Stats().Syncs > 0 })

@@ -176,6 +176,7 @@ func TestLargeServiceIsSampled(t *testing.T) {
 }
 
 func TestFloodOfMissesIsBounded(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, names.ResolverConfig{})
 	var endpoints []schema.Endpoint
 	for i := range 40_000 {
@@ -273,6 +274,7 @@ func TestCloseEndsWaiters(t *testing.T) {
 // TestAnswersMatchHistory checks, under random changes and faults, that every answer is the content
 // of the trie at its head, and that no larger head was committed more than 5 s earlier.
 func TestAnswersMatchHistory(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		random, mirror := rand.New(rand.NewPCG(seed, 1)), seed%2 == 1
 		f := newFixture(t, names.ResolverConfig{Mirror: mirror})
