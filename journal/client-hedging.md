@@ -86,4 +86,5 @@ faster signatures, which matter little at this rate.
 
 A host's first request to such a liar still takes about 450 ms: up to 250 ms while the liar may yet prove that a
 storm has begun, a handshake and a probe, and the request itself. Sending every request to f+1 replicas would
-remove that, and triple the connections and the signatures. It was not built.
+remove that, and triple the connections and the signatures. It was not built. A conditional form of it
+later was: see [latency-under-faults.md](latency-under-faults.md).

@@ -14,7 +14,7 @@ import (
 const minHedgeDelay, maxHedgeDelay = 25 * time.Millisecond, 100 * time.Millisecond
 
 // hedge serves a protocol.Hedge, but only at a light load, so that hedges add nothing to a storm.
-// See journal/client-hedging.md.
+// See journal/latency-under-faults.md.
 func (s *Session) hedge(id uint64, encoded []byte, reply func(protocol.Message)) *schema.Refusal {
 	n := s.node
 	if !n.intake.isLoadLight() {
