@@ -102,6 +102,11 @@ func TestFlippedBitInEachStoredFileIsRepaired(t *testing.T) {
 		})
 	}
 
+	firstTile := fetchBody(t, cluster.LogURL(7)+"/tile/0/000")
+	if len(firstTile) != 256*32 {
+		t.Fatalf("the first hash tile has %d bytes, expected 256 hashes", len(firstTile))
+	}
+
 	// A running replica finds a damaged replay start by itself.
 	scrubbedPath := listStoredFiles(t, cluster, 7, "data/snapshots/0*")[0]
 	scrubbedContent := flipBit(t, scrubbedPath, -1)
@@ -131,6 +136,13 @@ func TestFlippedBitInEachStoredFileIsRepaired(t *testing.T) {
 		for i, path := range paths {
 			waitUntilReplaced(t, path, damaged[i])
 		}
+		// The damaged hashes are those of pruned entries, which an audit need not read.
+		harness.WaitUntil(t, "the replica serves the first hash tile after damage to "+paths[0], func() error {
+			if served := fetchBody(t, cluster.LogURL(number)+"/tile/0/000"); served != firstTile {
+				return fmt.Errorf("its %d bytes differ from the tile before the damage", len(served))
+			}
+			return nil
+		})
 	}
 	waitUntilReplaced(t, scrubbedPath, scrubbedContent)
 	requireAudit(7, scrubbedPath)
