@@ -49,6 +49,7 @@ Power loss, slow disks, packet loss, one-way partitions and the replacement of a
   and name probes included, with 80,000 context switches a second. One agent under load answers 147,000 on a core, because it then batches.
 - **The cold restart has a long tail that I cannot explain.** The log had its 160,000 entries after 27 s, but a few
   whole agents were seen ready only after 70 to 99 s, on machines with 0 to 17% idle time. Their logs were not collected.
+  The cause was found later: [cold-restart-tail.md](cold-restart-tail.md).
 - **One slow honest replica matters only when two others lie.** Then it is in every quorum. With one replica on a
   contended host the median was 77 ms without liars and 126 ms with them; after that machine was replaced, 71 and 89 ms.
 - **An idle replica is not cheap.** At 15 requests a second and 143 resolvers it used half a core. I did not separate

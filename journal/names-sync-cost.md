@@ -79,3 +79,36 @@ two copies between a delta and its frame.
 The resolver's side costs about 1 ms a sync in a storm, which matters only to a generator that runs
 thousands. It now copies unchanged endpoints instead of decoding them (13f616e; decoding was 12% of
 such a generator's profile), and resolvers that share a chain check a round's attestations once (71eb9dc).
+
+## Measured by itself, with TLS
+
+`tools/synccost` aims one replica's share of resolvers at a real replica, and subtracts its CPU time without them. The
+machine was shared, and the versions alternated. Cores:
+
+| Resolvers | Changes a second | Before, c042487 | Cohorts for all refreshes, 0fe37cf |
+|---|---|---|---|
+| 143 | 15 | 0.16, 0.18, 0.08 | 0.03, 0.08, 0.04 |
+| 143 | 270 | 0.33, 0.30, 0.24 | 0.08, 0.16, 0.21 |
+| 5,714 | 15 | 0.71, 0.65, 0.57 | 0.45, 0.45, 0.44 |
+| 5,714 | 270 | 0.52, 0.47, 0.49 | 0.34, 0.42, 0.39 |
+
+So the goal for 40,000 was already met at these rates, and the one for 1,000 was not. With 143 resolvers a round served
+only about four syncs: up to 50 a second on each replica, each with 7 signatures, 4 verifications and 12 messages.
+
+Refreshes now wait for the next multiple of 100 ms (58e4171). A resolver has one sync at a time, so that wait would delay its misses.
+The reply's interval therefore brings it back 20 ms before a round, which also makes the requests arrive together.
+In single runs at 15 changes a second, the cohorts alone took 143 resolvers from 0.30 to 0.15 core and 5,714 from 0.78 to 0.57,
+and the timing took them to 0.06 and 0.41. The heads that a resolver sees stay 800 ms apart, or 900 if it misses its round.
+Loopback replicas share a clock, so their rounds coincide, which flatters the result slightly.
+
+Two tests caught mistakes. Hedges waited for a cohort at each further replica, and a resolver's first refresh came up to 100 ms
+late. A sync that spells out its selection now skips the cohort, and its reply rounds the interval down.
+
+**Traps in measuring.** For 26 s after a start, a replica with a large fleet builds its reserve of nonces, and used 0.54 core
+without any resolver. With evenly spaced changes the baseline was 0.8 core at 270 a second and fell under load, since
+consensus then makes fewer batches, so changes now start in 15 bursts a second. And 5,714 resolvers that started within 4 s once
+never recovered: replies took longer than versions are retained, so each was a proof of 148 kB. Real resolvers shed names then.
+
+**Bytes are unchanged**: 2.4 kB of head and proofs in each reply, and at 270 changes a second 12 kB of delta. By my estimate three
+quarters of that is sibling hashes, so a tighter encoding would save about 15% and need version negotiation. It was not built.
+Fewer names are the only large saving: [sync-congestion.md](sync-congestion.md).

@@ -115,5 +115,5 @@ cores, a replica that serves relays before resolvers that have relays, and shedd
 
 ## Not done
 
-A slow relay alone does not make a resolver shed names; that still takes f+1 slow replicas. Relays are not
+The relays' priority and shedding at a slow relay came later: [sync-congestion.md](sync-congestion.md). Relays are not
 discovered through the log, and cannot be chained.
