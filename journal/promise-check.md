@@ -138,3 +138,79 @@ shorten a stall, so c060bf0 shrinks the cache only on a second slow reply in a r
 
 Two things remain. A stall that spans two syncs still sheds names. And the fix makes shedding under real congestion start
 one sync later, which only the unit tests have measured.
+
+## Third check, after the first release
+
+The changes since the released 216e464 were early hedges, renewed backlog reports, the view mark, a stall rule, the repair
+of snapshots, and congestion control for syncs. I wrote none of them.
+
+### New promises
+
+| Promise | Checked by |
+|---|---|
+| Released and new replicas, clients, relays and directories work together | the upgrade runs below |
+| A faulty relay or host gets no lookup refused, and neither does one server's claim of congestion | the stalled relay below; the claim only by reading |
+| A discarded request is served elsewhere early, and hedges add nothing to a storm | `availability` in `chaos`; one storm with two liars, below |
+| A slow, muted or withholding leader is replaced | `availability`; the times in the manual were not measured |
+| A damaged file is never served, and is repaired | the second upgrade run, for snapshots and evidence |
+| A recovered member does not vote twice in a view; a shortened retention stops no auditor | reading and the authors' tests; `chaos` makes no admin recovery |
+
+### A fault: one relay could get lookups refused
+
+A replica measured congestion by sampling its writes by bytes, and while congested it refused the resolvers that fell back
+from a relay. So a relay that asked for the whole trie and read no reply supplied nearly every sample, and seven idle replicas
+refused exactly the resolvers that it had failed. I found it by reading, and showed it on `septet dev` with 3,000 endpoints: one
+enrolled host sent each replica 10 mirror syncs a second without reading, and a recorder's only relay was down.
+
+| Commit | Refused lookups, 15 s | With two `slow-names` liars, 30 s |
+|---|---|---|
+| 216e464 | 0 of 856 | 0 of 1,733 |
+| e468457 | **475 of 922** | **1,122 of 1,736** |
+| aba66f8, the fix | 0 of 919 | 0 of 1,613 |
+| 9d0b978 | 0 of 876 | 0 of 1,638 |
+
+Every chaos run passed on the faulty code, because `chaos` starts no relay. That gap remains.
+
+I expected the false signal to get a recorder without relays refused too, through declined hedges. It had no refusal.
+Since the fix, congestion takes late samples from nine keys, so I also tried 16 such hosts and a paused relay, with and without
+two silent replicas. No lookup was refused, but I did not confirm that the replicas became congested. By reading, a congested
+replica still declines a new connection from a resolver whose relay is silent.
+
+### Upgrade from 216e464
+
+Both runs passed at e468457 and at 9d0b978; the figures are from the latter.
+
+| Run | Result |
+|---|---|
+| Rolling upgrade with one downgrade and two pauses. Released and new recorders, each also behind the other version's relay; both versions' storms against released, mixed and new replicas; a new agent on the released directory | 2,890 writes and 16,945 lookups without a failure; no peer fault, evidence or damaged file. The released auditor and mirror directories continued. |
+| The same upgrade of a pruned log with snapshots and a liar's evidence. With two replicas upgraded, one had all its snapshots and evidence damaged | 7,593 writes and 11,959 lookups without a failure; the snapshot came from the other new replica; both versions' auditors accepted the repaired log |
+
+A released replica logs a new one's repair request as an invalid message, and counted three in 28 s. It mutes a peer only
+at 100 in 100 ms. One of the two damaged evidence files was still unrepaired after 50 s, which looked like a fault. A scrub pass
+asks for one file and took about 25 s here; after a restart the file was repaired in 23 s. The first attempt at the second run
+did not stop its liar, because `septet-fleet liar` writes no `pid_file`, so it upgraded six replicas beside a liar, and passed too.
+
+### Runs
+
+`septet-fleet chaos --seed N --duration 110s`, each on 4 or 5 cores, at a load average of 27 to 57. No run failed or was repeated.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| e468457 | 600 to 602 | pass |
+| b60c16b | 603, 605; 604 with `--writes-per-second 600` | pass |
+| aba66f8 | 606; 608 with 300 writes a second; 607 with `--scenario liars,disk-loss,liars,cold-restart,disk-loss,churn` | pass |
+| 9d0b978 | 610 to 619, 623; 620 and 622 with 600 writes a second; 621 with `--scenario liars,cold-restart,liars,quorum-loss,minority-partition,liars,disk-loss` | pass |
+
+The 14 runs at 9d0b978 had 853 faults and key changes, 27 outages, 51,977 certificates and 212,746 answered lookups. The largest
+staleness was 4.885 s, and 4.891 s with the TTL. The slowest write with at most two faults took 4.2 s, in seed 614, while one
+liar had `invalid-batches` and the other `no-votes`. The second check's record behind a relay passed again, and the simulator
+passed 5,064 seeds from 5,000,000.
+
+With two liars that discard requests and lead slowly, 12,000 requests from 40 hosts took 6.1 s at aba66f8 and 15.3 s at 216e464.
+From one host they took 5.6 s with 4,865 hedges, and 5.7 s with none. These are single runs, and no request failed.
+
+### Changed tests
+
+- be39548 makes the simulator's client count refusals by code, as the production client does. It relaxes no invariant.
+- b3bb949 damages more files in `TestFlippedBitInEachStoredFileIsRepaired`, but its log is now pruned, so torchwood no longer
+  reads it. Any change to the damaged hash file then passed as a repair. The test now compares the served tile with the original.
