@@ -105,4 +105,5 @@ The last two rows alternated with each other, on a slower day than the third and
 
 So no change inside the process was enough, and none is needed in the product: one client has at most 2,560 requests in flight, and only a
 generator has 50,000. The resolvers' process gets every verified registration through a pipe, so it checks answers as before.
-The requests' process still falls behind now and then: one run of those eight had 19,205 hedges.
+The requests' process still falls behind now and then: one run of those eight had 19,205 hedges. With 1,600,000 instances,
+refusals fell from 0.03%, 2.2% and 0.5% at 9606061 to none in three runs at 9d0b978.
