@@ -37,18 +37,22 @@ func (l *Ledger) ReportDamage(file string, cause error) {
 // CountDamagedFiles returns the number of ReportDamage calls since Open.
 func (l *Ledger) CountDamagedFiles() uint64 { return l.damagedFileCount.Load() }
 
-// ErrDiffers is the cause of the damage that a comparison with memory has found and repaired.
-var ErrDiffers = errors.New("it differed from the copy in memory, and was rewritten")
+var errDiffers = errors.New("it differed from the copy in memory, and was rewritten")
+
+// RunScrub calls scrub, which compares file with memory and rewrites it, and reports any damage.
+func (l *Ledger) RunScrub(file string, scrub func() (wasDamaged bool, err error)) error {
+	wasDamaged, err := scrub()
+	if wasDamaged {
+		l.ReportDamage(file, errDiffers)
+	}
+	return err
+}
 
 // ScrubChain rewrites the stored genesis hash and chain if they differ from chain, which is the
 // last one saved. It must not overlap with SaveChain.
 func (l *Ledger) ScrubChain(chain *verify.Chain) error {
 	scrubFile := func(name string, expected []byte) error {
-		wasDamaged, err := disk.ScrubFile(l.directory, name, expected, 0o600)
-		if wasDamaged {
-			l.ReportDamage(name, ErrDiffers)
-		}
-		return err
+		return l.RunScrub(name, func() (bool, error) { return disk.ScrubFile(l.directory, name, expected, 0o600) })
 	}
 	return errors.Join(scrubFile(genesisName, formatGenesisBinding(chain.GenesisHash())), scrubFile(chainName, chain.Marshal()))
 }

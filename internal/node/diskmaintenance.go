@@ -84,18 +84,11 @@ func (c *diskMaintenance) maintain() {
 func (c *diskMaintenance) scrubSmallFiles() {
 	c.areHeadsDue = true
 	err := errors.Join(c.ledger.ScrubChain(c.chain), c.evidence.scrub())
-	c.succeeded(errors.Join(err, c.scrubKeyFile("secrets", c.keys.Scrub)))
+	c.succeeded(errors.Join(err, c.ledger.RunScrub("secrets in the key directory", c.keys.Scrub)))
 	if !c.consensus.writing {
-		c.succeeded(c.scrubKeyFile("view", func() (bool, error) { return keystore.ScrubViewMark(c.config.KeyDirectory, c.consensus.viewMark) }))
+		scrubViewMark := func() (bool, error) { return keystore.ScrubViewMark(c.config.KeyDirectory, c.consensus.viewMark) }
+		c.succeeded(c.ledger.RunScrub("view in the key directory", scrubViewMark))
 	}
-}
-
-func (c *diskMaintenance) scrubKeyFile(name string, scrub func() (wasDamaged bool, err error)) error {
-	wasDamaged, err := scrub()
-	if wasDamaged {
-		c.ledger.ReportDamage(name+" in the key directory", ledger.ErrDiffers)
-	}
-	return err
 }
 
 // repair asks the next peer for tiles that a snapshot skipped or that were found damaged, and then

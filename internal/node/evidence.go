@@ -9,7 +9,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/disk"
 	"github.com/lomafreight/septet/internal/evidence"
-	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/pbft"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/sched"
@@ -76,11 +75,8 @@ func (e *evidenceStore) addFile(file string, data []byte) {
 // scrub rewrites the files that differ from memory, and asks the peers for a damaged one.
 func (e *evidenceStore) scrub() error {
 	for _, file := range slices.Sorted(maps.Keys(e.contents)) {
-		wasDamaged, err := disk.ScrubFile(e.directory, file, e.contents[file], evidenceMode)
-		if wasDamaged {
-			e.ledger.ReportDamage(evidenceDirectory+"/"+file, ledger.ErrDiffers)
-		}
-		if err != nil {
+		scrubFile := func() (bool, error) { return disk.ScrubFile(e.directory, file, e.contents[file], evidenceMode) }
+		if err := e.ledger.RunScrub(evidenceDirectory+"/"+file, scrubFile); err != nil {
 			return err
 		}
 	}
