@@ -5,19 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/lomafreight/septet/internal/httpserver"
 	"github.com/lomafreight/septet/internal/names"
 )
-
-const httpTimeout = 10 * time.Second
 
 // serveStatus serves the health endpoints and the metrics.
 func (p *process) serveStatus(ctx context.Context) error {
@@ -35,15 +32,7 @@ func (p *process) serveStatus(ctx context.Context) error {
 	routes.HandleFunc("GET /readyz", p.handleReadiness)
 	routes.HandleFunc("GET /healthz", p.handleReadiness)
 	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	server := &http.Server{
-		Handler: routes, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(p.config.Logger.Handler(), slog.LevelDebug),
-	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serve status requests: %w", err)
-	}
-	return nil
+	return httpserver.Serve(ctx, listener, routes, p.config.Logger)
 }
 
 // checkReadiness returns nil if a quorum has confirmed the mirror's head within names.MaxStaleness.

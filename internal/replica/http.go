@@ -1,10 +1,7 @@
 package replica
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"strconv"
@@ -13,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/lomafreight/septet/internal/httpserver"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/tiles"
 	"github.com/lomafreight/septet/internal/wire"
@@ -20,16 +18,7 @@ import (
 
 // serveHTTP serves handler until the replica stops.
 func (p *process) serveHTTP(listener net.Listener, handler http.Handler) {
-	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(p.logger.Handler(), slog.LevelDebug),
-	}
-	context.AfterFunc(p.ctx, func() { server.Close() })
-	p.background.Go(func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			p.stop(fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err))
-		}
-	})
+	p.background.Go(func() { p.stop(httpserver.Serve(p.ctx, listener, handler, p.logger)) })
 }
 
 func (p *process) newLogHandler() http.Handler {
