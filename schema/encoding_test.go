@@ -129,6 +129,7 @@ func TestGoldenBytes(t *testing.T) {
 		actual = fmt.Appendf(actual, "%s: %x\n", sample.name, wire.Marshal(sample.message))
 	}
 	genesis := makeGenesis()
+	genesis.Parameters.StateVersion = 1
 	hash := genesis.Hash()
 	request, err := NewRequest(hash, makeKey(7), NextSequence(0, 2), time.Minute, &Deregister{Name: InstanceName{"web", "a"}})
 	if err != nil {

@@ -75,6 +75,9 @@ func (a *Admins) CountSigners(signers []PublicKey) int {
 	return count
 }
 
+// LatestStateVersion is the newest version of the state machine's rules, and the default of a new genesis.
+const LatestStateVersion = 2
+
 // Parameters are the cluster-wide settings. Admins change them through the log.
 type Parameters struct {
 	// StateVersion selects the rules of the state machine.
@@ -95,7 +98,7 @@ type Parameters struct {
 func DefaultParameters(certificateLifetime time.Duration) Parameters {
 	const day = 24 * time.Hour
 	return Parameters{
-		StateVersion:         1,
+		StateVersion:         LatestStateVersion,
 		CertificateLifetime:  certificateLifetime,
 		MaxClockSkew:         min(30*time.Second, certificateLifetime/5).Truncate(time.Millisecond),
 		Retention:            90 * day,
@@ -163,8 +166,8 @@ func (g *Genesis) Wire(c *wire.Codec) {
 
 // Validate checks every field.
 func (g *Genesis) Validate() error {
-	if g.Parameters.StateVersion != 1 {
-		return fmt.Errorf("genesis has state version %d, expected 1", g.Parameters.StateVersion)
+	if version := g.Parameters.StateVersion; version < 1 || version > LatestStateVersion {
+		return fmt.Errorf("genesis has state version %d, expected 1 to %d", version, LatestStateVersion)
 	}
 	return errors.Join(ValidateDomain(g.Domain), g.Membership().Validate(), g.Admins.Validate(), g.Parameters.Validate())
 }

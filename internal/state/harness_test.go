@@ -61,12 +61,15 @@ func (h *harness) makeMember(name string) schema.Member {
 }
 
 // newHarness returns a harness at slot 0, with members r1 to r4 and 2 of 3 admins.
-func newHarness(t testing.TB) *harness {
+func newHarness(t testing.TB, edits ...func(*schema.Parameters)) *harness {
 	h := &harness{
 		TB: t, now: testStart, random: rand.NewChaCha8([32]byte{}),
 		keys: map[schema.PublicKey]ed25519.PrivateKey{}, secrets: map[schema.MemberID]*dkg.Secrets{},
 	}
 	h.genesis = &schema.Genesis{Domain: "example.test", Time: h.now, Parameters: schema.DefaultParameters(testLifetime)}
+	for _, edit := range edits {
+		edit(&h.genesis.Parameters)
+	}
 	h.genesis.Admins = schema.Admins{Threshold: 2, Keys: []schema.PublicKey{h.deriveKey("admin1"), h.deriveKey("admin2"), h.deriveKey("admin3")}}
 	for id := schema.MemberID(1); id <= 4; id++ {
 		member := h.makeMember(fmt.Sprint("r", id))
@@ -82,9 +85,11 @@ func newHarness(t testing.TB) *harness {
 	return h
 }
 
+func useVersion1(parameters *schema.Parameters) { parameters.StateVersion = 1 }
+
 // newServingHarness adds the authority, transport certificates, group "web" and hosts h1 and h2.
-func newServingHarness(t testing.TB) *harness {
-	h := newHarness(t)
+func newServingHarness(t testing.TB, edits ...func(*schema.Parameters)) *harness {
+	h := newHarness(t, edits...)
 	h.runCeremony()
 	h.accept(h.sign("r1", h.makePublication()))
 	h.renewMembers()

@@ -18,7 +18,7 @@ import (
 )
 
 // MaxStateVersion is the highest version of the rules that this package implements.
-const MaxStateVersion = 1
+const MaxStateVersion = schema.LatestStateVersion
 
 // A Machine executes consecutive slots. It is not safe for concurrent use; its Views are.
 type Machine struct {

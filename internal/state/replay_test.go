@@ -217,7 +217,7 @@ func TestBatchSkipsInvalidRequestsAndDuplicates(t *testing.T) {
 
 // The root commits to every record, so a change here is a change of the state version.
 func TestGoldenStateRoot(t *testing.T) {
-	requireEqual(t, "state root of slot 0", newHarness(t).getView().Seal().StateRoot.String(), "3a11ed67f058b46da4c28883f784d8222b474541ae80ce06edd7fd4a8358a72c")
+	requireEqual(t, "state root of slot 0", newHarness(t, useVersion1).getView().Seal().StateRoot.String(), "3a11ed67f058b46da4c28883f784d8222b474541ae80ce06edd7fd4a8358a72c")
 }
 
 // FuzzExecute runs any decodable request as if its signatures were valid.

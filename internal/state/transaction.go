@@ -91,6 +91,10 @@ func (t *transaction) beginSlot(proposer schema.MemberID, proposed schema.Timest
 	}
 }
 
+// isVersion1 reports whether the batch runs under the rules of state version 1. A new version takes
+// effect with the batch after the one that sets it.
+func (t *transaction) isVersion1() bool { return t.base.seal.StateVersion == 1 }
+
 // storeSingletons stores the cluster and ceremony records, if they have changed.
 func (t *transaction) storeSingletons() {
 	if t.cluster != t.base.cluster {

@@ -245,6 +245,22 @@ func Optional[T any, P Pointer[T]](c *Codec, value **T) {
 	}
 }
 
+// Extension codes the fields that a later version has added to a structure, which must end the
+// encoding. The zero value takes no bytes, so the encodings of the earlier version stay valid.
+func Extension[T comparable](c *Codec, value *T, codeValue func(*Codec, *T)) {
+	var zero T
+	switch {
+	case !c.decoding && *value == zero:
+	case c.decoding && c.input.Empty():
+		*value = zero
+	default:
+		codeValue(c, value)
+		if *value == zero {
+			c.Fail(errors.New("trailing bytes encode an empty extension"))
+		}
+	}
+}
+
 func codeInteger[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int64](c *Codec, value *T, width int) {
 	if !c.decoding {
 		if width == 8 {

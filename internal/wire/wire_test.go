@@ -146,3 +146,24 @@ func FuzzEncodingIsCanonical(f *testing.F) {
 		}
 	})
 }
+
+type extendedMessage struct{ base, added uint16 }
+
+func (m *extendedMessage) Wire(c *Codec) {
+	Uint16(c, &m.base)
+	Extension(c, &m.added, Uint16)
+}
+
+func TestExtensionKeepsEarlierEncodingsAndStaysCanonical(t *testing.T) {
+	for encoded, expected := range map[string]extendedMessage{"\x00\x01": {1, 0}, "\x00\x01\x00\x02": {1, 2}} {
+		decoded := extendedMessage{9, 9}
+		if err := Unmarshal([]byte(encoded), &decoded); err != nil || decoded != expected || string(Marshal(&expected)) != encoded {
+			t.Errorf("%x decodes as %v with error %v, and %v encodes as %x", encoded, decoded, err, expected, Marshal(&expected))
+		}
+	}
+	for _, encoded := range []string{"\x00\x01\x00\x00", "\x00\x01\x02"} {
+		if Unmarshal([]byte(encoded), new(extendedMessage)) == nil {
+			t.Errorf("%x decodes, expected an error", encoded)
+		}
+	}
+}
