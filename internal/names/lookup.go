@@ -45,6 +45,9 @@ func (q Query) normalize() Query {
 
 // Validate returns an error that wraps ErrInvalidName unless the name could be registered.
 func (q Query) Validate() error {
+	if q == RevocationListQuery {
+		return nil
+	}
 	err := schema.ValidateLabel("service name", strings.TrimSuffix(q.Service, schema.ReplicaSuffix))
 	if err == nil && q.Instance != "" {
 		err = schema.ValidateLabel("instance ID", q.Instance)

@@ -124,7 +124,7 @@ func (s *signing) deriveTBS(index int64, encoded []byte) (tbs []byte, isControl 
 			return nil, false, errRevocationListReplaced
 		}
 		logged = entry.Issuance
-		tbs, err = view.EncodeRevocationListTBS()
+		tbs = view.RevocationListTBS()
 	default:
 		err = fmt.Errorf("entry %d is a %T, which the CA key does not sign", index, parsed)
 	}

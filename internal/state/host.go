@@ -20,6 +20,8 @@ type host struct {
 	Operations              rateBucket
 	// RevocationSequence is that of the last RevokeHost for this name.
 	RevocationSequence uint64
+	// SurplusCertificates is zero under state version 1.
+	SurplusCertificates rateBucket
 
 	// recordKey is not encoded.
 	recordKey trie.Key
@@ -34,6 +36,7 @@ func (h *host) Wire(c *wire.Codec) {
 	wire.Uint32(c, &h.InstanceCount)
 	h.Operations.Wire(c)
 	wire.Uint64(c, &h.RevocationSequence)
+	wire.Extension(c, &h.SurplusCertificates, wire.Int64)
 }
 
 func loadHost(records recordSource, name string) (*host, bool) {

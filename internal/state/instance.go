@@ -142,6 +142,10 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 	if refusal == nil && target.Host == "" && host.InstanceCount >= grant.MaxInstances {
 		refusal = schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", host.Name, host.InstanceCount, host.Group, grant.MaxInstances)
 	}
+	_, isIssue := request.Operation.(*schema.Issue)
+	if isIssue {
+		refusal = cmp.Or(refusal, t.chargeSurplusCertificate(host, grant, target))
+	}
 	if refusal = cmp.Or(refusal, t.chargeHost(host, grant)); refusal != nil {
 		return nil, refusal
 	}
@@ -153,7 +157,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 		}
 		endAge := t.seal.Age + t.cluster.Parameters.CertificateLifetime
 		extendAge(&target.LeaseEnd, endAge)
-		if _, isIssue := request.Operation.(*schema.Issue); isIssue {
+		if isIssue {
 			t.addCertificate(target, issuedCertificate{t.getNextIndex(), t.makeIssuance().NotAfter, endAge})
 		}
 		if address != "" && address != target.Address {
@@ -209,11 +213,15 @@ func (t *transaction) recordHostRequest(request *VerifiedRequest, target *instan
 func (t *transaction) addCertificate(target *instance, certificate issuedCertificate) {
 	target.Certificates = slices.DeleteFunc(target.Certificates, func(c issuedCertificate) bool { return c.EndAge < t.seal.Age })
 	if len(target.Certificates) == certificatesPerPage {
-		page := &certificatePage{target.Certificates}
+		movedCount := certificatesPerPage - unchargedCertificates // chargeSurplusCertificate reads no page
+		if t.isVersion1() {
+			movedCount = certificatesPerPage
+		}
+		page := &certificatePage{target.Certificates[:movedCount]}
 		key := trie.Key(binary.BigEndian.AppendUint64(makePagePrefix(target.key), uint64(page.Certificates[0].Index)))
 		t.storeRecord(key, page)
 		t.indexes.addTimer(page.getDeadline(), key)
-		target.Certificates = nil
+		target.Certificates = target.Certificates[movedCount:]
 	}
 	target.Certificates = append(target.Certificates, certificate)
 }

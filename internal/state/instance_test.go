@@ -40,9 +40,9 @@ func TestIssueLogsCertificateAndRegisters(t *testing.T) {
 func TestRenewalExtendsLeaseWithoutTouchingNames(t *testing.T) {
 	h := newServingHarness(t)
 	h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")))
-	names := h.getView().Names()
 	for _, address := range []string{"10.0.0.1:80", "", "10.0.0.1:80"} {
 		h.advanceAge(testLifetime / 2)
+		names := h.getView().Names()
 		h.accept(h.sign("h1", makeIssue("a", address)))
 		requireEqual(t, "root node of the name trie", h.getView().Names(), names)
 	}

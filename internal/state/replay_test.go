@@ -116,7 +116,9 @@ func (h *harness) checkInvariants() {
 	}
 	for _, value := range view.Names().All() {
 		endpoint := decodeRecord[schema.Endpoint](value)
-		if _, leased := view.FindInstance(endpoint.InstanceName); !leased && !strings.HasSuffix(endpoint.Service, schema.ReplicaSuffix) {
+		if endpoint.Service == names.RevocationListService {
+			requireEqual(h, "announced CRL", *endpoint, *names.MakeRevocationListEndpoint(view.RevocationList().Index))
+		} else if _, leased := view.FindInstance(endpoint.InstanceName); !leased && !strings.HasSuffix(endpoint.Service, schema.ReplicaSuffix) {
 			h.Fatalf("endpoint %s has no lease", endpoint.InstanceName)
 		}
 	}
@@ -189,12 +191,12 @@ func TestExpiryIsBoundedPerBatchAndSameAfterRestore(t *testing.T) {
 	h.machine.Execute(1, h.now, h.makeUnsignedIssues(0, count))
 	h.machine.Execute(1, h.now+5000, h.makeUnsignedIssues(0, count)) // leaves stale timers
 	h.follower = h.restoreMachine()
-	for h.getView().Names().Len() == 4+count {
+	for h.getView().CountEndpoints() == 4+count {
 		h.now += 10_000
 		h.execute()
 	}
 	for _, expected := range []int{count - baseExpiryBudget, 100, 0} {
-		requireEqual(t, "endpoint count", h.getView().Names().Len()-4, expected)
+		requireEqual(t, "endpoint count", h.getView().CountEndpoints()-4, expected)
 		h.execute()
 	}
 }

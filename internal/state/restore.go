@@ -127,6 +127,13 @@ func (r *Restorer) Finish() (*Machine, error) {
 	if err := view.checkCluster(); err != nil {
 		return nil, fmt.Errorf("snapshot: %w", err)
 	}
+	if list := view.cluster.RevocationList; list != nil {
+		var err error
+		view.revocationListTBS, err = r.origin.profile.EncodeRevocationListTBS(list.Index, &list.Entry, listRevocations(view.records.Edit()))
+		if err != nil {
+			return nil, fmt.Errorf("snapshot: encode the CRL at index %d: %w", list.Index, err)
+		}
+	}
 	return &Machine{view: view, indexes: r.indexes}, nil
 }
 

@@ -2,16 +2,14 @@ package state
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/pki"
 	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
 )
-
-var errNoRevocationList = errors.New("no CRL exists until the root certificate is published")
 
 // A revocation record is one entry of the CRL. Its key sorts by the certificate's index.
 type revocation struct {
@@ -119,13 +117,25 @@ func (t *transaction) publishRevocationList() {
 		t.records.Delete(key)
 	}
 	list := &LoggedRevocationList{Index: t.getNextIndex(), Entry: schema.RevocationListEntry{Issuance: t.makeIssuance()}}
-	list.Entry.TBSHash = hashTBS(t.base.origin.profile.EncodeRevocationListTBS(list.Index, &list.Entry, listRevocations(t.records)))
+	tbs, err := t.base.origin.profile.EncodeRevocationListTBS(list.Index, &list.Entry, listRevocations(t.records))
+	t.revocationListTBS, list.Entry.TBSHash = tbs, hashTBS(tbs, err)
 	t.editCluster().RevocationList = list
 	t.appendEntry(&list.Entry)
+	if t.announcesRevocationLists() {
+		t.storeEndpoint(names.MakeRevocationListEndpoint(list.Index))
+	}
 }
+
+// announcesRevocationLists already holds in the batch that ends state version 1, so that every seal
+// of a later version names its CRL.
+func (t *transaction) announcesRevocationLists() bool { return t.cluster.Parameters.StateVersion > 1 }
 
 func (t *transaction) isRevocationListDue() bool {
 	if t.revocationsChanged || t.cluster.RevocationList == nil {
+		return true
+	}
+	// New parameters may have another state version or certificate lifetime.
+	if t.announcesRevocationLists() && t.cluster.Parameters != t.base.cluster.Parameters {
 		return true
 	}
 	last := &t.cluster.RevocationList.Entry

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/pki"
 	"github.com/lomafreight/septet/schema"
 )
@@ -14,8 +15,8 @@ import (
 // requireRevoked requires that the current CRL is valid now and lists exactly the expected indexes.
 func (h *harness) requireRevoked(expected ...int64) {
 	h.Helper()
-	tbs, err := h.getView().EncodeRevocationListTBS()
-	h.requireNoError(err)
+	tbs := h.getView().RevocationListTBS()
+	requireEqual(h, "TBSCertList after a restore", string(h.restoreMachine().View().RevocationListTBS()), string(tbs))
 	requireEqual(h, "hash of the TBSCertList", sha256.Sum256(tbs), h.getView().RevocationList().Entry.TBSHash)
 	list, err := x509.ParseRevocationList(pki.Assemble(tbs, h.signWithCAKey(tbs)))
 	h.requireNoError(err)
@@ -115,4 +116,23 @@ func TestClockJumpAndReturnLosesNothing(t *testing.T) {
 	}
 	requireEqual(t, "age", h.getView().Seal().Age, h.getView().Parameters().MaxAgeStep())
 	h.accept(h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("b"), Index: revoked + 1}))
+}
+
+func TestRevocationListFollowsStateVersionAndLifetime(t *testing.T) {
+	h := newServingHarness(t, useVersion1)
+	getAnnouncedIndex := func() int64 {
+		return (&names.Record{Endpoints: names.ListEndpoints(h.getView().Names(), names.RevocationListService)}).GetRevocationListIndex()
+	}
+	requireEqual(t, "announced CRL under version 1", getAnnouncedIndex(), 0)
+	parameters := *h.getView().Parameters()
+	parameters.StateVersion = 2
+	index := h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: parameters}))
+	requireEqual(t, "announced CRL", getAnnouncedIndex(), index+1)
+
+	parameters.CertificateLifetime /= 2
+	parameters.MaxClockSkew /= 2
+	index = h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: parameters}))
+	requireEqual(t, "announced CRL", getAnnouncedIndex(), index+1)
+	list := h.getView().RevocationList().Entry
+	requireEqual(t, "validity of the CRL", toDuration(list.NotAfter-list.NotBefore), parameters.CertificateLifetime)
 }

@@ -30,6 +30,7 @@ type transaction struct {
 	outcomes []Outcome
 
 	revocationsChanged bool
+	revocationListTBS  []byte
 }
 
 // A leafWriter takes the updates of a trie.
@@ -50,7 +51,7 @@ type recordStore interface {
 func newTransaction(base *View, indexes *indexes, records recordStore, names leafWriter) *transaction {
 	return &transaction{
 		base: base, indexes: indexes, seal: base.seal,
-		records: records, names: names, cluster: base.cluster, ceremony: base.ceremony,
+		records: records, names: names, cluster: base.cluster, ceremony: base.ceremony, revocationListTBS: base.revocationListTBS,
 	}
 }
 
@@ -111,7 +112,7 @@ func (t *transaction) storeSingletons() {
 func (t *transaction) appendSeal(stateRoot, nameRoot schema.Hash) *Result {
 	t.seal.StateRoot, t.seal.NameRoot = stateRoot, nameRoot
 	t.appendEntry(&t.seal)
-	view := &View{origin: t.base.origin, seal: t.seal, logSize: t.getNextIndex(), cluster: t.cluster, ceremony: t.ceremony}
+	view := &View{origin: t.base.origin, seal: t.seal, logSize: t.getNextIndex(), cluster: t.cluster, ceremony: t.ceremony, revocationListTBS: t.revocationListTBS}
 	return &Result{FirstIndex: t.base.logSize, Entries: t.entries, Outcomes: t.outcomes, View: view}
 }
 

@@ -3,6 +3,7 @@ package state
 import (
 	"time"
 
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/pki"
 	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/schema"
@@ -18,6 +19,8 @@ type View struct {
 	// cluster and ceremony are the decoded records of those kinds.
 	cluster  *cluster
 	ceremony *ceremony
+	// revocationListTBS is encoded once for each CRL, and shared by the Views that have that CRL.
+	revocationListTBS []byte
 }
 
 // Seal returns the last entry of the log.
@@ -150,11 +153,10 @@ func (v *View) UnpublishedRoot() *LoggedRoot {
 // RevocationList returns the latest CRL entry, or nil until the authority is published.
 func (v *View) RevocationList() *LoggedRevocationList { return v.cluster.RevocationList }
 
-// EncodeRevocationListTBS returns the TBSCertList of RevocationList, in time proportional to its length.
-func (v *View) EncodeRevocationListTBS() ([]byte, error) {
-	list := v.cluster.RevocationList
-	if list == nil {
-		return nil, errNoRevocationList
-	}
-	return v.origin.profile.EncodeRevocationListTBS(list.Index, &list.Entry, listRevocations(v.records.Edit()))
+// RevocationListTBS returns the TBSCertList of RevocationList, or nil without one.
+func (v *View) RevocationListTBS() []byte { return v.revocationListTBS }
+
+// CountEndpoints returns the number of endpoints of instances and replicas.
+func (v *View) CountEndpoints() int {
+	return v.names.Len() - v.names.Subtree(names.ServicePrefix(names.RevocationListService)).Len()
 }

@@ -41,7 +41,7 @@ func buildOverview(snapshot *Snapshot, samples []sample, autoRefresh bool) *over
 	o := &overview{
 		Snapshot: snapshot, AutoRefresh: autoRefresh, Margin: snapshot.Stats.Voters - snapshot.Stats.Quorum,
 		HeadAge:       max(0, snapshot.WallTime.Sub(snapshot.View.Seal().Time.Time())),
-		EndpointCount: int64(snapshot.View.Names().Len()), Charts: buildCharts(samples),
+		EndpointCount: int64(snapshot.View.CountEndpoints()), Charts: buildCharts(samples),
 	}
 	for _, member := range snapshot.Chain.Latest().Members {
 		o.Members = append(o.Members, o.buildMemberRow(member))

@@ -1,0 +1,44 @@
+package state
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// Revoking a host lists all its unexpired certificates in the CRL, which every host downloads, so
+// their number is bounded. Each instance may hold unchargedCertificates, so that no other instance
+// can block its renewal. Further ones are surplus, and draw on one token bucket of the host. A host
+// then holds at most unchargedCertificates+2*surplusPerInstance for each instance that its grant allows.
+const (
+	unchargedCertificates = 4
+	// surplusPerInstance times the grant's MaxInstances, within the bounds below, is the size of the
+	// bucket and what it gains in one certificate lifetime.
+	surplusPerInstance     = 4
+	minSurplus, maxSurplus = 1 << 10, 1 << 30
+)
+
+// chargeSurplusCertificate takes a token from the bucket in record, which only an effect stores, if
+// the next certificate of target is surplus.
+func (t *transaction) chargeSurplusCertificate(record *host, grant *parsedGrant, target *instance) *schema.Refusal {
+	unexpiredCount := 0
+	for _, certificate := range target.Certificates {
+		if certificate.EndAge >= t.seal.Age {
+			unexpiredCount++
+		}
+	}
+	if t.isVersion1() || unexpiredCount < unchargedCertificates {
+		return nil
+	}
+	lifetime := t.cluster.Parameters.CertificateLifetime
+	if time.Duration(record.SurplusCertificates) > t.seal.Age+lifetime {
+		record.SurplusCertificates = 0 // it was charged under a longer lifetime
+	}
+	limit := uint32(min(max(surplusPerInstance*uint64(grant.MaxInstances), minSurplus), maxSurplus))
+	wait := record.SurplusCertificates.takeToken(t.seal.Age, lifetime/time.Duration(limit), limit)
+	if wait > 0 {
+		return refuseRate(wait, "instance %s holds at least %d unexpired certificates, and host %s exceeds the %d further ones per %v of group %s",
+			target.Name, unchargedCertificates, record.Name, limit, lifetime, record.Group)
+	}
+	return nil
+}
