@@ -4,22 +4,16 @@ import (
 	"context"
 	"crypto"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"log/slog"
 	"net"
-	"net/http"
 	"path/filepath"
-
-	"golang.org/x/net/netutil"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/acme"
 	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/httpserver"
 	"github.com/lomafreight/septet/schema"
 )
-
-const maxACMEConnections = 512
 
 // serveACME issues certificates for the instances that have a binding key. The agent's own
 // certificate for such an instance keeps its lease and endpoint between the client's renewals.
@@ -28,14 +22,18 @@ func (a *agent) serveACME(ctx context.Context) error {
 		return nil
 	}
 	settings := acme.Config{BindingKeys: map[schema.InstanceName][]byte{}, Issue: a.issueForKey, Logger: a.logger}
-	var err error
-	for _, service := range a.host.Services {
-		if service.ACME != nil {
-			if settings.BindingKeys[service.InstanceName()], err = service.ACME.LoadKey(); err != nil {
-				return fmt.Errorf("instance %s: service.acme.key_file: %w", service.InstanceName(), err)
-			}
+	for _, i := range a.instances {
+		if i.service.ACME == nil {
+			continue
 		}
+		key, err := i.service.ACME.LoadKey()
+		if err != nil {
+			i.reportUnusableSetting("acme.key_file", err)
+			continue
+		}
+		settings.BindingKeys[i.service.InstanceName()] = key
 	}
+	var err error
 	if settings.AccountDirectory, err = disk.MakeDirectory(filepath.Join(a.host.StateDirectory, "acme")); err != nil {
 		return err
 	}
@@ -55,12 +53,11 @@ func (a *agent) serveACME(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener = netutil.LimitListener(listener, maxACMEConnections)
 	if index := a.host.FindACMEServerInstance(); index >= 0 {
 		// An ACME client has no certificate yet. Its requests are signed instead.
 		listener = tls.NewListener(listener, &tls.Config{GetCertificate: a.instances[index].identity.ServerTLSConfig().GetCertificate})
 	}
-	if err := a.serveHTTP(ctx, listener, handler); err != nil {
+	if err := httpserver.Serve(ctx, listener, handler, a.logger); err != nil {
 		return fmt.Errorf("agent.acme_listen: %w", err)
 	}
 	return nil
@@ -68,17 +65,4 @@ func (a *agent) serveACME(ctx context.Context) error {
 
 func (a *agent) issueForKey(ctx context.Context, name schema.InstanceName, publicKey crypto.PublicKey) (*client.Certificate, error) {
 	return a.client.Issue(ctx, client.IssueRequest{Name: name, PublicKey: publicKey})
-}
-
-// serveHTTP serves handler until ctx is done.
-func (a *agent) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{
-		Handler: handler, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(a.logger.Handler(), slog.LevelDebug),
-	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }

@@ -2,7 +2,8 @@
 // instances, delivers their credentials, and answers DNS from verified name data.
 //
 // Invariants: it trusts no replica, since package client verifies everything that it delivers. It
-// needs only its host key to recover, so it starts without the cluster and never gives up. Its
+// needs only its host key to recover, so it starts without the cluster and never gives up. A
+// service that cannot be served stops no other, and no workload borrows the agent's privileges. Its
 // readiness is computed at each request from what it could serve at that moment. Stopping it
 // withdraws no endpoint, so a restart is invisible and a dead host's leases lapse.
 package agent
@@ -31,11 +32,12 @@ const maxConcurrentStarts = 32
 
 // An agent is the state that its components share.
 type agent struct {
-	host      *config.Host
-	client    *client.Client
-	logger    *slog.Logger
-	registry  *prometheus.Registry
-	instances []*instance
+	host        *config.Host
+	client      *client.Client
+	logger      *slog.Logger
+	registry    *prometheus.Registry
+	instances   []*instance
+	directories directoryRegistry
 	// commandDeliveries is for instances with a reload command, so that slow commands delay no other.
 	deliveries, commandDeliveries *workqueue.Queue
 	// resolver is nil until a replica or the state file has supplied the epoch chain.

@@ -46,18 +46,14 @@ type delivery struct {
 	retryDelay                          time.Duration
 }
 
-func newDelivery(ctx context.Context, i *instance) (*delivery, error) {
-	store, err := newFileStore(i.service.Files)
-	if err != nil {
-		return nil, err
-	}
-	d := &delivery{instance: i, store: store, retryDelay: minDeliveryDelay}
+func newDelivery(ctx context.Context, i *instance) *delivery {
+	d := &delivery{instance: i, store: i.agent.directories.newFileStore(i.service.Files), retryDelay: minDeliveryDelay}
 	queue := i.agent.deliveries
 	if len(i.service.Files.ReloadCommand) > 0 {
 		queue = i.agent.commandDeliveries
 	}
 	d.task = queue.NewTask(func() { d.deliverWhenDue(ctx) })
-	return d, nil
+	return d
 }
 
 func (d *delivery) deliverWhenDue(ctx context.Context) {
@@ -99,7 +95,7 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 		}
 	}
 	if err == nil {
-		err = d.store.reload(ctx)
+		err = reloadWorkload(ctx, i.service.Files)
 	}
 	if d.isReloadPending = err != nil; err != nil && ctx.Err() == nil {
 		i.deliveryFailureCount.Add(1)

@@ -2,128 +2,158 @@ package agent
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
-	"os/exec"
-	"os/user"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
+	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/credentials"
-	"github.com/lomafreight/septet/internal/disk"
 )
 
 const (
 	generationPrefix = ".generation-"
-	reloadTimeout    = 30 * time.Second
+	// defaultID leaves a file the user or group with which it was created.
+	defaultID = -1
 )
+
+// A directoryRegistry gives each directory to the first store that opens it, since links can make
+// two configured paths one directory.
+type directoryRegistry struct {
+	// stores maps a path without links to its *fileStore.
+	stores sync.Map
+}
 
 // A fileStore replaces the files of one instance in a single atomic step.
 //
 // Each set of files is an immutable generation directory. The link "current" selects one, and each
 // visible name links into "current", so one rename switches them all. The previous generation is
 // kept for readers that have resolved "current" and not yet opened every file.
+//
+// Each write resolves the owner and the directory again, so it succeeds once they are usable.
 type fileStore struct {
-	settings         *config.Files
-	keyMode          fs.FileMode
-	ownerID, groupID int // -1 keeps the agent's
+	settings *config.Files
+	registry *directoryRegistry
+	// syncDirectory makes the links durable.
+	syncDirectory func(*os.File) error
+	// hasWriteFailed says that the files may look current and yet not be durable.
+	hasWriteFailed bool
 }
 
-func newFileStore(settings *config.Files) (*fileStore, error) {
-	store := &fileStore{settings: settings, ownerID: -1, groupID: -1}
-	var err error
-	if store.keyMode, err = settings.ParseKeyMode(); err != nil {
-		return nil, err
-	}
-	if settings.Owner != "" {
-		if store.ownerID, err = lookupUserID(settings.Owner); err != nil {
-			return nil, err
-		}
-	}
-	if settings.Group != "" {
-		if store.groupID, err = lookupGroupID(settings.Group); err != nil {
-			return nil, err
-		}
-	}
-	return store, os.MkdirAll(settings.Directory, 0o755)
-}
-
-func lookupUserID(name string) (int, error) {
-	if id, err := strconv.ParseUint(name, 10, 31); err == nil {
-		return int(id), nil
-	}
-	account, err := user.Lookup(name)
-	if err != nil {
-		return 0, err
-	}
-	return strconv.Atoi(account.Uid)
-}
-
-func lookupGroupID(name string) (int, error) {
-	if id, err := strconv.ParseUint(name, 10, 31); err == nil {
-		return int(id), nil
-	}
-	group, err := user.LookupGroup(name)
-	if err != nil {
-		return 0, err
-	}
-	return strconv.Atoi(group.Gid)
-}
-
-// getPath returns the path of a file in the store's directory.
-func (s *fileStore) getPath(elements ...string) string {
-	return filepath.Join(s.settings.Directory, filepath.Join(elements...))
+func (r *directoryRegistry) newFileStore(settings *config.Files) *fileStore {
+	return &fileStore{settings: settings, registry: r, syncDirectory: (*os.File).Sync}
 }
 
 // write makes files, keyed by name, the current generation. A crash leaves either generation whole.
 func (s *fileStore) write(files map[string][]byte) error {
-	if s.isCurrent(files) {
-		return nil // as after most restarts
-	}
-	if err := os.MkdirAll(s.settings.Directory, 0o755); err != nil {
-		return err
-	}
-	if err := credentials.CheckKeyReplaceable(s.settings.Directory); err != nil {
-		return err
-	}
-	generation, err := os.MkdirTemp(s.settings.Directory, generationPrefix)
+	directory, err := s.openDirectory(createDirectory)
 	if err != nil {
 		return err
 	}
-	previous, _ := os.Readlink(s.getPath(credentials.CurrentLink))
-	if err = s.fillGeneration(generation, files); err == nil {
-		err = s.replaceLink(credentials.CurrentLink, filepath.Base(generation))
+	defer directory.root.Close()
+	if !s.hasWriteFailed && directory.isCurrent(files) {
+		// This follows most restarts. The previous process may have ended before its sync.
+		err = applyToDirectory(directory.root, ".", s.syncDirectory)
+	} else {
+		err = directory.replaceGeneration(files, s.syncDirectory)
+	}
+	s.hasWriteFailed = err != nil
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.settings.Directory, err)
+	}
+	return nil
+}
+
+// checkWritable returns the error that would keep write from starting. It changes nothing.
+func (s *fileStore) checkWritable() error {
+	errCreatable := errors.New("the directory can be created")
+	directory, err := s.openDirectory(func(parent *os.Root, name string) error {
+		if err := unix.Access(parent.Name(), unix.W_OK); err != nil {
+			return &fs.PathError{Op: "mkdir", Path: name, Err: err}
+		}
+		return errCreatable
+	})
+	if errors.Is(err, errCreatable) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer directory.root.Close()
+	if err := unix.Access(directory.root.Name(), unix.W_OK); err != nil {
+		return &fs.PathError{Op: "write", Path: s.settings.Directory, Err: err}
+	}
+	return nil
+}
+
+func (s *fileStore) openDirectory(onAbsent func(parent *os.Root, name string) error) (*credentialDirectory, error) {
+	keyMode, modeErr := s.settings.ParseKeyMode()
+	owner, ownerErr := lookupOwnership(s.settings.Owner, s.settings.Group, ownership{defaultID, defaultID})
+	if err := errors.Join(modeErr, ownerErr); err != nil {
+		return nil, err
+	}
+	root, err := (&pathResolver{onAbsent: onAbsent}).openDirectory(s.settings.Directory)
+	if err != nil {
+		return nil, err
+	}
+	path := getRootPath(root)
+	holder, _ := s.registry.stores.LoadOrStore(path, s)
+	if holder == s {
+		err = credentials.CheckKeyReplaceable(path)
+	} else {
+		err = fmt.Errorf("%s resolves to %s, which is the directory of another instance", s.settings.Directory, path)
 	}
 	if err != nil {
-		return errors.Join(err, os.RemoveAll(generation))
+		return nil, errors.Join(err, root.Close())
+	}
+	return &credentialDirectory{root, keyMode, owner}, nil
+}
+
+// A credentialDirectory is the directory of a fileStore during one write. No link in it leads outside.
+type credentialDirectory struct {
+	root    *os.Root
+	keyMode fs.FileMode
+	owner   ownership
+}
+
+func (d *credentialDirectory) replaceGeneration(files map[string][]byte, syncDirectory func(*os.File) error) error {
+	generation := fmt.Sprint(generationPrefix, rand.Uint32())
+	if err := d.root.Mkdir(generation, 0o700); err != nil {
+		return err
+	}
+	previous, _ := d.root.Readlink(credentials.CurrentLink)
+	err := d.fillGeneration(generation, files)
+	if err == nil {
+		err = d.replaceLink(credentials.CurrentLink, generation)
+	}
+	if err != nil {
+		return errors.Join(err, d.root.RemoveAll(generation))
 	}
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		if err := s.replaceLink(name, filepath.Join(credentials.CurrentLink, name)); err != nil {
+		if err := d.replaceLink(name, filepath.Join(credentials.CurrentLink, name)); err != nil {
 			return err
 		}
 	}
-	if err := disk.Directory(s.settings.Directory).Sync(); err != nil {
+	if err := applyToDirectory(d.root, ".", syncDirectory); err != nil {
 		return err
 	}
-	return s.removeGenerationsExcept(filepath.Base(generation), previous)
+	return d.removeGenerationsExcept(generation, previous)
 }
 
 // isCurrent reports whether each visible name already links to its content, with its mode and owner.
-func (s *fileStore) isCurrent(files map[string][]byte) bool {
+func (d *credentialDirectory) isCurrent(files map[string][]byte) bool {
 	for name, content := range files {
-		if target, _ := os.Readlink(s.getPath(name)); target != filepath.Join(credentials.CurrentLink, name) || !s.isUnchanged(name, content) {
+		if target, _ := d.root.Readlink(name); target != filepath.Join(credentials.CurrentLink, name) || !d.isUnchanged(name, content) {
 			return false
 		}
 	}
@@ -131,28 +161,32 @@ func (s *fileStore) isCurrent(files map[string][]byte) bool {
 }
 
 // isUnchanged reports whether the current generation's file has content, with its mode and owner.
-func (s *fileStore) isUnchanged(name string, content []byte) bool {
-	var info unix.Stat_t
-	path := s.getPath(credentials.CurrentLink, name)
-	if unix.Lstat(path, &info) != nil || info.Mode&unix.S_IFMT != unix.S_IFREG || info.Size != int64(len(content)) ||
-		fs.FileMode(info.Mode).Perm() != s.getMode(name) ||
-		int(info.Uid) != selectID(s.ownerID, os.Geteuid()) || int(info.Gid) != selectID(s.groupID, os.Getegid()) {
+func (d *credentialDirectory) isUnchanged(name string, content []byte) bool {
+	file, err := d.root.OpenFile(filepath.Join(credentials.CurrentLink, name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
 		return false
 	}
-	stored, err := os.ReadFile(path)
+	defer file.Close()
+	expectedOwner := ownership{selectID(d.owner.userID, os.Geteuid()), selectID(d.owner.groupID, os.Getegid())}
+	info, err := file.Stat()
+	if err != nil || info.Mode() != d.getMode(name) || info.Size() != int64(len(content)) || getOwnership(info) != expectedOwner {
+		return false
+	}
+	stored := make([]byte, len(content))
+	_, err = io.ReadFull(file, stored)
 	return err == nil && bytes.Equal(stored, content)
 }
 
 func selectID(configuredID, agentID int) int {
-	if configuredID < 0 {
+	if configuredID == defaultID {
 		return agentID
 	}
 	return configuredID
 }
 
-func (s *fileStore) getMode(name string) fs.FileMode {
+func (d *credentialDirectory) getMode(name string) fs.FileMode {
 	if name == credentials.KeyFile {
-		return s.keyMode
+		return d.keyMode
 	}
 	return 0o644
 }
@@ -160,94 +194,48 @@ func (s *fileStore) getMode(name string) fs.FileMode {
 // fillGeneration writes the files, and opens the directory to readers only once all are final.
 // They are written concurrently, since on a busy disk each sync in a sequence delays the delivery.
 // An unchanged file is already durable, and is hard-linked if the file system allows that.
-func (s *fileStore) fillGeneration(generation string, files map[string][]byte) error {
+func (d *credentialDirectory) fillGeneration(generation string, files map[string][]byte) error {
 	var writes errgroup.Group
 	for name, content := range files {
-		if !s.isUnchanged(name, content) || os.Link(s.getPath(credentials.CurrentLink, name), filepath.Join(generation, name)) != nil {
-			writes.Go(func() error { return s.createFile(generation, name, content) })
+		if !d.isUnchanged(name, content) || d.root.Link(filepath.Join(credentials.CurrentLink, name), filepath.Join(generation, name)) != nil {
+			writes.Go(func() error { return d.createFile(generation, name, content) })
 		}
 	}
-	if err := errors.Join(writes.Wait(), os.Chmod(generation, 0o755)); err != nil {
+	if err := writes.Wait(); err != nil {
 		return err
 	}
-	return disk.Directory(generation).Sync()
+	return applyToDirectory(d.root, generation, publishDirectory)
 }
 
-func (s *fileStore) createFile(generation, name string, content []byte) error {
-	file, err := disk.Directory(generation).Create(name, s.getMode(name))
+func (d *credentialDirectory) createFile(generation, name string, content []byte) error {
+	file, err := d.root.OpenFile(filepath.Join(generation, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(content, 0)
-	return errors.Join(err, os.Lchown(filepath.Join(generation, name), s.ownerID, s.groupID), file.Sync(), file.Close())
+	_, err = file.Write(content)
+	return errors.Join(err, file.Chown(d.owner.userID, d.owner.groupID), file.Chmod(d.getMode(name)), file.Sync(), file.Close())
 }
 
-func (s *fileStore) replaceLink(name, target string) error {
-	if existing, _ := os.Readlink(s.getPath(name)); existing == target {
+func (d *credentialDirectory) replaceLink(name, target string) error {
+	if existing, _ := d.root.Readlink(name); existing == target {
 		return nil
 	}
-	temporary := s.getPath(".link.tmp")
-	_ = os.Remove(temporary) // It exists only after a crash.
-	if err := os.Symlink(target, temporary); err != nil {
+	const temporaryName = ".link.tmp"
+	_ = d.root.Remove(temporaryName) // It exists only after a crash.
+	if err := d.root.Symlink(target, temporaryName); err != nil {
 		return err
 	}
-	return os.Rename(temporary, s.getPath(name))
+	return d.root.Rename(temporaryName, name)
 }
 
-func (s *fileStore) removeGenerationsExcept(retained ...string) error {
-	entries, err := os.ReadDir(s.settings.Directory)
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), generationPrefix) && !slices.Contains(retained, entry.Name()) {
-			err = errors.Join(err, os.RemoveAll(s.getPath(entry.Name())))
+func (d *credentialDirectory) removeGenerationsExcept(retained ...string) error {
+	return applyToDirectory(d.root, ".", func(directory *os.File) error {
+		names, err := directory.Readdirnames(0)
+		for _, name := range names {
+			if strings.HasPrefix(name, generationPrefix) && !slices.Contains(retained, name) {
+				err = errors.Join(err, d.root.RemoveAll(name))
+			}
 		}
-	}
-	return err
-}
-
-// reload tells the workload that its files have changed.
-func (s *fileStore) reload(ctx context.Context) error {
-	return errors.Join(s.runReloadCommand(ctx), s.sendReloadSignal())
-}
-
-func (s *fileStore) runReloadCommand(ctx context.Context) error {
-	arguments := s.settings.ReloadCommand
-	if len(arguments) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, reloadTimeout)
-	defer cancel()
-	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Dir, command.WaitDelay = s.settings.Directory, time.Second
-	// ErrWaitDelay means that the command succeeded and left a daemon that holds its output.
-	if output, err := command.CombinedOutput(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
-		return fmt.Errorf("reload command %q: %w: %.500s", arguments, err, strings.TrimSpace(string(output)))
-	}
-	return nil
-}
-
-// sendReloadSignal succeeds if the workload is not running, since it reads the files when it starts.
-func (s *fileStore) sendReloadSignal() error {
-	if s.settings.PIDFile == "" {
-		return nil
-	}
-	text, err := config.ReadText(s.settings.PIDFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
 		return err
-	}
-	pid, ok := parsePID(text)
-	if !ok {
-		return fmt.Errorf("%s does not hold a positive process ID", s.settings.PIDFile)
-	}
-	if err := syscall.Kill(pid, s.settings.ParseReloadSignal()); err != nil && !errors.Is(err, syscall.ESRCH) {
-		return fmt.Errorf("send %s to process %d: %w", s.settings.ReloadSignal, pid, err)
-	}
-	return nil
-}
-
-// parsePID rejects zero and negative IDs, which would signal whole process groups.
-func parsePID(text string) (pid int, ok bool) {
-	parsed, err := strconv.ParseInt(strings.TrimSpace(text), 10, 32)
-	return int(parsed), err == nil && parsed > 0
+	})
 }

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -24,9 +23,8 @@ func requireNoError(t *testing.T, err error) {
 
 func newTestStore(t *testing.T, settings config.Files) *fileStore {
 	settings.Directory = filepath.Join(t.TempDir(), "tls")
-	store, err := newFileStore(&settings)
-	requireNoError(t, err)
-	return store
+	requireNoError(t, os.Mkdir(settings.Directory, directoryMode))
+	return new(directoryRegistry).newFileStore(&settings)
 }
 
 func makeGeneration(number int) map[string][]byte {
@@ -68,7 +66,7 @@ func TestWriteSkipsOnlyIdenticalFiles(t *testing.T) {
 		return credentials.ResolveGeneration(store.settings.Directory)
 	}
 	first, repeated := writeAndResolve(), writeAndResolve()
-	store.keyMode = 0o640
+	store.settings.KeyMode = "0640"
 	withNewMode := writeAndResolve()
 	requireNoError(t, os.Remove(store.getPath(credentials.KeyFile)))
 	if relinked := writeAndResolve(); repeated != first || withNewMode == first || relinked == withNewMode {
@@ -103,27 +101,18 @@ func TestFailedWriteKeepsTheCurrentGeneration(t *testing.T) {
 	}
 }
 
-func TestReload(t *testing.T) {
-	failing := newTestStore(t, config.Files{ReloadCommand: []string{"sh", "-c", "echo invalid configuration; exit 3"}})
-	if err := failing.reload(t.Context()); err == nil || !strings.Contains(err.Error(), "exit status 3: invalid configuration") {
-		t.Errorf("reload gave %v, expected the command's status and output", err)
+func TestFailedDirectorySyncIsNotForgotten(t *testing.T) {
+	store := newTestStore(t, config.Files{})
+	restarted := new(directoryRegistry).newFileStore(store.settings)
+	for _, failing := range []*fileStore{store, store, restarted} {
+		failing.syncDirectory = func(*os.File) error { return syscall.EIO }
+		expectError(t, failing.write(makeGeneration(1)), syscall.EIO.Error())
 	}
-
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGWINCH)
-	defer signal.Stop(signals)
-	pidPath := filepath.Join(t.TempDir(), "pid")
-	store := newTestStore(t, config.Files{ReloadSignal: "winch", PIDFile: pidPath})
-	requireNoError(t, store.reload(t.Context())) // the workload has not started
-	requireNoError(t, os.WriteFile(pidPath, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o600))
-	requireNoError(t, store.reload(t.Context()))
-	<-signals
-}
-
-func TestParsePIDRejectsProcessGroups(t *testing.T) {
-	for _, text := range []string{"", "0", "-1", "12x", "99999999999"} {
-		if pid, ok := parsePID(text); ok {
-			t.Errorf("%q gave process ID %d", text, pid)
-		}
+	// A repeated fsync may succeed without writing what the failed one lost.
+	unsynced := credentials.ResolveGeneration(store.settings.Directory)
+	store.syncDirectory = (*os.File).Sync
+	requireNoError(t, store.write(makeGeneration(1)))
+	if credentials.ResolveGeneration(store.settings.Directory) == unsynced {
+		t.Errorf("the current generation is still %s, whose link was not synced", unsynced)
 	}
 }

@@ -51,6 +51,8 @@ type instance struct {
 	// delivered is the certificate in the files, and deliveryErr the result of the last write and reload.
 	delivered   certificateSummary
 	deliveryErr error
+	// settingsErr is why a listener does not serve the instance.
+	settingsErr error
 	// healthErr is why the health check has withdrawn the endpoint.
 	healthErr error
 }
@@ -70,9 +72,7 @@ func (a *agent) startInstance(ctx context.Context, service *config.Service, isAC
 	}
 	var err error
 	if service.Files != nil {
-		if i.delivery, err = newDelivery(ctx, i); err != nil {
-			return nil, err
-		}
+		i.delivery = newDelivery(ctx, i)
 		if expired, found := i.findExpiredCertificate(); found && service.Workload == nil && !isACMEServer {
 			i.current.certificate = expired
 		} else if settings.Stored = i.loadStoredCredential(); settings.Stored != nil {

@@ -12,14 +12,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/lomafreight/septet/internal/httpserver"
 	"github.com/lomafreight/septet/schema"
 )
 
-const (
-	httpTimeout = 10 * time.Second
-	// maxListedProblems bounds Status.Problems, which repeats the problems of the instances.
-	maxListedProblems = 20
-)
+// maxListedProblems bounds Status.Problems, which repeats the problems of the instances.
+const maxListedProblems = 20
 
 // Status is the body of the agent's readiness endpoint.
 type Status struct {
@@ -100,6 +98,9 @@ func (i *instance) getStatus(now time.Time) InstanceStatus {
 			addProblem("the certificate is revoked")
 		}
 	}
+	if i.settingsErr != nil {
+		addProblem("%v; correct it and restart the agent", i.settingsErr)
+	}
 	if i.deliveryErr != nil {
 		addProblem("delivery failed: %v", i.deliveryErr)
 	}
@@ -124,7 +125,7 @@ func (a *agent) serveStatus(ctx context.Context) error {
 	routes.HandleFunc("GET /readyz", a.handleReadiness)
 	routes.HandleFunc("GET /healthz", a.handleReadiness)
 	routes.HandleFunc("GET /metrics", a.handleMetrics)
-	if err := a.serveHTTP(ctx, listener, routes); err != nil {
+	if err := httpserver.Serve(ctx, listener, routes, a.logger); err != nil {
 		return fmt.Errorf("agent.status_listen: %w", err)
 	}
 	return nil

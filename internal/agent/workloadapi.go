@@ -2,9 +2,9 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
+	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/workloadapi"
 )
 
@@ -18,24 +18,22 @@ func (a *agent) serveWorkloadAPI(ctx context.Context) error {
 		if i.service.Workload == nil {
 			continue
 		}
-		selection := workloadapi.Instance{Name: i.service.InstanceName(), UserID: workloadapi.AnyID, GroupID: workloadapi.AnyID, GetState: i.getWorkloadState}
-		var userErr, groupErr error
-		if user := i.service.Workload.User; user != "" {
-			selection.UserID, userErr = lookupUserID(user)
+		caller, err := lookupCaller(i.service.Workload)
+		if err != nil {
+			i.reportUnusableSetting("workload", err)
+			continue
 		}
-		if group := i.service.Workload.Group; group != "" {
-			selection.GroupID, groupErr = lookupGroupID(group)
-		}
-		if err := errors.Join(userErr, groupErr); err != nil {
-			return fmt.Errorf("instance %s: service.workload: %w", selection.Name, err)
-		}
-		selections = append(selections, selection)
+		selections = append(selections, workloadapi.Instance{Name: i.service.InstanceName(), UserID: caller.userID, GroupID: caller.groupID, GetState: i.getWorkloadState})
 	}
 	listener, err := workloadapi.Listen(a.host.Agent.WorkloadSocket)
 	if err != nil {
 		return fmt.Errorf("agent.workload_socket: %w", err)
 	}
 	return workloadapi.Serve(ctx, listener, selections)
+}
+
+func lookupCaller(settings *config.Workload) (ownership, error) {
+	return lookupOwnership(settings.User, settings.Group, ownership{workloadapi.AnyID, workloadapi.AnyID})
 }
 
 func (i *instance) getWorkloadState() (workloadapi.State, <-chan struct{}) {

@@ -6,6 +6,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/internal/agent"
 	"github.com/lomafreight/septet/internal/config"
 )
 
@@ -56,14 +57,19 @@ func newConfigCreateCommand() *cobra.Command {
 
 func newConfigCheckCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "check",
-		Short:   "Validate the host configuration and print it with every default applied",
+		Use:   "check",
+		Short: "Validate the host configuration and print it with every default applied",
+		Long: "Check also tests each service's users, groups, directory, reload command and ACME key on this\n" +
+			"machine, so run it as the agent's user. It changes nothing.",
 		Example: "  septet config check --config /etc/septet/septet.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			host, err := loadHostConfig(command)
 			if err != nil {
 				return err
+			}
+			if err := agent.CheckServices(host); err != nil {
+				return invalidInput(err)
 			}
 			encoded, err := host.Encode()
 			if err != nil {

@@ -1,0 +1,47 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+
+	"github.com/lomafreight/septet/internal/config"
+)
+
+// CheckServices returns an error for each setting of host.Services that an agent with the caller's
+// user could not apply on this machine. It changes nothing.
+func CheckServices(host *config.Host) error {
+	var problems []error
+	var directories directoryRegistry
+	for _, service := range host.Services {
+		addProblem := func(key string, err error) {
+			if err != nil {
+				problems = append(problems, fmt.Errorf("instance %s: service.%s: %w", service.InstanceName(), key, err))
+			}
+		}
+		if service.Files != nil {
+			addProblem("files", directories.newFileStore(service.Files).checkWritable())
+			if command := service.Files.ReloadCommand; len(command) > 0 {
+				_, err := exec.LookPath(command[0])
+				addProblem("files.reload_command", err)
+			}
+		}
+		if service.Workload != nil {
+			_, err := lookupCaller(service.Workload)
+			addProblem("workload", err)
+		}
+		if service.ACME != nil {
+			_, err := service.ACME.LoadKey()
+			addProblem("acme.key_file", err)
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// reportUnusableSetting makes the instance unready, for a listener that has started without it.
+func (i *instance) reportUnusableSetting(key string, err error) {
+	i.getLogger().Error("cannot apply a setting; correct it and restart the agent", "key", "service."+key, "error", err)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.settingsErr = errors.Join(i.settingsErr, fmt.Errorf("service.%s: %w", key, err))
+}
