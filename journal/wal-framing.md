@@ -13,9 +13,23 @@ opposite failure (Tendermint #3089 and #3246).
 
 The first three were rejected on paper. Tests flip every bit, truncate at every byte, and inject
 power loss, ENOSPC and a failed sync at every operation. The header checksum covers the file offset,
-so a copy of a frame inside a record is not mistaken for a frame. It has no random salt, to keep the
-simulator deterministic; a record crafted for its exact offset can at worst turn a torn write into a
-corruption report.
+so a copy of a frame inside a record is not mistaken for a frame.
+
+**A salt, after all.** The first format had none, to keep the simulator deterministic. I judged that a record
+crafted for its offset could "at worst" turn a torn write into a corruption report. Both halves were wrong. A
+corruption report makes the replica a learner, all replicas' logs have nearly the same length, and one forwarded
+request of 32 KiB holds headers for 2,048 offsets. So one liar and a shared power loss cost up to three correct
+members their votes in the simulator, which halts the cluster. And a salt changes bytes but no length or decision,
+so runs still reproduce.
+
+| Option | Flaw |
+|---|---|
+| Trust the length of a valid header, and search only after that frame | The header's sector may be the one that is lost |
+| Escape the magic in payloads, or put a header in every sector | A second framing beside that of version 1, and a pass over each append |
+| A random initial value of the header's CRC | 32 bits: a record of 2 MiB has 2^17 guesses |
+| A random magic as well | **Chosen.** 64 bits, no longer frames, and version 1 is the case of a fixed salt |
+
+Open rewrites a file of version 1, since appends to it would stay exposed until its next compaction.
 
 After a failed `fsync`, Linux keeps the pages readable and marks them clean. A restarted process
 would read a vote that is not on disk. So Open writes the last frame again before it syncs.

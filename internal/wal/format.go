@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -13,18 +14,31 @@ import (
 //	frame   = magic[4] payloadLength[4] CRC(payload)[4] CRC(previous 12 bytes, offset[8])[4] payload
 //	payload = (length[4] record)*
 //
-// The first frame holds two records, the format version and the header. Each later frame holds one
-// group. An empty frame marks the end: it is written after each sync and overwritten by the next
-// group. A frame is visible only once all before it are durable, so an invalid frame is corrupt if
-// a valid frame header follows it anywhere, and torn otherwise.
+// The first frame holds two records: the format version with the file's salt, and the header. Each later
+// frame holds one group. An empty frame marks the end: it is written after each sync and overwritten by
+// the next group. A frame is visible only once all before it are durable, so an invalid frame is corrupt
+// if a valid frame header follows it anywhere, and torn otherwise.
 const (
-	frameMagic        = "\xf7WAL"
 	frameHeaderLength = 16
-	formatVersion     = 1
+	formatVersion     = 2
 	maxGroupLength    = 1 << 30
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A salt is the magic of a file's frames and the initial value of their header checksums. It is random
+// and never leaves the file, so whoever chooses a record's bytes cannot put a valid frame header in them.
+type salt [8]byte
+
+// fixedSalt is that of every first frame, and of all frames in format version 1.
+var fixedSalt = salt{0xf7, 'W', 'A', 'L'}
+
+func generateSalt() (generated salt) {
+	rand.Read(generated[:])
+	return generated
+}
+
+func (s salt) getMagic() []byte { return s[:4] }
 
 func checkLengths(records [][]byte) error {
 	groupLength := 0
@@ -40,43 +54,44 @@ func checkLengths(records [][]byte) error {
 	return nil
 }
 
-func checksumHeader(frame []byte, offset int64) uint32 {
-	checksum := crc32.Checksum(frame[:12], castagnoli)
+func (s salt) checksumHeader(frame []byte, offset int64) uint32 {
+	checksum := crc32.Update(binary.BigEndian.Uint32(s[4:]), castagnoli, frame[:12])
 	return crc32.Update(checksum, castagnoli, binary.BigEndian.AppendUint64(nil, uint64(offset)))
 }
 
 // appendFrame appends the frame that holds records at the given file offset.
-func appendFrame(output []byte, offset int64, records [][]byte) []byte {
+func (s salt) appendFrame(output []byte, offset int64, records [][]byte) []byte {
 	start := len(output)
 	output = append(output, make([]byte, frameHeaderLength)...)
 	for _, record := range records {
 		output = append(binary.BigEndian.AppendUint32(output, uint32(len(record))), record...)
 	}
 	frame, payload := output[start:], output[start+frameHeaderLength:]
-	copy(frame, frameMagic)
+	copy(frame, s.getMagic())
 	binary.BigEndian.PutUint32(frame[4:], uint32(len(payload)))
 	binary.BigEndian.PutUint32(frame[8:], crc32.Checksum(payload, castagnoli))
-	binary.BigEndian.PutUint32(frame[12:], checksumHeader(frame, offset))
+	binary.BigEndian.PutUint32(frame[12:], s.checksumHeader(frame, offset))
 	return output
 }
 
-func encodeFile(header []byte, records [][]byte) []byte {
-	data := appendFrame(nil, 0, [][]byte{{formatVersion}, header})
+func (s salt) encodeFile(header []byte, records [][]byte) []byte {
+	data := fixedSalt.appendFrame(nil, 0, [][]byte{append([]byte{formatVersion}, s[:]...), header})
 	if len(records) > 0 {
-		data = appendFrame(data, int64(len(data)), records)
+		data = s.appendFrame(data, int64(len(data)), records)
 	}
-	return appendFrame(data, int64(len(data)), nil)
+	return s.appendFrame(data, int64(len(data)), nil)
 }
 
-func hasFrameHeader(data []byte, offset int) bool {
+func (s salt) hasFrameHeader(data []byte, offset int) bool {
 	frame := data[offset:]
-	return len(frame) >= frameHeaderLength && binary.BigEndian.Uint32(frame[12:]) == checksumHeader(frame, int64(offset))
+	return len(frame) >= frameHeaderLength && bytes.HasPrefix(frame, s.getMagic()) &&
+		binary.BigEndian.Uint32(frame[12:]) == s.checksumHeader(frame, int64(offset))
 }
 
 // parseFrame returns the records of the frame at offset and the offset of the next frame. It
 // returns no records for an invalid frame or the end marker.
-func parseFrame(data []byte, offset int) (records [][]byte, nextOffset int) {
-	if !hasFrameHeader(data, offset) {
+func (s salt) parseFrame(data []byte, offset int) (records [][]byte, nextOffset int) {
+	if !s.hasFrameHeader(data, offset) {
 		return nil, offset
 	}
 	payload, _, ok := cutPrefix(data[offset+frameHeaderLength:], binary.BigEndian.Uint32(data[offset+4:]))
@@ -105,13 +120,14 @@ func cutPrefix(data []byte, length uint32) (prefix, rest []byte, ok bool) {
 }
 
 // hasLaterFrame reports whether a valid frame header begins after offset.
-func hasLaterFrame(data []byte, offset int) bool {
+func (s salt) hasLaterFrame(data []byte, offset int) bool {
 	for offset++; offset < len(data); offset++ {
-		distance := bytes.Index(data[offset:], []byte(frameMagic))
+		distance := bytes.Index(data[offset:], s.getMagic())
 		if distance < 0 {
 			return false
 		}
-		if offset += distance; hasFrameHeader(data, offset) {
+		offset += distance
+		if s.hasFrameHeader(data, offset) {
 			return true
 		}
 	}
@@ -119,6 +135,7 @@ func hasLaterFrame(data []byte, offset int) bool {
 }
 
 type fileContent struct {
+	salt    salt
 	header  []byte
 	records [][]byte
 	// The last valid frame other than the end marker is at [lastOffset, size).
@@ -129,23 +146,24 @@ func parseFile(data []byte) (fileContent, error) {
 	if len(bytes.TrimLeft(data, "\x00")) == 0 {
 		return fileContent{}, ErrNoHeader
 	}
-	first, size := parseFrame(data, 0)
-	if len(first) != 2 || len(first[0]) != 1 {
+	first, size := fixedSalt.parseFrame(data, 0)
+	if len(first) != 2 || len(first[0]) == 0 {
 		return fileContent{}, fmt.Errorf("%w: invalid header", ErrCorrupt)
 	}
-	if version := first[0][0]; version != formatVersion {
-		return fileContent{}, fmt.Errorf("format version is %d, expected %d", version, formatVersion)
+	if version := first[0][0]; version > formatVersion {
+		return fileContent{}, fmt.Errorf("format version is %d, expected at most %d", version, formatVersion)
 	}
-	content := fileContent{header: first[1], size: size}
+	content := fileContent{salt: fixedSalt, header: first[1], size: size}
+	copy(content.salt[:], first[0][1:]) // version 1 stores none
 	for {
-		records, nextOffset := parseFrame(data, content.size)
+		records, nextOffset := content.salt.parseFrame(data, content.size)
 		if len(records) == 0 {
 			break
 		}
 		content.records = append(content.records, records...)
 		content.lastOffset, content.size = content.size, nextOffset
 	}
-	if hasLaterFrame(data, content.size) {
+	if content.salt.hasLaterFrame(data, content.size) {
 		return fileContent{}, fmt.Errorf("%w: invalid frame at offset %d", ErrCorrupt, content.size)
 	}
 	return content, nil

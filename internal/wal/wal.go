@@ -36,6 +36,7 @@ type Log struct {
 	directory disk.FS
 	name      string
 	header    []byte
+	salt      salt
 	file      disk.File
 	// size is the offset of the next group, and allocatedSize is the length of the file.
 	size, allocatedSize int64
@@ -53,7 +54,7 @@ func Create(directory disk.FS, name string, header []byte) (*Log, error) {
 }
 
 // Open returns the log with its header and records, all of which are durable. It fails with
-// ErrNoHeader or ErrCorrupt if data was lost.
+// ErrNoHeader or ErrCorrupt if data was lost. It rewrites a file of format version 1 with a salt.
 func Open(directory disk.FS, name string) (log *Log, header []byte, records [][]byte, err error) {
 	data, err := directory.ReadFile(name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -67,9 +68,14 @@ func Open(directory disk.FS, name string) (log *Log, header []byte, records [][]
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	log = &Log{directory: directory, name: name, header: slices.Clone(content.header), file: file}
-	if err := log.recoverTail(data[content.lastOffset:content.size], int64(content.lastOffset)); err != nil {
-		return nil, nil, nil, errors.Join(err, file.Close())
+	log = &Log{directory: directory, name: name, header: slices.Clone(content.header), salt: content.salt, file: file}
+	if content.salt == fixedSalt {
+		err = log.Rewrite(content.records)
+	} else {
+		err = log.recoverTail(data[content.lastOffset:content.size], int64(content.lastOffset))
+	}
+	if err != nil {
+		return nil, nil, nil, errors.Join(err, log.Close())
 	}
 	return log, content.header, content.records, nil
 }
@@ -96,7 +102,7 @@ func (l *Log) commit(data []byte, offset int64) error {
 	if err := l.file.Sync(); err != nil {
 		return err
 	}
-	_, err := l.file.WriteAt(appendFrame(l.buffer[:0], l.size, nil), l.size)
+	_, err := l.file.WriteAt(l.salt.appendFrame(l.buffer[:0], l.size, nil), l.size)
 	return err
 }
 
@@ -110,7 +116,7 @@ func (l *Log) Append(records ...[]byte) error {
 		return err
 	}
 	offset := l.size
-	l.buffer = appendFrame(l.buffer[:0], offset, records)
+	l.buffer = l.salt.appendFrame(l.buffer[:0], offset, records)
 	l.size += int64(len(l.buffer))
 	if l.size+frameHeaderLength > l.allocatedSize {
 		padding := min(max(l.size, minPreallocation), maxPreallocation)
@@ -132,7 +138,8 @@ func (l *Log) Rewrite(records [][]byte) error {
 	if err := errors.Join(checkLengths([][]byte{l.header}), checkLengths(records)); err != nil {
 		return err
 	}
-	data := encodeFile(l.header, records)
+	l.salt = generateSalt()
+	data := l.salt.encodeFile(l.header, records)
 	if err := disk.WriteFile(l.directory, l.name, data, 0o600); err != nil {
 		return l.recordFailure(err)
 	}

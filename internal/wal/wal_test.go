@@ -183,6 +183,8 @@ func TestRecordLengthLimit(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	data, _ := writeGroups(f)
 	f.Add(data)
+	data, _ = readVersion1(f)
+	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		simulated := makeDisk(t, data)
 		_, _, records, err := Open(simulated, testName)
