@@ -34,6 +34,10 @@ func Init(keyDirectory, dataDirectory disk.FS, random io.Reader) (schema.PublicK
 }
 
 func (n *Node) openStorage() (err error) {
+	// The previous process may have ended between a rename and its sync.
+	if err := n.config.KeyDirectory.Sync(); err != nil {
+		return fmt.Errorf("sync the key directory: %w", err)
+	}
 	if n.keys, err = keystore.Open(n.config.KeyDirectory, n.config.Random); err != nil {
 		return err
 	}
