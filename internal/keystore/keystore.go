@@ -61,6 +61,9 @@ func (k *Keys) Wire(c *wire.Codec) {
 	k.Identity.Wire(c)
 	c.Bytes((*[]byte)(&k.Signing), ed25519.PrivateKeySize)
 	c.Bytes((*[]byte)(&k.Next), ed25519.PrivateKeySize)
+	if c.Decoding() && (len(k.Signing) != ed25519.PrivateKeySize || len(k.Next)%ed25519.PrivateKeySize != 0) {
+		c.Fail(fmt.Errorf("signing keys have %d and %d bytes, expected %d", len(k.Signing), len(k.Next), ed25519.PrivateKeySize))
+	}
 	wire.Optional(c, &k.Learner)
 	k.Threshold.Wire(c)
 	wire.Strings(c, &k.PeerAddresses, schema.MaxMembers, schema.MaxAddressLength)

@@ -137,7 +137,7 @@ func replayJournal(directory disk.FS, number uint64, current *window) (*wal.Log,
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	for _, record := range records {
-		if len(record) < indexLength || binary.BigEndian.Uint64(record) != uint64(current.tree.N) {
+		if len(record) < indexLength || len(record) > indexLength+MaxEntryLength || binary.BigEndian.Uint64(record) != uint64(current.tree.N) {
 			return nil, errors.Join(fmt.Errorf("%w: %s lacks entry %d", ErrCorrupt, name, current.tree.N), journal.Close())
 		}
 		current.addEntry(record[indexLength:])
