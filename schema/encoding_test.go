@@ -97,10 +97,16 @@ func makeSamples() (samples []namedMessage) {
 	for _, entry := range []Entry{&Genesis{}, &Seal{}, &CertificateEntry{}, &ChangeEntry{}, &RootEntry{}, &RevocationListEntry{}} {
 		samples = append(samples, namedMessage{fmt.Sprintf("entry %T", entry), &versionedEntry{makeFilled(entry)}})
 	}
-	for _, message := range []wire.Message{&SignedGenesis{}, &Membership{}, &Endpoint{}, &Head{}, &EpochLink{}, &Receipt{}, &Recovery{}, &Refusal{}} {
+	for _, message := range []wire.Message{&SignedGenesis{}, &Membership{}, &Endpoint{}, &Head{}, &EpochLink{}, &Receipt{}, &RecoveryRecord{}, &Refusal{}} {
 		samples = append(samples, namedMessage{fmt.Sprintf("%T", message), makeFilled(message)})
 	}
-	return samples
+	return append(samples, namedMessage{"*schema.Recovery", makeVersion1Recovery()})
+}
+
+func makeVersion1Recovery() *Recovery {
+	recovery := makeFilled(&Recovery{})
+	recovery.Terms = nil
+	return recovery
 }
 
 func makeEmpty(example wire.Message) wire.Message {
@@ -138,7 +144,7 @@ func TestGoldenBytes(t *testing.T) {
 	actual = fmt.Appendf(actual, "example genesis: %x\ngenesis hash: %s\ngenesis approval message: %x\nmembership digest: %s\n",
 		wire.Marshal(genesis), hash, genesis.ApprovalMessage(), genesis.Membership().Digest(hash))
 	actual = fmt.Appendf(actual, "example request: %x\nrequest ID: %s\nrecovery approval message: %x\ncosignature message: %q\n",
-		request.Marshal(), request.ID(hash), makeFilled(&Recovery{}).ApprovalMessage(hash), Tree{2, tlog.Hash{1}}.CosignatureMessage(genesis.Origin(), 1_800_000_000))
+		request.Marshal(), request.ID(hash), makeVersion1Recovery().ApprovalMessage(hash), Tree{2, tlog.Hash{1}}.CosignatureMessage(genesis.Origin(), 1_800_000_000))
 
 	path := filepath.Join("testdata", "golden.txt")
 	if *updateGolden {

@@ -97,26 +97,3 @@ func (r *Receipt) Wire(c *wire.Codec) {
 	r.Proof.Wire(c)
 	r.Head.Wire(c)
 }
-
-// A Recovery lets members that have lost their data vote again with their current keys, when too
-// few others remain to commit their rotations. The threshold of admins approves it.
-type Recovery struct {
-	// Tree is the largest committed tree known. A member resumes only once its log contains it.
-	Tree Tree
-	// Marks holds the learner mark of each member that may resume, so it applies only once.
-	Marks     []Hash
-	Approvals []Approval
-}
-
-// Wire implements the canonical encoding.
-func (r *Recovery) Wire(c *wire.Codec) {
-	c.Version(FormatVersion)
-	r.Tree.Wire(c)
-	wire.List(c, &r.Marks, MaxMembers)
-	wire.List(c, &r.Approvals, MaxAdmins)
-}
-
-// ApprovalMessage returns what an admin signs to approve the recovery.
-func (r *Recovery) ApprovalMessage(genesis Hash) []byte {
-	return SignedMessage("recovery", genesis, wire.Marshal(&Recovery{Tree: r.Tree, Marks: r.Marks}))
-}

@@ -100,7 +100,8 @@ func copyLedger(ctx context.Context, tree *logclient.Tree, directory disk.FS, lo
 	if err != nil {
 		return err
 	}
-	return errors.Join(opened.SaveChain(tree.Chain), opened.SaveHeads(&ledger.Heads{Committed: tree.Head}))
+	// A source that was catching up has links beyond its head. A replica would wait for their entries forever.
+	return errors.Join(opened.SaveChain(tree.Chain.Truncate(tree.Head.Size)), opened.SaveHeads(&ledger.Heads{Committed: tree.Head}))
 }
 
 // fillTiles stores every tile that log lacks, newest first, down to the first pruned bundle.

@@ -1,0 +1,53 @@
+package verify_test
+
+import (
+	"testing"
+
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
+)
+
+func TestApplyRecoveryReplacesDroppedEpochs(t *testing.T) {
+	log := verifytest.NewLog(7)
+	before, dropped := log.Chain, log.Fork()
+	dropped.RotateKey(2)
+	dropped.RotateKey(3)
+
+	if _, err := dropped.Chain.ApplyRecovery(log.Fork().Recover(2, 3, 4, 5)); err == nil {
+		t.Error("two current and two retired keys shortened the chain")
+	}
+	record := log.Recover(4, 5, 6)
+	replaced, err := dropped.Chain.ApplyRecovery(record)
+	if err != nil || replaced.VerifyHead(log.Commit()) != nil || replaced.VerifyHead(dropped.Head) == nil {
+		t.Errorf("ApplyRecovery returned %v, expected a chain that verifies only the recovered branch", err)
+	}
+	if extended, err := before.ApplyRecovery(record); err != nil || extended.Epoch() != 1 {
+		t.Errorf("ApplyRecovery returned %v, expected a chain of epoch 1", err)
+	}
+	log.RotateKey(7)
+	if same, err := log.Chain.ApplyRecovery(record); same != log.Chain {
+		t.Errorf("ApplyRecovery returned %v, expected the unchanged chain", err)
+	}
+}
+
+func TestApplyRecoveryRejectsAlteredRecords(t *testing.T) {
+	log := verifytest.NewLog(7)
+	droppedLink := log.Fork().RotateKey(2)
+	for name, alter := range map[string]func(*schema.RecoveryRecord){
+		"no approval":         func(r *schema.RecoveryRecord) { r.Approvals = nil },
+		"other admins":        func(r *schema.RecoveryRecord) { r.Admins, r.Approvals = schema.Admins{}, nil },
+		"other tree":          func(r *schema.RecoveryRecord) { r.Tree.Size-- },
+		"other terms":         func(r *schema.RecoveryRecord) { r.Terms.LostSize++ },
+		"no terms":            func(r *schema.RecoveryRecord) { r.Terms = nil },
+		"no link":             func(r *schema.RecoveryRecord) { r.Link = nil },
+		"dropped link":        func(r *schema.RecoveryRecord) { r.Link = &droppedLink },
+		"link without quorum": func(r *schema.RecoveryRecord) { r.Link.Boundary.Cosignatures = nil },
+		"repeated endorser":   func(r *schema.RecoveryRecord) { r.Endorsements[2] = r.Endorsements[1] },
+	} {
+		record := log.Fork().Recover(4, 5, 6)
+		alter(record)
+		if _, err := log.Chain.ApplyRecovery(record); err == nil {
+			t.Errorf("a record with %s was accepted", name)
+		}
+	}
+}
