@@ -140,13 +140,28 @@ func (c *Core) advanceSlots() {
 // advanceSlot takes every step that the state of s allows. A member votes even in a slot that it
 // has decided, because its peers may need the vote.
 func (c *Core) advanceSlot(s *slot) {
+	wasPrepared := s.hasPreparedIn(c.view.number)
 	if c.view.isActive && !c.isAbstaining {
 		c.prepareSlot(s)
 		c.commitSlot(s)
 	}
 	c.decideSlot(s)
 	c.requestPayloads(s)
+	lastDelivered := c.delivered
 	c.deliverDecisions()
+	if !wasPrepared && s.hasPreparedIn(c.view.number) {
+		c.advanceSuccessor(s.number)
+	}
+	if c.delivered > lastDelivered {
+		c.advanceSuccessor(c.delivered)
+	}
+}
+
+// advanceSuccessor advances the slot after number, which may have waited for its turn to be prepared.
+func (c *Core) advanceSuccessor(number uint64) {
+	if index := number - c.checkpoint.Slot; index < uint64(len(c.slots)) {
+		c.advanceSlot(c.slots[index])
+	}
 }
 
 func (c *Core) prepareSlot(s *slot) {
@@ -163,12 +178,18 @@ func (c *Core) prepareSlot(s *slot) {
 		if !c.verifyBallot(&s.prepares[leader.index]) {
 			return
 		}
-		if c.config.ValidateProposal(leader.ID, payload) != nil {
-			s.isRefused = true
+		s.isRefused = c.config.ValidateProposal(leader.ID, payload) != nil
+		if s.isRefused || !c.isNextToPrepare(s) {
 			return
 		}
 	}
 	c.signPrepare(s, digest, payload)
+}
+
+// isNextToPrepare reports whether the slot before s is prepared in this view, or delivered. Any two
+// quorums share a correct member, which has therefore validated their proposals in slot order.
+func (c *Core) isNextToPrepare(s *slot) bool {
+	return s.number-1 <= c.delivered || c.getSlot(s.number-1).hasPreparedIn(c.view.number)
 }
 
 func (c *Core) signPrepare(s *slot, digest schema.Hash, payload []byte) {
