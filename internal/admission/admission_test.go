@@ -2,58 +2,10 @@ package admission
 
 import (
 	"crypto/sha256"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/lomafreight/septet/schema"
 )
-
-func TestQueueReturnsEveryValueOnceInPriorityOrder(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	var queue Queue[int]
-	queued := map[int]schema.Priority{}
-	for value := range 5000 {
-		priority := schema.Priority(random.IntN(3))
-		queue.Push(value, priority, schema.PublicKey{byte(random.IntN(9))}, time.Duration(random.IntN(100)))
-		queued[value] = priority
-		for random.IntN(2) == 0 && len(queued) > 0 {
-			popped, _ := queue.Pop()
-			poppedPriority, found := queued[popped]
-			if !found {
-				t.Fatalf("Pop returned %d, which is not queued", popped)
-			}
-			delete(queued, popped)
-			for other, otherPriority := range queued {
-				if otherPriority < poppedPriority {
-					t.Fatalf("Pop returned %d of priority %d before %d of priority %d", popped, poppedPriority, other, otherPriority)
-				}
-			}
-		}
-		if queue.Len() != len(queued) {
-			t.Fatalf("Len is %d, expected %d", queue.Len(), len(queued))
-		}
-	}
-}
-
-func TestQueueServesTheEarliestDeadlineAndASmallHostBehindABacklog(t *testing.T) {
-	var queue Queue[string]
-	large, small := schema.PublicKey{1}, schema.PublicKey{2}
-	for range 10000 {
-		queue.Push("backlog", schema.PriorityService, large, time.Minute)
-	}
-	queue.Push("expiring", schema.PriorityService, large, time.Second)
-	queue.Push("small host", schema.PriorityService, small, time.Hour)
-	var first []string
-	for range 4 {
-		value, _ := queue.Pop()
-		first = append(first, value)
-	}
-	if first[0] != "expiring" || !slices.Contains(first, "small host") {
-		t.Errorf("first values are %q, expected the expiring one first and the small host's among them", first)
-	}
-}
 
 func TestPoolServesSendersInTurnAndUrgentRequestsFirst(t *testing.T) {
 	var pool Pool

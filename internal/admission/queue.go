@@ -4,136 +4,201 @@
 // The backlog waits in a Queue at each entry replica, which forwards a bounded window of it to
 // the leader's Pool. A Monitor times the leader. Nothing here performs I/O or reads a clock.
 //
-// Invariant: under any load, the wait at an honest leader is bounded by the windows, not by the
-// backlog, so one timeout can tell censorship from overload.
+// Invariants: under any load, the wait at an honest leader is bounded by the windows, not by the
+// backlog, so one timeout can tell censorship from overload. Each Account has a bounded share of
+// the backlog and of the window, and its waste shrinks no share but its own.
 package admission
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 
 	"github.com/lomafreight/septet/schema"
 )
 
-// A Queue orders an entry replica's backlog. A higher priority always goes first. Within one
-// priority, Pop alternates between the earliest deadline and the author whose turn it is, so that
-// neither a host with many urgent requests nor many hosts with few can starve the others.
-type Queue[T any] struct {
-	classes [schema.PriorityService + 1]class[T]
-}
-
-// Len returns the number of queued values.
-func (q *Queue[T]) Len() int {
-	length := 0
-	for i := range q.classes {
-		length += len(q.classes[i].orders[byDeadline].items)
-	}
-	return length
-}
-
-// Push adds a value.
-func (q *Queue[T]) Push(value T, priority schema.Priority, author schema.PublicKey, deadline time.Duration) {
-	q.classes[priority].push(value, author, deadline)
-}
-
-// Pop removes the next value. It reports false if the queue is empty.
-func (q *Queue[T]) Pop() (T, bool) {
-	for i := range q.classes {
-		if class := &q.classes[i]; len(class.orders[byDeadline].items) > 0 {
-			return class.pop(), true
-		}
-	}
-	var zero T
-	return zero, false
-}
-
-// The two orders in which a class keeps its items.
+// An account's limit is how many of its values may be in flight. Each useful one raises it by one,
+// and each wasted one lowers it. See journal/host-isolation.md.
 const (
-	byDeadline = iota
-	byRound
+	minAccountLimit, initialAccountLimit, maxAccountLimit = 1, 4, 2 * WindowRequests
+	// While fewer than spareCapacity values are in flight in all, the limits do not apply.
+	spareCapacity = 32
+)
+
+// An Account names whoever is charged for a request.
+type Account string
+
+// A Queue shares a stage of the request path among accounts. One account's values leave by priority,
+// then by deadline. Pop alternates between the most urgent value and the account whose turn it is, so
+// that neither a host with many urgent requests nor many hosts with few can starve the others.
+// The zero value is empty.
+type Queue[T any] struct {
+	accounts map[Account]*accountQueue[T]
+	// orders hold the accounts that have queued values.
+	orders    [orderCount]indexedHeap[*accountRank[T]]
+	nextOrder int
+	// eventCount numbers the arrivals and the turns.
+	eventCount                                uint64
+	queuedCount, wastefulCount, inFlightCount int
+}
+
+// A Ticket is one value of a Queue: queued until Pop returns it, and then in flight until Release.
+type Ticket[T any] struct {
+	Value T
+
+	owner      *accountQueue[T]
+	priority   schema.Priority
+	isInFlight bool
+	deadline   time.Duration
+	arrival    uint64
+	heapIndex  int
+}
+
+// An accountQueue exists while its account has tickets.
+type accountQueue[T any] struct {
+	queue                *Queue[T]
+	account              Account
+	queued               indexedHeap[*Ticket[T]]
+	inFlightCount, limit int
+	lastTurn             uint64
+	ranks                [orderCount]accountRank[T]
+}
+
+// The two orders of the accounts.
+const (
+	byUrgency = iota
+	byTurn
 	orderCount
 )
 
-type class[T any] struct {
-	orders    [orderCount]order[T]
-	nextOrder int
-	arrivals  uint64
-	round     int64 // the round of the last item that was popped by round
-	authors   map[schema.PublicKey]authorShare
+// An accountRank is an account's element in one order.
+type accountRank[T any] struct {
+	*accountQueue[T]
+	order, heapIndex int
 }
 
-type authorShare struct {
-	queued    int
-	lastRound int64
-}
+// Len returns the number of queued values.
+func (q *Queue[T]) Len() int { return q.queuedCount }
 
-type item[T any] struct {
-	value   T
-	author  schema.PublicKey
-	arrival uint64
-	keys    [orderCount]int64
-	indexes [orderCount]int
-}
+// CountWasteful returns how many queued values belong to accounts whose recent values were mostly wasted.
+func (q *Queue[T]) CountWasteful() int { return q.wastefulCount }
 
-func (c *class[T]) push(value T, author schema.PublicKey, deadline time.Duration) {
-	if c.authors == nil {
-		c.authors = map[schema.PublicKey]authorShare{}
-		c.orders[byRound].kind = byRound
+// Push queues a value.
+func (q *Queue[T]) Push(value T, account Account, priority schema.Priority, deadline time.Duration) *Ticket[T] {
+	q.eventCount++
+	owner := q.accounts[account]
+	if owner == nil {
+		owner = &accountQueue[T]{queue: q, account: account, limit: initialAccountLimit, lastTurn: q.eventCount}
+		for order := range owner.ranks {
+			owner.ranks[order] = accountRank[T]{accountQueue: owner, order: order}
+		}
+		if q.accounts == nil {
+			q.accounts = map[Account]*accountQueue[T]{}
+		}
+		q.accounts[account] = owner
 	}
-	share := c.authors[author]
-	share = authorShare{queued: share.queued + 1, lastRound: max(share.lastRound, c.round) + 1}
-	c.authors[author] = share
-	c.arrivals++
-	added := &item[T]{value: value, author: author, arrival: c.arrivals, keys: [orderCount]int64{int64(deadline), share.lastRound}}
-	for kind := range c.orders {
-		heap.Push(&c.orders[kind], added)
+	ticket := &Ticket[T]{Value: value, owner: owner, priority: priority, deadline: deadline, arrival: q.eventCount}
+	owner.applyChange(func() { heap.Push(&owner.queued, ticket) })
+	return ticket
+}
+
+// Pop returns the next Ticket, or nil if no account with queued values may have another in flight.
+func (q *Queue[T]) Pop() *Ticket[T] {
+	if q.queuedCount == 0 {
+		return nil
+	}
+	owner := q.orders[q.nextOrder][0].accountQueue
+	if owner.isAtLimit() && q.inFlightCount >= spareCapacity {
+		return nil
+	}
+	q.nextOrder = (q.nextOrder + 1) % orderCount
+	q.eventCount++
+	ticket := owner.queued[0]
+	owner.applyChange(func() {
+		heap.Pop(&owner.queued)
+		ticket.isInFlight, owner.lastTurn = true, q.eventCount
+		owner.inFlightCount++
+	})
+	return ticket
+}
+
+// ListQueued returns the queued values, in a deterministic order.
+func (q *Queue[T]) ListQueued() []T {
+	values := make([]T, 0, q.queuedCount)
+	for _, owner := range q.orders[byTurn] {
+		for _, ticket := range owner.queued {
+			values = append(values, ticket.Value)
+		}
+	}
+	return values
+}
+
+// Account returns the account under which the Ticket was pushed.
+func (t *Ticket[T]) Account() Account { return t.owner.account }
+
+// Release removes the Ticket from its Queue, and must be called once. IsUseful says whether the work
+// on a value in flight had a result, and is ignored for a queued one.
+func (t *Ticket[T]) Release(isUseful bool) {
+	owner := t.owner
+	owner.applyChange(func() {
+		switch {
+		case !t.isInFlight:
+			heap.Remove(&owner.queued, t.heapIndex)
+		case isUseful:
+			owner.inFlightCount, owner.limit = owner.inFlightCount-1, min(owner.limit+1, maxAccountLimit)
+		default:
+			owner.inFlightCount, owner.limit = owner.inFlightCount-1, max(owner.limit-1, minAccountLimit)
+		}
+	})
+	if len(owner.queued)+owner.inFlightCount == 0 {
+		delete(owner.queue.accounts, owner.account)
 	}
 }
 
-func (c *class[T]) pop() T {
-	next := c.orders[c.nextOrder].items[0]
-	if c.nextOrder == byRound {
-		c.round = next.keys[byRound]
+func (a *accountQueue[T]) isAtLimit() bool { return a.inFlightCount >= a.limit }
+
+// applyChange keeps the Queue's orders and counts consistent with a change to the account.
+func (a *accountQueue[T]) applyChange(change func()) {
+	wasOrdered := len(a.queued) > 0
+	a.addToCounts(-1)
+	change()
+	a.addToCounts(+1)
+	for order := range a.ranks {
+		accounts, rank := &a.queue.orders[order], &a.ranks[order]
+		switch isOrdered := len(a.queued) > 0; {
+		case wasOrdered && isOrdered:
+			heap.Fix(accounts, rank.heapIndex)
+		case wasOrdered:
+			heap.Remove(accounts, rank.heapIndex)
+		case isOrdered:
+			heap.Push(accounts, rank)
+		}
 	}
-	c.nextOrder = (c.nextOrder + 1) % orderCount
-	for kind := range c.orders {
-		heap.Remove(&c.orders[kind], next.indexes[kind])
+}
+
+func (a *accountQueue[T]) addToCounts(sign int) {
+	a.queue.queuedCount += sign * len(a.queued)
+	a.queue.inFlightCount += sign * a.inFlightCount
+	if a.limit < initialAccountLimit {
+		a.queue.wastefulCount += sign * len(a.queued)
 	}
-	if share := c.authors[next.author]; share.queued == 1 {
-		delete(c.authors, next.author)
-	} else {
-		c.authors[next.author] = authorShare{share.queued - 1, share.lastRound}
+}
+
+func (t *Ticket[T]) setHeapIndex(index int) { t.heapIndex = index }
+
+func (t *Ticket[T]) isBefore(other *Ticket[T]) bool {
+	return cmp.Or(cmp.Compare(t.priority, other.priority), cmp.Compare(t.deadline, other.deadline), cmp.Compare(t.arrival, other.arrival)) < 0
+}
+
+func (r *accountRank[T]) setHeapIndex(index int) { r.heapIndex = index }
+
+func (r *accountRank[T]) isBefore(other *accountRank[T]) bool {
+	switch {
+	case r.isAtLimit() != other.isAtLimit():
+		return other.isAtLimit()
+	case r.order == byUrgency:
+		return r.queued[0].isBefore(other.queued[0])
+	default:
+		return r.lastTurn < other.lastTurn
 	}
-	return next.value
-}
-
-// An order is a heap of items by one of their keys, then by arrival.
-type order[T any] struct {
-	kind  int
-	items []*item[T]
-}
-
-func (o *order[T]) Len() int { return len(o.items) }
-
-func (o *order[T]) Less(i, j int) bool {
-	a, b := o.items[i], o.items[j]
-	return a.keys[o.kind] < b.keys[o.kind] || a.keys[o.kind] == b.keys[o.kind] && a.arrival < b.arrival
-}
-
-func (o *order[T]) Swap(i, j int) {
-	o.items[i], o.items[j] = o.items[j], o.items[i]
-	o.items[i].indexes[o.kind], o.items[j].indexes[o.kind] = i, j
-}
-
-func (o *order[T]) Push(element any) {
-	added, _ := element.(*item[T])
-	added.indexes[o.kind] = len(o.items)
-	o.items = append(o.items, added)
-}
-
-func (o *order[T]) Pop() any {
-	last := len(o.items) - 1
-	removed := o.items[last]
-	o.items[last], o.items = nil, o.items[:last]
-	return removed
 }

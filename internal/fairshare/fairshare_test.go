@@ -54,3 +54,21 @@ func TestOneSourceEvictsOnlyItsOwnConnections(t *testing.T) {
 		t.Errorf("evicted %v, expected %v", evicted, expected)
 	}
 }
+
+func TestBudgetLeavesRoomForOneMoreKey(t *testing.T) {
+	const capacity = 1100
+	for _, keyCount := range []int{1, 10} {
+		var budget Budget[int]
+		for step := range capacity * keyCount {
+			budget.Reserve(step%keyCount, 1, capacity)
+		}
+		expected := capacity / (keyCount + 1)
+		if budget.amounts[0] != expected || !budget.Reserve(keyCount, expected/2, capacity) {
+			t.Errorf("%d keys hold %v, expected %d each and room for another key", keyCount, budget.amounts, expected)
+		}
+		budget.Release(0, expected)
+		if len(budget.amounts) != keyCount {
+			t.Errorf("amounts are %v after key 0 released everything, expected no entry for it", budget.amounts)
+		}
+	}
+}

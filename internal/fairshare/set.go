@@ -1,7 +1,5 @@
-// Package fairshare divides a bounded resource among keys. One key may use all of it while no other
-// needs it. When it is full, the caller evicts an entry of the key that holds the most.
-//
-// Invariant: of n keys, one that holds less than 1/n of the total never loses an entry.
+// Package fairshare divides a bounded resource among keys, so that one key may use much of it while no
+// other needs it, and none can lock the others out.
 package fairshare
 
 import (
@@ -9,8 +7,9 @@ import (
 	"container/list"
 )
 
-// A Set holds weighted values by key. It is deterministic and not safe for concurrent use. The zero
-// value is empty.
+// A Set holds weighted values by key, for a caller that evicts from the largest share when it is full.
+// Of n keys, one that holds less than 1/n then never loses a value. It is deterministic and not safe for
+// concurrent use. The zero value is empty.
 type Set[K comparable, V any] struct {
 	shares   map[K]*share[K]
 	byWeight shareHeap[K]

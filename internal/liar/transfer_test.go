@@ -43,7 +43,9 @@ func (s *scenario) damageFiles(replica *sim.Replica, prefix string) (count int) 
 func (s *scenario) forceSnapshot(replica *sim.Replica) {
 	s.Helper()
 	s.damageFiles(replica, "snapshots/")
-	s.damageFiles(replica, bundlePrefix)
+	for range 8 { // one bit may fall in a bundle that an earlier repair has superseded
+		s.damageFiles(replica, bundlePrefix)
+	}
 }
 
 const bundlePrefix = "log/entries/"

@@ -58,16 +58,24 @@ func (e *waitEstimator) estimate(now time.Duration, backlog int) time.Duration {
 	return time.Duration(estimateMargin * float64(wait))
 }
 
+// countLoad returns the number of unanswered requests. Like hasBacklog, it omits those that wait behind
+// their own account's waste, since they delay nobody else.
+func (i *intake) countLoad() int {
+	return max(0, len(i.submissions)-i.unverified.CountWasteful()-i.controlQueue.CountWasteful()-i.queue.CountWasteful())
+}
+
+func (i *intake) hasBacklog() bool { return i.queue.Len() > i.queue.CountWasteful() }
+
 // isBusy reports whether background work would delay requests: here, or at the peers for which this
 // replica signs. A backlog ends with a full window, about two seconds after its queue is empty.
 func (i *intake) isBusy() bool {
-	return i.queue.Len() > 0 || i.estimateWait() >= protocol.MinReportedWait
+	return i.hasBacklog() || i.estimateWait() >= protocol.MinReportedWait
 }
 
 // isLoadLight reports whether few requests are unanswered here or in proposals. Unlike isBusy, it
 // does not take a short stall for load.
 func (i *intake) isLoadLight() bool {
-	count := len(i.submissions)
+	count := i.countLoad()
 	for _, batch := range i.executor.prepared {
 		count += len(batch.digests)
 	}
@@ -81,5 +89,5 @@ func (i *intake) estimateWait() time.Duration {
 }
 
 func (i *intake) estimateOwnWait() time.Duration {
-	return i.estimator.estimate(i.scheduler.Now(), len(i.submissions))
+	return i.estimator.estimate(i.scheduler.Now(), i.countLoad())
 }

@@ -109,8 +109,6 @@ type Node struct {
 	names           *names.Server
 	// readCount is the number of clients' calls that are reading the log off the loop.
 	readCount int
-	// The number and the length of the unanswered requests from keys that are not enrolled.
-	guestSubmissionCount, guestSubmissionBytes int
 }
 
 // Open verifies what the directories hold and returns a Node that is idle until Start.

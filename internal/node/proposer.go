@@ -16,7 +16,8 @@ import (
 const (
 	maxBatchRequests = 4096
 	maxBatchBytes    = state.MaxBatchLength - state.BatchOverhead - maxBatchRequests*state.RequestOverhead
-	// maxWatchedPerPeer is each replica's quota of requests that the others time for it.
+	// maxWatchedPerPeer is each replica's quota of requests that the others time for it. Control
+	// operations have one of their own, so that no service request keeps a renewal from being timed.
 	maxWatchedPerPeer = 16
 	// complaintDuration is how long a complaint stands, so that those of other members can join it.
 	complaintDuration = time.Second
@@ -252,12 +253,15 @@ func (p *proposer) receiveWatch(from schema.MemberID, message *Watch) {
 }
 
 func (p *proposer) watch(origin schema.MemberID, added *request) {
+	if added.verified.Refusal != nil {
+		return
+	}
 	originCount := 0
 	for _, watched := range p.watched {
 		if watched.digest == added.digest {
 			return
 		}
-		if watched.origin == origin {
+		if watched.origin == origin && watched.isControl() == added.isControl() {
 			originCount++
 		}
 	}

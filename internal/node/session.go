@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lomafreight/septet/internal/admission"
 	"github.com/lomafreight/septet/internal/logstore"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/protocol"
@@ -16,12 +17,8 @@ import (
 )
 
 const (
-	// Bounds on the unanswered submissions of one connection, by whether its key is enrolled, and
-	// of all connections whose keys are not.
-	maxEnrolledSubmissions = maxBacklogRequests / 2
-	maxGuestSubmissions    = 1024
-	maxAllGuestSubmissions = maxBacklogRequests / 8
-	maxAllGuestBytes       = maxBacklogBytes / 4
+	// maxGuestSubmissions bounds the unanswered submissions of a connection whose key is not enrolled.
+	maxGuestSubmissions = 1024
 	// One connection may make queryBurst calls at once and queryRate per second, of those that
 	// cost the replica more than they cost the caller.
 	queryRate, queryBurst = 200, 1000
@@ -38,6 +35,8 @@ type Session struct {
 	send func(protocol.Frame)
 
 	closed bool
+	// account is empty until the key has submitted a request while enrolled.
+	account admission.Account
 	// awaited holds the call IDs of the submissions that are neither answered nor cancelled.
 	awaited         map[uint64]bool
 	submissionCount int
@@ -147,31 +146,24 @@ func (s *Session) submit(id uint64, encoded []byte, reply func(protocol.Message)
 	if refusal := n.checkQuorum(); refusal != nil {
 		return refusal
 	}
-	limit, isGuest := maxEnrolledSubmissions, !n.executor.getView().MayReadNames(s.key)
-	if isGuest {
-		limit = min(maxGuestSubmissions, s.submissionCount+maxAllGuestSubmissions-n.guestSubmissionCount)
-	}
-	if s.submissionCount >= limit {
+	account := guestAccount
+	if view := n.executor.getView(); view.MayReadNames(s.key) {
+		if s.account == "" {
+			s.account = getAccount(view, s.key)
+		}
+		account = s.account
+	} else if s.submissionCount >= maxGuestSubmissions {
 		return refuseFor(time.Second, schema.Overloaded, "the connection has %d unanswered requests", s.submissionCount)
 	}
-	if isGuest && n.guestSubmissionBytes+len(encoded) > maxAllGuestBytes {
-		return refuseFor(time.Second, schema.Overloaded, "keys that are not enrolled have %d bytes of unanswered requests", n.guestSubmissionBytes)
-	}
-	length := len(encoded)
-	count := func(change int) {
-		if s.submissionCount += change; isGuest {
-			n.guestSubmissionCount += change
-			n.guestSubmissionBytes += change * length
-		}
-	}
-	refusal := n.intake.submit(encoded, waiter{s, id, func(message protocol.Message) {
-		if count(-1); s.awaited[id] {
+	refusal := n.intake.submit(encoded, waiter{s, account, id, func(message protocol.Message) {
+		s.submissionCount--
+		if s.awaited[id] {
 			delete(s.awaited, id)
 			reply(message)
 		}
 	}})
 	if refusal == nil {
-		count(+1)
+		s.submissionCount++
 		s.awaited[id] = true
 		reply(&protocol.Accepted{EstimatedWait: n.intake.estimateWait()})
 	}

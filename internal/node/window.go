@@ -15,7 +15,7 @@ const (
 	// maxUnexecuted is the part of the window that may await execution. Slots execute in order, so
 	// a control operation cannot overtake it as it overtakes the part that awaits signatures.
 	maxUnexecuted = 512
-	// maxControlInFlight leaves part of the watch quota for the replica's own and overdue requests.
+	// maxControlInFlight leaves part of the watch quota for the replica's own requests.
 	maxControlInFlight = maxWatchedPerPeer / 2
 	maxWatchedOverdue  = maxWatchedPerPeer / 4
 	// watchRepeatInterval is how often a control request is broadcast again.
@@ -24,13 +24,19 @@ const (
 
 // forward fills the windows from the queues.
 func (i *intake) forward() {
-	for len(i.control) < maxControlInFlight && i.controlQueue.Len() > 0 {
-		s, _ := i.controlQueue.Pop()
+	for len(i.control) < maxControlInFlight {
+		s := popSubmission(&i.controlQueue)
+		if s == nil {
+			break
+		}
 		i.dispatch(s)
 	}
 	first := len(i.forwarded)
-	for i.windowRequests < i.windowLimit.Get() && i.windowBytes < admission.WindowBytes && len(i.forwarded) < maxUnexecuted && i.queue.Len() > 0 {
-		s, _ := i.queue.Pop()
+	for i.windowRequests < i.windowLimit.Get() && i.windowBytes < admission.WindowBytes && len(i.forwarded) < maxUnexecuted {
+		s := popSubmission(&i.queue)
+		if s == nil {
+			break
+		}
 		i.dispatch(s)
 	}
 	i.send(i.forwarded[first:])
@@ -48,6 +54,7 @@ func (i *intake) dispatch(s *submission) {
 	i.windowBytes += len(s.encoded)
 	switch index, logged := i.executor.getView().FindRequest(&s.verified); {
 	case logged:
+		s.isReplay = true
 		i.completion.add(s, index)
 	case s.isControl():
 		i.control = append(i.control, s)
@@ -113,7 +120,7 @@ func (i *intake) observeProposal(batch *preparedBatch) {
 		if s := i.submissions[digest]; s != nil && s.inWindow && s.slot == 0 {
 			s.slot = batch.slot
 			// Behind a backlog, turnaround measures the load and not the leader.
-			if !s.isControl() && !s.executed && i.queue.Len() == 0 {
+			if !s.isControl() && !s.executed && !i.hasBacklog() {
 				if !s.isHedge {
 					i.proposer.monitor.ObserveTurnaround(s.stamp)
 				}
