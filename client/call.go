@@ -34,6 +34,8 @@ type call struct {
 	accept func(protocol.Message) error
 	// rotation makes the call start at a replica other than the home replica.
 	rotation int
+	// minHedgeDelay is the least time between the attempts of a call other than Submit.
+	minHedgeDelay time.Duration
 	// wasSent reports whether any replica may have received the message.
 	wasSent bool
 

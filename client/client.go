@@ -42,8 +42,9 @@ type Config struct {
 	Head  *schema.Head
 	// Validity is the log age for which a signed request can commit, at most schema.MaxValidity.
 	Validity time.Duration
-	// RevocationInterval is the time between fetches of the CRL for identities and
-	// WatchRevocationList. The default is a minute, or a tenth of a short certificate lifetime.
+	// RevocationInterval is the time between fetches of the CRL while name syncs do not announce it:
+	// without a quorum, or under state version 1. The default is a minute, or a tenth of a shorter
+	// certificate lifetime.
 	RevocationInterval time.Duration
 	// KeepNamesFresh keeps confirming the latest head while no name is cached, once the resolver
 	// has started. It costs one sync a second, and lets a health check know that lookups work.

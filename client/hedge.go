@@ -180,7 +180,7 @@ func (c *call) startAttempt(t *target, now time.Time, pendingCount int) {
 	c.cancelEarlyHedge(t)
 	t.attempt, t.probe, t.hedgeAt = t.getConnection(maxDeclinedDials).start(c.message, c.wakeup), nil, time.Time{}
 	if !c.isSubmit() {
-		c.checkAt = now.Add(computeBackoff(readHedgeDelay, stalledHedgeDelay, pendingCount+1))
+		c.checkAt = now.Add(max(c.minHedgeDelay, computeBackoff(readHedgeDelay, stalledHedgeDelay, pendingCount+1)))
 		return
 	}
 	for _, other := range c.targets {

@@ -86,7 +86,7 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 		i.setCredential(config.Stored, time.Now())
 	}
 	c.identities.add(i)
-	c.revocations.startPolling()
+	c.revocations.start()
 	return i, nil
 }
 
@@ -109,7 +109,7 @@ func (i *Identity) Close() {
 	i.client.identities.remove(i)
 }
 
-// Credential returns the latest credential, which may have expired, or nil before the first.
+// Credential returns the latest credential, which may be expired or revoked, or nil before the first.
 func (i *Identity) Credential() *Credential {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -123,8 +123,8 @@ func (i *Identity) Err() error {
 	return i.err
 }
 
-// WaitForCredential returns an unexpired credential, once the client has also tried to fetch the
-// CRL. It returns early if the cluster rejects the request, although the Identity keeps trying.
+// WaitForCredential returns a credential that is neither expired nor revoked, once the client has tried to fetch
+// the CRL. It returns early if the cluster rejects the request, although the Identity keeps trying.
 func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
 	if i.config.DiscardCredential {
 		return nil, errors.New("WaitForCredential is not available with IdentityConfig.DiscardCredential")
@@ -136,9 +136,9 @@ func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
 		}
 		credential, err, isClosed, changed := i.credential, i.err, i.isClosed, i.changed
 		i.mutex.Unlock()
-		_, hasPolled, listChanged := i.client.revocations.getState()
-		if credential != nil && time.Now().Before(credential.Leaf.NotAfter) {
-			if hasPolled {
+		list, hasFetched, listChanged := i.client.revocations.getState()
+		if credential != nil && time.Now().Before(credential.Leaf.NotAfter) && !list.IsRevoked(credential.Leaf) {
+			if hasFetched {
 				return credential, nil
 			}
 		} else if _, isRejected := errors.AsType[*RejectedError](err); isRejected {

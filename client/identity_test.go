@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/mockcluster"
-	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -124,19 +122,9 @@ func TestMutualTLSAuthorizesByNameAndHonoursRevocation(t *testing.T) {
 	expectError(t, err, "unknown authority")
 
 	// The server's home replica withholds the new list, and the server still learns of it.
-	var oldList protocol.Message
-	cluster.SetFault(func(call mockcluster.Call) {
-		call.Serve(func(reply protocol.Message) {
-			if _, isList := call.Message.(*protocol.GetRevocationList); isList {
-				oldList = cmp.Or(oldList, reply)
-				reply = oldList
-			}
-			call.Reply(reply)
-		})
-	}, 1)
-	fetchCount := cluster.CountCalls(&protocol.GetRevocationList{}, 1)
-	waitUntil(ctx, t, "r1 has served a list", func() bool { return cluster.CountCalls(&protocol.GetRevocationList{}, 1) > fetchCount })
-	billing.Close()
+	replayRevocationList(ctx, t, cluster, 1)
+	c.Close() // Its identities go on presenting their certificates.
+	c = newClient(t, cluster)
 	revoked := serverIdentity.Credential()
 	cluster.Revoke(billing.Credential().Receipt.Index, revoked.Receipt.Index)
 	waitUntil(ctx, t, "the server replaces its revoked certificate", func() bool { return serverIdentity.Credential() != revoked })

@@ -163,6 +163,7 @@ func (i *Identity) renewCertificate(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
+	i.client.revocations.observeCertificate(certificate.Leaf)
 	credential, receivedAt := &Credential{Certificate: *certificate, Key: key}, time.Now()
 	if i.config.OnIssue != nil {
 		i.config.OnIssue(credential)

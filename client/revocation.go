@@ -3,25 +3,28 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/x509"
-	"sync"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/pki"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
-const (
-	defaultRevocationInterval = time.Minute
-	revocationFetchTimeout    = 5 * time.Second
-)
+// revocationHedgeDelay separates the attempts to fetch a CRL. The whole fleet fetches at once, so an
+// early hedge would dial from every host. Two silent replicas still leave time within 5 seconds.
+const revocationHedgeDelay = 1500 * time.Millisecond
 
 // A RevocationList is a CRL with the proof that it is in the log.
 type RevocationList struct {
 	*x509.RevocationList
+	// Receipt is nil only in a list that was given to RestoreRevocationList.
 	Receipt *schema.Receipt
-	// serials holds the revoked serial numbers, which are log indexes.
-	serials map[int64]bool
 }
 
 // IsRevoked reports whether the list names certificate. A nil list names none.
@@ -30,119 +33,137 @@ func (l *RevocationList) IsRevoked(certificate *x509.Certificate) bool {
 }
 
 // IsSerialRevoked is IsRevoked for a serial number, which is the certificate's log index.
-func (l *RevocationList) IsSerialRevoked(serial int64) bool { return l != nil && l.serials[serial] }
+func (l *RevocationList) IsSerialRevoked(serial int64) (isRevoked bool) {
+	if l != nil { // Every CRL of the cluster is in ascending order.
+		_, isRevoked = slices.BinarySearchFunc(l.RevokedCertificateEntries, serial, func(entry x509.RevocationListEntry, serial int64) int {
+			return cmp.Compare(entry.SerialNumber.Int64(), serial)
+		})
+	}
+	return isRevoked
+}
 
-// GetRevocationList returns a verified CRL that is at least as new as any that the client has
-// returned before. A replica can withhold a newer list, so each call starts at another replica.
+// getIndex returns the list's log index, or 0 for a nil list.
+func (l *RevocationList) getIndex() int64 {
+	if l == nil {
+		return 0
+	}
+	return l.Number.Int64()
+}
+
+// GetRevocationList returns a verified CRL that is at most 5 seconds behind the latest committed
+// revocation. Like a lookup, it fails without a quorum.
 func (c *Client) GetRevocationList(ctx context.Context) (*RevocationList, error) {
-	list := &RevocationList{serials: make(map[int64]bool)}
-	call := newCall(c, &protocol.GetRevocationList{}, func(reply *protocol.Committed) (err error) {
-		list.Receipt = &reply.Receipt
-		list.RevocationList, err = c.Chain().VerifyRevocationList(reply.Signed, list.Receipt)
-		return err
-	})
-	call.rotation = c.revocations.countFetch()
-	if err := call.run(ctx); err != nil {
+	answer, err := c.Resolve(ctx, Query(names.RevocationListQuery))
+	if err != nil {
 		return nil, err
 	}
-	for _, entry := range list.RevokedCertificateEntries {
-		list.serials[entry.SerialNumber.Int64()] = true
+	index := getAnnouncedIndex(answer)
+	if index == 0 {
+		index, err = c.pollRevocationListIndex(ctx)
 	}
-	c.trust.observeHead(&list.Receipt.Head)
-	return c.revocations.observe(list), nil
+	if err != nil {
+		return nil, err
+	}
+	return c.fetchRevocationList(ctx, index, 0)
 }
 
-// WatchRevocationList calls callback, on the calling goroutine, with the current CRL and then with
-// each newer one. It returns when ctx ends or the client is closed.
-func (c *Client) WatchRevocationList(ctx context.Context, callback func(*RevocationList)) error {
+// GetStaleRevocationList returns a verified CRL without a quorum. Every certificate in it is
+// revoked, but the replica that supplied it may have withheld any number of newer lists.
+func (c *Client) GetStaleRevocationList(ctx context.Context) (*RevocationList, error) {
+	return c.fetchRevocationList(ctx, 1, 0)
+}
+
+// getAnnouncedIndex returns the index of the latest CRL, or 0 under state version 1.
+func getAnnouncedIndex(answer Answer) int64 {
+	return (&names.Record{Endpoints: answer.Endpoints}).GetRevocationListIndex()
+}
+
+// fetchRevocationList gets a CRL with an index of at least minIndex, as a patch to the one that the
+// client holds, and returns the newer of the two.
+func (c *Client) fetchRevocationList(ctx context.Context, minIndex int64, rotation int) (*RevocationList, error) {
+	query := protocol.RevocationListQuery{MinIndex: minIndex}
+	base, _, _ := c.revocations.getState()
+	if base != nil {
+		query.BaseHash = sha256.Sum256(base.RawTBSRevocationList)
+	}
+	var list *RevocationList
+	call := newCall(c, &protocol.GetRevocationList{Query: query}, func(reply *protocol.Committed) (err error) {
+		der := reply.Signed
+		if base != nil {
+			der, err = pki.PatchRevocationList(base.RawTBSRevocationList, reply.Signed)
+		}
+		if err == nil {
+			list, err = c.verifyRevocationList(der, reply.Receipt)
+		}
+		if err == nil && list.getIndex() < minIndex {
+			err = fmt.Errorf("revocation list has index %d, expected at least %d", list.getIndex(), minIndex)
+		}
+		return err
+	})
+	call.rotation, call.minHedgeDelay = rotation, revocationHedgeDelay
+	err := call.run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.revocations.observeFetch(list), nil
+}
+
+func (c *Client) verifyRevocationList(der []byte, receipt schema.Receipt) (*RevocationList, error) {
+	parsed, err := c.Chain().VerifyRevocationList(der, &receipt)
+	if err != nil {
+		return nil, err
+	}
+	c.trust.observeHead(&receipt.Head)
+	return &RevocationList{parsed, &receipt}, nil
+}
+
+// pollRevocationListIndex returns the largest index of the latest CRLs of a quorum of members, for
+// state version 1, which announces none. One of them is a correct cosigner of any committed CRL.
+func (c *Client) pollRevocationListIndex(ctx context.Context) (index int64, err error) {
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
-	c.revocations.startPolling()
-	var delivered *RevocationList
-	for {
-		list, _, changed := c.revocations.getState()
-		if list != delivered {
-			delivered = list
-			callback(list)
+	type result struct {
+		list *RevocationList
+		err  error
+	}
+	membership := c.Chain().Latest()
+	results := make(chan result, len(membership.Members))
+	for _, member := range membership.Members {
+		go func() {
+			list, err := c.getMemberRevocationList(ctx, &member)
+			results <- result{list, err}
+		}()
+	}
+	replyCount := 0
+	for range membership.Members {
+		received := <-results
+		if received.err != nil {
+			err = received.err
+			continue
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		index, replyCount = max(index, c.revocations.observeFetch(received.list).getIndex()), replyCount+1
+		if replyCount == membership.Quorum() {
+			return index, nil
 		}
 	}
+	return 0, fmt.Errorf("%w: %d members supplied their latest revocation list, expected %d: %w", ErrNoQuorum, replyCount, membership.Quorum(), err)
 }
 
-// A revocationTracker holds the newest CRL that the client has verified, and polls for newer ones.
-type revocationTracker struct {
-	client    *Client
-	startOnce sync.Once
-
-	mutex      sync.Mutex
-	list       *RevocationList
-	fetchCount int
-	// hasPolled is set once the first poll has ended, with or without a list.
-	hasPolled bool
-	// changed is closed and replaced when list or hasPolled changes.
-	changed chan struct{}
-}
-
-func (t *revocationTracker) getState() (list *RevocationList, hasPolled bool, changed <-chan struct{}) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.list, t.hasPolled, t.changed
-}
-
-func (t *revocationTracker) countFetch() (previousCount int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.fetchCount++
-	return t.fetchCount - 1
-}
-
-// observe records the end of a fetch, whose list is nil if it failed, and returns the newest list.
-func (t *revocationTracker) observe(list *RevocationList) *RevocationList {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	isNewer := list != nil && (t.list == nil || list.Receipt.Index > t.list.Receipt.Index)
-	if isNewer {
-		t.list = list
-	}
-	if isNewer || !t.hasPolled {
-		close(t.changed)
-		t.hasPolled, t.changed = true, make(chan struct{})
-	}
-	return t.list
-}
-
-func (t *revocationTracker) startPolling() {
-	t.startOnce.Do(func() { t.client.runInBackground(t.poll) })
-}
-
-func (t *revocationTracker) poll() {
-	c := t.client
-	for failureCount := 0; ; {
-		ctx, cancel := context.WithTimeout(c.lifetime, revocationFetchTimeout)
-		_, err := c.GetRevocationList(ctx)
-		cancel()
-		interval := defaultRevocationInterval
-		if chain := c.Chain(); chain != nil {
-			interval = min(interval, chain.Genesis().Parameters.CertificateLifetime/10)
+// getMemberRevocationList asks member for its latest CRL until it replies or ctx ends.
+func (c *Client) getMemberRevocationList(ctx context.Context, member *schema.Member) (*RevocationList, error) {
+	for failureCount := 1; ; failureCount++ {
+		connection := c.replicas.findMember(member).connect()
+		reply, err := roundTrip[*protocol.Committed](ctx, connection, &protocol.GetRevocationList{})
+		if err == nil && connection.getPeer().ID != member.ID {
+			err = errors.New("another member answers at its address")
 		}
-		interval = cmp.Or(c.config.RevocationInterval, interval)
-		delay := addJitter(interval)
 		if err == nil {
-			failureCount = 0
-		} else if c.lifetime.Err() == nil {
-			c.config.Logger.Warn("cannot fetch the revocation list", "error", err)
-			t.observe(nil)
-			failureCount++
-			delay = computeBackoff(time.Second, interval, failureCount)
+			return c.verifyRevocationList(reply.Signed, reply.Receipt)
 		}
 		select {
-		case <-time.After(delay):
-		case <-c.lifetime.Done():
-			return
+		case <-time.After(computeBackoff(minRetryDelay, maxRetryDelay, failureCount)):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%s: %w", member.Name, err)
 		}
 	}
 }

@@ -62,6 +62,9 @@ func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
+	if list, _, _ := i.client.revocations.getState(); list.IsRevoked(credential.Leaf) {
+		return nil, errors.Join(fmt.Errorf("certificate %d of %s is revoked", credential.Leaf.SerialNumber, i.config.Name), i.Err())
+	}
 	return &tls.Certificate{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}, nil
 }
 

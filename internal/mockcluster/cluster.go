@@ -47,6 +47,9 @@ type Cluster struct {
 	sequences      map[schema.InstanceName]uint64
 	datacenters    map[schema.PublicKey]string
 	revocationList logged
+	// revocationListTBS holds the TBSCertList of every CRL by its hash.
+	revocationListTBS  map[schema.Hash][]byte
+	omitsAnnouncements bool
 }
 
 // logged is an entry's index and the DER that the CA key signed for it.
@@ -83,6 +86,7 @@ func Start(t testing.TB, certificateLifetime time.Duration) *Cluster {
 	c := &Cluster{
 		t: t, loop: sched.NewLoop(), replicas: make(map[schema.MemberID]*replica), committed: make(map[schema.Hash]logged),
 		sequences: make(map[schema.InstanceName]uint64), datacenters: make(map[schema.PublicKey]string),
+		revocationListTBS: make(map[schema.Hash][]byte),
 	}
 	var listeners []net.Listener
 	c.log = verifytest.NewLog(MemberCount, func(genesis *schema.Genesis) {
@@ -95,7 +99,7 @@ func Start(t testing.TB, certificateLifetime time.Duration) *Cluster {
 	})
 	c.GenesisHash = c.log.Chain.GenesisHash()
 	c.log.PublishAuthority()
-	c.revocationList.index, c.revocationList.signed = c.log.AppendRevocationList()
+	c.appendRevocationList()
 	for i, listener := range listeners {
 		id := schema.MemberID(i + 1)
 		c.replicas[id] = &replica{names: c.newNameServer(id), callCounts: make(map[reflect.Type]int)}
@@ -161,9 +165,7 @@ func (c *Cluster) EditLog(edit func(*verifytest.Log)) {
 
 // Revoke publishes a CRL of the certificates at indexes.
 func (c *Cluster) Revoke(indexes ...int64) {
-	c.EditLog(func(log *verifytest.Log) {
-		c.revocationList.index, c.revocationList.signed = log.AppendRevocationList(indexes...)
-	})
+	c.EditLog(func(*verifytest.Log) { c.appendRevocationList(indexes...) })
 }
 
 // Move restarts a replica with a new signing key at a new address, which it returns.

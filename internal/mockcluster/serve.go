@@ -1,10 +1,13 @@
 package mockcluster
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/pki"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
@@ -45,7 +48,11 @@ func (c *Cluster) serveCall(id schema.MemberID, session *names.Session, message 
 	case *protocol.GetConsistency:
 		reply(&protocol.ConsistencyReply{Proof: c.log.ProveConsistency(call.OldSize, call.NewSize)})
 	case *protocol.GetRevocationList:
-		reply(c.newCommitted(c.revocationList))
+		list := c.revocationList
+		if call.Query.BaseHash != (schema.Hash{}) {
+			list.signed = pki.DiffRevocationLists(c.revocationListTBS[call.Query.BaseHash], list.signed)
+		}
+		reply(c.newCommitted(list))
 	case *protocol.Sync:
 		session.HandleSync(call.Payload, func(payload []byte, refusal *schema.Refusal) {
 			if refusal != nil {
@@ -116,6 +123,27 @@ func (c *Cluster) apply(request *schema.Request) bool {
 	}
 	c.nameTrie = editor.Commit()
 	return true
+}
+
+func (c *Cluster) appendRevocationList(indexes ...int64) {
+	c.revocationList.index, c.revocationList.signed = c.log.AppendRevocationList(slices.Sorted(slices.Values(indexes))...)
+	tbs, _, _ := pki.Split(c.revocationList.signed)
+	c.revocationListTBS[sha256.Sum256(tbs)] = tbs
+	if !c.omitsAnnouncements {
+		editor, endpoint := c.nameTrie.Edit(), names.MakeRevocationListEndpoint(c.revocationList.index)
+		editor.Set(names.Key(endpoint.InstanceName), wire.Marshal(endpoint))
+		c.nameTrie = editor.Commit()
+	}
+}
+
+// OmitAnnouncements removes the index of the latest CRL from the name trie, as under state version 1.
+func (c *Cluster) OmitAnnouncements() {
+	c.runOnLoop(func() {
+		editor := c.nameTrie.Edit()
+		editor.Delete(names.Key(names.MakeRevocationListEndpoint(0).InstanceName))
+		c.nameTrie, c.omitsAnnouncements = editor.Commit(), true
+		c.commit()
+	})
 }
 
 func (c *Cluster) commit() {

@@ -77,6 +77,7 @@ func (c *committer) appendPending(batches []*ledger.Batch) {
 	for _, batch := range batches {
 		head := schema.Head{Tree: batch.Tree, Seal: batch.View.Seal(), SealProof: batch.SealProof}
 		c.pending = append(c.pending, &pendingHead{Head: head, view: batch.View})
+		c.revocations.history.addList(batch.View)
 	}
 	c.pending = slices.Delete(c.pending, 0, max(0, len(c.pending)-ledger.MaxRecentBatches))
 }
@@ -218,6 +219,7 @@ func (c *committer) commitIfExecuted(head *schema.Head) {
 	}
 	c.proposer.observeCommit(&head.Seal)
 	c.names.SetHead(head, c.view.Names())
+	c.revocations.signCommitted()
 	c.completion.observeCommit(head)
 	c.selfMaintenance.requestRun()
 }

@@ -112,7 +112,7 @@ func (s *Session) dispatch(id uint64, call protocol.Message, reply func(protocol
 	case *protocol.GetReceipt:
 		return s.getReceipt(call.Index, reply)
 	case *protocol.GetRevocationList:
-		return s.getRevocationList(reply)
+		return s.getRevocationList(call.Query, reply)
 	default:
 		return schema.Refuse(schema.Malformed, "%T is not a call", call)
 	}
@@ -241,11 +241,13 @@ func (s *Session) getReceipt(index int64, reply func(protocol.Message)) *schema.
 	})
 }
 
-func (s *Session) getRevocationList(reply func(protocol.Message)) *schema.Refusal {
-	if refusal := s.checkEnrolled(); refusal != nil {
+// getRevocationList also serves a revoked host, whose workloads must learn of the revocation.
+func (s *Session) getRevocationList(query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
+	refusal := s.checkEnrolled()
+	if refusal != nil && s.node.executor.getView().GetKeyOwner(s.key) == "" {
 		return refusal
 	}
-	return s.node.revocations.get(reply)
+	return s.node.revocations.serveQuery(s.key, query, reply)
 }
 
 // readLog replies with what read returns off the loop.

@@ -119,12 +119,10 @@ func (s *signing) deriveTBS(index int64, encoded []byte) (tbs []byte, isControl 
 		logged, isControl = entry.Issuance, true
 		tbs, err = view.Profile().EncodeRootTBS(index, entry)
 	case *schema.RevocationListEntry:
-		// Only the latest list can be derived.
-		if latest := view.RevocationList(); latest != nil && latest.Index > index {
-			return nil, false, errRevocationListReplaced
+		logged, tbs = entry.Issuance, s.revocations.history.findTBS(entry.TBSHash)
+		if tbs == nil {
+			err = errRevocationListReplaced
 		}
-		logged = entry.Issuance
-		tbs = view.RevocationListTBS()
 	default:
 		err = fmt.Errorf("entry %d is a %T, which the CA key does not sign", index, parsed)
 	}

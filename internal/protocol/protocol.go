@@ -231,11 +231,28 @@ type ConsistencyReply struct {
 // Wire implements wire.Message.
 func (m *ConsistencyReply) Wire(c *wire.Codec) { m.Proof.Wire(c) }
 
-// GetRevocationList asks for the latest CRL. It needs an enrolled key.
-type GetRevocationList struct{}
+// GetRevocationList asks for the replica's latest CRL. It needs a key that is or was enrolled.
+type GetRevocationList struct {
+	Query RevocationListQuery
+}
 
 // Wire implements wire.Message.
-func (*GetRevocationList) Wire(*wire.Codec) {}
+func (m *GetRevocationList) Wire(c *wire.Codec) {
+	wire.Extension(c, &m.Query, func(c *wire.Codec, query *RevocationListQuery) {
+		wire.Int64(c, &query.MinIndex)
+		query.BaseHash.Wire(c)
+	})
+}
+
+// A RevocationListQuery says which CRL the caller needs, and which it has.
+type RevocationListQuery struct {
+	// MinIndex is the lowest acceptable index. With 0, only a voting member answers, and with a CRL
+	// that is at least as new as any in a head that it has cosigned.
+	MinIndex int64
+	// BaseHash, unless zero, is the SHA-256 of a TBSCertList. The reply then holds the input of
+	// pki.PatchRevocationList for that base.
+	BaseHash schema.Hash
+}
 
 // Recover hands an admin-approved recovery to a learner. The reply is a StatusReply.
 type Recover struct {

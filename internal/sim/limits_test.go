@@ -71,30 +71,3 @@ func TestLargeAnonymousRequestsDoNotFillTheBacklog(t *testing.T) {
 	submitRequests(schema.PublicKey{}, 0, 1000)
 	requireAccepted("an anonymous client after the flood")
 }
-
-func TestReplacedRevocationListIsRefusedAsReplaced(t *testing.T) {
-	cluster, workload := bootCluster(t)
-	require(t, cluster.RunFor(3*time.Second))
-	replacedCount := 0
-	for number, issued := range workload.registered[0] {
-		name := schema.InstanceName{Service: "service-0", Instance: issued.instance}
-		revocation := workload.Submit(&schema.RevokeCertificate{Name: name, Index: issued.index, KeepInstance: true}, cluster.AdminKeys[:2], nil)
-		for step := 0; !revocation.HasEnded() && step < 1000; step++ {
-			// The replica is asked between the execution of a revocation and its commit.
-			if replica := cluster.Replicas[number%len(cluster.Replicas)]; replica.Node.Log().Size() > replica.Node.CommittedSize() {
-				workload.Call(replica, &protocol.GetRevocationList{}, func(_ protocol.Message, err error) {
-					if err != nil && !strings.Contains(err.Error(), "a newer revocation list has replaced it") {
-						t.Errorf("GetRevocationList failed with %v, expected a list or its replacement as the cause", err)
-					} else if err != nil {
-						replacedCount++
-					}
-				})
-			}
-			require(t, cluster.RunFor(time.Millisecond))
-		}
-	}
-	require(t, cluster.RunFor(time.Second))
-	if replacedCount == 0 {
-		t.Error("no list was replaced before it was signed")
-	}
-}

@@ -1,0 +1,130 @@
+package client_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/mockcluster"
+	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// replayRevocationList makes members go on serving the CRL that is the latest now.
+func replayRevocationList(ctx context.Context, t *testing.T, cluster *mockcluster.Cluster, members ...schema.MemberID) {
+	list, err := newClient(t, cluster).GetRevocationList(ctx)
+	expectNoError(t, err)
+	cluster.SetFault(func(call mockcluster.Call) {
+		switch message, isList := call.Message.(*protocol.GetRevocationList); {
+		case !isList:
+			call.Serve(call.Reply)
+		case message.Query.BaseHash == schema.Hash{}:
+			call.Reply(&protocol.Committed{Receipt: *list.Receipt, Signed: list.Raw})
+		default:
+			call.Reply(&protocol.Committed{Receipt: *list.Receipt, Signed: pki.DiffRevocationLists(nil, list.Raw)})
+		}
+	}, members...)
+}
+
+func disablePolling(config *client.Config) { config.RevocationInterval = time.Hour }
+
+func waitForRevocation(ctx context.Context, t *testing.T, c *client.Client, serial int64) {
+	waitUntil(ctx, t, "the client holds the new CRL", func() bool {
+		list, _ := c.RevocationList()
+		return list.IsSerialRevoked(serial)
+	})
+}
+
+func TestTwoReplicasCannotPassAnOldRevocationListForTheLatest(t *testing.T) {
+	for name, isAnnounced := range map[string]bool{"state version 1": false, "state version 2": true} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cluster := startCluster(t)
+			if !isAnnounced {
+				cluster.OmitAnnouncements()
+			}
+			replayRevocationList(ctx, t, cluster, 1, 2)
+			cluster.Revoke(1000)
+			list, err := newClient(t, cluster).GetRevocationList(ctx)
+			if !list.IsSerialRevoked(1000) {
+				t.Errorf("the list lacks the revocation, with error %v", err)
+			}
+			for _, member := range allMembers[4:] {
+				cluster.Stop(member)
+			}
+			_, err = newClient(t, cluster).GetRevocationList(ctx)
+			if !errors.Is(err, client.ErrNotFresh) {
+				t.Errorf("error without a quorum is %v, expected ErrNotFresh", err)
+			}
+			_, err = newClient(t, cluster).GetStaleRevocationList(ctx)
+			expectNoError(t, err)
+		})
+	}
+}
+
+func TestAnnouncedRevocationListIsFetchedWithoutPolling(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster, disablePolling)
+	startIdentity(ctx, t, c, client.IdentityConfig{Name: webInstance})
+	replayRevocationList(ctx, t, cluster, 1)
+	cluster.Revoke(1000)
+	waitForRevocation(ctx, t, c, 1000)
+}
+
+func TestCurrentRevocationListIsNotFetchedAgain(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster, func(config *client.Config) { config.RevocationInterval = 10 * time.Millisecond })
+	startIdentity(ctx, t, c, client.IdentityConfig{Name: webInstance})
+	countFetchesAfterSyncs := func() int {
+		syncCount := cluster.CountCalls(&protocol.Sync{})
+		waitUntil(ctx, t, "two more syncs have confirmed the CRL", func() bool {
+			_, isCurrent := c.RevocationList()
+			return isCurrent && cluster.CountCalls(&protocol.Sync{}) >= syncCount+2
+		})
+		return cluster.CountCalls(&protocol.GetRevocationList{})
+	}
+	if before, after := countFetchesAfterSyncs(), countFetchesAfterSyncs(); after != before {
+		t.Errorf("the current CRL was fetched %d more times, expected 0", after-before)
+	}
+	cluster.OmitAnnouncements()
+	cluster.Revoke(1000)
+	waitForRevocation(ctx, t, c, 1000)
+}
+
+func TestRevokedHostStopsPresentingItsCertificate(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster, disablePolling)
+	identity := startIdentity(ctx, t, c, client.IdentityConfig{Name: webInstance})
+	cluster.SetFault(func(call mockcluster.Call) {}, allMembers...)
+	serial := identity.Credential().Receipt.Index
+	cluster.Revoke(serial)
+	cluster.SetFault(func(call mockcluster.Call) {
+		if _, isList := call.Message.(*protocol.GetRevocationList); isList {
+			call.Serve(call.Reply)
+		} else {
+			call.Reply(mockcluster.Refuse(schema.Unauthorized, "the key is revoked"))
+		}
+	}, allMembers...)
+	waitForRevocation(ctx, t, c, serial)
+	_, err := identity.ServerTLSConfig().GetCertificate(new(tls.ClientHelloInfo))
+	expectError(t, err, "web/a is revoked")
+	_, err = identity.WaitForCredential(ctx)
+	expectError(t, err, "the key is revoked")
+}
+
+func TestRestoredRevocationListThatTheLogHasLostIsReplaced(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster, func(config *client.Config) { config.RevocationInterval = 100 * time.Millisecond })
+	current, err := c.GetRevocationList(ctx)
+	expectNoError(t, err)
+	lost := *current.RevocationList
+	lost.Number = big.NewInt(1000)
+	expectNoError(t, c.RestoreRevocationList(&lost))
+	startIdentity(ctx, t, c, client.IdentityConfig{Name: webInstance})
+	cluster.Revoke(999)
+	waitForRevocation(ctx, t, c, 999)
+}

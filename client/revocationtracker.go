@@ -1,0 +1,212 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	defaultRevocationInterval = time.Minute
+	// revocationFetchTimeout doubles with each failure, so that a long list cannot outlast every fetch.
+	revocationFetchTimeout = 5 * time.Second
+)
+
+// WatchRevocationList calls callback, on the calling goroutine, with the CRL that the client holds
+// and then with each one that replaces it. It returns when ctx ends or the client is closed.
+func (c *Client) WatchRevocationList(ctx context.Context, callback func(*RevocationList)) error {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	c.revocations.start()
+	var delivered *RevocationList
+	for {
+		list, _, changed := c.revocations.getState()
+		if list != delivered {
+			delivered = list
+			callback(list)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// RevocationList returns the CRL that the client holds, or nil. It is current if a quorum has
+// confirmed that it is at most 5 seconds behind, which never happens under state version 1.
+func (c *Client) RevocationList() (list *RevocationList, isCurrent bool) {
+	index, _ := c.revocations.lookupAnnouncedIndex()
+	list, _, _ = c.revocations.getState()
+	return list, index > 0 && list.getIndex() >= index && !c.revocations.isListLost()
+}
+
+// RestoreRevocationList makes the client hold a CRL from an earlier run, unless it has a newer one,
+// so that a restart forgets no revocation. It fails unless the root of the client's chain signed list.
+func (c *Client) RestoreRevocationList(list *x509.RevocationList) error {
+	chain := c.Chain()
+	if chain == nil || chain.Root() == nil {
+		return errors.New("client has no root certificate")
+	}
+	err := list.CheckSignatureFrom(chain.Root())
+	if err != nil {
+		return err
+	}
+	t, restored := c.revocations, &RevocationList{RevocationList: list}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if restored.getIndex() > t.list.getIndex() {
+		t.publishList(restored)
+	}
+	return nil
+}
+
+// A revocationTracker holds the client's one CRL. Each name sync proves the index of the latest, so
+// the tracker fetches only when that changes. While no sync does, it asks one replica after another.
+type revocationTracker struct {
+	client    *Client
+	startOnce sync.Once
+
+	mutex sync.Mutex
+	list  *RevocationList
+	// receivedAt is the boot time at which list was set.
+	receivedAt time.Duration
+	// certificateLifetime is that of the latest certificate issued to an identity, or 0.
+	certificateLifetime time.Duration
+	// hasFetched is set once the first fetch has ended, with or without a list.
+	hasFetched bool
+	// changed is closed and replaced when list or hasFetched changes.
+	changed chan struct{}
+}
+
+func (t *revocationTracker) getState() (list *RevocationList, hasFetched bool, changed <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.list, t.hasFetched, t.changed
+}
+
+// publishList sets the list and wakes its consumers. The caller holds the mutex.
+func (t *revocationTracker) publishList(list *RevocationList) {
+	close(t.changed)
+	t.list, t.receivedAt, t.changed = list, sched.BootTime(), make(chan struct{})
+}
+
+// observeFetch records the end of a fetch, whose list is nil if it failed, and returns the held list.
+func (t *revocationTracker) observeFetch(list *RevocationList) *RevocationList {
+	isLost := t.isListLost()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case list != nil && (isLost || list.getIndex() > t.list.getIndex() || list.getIndex() == t.list.getIndex() && t.list.Receipt == nil):
+		t.publishList(list)
+	case !t.hasFetched:
+		t.publishList(t.list)
+	}
+	t.hasFetched = true
+	return t.list
+}
+
+func (t *revocationTracker) observeCertificate(leaf *x509.Certificate) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.certificateLifetime = leaf.NotAfter.Sub(leaf.NotBefore)
+}
+
+// lookupAnnouncedIndex returns the index of the latest CRL, or 0 unless a fresh head proves it.
+func (t *revocationTracker) lookupAnnouncedIndex() (int64, error) {
+	answer, err := t.client.ResolveCached(Query(names.RevocationListQuery))
+	return getAnnouncedIndex(answer), err
+}
+
+// isListLost reports whether a head that was the latest after the list arrived lacks it, as after a
+// recovery that lost entries.
+func (t *revocationTracker) isListLost() bool {
+	t.mutex.Lock()
+	heldIndex, age := t.list.getIndex(), sched.BootTime()-t.receivedAt
+	t.mutex.Unlock()
+	index, _ := t.lookupAnnouncedIndex()
+	return age > names.MaxStaleness && index > 0 && index < heldIndex
+}
+
+// getInterval returns the time between fetches while no CRL is announced. A CRL is valid for one
+// certificate lifetime, so either shows that the admins have lowered it.
+func (t *revocationTracker) getInterval() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	interval := defaultRevocationInterval
+	if t.list != nil {
+		interval = min(interval, t.list.NextUpdate.Sub(t.list.ThisUpdate)/10)
+	}
+	if t.certificateLifetime > 0 {
+		interval = min(interval, t.certificateLifetime/10)
+	}
+	return cmp.Or(t.client.config.RevocationInterval, interval)
+}
+
+func (t *revocationTracker) start() {
+	t.startOnce.Do(func() {
+		c, announcements := t.client, make(chan struct{}, 1)
+		c.runInBackground(func() {
+			// If the watch fails, as it does without a key, no CRL is announced.
+			_ = c.Watch(c.lifetime, Query(names.RevocationListQuery), func(Answer, error) { signal(announcements) })
+		})
+		c.runInBackground(func() { t.trackUntilClosed(announcements) })
+	})
+}
+
+func (t *revocationTracker) trackUntilClosed(announcements <-chan struct{}) {
+	c, timer := t.client, time.NewTimer(0)
+	defer timer.Stop()
+	for pollCount, failureCount := 0, 0; ; {
+		isDue := false
+		select {
+		case <-announcements:
+		case <-timer.C:
+			isDue = true
+		case <-c.lifetime.Done():
+			return
+		}
+		index, err := t.lookupAnnouncedIndex()
+		// A revoked host may not sync, and needs the CRL that lists its certificates. Any other loss of
+		// freshness waits for the timer, since it may affect the whole fleet at once.
+		refusal := getRefusal(err)
+		list, isCurrent := c.RevocationList()
+		switch {
+		case isCurrent && list.Receipt != nil:
+			err = nil
+		case index > 0:
+			err = t.fetchList(index, 0, failureCount)
+		case isDue || refusal != nil && refusal.Code == schema.Unauthorized:
+			err = t.fetchList(1, pollCount, failureCount)
+			pollCount++
+		default:
+			continue
+		}
+		if err == nil {
+			failureCount = 0
+			timer.Reset(addJitter(t.getInterval()))
+		} else {
+			failureCount++
+			timer.Reset(computeBackoff(time.Second, t.getInterval(), failureCount))
+		}
+	}
+}
+
+func (t *revocationTracker) fetchList(minIndex int64, rotation, failureCount int) error {
+	c := t.client
+	ctx, cancel := context.WithTimeout(c.lifetime, computeBackoff(revocationFetchTimeout, defaultRevocationInterval, failureCount+1))
+	defer cancel()
+	_, err := c.fetchRevocationList(ctx, minIndex, rotation)
+	if err != nil && c.lifetime.Err() == nil {
+		c.config.Logger.Warn("cannot fetch the revocation list", "error", err)
+		t.observeFetch(nil)
+	}
+	return err
+}
