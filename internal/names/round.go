@@ -112,6 +112,15 @@ func (s *Server) answerPeer(peer schema.MemberID, nonceRoot tlog.Hash) {
 	}
 }
 
+// SignAttestation returns the replica's own attestation, or nil if it cannot attest.
+func (s *Server) SignAttestation(nonceRoot tlog.Hash) *verify.Attestation {
+	own := s.signAttestation(nonceRoot)
+	if own == nil {
+		return nil
+	}
+	return &own.Attestation
+}
+
 // signAttestation returns nil if the replica cannot attest.
 func (s *Server) signAttestation(nonceRoot tlog.Hash) *response {
 	size, key := s.config.Attest()

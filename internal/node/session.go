@@ -107,6 +107,10 @@ func (s *Session) dispatch(id uint64, call protocol.Message, reply func(protocol
 		return s.replyWithStatus(reply)
 	case *protocol.GetConsistency:
 		return s.proveConsistency(call, reply)
+	case *protocol.GetAttestation:
+		return s.getAttestation(call, reply)
+	case *protocol.GetCheckpoint:
+		return s.getCheckpoint(reply)
 	case *protocol.CheckKeys:
 		return s.checkKeys(call.Keys, reply)
 	case *protocol.GetReceipt:

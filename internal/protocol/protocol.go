@@ -30,9 +30,11 @@ var messages = wire.NewUnion(map[uint8]Message{
 	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
 	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{}, 10: &Cancel{},
 	11: &CheckKeys{}, 12: &Hedge{},
+	16: &GetAttestation{}, 17: &GetCheckpoint{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{}, 136: &KeysReply{},
+	144: &AttestationReply{}, 145: &CheckpointReply{},
 })
 
 // A Frame is a message with the ID of its call. ID 0 refuses a frame that could not be decoded.
