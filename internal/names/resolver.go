@@ -19,8 +19,7 @@ import (
 const (
 	// MaxStaleness bounds how far a fresh answer is behind the latest committed change.
 	MaxStaleness = 5 * time.Second
-	// SampleSize bounds the endpoints of an answer without Query.All. A larger service gives a
-	// subtree of about 32.
+	// SampleSize bounds the endpoints of an answer without Query.All. A larger service gives 32.
 	SampleSize = 48
 	// RefreshInterval is the time between nonces. It leaves 200 ms of a second for a change to
 	// commit and for the sync that carries it.
@@ -118,7 +117,7 @@ func NewResolver(config ResolverConfig) (*Resolver, error) {
 		return nil, fmt.Errorf("read the resolver's seed: %w", err)
 	}
 	r := &Resolver{config: config, random: rand.NewChaCha8(seed)}
-	sample := trie.Sample{Path: r.generateHash(), MaxLeaves: SampleSize}
+	sample := trie.Sample{Path: r.generateHash(), MaxLeaves: SampleSize, ByRank: true}
 	r.view.Store(&view{partial: trie.NewPartial(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}})
 	r.scheduleExchange()
 	return r, nil

@@ -17,7 +17,7 @@ const (
 	tagUnchanged        // the node, or its hash if it is pruned, is that of the aligned base node
 	tagPruned           // hash
 	tagLeaf             // key bytes, value length, value
-	tagInner            // depth, key bytes, leaf count, then the two children
+	tagInner            // depth, key bytes, leaf count, the left child's count under a window, then the two children
 )
 
 // maxDeltaNodes bounds the memory that a forged delta can take before its root is checked.
@@ -89,7 +89,7 @@ func (b baseNode) alignChildren(n *node, sample *Sample) (children [2]baseNode) 
 			children[getBit(&b.key, int(n.depth))] = b
 			return children
 		}
-		cursors := b.cursor.split(b.node, sample)
+		cursors, _ := b.cursor.descend(b.node, sample)
 		below := [2]baseNode{{b.children[0], cursors[0]}, {b.children[1], cursors[1]}}
 		if b.depth == n.depth {
 			return below
@@ -139,7 +139,11 @@ func (e *deltaEncoder) encodeNode(n *node, c cursor, knownBits int, base baseNod
 		e.subtrees.encodeSubtree(e, n, knownBits, base)
 	default:
 		e.appendInner(n.key[:], int(n.depth), knownBits, n.leafCount)
-		cursors, bases := c.split(n, e.sample), base.alignChildren(n, e.sample)
+		cursors, hasWindow := c.descend(n, e.sample)
+		if hasWindow {
+			e.output = binary.AppendUvarint(e.output, uint64(n.countLeftLeaves()))
+		}
+		bases := base.alignChildren(n, e.sample)
 		for side, child := range n.children {
 			e.encodeNode(child, cursors[side], int(n.depth)+1, bases[side])
 		}
@@ -191,7 +195,14 @@ func (d *deltaDecoder) decodeInner(c cursor, known Prefix, base baseNode) *node 
 	}
 	d.readKey(n, known)
 	n.leafCount = uint32(d.readCount())
-	cursors, bases := c.split(n, d.sample), base.alignChildren(n, d.sample)
+	c, leftCount := c.enter(n, d.sample), 0
+	if c.window.length > 0 {
+		leftCount = d.readCount()
+		if leftCount == 0 || leftCount >= int(n.leafCount) {
+			d.fail(fmt.Errorf("left child has %d of %d leaves", leftCount, n.leafCount))
+		}
+	}
+	cursors, bases := c.split(n, d.sample, leftCount), base.alignChildren(n, d.sample)
 	for side := range n.children {
 		childPrefix := Prefix{n.key, n.depth + 1}
 		childPrefix.key[n.depth/8] |= byte(side) << (7 - n.depth%8)
@@ -201,6 +212,9 @@ func (d *deltaDecoder) decodeInner(c cursor, known Prefix, base baseNode) *node 
 		if !n.children[side].isComplete() {
 			n.kind = kindIncomplete
 		}
+	}
+	if c.window.length > 0 && leftCount != n.countLeftLeaves() {
+		d.fail(fmt.Errorf("left child has %d leaves, expected the stated %d", n.countLeftLeaves(), leftCount))
 	}
 	n.computeHash()
 	return n

@@ -6,22 +6,37 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 )
 
 const testMaxLength = 1 << 20
 
-var testSample = Sample{Path: Key(bytes.Repeat([]byte{0x9d, 0x35}, 16)), MaxLeaves: 3}
+// The last sample's window wraps around.
+var testSamples = []Sample{
+	{Path: Key(bytes.Repeat([]byte{0x9d, 0x35}, 16)), MaxLeaves: 3},
+	{Path: Key{0x5d}, MaxLeaves: 3, ByRank: true},
+	{Path: Key{0xfe}, MaxLeaves: 8, ByRank: true},
+}
+
+func runForEachSample(t *testing.T, test func(*testing.T, Sample)) {
+	for index, sample := range testSamples {
+		t.Run(strconv.Itoa(index), func(t *testing.T) { test(t, sample) })
+	}
+}
 
 // selectNaively is the definition of the keys that a selector names.
-func selectNaively(model map[Key][]byte, selector Selector) (keys []Key, prefixCount int) {
+func selectNaively(model map[Key][]byte, selector Selector, sample Sample) (keys []Key, prefixCount int) {
 	keys = slices.DeleteFunc(slices.SortedFunc(maps.Keys(model), compareKeys), func(key Key) bool {
 		return !selector.Prefix.Contains(NewPrefix(key, KeyBits))
 	})
 	prefixCount = len(keys)
-	for selector.Sampled && len(keys) > int(testSample.MaxLeaves) {
+	if selector.Sampled && sample.ByRank && len(keys) > int(sample.MaxLeaves) {
+		return slices.Repeat(keys, 2)[len(keys)*int(sample.Path[0])/256:][:2*sample.MaxLeaves/3], prefixCount
+	}
+	for selector.Sampled && len(keys) > int(sample.MaxLeaves) {
 		depth := countCommonBits(&keys[0], &keys[len(keys)-1])
-		keys = slices.DeleteFunc(keys, func(key Key) bool { return getBit(&key, depth) != getBit(&testSample.Path, depth) })
+		keys = slices.DeleteFunc(keys, func(key Key) bool { return getBit(&key, depth) != getBit(&sample.Path, depth) })
 	}
 	return keys, prefixCount
 }
@@ -36,7 +51,7 @@ func checkSelect(t *testing.T, partial Partial, model map[Key][]byte, selector S
 	t.Helper()
 	leaves, prefixCount, proven := partial.Select(selector)
 	if proven {
-		expected, expectedCount := selectNaively(model, selector)
+		expected, expectedCount := selectNaively(model, selector, partial.selection.sample)
 		checkLeaves(t, leaves.All(), model, func(key Key) bool { return slices.Contains(expected, key) })
 		if prefixCount != expectedCount {
 			t.Fatalf("selector %v has count %d, expected %d", selector, prefixCount, expectedCount)
@@ -55,10 +70,14 @@ func mustProve(t testing.TB, base, next Version) []byte {
 }
 
 func TestDeltaFollowsTrieAndSelection(t *testing.T) {
+	runForEachSample(t, testDeltaFollowsTrieAndSelection)
+}
+
+func testDeltaFollowsTrieAndSelection(t *testing.T, sample Sample) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		editor, model := Trie{}.Edit(), map[Key][]byte{}
-		partial, base := NewPartial(testSample), Version{Selection: NewSelection(testSample)}
+		partial, base := NewPartial(sample), Version{Selection: NewSelection(sample)}
 		for range 60 {
 			editRandomly(random, editor, model, random.IntN(1+int(seed%8)))
 			var add, remove []Selector
@@ -103,7 +122,7 @@ type deltaFixture struct {
 	model      map[Key][]byte
 }
 
-func newDeltaFixture(t testing.TB) deltaFixture {
+func newDeltaFixture(t testing.TB, sample Sample) deltaFixture {
 	random := rand.New(rand.NewPCG(3, 3))
 	f, editor := deltaFixture{model: map[Key][]byte{}}, Trie{}.Edit()
 	advance := func(selection Selection, count int) Version {
@@ -113,7 +132,7 @@ func newDeltaFixture(t testing.TB) deltaFixture {
 		}
 		return Version{editor.Commit(), selection}
 	}
-	f.base = advance(NewSelection(testSample).Update([]Selector{{Sampled: true}}, nil), 500)
+	f.base = advance(NewSelection(sample).Update([]Selector{{Sampled: true}}, nil), 500)
 	f.next = advance(f.base.Selection, 30)
 	var err error
 	if f.partial, err = CheckDelta(Partial{}, mustProve(t, Version{}, f.base), f.base.Trie.Root(), f.base.Selection); err != nil {
@@ -137,8 +156,10 @@ func (f deltaFixture) checkSoundness(t *testing.T, delta []byte) (accepted bool)
 	return true
 }
 
-func TestCorruptDeltaIsRejected(t *testing.T) {
-	f := newDeltaFixture(t)
+func TestCorruptDeltaIsRejected(t *testing.T) { runForEachSample(t, testCorruptDeltaIsRejected) }
+
+func testCorruptDeltaIsRejected(t *testing.T, sample Sample) {
+	f := newDeltaFixture(t, sample)
 	delta := mustProve(t, f.base, f.next)
 	if !f.checkSoundness(t, delta) {
 		t.Fatal("the genuine delta is rejected")
@@ -153,8 +174,10 @@ func TestCorruptDeltaIsRejected(t *testing.T) {
 }
 
 // A delta for fewer selectors has the right root, and hides leaves behind their hashes.
-func TestIncompleteDeltaIsRejected(t *testing.T) {
-	f := newDeltaFixture(t)
+func TestIncompleteDeltaIsRejected(t *testing.T) { runForEachSample(t, testIncompleteDeltaIsRejected) }
+
+func testIncompleteDeltaIsRejected(t *testing.T, sample Sample) {
+	f := newDeltaFixture(t, sample)
 	rejectedCount := 0
 	for _, selector := range f.next.Selection.Selectors() {
 		smaller := Version{f.next.Trie, f.next.Selection.Update(nil, []Selector{selector})}
@@ -165,21 +188,29 @@ func TestIncompleteDeltaIsRejected(t *testing.T) {
 	if rejectedCount == 0 {
 		t.Fatal("no selector's omission changed the delta")
 	}
-	otherPath := NewSelection(Sample{MaxLeaves: testSample.MaxLeaves}).Update(f.next.Selection.Selectors(), nil)
+	otherPath := NewSelection(Sample{MaxLeaves: sample.MaxLeaves, ByRank: sample.ByRank}).Update(f.next.Selection.Selectors(), nil)
 	if f.checkSoundness(t, mustProve(t, Version{}, Version{f.next.Trie, otherPath})) {
 		t.Fatal("delta for another sample is accepted")
 	}
 }
 
 func TestProveDeltaLimitsLength(t *testing.T) {
-	if _, err := ProveDelta(Version{}, newDeltaFixture(t).next, 100); !errors.Is(err, ErrDeltaTooLarge) {
+	if _, err := ProveDelta(Version{}, newDeltaFixture(t, testSamples[0]).next, 100); !errors.Is(err, ErrDeltaTooLarge) {
 		t.Fatalf("error is %v, expected ErrDeltaTooLarge", err)
 	}
 }
 
 func FuzzCheckDelta(f *testing.F) {
-	fixture := newDeltaFixture(f)
-	f.Add(mustProve(f, fixture.base, fixture.next))
-	f.Add(mustProve(f, Version{}, fixture.next))
-	f.Fuzz(func(t *testing.T, delta []byte) { fixture.checkSoundness(t, delta) })
+	var fixtures []deltaFixture
+	for _, sample := range testSamples {
+		fixture := newDeltaFixture(f, sample)
+		f.Add(mustProve(f, fixture.base, fixture.next))
+		f.Add(mustProve(f, Version{}, fixture.next))
+		fixtures = append(fixtures, fixture)
+	}
+	f.Fuzz(func(t *testing.T, delta []byte) {
+		for _, fixture := range fixtures {
+			fixture.checkSoundness(t, delta)
+		}
+	})
 }

@@ -36,7 +36,7 @@ func TestDiffMatchesProveDelta(t *testing.T) {
 			next := editor.Commit()
 			diff.Reset(base, next)
 			for range 30 {
-				held := generateSelection(NewSelection(Sample{generateKey(random), uint16(random.IntN(12))}), random.IntN(8))
+				held := generateSelection(NewSelection(Sample{generateKey(random), uint16(random.IntN(12)), random.IntN(2) == 0}), random.IntN(8))
 				requested := generateSelection(held, random.IntN(4)/3)
 				if _, err := diff.AppendDelta(nil, held, requested, 20); err != nil && !errors.Is(err, ErrDeltaTooLarge) {
 					t.Fatal(err)

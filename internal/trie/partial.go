@@ -24,9 +24,8 @@ func (p Partial) Selection() Selection { return p.selection }
 func (p Partial) Select(selector Selector) (leaves Trie, prefixCount int, proven bool) {
 	n := p.root.findSubtree(selector.Prefix)
 	prefixCount = n.countLeaves()
-	sample := &p.selection.sample
-	for selector.Sampled && n != nil && n.kind != kindPruned && !sample.accepts(n) {
-		n = n.children[getBit(&sample.Path, int(n.depth))]
+	if selector.Sampled {
+		n = p.selection.sample.extract(n)
 	}
 	if !n.isComplete() {
 		return Trie{}, 0, false

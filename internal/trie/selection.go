@@ -7,7 +7,7 @@ import (
 	"github.com/lomafreight/septet/internal/wire"
 )
 
-// A Selector names the leaves in a prefix: all of them, or one subtree that a Sample chooses.
+// A Selector names the leaves in a prefix: all of them, or those that a Sample chooses.
 type Selector struct {
 	Prefix  Prefix
 	Sampled bool
@@ -28,24 +28,6 @@ func compareSelectors(a, b Selector) int {
 	default:
 		return -1
 	}
-}
-
-// A Sample chooses a subtree of bounded size: from the top of a prefix, follow the bits of Path
-// until a node has at most MaxLeaves leaves. The subtree is empty only if the prefix is, and the
-// committed leaf counts prove that it is the right one.
-type Sample struct {
-	Path      Key
-	MaxLeaves uint16
-}
-
-// Wire implements the canonical encoding.
-func (s *Sample) Wire(c *wire.Codec) {
-	c.Fixed(s.Path[:])
-	wire.Uint16(c, &s.MaxLeaves)
-}
-
-func (s *Sample) accepts(n *node) bool {
-	return n.kind == kindLeaf || n.leafCount <= uint32(s.MaxLeaves)
 }
 
 // A Selection is an immutable set of selectors that share one Sample.
@@ -91,38 +73,72 @@ func (s Selection) Update(add, remove []Selector) Selection {
 type cursor struct {
 	selectors []Selector
 	all       bool // every leaf below is selected; the other fields are then zero
-	sampled   bool // the node is on the path of a Sample
+	sampled   bool // the node is on the path of a Sample that is not by rank
+	window    window
 }
 
-func (c cursor) isActive() bool { return c.all || c.sampled || len(c.selectors) > 0 }
+func (c cursor) isActive() bool {
+	return c.all || c.sampled || len(c.selectors) > 0 || c.window.length > 0
+}
 
 func (c cursor) equals(other cursor) bool {
 	a, b := c.selectors, other.selectors
-	return c.all == other.all && c.sampled == other.sampled && len(a) == len(b) &&
+	return c.all == other.all && c.sampled == other.sampled && c.window == other.window && len(a) == len(b) &&
 		(len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
 }
 
-// split returns the cursors of the children of the inner node n. A selector that diverges from n
-// stops here, since n proves that its prefix is empty.
-func (c cursor) split(n *node, sample *Sample) (children [2]cursor) {
+// enter applies the selectors that contain the inner node n, and keeps those strictly inside it. A
+// selector that diverges from n stops here, since n proves that its prefix is empty.
+func (c cursor) enter(n *node, sample *Sample) cursor {
 	// In sorted order, the selectors strictly inside n are contiguous, and follow those that contain n.
-	inside := c.selectors
-	for ; len(inside) > 0; inside = inside[1:] {
-		if first := &inside[0]; n.overlaps(&first.Prefix) {
+	for ; len(c.selectors) > 0; c.selectors = c.selectors[1:] {
+		if first := &c.selectors[0]; n.overlaps(&first.Prefix) {
 			if first.Prefix.length > n.depth {
 				break
 			}
 			c.all, c.sampled = c.all || !first.Sampled, c.sampled || first.Sampled
 		}
 	}
-	if c.all || c.sampled && sample.accepts(n) {
-		return [2]cursor{{all: true}, {all: true}}
+	// A cursor has one window, so a sample inside another's window selects everything.
+	if c.all || c.sampled && (sample.accepts(n) || c.window.length > 0) {
+		return cursor{all: true}
 	}
-	for len(inside) > 1 && !n.overlaps(&inside[len(inside)-1].Prefix) {
-		inside = inside[:len(inside)-1]
+	if c.sampled && sample.ByRank {
+		c.sampled, c.window = false, sample.chooseWindow(n)
 	}
-	middle := sort.Search(len(inside), func(i int) bool { return getBit(&inside[i].Prefix.key, int(n.depth)) == 1 })
-	children[0].selectors, children[1].selectors = inside[:middle], inside[middle:]
+	for len(c.selectors) > 1 && !n.overlaps(&c.selectors[len(c.selectors)-1].Prefix) {
+		c.selectors = c.selectors[:len(c.selectors)-1]
+	}
+	return c
+}
+
+// split returns the cursors of the children of n, which c has entered. Only a window needs leftCount,
+// the number of leaves of the left child.
+func (c cursor) split(n *node, sample *Sample, leftCount int) (children [2]cursor) {
+	if c.all {
+		return [2]cursor{c, c}
+	}
+	middle := sort.Search(len(c.selectors), func(i int) bool { return getBit(&c.selectors[i].Prefix.key, int(n.depth)) == 1 })
+	children[0].selectors, children[1].selectors = c.selectors[:middle], c.selectors[middle:]
 	children[getBit(&sample.Path, int(n.depth))].sampled = c.sampled
+	if c.window.length == 0 {
+		return children
+	}
+	leafCounts := [2]int{leftCount, int(n.leafCount) - leftCount}
+	for side, part := range c.window.split(leftCount, int(n.leafCount)) {
+		children[side].window = part
+		if part.length == leafCounts[side] {
+			children[side] = cursor{all: true}
+		}
+	}
 	return children
+}
+
+// descend returns the cursors of the children of the inner node n, whose own children are set.
+func (c cursor) descend(n *node, sample *Sample) (children [2]cursor, hasWindow bool) {
+	c = c.enter(n, sample)
+	if c.window.length == 0 {
+		return c.split(n, sample, 0), false
+	}
+	return c.split(n, sample, n.countLeftLeaves()), true
 }
