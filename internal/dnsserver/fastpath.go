@@ -2,8 +2,11 @@ package dnsserver
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/miekg/dns"
+
+	"github.com/lomafreight/septet/internal/names"
 )
 
 const (
@@ -31,16 +34,30 @@ func (c *templateCache) render(output, query []byte) []byte {
 		return output
 	}
 	if cached := c.templates[string(c.key)]; cached != nil {
-		if ttl := c.resolver.Revalidate(cached.record); ttl > 0 {
+		if ttl := c.revalidate(cached); ttl > 0 {
 			return cached.render(output, query, ttl)
 		}
 	}
 	return output
 }
 
+// revalidate returns the TTL of a reusable template, or 0 if it is no longer fresh.
+func (c *templateCache) revalidate(cached *template) time.Duration {
+	ttl := c.resolver.Revalidate(cached.record)
+	if cached.dualStackList == nil {
+		return ttl
+	}
+	// The resolver may prove an empty list without caching it, which Revalidate would not accept.
+	list, _ := c.resolver.Lookup(names.DualStackQuery)
+	if list.Record != cached.dualStackList {
+		return 0
+	}
+	return min(ttl, list.TTL)
+}
+
 // add caches the general path's response to query, if it can be reused.
 func (c *templateCache) add(query []byte, response *template) {
-	if response.record == nil || c.resolver.Revalidate(response.record) == 0 || !c.computeKey(query) {
+	if response.record == nil || c.revalidate(response) == 0 || !c.computeKey(query) {
 		return
 	}
 	// Replaced templates are counted too, so those of retired records are dropped in time.

@@ -29,6 +29,8 @@ type responseBuilder struct {
 	opt *dns.OPT
 	// answer is zero if the response does not depend on a lookup.
 	answer names.Answer
+	// dualStackList is set if the response also depends on that record.
+	dualStackList *names.Record
 	// preferredCount is the number of leading answers in the local datacenter.
 	preferredCount int
 }
@@ -74,7 +76,8 @@ func (s *Server) prepareResponse(packet []byte, overTCP bool, lookup lookupFunc)
 		s.failures.Add(1)
 		return nil, 0, true
 	}
-	if response.record = b.answer.Record; response.record == nil {
+	response.record, response.dualStackList = b.answer.Record, b.dualStackList
+	if response.record == nil {
 		return response, s.config.Resolver.Status().TTL, true
 	}
 	if b.answer.Stale {

@@ -28,9 +28,11 @@ const (
 type template struct {
 	packet []byte
 	// record is what the response was built from, or nil if the template cannot be reused.
-	record      *names.Record
-	questionEnd uint16
-	ttlOffsets  []uint16
+	record *names.Record
+	// dualStackList, unless nil, is a second such record.
+	dualStackList *names.Record
+	questionEnd   uint16
+	ttlOffsets    []uint16
 	// The answer section starts with groups of address records, all of addressLength bytes. Each
 	// group is rotated by the query's ID, which spreads the clients that take the first address.
 	groupSizes    [2]uint16

@@ -94,11 +94,11 @@ func (b *responseBuilder) answerQuestion(lookup lookupFunc) error {
 			b.message.Answer = []dns.RR{&dns.NS{Hdr: makeHeader(apex, dns.TypeNS), Ns: nameServer}}
 		}
 	case kindEndpoints, kindServiceAlias:
-		var err error
-		if b.answer, err = lookup(query); err != nil {
+		endpoints, err := b.lookUpEndpoints(lookup, query)
+		if err != nil {
 			return err
 		}
-		b.answerEndpoints(kind, query)
+		b.answerEndpoints(kind, b.listTargets(endpoints, query))
 	}
 	if len(b.message.Answer) == 0 {
 		b.message.Ns = []dns.RR{soa}
@@ -115,14 +115,14 @@ type target struct {
 	preferred bool
 }
 
-// listTargets returns the endpoints of the answer, those in the local datacenter first.
-func (b *responseBuilder) listTargets(query names.Query) []target {
+// listTargets returns endpoints, those in the local datacenter first.
+func (b *responseBuilder) listTargets(endpoints []schema.Endpoint, query names.Query) []target {
 	zone := b.config.Domain + "."
 	if query.AllowStale {
 		zone = staleLabel + "." + zone
 	}
 	var preferred, others []target
-	for _, endpoint := range b.answer.Endpoints {
+	for _, endpoint := range endpoints {
 		host, portText, _ := net.SplitHostPort(endpoint.Address)
 		port, err := strconv.ParseUint(portText, 10, 16)
 		if err != nil {
@@ -145,8 +145,8 @@ func (b *responseBuilder) listTargets(query names.Query) []target {
 	return append(preferred, others...)
 }
 
-func (b *responseBuilder) answerEndpoints(kind nameKind, query names.Query) {
-	question, targets := b.message.Question[0], b.listTargets(query)
+func (b *responseBuilder) answerEndpoints(kind nameKind, targets []target) {
+	question := b.message.Question[0]
 	if len(targets) == 0 {
 		b.message.Rcode = dns.RcodeNameError
 	}

@@ -45,7 +45,7 @@ func (q Query) normalize() Query {
 
 // Validate returns an error that wraps ErrInvalidName unless the name could be registered.
 func (q Query) Validate() error {
-	if q == RevocationListQuery {
+	if key := q.normalize(); key == RevocationListQuery || key == DualStackQuery {
 		return nil
 	}
 	err := schema.ValidateLabel("service name", strings.TrimSuffix(q.Service, schema.ReplicaSuffix))

@@ -70,7 +70,7 @@ func (t *transaction) planSetOperator(request *VerifiedRequest, o *schema.SetOpe
 		if remains {
 			t.storePrincipal(o.Key, roleOperator, o.Operator)
 		}
-		t.storeRecord(key, &operator{Key: o.Key, Scope: o.Services, Sequence: request.Sequence})
+		t.storeRecord(key, &operator{Key: o.Key, Scope: o.Services, Sequence: t.computeLastSequence(request)})
 	}, refusal
 }
 
@@ -87,7 +87,7 @@ func (t *transaction) planSetAdmins(request *VerifiedRequest, o *schema.SetAdmin
 			t.storePrincipal(key, roleRetired, "")
 		}
 		t.storeAdmins(o.Admins)
-		t.editCluster().AdminsSequence = request.Sequence
+		t.editCluster().AdminsSequence = t.computeLastSequence(request)
 	}, refusal
 }
 
@@ -101,7 +101,10 @@ func (t *transaction) storeAdmins(admins schema.Admins) {
 func (t *transaction) planSetParameters(request *VerifiedRequest, o *schema.SetParameters) (effect, *schema.Refusal) {
 	return func() {
 		cluster := t.editCluster()
-		cluster.Parameters, cluster.ParametersSequence = o.Parameters, request.Sequence
+		if cluster.Parameters.StateVersion == 1 && o.Parameters.StateVersion > 1 {
+			t.listDualStackServices()
+		}
+		cluster.Parameters, cluster.ParametersSequence = o.Parameters, t.computeLastSequence(request)
 	}, cmp.Or(checkSequence(request, t.cluster.ParametersSequence, "the", "parameters"), t.checkStateVersion(o.Parameters.StateVersion))
 }
 

@@ -174,7 +174,8 @@ func TestMembershipChangeActivatesWithItsSharing(t *testing.T) {
 	h.refuse(schema.Unauthorized, "retired", h.signRotation("r4", "other"))
 	h.requireRevoked() // signed with the new shares under the old root
 
-	h.accept(h.signReplacement("r7"), h.signAsAdmins(&schema.ChangeMembership{}))
+	h.accept(h.signReplacement("r7"))
+	h.accept(h.signAsAdmins(&schema.ChangeMembership{}))
 	requireEqual(t, "pending member count", len(h.getView().PendingMembers()), 0)
 }
 

@@ -2,8 +2,6 @@ package state
 
 import (
 	"cmp"
-	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/trie"
@@ -20,11 +18,16 @@ type host struct {
 	Operations              rateBucket
 	// RevocationSequence is that of the last RevokeHost for this name.
 	RevocationSequence uint64
-	// SurplusCertificates is zero under state version 1.
-	SurplusCertificates rateBucket
+	hostExtension
 
 	// recordKey is not encoded.
 	recordKey trie.Key
+}
+
+// hostExtension holds the fields of state version 2.
+type hostExtension struct {
+	SurplusCertificates rateBucket
+	GroupGeneration     int64
 }
 
 func (h *host) Wire(c *wire.Codec) {
@@ -36,7 +39,10 @@ func (h *host) Wire(c *wire.Codec) {
 	wire.Uint32(c, &h.InstanceCount)
 	h.Operations.Wire(c)
 	wire.Uint64(c, &h.RevocationSequence)
-	wire.Extension(c, &h.SurplusCertificates, wire.Int64)
+	wire.Extension(c, &h.hostExtension, func(c *wire.Codec, e *hostExtension) {
+		e.SurplusCertificates.Wire(c)
+		wire.Int64(c, &e.GroupGeneration)
+	})
 }
 
 func loadHost(records recordSource, name string) (*host, bool) {
@@ -53,59 +59,10 @@ func (t *transaction) storeHost(record *host) {
 	}
 }
 
-// A parsedGrant is a group record in the form in which its hosts' requests are checked.
-type parsedGrant struct {
-	*group
-	name     string
-	prefixes []netip.Prefix
-}
-
-func (t *transaction) loadGrant(groupName string) *parsedGrant {
-	if t.indexes != nil {
-		if grant := t.indexes.grants[groupName]; grant != nil {
-			return grant
-		}
-	}
-	record, _ := loadGroup(t.records, groupName)
-	grant := &parsedGrant{group: record, name: groupName}
-	for _, network := range record.Networks {
-		if prefix, err := netip.ParsePrefix(network); err == nil {
-			grant.prefixes = append(grant.prefixes, prefix)
-		}
-	}
-	if t.indexes != nil {
-		t.indexes.grants[groupName] = grant
-	}
-	return grant
-}
-
-func (g *parsedGrant) checkService(service string) *schema.Refusal {
-	switch {
-	case g.Deleted:
-		return schema.Refuse(schema.Unauthorized, "group %s has been deleted", g.name)
-	case !CoversPattern(g.Services, service):
-		return schema.Refuse(schema.Unauthorized, "group %s is not granted service %s, only %v", g.name, service, g.Services)
-	default:
-		return nil
-	}
-}
-
-// checkAddress accepts the empty address, which registers nothing.
-func (g *parsedGrant) checkAddress(address string) *schema.Refusal {
-	if address == "" {
-		return nil
-	}
-	parsed, err := netip.ParseAddrPort(address)
-	if err != nil || !slices.ContainsFunc(g.prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(parsed.Addr()) }) {
-		return schema.Refuse(schema.Unauthorized, "group %s is not granted address %s, only the networks %v", g.name, address, g.Networks)
-	}
-	return nil
-}
-
 // loadAuthorHost returns a copy of the host that signed request, and its grant.
 func (t *transaction) loadAuthorHost(request *VerifiedRequest) (*host, *parsedGrant, *schema.Refusal) {
 	if cached := t.indexes.findAuthor(request.Author); cached != nil {
-		return new(*cached), t.loadGrant(cached.Group), nil
+		return new(*cached), t.loadHostGrant(cached), nil
 	}
 	author := loadPrincipal(t.records, request.Author)
 	if author.Role != roleHost {
@@ -113,7 +70,11 @@ func (t *transaction) loadAuthorHost(request *VerifiedRequest) (*host, *parsedGr
 	}
 	record, _ := loadHost(t.records, author.Name)
 	t.indexes.addAuthor(request.Author, record)
-	return record, t.loadGrant(record.Group), nil
+	return record, t.loadHostGrant(record), nil
+}
+
+func (t *transaction) loadHostGrant(record *host) *parsedGrant {
+	return t.loadGrant(record.Group).selectGeneration(record.GroupGeneration)
 }
 
 // chargeHost takes one operation from the bucket in record, which only an effect stores.
@@ -133,41 +94,51 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 	if refusal := checkKeyApproval(request, o.HostKey); refusal != nil {
 		return nil, refusal
 	}
-	grant := t.loadGrant(token.Group)
+	grant := t.loadGrant(token.Group).selectGeneration(token.GroupGeneration)
+	tokenRefusal := cmp.Or(token.checkUsable(t.seal.Age), t.checkTokenSources(token, grant))
+	useToken := func() {
+		token.RemainingUses--
+		t.storeRecord(makeTokenKey(request.Author), token)
+	}
 	if holder := loadPrincipal(t.records, o.HostKey); holder.Role == roleHost {
-		return t.planRepeatedEnroll(o, holder.Name, grant)
+		return t.planRepeatedEnroll(o, holder.Name, token, useToken, tokenRefusal)
 	}
-	if refusal := cmp.Or(token.checkUsable(t.seal.Age), t.checkUnusedKey(o.HostKey)); refusal != nil {
+	if refusal := cmp.Or(tokenRefusal, t.checkUnusedKey(o.HostKey)); refusal != nil {
 		return nil, refusal
-	}
-	if grant.Deleted {
-		return nil, schema.Refuse(schema.Unauthorized, "group %s of the join token has been deleted", token.Group)
 	}
 	previous, found := loadHost(t.records, o.Host)
 	if found && !previous.Revoked {
 		return nil, schema.Refuse(schema.Conflict, "host %s is enrolled with another key: revoke it first, or use another name", o.Host)
 	}
 	return func() {
-		token.RemainingUses--
-		t.storeRecord(makeTokenKey(request.Author), token)
+		useToken()
 		t.storePrincipal(o.HostKey, roleHost, o.Host)
 		record := &host{
 			Name: o.Host, Group: token.Group, Datacenter: o.Datacenter, Key: o.HostKey,
-			RevocationSequence: previous.RevocationSequence, recordKey: previous.recordKey,
+			RevocationSequence: previous.RevocationSequence, hostExtension: hostExtension{GroupGeneration: token.GroupGeneration}, recordKey: previous.recordKey,
 		}
 		t.storeHost(record)
 		t.indexes.addAuthor(o.HostKey, record)
 	}, nil
 }
 
-// planRepeatedEnroll gives a host that lost the first reply a new entry, without using the token.
-func (t *transaction) planRepeatedEnroll(o *schema.Enroll, hostName string, grant *parsedGrant) (effect, *schema.Refusal) {
+// planRepeatedEnroll gives a host that lost the first reply a new entry, without using the token. A
+// host of a deleted group uses it, to join the group that now has the name.
+func (t *transaction) planRepeatedEnroll(o *schema.Enroll, hostName string, token *token, useToken effect, tokenRefusal *schema.Refusal) (effect, *schema.Refusal) {
 	record, _ := loadHost(t.records, hostName)
-	if record.Name != o.Host || record.Datacenter != o.Datacenter || record.Group != grant.name {
+	if record.Name != o.Host || record.Datacenter != o.Datacenter || record.Group != token.Group {
 		return nil, schema.Refuse(schema.Conflict, "key %s is already enrolled as host %s of group %s in datacenter %s",
 			o.HostKey, record.Name, record.Group, record.Datacenter)
 	}
-	return func() { t.storeHost(record) }, t.chargeHost(record, grant)
+	rateRefusal := t.chargeHost(record, t.loadHostGrant(record))
+	if record.GroupGeneration == token.GroupGeneration {
+		return func() { t.storeHost(record) }, rateRefusal
+	}
+	return func() {
+		useToken()
+		record.GroupGeneration = token.GroupGeneration
+		t.storeHost(record)
+	}, cmp.Or(tokenRefusal, rateRefusal)
 }
 
 // planRotateHostKey needs no sequence number, since it retires the key that signed it.

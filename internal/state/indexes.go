@@ -26,12 +26,21 @@ type indexes struct {
 	// Both are exact: the functions that store those records update them, and a rollback clears them.
 	authors map[schema.PublicKey]*host
 	grants  map[string]*parsedGrant
+	// families is exact too, and has the counts of each service with an endpoint.
+	families map[string]familyCounts
 	// prefetchKeys is the buffer of prefetchRecords.
 	prefetchKeys [2 * prefetchCount]trie.Key
 
 	// popped and released, which names the hosts of ended leases, are the removals of the current transaction.
 	popped   []timer
 	released []string
+	// replacedFamilies has the values of families that the current transaction has overwritten, in order.
+	replacedFamilies []serviceFamilies
+}
+
+type serviceFamilies struct {
+	service string
+	counts  familyCounts
 }
 
 type timer struct {
@@ -46,8 +55,26 @@ type instanceList struct {
 }
 
 func newIndexes() *indexes {
-	return &indexes{owned: map[string]*instanceList{}, authors: map[schema.PublicKey]*host{}, grants: map[string]*parsedGrant{}}
+	return &indexes{
+		owned: map[string]*instanceList{}, authors: map[schema.PublicKey]*host{},
+		grants: map[string]*parsedGrant{}, families: map[string]familyCounts{},
+	}
 }
+
+func (x *indexes) updateFamilies(service string, before, after familyCounts) {
+	x.replacedFamilies = append(x.replacedFamilies, serviceFamilies{service, before})
+	x.setFamilies(service, after)
+}
+
+func (x *indexes) setFamilies(service string, counts familyCounts) {
+	if counts == (familyCounts{}) {
+		delete(x.families, service)
+	} else {
+		x.families[service] = counts
+	}
+}
+
+func compareKeys(a, b trie.Key) int { return bytes.Compare(a[:], b[:]) }
 
 // findAuthor returns the cached record of the host with key, or nil. X is nil in a dry run.
 func (x *indexes) findAuthor(key schema.PublicKey) *host {
@@ -68,8 +95,9 @@ func (x *indexes) addAuthor(key schema.PublicKey, record *host) {
 func (x *indexes) addRecord(key trie.Key, value []byte) {
 	x.addTimer(loadDeadline(key, value), key)
 	if recordKind(key[0]) == kindInstance {
-		if host := decodeRecord[instance](value).Host; host != "" {
-			x.addOwnership(host, key)
+		if record := decodeRecord[instance](value); record.Host != "" {
+			x.addOwnership(record.Host, key)
+			x.setFamilies(record.Name.Service, x.families[record.Name.Service].replaceAddress("", record.Address))
 		}
 	}
 }
@@ -123,7 +151,7 @@ func (x *indexes) commit(records recordSource) {
 		if list.releasedCount++; 2*list.releasedCount < len(list.keys) {
 			continue
 		}
-		slices.SortFunc(list.keys, func(a, b trie.Key) int { return bytes.Compare(a[:], b[:]) })
+		slices.SortFunc(list.keys, compareKeys)
 		list.keys, list.releasedCount = slices.Clone(slices.DeleteFunc(slices.Compact(list.keys), func(key trie.Key) bool {
 			record, _ := loadRecord[instance](records, key)
 			return record.Host != host
@@ -132,16 +160,19 @@ func (x *indexes) commit(records recordSource) {
 			delete(x.owned, host)
 		}
 	}
-	x.popped, x.released = nil, nil
+	x.popped, x.released, x.replacedFamilies = nil, nil, x.replacedFamilies[:0]
 }
 
 func (x *indexes) rollBack() {
 	for _, timer := range x.popped {
 		x.addTimer(timer.deadline, timer.key)
 	}
+	for _, replaced := range slices.Backward(x.replacedFamilies) {
+		x.setFamilies(replaced.service, replaced.counts)
+	}
 	clear(x.authors)
 	clear(x.grants)
-	x.popped, x.released = nil, nil
+	x.popped, x.released, x.replacedFamilies = nil, nil, x.replacedFamilies[:0]
 }
 
 // A timerHeap implements heap.Interface, in the order of deadline and key.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/trie"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
@@ -138,7 +137,9 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 	if refusal != nil {
 		return nil, refusal
 	}
-	refusal = cmp.Or(checkNoApprovals(request), grant.checkService(target.Name.Service), grant.checkAddress(address), checkInstance(request, target, host))
+	changesEndpoint := address != "" && address != target.Address
+	refusal = cmp.Or(checkNoApprovals(request), grant.checkService(target.Name.Service), grant.checkAddress(address),
+		t.checkInstance(request, target, host, changesEndpoint))
 	if refusal == nil && target.Host == "" && host.InstanceCount >= grant.MaxInstances {
 		refusal = schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", host.Name, host.InstanceCount, host.Group, grant.MaxInstances)
 	}
@@ -160,9 +161,8 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 		if isIssue {
 			t.addCertificate(target, issuedCertificate{t.getNextIndex(), t.makeIssuance().NotAfter, endAge})
 		}
-		if address != "" && address != target.Address {
-			target.Address = address
-			t.storeEndpoint(&schema.Endpoint{InstanceName: target.Name, Address: address, Datacenter: host.Datacenter})
+		if changesEndpoint {
+			t.setEndpoint(target, address, host.Datacenter)
 		}
 		t.recordHostRequest(request, target, host)
 	}, nil
@@ -177,7 +177,8 @@ func (t *transaction) planDeregister(request *VerifiedRequest, target *instance)
 	if target.Host != host.Name { // a host may withdraw its own endpoint after losing the grant
 		refusal = grant.checkService(target.Name.Service)
 	}
-	if refusal = cmp.Or(checkNoApprovals(request), refusal, checkInstance(request, target, host), t.chargeHost(host, grant)); refusal != nil {
+	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkInstance(request, target, host, target.Address != ""), t.chargeHost(host, grant))
+	if refusal != nil {
 		return nil, refusal
 	}
 	return func() {
@@ -186,12 +187,16 @@ func (t *transaction) planDeregister(request *VerifiedRequest, target *instance)
 	}, nil
 }
 
-func checkInstance(request *VerifiedRequest, target *instance, host *host) *schema.Refusal {
+// checkInstance lets only an author who has seen the instance's latest entry change its endpoint. Sequence
+// numbers alone do not order the requests of two processes, so a withheld one could undo a later one.
+func (t *transaction) checkInstance(request *VerifiedRequest, target *instance, host *host, changesEndpoint bool) *schema.Refusal {
 	switch {
 	case target.Revoked:
 		return schema.Refuse(schema.Unauthorized, "instance %s is revoked: use another instance ID", target.Name)
 	case target.Host != "" && target.Host != host.Name:
 		return schema.Refuse(schema.Conflict, "instance %s belongs to host %s until its lease lapses at log age %v", target.Name, target.Host, target.LeaseEnd)
+	case changesEndpoint && !t.isVersion1():
+		return checkSequence(request, computeMaxSequenceBefore(target.LatestIndex), "instance", &target.Name)
 	default:
 		return checkSequence(request, target.Sequence, "instance", &target.Name)
 	}
@@ -232,12 +237,6 @@ func (t *transaction) listCertificates(target *instance) (certificates []issuedC
 		certificates = append(certificates, decodeRecord[certificatePage](value).Certificates...)
 	}
 	return append(certificates, target.Certificates...)
-}
-
-// withdrawEndpoint removes the endpoint of target, which the caller then stores.
-func (t *transaction) withdrawEndpoint(target *instance) {
-	t.names.Delete(names.Key(target.Name))
-	target.Address = ""
 }
 
 // releaseInstance ends a lease, if there is one, and stores the tombstone. The instance's

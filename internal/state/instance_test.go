@@ -178,7 +178,8 @@ func TestOperatorScope(t *testing.T) {
 	h.refuse(schema.Unauthorized, "not the key of an admin", h.sign("dba", &schema.RefreshShares{}))
 
 	delayed := h.sign("dba", &schema.SetGroup{Group: "db", Grant: makeGrant("db-*")})
-	h.accept(h.sign("dba", &schema.SetGroup{Group: "db", Grant: makeGrant("db-a*")}), h.sign("dba", &schema.DeleteGroup{Group: "db"}))
+	h.accept(h.sign("dba", &schema.SetGroup{Group: "db", Grant: makeGrant("db-a*")}))
+	h.accept(h.sign("dba", &schema.DeleteGroup{Group: "db"}))
 	h.refuse(schema.Superseded, "group db", delayed)
 	h.accept(h.signAsAdmins(&schema.SetOperator{Operator: "dba"}))
 	h.refuse(schema.Unauthorized, "retired", h.sign("dba", &schema.SetGroup{Group: "db", Grant: makeGrant("db-*")}))

@@ -80,7 +80,7 @@ func (t *transaction) planChangeMembership(request *VerifiedRequest, o *schema.C
 	}
 	return func() {
 		cluster := t.editCluster()
-		cluster.Pending, cluster.MembershipSequence = change, request.Sequence
+		cluster.Pending, cluster.MembershipSequence = change, t.computeLastSequence(request)
 		for _, member := range change.Add {
 			cluster.LastMemberID = max(cluster.LastMemberID, member.ID)
 		}
@@ -151,7 +151,7 @@ func (t *transaction) planSetMemberAddress(request *VerifiedRequest, o *schema.S
 	refusal = checkSequence(request, t.cluster.Replicas[position].AddressSequence, "the address of member", o.Member)
 	return func() {
 		t.editMembership().Members = members
-		t.editCluster().Replicas[position].AddressSequence = request.Sequence
+		t.editCluster().Replicas[position].AddressSequence = t.computeLastSequence(request)
 		t.storeEndpoint(makeReplicaEndpoint(&members[position]))
 	}, cmp.Or(refusal, checkMembers(members), checkMembers(t.cluster.Pending.applyTo(members)))
 }

@@ -149,10 +149,23 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 // checkSequence refuses a request that does not follow the last one on its object.
 func checkSequence(request *VerifiedRequest, last uint64, kind string, name any) *schema.Refusal {
 	if request.Sequence <= last {
-		return schema.Refuse(schema.Superseded, "sequence number is %d, expected more than %d for %s %v", request.Sequence, last, kind, name)
+		return schema.Refuse(schema.Superseded, "sequence number is %d, expected more than %d for %s %v: another change has committed since this request was made",
+			request.Sequence, last, kind, name)
 	}
 	return nil
 }
+
+// computeLastSequence returns the sequence number to store in a record that request replaces. It is
+// the highest of any author who has not seen the new entry, so that none overwrites it unknowingly.
+func (t *transaction) computeLastSequence(request *VerifiedRequest) uint64 {
+	if t.isVersion1() {
+		return request.Sequence
+	}
+	return computeMaxSequenceBefore(t.getNextIndex())
+}
+
+// computeMaxSequenceBefore returns the highest sequence number of an author whose head lacks the entry at index.
+func computeMaxSequenceBefore(index int64) uint64 { return schema.NextSequence(0, index+1) - 1 }
 
 // checkNoApprovals keeps a replica that relays a request from padding its entry.
 func checkNoApprovals(request *VerifiedRequest) *schema.Refusal {

@@ -67,19 +67,36 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 	if !found {
 		return nil, schema.Refuse(schema.NotFound, "host %q does not exist", o.Host)
 	}
+	refusal := scope.checkPatterns(t.loadGrant(record.Group).Services...)
+	leases := t.listLeases(o.Host)
+	for _, target := range leases {
+		if !t.isVersion1() { // the host may hold leases from a wider grant
+			refusal = cmp.Or(refusal, scope.checkPatterns(target.Name.Service))
+		}
+	}
 	return func() {
-		record.Revoked, record.RevocationSequence = true, request.Sequence
+		record.Revoked, record.RevocationSequence = true, t.computeLastSequence(request)
 		t.storeHost(record)
 		t.storePrincipal(record.Key, roleRetired, record.Name)
-		// The order does not matter: the releases commute, and the tries do not record it.
-		for _, key := range t.indexes.listOwned(o.Host) {
-			if value, found := t.records.Get(key); found {
-				if target := decodeInstance(key, value); target.Host == o.Host {
-					t.revokeLease(target)
-				}
+		for _, target := range leases {
+			t.revokeLease(target)
+		}
+	}, cmp.Or(refusal, checkSequence(request, record.RevocationSequence, "host", o.Host))
+}
+
+// listLeases returns the instances that a host holds, in key order. A dry run has no index to find them.
+func (t *transaction) listLeases(hostName string) (leases []*instance) {
+	if t.indexes == nil {
+		return nil
+	}
+	for _, key := range slices.Compact(slices.SortedFunc(slices.Values(t.indexes.listOwned(hostName)), compareKeys)) {
+		if value, found := t.records.Get(key); found {
+			if target := decodeInstance(key, value); target.Host == hostName {
+				leases = append(leases, target)
 			}
 		}
-	}, cmp.Or(scope.checkPatterns(t.loadGrant(record.Group).Services...), checkSequence(request, record.RevocationSequence, "host", o.Host))
+	}
+	return leases
 }
 
 // revokeLease revokes the certificates of target and releases it.

@@ -48,7 +48,8 @@ func (v *View) Admins() *schema.Admins { return &v.cluster.Admins }
 func (v *View) Names() trie.Trie { return v.names }
 
 // Check returns the refusal that request would get as the next entry at the seal's time and age.
-// It returns nil for a request that would be accepted or that FindRequest finds.
+// It returns nil for a request that would be accepted or that FindRequest finds. Only execution
+// checks that an operator's scope covers each lease of a host that it revokes.
 func (v *View) Check(request *VerifiedRequest) *schema.Refusal {
 	_, outcome := newTransaction(v, nil, v.records.Edit(), nil).planRequest(request)
 	return outcome.Refusal
@@ -158,5 +159,9 @@ func (v *View) RevocationListTBS() []byte { return v.revocationListTBS }
 
 // CountEndpoints returns the number of endpoints of instances and replicas.
 func (v *View) CountEndpoints() int {
-	return v.names.Len() - v.names.Subtree(names.ServicePrefix(names.RevocationListService)).Len()
+	count := v.names.Len()
+	for _, reserved := range []string{names.RevocationListService, names.DualStackService} {
+		count -= v.names.Subtree(names.ServicePrefix(reserved)).Len()
+	}
+	return count
 }

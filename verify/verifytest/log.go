@@ -26,10 +26,11 @@ type Log struct {
 	CAKey, LogKey ed25519.PrivateKey
 	// Head is the latest head.
 	Head *schema.Head
-	// Time, Age and NameRoot go into the next seal.
-	Time     schema.Timestamp
-	Age      time.Duration
-	NameRoot schema.Hash
+	// StateVersion, which starts at 1, Time, Age and NameRoot go into the next seal.
+	StateVersion uint16
+	Time         schema.Timestamp
+	Age          time.Duration
+	NameRoot     schema.Hash
 
 	entries [][]byte
 	hashes  []tlog.Hash
@@ -46,7 +47,7 @@ func DeriveKey(label string) ed25519.PrivateKey {
 // dc1 to dc3. Its head covers the genesis and the first seal. Each edit may change the genesis.
 func NewLog(memberCount int, edits ...func(*schema.Genesis)) *Log {
 	l := &Log{
-		Keys:     make(map[schema.MemberID]ed25519.PrivateKey),
+		Keys: make(map[schema.MemberID]ed25519.PrivateKey), StateVersion: 1,
 		AdminKey: DeriveKey("admin"), CAKey: DeriveKey("ca"), LogKey: DeriveKey("log"),
 	}
 	genesis := &schema.Genesis{
@@ -137,7 +138,7 @@ func (l *Log) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 func (l *Log) seal(after *schema.Membership) *schema.Head {
 	membership := l.Chain.Latest()
 	head := &schema.Head{Seal: schema.Seal{
-		StateVersion: 1, Epoch: membership.Epoch, Slot: l.slot, Time: l.Time, Age: l.Age,
+		StateVersion: l.StateVersion, Epoch: membership.Epoch, Slot: l.slot, Time: l.Time, Age: l.Age,
 		MembershipDigest: after.Digest(l.Chain.GenesisHash()), NameRoot: l.NameRoot,
 	}}
 	l.slot++

@@ -119,7 +119,7 @@ func (c *Cluster) PublishHead() {
 func (c *Cluster) Commit(endpoints ...schema.Endpoint) {
 	editor := c.Trie.Edit()
 	for _, endpoint := range endpoints {
-		if key := names.Key(endpoint.InstanceName); endpoint.Address == "" {
+		if key := names.Key(endpoint.InstanceName); endpoint.Address == "" && endpoint.Service != names.DualStackService {
 			editor.Delete(key)
 		} else {
 			editor.Set(key, wire.Append(nil, &endpoint))

@@ -1,0 +1,148 @@
+package state
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A group record is never deleted. As a tombstone it keeps its last grant, which decides who may
+// revoke its hosts or create it again.
+type group struct {
+	schema.Grant
+	Deleted  bool
+	Sequence uint64
+	groupExtension
+}
+
+// groupExtension holds the fields of state version 2.
+type groupExtension struct {
+	// Generation is the log index at which the name was last created again after a deletion, or 0.
+	// Hosts and tokens belong to one generation.
+	Generation int64
+	// Operator names the operator that set the grant. It is empty for the admins.
+	Operator string
+}
+
+func (g *group) Wire(c *wire.Codec) {
+	g.Grant.Wire(c)
+	c.Bool(&g.Deleted)
+	wire.Uint64(c, &g.Sequence)
+	wire.Extension(c, &g.groupExtension, func(c *wire.Codec, e *groupExtension) {
+		wire.Int64(c, &e.Generation)
+		c.String(&e.Operator, schema.MaxLabelLength)
+	})
+}
+
+func loadGroup(records recordSource, name string) (*group, bool) {
+	return loadRecord[group](records, kindGroup.nameKey(name))
+}
+
+func (t *transaction) storeGroup(name string, record *group) {
+	t.storeRecord(kindGroup.nameKey(name), record)
+	delete(t.indexes.grants, name)
+}
+
+func (t *transaction) planSetGroup(request *VerifiedRequest, scope scope, o *schema.SetGroup) (effect, *schema.Refusal) {
+	current, _ := loadGroup(t.records, o.Group)
+	next := &group{Grant: o.Grant, Sequence: t.computeLastSequence(request)}
+	if !t.isVersion1() {
+		next.groupExtension = groupExtension{Generation: current.Generation, Operator: loadPrincipal(t.records, request.Author).Name}
+		if current.Deleted {
+			next.Generation = t.getNextIndex()
+		}
+	}
+	return func() { t.storeGroup(o.Group, next) }, cmp.Or(scope.checkPatterns(o.Grant.Services...), scope.checkPatterns(current.Services...),
+		checkSequence(request, current.Sequence, "group", o.Group), t.checkTakeover(o.Group, current, next))
+}
+
+// checkTakeover keeps an author who means to create a group from granting its services to the hosts of
+// an operator that has taken the name first.
+func (t *transaction) checkTakeover(name string, current, next *group) *schema.Refusal {
+	if current.Deleted || current.Operator == "" {
+		return nil
+	}
+	allowed := slices.Concat(t.loadScope(&principal{Role: roleOperator, Name: current.Operator}), current.Services)
+	if allowed.checkPatterns(next.Services...) == nil {
+		return nil
+	}
+	return schema.Refuse(schema.Conflict, "operator %s has set group %s, whose hosts would gain services outside its scope: "+
+		"delete the group to start without them, or first set it with its present services %v to keep them", current.Operator, name, current.Services)
+}
+
+// loadLiveGroup returns a group that exists and that scope covers.
+func (t *transaction) loadLiveGroup(scope scope, name string) (*group, *schema.Refusal) {
+	record, found := loadGroup(t.records, name)
+	if !found || record.Deleted {
+		return record, schema.Refuse(schema.NotFound, "group %q does not exist", name)
+	}
+	return record, scope.checkPatterns(record.Services...)
+}
+
+func (t *transaction) planDeleteGroup(request *VerifiedRequest, scope scope, o *schema.DeleteGroup) (effect, *schema.Refusal) {
+	record, refusal := t.loadLiveGroup(scope, o.Group)
+	return func() {
+		record.Deleted, record.Sequence = true, t.computeLastSequence(request)
+		t.storeGroup(o.Group, record)
+	}, cmp.Or(refusal, checkSequence(request, record.Sequence, "group", o.Group))
+}
+
+// A parsedGrant is a group record in the form in which its hosts' requests are checked.
+type parsedGrant struct {
+	*group
+	name     string
+	prefixes []netip.Prefix
+}
+
+func (t *transaction) loadGrant(groupName string) *parsedGrant {
+	if t.indexes != nil {
+		if grant := t.indexes.grants[groupName]; grant != nil {
+			return grant
+		}
+	}
+	record, _ := loadGroup(t.records, groupName)
+	grant := &parsedGrant{group: record, name: groupName}
+	for _, network := range record.Networks {
+		if prefix, err := netip.ParsePrefix(network); err == nil {
+			grant.prefixes = append(grant.prefixes, prefix)
+		}
+	}
+	if t.indexes != nil {
+		t.indexes.grants[groupName] = grant
+	}
+	return grant
+}
+
+// selectGeneration returns the grant of a host or token of generation, which is deleted unless that is the latest.
+func (g *parsedGrant) selectGeneration(generation int64) *parsedGrant {
+	if generation == g.Generation {
+		return g
+	}
+	return &parsedGrant{group: &group{Grant: g.Grant, Deleted: true}, name: g.name}
+}
+
+func (g *parsedGrant) checkService(service string) *schema.Refusal {
+	switch {
+	case g.Deleted:
+		return schema.Refuse(schema.Unauthorized, "group %s has been deleted", g.name)
+	case !CoversPattern(g.Services, service):
+		return schema.Refuse(schema.Unauthorized, "group %s is not granted service %s, only %v", g.name, service, g.Services)
+	default:
+		return nil
+	}
+}
+
+// checkAddress accepts the empty address, which registers nothing.
+func (g *parsedGrant) checkAddress(address string) *schema.Refusal {
+	if address == "" {
+		return nil
+	}
+	parsed, err := netip.ParseAddrPort(address)
+	if err != nil || !slices.ContainsFunc(g.prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(parsed.Addr()) }) {
+		return schema.Refuse(schema.Unauthorized, "group %s is not granted address %s, only the networks %v", g.name, address, g.Networks)
+	}
+	return nil
+}

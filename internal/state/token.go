@@ -1,0 +1,100 @@
+package state
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A token record outlives its expiry by the longest validity of a request, so that a delayed
+// CreateToken cannot revive it.
+type token struct {
+	Group         string
+	ExpiryAge     time.Duration
+	RemainingUses uint32
+	Revoked       bool
+	tokenExtension
+}
+
+// tokenExtension holds the fields of state version 2: the sources of the token's authority.
+type tokenExtension struct {
+	GroupGeneration int64
+	Author          schema.PublicKey
+}
+
+func (k *token) Wire(c *wire.Codec) {
+	c.String(&k.Group, schema.MaxLabelLength)
+	schema.WireDuration(c, &k.ExpiryAge)
+	wire.Uint32(c, &k.RemainingUses)
+	c.Bool(&k.Revoked)
+	wire.Extension(c, &k.tokenExtension, func(c *wire.Codec, e *tokenExtension) {
+		wire.Int64(c, &e.GroupGeneration)
+		e.Author.Wire(c)
+	})
+}
+
+func (k *token) getDeadline() time.Duration { return k.ExpiryAge + schema.MaxAdminValidity }
+
+func (k *token) checkUsable(age time.Duration) *schema.Refusal {
+	switch {
+	case k.Revoked:
+		return schema.Refuse(schema.Unauthorized, "join token has been revoked")
+	case age > k.ExpiryAge:
+		return schema.Refuse(schema.Unauthorized, "join token expired %v ago", age-k.ExpiryAge)
+	case k.RemainingUses == 0:
+		return schema.Refuse(schema.Unauthorized, "join token has no uses left")
+	default:
+		return nil
+	}
+}
+
+// checkTokenSources refuses a token whose group has been deleted, or whose author could no longer create it.
+func (t *transaction) checkTokenSources(record *token, grant *parsedGrant) *schema.Refusal {
+	if grant.Deleted {
+		return schema.Refuse(schema.Unauthorized, "group %s of the join token has been deleted", record.Group)
+	}
+	if record.Author != (schema.PublicKey{}) && t.loadScope(loadPrincipal(t.records, record.Author)).checkPatterns(grant.Services...) != nil {
+		return schema.Refuse(schema.Unauthorized, "key %s, which created the join token, no longer controls group %s", record.Author, record.Group)
+	}
+	return nil
+}
+
+func makeTokenKey(key schema.PublicKey) trie.Key { return kindToken.hashKey(key[:]) }
+
+func loadToken(records recordSource, key schema.PublicKey) (*token, bool) {
+	return loadRecord[token](records, makeTokenKey(key))
+}
+
+func (t *transaction) planCreateToken(request *VerifiedRequest, scope scope, o *schema.CreateToken) (effect, *schema.Refusal) {
+	group, refusal := t.loadLiveGroup(scope, o.Group)
+	if refusal == nil && group.Generation > 0 {
+		refusal = checkSequence(request, computeMaxSequenceBefore(group.Generation), "group", o.Group)
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	if _, found := loadToken(t.records, o.TokenKey); found {
+		return nil, schema.Refuse(schema.Conflict, "join token %s already exists", o.TokenKey)
+	}
+	return func() {
+		key, record := makeTokenKey(o.TokenKey), &token{Group: o.Group, ExpiryAge: t.seal.Age + o.Lifetime, RemainingUses: o.MaxUses}
+		if !t.isVersion1() {
+			record.tokenExtension = tokenExtension{group.Generation, request.Author}
+		}
+		t.storeRecord(key, record)
+		t.indexes.addTimer(record.getDeadline(), key)
+	}, t.checkUnusedKey(o.TokenKey)
+}
+
+func (t *transaction) planRevokeToken(scope scope, o *schema.RevokeToken) (effect, *schema.Refusal) {
+	record, found := loadToken(t.records, o.TokenKey)
+	if !found {
+		return nil, schema.Refuse(schema.NotFound, "join token %s does not exist", o.TokenKey)
+	}
+	return func() {
+		record.Revoked = true
+		t.storeRecord(makeTokenKey(o.TokenKey), record)
+	}, scope.checkPatterns(t.loadGrant(record.Group).Services...)
+}
