@@ -112,6 +112,11 @@ func (c *Client) submit(ctx context.Context, rank int, request *schema.Request, 
 	if err != nil {
 		return nil, err
 	}
+	if change, isChange := request.Operation.(*schema.SetParameters); isChange {
+		if err := c.checkClockSkew(ctx, change.Parameters.MaxClockSkew); err != nil {
+			return nil, err
+		}
+	}
 	var receipt *schema.Receipt
 	call := newCall(c, &protocol.Submit{Request: encoded}, func(reply *protocol.Committed) error {
 		receipt = &reply.Receipt

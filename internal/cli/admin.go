@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/quorum"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -74,9 +76,10 @@ func newParametersShowCommand() *cobra.Command {
 func newParametersSetCommand() *cobra.Command {
 	var changes parameterFlags
 	command := newClusterChangeCommand(&cobra.Command{
-		Use:     "set",
-		Short:   "Change parameters",
-		Long:    "Parameters without a flag keep their current value.",
+		Use:   "set",
+		Short: "Change parameters",
+		Long: "Parameters without a flag keep their current value. The request is refused as superseded if\n" +
+			"another change of the parameters commits first.",
 		Example: "  septet parameters set --cert-lifetime 12h --retention 180d",
 		Args:    cobra.NoArgs,
 	}, adminRole, func(ctx context.Context, s *session, _ []string) (schema.Operation, error) {
@@ -99,7 +102,7 @@ func (s *session) getParameters(ctx context.Context) (schema.Parameters, error) 
 	return getMajoritySetting(ctx, s, "parameters", func(status *client.Status) schema.Parameters { return status.Parameters })
 }
 
-// getMajoritySetting returns the value of a status field on which a majority of members agree.
+// getMajoritySetting returns the value of a status field on which a majority of members agree, and sets s.readLogSize.
 func getMajoritySetting[T any](ctx context.Context, s *session, kind string, getField func(*client.Status) T) (value T, err error) {
 	statuses, err := s.GetStatus(ctx)
 	if err != nil {
@@ -109,6 +112,15 @@ func getMajoritySetting[T any](ctx context.Context, s *session, kind string, get
 	if !found {
 		return value, &exitError{exitUnavailable, fmt.Errorf("no majority of the %d members reports the same %s; see `septet status`", len(statuses), kind)}
 	}
+	var sizes []int64
+	for _, member := range statuses {
+		if member.Status != nil && reflect.DeepEqual(getField(member.Status), value) {
+			sizes = append(sizes, member.Status.Size)
+		}
+	}
+	// Of the f+1 largest sizes, one is a correct member's.
+	slices.Sort(sizes)
+	s.readLogSize = max(1, sizes[len(sizes)-1-quorum.MaxFaulty(len(statuses))])
 	return value, nil
 }
 

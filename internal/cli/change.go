@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/schema"
 )
@@ -95,13 +97,40 @@ func newClusterChangeCommand(command *cobra.Command, signer role, build func(con
 		if signing.requestPath != "" {
 			return s.writeRequest(ctx, signing, operation, keys)
 		}
-		receipt, err := s.Execute(ctx, operation, keys[0], keys[1:]...)
+		receipt, err := s.commitOperation(ctx, operation, keys)
 		if err != nil {
 			return err
 		}
 		description, _ := describeOperation(operation)
 		return s.printCommit(receipt, description)
 	})
+}
+
+// commitOperation lets the client sign operation again if it is superseded, unless operation repeats
+// values that the command has read: those may be what has changed.
+func (s *session) commitOperation(ctx context.Context, operation schema.Operation, keys []ed25519.PrivateKey) (*schema.Receipt, error) {
+	if s.readLogSize == 0 {
+		return s.Execute(ctx, operation, keys[0], keys[1:]...)
+	}
+	file, err := s.prepareRequest(ctx, operation, client.DefaultValidity)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		file.Sign(key)
+	}
+	return s.Submit(ctx, file.Request)
+}
+
+// prepareRequest returns an unsigned request, which any change that the command has not seen supersedes.
+func (s *session) prepareRequest(ctx context.Context, operation schema.Operation, validity time.Duration) (*config.RequestFile, error) {
+	head, err := s.GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sequence := schema.NextSequence(0, cmp.Or(s.readLogSize, head.Size))
+	request := &schema.Request{Sequence: sequence, Expiry: head.Seal.Age + validity.Truncate(time.Millisecond), Operation: operation}
+	return &config.RequestFile{GenesisHash: s.host.GenesisHash, Request: request}, nil
 }
 
 // writeRequest writes a request file for operation, signed by keys, of which there may be none.
@@ -112,12 +141,11 @@ func (s *session) writeRequest(ctx context.Context, signing *signingFlags, opera
 	if signing.role == operatorRole && len(signing.adminKeyPaths) == 0 && (signing.operatorKeyPath != "" || s.host.OperatorKeyFile != "") {
 		signing.validity = min(signing.validity, schema.MaxValidity)
 	}
-	head, err := s.GetHead(ctx)
+	file, err := s.prepareRequest(ctx, operation, signing.validity)
 	if err != nil {
 		return err
 	}
-	request := &schema.Request{Sequence: schema.NextSequence(0, head.Size), Expiry: head.Seal.Age + signing.validity.Truncate(time.Millisecond), Operation: operation}
-	return createRequestFile(s.command, signing.requestPath, &config.RequestFile{GenesisHash: s.host.GenesisHash, Request: request}, keys)
+	return createRequestFile(s.command, signing.requestPath, file, keys)
 }
 
 // A commitResult says where a change stands in the log.

@@ -28,6 +28,8 @@ type session struct {
 	command *cobra.Command
 	host    *config.Host
 	timeout time.Duration
+	// readLogSize is the log size at which the command has read a setting, or 0.
+	readLogSize int64
 }
 
 // A keyLoader returns the key with which a command authenticates, or nil.
