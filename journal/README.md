@@ -41,6 +41,8 @@ choice. Entries record what was true when they were written. Current figures are
 
 - [One Ed25519 rule for requests](request-signature-verification.md)
 - [Sequence numbers come from the log size](sequence-numbers.md)
+- [A request overwrites only what its author has seen](unseen-changes.md)
+- [Hosts and tokens end with their group and their author](group-generations.md)
 - [Which requests carry no sequence check](request-ordering-exceptions.md)
 - [Expiry uses log age and a lazy heap outside the sealed state](expiry-in-log-age.md)
 - [What one request costs the state machine](state-execution-cost.md)
@@ -56,6 +58,7 @@ choice. Entries record what was true when they were written. Current figures are
 
 - [Freshness: batched nonces, and a deadline on the resolver's own clock](names-freshness.md)
 - [What a resolver holds: a partial trie, exact prefixes, sampled large services](names-partial-trie.md)
+- [Samples by rank, and proving that an address family is absent](names-samples-by-rank.md)
 - [The cost of 40,000 resolvers to a replica](names-sync-cost.md)
 - [40,000 hosts, each with one connection](sparse-hosts.md)
 - [Syncs on a congested network: measure delivery, evict idle names, relays first](sync-congestion.md)
