@@ -37,8 +37,10 @@ func checkAllVerifiers(t *testing.T, items []Item, expected []int) {
 		t.Errorf("VerifyBatch rejects %v, expected %v", invalid, expected)
 	}
 	// VerifyBatch would hide a wrong rejection here behind its fallback.
-	if isValid := verifyTogether(items); isValid != (len(expected) == 0) {
-		t.Errorf("verifyTogether returns %v for a batch whose invalid items are %v", isValid, expected)
+	equations, undecodable := buildEquations(items)
+	sum := sumEquations(equations)
+	if isValid := sum.IsIdentity() && len(undecodable) == 0; isValid != (len(expected) == 0) {
+		t.Errorf("the batch equation gives %v for a batch whose invalid items are %v", isValid, expected)
 	}
 }
 
@@ -67,6 +69,19 @@ func TestBatchRejectsOneInvalidItem(t *testing.T) {
 			items := generateItems(count, 2)
 			items[index].Message = nil
 			checkAllVerifiers(t, items, []int{index})
+		}
+	}
+}
+
+func TestOneInvalidItemCausesAtMostTwoSingleChecks(t *testing.T) {
+	valid := generateItems(512, 64)
+	for _, index := range []int{0, 7, 256, 511} {
+		items := slices.Clone(valid)
+		items[index].Message = nil
+		equations, _ := buildEquations(items)
+		suspects := findSuspects(equations, sumEquations(equations), maxForkCount)
+		if invalid := verifyEach(items, suspects); len(suspects) > 2 || !slices.Equal(invalid, []int{index}) {
+			t.Errorf("%d suspects hold the invalid items %v, expected at most 2 with item %d", len(suspects), invalid, index)
 		}
 	}
 }
@@ -181,6 +196,21 @@ func BenchmarkVerifyBatch(b *testing.B) {
 				VerifyBatch(items)
 			}
 			b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*count), "µs/signature")
+		})
+	}
+}
+
+func BenchmarkVerifyBatchWithInvalidItems(b *testing.B) {
+	for _, invalidCount := range []int{0, 1, 2, 4, 512} {
+		b.Run(fmt.Sprint(invalidCount), func(b *testing.B) {
+			items := generateItems(512, 512)
+			for i := range invalidCount {
+				items[i*len(items)/invalidCount].Message = nil
+			}
+			for b.Loop() {
+				VerifyBatch(items)
+			}
+			b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*len(items)), "µs/signature")
 		})
 	}
 }
