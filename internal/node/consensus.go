@@ -101,8 +101,8 @@ func (c *consensus) startCore() {
 
 // validateProposal checks all that a backup checks before it votes. Requests are opaque until
 // execution.
-func (c *consensus) validateProposal(leader schema.MemberID, payload []byte) error {
-	batch, err := state.ParseBatch(payload)
+func (c *consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch) error {
+	batch, err := state.ParseBatch(proposal.Payload)
 	if err != nil {
 		return err
 	}

@@ -219,8 +219,8 @@ func TestFloodIsBounded(t *testing.T) {
 }
 
 // The leader keeps its window full at three members, which is one vote short with member 7 down, and
-// gives the other two one proposal per interval. Some slot is decided before each timeout.
-func TestLeaderThatWithholdsAFullWindowIsReplaced(t *testing.T) {
+// gives the other two one proposal per interval. The three relay what they get.
+func TestLeaderThatWithholdsAFullWindowDelaysNoSlot(t *testing.T) {
 	const releaseInterval = 900 * time.Millisecond
 	c := startCluster(t, 7)
 	c.crashMembers(7)
@@ -235,12 +235,6 @@ func TestLeaderThatWithholdsAFullWindowIsReplaced(t *testing.T) {
 		return [][]byte{data}
 	}
 	c.isLoaded = true
-	if !c.runUntil(3*time.Second, func() bool { return c.getNode(2).core.View() == 1 }) {
-		t.Fatalf("the leader is not replaced:\n%s", c.describeNodes())
-	}
-	if c.checker.lastDecidedSlot < 2 {
-		t.Fatalf("%d slots were decided, expected the leader to make progress", c.checker.lastDecidedSlot)
-	}
-	c.requireProgress(2*time.Second, 10)
-	c.requireView(1)
+	c.requireProgress(releaseInterval-c.delay, 10)
+	c.requireView(0)
 }

@@ -59,7 +59,7 @@ func (k *checker) checkReady(n *node, ready Ready) {
 		if decision.Slot <= n.lastDecision || decision.Slot > n.executed+1 && decision.Slot != n.lastDecision+1 {
 			k.failf(n, "decided slot %d after slot %d, having executed slot %d", decision.Slot, n.lastDecision, n.executed)
 		}
-		if HashPayload(decision.Payload) != decision.Digest || validatePayload(0, decision.Payload) != nil {
+		if HashPayload(decision.Payload) != decision.Digest || validatePayload(0, decision) != nil {
 			k.failf(n, "decided the invalid payload %q", decision.Payload)
 		}
 		n.lastDecision = decision.Slot

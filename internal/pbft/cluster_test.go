@@ -155,8 +155,8 @@ func (c *cluster) useEd25519() {
 	}
 }
 
-func validatePayload(_ schema.MemberID, payload []byte) error {
-	if bytes.HasPrefix(payload, []byte("invalid")) {
+func validatePayload(_ schema.MemberID, proposal Batch) error {
+	if bytes.HasPrefix(proposal.Payload, []byte("invalid")) {
 		return errors.New("payload is invalid")
 	}
 	return nil

@@ -72,8 +72,9 @@ type Config struct {
 	LastLostView uint64
 
 	// ValidateProposal decides whether a backup prepares a fresh proposal. A refused proposal is
-	// offered again every StatusInterval. Payloads carried over by a view change are exempt.
-	ValidateProposal func(leader schema.MemberID, payload []byte) error
+	// offered again every StatusInterval and by RetryProposals, and so is one that waits for the slot
+	// before it. Payloads carried over by a view change are exempt.
+	ValidateProposal func(leader schema.MemberID, proposal Batch) error
 	// VerifyCheckpoint returns the slot of a checkpoint that a quorum of this epoch has signed.
 	// Its result must depend only on proof and the epoch. Neither callback may call the Core.
 	VerifyCheckpoint func(proof []byte) (slot uint64, err error)

@@ -25,6 +25,8 @@ type Core struct {
 	slots []*slot
 	// delivered is the last slot that was emitted as a decision or covered by the checkpoint.
 	delivered uint64
+	// payloadSource is the last peer that supplied a missing payload.
+	payloadSource *peer
 
 	// isAbstaining starts as Config.HasLostVotes. It ends with a view above LastLostView whose
 	// NewView is this Core's, or holds lastViewChange, which this Core signed.
@@ -138,7 +140,7 @@ func (c *Core) dispatchMessage(sender *peer, message Message) error {
 	case *Checkpoint:
 		return c.handleCheckpoint(message)
 	case *PayloadReply:
-		return c.handlePayloadReply(message)
+		return c.handlePayloadReply(sender, message)
 	case *PayloadRequest:
 		c.handlePayloadRequest(sender, message)
 	case *Echo:
@@ -158,6 +160,7 @@ func (c *Core) Tick(now time.Duration) {
 		c.monitor.isolatedAt = c.clock // the messages queued during the pause are out of date
 	}
 	c.now = now
+	c.requestDuePayloads()
 	complaintChanged := c.monitorLeader()
 	if c.clock < c.nextStatusAt && !complaintChanged {
 		return
@@ -166,9 +169,7 @@ func (c *Core) Tick(now time.Duration) {
 	if c.clock >= c.nextStatusAt {
 		c.nextStatusAt = c.clock + c.config.StatusInterval
 		c.refillBudgets()
-		for _, s := range c.slots {
-			s.isRefused = false
-		}
+		c.RetryProposals()
 		c.advanceSlots()
 	}
 	c.countComplaints()
@@ -241,10 +242,19 @@ func (c *Core) sendMessage(to *peer, message Message) {
 }
 
 func (c *Core) broadcastMessage(message Message) {
-	data := EncodeMessage(c.config.Epoch, message)
+	c.multicastMessage(message, func(*peer) bool { return true })
+}
+
+// multicastMessage sends message to the other members that isRecipient selects.
+func (c *Core) multicastMessage(message Message, isRecipient func(*peer) bool) {
+	var data []byte
 	for _, p := range c.peers {
-		if p != c.self {
-			c.ready.Messages = append(c.ready.Messages, Outbound{p.ID, data})
+		if p == c.self || !isRecipient(p) {
+			continue
 		}
+		if data == nil {
+			data = EncodeMessage(c.config.Epoch, message)
+		}
+		c.ready.Messages = append(c.ready.Messages, Outbound{p.ID, data})
 	}
 }

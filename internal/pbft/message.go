@@ -55,7 +55,7 @@ func PeekEpoch(data []byte) (epoch uint64, ok bool) {
 	return binary.BigEndian.Uint64(data[1:]), true
 }
 
-// A Proposal is the leader's prepare vote together with its payload.
+// A Proposal is the leader's prepare vote together with its payload. Backups relay it.
 type Proposal struct {
 	Vote    Vote
 	Payload []byte

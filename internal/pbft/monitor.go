@@ -1,7 +1,6 @@
 package pbft
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/lomafreight/septet/schema"
@@ -19,8 +18,6 @@ type monitor struct {
 	enteredAt time.Duration
 	// progressAt is when the last slot was delivered, or when nothing was pending.
 	progressAt time.Duration
-	// stallDuration is the result of measureStall at the last Tick.
-	stallDuration time.Duration
 	// isolatedAt and connectedAt are when hearsQuorum was last false and true.
 	isolatedAt, connectedAt time.Duration
 	// healthySince is when the leader last used more than half of the next lower timeout.
@@ -60,6 +57,10 @@ func (c *Core) hearsQuorum() bool {
 	return count >= c.quorumSize
 }
 
+// IsIsolated reports whether this member hears no quorum, or did so recently that the leader's first
+// Status may still be in flight. It then complains about no other member.
+func (c *Core) IsIsolated() bool { return c.clock-c.monitor.isolatedAt < 2*c.config.StatusInterval }
+
 // monitorLeader updates this member's complaint and reports whether it has changed.
 func (c *Core) monitorLeader() bool {
 	m := &c.monitor
@@ -71,7 +72,6 @@ func (c *Core) monitorLeader() bool {
 	if c.view.isActive && c.UndecidedCount() == 0 {
 		m.progressAt = c.clock
 	}
-	m.stallDuration = c.measureStall()
 	c.reduceBackoff()
 
 	shouldComplain := c.shouldComplain()
@@ -87,37 +87,20 @@ func (c *Core) monitorLeader() bool {
 	return true
 }
 
-// measureStall returns the time without progress, or half the age of the oldest undelivered proposal
-// if that is more. Without the latter, a leader could keep a full window waiting and release one slot
-// per timeout. The age counts half because a slot in a pipeline also waits for the writes of others.
-func (c *Core) measureStall() time.Duration {
-	duration := c.clock - c.monitor.progressAt
-	if !c.view.isActive || c.isLeader() {
-		return duration // the leader's own proposals may still be in its send queue
-	}
-	for _, s := range c.slots[c.delivered-c.checkpoint.Slot:] {
-		if _, isProposed := c.getProposedDigest(s); isProposed {
-			s.pendingSince = max(cmp.Or(s.pendingSince, c.clock), c.monitor.isolatedAt)
-			duration = max(duration, (c.clock-s.pendingSince)/2)
-		}
-	}
-	return duration
-}
-
 func (c *Core) shouldComplain() bool {
 	m, leader := &c.monitor, c.getLeader(c.view.number)
 	if leader == c.self && c.clock-m.connectedAt >= m.timeout {
 		return true // the backups may still hear this leader
 	}
-	if c.clock-m.isolatedAt < 2*c.config.StatusInterval {
-		return false // after a partition, the leader's first Status may still be in flight
+	if c.IsIsolated() {
+		return false
 	}
 	if m.viewChangeCount >= len(c.peers) && c.clock-m.enteredAt < c.config.Timeout {
 		return false // every member has been skipped, so do not rotate at network speed
 	}
 	// Only the leader itself can see that its disk hangs or that it receives nothing.
 	hasResigned := leader != c.self && leader.complaint.isInView(c.view.number)
-	isStalled := m.stallDuration >= 2*m.timeout
+	isStalled := c.clock-m.progressAt >= 2*m.timeout
 	cannotVote := c.isLostView(c.view.number) || (c.isAbstaining && c.view.isActive)
 	return m.isSuspected || cannotVote || hasResigned || isStalled || leader.hasEquivocated || c.isSilent(leader)
 }
@@ -140,7 +123,7 @@ func (c *Core) reduceBackoff() {
 	reduced := max(m.timeout/2, c.config.Timeout)
 	leader := c.getLeader(c.view.number)
 	isLeaderLate := leader != c.self && max(c.clock-leader.heardAt, leader.roundTripTime) > reduced/2
-	if !c.view.isActive || isLeaderLate || m.stallDuration > reduced || m.isolatedAt == c.clock {
+	if !c.view.isActive || isLeaderLate || c.clock-m.progressAt > reduced || m.isolatedAt == c.clock {
 		m.healthySince = c.clock
 	}
 	if c.clock-m.healthySince > reduced {

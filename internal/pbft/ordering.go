@@ -48,8 +48,8 @@ func (c *Core) getNextSlot() uint64 {
 
 func (c *Core) handleProposal(sender *peer, proposal *Proposal) error {
 	vote := &proposal.Vote
-	if vote.Phase != PhasePrepare || vote.Member != sender.ID || sender != c.getLeader(vote.View) {
-		return fmt.Errorf("proposal holds a %v of member %d, expected the sender's prepare as the leader of view %d",
+	if vote.Phase != PhasePrepare || vote.Member != c.getLeader(vote.View).ID {
+		return fmt.Errorf("proposal holds a %v of member %d, expected a prepare of the leader of view %d",
 			vote.Phase, vote.Member, vote.View)
 	}
 	s, err := c.storeVote(sender, vote)
@@ -73,7 +73,8 @@ func (c *Core) handleVote(sender *peer, vote *Vote) error {
 }
 
 // storeVote keeps the sender's first prepare or commit vote of a view, without verifying it, and
-// returns its slot. Any other vote can only be evidence of equivocation, and the result is nil.
+// returns its slot. It does the same for a relayed proposal. Any other vote can only be evidence of
+// equivocation, and the result is nil.
 func (c *Core) storeVote(sender *peer, vote *Vote) (*slot, error) {
 	if err := c.checkStatement(&vote.Statement, PhasePrepare, PhaseCommit); err != nil {
 		return nil, err
@@ -89,12 +90,19 @@ func (c *Core) storeVote(sender *peer, vote *Vote) (*slot, error) {
 	if s == nil {
 		return nil, nil
 	}
+	if signer != sender {
+		isStored, err := c.storeRelayedVote(s, sender, signer, vote)
+		if !isStored {
+			return nil, err
+		}
+		return s, nil
+	}
 	stored := &s.getBallots(vote.Phase)[signer.index]
-	if signer == sender && (stored.state == ballotAbsent || stored.View < vote.View) {
+	if stored.state == ballotAbsent || stored.View < vote.View {
 		*stored = ballot{*vote, ballotUnverified}
 		c.exposeConflicts(s, sender, vote)
 	}
-	if signer != sender || stored.Statement != vote.Statement {
+	if stored.Statement != vote.Statement {
 		return nil, c.detectEquivocation(stored, vote)
 	}
 	return s, nil
@@ -129,6 +137,16 @@ func (c *Core) handleDecision(certificate *Certificate) error {
 	s.decision, s.updatedAt = certificate, c.clock
 	c.advanceSlot(s)
 	return nil
+}
+
+// RetryProposals offers the refused proposals to Config.ValidateProposal again.
+func (c *Core) RetryProposals() {
+	for _, s := range c.slots {
+		if s.isRefused {
+			s.isRefused = false
+			c.advanceSlot(s)
+		}
+	}
 }
 
 func (c *Core) advanceSlots() {
@@ -178,10 +196,11 @@ func (c *Core) prepareSlot(s *slot) {
 		if !c.verifyBallot(&s.prepares[leader.index]) {
 			return
 		}
-		s.isRefused = c.config.ValidateProposal(leader.ID, payload) != nil
+		s.isRefused = c.config.ValidateProposal(leader.ID, Batch{c.view.number, s.number, digest, payload}) != nil
 		if s.isRefused || !c.isNextToPrepare(s) {
 			return
 		}
+		c.relayProposal(s, leader, payload)
 	}
 	c.signPrepare(s, digest, payload)
 }
@@ -215,6 +234,8 @@ func (c *Core) decideSlot(s *slot) {
 		if s.commits[i].isCountable() {
 			if s.decision = c.assembleCertificate(s.commits[i].Statement, s.commits); s.decision != nil {
 				s.updatedAt = c.clock
+				// A member that has not prepared may need the commit votes of faulty members.
+				c.sendToUnprepared(s, s.decision.Statement, s.decision)
 			}
 		}
 	}

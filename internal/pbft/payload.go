@@ -82,12 +82,13 @@ func (c *Core) requestPayloads(s *slot) {
 		return
 	}
 	isRequested := false
+	s.nextRequest = 0
 	for _, digest := range c.listNeededDigests(s) {
 		if s.hasPayload(digest) {
 			continue
 		}
 		if holders := c.listHolders(s, digest); len(holders) > 0 {
-			c.sendMessage(holders[(c.self.index+s.requestCount)%len(holders)], &PayloadRequest{s.number, digest})
+			c.sendMessage(c.selectHolder(s, holders), &PayloadRequest{s.number, digest})
 			isRequested = true
 		}
 	}
@@ -95,6 +96,23 @@ func (c *Core) requestPayloads(s *slot) {
 		s.requestCount++
 		s.nextRequest = c.clock + min(time.Duration(s.requestCount)*c.config.StatusInterval, c.monitor.timeout/2)
 	}
+}
+
+// requestDuePayloads sends the requests whose delay has passed.
+func (c *Core) requestDuePayloads() {
+	for _, s := range c.slots {
+		if s.nextRequest != 0 {
+			c.requestPayloads(s)
+		}
+	}
+}
+
+// selectHolder starts with payloadSource, so that a holder that does not answer delays only one slot.
+func (c *Core) selectHolder(s *slot, holders []*peer) *peer {
+	if s.requestCount == 0 && slices.Contains(holders, c.payloadSource) {
+		return c.payloadSource
+	}
+	return holders[(c.self.index+s.requestCount)%len(holders)]
 }
 
 // listHolders returns the responsive peers that claim to hold the payload with digest.
@@ -133,13 +151,16 @@ func (c *Core) handlePayloadRequest(sender *peer, request *PayloadRequest) {
 	}
 }
 
-func (c *Core) handlePayloadReply(reply *PayloadReply) error {
+func (c *Core) handlePayloadReply(sender *peer, reply *PayloadReply) error {
 	s := c.getSlot(reply.Slot)
 	if s == nil || s.hasPayload(reply.Digest) {
 		return nil
 	}
 	if err := c.offerPayload(s, reply.Digest, reply.Payload); err != nil {
 		return err
+	}
+	if s.hasPayload(reply.Digest) {
+		c.payloadSource = sender
 	}
 	c.advanceSlot(s)
 	c.assembleNewView()

@@ -230,8 +230,8 @@ func TestCarriedOverPayloadIsNotValidatedAgain(t *testing.T) {
 	c.runFor(50 * time.Millisecond)
 	for _, n := range c.nodes {
 		c.crashNode(n, 0)
-		n.config.ValidateProposal = func(_ schema.MemberID, payload []byte) error {
-			t.Errorf("validated %q", payload)
+		n.config.ValidateProposal = func(_ schema.MemberID, proposal Batch) error {
+			t.Errorf("validated %q", proposal.Payload)
 			return nil
 		}
 	}

@@ -22,10 +22,8 @@ type slot struct {
 	decision *Certificate
 	payloads []payload
 
-	// isRefused suppresses ValidateProposal until the next status interval.
+	// isRefused suppresses ValidateProposal until RetryProposals.
 	isRefused bool
-	// pendingSince is when the monitor first saw the current view's proposal, or zero.
-	pendingSince time.Duration
 	// updatedAt is when this member last sent a vote or reached the decision.
 	updatedAt    time.Duration
 	requestCount int

@@ -2,6 +2,7 @@ package pbft
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/schema"
@@ -15,6 +16,20 @@ func (c *Core) RoundTripTime(member schema.MemberID) (roundTripTime time.Duratio
 		return 0, false
 	}
 	return p.roundTripTime, p.hasRoundTripTime || p == c.self
+}
+
+// QuorumRoundTripTime returns the time within which a quorum answers. Faulty members can raise it no
+// higher than the slowest correct one's, and it is capped for when they are needed to make up the count.
+func (c *Core) QuorumRoundTripTime() time.Duration {
+	var buffer [schema.MaxMembers]time.Duration
+	roundTrips := buffer[:1] // this member's own
+	for _, p := range c.peers {
+		if p.hasRoundTripTime {
+			roundTrips = append(roundTrips, p.roundTripTime)
+		}
+	}
+	slices.Sort(roundTrips)
+	return min(roundTrips[min(len(roundTrips), c.quorumSize)-1], 2*c.config.Timeout)
 }
 
 func (c *Core) handleEcho(sender *peer, echo *Echo) {

@@ -91,6 +91,10 @@ func (s *transcript) runCommand(command string, arguments []string) {
 			fmt.Fprintf(&s.output, "    %d keeps %d of %d records\n", n.config.Self, n.durableCount, len(n.wal))
 			s.crashNode(n, 0)
 		}
+	case "complain": // MEMBER...
+		for _, n := range nodes {
+			n.core.Complain()
+		}
 	case "start": // MEMBER...
 		for _, n := range nodes {
 			s.startNode(n)

@@ -88,7 +88,7 @@ func (c *Core) enterView(view viewState) {
 	c.view = view
 	c.monitor.progressAt = c.clock
 	for _, s := range c.slots {
-		s.isRefused, s.nextRequest, s.pendingSince = false, 0, 0
+		s.isRefused, s.nextRequest = false, 0
 	}
 }
 

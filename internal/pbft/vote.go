@@ -72,7 +72,7 @@ func (e *Endorsement) Wire(c *wire.Codec) {
 }
 
 // A Vote is a signed Statement, the only signed structure in the protocol. As a Message it is the
-// sender's own prepare or commit vote, or a leader's prepare vote relayed to expose equivocation.
+// sender's own prepare or commit vote, or a leader's prepare vote that a backup relays.
 type Vote struct {
 	Statement
 	Endorsement

@@ -166,9 +166,14 @@ var mutants = []mutant{
 		"internal/sim", "BetweenInstallingAndSaving",
 	},
 	{
-		"only the gap between decisions is timed", "internal/pbft/monitor.go",
-		"duration = max(duration, (c.clock-s.pendingSince)/2)", "",
+		"backups do not relay proposals", "internal/pbft/ordering.go",
+		"c.relayProposal(s, leader, payload)", "",
 		"internal/pbft", "WithholdsAFullWindow",
+	},
+	{
+		"proposals are prepared out of order", "internal/pbft/ordering.go",
+		" || !c.isNextToPrepare(s)", "",
+		"internal/liar", "AdvanceLogAge",
 	},
 	{
 		"a head is passed on only once it is executed", "internal/node/peers.go",

@@ -1,0 +1,69 @@
+package pbft
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// Members 1 and 2 send members 6 and 7 nothing but status messages.
+func TestStarvedMembersDecideWithoutRetransmission(t *testing.T) {
+	const delay = 5 * time.Millisecond
+	for length, limit := range map[int]time.Duration{maxRelayedLength: 5 * delay, maxRelayedLength + 1: 8*delay + 2*tickInterval} {
+		t.Run(fmt.Sprint(length), func(t *testing.T) {
+			c := startCluster(t, 7)
+			c.delay, c.checkpointsEnabled = delay, false
+			copyCount := 0
+			c.isDropped = func(from, to *node, message Message) bool {
+				_, isStatus := message.(*Status)
+				isDropped := from.config.Self <= 2 && to.config.Self >= 6 && !isStatus
+				if !isDropped && len(EncodeMessage(testEpoch, message)) > length {
+					copyCount++
+				}
+				return isDropped
+			}
+			// The first payload request may go to a faulty member.
+			c.propose(c.getNode(1), strings.Repeat("a", length))
+			c.runFor(time.Second)
+			copyCount = 0
+			c.propose(c.getNode(1), strings.Repeat("b", length))
+			if !c.runUntil(limit, func() bool { return c.hasExecuted(2) }) {
+				t.Errorf("slot 2 is not executed after %v:\n%s", limit, c.describeNodes())
+			}
+			if length > maxRelayedLength && copyCount != 6 {
+				t.Errorf("the payload was sent %d times, expected once per backup", copyCount)
+			}
+			c.requireView(0)
+		})
+	}
+}
+
+func TestForgedRelayIsNotBlamedOnTheLeader(t *testing.T) {
+	c := startCluster(t, 4)
+	payload := []byte("forged")
+	vote := c.signAs(1, Statement{PhasePrepare, testEpoch, 0, 1, HashPayload(payload)})
+	vote.Signature[0]++
+	for _, n := range c.nodes[2:] {
+		if n.core.Step(2, EncodeMessage(testEpoch, &Proposal{vote, payload})) == nil {
+			t.Errorf("member %d accepted a forged relay", n.config.Self)
+		}
+	}
+	c.requireProgress(time.Second, 3)
+	c.requireView(0)
+}
+
+func TestSlotBehindAGapIsNotPrepared(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	core, _ := New(c.getNode(4).config, nil)
+	for _, step := range []struct{ slot, expectedCount int }{{3, 0}, {2, 0}, {1, 3}} {
+		payload := []byte{byte(step.slot)}
+		vote := c.signAs(1, Statement{PhasePrepare, testEpoch, 0, uint64(step.slot), HashPayload(payload)})
+		if err := core.Step(1, EncodeMessage(testEpoch, &Proposal{vote, payload})); err != nil {
+			t.Fatal(err)
+		}
+		if count := len(core.TakeReady().Accepted); count != step.expectedCount {
+			t.Errorf("the proposal for slot %d prepared %d slots, expected %d", step.slot, count, step.expectedCount)
+		}
+	}
+}
