@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -59,9 +58,5 @@ func readEvidence(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, evidence.MaxLength+1))
-	if len(data) > evidence.MaxLength {
-		return nil, fmt.Errorf("%s has more than %d bytes", path, evidence.MaxLength)
-	}
-	return data, err
+	return evidence.Read(file)
 }

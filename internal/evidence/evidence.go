@@ -5,7 +5,10 @@
 package evidence
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"math"
 
 	"github.com/lomafreight/septet/internal/pbft"
 	"github.com/lomafreight/septet/internal/wire"
@@ -14,10 +17,9 @@ import (
 )
 
 const (
-	magic         = "septet-evidence\n"
-	formatVersion = 1
-	// MaxLength bounds a file. An InvalidBatch holds a snapshot of the state.
-	MaxLength = 1 << 30
+	magic          = "septet-evidence\n"
+	formatVersion  = 1
+	maxChainLength = math.MaxInt32
 )
 
 // A Kind classifies misbehaviour.
@@ -29,7 +31,7 @@ const (
 	KindEquivocation Kind = "equivocation"
 	// KindFalseCosignature is a cosignature of a tree that contradicts a committed head.
 	KindFalseCosignature Kind = "false-cosignature"
-	// KindFork is two committed heads that contradict each other: more than f members are faulty.
+	// KindFork is a contradiction of a committed head that f members cannot have signed alone.
 	KindFork Kind = "fork"
 )
 
@@ -63,13 +65,23 @@ func (f *file) Wire(c *wire.Codec) {
 		c.Fail(fmt.Errorf("file does not start with %q", magic))
 	}
 	c.Version(formatVersion)
-	c.Bytes(&f.chain, MaxLength)
+	c.Bytes(&f.chain, maxChainLength)
 	proofs.Code(c, &f.proof)
 }
 
 // Marshal returns the file for proof. Chain must hold every epoch that proof refers to.
 func Marshal(chain *verify.Chain, proof Proof) []byte {
 	return wire.Marshal(&file{chain.Marshal(), proof})
+}
+
+// Read returns the content of a file. An InvalidBatch holds a whole state, so there is no limit on
+// its length, but Read stops early at input that Verify will refuse for its first bytes.
+func Read(input io.Reader) ([]byte, error) {
+	header, err := io.ReadAll(io.LimitReader(input, int64(len(magic))))
+	if err != nil || string(header) != magic {
+		return header, err
+	}
+	return io.ReadAll(io.MultiReader(bytes.NewReader(header), input))
 }
 
 // Verify checks an untrusted file against the genesis hash.
