@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/schema"
@@ -62,9 +63,9 @@ func (k noteKey) String() string {
 	return fmt.Sprintf("%s+%x+%s", k.name, k.computeID(), base64.StdEncoding.EncodeToString(k.encode()))
 }
 
-func (k noteKey) appendSignatureLine(text, signature []byte) []byte {
+func (k noteKey) wrapSignature(signature []byte) note.Signature {
 	id := k.computeID()
-	return fmt.Appendf(text, "%s%s %s\n", signaturePrefix, k.name, base64.StdEncoding.EncodeToString(append(id[:], signature...)))
+	return note.Signature{Name: k.name, Hash: binary.BigEndian.Uint32(id[:]), Base64: base64.StdEncoding.EncodeToString(append(id[:], signature...))}
 }
 
 // FormatCheckpoint returns head as a C2SP checkpoint: a signed note with the origin signature, if
@@ -74,13 +75,13 @@ func (c *Chain) FormatCheckpoint(head *schema.Head) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text := append(head.NoteText(c.origin), '\n')
+	signed := &note.Note{Text: string(head.NoteText(c.origin))}
 	if head.OriginSignature != nil {
 		logKey, err := c.getLogNoteKey()
 		if err != nil {
 			return nil, err
 		}
-		text = logKey.appendSignatureLine(text, head.OriginSignature[:])
+		signed.Sigs = append(signed.Sigs, logKey.wrapSignature(head.OriginSignature[:]))
 	}
 	for _, cosignature := range head.Cosignatures {
 		member := membership.ByID(cosignature.Member)
@@ -88,9 +89,9 @@ func (c *Chain) FormatCheckpoint(head *schema.Head) ([]byte, error) {
 			return nil, fmt.Errorf("cosigner with ID %d is not a member of epoch %d", cosignature.Member, membership.Epoch)
 		}
 		timestamp := binary.BigEndian.AppendUint64(nil, head.Seal.CosignatureTime())
-		text = c.getMemberNoteKey(member).appendSignatureLine(text, append(timestamp, cosignature.Signature[:]...))
+		signed.Sigs = append(signed.Sigs, c.getMemberNoteKey(member).wrapSignature(append(timestamp, cosignature.Signature[:]...)))
 	}
-	return text, nil
+	return note.Sign(signed)
 }
 
 // A Checkpoint is a parsed but unverified C2SP checkpoint. Chain.AssembleHead adds its seal.
@@ -139,6 +140,14 @@ func parseCheckpoint(lines []line) (*Checkpoint, error) {
 		checkpoint.signatures[signer] = decoded[keyIDLength:]
 	}
 	return checkpoint, nil
+}
+
+// CountSignatures returns the number of signature lines, whoever made them.
+func (p *Checkpoint) CountSignatures() int { return len(p.signatures) }
+
+// HasOriginSignature reports whether the log key has signed the tree of head.
+func (c *Chain) HasOriginSignature(head *schema.Head) bool {
+	return head.OriginSignature != nil && c.verifyOriginSignature(head, c.Latest().Authority) == nil
 }
 
 func (p *Checkpoint) findSignature(key noteKey) []byte {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/transparency-dev/formats/proof"
+
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
 )
@@ -33,11 +35,11 @@ func (c *Chain) FormatReceipt(receipt *schema.Receipt) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text := fmt.Appendf(nil, "%s\nextra %s\nindex %d\n", tlogProofHeader, base64.StdEncoding.EncodeToString(extra), receipt.Index)
+	encoded := proof.TLogProof{Index: uint64(receipt.Index), Checkpoint: checkpoint, ExtraData: extra}
 	for _, hash := range receipt.Proof {
-		text = append(base64.StdEncoding.AppendEncode(text, hash[:]), '\n')
+		encoded.Hashes = append(encoded.Hashes, hash)
 	}
-	return append(append(text, '\n'), checkpoint...), nil
+	return encoded.Marshal(), nil
 }
 
 // ParseReceipt parses what FormatReceipt returns, with the tolerance of ParseCheckpoint. The caller
