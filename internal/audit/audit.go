@@ -1,7 +1,8 @@
 // Package audit checks the log without trusting any replica, given the genesis hash and a source.
 //
 // A pass collects the heads of the sources, of the members and of files, proves that each is a
-// prefix of the largest served head, and replays the new entries with every signature check.
+// prefix of the largest served head, and replays the new entries with every signature check. It
+// succeeds only if a quorum of members attests that this head is the latest.
 //
 // Invariants: misbehaviour is reported only with evidence that verifies offline, and stays
 // reported while that file exists. Whatever could not be checked is an error of its own, never a
@@ -42,8 +43,10 @@ type Config struct {
 	HeadPaths []string
 	// WatchedServices are patterns of services whose certificates cause an Alert.
 	WatchedServices []string
-	// SkipMembers leaves out the members' own heads.
+	// SkipMembers leaves out the members' heads and attestations, so the audited head may be old.
 	SkipMembers bool
+	// AcceptedGapEnd is an index before which the operator lets pruned entries go unchecked.
+	AcceptedGapEnd int64
 	// OnEvent gets an Alert, Gap, Progress, Warning or Misbehaviour. Calls do not overlap.
 	OnEvent func(Event)
 }
@@ -67,6 +70,10 @@ type Auditor struct {
 	firstIndex int64
 	// unconfirmed holds heads of a quorum that were larger than any served tree.
 	unconfirmed []schema.Head
+	// isCatchingUp is set until a replay first reaches the latest head.
+	isCatchingUp bool
+	// pendingAlertCount counts the alerts that no Summary has reported.
+	pendingAlertCount int64
 
 	// savedAt is zero until there is a state file, so a search works soon after the first start.
 	savedAt time.Time
@@ -75,7 +82,7 @@ type Auditor struct {
 
 // Open creates or resumes the state in config.Directory, and locks it.
 func Open(config Config) (_ *Auditor, err error) {
-	a := &Auditor{Config: config, hostNames: map[schema.PublicKey]string{}}
+	a := &Auditor{Config: config, hostNames: map[schema.PublicKey]string{}, isCatchingUp: true}
 	if a.directory, err = disk.MakeDirectory(config.Directory); err != nil {
 		return nil, err
 	}
@@ -113,8 +120,7 @@ func (a *Auditor) RunPass(ctx context.Context) (*Summary, error) {
 	// A source that prunes during the pass has a later head, which justifies that.
 	a.Client.Retry(ctx, func() bool {
 		err = a.auditLatest(ctx, summary)
-		_, isPruned := errors.AsType[*logclient.PrunedError](err)
-		return !isPruned
+		return !logclient.IsPruned(err)
 	})
 	if errors.Is(err, logclient.ErrUnavailable) {
 		err = fmt.Errorf("%w after %d entries: %w", ErrIncomplete, a.getSize(), err)
@@ -125,50 +131,38 @@ func (a *Auditor) RunPass(ctx context.Context) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	if summary.missed != nil {
-		return nil, fmt.Errorf("%w: entries %d to %d were pruned before this auditor read them", ErrIncomplete, summary.missed.Start, summary.missed.End-1)
-	}
 	summary.Tree, summary.Epoch, summary.FirstIndex = a.head.Tree, a.chain.Epoch(), a.firstIndex
+	summary.AlertCount, a.pendingAlertCount = a.pendingAlertCount, 0
+	a.isDirty = a.isDirty || summary.AlertCount > 0
 	return summary, nil
 }
 
+// auditLatest replays what the sources serve even if the pass is then incomplete.
 func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
-	tree, witnesses, err := a.collectHeads(ctx)
+	files, unreadableErr, err := a.readHeadFiles()
 	if err != nil {
 		return err
 	}
-	unconfirmedErr, err := a.compareHeads(ctx, tree, witnesses, summary)
+	survey, witnesses, err := a.collectHeads(ctx, files)
 	if err != nil {
 		return err
 	}
-	if a.head == nil || a.head.Size <= tree.Head.Size {
-		if err := a.checkExtension(ctx, tree); err != nil {
+	compared, err := a.compareHeads(ctx, survey.Tree, witnesses)
+	if err != nil {
+		return err
+	}
+	if compared.extendsPrevious {
+		a.chain, a.head = survey.Tree.Chain, survey.Tree.Head
+		if err := a.replayRetained(ctx, survey.Tree, summary); err != nil {
 			return err
 		}
-		a.chain, a.head = tree.Chain, tree.Head
-		if err := a.replayRetained(ctx, tree, summary); err != nil {
-			return err
+		if a.isCatchingUp && survey.FreshnessErr == nil {
+			a.isCatchingUp, a.isDirty = false, true
 		}
 	}
-	return unconfirmedErr
-}
-
-// replayRetained replays up to the head of tree, from a snapshot if the next entry is pruned.
-func (a *Auditor) replayRetained(ctx context.Context, tree *logclient.Tree, summary *Summary) error {
-	for {
-		err := a.replay(ctx, tree, summary)
-		pruned, isPruned := errors.AsType[*logclient.PrunedError](err)
-		if !isPruned {
-			return err
-		}
-		_, machine, err := tree.ReadSnapshot(ctx, max(pruned.FirstIndex, a.getSize()+1))
-		if err != nil {
-			return fmt.Errorf("%w, and %w", pruned, err)
-		}
-		gap := &Gap{Start: a.getSize(), End: machine.View().LogSize()}
-		if a.OnEvent(gap); gap.Start > 0 {
-			summary.missed = gap
-		}
-		a.machine, a.view, a.firstIndex, a.isDirty = machine, machine.View(), gap.End, true
+	if err := errors.Join(unreadableErr, compared.unresolvedErr, survey.FreshnessErr); err != nil {
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
+	summary.Consistent = compared.consistent
+	return nil
 }

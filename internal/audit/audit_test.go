@@ -109,7 +109,7 @@ func (f *fixture) runAudit(config Config, sources ...string) outcome {
 	return f.runAuditWithTimeout(time.Minute, config, sources...)
 }
 
-func (f *fixture) runAuditWithTimeout(timeout time.Duration, config Config, sources ...string) (o outcome) {
+func (f *fixture) runAuditWithTimeout(timeout time.Duration, config Config, sources ...string) outcome {
 	f.t.Helper()
 	if len(sources) == 0 {
 		sources = []string{f.url}
@@ -118,11 +118,17 @@ func (f *fixture) runAuditWithTimeout(timeout time.Duration, config Config, sour
 	config.Client, err = logclient.New(f.GenesisHash(), sources, timeout)
 	check(f.t, err)
 	defer config.Client.Close()
-	config.SkipMembers, config.OnEvent = true, func(event Event) { o.events = append(o.events, event) }
+	config.SkipMembers = true
+	return runPass(f.t, config)
+}
+
+func runPass(t *testing.T, config Config) (o outcome) {
+	t.Helper()
+	config.OnEvent = func(event Event) { o.events = append(o.events, event) }
 	auditor, err := Open(config)
-	check(f.t, err)
-	o.summary, o.err = auditor.RunPass(f.t.Context())
-	check(f.t, auditor.Close())
+	check(t, err)
+	o.summary, o.err = auditor.RunPass(t.Context())
+	check(t, auditor.Close())
 	return o
 }
 
@@ -263,7 +269,7 @@ func TestHeadOfAMinorityDoesNotFailTheAudit(t *testing.T) {
 	for range 2 { // as large as the log, then larger
 		fork.issue("payments", 1)
 		head := *fork.GetHead()
-		head.Cosignatures = head.Cosignatures[:2]
+		head.Cosignatures, head.OriginSignature = head.Cosignatures[:2], nil
 		paths = append(paths, fork.writeCheckpoint(&head))
 	}
 	o := f.runAudit(Config{Directory: t.TempDir(), HeadPaths: paths})
@@ -417,11 +423,14 @@ func TestPruningMustRespectTheRetention(t *testing.T) {
 	f.advanceAge(testRetention)
 	f.expectSuccess(f.runAudit(Config{Directory: t.TempDir()}), snapshotSize)
 	f.expectSuccess(f.runAudit(current), 0)
-	f.expectIncomplete(f.runAudit(late), "were pruned before this auditor read them")
+	for _, late.AcceptedGapEnd = range []int64{0, 0, snapshotSize - 1} {
+		f.expectIncomplete(f.runAudit(late), "were pruned before this auditor read them")
+	}
+	late.AcceptedGapEnd = snapshotSize
 	f.expectSuccess(f.runAudit(late), snapshotSize)
 }
 
-func TestPruningUnderAShortenedRetentionIsAccepted(t *testing.T) {
+func TestPruningUnderAShortenedRetentionNeedsTheOperator(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.issue("web", 600)
@@ -435,7 +444,8 @@ func TestPruningUnderAShortenedRetentionIsAccepted(t *testing.T) {
 	f.Publish()
 	f.expectIncomplete(f.runAuditWithTimeout(retryTimeout, Config{Directory: t.TempDir()}), "but the retention is 1h")
 	f.advanceAge(parameters.Retention)
-	f.expectSuccess(f.runAudit(Config{Directory: t.TempDir()}), snapshotSize)
+	f.expectIncomplete(f.runAudit(Config{Directory: t.TempDir()}), fmt.Sprint("--accept-gap ", snapshotSize))
+	f.expectSuccess(f.runAudit(Config{Directory: t.TempDir(), AcceptedGapEnd: snapshotSize}), snapshotSize)
 }
 
 func TestDamagedStateIsRefused(t *testing.T) {

@@ -55,12 +55,10 @@ type Summary struct {
 	// FirstIndex starts the entries that this and earlier passes have replayed without a gap.
 	FirstIndex    int64 `json:"first_index"`
 	ReplayedCount int64 `json:"replayed"`
-	AlertCount    int64 `json:"alerts"`
+	// AlertCount includes the alerts of the incomplete passes since the previous Summary.
+	AlertCount int64 `json:"alerts"`
 	// Consistent names the members, sources and files whose heads are prefixes of Tree.
 	Consistent []string `json:"consistent"`
-
-	// missed is a Gap that follows entries which the Auditor has replayed.
-	missed *Gap
 }
 
 func (*Alert) Name() string        { return "alert" }

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/evidence"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -19,7 +20,7 @@ import (
 const maxHeadFiles = 10_000
 
 // originLine matches the line at which the checkpoint in a receipt starts.
-var originLine = regexp.MustCompile(`(?m)^[ \t]*[a-z0-9.-]+/septet/[0-9a-f]{64}\s*$`)
+var originLine = regexp.MustCompile(`(?m)^\x{feff}?[ \t]*[a-z0-9.-]+/septet/[0-9a-f]{64}\s*$`)
 
 // A headFile is a checkpoint or a receipt that someone has handed to the auditor.
 type headFile struct {
@@ -27,7 +28,10 @@ type headFile struct {
 	text []byte
 }
 
-func (a *Auditor) readHeadFiles() (files []headFile, err error) {
+var errNoCheckpoint = errors.New("it is neither a checkpoint nor a receipt")
+
+// readHeadFiles skips the files that are no heads. UnreadableErr reports those that may be one.
+func (a *Auditor) readHeadFiles() (files []headFile, unreadableErr, err error) {
 	for _, path := range a.HeadPaths {
 		paths := []string{path}
 		if entries, err := os.ReadDir(path); err == nil {
@@ -39,18 +43,21 @@ func (a *Auditor) readHeadFiles() (files []headFile, err error) {
 			}
 		}
 		if len(files)+len(paths) > maxHeadFiles {
-			return nil, fmt.Errorf("there are more than %d checkpoint and receipt files", maxHeadFiles)
+			return nil, nil, fmt.Errorf("there are more than %d checkpoint and receipt files", maxHeadFiles)
 		}
 		for _, path := range paths {
 			text, err := ReadHeadFile(path)
-			if err != nil {
+			switch {
+			case errors.Is(err, errNoCheckpoint):
 				a.OnEvent(&Warning{path, "no head: " + err.Error()})
-				continue
+			case err != nil:
+				unreadableErr = fmt.Errorf("head file %s: %w", path, err)
+			default:
+				files = append(files, headFile{path, text})
 			}
-			files = append(files, headFile{path, text})
 		}
 	}
-	return files, nil
+	return files, unreadableErr, nil
 }
 
 // ReadHeadFile returns the checkpoint in a checkpoint or receipt file, without verifying it.
@@ -64,33 +71,28 @@ func ReadHeadFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if origin := originLine.FindIndex(text); origin != nil {
-		text = text[origin[0]:]
+	origin := originLine.FindIndex(text)
+	if origin == nil {
+		return nil, errNoCheckpoint
 	}
+	text = text[origin[0]:]
 	_, err = verify.ParseCheckpoint(text)
 	return text, err
 }
 
-// parse returns the head in the epoch to which most of its cosigners belong. A checkpoint has no
-// seal, so the head's has only the epoch and the time, which is all that a cosignature depends on.
-func (f headFile) parse(chain *verify.Chain) (best *schema.Head, err error) {
-	checkpoint, err := verify.ParseCheckpoint(f.text)
-	if err != nil {
-		return nil, err
-	}
+// buildWitness places the head in the epoch to which most of its cosigners belong. A checkpoint has
+// no seal, so the head's has only the epoch and the time, which is all that a cosignature depends on.
+func (f headFile) buildWitness(chain *verify.Chain) witness {
+	checkpoint, _ := verify.ParseCheckpoint(f.text) // ReadHeadFile has parsed it
+	best, cosignatureTime := &schema.Head{Tree: checkpoint.Tree}, findCosignatureTime(f.text)
 	for epoch := range chain.Epoch() + 1 {
-		head, err := chain.AssembleHead(checkpoint, &schema.Seal{Epoch: epoch, Time: findCosignatureTime(f.text)}, nil)
-		if err != nil {
-			return nil, err
-		}
-		if best == nil || len(head.Cosignatures) >= len(best.Cosignatures) {
+		head, err := chain.AssembleHead(checkpoint, &schema.Seal{Epoch: epoch, Time: cosignatureTime}, nil)
+		if err == nil && len(head.Cosignatures) >= len(best.Cosignatures) {
 			best = head
 		}
 	}
-	if len(best.Cosignatures) == 0 {
-		return nil, errors.New("no member of a known epoch has cosigned it")
-	}
-	return best, nil
+	isMinority := !evidence.ExceedsFaultBound(chain, best) && len(evidence.ListCosigners(chain, best)) == checkpoint.CountSignatures()
+	return witness{source: f.path, head: best, isMinority: isMinority}
 }
 
 // findCosignatureTime returns the time of the first member's cosignature in a checkpoint, or 0.

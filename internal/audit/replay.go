@@ -147,7 +147,7 @@ func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summar
 			return err
 		}
 		if record.Operation == OperationIssue && state.CoversPattern(a.WatchedServices, record.Service) {
-			summary.AlertCount++
+			a.pendingAlertCount++
 			a.OnEvent(&Alert{record})
 		}
 	}

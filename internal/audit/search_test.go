@@ -68,12 +68,3 @@ func FuzzSegment(f *testing.F) {
 		_, _ = openIndexWriter(disk.Directory(directory), 1)
 	})
 }
-
-func FuzzHeadFile(f *testing.F) {
-	f.Add([]byte("example.test/septet/00\n1\n\n— r1.replica.example.test AAAA\n"))
-	f.Fuzz(func(t *testing.T, text []byte) {
-		if seconds := findCosignatureTime(text); seconds < 0 {
-			t.Fatalf("time is %d", seconds)
-		}
-	})
-}

@@ -29,6 +29,18 @@ type savedState struct {
 	unconfirmed []schema.Head
 	firstIndex  int64
 	image       *state.Image
+	progress    savedProgress
+}
+
+// savedProgress extends the state file. It is absent from one without these fields set.
+type savedProgress struct {
+	isCatchingUp      bool
+	pendingAlertCount int64
+}
+
+func codeProgress(c *wire.Codec, p *savedProgress) {
+	c.Bool(&p.isCatchingUp)
+	wire.Int64(c, &p.pendingAlertCount)
 }
 
 func (s *savedState) Wire(c *wire.Codec) {
@@ -38,6 +50,7 @@ func (s *savedState) Wire(c *wire.Codec) {
 	wire.List(c, &s.unconfirmed, maxUnconfirmedHeads)
 	wire.Int64(c, &s.firstIndex)
 	wire.Optional(c, &s.image)
+	wire.Extension(c, &s.progress, codeProgress)
 }
 
 func (a *Auditor) saveIfDue() error {
@@ -72,6 +85,7 @@ func (a *Auditor) save() error {
 
 func (a *Auditor) encodeState() ([]byte, error) {
 	saved := &savedState{chain: a.chain.Marshal(), head: *a.head, unconfirmed: a.unconfirmed, firstIndex: a.firstIndex}
+	saved.progress = savedProgress{a.isCatchingUp, a.pendingAlertCount}
 	estimatedLength := len(saved.chain) + 1<<16
 	if a.view != nil {
 		image, err := a.view.BuildImage()
@@ -116,7 +130,11 @@ func (a *Auditor) decodeState(data []byte) (err error) {
 		return err
 	}
 	a.head, a.unconfirmed, a.firstIndex = &saved.head, saved.unconfirmed, saved.firstIndex
+	a.isCatchingUp, a.pendingAlertCount = saved.progress.isCatchingUp || saved.image == nil, saved.progress.pendingAlertCount
 	if saved.image != nil {
+		if saved.image.LogSize > saved.head.Size {
+			return fmt.Errorf("state has size %d, expected at most the head's %d", saved.image.LogSize, saved.head.Size)
+		}
 		if a.machine, err = saved.image.Restore(a.chain.Genesis()); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,10 +66,18 @@ func newAuditCommand() *cobra.Command {
 	flags.StringVar(&settings.Directory, "dir", defaultAuditDirectory, "`directory` of the saved state, the search index and the evidence")
 	flags.StringArrayVar(&settings.HeadPaths, "head", nil, "a checkpoint, a receipt or a directory of them, whose `path` is read at each pass (repeatable)")
 	flags.StringArrayVar(&settings.WatchedServices, "watch", nil, "alert on certificates for a service or a `pattern` such as 'billing-*' (repeatable)")
-	flags.BoolVar(&settings.SkipMembers, "skip-members", false, "do not ask the members for their heads, as when auditing an old mirror")
+	flags.Func("accept-gap", "continue from a snapshot, and leave the pruned entries before this `index` unchecked", func(text string) (err error) {
+		settings.AcceptedGapEnd, err = strconv.ParseInt(text, 10, 64)
+		return err
+	})
+	addSkipMembersFlag(command, &settings.SkipMembers)
 	addDurationFlag(command, &interval, "interval", 10*time.Second, "pause between passes")
 	flags.Lookup("json").Usage = "print each event as one line of JSON"
 	return command
+}
+
+func addSkipMembersFlag(command *cobra.Command, target *bool) {
+	command.Flags().BoolVar(target, "skip-members", false, "do not ask the members, and accept a log that may be behind them, such as an old mirror")
 }
 
 func checkAuditSettings(settings *audit.Config, interval time.Duration) error {

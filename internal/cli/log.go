@@ -47,12 +47,12 @@ func newLogPolicyCommand() *cobra.Command {
 func newLogCheckpointCommand() *cobra.Command {
 	return newSessionCommand(&cobra.Command{
 		Use:     "checkpoint",
-		Short:   "Print the largest verified tree head as a C2SP checkpoint",
+		Short:   "Print the largest tree head with the log's signature, as a C2SP checkpoint",
 		Long:    "Checkpoint works without a quorum, so the head is committed but may not be the latest.",
 		Example: "  septet log checkpoint",
 		Args:    cobra.NoArgs,
 	}, loadNoKey, func(ctx context.Context, s *session, _ []string) error {
-		head, err := s.GetHead(ctx)
+		head, err := s.GetCheckpoint(ctx)
 		if err != nil {
 			return err
 		}

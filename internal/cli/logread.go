@@ -29,7 +29,7 @@ func readReceipt(ctx context.Context, source *logclient.Client, argument string)
 		return nil, nil, err
 	}
 	if index >= tree.Head.Size {
-		return nil, nil, &exitError{exitNotFound, fmt.Errorf("entry %d does not exist: the log has %d entries", index, tree.Head.Size)}
+		return nil, nil, &exitError{exitNotFound, fmt.Errorf("entry %d does not exist: the sources have %d entries", index, tree.Head.Size)}
 	}
 	receipt, err := tree.ReadReceipt(ctx, index)
 	if pruned, isPruned := errors.AsType[*logclient.PrunedError](err); isPruned {
@@ -63,11 +63,19 @@ func newLogGetCommand() *cobra.Command {
 func newLogProveCommand() *cobra.Command {
 	return newSourceCommand(&cobra.Command{
 		Use:     "prove INDEX",
-		Short:   "Print the receipt of one entry under the latest head, as a C2SP tlog-proof",
+		Short:   "Print the receipt of one entry under the latest checkpoint, as a C2SP tlog-proof",
 		Example: "  septet log prove 4711 --log r1.example.net:7701 > receipt.tlog-proof",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, source *logclient.Client, arguments []string) error {
 		tree, receipt, err := readReceipt(command.Context(), source, arguments[0])
+		if err != nil {
+			return err
+		}
+		tree, err = source.OpenCheckpoint(command.Context(), tree.Chain, receipt.Index+1)
+		if err != nil {
+			return err
+		}
+		receipt, err = tree.ReadReceipt(command.Context(), receipt.Index)
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,8 @@ func newLogMirrorCommand() *cobra.Command {
 		Use:   "mirror DIR",
 		Short: "Create or update a verified copy of the log, which is also the backup",
 		Long: "Mirror copies what is new: tiles, the epoch chain, the checkpoint and a snapshot. Any static web\n" +
-			"server can serve DIR, and every --log flag accepts it. It holds no secret, but it shows the topology.",
+			"server can serve DIR, and every --log flag accepts it. It holds no secret, but it shows the topology.\n\n" +
+			"The exit code is 4 unless a quorum of members attests that the copy has the latest head. What the\nsources serve is stored all the same.",
 		Example: "  septet log mirror /srv/septet-log --log r1.example.net:7701 --log r2.example.net:7701",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, source *logclient.Client, arguments []string) error {
@@ -30,6 +31,9 @@ func newLogMirrorCommand() *cobra.Command {
 			}
 		}
 		result, err := mirror.Sync(command.Context(), source, options)
+		if errors.Is(err, logclient.ErrNotCurrent) {
+			return &exitError{exitUnavailable, err}
+		}
 		if err != nil {
 			return err
 		}
@@ -43,6 +47,7 @@ func newLogMirrorCommand() *cobra.Command {
 			options.Directory, result.FirstIndex, result.Size-1, result.Size-max(result.PreviousSize, result.FirstIndex), result.Epoch, result.Root))
 	})
 	command.Flags().BoolVar(&options.Repair, "repair", false, "also verify the files of earlier runs, and replace damaged ones")
+	addSkipMembersFlag(command, &options.SkipMembers)
 	return command
 }
 

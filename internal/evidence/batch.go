@@ -55,7 +55,7 @@ func (p *InvalidBatch) Verify(chain *verify.Chain) (*Finding, error) {
 		return nil, err
 	}
 	return &Finding{
-		Kind: KindInvalidEntry, Epoch: p.Head.Seal.Epoch, Culprits: listCosigners(chain, &p.Head),
+		Kind: KindInvalidEntry, Epoch: p.Head.Seal.Epoch, Culprits: ListCosigners(chain, &p.Head),
 		Summary: fmt.Sprintf("the committed head of size %d contains the invalid %v", p.Head.Size, err),
 	}, nil
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // A Conflict is a committed head and another cosigned head such that neither tree is a prefix of
-// the other. It proves a fork if Other is committed too, and otherwise that Other's cosigners lied.
+// the other. It proves a fork if Other ExceedsFaultBound, and otherwise that Other's cosigners lied.
 type Conflict struct {
 	Committed, Other schema.Head
 	// If the sizes differ, PrefixRoot is the root that the larger tree has at the size of the smaller,
@@ -39,16 +39,15 @@ func (p *Conflict) Verify(chain *verify.Chain) (*Finding, error) {
 	if err := chain.VerifyHead(&p.Committed); err != nil {
 		return nil, err
 	}
-	finding := &Finding{Kind: KindFalseCosignature, Epoch: p.Other.Seal.Epoch, Culprits: listCosigners(chain, &p.Other)}
-	if len(finding.Culprits) == 0 {
-		return nil, fmt.Errorf("the head of size %d has no valid cosignature of epoch %d", p.Other.Size, finding.Epoch)
-	}
+	finding := &Finding{Kind: KindFalseCosignature, Epoch: p.Other.Seal.Epoch, Culprits: ListCosigners(chain, &p.Other)}
 	subject := "a cosigned tree"
-	if membership, _ := chain.Membership(finding.Epoch); len(finding.Culprits) >= membership.Quorum() {
+	if ExceedsFaultBound(chain, &p.Other) {
 		// Either head may be the false one, so only a key that signed both is certainly faulty.
-		finding.Kind, subject = KindFork, "a head that a quorum has cosigned"
-		first := schema.Membership{Members: listCosigners(chain, &p.Committed)}
+		finding.Kind, subject = KindFork, "a tree that more members have signed than may be faulty"
+		first := schema.Membership{Members: ListCosigners(chain, &p.Committed)}
 		finding.Culprits = slices.DeleteFunc(finding.Culprits, func(m schema.Member) bool { return first.ByKey(m.SigningKey) == nil })
+	} else if len(finding.Culprits) == 0 {
+		return nil, fmt.Errorf("the head of size %d has no valid cosignature of epoch %d", p.Other.Size, finding.Epoch)
 	}
 	finding.Summary = fmt.Sprintf("%s, of size %d, contradicts the committed head of size %d", subject, p.Other.Size, p.Committed.Size)
 	return finding, nil
@@ -72,8 +71,15 @@ func (p *Conflict) checkTrees() error {
 	return nil
 }
 
-// listCosigners returns the distinct members with a valid cosignature on head.
-func listCosigners(chain *verify.Chain, head *schema.Head) (cosigners []schema.Member) {
+// ExceedsFaultBound reports whether f members cannot have signed head alone: it has more cosigners
+// than that, or the origin signature, which takes the shares of a quorum and outlasts key rotations.
+func ExceedsFaultBound(chain *verify.Chain, head *schema.Head) bool {
+	membership, err := chain.Membership(head.Seal.Epoch)
+	return chain.HasOriginSignature(head) || err == nil && len(ListCosigners(chain, head)) > membership.MaxFaulty()
+}
+
+// ListCosigners returns the distinct members with a valid cosignature on head.
+func ListCosigners(chain *verify.Chain, head *schema.Head) (cosigners []schema.Member) {
 	membership, err := chain.Membership(head.Seal.Epoch)
 	if err != nil {
 		return nil

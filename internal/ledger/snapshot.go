@@ -36,7 +36,7 @@ func WriteSnapshot(output io.Writer, head *schema.Head, view *state.View) error 
 
 // ReadSnapshot verifies an untrusted snapshot against chain, and returns its head and state.
 func ReadSnapshot(input io.Reader, chain *verify.Chain) (*schema.Head, *state.Machine, error) {
-	head, err := readHead(input)
+	head, err := ReadSnapshotHead(input)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -57,7 +57,8 @@ func ReadSnapshot(input io.Reader, chain *verify.Chain) (*schema.Head, *state.Ma
 	return head, machine, err
 }
 
-func readHead(input io.Reader) (*schema.Head, error) {
+// ReadSnapshotHead returns the unverified head with which a snapshot starts.
+func ReadSnapshotHead(input io.Reader) (*schema.Head, error) {
 	record, err := readRecord(input)
 	if err != nil {
 		return nil, err

@@ -123,7 +123,7 @@ func (l *Ledger) FindSnapshot(ages AgeRange) (*schema.Head, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return readHead(file)
+	return ReadSnapshotHead(file)
 }
 
 // ReadSnapshotChunk returns the chunk at cursor of the snapshot that FindSnapshot found for head.

@@ -2,10 +2,12 @@
 // replicas, and mirrors on a web server or in a directory.
 //
 // Invariants: every head that it returns is committed under the genesis hash, and every hash and
-// entry is verified against such a head. A source that lies is treated like one that is down.
+// entry is verified against such a head. A source that lies is treated like one that is down: no
+// unverified answer of one source decides what is accepted from another.
 package logclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +18,10 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +43,8 @@ const Concurrency = 8
 const (
 	minRetryDelay, maxRetryDelay = 20 * time.Millisecond, time.Second
 	snapshotTimeout              = 10 * time.Minute
+	// failureWeight multiplies the time that is charged for a failed request.
+	failureWeight = 16
 )
 
 // ErrUnavailable reports that no source served a valid answer in time.
@@ -46,6 +52,7 @@ var ErrUnavailable = errors.New("no source serves")
 
 // A PrunedError reports an entry whose body is older than the retention period, by a source's word.
 type PrunedError struct {
+	// FirstIndex is unverified, and only for messages.
 	FirstIndex int64
 }
 
@@ -53,18 +60,33 @@ func (e *PrunedError) Error() string {
 	return fmt.Sprintf("the entries before index %d are pruned", e.FirstIndex)
 }
 
+// IsPruned reports whether no source served a bundle, and one of them called it pruned.
+func IsPruned(err error) bool {
+	_, matches := errors.AsType[*PrunedError](err)
+	return matches
+}
+
 // A temporaryError is a failure that a retry may not have.
 type temporaryError struct{ error }
 
+func isTemporary(err error) bool {
+	_, matches := errors.AsType[temporaryError](err)
+	return matches
+}
+
 // A Client reads one log. It is safe for concurrent use.
 type Client struct {
+	// HTTP and DialMember reach the network. A caller may replace them before the first request.
+	HTTP       *http.Client
+	DialMember func(context.Context, schema.Member) (Caller, error)
+
 	genesisHash schema.Hash
 	// sources holds URLs and directory paths.
 	sources []string
 	timeout time.Duration
-	http    *http.Client
-	// preferred is the index of the source that last gave a valid answer.
-	preferred atomic.Int64
+	// charges holds the nanoseconds that each source has cost. The cheapest is asked first, so a slow
+	// source takes no more than its share of the time.
+	charges []atomic.Int64
 }
 
 // New returns a Client. Each source is a URL, a directory or a host:port. Timeout bounds each
@@ -72,7 +94,8 @@ type Client struct {
 func New(genesisHash schema.Hash, sources []string, timeout time.Duration) (*Client, error) {
 	// Compression would cost the replica more than reading the entries does.
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: Concurrency, IdleConnTimeout: time.Minute, DisableCompression: true}
-	c := &Client{genesisHash: genesisHash, timeout: timeout, http: &http.Client{Transport: transport}}
+	c := &Client{genesisHash: genesisHash, timeout: timeout, charges: make([]atomic.Int64, len(sources))}
+	c.HTTP, c.DialMember = &http.Client{Transport: transport}, dialMember
 	for _, source := range sources {
 		normalized, err := normalizeSource(source)
 		if err != nil {
@@ -109,10 +132,11 @@ func isURL(source string) bool {
 func (c *Client) GenesisHash() schema.Hash { return c.genesisHash }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() { c.HTTP.CloseIdleConnections() }
 
 // open returns the content at path. The error matches fs.ErrNotExist if the source lacks it.
-func (c *Client) open(ctx context.Context, source, path string) (io.ReadCloser, error) {
+// A prefixLength other than 0 lets the source omit the bytes after it.
+func (c *Client) open(ctx context.Context, source, path string, prefixLength int) (io.ReadCloser, error) {
 	if !isURL(source) {
 		return os.Open(filepath.Join(source, path))
 	}
@@ -120,11 +144,14 @@ func (c *Client) open(ctx context.Context, source, path string) (io.ReadCloser, 
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.http.Do(request)
+	if prefixLength > 0 {
+		request.Header.Set("Range", fmt.Sprint("bytes=0-", prefixLength-1))
+	}
+	response, err := c.HTTP.Do(request)
 	if err != nil {
 		return nil, temporaryError{errors.Unwrap(err)} // without the URL, which the caller names
 	}
-	if response.StatusCode == http.StatusOK {
+	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
 		return response.Body, nil
 	}
 	defer response.Body.Close()
@@ -138,7 +165,7 @@ func (c *Client) open(ctx context.Context, source, path string) (io.ReadCloser, 
 func (c *Client) read(ctx context.Context, source, path string, maxLength int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	body, err := c.open(ctx, source, path)
+	body, err := c.open(ctx, source, path, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -158,20 +185,40 @@ func (c *Client) read(ctx context.Context, source, path string, maxLength int) (
 func (c *Client) trySources(ctx context.Context, subject string, attempt func(source string) error) (err error) {
 	c.Retry(ctx, func() (isDone bool) {
 		var failures []error
-		isDone, first := true, int(c.preferred.Load())
-		for i := range c.sources {
-			position := (first + i) % len(c.sources)
-			if err = attempt(c.sources[position]); err == nil {
-				c.preferred.Store(int64(position))
+		for _, index := range c.rankSources() {
+			startedAt := time.Now()
+			err = attempt(c.sources[index])
+			if err == nil {
+				c.charges[index].Add(int64(time.Since(startedAt)))
 				return true
 			}
-			_, isTemporary := errors.AsType[temporaryError](err)
-			isDone, failures = isDone && !isTemporary, append(failures, fmt.Errorf("%s: %w", c.sources[position], err))
+			c.charges[index].Add(failureWeight * int64(time.Since(startedAt)))
+			failures = append(failures, fmt.Errorf("%s: %w", c.sources[index], err))
 		}
 		err = fmt.Errorf("%w %s: %w", ErrUnavailable, subject, errors.Join(failures...))
-		return isDone
+		return !isTemporary(err)
 	})
 	return err
+}
+
+// rankSources returns the indexes of the sources in ascending order of their charges.
+func (c *Client) rankSources() []int {
+	indexes, charges := make([]int, len(c.sources)), make([]int64, len(c.sources))
+	for i := range indexes {
+		indexes[i], charges[i] = i, c.charges[i].Load()
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(charges[a], charges[b]) })
+	return indexes
+}
+
+func mapConcurrently[In, Out any](inputs []In, transform func(In) Out) []Out {
+	outputs := make([]Out, len(inputs))
+	var group sync.WaitGroup
+	for i, input := range inputs {
+		group.Go(func() { outputs[i] = transform(input) })
+	}
+	group.Wait()
+	return outputs
 }
 
 // Retry calls attempt with growing delays until it returns true, the timeout passes or ctx ends.
@@ -184,22 +231,6 @@ func (c *Client) Retry(ctx context.Context, attempt func() (isDone bool)) {
 			return
 		}
 	}
-}
-
-// ReadFrom calls check with each source's content at path, until it returns nil.
-func (c *Client) ReadFrom(ctx context.Context, path string, check func(io.Reader) error) error {
-	return c.trySources(ctx, path, func(source string) error {
-		ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
-		defer cancel()
-		// The usual timeout applies until the content starts.
-		timer := time.AfterFunc(c.timeout, cancel)
-		body, err := c.open(ctx, source, path)
-		if timer.Stop(); err != nil {
-			return err
-		}
-		defer body.Close()
-		return check(body)
-	})
 }
 
 // ParseFirstIndex parses the content at FirstIndexPath.

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/internal/transport"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -24,6 +22,9 @@ type Claim struct {
 	Chain *verify.Chain
 	Head  *schema.Head
 	Err   error
+
+	// attestation is unverified, and nil for a source.
+	attestation *verify.Attestation
 }
 
 // GetPageStart returns the first epoch of the page of the epoch chain that holds epoch's link.
@@ -34,7 +35,7 @@ func FormatPagePath(epoch uint64) string { return fmt.Sprint("chain/", epoch) }
 
 // FetchClaims asks every source once. Known, which may be nil, saves fetching the older epochs.
 func (c *Client) FetchClaims(ctx context.Context, known *verify.Chain) []Claim {
-	return collectClaims(c.sources, func(source string) Claim {
+	return mapConcurrently(c.sources, func(source string) Claim {
 		return c.fetchClaim(source, known, func(epoch uint64) (*protocol.ChainReply, error) {
 			data, err := c.read(ctx, source, FormatPagePath(epoch), protocol.MaxReplyLength)
 			if err != nil {
@@ -46,60 +47,19 @@ func (c *Client) FetchClaims(ctx context.Context, known *verify.Chain) []Claim {
 	})
 }
 
-// FetchMemberClaims asks each member of the latest epoch of known once, at its TLS address.
-func (c *Client) FetchMemberClaims(ctx context.Context, known *verify.Chain) []Claim {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	return collectClaims(known.Latest().Members, func(member schema.Member) Claim {
-		// A head proves itself, so the key that the other end presents does not matter.
-		conn, err := transport.Dial(ctx, member.Address, nil)
-		if err != nil {
-			return Claim{Source: member.Name, Err: err}
-		}
-		context.AfterFunc(ctx, conn.Close)
-		return c.fetchClaim(member.Name, known, func(epoch uint64) (*protocol.ChainReply, error) { return callGetChain(conn, epoch) })
-	})
-}
-
-func collectClaims[T any](parties []T, fetch func(T) Claim) []Claim {
-	claims := make([]Claim, len(parties))
-	var group sync.WaitGroup
-	for i, party := range parties {
-		group.Go(func() { claims[i] = fetch(party) })
-	}
-	group.Wait()
-	return claims
-}
-
-func callGetChain(conn *transport.ReplicaConn, epoch uint64) (*protocol.ChainReply, error) {
-	frame := protocol.Frame{CallID: epoch + 1, Message: &protocol.GetChain{WithGenesis: true, Epoch: epoch}}
-	if err := conn.Send(wire.Marshal(&frame)); err != nil {
-		return nil, err
-	}
-	payload, err := conn.Receive()
-	if err == nil {
-		err = wire.Unmarshal(payload, &frame)
-	}
-	if err != nil {
-		return nil, err
-	}
-	reply, isReply := frame.Message.(*protocol.ChainReply)
-	if !isReply {
-		return nil, fmt.Errorf("reply is a %T, expected the epoch chain", frame.Message)
-	}
-	return reply, nil
-}
-
 type pageFetcher func(epoch uint64) (*protocol.ChainReply, error)
 
 // fetchClaim starts again from the genesis if known does not fit, since the party may be on a fork.
 func (c *Client) fetchClaim(source string, known *verify.Chain, fetchPage pageFetcher) Claim {
 	chain, head, err := c.followChain(known, fetchPage)
-	if _, isTemporary := errors.AsType[temporaryError](err); err != nil && !isTemporary && known != nil {
+	if err != nil && !isTemporary(err) && known != nil {
 		chain, head, err = c.followChain(nil, fetchPage)
 	}
 	if err != nil {
 		return Claim{Source: source, Err: err}
+	}
+	if _, err := chain.MembershipAfter(head); err != nil {
+		return Claim{Source: source, Err: temporaryError{fmt.Errorf("its head ends epoch %d, but its chain lacks that link", head.Seal.Epoch)}}
 	}
 	return Claim{Source: source, Chain: chain, Head: head}
 }
@@ -132,15 +92,15 @@ func (c *Client) followChain(chain *verify.Chain, fetchPage pageFetcher) (*verif
 	}
 }
 
-// OpenLargest returns the Tree of the largest of claims whose right edge a source serves.
-func (c *Client) OpenLargest(ctx context.Context, claims []Claim) (*Tree, error) {
+// openLargest returns the Tree of the largest of claims whose right edge a source serves.
+func (c *Client) openLargest(ctx context.Context, claims []Claim) (*Tree, error) {
 	var failures []error
 	for _, claim := range slices.SortedStableFunc(slices.Values(claims), func(a, b Claim) int { return cmp.Compare(b.getSize(), a.getSize()) }) {
 		if claim.Err != nil {
 			failures = append(failures, fmt.Errorf("%w a committed head: %s: %w", ErrUnavailable, claim.Source, claim.Err))
 			continue
 		}
-		tree, err := c.OpenTree(ctx, claim.Chain, claim.Head)
+		tree, err := c.openTree(ctx, claim.Chain, claim.Head)
 		if err == nil {
 			return tree, nil
 		}
@@ -156,14 +116,21 @@ func (c *Claim) getSize() int64 {
 	return c.Head.Size
 }
 
+// getProvenSize also counts the boundaries in the Claim's chain, which may be after its head.
+func (c *Claim) getProvenSize() int64 {
+	if c.Chain == nil || c.Chain.Epoch() == 0 {
+		return c.getSize()
+	}
+	return max(c.Head.Size, c.Chain.LinksFrom(c.Chain.Epoch() - 1)[0].Boundary.Size)
+}
+
 // OpenLatest returns the largest Tree that a source serves. Until the timeout it waits for one of
 // at least minSize entries, and then it returns a smaller one.
 func (c *Client) OpenLatest(ctx context.Context, known *verify.Chain, minSize int64) (tree *Tree, claims []Claim, err error) {
 	c.Retry(ctx, func() bool {
 		claims = c.FetchClaims(ctx, known)
-		tree, err = c.OpenLargest(ctx, claims)
-		_, isTemporary := errors.AsType[temporaryError](err)
-		return err == nil && tree.Head.Size >= minSize || err != nil && !isTemporary
+		tree, err = c.openLargest(ctx, claims)
+		return err == nil && tree.Head.Size >= minSize || err != nil && !isTemporary(err)
 	})
 	return tree, claims, err
 }

@@ -31,6 +31,8 @@ type Tree struct {
 	partial map[tlog.Tile][]byte
 	mutex   sync.Mutex
 	cache   map[tlog.Tile][]byte
+	// snapshotSizes maps a source to the size of the snapshot that ReadSnapshot took from it.
+	snapshotSizes sync.Map
 }
 
 // GetTile returns the tile with a level and a number, at its width in a log of the given size.
@@ -39,19 +41,36 @@ func GetTile(level int, number, size int64) tlog.Tile {
 	return tlog.Tile{H: logstore.TileHeight, L: level, N: number, W: int(min(count-number*logstore.TileWidth, logstore.TileWidth))}
 }
 
-// OpenTree fetches the partial hash tiles of head, which chain has verified.
-func (c *Client) OpenTree(ctx context.Context, chain *verify.Chain, head *schema.Head) (*Tree, error) {
+// listPartialTiles returns the partial hash tiles of a log of the given size.
+func listPartialTiles(size int64) (partial []tlog.Tile) {
+	for level, count := 0, size; count > 0; level, count = level+1, count/logstore.TileWidth {
+		if tile := GetTile(level, count/logstore.TileWidth, size); tile.W > 0 {
+			partial = append(partial, tile)
+		}
+	}
+	return partial
+}
+
+func (c *Client) newTree(chain *verify.Chain, head *schema.Head) *Tree {
+	return &Tree{Chain: chain, Head: head, client: c, partial: map[tlog.Tile][]byte{}, cache: map[tlog.Tile][]byte{}}
+}
+
+// openTree fetches the partial hash tiles of head, which chain has verified.
+func (c *Client) openTree(ctx context.Context, chain *verify.Chain, head *schema.Head) (*Tree, error) {
 	if head.Size > logstore.MaxSize {
 		return nil, fmt.Errorf("head has size %d, expected at most %d", head.Size, int64(logstore.MaxSize))
 	}
-	t := &Tree{Chain: chain, Head: head, client: c, partial: map[tlog.Tile][]byte{}, cache: map[tlog.Tile][]byte{}}
-	err := c.trySources(ctx, fmt.Sprintf("the tree of size %d", head.Size), func(source string) (err error) {
-		for level, count := 0, head.Size; count > 0; level, count = level+1, count/logstore.TileWidth {
-			if tile := GetTile(level, count/logstore.TileWidth, head.Size); tile.W > 0 {
-				if t.partial[tile], err = c.fetchTile(ctx, source, tile); err != nil {
-					return err
-				}
+	t := c.newTree(chain, head)
+	err := c.trySources(ctx, fmt.Sprintf("the tree of size %d", head.Size), func(source string) error {
+		for _, tile := range listPartialTiles(head.Size) {
+			data, err := c.fetchTile(ctx, source, tile)
+			if err != nil {
+				return err
 			}
+			if len(data) != tile.W*tlog.HashSize { // the root covers no byte after these
+				return fmt.Errorf("%s has %d bytes, expected %d", tiles.FormatPath(tile), len(data), tile.W*tlog.HashSize)
+			}
+			t.partial[tile] = data
 		}
 		root, err := t.GetRoot(ctx, head.Size)
 		if err == nil && root != head.Root {
@@ -60,6 +79,19 @@ func (c *Client) OpenTree(ctx context.Context, chain *verify.Chain, head *schema
 		return err
 	})
 	return t, err
+}
+
+// openPrefix returns the Tree of head, which is a verified prefix of t.
+func (t *Tree) openPrefix(ctx context.Context, head *schema.Head) (*Tree, error) {
+	prefix := t.client.newTree(t.Chain, head)
+	for _, tile := range listPartialTiles(head.Size) {
+		data, err := t.ReadTile(ctx, tile)
+		if err != nil {
+			return nil, err
+		}
+		prefix.partial[tile] = data
+	}
+	return prefix, nil
 }
 
 // fetchTile returns an unverified tile. A static source may have replaced a partial tile by the full one.
@@ -109,8 +141,12 @@ func (t *Tree) ReadTile(ctx context.Context, tile tlog.Tile) ([]byte, error) {
 	}
 	var data []byte
 	err = t.client.trySources(ctx, tiles.FormatPath(tile), func(source string) (err error) {
-		if data, err = t.client.fetchTile(ctx, source, tile); err == nil && !check(data) {
-			err = errors.New("its content does not match the head")
+		data, err = t.client.fetchTile(ctx, source, tile)
+		switch {
+		case err == nil && !check(data):
+			return errors.New("its content does not match the head")
+		case errors.Is(err, fs.ErrNotExist) && isURL(source) && len(t.client.sources) > 1:
+			return temporaryError{err} // it may be behind the source of the head
 		}
 		return err
 	})
@@ -205,6 +241,18 @@ func (t *Tree) newHashReader(ctx context.Context) tlog.HashReaderFunc {
 // GetRoot returns the root that the log had at size.
 func (t *Tree) GetRoot(ctx context.Context, size int64) (tlog.Hash, error) {
 	return tlog.TreeHash(size, t.newHashReader(ctx))
+}
+
+// CheckPrefix returns an error unless prefix is a prefix of the tree.
+func (t *Tree) CheckPrefix(ctx context.Context, prefix schema.Tree) error {
+	if prefix.Size < 1 || prefix.Size > t.Head.Size {
+		return fmt.Errorf("size %d is not within the log of %d entries", prefix.Size, t.Head.Size)
+	}
+	root, err := t.GetRoot(ctx, prefix.Size)
+	if err == nil && root != prefix.Root {
+		err = fmt.Errorf("the log has root %v at size %d, expected %v", root, prefix.Size, prefix.Root)
+	}
+	return err
 }
 
 // ProveInclusion returns the inclusion proof of the entry at index, pruned or not.

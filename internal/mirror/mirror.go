@@ -8,10 +8,10 @@ package mirror
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/disk"
-	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/logclient"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/wire"
@@ -32,6 +31,8 @@ type Options struct {
 	Directory string
 	// Repair also verifies the tiles of earlier runs, and replaces damaged ones.
 	Repair bool
+	// SkipMembers accepts the head of the sources without asking the members whether it is the latest.
+	SkipMembers bool
 	// OnProgress, if not nil, is told how many entries the mirror has, of how many.
 	OnProgress func(done, total int64)
 }
@@ -55,12 +56,13 @@ type mirror struct {
 	client *logclient.Client
 	tree   *logclient.Tree
 	// previous is the claim of the directory itself. Its Head is nil for a new mirror.
-	previous                logclient.Claim
-	firstIndex              int64
-	writtenCount, lostCount atomic.Int64
+	previous                       logclient.Claim
+	previousFirstIndex, firstIndex int64
+	writtenCount, lostCount        atomic.Int64
 }
 
-// Sync brings the mirror up to the largest head that the client's sources serve.
+// Sync brings the mirror up to the largest head that the client's sources serve. After an
+// error that matches logclient.ErrNotCurrent it has done so, but the log may have further entries.
 func Sync(ctx context.Context, client *logclient.Client, options Options) (*Result, error) {
 	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
 		return nil, err
@@ -75,30 +77,29 @@ func Sync(ctx context.Context, client *logclient.Client, options Options) (*Resu
 		return nil, err
 	}
 	// The checkpoint is read first, so that the head covers it. It is optional for a backup.
-	var checkpoint []byte
-	_ = client.ReadFrom(ctx, logclient.CheckpointPath, func(input io.Reader) (err error) {
-		checkpoint, err = io.ReadAll(io.LimitReader(input, verify.MaxTextLength))
-		return err
-	})
+	checkpoints := client.FetchCheckpoints(ctx)
+	var survey *logclient.Survey
 	// A source that prunes during the copy has a later head, which justifies that.
 	client.Retry(ctx, func() bool {
-		err = m.copyLatest(ctx)
-		_, isPruned := errors.AsType[*logclient.PrunedError](err)
-		return !isPruned
+		survey, err = client.RunSurvey(ctx, logclient.SurveyOptions{
+			Known: m.previous.Chain, SkipMembers: m.SkipMembers, GetMinSize: func(*verify.Chain) int64 { return m.getPreviousSize() },
+		})
+		if err == nil {
+			err = m.copyTree(ctx, survey.Tree)
+		}
+		return !logclient.IsPruned(err)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := m.writeCheckpoint(ctx, checkpoint); err != nil {
-		return nil, err
+	if err := cmp.Or(m.writeCheckpoint(ctx, checkpoints), survey.FreshnessErr); err != nil {
+		return nil, fmt.Errorf("%s has entries %d to %d, but %w", m.Directory, m.firstIndex, m.tree.Head.Size-1, err)
 	}
 	return &Result{m.tree.Head.Tree, m.tree.Chain.Epoch(), m.firstIndex, m.getPreviousSize(), m.writtenCount.Load(), m.lostCount.Load()}, nil
 }
 
-func (m *mirror) copyLatest(ctx context.Context) (err error) {
-	if m.tree, _, err = m.client.OpenLatest(ctx, m.previous.Chain, m.getPreviousSize()); err != nil {
-		return err
-	}
+func (m *mirror) copyTree(ctx context.Context, tree *logclient.Tree) error {
+	m.tree = tree
 	if m.previous.Head != nil {
 		if err := m.tree.CheckPrefix(ctx, m.previous.Head.Tree); err != nil {
 			return fmt.Errorf("the source does not extend the mirror, which is unchanged; `septet audit` with both as --log checks for a fork: %w", err)
@@ -108,6 +109,9 @@ func (m *mirror) copyLatest(ctx context.Context) (err error) {
 		return err
 	}
 	if err := m.copySnapshot(ctx); err != nil {
+		return err
+	}
+	if err := m.writeFile(logclient.FirstIndexPath, fmt.Appendln(nil, m.firstIndex)); err != nil {
 		return err
 	}
 	return m.writeChain()
@@ -131,38 +135,13 @@ func (m *mirror) loadPrevious(ctx context.Context) error {
 	if m.previous = local.FetchClaims(ctx, nil)[0]; m.previous.Err != nil {
 		return fmt.Errorf("%s is not a mirror of this log; if its chain directory is damaged, remove that: %w", m.Directory, m.previous.Err)
 	}
-	if m.firstIndex, err = logclient.ParseFirstIndex(m.readFile(logclient.FirstIndexPath)); err != nil {
-		m.firstIndex, m.Repair = 0, true
-	}
+	m.previousFirstIndex, err = logclient.ParseFirstIndex(m.readFile(logclient.FirstIndexPath))
+	m.Repair = m.Repair || err != nil
 	return nil
 }
 
 func openDirectory(genesisHash schema.Hash, directory string) (*logclient.Client, error) {
 	return logclient.New(genesisHash, []string{directory}, time.Second)
-}
-
-// copySnapshot stores the source's snapshot if the mirror's own is older, damaged or absent.
-func (m *mirror) copySnapshot(ctx context.Context) error {
-	own, _, err := ledger.ReadSnapshot(bytes.NewReader(m.readFile(logclient.SnapshotPath)), m.tree.Chain)
-	isUsable := err == nil && own.Size >= m.firstIndex && own.Size <= m.tree.Head.Size
-	// The check of a snapshot's age can read many entries, so it is only for one that will be stored.
-	head, machine, err := m.tree.ReadSnapshot(ctx, 0)
-	if m.firstIndex > 0 && (!isUsable || err == nil && head.Size > own.Size) {
-		head, machine, err = m.tree.ReadSnapshot(ctx, m.firstIndex)
-	}
-	switch {
-	case err != nil && !isUsable && m.firstIndex > 0:
-		return err
-	case err == nil && (!isUsable || head.Size > own.Size):
-		var encoded bytes.Buffer
-		if err := ledger.WriteSnapshot(&encoded, head, machine.View()); err != nil {
-			return err
-		}
-		if err := m.writeFile(logclient.SnapshotPath, encoded.Bytes()); err != nil {
-			return err
-		}
-	}
-	return m.writeFile(logclient.FirstIndexPath, fmt.Appendln(nil, m.firstIndex))
 }
 
 // writeChain writes the pages in descending order, so that a reader reaches only finished ones.
@@ -180,33 +159,21 @@ func (m *mirror) writeChain() error {
 	}
 }
 
-// writeCheckpoint publishes text for stock clients, with its partial tiles. It keeps the previous
-// checkpoint unless text is a later committed head of the mirrored log.
-func (m *mirror) writeCheckpoint(ctx context.Context, text []byte) error {
-	head := m.verifyCheckpoint(ctx, text)
-	previous, err := verify.ParseCheckpoint(m.readFile(logclient.CheckpointPath))
-	if head == nil || err == nil && previous.Size > head.Size && previous.Size <= m.tree.Head.Size {
-		return nil
+// writeCheckpoint publishes the largest valid one of texts for stock clients, with its partial
+// tiles. The mirror's own checkpoint competes too, so the size never decreases.
+func (m *mirror) writeCheckpoint(ctx context.Context, texts [][]byte) error {
+	head, _ := m.tree.SelectCheckpoint(ctx, append([][]byte{m.readFile(logclient.CheckpointPath)}, texts...))
+	if head == nil {
+		return ctx.Err()
 	}
-	if text, err = m.tree.Chain.FormatCheckpoint(head); err != nil {
+	text, err := m.tree.Chain.FormatCheckpoint(head)
+	if err != nil {
 		return err
 	}
 	if err := m.copyPartialTiles(ctx, head.Size); err != nil {
 		return err
 	}
 	return m.writeFile(logclient.CheckpointPath, text)
-}
-
-func (m *mirror) verifyCheckpoint(ctx context.Context, text []byte) *schema.Head {
-	checkpoint, err := verify.ParseCheckpoint(text)
-	if err != nil || m.tree.CheckPrefix(ctx, checkpoint.Tree) != nil {
-		return nil
-	}
-	head, err := m.tree.AssembleHead(ctx, checkpoint)
-	if err != nil {
-		return nil
-	}
-	return head
 }
 
 func (m *mirror) getPath(path string) string { return filepath.Join(m.Directory, path) }

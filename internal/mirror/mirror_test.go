@@ -64,6 +64,7 @@ func (f *fixture) grow(duration time.Duration) {
 func (f *fixture) open(source string) *logclient.Client {
 	client, err := logclient.New(f.GenesisHash(), []string{source}, 10*time.Second)
 	check(f.t, err)
+	client.DialMember = f.NewMemberDialer(7)
 	f.t.Cleanup(client.Close)
 	return client
 }

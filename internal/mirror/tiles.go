@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -20,47 +20,16 @@ import (
 // damagedSuffix ends the name of a damaged bundle that could not be replaced.
 const damagedSuffix = ".damaged"
 
-// copyTiles copies the bundles that are new and not pruned, and all new hash tiles.
+// copyTiles copies the bundles that are new and not pruned, and all new hash tiles. It derives the
+// first index from the bundles that it gets, whatever a source says that it is.
 func (m *mirror) copyTiles(ctx context.Context) error {
-	size, start := m.tree.Head.Size, m.getPreviousSize()
-	if m.Repair {
-		// The stored first index has no checksum, so lowerFirstIndex derives it again.
-		start, m.firstIndex = 0, min(m.firstIndex, start)/logstore.TileWidth*logstore.TileWidth
+	start := m.getPreviousSize()
+	m.firstIndex = m.previousFirstIndex
+	if m.Repair { // the stored first index has no checksum
+		start, m.firstIndex = 0, 0
 	}
-	for {
-		err := m.copyLevel(ctx, logstore.BundleLevel, max(start, m.firstIndex))
-		pruned, isPruned := errors.AsType[*logclient.PrunedError](err)
-		if err == nil {
-			break
-		}
-		if !isPruned {
-			return err
-		}
-		if _, _, err := m.tree.ReadSnapshot(ctx, pruned.FirstIndex); err != nil {
-			return fmt.Errorf("%w, and %w", pruned, err)
-		}
-		// Rounding up makes progress whatever the source says.
-		m.firstIndex = (pruned.FirstIndex + logstore.TileWidth - 1) / logstore.TileWidth * logstore.TileWidth
-	}
-	for level := 0; size>>(level*logstore.TileHeight) > 0; level++ {
+	for level := logstore.BundleLevel; m.tree.Head.Size>>(max(level, 0)*logstore.TileHeight) > 0; level++ {
 		if err := m.copyLevel(ctx, level, start); err != nil {
-			return err
-		}
-	}
-	if m.Repair {
-		return m.lowerFirstIndex(ctx)
-	}
-	return nil
-}
-
-// lowerFirstIndex extends the entries without a gap down to a bundle that neither the mirror nor a
-// source has.
-func (m *mirror) lowerFirstIndex(ctx context.Context) error {
-	for ; m.firstIndex > 0; m.firstIndex -= logstore.TileWidth {
-		err := m.copyTile(ctx, logclient.GetTile(logstore.BundleLevel, m.firstIndex/logstore.TileWidth-1, m.tree.Head.Size))
-		if _, isPruned := errors.AsType[*logclient.PrunedError](err); isPruned {
-			break
-		} else if err != nil {
 			return err
 		}
 	}
@@ -79,30 +48,36 @@ func (m *mirror) quarantineTile(tile tlog.Tile) error {
 	return err
 }
 
-// copyLevel copies the tiles of one level from the entry at index start on.
+// copyLevel copies the tiles of one level, newest first, down to the entry at index start. At a
+// pruned bundle it stops and raises the first index.
 func (m *mirror) copyLevel(ctx context.Context, level int, start int64) error {
-	size := m.tree.Head.Size
+	size, shift := m.tree.Head.Size, logstore.TileHeight*(max(level, 0)+1)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(logclient.Concurrency)
-	var done atomic.Int64
-	done.Store(start)
-	for number := start >> (logstore.TileHeight * (max(level, 0) + 1)); groupContext.Err() == nil; number++ {
+	var isPruned atomic.Bool
+	var firstIndexMutex sync.Mutex
+	for number := size >> shift; number >= start>>shift && !isPruned.Load() && groupContext.Err() == nil; number-- {
 		tile := logclient.GetTile(level, number, size)
-		if tile.W <= 0 {
-			break
+		if tile.W == 0 {
+			continue
 		}
+		end := number*logstore.TileWidth + int64(tile.W)
 		if level == logstore.BundleLevel && m.OnProgress != nil {
-			m.OnProgress(min(done.Load(), size), size)
+			m.OnProgress(start+size-end, size)
 		}
 		group.Go(func() error {
-			defer done.Add(int64(tile.W))
-			return m.copyTile(groupContext, tile)
+			err := m.copyTile(groupContext, tile)
+			if !logclient.IsPruned(err) {
+				return err
+			}
+			isPruned.Store(true)
+			firstIndexMutex.Lock()
+			defer firstIndexMutex.Unlock()
+			m.firstIndex = max(m.firstIndex, end)
+			return m.quarantineTile(tile)
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // copyTile fetches tile unless the mirror has it intact, as it may after an interrupted run.
@@ -112,9 +87,7 @@ func (m *mirror) copyTile(ctx context.Context, tile tlog.Tile) error {
 		return err
 	}
 	data, err := m.tree.ReadTile(ctx, tile)
-	if _, isPruned := errors.AsType[*logclient.PrunedError](err); isPruned {
-		return cmp.Or(m.quarantineTile(tile), err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	if tile.L == logstore.BundleLevel { // deriving the level 0 tile saves a request

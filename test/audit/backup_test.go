@@ -38,7 +38,8 @@ func TestClusterIsRestoredFromAMirror(t *testing.T) {
 	runReader(t, cluster, cluster.LogURL(1), "audit", "--once", "--dir", auditPath, "--head", receiptPath).Expect(0)
 	// Without a quorum the log stops, so the mirror can have all of it.
 	cluster.KillReplicas(5, 6, 7)
-	runReader(t, cluster, cluster.LogURL(1), "log", "mirror", mirrorPath, "--log", cluster.LogURL(2), "--log", cluster.LogURL(3), "--log", cluster.LogURL(4)).Expect(0)
+	runReader(t, cluster, cluster.LogURL(1), "log", "mirror", mirrorPath, "--log", cluster.LogURL(2), "--log", cluster.LogURL(3), "--log", cluster.LogURL(4)).
+		Expect(exitUnavailable, "has entries 0 to", "no quorum")
 	cluster.KillReplicas(1, 2, 3, 4)
 	runReader(t, cluster, mirrorPath, "log", "restore", cluster.Path("r1", "data")).Expect(exitInvalidInput, "not empty")
 

@@ -65,7 +65,7 @@ func TestRetentionPrunesBodiesAndKeepsProofs(t *testing.T) {
 
 	// A mirror that starts late has no pruned entry, and is still a complete backup.
 	cluster.KillReplicas(5, 6, 7)
-	run("log", "mirror", lateMirror, "--log", cluster.LogURL(2), "--log", cluster.LogURL(3), "--log", cluster.LogURL(4)).Expect(0)
+	run("log", "mirror", lateMirror, "--skip-members", "--log", cluster.LogURL(2), "--log", cluster.LogURL(3), "--log", cluster.LogURL(4)).Expect(0)
 	cluster.KillReplicas(1, 2, 3, 4)
 	runReader(t, cluster, serveDirectory(t, lateMirror), "log", "get", "2").Expect(exitNotFound, "entry 2 is pruned")
 	restoreAllReplicas(t, cluster, lateMirror)

@@ -47,7 +47,9 @@ func (l *Log) publishAuthority() {
 	view := l.Machine.View()
 	sharing, root, secret := view.Sharing(), view.UnpublishedRoot(), edwards25519.NewScalar()
 	for _, id := range sharing.Holders() {
-		secret.MultiplyAdd(must(frost.LagrangeCoefficient(id, sharing.Holders())), &secrets[id].GetShares(sharing).CA.Scalar, secret)
+		coefficient, shares := must(frost.LagrangeCoefficient(id, sharing.Holders())), secrets[id].GetShares(sharing)
+		secret.MultiplyAdd(coefficient, &shares.CA.Scalar, secret)
+		l.logKey.MultiplyAdd(coefficient, &shares.Log.Scalar, &l.logKey)
 	}
 	signature := signWithScalar(secret, sharing.CA.PublicKey[:], must(view.Profile().EncodeRootTBS(root.Index, &root.Entry)))
 	l.Execute(l.signWithKey(l.keys[members[0].SigningKey], &schema.PublishAuthority{RootSignature: signature}))

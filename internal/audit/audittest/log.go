@@ -9,15 +9,14 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"filippo.io/edwards25519"
+
 	"github.com/lomafreight/septet/internal/disk"
-	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/logstore"
-	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/tiles"
 	"github.com/lomafreight/septet/internal/wire"
@@ -37,6 +36,7 @@ type Log struct {
 	hash schema.Hash
 	// keys holds every signing key that a member has had.
 	keys     map[schema.PublicKey]ed25519.PrivateKey
+	logKey   edwards25519.Scalar
 	sequence uint64
 	// unstored holds the entries since the last Publish.
 	unstored [][]byte
@@ -167,6 +167,9 @@ func (l *Log) Publish() *schema.Head {
 		signature := schema.Sign(l.keys[member.SigningKey], head.CosignatureMessage(l.chain.Origin(), seal.CosignatureTime()))
 		head.Cosignatures = append(head.Cosignatures, schema.Cosignature{Member: member.ID, Signature: signature})
 	}
+	if authority := l.chain.Latest().Authority; authority != nil {
+		head.OriginSignature = new(signWithScalar(&l.logKey, authority.LogKey[:], head.NoteText(l.chain.Origin())))
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.head, l.unstored = head, nil; l.chain.IsBoundary(seal) {
@@ -177,11 +180,10 @@ func (l *Log) Publish() *schema.Head {
 
 // SaveSnapshot serves the state of the last Publish as the replay start.
 func (l *Log) SaveSnapshot() {
-	var snapshot bytes.Buffer
-	must(0, ledger.WriteSnapshot(&snapshot, l.head, l.Machine.View()))
+	snapshot := l.GetVersion().Snapshot
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.snapshot = snapshot.Bytes()
+	l.snapshot = snapshot
 }
 
 // NewHandler returns the equivalent of a replica's log listener.
@@ -195,14 +197,12 @@ func (l *Log) NewHandler() http.Handler {
 	mux.HandleFunc("/chain/{epoch}", func(w http.ResponseWriter, r *http.Request) {
 		chain, head, _ := getPublished()
 		epoch, _ := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
-		links := chain.LinksFrom(epoch)
-		links = slices.Clip(links[:min(len(links), protocol.MaxLinksPerReply)])
-		_, _ = w.Write(wire.Marshal(&protocol.ChainReply{Genesis: chain.Genesis(), Links: links, Head: head}))
+		_, _ = w.Write(wire.Marshal(buildChainReply(chain, head, epoch)))
 	})
 	mux.HandleFunc("/first-index", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, l.Store.FirstIndex()) })
 	mux.HandleFunc("/snapshot", func(w http.ResponseWriter, r *http.Request) {
 		if _, _, snapshot := getPublished(); snapshot != nil {
-			_, _ = w.Write(snapshot)
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(snapshot))
 		} else {
 			http.NotFound(w, r)
 		}
