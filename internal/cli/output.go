@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"text/tabwriter"
@@ -64,23 +63,4 @@ func checkAbsent(paths ...string) error {
 		}
 	}
 	return nil
-}
-
-// logFlags configure the structured log of a long-running command.
-type logFlags struct {
-	level  slog.Level
-	asJSON bool
-}
-
-func (f *logFlags) register(command *cobra.Command) {
-	command.Flags().TextVar(&f.level, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
-	command.Flags().BoolVar(&f.asJSON, "log-json", false, "log one JSON object per line")
-}
-
-func (f *logFlags) newLogger(command *cobra.Command) *slog.Logger {
-	options := &slog.HandlerOptions{Level: f.level}
-	if f.asJSON {
-		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
-	}
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/logwriter"
 )
 
 // Run executes the command line in arguments and returns the exit code.
@@ -33,6 +34,10 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		return err
 	}
 	command, err := root.ExecuteContextC(ctx)
+	stderr = root.ErrOrStderr()
+	if queue, isQueued := stderr.(*logwriter.Writer); isQueued {
+		defer queue.Close()
+	}
 	if err == nil {
 		return 0
 	}
