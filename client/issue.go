@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lomafreight/septet/internal/pkcs10"
 	"github.com/lomafreight/septet/internal/pki"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
@@ -67,7 +68,7 @@ func (r *IssueRequest) encodePublicKey() ([]byte, error) {
 		return nil, errors.New("an IssueRequest needs exactly one of PublicKey and CSR")
 	}
 	if r.CSR != nil {
-		if err := r.CSR.CheckSignature(); err != nil {
+		if err := pkcs10.CheckSignature(r.CSR); err != nil {
 			return nil, fmt.Errorf("CSR does not prove possession of its key: %w", err)
 		}
 		publicKey = r.CSR.PublicKey

@@ -29,11 +29,10 @@ const (
 type binding struct {
 	name schema.InstanceName
 	key  []byte
-	// An order may have any of dnsNames, and must have commonName.
-	dnsNames   []string
-	commonName string
-	directory  disk.FS
-	limiter    *rate.Limiter
+	// dnsNames holds the names that an order may have.
+	dnsNames  []string
+	directory disk.FS
+	limiter   *rate.Limiter
 
 	// accounts has the least recently used first, and orders the oldest.
 	accounts []*account
@@ -67,7 +66,7 @@ func hashBindingKey(key []byte) schema.Hash {
 func loadBinding(config *Config, name schema.InstanceName, key []byte) (*binding, error) {
 	commonName := pki.FormatCommonName(config.Domain, name.Service)
 	b := &binding{
-		name: name, key: key, commonName: commonName, directory: config.AccountDirectory, limiter: rate.NewLimiter(changesPerSecond, changeBurst),
+		name: name, key: key, directory: config.AccountDirectory, limiter: rate.NewLimiter(changesPerSecond, changeBurst),
 		dnsNames: normalizeNames([]string{commonName, schema.ServiceDNSName(config.Domain, name.Service), schema.InstanceDNSName(config.Domain, name)}),
 	}
 	data, err := b.directory.ReadFile(b.getFileName())

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto"
-	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -15,6 +14,8 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/credentials"
+	"github.com/lomafreight/septet/internal/pkcs10"
+	"github.com/lomafreight/septet/schema"
 )
 
 const (
@@ -95,9 +96,11 @@ func (s *Server) createOrder(r *request) (*response, error) {
 		}
 		names = append(names, requested.Value)
 	}
-	// Caddy and lego renew under the common name. Had they ordered only another, their copy would expire.
-	if names = normalizeNames(names); !slices.Contains(names, b.commonName) {
-		return nil, newProblem(http.StatusBadRequest, "rejectedIdentifier", "identifiers are %q, expected them to include %q, whose certificate covers %q", names, b.commonName, b.dnsNames)
+	// Caddy and lego renew under the common name. Had they ordered only the instance's, their copy would expire.
+	names = normalizeNames(names)
+	if slices.Equal(names, []string{schema.InstanceDNSName(s.config.Domain, b.name)}) {
+		return nil, newProblem(http.StatusBadRequest, "rejectedIdentifier", "identifiers are %q, expected them to include %q, whose certificate covers %q",
+			names, schema.ServiceDNSName(s.config.Domain, b.name.Service), b.dnsNames)
 	}
 	if err := b.chargeChange(); err != nil {
 		return nil, err
@@ -206,9 +209,12 @@ func verifyCSR(encoded string, dnsNames []string, accountPublicKeyInfo []byte) (
 	if err != nil {
 		return nil, fmt.Errorf("the CSR is not unpadded base64url: %w", err)
 	}
-	csr, err := x509.ParseCertificateRequest(der)
+	csr, err := pkcs10.Parse(der)
 	if err != nil {
 		return nil, fmt.Errorf("parse the CSR: %w", err)
+	}
+	if err := pkcs10.CheckSignature(csr); err != nil {
+		return nil, fmt.Errorf("verify the CSR: %w", err)
 	}
 	publicKeyInfo, err := encodePublicKey(csr.PublicKey)
 	if err != nil {
@@ -224,7 +230,7 @@ func verifyCSR(encoded string, dnsNames []string, accountPublicKeyInfo []byte) (
 	case !slices.Equal(requested, dnsNames) || len(csr.IPAddresses)+len(csr.EmailAddresses)+len(csr.URIs) > 0:
 		return nil, fmt.Errorf("the CSR has DNS names %q, expected %q and no name of another type", requested, dnsNames)
 	}
-	return csr.PublicKey, csr.CheckSignature()
+	return csr.PublicKey, nil
 }
 
 func (s *Server) completeOrder(b *binding, o *order, publicKey crypto.PublicKey) {

@@ -66,6 +66,8 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	s.routes.HandleFunc("GET /directory", serveDirectory)
 	s.routes.HandleFunc("GET /new-nonce", serveNonce)
 	for pattern, handle := range map[string]handler{
+		"/directory":                             getDirectory,
+		"/new-nonce":                             getNonce,
 		newAccountPath:                           s.createAccount,
 		"/key-change":                            s.changeAccountKey,
 		"/new-order":                             s.createOrder,
@@ -100,13 +102,23 @@ func getBaseURL(httpRequest *http.Request) string {
 	return "http://" + httpRequest.Host
 }
 
-func serveDirectory(writer http.ResponseWriter, httpRequest *http.Request) {
-	base := getBaseURL(httpRequest)
-	writeJSON(writer, http.StatusOK, "application/json", object{
-		"newNonce": base + "/new-nonce", "newAccount": base + newAccountPath, "newOrder": base + "/new-order",
-		"keyChange": base + "/key-change", "revokeCert": base + revokeCertificatePath,
+func describeDirectory(baseURL string) object {
+	return object{
+		"newNonce": baseURL + "/new-nonce", "newAccount": baseURL + newAccountPath, "newOrder": baseURL + "/new-order",
+		"keyChange": baseURL + "/key-change", "revokeCert": baseURL + revokeCertificatePath,
 		"meta": object{"externalAccountRequired": true},
-	})
+	}
+}
+
+// getDirectory and getNonce serve POST-as-GET, which section 6.3 of RFC 8555 requires beside GET.
+func getDirectory(r *request) (*response, error) {
+	return &response{body: describeDirectory(r.baseURL)}, nil
+}
+
+func getNonce(*request) (*response, error) { return &response{body: object{}}, nil }
+
+func serveDirectory(writer http.ResponseWriter, httpRequest *http.Request) {
+	writeJSON(writer, http.StatusOK, "application/json", describeDirectory(getBaseURL(httpRequest)))
 }
 
 func serveNonce(writer http.ResponseWriter, httpRequest *http.Request) {

@@ -9,6 +9,8 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -183,5 +185,33 @@ func TestSlowIssuanceIsPolledAndItsFailureIsReported(t *testing.T) {
 	_, err := c.WaitOrder(t.Context(), created.URI)
 	if failure := must(c.GetOrder(t.Context(), created.URI)).Error; err == nil || failure == nil || failure.Detail != client.ErrNoQuorum.Error() {
 		t.Errorf("the order has error %v, expected %v", failure, client.ErrNoQuorum)
+	}
+}
+
+func TestServiceNameLongerThanACommonNameCanBeOrdered(t *testing.T) {
+	f, name := newFixture(t), schema.InstanceName{Service: strings.Repeat("x", 55), Instance: "a"}
+	f.config.BindingKeys[name] = bytes.Repeat([]byte{3}, 32)
+	f.restartServer()
+	c, dnsName := f.newRegisteredClient(name), schema.ServiceDNSName(f.config.Domain, name.Service)
+	// A client that renews under the certificate's names adds the common name.
+	for _, names := range [][]string{{dnsName}, {name.Service}, {name.Service, dnsName, "a." + dnsName}} {
+		created, err := c.AuthorizeOrder(t.Context(), acmeclient.DomainIDs(names...))
+		f.expectProblem("", err)
+		_, _, err = c.CreateOrderCert(t.Context(), created.FinalizeURL, createCSR(generateKey(), names...), true)
+		f.expectProblem("", err)
+	}
+}
+
+func TestDirectoryAndNonceAllowPostAsGet(t *testing.T) {
+	f := newFixture(t)
+	c := f.newRegisteredClient(wiki)
+	for path, expectedText := range map[string]string{"/directory": f.url + "/new-order", "/new-nonce": "{}"} {
+		response, err := http.Post(f.url+path, "application/jose+json", bytes.NewReader(f.signRequest(c, path, nil)))
+		f.expectProblem("", err)
+		body := must(io.ReadAll(response.Body))
+		response.Body.Close()
+		if response.StatusCode != http.StatusOK || response.Header.Get("Replay-Nonce") == "" || !strings.Contains(string(body), expectedText) {
+			t.Errorf("POST %s gives %s, %v and %s, expected a nonce and %q", path, response.Status, response.Header, body, expectedText)
+		}
 	}
 }

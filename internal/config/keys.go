@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/pkcs10"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -91,7 +92,7 @@ func LoadCSR(path string) (*x509.CertificateRequest, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, err := x509.ParseCertificateRequest(data)
+	request, err := pkcs10.Parse(data)
 	if err != nil {
 		// The file is read once, since it may be a pipe.
 		blocks, err := parsePEM(path, decodeText(data), "CERTIFICATE REQUEST", "NEW CERTIFICATE REQUEST")
@@ -101,12 +102,12 @@ func LoadCSR(path string) (*x509.CertificateRequest, error) {
 		if len(blocks) > 1 {
 			return nil, fmt.Errorf("%s: found %d certificate requests, expected one", path, len(blocks))
 		}
-		if request, err = x509.ParseCertificateRequest(blocks[0].Bytes); err != nil {
+		if request, err = pkcs10.Parse(blocks[0].Bytes); err != nil {
 			return nil, fmt.Errorf("%s: certificate request is not PKCS #10: %w", path, err)
 		}
 	}
-	if err := request.CheckSignature(); err != nil {
-		return nil, fmt.Errorf("%s: certificate request is not signed by its own key: %w", path, err)
+	if err := pkcs10.CheckSignature(request); err != nil {
+		return nil, fmt.Errorf("%s: cannot verify that the certificate request is signed by its own key: %w", path, err)
 	}
 	return request, nil
 }
