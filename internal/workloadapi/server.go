@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"math"
 	"net"
 	"reflect"
 	"slices"
@@ -33,6 +34,9 @@ const (
 	maxRequestSize          = 4 << 10
 	maxHeaderSize           = 16 << 10
 	handshakeTimeout        = 10 * time.Second
+	// maxResponseSize is the default limit of gRPC clients. A CRL that would exceed it is left out,
+	// since the caller would otherwise get no certificate either.
+	maxResponseSize = 4 << 20
 )
 
 // AnyID is the UserID or GroupID that matches every caller.
@@ -101,6 +105,7 @@ func streamResponses[T proto.Message](stream grpc.ServerStream, buildResponse fu
 			states = append(states, state)
 			events = append(events, reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(changed)})
 		}
+		expiry := startExpiryTimer(states)
 		response, err := buildResponse(caller.instances, states)
 		if err == nil && !proto.Equal(response, sent) {
 			sent, err = response, stream.SendMsg(response)
@@ -108,9 +113,20 @@ func streamResponses[T proto.Message](stream grpc.ServerStream, buildResponse fu
 		if err != nil {
 			return err
 		}
-		reflect.Select(events)
+		reflect.Select(append(events, reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(expiry)}))
 	}
 	return status.FromContextError(ctx.Err()).Err()
+}
+
+// startExpiryTimer returns a channel that is ready once the next certificate in states has expired.
+func startExpiryTimer(states []State) <-chan time.Time {
+	delay := time.Duration(math.MaxInt64)
+	for _, state := range states {
+		if state.Credential != nil && !time.Now().After(state.Credential.Leaf.NotAfter) {
+			delay = min(delay, time.Until(state.Credential.Leaf.NotAfter)+time.Millisecond)
+		}
+	}
+	return time.After(delay)
 }
 
 // buildSVIDResponse omits the instances without a usable certificate, and fails if that leaves none.
@@ -143,6 +159,9 @@ func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVID
 	if len(response.Svids) == 0 {
 		return nil, omission
 	}
+	if proto.Size(response) > maxResponseSize {
+		response.Crl = nil
+	}
 	return response, nil
 }
 
@@ -150,7 +169,11 @@ func buildBundlesResponse(_ []Instance, states []State) (*workload.X509BundlesRe
 	for _, state := range states {
 		if state.Credential != nil {
 			root := state.Credential.Root
-			return &workload.X509BundlesResponse{Crl: encodeRevocationLists(states), Bundles: map[string][]byte{root.URIs[0].String(): root.Raw}}, nil
+			response := &workload.X509BundlesResponse{Crl: encodeRevocationLists(states), Bundles: map[string][]byte{root.URIs[0].String(): root.Raw}}
+			if proto.Size(response) > maxResponseSize {
+				response.Crl = nil
+			}
+			return response, nil
 		}
 	}
 	return nil, status.Error(codes.Unavailable, "no certificate has been issued yet")

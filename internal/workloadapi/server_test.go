@@ -1,7 +1,11 @@
 package workloadapi
 
 import (
+	"context"
+	"crypto/x509"
 	"errors"
+	"math/big"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/lomafreight/septet/client"
@@ -63,6 +68,7 @@ func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
 	expired.Credential.Leaf.NotAfter = time.Now().Add(-time.Second)
 	cluster.Revoke(revoked.Credential.Receipt.Index)
 	revoked.RevocationList = must(c.GetRevocationList(t.Context()))
+	withLongList := State{Credential: valid.Credential, RevocationList: &client.RevocationList{RevocationList: &x509.RevocationList{Raw: make([]byte, maxResponseSize)}}}
 	failed := State{Err: errors.New("not granted")}
 
 	user, group := os.Geteuid(), os.Getegid()
@@ -79,6 +85,7 @@ func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
 			makeInstance("expired", user, group, expired), makeInstance("revoked", user, group, revoked),
 			makeInstance("failed", user, group, failed), makeInstance("valid", user, group, valid),
 		}, codes.OK, []string{"web/valid"}},
+		"long CRL": {[]Instance{makeInstance("a", user, group, withLongList)}, codes.OK, []string{"web/a"}},
 		"unmapped": {[]Instance{makeInstance("a", user+1, AnyID, valid)}, codes.PermissionDenied, nil},
 		"revoked":  {[]Instance{makeInstance("a", user, group, revoked)}, codes.PermissionDenied, nil},
 		"expired":  {[]Instance{makeInstance("a", user, group, expired)}, codes.Unavailable, nil},
@@ -92,6 +99,22 @@ func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
 		if status.Code(err) != test.expectedCode || !slices.Equal(hints, test.expectedHints) {
 			t.Errorf("%s: result is %q with error %v, expected %q with code %v", name, hints, err, test.expectedHints, test.expectedCode)
 		}
+	}
+}
+
+func TestOpenStreamEndsWhenItsCertificateExpires(t *testing.T) {
+	leaf := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().Add(500 * time.Millisecond), URIs: []*url.URL{{}}}
+	state := State{Credential: &client.Credential{Certificate: client.Certificate{Leaf: leaf, Root: leaf}, Key: client.GenerateSigningKey()}}
+	channel := must(grpc.NewClient("unix://"+startServer(t, makeInstance("a", AnyID, AnyID, state)), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	defer channel.Close()
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), securityHeader, "true"), time.Minute)
+	defer cancel()
+	stream, err := workload.NewSpiffeWorkloadAPIClient(channel).FetchX509SVID(ctx, &workload.X509SVIDRequest{})
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	if status.Code(err) != codes.Unavailable {
+		t.Errorf("error is %v, expected Unavailable", err)
 	}
 }
 
