@@ -51,7 +51,9 @@ func TestReplicasFailOneByOne(t *testing.T) {
 	cluster.RunSeptet("name", "lookup", "billing", "--allow-stale").Expect(0, "stale", "192.0.2.1:443")
 	cluster.RunSeptet("status").Expect(0, "NO QUORUM")
 	cluster.RunSeptet("status", "--require-quorum").Expect(exitUnavailable)
-	cluster.RunSeptet("cert", "verify", issued).Expect(0)
+	cluster.RunSeptet("cert", "verify", issued).Expect(exitUnavailable, "may be revoked")
+	cluster.RunSeptet("cert", "verify", issued, "--skip-revocation").Expect(0)
+	cluster.RunSeptet("crl", "--allow-stale").Expect(0)
 	for distance := 3; distance < devcluster.ReplicaCount; distance++ {
 		cluster.CheckReceipts(getFollower(distance), certificates)
 	}
@@ -73,7 +75,7 @@ func TestReceiptsSurviveKillingEveryReplica(t *testing.T) {
 	for range 3 {
 		load.WaitForProgress(30)
 		cluster.KillReplicas()
-		cluster.RunSeptet("cert", "verify", issued).Expect(0, "not checked")
+		cluster.RunSeptet("cert", "verify", issued, "--skip-revocation").Expect(0, "not checked")
 		cluster.StartReplicas()
 	}
 	load.WaitForProgress(30)

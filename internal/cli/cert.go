@@ -22,9 +22,6 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-// revocationCheckTimeout bounds the wait for a CRL, without which `cert verify` still has a result.
-const revocationCheckTimeout = 2 * time.Second
-
 func newCertCommand() *cobra.Command {
 	return newCommandGroup("cert", "Issue, verify and revoke certificates",
 		newCertIssueCommand(), newCertVerifyCommand(), newCertRevokeCommand(), newCertRootCommand())
@@ -37,7 +34,7 @@ func newCertIssueCommand() *cobra.Command {
 		Short: "Issue one certificate, with its receipt",
 		Long: "Issue writes cert.pem, key.pem (mode 0600), bundle.pem and receipt.tlog-proof to DIR, after it has\n" +
 			"verified the certificate and the receipt. With --csr it takes only the public key from the request\n" +
-			"and writes no key.pem. It replaces an earlier certificate in DIR, but no other key.pem. It does not\n" +
+			"and writes no key.pem. It replaces a certificate in DIR, but only a key.pem that it generated. It does not\n" +
 			"renew: `septet agent` does.",
 		Example: "  septet cert issue billing --instance b1 --out ./b1\n" +
 			"  septet cert issue billing --instance b2 --out ./b2 --csr b2.csr --address 10.1.0.7:8443",
@@ -64,7 +61,7 @@ func newCertIssueCommand() *cobra.Command {
 		if err != nil {
 			return invalidInput(err)
 		}
-		if err := prepareOutputDirectory(outputDirectory, request.CSR); err != nil {
+		if err := prepareOutputDirectory(s.command, outputDirectory, request.CSR); err != nil {
 			return invalidInput(err)
 		}
 		ctx, cancel := s.startTimeout() // Generating an RSA key can take seconds.
@@ -109,7 +106,7 @@ func loadCSR(path string) (*x509.CertificateRequest, error) {
 
 // prepareOutputDirectory creates directory, and refuses one in which `cert issue` would destroy a
 // key, leave a certificate beside another's key, or compete with the agent. csr may be nil.
-func prepareOutputDirectory(directory string, csr *x509.CertificateRequest) error {
+func prepareOutputDirectory(command *cobra.Command, directory string, csr *x509.CertificateRequest) error {
 	if credentials.ResolveGeneration(directory) != directory {
 		return fmt.Errorf("%s has the link %q of an agent, which would replace the files; use another directory", directory, credentials.CurrentLink)
 	}
@@ -117,7 +114,14 @@ func prepareOutputDirectory(directory string, csr *x509.CertificateRequest) erro
 		return fmt.Errorf("--out: %w", err)
 	}
 	if csr == nil {
-		return credentials.CheckKeyReplaceable(directory)
+		backupPath, err := credentials.BackUpUnrecordedKey(directory)
+		if backupPath == "" {
+			return credentials.CheckKeyReplaceable(directory)
+		}
+		if err == nil {
+			command.PrintErrln("kept the previous key as", backupPath)
+		}
+		return err
 	}
 	keyPath := filepath.Join(directory, credentials.KeyFile)
 	if key, err := config.LoadSigner(keyPath); err == nil && !credentials.IsKeyPair(key, csr.PublicKey) {
@@ -129,6 +133,9 @@ func prepareOutputDirectory(directory string, csr *x509.CertificateRequest) erro
 // writeCredential writes regular files, each atomically, so that they can be copied elsewhere.
 func writeCredential(directory string, credential *client.Credential, chain *verify.Chain) error {
 	files, err := credentials.Encode(credential, chain)
+	if err == nil {
+		err = credentials.RecordGeneratedKey(directory, files[credentials.KeyFile])
+	}
 	if err != nil {
 		return err
 	}
@@ -142,46 +149,6 @@ func writeCredential(directory string, credential *client.Credential, chain *ver
 		}
 	}
 	return nil
-}
-
-func newCertVerifyCommand() *cobra.Command {
-	var allowExpired bool
-	command := newSessionCommand(&cobra.Command{
-		Use:   "verify DIR",
-		Short: "Check a certificate and its receipt",
-		Long: "Verify checks that the root signed cert.pem, that a quorum cosigned a head with its entry, that\n" +
-			"bundle.pem and key.pem match, and that the certificate is neither expired nor revoked. It needs no\n" +
-			"quorum. If no replica supplies a CRL, it says that revocation was not checked.",
-		Example: "  septet cert verify ./b1",
-		Args:    cobra.ExactArgs(1),
-	}, loadOptionalReaderKey, func(ctx context.Context, s *session, arguments []string) error {
-		credential, err := loadWithChain(ctx, s, arguments[0], credentials.Load)
-		if err != nil {
-			return err
-		}
-		leaf := credential.Leaf
-		if now := time.Now(); !allowExpired && (now.Before(leaf.NotBefore) || now.After(leaf.NotAfter)) {
-			return fmt.Errorf("%s: the receipt holds, but the certificate is valid only from %s to %s; see --allow-expired",
-				arguments[0], leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
-		}
-		ctx, cancel := context.WithTimeout(ctx, revocationCheckTimeout)
-		defer cancel()
-		list, _ := s.GetRevocationList(ctx)
-		if list.IsRevoked(leaf) {
-			return fmt.Errorf("%s: the receipt holds, but the certificate is revoked by the CRL at index %d", arguments[0], list.Receipt.Index)
-		}
-		result := struct {
-			certificateSummary
-			RevocationChecked bool `json:"revocation_checked"`
-		}{summarizeCertificate(&credential.Certificate), list != nil}
-		revocation := "not checked, since no replica supplied a CRL"
-		if list != nil {
-			revocation = fmt.Sprintf("not in the CRL at index %d", list.Receipt.Index)
-		}
-		return s.printResult(result, result.String()+"revocation\t"+revocation+"\nverified\n")
-	})
-	command.Flags().BoolVar(&allowExpired, "allow-expired", false, "do not check the validity period, since a receipt holds forever")
-	return command
 }
 
 // loadWithChain verifies the files at path with load. It contacts the cluster only if the stored
@@ -204,18 +171,19 @@ func newCertRevokeCommand() *cobra.Command {
 	var index int64
 	var keepInstance bool
 	command := newClusterChangeCommand(&cobra.Command{
-		Use:   "revoke {DIR | SERVICE --instance ID --index N}",
+		Use:   "revoke {DIR | SERVICE --instance ID {--index N | --serial HEX}}",
 		Short: "Revoke one certificate, remove its instance's endpoint and block its renewal",
-		Long: "Name the certificate by the directory that holds its receipt, or by its log index, which is also\n" +
-			"its serial number. The instance ID is blocked forever, unless --keep-instance is given. The\n" +
+		Long: "Name the certificate by the directory that holds its receipt, by its log index, or by its serial number,\n" +
+			"the index in hexadecimal. The instance ID is blocked forever, unless --keep-instance is given. The\n" +
 			"instance's other certificates stay valid; `septet instance revoke` revokes them all.",
-		Example: "  septet cert revoke ./b1 --keep-instance\n  septet cert revoke billing --instance b1 --index 4711",
-		Args:    cobra.ExactArgs(1),
+		Example: "  septet cert revoke ./b1 --keep-instance\n  septet cert revoke billing --instance b1 --index 4711\n" +
+			"  septet cert revoke billing --instance b1 --serial \"$(openssl x509 -in cert.pem -noout -serial)\"",
+		Args: cobra.ExactArgs(1),
 	}, operatorRole, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
-		if instance != "" {
+		if instance != "" || index != 0 {
 			name, err := parseInstanceName(arguments[0], instance)
 			if err == nil && index <= 0 {
-				err = invalidInputf("--index is %d, expected a positive log index", index)
+				err = invalidInputf("--instance needs a positive --index or --serial")
 			}
 			return &schema.RevokeCertificate{Name: name, Index: index, KeepInstance: keepInstance}, err
 		}
@@ -232,9 +200,16 @@ func newCertRevokeCommand() *cobra.Command {
 		return nil, invalidInputf("%s: the entry at index %d is not a service certificate", arguments[0], receipt.Index)
 	})
 	command.Flags().StringVar(&instance, "instance", "", "instance `ID`")
-	command.Flags().Int64Var(&index, "index", 0, "log `index` of the certificate")
+	command.Flags().Func("index", "log `index` of the certificate, in decimal", func(text string) (err error) {
+		index, err = config.ParseIndex(text)
+		return err
+	})
+	command.Flags().Func("serial", "serial `number` of the certificate, in hexadecimal as OpenSSL prints it", func(text string) (err error) {
+		index, err = config.ParseSerial(text)
+		return err
+	})
 	command.Flags().BoolVar(&keepInstance, "keep-instance", false, "keep the endpoint and allow renewal, so that the agent replaces the certificate")
-	command.MarkFlagsRequiredTogether("instance", "index")
+	command.MarkFlagsMutuallyExclusive("index", "serial")
 	return command
 }
 

@@ -10,14 +10,19 @@ import (
 )
 
 func newCRLCommand() *cobra.Command {
-	return newSessionCommand(&cobra.Command{
+	var allowStale bool
+	command := newSessionCommand(&cobra.Command{
 		Use:     "crl",
 		Short:   "Print the latest certificate revocation list",
-		Long:    "The list is signed by the root and proven to be in the log. The agent delivers it as crl.pem.",
+		Long:    "The list is signed by the root and proven to be in the log, and a quorum confirms that it is\nthe latest. The agent delivers it as crl.pem.",
 		Example: "  septet crl > crl.pem",
 		Args:    cobra.NoArgs,
 	}, loadReaderKey, func(ctx context.Context, s *session, _ []string) error {
-		list, err := s.GetRevocationList(ctx)
+		getList := s.GetRevocationList
+		if allowStale {
+			getList = s.GetStaleRevocationList
+		}
+		list, err := getList(ctx)
 		if err != nil {
 			return err
 		}
@@ -33,4 +38,6 @@ func newCRLCommand() *cobra.Command {
 		}
 		return s.printResult(result, result.PEM)
 	})
+	command.Flags().BoolVar(&allowStale, "allow-stale", false, "take one replica's signed list, which needs no quorum and can be arbitrarily old")
+	return command
 }

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/lomafreight/septet/client"
@@ -70,17 +69,6 @@ func ResolveGeneration(directory string) string {
 		return generation
 	}
 	return directory
-}
-
-// CheckKeyReplaceable fails if directory holds a KeyFile that is not part of a credential, since
-// that key may have no other copy.
-func CheckKeyReplaceable(directory string) error {
-	keyPath := filepath.Join(directory, KeyFile)
-	key, keyErr := os.Lstat(keyPath)
-	if _, receiptErr := os.Lstat(filepath.Join(directory, ReceiptFile)); keyErr == nil && key.Mode().IsRegular() && receiptErr != nil {
-		return fmt.Errorf("%s is not overwritten, since no %s shows that it belongs to a Septet certificate; move it or use another directory", keyPath, ReceiptFile)
-	}
-	return nil
 }
 
 // Load reads and verifies the credential in directory. Its Key is nil if there is no KeyFile. Load

@@ -2,10 +2,11 @@ package statuspage
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/pki"
 	"github.com/lomafreight/septet/internal/wire"
@@ -45,6 +46,9 @@ type instanceRow struct {
 	CertificateIndex int64
 }
 
+// indexPattern matches a query for an index or a serial number, but no name such as "db".
+var indexPattern = regexp.MustCompile(`(?i)^(#?-?[0-9][0-9,]*|(serial=|0x)[0-9a-f]+|[0-9a-f]{2}(:[0-9a-f]{2})+)$`)
+
 // runSearch finds an index or a name. An empty query lists the latest entries.
 func runSearch(snapshot *Snapshot, log Log, query string) *search {
 	s := &search{Snapshot: snapshot}
@@ -53,10 +57,15 @@ func runSearch(snapshot *Snapshot, log Log, query string) *search {
 		return s
 	}
 	s.Query = strings.TrimSpace(query)
-	if index, err := strconv.ParseInt(strings.ReplaceAll(strings.TrimPrefix(s.Query, "#"), ",", ""), 10, 64); err == nil {
+	if indexPattern.MatchString(s.Query) {
 		// A service name may consist of digits too.
 		s.findInstances(schema.InstanceName{Service: s.Query})
-		s.findEntry(log, index)
+		index, err := config.ParseIndex(strings.ReplaceAll(strings.TrimPrefix(s.Query, "#"), ",", ""))
+		if err != nil {
+			s.addError("The %v.", err)
+		} else {
+			s.findEntry(log, index)
+		}
 		return s
 	}
 	name := parseName(snapshot.Chain.Genesis().Domain, s.Query)

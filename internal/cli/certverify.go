@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/credentials"
+)
+
+// staleListTimeout bounds the wait for a CRL that no quorum confirms.
+const staleListTimeout = 2 * time.Second
+
+func newCertVerifyCommand() *cobra.Command {
+	var allowExpired, skipRevocation bool
+	command := newSessionCommand(&cobra.Command{
+		Use:   "verify DIR",
+		Short: "Check a certificate and its receipt",
+		Long: "Verify checks that the root signed cert.pem, that a quorum cosigned a head with its entry, that\n" +
+			"bundle.pem and key.pem match, and that the certificate is neither expired nor revoked. The last\n" +
+			"check needs an enrolled key, and a quorum to confirm that the CRL is the latest. A CRL omits expired\n" +
+			"certificates, so for those --allow-expired verifies only the receipt.",
+		Example: "  septet cert verify ./b1\n  septet cert verify ./b1 --skip-revocation",
+		Args:    cobra.ExactArgs(1),
+	}, loadOptionalReaderKey, func(ctx context.Context, s *session, arguments []string) error {
+		credential, err := loadWithChain(ctx, s, arguments[0], credentials.Load)
+		if err != nil {
+			return err
+		}
+		leaf, now := credential.Leaf, time.Now()
+		var list *client.RevocationList
+		if !skipRevocation && !now.After(leaf.NotAfter) {
+			list, err = s.GetRevocationList(ctx)
+		}
+		if !skipRevocation && list == nil { // Any signed list can prove a revocation.
+			ctx, cancel := context.WithTimeout(ctx, staleListTimeout)
+			defer cancel()
+			list, _ = s.GetStaleRevocationList(ctx)
+		}
+		// The cluster's time counts too: a slow local clock must not pass a certificate that has left the CRL.
+		isExpired := now.After(leaf.NotAfter) || list != nil && list.ThisUpdate.After(leaf.NotAfter)
+		var verdict string
+		switch {
+		case list.IsRevoked(leaf):
+			return fmt.Errorf("%s: the receipt holds, but the certificate is revoked by the CRL at index %d", arguments[0], list.Receipt.Index)
+		case !allowExpired && (isExpired || now.Before(leaf.NotBefore)):
+			return fmt.Errorf("%s: the receipt holds, but the certificate is valid only from %s to %s; see --allow-expired",
+				arguments[0], leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+		case err != nil:
+			return fmt.Errorf("%s: the receipt holds, but the certificate may be revoked; see --skip-revocation: get the latest CRL: %w", arguments[0], err)
+		case skipRevocation:
+			verdict = "not checked, because of --skip-revocation\nthe receipt holds"
+		case isExpired:
+			verdict = "unknown, since a CRL omits expired certificates\nthe receipt holds"
+		default:
+			verdict = fmt.Sprintf("not in the CRL at index %d\nverified", list.Receipt.Index)
+		}
+		result := struct {
+			certificateSummary
+			RevocationChecked bool `json:"revocation_checked"`
+		}{summarizeCertificate(&credential.Certificate), !skipRevocation && !isExpired}
+		return s.printResult(result, result.String()+"revocation\t"+verdict+"\n")
+	})
+	command.Flags().BoolVar(&allowExpired, "allow-expired", false, "do not check the validity period, since a receipt holds forever")
+	command.Flags().BoolVar(&skipRevocation, "skip-revocation", false, "do not check the CRL, and so need neither a quorum nor an enrolled key")
+	return command
+}
