@@ -22,9 +22,11 @@ type coordinatorLane struct {
 
 	poolSize     int
 	hedgeTimeout time.Duration // as of the latest dispatch
-	// hedgeCredit grows by one for each signature and shrinks by hedgeCost for each hedged target.
-	// It keeps hedges from multiplying the work of a cluster that is slow because it is overloaded.
-	hedgeCredit int
+	// hedgeCredit grows by one for each signature and each hedgeCreditInterval up to creditedUntil,
+	// and shrinks by hedgeCost for each hedged target. It keeps hedges from multiplying the work of a
+	// cluster that is slow because it is overloaded.
+	hedgeCredit   int
+	creditedUntil time.Duration
 
 	dispatchScheduled, tickScheduled bool
 }
@@ -40,6 +42,10 @@ type batch struct {
 func isFinished(pending *task) bool { return pending.finished }
 
 func (l *coordinatorLane) getMaxHedgeCredit() int { return 2 * l.window * hedgeCost }
+
+func (l *coordinatorLane) addHedgeCredit(credit int) {
+	l.hedgeCredit = min(l.hedgeCredit+credit, l.getMaxHedgeCredit())
+}
 
 func (l *coordinatorLane) findMember(id schema.MemberID) *peerLane {
 	for _, member := range l.members {
@@ -84,6 +90,8 @@ func (l *coordinatorLane) dispatch() {
 	}
 	now := l.config.Scheduler.Now()
 	l.hedgeTimeout = l.computeHedgeTimeout(now)
+	l.addHedgeCredit(int(now/hedgeCreditInterval - l.creditedUntil/hedgeCreditInterval))
+	l.creditedUntil = now
 	l.expireSessions(now)
 	l.startEarlyJobs()
 

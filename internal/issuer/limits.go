@@ -37,6 +37,9 @@ const (
 	sessionTimeout = 4 * time.Second
 	// hedgeCost is the number of completed signatures that pay for hedging one.
 	hedgeCost = 8
+	// hedgeCreditInterval counts as one completed signature. At a light load, where each trial of a
+	// slow signer costs more than the signatures between trials earn, it pays for 12 targets a second.
+	hedgeCreditInterval = 10 * time.Millisecond
 )
 
 // laneLimits are the bounds of one lane between one coordinator and one signer.

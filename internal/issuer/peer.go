@@ -15,7 +15,7 @@ const (
 	estimateHalfLife = 2 * time.Second
 	// refusalPenalty is the latency that a refusal counts as when signers are ranked.
 	refusalPenalty = 500 * time.Millisecond
-	// penaltyResetInterval is how often a reconnection, which may be a restart, clears the penalty.
+	// penaltyResetInterval is how often a reconnection, which may be a restart, clears the estimates.
 	penaltyResetInterval = time.Minute
 	// unknownRoundTrip is assumed for a member that has not responded yet.
 	unknownRoundTrip = 50 * time.Millisecond
@@ -154,7 +154,7 @@ func (i *Issuer) SetPeerConnected(member schema.MemberID, connected bool) {
 	peer := i.coordinator.getPeer(member)
 	reconnected := connected && peer.disconnected
 	peer.disconnected = !connected
-	// If every reconnection cleared the penalty, a liar could stay the first choice by reconnecting.
+	// If every reconnection cleared the estimates, a liar could stay the first choice by reconnecting.
 	now := i.config.Scheduler.Now()
 	clearsPenalty := reconnected && now >= peer.nextPenaltyReset
 	if clearsPenalty {
@@ -170,8 +170,8 @@ func (i *Issuer) SetPeerConnected(member schema.MemberID, connected bool) {
 			continue
 		case reconnected: // it may have restarted
 			state.pool.reset()
-			if state.latency = (peakEstimate{}); clearsPenalty {
-				state.penalty = peakEstimate{}
+			if clearsPenalty {
+				state.latency, state.penalty = peakEstimate{}, peakEstimate{}
 			}
 		case connected: // a request may have preceded the first connection
 			state.pool.requestedCount = 0
