@@ -84,6 +84,7 @@ func WriteStream(directory FS, name string, mode fs.FileMode, write func(io.Writ
 // leaves an absent file absent, since only an operator removes one.
 func ScrubFile(directory FS, name string, expected []byte, mode fs.FileMode) (wasDamaged bool, err error) {
 	data, err := directory.ReadFile(name)
+	defer clear(data) // it may be secret
 	if err == nil && bytes.Equal(data, expected) || err != nil && !errors.Is(err, syscall.EIO) {
 		return false, nil
 	}

@@ -51,9 +51,17 @@ func isPublicKeyOf(point *edwards25519.Point, secret *edwards25519.Scalar) bool 
 // hashToScalar hashes parts under a domain tag and a ceremony's context. For one tag, every part
 // but the last must have a fixed length.
 func hashToScalar(tag string, context schema.Hash, parts ...[]byte) *edwards25519.Scalar {
-	digest := sha512.Sum512(schema.SignedMessage("dkg-"+tag, context, slices.Concat(parts...)))
+	input := slices.Concat(append([][]byte{schema.SignedMessage("dkg-"+tag, context, nil)}, parts...)...)
+	defer clear(input)
+	digest := sha512.Sum512(input)
 	scalar, _ := edwards25519.NewScalar().SetUniformBytes(digest[:]) // the length is right
 	return scalar
+}
+
+func eraseScalars(scalars ...*edwards25519.Scalar) {
+	for _, scalar := range scalars {
+		*scalar = edwards25519.Scalar{}
+	}
 }
 
 // evaluatePolynomial returns the value at id of the polynomial with the constant term first.
@@ -94,7 +102,10 @@ func (p *proof) Wire(c *wire.Codec) {
 
 // provePossession is deterministic, as Ed25519 is. The statement must determine the public key.
 func provePossession(context schema.Hash, secret *edwards25519.Scalar, statement []byte) proof {
-	nonce := hashToScalar("proof-nonce", context, secret.Bytes(), statement)
+	encodedSecret := secret.Bytes()
+	defer clear(encodedSecret)
+	nonce := hashToScalar("proof-nonce", context, encodedSecret, statement)
+	defer eraseScalars(nonce)
 	var p proof
 	p.challenge = *hashToScalar("proof-challenge", context, new(edwards25519.Point).ScalarBaseMult(nonce).Bytes(), statement)
 	p.response.MultiplyAdd(&p.challenge, secret, nonce)

@@ -3,6 +3,7 @@ package dkg
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"filippo.io/edwards25519"
 
@@ -63,28 +64,43 @@ func encodeID(id schema.MemberID) []byte { return binary.BigEndian.AppendUint16(
 // createDealing derives the dealing of dealer from seed. In a resharing, previous holds the
 // shares to deal; otherwise it is nil.
 func (c *Ceremony) createDealing(dealer schema.MemberID, seed []byte, previous *Shares) *dealing {
-	context := c.hashContext()
-	ephemeralSecret := hashToScalar("ephemeral-key", context, seed)
-	d := &dealing{dealingBody: dealingBody{dealer: dealer, ephemeralKey: newElement(ephemeralSecret)}}
+	return c.dealPolynomials(dealer, seed, c.deriveCoefficients(seed, previous))
+}
 
-	var coefficients [keyCount][]*edwards25519.Scalar
+// deriveCoefficients returns each key's sharing polynomial, the constant term first.
+func (c *Ceremony) deriveCoefficients(seed []byte, previous *Shares) (coefficients [keyCount][]*edwards25519.Scalar) {
+	context := c.hashContext()
 	for key := range keyCount {
 		for degree := range c.Threshold() {
 			coefficient := hashToScalar("coefficient", context, seed, []byte{byte(key), byte(degree)})
 			if degree == 0 && previous != nil {
-				coefficient = &previous.listSecrets()[key].Scalar
+				coefficient.Set(&previous.listSecrets()[key].Scalar)
 			}
 			coefficients[key] = append(coefficients[key], coefficient)
+		}
+	}
+	return coefficients
+}
+
+// dealPolynomials returns the dealing of coefficients, and erases them.
+func (c *Ceremony) dealPolynomials(dealer schema.MemberID, seed []byte, coefficients [keyCount][]*edwards25519.Scalar) *dealing {
+	context := c.hashContext()
+	ephemeralSecret := hashToScalar("ephemeral-key", context, seed)
+	defer eraseScalars(append(slices.Concat(coefficients[:]...), ephemeralSecret)...)
+	d := &dealing{dealingBody: dealingBody{dealer: dealer, ephemeralKey: newElement(ephemeralSecret)}}
+	for key := range keyCount {
+		for _, coefficient := range coefficients[key] {
 			d.polynomials[key].commitments = append(d.polynomials[key].commitments, newElement(coefficient))
 		}
 	}
 	for index, recipient := range c.Recipients {
 		sharedSecret := new(edwards25519.Point).ScalarMult(ephemeralSecret, c.getEncryptionKey(index, dealer)).Bytes()
 		for key := range keyCount {
-			share := evaluatePolynomial(coefficients[key], recipient)
-			share.Add(share, d.deriveMask(context, recipient, key, sharedSecret))
-			d.polynomials[key].maskedShares = append(d.polynomials[key].maskedShares, *share)
+			share, mask := evaluatePolynomial(coefficients[key], recipient), d.deriveMask(context, recipient, key, sharedSecret)
+			d.polynomials[key].maskedShares = append(d.polynomials[key].maskedShares, *share.Add(share, mask))
+			eraseScalars(mask)
 		}
+		clear(sharedSecret)
 	}
 	for key := range keyCount {
 		d.proofs[key] = provePossession(context, coefficients[key][0], d.encodeStatement(key))
@@ -131,12 +147,15 @@ func (c *Ceremony) verifyDealing(d *dealing) error {
 func (c *Ceremony) decryptShares(d *dealing, index int, decryptionKey *edwards25519.Scalar) (shares [keyCount]edwards25519.Scalar, valid bool) {
 	context, recipient := c.hashContext(), c.Recipients[index]
 	sharedSecret := new(edwards25519.Point).ScalarMult(decryptionKey, &d.ephemeralKey.point).Bytes()
+	defer clear(sharedSecret)
 	for key, p := range d.polynomials {
 		commitments := make([]*edwards25519.Point, len(p.commitments))
 		for degree := range commitments {
 			commitments[degree] = &p.commitments[degree].point
 		}
-		shares[key].Subtract(&p.maskedShares[index], d.deriveMask(context, recipient, key, sharedSecret))
+		mask := d.deriveMask(context, recipient, key, sharedSecret)
+		shares[key].Subtract(&p.maskedShares[index], mask)
+		eraseScalars(mask)
 		if !isPublicKeyOf(evaluateCommitments(commitments, recipient), &shares[key]) {
 			return shares, false
 		}

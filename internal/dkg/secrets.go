@@ -59,6 +59,44 @@ func (s *Secrets) GetShares(sharing *Sharing) *Shares {
 	}
 }
 
+// NeedsNewCeremony reports whether member self can obtain shares only from a ceremony that has not
+// started, as after a restore of its key directory. Active and ceremony are as for Advance.
+func (s *Secrets) NeedsNewCeremony(self schema.MemberID, active *Sharing, ceremony *Ceremony) bool {
+	if ceremony == nil {
+		return active != nil && active.CheckShares(s.GetShares(active)) != nil
+	}
+	index := slices.Index(ceremony.Recipients, self)
+	if index < 0 || len(ceremony.postedKeys[index].keys) == 0 || s.isAheadOf(ceremony) {
+		return false
+	}
+	if s.pending == nil {
+		return true
+	}
+	dealer := ceremony.listDealers()[0]
+	decryptionKey := s.pending.deriveDecryptionKey(ceremony, dealer)
+	defer eraseScalars(decryptionKey)
+	return !isPublicKeyOf(ceremony.getEncryptionKey(index, dealer), decryptionKey)
+}
+
+// EraseExcept overwrites the seed and the shares of s in memory, unless kept refers to them too.
+func (s *Secrets) EraseExcept(kept *Secrets) {
+	for _, shares := range s.listShares() {
+		if shares != nil && !slices.Contains(kept.listShares(), shares) {
+			*shares = Shares{}
+		}
+	}
+	if s.pending != nil && s.pending != kept.pending {
+		clear(s.pending.seed[:])
+	}
+}
+
+func (s *Secrets) listShares() []*Shares {
+	if s.pending == nil {
+		return []*Shares{s.active}
+	}
+	return []*Shares{s.active, s.pending.shares}
+}
+
 // A Step is what a member does next. Both fields are often nil.
 type Step struct {
 	// Persist replaces the member's Secrets. It must be durable, and the old Secrets erased,
@@ -134,7 +172,7 @@ func (s *Secrets) createMessage(self schema.MemberID, c *Ceremony, random io.Rea
 		return &m, nil
 	case !c.hasAllDealings():
 		previous := s.GetShares(c.Previous)
-		if c.Previous != nil && (previous == nil || c.Previous.CheckShares(previous) != nil) {
+		if c.Previous != nil && c.Previous.CheckShares(previous) != nil {
 			return nil, fmt.Errorf("member %d cannot deal: it holds no valid shares of sharing %d", self, c.Previous.ID)
 		}
 		return c.createDealing(self, s.pending.seed[:], previous), nil
@@ -151,6 +189,7 @@ func (s *Secrets) receiveDealings(self schema.MemberID, c *Ceremony) (message, e
 	for i := range c.dealings {
 		d := &c.dealings[i]
 		decryptionKey := s.pending.deriveDecryptionKey(c, d.dealer)
+		defer eraseScalars(decryptionKey)
 		if !isPublicKeyOf(c.getEncryptionKey(index, d.dealer), decryptionKey) {
 			return nil, fmt.Errorf("encryption keys of member %d in ceremony %d do not come from this key directory", self, c.ID)
 		}
@@ -163,8 +202,8 @@ func (s *Secrets) receiveDealings(self schema.MemberID, c *Ceremony) (message, e
 			sum.Scalar.MultiplyAdd(weights[i], &shares[key], &sum.Scalar)
 		}
 	}
-	if stored := s.pending.shares; stored == nil || !slices.Equal(wire.Marshal(stored), wire.Marshal(&combined)) {
-		s.pending = &pendingSecrets{ceremonyID: c.ID, seed: s.pending.seed, shares: &combined, excludedCount: uint8(len(c.excluded))}
+	if stored := s.pending.shares; stored == nil || stored.CA.Scalar.Equal(&combined.CA.Scalar)&stored.Log.Scalar.Equal(&combined.Log.Scalar) == 0 {
+		s.pending = &pendingSecrets{ceremonyID: c.ID, seed: s.pending.seed, shares: new(combined), excludedCount: uint8(len(c.excluded))}
 	}
 	return &acknowledgement{c.hashDealings()}, nil
 }

@@ -2,7 +2,10 @@ package dkg
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+
+	"filippo.io/edwards25519"
 
 	"github.com/lomafreight/septet/internal/frost"
 	"github.com/lomafreight/septet/internal/wire"
@@ -34,8 +37,16 @@ func (s *Sharing) Wire(c *wire.Codec) {
 // Holders returns the members that hold a share, in ascending order.
 func (s *Sharing) Holders() []schema.MemberID { return listMembers(&s.CA) }
 
-// CheckShares returns an error unless shares belong to the sharing.
+// CheckShares returns an error unless shares, which may be nil, can sign and deal under the sharing.
 func (s *Sharing) CheckShares(shares *Shares) error {
+	if shares == nil {
+		return fmt.Errorf("no shares of sharing %d are stored", s.ID)
+	}
+	for _, share := range shares.listSecrets() {
+		if share.Scalar.Equal(edwards25519.NewScalar()) == 1 {
+			return fmt.Errorf("a share of sharing %d is zero, to which no dealing can commit", s.ID)
+		}
+	}
 	return errors.Join(s.CA.CheckShare(&shares.CA), s.Log.CheckShare(&shares.Log))
 }
 

@@ -61,6 +61,7 @@ func (s *SecretShare) Wire(c *wire.Codec) {
 // WireScalar codes a scalar in 32 bytes and rejects a value that is not reduced.
 func WireScalar(c *wire.Codec, scalar *edwards25519.Scalar) {
 	encoding := scalar.Bytes()
+	defer clear(encoding)
 	c.Fixed(encoding)
 	if c.Decoding() {
 		_, err := scalar.SetCanonicalBytes(encoding)

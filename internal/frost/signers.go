@@ -10,6 +10,8 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+var identityEncoding = schema.PublicKey{1}
+
 // A Key is a Group whose points are checked and decoded. It is immutable.
 type Key struct {
 	encoding           schema.PublicKey
@@ -17,7 +19,9 @@ type Key struct {
 	verificationShares map[schema.MemberID]*curve.Point
 }
 
-// NewKey returns the Key of group, or an error unless all its points have prime order.
+// NewKey returns the Key of group, or an error unless all its points have prime order. A
+// verification share may also be the identity: the last dealer can make its own share zero, which
+// reveals only what that member could publish anyway.
 func NewKey(group *Group) (*Key, error) {
 	if err := group.checkStructure(); err != nil {
 		return nil, err
@@ -28,11 +32,20 @@ func NewKey(group *Group) (*Key, error) {
 	}
 	key := &Key{group.PublicKey, point, map[schema.MemberID]*curve.Point{}}
 	for _, member := range group.Members {
-		if key.verificationShares[member.ID], err = decodePoint(member.VerificationShare); err != nil {
+		key.verificationShares[member.ID], err = decodeVerificationShare(member.VerificationShare)
+		if err != nil {
 			return nil, fmt.Errorf("verification share of member %d: %w", member.ID, err)
 		}
 	}
 	return key, nil
+}
+
+func decodeVerificationShare(encoding schema.PublicKey) (*curve.Point, error) {
+	if encoding != identityEncoding {
+		return decodePoint(encoding)
+	}
+	point := new(curve.Point)
+	return point, point.SetBytes(encoding)
 }
 
 func decodePoint(encoding schema.PublicKey) (*curve.Point, error) {

@@ -89,13 +89,18 @@ func (i *Issuer) SetSharing(sharing Sharing) error {
 	if err != nil {
 		return fmt.Errorf("sharing %d: %w", sharing.ID, err)
 	}
-	if i.sharing != nil {
-		i.sharing.shares = secretShares{}
-	}
+	i.EraseShares()
 	i.sharing = next
 	i.signer.switchSharing()
 	i.coordinator.switchSharing()
 	return nil
+}
+
+// EraseShares overwrites the shares of the active sharing, under which the Issuer no longer signs.
+func (i *Issuer) EraseShares() {
+	if i.sharing != nil {
+		i.sharing.shares, i.sharing.hasShares = secretShares{}, false
+	}
 }
 
 // Receive handles a payload that the Issuer of another member sent. It may retain payload.

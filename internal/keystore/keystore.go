@@ -100,6 +100,7 @@ func Open(directory disk.FS, random io.Reader) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read keys: %w", err)
 	}
+	defer clear(data)
 	encoded, isIntact := splitChecksum(data)
 	if !isIntact {
 		return nil, fmt.Errorf("file %q in the key directory is corrupt; the admins must replace this member", fileName)
@@ -108,17 +109,30 @@ func Open(directory disk.FS, random io.Reader) (*Store, error) {
 	if err := wire.Unmarshal(encoded, &store.Keys); err != nil {
 		return nil, fmt.Errorf("read keys: %w", err)
 	}
+	store.Signing, store.Next = bytes.Clone(store.Signing), bytes.Clone(store.Next) // they alias data
 	return store, nil
 }
 
+// HasKeys reports whether directory holds the file that Open reads.
+func HasKeys(directory disk.FS) bool { return disk.Exists(directory, fileName) }
+
+// Rewrite stores the keys in memory again.
+func (s *Store) Rewrite() error { return s.save(s.Keys) }
+
 // Scrub rewrites the file if it differs from the keys in memory.
 func (s *Store) Scrub() (wasDamaged bool, err error) {
-	return disk.ScrubFile(s.directory, fileName, appendChecksum(wire.Marshal(&s.Keys)), 0o600)
+	data := s.encodeFile()
+	defer clear(data)
+	return disk.ScrubFile(s.directory, fileName, data, 0o600)
 }
+
+// Close overwrites the threshold secrets in memory. The Store must not be used afterwards.
+func (s *Store) Close() { s.Threshold.EraseExcept(new(dkg.Secrets)) }
 
 // GenerateKey derives an Ed25519 key from exactly 32 bytes of random.
 func GenerateKey(random io.Reader) (ed25519.PrivateKey, error) {
 	seed := make([]byte, ed25519.SeedSize)
+	defer clear(seed)
 	if _, err := io.ReadFull(random, seed); err != nil {
 		return nil, fmt.Errorf("generate key: %w", err)
 	}
@@ -184,12 +198,18 @@ func (s *Store) SetPeerAddresses(addresses []string) error {
 }
 
 func (s *Store) save(keys Keys) error {
-	if err := disk.WriteFile(s.directory, fileName, appendChecksum(wire.Marshal(&keys)), 0o600); err != nil {
+	data := keys.encodeFile()
+	defer clear(data)
+	if err := disk.WriteFile(s.directory, fileName, data, 0o600); err != nil {
 		return fmt.Errorf("save keys: %w", err)
 	}
+	s.Threshold.EraseExcept(&keys.Threshold)
 	s.Keys = keys
 	return nil
 }
+
+// encodeFile uses a buffer that need not grow, so that clearing the result leaves no copy.
+func (k *Keys) encodeFile() []byte { return appendChecksum(wire.Append(make([]byte, 0, 16<<10), k)) }
 
 func appendChecksum(encoded []byte) []byte {
 	checksum := sha256.Sum256(encoded)
