@@ -38,7 +38,7 @@ var sampleOperations = []Operation{
 	&Issue{}, &Register{}, &Deregister{}, &Enroll{}, &RotateHostKey{},
 	&SetGroup{}, &DeleteGroup{}, &CreateToken{}, &RevokeToken{}, &RevokeCertificate{}, &RevokeInstance{}, &RevokeHost{},
 	&SetOperator{}, &SetAdmins{}, &SetParameters{}, &ChangeMembership{}, &SetMemberAddress{}, &RefreshShares{}, &RequireRotation{},
-	&RenewTransport{}, &RotateSigningKey{}, &KeyCeremony{}, &PublishAuthority{},
+	&RenewTransport{}, &RotateSigningKey{}, &KeyCeremony{}, &PublishAuthority{}, &RequestResharing{},
 }
 
 // fillFields gives every exported field a distinct value, so a field that Wire omits or swaps shows.

@@ -33,7 +33,7 @@ var operations = wire.NewUnion(map[uint8]Operation{
 	32: &SetOperator{}, 33: &SetAdmins{}, 34: &SetParameters{}, 35: &ChangeMembership{},
 	36: &SetMemberAddress{}, 37: &RefreshShares{}, 38: &RequireRotation{},
 
-	48: &RenewTransport{}, 49: &RotateSigningKey{}, 50: &KeyCeremony{}, 51: &PublishAuthority{},
+	48: &RenewTransport{}, 49: &RotateSigningKey{}, 50: &KeyCeremony{}, 51: &PublishAuthority{}, 52: &RequestResharing{},
 })
 
 // Embedding one of these types gives an operation its priority.

@@ -51,3 +51,13 @@ type PublishAuthority struct {
 
 // Wire implements the canonical encoding.
 func (o *PublishAuthority) Wire(c *wire.Codec) { o.RootSignature.Wire(c) }
+
+// RequestResharing starts a key ceremony for a member that lacks its shares. It needs state version 2.
+type RequestResharing struct {
+	controlPriority
+	// LastCeremony is the ID of the pending ceremony, or else of the active sharing.
+	LastCeremony uint64
+}
+
+// Wire implements the canonical encoding.
+func (o *RequestResharing) Wire(c *wire.Codec) { wire.Uint64(c, &o.LastCeremony) }

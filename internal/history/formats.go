@@ -202,6 +202,8 @@ func (d *decoder) readOperation(r *request) {
 		d.readBytes(16384)
 	case 51: // PublishAuthority
 		d.readSignature()
+	case 52: // RequestResharing
+		d.readFixed(8)
 	default:
 		d.setError(fmt.Errorf("unknown operation tag %d", r.tag))
 	}

@@ -65,6 +65,10 @@ var behaviours = map[string]*behaviour{
 	"sign-unlogged":    {summary: "ask for shares for what is not a logged certificate, and reuse nonces", onSend: forMessage((*Liar).forgeSignRequest)},
 	"bad-dealing":      {summary: "deal shares that do not match the commitments", onSend: (*Liar).corruptDealing},
 	"no-ceremony":      {summary: "withhold every step of a key ceremony", onSend: (*Liar).withholdCeremonyStep},
+	"zero-share-dealing": {
+		summary: "deal last, so that this member's own new shares are zero",
+		onSend:  (*Liar).deferDealing, onTick: (*Liar).submitZeroShareDealing,
+	},
 
 	"replay": {
 		summary: "replay old signed heads, votes, certificates and name answers",

@@ -2,10 +2,12 @@ package liar
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/internal/dkg"
 	"github.com/lomafreight/septet/internal/keystore"
 	"github.com/lomafreight/septet/internal/pbft"
+	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
@@ -51,13 +53,46 @@ func (l *Liar) withholdCeremonyStep(p *packet) bool {
 	return l.rewriteCeremonySteps(p, func([]byte) []byte { return nil })
 }
 
-func (l *Liar) corruptDealing(p *packet) bool {
+// replaceDealing sends the result of forge in place of this member's dealing, or nothing if it is nil.
+func (l *Liar) replaceDealing(p *packet, forge func() []byte) bool {
 	return l.rewriteCeremonySteps(p, func(payload []byte) []byte {
 		if len(payload) > stepTagOffset && payload[stepTagOffset] == dealingTag {
-			return l.forgeDealing()
+			return forge()
 		}
 		return payload
 	})
+}
+
+func (l *Liar) corruptDealing(p *packet) bool { return l.replaceDealing(p, l.forgeDealing) }
+
+// deferDealing withholds this member's dealing until it would be the last.
+func (l *Liar) deferDealing(p *packet) bool { return l.replaceDealing(p, l.forgeZeroShareDealing) }
+
+func (l *Liar) submitZeroShareDealing() bool {
+	payload, view := l.forgeZeroShareDealing(), l.Node.CommittedView()
+	if payload == nil {
+		return false
+	}
+	request, err := schema.NewRequest(l.genesis, l.getKey(), schema.NextSequence(0, view.LogSize()), view.Seal().Age+time.Minute, &schema.KeyCeremony{Payload: payload})
+	if err != nil {
+		return false
+	}
+	session := l.Node.NewSession(request.Author, func(protocol.Frame) {})
+	session.Handle(protocol.Frame{CallID: 1, Message: &protocol.Submit{Request: request.Marshal()}})
+	l.config.Scheduler.After(time.Second, session.Close)
+	return true
+}
+
+func (l *Liar) forgeZeroShareDealing() []byte {
+	ceremony := l.Node.CommittedView().Ceremony()
+	if ceremony == nil {
+		return nil
+	}
+	keys, err := keystore.Open(l.config.KeyDirectory, l.config.Random)
+	if err != nil {
+		return nil
+	}
+	return dkg.ForgeZeroShareDealing(l.directory.Self, &keys.Threshold, ceremony)
 }
 
 // forgeDealing returns a dealing that passes every public check, or nil. It encrypts the shares of

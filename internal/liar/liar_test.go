@@ -134,6 +134,7 @@ var expectations = map[string]expectation{
 	"sign-unlogged":      {prepare: watchShares},
 	"replay":             {prepare: func(s *scenario) { s.administer(&schema.RequireRotation{Member: s.honest[0].Name}) }},
 	"bad-dealing":        {prepare: func(s *scenario) { s.administer(&schema.RefreshShares{}) }},
+	"zero-share-dealing": {prepare: func(s *scenario) { s.administer(&schema.RefreshShares{}) }},
 	"no-ceremony":        {prepare: func(s *scenario) { s.administer(&schema.RefreshShares{}) }},
 	"forge-transfers":    {prepare: wipeOneReplica},
 	"stall-transfers":    {prepare: wipeOneReplica},

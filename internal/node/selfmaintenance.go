@@ -29,6 +29,7 @@ const (
 	dutyAuthority
 	dutyCeremony
 	dutyRotation
+	dutyResharing
 	dutyCount
 )
 
@@ -47,10 +48,11 @@ type selfMaintenance struct {
 	rootSignature *schema.Signature
 	signingRoot   bool
 
-	// ceremonyPayload is the result of dkg.Advance for this sharing and ceremony.
-	sharing         *dkg.Sharing
-	ceremony        *dkg.Ceremony
-	ceremonyPayload []byte
+	// ceremonyPayload and needsNewCeremony hold for this sharing and ceremony.
+	sharing          *dkg.Sharing
+	ceremony         *dkg.Ceremony
+	ceremonyPayload  []byte
+	needsNewCeremony bool
 
 	sequence uint64
 	// Requests go one at a time, since a later one would supersede an earlier. A duty has at most
@@ -58,6 +60,8 @@ type selfMaintenance struct {
 	busyUntil  time.Duration
 	unanswered [dutyCount]bool
 	notBefore  [dutyCount]time.Duration
+	// refusals holds the reason for each duty that waits for a quota.
+	refusals [dutyCount]string
 }
 
 func (u *selfMaintenance) requestRun() { u.running.request(u.scheduler, u.run) }
@@ -69,11 +73,15 @@ func (u *selfMaintenance) run() {
 	if u.peers.self == 0 || !u.startup.isComplete() || u.committer.view.Membership().Epoch != u.chain.Epoch() || now < u.busyUntil {
 		return
 	}
-	duties := [dutyCount]func() bool{u.renewTransport, u.publishAuthority, u.postCeremonyStep, u.rotateSigningKey}
+	duties := [dutyCount]func() bool{u.renewTransport, u.publishAuthority, u.postCeremonyStep, u.rotateSigningKey, u.requestResharing}
 	for duty, submitIfDue := range duties {
-		if !u.unanswered[duty] && now >= u.notBefore[duty] && submitIfDue() {
+		if u.unanswered[duty] || now < u.notBefore[duty] {
+			continue
+		}
+		if submitIfDue() {
 			return
 		}
+		u.refusals[duty] = ""
 	}
 }
 
@@ -147,11 +155,19 @@ func (u *selfMaintenance) advanceCeremony() {
 	}
 	if step.Persist == nil || u.succeeded(u.keys.SetThreshold(step.Persist)) {
 		u.sharing, u.ceremony, u.ceremonyPayload = sharing, ceremony, step.Payload
+		u.needsNewCeremony = u.keys.Threshold.NeedsNewCeremony(u.signing.self, sharing, ceremony)
 	}
 }
 
 func (u *selfMaintenance) postCeremonyStep() bool {
 	return u.ceremonyPayload != nil && u.submit(dutyCeremony, &schema.KeyCeremony{Payload: u.ceremonyPayload}, nil, nil)
+}
+
+// requestResharing has the cluster replace shares that this member has lost.
+func (u *selfMaintenance) requestResharing() bool {
+	view := u.committer.view
+	return u.needsNewCeremony && u.peers.isMember && view.Parameters().StateVersion > 1 &&
+		u.submit(dutyResharing, &schema.RequestResharing{LastCeremony: view.LastCeremonyID()}, nil, nil)
 }
 
 // rotateSigningKey rotates on schedule, on command, and to end the life of a learner's key.
@@ -178,6 +194,9 @@ func (u *selfMaintenance) submit(duty int, operation schema.Operation, approver 
 		switch reply := reply.(type) {
 		case *protocol.Refused:
 			u.notBefore[duty] = u.scheduler.Now() + min(max(reply.RetryAfter, pollInterval), 10*time.Second)
+			if reply.RetryAfter > time.Second {
+				u.refusals[duty] = reply.Reason
+			}
 			u.logger.Debug("own request was refused", "operation", fmt.Sprintf("%T", operation), "error", &reply.Refusal)
 		case *protocol.Committed:
 			if done != nil {

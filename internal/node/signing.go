@@ -32,30 +32,32 @@ type signing struct {
 	issuer    *issuer.Issuer
 	self      schema.MemberID
 	sharingID uint64
+	// holdsShares reports whether the issuer can contribute to signatures under that sharing.
+	holdsShares bool
 }
 
 // reconcile follows the member ID and the committed sharing.
 func (s *signing) reconcile() {
 	if s.peers.self != 0 && s.peers.self != s.self {
-		s.self, s.sharingID, s.issuer = s.peers.self, 0, s.newIssuer()
+		s.self, s.sharingID, s.holdsShares, s.issuer = s.peers.self, 0, false, s.newIssuer()
 	}
 	active := s.committer.view.Sharing()
 	if s.issuer == nil || active == nil || active.ID == s.sharingID {
 		return
 	}
 	sharing := issuer.Sharing{ID: active.ID, CAGroup: &active.CA, LogGroup: &active.Log}
-	if shares := s.keys.Threshold.GetShares(active); shares != nil {
-		// Shares of the right sharing are wrong if a copy of the key directory has acknowledged others.
-		if err := active.CheckShares(shares); err != nil {
-			s.logger.Error("the stored shares are unusable; the next resharing replaces them", "error", err)
-		} else {
-			sharing.CAShare, sharing.LogShare = &shares.CA, &shares.Log
-		}
+	// Shares of the right sharing are wrong if a copy of the key directory has acknowledged others.
+	if shares := s.keys.Threshold.GetShares(active); active.CheckShares(shares) == nil {
+		sharing.CAShare, sharing.LogShare = &shares.CA, &shares.Log
 	}
-	if s.succeeded(s.issuer.SetSharing(sharing)) {
-		s.sharingID = active.ID
-		s.logger.Info("activated sharing", "sharing", active.ID, "holds_shares", sharing.CAShare != nil)
+	// An error must not stop the replica: every member would stop, and none could commit a repair.
+	err := s.issuer.SetSharing(sharing)
+	s.sharingID, s.holdsShares = active.ID, err == nil && sharing.CAShare != nil
+	if err != nil {
+		s.logger.Error("cannot sign under the committed sharing", "error", err)
+		return
 	}
+	s.logger.Info("activated sharing", "sharing", active.ID, "holds_shares", s.holdsShares)
 }
 
 func (s *signing) newIssuer() *issuer.Issuer {

@@ -107,7 +107,6 @@ func TestReplicaWithWrongSharesServesUntilAResharingReplacesThem(t *testing.T) {
 	holder.Start()
 	require(t, cluster.WaitUntilServing(5*time.Second, holder))
 
-	require(t, workload.Administer(&schema.RefreshShares{}))
 	require(t, cluster.RunUntil(5*time.Second, "the resharing completes", func() bool { return holder.Node.Status().Sharing > sharing.ID }))
 	crashAll(cluster.Replicas[5:]...) // every signature now needs the holder's share
 	requireProgress(t, workload, 5*time.Second)

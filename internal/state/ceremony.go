@@ -1,7 +1,9 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/dkg"
@@ -35,6 +37,9 @@ func (v *View) Sharing() *dkg.Sharing { return v.ceremony.Active }
 
 // Ceremony returns the pending key ceremony, or nil. The pointer changes only when the ceremony does.
 func (v *View) Ceremony() *dkg.Ceremony { return v.ceremony.Pending }
+
+// LastCeremonyID returns the ID of the pending key ceremony, or else of the active sharing.
+func (v *View) LastCeremonyID() uint64 { return v.ceremony.LastID }
 
 // startCeremony starts a ceremony for the members after the pending change, and drops any other.
 func (t *transaction) startCeremony() {
@@ -75,6 +80,33 @@ func (t *transaction) planKeyCeremony(request *VerifiedRequest, o *schema.KeyCer
 		return nil, schema.Refuse(schema.Conflict, "key ceremony %d refuses the payload of member %s: %v", updated.Pending.ID, author.Name, err)
 	}
 	return func() { t.ceremony = &updated }, nil
+}
+
+// planRequestResharing lets only a recipient replace a pending ceremony, which it could stall
+// anyway. A member therefore cannot delay its own removal.
+func (t *transaction) planRequestResharing(request *VerifiedRequest, o *schema.RequestResharing) (effect, *schema.Refusal) {
+	position, refusal := t.findAuthorMember(request)
+	refusal = cmp.Or(refusal, checkNoApprovals(request))
+	if refusal != nil {
+		return nil, refusal
+	}
+	member, updated := t.cluster.Membership.Members[position], t.cluster.Replicas[position]
+	switch pending := t.ceremony.Pending; {
+	case t.isVersion1():
+		return nil, schema.Refuse(schema.Unauthorized, "at state version 1 only the admins start a resharing, with `septet shares refresh`")
+	case o.LastCeremony != t.ceremony.LastID:
+		return nil, schema.Refuse(schema.Superseded, "request follows key ceremony %d, and the last is %d", o.LastCeremony, t.ceremony.LastID)
+	case pending != nil && !slices.Contains(pending.Recipients, member.ID):
+		return nil, schema.Refuse(schema.Conflict, "member %s is not a recipient of the pending key ceremony %d", member.Name, pending.ID)
+	}
+	wait := updated.Resharings.takeToken(t.seal.Age, resharingRefillInterval, rejoinBurst)
+	if wait > 0 {
+		return nil, refuseRate(wait, "member %s exceeds its quota of resharings; the admins can run `septet shares refresh`", member.Name)
+	}
+	return func() {
+		t.editCluster().Replicas[position] = updated
+		t.startCeremony()
+	}, nil
 }
 
 // advanceCeremony runs at the end of a batch. It activates a complete sharing together with the

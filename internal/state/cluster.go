@@ -35,6 +35,11 @@ func (s *cluster) Wire(c *wire.Codec) {
 	s.Parameters.Wire(c)
 	s.Admins.Wire(c)
 	wire.List(c, &s.Replicas, schema.MaxMembers)
+	if s.Parameters.StateVersion > 1 {
+		for i := range s.Replicas {
+			s.Replicas[i].Resharings.Wire(c)
+		}
+	}
 	s.Pending.Wire(c)
 	s.LastMemberID.Wire(c)
 	wire.Optional(c, &s.Root)
@@ -96,6 +101,8 @@ type replica struct {
 
 	Renewals, Rotations              rateBucket
 	RenewalSequence, AddressSequence uint64
+	// Resharings is coded by the cluster record, from state version 2 on.
+	Resharings rateBucket
 }
 
 func (r *replica) Wire(c *wire.Codec) {

@@ -119,10 +119,10 @@ func TestSigningKeyRotation(t *testing.T) {
 	h.refuse(schema.Conflict, "retired", h.signReplacement("r4", "r1"))
 	h.refuse(schema.Conflict, "same address", h.signAsAdmins(&schema.SetMemberAddress{Member: "r4", Address: "10.9.9.9:1"}))
 
-	for i := 1; i < rotationBurst; i++ {
+	for i := 1; i < rejoinBurst; i++ {
 		h.accept(h.signRotation(fmt.Sprint("key", i), fmt.Sprint("key", i+1)))
 	}
-	limited := h.signRotation(fmt.Sprint("key", rotationBurst), "last")
+	limited := h.signRotation(fmt.Sprint("key", rejoinBurst), "last")
 	h.refuse(schema.Overloaded, "rotations", limited)
 	h.accept(h.signAsAdmins(&schema.RequireRotation{Member: "r1"}))
 	requireEqual(t, "rotation due", h.getView().IsRotationDue(1), true)

@@ -11,10 +11,13 @@ import (
 
 // Quotas of a member's operations. A bucket of renewals gains one per heartbeat interval.
 const (
-	renewalBurst  = 16
-	rotationBurst = 4
-	// maxRotationWait bounds the interval at which a bucket of rotations gains one.
-	maxRotationWait = 10 * time.Minute
+	renewalBurst = 16
+	// A member may rejoin rejoinBurst times in a row, each time with a rotation and a resharing. A
+	// faulty member can imitate that, and every rotation adds a link to the epoch chain for good, so
+	// that bucket refills slowly. See journal/member-quotas.md.
+	rejoinBurst             = 12
+	rotationRefillInterval  = 48 * time.Hour
+	resharingRefillInterval = 10 * time.Minute
 )
 
 // findAuthorMember returns the position of the current member that signed request.
@@ -64,10 +67,10 @@ func (t *transaction) planRotateSigningKey(request *VerifiedRequest, o *schema.R
 	if refusal = cmp.Or(refusal, checkKeyApproval(request, o.NewKey), t.checkUnusedKey(o.NewKey)); refusal != nil {
 		return nil, refusal
 	}
-	name, updated, parameters := t.cluster.Membership.Members[position].Name, t.cluster.Replicas[position], &t.cluster.Parameters
-	interval := min(maxRotationWait, parameters.KeyRotationInterval/2, parameters.CertificateLifetime/2)
-	if wait := updated.Rotations.takeToken(t.seal.Age, interval, rotationBurst); wait > 0 {
-		return nil, refuseRate(wait, "member %s exceeds its quota of signing key rotations", name)
+	name, updated := t.cluster.Membership.Members[position].Name, t.cluster.Replicas[position]
+	wait := t.chargeRotation(&updated)
+	if wait > 0 {
+		return nil, refuseRate(wait, "member %s exceeds its quota of signing key rotations, which `septet member rotate %[1]s` refills", name)
 	}
 	updated.KeyAge, updated.RotationRequired = t.seal.Age, false
 	return func() {
@@ -76,6 +79,24 @@ func (t *transaction) planRotateSigningKey(request *VerifiedRequest, o *schema.R
 		t.storePrincipal(request.Author, roleRetired, name)
 		t.storePrincipal(o.NewKey, roleMember, name)
 	}, nil
+}
+
+// chargeRotation takes a rotation from the quota of member, or returns the time until it can. One
+// that the schedule or the admins demand is free.
+func (t *transaction) chargeRotation(member *replica) (wait time.Duration) {
+	parameters := &t.cluster.Parameters
+	switch {
+	case t.isVersion1():
+		return member.Rotations.takeToken(t.seal.Age, min(10*time.Minute, parameters.KeyRotationInterval/2, parameters.CertificateLifetime/2), 4)
+	case member.isRotationDue(t.seal.Age, parameters):
+		return 0
+	default:
+		return member.Rotations.takeToken(t.seal.Age, rotationRefillInterval, rejoinBurst)
+	}
+}
+
+func (r *replica) isRotationDue(age time.Duration, parameters *schema.Parameters) bool {
+	return r.RotationRequired || age-r.KeyAge >= parameters.KeyRotationInterval
 }
 
 func (t *transaction) planPublishAuthority(request *VerifiedRequest, o *schema.PublishAuthority) (effect, *schema.Refusal) {

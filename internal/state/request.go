@@ -139,6 +139,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planRotateSigningKey(request, o)
 	case *schema.KeyCeremony:
 		return t.planKeyCeremony(request, o)
+	case *schema.RequestResharing:
+		return t.planRequestResharing(request, o)
 	case *schema.PublishAuthority:
 		return t.planPublishAuthority(request, o)
 	default:

@@ -127,11 +127,7 @@ func (v *View) HasCertifiedQuorum(now schema.Timestamp) bool {
 // IsRotationDue reports whether the schedule or the admins ask a member to rotate its signing key.
 func (v *View) IsRotationDue(id schema.MemberID) bool {
 	position := v.cluster.findMember(id)
-	if position < 0 {
-		return false
-	}
-	replica := &v.cluster.Replicas[position]
-	return replica.RotationRequired || v.seal.Age-replica.KeyAge >= v.cluster.Parameters.KeyRotationInterval
+	return position >= 0 && v.cluster.Replicas[position].isRotationDue(v.seal.Age, &v.cluster.Parameters)
 }
 
 // PendingMembers returns the members that a pending change would put in force, or nil.
