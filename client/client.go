@@ -85,7 +85,7 @@ type Client struct {
 	sequence uint64
 }
 
-// New returns a Client. It reads the state file but does not connect.
+// New returns a Client. It reads the state file but does not connect, unless MirrorNames is set.
 func New(config Config) (*Client, error) {
 	config.Validity = cmp.Or(config.Validity, DefaultValidity)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -101,6 +101,9 @@ func New(config Config) (*Client, error) {
 	c.replicas = &replicaSet{client: c}
 	c.identities = &identitySet{client: c}
 	c.revocations = &revocationTracker{client: c, changed: make(chan struct{})}
+	if config.MirrorNames && config.HostKey != nil {
+		c.runInBackground(c.startMirror)
+	}
 	return c, nil
 }
 

@@ -57,7 +57,9 @@ type Identity struct {
 	isAddressManaged bool
 	// isAddressPending says that the log may not hold address.
 	isAddressPending bool
-	interruptUpdate  context.CancelFunc
+	// addressCommitTime is the boot time at which the latest request for address succeeded.
+	addressCommitTime time.Duration
+	interruptUpdate   context.CancelFunc
 
 	// serial and lifetime are those of the latest certificate. Without one, lifetime is 0.
 	serial   int64

@@ -137,6 +137,21 @@ func (c *Client) StartResolver(ctx context.Context) (*names.Blocking, error) {
 	return c.resolver.Load(), nil
 }
 
+// startMirror starts the resolver before the first lookup needs it.
+func (c *Client) startMirror() {
+	for failureCount := 1; ; failureCount++ {
+		_, err := c.StartResolver(c.lifetime)
+		if err == nil {
+			return
+		}
+		select {
+		case <-time.After(computeBackoff(minUpdateDelay, maxUpdateDelay, failureCount)):
+		case <-c.lifetime.Done():
+			return
+		}
+	}
+}
+
 // resolverCluster implements names.Cluster on the client's connections.
 type resolverCluster struct {
 	client *Client

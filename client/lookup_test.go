@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -64,4 +66,52 @@ func TestWatchFollowsChangesAndTheLossOfQuorum(t *testing.T) {
 	if err != nil || !answer.Stale || len(answer.Endpoints) != 1 {
 		t.Errorf("stale read gives %+v and %v, expected one stale endpoint", answer, err)
 	}
+}
+
+func TestMirrorAnswersEveryFirstLookupFromMemory(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	registrar, mirror := newClient(t, cluster), newClient(t, cluster, func(config *client.Config) { config.MirrorNames = true })
+	for _, address := range []string{"192.0.2.1:80", "192.0.2.2:80"} {
+		_, err := registrar.Register(ctx, webInstance, address)
+		expectNoError(t, err)
+		for _, query := range []client.Query{{Service: "web"}, {Service: "web", All: true}, {Service: "web", Instance: "a"}} {
+			for {
+				answer, err := mirror.ResolveCached(query)
+				if len(answer.Endpoints) == 1 && answer.Endpoints[0].Address == address {
+					break
+				}
+				if ctx.Err() != nil {
+					t.Fatalf("%+v gives %+v and %v, expected %s", query, answer, err, address)
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+	}
+}
+
+func TestResolveOnceLeavesOnlyUsedNamesCached(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster)
+	for _, service := range []string{"used", "unused"} {
+		for i := range 4 {
+			_, err := c.Register(ctx, schema.InstanceName{Service: service, Instance: fmt.Sprint(i)}, "192.0.2.1:80")
+			expectNoError(t, err)
+		}
+	}
+	_, err := c.Lookup(ctx, "used")
+	expectNoError(t, err)
+	resolver, err := c.StartResolver(ctx)
+	expectNoError(t, err)
+	expectedCount := resolver.Status().CachedNames
+	for _, service := range []string{"used", "unused"} {
+		if answer, err := resolver.ResolveOnce(ctx, names.Query{Service: service}); err != nil || len(answer.Endpoints) != 4 {
+			t.Fatalf("%s gives %+v and %v, expected 4 endpoints", service, answer, err)
+		}
+	}
+	for resolver.Status().CachedNames > expectedCount {
+		expectNoError(t, ctx.Err())
+		time.Sleep(10 * time.Millisecond)
+	}
+	_, err = c.ResolveCached(client.Query{Service: "used"})
+	expectNoError(t, err)
 }

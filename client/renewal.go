@@ -149,7 +149,7 @@ func (i *Identity) sendUrgentRequest(timeout time.Duration) (isIdle bool, err er
 	defer i.mutex.Unlock()
 	// A change of address since the request was made has cancelled ctx.
 	if i.interruptUpdate = nil; err == nil && ctx.Err() == nil {
-		i.isAddressPending = false
+		i.isAddressPending, i.addressCommitTime = false, sched.BootTime()
 	}
 	return false, err
 }

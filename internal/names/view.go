@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/internal/trie"
@@ -27,12 +28,14 @@ type view struct {
 	subscribed []*Record
 	// records indexes subscribed and, in a mirror, the sampled Record of every service.
 	records map[Query]*Record
+	// derived maps a Query with All to the Record that a lookup has built. It is nil except in a mirror.
+	derived *sync.Map
 }
 
 func (v *view) getTTL(now time.Duration) time.Duration { return max(v.deadline-now, 0) }
 
-// deriveRecord answers an uncached query from the nodes held for other queries: an absent name, or
-// one instance of a cached service. It returns nil otherwise.
+// deriveRecord answers an uncached query from the nodes held for other queries: an absent name, one
+// instance of a cached service, or anything in a mirror. It returns nil otherwise.
 func (v *view) deriveRecord(query Query) *Record {
 	selector := query.getSelector()
 	switch leaves, _, proven := v.partial.Select(selector); {
@@ -42,6 +45,12 @@ func (v *view) deriveRecord(query Query) *Record {
 		return absentRecord
 	case query.Instance != "":
 		return v.buildRecord(query, selector, nil)
+	case v.derived != nil:
+		record, found := v.derived.Load(query)
+		if !found {
+			record, _ = v.derived.LoadOrStore(query, v.buildRecord(query, selector, nil))
+		}
+		return record.(*Record)
 	default:
 		return nil
 	}
@@ -195,6 +204,7 @@ func (t *transition) rebuildRecords(u *update) {
 		}
 	}
 	if t.mirror {
+		next.derived = new(sync.Map)
 		u.mirrorServices(t.base.partial)
 	}
 	rootChanged := next.partial.Root() != t.base.partial.Root()
