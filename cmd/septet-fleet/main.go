@@ -26,6 +26,7 @@ func main() {
 	}
 	root.AddCommand(newStormCommand(), newResolversCommand(), newMergeCommand(), newLiarCommand(), newChaosCommand(), newRecordCommand(), newCheckCommand())
 	root.AddCommand(newServicesCommand(), newHostCommand(), newSummarizeCommand(), newSitesCommand())
+	cli.RefuseLeadingZeros(root)
 	if err := sites.InstallDelays(); err != nil {
 		fmt.Fprintln(os.Stderr, "septet-fleet:", err)
 		os.Exit(1)

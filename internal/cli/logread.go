@@ -20,9 +20,9 @@ import (
 
 // readReceipt returns the verified receipt of the entry whose index is the text of an argument.
 func readReceipt(ctx context.Context, source *logclient.Client, argument string) (*logclient.Tree, *schema.Receipt, error) {
-	index, err := strconv.ParseInt(argument, 10, 64)
-	if err != nil || index < 0 {
-		return nil, nil, invalidInputf("index is %q, expected a decimal number from 0", argument)
+	index, err := config.ParseIndex(argument)
+	if err != nil {
+		return nil, nil, invalidInput(err)
 	}
 	tree, _, err := source.OpenLatest(ctx, nil, 0)
 	if err != nil {
@@ -43,7 +43,7 @@ func newLogGetCommand() *cobra.Command {
 	return newSourceCommand(&cobra.Command{
 		Use:     "get INDEX",
 		Short:   "Print one verified entry",
-		Long:    "A certificate's serial number is the index of its entry. The exit code is 5 for an entry that is\npruned or does not exist yet.",
+		Long:    "INDEX is decimal. A certificate's serial number is its index in hexadecimal: give it as serial=0259,\n0x259 or 02:59. The exit code is 5 for an entry that is pruned or does not exist yet.",
 		Example: "  septet log get 4711 --log r1.example.net:7701",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, source *logclient.Client, arguments []string) error {

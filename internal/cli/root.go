@@ -70,6 +70,7 @@ func newRootCommand() *cobra.Command {
 	addCommandSection(root, "Administer the cluster:", newKeyCommand(), newGenesisCommand(), newConfigCommand(), newMemberCommand(),
 		newSharesCommand(), newAdminCommand(), newParametersCommand(), newRequestCommand(), newRecoverCommand())
 	root.AddCommand(newVersionCommand())
+	RefuseLeadingZeros(root)
 	return root
 }
 
