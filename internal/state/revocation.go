@@ -113,7 +113,11 @@ func (t *transaction) revokeCertificate(certificate issuedCertificate) {
 	if _, found := t.records.Get(key); found {
 		return
 	}
-	t.storeRecord(key, &revocation{certificate, truncateToSecond(t.seal.Time)})
+	revocationTime := t.makeIssuance().NotBefore // no later than the CRL's thisUpdate
+	if t.isVersion1() {
+		revocationTime = truncateToSecond(t.seal.Time)
+	}
+	t.storeRecord(key, &revocation{certificate, revocationTime})
 	t.revocationsChanged = true
 }
 

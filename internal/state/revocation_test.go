@@ -136,3 +136,9 @@ func TestRevocationListFollowsStateVersionAndLifetime(t *testing.T) {
 	list := h.getView().RevocationList().Entry
 	requireEqual(t, "validity of the CRL", toDuration(list.NotAfter-list.NotBefore), parameters.CertificateLifetime)
 }
+
+func TestRevocationIsNotDatedAfterItsList(t *testing.T) {
+	h := newServingHarness(t)
+	h.accept(h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
+	requireEqual(t, "revocation time", listRevocations(h.getView().records.Edit())[0].Time, h.getView().RevocationList().Entry.NotBefore)
+}
