@@ -71,6 +71,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The replica's clock differs from that of Prometheus. See runbooks/clocks.md.
+      - alert: SeptetRevocationListAgeing
+        expr: |
+          septet_replica_revocation_list_expiry_timestamp_seconds - time() < septet_replica_certificate_lifetime_seconds * 0.4
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica cannot have a new CRL signed. Run `septet doctor`.
       - alert: SeptetEvidence
         expr: septet_replica_evidence > 0
         labels: {severity: critical}
@@ -103,3 +110,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A workload's certificate expires within 90 minutes. Run `septet doctor` on its host.
+      # A CRL is replaced with half of its lifetime left. Once it expires, workloads that check it reject every peer.
+      - alert: SeptetAgentRevocationListAgeing
+        expr: |
+          septet_agent_revocation_list_expiry_timestamp_seconds - time() < (septet_agent_revocation_list_lifetime_seconds > 0) * 0.4
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The host's CRL has not been replaced. The agent's log says why.

@@ -128,3 +128,23 @@ tests:
           - {labels: '{alertname="SeptetAgentDown", instance="h1"}', value: 1}
           - {labels: '{alertname="SeptetAgentNotReady", instance="h2"}', value: 1}
           - {labels: '{alertname="SeptetCertificateExpiring", instance="h2"}', value: 1}
+
+  - name: ageing CRLs
+    interval: 1m
+    input_series:
+      - {series: 'up{job="septet-replica", instance="r1"}', values: 1x30}
+      - {series: 'septet_replica_revocation_list_expiry_timestamp_seconds{job="septet-replica", instance="r1"}', values: 9200x30}
+      - {series: 'septet_replica_certificate_lifetime_seconds{job="septet-replica", instance="r1"}', values: 21600x30}
+      - {series: 'septet_agent_revocation_list_expiry_timestamp_seconds{job="septet-agent", instance="h1"}', values: 9200x30}
+      - {series: 'septet_agent_revocation_list_lifetime_seconds{job="septet-agent", instance="h1"}', values: 21600x30}
+      - {series: 'septet_agent_revocation_list_expiry_timestamp_seconds{job="septet-agent", instance="dns-only"}', values: 0x30}
+      - {series: 'septet_agent_revocation_list_lifetime_seconds{job="septet-agent", instance="dns-only"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: []
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="SeptetRevocationListAgeing", instance="r1"}', value: 1}
+          - {labels: '{alertname="SeptetAgentRevocationListAgeing", instance="h1"}', value: 1}

@@ -11,6 +11,7 @@ package agent
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -32,12 +33,13 @@ const maxConcurrentStarts = 32
 
 // An agent is the state that its components share.
 type agent struct {
-	host        *config.Host
-	client      *client.Client
-	logger      *slog.Logger
-	registry    *prometheus.Registry
-	instances   []*instance
-	directories directoryRegistry
+	host            *config.Host
+	client          *client.Client
+	logger          *slog.Logger
+	registry        *prometheus.Registry
+	instances       []*instance
+	directories     directoryRegistry
+	revocationFiles revocationFiles
 	// commandDeliveries is for instances with a reload command, so that slow commands delay no other.
 	deliveries, commandDeliveries *workqueue.Queue
 	// resolver is nil until a replica or the state file has supplied the epoch chain.
@@ -77,6 +79,7 @@ func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *a
 	return &agent{
 		host: host, client: cluster, logger: logger, registry: prometheus.NewRegistry(), resolverStarted: make(chan struct{}),
 		deliveries: workqueue.New(maxConcurrentDeliveries), commandDeliveries: workqueue.New(maxConcurrentCommands),
+		revocationFiles: revocationFiles{restored: map[[sha256.Size]byte]bool{}},
 	}
 }
 
@@ -126,14 +129,4 @@ func (a *agent) startInstances(ctx context.Context) error {
 		})
 	}
 	return starts.Wait()
-}
-
-func (a *agent) distributeRevocationLists(ctx context.Context) error {
-	_ = a.client.WatchRevocationList(ctx, func(list *client.RevocationList) { // It returns only when ctx is done.
-		for _, instance := range a.instances {
-			instance.updateSnapshot(func(current *snapshot) { current.revocationList = list })
-			instance.scheduleDelivery()
-		}
-	})
-	return nil
 }

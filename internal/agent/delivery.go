@@ -65,7 +65,7 @@ func (d *delivery) deliverWhenDue(ctx context.Context) {
 		d.firstCertificateTime = time.Now()
 	}
 	switch elapsed := time.Since(d.firstCertificateTime); {
-	case current.revocationList == nil && elapsed < revocationListTimeout:
+	case (current.revocationList == nil || current.revocationList.Receipt == nil) && elapsed < revocationListTimeout:
 		d.task.ScheduleAfter(revocationListTimeout - elapsed)
 	case d.instance.renewalCount.Load() == 0 && time.Now().After(current.certificate.notAfter) && elapsed < expiredCertificateDelay:
 		d.task.ScheduleAfter(expiredCertificateDelay - elapsed)
@@ -81,13 +81,17 @@ func (d *delivery) deliverWhenDue(ctx context.Context) {
 }
 
 func (d *delivery) isWritten(current snapshot) bool {
-	return current.certificate == d.writtenCertificate && current.revocationList == d.writtenList
+	return current.certificate == d.writtenCertificate && isSameList(current.revocationList, d.writtenList)
 }
 
 // deliverSnapshot writes current unless it is in the files, reloads the workload and reports success.
 func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 	i := d.instance
 	var err error
+	if d.writtenList == nil { // The start reads the stored CRL only beside a usable credential.
+		i.restoreRevocationList()
+		current = i.getSnapshot()
+	}
 	if !d.isWritten(current) {
 		if err = d.writeFiles(current); err == nil {
 			d.writtenCertificate, d.writtenList = current.certificate, current.revocationList
@@ -119,13 +123,8 @@ func (d *delivery) writeFiles(current snapshot) error {
 	if err != nil {
 		return err
 	}
-	// After a restart, a replica could serve an older CRL than the one in the files, or none.
-	list, _ := credentials.LoadRevocationList(i.service.Files.Directory, credential.Root)
-	if fetched := current.revocationList; fetched != nil && (list == nil || fetched.Number.Cmp(list.Number) > 0) {
-		list = fetched.RevocationList
-	}
-	if list != nil {
-		files[credentials.RevocationListFile] = credentials.EncodeRevocationList(list)
+	if current.revocationList != nil {
+		files[credentials.RevocationListFile] = i.agent.revocationFiles.encodeList(current.revocationList)
 	}
 	return d.store.write(files)
 }

@@ -47,7 +47,8 @@ func waitForFiles(t *testing.T, c *client.Client, directory string, revokedCount
 			continue
 		}
 		if credential, err := credentials.Load(generation, chain); err == nil && credential.Key != nil {
-			if list, err := credentials.LoadRevocationList(generation, credential.Root); err == nil && len(list.RevokedCertificateEntries) == revokedCount {
+			content, _ := os.ReadFile(filepath.Join(generation, credentials.RevocationListFile))
+			if list, err := credentials.DecodeRevocationList(content); err == nil && list.CheckSignatureFrom(credential.Root) == nil && len(list.RevokedCertificateEntries) == revokedCount {
 				return credential
 			}
 		}

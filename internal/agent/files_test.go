@@ -77,14 +77,14 @@ func TestWriteSkipsOnlyIdenticalFiles(t *testing.T) {
 func TestWriteReplacesRegularFilesAndRemainsOfACrash(t *testing.T) {
 	store := newTestStore(t, config.Files{KeyMode: "0440", Owner: strconv.Itoa(os.Getuid())})
 	requireNoError(t, os.WriteFile(store.getPath(credentials.KeyFile), []byte("from cert issue"), 0o600))
-	requireNoError(t, os.WriteFile(store.getPath(credentials.ReceiptFile), nil, 0o600))
+	requireNoError(t, credentials.RecordGeneratedKey(store.settings.Directory, []byte("from cert issue")))
 	requireNoError(t, os.Symlink("absent", store.getPath(".link.tmp")))
 	requireNoError(t, os.Mkdir(store.getPath(generationPrefix+"partial"), 0o700))
 	requireNoError(t, store.write(makeGeneration(1)))
 	info, err := os.Stat(store.getPath(credentials.KeyFile))
 	requireNoError(t, err)
 	if entries, _ := os.ReadDir(store.settings.Directory); info.Mode() != 0o440 || info.Size() != 200 || len(entries) != 5 {
-		t.Errorf("key has mode %v and size %d among %v, expected 0440 and 200 among three links, one generation and the receipt", info.Mode(), info.Size(), entries)
+		t.Errorf("key has mode %v and size %d among %v, expected 0440 and 200 among three links, one generation and the record of generated keys", info.Mode(), info.Size(), entries)
 	}
 }
 

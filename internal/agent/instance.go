@@ -30,7 +30,8 @@ func summarizeCertificate(credential *client.Credential) certificateSummary {
 type snapshot struct {
 	certificate certificateSummary
 	// credential belongs to certificate. Unless a listener serves it, it is nil once it is in the files.
-	credential     *client.Credential
+	credential *client.Credential
+	// revocationList is the client's, at the time when the snapshot was read.
 	revocationList *client.RevocationList
 }
 
@@ -78,6 +79,7 @@ func (a *agent) startInstance(ctx context.Context, service *config.Service, isAC
 		} else if settings.Stored = i.loadStoredCredential(); settings.Stored != nil {
 			i.current = snapshot{certificate: summarizeCertificate(settings.Stored), credential: settings.Stored}
 			i.releaseCredential(settings.Stored)
+			i.restoreRevocationList()
 		}
 	}
 	if i.identity, err = a.client.NewIdentity(settings); err != nil {
@@ -172,7 +174,14 @@ func (i *instance) updateSnapshot(change func(*snapshot)) {
 func (i *instance) getSnapshot() snapshot {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return i.current
+	return i.readSnapshot()
+}
+
+// readSnapshot completes the current snapshot with the CRL. The caller holds the mutex.
+func (i *instance) readSnapshot() snapshot {
+	current := i.current
+	current.revocationList, _ = i.agent.client.RevocationList()
+	return current
 }
 
 // watchSnapshot returns the current snapshot and a channel that is closed when there is a newer one.
@@ -182,7 +191,7 @@ func (i *instance) watchSnapshot() (snapshot, <-chan struct{}) {
 	if i.changed == nil {
 		i.changed = make(chan struct{})
 	}
-	return i.current, i.changed
+	return i.readSnapshot(), i.changed
 }
 
 func (i *instance) scheduleDelivery() {

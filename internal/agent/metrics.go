@@ -51,6 +51,10 @@ func (a *agent) handleMetrics(response http.ResponseWriter, _ *http.Request) {
 	writeGauge("names_fresh", "Whether lookups are being answered.", convertBool(status.NamesFresh))
 	writeGauge("cached_names", "Names that the resolver holds.", int64(status.CachedNames))
 	writeGauge("log_size", "Size of the largest verified tree head.", status.LogSize)
+	list := status.RevocationList
+	writeGauge("revocation_list_current", "Whether a quorum confirms that the CRL is the latest.", convertBool(list.Current))
+	writeGauge("revocation_list_expiry_timestamp_seconds", "End of the CRL's validity, or 0.", max(0, list.NextUpdate.Unix()))
+	writeGauge("revocation_list_lifetime_seconds", "Length of the CRL's validity, or 0.", list.NextUpdate.Unix()-list.ThisUpdate.Unix())
 	for _, metric := range instanceMetrics {
 		writeHeader(metric.name, metric.metricType, metric.help)
 		for index, i := range a.instances {

@@ -25,10 +25,12 @@ type Status struct {
 	Ready    bool     `json:"ready"`
 	Problems []string `json:"problems"`
 	// NamesFresh says that a lookup would be answered now.
-	NamesFresh  bool             `json:"names_fresh"`
-	CachedNames int              `json:"cached_names"`
-	LogSize     int64            `json:"log_size"`
-	Instances   []InstanceStatus `json:"instances"`
+	NamesFresh  bool  `json:"names_fresh"`
+	CachedNames int   `json:"cached_names"`
+	LogSize     int64 `json:"log_size"`
+	// RevocationList is zero without a CRL. An agent without instances fetches none.
+	RevocationList RevocationListStatus `json:"revocation_list,omitzero"`
+	Instances      []InstanceStatus     `json:"instances"`
 }
 
 // InstanceStatus describes the certificate that an instance's workload has been given.
@@ -56,6 +58,10 @@ func (a *agent) getStatus() Status {
 	}
 	if head := a.client.Head(); head != nil {
 		status.LogSize = head.Size
+	}
+	status.RevocationList, cause = a.getRevocationListStatus()
+	if cause != nil && len(a.instances) > 0 {
+		status.Problems = append(status.Problems, cause.Error())
 	}
 	for _, instance := range a.instances {
 		instanceStatus := instance.getStatus(time.Now())
@@ -94,7 +100,7 @@ func (i *instance) getStatus(now time.Time) InstanceStatus {
 		if now.Before(certificate.notBefore) {
 			addProblem("by the local clock the certificate is not valid before %s", certificate.notBefore.Format(time.RFC3339))
 		}
-		if i.current.revocationList.IsSerialRevoked(certificate.index) {
+		if i.readSnapshot().revocationList.IsSerialRevoked(certificate.index) {
 			addProblem("the certificate is revoked")
 		}
 	}

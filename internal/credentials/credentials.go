@@ -135,21 +135,13 @@ func LoadReceipt(path string, chain *verify.Chain) (*schema.Receipt, error) {
 	return receipt, nil
 }
 
-// LoadRevocationList reads the CRL in directory, and checks that root signed it.
-func LoadRevocationList(directory string, root *x509.Certificate) (*x509.RevocationList, error) {
-	path := filepath.Join(directory, RevocationListFile)
-	blocks, err := config.ReadPEM(path, revocationListBlockType)
-	if err != nil {
-		return nil, err
+// DecodeRevocationList is the inverse of EncodeRevocationList. It does not check the signature.
+func DecodeRevocationList(content []byte) (*x509.RevocationList, error) {
+	block, _ := pem.Decode(content)
+	if block == nil || block.Type != revocationListBlockType {
+		return nil, fmt.Errorf("file has no PEM block %q", revocationListBlockType)
 	}
-	list, err := x509.ParseRevocationList(blocks[0].Bytes)
-	if err == nil {
-		err = list.CheckSignatureFrom(root)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return list, nil
+	return x509.ParseRevocationList(block.Bytes)
 }
 
 // GetKeyType returns the name of key's type as in config.KeyTypes, or "" for an unknown algorithm.

@@ -23,8 +23,10 @@ type revocationCache struct {
 	history revocationHistory
 	pacer   replyPacer
 	// latest is nil until a CRL is signed. patches holds the same reply as a patch, by the hash of its base.
-	latest    *protocol.Committed
-	patches   map[schema.Hash]*protocol.Committed
+	latest  *protocol.Committed
+	patches map[schema.Hash]*protocol.Committed
+	// expiry is the end of the validity of latest.
+	expiry    schema.Timestamp
 	isSigning bool
 	waiters   []revocationWaiter
 }
@@ -86,21 +88,21 @@ func (r *revocationCache) signCommitted() {
 	target := issuer.Target{Kind: issuer.Certificate, Index: logged.Index}
 	r.signing.sign([]issuer.Target{target}, false, signingTimeout, func(_ issuer.Target, signature schema.Signature, err error) {
 		if err != nil {
-			r.finishSigning(refuseLogged(logged.Index, err))
+			r.finishSigning(0, refuseLogged(logged.Index, err))
 			return
 		}
 		var message protocol.Message
-		r.scheduler.Go(sched.Urgent, func() { message = r.completion.buildReply(result{logged.Index, head, &signature}) }, func() { r.finishSigning(message) })
+		r.scheduler.Go(sched.Urgent, func() { message = r.completion.buildReply(result{logged.Index, head, &signature}) }, func() { r.finishSigning(logged.Entry.NotAfter, message) })
 	})
 }
 
-func (r *revocationCache) finishSigning(message protocol.Message) {
+func (r *revocationCache) finishSigning(expiry schema.Timestamp, message protocol.Message) {
 	r.isSigning = false
 	switch message := message.(type) {
 	case *protocol.Refused:
 		r.logger.Warn("cannot sign the revocation list", "error", message.Reason)
 	case *protocol.Committed:
-		r.latest, r.patches = message, map[schema.Hash]*protocol.Committed{}
+		r.latest, r.expiry, r.patches = message, expiry, map[schema.Hash]*protocol.Committed{}
 		r.refresh()
 	}
 }

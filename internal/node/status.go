@@ -43,6 +43,8 @@ type Stats struct {
 	Issuer  issuer.Stats
 	Names   names.ServerStats
 	Log     logstore.Stats
+	// RevocationListExpiry is the end of the CRL that the replica serves, or 0 without one.
+	RevocationListExpiry schema.Timestamp
 	// DamagedFileCount counts the damage found in files other than tiles.
 	DamagedFileCount uint64
 }
@@ -50,7 +52,8 @@ type Stats struct {
 // Stats returns the current figures.
 func (n *Node) Stats() Stats {
 	stats := Stats{
-		Counters: n.counters, Voters: n.peers.countVoters(), Quorum: n.chain.Latest().Quorum(),
+		RevocationListExpiry: n.revocations.expiry,
+		Counters:             n.counters, Voters: n.peers.countVoters(), Quorum: n.chain.Latest().Quorum(),
 		Latency: n.intake.estimator.latency, Names: n.names.Stats(), Log: n.ledger.Log.Stats(), DamagedFileCount: n.ledger.CountDamagedFiles(),
 	}
 	if n.signing.issuer != nil {

@@ -38,6 +38,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	gauge("sharing", "ID of the active sharing of the threshold keys.", float64(r.Sharing))
 	gauge("ceremony_waiting_members", "Members for which a key ceremony waits.", float64(len(r.CeremonyWaitingFor)))
 	gauge("certificate_expiry_timestamp_seconds", "End of the transport certificate, or 0 without one.", float64(max(0, r.CertificateExpiry.Unix())))
+	gauge("revocation_list_expiry_timestamp_seconds", "End of the signed CRL that the replica serves, or 0.", float64(r.Stats.RevocationListExpiry)/1000)
 	gauge("certificate_lifetime_seconds", "Configured lifetime of certificates.", r.Parameters.CertificateLifetime.Seconds())
 	gauge("time_seconds", "The replica's wall clock, as a Unix time.", float64(r.WallTime.UnixMilli())/1000)
 	gauge("max_clock_skew_seconds", "Difference between clocks beyond which a backup refuses a batch.", r.Parameters.MaxClockSkew.Seconds())

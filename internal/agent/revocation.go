@@ -1,0 +1,115 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/credentials"
+)
+
+// maxRevocationFileSize is above the PEM of the longest CRL that a replica can send.
+const maxRevocationFileSize = 24 << 20
+
+// The client holds the agent's only CRL. A revocationFiles converts between it and the instances'
+// files, once for each list however many instances there are.
+type revocationFiles struct {
+	mutex sync.Mutex
+	// restored holds the SHA-256 of each file whose list the client has been given.
+	restored map[[sha256.Size]byte]bool
+	// encoded is the PEM of encodedList.
+	encodedList *client.RevocationList
+	encoded     []byte
+}
+
+// encodeList returns the content of the file for list. It is shared and must not be modified.
+func (f *revocationFiles) encodeList(list *client.RevocationList) []byte {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !isSameList(list, f.encodedList) {
+		f.encoded = credentials.EncodeRevocationList(list.RevocationList)
+	}
+	f.encodedList = list
+	return f.encoded
+}
+
+// restoreList gives cluster the CRL in directory.
+func (f *revocationFiles) restoreList(cluster *client.Client, directory string) error {
+	// A FIFO must not block here, and it fails the positioned reads below.
+	file, err := os.OpenFile(filepath.Join(directory, credentials.RevocationListFile), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	length, err := io.Copy(hash, io.NewSectionReader(file, 0, maxRevocationFileSize))
+	digest := [sha256.Size]byte(hash.Sum(nil))
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if err != nil || f.restored[digest] {
+		return err
+	}
+	content := make([]byte, length)
+	_, readErr := file.ReadAt(content, 0)
+	f.restored[sha256.Sum256(content)] = true
+	list, parseErr := credentials.DecodeRevocationList(content)
+	if readErr != nil || parseErr != nil {
+		return cmp.Or(readErr, parseErr)
+	}
+	return cluster.RestoreRevocationList(list)
+}
+
+func isSameList(a, b *client.RevocationList) bool {
+	return a == b || a != nil && b != nil && bytes.Equal(a.Signature, b.Signature)
+}
+
+// restoreRevocationList keeps a restart from forgetting a revocation: a replica could then serve an
+// older CRL than the one in the files, or none.
+func (i *instance) restoreRevocationList() {
+	err := i.agent.revocationFiles.restoreList(i.agent.client, i.service.Files.Directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		i.getLogger().Warn("ignoring the stored CRL", "error", err)
+	}
+}
+
+func (a *agent) distributeRevocationLists(ctx context.Context) error {
+	_ = a.client.WatchRevocationList(ctx, func(*client.RevocationList) { // It returns only when ctx is done.
+		for _, instance := range a.instances {
+			instance.updateSnapshot(func(*snapshot) {})
+			instance.scheduleDelivery()
+		}
+	})
+	return nil
+}
+
+// RevocationListStatus describes the CRL that the agent holds.
+type RevocationListStatus struct {
+	Index      int64     `json:"index"`
+	ThisUpdate time.Time `json:"this_update"`
+	NextUpdate time.Time `json:"next_update"`
+	// Current says that a quorum has confirmed, in the last 5 seconds, that no newer CRL exists.
+	Current bool `json:"current"`
+}
+
+// getRevocationListStatus returns an error if workloads that check the CRL would reject every peer.
+func (a *agent) getRevocationListStatus() (status RevocationListStatus, err error) {
+	list, isCurrent := a.client.RevocationList()
+	if list == nil {
+		return status, errors.New("no replica has supplied a CRL")
+	}
+	if time.Now().After(list.NextUpdate) {
+		err = fmt.Errorf("the CRL expired at %s", list.NextUpdate.Format(time.RFC3339))
+	}
+	return RevocationListStatus{list.Number.Int64(), list.ThisUpdate, list.NextUpdate, isCurrent}, err
+}

@@ -1,0 +1,93 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/spiffe/go-spiffe/v2/workloadapi"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/mockcluster"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
+)
+
+func TestRestartedAgentUsesTheStoredRevocationList(t *testing.T) {
+	t.Parallel()
+	directory, err := os.MkdirTemp("", "septet") // t.TempDir exceeds the length of a socket path
+	requireNoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	cluster, hostKey, members := mockcluster.Start(t, time.Hour), client.GenerateSigningKey(), []schema.MemberID{1, 2, 3, 4, 5, 6, 7}
+	files := &config.Files{Directory: filepath.Join(directory, "tls")}
+	host := &config.Host{
+		Agent:    config.Agent{WorkloadSocket: filepath.Join(directory, "socket")},
+		Services: []config.Service{{Name: "web", Instance: "a", KeyType: "p256", Files: files, Workload: new(config.Workload)}},
+	}
+	startAgent := func() (c *client.Client, stopAgent func()) {
+		c, err := client.New(client.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: hostKey, StateFile: filepath.Join(directory, "chain")})
+		requireNoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error)
+		go func() { result <- newAgent(host, c, slog.New(slog.DiscardHandler)).run(ctx) }()
+		stopAgent = sync.OnceFunc(func() {
+			cancel()
+			requireNoError(t, <-result)
+			c.Close()
+		})
+		t.Cleanup(stopAgent)
+		return c, stopAgent
+	}
+	c, stopAgent := startAgent()
+	revoked := waitForFiles(t, c, files.Directory, 0)
+	cluster.SetFault(func(call mockcluster.Call) {
+		if _, isSubmit := call.Message.(*protocol.Submit); isSubmit {
+			call.Reply(mockcluster.Refuse(schema.Unauthorized, "instance web/a is revoked"))
+		} else {
+			call.Serve(call.Reply)
+		}
+	}, members...)
+	cluster.Revoke(revoked.Receipt.Index)
+	waitForFiles(t, c, files.Directory, 1)
+	stopAgent()
+
+	cluster.SetFault(func(call mockcluster.Call) { call.Reply(mockcluster.Refuse(schema.Unavailable, "no quorum")) }, members...)
+	startAgent()
+	code := codes.Unavailable // until the socket is open
+	for deadline := time.Now().Add(time.Minute); code == codes.Unavailable && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		_, err = workloadapi.FetchX509SVID(t.Context(), workloadapi.WithAddr("unix://"+host.Agent.WorkloadSocket))
+		code = status.Code(err)
+	}
+	if code != codes.PermissionDenied {
+		t.Errorf("FetchX509SVID has error %v, expected PermissionDenied", err)
+	}
+}
+
+func TestRevocationListIsEncodedOnceAndItsExpiryIsReported(t *testing.T) {
+	t.Parallel()
+	cluster := mockcluster.Start(t, time.Hour)
+	cluster.EditLog(func(log *verifytest.Log) { log.Time = schema.TimestampOf(time.Now().Add(-2 * time.Hour)) })
+	cluster.Revoke()
+	c, err := client.New(client.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey()})
+	requireNoError(t, err)
+	defer c.Close()
+	list, err := c.GetRevocationList(t.Context())
+	requireNoError(t, err)
+	a := newAgent(new(config.Host), c, slog.New(slog.DiscardHandler))
+	if first, second := a.revocationFiles.encodeList(list), a.revocationFiles.encodeList(list); &first[0] != &second[0] {
+		t.Error("the CRL was encoded twice")
+	}
+	_, err = a.getRevocationListStatus()
+	if err == nil || !strings.Contains(err.Error(), "expired") {
+		t.Errorf("error is %v, expected the CRL's expiry", err)
+	}
+}
