@@ -14,6 +14,7 @@ import (
 	"container/heap"
 	"time"
 
+	"github.com/lomafreight/septet/internal/fairshare"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -35,7 +36,7 @@ type Account string
 type Queue[T any] struct {
 	accounts map[Account]*accountQueue[T]
 	// orders hold the accounts that have queued values.
-	orders    [orderCount]indexedHeap[*accountRank[T]]
+	orders    [orderCount]fairshare.Heap[*accountRank[T]]
 	nextOrder int
 	// eventCount numbers the arrivals and the turns.
 	eventCount                                uint64
@@ -58,7 +59,7 @@ type Ticket[T any] struct {
 type accountQueue[T any] struct {
 	queue                *Queue[T]
 	account              Account
-	queued               indexedHeap[*Ticket[T]]
+	queued               fairshare.Heap[*Ticket[T]]
 	inFlightCount, limit int
 	lastTurn             uint64
 	ranks                [orderCount]accountRank[T]
@@ -184,20 +185,20 @@ func (a *accountQueue[T]) addToCounts(sign int) {
 	}
 }
 
-func (t *Ticket[T]) setHeapIndex(index int) { t.heapIndex = index }
+func (t *Ticket[T]) SetHeapIndex(index int) { t.heapIndex = index }
 
-func (t *Ticket[T]) isBefore(other *Ticket[T]) bool {
+func (t *Ticket[T]) IsBefore(other *Ticket[T]) bool {
 	return cmp.Or(cmp.Compare(t.priority, other.priority), cmp.Compare(t.deadline, other.deadline), cmp.Compare(t.arrival, other.arrival)) < 0
 }
 
-func (r *accountRank[T]) setHeapIndex(index int) { r.heapIndex = index }
+func (r *accountRank[T]) SetHeapIndex(index int) { r.heapIndex = index }
 
-func (r *accountRank[T]) isBefore(other *accountRank[T]) bool {
+func (r *accountRank[T]) IsBefore(other *accountRank[T]) bool {
 	switch {
 	case r.isAtLimit() != other.isAtLimit():
 		return other.isAtLimit()
 	case r.order == byUrgency:
-		return r.queued[0].isBefore(other.queued[0])
+		return r.queued[0].IsBefore(other.queued[0])
 	default:
 		return r.lastTurn < other.lastTurn
 	}

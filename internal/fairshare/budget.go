@@ -1,3 +1,5 @@
+// Package fairshare divides a bounded resource among keys, so that one key may use much of it while no
+// other needs it, and none can lock the others out.
 package fairshare
 
 // A Budget divides a resource that cannot be evicted, and that its holders release by themselves. A key
@@ -29,3 +31,6 @@ func (b *Budget[K]) Release(key K, amount int) {
 		delete(b.amounts, key)
 	}
 }
+
+// GetTotal returns the amount that all keys hold.
+func (b *Budget[K]) GetTotal() int { return b.totalAmount }

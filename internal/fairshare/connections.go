@@ -1,6 +1,9 @@
 package fairshare
 
 import (
+	"cmp"
+	"container/heap"
+	"container/list"
 	"net"
 	"net/netip"
 	"sync"
@@ -15,17 +18,50 @@ func GetSource(address net.Addr) netip.Prefix {
 	return prefix
 }
 
-// Connections bounds unauthenticated connections. When full it evicts the oldest of the source that has
-// the most, because refusing the newest would let idle connections lock everyone out. It is safe for
-// concurrent use, and the zero value is empty.
+// Connections divides a number of connections among sources. It evicts the oldest of the source that has
+// the most. It is safe for concurrent use, and the zero value is empty.
 type Connections struct {
-	mutex sync.Mutex
-	set   Set[netip.Prefix, *connection]
+	mutex   sync.Mutex
+	sources map[netip.Prefix]*sourceShare
+	bySize  Heap[*sourceShare]
+	count   int
+	// lastNumber numbers the connections in the order of their arrival.
+	lastNumber uint64
+}
+
+// A sourceShare exists while its source has connections.
+type sourceShare struct {
+	source      netip.Prefix
+	connections list.List // of *connection, oldest first
+	heapIndex   int
+}
+
+// IsBefore implements HeapElement, with the largest share first.
+func (s *sourceShare) IsBefore(other *sourceShare) bool {
+	return cmp.Or(cmp.Compare(other.connections.Len(), s.connections.Len()), cmp.Compare(s.getOldest().number, other.getOldest().number)) < 0
+}
+
+// SetHeapIndex implements HeapElement.
+func (s *sourceShare) SetHeapIndex(index int) { s.heapIndex = index }
+
+func (s *sourceShare) getOldest() *connection {
+	oldest, _ := s.connections.Front().Value.(*connection)
+	return oldest
 }
 
 type connection struct {
-	entry Entry[netip.Prefix]
-	evict func()
+	share *sourceShare
+	// element is nil once the connection is removed.
+	element *list.Element
+	number  uint64
+	evict   func()
+}
+
+// Len returns the number of connections.
+func (c *Connections) Len() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.count
 }
 
 // Add registers a connection from address, after evicting another if there are maxCount. Evict must
@@ -33,16 +69,68 @@ type connection struct {
 func (c *Connections) Add(address net.Addr, maxCount int, evict func()) (remove func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.set.TotalWeight() >= max(1, maxCount) {
-		oldest, _ := c.set.FindLargestShare()
-		c.set.Remove(&oldest.entry)
+	return c.addLocked(GetSource(address), maxCount, evict)
+}
+
+// TryAdd is Add, but returns nil unless there is room or an eviction makes the shares more equal.
+func (c *Connections) TryAdd(address net.Addr, maxCount int, evict func()) (remove func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	source := GetSource(address)
+	ownCount := 0
+	if share := c.sources[source]; share != nil {
+		ownCount = share.connections.Len()
+	}
+	if c.isFull(maxCount) && c.bySize[0].connections.Len() <= ownCount+1 {
+		return nil
+	}
+	return c.addLocked(source, maxCount, evict)
+}
+
+func (c *Connections) isFull(maxCount int) bool { return c.count >= max(1, maxCount) }
+
+func (c *Connections) addLocked(source netip.Prefix, maxCount int, evict func()) (remove func()) {
+	if c.isFull(maxCount) {
+		oldest := c.bySize[0].getOldest()
+		c.removeLocked(oldest)
 		oldest.evict()
 	}
-	added := &connection{evict: evict}
-	added.entry = c.set.Add(GetSource(address), added, 1)
+	share, isKnown := c.sources[source]
+	if !isKnown {
+		if c.sources == nil {
+			c.sources = map[netip.Prefix]*sourceShare{}
+		}
+		share = &sourceShare{source: source}
+		c.sources[source] = share
+	}
+	c.count++
+	c.lastNumber++
+	added := &connection{share: share, number: c.lastNumber, evict: evict}
+	added.element = share.connections.PushBack(added)
+	if isKnown {
+		heap.Fix(&c.bySize, share.heapIndex)
+	} else {
+		heap.Push(&c.bySize, share)
+	}
 	return func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.set.Remove(&added.entry)
+		c.removeLocked(added)
+	}
+}
+
+func (c *Connections) removeLocked(removed *connection) {
+	if removed.element == nil {
+		return
+	}
+	share := removed.share
+	share.connections.Remove(removed.element)
+	removed.element = nil
+	c.count--
+	if share.connections.Len() > 0 {
+		heap.Fix(&c.bySize, share.heapIndex)
+	} else {
+		heap.Remove(&c.bySize, share.heapIndex)
+		delete(c.sources, share.source)
 	}
 }

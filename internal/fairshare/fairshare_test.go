@@ -8,39 +8,57 @@ import (
 	"testing"
 )
 
-func TestSetMatchesAList(t *testing.T) {
-	type value struct {
-		key, weight int
-		entry       Entry[int]
+func TestConnectionsMatchAList(t *testing.T) {
+	type entry struct {
+		source byte
+		remove func()
 	}
-	var set Set[int, *value]
-	var values []*value
-	var weights [8]int
+	const maxCount = 20
+	var connections Connections
+	var entries []*entry
 	random := rand.New(rand.NewPCG(1, 2))
 	for step := range 10_000 {
-		added := &value{key: random.IntN(len(weights)), weight: 1 + random.IntN(9)}
-		added.entry = set.Add(added.key, added, added.weight)
-		values = append(values, added)
-		weights[added.key] += added.weight
-		for len(values) > 1+random.IntN(60) {
-			index := random.IntN(len(values))
-			set.Remove(&values[index].entry)
-			set.Remove(&values[index].entry)
-			weights[values[index].key] -= values[index].weight
-			values = slices.Delete(values, index, index+1)
+		var counts [8]int
+		for _, open := range entries {
+			counts[open.source]++
 		}
-		totalWeight := 0
-		for key, expected := range weights {
-			totalWeight += expected
-			if actual := set.GetWeight(key); actual != expected {
-				t.Fatalf("step %d: key %d has weight %d, expected %d", step, key, actual, expected)
-			}
+		added := &entry{source: byte(random.IntN(1 + random.IntN(len(counts))))}
+		expected := append(slices.Clone(entries), added)
+		if largestCount := slices.Max(counts[:]); len(entries) == maxCount && counts[added.source]+1 >= largestCount {
+			expected = slices.Clone(entries)
+		} else if len(entries) == maxCount {
+			index := slices.IndexFunc(entries, func(e *entry) bool { return counts[e.source] == largestCount })
+			expected = slices.Delete(expected, index, index+1)
 		}
-		oldest, newest := set.FindLargestShare()
-		owned := slices.DeleteFunc(slices.Clone(values), func(v *value) bool { return v.key != oldest.key })
-		if set.TotalWeight() != totalWeight || weights[oldest.key] != slices.Max(weights[:]) || oldest != owned[0] || newest != owned[len(owned)-1] {
-			t.Fatalf("step %d: total weight is %d and the largest share spans %v to %v, with weights %v", step, set.TotalWeight(), oldest, newest, weights)
+		added.remove = connections.TryAdd(&net.TCPAddr{IP: net.IPv4(192, 0, 2, added.source)}, maxCount, func() {
+			entries = slices.DeleteFunc(entries, func(e *entry) bool { return e == added })
+		})
+		if added.remove != nil {
+			entries = append(entries, added)
 		}
+		if !slices.Equal(entries, expected) || connections.Len() != len(expected) {
+			t.Fatalf("step %d: wrong eviction or refusal for source %d, with counts %v", step, added.source, counts)
+		}
+		if index := random.IntN(2 * maxCount); index < len(entries) {
+			entries[index].remove()
+			entries[index].remove()
+			entries = slices.Delete(entries, index, index+1)
+		}
+	}
+}
+
+func TestRegistryKeepsAValueWhileItHasUsers(t *testing.T) {
+	var registry Registry[string, *int]
+	create := func() *int { return new(int) }
+	first, releaseFirst := registry.Acquire("a", create)
+	_, releaseSecond := registry.Acquire("a", create)
+	releaseFirst()
+	third, releaseThird := registry.Acquire("a", create)
+	other, _ := registry.Acquire("b", create)
+	releaseSecond()
+	releaseThird()
+	if third != first || other == first || len(registry.entries) != 1 {
+		t.Errorf("values are %p, %p and %p with %d entries, expected the first two equal and 1 entry", first, third, other, len(registry.entries))
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/lomafreight/septet/internal/fairshare"
 )
 
 // acceptRetryInterval is the pause after a failed accept, as when the process is out of files.
@@ -44,7 +46,7 @@ type inboundHandshake struct {
 
 func (s *Server) startHandshake(socket *socket) {
 	ctx, cancel := context.WithTimeout(s.ctx, s.config.timeouts.clientHandshake)
-	h := &inboundHandshake{server: s, socket: socket, cancel: cancel, release: s.admission.addUnidentified(cancel)}
+	h := &inboundHandshake{server: s, socket: socket, cancel: cancel, release: s.admission.addUnidentified(socket, cancel)}
 	s.goroutines.Go(func() {
 		defer cancel()
 		if err := h.run(ctx); err != nil {
@@ -67,7 +69,7 @@ func (h *inboundHandshake) run(ctx context.Context) error {
 		return err
 	}
 	if h.peer == nil {
-		return s.startClient(newConn(h.socket, conn, &replicaEnd))
+		return s.startClient(newConn(h.socket, conn, &replicaEnd), h.release)
 	}
 	h.release()
 	h.peer.tls = conn
@@ -78,21 +80,25 @@ func (h *inboundHandshake) run(ctx context.Context) error {
 	return nil
 }
 
-// selectConfig moves the connection to the admission class of its ALPN.
+// selectConfig moves the connection to the admission class of its ALPN and its ticket.
 func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	s := h.server
 	h.release()
 	isOffered := func(alpn string) bool { return slices.Contains(hello.SupportedProtos, alpn) }
 	switch {
 	case isOffered(alpnNormal), isOffered(alpnRecovery):
-		h.release = s.admission.addPeerHandshake(h.cancel)
+		handshakes, cpu := &s.admission.unticketedPeers, &s.admission.clientCPU
+		if dialer := s.getRemote(s.trust.Load().verifyTicket(s.config.Genesis, hello.SupportedProtos)); dialer != nil {
+			handshakes, cpu = &dialer.inboundHandshakes, &s.admission.peerCPU
+		}
+		h.release = handshakes.Add(h.socket.RemoteAddr(), maxPeerHandshakes, h.cancel)
 		h.socket.setTimeout(s.config.timeouts.peerHandshake)
 		h.peer = &peerConn{server: s, socket: h.socket, inbound: true}
 		config, err := h.peer.createTLSConfig(!isOffered(alpnNormal))
 		if err != nil {
 			return nil, err
 		}
-		return config, s.admission.peerCPU.acquire(hello.Context(), h.socket)
+		return config, cpu.acquire(hello.Context(), h.socket)
 	case isOffered(alpnClient) && s.config.AcceptClient != nil:
 		switch {
 		case !isOffered(alpnSpeculative):
@@ -102,10 +108,14 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 			h.socket.reset() // the common case in a storm, and four packets fewer than an alert
 			return nil, ErrRateLimited
 		}
-		if err := s.admission.addClient(); err != nil {
-			return nil, err
+		release := s.admission.clients.TryAdd(h.socket.RemoteAddr(), s.admission.maxClients, func() {
+			h.cancel()
+			h.socket.abort()
+		})
+		if release == nil {
+			return nil, fmt.Errorf("replica has its maximum of %d client connections", s.admission.maxClients)
 		}
-		h.release = s.admission.removeClient
+		h.release = release
 		return s.trust.Load().clientConfig, s.admission.clientCPU.acquire(hello.Context(), h.socket)
 	default:
 		return nil, fmt.Errorf("none of the %d offered ALPN protocols is served", len(hello.SupportedProtos))
@@ -121,8 +131,9 @@ type Handlers struct {
 	OnClose func(err error)
 }
 
-func (s *Server) startClient(conn *Conn) error {
-	conn.budget, conn.output, conn.frameTimeout = &s.budget, &s.admission.output, s.config.timeouts.clientFrame
+func (s *Server) startClient(conn *Conn, releaseSlot func()) error {
+	conn.budget = &sourceBudget{&s.budget, fairshare.GetSource(conn.RemoteAddr())}
+	conn.output, conn.frameTimeout = &s.admission.output, s.config.timeouts.clientFrame
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil {
@@ -130,11 +141,11 @@ func (s *Server) startClient(conn *Conn) error {
 	}
 	s.clients[conn] = struct{}{}
 	s.counters.ClientsOpened++
-	s.goroutines.Go(func() { s.serveClient(conn) })
+	s.goroutines.Go(func() { s.serveClient(conn, releaseSlot) })
 	return nil
 }
 
-func (s *Server) serveClient(conn *Conn) {
+func (s *Server) serveClient(conn *Conn, releaseSlot func()) {
 	handlers := s.config.AcceptClient(conn)
 	payload, err := conn.receive()
 	for ; err == nil; payload, err = conn.receive() {
@@ -146,7 +157,7 @@ func (s *Server) serveClient(conn *Conn) {
 		handlers.OnClose(err)
 	}
 	conn.writer.Wait()
-	s.admission.removeClient()
+	releaseSlot()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.clients, conn)

@@ -1,24 +1,29 @@
 package transport
 
 import (
-	"container/list"
 	"context"
 	"fmt"
 	"math"
+	"net/netip"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/lomafreight/septet/internal/fairshare"
+	"github.com/lomafreight/septet/internal/httpserver"
 )
 
 const (
 	clientsPerUnidentified = 8
 	minUnidentifiedReserve = 64
-	maxPeerHandshakes      = 256
-	// reservedFileCount is the part of the file limit that clients may not use.
+	// maxPeerHandshakes applies to the tickets of each member, and to all peers without one together.
+	maxPeerHandshakes = 32
+	// reservedFileCount is the part of the file limit that neither clients nor the HTTP listeners use.
 	reservedFileCount = 1024
+	httpListenerCount = 2
 	// Speculative handshakes get about a sixth of a core, and none while more than
 	// maxSpeculativeQueueLength handshakes wait for the CPU. See journal/sparse-hosts.md.
 	speculativeRate, speculativeBurst = 400, 200
@@ -26,16 +31,19 @@ const (
 )
 
 // admission bounds inbound connections. Peers and clients share nothing once the ClientHello has
-// arrived, so that no number of clients can delay a peer's handshake.
+// arrived, so that no number of clients can delay a peer's handshake. Each bound is divided among
+// source addresses.
 type admission struct {
 	// unidentified holds the connections whose ClientHello has not arrived.
-	unidentified   waitingSet
-	peerHandshakes waitingSet
-	// clientCount includes the clients that are still in their handshake.
-	clientCount atomic.Int64
-	maxClients  int64
+	unidentified fairshare.Connections
+	// unticketedPeers holds the peer handshakes without a valid ticket, as when this replica has missed
+	// the dialer's key rotation.
+	unticketedPeers fairshare.Connections
+	// clients includes those that are still in their handshake.
+	clients    fairshare.Connections
+	maxClients int
 	// unidentifiedReserve is the capacity of unidentified while every client slot is in use.
-	unidentifiedReserve int64
+	unidentifiedReserve int
 	peerCPU, clientCPU  cpuLimiter
 	speculative         *rate.Limiter
 	output              congestionMeter
@@ -44,13 +52,13 @@ type admission struct {
 func newAdmission(maxClients int) *admission {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && limit.Cur < math.MaxInt32 {
-		fileCount := max(int(limit.Cur)-reservedFileCount, int(limit.Cur)/2)
+		fileCount := max(int(limit.Cur)-reservedFileCount-httpListenerCount*httpserver.GetConnectionLimit(limit.Cur), int(limit.Cur)/2)
 		maxClients = min(maxClients, fileCount-fileCount/(clientsPerUnidentified+1))
 	}
 	cpuCount := max(1, runtime.GOMAXPROCS(0)/2)
 	return &admission{
-		unidentifiedReserve: int64(max(minUnidentifiedReserve, maxClients/clientsPerUnidentified)),
-		maxClients:          int64(maxClients),
+		unidentifiedReserve: max(minUnidentifiedReserve, maxClients/clientsPerUnidentified),
+		maxClients:          maxClients,
 		peerCPU:             cpuLimiter{slots: make(chan struct{}, cpuCount)},
 		clientCPU:           cpuLimiter{slots: make(chan struct{}, cpuCount)},
 		speculative:         rate.NewLimiter(speculativeRate, speculativeBurst),
@@ -58,12 +66,8 @@ func newAdmission(maxClients int) *admission {
 }
 
 // addUnidentified also uses the free client slots, so that a burst of clients that fits is not evicted.
-func (a *admission) addUnidentified(evict context.CancelFunc) (remove func()) {
-	return a.unidentified.add(evict, int(a.unidentifiedReserve+a.maxClients-a.clientCount.Load()))
-}
-
-func (a *admission) addPeerHandshake(evict context.CancelFunc) (remove func()) {
-	return a.peerHandshakes.add(evict, maxPeerHandshakes)
+func (a *admission) addUnidentified(s *socket, evict func()) (remove func()) {
+	return a.unidentified.Add(s.RemoteAddr(), a.unidentifiedReserve+a.maxClients-a.clients.Len(), evict)
 }
 
 // isSaturated reports a delay. Resolvers take it as proof that this replica is as slow as their own,
@@ -74,52 +78,28 @@ func (a *admission) isSaturated() bool {
 
 // allowSpeculative leaves the last quarter of the client slots to clients that have no other replica.
 func (a *admission) allowSpeculative() bool {
-	return a.clientCount.Load() < a.maxClients-a.maxClients/4 && a.speculative.Allow()
-}
-
-func (a *admission) addClient() error {
-	if a.clientCount.Add(1) > a.maxClients {
-		a.removeClient()
-		return fmt.Errorf("replica has its maximum of %d client connections", a.maxClients)
-	}
-	return nil
-}
-
-func (a *admission) removeClient() { a.clientCount.Add(-1) }
-
-// A waitingSet holds unauthenticated connections. When full it evicts the oldest, because refusing
-// the newest would let idle connections lock everyone out.
-type waitingSet struct {
-	mutex   sync.Mutex
-	entries list.List // of context.CancelFunc
-}
-
-// add registers a connection that evict ends. The returned function removes it, and is idempotent.
-func (w *waitingSet) add(evict context.CancelFunc, maxCount int) (remove func()) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.entries.Len() >= max(1, maxCount) {
-		evictOldest, _ := w.entries.Remove(w.entries.Front()).(context.CancelFunc)
-		evictOldest()
-	}
-	entry := w.entries.PushBack(evict)
-	return func() {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.entries.Remove(entry)
-	}
+	return a.clients.Len() < a.maxClients-a.maxClients/4 && a.speculative.Allow()
 }
 
 // A cpuLimiter bounds the handshakes that compute at one time. Without it, thousands of runnable
 // handshakes would queue ahead of the replica's other goroutines.
 type cpuLimiter struct {
-	slots        chan struct{}
+	slots chan struct{}
+	// turns lets one handshake of each source wait for a slot, and waitingCount counts those.
+	turns        fairshare.Registry[netip.Prefix, *semaphore.Weighted]
 	waitingCount atomic.Int64
 }
 
 // acquire takes a slot until the next write to s. That write sends the server's handshake flight,
 // so a slot is never held while waiting for the network.
 func (l *cpuLimiter) acquire(ctx context.Context, s *socket) error {
+	turn, release := l.turns.Acquire(fairshare.GetSource(s.RemoteAddr()), func() *semaphore.Weighted { return semaphore.NewWeighted(1) })
+	defer release()
+	err := turn.Acquire(ctx, 1)
+	if err != nil {
+		return fmt.Errorf("wait for earlier handshakes of the same source: %w", err)
+	}
+	defer turn.Release(1)
 	l.waitingCount.Add(1)
 	defer l.waitingCount.Add(-1)
 	select {

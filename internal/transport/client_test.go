@@ -155,7 +155,7 @@ func TestClientThatNeverReadsIsClosed(t *testing.T) {
 	reply := make([]byte, protocol.MaxReplyLength)
 	for name, test := range map[string]struct {
 		timeout       time.Duration
-		budget        int64
+		budget        int
 		replyCount    int
 		expectedError error
 	}{
@@ -167,14 +167,20 @@ func TestClientThatNeverReadsIsClosed(t *testing.T) {
 			n, service := newEchoNode(t)
 			n.config.timeouts.clientFrame = test.timeout
 			startNodes(n)
-			n.budget.available.Store(test.budget)
+			n.budget.mutex.Lock()
+			n.budget.capacity = test.budget
+			n.budget.mutex.Unlock()
 			n.dialAsClient(nil)
 			accepted := <-service.accepted
 			for range test.replyCount {
 				_ = accepted.Send(reply) // OnClose gets the error too
 			}
 			requireErrorIs(t, <-service.closed, test.expectedError)
-			waitUntil(t, "the budget is restored", func() bool { return n.budget.available.Load() == test.budget })
+			waitUntil(t, "the budget is restored", func() bool {
+				n.budget.mutex.Lock()
+				defer n.budget.mutex.Unlock()
+				return n.budget.shares.GetTotal() == 0
+			})
 		})
 	}
 }
@@ -241,7 +247,7 @@ func TestOtherProtocolsAndSilenceAreClosed(t *testing.T) {
 	}
 	requireClosedByServer(t, n.dialWithoutTLS())
 	waitUntil(t, "five handshakes have failed", func() bool { return n.GetCounters().HandshakesFailed == 5 })
-	if len(service.accepted) > 0 || n.admission.clientCount.Load() != 0 {
+	if len(service.accepted) > 0 || n.admission.clients.Len() != 0 {
 		t.Fatal("a failed handshake was accepted or kept its slot")
 	}
 }

@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,67 +12,84 @@ import (
 // A server cannot know its network's capacity, so it measures whether its clients receive what it
 // writes. See journal/sync-congestion.md.
 const (
-	// One write is sampled for every sampleByteCount bytes, at least minSampleInterval apart.
-	sampleByteCount   = 64 << 10
-	minSampleInterval = 10 * time.Millisecond
+	// About samplesPerPeriod of the keys that are written to in a samplePeriod are sampled. Each has one
+	// equal chance, however much it draws, so a minority of the clients supplies a minority of the samples.
+	samplePeriod     = time.Second
+	samplesPerPeriod = 100
+	// The samples of the last period count, and at least the last minSampleCount.
+	minSampleCount = 32
 	// A sample is late if TCP has not delivered it after maxDeliveryDelay, which allows for a delayed ACK.
 	maxDeliveryDelay = 400 * time.Millisecond
-	// A late sample makes the server congested for congestionDuration if most of the last 16 were late.
+	// A late sample makes the server congested for congestionDuration if most that count are late.
 	congestionDuration = 2 * time.Second
 )
 
 // A congestionMeter samples the delivery of the writes to all clients.
 type congestionMeter struct {
-	mutex              sync.Mutex
-	unsampledByteCount int
-	sampledAt          time.Time
-	// lateBits has a bit for each of the last samples.
-	lateBits uint16
-	// sampledKeys holds the clients of the last samples, oldest first. None is sampled again while it is
-	// there, so no 8 clients can make the server congested.
-	sampledKeys    [16]schema.PublicKey
+	mutex     sync.Mutex
+	periodEnd time.Time
+	// writtenKeys holds the keys of this period, and previousKeyCount counts those of the last.
+	writtenKeys      map[schema.PublicKey]bool
+	previousKeyCount int
+	// samples holds at most one per key, oldest first, so no 16 keys can make the server congested.
+	samples        []deliverySample
 	congestedUntil time.Time
+}
+
+type deliverySample struct {
+	key     schema.PublicKey
+	takenAt time.Time
+	isLate  bool
 }
 
 // EnableSampling lets the connection count toward Server.IsCongested. Call it only for an enrolled key,
 // since anyone can create others.
 func (c *Conn) EnableSampling() { c.isSampled.Store(true) }
 
-// recordWrite takes a completed write of byteCount bytes to c. It does nothing on a nil meter.
-func (m *congestionMeter) recordWrite(c *Conn, byteCount int) {
-	if m == nil || !c.isSampled.Load() || !m.isSampleDue(c.peerKey, byteCount) {
+// recordWrite takes a completed write to c. It does nothing on a nil meter.
+func (m *congestionMeter) recordWrite(c *Conn) {
+	if m == nil || !c.isSampled.Load() || !m.isSampleDue(c.peerKey) {
 		return
 	}
 	s := c.socket
 	if deliveredCount, queuedCount, ok := readDelivery(s.Conn); ok {
 		time.AfterFunc(maxDeliveryDelay, func() {
 			if laterCount, _, ok := readDelivery(s.Conn); ok {
-				m.recordSample(laterCount < deliveredCount+queuedCount)
+				m.recordSample(c.peerKey, laterCount < deliveredCount+queuedCount)
 			}
 		})
 	}
 }
 
-func (m *congestionMeter) isSampleDue(key schema.PublicKey, byteCount int) bool {
+func (m *congestionMeter) isSampleDue(key schema.PublicKey) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.unsampledByteCount += byteCount; m.unsampledByteCount < sampleByteCount || time.Since(m.sampledAt) < minSampleInterval ||
-		slices.Contains(m.sampledKeys[:], key) {
+	if now := time.Now(); !now.Before(m.periodEnd) {
+		m.periodEnd, m.previousKeyCount = now.Add(samplePeriod), len(m.writtenKeys)
+		m.writtenKeys = make(map[schema.PublicKey]bool, m.previousKeyCount)
+	}
+	if m.writtenKeys[key] {
 		return false
 	}
-	copy(m.sampledKeys[:], m.sampledKeys[1:])
-	m.sampledKeys[len(m.sampledKeys)-1] = key
-	m.unsampledByteCount, m.sampledAt = 0, time.Now()
-	return true
+	m.writtenKeys[key] = true
+	return rand.N(max(m.previousKeyCount, len(m.writtenKeys))) < samplesPerPeriod
 }
 
-func (m *congestionMeter) recordSample(isLate bool) {
+func (m *congestionMeter) recordSample(key schema.PublicKey, isLate bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.lateBits <<= 1; !isLate {
-		return
+	m.samples = slices.DeleteFunc(m.samples, func(sample deliverySample) bool { return sample.key == key })
+	m.samples = append(m.samples, deliverySample{key, time.Now(), isLate})
+	for len(m.samples) > minSampleCount && time.Since(m.samples[0].takenAt) > samplePeriod {
+		m.samples = m.samples[1:]
 	}
-	if m.lateBits |= 1; bits.OnesCount16(m.lateBits) > 8 {
+	lateCount := 0
+	for _, sample := range m.samples {
+		if sample.isLate {
+			lateCount++
+		}
+	}
+	if isLate && 2*lateCount > max(len(m.samples), minSampleCount) {
 		m.congestedUntil = time.Now().Add(congestionDuration)
 	}
 }
@@ -83,6 +100,6 @@ func (m *congestionMeter) isCongested() bool {
 	return time.Now().Before(m.congestedUntil)
 }
 
-// IsCongested reports whether most of the recent writes to clients took over 400 ms to arrive.
+// IsCongested reports whether the recent writes to most clients took over 400 ms to arrive.
 // Only Linux reports that.
 func (s *Server) IsCongested() bool { return s.admission.output.isCongested() }

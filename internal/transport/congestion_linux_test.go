@@ -11,14 +11,14 @@ func TestOnlyUndeliveredOutputIsCongestion(t *testing.T) {
 	t.Parallel()
 	n, service := newEchoNode(t)
 	startNodes(n)
-	reply := make([]byte, 16*sampleByteCount)
+	reply := make([]byte, 1<<20)
 	sendReply := func(key ed25519.PrivateKey, isEnrolled bool) *ReplicaConn {
 		conn, accepted := n.dialAsClient(key), <-service.accepted
 		if isEnrolled {
 			accepted.EnableSampling()
 		}
 		requireNoError(t, accepted.Send(reply))
-		time.Sleep(2 * minSampleInterval)
+		time.Sleep(20 * time.Millisecond)
 		return conn
 	}
 	stalledKey := generateKey()

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lomafreight/septet/internal/fairshare"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
@@ -24,12 +25,14 @@ const (
 	maxDialInterval = time.Second
 )
 
-// A remote is the outbound side of one peer.
+// A remote is the outbound side of one peer, and its share of the inbound handshakes.
 type remote struct {
 	server *Server
 	id     schema.MemberID
 	stop   context.CancelFunc
 	links  [laneCount]*link
+
+	inboundHandshakes fairshare.Connections
 
 	reportMutex sync.Mutex
 	reported    protocol.Channel
@@ -238,6 +241,7 @@ func (l *link) dialAddress(ctx context.Context, address string, recovery bool) (
 	if err != nil {
 		return nil, err
 	}
+	config.NextProtos = append(config.NextProtos, s.trust.Load().createTicket(s.config.Genesis, l.remote.id))
 	dialCtx, cancelDial := context.WithTimeout(ctx, s.config.timeouts.peerSilence)
 	defer cancelDial()
 	tcp, err := DialTCP(dialCtx, address)

@@ -121,7 +121,7 @@ func Serve(listener net.Listener, config Config, directory Directory) (*Server, 
 		config: config, listener: listener, admission: newAdmission(cmp.Or(config.MaxClients, DefaultMaxClients)),
 		remotes: map[schema.MemberID]*remote{}, peerConns: map[*peerConn]struct{}{}, clients: map[*Conn]struct{}{},
 	}
-	s.budget.available.Store(sharedClientByteCount)
+	s.budget.capacity = sharedClientByteCount
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.Update(directory); err != nil {
 		s.cancel()

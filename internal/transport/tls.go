@@ -33,6 +33,7 @@ func newTLSConfig(alpn string, certificate *tls.Certificate, verify func(leaf *x
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{alpn},
+		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768}, // a dialer cannot choose a costlier one
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		ClientAuth:                  tls.RequestClientCert,

@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestRefusalsPaceTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		share := newClientShare()
+		requireDuration := func(description string, callCount int, deliver func(), expected time.Duration) {
+			t.Helper()
+			start := time.Now()
+			for range callCount {
+				share.runInTurn(t.Context(), deliver)
+			}
+			if elapsed := time.Since(start).Round(10 * time.Millisecond); elapsed != expected {
+				t.Errorf("%s took %v, expected %v", description, elapsed, expected)
+			}
+		}
+		requireDuration("accepted calls", 2*refusalBurst, func() {}, 0)
+		requireDuration("refused calls", refusalBurst+3*refusalRate, share.chargeRefusal, 3*time.Second)
+		for range 160_000 {
+			share.chargeRefusal()
+		}
+		requireDuration("calls after the refusal of a whole backlog", refusalBurst, func() {}, maxReadPause)
+	})
+}
