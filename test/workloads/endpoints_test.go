@@ -99,7 +99,7 @@ func testRevocation(t *testing.T, cluster *harness.Cluster) {
 				waitForAddresses(t, name+".svc", "192.0.2.1")
 				certificate := h.loadCertificate(name)
 				h.runAsAdmin(append([]string{object, "revoke", name}, map[string][]string{
-					"cert":     {"--instance", "a", "--index", certificate.SerialNumber.String()},
+					"cert":     {"--instance", "a", "--serial", fmt.Sprintf("%04X", certificate.SerialNumber)},
 					"instance": {"--instance", "a"},
 				}[object]...)...).Expect(0)
 
@@ -108,6 +108,7 @@ func testRevocation(t *testing.T, cluster *harness.Cluster) {
 				verify := getManualBlock(t, "openssl", "peer.pem", name+".pem")
 				harness.WaitUntil(t, "OpenSSL refuses the certificate", func() error { return observer.forTest(t).runScript(verify).Match(2, "certificate revoked") })
 				h.waitForAgent("renewal or registration failed")
+				h.waitForAgent("the certificate is revoked")
 				h.runSeptet("cert", "issue", name, "--instance", "a", "--out", t.TempDir()).Expect(exitRejected)
 				waitForAddresses(t, name+".svc")
 			})
