@@ -23,7 +23,7 @@ func newSafeToStopCommand() *cobra.Command {
 		Use:   "safe-to-stop [MEMBER...]",
 		Short: "Wait until the other members can carry the cluster",
 		Long: "Safe-to-stop exits with 0 once a quorum and --spare more members would remain, each of which\n" +
-			"serves, has caught up, and is heard to vote by a quorum. It exits with 1 at --timeout.\n" +
+			"has no impairment, and is heard to vote by a quorum. It exits with 1 at --timeout.\n" +
 			"If --config is a replica.toml, MEMBER defaults to that replica. It takes no lock, so\n" +
 			"restart members from one script.",
 		Example: "  septet replica safe-to-stop r3 --timeout 5m\n" +
@@ -86,7 +86,6 @@ func openAnonymousClient(command *cobra.Command) (cluster *client.Client, member
 // waitUntilSafeToStop returns the first positive verdict, or the last one before timeout. The
 // timeout never interrupts a survey, which would make healthy members look unreachable.
 func waitUntilSafeToStop(ctx context.Context, cluster *client.Client, stopping []string, spareCount int, timeout time.Duration) (*doctor.StopVerdict, error) {
-	var previousSize int64
 	for deadline := time.Now().Add(timeout); ; time.Sleep(surveyInterval) {
 		surveyContext, cancel := context.WithTimeout(ctx, max(defaultTimeout, time.Until(deadline)))
 		survey, err := doctor.TakeSurvey(surveyContext, cluster)
@@ -99,15 +98,9 @@ func waitUntilSafeToStop(ctx context.Context, cluster *client.Client, stopping [
 				return nil, &exitError{exitNotFound, fmt.Errorf("epoch %d has no member named %q", survey.Membership.Epoch, name)}
 			}
 		}
-		// Under load a distant member always trails the latest head, so the previous survey's suffices.
-		latestSize := survey.Size
-		if previousSize > 0 {
-			survey.Size = previousSize
-		}
 		if verdict := survey.CheckStop(stopping, spareCount); verdict.Safe || time.Now().After(deadline) {
 			return &verdict, nil
 		}
-		previousSize = latestSize
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/doctor"
+	"github.com/lomafreight/septet/internal/health"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -20,14 +22,16 @@ type clusterStatus struct {
 	// Leader is empty unless a quorum is serving and a majority of members name the same one.
 	Leader string `json:"leader"`
 	// Epoch is that of the verified epoch chain, and Size that of the largest verified head.
-	Epoch        uint64          `json:"epoch"`
-	Size         int64           `json:"size"`
-	Domain       string          `json:"domain"`
-	GenesisHash  schema.Hash     `json:"genesis_hash"`
-	Quorum       int             `json:"quorum"`
-	ServingCount int             `json:"serving"`
-	HasQuorum    bool            `json:"has_quorum"`
-	Replicas     []replicaStatus `json:"replicas"`
+	Epoch        uint64      `json:"epoch"`
+	Size         int64       `json:"size"`
+	Domain       string      `json:"domain"`
+	GenesisHash  schema.Hash `json:"genesis_hash"`
+	Quorum       int         `json:"quorum"`
+	ServingCount int         `json:"serving"`
+	HasQuorum    bool        `json:"has_quorum"`
+	// Margin is the number of members that may be destroyed.
+	Margin   int             `json:"margin"`
+	Replicas []replicaStatus `json:"replicas"`
 }
 
 // A replicaStatus holds either a member's own report or the reason why there is none.
@@ -35,6 +39,8 @@ type replicaStatus struct {
 	schema.Member
 	Status *client.Status `json:"status,omitempty"`
 	Error  string         `json:"error,omitempty"`
+	// Impairments adds what the other members observe to those in Status.
+	Impairments health.Impairments `json:"impairments"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -61,7 +67,8 @@ func newStatusCommand() *cobra.Command {
 				return nil
 			}
 		}
-		return fmt.Errorf("%w: %d of %d members are serving, expected at least %d", client.ErrNoQuorum, status.ServingCount, len(members), status.Quorum)
+		return fmt.Errorf("%w: %d of %d members are serving and %d are healthy, expected at least %d",
+			client.ErrNoQuorum, status.ServingCount, len(members), status.Quorum+status.Margin, status.Quorum)
 	})
 	command.Flags().BoolVar(&requireQuorum, "require-quorum", false, "exit with 4 unless a quorum of members is serving")
 	return command
@@ -73,8 +80,9 @@ func (s *session) summarizeStatus(members []client.MemberStatus) *clusterStatus 
 	if head := s.Head(); head != nil {
 		status.Size = head.Size
 	}
-	for _, member := range members {
-		replica := replicaStatus{Member: member.Member, Status: member.Status}
+	assessment := (&doctor.Survey{Membership: chain.Latest(), Members: members}).Assess()
+	for index, member := range members {
+		replica := replicaStatus{Member: member.Member, Status: member.Status, Impairments: assessment.Members[index].Impairments}
 		if member.Err != nil {
 			replica.Error = member.Err.Error()
 		} else if member.Status.Phase == protocol.PhaseServing {
@@ -82,7 +90,8 @@ func (s *session) summarizeStatus(members []client.MemberStatus) *clusterStatus 
 		}
 		status.Replicas = append(status.Replicas, replica)
 	}
-	if status.HasQuorum = status.ServingCount >= status.Quorum; status.HasQuorum {
+	status.HasQuorum, status.Margin = status.ServingCount >= status.Quorum && assessment.CanServe(), assessment.Margin()
+	if status.HasQuorum {
 		status.Leader, _ = findMajority(members, func(status *client.Status) string { return status.Leader })
 	}
 	return status
@@ -91,12 +100,8 @@ func (s *session) summarizeStatus(members []client.MemberStatus) *clusterStatus 
 // format returns the text of reports that were made between start and now.
 func (s *clusterStatus) format(start, now time.Time) string {
 	var text strings.Builder
-	margin := fmt.Sprintf("%d more may fail", s.ServingCount-s.Quorum)
-	if !s.HasQuorum {
-		margin = "NO QUORUM, so writes and fresh lookups are refused"
-	}
 	fmt.Fprintf(&text, "%s: leader %s, epoch %d, size %d\n", s.Domain, cmp.Or(sanitizeText(s.Leader), "none"), s.Epoch, s.Size)
-	fmt.Fprintf(&text, "%d of %d members are serving and the quorum is %d: %s\n\n", s.ServingCount, len(s.Replicas), s.Quorum, margin)
+	fmt.Fprintf(&text, "%d of %d members are serving and the quorum is %d: %s\n\n", s.ServingCount, len(s.Replicas), s.Quorum, s.describeMargin())
 	text.WriteString("MEMBER\tDATACENTER\tADDRESS\tPHASE\tEPOCH\tVIEW\tSIZE\tPEERS\tCERTIFICATE\n")
 	for _, replica := range s.Replicas {
 		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\n", replica.Name, replica.Datacenter, replica.Address, replica.formatColumns(now))
@@ -119,6 +124,21 @@ func (s *clusterStatus) format(start, now time.Time) string {
 		fmt.Fprintf(&text, "%s: %s\n", strings.Join(reporters[remark], ", "), sanitizeText(remark))
 	}
 	return text.String()
+}
+
+func (s *clusterStatus) describeMargin() string {
+	switch healthyCount := s.Quorum + s.Margin; {
+	case s.ServingCount < s.Quorum:
+		return "NO QUORUM, so writes and fresh lookups are refused"
+	case !s.HasQuorum:
+		return fmt.Sprintf("only %d are healthy, and NO QUORUM can write, sign and attest", healthyCount)
+	case s.Margin < 0:
+		return fmt.Sprintf("only %d are healthy, so NONE may fail", healthyCount)
+	case healthyCount < s.ServingCount:
+		return fmt.Sprintf("only %d are healthy, so %d more may fail", healthyCount, s.Margin)
+	default:
+		return fmt.Sprintf("%d more may fail", s.Margin)
+	}
 }
 
 func (r *replicaStatus) formatColumns(now time.Time) string {
@@ -152,7 +172,10 @@ func (r *replicaStatus) listRemarks(start, now time.Time) []string {
 	var remarks []string
 	if status.WaitingFor != "" {
 		remarks = append(remarks, "waiting for "+status.WaitingFor)
+	} else if r.Impairments != 0 {
+		remarks = append(remarks, r.Impairments.String())
 	}
+	remarks = append(remarks, status.ImpairmentCauses...)
 	if lead := status.WallTime.Sub(now); lead > status.Parameters.MaxClockSkew {
 		remarks = append(remarks, fmt.Sprintf("its clock is %v ahead of this machine's", lead.Round(time.Second)))
 	} else if lag := start.Sub(status.WallTime); lag > status.Parameters.MaxClockSkew {

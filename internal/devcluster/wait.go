@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -61,9 +61,9 @@ func (c *Cluster) WaitUntilServing(ctx context.Context) error {
 		for _, member := range statuses {
 			name := member.Member.Name
 			switch process := c.Replica(ReplicaNumber(name)); {
-			case member.Err == nil && member.Status.Phase == protocol.PhaseServing:
+			case member.Err == nil && member.Status.IsReady() && member.Status.Recovery.Open == 0:
 			case member.Err == nil:
-				waiting = append(waiting, fmt.Errorf("%s is %s, waiting for %s", name, member.Status.Phase, member.Status.WaitingFor))
+				waiting = append(waiting, fmt.Errorf("%s %s", name, cmp.Or(member.Status.DescribeProblem(), "uses the recovery channel")))
 			case process == nil:
 				exited = append(exited, fmt.Errorf("%s has not been started", name))
 			case process.Running():

@@ -50,12 +50,18 @@ func (r *Report) checkReachability(s *Survey) {
 
 func (r *Report) checkMembers(s *Survey) {
 	servingCount, quorum := len(s.listReporters("", isServing)), s.Membership.Quorum()
-	defer r.beginCheck("quorum")("%d of %d members serve and the quorum is %d, so %d more may fail", servingCount, len(s.Members), quorum, servingCount-quorum)
-	switch summary := fmt.Sprintf("%d of %d members answer, %d admit requests, and the quorum is %d", s.countAnswers(), len(s.Members), servingCount, quorum); {
-	case servingCount < quorum:
+	assessment := s.Assess()
+	margin := assessment.Margin()
+	defer r.beginCheck("quorum")("%d of %d members serve and the quorum is %d, so %d more may fail", servingCount, len(s.Members), quorum, margin)
+	summary := fmt.Sprintf("%d of %d members answer, %d are healthy, and the quorum is %d", s.countAnswers(), len(s.Members), assessment.CountHealthy(), quorum)
+	const remedy = "Restore the missing members before any maintenance."
+	switch {
+	case servingCount < quorum || !assessment.CanServe():
 		r.fail(summary+", so writes and fresh lookups may be refused", "Start the missing members. `septet status` shows what each running one waits for.")
-	case servingCount < len(s.Members):
-		r.warn(fmt.Sprintf("%s, so %d more may fail", summary, servingCount-quorum), "Restore the missing members before any maintenance.")
+	case margin < 0:
+		r.fail(summary+", so none may fail", remedy)
+	case assessment.CountHealthy() < len(s.Members):
+		r.warn(fmt.Sprintf("%s, so %d more may fail", summary, margin), remedy)
 	}
 	for _, member := range s.Members {
 		name, status := member.Member.Name, member.Status
@@ -68,8 +74,8 @@ func (r *Report) checkMembers(s *Survey) {
 			continue
 		case status.LearnerMark != nil:
 			r.warn(name+" has lost its data and does not vote", "With a quorum it recovers by itself; see runbooks/lost-data.md and runbooks/recovery.md.")
-		case !isServing(status) && servingCount >= quorum:
-			r.warn(fmt.Sprintf("%s is in phase %s and waits for %s", name, status.Phase, status.WaitingFor), "If this lasts, read the log of %s.", name)
+		case s.getImpairments(member) != 0 && servingCount >= quorum:
+			r.warn(describeProblem(member), "If this lasts, read the log of %s and see operations.md#health.", name)
 		}
 		for _, evidence := range status.Evidence {
 			if s.Membership.ByName(evidence.Member) != nil {

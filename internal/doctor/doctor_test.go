@@ -12,18 +12,19 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/health"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
 // newSurvey returns the survey of a healthy cluster with one member, r1 and so on, per site.
 func newSurvey(sites string) *Survey {
-	survey, now := &Survey{Membership: new(schema.Membership), Size: 100}, time.Now()
+	survey, now := &Survey{Membership: new(schema.Membership)}, time.Now()
 	for index, site := range sites {
 		survey.Membership.Members = append(survey.Membership.Members, schema.Member{Name: fmt.Sprint("r", index+1), Datacenter: string(site)})
 	}
 	for _, member := range survey.Membership.Members {
-		status := &client.Status{Phase: protocol.PhaseServing, Size: survey.Size, WallTime: now, Parameters: schema.DefaultParameters(time.Hour)}
+		status := &client.Status{Phase: protocol.PhaseServing, WallTime: now, Parameters: schema.DefaultParameters(time.Hour)}
 		for _, peer := range survey.Membership.Members {
 			if peer != member {
 				status.Peers = append(status.Peers, protocol.PeerStatus{Name: peer.Name, Channel: protocol.ChannelNormal, Voting: true})
@@ -58,7 +59,8 @@ func TestCheckStopTrustsNoSingleMember(t *testing.T) {
 		"one is down, although all hear it":    {func(s *Survey) { s.Members[1].Status = nil }, 1, false},
 		"one is down and no spare is required": {func(s *Survey) { s.Members[1].Status = nil }, 0, true},
 		"only two vouch for an isolated one":   {func(s *Survey) { s.disconnect(2, 1, 3, 4, 5) }, 1, false},
-		"one is behind the verified head":      {func(s *Survey) { s.getStatus(2).Size-- }, 1, false},
+		"one is behind the verified head":      {func(s *Survey) { s.getStatus(2).Impairments = health.Lagging }, 1, false},
+		"one lacks shares":                     {func(s *Survey) { s.getStatus(2).Impairments = health.LacksShares }, 1, false},
 		"one is a learner":                     {func(s *Survey) { s.getStatus(2).Phase = protocol.PhaseLearner }, 1, false},
 		"one has no quorum":                    {func(s *Survey) { s.getStatus(2).WaitingFor = "a quorum" }, 1, false},
 		"one repeats its testimony": {func(s *Survey) {
@@ -128,6 +130,15 @@ func TestCeremonyThatWaitsForADeadMemberIsReported(t *testing.T) {
 	}
 	survey.getStatus(4).CeremonyWaitingFor = []string{"r1"}
 	requireFindings(t, func(r *Report) { r.checkMembers(survey) }, "warning 6 of 7 members answer", "warning a key ceremony waits for r7")
+}
+
+func TestImpairedMembersAreReported(t *testing.T) {
+	survey := newSurvey("aabbccd")
+	check := func(r *Report) { r.checkMembers(survey) }
+	survey.getStatus(1).Impairments, survey.getStatus(1).ImpairmentCauses = health.CannotRestart, []string{"data/wal was deleted"}
+	requireFindings(t, check, "warning 7 of 7 members answer, 6 are healthy, and the quorum is 5, so 1 more", "warning r1 would lose data in a restart; data/wal was deleted")
+	survey.getStatus(2).Impairments, survey.getStatus(3).Impairments = health.LacksShares, health.LacksLog
+	requireFindings(t, check, "failure 7 of 7 members answer, 4 are healthy, and the quorum is 5, so none", "warning r1", "warning r2 holds no shares", "warning r3 lacks")
 }
 
 func TestPlacement(t *testing.T) {

@@ -1,12 +1,6 @@
 package doctor
 
-import (
-	"fmt"
-	"slices"
-
-	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/protocol"
-)
+import "slices"
 
 // A StopVerdict says whether the other members can carry the cluster.
 type StopVerdict struct {
@@ -30,34 +24,14 @@ func (s *Survey) CheckStop(stopping []string, spareCount int) StopVerdict {
 		RequiredCount: quorum + max(0, min(spareCount, len(s.Membership.Members)-quorum-1)),
 	}
 	for _, member := range s.Members {
-		if name := member.Member.Name; slices.Contains(stopping, name) {
-			continue
-		} else if problem := s.describeUnhealthy(member); problem != "" {
-			verdict.Problems = append(verdict.Problems, name+" "+problem)
-		} else {
+		switch name := member.Member.Name; {
+		case slices.Contains(stopping, name):
+		case s.getImpairments(member) != 0:
+			verdict.Problems = append(verdict.Problems, describeProblem(member))
+		default:
 			verdict.Healthy = append(verdict.Healthy, name)
 		}
 	}
 	verdict.Safe = len(verdict.Healthy) >= verdict.RequiredCount
 	return verdict
-}
-
-// describeUnhealthy returns "" for a member that serves, has caught up, and is heard to vote by
-// enough others to form a quorum with it. That is more than f, and f liars cannot withhold it.
-func (s *Survey) describeUnhealthy(member client.MemberStatus) string {
-	witnesses := s.listPeerReporters(member.Member.Name, func(peer protocol.PeerStatus) bool {
-		return peer.Voting && peer.Channel == protocol.ChannelNormal
-	})
-	switch status, expectedCount := member.Status, s.Membership.Quorum()-1; {
-	case status == nil:
-		return fmt.Sprintf("does not answer: %v", member.Err)
-	case !isServing(status):
-		return fmt.Sprintf("is in phase %s and waits for %s", status.Phase, status.WaitingFor)
-	case status.Size < s.Size:
-		return fmt.Sprintf("has log size %d, expected at least %d", status.Size, s.Size)
-	case len(witnesses) < expectedCount:
-		return fmt.Sprintf("votes on the normal channel according to %d other members, expected %d", len(witnesses), expectedCount)
-	default:
-		return ""
-	}
 }

@@ -2,16 +2,18 @@ package doctor
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/health"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
 // A Survey is every member's report at one time.
 type Survey struct {
-	// Membership is verified, and Size is that of a verified head that predates the reports.
+	// Membership is verified, and Size is that of a verified head.
 	Membership *schema.Membership
 	Size       int64
 	Members    []client.MemberStatus
@@ -28,6 +30,39 @@ func TakeSurvey(ctx context.Context, cluster *client.Client) (*Survey, error) {
 		survey.Size = head.Size
 	}
 	return survey, nil
+}
+
+// Assess returns the health of s.Members, in their order.
+func (s *Survey) Assess() health.Assessment {
+	assessment := health.Assessment{Quorum: s.Membership.Quorum()}
+	for _, member := range s.Members {
+		assessment.Members = append(assessment.Members, health.Member{Name: member.Member.Name, Impairments: s.getImpairments(member)})
+	}
+	return assessment
+}
+
+// getImpairments also requires that enough others hear the member vote to form a quorum with it.
+// That is more than f, and f liars cannot withhold it.
+func (s *Survey) getImpairments(member client.MemberStatus) health.Impairments {
+	if member.Status == nil {
+		return health.Unreachable
+	}
+	witnesses := s.listPeerReporters(member.Member.Name, func(peer protocol.PeerStatus) bool {
+		return peer.Voting && peer.Channel == protocol.ChannelNormal
+	})
+	return member.Status.Impairments | health.Unconfirmed.If(!isServing(member.Status) || len(witnesses) < s.Membership.Quorum()-1)
+}
+
+// describeProblem says why a member that has impairments does not count. It may quote that member.
+func describeProblem(member client.MemberStatus) string {
+	switch name := member.Member.Name; {
+	case member.Status == nil:
+		return fmt.Sprintf("%s %v: %v", name, health.Unreachable, member.Err)
+	case member.Status.IsReady():
+		return fmt.Sprintf("%s %v by a quorum", name, health.Unconfirmed)
+	default:
+		return name + " " + member.Status.DescribeProblem()
+	}
 }
 
 func (s *Survey) countAnswers() int {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/admission"
+	"github.com/lomafreight/septet/internal/health"
 	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/logstore"
 	"github.com/lomafreight/septet/internal/protocol"
@@ -60,9 +61,10 @@ func (m *HelloReply) Wire(c *wire.Codec) {
 // Announce is sent periodically, also when idle. A peer that is ahead answers with a HeadUpdate.
 type Announce struct {
 	// Epoch is the latest in the sender's chain, and Size is that of its committed head.
-	Epoch  uint64
-	Size   int64
-	Voting bool
+	Epoch       uint64
+	Size        int64
+	Voting      bool
+	Impairments health.Impairments
 	// Wait is the estimate for the sender's own backlog.
 	Wait time.Duration
 	// Backlog is for clients. It is nil unless the cluster is busy.
@@ -74,6 +76,7 @@ func (m *Announce) Wire(c *wire.Codec) {
 	wire.Uint64(c, &m.Epoch)
 	wire.Int64(c, &m.Size)
 	c.Bool(&m.Voting)
+	wire.Uint16(c, &m.Impairments)
 	schema.WireDuration(c, &m.Wait)
 	wire.Optional(c, &m.Backlog)
 }

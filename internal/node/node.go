@@ -74,7 +74,8 @@ type Config struct {
 	Logger *slog.Logger
 	// CountRecoveryConnections, unless nil, is called on the loop for Status.
 	CountRecoveryConnections func() protocol.ConnectionCounts
-	// OnFailure is called once, on the loop, when the Node has stopped and must not be used again.
+	// OnFailure is called once, on the loop, when the Node has stopped for good. It then answers only
+	// calls for its status and for what is already signed.
 	OnFailure func(error)
 }
 
@@ -87,7 +88,9 @@ type Node struct {
 	ledger    *ledger.Ledger
 	chain     *verify.Chain
 	failed    bool
-	counters  Counters
+	// failure is the error that has set failed.
+	failure  error
+	counters Counters
 
 	peers           peerTable
 	startup         startup
@@ -107,6 +110,8 @@ type Node struct {
 	evidence        evidenceStore
 	revocations     revocationCache
 	names           *names.Server
+	diskHealth      *diskHealth
+	lag             lagDetector
 	// readCount is the number of clients' calls that are reading the log off the loop.
 	readCount int
 }
@@ -116,6 +121,7 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	n := &Node{config: config, logger: config.Logger}
 	n.scheduler = haltingScheduler{config.Scheduler, n}
+	n.diskHealth = newDiskHealth(&n.config, n.scheduler)
 	for _, owner := range []**Node{
 		&n.peers.Node, &n.startup.Node, &n.consensus.Node, &n.proposer.Node, &n.executor.Node, &n.committer.Node,
 		&n.catchUp.Node, &n.transfer.Node, &n.diskMaintenance.Node, &n.publisher.Node, &n.intake.Node, &n.completion.Node,
@@ -140,8 +146,12 @@ func (n *Node) Start() {
 	sched.Every(n.scheduler, maintenanceInterval, n.maintain)
 }
 
-// Close releases the files, after the loop and its work have stopped.
+// Close releases the files and erases the shares, after the loop and its work have stopped.
 func (n *Node) Close() error {
+	n.keys.Close()
+	if n.signing.issuer != nil {
+		n.signing.issuer.EraseShares()
+	}
 	return errors.Join(n.consensus.wal.Close(), n.ledger.Close())
 }
 
@@ -182,6 +192,8 @@ func (n *Node) poll() {
 }
 
 func (n *Node) maintain() {
+	n.lag.recordTarget(n.committer.getTargetSize())
+	n.diskHealth.checkFiles(n.keys)
 	n.revocations.refresh()
 	n.snapshots.maintain()
 	n.diskMaintenance.maintain()
@@ -193,10 +205,13 @@ func (n *Node) mayVote() bool {
 	return n.startup.isComplete() && n.keys.MayVote() && n.peers.isMember
 }
 
+// mayAttest is false after an admin recovery, since the old key may have cosigned heads that the log lacks.
+func (n *Node) mayAttest() bool { return n.mayVote() && n.keys.Learner == nil }
+
 // succeeded reports whether err is nil. Otherwise it stops the Node: no later callback runs.
 func (n *Node) succeeded(err error) bool {
 	if err != nil && !n.failed {
-		n.failed = true
+		n.failed, n.failure = true, err
 		n.config.OnFailure(err)
 	}
 	return err == nil
@@ -209,8 +224,7 @@ func (n *Node) newNameServer() *names.Server {
 		Self:       func() schema.MemberID { return n.peers.self },
 		Membership: func() *schema.Membership { return n.committer.view.Membership() },
 		Attest: func() (int64, ed25519.PrivateKey) {
-			// After an admin recovery, the old key may have cosigned heads that the log lacks.
-			if !n.mayVote() || n.keys.Learner != nil {
+			if !n.mayAttest() {
 				return 0, nil
 			}
 			// Every cosigned head is in the durable log, so its size is never too small.

@@ -292,7 +292,7 @@ func (t *peerTable) fetchChains() {
 }
 
 func (t *peerTable) buildAnnounce() *Announce {
-	announce := &Announce{Epoch: t.chain.Epoch(), Size: t.committer.getSize(), Voting: t.mayVote(), Wait: t.intake.estimateOwnWait()}
+	announce := &Announce{Epoch: t.chain.Epoch(), Size: t.committer.getSize(), Voting: t.mayVote(), Impairments: t.getImpairments(), Wait: t.intake.estimateOwnWait()}
 	if wait := t.intake.estimateWait(); announce.Voting && wait >= protocol.MinReportedWait {
 		announce.Backlog = &protocol.BacklogReport{Member: t.self, Size: announce.Size, Wait: wait}
 		announce.Backlog.Signature = schema.Sign(t.keys.Signing, announce.Backlog.SignedMessage(t.chain.GenesisHash()))

@@ -59,7 +59,7 @@ func (s *Session) Close() {
 
 // Handle serves one call.
 func (s *Session) Handle(call protocol.Frame) {
-	if s.node.failed || s.closed {
+	if s.closed {
 		return
 	}
 	reply := func(message protocol.Message) {
@@ -75,6 +75,9 @@ func (s *Session) Handle(call protocol.Frame) {
 // dispatch either returns a refusal or arranges for reply to be called, unless the call is cancelled.
 func (s *Session) dispatch(id uint64, call protocol.Message, reply func(protocol.Message)) *schema.Refusal {
 	n := s.node
+	if n.failed && !isServedAfterFailure(call) {
+		return n.checkServing()
+	}
 	switch call := call.(type) {
 	case *protocol.Submit:
 		return s.submit(id, call.Request, reply)
@@ -121,6 +124,15 @@ func (s *Session) dispatch(id uint64, call protocol.Message, reply func(protocol
 		return schema.Refuse(schema.Malformed, "%T is not a call", call)
 	}
 	return nil
+}
+
+func isServedAfterFailure(call protocol.Message) bool {
+	switch call.(type) {
+	case *protocol.Cancel, *protocol.GetChain, *protocol.GetStatus, *protocol.GetConsistency, *protocol.GetReceipt:
+		return true
+	default:
+		return false
+	}
 }
 
 // BuildChainReply answers a GetChain, which needs neither a session nor a quorum.
@@ -254,7 +266,7 @@ func (s *Session) getRevocationList(query protocol.RevocationListQuery, reply fu
 	return s.node.revocations.serveQuery(s.key, query, reply)
 }
 
-// readLog replies with what read returns off the loop.
+// readLog replies with what read returns off the loop, also after the Node has failed.
 func (s *Session) readLog(reply func(protocol.Message), read func() protocol.Message) *schema.Refusal {
 	n := s.node
 	if n.readCount >= maxLogReads {
@@ -262,7 +274,7 @@ func (s *Session) readLog(reply func(protocol.Message), read func() protocol.Mes
 	}
 	n.readCount++
 	var message protocol.Message
-	n.scheduler.Go(sched.Urgent, func() { message = read() }, func() {
+	n.config.Scheduler.Go(sched.Urgent, func() { message = read() }, func() {
 		n.readCount--
 		reply(message)
 	})

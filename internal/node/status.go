@@ -54,7 +54,7 @@ func (n *Node) Stats() Stats {
 	stats := Stats{
 		RevocationListExpiry: n.revocations.expiry,
 		Counters:             n.counters, Voters: n.peers.countVoters(), Quorum: n.chain.Latest().Quorum(),
-		Latency: n.intake.estimator.latency, Names: n.names.Stats(), Log: n.ledger.Log.Stats(), DamagedFileCount: n.ledger.CountDamagedFiles(),
+		Latency: n.intake.estimator.latency, Names: n.names.Stats(), Log: n.ledger.Log.Stats(), DamagedFileCount: n.ledger.CountDamagedFiles() + n.diskHealth.restoreCount,
 	}
 	if n.signing.issuer != nil {
 		stats.Issuer = n.signing.issuer.Stats()
@@ -73,6 +73,7 @@ func (n *Node) Status() protocol.Status {
 		Parameters: *view.Parameters(), Admins: *view.Admins(), Evidence: slices.Clone(n.evidence.stored),
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
+	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
 	if n.config.CountRecoveryConnections != nil {
 		status.Recovery = n.config.CountRecoveryConnections()
 	}
@@ -84,6 +85,7 @@ func (n *Node) Status() protocol.Status {
 	}
 	for _, other := range n.peers.list {
 		described := protocol.PeerStatus{Name: other.Name, Channel: other.channel, Voting: n.peers.isVoter(other), Size: other.announced.Size}
+		described.Impairments = n.peers.getPeerImpairments(other)
 		if core := n.consensus.core; core != nil {
 			described.RoundTrip, _ = core.RoundTripTime(other.ID)
 		}
@@ -96,6 +98,8 @@ func (n *Node) Status() protocol.Status {
 func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 	latest := n.chain.Latest()
 	switch {
+	case n.failed:
+		return protocol.PhaseReadOnly, "free disk space, after this error: " + n.failure.Error()
 	case n.isRetired():
 		return protocol.PhaseRetired, "nothing: its signing key was rotated or removed, so the admins must replace it"
 	case n.peers.self == 0:
@@ -149,7 +153,9 @@ func (n *Node) listCeremonyLaggards() (laggards []string) {
 	return laggards
 }
 
-func (n *Node) hasQuorum() bool { return n.peers.countVoters() >= n.chain.Latest().Quorum() }
+func (n *Node) hasQuorum() bool {
+	return !n.failed && n.peers.countVoters() >= n.chain.Latest().Quorum()
+}
 
 // checkQuorum returns a refusal unless this replica votes and hears from a quorum of voters.
 func (n *Node) checkQuorum() *schema.Refusal {

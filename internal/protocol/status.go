@@ -1,8 +1,11 @@
 package protocol
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
+	"github.com/lomafreight/septet/internal/health"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
 )
@@ -26,11 +29,12 @@ type Phase string
 
 // The phases.
 const (
-	PhaseStarting Phase = "starting" // collecting status from a quorum
-	PhaseLearner  Phase = "learner"  // following the log without voting
-	PhaseRenewing Phase = "renewing" // voting, but without a valid transport certificate
-	PhaseServing  Phase = "serving"  // admitting service requests
-	PhaseRetired  Phase = "retired"  // its signing key is no longer a member's
+	PhaseStarting Phase = "starting"  // collecting status from a quorum
+	PhaseLearner  Phase = "learner"   // following the log without voting
+	PhaseRenewing Phase = "renewing"  // voting, but without a valid transport certificate
+	PhaseServing  Phase = "serving"   // admitting service requests
+	PhaseRetired  Phase = "retired"   // its signing key is no longer a member's
+	PhaseReadOnly Phase = "read-only" // its disk is full
 )
 
 // A Channel is the kind of connection to a peer.
@@ -48,11 +52,16 @@ type Status struct {
 	Name  string `json:"name"`
 	Phase Phase  `json:"phase"`
 	// WaitingFor says what the replica needs before it can serve. It is empty if it serves.
-	WaitingFor string    `json:"waiting_for,omitempty"`
-	WallTime   time.Time `json:"wall_time"`
-	Epoch      uint64    `json:"epoch"`
-	View       uint64    `json:"view"`
-	Leader     string    `json:"leader"`
+	WaitingFor string `json:"waiting_for,omitempty"`
+	// Impairments says why the replica adds nothing to the margin, and ImpairmentCauses gives details.
+	Impairments      health.Impairments `json:"impairments"`
+	ImpairmentCauses []string           `json:"impairment_causes,omitempty"`
+	// Margin is the number of members that may be destroyed, by the reports that reach this replica.
+	Margin   int       `json:"margin"`
+	WallTime time.Time `json:"wall_time"`
+	Epoch    uint64    `json:"epoch"`
+	View     uint64    `json:"view"`
+	Leader   string    `json:"leader"`
 	// Size is that of the replica's latest committed head.
 	Size int64 `json:"size"`
 	// CertificateExpiry is zero without a transport certificate.
@@ -74,6 +83,20 @@ type Status struct {
 	Evidence    []EvidenceStatus  `json:"evidence,omitempty"`
 }
 
+// IsReady reports whether the replica admits requests and counts toward the margin.
+func (s *Status) IsReady() bool {
+	return s.Phase == PhaseServing && s.WaitingFor == "" && s.Impairments == 0
+}
+
+// DescribeProblem says why the replica is not ready, as a predicate that follows its name.
+func (s *Status) DescribeProblem() string {
+	problem := s.Impairments.String()
+	if s.Phase != PhaseServing || s.WaitingFor != "" {
+		problem = fmt.Sprintf("is in phase %s and waits for %s", s.Phase, s.WaitingFor)
+	}
+	return strings.Join(append([]string{problem}, s.ImpairmentCauses...), "; ")
+}
+
 // ConnectionCounts count the connections of one channel, in both directions.
 type ConnectionCounts struct {
 	Open int64 `json:"open"`
@@ -86,7 +109,8 @@ type PeerStatus struct {
 	Name    string  `json:"name"`
 	Channel Channel `json:"channel"`
 	// Voting holds while the peer is a responsive member and announces that it votes.
-	Voting bool `json:"voting"`
+	Voting      bool               `json:"voting"`
+	Impairments health.Impairments `json:"impairments"`
 	// Size is that of the latest head that the peer has announced.
 	Size      int64         `json:"size"`
 	RoundTrip time.Duration `json:"round_trip_ns"`

@@ -90,7 +90,7 @@ func (p *process) getCheckpoint() []byte {
 	select {
 	case note := <-notes:
 		return note
-	case <-p.ctx.Done():
+	case <-time.After(loopTimeout): // a node that fails drops its pending callbacks
 		return nil
 	}
 }

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lomafreight/septet/internal/health"
 	"github.com/lomafreight/septet/internal/node"
 	"github.com/lomafreight/septet/internal/protocol"
 )
@@ -30,10 +33,13 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		add(name+"_total", help, prometheus.CounterValue, float64(value), nil)
 	}
 
-	gauge("ready", "Whether the replica admits service requests.", toFloat(r.WaitingFor == ""))
+	gauge("ready", "Whether the replica admits service requests and has no impairment.", toFloat(r.IsReady()))
+	for _, name := range health.All.ListNames() {
+		add("impaired", "Whether the replica has this impairment.", prometheus.GaugeValue, toFloat(slices.Contains(r.Impairments.ListNames(), name)), prometheus.Labels{"impairment": name})
+	}
 	gauge("learner", "Whether the replica follows without voting.", toFloat(r.Phase == protocol.PhaseLearner))
 	gauge("leader", "Whether the replica leads the current view.", toFloat(r.Leader == r.Name))
-	gauge("quorum_margin", "Voting members that may fail before the quorum is lost.", float64(r.Stats.Voters-r.Stats.Quorum))
+	gauge("quorum_margin", "Healthy members beyond the quorum.", float64(r.Margin))
 	gauge("epoch", "Latest epoch in the chain.", float64(r.Epoch))
 	gauge("sharing", "ID of the active sharing of the threshold keys.", float64(r.Sharing))
 	gauge("ceremony_waiting_members", "Members for which a key ceremony waits.", float64(len(r.CeremonyWaitingFor)))

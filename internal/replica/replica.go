@@ -64,7 +64,17 @@ func Run(ctx context.Context, settings *config.Replica, genesis *schema.SignedGe
 }
 
 // RunWith is Run with another Opener.
-func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, open Opener) (err error) {
+func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, open Opener) error {
+	for {
+		err := runProcess(ctx, settings, genesis, logger, open)
+		if !errors.Is(err, errSpaceFreed) {
+			return err
+		}
+		logger.Info("starting again", "cause", err)
+	}
+}
+
+func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, open Opener) (err error) {
 	if err := verify.CheckGenesis(genesis); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
@@ -97,7 +107,7 @@ func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.Sign
 	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash())
 	p.node, p.inbox, err = open(node.Config{
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
-		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: p.stop,
+		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: func(err error) { p.handleFailure(err, keys, data) },
 		CountRecoveryConnections: p.network.countRecoveryConnections,
 	})
 	if err != nil {

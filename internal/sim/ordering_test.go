@@ -218,6 +218,7 @@ func TestHeadThatOnlyALaggingReplicaKnowsReachesTheOthers(t *testing.T) {
 	})
 	cluster.Network.IsBlocked = func(from, to *Replica) bool { return from == witness && to != lagging }
 	size := witness.Node.CommittedSize()
+	workload.Avoid(lagging, witness) // neither can forward the request
 	workload.Issue()
 	require(t, cluster.RunUntil(time.Second, "one replica has seen the quorum", func() bool { return witness.Node.CommittedSize() > size }))
 	cluster.Replicas[5].Crash()

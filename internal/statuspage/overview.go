@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lomafreight/septet/internal/health"
 	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -19,9 +20,9 @@ type overview struct {
 	AutoRefresh bool
 	Headline    label
 	Explanation string
-	// Margin is the number of voting members that may fail. It is negative without a quorum.
-	Margin  int
-	HeadAge time.Duration
+	// HasQuorum reports whether a quorum votes.
+	HasQuorum bool
+	HeadAge   time.Duration
 	// EndpointCount includes the replicas' own endpoints.
 	EndpointCount int64
 	Notices       []label
@@ -35,11 +36,12 @@ type memberRow struct {
 	IsSelf, IsLeader, IsVoting  bool
 	State, Channel, Certificate label
 	Head, RoundTrip             string
+	Impairments                 health.Impairments
 }
 
 func buildOverview(snapshot *Snapshot, samples []sample, autoRefresh bool) *overview {
 	o := &overview{
-		Snapshot: snapshot, AutoRefresh: autoRefresh, Margin: snapshot.Stats.Voters - snapshot.Stats.Quorum,
+		Snapshot: snapshot, AutoRefresh: autoRefresh, HasQuorum: snapshot.Stats.Voters >= snapshot.Stats.Quorum,
 		HeadAge:       max(0, snapshot.WallTime.Sub(snapshot.View.Seal().Time.Time())),
 		EndpointCount: int64(snapshot.View.CountEndpoints()), Charts: buildCharts(samples),
 	}
@@ -52,20 +54,21 @@ func buildOverview(snapshot *Snapshot, samples []sample, autoRefresh bool) *over
 }
 
 func (o *overview) buildMemberRow(member schema.Member) memberRow {
-	row := memberRow{Member: member, IsSelf: member.Name == o.Name, IsLeader: member.Name == o.Leader && o.Margin >= 0}
+	row := memberRow{Member: member, IsSelf: member.Name == o.Name, IsLeader: member.Name == o.Leader && o.HasQuorum}
 	var expiry time.Time
 	for _, certificate := range o.View.TransportCertificates(member.ID) {
 		if end := certificate.NotAfter.Time(); end.After(expiry) {
 			expiry = end
 		}
 	}
-	peer := protocol.PeerStatus{Channel: protocol.ChannelDown}
+	peer := protocol.PeerStatus{Channel: protocol.ChannelDown, Impairments: health.Unreachable}
 	if index := slices.IndexFunc(o.Peers, func(peer protocol.PeerStatus) bool { return peer.Name == member.Name }); index >= 0 {
 		peer = o.Peers[index]
 	}
+	row.Impairments = peer.Impairments
 	switch {
 	case row.IsSelf:
-		expiry, row.Head = o.CertificateExpiry, formatCount(o.Size)
+		expiry, row.Head, row.Impairments = o.CertificateExpiry, formatCount(o.Size), o.Impairments
 		row.IsVoting = o.Phase == protocol.PhaseServing || o.Phase == protocol.PhaseRenewing
 		row.State = label{string(o.Phase), levelWarning}
 	case peer.Channel == protocol.ChannelDown:
@@ -79,7 +82,9 @@ func (o *overview) buildMemberRow(member schema.Member) memberRow {
 			row.RoundTrip = formatDuration(peer.RoundTrip)
 		}
 	}
-	if row.IsVoting {
+	if row.IsVoting && row.Impairments != 0 {
+		row.State = label{"impaired", levelWarning}
+	} else if row.IsVoting {
 		row.State = label{"voting", levelHealthy}
 	}
 	if peer.Size > 0 {
@@ -98,7 +103,9 @@ func (o *overview) buildMemberRow(member schema.Member) memberRow {
 // summarize returns the most severe statement that holds.
 func (o *overview) summarize() (headline label, explanation string) {
 	var absent []string
+	assessment := health.Assessment{Quorum: o.Stats.Quorum}
 	for _, member := range o.Members {
+		assessment.Members = append(assessment.Members, health.Member{Name: member.Name, Impairments: member.Impairments})
 		if !member.IsVoting {
 			absent = append(absent, member.Name)
 		}
@@ -108,15 +115,17 @@ func (o *overview) summarize() (headline label, explanation string) {
 		explanation += " Not voting: " + strings.Join(absent, ", ") + "."
 	}
 	switch {
-	case o.Margin < 0:
+	case !o.HasQuorum:
 		return label{"No quorum", levelCritical}, explanation + " Unless only this replica is cut off, writes and fresh lookups have stopped. The log stays readable."
 	case o.WaitingFor != "":
 		return label{"Not serving", levelWarning}, explanation
 	case o.HeadAge > maxHeadAge+o.Parameters.MaxClockSkew:
 		return label{"Stalled", levelCritical}, explanation + " The latest batch is " + formatDuration(o.HeadAge) + " old by this replica's clock."
-	case len(absent) > 0 && o.Margin == 0:
-		return label{"Degraded, no margin", levelWarning}, explanation + " One more failure stops writes and fresh lookups."
-	case len(absent) > 0:
+	case !assessment.CanServe():
+		return label{"No quorum", levelCritical}, explanation + " Too few of them can write, sign and attest."
+	case assessment.CountHealthy() < len(o.Members) && o.Margin <= 0:
+		return label{"Degraded, no margin", levelWarning}, explanation + " One more failure may stop the service or lose data."
+	case assessment.CountHealthy() < len(o.Members):
 		return label{"Degraded", levelWarning}, explanation + " Writes and lookups continue."
 	case slices.ContainsFunc(o.Evidence, o.accusesMember):
 		return label{"Faulty member", levelCritical}, explanation + " This replica holds evidence against a member."
@@ -134,8 +143,16 @@ func (o *overview) listNotices() (notices []label) {
 		notices = append(notices, label{fmt.Sprintf(format, arguments...), severity})
 	}
 	// The headline already explains a serving replica's wait for a quorum.
-	if o.WaitingFor != "" && (o.Margin >= 0 || o.Phase != protocol.PhaseServing) {
+	if o.WaitingFor != "" && (o.HasQuorum || o.Phase != protocol.PhaseServing) {
 		add(levelWarning, "%s is in phase %s and waits for %s.", o.Name, o.Phase, o.WaitingFor)
+	}
+	for _, member := range o.Members {
+		if member.IsVoting && member.Impairments != 0 {
+			add(levelWarning, "%s %v.", member.Name, member.Impairments)
+		}
+	}
+	for _, cause := range o.ImpairmentCauses {
+		add(levelWarning, "On %s, %s.", o.Name, cause)
 	}
 	if len(o.Evidence) > 0 {
 		add(levelCritical, "Stored proofs of misbehaviour: %d. They are listed under Evidence.", len(o.Evidence))

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/test/harness"
 	"github.com/lomafreight/septet/test/scenario"
 )
@@ -38,41 +40,53 @@ func requireNoLoss(t *testing.T, cluster *scenario.Cluster, number int) {
 	}
 }
 
-func TestFullDiskStopsTheReplica(t *testing.T) {
+func TestFullDiskLeavesReadsAndFailedSyncStopsTheReplica(t *testing.T) {
 	cluster := scenario.StartCluster(t, scenario.Options{})
-	leader := cluster.GetLeader()
-	// The limit cuts a write short, as a full disk does. It leaves room for the replica's last lines.
-	output, err := os.Stat(cluster.Replica(leader).LogPath)
-	harness.Check(t, err)
-	limit := uint64(output.Size()) + 64<<10
-	harness.Check(t, unix.Prlimit(cluster.Replica(leader).PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
-	if line := requireCleanStop(t, cluster, leader); !strings.Contains(line, unix.EFBIG.Error()) {
-		t.Errorf("the last line is %q, expected the cause %q", line, unix.EFBIG)
-	}
-	cluster.StartReplicas(leader)
-	requireNoLoss(t, cluster, leader)
+	runbook := cluster.OpenRunbook("disk-error")
+	checkFullDisk(t, cluster, runbook)
+	checkFailedSync(t, cluster, runbook)
 	cluster.Verify()
 }
 
-func TestFailedSyncStopsTheReplica(t *testing.T) {
-	const faultTarget = 3
+func checkFullDisk(t *testing.T, cluster *scenario.Cluster, runbook *scenario.Runbook) {
+	leader := cluster.GetLeader()
+	limitFileSize := func(limit uint64) {
+		harness.Check(t, unix.Prlimit(cluster.Replica(leader).PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: unix.RLIM_INFINITY}, nil))
+	}
+	// The limit cuts a write short, as a full disk does. It leaves room for the replica's last lines.
+	output, err := os.Stat(cluster.Replica(leader).LogPath)
+	harness.Check(t, err)
+	limitFileSize(uint64(output.Size()) + 64<<10)
+	cluster.WaitForReplica(leader, "is read-only and names the cause", func(status *client.Status) bool {
+		return status.Phase == protocol.PhaseReadOnly && strings.Contains(status.WaitingFor, unix.EFBIG.Error())
+	})
+	cluster.WaitForProgress(10)
+	runbook.WaitForOutput("full")
+	cluster.CheckReceipts(leader, nil)
+
+	limitFileSize(unix.RLIM_INFINITY)
+	requireNoLoss(t, cluster, leader)
+}
+
+func requireStrace(t *testing.T) {
+	t.Helper()
 	harness.RequirePrograms(t, "strace")
 	if output, err := exec.Command("strace", "-D", "-o", os.DevNull, "true").CombinedOutput(); err != nil {
 		t.Skipf("strace cannot trace a child here: %v: %s", err, output)
 	}
-	cluster := scenario.StartCluster(t, scenario.Options{})
-	runbook := cluster.OpenRunbook("disk-error")
-	for _, failure := range []struct{ name, block string }{{"ENOSPC", "full"}, {"EIO", "failed"}} {
-		harness.Check(t, cluster.Replica(faultTarget).Stop())
-		// Only the 20th call of a thread fails, so a replica that retried would continue.
-		_, err := cluster.StartReplicaProgram(faultTarget, "strace", "-D", "-f", "--seccomp-bpf", "-o", os.DevNull,
-			"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:when=20:error="+failure.name,
-			cluster.Executable, "replica", "run", "--config", cluster.ReplicaPath(faultTarget, "replica.toml"))
-		harness.Check(t, err)
-		harness.Check(t, runbook.MatchOutput(failure.block, requireCleanStop(t, cluster, faultTarget)))
-		runbook.WaitForOutput("symptom")
-		runbook.StartReplicas("start", faultTarget)
-		requireNoLoss(t, cluster, faultTarget)
-	}
-	cluster.Verify()
+}
+
+func checkFailedSync(t *testing.T, cluster *scenario.Cluster, runbook *scenario.Runbook) {
+	const faultTarget = 3
+	requireStrace(t)
+	harness.Check(t, cluster.Replica(faultTarget).Stop())
+	// Only the 20th call of a thread fails, so a replica that retried would continue.
+	_, err := cluster.StartReplicaProgram(faultTarget, "strace", "-D", "-f", "--seccomp-bpf", "-o", os.DevNull,
+		"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:when=20:error=EIO",
+		cluster.Executable, "replica", "run", "--config", cluster.ReplicaPath(faultTarget, "replica.toml"))
+	harness.Check(t, err)
+	harness.Check(t, runbook.MatchOutput("failed", requireCleanStop(t, cluster, faultTarget)))
+	runbook.WaitForOutput("symptom")
+	runbook.StartReplicas("start", faultTarget)
+	requireNoLoss(t, cluster, faultTarget)
 }

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lomafreight/septet/internal/disk"
+)
+
+const (
+	spaceProbeInterval = 2 * time.Second
+	// minFreeSpace is what the data directory must accept before a read-only replica starts again.
+	minFreeSpace = 16 << 20
+)
+
+var errSpaceFreed = errors.New("the disk has free space again")
+
+// handleFailure ends the process, unless only a lack of space has stopped the node. It then serves
+// reads, and stops with errSpaceFreed once both directories accept writes.
+func (p *process) handleFailure(err error, keys, data disk.FS) {
+	if !disk.IsFull(err) {
+		p.stop(err)
+		return
+	}
+	p.background.Go(func() {
+		p.logger.Error("serving only reads until the disk has free space", "error", err)
+		for {
+			select {
+			case <-p.ctx.Done():
+				return
+			case <-time.After(spaceProbeInterval):
+			}
+			if disk.ProbeWrite(keys, 1) == nil && disk.ProbeWrite(data, minFreeSpace) == nil {
+				p.stop(errSpaceFreed)
+			}
+		}
+	})
+}
