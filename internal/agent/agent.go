@@ -39,6 +39,7 @@ type agent struct {
 	registry        *prometheus.Registry
 	instances       []*instance
 	directories     directoryRegistry
+	endpoints       *endpointMonitor
 	revocationFiles revocationFiles
 	// commandDeliveries is for instances with a reload command, so that slow commands delay no other.
 	deliveries, commandDeliveries *workqueue.Queue
@@ -78,7 +79,7 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, log
 func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *agent {
 	return &agent{
 		host: host, client: cluster, logger: logger, registry: prometheus.NewRegistry(), resolverStarted: make(chan struct{}),
-		deliveries: workqueue.New(maxConcurrentDeliveries), commandDeliveries: workqueue.New(maxConcurrentCommands),
+		deliveries: workqueue.New(maxConcurrentDeliveries), commandDeliveries: workqueue.New(maxConcurrentCommands), endpoints: newEndpointMonitor(),
 		revocationFiles: revocationFiles{restored: map[[sha256.Size]byte]bool{}},
 	}
 }
@@ -96,7 +97,7 @@ func (a *agent) run(ctx context.Context) error {
 
 // startComponents starts the instances, and then runs in group every component that uses them.
 func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) error {
-	components := []component{a.serveStatus, a.serveWorkloadAPI, a.serveACME}
+	components := []component{a.serveStatus, a.serveWorkloadAPI, a.serveACME, a.monitorEndpoints}
 	if err := a.startInstances(ctx); err != nil {
 		return err
 	}

@@ -84,6 +84,9 @@ func (i *instance) getStatus(now time.Time) InstanceStatus {
 	if err := i.identity.Err(); err != nil {
 		addProblem("renewal or registration failed: %v", err)
 	}
+	if err := i.agent.endpoints.getConflict(i); err != nil {
+		addProblem("endpoint conflict: %v; a clone of this host or an operator has changed it", err)
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	certificate := i.current.certificate

@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+)
+
+// See journal/endpoint-conflicts.md for the cost of these values.
+const (
+	// endpointCheckInterval is the mean time between two batches of checks. Each batch costs one sync.
+	endpointCheckInterval = 30 * time.Second
+	endpointBatchSize     = 64
+	// conflictMatchCount consecutive matches end a conflict. Intervals differ by less than a factor of
+	// three, so a clone's agent repairs its own endpoint before that many.
+	conflictMatchCount = 4
+)
+
+// An endpointMonitor compares the instances' endpoints with what resolves, and repairs them. The log
+// cannot tell a cloned host from the original, since both have one key.
+type endpointMonitor struct {
+	interval time.Duration
+
+	mutex     sync.Mutex
+	conflicts map[*instance]*endpointConflict
+}
+
+type endpointConflict struct {
+	err error
+	// matchCount counts the checks that have succeeded since err.
+	matchCount int
+}
+
+func newEndpointMonitor() *endpointMonitor {
+	return &endpointMonitor{interval: endpointCheckInterval, conflicts: map[*instance]*endpointConflict{}}
+}
+
+// monitorEndpoints is the component that checks each instance with an address in turn.
+func (a *agent) monitorEndpoints(ctx context.Context) error {
+	registered := slices.DeleteFunc(slices.Clone(a.instances), func(i *instance) bool { return i.service.Address == "" })
+	for len(registered) > 0 {
+		for batch := range slices.Chunk(registered, endpointBatchSize) {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(a.endpoints.interval/2 + rand.N(a.endpoints.interval)):
+			}
+			var checks sync.WaitGroup
+			for _, i := range batch {
+				checks.Go(func() { a.endpoints.checkInstance(ctx, i) })
+			}
+			checks.Wait()
+		}
+	}
+	return nil
+}
+
+func (m *endpointMonitor) checkInstance(ctx context.Context, i *instance) {
+	err := i.identity.CheckEndpoint(ctx)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.conflicts[i]
+	if conflict, isConflict := errors.AsType[*client.EndpointConflictError](err); isConflict {
+		i.getLogger().Error("endpoint conflict; check for a clone of this host", "error", err)
+		m.conflicts[i] = &endpointConflict{err: err}
+		// A withdrawal is repeated only once, so that an unhealthy clone yields to a healthy one.
+		if conflict.Expected != "" || previous == nil {
+			i.identity.RestoreEndpoint()
+		}
+	} else if err == nil && previous != nil {
+		previous.matchCount++
+		if previous.matchCount == conflictMatchCount {
+			delete(m.conflicts, i)
+		}
+	}
+}
+
+// getConflict returns the latest conflict of i, or nil if there is none or it has ended.
+func (m *endpointMonitor) getConflict(i *instance) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if conflict := m.conflicts[i]; conflict != nil {
+		return conflict.err
+	}
+	return nil
+}
