@@ -75,26 +75,24 @@ func TestNewRevocationListKeepsTheCredentialUnlessItsFilesAreDamaged(t *testing.
 	}
 }
 
-func TestSlowReadOfOneCredentialDelaysNoOtherInstance(t *testing.T) {
+func TestFIFOInACredentialDirectoryDelaysNoInstance(t *testing.T) {
 	t.Parallel()
-	slowDirectory, otherDirectory := t.TempDir(), t.TempDir()
-	// A read of the FIFO blocks until its writer closes it.
-	fifoPath := filepath.Join(slowDirectory, credentials.CertificateFile)
-	requireNoError(t, syscall.Mkfifo(fifoPath, 0o644))
-	writer, err := os.OpenFile(fifoPath, os.O_RDWR, 0)
-	requireNoError(t, err)
-	_, c := startTestAgent(t, slowDirectory, otherDirectory)
-	defer writer.Close()
-	defer os.Remove(fifoPath)
-	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		if chain := c.Chain(); chain != nil {
-			if _, err = credentials.Load(otherDirectory, chain); err == nil {
-				return
-			}
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("the second instance has no credential: %v", err)
-		}
+	names := []string{credentials.CertificateFile, credentials.ReceiptFile, credentials.BundleFile, credentials.KeyFile, credentials.RevocationListFile}
+	var directories []string
+	for i, name := range names {
+		directories = append(directories, t.TempDir())
+		requireNoError(t, syscall.Mkfifo(filepath.Join(directories[i], name), 0o644))
+	}
+	cluster, c := startTestAgent(t, directories...)
+	for i, name := range names {
+		waitForFiles(t, c, directories[i], 0)
+		path := filepath.Join(directories[i], credentials.CurrentLink, name)
+		requireNoError(t, os.Remove(path))
+		requireNoError(t, syscall.Mkfifo(path, 0o644))
+	}
+	cluster.Revoke(1000)
+	for _, directory := range directories {
+		waitForFiles(t, c, directory, 1)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -49,6 +50,21 @@ func decodeText(data []byte) string {
 func ReadText(path string) (string, error) {
 	data, err := readFile(path)
 	return decodeText(data), err
+}
+
+// ReadRegularText is ReadText for a path that another user may control. It refuses a FIFO or a
+// device, on which a read could block.
+func ReadRegularText(path string) (string, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not a regular file", path)
+	}
+	// If the path has become a FIFO since, the open does not block and the positioned read fails.
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	return ReadTextFrom(path, io.NewSectionReader(file, 0, maxFileSize+1))
 }
 
 // ReadTextFrom is ReadText for a stream. Name identifies it in errors.

@@ -23,7 +23,16 @@ func EncodePrivateKey(key crypto.PrivateKey) ([]byte, error) {
 
 // LoadSigner reads a PKCS #8 PEM private key of any type that can sign.
 func LoadSigner(path string) (crypto.Signer, error) {
-	block, err := readSinglePEM(path, "PRIVATE KEY")
+	text, err := ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	return ParseSigner(path, text)
+}
+
+// ParseSigner is LoadSigner for the text of the file at path.
+func ParseSigner(path, text string) (crypto.Signer, error) {
+	block, err := parseSinglePEM(path, text, "PRIVATE KEY")
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +104,7 @@ func LoadCSR(path string) (*x509.CertificateRequest, error) {
 	request, err := pkcs10.Parse(data)
 	if err != nil {
 		// The file is read once, since it may be a pipe.
-		blocks, err := parsePEM(path, decodeText(data), "CERTIFICATE REQUEST", "NEW CERTIFICATE REQUEST")
+		blocks, err := ParsePEM(path, decodeText(data), "CERTIFICATE REQUEST", "NEW CERTIFICATE REQUEST")
 		if err != nil {
 			return nil, err
 		}

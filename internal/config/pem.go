@@ -12,9 +12,9 @@ import (
 
 var pemBoundary = regexp.MustCompile(`-----BEGIN ([A-Z0-9 ]+)-----`)
 
-// parsePEM returns the blocks of text that have one of blockTypes, at least one. It ignores other
+// ParsePEM returns the blocks of text that have one of blockTypes, at least one. It ignores other
 // blocks and surrounding text, and accepts indentation and line breaks that became spaces.
-func parsePEM(path, text string, blockTypes ...string) ([]*pem.Block, error) {
+func ParsePEM(path, text string, blockTypes ...string) ([]*pem.Block, error) {
 	var blocks []*pem.Block
 	var otherTypes []string
 	for offset := 0; ; {
@@ -53,12 +53,20 @@ func ReadPEM(path string, blockTypes ...string) ([]*pem.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parsePEM(path, text, blockTypes...)
+	return ParsePEM(path, text, blockTypes...)
 }
 
 // readSinglePEM returns the only block in the file at path that has one of blockTypes.
 func readSinglePEM(path string, blockTypes ...string) (*pem.Block, error) {
-	blocks, err := ReadPEM(path, blockTypes...)
+	text, err := ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseSinglePEM(path, text, blockTypes...)
+}
+
+func parseSinglePEM(path, text string, blockTypes ...string) (*pem.Block, error) {
+	blocks, err := ParsePEM(path, text, blockTypes...)
 	if err != nil {
 		return nil, err
 	}

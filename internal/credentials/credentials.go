@@ -76,26 +76,26 @@ func ResolveGeneration(directory string) string {
 func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
 	directory = ResolveGeneration(directory)
 	certificatePath, bundlePath, keyPath := filepath.Join(directory, CertificateFile), filepath.Join(directory, BundleFile), filepath.Join(directory, KeyFile)
-	certificates, err := config.ReadPEM(certificatePath, certificateBlockType)
+	certificates, err := readCertificates(certificatePath)
 	if err != nil {
 		return nil, err
 	}
 	credential := new(client.Credential)
-	if credential.Receipt, err = LoadReceipt(filepath.Join(directory, ReceiptFile), chain); err != nil {
+	if credential.Receipt, err = loadReceipt(config.ReadRegularText, filepath.Join(directory, ReceiptFile), chain); err != nil {
 		return nil, err
 	}
 	if credential.Leaf, err = chain.VerifyCertificate(certificates[0].Bytes, credential.Receipt, nil); err != nil {
 		return nil, fmt.Errorf("%s: %w", certificatePath, err)
 	}
 	credential.Root = chain.Root()
-	roots, err := config.ReadPEM(bundlePath, certificateBlockType)
+	roots, err := readCertificates(bundlePath)
 	if err != nil {
 		return nil, err
 	}
 	if len(roots) != 1 || !bytes.Equal(roots[0].Bytes, credential.Root.Raw) {
 		return nil, fmt.Errorf("%s: expected exactly the cluster's root certificate", bundlePath)
 	}
-	switch credential.Key, err = config.LoadSigner(keyPath); {
+	switch credential.Key, err = readKey(keyPath); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return nil, err
@@ -107,11 +107,27 @@ func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
 
 // ReadUnverifiedCertificate parses the CertificateFile in directory.
 func ReadUnverifiedCertificate(directory string) (*x509.Certificate, error) {
-	blocks, err := config.ReadPEM(filepath.Join(directory, CertificateFile), certificateBlockType)
+	blocks, err := readCertificates(filepath.Join(directory, CertificateFile))
 	if err != nil {
 		return nil, err
 	}
 	return x509.ParseCertificate(blocks[0].Bytes)
+}
+
+func readCertificates(path string) ([]*pem.Block, error) {
+	text, err := config.ReadRegularText(path)
+	if err != nil {
+		return nil, err
+	}
+	return config.ParsePEM(path, text, certificateBlockType)
+}
+
+func readKey(path string) (crypto.Signer, error) {
+	text, err := config.ReadRegularText(path)
+	if err != nil {
+		return nil, err
+	}
+	return config.ParseSigner(path, text)
 }
 
 // IsKeyPair reports whether publicKey belongs to key, which is a key of the standard library.
@@ -121,7 +137,11 @@ func IsKeyPair(key crypto.Signer, publicKey crypto.PublicKey) bool {
 
 // LoadReceipt reads and verifies a C2SP tlog-proof file.
 func LoadReceipt(path string, chain *verify.Chain) (*schema.Receipt, error) {
-	text, err := config.ReadText(path)
+	return loadReceipt(config.ReadText, path, chain)
+}
+
+func loadReceipt(readText func(path string) (string, error), path string, chain *verify.Chain) (*schema.Receipt, error) {
+	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}

@@ -21,8 +21,8 @@ func formatKeyDigest(key string) string { return fmt.Sprintf("%x\n", sha256.Sum2
 
 // findGeneratedKey returns the line of generatedKeysFile that matches the KeyFile, or "".
 func findGeneratedKey(directory string) string {
-	key, keyErr := config.ReadText(filepath.Join(directory, KeyFile))
-	digests, _ := config.ReadText(filepath.Join(directory, generatedKeysFile))
+	key, keyErr := config.ReadRegularText(filepath.Join(directory, KeyFile))
+	digests, _ := config.ReadRegularText(filepath.Join(directory, generatedKeysFile))
 	if keyErr != nil || !strings.Contains(digests, formatKeyDigest(key)) {
 		return ""
 	}
