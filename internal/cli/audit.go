@@ -111,6 +111,7 @@ func auditOnce(command *cobra.Command, auditor *audit.Auditor) error {
 
 // auditContinuously outlasts unavailable sources, and ends without an error at a signal.
 func auditContinuously(command *cobra.Command, auditor *audit.Auditor, interval time.Duration) error {
+	new(logFlags).queueStandardError(command)
 	for ctx := command.Context(); ; {
 		summary, err := auditor.RunPass(ctx)
 		switch {
