@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -68,6 +69,9 @@ func prepareHost(configPath string, token *client.Token, datacenter string) (*co
 	if checkAbsent(configPath) == nil {
 		host := config.DefaultHost()
 		host.GenesisHash, host.Replicas, host.HostKeyFile, host.Datacenter = token.GenesisHash, token.Replicas, "host.key", datacenter
+		if err := createPublicDirectory(filepath.Dir(configPath)); err != nil {
+			return nil, nil, err
+		}
 		if err := createHostConfig(configPath, &host); err != nil {
 			return nil, nil, err
 		}
@@ -89,6 +93,18 @@ func prepareHost(configPath string, token *client.Token, datacenter string) (*co
 		key, err = createPrivateKey(host.HostKeyFile)
 	}
 	return host, key, err
+}
+
+// createPublicDirectory creates path unless it exists. It overrides the umask, since workloads must
+// reach the credential directories below it.
+func createPublicDirectory(path string) error {
+	if checkAbsent(path) != nil {
+		return nil
+	}
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o755)
 }
 
 func createHostConfig(path string, host *config.Host) error {
