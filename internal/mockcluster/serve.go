@@ -32,6 +32,8 @@ func (c *Cluster) serveCall(id schema.MemberID, session *names.Session, message 
 		reply(chain)
 	case *protocol.GetStatus, *protocol.Recover:
 		reply(&protocol.StatusReply{JSON: fmt.Appendf(nil, `{"name":"r%d","size":%d}`, id, c.log.Head.Size)})
+	case *protocol.GetRecoveries:
+		reply(&protocol.RecoveriesReply{})
 	case *protocol.GetEstimate:
 		reply(&protocol.EstimateReply{EstimatedWait: idleEstimate})
 	case *protocol.Submit:

@@ -49,7 +49,7 @@ func (n *Node) receiveHeadUpdate(update *HeadUpdate) error {
 // extendChain verifies links, makes them durable and moves to the epoch that they start.
 func (n *Node) extendChain(links []schema.EpochLink) error {
 	extended, err := n.chain.Extend(links)
-	if err != nil || extended == n.chain || !n.succeeded(n.ledger.SaveChain(extended)) {
+	if err != nil || extended == n.chain || !n.branchCheck.checkExtension(extended) || !n.succeeded(n.ledger.SaveChain(extended)) {
 		return err
 	}
 	n.chain = extended
@@ -63,6 +63,9 @@ func (n *Node) extendChain(links []schema.EpochLink) error {
 // adoptChain brings the keys and the connections in line with the durable chain. It also runs at
 // every start, which completes a rotation that a crash interrupted.
 func (n *Node) adoptChain() {
+	if !n.adminRecovery.endorseLinks() {
+		return
+	}
 	latest := n.chain.Latest()
 	if n.keys.Next != nil && latest.ByKey(schema.PublicKeyOf(n.keys.Next)) != nil {
 		if !n.succeeded(n.keys.CompleteRotation()) {

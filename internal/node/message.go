@@ -24,6 +24,7 @@ var Messages = wire.NewUnion(map[uint8]Message{
 	8: &Consensus{}, 9: &Signing{}, 10: &Freshness{},
 	11: &FetchEntries{}, 12: &Entries{}, 13: &FetchSnapshot{}, 14: &SnapshotPart{}, 15: &FetchTiles{}, 16: &Tiles{},
 	17: &Published{}, 18: &Fragment{}, 19: &FetchStoredSnapshot{}, 20: &FetchEvidence{}, 21: &Evidence{},
+	40: &Recoveries{}, 41: &FetchPrefix{}, 42: &Prefix{},
 })
 
 const maxPayloadLength = transport.MaxPeerPayloadLength

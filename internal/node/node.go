@@ -94,6 +94,8 @@ type Node struct {
 
 	peers           peerTable
 	startup         startup
+	adminRecovery   adminRecovery
+	branchCheck     branchCheck
 	consensus       consensus
 	proposer        proposer
 	executor        executor
@@ -126,6 +128,7 @@ func Open(config Config) (*Node, error) {
 		&n.peers.Node, &n.startup.Node, &n.consensus.Node, &n.proposer.Node, &n.executor.Node, &n.committer.Node,
 		&n.catchUp.Node, &n.transfer.Node, &n.diskMaintenance.Node, &n.publisher.Node, &n.intake.Node, &n.completion.Node,
 		&n.signing.Node, &n.selfMaintenance.Node, &n.evidence.Node, &n.revocations.Node, &n.snapshots.Node,
+		&n.adminRecovery.Node, &n.branchCheck.Node,
 	} {
 		*owner = n
 	}
@@ -180,6 +183,7 @@ func (n *Node) tick() {
 func (n *Node) poll() {
 	n.peers.poll()
 	n.startup.poll()
+	n.adminRecovery.poll()
 	n.consensus.reconcile()
 	n.committer.poll()
 	n.publisher.poll()
@@ -195,6 +199,7 @@ func (n *Node) maintain() {
 	n.lag.recordTarget(n.committer.getTargetSize())
 	n.diskHealth.checkFiles(n.keys)
 	n.revocations.refresh()
+	n.branchCheck.fetchPrefix()
 	n.snapshots.maintain()
 	n.diskMaintenance.maintain()
 	n.transfer.releaseIdleOffers()

@@ -114,6 +114,12 @@ func (n *Node) dispatch(from *peer, message Message) error {
 		n.evidence.serveFile(from, message)
 	case *Evidence:
 		n.evidence.receiveFile(from, message)
+	case *Recoveries:
+		return n.adminRecovery.receiveRecords(from, message)
+	case *FetchPrefix:
+		n.branchCheck.servePrefix(from, message)
+	case *Prefix:
+		return n.branchCheck.receivePrefix(from, message)
 	case *Fragment:
 		reply, err := from.fragments.addFragment(message)
 		if reply == nil {

@@ -103,8 +103,12 @@ func (s *Session) dispatch(id uint64, call protocol.Message, reply func(protocol
 		reply(n.BuildChainReply(call))
 	case *protocol.GetStatus:
 		return s.replyWithStatus(reply)
+	case *protocol.OfferHead:
+		reply(n.adminRecovery.offerHead(&call.Head))
+	case *protocol.GetRecoveries:
+		reply(n.BuildRecoveriesReply())
 	case *protocol.Recover:
-		if refusal := n.startup.recover(&call.Recovery); refusal != nil {
+		if refusal := n.adminRecovery.resumeVoting(&call.Recovery); refusal != nil {
 			return refusal
 		}
 		return s.replyWithStatus(reply)

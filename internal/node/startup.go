@@ -61,6 +61,7 @@ func (s *startup) answerHello(from *peer, hello *Hello) {
 			NewestVote:     s.consensus.getNewestVote(from.ID),
 			NewestCosigned: s.committer.newestCosigned[from.ID],
 		})
+		s.adminRecovery.sendRecords(from)
 	}
 }
 
@@ -130,28 +131,4 @@ func (s *startup) checkReplies() {
 		s.catchUp.advance()
 		s.consensus.reconcile()
 	}
-}
-
-// recover applies an admin recovery, for a cluster in which too few members still vote to commit
-// the learners' rotations.
-func (s *startup) recover(recovery *schema.Recovery) *schema.Refusal {
-	learner := s.keys.Learner
-	if learner == nil || !slices.Contains(recovery.Marks, learner.Mark) {
-		return schema.Refuse(schema.NotFound, "the recovery does not name a learner mark of %s", s.config.Name)
-	}
-	if !s.isComplete() || s.committer.getSize() < max(recovery.Tree.Size, s.committer.getTargetSize()) {
-		return schema.Refuse(schema.Unavailable, "%s has %d entries and has not caught up with the recovery's %d",
-			s.config.Name, s.committer.getSize(), recovery.Tree.Size)
-	}
-	message := recovery.ApprovalMessage(s.chain.GenesisHash())
-	if err := verify.CheckApprovals(s.committer.view.Admins(), message, recovery.Approvals); err != nil {
-		return schema.Refuse(schema.Unauthorized, "recovery: %v", err)
-	}
-	if tree, err := s.ledger.Log.TreeAt(recovery.Tree.Size); err != nil || tree.Hash != recovery.Tree.Root {
-		return schema.Refuse(schema.Conflict, "the log of %s does not contain the recovery's tree of size %d", s.config.Name, recovery.Tree.Size)
-	}
-	if !learner.Recovered && s.succeeded(s.keys.MarkRecovered()) {
-		s.logger.Warn("voting again by admin recovery", "size", recovery.Tree.Size)
-	}
-	return nil
 }

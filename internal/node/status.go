@@ -82,6 +82,8 @@ func (n *Node) Status() protocol.Status {
 	}
 	if !n.keys.MayVote() {
 		status.LearnerMark = &n.keys.Learner.Mark
+	} else if n.keys.Learner != nil {
+		status.RecoveredMark = &n.keys.Learner.Mark
 	}
 	for _, other := range n.peers.list {
 		described := protocol.PeerStatus{Name: other.Name, Channel: other.channel, Voting: n.peers.isVoter(other), Size: other.announced.Size}
@@ -123,6 +125,8 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 	switch {
 	case !n.hasQuorum():
 		waitingFor = n.describeQuorum()
+	case n.adminRecovery.describeAbsentSurvivors() != "":
+		waitingFor = n.adminRecovery.describeAbsentSurvivors()
 	case n.committer.view.Sharing() == nil:
 		waitingFor = "the first key generation, which waits for " + strings.Join(n.listCeremonyLaggards(), ", ")
 	}

@@ -52,6 +52,7 @@ func (n *Node) openStorage() (err error) {
 		return errors.Join(fmt.Errorf("open log: %w", err), n.consensus.wal.Close())
 	}
 	n.chain = stored.Chain
+	n.adminRecovery.openStore()
 	n.executor.restore(stored)
 	n.committer.restore(stored)
 	n.diskMaintenance.restore(stored)

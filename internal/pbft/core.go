@@ -32,6 +32,8 @@ type Core struct {
 	// NewView is this Core's, or holds lastViewChange, which this Core signed.
 	isAbstaining   bool
 	lastViewChange Vote
+	// survivors is the argument of RequireSurvivors.
+	survivors []schema.MemberID
 
 	wal     walState
 	monitor monitor

@@ -60,10 +60,11 @@ func (c *Core) assembleNewView() {
 			usable = append(usable, *viewChange)
 		}
 	}
-	if len(usable) < c.quorumSize || c.isLostView(c.view.number) {
+	usable = c.selectViewChanges(usable)
+	if usable == nil || c.isLostView(c.view.number) {
 		return
 	}
-	newView := &NewView{ViewChanges: usable[:c.quorumSize]}
+	newView := &NewView{ViewChanges: usable}
 	newView.Vote = *c.signVote(PhaseNewView, 0, newView.HashBody())
 	c.persistVote(&newViewRecord{*newView}, &newView.Vote)
 	c.isAbstaining = false
@@ -79,6 +80,9 @@ func (c *Core) handleNewView(newView *NewView) error {
 	}
 	if err := c.verifyNewView(newView); err != nil {
 		return err
+	}
+	if c.selectViewChanges(newView.ViewChanges) == nil {
+		return nil // a correct leader may not know of the recovery yet
 	}
 	p := computePlan(newView.ViewChanges)
 	for _, prepared := range p.prepared {

@@ -31,10 +31,12 @@ var messages = wire.NewUnion(map[uint8]Message{
 	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{}, 10: &Cancel{},
 	11: &CheckKeys{}, 12: &Hedge{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{},
+	20: &OfferHead{}, 21: &GetRecoveries{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{}, 136: &KeysReply{},
 	144: &AttestationReply{}, 145: &CheckpointReply{},
+	150: &RecoveriesReply{},
 })
 
 // A Frame is a message with the ID of its call. ID 0 refuses a frame that could not be decoded.

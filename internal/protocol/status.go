@@ -76,6 +76,8 @@ type Status struct {
 	CeremonyWaitingFor []string `json:"ceremony_waiting_for,omitempty"`
 	// PendingMembers is the membership that a pending change would activate.
 	PendingMembers []schema.Member `json:"pending_members,omitempty"`
+	// RecoveredMark replaces LearnerMark from an admin recovery until the member's key has rotated.
+	RecoveredMark *schema.Hash `json:"recovered_mark,omitempty"`
 	// LearnerMark is set on a member that has lost its data.
 	LearnerMark *schema.Hash      `json:"learner_mark,omitempty"`
 	Parameters  schema.Parameters `json:"parameters"`

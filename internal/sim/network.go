@@ -95,6 +95,9 @@ func (p *process) FetchChain(address string, epoch uint64) {
 	for _, other := range n.cluster.Replicas {
 		if source := other.process; other.Address == address && source != nil && !n.isLost(p.replica, other) && !n.isLost(other, p.replica) {
 			source.After(n.drawDelay(), func() {
+				if reply := source.node.BuildRecoveriesReply(); len(reply.Records) > 0 {
+					p.After(n.drawDelay(), func() { p.node.ReceiveRecoveries(reply) })
+				}
 				source.inbox.NewSession(schema.PublicKey{}, func(frame protocol.Frame) {
 					if reply, isChain := frame.Message.(*protocol.ChainReply); isChain {
 						p.After(n.drawDelay(), func() { p.node.ReceiveChain(reply) })

@@ -1,0 +1,29 @@
+package pbft
+
+import (
+	"slices"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// RequireSurvivors makes this member start or accept a new view only with the view change of each of
+// survivors. After more than f members have lost their votes, two quorums need not share a member that
+// remembers a prepared batch, so only all the others together are sure to carry it over.
+func (c *Core) RequireSurvivors(survivors []schema.MemberID) { c.survivors = survivors }
+
+// selectViewChanges returns a quorum of viewChanges, which are of distinct members, with those of all
+// survivors. It returns nil if there is none.
+func (c *Core) selectViewChanges(viewChanges []ViewChange) []ViewChange {
+	var required, others []ViewChange
+	for _, viewChange := range viewChanges {
+		if slices.Contains(c.survivors, viewChange.Vote.Member) {
+			required = append(required, viewChange)
+		} else {
+			others = append(others, viewChange)
+		}
+	}
+	if len(viewChanges) < c.quorumSize || len(required) < min(len(c.survivors), c.quorumSize) {
+		return nil
+	}
+	return append(required, others...)[:c.quorumSize]
+}
