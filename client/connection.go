@@ -275,7 +275,17 @@ func (c *connection) handleFrame(payload []byte) error {
 		if e.state.dueAt.IsZero() {
 			e.state.dueAt = c.receivedAt.Add(min(message.EstimatedWait, maxEstimate))
 		}
+	case *protocol.ChainReply:
+		if !c.mayFollowRecovery(message) {
+			e.finishLocked(message, nil)
+		} else if !e.isAwaitingChain {
+			e.isAwaitingChain = true
+			c.client.runInBackground(func() { c.finishAfterRecoveries(e, message) })
+		}
 	case *protocol.Refused:
+		if message.Code == schema.Unavailable { // also the code for a client whose head is ahead of the log
+			c.replica.recoveriesEpochCount.Store(0)
+		}
 		e.finishLocked(nil, &message.Refusal)
 	case *protocol.Committed:
 		c.committedAt = c.receivedAt
@@ -321,6 +331,7 @@ func (c *connection) finishAfterSync(e *exchange, reply *protocol.Committed) {
 // closeIfUnneeded closes the connection if it is silent, or if it is idle and not the home
 // connection. Otherwise it schedules itself again.
 func (c *connection) closeIfUnneeded() {
+	c.syncRecoveriesIfDue()
 	isHome := c.client.replicas.rank()[0] == c.replica && c.isUsable()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -64,6 +64,9 @@ type Identity struct {
 	// serial and lifetime are those of the latest certificate. Without one, lifetime is 0.
 	serial   int64
 	lifetime time.Duration
+	// epoch is that of the latest certificate's receipt, and addressPosition covers the latest request.
+	epoch           uint64
+	addressPosition logPosition
 	// Renewal is due at this boot time, or at this time of a seal.
 	renewalBootTime time.Duration
 	renewalTime     time.Time
@@ -88,6 +91,9 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 		i.setCredential(config.Stored, time.Now())
 	}
 	c.identities.add(i)
+	for _, record := range c.trust.listRecoveries() {
+		i.replaceLost(logLoss{record: record}, false)
+	}
 	c.revocations.start()
 	return i, nil
 }

@@ -42,7 +42,9 @@ type identitySet struct {
 
 func (s *identitySet) add(i *Identity) {
 	s.startOnce.Do(func() {
+		s.mutex.Lock()
 		s.queue, s.members = workqueue.New(maxConcurrentUpdates), map[*Identity]struct{}{}
+		s.mutex.Unlock()
 		s.client.runInBackground(s.scanUntilClosed)
 	})
 	i.task = s.queue.NewTask(i.update)
@@ -150,6 +152,7 @@ func (i *Identity) sendUrgentRequest(timeout time.Duration) (isIdle bool, err er
 	// A change of address since the request was made has cancelled ctx.
 	if i.interruptUpdate = nil; err == nil && ctx.Err() == nil {
 		i.isAddressPending, i.addressCommitTime = false, sched.BootTime()
+		i.addressPosition = getPosition(i.client.Head())
 	}
 	return false, err
 }
@@ -181,6 +184,9 @@ func (i *Identity) setCredential(credential *Credential, now time.Time) {
 		i.credential = credential
 	}
 	i.serial = credential.Leaf.SerialNumber.Int64()
+	if credential.Receipt != nil {
+		i.epoch = credential.Receipt.Head.Seal.Epoch
+	}
 	i.scheduleRenewal(credential, now)
 }
 

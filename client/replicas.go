@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lomafreight/septet/internal/protocol"
@@ -60,6 +61,8 @@ type replica struct {
 	randomRank uint32
 	// isRelay is set for a relay's address, which is in no replicaSet and is not authenticated.
 	isRelay bool
+	// recoveriesEpochCount is the length of the chain when the replica last listed all its recoveries, or 0.
+	recoveriesEpochCount atomic.Uint64
 
 	mutex sync.Mutex
 	// member is the latest epoch's member with this address, or nil.

@@ -76,6 +76,8 @@ type revocationTracker struct {
 
 	mutex sync.Mutex
 	list  *RevocationList
+	// lostList is a list that an admin recovery may have dropped.
+	lostList *RevocationList
 	// receivedAt is the boot time at which list was set.
 	receivedAt time.Duration
 	// certificateLifetime is that of the latest certificate issued to an identity, or 0.
@@ -130,9 +132,10 @@ func (t *revocationTracker) lookupAnnouncedIndex() (int64, error) {
 func (t *revocationTracker) isListLost() bool {
 	t.mutex.Lock()
 	heldIndex, age := t.list.getIndex(), sched.BootTime()-t.receivedAt
+	isDropped := t.list != nil && t.list == t.lostList
 	t.mutex.Unlock()
 	index, _ := t.lookupAnnouncedIndex()
-	return age > names.MaxStaleness && index > 0 && index < heldIndex
+	return isDropped || age > names.MaxStaleness && index > 0 && index < heldIndex
 }
 
 // getInterval returns the time between fetches while no CRL is announced. A CRL is valid for one

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -22,7 +23,7 @@ import (
 const headSaveInterval = 10 * time.Minute
 
 // A trustStore holds the longest epoch chain and the largest head that the client has verified.
-// Neither ever shrinks.
+// Only an admin recovery shrinks them.
 type trustStore struct {
 	config *Config
 
@@ -32,6 +33,9 @@ type trustStore struct {
 	// headSeenAt is the boot time at which a replica last presented head. It is 0 for a stored head.
 	headSeenAt time.Duration
 	savedAt    time.Duration
+	// recoveries holds the admin recoveries that have been applied. It only grows.
+	recoveries  []*schema.RecoveryRecord
+	notifyRelay atomic.Pointer[func(logLoss)]
 
 	saveMutex  sync.Mutex
 	savedChain *verify.Chain
@@ -130,7 +134,8 @@ func (t *trustStore) newChainCall() *protocol.GetChain {
 
 // applyChainReply verifies and adopts the reply to call. It reports whether more links may follow.
 func (t *trustStore) applyChainReply(call *protocol.GetChain, reply *protocol.ChainReply) (hasMore bool, err error) {
-	chain := t.getChain()
+	previous := t.getChain()
+	chain := previous
 	if chain == nil {
 		if reply.Genesis == nil {
 			return false, errors.New("reply lacks the genesis")
@@ -139,10 +144,15 @@ func (t *trustStore) applyChainReply(call *protocol.GetChain, reply *protocol.Ch
 			return false, err
 		}
 	}
+	if chain.Epoch() < call.Epoch {
+		return true, nil // a recovery has shortened the chain since call was made
+	}
 	if chain, err = chain.Extend(reply.Links); err != nil {
 		return false, err
 	}
-	t.observeChain(chain)
+	if chain != previous { // otherwise this could undo a concurrent recovery
+		t.observeChain(chain)
+	}
 	if len(reply.Links) == protocol.MaxLinksPerReply && chain.Epoch() >= call.Epoch+protocol.MaxLinksPerReply {
 		return true, nil
 	}

@@ -83,7 +83,7 @@ func (r *Resolver) scheduleExchange() {
 }
 
 func (r *Resolver) startExchange() {
-	base, now := r.view.Load(), r.config.Scheduler.Now()
+	base, now := r.view.Load().getSyncBase(), r.config.Scheduler.Now()
 	t := transition{base: base, startedAt: now, mirror: r.config.Mirror, isForRelay: r.downstream != nil}
 	if now >= r.refreshAt || t.isForRelay { // a timer may fire early, and a relay's every sync is a round
 		nonce := r.generateHash()

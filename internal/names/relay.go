@@ -35,6 +35,8 @@ type Relay struct {
 	server   *Server
 	mirror   *Resolver
 	upstream Upstream
+	// isHeadDropped makes the next head of the mirror replace that of the server, even if it is smaller.
+	isHeadDropped bool
 
 	// waiting holds the syncs for the next round, and open is the round of the mirror's sync.
 	waiting     []*pendingSync
@@ -104,6 +106,9 @@ func (r *Relay) startRound(ownNonce schema.Hash) schema.Hash {
 // completeRound answers the open round from the mirror's verified reply.
 func (r *Relay) completeRound(verified *update) {
 	nameTrie, _, _ := verified.view.partial.Select(trie.Selector{})
+	if r.isHeadDropped {
+		r.isHeadDropped, r.server.head, r.proofs = false, nil, proofCache{}
+	}
 	if previous, size := r.server.head, verified.view.head.Size; previous != nil && previous.Size < size {
 		r.proofs.addProof(previous.Tree, size, verified.consistency, r.server.config.Scheduler.Now())
 	}

@@ -18,6 +18,8 @@ type view struct {
 	// head is nil before the first sync.
 	head    *schema.Head
 	partial trie.Partial
+	// isHeadDropped is set from an admin recovery that may have dropped head until the next sync.
+	isHeadDropped bool
 	// selectionID is the name by which sessions know the selection of partial.
 	selectionID uint64
 	deadline    time.Duration

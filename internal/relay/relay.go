@@ -94,6 +94,7 @@ func (p *process) serveNames(ctx context.Context, listener net.Listener) (err er
 	if s.names, err = names.NewRelay(p.loop, upstream, rand.Reader, func() bool { return s.server.IsCongested() }); err != nil {
 		return err
 	}
+	upstream.WatchRecoveries(s.names.DropHead)
 	// Resolvers do not authenticate a relay, so its TLS key is not the host key and is not stored.
 	_, tlsKey, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A logPosition is the epoch and size of a head that has covered something which the client holds.
+type logPosition struct {
+	epoch uint64
+	size  int64
+}
+
+func getPosition(head *schema.Head) logPosition { return logPosition{head.Seal.Epoch, head.Size} }
+
+// A logLoss is the part of the log that a verified admin recovery may have dropped.
+type logLoss struct {
+	record *schema.RecoveryRecord
+	// includesLaterEpochs is set if the client's epoch chain was on the dropped branch.
+	includesLaterEpochs bool
+}
+
+func (l logLoss) containsPosition(position logPosition) bool {
+	return l.record.MayHaveDropped(position.epoch, schema.Tree{Size: position.size}) || l.includesLaterEpochs && position.epoch > l.record.Terms.Epoch
+}
+
+func (l logLoss) containsHead(head *schema.Head) bool {
+	return head != nil && l.containsPosition(getPosition(head))
+}
+
+// OfferHead gives the named member a committed head, which it takes if its log holds that tree, and
+// returns the member's verified head afterwards, or nil if it has none. It needs no quorum.
+func (c *Client) OfferHead(ctx context.Context, memberName string, head *schema.Head) (*schema.Head, error) {
+	if err := c.ensureChain(ctx); err != nil {
+		return nil, err
+	}
+	member := c.Chain().Latest().ByName(memberName)
+	if member == nil {
+		return nil, fmt.Errorf("epoch %d has no member named %q", c.Chain().Epoch(), memberName)
+	}
+	connection := c.replicas.findMember(member).connect()
+	reply, err := roundTrip[*protocol.ChainReply](ctx, connection, &protocol.OfferHead{Head: *head})
+	if err != nil || reply.Head == nil {
+		return nil, err
+	}
+	if connection.lacksEpochOf(reply.Head) {
+		_ = connection.syncChain(ctx) // If this fails, so does the verification.
+	}
+	if err := c.Chain().VerifyHead(reply.Head); err != nil {
+		return nil, err
+	}
+	return reply.Head, nil
+}
+
+// mayFollowRecovery reports whether reply ends the client's epoch, as every recovery does, or
+// contradicts its chain.
+func (c *connection) mayFollowRecovery(reply *protocol.ChainReply) bool {
+	chain := c.client.Chain()
+	return chain != nil && !c.replica.isRelay && (len(reply.Links) > 0 || reply.Head != nil && chain.VerifyHead(reply.Head) != nil)
+}
+
+// finishAfterRecoveries delivers reply once its sender has had the chance to prove a recovery.
+func (c *connection) finishAfterRecoveries(e *exchange, reply *protocol.ChainReply) {
+	c.syncRecoveries()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	e.finishLocked(reply, nil)
+}
+
+// syncRecoveriesIfDue asks each replica once per epoch, since the one that supplied the link may have
+// withheld a recovery, and again after it has been unavailable.
+func (c *connection) syncRecoveriesIfDue() {
+	chain := c.client.Chain()
+	if c.getPeer() == nil || c.ctx.Err() != nil || c.replica.recoveriesEpochCount.Swap(chain.Epoch()+1) == chain.Epoch()+1 {
+		return
+	}
+	c.client.runInBackground(func() {
+		if !c.syncRecoveries() {
+			c.replica.recoveriesEpochCount.Store(0)
+		}
+	})
+}
+
+// syncRecoveries applies the recoveries that the replica proves, and reports whether it expects no other.
+func (c *connection) syncRecoveries() (isComplete bool) {
+	ctx, cancel := context.WithTimeout(c.ctx, chainSyncTimeout)
+	defer cancel()
+	reply, err := roundTrip[*protocol.RecoveriesReply](ctx, c, &protocol.GetRecoveries{})
+	if err != nil {
+		refusal := getRefusal(err)
+		return refusal != nil && !refusal.Code.Temporary()
+	}
+	for i := range reply.Records {
+		if err := c.client.applyRecovery(&reply.Records[i]); err != nil {
+			c.client.config.Logger.Debug("ignoring a recovery", "replica", c.replica.getName(), "error", err)
+		}
+	}
+	return !reply.IsPending
+}
+
+// applyRecovery verifies record, and replaces everything that the client holds from a dropped branch.
+func (c *Client) applyRecovery(record *schema.RecoveryRecord) error {
+	previousHead := c.Head()
+	loss, err := c.trust.applyRecovery(record)
+	if loss.record == nil {
+		return err
+	}
+	c.mutex.Lock()
+	// A replica refuses a request whose sequence number claims more entries than the log has.
+	areRequestsVoid := schema.SequenceLogSize(c.sequence) > c.Head().Size
+	if areRequestsVoid {
+		c.sequence = 0
+	}
+	c.mutex.Unlock()
+	if loss.containsHead(previousHead) {
+		c.config.Logger.Warn("the admins have recovered the log; replacing what it may have lost", "recovered_size", record.Tree.Size, "seen_size", previousHead.Size)
+	}
+	c.trust.save()
+	c.revocations.markLost(loss)
+	c.identities.replaceLost(loss, areRequestsVoid)
+	if resolver := c.resolver.Load(); resolver != nil {
+		resolver.DropHead(loss.containsHead)
+	}
+	if notifyRelay := c.trust.notifyRelay.Load(); notifyRelay != nil {
+		(*notifyRelay)(loss)
+	}
+	return nil
+}
+
+// applyRecovery returns the zero logLoss if record is invalid or has been applied before.
+func (t *trustStore) applyRecovery(record *schema.RecoveryRecord) (logLoss, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	loss := logLoss{record, record.Link != nil && t.chain.IsDroppedBy(record)}
+	isKnown := slices.ContainsFunc(t.recoveries, func(known *schema.RecoveryRecord) bool {
+		return bytes.Equal(known.ApprovalMessage(t.config.GenesisHash), record.ApprovalMessage(t.config.GenesisHash))
+	})
+	if isKnown && !loss.includesLaterEpochs {
+		return logLoss{}, nil
+	}
+	chain, err := t.chain.ApplyRecovery(record)
+	if err != nil {
+		return logLoss{}, err
+	}
+	t.chain, t.recoveries = chain, append(t.recoveries, record)
+	if t.head == nil || loss.containsHead(t.head) {
+		t.head, t.headSeenAt = &record.Link.Boundary, 0
+	}
+	return loss, nil
+}
+
+func (t *trustStore) listRecoveries() []*schema.RecoveryRecord {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.recoveries
+}
+
+// markLost lets the next CRL replace the held one, even at a lower index, if loss contains that one.
+func (t *revocationTracker) markLost(loss logLoss) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.list != nil && t.list.Receipt != nil && loss.containsPosition(logPosition{t.list.Receipt.Head.Seal.Epoch, t.list.Receipt.Index + 1}) {
+		t.lostList = t.list
+	}
+}
+
+func (s *identitySet) replaceLost(loss logLoss, areRequestsVoid bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range s.members {
+		i.replaceLost(loss, areRequestsVoid)
+	}
+}
+
+// replaceLost renews the certificate and repeats the last change of address, if loss contains them.
+func (i *Identity) replaceLost(loss logLoss, areRequestsVoid bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	isCertificateLost, isAddressLost := loss.containsPosition(logPosition{i.epoch, i.serial + 1}), i.isAddressManaged && loss.containsPosition(i.addressPosition)
+	if !isCertificateLost && !isAddressLost && !areRequestsVoid {
+		return
+	}
+	if isCertificateLost {
+		i.renewalBootTime = 0
+	}
+	i.isAddressPending = i.isAddressPending || isAddressLost
+	if i.interruptUpdate != nil {
+		i.interruptUpdate()
+	}
+	i.task.Schedule()
+}
+
+// WatchRecoveries calls callback on the loop after each admin recovery that the client verifies.
+func (u *Upstream) WatchRecoveries(callback func(isDropped func(*schema.Head) bool)) {
+	u.client.trust.notifyRelay.Store(new(func(loss logLoss) { u.loop.Post(func() { callback(loss.containsHead) }) }))
+}

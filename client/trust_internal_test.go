@@ -1,0 +1,43 @@
+package client
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/verify/verifytest"
+)
+
+// Any state file leaves a client that starts, and that trusts only what the members have signed.
+func FuzzStateFile(f *testing.F) {
+	log := verifytest.NewLog(4)
+	f.Add(wire.Marshal(&storedTrust{chain: log.Chain.Marshal()}))
+	dropped := log.Fork()
+	dropped.Commit()
+	log.RotateKey(1)
+	log.Commit()
+	f.Add(wire.Marshal(&storedTrust{chain: log.Chain.Marshal(), head: log.Head}))
+	f.Add(wire.Marshal(&storedTrust{chain: log.Chain.Marshal(), head: dropped.Commit()}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		config := &Config{GenesisHash: log.Chain.GenesisHash(), StateFile: filepath.Join(t.TempDir(), "state"), Logger: slog.New(slog.DiscardHandler)}
+		err := os.WriteFile(config.StateFile, data, 0o600)
+		if err != nil {
+			t.Fatal(err)
+		}
+		trust, err := newTrustStore(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if trust.chain != nil {
+			_, err = log.Chain.Extend(trust.chain.LinksFrom(0))
+		}
+		if err == nil && trust.head != nil {
+			err = trust.chain.VerifyHead(trust.head)
+		}
+		if err != nil {
+			t.Fatalf("the client trusts an invalid chain or head: %v", err)
+		}
+	})
+}
