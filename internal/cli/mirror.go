@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,24 +48,4 @@ func newLogMirrorCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.Repair, "repair", false, "also verify the files of earlier runs, and replace damaged ones")
 	addSkipMembersFlag(command, &options.SkipMembers)
 	return command
-}
-
-func newLogRestoreCommand() *cobra.Command {
-	return newSourceCommand(&cobra.Command{
-		Use:   "restore DATA_DIR",
-		Short: "Fill a replica's empty data directory from a mirror",
-		Long: "A replica needs this only if no other replica has the log. It then starts as a learner, and\n" +
-			"`septet recover` lets the learners vote again.",
-		Example: "  septet log restore /var/lib/septet/data --log /srv/septet-log",
-		Args:    cobra.ExactArgs(1),
-	}, func(command *cobra.Command, source *logclient.Client, arguments []string) error {
-		head, err := mirror.Restore(command.Context(), source, arguments[0], slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
-		if errors.Is(err, mirror.ErrNotEmpty) {
-			return invalidInput(err)
-		}
-		if err != nil {
-			return err
-		}
-		return printResult(command, head.Tree, fmt.Sprintf("restored %d entries with root %v to %s\n", head.Size, head.Root, arguments[0]))
-	})
 }

@@ -7,31 +7,34 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/credentials"
 	"github.com/lomafreight/septet/schema"
 )
 
 func newRecoverCommand() *cobra.Command {
-	var receiptPaths []string
+	var flags recoveryFlags
 	signing := &signingFlags{role: adminRole}
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Let members that lost their data vote again, when too few others remain",
 		Long: "Up to two members that lose their data rejoin by themselves. With more, the cluster halts until\n" +
-			"admins sign a recovery. It names every learner and the largest committed tree that a replica, this\n" +
-			"machine or a --receipt presents. A learner resumes only once its log contains that tree.\n\n" +
+			"admins sign a recovery. It keeps every entry that a member holds or that a --receipt proves.\n" +
+			"It refuses while a member is unreachable or a committed entry is missing, unless --abandon or\n" +
+			"--accept-loss makes that loss a part of what the admins sign.\n\n" +
 			"Start every replica first, and give the newest receipts that hosts hold.",
 		Example: "  septet recover --receipt /etc/billing/tls/receipt.tlog-proof --out recovery.pem",
 		Args:    cobra.NoArgs,
 	}
 	signing.addRequestFileFlag(command)
-	command.Flags().StringArrayVar(&receiptPaths, "receipt", nil, "a receipt `file` whose head must survive (repeatable)")
+	command.Flags().StringArrayVar(&flags.receiptPaths, "receipt", nil, "a receipt `file` whose head must survive (repeatable)")
+	command.Flags().StringSliceVar(&flags.abandoned, "abandon", nil, "recover without these `members`, and lose the entries that only they hold")
+	command.Flags().BoolVar(&flags.acceptsLoss, "accept-loss", false, "lose the committed entries that no member holds")
 	return newSigningCommand(command, signing, func(ctx context.Context, s *session, keys []ed25519.PrivateKey, _ []string) error {
-		recovery, err := s.buildRecovery(ctx, receiptPaths)
+		recovery, err := s.buildRecovery(ctx, &flags)
 		if err != nil {
 			return err
 		}
@@ -48,45 +51,22 @@ func newRecoverCommand() *cobra.Command {
 	})
 }
 
-func (s *session) buildRecovery(ctx context.Context, receiptPaths []string) (*schema.Recovery, error) {
-	statuses, err := s.GetStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	recovery := new(schema.Recovery)
-	var learners []string
-	intactCount := 0
-	for _, member := range statuses {
-		switch {
-		case member.Status == nil:
-		case member.Status.LearnerMark == nil:
-			intactCount++
-		default:
-			recovery.Marks, learners = append(recovery.Marks, *member.Status.LearnerMark), append(learners, member.Member.Name)
+// recoverMember repeats the call while the member is catching up, until the timeout.
+func (s *session) recoverMember(name string, recovery *schema.Recovery) error {
+	const retryDelay = 200 * time.Millisecond
+	ctx, cancel := s.startTimeout()
+	defer cancel()
+	for {
+		_, err := s.Recover(ctx, name, recovery)
+		if refusal, isRefused := errors.AsType[*schema.Refusal](err); !isRefused || !refusal.Code.Temporary() {
+			return err
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+			return err
 		}
 	}
-	switch {
-	case len(learners) == 0:
-		return nil, errors.New("no reachable member has lost its data, so there is nothing to recover")
-	case intactCount >= s.Chain().Latest().Quorum():
-		return nil, fmt.Errorf("%d members have their data, which is a quorum, so %s can rejoin without a recovery", intactCount, strings.Join(learners, ", "))
-	}
-	s.command.PrintErrf("members that report lost data: %s; unreachable members: %d\n", strings.Join(learners, ", "), len(statuses)-intactCount-len(learners))
-	head, err := s.GetHead(ctx)
-	if err != nil {
-		return nil, err
-	}
-	recovery.Tree = head.Tree
-	for _, path := range receiptPaths {
-		receipt, err := loadWithChain(ctx, s, path, credentials.LoadReceipt)
-		if err != nil {
-			return nil, err
-		}
-		if receipt.Head.Size > recovery.Tree.Size {
-			recovery.Tree = receipt.Head.Tree
-		}
-	}
-	return recovery, nil
 }
 
 // submitRecovery hands recovery to each member whose learner mark it names.
@@ -101,16 +81,15 @@ func (s *session) submitRecovery(ctx context.Context, recovery *schema.Recovery)
 	}{Tree: recovery.Tree}
 	var failures []error
 	for _, member := range statuses {
-		if member.Status == nil || member.Status.LearnerMark == nil || !slices.Contains(recovery.Marks, *member.Status.LearnerMark) {
+		if mark := getLearnerMark(member.Status); mark == nil || !slices.Contains(recovery.Marks, *mark) {
 			continue
 		}
-		ctx, cancel := s.startTimeout()
-		if _, err := s.Recover(ctx, member.Member.Name, recovery); err != nil {
+		err := s.recoverMember(member.Member.Name, recovery)
+		if err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", member.Member.Name, err))
 		} else {
 			result.Accepted = append(result.Accepted, member.Member.Name)
 		}
-		cancel()
 	}
 	if len(result.Accepted) > 0 {
 		failures = append(failures, s.printResult(result, fmt.Sprintf("%s accepted the recovery to size %d; follow them with `septet status`\n",

@@ -155,8 +155,7 @@ type requestSummary struct {
 func summarizeRequest(file *config.RequestFile) requestSummary {
 	summary := requestSummary{GenesisHash: file.GenesisHash, Signers: file.ListSigners()}
 	if recovery := file.Recovery; recovery != nil {
-		summary.Change = fmt.Sprintf("let the members with learner marks %s vote again once their log contains the tree of size %d with root %s",
-			recovery.Marks, recovery.Tree.Size, recovery.Tree.Root)
+		summary.Change = describeRecovery(recovery)
 		summary.LogSize = recovery.Tree.Size
 		return summary
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
@@ -110,16 +111,22 @@ func fillTiles(ctx context.Context, tree *logclient.Tree, log *logstore.Store) e
 		contents, failures := make([][]byte, len(missing)), make([]error, len(missing))
 		var group errgroup.Group
 		group.SetLimit(logclient.Concurrency)
+		var hasFailed atomic.Bool
 		for i, tile := range missing {
+			if hasFailed.Load() { // with a source down, each further pruned bundle would cost a timeout
+				missing = missing[:i]
+				break
+			}
 			group.Go(func() error {
 				contents[i], failures[i] = tree.ReadTile(ctx, tile)
+				hasFailed.CompareAndSwap(false, failures[i] != nil)
 				return nil
 			})
 		}
 		_ = group.Wait() // the errors are in failures
 		for i, tile := range missing {
 			err := failures[i]
-			if _, isPruned := errors.AsType[*logclient.PrunedError](err); isPruned {
+			if logclient.IsPruned(err) {
 				err = log.Prune((tile.N + 1) * logstore.TileWidth)
 			} else if err == nil {
 				err = log.Fill(tile, contents[i])

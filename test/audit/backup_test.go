@@ -14,7 +14,7 @@ func restoreAllReplicas(t *testing.T, cluster *harness.Cluster, source string) {
 	for number := 1; number <= devcluster.ReplicaCount; number++ {
 		data := cluster.Path(devcluster.ReplicaName(number), "data")
 		harness.Check(t, os.RemoveAll(data))
-		runReader(t, cluster, source, "log", "restore", data).Expect(0, "restored")
+		harness.Run(t, cluster.Executable, "log", "restore", data, "--log", source).Expect(0, "restored") // with no host configuration
 	}
 	cluster.StartReplicas()
 	cluster.WaitForStatus("all members are learners", func(status harness.Status) bool {

@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/credentials"
+	"github.com/lomafreight/septet/schema"
+)
+
+type recoveryFlags struct {
+	receiptPaths []string
+	abandoned    []string
+	acceptsLoss  bool
+}
+
+// buildRecovery returns the recovery that keeps all that any member or receipt proves, except for
+// what flags give up.
+func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*schema.Recovery, error) {
+	statuses, err := s.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	recovery, participants, err := classifyMembers(statuses, flags.abandoned, s.Chain().Latest())
+	if err != nil {
+		return nil, err
+	}
+	known, err := s.listKnownHeads(flags.receiptPaths)
+	if err != nil {
+		return nil, err
+	}
+	held, err := s.findLargestHeldHead(participants, known)
+	if err != nil {
+		return nil, err
+	}
+	if largest := known[len(known)-1]; largest.Size > held.Size {
+		if !flags.acceptsLoss {
+			return nil, fmt.Errorf("a head of size %d is committed, and the members hold only %d entries; restore the others from a member or mirror, "+
+				"or give them up with --accept-loss", largest.Size, held.Size)
+		}
+		recovery.Terms.LostSize = largest.Size
+	}
+	membership, err := s.Chain().MembershipAfter(held)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range participants {
+		if latest := s.Chain().Latest().ByID(member.ID); latest != nil && membership.ByKey(latest.SigningKey) == nil {
+			return nil, fmt.Errorf("the signing key of %s came into force after size %d; use --abandon %[1]s, and replace that member afterwards", member.Name, held.Size)
+		}
+	}
+	recovery.Tree, recovery.Terms.Epoch, recovery.Terms.Time = held.Tree, membership.Epoch, schema.TimestampOf(time.Now())
+	return recovery, nil
+}
+
+// getLearnerMark also returns the mark of a member that votes by an earlier recovery, which a later one may supersede.
+func getLearnerMark(status *client.Status) *schema.Hash {
+	if status == nil {
+		return nil
+	}
+	return cmp.Or(status.LearnerMark, status.RecoveredMark)
+}
+
+// classifyMembers returns a recovery without a tree, and the members that are not abandoned.
+func classifyMembers(statuses []client.MemberStatus, abandoned []string, membership *schema.Membership) (*schema.Recovery, []schema.Member, error) {
+	terms := new(schema.RecoveryTerms)
+	for _, name := range abandoned {
+		member := membership.ByName(config.NormalizeName(strings.TrimSpace(name)))
+		if member == nil {
+			return nil, nil, invalidInputf("--abandon: epoch %d has no member named %q", membership.Epoch, name)
+		}
+		terms.Abandoned = append(terms.Abandoned, member.Name)
+	}
+	slices.Sort(terms.Abandoned)
+	terms.Abandoned = slices.Compact(terms.Abandoned)
+
+	recovery := &schema.Recovery{Terms: terms}
+	var participants []schema.Member
+	var learners, unreachable []string
+	var failures []error
+	for _, status := range statuses {
+		name, mark := status.Member.Name, getLearnerMark(status.Status)
+		switch {
+		case slices.Contains(terms.Abandoned, name):
+			continue
+		case status.Status == nil:
+			unreachable, failures = append(unreachable, name), append(failures, fmt.Errorf("%s: %w", name, status.Err))
+		case mark == nil:
+			terms.Survivors = append(terms.Survivors, name)
+		default:
+			recovery.Marks, learners = append(recovery.Marks, *mark), append(learners, name)
+		}
+		participants = append(participants, status.Member)
+	}
+	switch {
+	case len(learners) == 0:
+		return nil, nil, errors.New("no reachable member has lost its data, so there is nothing to recover")
+	case len(terms.Survivors) >= membership.Quorum():
+		return nil, nil, fmt.Errorf("%d members have their data, which is a quorum, so %s can rejoin without a recovery", len(terms.Survivors), strings.Join(learners, ", "))
+	case len(unreachable) > 0:
+		return nil, nil, &exitError{exitUnavailable, fmt.Errorf("unreachable members may hold the only copy of committed entries; start them, "+
+			"or give up their data with --abandon %s\n%w", strings.Join(unreachable, ","), errors.Join(failures...))}
+	case len(participants) < membership.Quorum():
+		return nil, nil, invalidInputf("--abandon leaves %d members, expected a quorum of %d", len(participants), membership.Quorum())
+	}
+	return recovery, participants, nil
+}
+
+// listKnownHeads returns the heads of the receipts and the largest that this machine or a member has, by ascending size.
+func (s *session) listKnownHeads(receiptPaths []string) ([]*schema.Head, error) {
+	ctx, cancel := s.startTimeout()
+	defer cancel()
+	head, err := s.GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	heads := []*schema.Head{head}
+	for _, path := range receiptPaths {
+		receipt, err := loadWithChain(ctx, s, path, credentials.LoadReceipt)
+		if err != nil {
+			return nil, err
+		}
+		heads = append(heads, &receipt.Head)
+	}
+	slices.SortFunc(heads, func(a, b *schema.Head) int { return cmp.Compare(a.Size, b.Size) })
+	return slices.CompactFunc(heads, func(a, b *schema.Head) bool { return a.Tree == b.Tree }), nil
+}
+
+// findLargestHeldHead offers heads to each of members, which may hold entries whose head they have not
+// saved. It returns the largest head that one of them has afterwards.
+func (s *session) findLargestHeldHead(members []schema.Member, heads []*schema.Head) (*schema.Head, error) {
+	largest := new(schema.Head)
+	for _, member := range members {
+		for _, offered := range slices.Backward(heads) {
+			ctx, cancel := s.startTimeout()
+			held, err := s.OfferHead(ctx, member.Name, offered)
+			cancel()
+			if err != nil {
+				return nil, &exitError{exitUnavailable, fmt.Errorf("get the head of %s: %w", member.Name, err)}
+			}
+			if held != nil && held.Size > largest.Size {
+				largest = held
+			}
+			if offered.Size <= largest.Size {
+				break
+			}
+		}
+	}
+	if largest.Size == 0 {
+		return nil, errors.New("no member holds the log; fill a data directory with `septet log restore`")
+	}
+	return largest, nil
+}
+
+// describeRecovery says what the admins sign for.
+func describeRecovery(recovery *schema.Recovery) string {
+	text := fmt.Sprintf("let the members with learner marks %s vote again once their log contains the tree of size %d with root %s",
+		recovery.Marks, recovery.Tree.Size, recovery.Tree.Root)
+	terms := cmp.Or(recovery.Terms, new(schema.RecoveryTerms))
+	if len(terms.Survivors) > 0 {
+		text += fmt.Sprintf("; keep every later batch that one of %q has prepared", terms.Survivors)
+	} else {
+		text += "; LOSE any later entry"
+	}
+	if len(terms.Abandoned) > 0 {
+		text += fmt.Sprintf("; LOSE every entry that only %q hold", terms.Abandoned)
+	}
+	if terms.LostSize > 0 {
+		text += fmt.Sprintf("; LOSE the committed entries %d to %d", recovery.Tree.Size, terms.LostSize-1)
+	}
+	return text
+}

@@ -1,0 +1,55 @@
+# A recovery that loses nothing silently
+
+## Problem
+
+[Voting after a recovery](voting-after-a-recovery.md) ends with a limit: a batch can still be dropped. Trials on
+real processes showed that this was the normal case, not a corner. All seven were killed under load, and three data
+directories emptied.
+
+| Trial | Result | Cause |
+|---|---|---|
+| `septet recover` with the newest receipt | Refused in 20 of 30, although all four survivors held its entries | Heads are saved once a second. The request named a tree, and nobody had its cosignatures. |
+| No receipt, two holders paused for 3 s | The log forked | Three learners and two lagging survivors are a quorum for a view change. |
+| Those two down | 290 committed entries dropped, exit code 0 | The command only counted unreachable members. |
+| Afterwards | Agents answered SERVFAIL until restarted | A resolver accepts only heads that extend its own, and could not tell a recovery from a fork. |
+
+## Keeping what survivors hold
+
+| Option | Result |
+|---|---|
+| Name the largest tree that a survivor has executed | Not built. An uncommitted tree is one member's word, and a liar could supply any entries. |
+| Let the command wait until all survivors answer | Necessary, but they can pause a moment later. |
+| A NewView with all seven view changes | Not built. It changes the message, and needs every learner too. |
+| A NewView with the view change of every survivor that the admins name | **Chosen.** Survivors are fewer than a quorum, so it fits in the five. Prepared certificates prove themselves. |
+
+My first thought was to apply the rule to the first view only. That view may end before the batch is prepared again, and
+the next could drop it. So it holds for the whole epoch, which the first learner's rotation ends. The price is that one
+survivor can block the recovery. A later recovery that abandons it takes over, and status names whom the cluster waits for.
+
+The command gives the receipts' heads to the members before it writes the request. A member takes a head only if it has
+executed that tree. Any other head would become a catch-up target that nobody can serve, and block every recovery.
+
+## Proving a loss to clients
+
+A client knows the members from the epoch chain, but only the genesis admins.
+
+| Option | Result |
+|---|---|
+| Put the recovery in the seal or the membership | It could not be withheld, but released agents could not parse the chain. |
+| A state proof of the admins under the recovered head | Retired admin keys and an old head could rewind any client. |
+| Members endorse the recovery when they accept it | Both branches continue one epoch under the same keys. A liar could pair the record with the dropped branch's boundary. |
+| Tell the branches apart by time | Safety would rest on wall clocks. |
+| Members endorse the recovery, its admins and the boundary that follows it | **Chosen.** They sign just before a rotation erases the old key. |
+
+To drop epochs, a client needs f+1 endorsing keys that are still current in its own chain. Those exist, because a key that
+was rotated on the dropped branch is erased, and five others were needed to resume.
+
+A client proves no inclusion for what it holds. It replaces everything from the recovered epoch after the recovered size. That
+needlessly renews the few certificates between the recovery and the first rotation, and needs no call that a liar could spoil.
+Since a replica can withhold a record, a client asks each replica that it uses once per epoch, and after a refusal.
+
+## Limits
+
+- An abandoned member or a liar that presents the dropped branch before the epoch has ended can stall or stop replicas.
+- A lost certificate stays valid until it expires. It cannot be revoked, and its serial number is used again.
+- A recovery cannot go back before a share refresh, because the earlier shares are erased.
