@@ -28,7 +28,7 @@ import (
 const saveInterval = time.Minute
 
 var (
-	// ErrMisbehaviour reports proof of a fork or of an invalid entry.
+	// ErrMisbehaviour reports proof of a fork, of an invalid entry or of a Loss.
 	ErrMisbehaviour = errors.New("the log is proven faulty")
 	// ErrIncomplete reports entries or heads that could not be checked.
 	ErrIncomplete = errors.New("the audit is incomplete")
@@ -47,7 +47,7 @@ type Config struct {
 	SkipMembers bool
 	// AcceptedGapEnd is an index before which the operator lets pruned entries go unchecked.
 	AcceptedGapEnd int64
-	// OnEvent gets an Alert, Gap, Progress, Warning or Misbehaviour. Calls do not overlap.
+	// OnEvent gets an Alert, Gap, Progress, Warning, Loss or Misbehaviour. Calls do not overlap.
 	OnEvent func(Event)
 }
 
@@ -144,6 +144,10 @@ func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
 		return err
 	}
 	survey, witnesses, err := a.collectHeads(ctx, files)
+	if err != nil {
+		return err
+	}
+	err = a.checkRecoveries(ctx, survey.Tree, witnesses)
 	if err != nil {
 		return err
 	}
