@@ -100,6 +100,9 @@ func ValidateDomain(domain string) error {
 	if len(domain) > MaxDomainLength {
 		return fmt.Errorf("domain has %d characters, expected at most %d", len(domain), MaxDomainLength)
 	}
+	if net.ParseIP(domain) != nil {
+		return fmt.Errorf("domain %q is an IP address, expected a DNS name", domain)
+	}
 	for label := range strings.SplitSeq(domain, ".") {
 		if err := ValidateLabel("domain label", label); err != nil {
 			return err

@@ -76,13 +76,17 @@ func newHarness(t testing.TB, edits ...func(*schema.Parameters)) *harness {
 		member.ID = id
 		h.genesis.Members = append(h.genesis.Members, member)
 	}
+	h.loadGenesis()
+	return h
+}
+
+func (h *harness) loadGenesis() {
 	h.hash = h.genesis.Hash()
 	var err error
 	h.machine, h.last, err = New(h.genesis)
 	h.requireNoError(err)
 	h.follower, _, err = New(h.genesis)
 	h.requireNoError(err)
-	return h
 }
 
 func useVersion1(parameters *schema.Parameters) { parameters.StateVersion = 1 }
@@ -176,6 +180,7 @@ func (h *harness) execute(requests ...*schema.Request) []Outcome {
 	_, err := h.follower.Replay(h.last.Entries, CheckSignatures)
 	h.requireNoError(err)
 	h.replayInStages(before)
+	h.checkConsumers(before)
 	h.history = append(h.history, h.last.Entries)
 	return h.last.Outcomes
 }
