@@ -21,11 +21,15 @@ choice. Entries record what was true when they were written. Current figures are
 - [What a replica stores, and where](replica-start-and-keys.md)
 - [The root certificate and the log key live in the epoch chain](authority-in-the-epoch-chain.md)
 - [Key generation and resharing through the log](dkg-through-the-log.md)
+- [Nothing that commits may stop a replica](zero-share.md)
+- [Rejoining: resharing on request, and the quota of rotations](member-quotas.md)
+- [Erasing old shares from memory](erasing-secrets.md)
 - [Peer channels: renewal without loss, and recovery without a flag](transport-peer-channels.md)
 - [Each snapshot chunk proves itself](snapshot-chunks.md)
 - [Voting after an admin recovery](voting-after-a-recovery.md)
 - [A snapshot below the replica's own log](snapshot-below-the-log.md)
 - [Stopping a replica on purpose](rolling-restart.md)
+- [One definition of the margin](health-margin.md)
 
 ## Certificates
 

@@ -46,3 +46,16 @@ or for 5% of their messages. A healthy signature takes 20 ms. The table gives th
 A burst of 20,000 signatures took 374 ms when healthy. With two members withholding it took 552 ms and
 18% more shares, and with two sending invalid shares 565 ms and 20% more. These faults are random or
 constant; I did not test members that time their faults against the estimator.
+
+## A signer that reconnects
+
+One did time its faults. It answered late and then reconnected, which cleared its latency, so it was in
+every session. At two requests a second each hedge cost 16 credits and earned 2. Clearing the estimates once a
+minute looked sufficient, but at one request per two minutes the estimate decays anyway. Time now earns credit too.
+
+| 100 simulated requests, from a nearly spent credit | Two a second | One per two minutes |
+|---|---|---|
+| Before | p99 3.4 s | p99 3.4 s |
+| Estimates cleared once a minute | 75 ms, 6 hedges | 3.4 s |
+| One credit per 10 ms | 75 ms, 100 hedges | 75 ms |
+| Both | 75 ms, 6 hedges | 75 ms |

@@ -8,13 +8,13 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: Writes and fresh lookups have stopped. Run `septet doctor`.
+          summary: Fewer than a quorum of members are healthy, so the service has stopped or is at risk. Run `septet doctor`.
       - alert: SeptetNoQuorumMargin
         expr: 0 <= quantile by (job) (0.5, septet_replica_quorum_margin) < 1
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: One more failure stops the cluster. Run `septet doctor`.
+          summary: One more failure may stop the cluster or lose data. Run `septet doctor`.
       - alert: SeptetLogStalled
         expr: time() - quantile by (job) (0.5, septet_replica_log_head_timestamp_seconds) > 120
         for: 1m
@@ -58,7 +58,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The replica admits no request. Its /readyz says what it waits for.
+          summary: The replica adds nothing to the margin. Its /readyz says why.
       - alert: SeptetReplicaCertificateExpiring
         expr: septet_replica_certificate_expiry_timestamp_seconds - time() < septet_replica_certificate_lifetime_seconds / 4
         for: 2m

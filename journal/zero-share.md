@@ -1,0 +1,33 @@
+# Nothing that commits may stop a replica
+
+## Problem
+
+The last dealer of a ceremony knows the shares that the others dealt to it, and can choose its linear
+coefficient so that its own sum is zero. Every check passes and the sharing commits. Its verification
+share is the identity, which `frost.NewKey` refused, so all seven replicas stopped, after each restart too.
+
+## Options
+
+1. Refuse such a dealing. That is a new rule of the state, so it protects no cluster at state version 1 and revives none.
+2. **Accept the sharing.** A zero share is a share that its holder has published, which a faulty member can do
+   anyway. The dealer cannot zero a correct member's share: it could cancel the commitment, but not deal a matching share.
+
+With the second the first adds nothing. The holder cannot deal in the next ceremony, because a commitment must not be the
+identity, so its replica reports that it lacks shares and asks for a resharing.
+
+An error in activating a sharing also no longer stops a replica. That alone brought a simulated cluster back at state
+version 2, through the resharing, but not at version 1.
+
+## The other paths that stop a replica
+
+| Path | Can committed data cause it? |
+|---|---|
+| A failed write, or the random source | no |
+| The epoch chain refuses the next membership | members and keys: execution applies the same checks. **The root: yes**, see below |
+| An entry, a head or a refusal exceeds its encoding | no: a request has at most 32 KiB, an entry 64 KiB, and reasons are truncated |
+| A time outside the range of X.509 | no: batch time is clamped |
+| A state version above the program's | only if a member runs an older program than it reported, or joins with one |
+| The log contradicts a quorum's head | only beyond the fault model, or after an admin recovery |
+
+The state machine's test harness now applies the consumers' checks after every batch. With that, a test of unusual domains found
+that a genesis for `10.0.0.1` commits a root that `crypto/x509` cannot parse. Such a domain is now refused.
