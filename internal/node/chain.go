@@ -74,14 +74,7 @@ func (n *Node) adoptChain() {
 		n.logger.Info("rotated signing key", "key", schema.PublicKeyOf(n.keys.Signing))
 	}
 	n.peers.update()
-
-	var addresses []string
-	for _, member := range latest.Members {
-		addresses = append(addresses, member.Address)
-	}
-	if n.peers.isMember && !slices.Equal(addresses, n.keys.PeerAddresses) {
-		n.succeeded(n.keys.SetPeerAddresses(addresses))
-	}
+	n.peers.storeAddresses()
 }
 
 // getLastBoundary returns the head that started the latest epoch, or nil in epoch 0.

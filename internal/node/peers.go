@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -16,8 +15,6 @@ import (
 const (
 	// silenceTimeout is how long a peer may be silent and still count toward a quorum.
 	silenceTimeout = 3 * time.Second
-	// chainFetchInterval is how often an unreachable peer's address is asked for the epoch chain.
-	chainFetchInterval = time.Second
 	// A peer that sends more than maxFaultsPerPoll invalid messages in one poll interval is ignored
 	// for muteDuration. No correct peer sends that many, even of a type that this version lacks.
 	maxFaultsPerPoll = 100
@@ -57,6 +54,10 @@ type peer struct {
 	faultCount  int
 	mutedUntil  time.Duration
 	fragments   reassembly
+	// gracePeriodCount counts its changes of signing key within the last rotationGracePeriod.
+	gracePeriodCount int
+	// nextPushedEpoch is that of the first link that pushChains sends next.
+	nextPushedEpoch uint64
 }
 
 // Receive handles a payload from an authenticated peer.
@@ -178,15 +179,12 @@ func (t *peerTable) update() {
 		if entry == nil {
 			entry = &peer{channel: protocol.ChannelDown}
 		}
-		entry.Member, entry.addresses = member, t.listAddresses(member)
+		t.setMember(entry, member)
 		list = append(list, entry)
 
 		described := transport.Peer{
 			ID: member.ID, DNSName: schema.ReplicaDNSName(t.config.Genesis.Domain, member.Name),
-			Addresses: entry.addresses, SigningKey: member.SigningKey,
-		}
-		for _, certificate := range view.TransportCertificates(member.ID) {
-			described.TransportKeys = append(described.TransportKeys, certificate.Key)
+			Addresses: entry.addresses, SigningKey: member.SigningKey, TransportKeys: t.listTransportKeys(entry),
 		}
 		directory.Peers = append(directory.Peers, described)
 	}
@@ -276,25 +274,9 @@ func (t *peerTable) poll() {
 	t.broadcast(t.buildAnnounce())
 	if t.isDue(&t.nextChainFetch, chainFetchInterval) {
 		t.fetchChains()
+		t.pushChains()
 	}
-}
-
-// fetchChains asks for the epoch chain wherever a missing link may be the reason for silence:
-// a replica that slept through a peer's rotation cannot authenticate that peer.
-func (t *peerTable) fetchChains() {
-	var addresses []string
-	for _, silent := range t.list {
-		if !t.isResponsive(silent) {
-			addresses = append(addresses, silent.addresses...)
-		}
-	}
-	if t.countVoters() < t.chain.Latest().Quorum() {
-		addresses = slices.AppendSeq(append(addresses, t.keys.PeerAddresses...), maps.Values(t.config.PeerHints))
-	}
-	slices.Sort(addresses)
-	for _, address := range slices.Compact(addresses) {
-		t.config.Network.FetchChain(address, t.chain.Epoch())
-	}
+	t.storeAddresses()
 }
 
 func (t *peerTable) buildAnnounce() *Announce {

@@ -41,9 +41,10 @@ type selfMaintenance struct {
 	running deferredCall
 
 	// The transport key is never stored: every start begins on the recovery channel.
-	transportKey ed25519.PrivateKey
-	certificate  []byte
-	validity     schema.Issuance
+	transportKey     ed25519.PrivateKey
+	certificate      []byte
+	validity         schema.Issuance
+	certificateIndex int64
 
 	rootSignature *schema.Signature
 	signingRoot   bool
@@ -91,13 +92,15 @@ func (u *selfMaintenance) hasCertificate() bool {
 	return u.certificate != nil && u.validity.NotBefore <= now && now < u.validity.NotAfter
 }
 
-// isRenewalDue is true from about half-life. Members are staggered over a tenth of the lifetime.
+// isRenewalDue is true from about half-life, with members staggered over a tenth of the lifetime, and
+// once the signing key has changed.
 func (u *selfMaintenance) isRenewalDue() bool {
 	members := u.chain.Latest().Members
 	position := slices.IndexFunc(members, func(m schema.Member) bool { return m.ID == u.peers.self })
 	lifetime := min(u.committer.view.Parameters().CertificateLifetime, u.validity.NotAfter.Time().Sub(u.validity.NotBefore.Time()))
 	remaining := lifetime/2 + lifetime/10*time.Duration(position)/time.Duration(len(members))
-	return !u.hasCertificate() || u.validity.NotAfter.Time().Sub(u.scheduler.WallTime()) < remaining
+	return !u.hasCertificate() || u.validity.NotAfter.Time().Sub(u.scheduler.WallTime()) < remaining ||
+		isRequestedByRetiredKey(u.chain, u.peers.self, u.certificateIndex)
 }
 
 func (u *selfMaintenance) renewTransport() bool {
@@ -113,7 +116,7 @@ func (u *selfMaintenance) renewTransport() bool {
 	return u.submit(dutyRenewal, operation, nil, func(committed *protocol.Committed) {
 		entry, err := schema.ParseEntry(committed.Receipt.Entry)
 		if logged, isCertificate := entry.(*schema.CertificateEntry); u.succeeded(err) && isCertificate {
-			u.transportKey, u.certificate, u.validity = key, committed.Signed, logged.Issuance
+			u.transportKey, u.certificate, u.validity, u.certificateIndex = key, committed.Signed, logged.Issuance, committed.Receipt.Index
 			u.notBefore[dutyRenewal] = u.scheduler.Now() + minRenewalInterval
 			u.counters.Renewals++
 			u.logger.Info("renewed transport certificate", "index", committed.Receipt.Index, "not_after", logged.NotAfter.Time(), "latency", u.scheduler.Now()-start)
