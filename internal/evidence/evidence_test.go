@@ -79,6 +79,8 @@ func TestValidProofsNameTheCulprits(t *testing.T) {
 		"two votes":           {f.buildEquivocation(changeDigest), KindEquivocation, "r1"},
 		"one cosigner":        {f.buildConflict(1, 1, 6), KindFalseCosignature, "r6"},
 		"repeated cosigner":   {f.buildConflict(1, 1, 6, 6, 6, 6, 6), KindFalseCosignature, "r6"},
+		"two cosigners":       {f.buildConflict(1, 1, 6, 7), KindFalseCosignature, "r6 r7"},
+		"three cosigners":     {f.buildConflict(1, 1, 5, 6, 7), KindFork, "r5"},
 		"fork of equal size":  {f.buildConflict(1, 1, 3, 4, 5, 6, 7), KindFork, "r3 r4 r5"},
 		"fork that is longer": {f.buildConflict(0, 2, 3, 4, 5, 6, 7), KindFork, "r3 r4 r5"},
 		"fork that is short":  {f.buildConflict(2, 0, 1, 2, 3, 4, 5), KindFork, "r1 r2 r3 r4 r5"},

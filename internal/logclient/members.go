@@ -46,10 +46,10 @@ func callMember[Reply protocol.Message](caller Caller, call protocol.Message) (r
 		return reply, err
 	}
 	switch message := message.(type) {
-	case Reply:
-		return message, nil
 	case *protocol.Refused:
 		return reply, fmt.Errorf("refused: %q", message.Reason)
+	case Reply:
+		return message, nil
 	default:
 		return reply, fmt.Errorf("reply is a %T, expected a %T", message, reply)
 	}

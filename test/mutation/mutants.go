@@ -190,4 +190,24 @@ var mutants = []mutant{
 		"Membership().Epoch >= c.chain.Epoch() {", "Membership().Epoch == c.chain.Epoch() {",
 		"internal/sim", "Boundary",
 	},
+	{
+		"an audit takes a signed head for the latest", "internal/audit/audit.go",
+		"compared.unresolvedErr, survey.FreshnessErr)", "compared.unresolvedErr)",
+		"internal/audit", "RandomlyLyingSources",
+	},
+	{
+		"a mirror takes a signed head for the latest", "internal/mirror/mirror.go",
+		"checkpoints), survey.FreshnessErr)", "checkpoints))",
+		"internal/mirror", "RandomlyLyingSources",
+	},
+	{
+		"an audit skips entries within the retention", "internal/audit/gap.go",
+		"a.isCatchingUp && age >= retention", "true",
+		"internal/audit", "ForgedRetention",
+	},
+	{
+		"a mirror stores a padded partial tile", "internal/logclient/tree.go",
+		"len(data) != tile.W*tlog.HashSize", "false",
+		"internal/mirror", "RandomlyLyingSources",
+	},
 }
