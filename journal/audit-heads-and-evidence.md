@@ -7,6 +7,8 @@ never accuse without proof, and never report success for something that it could
 
 ## Decisions
 
+[A later entry](audit-completeness.md) tightens the rules for larger heads and for pruning.
+
 | Question | Options | Choice |
 |---|---|---|
 | Where are the other six heads? | Seven `--log` flags; log addresses in the membership; `GetChain` at the members' TLS addresses | The last. Log listeners are on loopback by default, whereas the TLS port is reachable, and a head proves itself. |

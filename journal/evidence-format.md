@@ -8,12 +8,20 @@ cost is one copy of the chain per file, and a replica keeps one file per member 
 
 Two cosignatures of different trees of one size would be the obvious proof against a cosigner, but a liar
 can simply use two sizes. One structure covers both that and a fork: a committed head, any cosigned head,
-and a consistency proof that gives the larger tree's root at the smaller size. If the second head lacks a
-quorum, its cosigners lied. If it has one, either head may be the false one, so only the keys on both
+and a consistency proof that gives the larger tree's root at the smaller size. If two members could have signed the second head
+alone, its cosigners lied. Otherwise either head may be the false one, so only the keys on both
 are named.
 
 A cosignature between replicas carries a size and no root, so a wrong one is just an invalid signature
 and proves nothing. Adding the root was rejected: a liar would then send invalid signatures instead.
+
+## Size
+
+Reading was limited to 1 GiB, against endless input. An aged state made the auditor write 1.1 GB, which
+`evidence verify` then refused. A higher limit would only move the fault, so there is none, and the first 16 bytes
+reject other input. A file of 1.3 GB, with 4.5 million hosts, verifies in 31 s and 6.5 GB on a busy machine.
+Streaming would save the file's copy but
+not the restored state, and needs a second format version, so it was not built.
 
 ## A leader that resigns at once
 
