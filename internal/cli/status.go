@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -123,7 +125,30 @@ func (s *clusterStatus) format(start, now time.Time) string {
 	for _, remark := range remarks {
 		fmt.Fprintf(&text, "%s: %s\n", strings.Join(reporters[remark], ", "), sanitizeText(remark))
 	}
+	backfills := s.collectBackfills()
+	for _, name := range slices.Sorted(maps.Keys(backfills)) {
+		fmt.Fprintf(&text, "%s: the backfill of the log is at %v\n", sanitizeText(name), backfills[name])
+	}
 	return text.String()
+}
+
+// collectBackfills returns the progress by name. That of a pending member comes through its peers.
+func (s *clusterStatus) collectBackfills() map[string]*protocol.BackfillStatus {
+	backfills := map[string]*protocol.BackfillStatus{}
+	for _, replica := range s.Replicas {
+		if replica.Status == nil {
+			continue
+		}
+		if replica.Status.Backfill != nil {
+			backfills[replica.Name] = replica.Status.Backfill
+		}
+		for _, peer := range replica.Status.Peers {
+			if peer.Backfill != nil && !slices.ContainsFunc(s.Replicas, func(member replicaStatus) bool { return member.Name == peer.Name }) {
+				backfills[peer.Name] = peer.Backfill
+			}
+		}
+	}
+	return backfills
 }
 
 func (s *clusterStatus) describeMargin() string {

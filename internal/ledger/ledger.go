@@ -7,7 +7,7 @@
 // Invariants: a batch is durable when the method that returns it does; the state is always the
 // replay of a prefix of the log; and Open costs the size of the state plus the entries since the
 // last snapshot. Execute, Replay and Install must not overlap, and neither must SaveSnapshot,
-// Prune, ScrubSnapshot and ListSnapshotNeeds; all else is safe alongside them.
+// Prune, AbandonBundles, ScrubSnapshot and ListSnapshotNeeds; all else is safe alongside them.
 package ledger
 
 import (
@@ -42,17 +42,16 @@ type Ledger struct {
 	logger               *slog.Logger
 	machine              *state.Machine
 	needsSnapshot        atomic.Bool
-	// unusableSnapshotSize is the largest size from which Install could not replay the rest of the log.
+	// unusableSnapshotSize is the largest size from which Install could read the rest of the log and
+	// not replay it.
 	unusableSnapshotSize atomic.Int64
 
 	// damagedSnapshots is the set of each snapshotName whose checksum failed. The file stays until it
 	// is replaced, so a scrub after a restart finds it again.
 	damagedSnapshots sync.Map
 	damagedFileCount atomic.Uint64
-	// isBackfillRefused is set while no peer has a missing bundle that is younger than the retention.
-	// replayStartSize is the size of the last replay start that ListSnapshotNeeds found, or 0.
-	isBackfillRefused atomic.Bool
-	replayStartSize   atomic.Int64
+	// replayStartSize is the size of the snapshot that was last found to be a replay start, or 0.
+	replayStartSize atomic.Int64
 	// scrubbedSize is the size of the snapshot that ScrubSnapshot verified last.
 	scrubbedSize int64
 	// oldestName and oldestRetention cache the retention in the state of the oldest snapshot.
@@ -82,6 +81,16 @@ func (l *Ledger) Close() error { return l.Log.Close() }
 // NeedsSnapshot reports whether the state could not be rebuilt from what is stored. Only Install
 // can then advance the Ledger.
 func (l *Ledger) NeedsSnapshot() bool { return l.needsSnapshot.Load() }
+
+// HoldsRetainedLog reports whether the Ledger durably stores every hash, a replay start, and every
+// entry after that. It does no I/O, so it knows only of damage that a read or a scrub has found.
+func (l *Ledger) HoldsRetainedLog() bool {
+	return !l.NeedsSnapshot() && l.Log.IsComplete() && l.HasReplayStart()
+}
+
+// HasReplayStart reports whether the stored entries start at the genesis, or at or before a snapshot
+// that an auditor accepts in place of the pruned ones.
+func (l *Ledger) HasReplayStart() bool { return l.Log.FirstIndex() <= l.replayStartSize.Load() }
 
 // Execute runs decisions as the next slots, with one fsync. It stops after one that ends the
 // epoch, so it may return fewer batches. After an error the Ledger must be opened again.
@@ -125,8 +134,9 @@ func (l *Ledger) Replay(entries [][]byte, proof schema.Proof, goal schema.Tree) 
 
 // GetMinSnapshotSize returns the smallest head that Install may succeed with. It can be below the
 // log's size, because no peer may have the state after the last batches until this replica votes.
+// It decreases as missing tiles are filled.
 func (l *Ledger) GetMinSnapshotSize() int64 {
-	return min(l.Log.Size(), l.unusableSnapshotSize.Load()+1)
+	return min(l.Log.Size(), max(l.unusableSnapshotSize.Load(), l.Log.FindReadableStart())+1)
 }
 
 // Install jumps to a committed head, given the state that was restored for it and a peer's
@@ -162,8 +172,10 @@ func (l *Ledger) replayTail(head *schema.Head, machine *state.Machine) []*Batch 
 		err = l.replayStored(stored)
 	}
 	if err != nil {
-		l.logger.Warn("the log does not replay from a peer's snapshot; a later one is needed", "size", head.Size, "error", err)
-		l.unusableSnapshotSize.Store(head.Size)
+		l.logger.Warn("the log does not replay from a peer's snapshot", "size", head.Size, "error", err)
+		if _, isUnreadable := errors.AsType[*logstore.TileError](err); !isUnreadable {
+			l.unusableSnapshotSize.Store(head.Size)
+		}
 		return nil
 	}
 	l.needsSnapshot.Store(false)

@@ -134,6 +134,11 @@ func (l *Ledger) load(genesis *schema.Genesis) (*Stored, error) {
 		stored.Batches = []*Batch{{View: first.View, Tree: schema.Tree{Size: first.View.LogSize()}}}
 		return stored, nil
 	}
+	if err != nil {
+		return nil, err
+	}
+	view := l.machine.View()
+	_, err = l.ListSnapshotNeeds(stored.Chain, view.Seal().Age, view.Parameters().Retention) // finds the replay start
 	return stored, err
 }
 

@@ -12,10 +12,6 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-// maxReplayStartAge, in retentions, bounds the history that a peer's snapshot can make a Ledger
-// store again. A correct peer's replay start is at most 2.25 retentions old, after it has joined.
-const maxReplayStartAge = 3
-
 // An AgeRange is the log ages from Min to Max, inclusive.
 type AgeRange struct{ Min, Max time.Duration }
 
@@ -83,15 +79,12 @@ type SnapshotNeeds struct {
 	Past []AgeRange
 }
 
-// ListSnapshotNeeds says what the Ledger lacks at a log age: a replay start, or the replacement of a
-// damaged snapshot. It removes the damaged snapshots that need no replacement any more.
+// ListSnapshotNeeds says what the Ledger lacks at a log age: a replay start, a more recent one, or
+// the replacement of a damaged snapshot. It removes the damaged ones that need no replacement.
 func (l *Ledger) ListSnapshotNeeds(chain *verify.Chain, age, retention time.Duration) (needs SnapshotNeeds, err error) {
 	intact, damaged, _, err := l.classifySnapshots()
 	if err != nil {
 		return needs, err
-	}
-	if len(l.Log.NextMissing(1)) == 0 {
-		l.isBackfillRefused.Store(false)
 	}
 	// After the retention is raised, a later snapshot may satisfy an auditor and still skip entries
 	// that must be retained.
@@ -100,13 +93,16 @@ func (l *Ledger) ListSnapshotNeeds(chain *verify.Chain, age, retention time.Dura
 	if isStartDamaged {
 		damaged, needs.Current = damaged[1:], len(intact) == 0
 	}
-	switch {
-	case l.Log.FirstIndex() == 0 && !l.isBackfillRefused.Load(): // replay starts at the genesis
-	case !isStartDamaged && len(intact) > 0 && l.isReplayStart(intact[0], chain, age, retention):
-		l.replayStartSize.Store(intact[0].size)
-	default:
+	var replayStartSize int64
+	if l.Log.FirstIndex() > 0 && !isStartDamaged && len(intact) > 0 && l.isReplayStart(intact[0], chain, age, retention) {
+		replayStartSize = intact[0].size
+	}
+	l.replayStartSize.Store(replayStartSize)
+	if l.HasReplayStart() {
+		needs.Past = listPruningNeeds(slices.Concat(intact, damaged), age, retention)
+	} else {
 		// Any older snapshot is progress, so a cluster without a replay start soon stops transferring.
-		ages := AgeRange{Min: max(0, age-maxReplayStartAge*retention), Max: age}
+		ages := AgeRange{Max: age}
 		if len(intact) > 0 {
 			ages.Max = max(0, intact[0].age-time.Millisecond)
 		}
@@ -156,8 +152,8 @@ func (l *Ledger) isReplayStart(name snapshotName, chain *verify.Chain, age, rete
 	}
 	if name != l.oldestName {
 		l.oldestName, l.oldestRetention = name, retention
-		if _, machine, err := l.readSnapshot(name, chain); err == nil {
-			l.oldestRetention = machine.View().Parameters().Retention
+		if parameters, err := l.readSnapshotParameters(name, chain); err == nil {
+			l.oldestRetention = parameters.Retention
 		}
 	}
 	return name.age <= age-l.oldestRetention

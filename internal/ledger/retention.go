@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/logstore"
-	"github.com/lomafreight/septet/internal/state"
-	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
 
@@ -26,9 +24,10 @@ func getPeriodAges(period int64, retention time.Duration) AgeRange {
 	return AgeRange{(start + time.Millisecond - 1).Truncate(time.Millisecond), (start + length - 1).Truncate(time.Millisecond)}
 }
 
-// Prune removes the entry bodies and snapshots that the retention no longer requires at a log age.
-// Bodies go first and only behind a verified snapshot, so a crash at any step leaves a replay start.
-func (l *Ledger) Prune(chain *verify.Chain, age, retention time.Duration) error {
+// Prune removes the entry bodies and snapshots that the retention no longer requires, both at a log
+// age and by the local clock now. Bodies go first and only behind a verified snapshot, so a crash at
+// any step leaves a replay start.
+func (l *Ledger) Prune(chain *verify.Chain, age time.Duration, now time.Time, retention time.Duration) error {
 	names, _, removed, err := l.classifySnapshots()
 	if err != nil {
 		return err
@@ -46,13 +45,18 @@ func (l *Ledger) Prune(chain *verify.Chain, age, retention time.Duration) error 
 			continue
 		}
 		if i > 0 || name.size-l.Log.FirstIndex() >= logstore.TileWidth {
-			if _, _, err := l.readSnapshot(name, chain); err != nil {
+			head, err := l.verifySnapshot(name, chain)
+			if err != nil {
 				l.logger.Warn("not pruning behind an unusable snapshot", "file", name.String(), "error", err)
 				if _, awaitsRepair := l.damagedSnapshots.Load(name); !awaitsRepair {
 					removed = append(removed, name)
 				}
 				continue
 			}
+			if now.Sub(head.Seal.Time.Time()) < retention {
+				continue
+			}
+			l.replayStartSize.Store(name.size)
 			if err := l.Log.Prune(name.size); err != nil {
 				return fmt.Errorf("prune: %w", err)
 			}
@@ -63,31 +67,31 @@ func (l *Ledger) Prune(chain *verify.Chain, age, retention time.Duration) error 
 	return l.removeSnapshots(removed)
 }
 
-// AbandonExpiredBackfill stops waiting for missing entries that are older than the retention at a
-// log age. Call it when no peer has them. If the replay start needed them, ListSnapshotNeeds then
-// asks for another.
-func (l *Ledger) AbandonExpiredBackfill(age, retention time.Duration) error {
-	missing := l.Log.NextMissing(1)
-	names, _, _, err := l.classifySnapshots()
-	if err != nil || len(missing) == 0 || missing[0].L != logstore.BundleLevel || len(names) == 0 {
-		return err
-	}
-	end := (missing[0].N + 1) * logstore.TileWidth
-	if end > names[len(names)-1].size {
-		return nil // a restart needs these entries
-	}
-	// The peers may have pruned under a shorter retention, which only their replay start can show.
-	if end <= l.replayStartSize.Load() {
-		return l.Log.Prune(end)
-	}
-	l.isBackfillRefused.Store(true)
-	// The next seal is at least as young as every entry before it.
-	entries, _ := l.Log.ReadEntries(end, min(end+state.MaxBatchRequests, l.Log.Size()), 2*state.MaxBatchLength)
-	if index := slices.IndexFunc(entries, schema.IsSeal); index >= 0 {
-		entry, _ := schema.ParseEntry(entries[index])
-		if seal, isSeal := entry.(*schema.Seal); isSeal && seal.Age <= age-retention {
-			return l.Log.Prune(end)
+// listPruningNeeds asks for a snapshot to prune behind, if the newest expired one of names, or else
+// the genesis, expired more than two periods ago. A replica has none of the periods that it missed.
+func listPruningNeeds(names []snapshotName, age, retention time.Duration) []AgeRange {
+	var startAge time.Duration
+	for _, name := range names {
+		if name.age <= age-retention {
+			startAge = max(startAge, name.age)
 		}
 	}
-	return nil
+	if startAge >= age-retention-2*retention/periodCount {
+		return nil
+	}
+	return []AgeRange{{Min: startAge + time.Millisecond, Max: age - retention}}
+}
+
+// AbandonBundles prunes up to the last missing bundle before firstIndex, which a correct replica must
+// have pruned. If the replay start needed those entries, ListSnapshotNeeds then asks for another.
+func (l *Ledger) AbandonBundles(firstIndex int64) error {
+	end := l.Log.FindMissingEnd(firstIndex)
+	if end == 0 {
+		return nil
+	}
+	names, _, _, err := l.classifySnapshots()
+	if err != nil || len(names) == 0 || names[len(names)-1].size < end {
+		return err // a restart needs a snapshot after the pruned entries
+	}
+	return l.Log.Prune(end)
 }

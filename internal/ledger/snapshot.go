@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -36,6 +37,19 @@ func WriteSnapshot(output io.Writer, head *schema.Head, view *state.View) error 
 
 // ReadSnapshot verifies an untrusted snapshot against chain, and returns its head and state.
 func ReadSnapshot(input io.Reader, chain *verify.Chain) (*schema.Head, *state.Machine, error) {
+	head, restorer, err := startRestore(input, chain)
+	for err == nil && !restorer.IsComplete() {
+		err = restoreChunk(input, restorer)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	machine, err := restorer.Finish()
+	return head, machine, err
+}
+
+// startRestore reads and verifies the head of a snapshot.
+func startRestore(input io.Reader, chain *verify.Chain) (*schema.Head, *state.Restorer, error) {
 	head, err := ReadSnapshotHead(input)
 	if err != nil {
 		return nil, nil, err
@@ -44,17 +58,34 @@ func ReadSnapshot(input io.Reader, chain *verify.Chain) (*schema.Head, *state.Ma
 		return nil, nil, err
 	}
 	restorer, err := state.NewRestorer(chain.Genesis(), head.Seal, head.Size)
-	for err == nil && !restorer.IsComplete() {
-		var record []byte
-		if record, err = readRecord(input); err == nil {
-			err = restorer.AddChunk(record)
+	return head, restorer, err
+}
+
+func restoreChunk(input io.Reader, restorer *state.Restorer) error {
+	record, err := readRecord(input)
+	if err != nil {
+		return err
+	}
+	return restorer.AddChunk(record)
+}
+
+// readChunk returns the chunk that is skipCount chunks after cursor, or nil after the last chunk.
+func readChunk(snapshot *io.SectionReader, cursor state.SnapshotCursor, skipCount int) ([]byte, error) {
+	prefix := cursor.GetChunkPrefix()
+	start, isFound := make([]byte, recordHeaderLength+len(prefix)), false
+	for offset := int64(0); !isFound || offset < snapshot.Size(); offset += recordHeaderLength + int64(binary.BigEndian.Uint32(start)) {
+		if _, err := snapshot.ReadAt(start, offset); err != nil {
+			return nil, fmt.Errorf("find snapshot chunk: %w", err)
+		}
+		if isFound {
+			skipCount--
+		}
+		isFound = isFound || offset > 0 && bytes.Equal(start[recordHeaderLength:], prefix)
+		if isFound && skipCount == 0 {
+			return readRecord(io.NewSectionReader(snapshot, offset, snapshot.Size()-offset))
 		}
 	}
-	if err != nil {
-		return nil, nil, err
-	}
-	machine, err := restorer.Finish()
-	return head, machine, err
+	return nil, nil
 }
 
 // ReadSnapshotHead returns the unverified head with which a snapshot starts.

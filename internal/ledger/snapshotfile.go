@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -126,23 +125,24 @@ func (l *Ledger) FindSnapshot(ages AgeRange) (*schema.Head, error) {
 	return ReadSnapshotHead(file)
 }
 
-// ReadSnapshotChunk returns the chunk at cursor of the snapshot that FindSnapshot found for head.
-func (l *Ledger) ReadSnapshotChunk(head *schema.Head, cursor state.SnapshotCursor) ([]byte, error) {
-	file, err := l.snapshots.Open(snapshotName{head.Size, head.Seal.Age}.String())
+// ReadSnapshotChunk returns the chunk that is skipCount chunks after cursor in the stored snapshot
+// of size. After the last chunk it returns nil.
+func (l *Ledger) ReadSnapshotChunk(size int64, cursor state.SnapshotCursor, skipCount int) ([]byte, error) {
+	names, _, _, err := l.classifySnapshots()
+	index := slices.IndexFunc(names, func(name snapshotName) bool { return name.size == size })
+	if index < 0 {
+		return nil, errors.Join(fs.ErrNotExist, err)
+	}
+	file, err := l.snapshots.Open(names[index].String())
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	prefix := cursor.GetChunkPrefix()
-	start := make([]byte, recordHeaderLength+len(prefix))
-	for offset := int64(0); ; offset += recordHeaderLength + int64(binary.BigEndian.Uint32(start)) {
-		if _, err := file.ReadAt(start, offset); err != nil {
-			return nil, fmt.Errorf("find snapshot chunk: %w", err)
-		}
-		if offset > 0 && bytes.Equal(start[recordHeaderLength:], prefix) {
-			return readRecord(io.NewSectionReader(file, offset, recordHeaderLength+maxSnapshotRecordLength))
-		}
+	length, err := file.Size()
+	if err != nil {
+		return nil, err
 	}
+	return readChunk(io.NewSectionReader(file, 0, max(0, length-sha256.Size)), cursor, skipCount)
 }
 
 var errChecksum = errors.New("checksum does not match")
@@ -195,14 +195,54 @@ func (l *Ledger) readSnapshot(name snapshotName, chain *verify.Chain) (*schema.H
 	if err != nil {
 		return nil, nil, err
 	}
+	return head, machine, l.checkSnapshotHead(name, head)
+}
+
+// verifySnapshot is readSnapshot without the state. The checksum shows that the file holds what
+// SaveSnapshot wrote, which was the state of its head.
+func (l *Ledger) verifySnapshot(name snapshotName, chain *verify.Chain) (*schema.Head, error) {
+	file, err := l.openSnapshot(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	head, _, err := startRestore(file, chain)
+	if err != nil {
+		return nil, err
+	}
+	return head, l.checkSnapshotHead(name, head)
+}
+
+// readSnapshotParameters restores only the first chunk.
+func (l *Ledger) readSnapshotParameters(name snapshotName, chain *verify.Chain) (*schema.Parameters, error) {
+	file, err := l.openSnapshot(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	_, restorer, err := startRestore(file, chain)
+	if err == nil {
+		err = restoreChunk(file, restorer)
+	}
+	if err != nil {
+		return nil, err
+	}
+	parameters, found := restorer.FindParameters()
+	if !found {
+		return nil, errors.New("the first chunk of the snapshot has no parameters")
+	}
+	return &parameters, nil
+}
+
+func (l *Ledger) checkSnapshotHead(name snapshotName, head *schema.Head) error {
 	if name != (snapshotName{head.Size, head.Seal.Age}) {
-		return nil, nil, fmt.Errorf("snapshot has size %d and age %v, unlike its name", head.Size, head.Seal.Age)
+		return fmt.Errorf("snapshot has size %d and age %v, unlike its name", head.Size, head.Seal.Age)
 	}
 	// A hash tile that awaits repair says nothing against a quorum-signed head.
 	if tree, err := l.Log.TreeAt(head.Size); head.Size > l.Log.Size() || err == nil && fromTlog(tree) != head.Tree {
-		return nil, nil, fmt.Errorf("the log of %d entries does not contain the snapshot's tree of size %d", l.Log.Size(), head.Size)
+		return fmt.Errorf("the log of %d entries does not contain the snapshot's tree of size %d", l.Log.Size(), head.Size)
 	}
-	return head, machine, nil
+	return nil
 }
 
 // loadNewestSnapshot restores the newest snapshot that verifies.

@@ -80,6 +80,7 @@ var behaviours = map[string]*behaviour{
 		onSend:  (*Liar).forgeHeadForPeer, onReply: forFrame((*Session).forgeChainReply), onTick: (*Liar).broadcastForgedHead,
 	},
 	"forge-transfers": {summary: "serve altered entries, snapshots and tiles", onSend: (*Liar).forgeTransfer},
+	"force-snapshot":  {summary: "refuse each fetch of entries many times, and serve snapshots slowly", onSend: (*Liar).forceSnapshot},
 	"stall-transfers": {summary: "claim a huge log, and serve entries, snapshots and tiles late or never", onSend: (*Liar).stallTransfer},
 
 	"split-heads":      {summary: "show each resolver its own fork or old head", onReply: forSync((*Session).splitHead)},

@@ -137,6 +137,7 @@ var expectations = map[string]expectation{
 	"zero-share-dealing": {prepare: func(s *scenario) { s.administer(&schema.RefreshShares{}) }},
 	"no-ceremony":        {prepare: func(s *scenario) { s.administer(&schema.RefreshShares{}) }},
 	"forge-transfers":    {prepare: wipeOneReplica},
+	"force-snapshot":     {prepare: wipeOneReplica},
 	"stall-transfers":    {prepare: wipeOneReplica},
 }
 

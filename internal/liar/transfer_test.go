@@ -97,20 +97,21 @@ func TestSnapshotOfSeveralChunksPassesFaultySources(t *testing.T) {
 
 	s.Lie(s.liars)
 	s.forceSnapshot(faultTarget)
-	chunkCount := 0
+	hasCrashed := false
 	s.Network.Intercept = func(from, _ *sim.Replica, payload []byte) [][]byte {
 		message, _ := node.Messages.Unmarshal(payload)
-		if part, isPart := message.(*node.SnapshotPart); isPart && part.Head == nil {
-			if chunkCount++; chunkCount == 2 {
-				s.After(0, from.Crash)
-				s.After(time.Second, from.Start)
-			}
+		part, isPart := message.(*node.SnapshotPart)
+		if isPart && part.SkipCount == 1 && len(part.Data) > 0 && !hasCrashed {
+			hasCrashed = true
+			s.After(0, from.Crash)
+			s.After(time.Second, from.Start)
+			return nil
 		}
 		return [][]byte{payload}
 	}
 	s.requireRepair(faultTarget, 10*time.Second)
-	if chunkCount < 2+3 {
-		t.Errorf("%d chunks were sent, expected two from a source that crashed and at least three from the next", chunkCount)
+	if !hasCrashed {
+		t.Error("no source was asked for the second chunk")
 	}
 }
 

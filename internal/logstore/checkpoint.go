@@ -53,6 +53,9 @@ func readCheckpoint(directory disk.FS) (*checkpoint, *window, error) {
 		return nil, nil, fmt.Errorf("decode %s: %w", checkpointName, err)
 	}
 	current, err := saved.edge.verify(saved.tree)
+	if err == nil {
+		err = saved.missing.validate(saved.tree.N)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, checkpointName, err)
 	}
@@ -152,12 +155,14 @@ func (s *Store) writeCheckpoint(w *window) error {
 	if err != nil {
 		return err
 	}
-	data := wire.Marshal(&checkpoint{tree: w.tree, edge: rightEdge, journalNumber: s.journalNumber, missing: s.missing.takeSnapshot()})
+	missing := s.missing.takeSnapshot()
+	data := wire.Marshal(&checkpoint{tree: w.tree, edge: rightEdge, journalNumber: s.journalNumber, missing: missing})
 	checksum := sha256.Sum256(data)
 	if err := disk.WriteFile(s.directory, checkpointName, append(data, checksum[:]...), 0o600); err != nil {
 		return err
 	}
 	s.checkpointSize.Store(w.tree.N)
+	s.isCheckpointComplete.Store(missing.countTiles() == 0)
 	// A crash here leaves journals that Open ignores. The next checkpoint removes them.
 	return removeJournals(s.directory, func(number uint64) bool { return number < s.journalNumber })
 }

@@ -99,6 +99,24 @@ func BuildEdge(size int64, readTile func(tlog.Tile) ([]byte, error)) ([]byte, er
 	return wire.Marshal(&rightEdge), nil
 }
 
+// CheckEdge fails with ErrMismatch unless encodedEdge is the result of ExportEdge for tree.
+func CheckEdge(tree tlog.Tree, encodedEdge []byte) error {
+	_, err := decodeEdge(tree, encodedEdge)
+	return err
+}
+
+func decodeEdge(tree tlog.Tree, encodedEdge []byte) (*window, error) {
+	var rightEdge edge
+	if err := wire.Unmarshal(encodedEdge, &rightEdge); err != nil {
+		return nil, fmt.Errorf("%w: decode edge: %w", ErrMismatch, err)
+	}
+	decoded, err := rightEdge.verify(tree)
+	if err != nil {
+		return nil, fmt.Errorf("%w: edge of size %d: %w", ErrMismatch, tree.N, err)
+	}
+	return decoded, nil
+}
+
 // Install atomically and durably advances the log to tree, which the caller trusts, given an
 // untrusted result of ExportEdge. It fails with ErrMismatch if the two disagree, and with
 // ErrOutOfRange if tree is smaller than the log.
@@ -106,13 +124,9 @@ func BuildEdge(size int64, readTile func(tlog.Tile) ([]byte, error)) ([]byte, er
 // Afterwards Append works, and so do reads and proofs from the last entry of tree on. NextMissing
 // lists the skipped tiles. Stored tiles that are not part of tree are detected as corrupt.
 func (s *Store) Install(tree tlog.Tree, encodedEdge []byte) error {
-	var rightEdge edge
-	if err := wire.Unmarshal(encodedEdge, &rightEdge); err != nil {
-		return fmt.Errorf("%w: decode edge: %w", ErrMismatch, err)
-	}
-	installed, err := rightEdge.verify(tree)
+	installed, err := decodeEdge(tree, encodedEdge)
 	if err != nil {
-		return fmt.Errorf("%w: edge of size %d: %w", ErrMismatch, tree.N, err)
+		return err
 	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -107,7 +108,7 @@ func (f *tileFiles) writeHashTile(tile tlog.Tile, nodes *hashTile) error {
 func formatSegmentName(number int64) string { return fmt.Sprintf("%07d", number) }
 
 func (f *tileFiles) readBundle(number int64) (*bundle, error) {
-	frame, err := f.readFrame(number)
+	frame, err := f.loadFrame(number)
 	if err != nil {
 		return nil, classifyReadError(err)
 	}
@@ -126,39 +127,57 @@ func (f *tileFiles) readBundle(number int64) (*bundle, error) {
 	return entries, nil
 }
 
-func (f *tileFiles) readFrame(number int64) (frame []byte, err error) {
+func (f *tileFiles) loadFrame(number int64) (frame []byte, err error) {
 	segment, err := f.segments.Open(formatSegmentName(number / segmentWidth))
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, segment.Close()) }()
-	var slot [slotLength]byte
-	if _, err := segment.ReadAt(slot[:], number%segmentWidth*slotLength); err != nil {
-		return nil, err
-	}
-	size, err := segment.Size()
-	if err != nil {
-		return nil, err
-	}
-	offset, length := binary.BigEndian.Uint64(slot[:]), binary.BigEndian.Uint32(slot[8:])
-	if offset == 0 && length == 0 {
-		return nil, ErrMissing
-	}
-	if offset > uint64(size) || uint64(length) > min(uint64(size)-offset, maxFrameLength) {
-		return nil, ErrCorrupt
-	}
-	frame = make([]byte, length)
-	_, err = segment.ReadAt(frame, int64(offset))
+	frame, _, err = readFrame(segment, number)
 	return frame, err
 }
 
-// writeBundle appends the compressed bundle to its segment and points its slot at it.
-func (f *tileFiles) writeBundle(number int64, data []byte) error {
+// readFrame returns the frame of a bundle and its offset in segment.
+func readFrame(segment disk.File, number int64) ([]byte, int64, error) {
+	var slot [slotLength]byte
+	if _, err := segment.ReadAt(slot[:], number%segmentWidth*slotLength); err != nil {
+		return nil, 0, err
+	}
+	size, err := segment.Size()
+	if err != nil {
+		return nil, 0, err
+	}
+	offset, length := binary.BigEndian.Uint64(slot[:]), binary.BigEndian.Uint32(slot[8:])
+	if offset == 0 && length == 0 {
+		return nil, 0, ErrMissing
+	}
+	if offset > uint64(size) || uint64(length) > min(uint64(size)-offset, maxFrameLength) {
+		return nil, 0, ErrCorrupt
+	}
+	frame := make([]byte, length)
+	_, err = segment.ReadAt(frame, int64(offset))
+	return frame, int64(offset), err
+}
+
+func compressBundle(data []byte) ([]byte, error) {
 	encoder, err := getEncoder()
+	if err != nil {
+		return nil, err
+	}
+	return encoder.EncodeAll(data, nil), nil
+}
+
+func (f *tileFiles) writeBundle(number int64, data []byte) error {
+	frame, err := compressBundle(data)
 	if err != nil {
 		return err
 	}
-	frame := encoder.EncodeAll(data, nil)
+	return f.writeFrame(number, frame)
+}
+
+// writeFrame appends a compressed bundle to its segment and points its slot at it. If the segment
+// holds the same frame, it overwrites that one, which may be only in the page cache.
+func (f *tileFiles) writeFrame(number int64, frame []byte) error {
 	if err := f.selectSegment(number / segmentWidth); err != nil {
 		return err
 	}
@@ -166,7 +185,10 @@ func (f *tileFiles) writeBundle(number int64, data []byte) error {
 	if err != nil {
 		return err
 	}
-	offset := max(size, segmentWidth*slotLength)
+	stored, offset, err := readFrame(f.segment, number)
+	if err != nil || !bytes.Equal(stored, frame) {
+		offset = max(size, segmentWidth*slotLength)
+	}
 	if _, err := f.segment.WriteAt(frame, offset); err != nil {
 		return err
 	}

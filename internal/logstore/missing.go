@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -18,9 +19,27 @@ type interval struct{ start, end int64 }
 // An intervalSet is a sorted list of nonempty intervals that neither overlap nor touch.
 type intervalSet []interval
 
-func (s intervalSet) contains(number int64) bool {
+// find returns the interval that contains number.
+func (s intervalSet) find(number int64) (interval, bool) {
 	i := sort.Search(len(s), func(i int) bool { return s[i].end > number })
-	return i < len(s) && s[i].start <= number
+	if i == len(s) || s[i].start > number {
+		return interval{}, false
+	}
+	return s[i], true
+}
+
+func (s intervalSet) contains(number int64) bool {
+	_, found := s.find(number)
+	return found
+}
+
+// findLastBelow returns the largest element below limit, or -1.
+func (s intervalSet) findLastBelow(limit int64) int64 {
+	i := sort.Search(len(s), func(i int) bool { return s[i].start >= limit })
+	if i == 0 {
+		return -1
+	}
+	return min(s[i-1].end, limit) - 1
 }
 
 func (s *intervalSet) add(start, end int64) {
@@ -58,6 +77,30 @@ type missingState struct {
 }
 
 func (m *missingState) getLevel(level int) *intervalSet { return &m.numbers[level-BundleLevel] }
+
+func (m *missingState) countTiles() (count int64) {
+	for _, set := range m.numbers {
+		for _, numbers := range set {
+			count += numbers.end - numbers.start
+		}
+	}
+	return count
+}
+
+// validate checks that the state describes only tiles left of the edge of a log of size.
+func (m *missingState) validate(size int64) error {
+	err := checkRange("first bundle", m.firstBundle, 0, findEdgeTile(BundleLevel, size).N)
+	for level := BundleLevel; err == nil && level < levelCount; level++ {
+		var start int64
+		for _, numbers := range *m.getLevel(level) {
+			if end := findEdgeTile(level, size).N; numbers.start < start || numbers.start >= numbers.end || numbers.end > end {
+				return fmt.Errorf("missing tiles of level %d include [%d, %d), expected an interval within [%d, %d)", level, numbers.start, numbers.end, start, end)
+			}
+			start = numbers.end + 1
+		}
+	}
+	return err
+}
 
 func (m *missingState) Wire(c *wire.Codec) {
 	wire.Int64(c, &m.firstBundle)
@@ -158,19 +201,33 @@ func (m *missingTiles) unpruneBundle() {
 	m.changed = true
 }
 
-func (m *missingTiles) listTiles(limit int) []tlog.Tile {
+// findEnd returns the number after the last missing tile of level that is below limit, or 0.
+func (m *missingTiles) findEnd(level int, limit int64) int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var tiles []tlog.Tile
-	for level := levelCount - 1; level >= BundleLevel; level-- {
-		for _, numbers := range slices.Backward(*m.state.getLevel(level)) {
-			for number := numbers.end - 1; number >= numbers.start; number-- {
-				if len(tiles) >= limit {
-					return tiles
-				}
-				tiles = append(tiles, makeFullTile(level, number))
+	return m.state.getLevel(level).findLastBelow(limit) + 1
+}
+
+func (m *missingTiles) listTiles(previous *tlog.Tile, limit int, requiresParent bool) (tiles []tlog.Tile) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	level, end := levelCount-1, int64(MaxSize)
+	if previous != nil {
+		level, end = previous.L, previous.N
+	}
+	for level >= BundleLevel && len(tiles) < limit {
+		end = m.state.getLevel(level).findLastBelow(end)
+		if end < 0 {
+			level, end = level-1, MaxSize
+			continue
+		}
+		if parentLevel := max(level, 0) + 1; requiresParent && parentLevel < levelCount {
+			if parents, isMissing := m.state.getLevel(parentLevel).find(end / TileWidth); isMissing {
+				end = parents.start * TileWidth
+				continue
 			}
 		}
+		tiles = append(tiles, makeFullTile(level, end))
 	}
 	return tiles
 }
@@ -178,10 +235,5 @@ func (m *missingTiles) listTiles(limit int) []tlog.Tile {
 func (m *missingTiles) countTiles() (missingCount, corruptCount int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, set := range m.state.numbers {
-		for _, numbers := range set {
-			missingCount += numbers.end - numbers.start
-		}
-	}
-	return missingCount, m.corruptCount
+	return m.state.countTiles(), m.corruptCount
 }

@@ -12,26 +12,80 @@ var firstScrubTile = makeFullTile(levelCount-1, 0)
 // NextMissing returns up to limit full tiles that are missing or corrupt, without I/O. Fill can
 // verify them in the order given: hash tiles from the top level down, then bundles, each newest
 // first. A tile stays listed, across restarts too, until it is filled or pruned.
-func (s *Store) NextMissing(limit int) []tlog.Tile { return s.missing.listTiles(limit) }
+func (s *Store) NextMissing(limit int) []tlog.Tile { return s.missing.listTiles(nil, limit, false) }
 
-// Fill verifies and stores a full tile from an untrusted peer's ReadTile. It fails with ErrMismatch
-// if data is wrong, and with a TileError if the tile's parent must be filled first. It ignores a
-// tile that NextMissing does not list. The tile is readable at once and durable after Maintain.
+// NextFillable is NextMissing for the tiles whose parents are stored, which Fill takes in any
+// order. Unless previous is nil, it starts after that tile.
+func (s *Store) NextFillable(previous *tlog.Tile, limit int) []tlog.Tile {
+	return s.missing.listTiles(previous, limit, true)
+}
+
+// IsComplete reports whether no tile is missing, now or after a crash.
+func (s *Store) IsComplete() bool {
+	return s.isCheckpointComplete.Load() && len(s.NextMissing(1)) == 0
+}
+
+// FindReadableStart returns the lowest index from which no entry or hash is pruned or missing.
+func (s *Store) FindReadableStart() int64 {
+	start := s.FirstIndex()
+	for level := BundleLevel; level < levelCount; level++ {
+		start = max(start, s.missing.findEnd(level, MaxSize)<<(TileHeight*(max(level, 0)+1)))
+	}
+	return start
+}
+
+// FindMissingEnd returns the index after the last missing bundle before beforeIndex, or 0.
+func (s *Store) FindMissingEnd(beforeIndex int64) int64 {
+	return s.missing.findEnd(BundleLevel, beforeIndex/TileWidth) * TileWidth
+}
+
+// TileData is a full tile from an untrusted peer's ReadTile.
+type TileData struct {
+	tlog.Tile
+	Data []byte
+}
+
+// Fill is FillTiles for one tile.
 func (s *Store) Fill(tile tlog.Tile, data []byte) error {
+	_, err := s.FillTiles([]TileData{{tile, data}})
+	return err
+}
+
+// FillTiles verifies tiles, stores those that NextMissing lists, and returns their number. It stores
+// none and fails with ErrMismatch if one is wrong, or with a TileError if the parent of one must be
+// filled first. The tiles are readable at once and durable after Maintain. Concurrent calls verify
+// and compress in parallel.
+func (s *Store) FillTiles(tiles []TileData) (storedCount int, err error) {
+	var verified []*verifiedTile
+	for _, tile := range tiles {
+		if size := s.Size(); !ContainsTile(size, tile.Tile) || tile.W != TileWidth {
+			return 0, fmt.Errorf("%w: tile %+v is not a full tile of a log of size %d", ErrOutOfRange, tile.Tile, size)
+		}
+		if s.missing.containsTile(tile.Tile) {
+			next, err := s.verifyTile(tile)
+			if err != nil {
+				return 0, err
+			}
+			verified = append(verified, next)
+		}
+	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	if size := s.Size(); !ContainsTile(size, tile) || tile.W != TileWidth {
-		return fmt.Errorf("%w: tile %+v is not a full tile of a log of size %d", ErrOutOfRange, tile, size)
+	if err := s.checkWritable(); err != nil {
+		return 0, err
 	}
-	if err := s.checkWritable(); err != nil || !s.missing.containsTile(tile) {
-		return err
+	for _, tile := range verified {
+		if !s.missing.containsTile(tile.Tile) {
+			continue
+		}
+		// A crash before the next checkpoint may lose the write, and the tile is then still listed.
+		if err := s.writeTile(tile); err != nil {
+			return storedCount, err
+		}
+		s.missing.removeTile(tile.Tile)
+		storedCount++
 	}
-	// A crash before the next checkpoint may lose the write, and the tile is then still listed.
-	err := s.storeUntrustedTile(tile, data)
-	if err == nil {
-		s.missing.removeTile(tile)
-	}
-	return err
+	return storedCount, nil
 }
 
 // Unprune is Fill for the last pruned bundle, and lowers FirstIndex by TileWidth. It ignores any
@@ -42,34 +96,52 @@ func (s *Store) Unprune(number int64, data []byte) error {
 	if err := s.checkWritable(); err != nil || number < 0 || number != s.missing.getFirstBundle()-1 {
 		return err
 	}
-	// A crash before the next checkpoint may lose the write, and the bundle is then still pruned.
-	err := s.storeUntrustedTile(makeFullTile(BundleLevel, number), data)
+	tile, err := s.verifyTile(TileData{makeFullTile(BundleLevel, number), data})
+	if err == nil {
+		// A crash before the next checkpoint may lose the write, and the bundle is then still pruned.
+		err = s.writeTile(tile)
+	}
 	if err == nil {
 		s.missing.unpruneBundle()
 	}
 	return err
 }
 
-// storeUntrustedTile verifies data against the tile's parent and writes it. The caller holds
-// maintenanceMutex.
-func (s *Store) storeUntrustedTile(tile tlog.Tile, data []byte) error {
+// A verifiedTile has the stored form of a tile: frame for a bundle, and otherwise nodes.
+type verifiedTile struct {
+	tlog.Tile
+	nodes *hashTile
+	frame []byte
+}
+
+// verifyTile checks tile against its parent.
+func (s *Store) verifyTile(tile TileData) (*verifiedTile, error) {
 	r := s.newReader()
 	defer r.close()
-	nodes, err := hashFullTile(tile, data)
+	nodes, err := hashFullTile(tile.Tile, tile.Data)
 	if err != nil {
-		return fmt.Errorf("%w: %s: %w", ErrMismatch, describeTile(tile), err)
+		return nil, fmt.Errorf("%w: %s: %w", ErrMismatch, describeTile(tile.Tile), err)
 	}
-	expectedRoot, err := r.readTileRoot(tile)
+	expectedRoot, err := r.readTileRoot(tile.Tile)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if nodes.getRoot() != expectedRoot {
-		return fmt.Errorf("%w: %s has root %v, expected %v", ErrMismatch, describeTile(tile), nodes.getRoot(), expectedRoot)
+		return nil, fmt.Errorf("%w: %s has root %v, expected %v", ErrMismatch, describeTile(tile.Tile), nodes.getRoot(), expectedRoot)
 	}
+	if tile.L != BundleLevel {
+		return &verifiedTile{Tile: tile.Tile, nodes: nodes}, nil
+	}
+	frame, err := compressBundle(tile.Data)
+	return &verifiedTile{Tile: tile.Tile, frame: frame}, err
+}
+
+// writeTile needs maintenanceMutex.
+func (s *Store) writeTile(tile *verifiedTile) error {
 	if tile.L == BundleLevel {
-		return s.recordFailure(s.files.writeBundle(tile.N, data))
+		return s.recordFailure(s.files.writeFrame(tile.N, tile.frame))
 	}
-	return s.recordFailure(s.files.writeHashTile(tile, nodes))
+	return s.recordFailure(s.files.writeHashTile(tile.Tile, tile.nodes))
 }
 
 func hashFullTile(tile tlog.Tile, data []byte) (*hashTile, error) {

@@ -211,7 +211,11 @@ func (c *committer) commitIfExecuted(head *schema.Head) {
 	}
 	c.head, c.view = head, pending.view
 	c.recent = append(c.recent[max(0, len(c.recent)-pbft.SlotCapacity):], head)
-	c.pending = slices.DeleteFunc(c.pending, func(p *pendingHead) bool { return p.Size <= head.Size })
+	committedCount := slices.Index(c.pending, pending) + 1
+	for _, committed := range c.pending[:committedCount] {
+		c.syncServer.observeCommit(committed.view)
+	}
+	c.pending = slices.Delete(c.pending, 0, committedCount)
 	c.executor.commitTimer.stop(head.Seal.Slot, c.scheduler.Now(), &c.counters.CommitDurations)
 	c.publisher.observeCommit(head)
 	if c.view.EndsEpoch() && !c.succeeded(c.extendChain([]schema.EpochLink{{Boundary: *head, Next: *c.view.Membership()}})) {

@@ -4,11 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"github.com/lomafreight/septet/internal/keystore"
 	"github.com/lomafreight/septet/internal/ledger"
-	"github.com/lomafreight/septet/internal/logstore"
 	"github.com/lomafreight/septet/internal/sched"
 	"github.com/lomafreight/septet/schema"
 )
@@ -17,13 +14,12 @@ const (
 	// maxUncompressedEntries take about 80 MiB of memory.
 	maxUncompressedEntries = 200_000
 	// scrubTileCount tiles are verified per maintenance run: 120 million entries in about 4 hours.
-	scrubTileCount   = 64
-	scrubPassPause   = 10 * time.Second
-	maxTilesPerFetch = 64
+	scrubTileCount = 64
+	scrubPassPause = 10 * time.Second
 )
 
 // The diskMaintenance does the background work on the disk: it compresses the log, saves heads,
-// finds damage, and fills missing or damaged tiles from peers.
+// and finds damage.
 type diskMaintenance struct {
 	*Node
 	maintaining               bool
@@ -32,11 +28,6 @@ type diskMaintenance struct {
 	areHeadsDue    bool
 	compressedSize int64
 	nextScrub      time.Duration
-
-	fetch   fetch
-	filling bool
-	// refusalCount counts the fetches since the last one that stored a tile.
-	refusalCount int
 }
 
 func (c *diskMaintenance) restore(stored *ledger.Stored) {
@@ -89,89 +80,4 @@ func (c *diskMaintenance) scrubSmallFiles() {
 		scrubViewMark := func() (bool, error) { return keystore.ScrubViewMark(c.config.KeyDirectory, c.consensus.viewMark) }
 		c.succeeded(c.ledger.RunScrub("view in the key directory", scrubViewMark))
 	}
-}
-
-// repair asks the next peer for tiles that a snapshot skipped or that were found damaged, and then
-// for the pruned bundles that follow a fetched snapshot.
-func (c *diskMaintenance) repair() {
-	now := c.scheduler.Now()
-	if c.filling || c.fetch.isOutstanding(now) {
-		return
-	}
-	request := new(FetchTiles)
-	for _, tile := range c.ledger.Log.NextMissing(maxTilesPerFetch) {
-		request.Tiles = append(request.Tiles, Tile{Level: uint8(tile.L - logstore.BundleLevel), Index: tile.N})
-	}
-	if len(request.Tiles) == 0 {
-		first := c.ledger.Log.FirstIndex() / logstore.TileWidth
-		for number := first - 1; number >= max(c.snapshots.getFirstRequiredBundle(), first-maxTilesPerFetch); number-- {
-			request.Tiles = append(request.Tiles, Tile{Index: number})
-		}
-	}
-	if len(request.Tiles) == 0 {
-		c.refusalCount = 0
-	} else if source := c.peers.selectSource(c.fetch.source, 1); source != nil {
-		c.refusalCount++
-		c.fetch.begin(source.ID, now)
-		c.peers.send(source.ID, request)
-	}
-}
-
-// isRefusedByAll reports whether each peer has had its turn since the last tile was stored.
-func (c *diskMaintenance) isRefusedByAll() bool { return c.refusalCount > len(c.peers.list) }
-
-func (t *Tile) toTlog() tlog.Tile {
-	return tlog.Tile{H: logstore.TileHeight, L: int(t.Level) + logstore.BundleLevel, N: t.Index, W: logstore.TileWidth}
-}
-
-func (c *diskMaintenance) serveTiles(to *peer, request *FetchTiles) {
-	c.peers.serve(to, func() Message {
-		reply, length := new(Tiles), 0
-		for _, tile := range request.Tiles {
-			data, err := c.ledger.Log.ReadTile(tile.toTlog())
-			if err == nil && (length == 0 || length+len(data) <= maxFetchBytes) {
-				length += len(data)
-				reply.Tiles = append(reply.Tiles, Tile{tile.Level, tile.Index, data})
-			}
-		}
-		return reply
-	})
-}
-
-func (c *diskMaintenance) receiveTiles(from *peer, reply *Tiles) {
-	if !c.fetch.end(from.ID) {
-		return
-	}
-	c.filling = true
-	view, log := c.committer.view, c.ledger.Log
-	firstRequired, isRefusedByAll := c.snapshots.getFirstRequiredBundle(), c.isRefusedByAll()
-	var err error
-	var hasStored bool
-	c.scheduler.Go(sched.Bulk, func() {
-		before := log.Stats()
-		for _, tile := range reply.Tiles {
-			if tile.Level == 0 && tile.Index >= firstRequired && tile.Index < before.FirstIndex/logstore.TileWidth {
-				err = log.Unprune(tile.Index, tile.Data)
-			} else {
-				err = log.Fill(tile.toTlog(), tile.Data)
-			}
-			if err != nil {
-				break
-			}
-		}
-		after := log.Stats()
-		hasStored = after.MissingTileCount < before.MissingTileCount || after.FirstIndex < before.FirstIndex
-		if len(reply.Tiles) == 0 && isRefusedByAll {
-			err = c.ledger.AbandonExpiredBackfill(view.Seal().Age, view.Parameters().Retention)
-		}
-	}, func() {
-		// A failed write is not lost here: it fails the next Maintain too.
-		if c.filling = false; errors.Is(err, logstore.ErrMismatch) {
-			c.peers.reportFault(from, err)
-		}
-		if hasStored {
-			c.refusalCount = 0
-			c.repair()
-		}
-	})
 }

@@ -89,7 +89,7 @@ func (e *evidenceStore) scrub() error {
 
 func (e *evidenceStore) serveFile(to *peer, request *FetchEvidence) {
 	if data := e.contents[request.File]; data != nil && len(data) <= maxFetchBytes {
-		e.peers.serve(to, func() Message { return &Evidence{data} })
+		e.syncServer.enqueueReply(to.ID, func() Message { return &Evidence{data} })
 	}
 }
 

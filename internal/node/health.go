@@ -25,7 +25,7 @@ func (n *Node) getImpairments() health.Impairments {
 		health.LacksCertificate.If(!n.selfMaintenance.hasCertificate()) |
 		health.Lagging.If(n.lag.isLagging(n.committer.getSize())) |
 		health.CannotWrite.If(n.failed) |
-		health.LacksLog.If(n.ledger.Log.Stats().MissingTileCount > 0) |
+		health.LacksLog.If(!n.ledger.HoldsRetainedLog()) |
 		n.diskHealth.getImpairments()
 }
 

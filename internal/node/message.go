@@ -66,6 +66,10 @@ type Announce struct {
 	Size        int64
 	Voting      bool
 	Impairments health.Impairments
+	// FirstIndex is that of the first entry that the sender has not pruned.
+	FirstIndex int64
+	// Backfill is for operators. It is nil if the sender holds the retained log.
+	Backfill *protocol.BackfillStatus
 	// Wait is the estimate for the sender's own backlog.
 	Wait time.Duration
 	// Backlog is for clients. It is nil unless the cluster is busy.
@@ -78,6 +82,8 @@ func (m *Announce) Wire(c *wire.Codec) {
 	wire.Int64(c, &m.Size)
 	c.Bool(&m.Voting)
 	wire.Uint16(c, &m.Impairments)
+	wire.Int64(c, &m.FirstIndex)
+	wire.Optional(c, &m.Backfill)
 	schema.WireDuration(c, &m.Wait)
 	wire.Optional(c, &m.Backlog)
 }
@@ -176,26 +182,30 @@ func (m *Entries) Wire(c *wire.Codec) {
 	m.Proof.Wire(c)
 }
 
-// FetchSnapshot asks for the state at the head of Size, from Cursor on. Size 0 asks the recipient
-// to offer its committed head, and to keep that state for the sender.
+// FetchSnapshot asks for the chunk that is SkipCount chunks after Cursor, in the state at the head of
+// Size. Size 0 asks the recipient to offer its committed head, and to keep that state for the sender.
 type FetchSnapshot struct {
-	Size   int64
-	Cursor state.SnapshotCursor
+	Size      int64
+	Cursor    state.SnapshotCursor
+	SkipCount uint8
 }
 
 // Wire implements wire.Message.
 func (m *FetchSnapshot) Wire(c *wire.Codec) {
 	wire.Int64(c, &m.Size)
 	m.Cursor.Wire(c)
+	wire.Uint8(c, &m.SkipCount)
 }
 
 // FetchStoredSnapshot is a FetchSnapshot of Size 0 that asks the recipient to offer its oldest
 // stored snapshot in a range of log ages. The offer has no Data.
 type FetchStoredSnapshot struct{ ledger.AgeRange }
 
-// SnapshotPart answers FetchSnapshot. Its Data is empty if the sender cannot.
+// SnapshotPart answers FetchSnapshot. Its Data is empty after the last chunk.
 type SnapshotPart struct {
 	FetchSnapshot
+	// IsStored marks the answer to FetchStoredSnapshot. IsRefused says that the sender lacks the state.
+	IsStored, IsRefused bool
 	// Head is set in an offer, whose Data is the right edge of the log. Otherwise Data is a chunk.
 	Head *schema.Head
 	Data []byte
@@ -204,6 +214,8 @@ type SnapshotPart struct {
 // Wire implements wire.Message.
 func (m *SnapshotPart) Wire(c *wire.Codec) {
 	m.FetchSnapshot.Wire(c)
+	c.Bool(&m.IsStored)
+	c.Bool(&m.IsRefused)
 	wire.Optional(c, &m.Head)
 	c.Bytes(&m.Data, logstore.MaxEdgeLength)
 }

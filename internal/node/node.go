@@ -100,10 +100,11 @@ type Node struct {
 	proposer        proposer
 	executor        executor
 	committer       committer
-	catchUp         catchUp
-	transfer        transfer
+	catchUp         *catchUp
+	backfill        *backfill
+	syncServer      *syncServer
 	diskMaintenance diskMaintenance
-	snapshots       snapshotKeeper
+	snapshots       *snapshotMaintenance
 	publisher       publisher
 	intake          intake
 	completion      completion
@@ -126,8 +127,8 @@ func Open(config Config) (*Node, error) {
 	n.diskHealth = newDiskHealth(&n.config, n.scheduler)
 	for _, owner := range []**Node{
 		&n.peers.Node, &n.startup.Node, &n.consensus.Node, &n.proposer.Node, &n.executor.Node, &n.committer.Node,
-		&n.catchUp.Node, &n.transfer.Node, &n.diskMaintenance.Node, &n.publisher.Node, &n.intake.Node, &n.completion.Node,
-		&n.signing.Node, &n.selfMaintenance.Node, &n.evidence.Node, &n.revocations.Node, &n.snapshots.Node,
+		&n.diskMaintenance.Node, &n.publisher.Node, &n.intake.Node, &n.completion.Node,
+		&n.signing.Node, &n.selfMaintenance.Node, &n.evidence.Node, &n.revocations.Node,
 		&n.adminRecovery.Node, &n.branchCheck.Node,
 	} {
 		*owner = n
@@ -187,9 +188,7 @@ func (n *Node) poll() {
 	n.consensus.reconcile()
 	n.committer.poll()
 	n.publisher.poll()
-	n.catchUp.advance()
-	n.diskMaintenance.repair()
-	n.snapshots.repair()
+	n.pollStateSync()
 	n.intake.poll()
 	n.signing.poll()
 	n.selfMaintenance.run()
@@ -200,9 +199,9 @@ func (n *Node) maintain() {
 	n.diskHealth.checkFiles(n.keys)
 	n.revocations.refresh()
 	n.branchCheck.fetchPrefix()
-	n.snapshots.maintain()
+	n.snapshots.maintainSnapshots()
 	n.diskMaintenance.maintain()
-	n.transfer.releaseIdleOffers()
+	n.syncServer.releaseIdleOffers()
 }
 
 // mayVote reports whether the Node may sign votes, cosignatures and attestations.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/internal/sched"
 	"github.com/lomafreight/septet/internal/transport"
 	"github.com/lomafreight/septet/schema"
 )
@@ -19,9 +18,6 @@ const (
 	// for muteDuration. No correct peer sends that many, even of a type that this version lacks.
 	maxFaultsPerPoll = 100
 	muteDuration     = 2 * time.Second
-	// A peer may fetch servingBurst at full speed, which covers a snapshot, and then servingRate.
-	servingRate  = 8 << 20 // bytes per second
-	servingBurst = 16 * time.Second
 	// faultLogInterval keeps a lying peer from filling the operator's log.
 	faultLogInterval = 10 * time.Second
 )
@@ -46,14 +42,10 @@ type peer struct {
 	// published is the peer's latest origin-signed head, unverified.
 	published *schema.Head
 	// The peer is responsive until silentAt. The other times limit how often it is answered.
-	silentAt, nextHeadUpdate, nextHelloReply, nextStoredOffer, nextEvidence, nextFaultLog time.Duration
-	// serving is set while a fetch from this peer is being answered.
-	serving bool
-	// servedUntil is when what it has fetched would end at servingRate.
-	servedUntil time.Duration
-	faultCount  int
-	mutedUntil  time.Duration
-	fragments   reassembly
+	silentAt, nextHeadUpdate, nextHelloReply, nextEvidence, nextFaultLog time.Duration
+	faultCount                                                           int
+	mutedUntil                                                           time.Duration
+	fragments                                                            reassembly
 	// gracePeriodCount counts its changes of signing key within the last rotationGracePeriod.
 	gracePeriodCount int
 	// nextPushedEpoch is that of the first link that pushChains sends next.
@@ -98,19 +90,19 @@ func (n *Node) dispatch(from *peer, message Message) error {
 	case *Freshness:
 		return n.names.Receive(from.ID, message.Payload)
 	case *FetchEntries:
-		n.catchUp.serveEntries(from, message)
+		n.syncServer.serveEntries(from.ID, message)
 	case *Entries:
-		n.catchUp.receiveEntries(from, message)
+		n.catchUp.receiveEntries(from.ID, message)
 	case *FetchSnapshot:
-		n.transfer.servePart(from, message)
+		n.syncServer.serveSnapshot(from.ID, message)
 	case *FetchStoredSnapshot:
-		n.transfer.offerStoredSnapshot(from, message)
+		n.syncServer.offerStoredSnapshot(from.ID, message)
 	case *SnapshotPart:
-		n.transfer.receivePart(from, message)
+		n.receiveSnapshotPart(from.ID, message)
 	case *FetchTiles:
-		n.diskMaintenance.serveTiles(from, message)
+		n.syncServer.serveTiles(from.ID, message)
 	case *Tiles:
-		n.diskMaintenance.receiveTiles(from, message)
+		n.backfill.receiveTiles(from.ID, message)
 	case *FetchEvidence:
 		n.evidence.serveFile(from, message)
 	case *Evidence:
@@ -237,36 +229,6 @@ func (t *peerTable) broadcast(message Message) {
 	}
 }
 
-// serve answers a fetch off the loop. A peer gets one answer at a time.
-func (t *peerTable) serve(to *peer, buildReply func() Message) {
-	if to.serving {
-		return
-	}
-	to.serving = true
-	var reply []byte
-	t.scheduler.Go(sched.Urgent, func() { reply = Messages.Marshal(buildReply()) }, func() {
-		now := t.scheduler.Now()
-		to.servedUntil = max(to.servedUntil, now) + time.Duration(len(reply))*time.Second/servingRate
-		t.scheduler.After(to.servedUntil-now-servingBurst, func() {
-			to.serving = false
-			for _, payload := range splitReply(reply) {
-				t.config.Network.Send(to.ID, transport.LaneBulk, payload)
-			}
-		})
-	})
-}
-
-// selectSource returns the next responsive peer after previous that has announced minSize.
-func (t *peerTable) selectSource(previous schema.MemberID, minSize int64) *peer {
-	start := slices.IndexFunc(t.list, func(p *peer) bool { return p.ID == previous })
-	for offset := range t.list {
-		if candidate := t.list[(start+1+offset)%len(t.list)]; t.isResponsive(candidate) && candidate.announced.Size >= minSize {
-			return candidate
-		}
-	}
-	return nil
-}
-
 func (t *peerTable) poll() {
 	for _, other := range t.list {
 		other.faultCount = 0
@@ -281,6 +243,7 @@ func (t *peerTable) poll() {
 
 func (t *peerTable) buildAnnounce() *Announce {
 	announce := &Announce{Epoch: t.chain.Epoch(), Size: t.committer.getSize(), Voting: t.mayVote(), Impairments: t.getImpairments(), Wait: t.intake.estimateOwnWait()}
+	announce.FirstIndex, announce.Backfill = t.ledger.Log.FirstIndex(), t.getBackfillStatus()
 	if wait := t.intake.estimateWait(); announce.Voting && wait >= protocol.MinReportedWait {
 		announce.Backlog = &protocol.BacklogReport{Member: t.self, Size: announce.Size, Wait: wait}
 		announce.Backlog.Signature = schema.Sign(t.keys.Signing, announce.Backlog.SignedMessage(t.chain.GenesisHash()))

@@ -163,7 +163,7 @@ func (u *selfMaintenance) advanceCeremony() {
 }
 
 func (u *selfMaintenance) postCeremonyStep() bool {
-	return u.ceremonyPayload != nil && u.submit(dutyCeremony, &schema.KeyCeremony{Payload: u.ceremonyPayload}, nil, nil)
+	return u.ceremonyPayload != nil && u.mayAdvanceCeremony() && u.submit(dutyCeremony, &schema.KeyCeremony{Payload: u.ceremonyPayload}, nil, nil)
 }
 
 // requestResharing has the cluster replace shares that this member has lost.

@@ -56,6 +56,7 @@ func (n *Node) Stats() Stats {
 		Counters:             n.counters, Voters: n.peers.countVoters(), Quorum: n.chain.Latest().Quorum(),
 		Latency: n.intake.estimator.latency, Names: n.names.Stats(), Log: n.ledger.Log.Stats(), DamagedFileCount: n.ledger.CountDamagedFiles() + n.diskHealth.restoreCount,
 	}
+	stats.SnapshotsInstalled, stats.SnapshotsRepaired = n.catchUp.installedCount, n.snapshots.repairedCount
 	if n.signing.issuer != nil {
 		stats.Issuer = n.signing.issuer.Stats()
 	}
@@ -73,6 +74,7 @@ func (n *Node) Status() protocol.Status {
 		Parameters: *view.Parameters(), Admins: *view.Admins(), Evidence: slices.Clone(n.evidence.stored),
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
+	status.Backfill = n.getBackfillStatus()
 	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
 	if n.config.CountRecoveryConnections != nil {
 		status.Recovery = n.config.CountRecoveryConnections()
@@ -90,6 +92,9 @@ func (n *Node) Status() protocol.Status {
 		described.Impairments = n.peers.getPeerImpairments(other)
 		if core := n.consensus.core; core != nil {
 			described.RoundTrip, _ = core.RoundTripTime(other.ID)
+		}
+		if n.peers.isResponsive(other) {
+			described.Backfill = other.announced.Backfill
 		}
 		status.Peers = append(status.Peers, described)
 	}
@@ -110,6 +115,8 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 		return protocol.PhaseStarting, fmt.Sprintf("a quorum of %d members; no reply from %s", latest.Quorum(), strings.Join(n.startup.listMissing(), ", "))
 	case !n.startup.isComplete():
 		return protocol.PhaseStarting, fmt.Sprintf("catch-up from size %d to %d", n.executor.tree.Size, n.committer.getTargetSize())
+	case !n.peers.isMember && !n.mayAdvanceCeremony():
+		return protocol.PhaseLearner, "its backfill of the retained log"
 	case !n.peers.isMember:
 		return protocol.PhaseLearner, "the resharing of a membership change, which waits for " + strings.Join(n.listCeremonyLaggards(), ", ")
 	case !n.keys.MayVote() && !n.hasQuorum():

@@ -56,7 +56,7 @@ func (n *Node) openStorage() (err error) {
 	n.executor.restore(stored)
 	n.committer.restore(stored)
 	n.diskMaintenance.restore(stored)
-	n.snapshots.restore(stored)
+	n.openStateSync(stored)
 	n.publisher.restore(stored)
 	return n.evidence.open()
 }

@@ -1,12 +1,10 @@
 package node
 
 import (
-	"errors"
-	"fmt"
 	"maps"
+	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/sched"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
@@ -14,221 +12,265 @@ import (
 )
 
 const (
-	// offerTimeout is how long a source keeps an old state for a peer that has stopped fetching it.
-	offerTimeout = 30 * time.Second
-	// storedOfferInterval limits how often a peer can have a stored snapshot's checksum verified.
-	storedOfferInterval = time.Second
+	// chunkWindow is the number of chunks that may be requested ahead of verification.
+	chunkWindow = 12
+	// minStallTimeout doubles with each download in a row that stalls, up to maxFetchTimeout.
+	minStallTimeout = 2 * time.Second
 )
 
-// The transfer fetches a snapshot: of the current state when replay would take too long, and of a
-// past state for the snapshotKeeper. Each chunk is proven against a committed seal on arrival. A
-// source that lies or times out is abandoned, and the transfer starts again with the next one.
-type transfer struct {
-	*Node
-	fetch    fetch
-	download *download
-	// offers holds the state that each peer is fetching from this replica.
-	offers map[schema.MemberID]*offer
+// A snapshotDownloader fetches one snapshot at a time. It takes the largest head that sources offer,
+// and then asks every peer for chunks of that state, a different one each. Each chunk is proven against
+// the head's seal, so a source that lies or fails costs only the chunks that were assigned to it.
+type snapshotDownloader struct {
+	*syncEnvironment
+	class        sched.Class
+	download     *download
+	stallTimeout time.Duration
 }
 
-type download struct {
-	// isRepair marks the download of a past state, which yields to that of the current one.
-	isRepair bool
-	// checkOffer refuses a head that is genuine but not the one requested.
-	checkOffer func(*schema.Head) error
-	// head, edge and restorer are nil until the source's offer has arrived.
+// A fetchedSnapshot is an accepted offer, with the chunks that have been verified for it.
+type fetchedSnapshot struct {
 	head     *schema.Head
 	edge     []byte
 	restorer *state.Restorer
-	// restoring is set while a job owns the restorer.
-	restoring bool
 }
 
-type offer struct {
-	// view is nil for a stored snapshot.
-	view *state.View
-	// Once the offer is listed, only the peer's serve jobs use head. They do not overlap.
-	head   *schema.Head
-	expiry time.Duration
+// An offerCheck reports whether an offer with a verified head is usable. An error is the source's
+// fault. It runs off the loop.
+type offerCheck func(offer *SnapshotPart) (isUsable bool, err error)
+
+type download struct {
+	checkOffer offerCheck
+	// awaited lists the sources whose offers have not arrived. The unchecked offers include those.
+	awaited             []schema.MemberID
+	uncheckedOfferCount int
+	// snapshot is the largest offer so far, and is final once sources is not nil.
+	snapshot     *fetchedSnapshot
+	offeredSizes map[schema.MemberID]int64
+	// deadline ends the wait for offers, and later that for the next chunk.
+	deadline time.Duration
+
+	sources map[schema.MemberID]*chunkSource
+	// cursors has the cursor of each verified chunk, and then that of the next one.
+	cursors []state.SnapshotCursor
+	// received holds the unverified chunks by index.
+	received map[int]receivedChunk
+	// isVerifying is set while a job owns the restorer.
+	isVerifying bool
 }
 
-func (t *transfer) isActive() bool { return t.download != nil && !t.download.isRepair }
-
-// isWaiting reports whether the download awaits a reply or its verification.
-func (t *transfer) isWaiting() bool {
-	return t.download != nil && (t.download.restoring || t.fetch.isOutstanding(t.scheduler.Now()))
+type chunkSource struct {
+	timer fetchTimer
+	// index is that of the chunk that was requested last.
+	index int
+	// isExcluded is set once the source has refused, or sent an invalid chunk.
+	isExcluded bool
 }
 
-func (d *download) isComplete() bool { return d != nil && d.restorer != nil && d.restorer.IsComplete() }
-
-// advance takes the next step. No job may own the ledger.
-func (t *transfer) advance() {
-	if !t.isActive() {
-		t.download = nil
-	}
-	switch {
-	case t.isWaiting():
-	case t.download.isComplete():
-		t.install(t.download)
-	default:
-		minSize := max(t.executor.tree.Size+1, t.ledger.GetMinSnapshotSize(), t.committer.getTargetSize()-maxReplayGap/2)
-		if source := t.peers.selectSource(t.fetch.source, minSize); source != nil {
-			t.logger.Info("fetching a snapshot", "source", source.Name)
-			t.download = &download{checkOffer: func(head *schema.Head) error {
-				if head.Size < minSize {
-					return fmt.Errorf("offered snapshot has size %d, expected at least %d", head.Size, minSize)
-				}
-				return nil
-			}}
-			t.request(source.ID, &FetchSnapshot{})
-		}
-	}
+type receivedChunk struct {
+	source schema.MemberID
+	data   []byte
 }
 
-func (t *transfer) request(source schema.MemberID, request Message) {
-	t.fetch.begin(source, t.scheduler.Now())
-	t.peers.send(source, request)
-}
+func (d *download) getNextIndex() int { return len(d.cursors) - 1 }
 
-// receivePart continues the download. After an error no request is outstanding, so the next
-// advance or repair starts again.
-func (t *transfer) receivePart(from *peer, part *SnapshotPart) {
-	d := t.download
-	if d == nil || d.restoring || part.FetchSnapshot != d.buildRequest() || !t.fetch.end(from.ID) || d.isRefusal(part) {
+func (d *download) isComplete() bool { return d.cursors[d.getNextIndex()].IsEnd() }
+
+func (s *snapshotDownloader) isActive() bool { return s.download != nil }
+
+// startDownload sends request, which asks for an offer, to each of sources.
+func (s *snapshotDownloader) startDownload(sources []schema.MemberID, request Message, checkOffer offerCheck) {
+	if len(sources) == 0 {
 		return
 	}
-	d.restoring = true
-	chain, class := t.chain, sched.Urgent
-	if d.isRepair {
-		class = sched.Bulk
+	s.stallTimeout = max(s.stallTimeout, minStallTimeout)
+	s.download = &download{
+		checkOffer: checkOffer, awaited: sources, uncheckedOfferCount: len(sources), deadline: s.scheduler.Now() + s.stallTimeout,
+		offeredSizes: map[schema.MemberID]int64{}, cursors: []state.SnapshotCursor{{}}, received: map[int]receivedChunk{},
 	}
-	var err error
-	t.scheduler.Go(class, func() { err = d.addPart(part, chain) }, func() {
-		d.restoring = false
-		switch {
-		case t.download != d:
-		case err != nil:
-			t.peers.reportFault(from, ignoreUnknownEpoch(err))
-			t.download = &download{isRepair: d.isRepair}
-		case d.isComplete():
-			t.catchUp.advance()
-		default:
-			request := d.buildRequest()
-			t.request(from.ID, &request)
-		}
-	})
+	for _, source := range sources {
+		s.peers.send(source, request)
+	}
 }
 
-func (d *download) isRefusal(part *SnapshotPart) bool {
-	if d.head != nil {
-		return len(part.Data) == 0
+func (s *snapshotDownloader) endDownload() { s.download, s.stallTimeout = nil, 0 }
+
+// takeSnapshot ends a complete download and returns its result. Otherwise it returns nil.
+func (s *snapshotDownloader) takeSnapshot() *fetchedSnapshot {
+	d := s.download
+	if d == nil || !d.isComplete() {
+		return nil
 	}
-	return part.Head == nil || len(part.Data) == 0 && !d.isRepair
+	s.endDownload()
+	return d.snapshot
 }
 
-func (d *download) addPart(part *SnapshotPart, chain *verify.Chain) (err error) {
-	if d.head != nil {
-		return d.restorer.AddChunk(part.Data)
-	}
-	if err := chain.VerifyHead(part.Head); err != nil {
-		return err
-	}
-	if err := d.checkOffer(part.Head); err != nil {
-		return err
-	}
-	d.head, d.edge = part.Head, part.Data
-	d.restorer, err = state.NewRestorer(chain.Genesis(), d.head.Seal, d.head.Size)
-	return err
-}
-
-func (d *download) buildRequest() FetchSnapshot {
-	if d.restorer == nil {
-		return FetchSnapshot{}
-	}
-	return FetchSnapshot{Size: d.head.Size, Cursor: d.restorer.Cursor()}
-}
-
-func (t *transfer) install(d *download) {
-	if t.download = nil; d.head.Size <= t.executor.tree.Size {
+// continueDownload takes the steps that are due. It ends a download that has failed.
+func (s *snapshotDownloader) continueDownload() {
+	d := s.download
+	if d == nil || d.isComplete() {
 		return
 	}
-	source := t.peers.find(t.fetch.source)
-	var edgeErr error
-	t.executor.modifyLedger(func() ([]*ledger.Batch, error) {
-		machine, err := d.restorer.Finish()
-		if err != nil {
-			return nil, err
-		}
-		batches, err := t.ledger.Install(d.head, d.edge, machine)
-		if errors.Is(err, ledger.ErrUnproven) {
-			edgeErr = err
-			return nil, nil
-		}
-		return batches, err
-	}, func(batches []*ledger.Batch) {
-		if t.peers.reportFault(source, edgeErr); len(batches) == 0 {
+	if d.sources == nil {
+		if d.uncheckedOfferCount > 0 && s.scheduler.Now() < d.deadline {
 			return
 		}
-		t.logger.Info("installed a snapshot", "size", d.head.Size)
-		t.counters.SnapshotsInstalled++
-		t.catchUp.goal = d.head
-		t.intake.observeReplay()
-		t.snapshots.isRequired = true
-	})
-}
-
-func (t *transfer) addOffer(to *peer, offered *offer) {
-	if t.offers == nil {
-		t.offers = map[schema.MemberID]*offer{}
+		if d.snapshot == nil {
+			s.abandonDownload()
+			return
+		}
+		s.logger.Info("fetching a snapshot", "size", d.snapshot.head.Size)
+		d.sources, d.deadline = map[schema.MemberID]*chunkSource{}, s.scheduler.Now()+s.stallTimeout
 	}
-	t.offers[to.ID], offered.expiry = offered, t.scheduler.Now()+offerTimeout
+	s.verifyNextChunk(d)
+	// Of more than f sources one is correct, and will deliver however slow the link is.
+	sources := s.listChunkSources(d)
+	if !d.isVerifying && len(sources) <= s.getMaxFaulty() && s.scheduler.Now() >= d.deadline {
+		s.abandonDownload()
+		return
+	}
+	for _, id := range sources {
+		s.requestChunk(d, id)
+	}
 }
 
-// offerStoredSnapshot refuses while the cluster is busy, since a repair can wait.
-func (t *transfer) offerStoredSnapshot(to *peer, request *FetchStoredSnapshot) {
-	offered := new(offer)
-	t.addOffer(to, offered)
-	mayRead := !t.intake.isBusy() && t.isDue(&to.nextStoredOffer, storedOfferInterval)
-	t.peers.serve(to, func() Message {
-		if mayRead {
-			if head, err := t.ledger.FindSnapshot(request.AgeRange); err == nil {
-				offered.head = head
+func (s *snapshotDownloader) abandonDownload() {
+	if s.scheduler.Now() >= s.download.deadline {
+		s.stallTimeout = min(2*s.stallTimeout, maxFetchTimeout)
+	}
+	s.download = nil
+}
+
+// listChunkSources returns the responsive peers that may hold the state.
+func (s *snapshotDownloader) listChunkSources(d *download) (ids []schema.MemberID) {
+	for _, source := range s.peers.listSources() {
+		if d.sources[source.id] == nil {
+			d.sources[source.id] = new(chunkSource)
+		}
+		if !d.sources[source.id].isExcluded && max(source.size, d.offeredSizes[source.id]) >= d.snapshot.head.Size {
+			ids = append(ids, source.id)
+		}
+	}
+	return ids
+}
+
+func (s *snapshotDownloader) requestChunk(d *download, id schema.MemberID) {
+	source, now, next := d.sources[id], s.scheduler.Now(), d.getNextIndex()
+	if source.timer.isOutstanding(now) {
+		return
+	}
+	if index, found := d.selectChunk(now); found {
+		source.index = index
+		source.timer.recordRequest(now)
+		s.peers.send(id, &FetchSnapshot{Size: d.snapshot.head.Size, Cursor: d.cursors[next], SkipCount: uint8(index - next)})
+	}
+}
+
+// selectChunk returns the first chunk in the window that is neither received nor requested, or else
+// the first whose requests are all late.
+func (d *download) selectChunk(now time.Duration) (index int, found bool) {
+	requestTimes := map[int]time.Duration{}
+	for _, source := range d.sources {
+		if !source.isExcluded && source.timer.isOutstanding(now) {
+			requestTimes[source.index] = max(requestTimes[source.index], source.timer.start)
+		}
+	}
+	for _, mayDuplicate := range []bool{false, true} {
+		for index := d.getNextIndex(); index < d.getNextIndex()+chunkWindow; index++ {
+			_, isReceived := d.received[index]
+			requestTime, isRequested := requestTimes[index]
+			if !isReceived && (!isRequested || mayDuplicate && now-requestTime >= fetchHedgeDelay) {
+				return index, true
 			}
 		}
-		return &SnapshotPart{Head: offered.head}
+	}
+	return 0, false
+}
+
+func (s *snapshotDownloader) receivePart(from schema.MemberID, part *SnapshotPart) {
+	switch d := s.download; {
+	case d == nil:
+	case part.Size == 0:
+		s.receiveOffer(d, from, part)
+	case d.sources[from] != nil && part.Size == d.snapshot.head.Size:
+		d.receiveChunk(from, part, s.scheduler.Now())
+		s.continueDownload()
+	}
+}
+
+func (s *snapshotDownloader) receiveOffer(d *download, from schema.MemberID, offer *SnapshotPart) {
+	index := slices.Index(d.awaited, from)
+	if index < 0 || d.sources != nil {
+		return
+	}
+	d.awaited = slices.Delete(d.awaited, index, index+1)
+	chain := s.getChain()
+	var offered *fetchedSnapshot
+	var err error
+	s.scheduler.Go(s.class, func() { offered, err = verifyOffer(offer, chain, d.checkOffer) }, func() {
+		s.peers.reportSourceFault(from, ignoreUnknownEpoch(err))
+		d.uncheckedOfferCount--
+		if offered != nil && d.sources == nil {
+			d.offeredSizes[from], d.deadline = offered.head.Size, min(d.deadline, s.scheduler.Now()+fetchHedgeDelay)
+			if d.snapshot == nil || offered.head.Size > d.snapshot.head.Size {
+				d.snapshot = offered
+			}
+		}
+		s.continueDownload()
 	})
 }
 
-func (t *transfer) servePart(to *peer, request *FetchSnapshot) {
-	if request.Size == 0 && t.committer.head != nil {
-		t.addOffer(to, &offer{view: t.committer.view, head: t.committer.head})
+// verifyOffer returns nil for a refusal, or for an offer that is not usable.
+func verifyOffer(offer *SnapshotPart, chain *verify.Chain, checkOffer offerCheck) (*fetchedSnapshot, error) {
+	if offer.Head == nil {
+		return nil, nil
 	}
-	offered := t.offers[to.ID]
-	if offered != nil {
-		offered.expiry = t.scheduler.Now() + offerTimeout
+	if err := chain.VerifyHead(offer.Head); err != nil {
+		return nil, err
 	}
-	t.peers.serve(to, func() Message {
-		reply := &SnapshotPart{FetchSnapshot: *request}
-		var data []byte
-		var err error
-		switch {
-		case offered == nil || offered.head == nil:
-		case request.Size == 0:
-			reply.Head = offered.head
-			data, err = t.ledger.Log.ExportEdge(offered.head.Size)
-		case request.Size != offered.head.Size:
-		case offered.view != nil:
-			data, _, err = offered.view.EncodeSnapshotChunk(request.Cursor)
-		default:
-			data, err = t.ledger.ReadSnapshotChunk(offered.head, request.Cursor)
-		}
+	if isUsable, err := checkOffer(offer); !isUsable || err != nil {
+		return nil, err
+	}
+	restorer, err := state.NewRestorer(chain.Genesis(), offer.Head.Seal, offer.Head.Size)
+	if err != nil {
+		return nil, err
+	}
+	return &fetchedSnapshot{head: offer.Head, edge: offer.Data, restorer: restorer}, nil
+}
+
+// receiveChunk also takes a reply whose request has timed out.
+func (d *download) receiveChunk(from schema.MemberID, part *SnapshotPart, now time.Duration) {
+	source, base := d.sources[from], slices.Index(d.cursors, part.Cursor)
+	source.isExcluded = source.isExcluded || part.IsRefused
+	if source.isExcluded || base < 0 || part.SkipCount >= chunkWindow {
+		return
+	}
+	index := base + int(part.SkipCount)
+	if index == source.index {
+		source.timer.recordReply(now)
+	}
+	if _, isReceived := d.received[index]; !isReceived && index >= d.getNextIndex() {
+		d.received[index] = receivedChunk{from, part.Data}
+	}
+}
+
+func (s *snapshotDownloader) verifyNextChunk(d *download) {
+	chunk, isReceived := d.received[d.getNextIndex()]
+	if !isReceived || d.isVerifying {
+		return
+	}
+	d.isVerifying = true
+	var err error
+	s.scheduler.Go(s.class, func() { err = d.snapshot.restorer.AddChunk(chunk.data) }, func() {
+		d.isVerifying = false
 		if err == nil {
-			reply.Data = data
+			delete(d.received, d.getNextIndex())
+			d.cursors, d.deadline = append(d.cursors, d.snapshot.restorer.Cursor()), s.scheduler.Now()+s.stallTimeout
+		} else {
+			s.peers.reportSourceFault(chunk.source, err)
+			d.sources[chunk.source].isExcluded = true
+			maps.DeleteFunc(d.received, func(_ int, other receivedChunk) bool { return other.source == chunk.source })
 		}
-		return reply
+		s.continueDownload()
 	})
-}
-
-func (t *transfer) releaseIdleOffers() {
-	maps.DeleteFunc(t.offers, func(_ schema.MemberID, o *offer) bool { return t.scheduler.Now() > o.expiry })
 }

@@ -78,6 +78,8 @@ type Status struct {
 	PendingMembers []schema.Member `json:"pending_members,omitempty"`
 	// RecoveredMark replaces LearnerMark from an admin recovery until the member's key has rotated.
 	RecoveredMark *schema.Hash `json:"recovered_mark,omitempty"`
+	// Backfill is set while the replica does not hold the retained log.
+	Backfill *BackfillStatus `json:"backfill,omitempty"`
 	// LearnerMark is set on a member that has lost its data.
 	LearnerMark *schema.Hash      `json:"learner_mark,omitempty"`
 	Parameters  schema.Parameters `json:"parameters"`
@@ -116,6 +118,8 @@ type PeerStatus struct {
 	// Size is that of the latest head that the peer has announced.
 	Size      int64         `json:"size"`
 	RoundTrip time.Duration `json:"round_trip_ns"`
+	// Backfill is the progress that a responsive peer has announced.
+	Backfill *BackfillStatus `json:"backfill,omitempty"`
 }
 
 // EvidenceStatus describes a stored proof of misbehaviour.

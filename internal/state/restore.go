@@ -44,6 +44,12 @@ func (r *Restorer) Cursor() SnapshotCursor { return r.cursor }
 // IsComplete reports whether every chunk has been added.
 func (r *Restorer) IsComplete() bool { return r.cursor.IsEnd() }
 
+// FindParameters returns the parameters in the state, which the first chunk holds.
+func (r *Restorer) FindParameters() (parameters schema.Parameters, found bool) {
+	record, found := loadRecord[cluster](r.parts[partRecords], clusterKey)
+	return record.Parameters, found
+}
+
 // AddChunk verifies and adds the chunk at Cursor. After an error the Restorer is unchanged, and
 // the caller can ask another source for the same chunk.
 func (r *Restorer) AddChunk(encoded []byte) error {

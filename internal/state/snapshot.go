@@ -97,19 +97,35 @@ func (s *snapshotChunk) makeSelection() trie.Selection {
 
 func makeMaxKey() trie.Key { return trie.Key(bytes.Repeat([]byte{0xff}, len(trie.Key{}))) }
 
+// findChunk returns the chunk at cursor without its proof, and the trie that holds its leaves.
+func (v *View) findChunk(cursor SnapshotCursor) (snapshotChunk, trie.Trie) {
+	source := [partCount]trie.Trie{v.records, v.names}[cursor.part]
+	chunk, content := snapshotChunk{cursor: cursor, last: makeMaxKey()}, 0
+	for key, value := range source.From(cursor.first) {
+		content += len(key) + len(value)
+		if content >= minChunkContent {
+			chunk.last = key
+			break
+		}
+	}
+	return chunk, source
+}
+
+// SkipSnapshotChunks returns the cursor that is chunkCount chunks after cursor, or the end.
+func (v *View) SkipSnapshotChunks(cursor SnapshotCursor, chunkCount int) SnapshotCursor {
+	for ; chunkCount > 0 && !cursor.IsEnd(); chunkCount-- {
+		chunk, _ := v.findChunk(cursor)
+		cursor = chunk.getNextCursor()
+	}
+	return cursor
+}
+
 // EncodeSnapshotChunk returns the chunk at cursor, which may be untrusted, and the next cursor.
 func (v *View) EncodeSnapshotChunk(cursor SnapshotCursor) (encoded []byte, next SnapshotCursor, err error) {
 	if cursor.IsEnd() {
 		return nil, next, errors.New("snapshot cursor is past the last chunk")
 	}
-	source := [partCount]trie.Trie{v.records, v.names}[cursor.part]
-	chunk, content := snapshotChunk{cursor: cursor, last: makeMaxKey()}, 0
-	for key, value := range source.From(cursor.first) {
-		if content += len(key) + len(value); content >= minChunkContent {
-			chunk.last = key
-			break
-		}
-	}
+	chunk, source := v.findChunk(cursor)
 	chunk.proof, err = trie.ProveDelta(trie.Version{}, trie.Version{Trie: source, Selection: chunk.makeSelection()}, maxChunkProofLength)
 	if err != nil {
 		return nil, next, fmt.Errorf("encode snapshot chunk: %w", err)
