@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"github.com/lomafreight/septet/schema"
@@ -11,118 +10,139 @@ import (
 const (
 	WindowRequests = 2048
 	WindowBytes    = 1 << 20
+	// MaxSenderCost is the most that a window can cost, in units of MeasureCost.
+	MaxSenderCost = WindowRequests + WindowBytes/bytesPerUnit
 )
 
-// shortLaneLength is the length of the normal lane below which duplicates are removed.
-const shortLaneLength = 64
-
-// A Pool holds the requests that wait at the leader. It does not look inside them: a batch may
-// hold invalid requests, which a WasteMeter bounds.
+// A Pool holds verified requests at the leader, from their arrival until their slot has executed.
+// It proposes each once, however many members send it.
 //
-// Each sender has two lanes. The urgent one carries control operations and overdue requests,
-// which every replica forwards. In the normal one, duplicates come from the early hedges of clients.
+// Each sender has two lanes, each bounded by MaxSenderCost. The urgent one carries the requests that
+// all members watch. The zero value is ready to use.
 type Pool struct {
 	urgent, normal lane
-	urgentDigests  map[schema.Hash]bool // waiting, or proposed and not yet executed
-	// normalSenders holds the sender of each such request that found the normal lane short. It is in
-	// the next batch, so a liar cannot delay another sender's request by forwarding it first.
-	normalSenders map[schema.Hash]schema.MemberID
+	entries        map[schema.Hash]*poolEntry
+	// proposed holds the entries that have been taken, in slot order.
+	proposed []*poolEntry
 }
 
-// Add queues a request, unless it overflows the sender's window or is a known duplicate.
-func (p *Pool) Add(sender schema.MemberID, request []byte, urgent bool) {
-	if !urgent {
-		p.addNormal(sender, request)
-		return
-	}
-	if digest := sha256.Sum256(request); !p.urgentDigests[digest] && p.urgent.add(sender, request) {
-		if p.urgentDigests == nil {
-			p.urgentDigests = map[schema.Hash]bool{}
-		}
-		p.urgentDigests[digest] = true
-	}
-}
-
-func (p *Pool) addNormal(sender schema.MemberID, request []byte) {
-	if p.normal.length >= shortLaneLength {
-		p.normal.add(sender, request)
-		return
-	}
-	digest := sha256.Sum256(request)
-	if first, isKnown := p.normalSenders[digest]; (!isKnown || first == sender) && p.normal.add(sender, request) {
-		if p.normalSenders == nil {
-			p.normalSenders = map[schema.Hash]schema.MemberID{}
-		}
-		p.normalSenders[digest] = sender
-	}
-}
-
-// Forget lets the request with digest be added again, once its batch has executed.
-func (p *Pool) Forget(digest schema.Hash) {
-	delete(p.urgentDigests, digest)
-	delete(p.normalSenders, digest)
-}
-
-// ForgetProposed lets every request be added again, after proposals may have been discarded.
-func (p *Pool) ForgetProposed() { p.urgentDigests, p.normalSenders = nil, nil }
-
-// Len returns the number of waiting requests.
-func (p *Pool) Len() int { return p.urgent.length + p.normal.length }
-
-// TakeBatch removes requests within the limits, one from each sender in turn. Urgent requests go
-// first, and fill at most half of the batch.
-func (p *Pool) TakeBatch(maxRequests, maxBytes int) (batch Batch) {
-	usedBytes := p.urgent.take(&batch, maxRequests/2, maxBytes/2)
-	p.normal.take(&batch, maxRequests, maxBytes-usedBytes)
-	return batch
-}
-
-// A Batch is requests with the sender of each.
-type Batch struct {
-	Requests [][]byte
-	Senders  []schema.MemberID
+type poolEntry struct {
+	digest  schema.Hash
+	request []byte
+	// windows are those in which it waits. It waits in each sender's, so that a faulty member cannot
+	// delay another's request by sending it first. Once it is taken, only its source remains.
+	windows []*window
+	isTaken bool
+	slot    uint64
 }
 
 type lane struct {
-	windows []*window // those that are not empty, in the order of their turns
-	length  int
+	windows  []*window
+	nextTurn int
 }
 
 type window struct {
-	sender   schema.MemberID
-	requests [][]byte
-	bytes    int
+	sender schema.MemberID
+	queue  []*poolEntry
+	// cost covers the queue, and what was taken from it and has not executed.
+	cost int
 }
 
-func (l *lane) add(sender schema.MemberID, request []byte) bool {
+// Add queues and retains a request, and reports whether it did. It does not if the request is already
+// proposed or in the sender's window, or if that window is full.
+func (p *Pool) Add(sender schema.MemberID, digest schema.Hash, request []byte, isUrgent bool) bool {
+	selected := &p.normal
+	if isUrgent {
+		selected = &p.urgent
+	}
+	w, entry := selected.getWindow(sender), p.entries[digest]
+	if w.cost >= MaxSenderCost || entry != nil && (entry.isTaken || slices.Contains(entry.windows, w)) {
+		return false
+	}
+	if p.entries == nil {
+		p.entries = map[schema.Hash]*poolEntry{}
+	}
+	if entry == nil {
+		entry = &poolEntry{digest: digest, request: request}
+		p.entries[digest] = entry
+	}
+	entry.windows, w.queue = append(entry.windows, w), append(w.queue, entry)
+	w.cost += MeasureCost(len(request))
+	return true
+}
+
+// Len returns the number of waiting requests.
+func (p *Pool) Len() int { return len(p.entries) - len(p.proposed) }
+
+// TakeBatch removes requests within the limits, one from each sender in turn. Urgent requests go
+// first, and fill at most half of the batch. Call AssignSlot next.
+func (p *Pool) TakeBatch(maxRequests, maxBytes int) [][]byte {
+	taken, usedBytes := p.urgent.takeEntries(nil, maxRequests/2, maxBytes/2)
+	taken, _ = p.normal.takeEntries(taken, maxRequests, maxBytes-usedBytes)
+	p.proposed = append(p.proposed, taken...)
+	requests := make([][]byte, len(taken))
+	for i, entry := range taken {
+		requests[i] = entry.request
+	}
+	return requests
+}
+
+// AssignSlot records the slot of the last batch.
+func (p *Pool) AssignSlot(slot uint64) {
+	for i := len(p.proposed) - 1; i >= 0 && p.proposed[i].slot == 0; i-- {
+		p.proposed[i].slot = slot
+	}
+}
+
+// FindSender returns the member from which the proposed request with digest was taken, or zero.
+func (p *Pool) FindSender(digest schema.Hash) schema.MemberID {
+	if entry := p.entries[digest]; entry != nil && entry.isTaken {
+		return entry.windows[0].sender
+	}
+	return 0
+}
+
+// ForgetProposed removes the requests of the slots up to lastSlot, which are executed or discarded.
+func (p *Pool) ForgetProposed(lastSlot uint64) {
+	for len(p.proposed) > 0 && p.proposed[0].slot <= lastSlot {
+		entry := p.proposed[0]
+		p.proposed[0], p.proposed = nil, p.proposed[1:]
+		entry.windows[0].cost -= MeasureCost(len(entry.request))
+		delete(p.entries, entry.digest)
+	}
+}
+
+func (l *lane) getWindow(sender schema.MemberID) *window {
 	index := slices.IndexFunc(l.windows, func(w *window) bool { return w.sender == sender })
 	if index < 0 {
 		index, l.windows = len(l.windows), append(l.windows, &window{sender: sender})
 	}
-	// The factor 2 is slack for a sender that forwards its window again.
-	w := l.windows[index]
-	if len(w.requests) >= 2*WindowRequests || w.bytes >= 2*WindowBytes {
-		return false
-	}
-	w.requests, w.bytes = append(w.requests, slices.Clone(request)), w.bytes+len(request)
-	l.length++
-	return true
+	return l.windows[index]
 }
 
-func (l *lane) take(batch *Batch, maxRequests, maxBytes int) (usedBytes int) {
-	for len(l.windows) > 0 && len(batch.Requests) < maxRequests {
-		w := l.windows[0]
-		request := w.requests[0]
-		if usedBytes+len(request) > maxBytes {
+// takeEntries appends to taken until it has maxCount entries, or those appended have maxBytes.
+func (l *lane) takeEntries(taken []*poolEntry, maxCount, maxBytes int) (_ []*poolEntry, usedBytes int) {
+	for emptyCount := 0; emptyCount < len(l.windows) && len(taken) < maxCount; l.nextTurn = (l.nextTurn + 1) % len(l.windows) {
+		w := l.windows[l.nextTurn]
+		for len(w.queue) > 0 && w.queue[0].isTaken {
+			w.cost -= MeasureCost(len(w.popEntry().request))
+		}
+		if len(w.queue) == 0 {
+			emptyCount++
+			continue
+		}
+		if usedBytes+len(w.queue[0].request) > maxBytes {
 			break
 		}
-		batch.Requests, batch.Senders = append(batch.Requests, request), append(batch.Senders, w.sender)
-		usedBytes += len(request)
-		w.requests[0], w.requests, w.bytes = nil, w.requests[1:], w.bytes-len(request)
-		l.length--
-		if l.windows = l.windows[1:]; len(w.requests) > 0 {
-			l.windows = append(l.windows, w)
-		}
+		entry := w.popEntry()
+		entry.isTaken, entry.windows = true, append(entry.windows[:0], w)
+		taken, usedBytes, emptyCount = append(taken, entry), usedBytes+len(entry.request), 0
 	}
-	return usedBytes
+	return taken, usedBytes
+}
+
+func (w *window) popEntry() *poolEntry {
+	entry := w.queue[0]
+	w.queue[0], w.queue = nil, w.queue[1:]
+	return entry
 }

@@ -1,8 +1,7 @@
-// Package admission decides the order in which requests reach a batch, and when the leader is at
-// fault for a request that does not.
+// Package admission decides the order in which requests reach a batch, and bounds their waste.
 //
 // The backlog waits in a Queue at each entry replica, which forwards a bounded window of it to
-// the leader's Pool. A Monitor times the leader. Nothing here performs I/O or reads a clock.
+// the leader's Pool. Nothing here performs I/O or reads a clock.
 //
 // Invariants: under any load, the wait at an honest leader is bounded by the windows, not by the
 // backlog, so one timeout can tell censorship from overload. Each Account has a bounded share of

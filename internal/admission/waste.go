@@ -8,8 +8,8 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// The leader looks inside only a sample of the requests, and every replica verifies all that it proposes. These
-// limits bound the waste, which is requests that add no entry. They are in units of MeasureCost.
+// These limits bound waste, which is validly signed requests that add no entry. They are in units
+// of MeasureCost.
 const (
 	// A sender that exceeds this rate and burst of waste is throttled for throttleDuration. The burst
 	// covers a window that is forwarded again after a view change.
@@ -18,11 +18,9 @@ const (
 	// The throttle is above wasteRate, so a sender that goes on wasting stays throttled.
 	throttledRate, throttledBurst = 600, 256
 
-	// A batch is wasteful if more than half of it, and at least minBatchWaste, is waste.
-	minBatchWaste = 256
-	// An honest leader may fill its pipeline once for each of two liars, and once with duplicates.
-	wastefulBatchBurst    = 24
-	wastefulBatchInterval = 5 * time.Second
+	// A correct leader passes on less than this of each member's waste: the sender's own allowance, and
+	// what its two lanes and its queue for verification held when it was throttled.
+	leaderWasteRate, leaderWasteBurst = 2 * wasteRate, wasteBurst + 4*MaxSenderCost
 
 	bytesPerUnit = 512
 )
@@ -33,8 +31,8 @@ func MeasureCost(length int) int { return 1 + length/bytesPerUnit }
 // A WasteMeter throttles the senders of waste at the leader, and notices a leader that does not.
 // Times are those of a sched.Scheduler.
 type WasteMeter struct {
-	senders         map[schema.MemberID]*senderWaste
-	wastefulBatches *rate.Limiter
+	senders     map[schema.MemberID]*senderWaste
+	leaderWaste *rate.Limiter
 }
 
 type senderWaste struct {
@@ -44,13 +42,13 @@ type senderWaste struct {
 
 func toTime(now time.Duration) time.Time { return time.Unix(0, 0).Add(now) }
 
-// Admit reports whether the leader should pool a request of sender.
+// Admit reports whether to look at a request of sender.
 func (m *WasteMeter) Admit(now time.Duration, sender schema.MemberID, length int) bool {
 	s := m.senders[sender]
 	return s == nil || now >= s.throttledUntil || s.throttle.AllowN(toTime(now), MeasureCost(length))
 }
 
-// ChargeSender records that a request which this leader took from sender was waste.
+// ChargeSender records that a request of sender was waste.
 func (m *WasteMeter) ChargeSender(now time.Duration, sender schema.MemberID, length int) {
 	if m.senders == nil {
 		m.senders = map[schema.MemberID]*senderWaste{}
@@ -65,22 +63,14 @@ func (m *WasteMeter) ChargeSender(now time.Duration, sender schema.MemberID, len
 	}
 }
 
-// ThrottleSender throttles a sender that is known to be faulty, without its burst.
-func (m *WasteMeter) ThrottleSender(now time.Duration, sender schema.MemberID) {
-	m.ChargeSender(now, sender, wasteBurst*bytesPerUnit)
-}
-
-// ChargeLeader records the cost of a batch and of its waste, and reports whether the leader has
-// proposed more wasteful batches than an honest one would.
-func (m *WasteMeter) ChargeLeader(now time.Duration, cost, waste int) (isExcessive bool) {
-	if waste < minBatchWaste || 2*waste <= cost {
-		return false
+// ChargeLeader records the cost of the waste in a batch, and reports whether the leader has proposed
+// more than a correct one takes from memberCount members.
+func (m *WasteMeter) ChargeLeader(now time.Duration, waste, memberCount int) (isExcessive bool) {
+	if m.leaderWaste == nil {
+		m.leaderWaste = rate.NewLimiter(rate.Limit(memberCount*leaderWasteRate), memberCount*leaderWasteBurst)
 	}
-	if m.wastefulBatches == nil {
-		m.wastefulBatches = rate.NewLimiter(rate.Every(wastefulBatchInterval), wastefulBatchBurst)
-	}
-	return !m.wastefulBatches.AllowN(toTime(now), 1)
+	return !m.leaderWaste.AllowN(toTime(now), waste)
 }
 
 // ObserveLeaderChange starts the new leader's allowance. Senders keep their records.
-func (m *WasteMeter) ObserveLeaderChange() { m.wastefulBatches = nil }
+func (m *WasteMeter) ObserveLeaderChange() { m.leaderWaste = nil }

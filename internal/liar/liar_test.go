@@ -119,6 +119,7 @@ var expectations = map[string]expectation{
 	"silent":             {isReplaced: true},
 	"equivocate":         {isReplaced: true, evidence: evidence.KindEquivocation},
 	"slow-leader":        {isReplaced: true, prepare: runAtFleetRate},
+	"withhold-slot":      {isReplaced: true, prepare: runAtFleetRate},
 	"forge-time":         {isReplaced: true},
 	"censor-host":        {isReplaced: true},
 	"censor-datacenter":  {isReplaced: true},
@@ -145,7 +146,7 @@ func (s *scenario) administer(operation schema.Operation) {
 	s.workload.Submit(operation, s.AdminKeys[:2], nil)
 }
 
-// runAtFleetRate gives each replica two samples of the leader's turnaround per second.
+// runAtFleetRate makes 15 requests a second for 4 s.
 func runAtFleetRate(s *scenario) {
 	s.workload.Interval = time.Second / 15
 	s.require(s.RunFor(4 * time.Second))
@@ -259,33 +260,6 @@ func (s *scenario) checkHonestAnswers() {
 		pendingCount--
 	})
 	s.require(s.RunUntil(2*time.Second, "the replica has answered", func() bool { return pendingCount == 0 }))
-}
-
-// Each invalid request costs every replica a signature check, which takes no time in the simulator.
-func TestInvalidRequestsAreThrottled(t *testing.T) {
-	s := newScenario(t, 2)
-	replaceLeadingLiars(s)
-	s.Lie(s.liars, "invalid-requests")
-	s.measureLatency(time.Second)
-	before := s.honest[1].Node.Stats().WastedRequests
-	s.require(s.RunFor(2 * time.Second))
-	perSecond := (s.honest[1].Node.Stats().WastedRequests - before) / 2
-	t.Logf("%d invalid requests at first, then %d per second", before, perSecond)
-	if before == 0 || perSecond > 1500 {
-		t.Error("expected some at first, then at most 1500 per second")
-	}
-}
-
-func TestBadSignaturesThrottleTheirSenderBeforeTheyExecute(t *testing.T) {
-	s := newScenario(t, 2)
-	replaceLeadingLiars(s)
-	s.HasBadlySignedRequests = true
-	s.Lie(s.liars, "invalid-requests")
-	s.require(s.RunFor(500 * time.Millisecond))
-	// Each liar has at most 256 requests before a sample, a burst of 256, and 600 per second.
-	if count := s.honest[1].Node.Stats().WastedRequests; count == 0 || count > 2*(256+256+300) {
-		t.Errorf("%d badly signed requests were executed, expected 1 to 1624", count)
-	}
 }
 
 func TestTwoLiarsWithEveryBehaviourAtOnce(t *testing.T) {

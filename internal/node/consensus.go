@@ -8,7 +8,6 @@ import (
 	"github.com/lomafreight/septet/internal/keystore"
 	"github.com/lomafreight/septet/internal/pbft"
 	"github.com/lomafreight/septet/internal/sched"
-	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/wal"
 	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
@@ -37,6 +36,7 @@ type consensus struct {
 	unwrittenSerial uint64
 	unwrittenView   keystore.ViewMark
 	writing         bool
+	writeStartedAt  time.Duration
 	// viewMark is in the key directory, or is written ahead of the records that are being written.
 	viewMark keystore.ViewMark
 
@@ -99,21 +99,29 @@ func (c *consensus) startCore() {
 	c.requestDrain()
 }
 
-// validateProposal checks all that a backup checks before it votes. Requests are opaque until
-// execution.
+// validateProposal checks all that a backup checks before it votes. It refuses a proposal while its
+// requests are being verified. What depends on the state is checked at execution.
 func (c *consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch) error {
-	batch, err := state.ParseBatch(proposal.Payload)
-	if err != nil {
-		return err
+	batch := c.executor.prepare(proposal, leader)
+	if batch.err != nil {
+		return batch.err
 	}
-	if batch.Proposer != leader {
-		return fmt.Errorf("batch names proposer %d, expected %d", batch.Proposer, leader)
+	if batch.proposer != leader {
+		return fmt.Errorf("batch names proposer %d, expected %d", batch.proposer, leader)
 	}
 	maxSkew := c.executor.getView().Parameters().MaxClockSkew
-	if skew := batch.Time.Time().Sub(c.scheduler.WallTime()).Abs(); skew > maxSkew {
+	if skew := batch.time.Time().Sub(c.scheduler.WallTime()).Abs(); skew > maxSkew {
 		return fmt.Errorf("batch time differs from the local clock by %v, expected at most %v", skew, maxSkew)
 	}
 	return nil
+}
+
+// retryProposals lets the core prepare the proposals whose verification has ended.
+func (c *consensus) retryProposals() {
+	if c.core != nil {
+		c.core.RetryProposals()
+		c.requestDrain()
+	}
 }
 
 func (c *consensus) verifyCheckpoint(proof []byte) (uint64, error) {
@@ -144,9 +152,9 @@ func (c *consensus) receive(from schema.MemberID, payload []byte) error {
 		c.requestDrain()
 		c.core.Tick(c.scheduler.Now()) // round trips are measured on this clock
 		err := c.core.Step(from, payload)
-		if err != nil && from == c.proposer.term.leader {
+		if err != nil {
 			// The core ignores the sender for a while, which delays its proposals.
-			c.proposer.complain("it sends invalid messages")
+			c.proposer.reportFault(from, "it sends invalid messages")
 		}
 		return err
 	}
@@ -190,9 +198,7 @@ func (c *consensus) handleReady() {
 	}
 	c.proposer.observeView()
 	for _, proposal := range ready.Accepted {
-		batch := c.executor.prepare(proposal)
-		c.proposer.observeProposal(batch)
-		c.intake.observeProposal(batch)
+		c.intake.observeProposal(c.executor.prepare(proposal, decidedSender))
 	}
 	for _, decision := range ready.Decisions {
 		c.executor.enqueue(c.epoch, decision)
@@ -228,6 +234,7 @@ func (c *consensus) writeRecords() {
 		c.viewMark, write = c.unwrittenView, c.prependViewMark(c.unwrittenView, write)
 	}
 	c.unwritten, c.writing = nil, true
+	c.writeStartedAt = c.scheduler.Now()
 	var err error
 	c.scheduler.Go(sched.Urgent, func() { err = write() }, func() {
 		if !c.succeeded(err) {
@@ -269,16 +276,10 @@ func (c *consensus) getNewestVote(member schema.MemberID) []byte {
 	return c.core.NewestVote(member)
 }
 
-// getRoundTrip returns the time within which a quorum answers. Liars can raise it no higher than
-// the slowest honest peer's, and it is capped for when they are needed to make up the count.
-func (c *consensus) getRoundTrip() time.Duration {
-	var buffer [schema.MaxMembers]time.Duration
-	roundTrips := buffer[:1] // this replica's own
-	for _, member := range c.chain.Latest().Members {
-		if roundTrip, measured := c.core.RoundTripTime(member.ID); measured && member.ID != c.peers.self {
-			roundTrips = append(roundTrips, roundTrip)
-		}
+// getWriteDuration returns how long the current write of the WAL has taken, or zero.
+func (c *consensus) getWriteDuration() time.Duration {
+	if !c.writing {
+		return 0
 	}
-	slices.Sort(roundTrips)
-	return min(roundTrips[min(len(roundTrips), c.chain.Latest().Quorum())-1], time.Second)
+	return c.scheduler.Now() - c.writeStartedAt
 }

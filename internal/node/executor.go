@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -31,33 +32,60 @@ type executor struct {
 	// prepared holds proposals and decisions in the order of their arrival.
 	prepared    []*preparedBatch
 	commitTimer commitTimer
+	verifier    *verifier
+	cache       requestCache
 }
 
-// A preparedBatch is a proposal whose signatures are checked while its votes are in flight.
+var errVerifying = errors.New("the batch's requests are being verified")
+
+// A preparedBatch is a proposal whose requests are verified once, for the vote and for execution.
 type preparedBatch struct {
-	ledger.Decision
-	slot    uint64
-	digest  schema.Hash
-	digests []schema.Hash // of each request's encoding
-	lengths []int
-	// pendingJobs counts the verification jobs that still write to Requests.
-	pendingJobs int
-	decided     bool
-	epoch       uint64
+	slot     uint64
+	digest   schema.Hash
+	proposer schema.MemberID
+	time     schema.Timestamp
+	requests []*request
+	digests  []schema.Hash // of each request's encoding
+	// err is errVerifying or errInvalidRequest until every request has its result.
+	err     error
+	decided bool
+	epoch   uint64
+}
+
+func (b *preparedBatch) buildDecision() ledger.Decision {
+	decision := ledger.Decision{Proposer: b.proposer, Time: b.time, Requests: make([]state.VerifiedRequest, len(b.requests))}
+	for i, r := range b.requests {
+		decision.Requests[i] = r.verified
+	}
+	return decision
 }
 
 func (e *executor) restore(stored *ledger.Stored) {
 	last := stored.Batches[len(stored.Batches)-1]
 	e.view.Store(last.View)
 	e.tree = last.Tree
+	e.verifier = newVerifier(e.scheduler, e.config.Genesis.Hash())
 }
 
 func (e *executor) getView() *state.View { return e.view.Load() }
 
 func (e *executor) getSlot() uint64 { return e.getView().Seal().Slot }
 
-// prepare returns the batch for a proposal, and starts to verify it if it is new.
-func (e *executor) prepare(proposal pbft.Batch) *preparedBatch {
+func (e *executor) isLogged(r *request) bool {
+	_, isLogged := e.getView().FindRequest(&r.verified)
+	return isLogged
+}
+
+// findVerified returns the request with digest if it is known to pass the stateless checks, or nil.
+func (e *executor) findVerified(digest schema.Hash) *request {
+	if own := e.intake.submissions[digest]; own != nil && own.admitted {
+		return &own.request
+	}
+	return e.cache.findRequest(digest)
+}
+
+// prepare returns the batch for a proposal. If it is new, it starts to verify it in the queue of sender.
+func (e *executor) prepare(proposal pbft.Batch, sender schema.MemberID) *preparedBatch {
 	for _, batch := range e.prepared {
 		if batch.slot == proposal.Slot && batch.digest == proposal.Digest {
 			return batch
@@ -68,20 +96,16 @@ func (e *executor) prepare(proposal pbft.Batch) *preparedBatch {
 	if err != nil {
 		parsed = new(state.Batch) // every replica executes it as the null batch
 	}
-	batch := &preparedBatch{slot: proposal.Slot, digest: proposal.Digest, digests: make([]schema.Hash, len(parsed.Requests))}
-	batch.Decision = ledger.Decision{Proposer: parsed.Proposer, Time: parsed.Time, Requests: make([]state.VerifiedRequest, len(parsed.Requests))}
-	var unverified []int
-	for i, encoded := range parsed.Requests {
-		batch.digests[i], batch.lengths = sha256.Sum256(encoded), append(batch.lengths, len(encoded))
-		if own := e.intake.findVerified(batch.digests[i]); own != nil {
-			batch.Requests[i] = *own
-		} else {
-			unverified = append(unverified, i)
+	batch := &preparedBatch{slot: proposal.Slot, digest: proposal.Digest, proposer: parsed.Proposer, time: parsed.Time}
+	for _, encoded := range parsed.Requests {
+		digest := sha256.Sum256(encoded)
+		r := e.findVerified(digest)
+		if r == nil {
+			r = &request{encoded: encoded, digest: digest}
 		}
+		batch.requests, batch.digests = append(batch.requests, r), append(batch.digests, digest)
 	}
-	for indexes := range slices.Chunk(unverified, verificationChunk) {
-		e.verify(batch, parsed.Requests, indexes)
-	}
+	e.verifyBatch(batch, sender)
 	if len(e.prepared) == maxPreparedBatches {
 		// Proposals of past views go first.
 		evicted := max(0, slices.IndexFunc(e.prepared, func(b *preparedBatch) bool { return !b.decided }))
@@ -91,27 +115,29 @@ func (e *executor) prepare(proposal pbft.Batch) *preparedBatch {
 	return batch
 }
 
-func (e *executor) verify(batch *preparedBatch, requests [][]byte, indexes []int) {
-	genesis := e.chain.GenesisHash()
-	batch.pendingJobs++
-	e.scheduler.Go(sched.Urgent, func() {
-		encoded := make([][]byte, len(indexes))
-		for i, index := range indexes {
-			encoded[i] = requests[index]
+func (e *executor) verifyBatch(batch *preparedBatch, sender schema.MemberID) {
+	unverified := slices.DeleteFunc(slices.Clone(batch.requests), func(r *request) bool { return r.verified.Request != nil })
+	if len(unverified) == 0 {
+		batch.err = nil
+		return
+	}
+	batch.err = errVerifying
+	e.verifier.verifyRequests(sender, unverified, func(isAccepted bool) {
+		batch.err = nil
+		if !isAccepted {
+			batch.err = errInvalidRequest
+			e.proposer.reportInvalidRequest(sender)
 		}
-		for i, verified := range state.VerifyRequests(genesis, encoded) {
-			batch.Requests[indexes[i]] = verified
-		}
-	}, func() {
-		batch.pendingJobs--
+		e.consensus.retryProposals()
 		e.executeReady()
 	})
 }
 
 func (e *executor) enqueue(epoch uint64, decision pbft.Batch) {
 	if decision.Slot > e.getSlot() {
-		batch := e.prepare(decision)
+		batch := e.prepare(decision, decidedSender)
 		batch.decided, batch.epoch = true, epoch
+		e.proposer.observeDecision(batch)
 		e.executeReady()
 	}
 }
@@ -149,10 +175,13 @@ func (e *executor) executeReady() {
 	var decisions []ledger.Decision
 	for slot := e.getSlot() + 1; ; slot++ {
 		batch := e.findDecided(slot)
-		if batch == nil || batch.pendingJobs > 0 {
+		if batch != nil && errors.Is(batch.err, errInvalidRequest) {
+			e.verifyBatch(batch, decidedSender) // a quorum has accepted what this member rejected
+		}
+		if batch == nil || batch.err != nil {
 			break
 		}
-		ready, decisions = append(ready, batch), append(decisions, batch.Decision)
+		ready, decisions = append(ready, batch), append(decisions, batch.buildDecision())
 	}
 	if len(ready) == 0 {
 		return
@@ -160,7 +189,6 @@ func (e *executor) executeReady() {
 	e.modifyLedger(func() ([]*ledger.Batch, error) { return e.ledger.Execute(decisions) }, func(executed []*ledger.Batch) {
 		for i, batch := range executed {
 			e.counters.Batches++
-			e.proposer.observeExecution(ready[i].digests)
 			e.proposer.chargeWaste(ready[i], batch.Outcomes)
 			e.intake.observeExecution(batch, ready[i].digests)
 		}
@@ -182,6 +210,7 @@ func (e *executor) modifyLedger(job func() ([]*ledger.Batch, error), observe fun
 			e.advanceTo(batches[len(batches)-1])
 		}
 		observe(batches)
+		e.proposer.pool.ForgetProposed(e.getSlot())
 		e.committer.addBatches(batches)
 		e.signing.advance()
 		e.executeReady()

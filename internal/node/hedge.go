@@ -23,11 +23,7 @@ func (s *Session) hedge(id uint64, encoded []byte, reply func(protocol.Message))
 	digest := schema.Hash(sha256.Sum256(encoded))
 	isProposed := slices.ContainsFunc(n.executor.prepared, func(b *preparedBatch) bool { return slices.Contains(b.digests, digest) })
 	if !isProposed && !n.proposer.isLogged(encoded) {
-		refusal := s.submit(id, encoded, reply)
-		if added := n.intake.submissions[digest]; added != nil {
-			added.isHedge = true
-		}
-		return refusal
+		return s.submit(id, encoded, reply)
 	}
 	s.awaited[id] = true
 	reply(&protocol.Accepted{EstimatedWait: n.intake.estimateWait()})

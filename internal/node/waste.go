@@ -1,61 +1,75 @@
 package node
 
 import (
-	"io"
+	"crypto/sha256"
+	"errors"
+	"slices"
 
 	"github.com/lomafreight/septet/internal/admission"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
-// meanSampleInterval is the mean number of a sender's requests per signature that the leader checks.
-const meanSampleInterval = 128
+var errInvalidRequest = errors.New("a forwarded or proposed request is malformed or has an invalid signature")
 
-// sampleRequest checks the signatures of a random sample of what each peer forwards. An honest peer
-// has checked them all, so one failure throttles the sender before its requests fill the pipeline.
-// See journal/flooding-peers.md.
-func (p *proposer) sampleRequest(from schema.MemberID, encoded []byte) {
-	if p.unsampledCounts == nil {
-		p.unsampledCounts = map[schema.MemberID]int{}
-	}
-	if p.unsampledCounts[from]++; from == p.peers.self || p.unsampledCounts[from] < 2*meanSampleInterval {
+// receiveRequests verifies what a peer forwards or has watched, and passes it to accept. The peer is
+// charged for each request that cost a check and that accept then had no use for.
+func (p *proposer) receiveRequests(from schema.MemberID, encodings [][]byte, accept func(*request) bool) {
+	if !p.executor.verifier.hasCapacity(from) {
 		return
 	}
-	var random [1]byte
-	if _, err := io.ReadFull(p.config.Random, random[:]); !p.succeeded(err) {
+	var unverified []*request
+	for _, encoded := range encodings {
+		if !p.waste.Admit(p.scheduler.Now(), from, len(encoded)) {
+			continue
+		}
+		digest := sha256.Sum256(encoded)
+		if known := p.executor.findVerified(digest); known != nil {
+			accept(known)
+		} else {
+			unverified = append(unverified, &request{encoded: slices.Clone(encoded), digest: digest})
+		}
+	}
+	if len(unverified) == 0 {
 		return
 	}
-	p.unsampledCounts[from] = int(random[0]) % (2 * meanSampleInterval)
-	if refusal := state.VerifyRequests(p.chain.GenesisHash(), [][]byte{encoded})[0].Refusal; refusal != nil && refusal.Code == schema.Unauthorized {
-		p.waste.ThrottleSender(p.scheduler.Now(), from)
-	}
+	p.executor.verifier.verifyRequests(from, unverified, func(isAccepted bool) {
+		if !isAccepted {
+			p.reportInvalidRequest(from)
+			return
+		}
+		for _, r := range unverified {
+			isFirstCopy := p.executor.findVerified(r.digest) == nil
+			p.executor.cache.addRequest(r)
+			isUsed := accept(r)
+			if isFirstCopy && !isUsed {
+				p.waste.ChargeSender(p.scheduler.Now(), from, len(r.encoded))
+			}
+		}
+	})
 }
 
-// An ownProposal records who gave this leader each request of a batch.
-type ownProposal struct {
-	term    term
-	slot    uint64
-	senders []schema.MemberID
+func (p *proposer) reportInvalidRequest(sender schema.MemberID) {
+	p.peers.reportFault(p.peers.find(sender), errInvalidRequest)
+	p.reportFault(sender, "it sends invalid requests")
 }
 
 // chargeWaste charges the requests of an executed batch that added no entry to their senders, if
 // this replica proposed it, and otherwise to the leader.
 func (p *proposer) chargeWaste(batch *preparedBatch, outcomes []state.Outcome) {
-	now, own := p.scheduler.Now(), &p.proposals[batch.slot%pipelineDepth]
-	isOwn := own.term == p.term && own.slot == batch.slot && len(own.senders) == len(outcomes)
-	cost, waste := 0, 0
+	now, waste := p.scheduler.Now(), 0
 	for i, outcome := range outcomes {
-		length := batch.lengths[i]
-		if cost += admission.MeasureCost(length); outcome.Refusal == nil && !outcome.Duplicate {
+		if outcome.Refusal == nil && !outcome.Duplicate {
 			continue
 		}
+		length := len(batch.requests[i].encoded)
 		waste += admission.MeasureCost(length)
 		p.counters.WastedRequests++
-		if isOwn && own.senders[i] != p.peers.self {
-			p.waste.ChargeSender(now, own.senders[i], length)
+		if sender := p.pool.FindSender(batch.digests[i]); sender != 0 && sender != p.peers.self {
+			p.waste.ChargeSender(now, sender, length)
 		}
 	}
-	if p.term.leader != 0 && batch.Proposer == p.term.leader && p.waste.ChargeLeader(now, cost, waste) {
-		p.complain("its batches hold mostly requests that add no entry")
+	if waste > 0 && batch.proposer == p.term.leader && p.waste.ChargeLeader(now, waste, len(p.chain.Latest().Members)) {
+		p.reportFault(batch.proposer, "it proposes too many requests that add no entry")
 	}
 }

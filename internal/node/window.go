@@ -2,7 +2,6 @@ package node
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lomafreight/septet/internal/admission"
 	"github.com/lomafreight/septet/internal/ledger"
@@ -17,9 +16,6 @@ const (
 	maxUnexecuted = 512
 	// maxControlInFlight leaves part of the watch quota for the replica's own requests.
 	maxControlInFlight = maxWatchedPerPeer / 2
-	maxWatchedOverdue  = maxWatchedPerPeer / 4
-	// watchRepeatInterval is how often a control request is broadcast again.
-	watchRepeatInterval = 300 * time.Millisecond
 )
 
 // forward fills the windows from the queues.
@@ -58,59 +54,9 @@ func (i *intake) dispatch(s *submission) {
 		i.completion.add(s, index)
 	case s.isControl():
 		i.control = append(i.control, s)
-		i.watchControl(s)
+		i.transmit([]*submission{s}, true)
 	default:
 		i.forwarded = append(i.forwarded, s)
-	}
-}
-
-func (i *intake) watchControl(s *submission) {
-	if i.isDue(&s.nextWatch, watchRepeatInterval) {
-		i.proposer.broadcastWatch(&s.request)
-	}
-}
-
-// send forwards submissions to the leader and starts to time them.
-func (i *intake) send(submissions []*submission) {
-	requests := make([][]byte, len(submissions))
-	for j, s := range submissions {
-		requests[j], s.timing = s.encoded, timing{stamp: i.proposer.monitor.Stamp()}
-	}
-	i.proposer.forward(requests, false)
-}
-
-// forwardAgain gives the window to a new leader.
-func (i *intake) forwardAgain() {
-	for _, s := range i.forwarded {
-		s.overdueCount = 0
-	}
-	i.send(i.forwarded)
-}
-
-// retryOverdue forwards neglected requests again, in case they were lost, and has all members time
-// the oldest. A leader that proposes only what all members time gets a complaint from this one.
-func (i *intake) retryOverdue() {
-	var overdue []*submission
-	var watched []*request
-	isLoadLight := i.isLoadLight()
-	for _, s := range i.forwarded {
-		if s.slot == 0 && isLoadLight {
-			i.proposer.monitor.ObserveUnproposed(s.stamp)
-		}
-		if !i.proposer.isOverdue(s.timing) {
-			continue
-		}
-		if s.overdueCount++; s.overdueCount > 1 {
-			i.proposer.complain("a request is overdue although it was forwarded twice")
-		}
-		if overdue = append(overdue, s); len(watched) < maxWatchedOverdue {
-			watched = append(watched, &s.request)
-		}
-	}
-	if len(overdue) > 0 {
-		i.counters.OverdueRequests += uint64(len(overdue))
-		i.proposer.broadcastWatch(watched...)
-		i.send(overdue)
 	}
 }
 
@@ -119,14 +65,8 @@ func (i *intake) observeProposal(batch *preparedBatch) {
 	for position, digest := range batch.digests {
 		if s := i.submissions[digest]; s != nil && s.inWindow && s.slot == 0 {
 			s.slot = batch.slot
-			// Behind a backlog, turnaround measures the load and not the leader.
-			if !s.isControl() && !s.executed && !i.hasBacklog() {
-				if !s.isHedge {
-					i.proposer.monitor.ObserveTurnaround(s.stamp)
-				}
-				if s.isCertificate() {
-					positions = append(positions, position)
-				}
+			if !s.isControl() && !s.executed && s.isCertificate() {
+				positions = append(positions, position)
 			}
 		}
 	}

@@ -36,7 +36,9 @@ func TestEdgeAndBundleAboveThePayloadLimitAreTransferred(t *testing.T) {
 	faultTarget.Crash()
 	for _, path := range faultTarget.Data.ListPaths() {
 		if strings.HasPrefix(path, "snapshots/") || strings.HasPrefix(path, "log/entries/") {
-			_ = faultTarget.Data.FlipBit(path, -1) // fails only for an empty file
+			for range 8 { // one flipped bit may leave the decompressed entries unchanged
+				_ = faultTarget.Data.FlipBit(path, -1) // fails only for an empty file
+			}
 		}
 	}
 	faultTarget.Start()

@@ -15,7 +15,7 @@ import (
 const conflictingSlotCount = 12
 
 // A twinsScenario runs two processes of each faulty member, and records what they sign twice.
-// Outside a partition, both processes receive every message for the member.
+// Outside a partition, both processes receive every message for the member, except requests.
 type twinsScenario struct {
 	*testing.T
 	*Cluster
@@ -45,6 +45,8 @@ func (s *twinsScenario) routeMessage(from, to *Replica, payload []byte) [][]byte
 		}
 		switch isCrossing := slices.Contains(s.minority, from) != slices.Contains(s.minority, recipient); {
 		case recipient.Name != to.Name, isCrossing && (from.IsFaulty || recipient.IsFaulty):
+		case slices.Contains(s.twins, recipient) && (isType[*node.Watch](outer) || s.minority == nil && isType[*node.Forward](outer)):
+			// A twin that proposed outside a partition would end its view before the next one.
 		case s.minority != nil && isType[*node.Cosign](outer):
 			// A head would discard its slot before the conflicting votes meet.
 			s.delayed = append(s.delayed, func() { deliverAfter(3 * s.Network.MaxDelay) })

@@ -141,14 +141,24 @@ var mutants = []mutant{
 		"internal/dkg", ".",
 	},
 	{
-		"invalid requests from a peer are not throttled", "internal/admission/waste.go",
+		"wasted requests from a peer are not throttled", "internal/admission/waste.go",
 		"s.throttledUntil = now + throttleDuration", "",
-		"internal/liar", "InvalidRequests",
+		"internal/liar", "BurstsOfWaste",
 	},
 	{
-		"invalid requests from the leader draw no complaint", "internal/admission/waste.go",
-		"return !m.wastefulBatches.AllowN(toTime(now), 1)", "return false",
-		"internal/liar", "EachBehaviour/invalid-batches",
+		"wasted requests from the leader draw no complaint", "internal/admission/waste.go",
+		"return !m.leaderWaste.AllowN(toTime(now), waste)", "return false",
+		"internal/admission", "PadsItsBatches",
+	},
+	{
+		"invalid requests get a vote", "internal/node/verifier.go",
+		"return item.verified.Refusal != nil", "return false",
+		"internal/liar", "InvalidRequestsAreNeverExecuted",
+	},
+	{
+		"late decisions draw no complaint", "internal/leadermonitor/monitor.go",
+		"if m.lateness == 1 {", "if false {",
+		"internal/liar", "SlowLeadersAreReplaced",
 	},
 	{
 		"a recovered member votes in the view of its lost votes", "internal/node/consensus.go",

@@ -1,0 +1,82 @@
+package admission
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+func addRequest(pool *Pool, sender schema.MemberID, request string, isUrgent bool) bool {
+	return pool.Add(sender, sha256.Sum256([]byte(request)), []byte(request), isUrgent)
+}
+
+// addBacklog adds count distinct requests, which all appear as "-" in a batch.
+func addBacklog(pool *Pool, sender schema.MemberID, count int) {
+	for i := range count {
+		pool.Add(sender, sha256.Sum256(fmt.Append(nil, i)), []byte("-"), false)
+	}
+}
+
+func expectBatch(t *testing.T, pool *Pool, maxRequests, maxBytes int, expected string) {
+	t.Helper()
+	if batch := string(slices.Concat(pool.TakeBatch(maxRequests, maxBytes)...)); batch != expected {
+		t.Errorf("batch is %q, expected %q", batch, expected)
+	}
+}
+
+func TestPoolServesSendersInTurnAndUrgentRequestsFirst(t *testing.T) {
+	var pool Pool
+	addBacklog(&pool, 1, 3*WindowRequests)
+	if pool.Len() != MaxSenderCost {
+		t.Fatalf("pool holds %d requests of one sender, expected %d", pool.Len(), MaxSenderCost)
+	}
+	addRequest(&pool, 2, "b", false)
+	addRequest(&pool, 3, "u", true)
+	addRequest(&pool, 4, "u", true)
+	expectBatch(t, &pool, 5, 100, "u-b--")
+	expectBatch(t, &pool, 100, 7, "-------")
+}
+
+func TestPoolProposesARequestOnceUntilItsSlotHasExecuted(t *testing.T) {
+	var pool Pool
+	addRequest(&pool, 1, "a", false)
+	addRequest(&pool, 2, "a", true)
+	expectBatch(t, &pool, 100, 100, "a")
+	pool.AssignSlot(5)
+	if sender := pool.FindSender(sha256.Sum256([]byte("a"))); sender != 2 {
+		t.Errorf("FindSender returns %d, expected 2", sender)
+	}
+	pool.ForgetProposed(4)
+	if addRequest(&pool, 3, "a", false) || addRequest(&pool, 3, "a", true) || pool.Len() != 0 {
+		t.Error("pool accepted a duplicate of a proposed request")
+	}
+	pool.ForgetProposed(5)
+	if !addRequest(&pool, 3, "a", false) || pool.Len() != 1 {
+		t.Error("pool refused a request whose slot has executed")
+	}
+}
+
+func TestPoolDoesNotDelayARequestBehindAnotherSendersCopy(t *testing.T) {
+	var pool Pool
+	addBacklog(&pool, 1, 5)
+	addRequest(&pool, 1, "b", false)
+	addRequest(&pool, 2, "b", false)
+	expectBatch(t, &pool, 100, 100, "-b----")
+}
+
+func TestPoolCountsProposedRequestsAgainstTheirSender(t *testing.T) {
+	var pool Pool
+	addBacklog(&pool, 1, MaxSenderCost)
+	pool.TakeBatch(MaxSenderCost, WindowBytes)
+	pool.AssignSlot(1)
+	if addRequest(&pool, 1, "a", false) || !addRequest(&pool, 1, "u", true) {
+		t.Error("expected a full normal lane, and room in the urgent one")
+	}
+	pool.ForgetProposed(1)
+	if !addRequest(&pool, 1, "a", false) {
+		t.Error("the normal lane is full after its requests have executed")
+	}
+}

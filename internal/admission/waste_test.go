@@ -1,0 +1,48 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// Every member sends waste in bursts of a random size and period. Each burst is admitted before any
+// of it has executed.
+func TestCorrectLeaderNeverExceedsItsAllowance(t *testing.T) {
+	const memberCount = 4
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20 {
+		var meter WasteMeter
+		period, burst := 100*time.Millisecond<<random.IntN(11), 3*MaxSenderCost>>random.IntN(8)
+		for now := time.Duration(0); now < 20*period; now += period {
+			for sender := range schema.MemberID(memberCount) {
+				waste := 0
+				for waste < burst && meter.Admit(now, sender, 0) {
+					waste++
+				}
+				for range waste {
+					meter.ChargeSender(now, sender, 0)
+				}
+				if meter.ChargeLeader(now, waste, memberCount) {
+					t.Fatalf("bursts of %d every %v exceed the leader's allowance at %v", burst, period, now)
+				}
+			}
+		}
+	}
+}
+
+func TestLeaderThatPadsItsBatchesExceedsItsAllowance(t *testing.T) {
+	var meter WasteMeter
+	now := time.Duration(0)
+	for ; !meter.ChargeLeader(now, WindowRequests, 7); now += 10 * time.Millisecond {
+		if now > time.Second {
+			t.Fatal("the leader is within its allowance after 100 padded batches")
+		}
+	}
+	meter.ObserveLeaderChange()
+	if meter.ChargeLeader(now, WindowRequests, 7) {
+		t.Error("a new leader inherited the old leader's waste")
+	}
+}

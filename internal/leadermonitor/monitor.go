@@ -1,0 +1,172 @@
+// Package leadermonitor decides when a member complains about a leader that is slow or censors.
+//
+// Every request has one deadline, from its arrival to its decision. Time during which some request
+// is past it is lateness, and a leader that has used up its budget of lateness gets a complaint.
+// Nothing here performs I/O or reads a clock.
+//
+// Invariant: the deadline derives only from this member's own queue and from steps that do not wait
+// for the leader, so a leader cannot extend it by being slow.
+package leadermonitor
+
+import (
+	"slices"
+	"time"
+)
+
+// TickInterval is the time between calls of Tick on a member that has processor time.
+const TickInterval = 10 * time.Millisecond
+
+const (
+	// deadlineMargin covers batching, verification and the resolution of Tick.
+	deadlineMargin = 25 * time.Millisecond
+	// minDeadline keeps scheduling noise from replacing leaders on a fast network.
+	minDeadline = 75 * time.Millisecond
+	// queuedRequestAllowance is what each request in the member's own queue adds to the deadline.
+	queuedRequestAllowance = 250 * time.Microsecond
+	// slowStepCount is how many of a decision's three writes and four deliveries may be as slow as the
+	// member's slowest recent step. See journal/leader-monitor.md.
+	slowStepCount = 5
+	// maxStepDuration caps the remembered duration of a step. A longer pause restarts the timers.
+	maxStepDuration = 250 * time.Millisecond
+	// stepDecayTime is the time constant with which a slow step is forgotten while requests wait.
+	stepDecayTime = 2 * time.Second
+	// budgetRefillTime refills the budget, which is one deadline. The rate must be well below 1% of
+	// elapsed time, or a leader could spend it on the 99th percentile.
+	budgetRefillTime = 30 * time.Second
+	// complaintDuration is how long a complaint stands, so that those of other members can join it.
+	complaintDuration = time.Second
+	// Each view change beyond f doubles the deadline, up to maxDoublings, because f+1 leaders include
+	// a correct one. One view change is forgotten every backoffDecayTime.
+	maxDoublings     = 6
+	backoffDecayTime = 10 * time.Second
+)
+
+// Conditions are a member's measurements at one Tick.
+type Conditions struct {
+	Now time.Duration
+	// WaitingSince is when the oldest undecided request arrived, or Now if there is none.
+	WaitingSince time.Duration
+	// RoundTrip is the time within which a quorum answers.
+	RoundTrip time.Duration
+	// WriteDuration is how long the member's current write of votes has taken, or zero.
+	WriteDuration time.Duration
+	// CommittedSlot is that of the member's committed head.
+	CommittedSlot uint64
+	// QueueLength is the number of requests that wait at this member. The caller bounds it.
+	QueueLength int
+	// MaxIdleDuration is the time after a decision at which the next, if only a heartbeat, is due.
+	MaxIdleDuration time.Duration
+	// MaxFaulty is f.
+	MaxFaulty int
+	// IsCatchingUp says that the member may have missed decisions.
+	IsCatchingUp bool
+}
+
+// A Monitor times the leaders for one member. The zero value is ready to use.
+type Monitor struct {
+	now, deadline time.Duration
+	// restartedAt is the earliest time from which a request is timed.
+	restartedAt    time.Duration
+	lastDecisionAt time.Duration
+	uncommitted    []decision
+	// slowestStep is the decaying maximum of measureStep.
+	slowestStep time.Duration
+	// lateness is the used fraction of the budget.
+	lateness float64
+
+	viewChangeCount int
+	backoffDecayAt  time.Duration
+
+	complaintReason string
+	complaintEnd    time.Duration
+}
+
+type decision struct {
+	slot uint64
+	time time.Duration
+}
+
+// Tick updates the deadline and the lateness. Call it every TickInterval, also during a view change.
+func (m *Monitor) Tick(c Conditions) {
+	elapsed := c.Now - m.now
+	m.now = c.Now
+	if elapsed > maxStepDuration {
+		m.RestartTimers(c.Now)
+		elapsed = 0
+	}
+	if c.Now >= m.backoffDecayAt {
+		m.viewChangeCount, m.backoffDecayAt = max(0, m.viewChangeCount-1), c.Now+backoffDecayTime
+	}
+	m.viewChangeCount = min(m.viewChangeCount, c.MaxFaulty+maxDoublings)
+	m.updateDeadline(c, elapsed)
+
+	heartbeatDueAt := max(m.lastDecisionAt, m.restartedAt) + c.MaxIdleDuration
+	if c.IsCatchingUp || !m.IsLate(min(c.WaitingSince, heartbeatDueAt)) {
+		m.lateness = max(0, m.lateness-float64(elapsed)/float64(budgetRefillTime))
+		return
+	}
+	m.lateness = min(1, m.lateness+float64(elapsed)/float64(m.deadline))
+	if m.lateness == 1 {
+		m.ReportFault(c.Now, "its decisions are late")
+	}
+}
+
+// updateDeadline allows for the four message delays and three writes from forwarding to decision.
+func (m *Monitor) updateDeadline(c Conditions, elapsed time.Duration) {
+	if c.WaitingSince < c.Now { // an idle cluster says nothing about its disks
+		m.slowestStep -= m.slowestStep * elapsed / stepDecayTime
+	}
+	step := m.measureStep(c, elapsed)
+	m.slowestStep = max(m.slowestStep, min(step, maxStepDuration))
+	expected := 2*c.RoundTrip + slowStepCount*max(step, m.slowestStep) + time.Duration(c.QueueLength)*queuedRequestAllowance
+	m.deadline = max(expected+deadlineMargin, minDeadline) << max(0, m.viewChangeCount-c.MaxFaulty)
+}
+
+// measureStep returns the duration of the slowest current step that needs no leader: a write, a turn
+// of the event loop, or the execution and cosigning of a decided slot.
+func (m *Monitor) measureStep(c Conditions, elapsed time.Duration) time.Duration {
+	step := max(c.WriteDuration, elapsed-TickInterval)
+	m.uncommitted = slices.DeleteFunc(m.uncommitted, func(d decision) bool { return d.slot <= c.CommittedSlot })
+	if len(m.uncommitted) > 0 {
+		step = max(step, c.Now-max(m.uncommitted[0].time, m.restartedAt)-c.RoundTrip)
+	}
+	return step
+}
+
+// GetDeadline returns the time within which a correct leader has a request decided.
+func (m *Monitor) GetDeadline() time.Duration { return m.deadline }
+
+// IsLate reports whether an undecided request that arrived at start is past the deadline.
+func (m *Monitor) IsLate(start time.Duration) bool {
+	return m.now-max(start, m.restartedAt) > m.deadline
+}
+
+// ObserveDecision notes that slot was decided at now.
+func (m *Monitor) ObserveDecision(now time.Duration, slot uint64) {
+	m.lastDecisionAt, m.uncommitted = now, append(m.uncommitted, decision{slot, now})
+}
+
+// RestartTimers times every waiting request from now, because no leader could have decided it earlier.
+func (m *Monitor) RestartTimers(now time.Duration) { m.restartedAt = now }
+
+// EnterView gives the leader of view a full budget. View 0 starts an epoch, which discards the slots
+// that were decided behind its boundary.
+func (m *Monitor) EnterView(now time.Duration, view uint64) {
+	m.RestartTimers(now)
+	m.lateness, m.complaintEnd = 0, 0
+	if view == 0 {
+		m.uncommitted = nil
+	} else {
+		m.viewChangeCount, m.backoffDecayAt = m.viewChangeCount+1, now+backoffDecayTime
+	}
+}
+
+// ReportFault starts a complaint, or extends it.
+func (m *Monitor) ReportFault(now time.Duration, reason string) {
+	m.complaintReason, m.complaintEnd = reason, now+complaintDuration
+}
+
+// GetComplaint returns the reason for which the member complains about the leader, if it does.
+func (m *Monitor) GetComplaint() (reason string, isComplaining bool) {
+	return m.complaintReason, m.now < m.complaintEnd
+}

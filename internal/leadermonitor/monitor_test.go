@@ -1,0 +1,166 @@
+package leadermonitor
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	millisecond = time.Millisecond
+	// healthyDeadline is that of newMember.
+	healthyDeadline = 85 * millisecond
+)
+
+// A member drives a Monitor in virtual time.
+type member struct {
+	Monitor
+	Conditions
+	hasComplained bool
+}
+
+func newMember() *member {
+	return &member{Conditions: Conditions{RoundTrip: 30 * millisecond, MaxIdleDuration: time.Hour, MaxFaulty: 2}}
+}
+
+// runFor ticks for duration, and calls update before each tick.
+func (m *member) runFor(duration time.Duration, update func(elapsed time.Duration)) {
+	for start := m.Now; m.Now < start+duration; {
+		m.Now += TickInterval
+		update(m.Now - start)
+		m.Tick(m.Conditions)
+		_, isComplaining := m.GetComplaint()
+		m.hasComplained = m.hasComplained || isComplaining
+	}
+}
+
+func (m *member) runIdle(duration time.Duration) {
+	m.runFor(duration, func(time.Duration) { m.WaitingSince = m.Now })
+}
+
+func (m *member) runRequest(latency time.Duration) {
+	m.WaitingSince = m.Now
+	m.runFor(latency, func(time.Duration) {})
+}
+
+func (m *member) runWrite(duration time.Duration) {
+	m.runFor(duration, func(elapsed time.Duration) { m.WaitingSince, m.WriteDuration = m.Now, elapsed })
+	m.WriteDuration = 0
+}
+
+func (m *member) runRequests(count int, latency, gap time.Duration) {
+	for range count {
+		m.runRequest(latency)
+		m.runIdle(gap)
+	}
+}
+
+func TestComplaints(t *testing.T) {
+	for _, test := range []struct {
+		name       string
+		isExpected bool
+		run        func(*member)
+	}{
+		{"timely requests", false, func(m *member) { m.runRequests(1000, 80*millisecond, 0) }},
+		{"slightly late requests add up", true, func(m *member) { m.runRequests(10, 90*millisecond, 0) }},
+		{"one stall", true, func(m *member) { m.runRequest(180 * millisecond) }},
+		{"rare short stalls", false, func(m *member) { m.runRequests(10, 160*millisecond, budgetRefillTime) }},
+		{"periodic short stalls", true, func(m *member) { m.runRequests(2, 160*millisecond, 5*time.Second) }},
+		{"no heartbeat", true, func(m *member) {
+			m.MaxIdleDuration = time.Second
+			m.runIdle(1200 * millisecond)
+		}},
+		{"heartbeats", false, func(m *member) {
+			m.MaxIdleDuration = time.Second
+			for range 5 {
+				m.runIdle(time.Second)
+				m.ObserveDecision(m.Now, 0)
+			}
+		}},
+		{"own backlog", false, func(m *member) {
+			m.QueueLength = 512
+			m.runRequests(100, 200*millisecond, 0)
+		}},
+		{"censorship under a backlog", true, func(m *member) {
+			m.QueueLength = 512
+			m.runRequest(450 * millisecond)
+		}},
+		{"slow disks in an idle cluster", false, func(m *member) {
+			m.runWrite(200 * millisecond)
+			m.runIdle(time.Minute)
+			m.runRequest(660 * millisecond)
+		}},
+		{"a slow write is forgotten", true, func(m *member) {
+			m.runWrite(200 * millisecond)
+			m.runRequests(200, 50*millisecond, 0)
+			m.runRequest(200 * millisecond)
+		}},
+		{"cosigning blocks the pipeline", false, func(m *member) {
+			m.ObserveDecision(m.Now, 1)
+			m.runFor(5100*millisecond, func(elapsed time.Duration) { m.CommittedSlot = uint64(elapsed / (5 * time.Second)) })
+		}},
+		{"censorship with slots always uncommitted", true, func(m *member) {
+			m.runFor(2*time.Second, func(time.Duration) {
+				m.CommittedSlot++
+				m.ObserveDecision(m.Now, m.CommittedSlot+15)
+			})
+		}},
+		{"own pauses", false, func(m *member) {
+			for _, pause := range []time.Duration{time.Minute, 100 * millisecond, 200 * millisecond} {
+				m.WaitingSince, m.Now = m.Now, m.Now+pause
+				m.runFor(90*millisecond, func(time.Duration) {})
+			}
+		}},
+		{"catching up", false, func(m *member) {
+			m.IsCatchingUp = true
+			m.runRequest(time.Second)
+		}},
+		{"a new leader inherits no lateness", false, func(m *member) {
+			m.runRequest(160 * millisecond)
+			m.EnterView(m.Now, 1)
+			m.runFor(160*millisecond, func(time.Duration) {})
+		}},
+		{"a discarded slot excuses no later stall", true, func(m *member) {
+			m.ObserveDecision(m.Now, 1)
+			m.EnterView(m.Now, 0)
+			m.runRequest(180 * millisecond)
+		}},
+	} {
+		m := newMember()
+		test.run(m)
+		if m.hasComplained != test.isExpected {
+			t.Errorf("%s: hasComplained is %v with a deadline of %v", test.name, m.hasComplained, m.GetDeadline())
+		}
+	}
+}
+
+func TestComplaintLapsesAndEndsWithItsView(t *testing.T) {
+	m := newMember()
+	for name, end := range map[string]func(){
+		"complaintDuration": func() { m.runIdle(complaintDuration) },
+		"EnterView":         func() { m.EnterView(m.Now, 1) },
+	} {
+		m.ReportFault(m.Now, "reason")
+		if reason, isComplaining := m.GetComplaint(); !isComplaining || reason != "reason" {
+			t.Errorf("GetComplaint returns %q, %v after ReportFault", reason, isComplaining)
+		}
+		end()
+		if _, isComplaining := m.GetComplaint(); isComplaining {
+			t.Errorf("the complaint stands after %s", name)
+		}
+	}
+}
+
+func TestDeadlineBacksOffAndRecovers(t *testing.T) {
+	m := newMember()
+	for view, factor := range []time.Duration{1, 1, 1, 2, 4, 8, 16, 32, 64, 64} {
+		m.EnterView(m.Now, uint64(view))
+		m.runIdle(TickInterval)
+		if m.GetDeadline() != factor*healthyDeadline {
+			t.Errorf("the deadline in view %d is %v, expected %v", view, m.GetDeadline(), factor*healthyDeadline)
+		}
+	}
+	m.runIdle(maxDoublings * backoffDecayTime)
+	if m.GetDeadline() != healthyDeadline {
+		t.Errorf("the deadline is %v, expected %v", m.GetDeadline(), healthyDeadline)
+	}
+}
