@@ -87,6 +87,7 @@ func (c *consensus) startCore() {
 		return
 	}
 	c.core, c.idleRecords = core, nil
+	c.adminRecovery.requireSurvivors()
 	core.Tick(c.scheduler.Now())
 	c.setCheckpoint(c.committer.target)
 
