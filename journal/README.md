@@ -27,6 +27,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Peer channels: renewal without loss, and recovery without a flag](transport-peer-channels.md)
 - [Each snapshot chunk proves itself](snapshot-chunks.md)
 - [Voting after an admin recovery](voting-after-a-recovery.md)
+- [A recovery that loses nothing silently](recovery-without-silent-loss.md)
 - [A snapshot below the replica's own log](snapshot-below-the-log.md)
 - [Stopping a replica on purpose](rolling-restart.md)
 - [One definition of the margin](health-margin.md)

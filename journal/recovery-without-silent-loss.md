@@ -52,4 +52,5 @@ Since a replica can withhold a record, a client asks each replica that it uses o
 
 - An abandoned member or a liar that presents the dropped branch before the epoch has ended can stall or stop replicas.
 - A lost certificate stays valid until it expires. It cannot be revoked, and its serial number is used again.
-- A recovery cannot go back before a share refresh, because the earlier shares are erased.
+- A recovery cannot go back before a share refresh, because the earlier shares are erased. The members refuse it.
+- `septet evidence verify` knows no recoveries. Two heads of the two branches still verify as a fork.

@@ -59,6 +59,11 @@ func (s *Secrets) GetShares(sharing *Sharing) *Shares {
 	}
 }
 
+// HasErasedShares reports whether the shares of a later sharing have replaced those of sharing.
+func (s *Secrets) HasErasedShares(sharing *Sharing) bool {
+	return s.active != nil && (sharing == nil || s.active.SharingID > sharing.ID)
+}
+
 // NeedsNewCeremony reports whether member self can obtain shares only from a ceremony that has not
 // started, as after a restore of its key directory. Active and ceremony are as for Advance.
 func (s *Secrets) NeedsNewCeremony(self schema.MemberID, active *Sharing, ceremony *Ceremony) bool {

@@ -119,7 +119,7 @@ func (e *evidenceStore) inspectHead(head *schema.Head) {
 	if head.Size > getHeadSize(committed) || committed == nil || head.Tree == committed.Tree || !e.isDue(&e.nextInspection, inspectionInterval) {
 		return
 	}
-	if e.adminRecovery.store.MayHaveDropped(head.Seal.Epoch, head.Tree) {
+	if e.adminRecovery.store.ExplainsCosignatures(head) {
 		return // correct members have cosigned both branches
 	}
 	prefix, err := e.ledger.Log.TreeAt(head.Size)

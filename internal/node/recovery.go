@@ -77,6 +77,10 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 	if tree, err := a.ledger.Log.TreeAt(request.Tree.Size); err != nil || tree.Hash != request.Tree.Root {
 		return schema.Refuse(schema.Conflict, "the log of %s does not contain the recovery's tree of size %d", a.config.Name, request.Tree.Size)
 	}
+	if a.keys.Threshold.HasErasedShares(a.committer.view.Sharing()) {
+		return schema.Refuse(schema.Conflict, "a resharing after size %d has erased the key shares of %s, so the recovered cluster could not sign; restore a later log",
+			a.committer.getSize(), a.config.Name)
+	}
 	if request.Terms == nil || a.store.Contains(request) {
 		return nil
 	}

@@ -98,6 +98,14 @@ func (s *Store) MayHaveDropped(epoch uint64, tree schema.Tree) bool {
 	return slices.ContainsFunc(slices.Concat(s.Complete, s.Pending), func(r schema.RecoveryRecord) bool { return r.MayHaveDropped(epoch, tree) })
 }
 
+// ExplainsCosignatures reports whether correct members may have cosigned an unverified head on a dropped
+// branch. The head may be of a dropped epoch, and its cosignatures cover only its tree and time.
+func (s *Store) ExplainsCosignatures(head *schema.Head) bool {
+	return slices.ContainsFunc(slices.Concat(s.Complete, s.Pending), func(r schema.RecoveryRecord) bool {
+		return r.MayHaveDropped(head.Seal.Epoch, head.Tree) || head.Size > r.Tree.Size && head.Seal.CosignatureTime() <= uint64(r.Terms.Time.Time().Unix())
+	})
+}
+
 // ListSurvivors returns the survivors of the latest pending recovery in the epoch of membership.
 func (s *Store) ListSurvivors(membership *schema.Membership) (survivors []schema.MemberID) {
 	var names []string
