@@ -54,14 +54,17 @@ func (c *clientConnection) updateShare() {
 }
 
 func (c *clientConnection) receiveCall(payload []byte) {
-	c.share.Load().runInTurn(c.network.ctx, func() {
+	share := c.share.Load()
+	share.runInTurn(c.network.ctx, func() {
 		var call protocol.Frame
 		err := wire.Unmarshal(payload, &call)
 		if err != nil {
 			c.sendReply(protocol.Frame{CallID: call.CallID, Message: &protocol.Refused{Refusal: *schema.Refuse(schema.Malformed, "%v", err)}})
 			return
 		}
+		leaveGate := share.enterGate(c.network.ctx, call.Message)
 		c.network.post(c.network.clientGate, func() {
+			defer leaveGate()
 			c.updateShare()
 			c.session.Handle(call)
 		})

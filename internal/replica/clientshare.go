@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lomafreight/septet/internal/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -18,6 +19,10 @@ const (
 	maxReadPause              = time.Second
 )
 
+// queryGateSize bounds one share's callbacks on the loop, other than submissions and cancellations. A query can
+// cost much more than those.
+const queryGateSize = 8
+
 // A shareKey is an enrolled key or, since anyone can create other keys, a source address.
 type shareKey struct {
 	key    schema.PublicKey
@@ -27,12 +32,13 @@ type shareKey struct {
 // A clientShare is the part of the loop that the connections with one shareKey have together.
 type clientShare struct {
 	// turn lets one of them wait for the loop at a time, so that more connections gain nothing.
-	turn     sync.Mutex
-	refusals *rate.Limiter
+	turn      sync.Mutex
+	queryGate gate
+	refusals  *rate.Limiter
 }
 
 func newClientShare() *clientShare {
-	return &clientShare{refusals: rate.NewLimiter(refusalRate, refusalBurst)}
+	return &clientShare{queryGate: make(gate, queryGateSize), refusals: rate.NewLimiter(refusalRate, refusalBurst)}
 }
 
 // chargeRefusal never blocks.
@@ -58,4 +64,18 @@ func (s *clientShare) runInTurn(ctx context.Context, deliver func()) {
 		}
 	}
 	deliver()
+}
+
+// enterGate blocks while call would exceed queryGateSize. Call leave once the loop has handled it.
+func (s *clientShare) enterGate(ctx context.Context, call protocol.Message) (leave func()) {
+	switch call.(type) {
+	case *protocol.Submit, *protocol.Cancel:
+		return func() {}
+	}
+	select {
+	case s.queryGate <- struct{}{}:
+		return func() { <-s.queryGate }
+	case <-ctx.Done():
+		return func() {}
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lomafreight/septet/internal/protocol"
 )
 
 func TestRefusalsPaceTheirShare(t *testing.T) {
@@ -25,5 +27,23 @@ func TestRefusalsPaceTheirShare(t *testing.T) {
 			share.chargeRefusal()
 		}
 		requireDuration("calls after the refusal of a whole backlog", refusalBurst, func() {}, maxReadPause)
+	})
+}
+
+func TestQueriesOfOneShareAreBoundedOnTheLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		share, entered := newClientShare(), make(chan func(), 2*queryGateSize)
+		for range cap(entered) {
+			go func() { entered <- share.enterGate(t.Context(), &protocol.GetStatus{}) }()
+		}
+		for range 2 {
+			synctest.Wait()
+			if len(entered) != queryGateSize {
+				t.Fatalf("%d queries are on the loop, expected %d", len(entered), queryGateSize)
+			}
+			share.enterGate(t.Context(), &protocol.Submit{})()
+			leave := <-entered
+			leave()
+		}
 	})
 }
