@@ -62,7 +62,7 @@ func runSearch(snapshot *Snapshot, log Log, query string) *search {
 		s.findInstances(schema.InstanceName{Service: s.Query})
 		index, err := config.ParseIndex(strings.ReplaceAll(strings.TrimPrefix(s.Query, "#"), ",", ""))
 		if err != nil {
-			s.addError("The %v.", err)
+			s.addError("The entry is not in the log, or the query does not identify it: %v.", err)
 		} else {
 			s.findEntry(log, index)
 		}

@@ -3,6 +3,7 @@
 package workloads
 
 import (
+	"crypto/tls"
 	"errors"
 	"net/http"
 	"os/exec"
@@ -50,18 +51,26 @@ func testGoClientRenewsAndAuthorizes(t *testing.T, cluster *harness.Cluster) {
 	connection, err := allowed.DialTLS(harness.NewContext(t), "quotes")
 	harness.Check(t, err)
 	connection.Close()
+	// The identity will stop presenting its certificate, so a second server keeps a copy.
+	copied, err := server.ServerTLSConfig().GetCertificate(nil)
+	harness.Check(t, err)
+	copyAddress := serveGreeting(t, &tls.Config{Certificates: []tls.Certificate{*copied}, ClientAuth: tls.RequireAnyClientCert})
 	cluster.RunSeptet("instance", "revoke", "quotes", "--instance", "go", "--timeout", harness.Timeout.String()).Expect(0)
 	harness.WaitUntil(t, "the client refuses the revoked server", func() error {
 		_, err := fetchGreeting(transport, "quotes")
 		if !errors.Is(err, client.ErrNoEndpoints) {
 			return errors.Join(errors.New("a dial by name still finds an endpoint"), err)
 		}
-		_, err = fetchGreeting(&http.Transport{TLSClientConfig: allowed.ClientTLSConfig("quotes")}, connection.RemoteAddr().String())
+		_, err = fetchGreeting(&http.Transport{TLSClientConfig: allowed.ClientTLSConfig("quotes")}, copyAddress)
 		if err == nil || !strings.Contains(err.Error(), "is revoked") {
 			return errors.Join(errors.New("a dial by address is not refused for revocation"), err)
 		}
 		return nil
 	})
+	_, err = getServerCertificate(connection.RemoteAddr().String(), "quotes")
+	if err == nil {
+		t.Error("the revoked server still presents its certificate")
+	}
 }
 
 func testGoExamplesRun(t *testing.T, cluster *harness.Cluster) {
