@@ -41,6 +41,8 @@ choice. Entries record what was true when they were written. Current figures are
 - [Signatures are requested when a batch is proposed](early-signing.md)
 - [Certificates come from our own DER encoder](der-encoder.md)
 - [Revoking a certificate blocks its instance](certificate-revocation-blocks-renewal.md)
+- [The name trie announces the latest CRL](current-revocation-list.md)
+- [Bounding and serving large CRLs](large-revocation-lists.md)
 
 ## Requests and state
 
