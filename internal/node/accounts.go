@@ -30,6 +30,18 @@ func getAccount(view *state.View, key schema.PublicKey) admission.Account {
 	return admission.Account("key " + key.String())
 }
 
+// getAccount is evaluated for each call, since a host enrols or is revoked on an open connection.
+func (s *Session) getAccount() admission.Account {
+	view := s.node.executor.getView()
+	if !view.MayReadNames(s.key) {
+		return guestAccount
+	}
+	if s.account == "" {
+		s.account = getAccount(view, s.key)
+	}
+	return s.account
+}
+
 func getBacklogCharge(account admission.Account, encoded []byte) int {
 	if account == guestAccount {
 		return max(len(encoded), minGuestCharge)

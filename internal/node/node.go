@@ -23,7 +23,9 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/lomafreight/septet/internal/admission"
 	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/fairshare"
 	"github.com/lomafreight/septet/internal/keystore"
 	"github.com/lomafreight/septet/internal/ledger"
 	"github.com/lomafreight/septet/internal/logstore"
@@ -115,8 +117,8 @@ type Node struct {
 	names           *names.Server
 	diskHealth      *diskHealth
 	lag             lagDetector
-	// readCount is the number of clients' calls that are reading the log off the loop.
-	readCount int
+	// logReads counts the clients' calls that are reading the log off the loop.
+	logReads fairshare.Budget[admission.Account]
 }
 
 // Open verifies what the directories hold and returns a Node that is idle until Start.

@@ -24,8 +24,8 @@ const (
 	queryRate, queryBurst = 200, 1000
 	// keysPerQuery keys in a CheckKeys count as one further query.
 	keysPerQuery = 64
-	// maxLogReads bounds the calls that read the log at one time.
-	maxLogReads = 64
+	// maxLogReads bounds the calls that read the log at one time. One account gets at most half.
+	maxLogReads = 128
 )
 
 // A Session is one client's connection.
@@ -166,13 +166,8 @@ func (s *Session) submit(id uint64, encoded []byte, reply func(protocol.Message)
 	if refusal := n.checkQuorum(); refusal != nil {
 		return refusal
 	}
-	account := guestAccount
-	if view := n.executor.getView(); view.MayReadNames(s.key) {
-		if s.account == "" {
-			s.account = getAccount(view, s.key)
-		}
-		account = s.account
-	} else if s.submissionCount >= maxGuestSubmissions {
+	account := s.getAccount()
+	if account == guestAccount && s.submissionCount >= maxGuestSubmissions {
 		return refuseFor(time.Second, schema.Overloaded, "the connection has %d unanswered requests", s.submissionCount)
 	}
 	refusal := n.intake.submit(encoded, waiter{s, account, id, func(message protocol.Message) {
@@ -273,13 +268,13 @@ func (s *Session) getRevocationList(query protocol.RevocationListQuery, reply fu
 // readLog replies with what read returns off the loop, also after the Node has failed.
 func (s *Session) readLog(reply func(protocol.Message), read func() protocol.Message) *schema.Refusal {
 	n := s.node
-	if n.readCount >= maxLogReads {
-		return refuseFor(pollInterval, schema.Overloaded, "%s is serving %d log reads", n.config.Name, n.readCount)
+	account := s.getAccount()
+	if !n.logReads.Reserve(account, 1, maxLogReads) {
+		return refuseFor(pollInterval, schema.Overloaded, "%s is serving %d log reads, and the share of %s is full", n.config.Name, n.logReads.GetTotal(), account)
 	}
-	n.readCount++
 	var message protocol.Message
 	n.config.Scheduler.Go(sched.Urgent, func() { message = read() }, func() {
-		n.readCount--
+		n.logReads.Release(account, 1)
 		reply(message)
 	})
 	return nil

@@ -114,6 +114,21 @@ func TestConnectionsOfOneHostShareOneBacklogLimit(t *testing.T) {
 	}
 }
 
+func TestGuestsDoNotTakeEveryLogRead(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	readOnNewConnection := func(key schema.PublicKey) (isRefused bool) {
+		session := cluster.Replicas[0].Node.NewSession(key, func(frame protocol.Frame) { isRefused = isType[*protocol.Refused](frame.Message) })
+		session.Handle(protocol.Frame{Message: &protocol.GetConsistency{OldSize: 1, NewSize: 2}})
+		return isRefused
+	}
+	for range 1000 {
+		readOnNewConnection(schema.PublicKey{})
+	}
+	if !readOnNewConnection(schema.PublicKey{}) || readOnNewConnection(schema.PublicKeyOf(workload.Key)) {
+		t.Error("expected a refusal for another guest, and none for a host")
+	}
+}
+
 func TestRequestDoesNotWaitBehindTheBacklogOfItsFirstSubmitter(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	hosts, replica := enrollHostileHosts(t, workload, 2), cluster.Replicas[3]
