@@ -80,6 +80,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Repairing a snapshot that no peer has](snapshot-repair.md)
 - [How stored tiles are verified, and what a proof costs](log-tile-verification.md)
 - [What an auditor may conclude from untrusted heads](audit-heads-and-evidence.md)
+- [When an audit or a mirror is complete](audit-completeness.md)
 - [How fast an auditor can replay](audit-replay-pipeline.md)
 - [The search index](audit-search-index.md)
 

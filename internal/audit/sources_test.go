@@ -40,6 +40,9 @@ func TestRandomlyLyingSources(t *testing.T) {
 	latest := history.Whole.GetHead()
 	retained := slices.IndexFunc(history.Versions, func(v audittest.Version) bool { return latest.Seal.Age-v.Head.Seal.Age < testRetention })
 	for seed := range *seedCount {
+		if testing.Short() && seed%5 != 0 {
+			continue
+		}
 		scenario := history.DrawScenario(seed)
 		maxFirstIndex := map[*audittest.Log]int64{history.Whole: 0, history.Pruned: history.SnapshotSize, nil: history.Versions[retained-1].Head.Size}[scenario.Correct]
 		o := runSimulatedAudit(t, Config{Client: scenario.Client, Directory: t.TempDir()})

@@ -40,6 +40,9 @@ func TestRandomlyLyingSources(t *testing.T) {
 	t.Parallel()
 	history := audittest.NewHistory(t)
 	for seed := range *seedCount {
+		if testing.Short() && seed%5 != 0 {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f, scenario := &fixture{Log: history.Whole, t: t, path: t.TempDir()}, history.DrawScenario(seed)
