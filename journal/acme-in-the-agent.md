@@ -30,7 +30,8 @@ would have passed.
 
 An order must now include the common name, so a Caddy site for only the instance's name is refused at
 once, with the remedy, instead of expiring. With the change, Caddy renewed across an agent restart in 16 s
-with 30-second certificates, and the advice for lego was removed.
+with 30-second certificates, and the advice for lego was removed. For longer names see
+[the certificate profile](certificate-profile.md).
 
 ## Smaller choices
 

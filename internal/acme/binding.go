@@ -29,10 +29,11 @@ const (
 type binding struct {
 	name schema.InstanceName
 	key  []byte
-	// dnsNames holds the names that an order may have.
-	dnsNames  []string
-	directory disk.FS
-	limiter   *rate.Limiter
+	// An order may have any of dnsNames, and must have renewalName.
+	dnsNames    []string
+	renewalName string
+	directory   disk.FS
+	limiter     *rate.Limiter
 
 	// accounts has the least recently used first, and orders the oldest.
 	accounts []*account
@@ -64,10 +65,14 @@ func hashBindingKey(key []byte) schema.Hash {
 // loadBinding sets an undecodable file aside instead of failing, since clients can register again
 // and the agent's other instances must keep renewing.
 func loadBinding(config *Config, name schema.InstanceName, key []byte) (*binding, error) {
-	commonName := pki.FormatCommonName(config.Domain, name.Service)
+	serviceDNSName := schema.ServiceDNSName(config.Genesis.Domain, name.Service)
+	renewalName := serviceDNSName
+	if pki.NewProfile(config.Genesis).HasBareCommonName(name.Service) {
+		renewalName = name.Service
+	}
 	b := &binding{
-		name: name, key: key, directory: config.AccountDirectory, limiter: rate.NewLimiter(changesPerSecond, changeBurst),
-		dnsNames: normalizeNames([]string{commonName, schema.ServiceDNSName(config.Domain, name.Service), schema.InstanceDNSName(config.Domain, name)}),
+		name: name, key: key, renewalName: renewalName, directory: config.AccountDirectory, limiter: rate.NewLimiter(changesPerSecond, changeBurst),
+		dnsNames: normalizeNames([]string{renewalName, serviceDNSName, schema.InstanceDNSName(config.Genesis.Domain, name)}),
 	}
 	data, err := b.directory.ReadFile(b.getFileName())
 	if errors.Is(err, fs.ErrNotExist) {

@@ -54,7 +54,8 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t, config: Config{
-		Domain: "example.test", AccountDirectory: disk.Directory(t.TempDir()), Issue: issueTestCertificate, Logger: slog.New(slog.DiscardHandler),
+		Genesis:          &schema.Genesis{Domain: "example.test", Parameters: schema.DefaultParameters(time.Hour)},
+		AccountDirectory: disk.Directory(t.TempDir()), Issue: issueTestCertificate, Logger: slog.New(slog.DiscardHandler),
 		BindingKeys: map[schema.InstanceName][]byte{wiki: bytes.Repeat([]byte{1}, 32), billing: bytes.Repeat([]byte{2}, 32)},
 	}}
 	f.restartServer()

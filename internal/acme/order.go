@@ -15,7 +15,6 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/credentials"
 	"github.com/lomafreight/septet/internal/pkcs10"
-	"github.com/lomafreight/septet/schema"
 )
 
 const (
@@ -96,11 +95,11 @@ func (s *Server) createOrder(r *request) (*response, error) {
 		}
 		names = append(names, requested.Value)
 	}
-	// Caddy and lego renew under the common name. Had they ordered only the instance's, their copy would expire.
+	// Caddy and lego renew under the common name. Had they ordered only another, their copy would expire.
 	names = normalizeNames(names)
-	if slices.Equal(names, []string{schema.InstanceDNSName(s.config.Domain, b.name)}) {
+	if !slices.Contains(names, b.renewalName) {
 		return nil, newProblem(http.StatusBadRequest, "rejectedIdentifier", "identifiers are %q, expected them to include %q, whose certificate covers %q",
-			names, schema.ServiceDNSName(s.config.Domain, b.name.Service), b.dnsNames)
+			names, b.renewalName, b.dnsNames)
 	}
 	if err := b.chargeChange(); err != nil {
 		return nil, err

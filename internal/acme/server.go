@@ -25,8 +25,8 @@ import (
 
 // Config configures a Server. Every field is required.
 type Config struct {
-	// Domain is the cluster's domain.
-	Domain string
+	// Genesis determines the names in a certificate.
+	Genesis *schema.Genesis
 	// BindingKeys holds the MAC key of each instance, whose key ID is FormatKeyID of its name.
 	BindingKeys map[schema.InstanceName][]byte
 	// AccountDirectory holds one file of accounts per instance.

@@ -192,14 +192,20 @@ func TestServiceNameLongerThanACommonNameCanBeOrdered(t *testing.T) {
 	f, name := newFixture(t), schema.InstanceName{Service: strings.Repeat("x", 55), Instance: "a"}
 	f.config.BindingKeys[name] = bytes.Repeat([]byte{3}, 32)
 	f.restartServer()
-	c, dnsName := f.newRegisteredClient(name), schema.ServiceDNSName(f.config.Domain, name.Service)
-	// A client that renews under the certificate's names adds the common name.
-	for _, names := range [][]string{{dnsName}, {name.Service}, {name.Service, dnsName, "a." + dnsName}} {
+	c, dnsName := f.newRegisteredClient(name), schema.ServiceDNSName(f.config.Genesis.Domain, name.Service)
+	requestCertificate := func(names ...string) error {
 		created, err := c.AuthorizeOrder(t.Context(), acmeclient.DomainIDs(names...))
-		f.expectProblem("", err)
-		_, _, err = c.CreateOrderCert(t.Context(), created.FinalizeURL, createCSR(generateKey(), names...), true)
-		f.expectProblem("", err)
+		if err == nil {
+			_, _, err = c.CreateOrderCert(t.Context(), created.FinalizeURL, createCSR(generateKey(), names...), true)
+		}
+		return err
 	}
+	f.expectProblem("", requestCertificate(dnsName))
+	// Under this profile a client would renew under a name that it has not ordered.
+	f.config.Genesis.Parameters.StateVersion = 1
+	f.restartServer()
+	f.expectProblem("rejectedIdentifier", requestCertificate(dnsName))
+	f.expectProblem("", requestCertificate(name.Service, dnsName))
 }
 
 func TestDirectoryAndNonceAllowPostAsGet(t *testing.T) {

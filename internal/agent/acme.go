@@ -48,7 +48,7 @@ func (a *agent) serveACME(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
-	settings.Domain = a.client.Chain().Genesis().Domain
+	settings.Genesis = a.client.Chain().Genesis()
 	handler, err := acme.NewServer(ctx, settings)
 	if err != nil {
 		return err

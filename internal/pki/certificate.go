@@ -15,25 +15,31 @@ const replicaCommonName = "Septet replica"
 // maxCommonNameLength is ub-common-name of RFC 5280.
 const maxCommonNameLength = 64
 
-// FormatCommonName returns the common name of a service's certificates: its DNS name, under which
-// ACME clients renew, or only the service name if the DNS name is too long.
-func FormatCommonName(domain, service string) string {
-	return chooseCommonName(schema.ServiceDNSName(domain, service), service)
+// HasBareCommonName reports whether the common name of a service's certificates is only the service name.
+func (p *Profile) HasBareCommonName(service string) bool {
+	oid, value := p.chooseSubject(service+p.serviceSuffix, service)
+	return oid == oidCommonName && value == service
 }
 
-func chooseCommonName(dnsName, service string) string {
-	if len(dnsName) <= maxCommonNameLength {
-		return dnsName
+// chooseSubject returns the only attribute of a service's subject. ACME clients renew under the common
+// name, so it is the DNS name, and is absent if that is too long.
+func (p *Profile) chooseSubject(dnsName, service string) (oid, value string) {
+	switch {
+	case len(dnsName) <= maxCommonNameLength:
+		return oidCommonName, dnsName
+	case p.isVersion1:
+		return oidCommonName, service
+	default:
+		return oidUnitName, service
 	}
-	return service
 }
 
 // A template holds the fields in which certificates differ.
 type template struct {
-	// commonName is empty for the root, whose subject is the issuer.
-	commonName    string
-	publicKeyInfo []byte
-	keyUsage      string
+	// subject is empty for the root, whose subject is the issuer.
+	subjectOID, subject string
+	publicKeyInfo       []byte
+	keyUsage            string
 	// extensions holds the DER of those between the key usage and the alternative names.
 	extensions string
 	// altNames ends with zero elements if there are fewer.
@@ -51,13 +57,14 @@ func (p *Profile) EncodeCertificateTBS(index int64, entry *schema.CertificateEnt
 		joined := name.Instance + "." + name.Service + p.serviceSuffix + p.spiffePrefix + name.Service
 		dnsLength := len(joined) - len(p.spiffePrefix) - len(name.Service)
 		serviceName, instanceName := joined[len(name.Instance)+1:dnsLength], joined[:dnsLength]
-		t.commonName, t.publicKeyInfo = chooseCommonName(serviceName, name.Service), operation.PublicKeyInfo
+		t.subjectOID, t.subject = p.chooseSubject(serviceName, name.Service)
+		t.publicKeyInfo = operation.PublicKeyInfo
 		if isRSA(t.publicKeyInfo) {
 			t.keyUsage = usageSignAndEncipher
 		}
 		t.altNames = [...]generalName{{tagDNSName, serviceName}, {tagDNSName, instanceName}, {tagURI, joined[dnsLength:]}}
 	case *schema.RenewTransport:
-		t.commonName, t.publicKeyInfo = replicaCommonName, EncodePublicKeyInfo(operation.TransportKey)
+		t.subjectOID, t.subject, t.publicKeyInfo = oidCommonName, replicaCommonName, EncodePublicKeyInfo(operation.TransportKey)
 		t.altNames[0] = generalName{tagDNSName, schema.ReplicaDNSName(p.domain, operation.Member)}
 	default:
 		return nil, fmt.Errorf("operation %T does not issue a certificate", operation)
@@ -87,10 +94,10 @@ func (p *Profile) encodeTBS(index int64, issuance *schema.Issuance, t *template)
 			b.addTime(issuance.NotBefore)
 			b.addTime(issuance.NotAfter)
 		})
-		if t.commonName == "" {
+		if t.subject == "" {
 			b.addRaw(p.issuer)
 		} else {
-			b.addName(t.commonName)
+			b.addName(t.subjectOID, t.subject)
 		}
 		b.output = append(b.output, t.publicKeyInfo...)
 		b.addElement(tagExtensions, func() {
@@ -136,7 +143,11 @@ func (p *Profile) addRootExtensions(b *builder) {
 	b.addExtension(oidSubjectKeyID, false, func() { b.addString(asn1.OCTET_STRING, p.keyID) })
 	b.addExtension(oidNameConstraints, true, func() {
 		b.addElement(asn1.SEQUENCE, func() {
-			b.addSubtrees(tagPermittedSubtrees, generalName{tagDNSName, p.domain}, generalName{tagURI, p.domain})
+			permitted := []generalName{{tagDNSName, p.domain}}
+			if p.isVersion1 { // Rustls rejects every certificate under this constraint.
+				permitted = append(permitted, generalName{tagURI, p.domain})
+			}
+			b.addSubtrees(tagPermittedSubtrees, permitted...)
 			anyIPv4, anyIPv6 := strings.Repeat("\x00", 8), strings.Repeat("\x00", 32) // address and mask
 			b.addSubtrees(tagExcludedSubtrees, generalName{tagIPAddress, anyIPv4}, generalName{tagIPAddress, anyIPv6})
 		})

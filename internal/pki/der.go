@@ -21,6 +21,7 @@ const (
 	algorithmEd25519 = "\x30\x05\x06\x03\x2b\x65\x70" // AlgorithmIdentifier of 1.3.101.112
 
 	oidCommonName       = "\x06\x03\x55\x04\x03"                     // 2.5.4.3
+	oidUnitName         = "\x06\x03\x55\x04\x0b"                     // 2.5.4.11
 	oidSubjectKeyID     = "\x06\x03\x55\x1d\x0e"                     // 2.5.29.14
 	oidKeyUsage         = "\x06\x03\x55\x1d\x0f"                     // 2.5.29.15
 	oidSubjectAltName   = "\x06\x03\x55\x1d\x11"                     // 2.5.29.17
@@ -106,13 +107,13 @@ func (b *builder) addIndex(index int64) {
 	b.addInteger(index)
 }
 
-// addName adds a distinguished name that has only a common name.
-func (b *builder) addName(commonName string) {
+// addName adds a distinguished name that has one attribute.
+func (b *builder) addName(oid, value string) {
 	b.addElement(asn1.SEQUENCE, func() {
 		b.addElement(asn1.SET, func() {
 			b.addElement(asn1.SEQUENCE, func() {
-				b.addRaw(oidCommonName)
-				b.addString(asn1.UTF8String, commonName)
+				b.addRaw(oid)
+				b.addString(asn1.UTF8String, value)
 			})
 		})
 	})

@@ -26,15 +26,18 @@ type Profile struct {
 	issuer, leafExtensions string
 	// serviceSuffix follows a service in its DNS name, and spiffePrefix precedes it in its SPIFFE ID.
 	serviceSuffix, spiffePrefix string
+	// isVersion1 is set for a genesis of state version 1, whose profile breaks stock clients in two ways.
+	// See journal/certificate-profile.md.
+	isVersion1 bool
 }
 
 // NewProfile returns the Profile of a valid genesis.
 func NewProfile(genesis *schema.Genesis) *Profile {
 	hash := genesis.Hash()
 	keyID := sha256.Sum256(schema.SignedMessage("key-identifier", hash, nil))
-	p := &Profile{keyID: string(keyID[:keyIDLength])}
+	p := &Profile{keyID: string(keyID[:keyIDLength]), isVersion1: genesis.Parameters.StateVersion < 2}
 	p.setDomain(genesis.Domain)
-	p.issuer = buildConstant(func(b *builder) { b.addName("Septet root " + hash.String()[:32]) })
+	p.issuer = buildConstant(func(b *builder) { b.addName(oidCommonName, "Septet root "+hash.String()[:32]) })
 	p.leafExtensions = buildConstant(p.addLeafExtensions)
 	return p
 }

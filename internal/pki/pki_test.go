@@ -39,7 +39,9 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newTestProfile(domain string) *Profile { return NewProfile(&schema.Genesis{Domain: domain}) }
+func newTestProfile(domain string) *Profile {
+	return NewProfile(&schema.Genesis{Domain: domain, Parameters: schema.Parameters{StateVersion: schema.LatestStateVersion}})
+}
 
 func signTBS(tbs []byte, err error) []byte { return Assemble(must(tbs, err), schema.Sign(caKey, tbs)) }
 
@@ -79,7 +81,7 @@ func generateLeafKeys() (infos [][]byte) {
 
 // Log entries hold the hashes of these bytes, so they can never change.
 func TestGoldenBytes(t *testing.T) {
-	p := newTestProfile("example.test")
+	p := NewProfile(&schema.Genesis{Domain: "example.test"})
 	actual := slices.Concat(
 		encodePEM("CERTIFICATE", makeRoot(p)),
 		encodePEM("CERTIFICATE", makeLeaf(p, 128, &schema.Issue{Name: testName, PublicKeyInfo: EncodePublicKeyInfo(leafKey)})),
@@ -96,6 +98,23 @@ func TestGoldenBytes(t *testing.T) {
 	}
 	if !bytes.Equal(actual, must(os.ReadFile(path))) {
 		t.Errorf("output differs from %s:\n%s", path, actual)
+	}
+}
+
+func TestProfileFollowsTheStateVersionOfTheGenesis(t *testing.T) {
+	for version, expected := range map[uint16]struct {
+		uriDomains []string
+		subject    string
+	}{1: {[]string{"example.test"}, "CN=" + longLabel}, 2: {nil, "OU=" + longLabel}} {
+		p := NewProfile(&schema.Genesis{Domain: "example.test", Parameters: schema.Parameters{StateVersion: version}})
+		root := must(x509.ParseCertificate(makeRoot(p)))
+		if !slices.Equal(root.PermittedURIDomains, expected.uriDomains) || !slices.Equal(root.PermittedDNSDomains, []string{"example.test"}) || len(root.ExcludedIPRanges) != 2 {
+			t.Errorf("the root of version %d permits URIs %q and DNS names %q, and excludes %v", version, root.PermittedURIDomains, root.PermittedDNSDomains, root.ExcludedIPRanges)
+		}
+		issue := &schema.Issue{Name: schema.InstanceName{Service: longLabel, Instance: "a"}, PublicKeyInfo: EncodePublicKeyInfo(leafKey)}
+		if subject := must(x509.ParseCertificate(makeLeaf(p, 128, issue))).Subject.String(); subject != expected.subject {
+			t.Errorf("a long service name has subject %q under version %d, expected %q", subject, version, expected.subject)
+		}
 	}
 }
 
@@ -125,8 +144,12 @@ func TestGoVerifiesCertificates(t *testing.T) {
 					t.Errorf("%v key for %s: %v", leaf.PublicKeyAlgorithm, dnsName, err)
 				}
 			}
-			if commonName := leaf.Subject.CommonName; len(commonName) > 64 || (commonName != leaf.DNSNames[0]) != (len(leaf.DNSNames[0]) > 64) {
-				t.Errorf("common name is %q, expected %q if that has at most 64 characters", commonName, leaf.DNSNames[0])
+			expectedSubject := "CN=" + leaf.DNSNames[0]
+			if len(leaf.DNSNames[0]) > 64 {
+				expectedSubject = "OU=" + name.Service
+			}
+			if leaf.Subject.String() != expectedSubject {
+				t.Errorf("subject is %q, expected %q", leaf.Subject, expectedSubject)
 			}
 			isSVID := len(leaf.URIs) == 1 && leaf.URIs[0].String() == "spiffe://"+domain+"/svc/"+name.Service &&
 				leaf.BasicConstraintsValid && !leaf.IsCA && leaf.KeyUsage&^x509.KeyUsageKeyEncipherment == x509.KeyUsageDigitalSignature

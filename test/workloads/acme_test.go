@@ -12,39 +12,50 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 )
+
+// longService has a DNS name of 72 characters, which does not fit in a common name.
+var longService = strings.Repeat("wiki", 13)
 
 // An acmeHost is the manual's ACME example, with an instance ID and a port of its own.
 type acmeHost struct {
 	*host
+	instance schema.InstanceName
+	// serverPort is that of the manual's Caddy site.
+	serverPort   string
 	replacements []string
 }
 
 func testACME(t *testing.T, cluster *harness.Cluster) {
 	var group sync.WaitGroup
 	for i, client := range []struct {
-		name, program string
-		usesTLS       bool
-		test          func(*testing.T, *acmeHost)
+		name, program, service string
+		usesTLS                bool
+		test                   func(*testing.T, *acmeHost)
 	}{
-		{"Lego", "lego", true, testLego},
-		{"Certbot", "certbot", true, testCertbot},
-		{"Caddy", "caddy", true, testCaddy},
-		{"CertbotWithoutTLS", "certbot", false, testCertbot},
+		{"Lego", "lego", "wiki", true, testLego},
+		{"LegoWithLongName", "lego", longService, true, testLego},
+		{"Certbot", "certbot", "wiki", true, testCertbot},
+		{"Caddy", "caddy", "wiki", true, testCaddy},
+		{"CaddyWithLongName", "caddy", longService, true, testCaddy},
+		{"CertbotWithoutTLS", "certbot", "wiki", false, testCertbot},
 	} {
 		group.Go(func() {
 			t.Run(client.name, func(t *testing.T) {
 				harness.RequirePrograms(t, client.program, "openssl", "curl")
 				name := strings.ToLower(client.name)
-				h := &acmeHost{joinHost(t, cluster, name, "dc1"), []string{"web-17", name, "w1", name, "7755", fmt.Sprint(7755 + i)}}
+				h := &acmeHost{host: joinManualHost(t, cluster, name), instance: schema.InstanceName{Service: client.service, Instance: name}, serverPort: fmt.Sprint(9443 + i)}
+				h.replacements = []string{"web-17", name, "w1", name, "wiki", client.service, "7755", fmt.Sprint(7755 + i), "9443", h.serverPort}
 				if !client.usesTLS {
-					h.replacements = append(h.replacements, "acme_certificate", "# acme_certificate", "https://web-17.acme.svc."+devcluster.Domain, "http://127.0.0.1")
+					h.replacements = append(h.replacements, "acme_certificate", "# acme_certificate",
+						`acme_listen = "`+manualAddress, `acme_listen = "127.0.0.1`, "https://web-17.acme.svc."+devcluster.Domain, "http://127.0.0.1")
 				}
 				h.runScript(h.getBlock("acme-key")).Expect(0)
 				h.configureAgent(h.getBlock("acme-config"))
 				h.startReadyAgent()
-				waitForAddresses(t, name+".acme.svc", "127.0.0.1")
+				waitForAddresses(t, name+".acme.svc", manualAddress)
 				client.test(t, h)
 				h.checkKeyIsNotLogged()
 			})
@@ -55,6 +66,10 @@ func testACME(t *testing.T, cluster *harness.Cluster) {
 
 func (h *acmeHost) getBlock(name string) string { return getManualBlock(h.t, name, h.replacements...) }
 
+func (h *acmeHost) getDNSName() string {
+	return schema.ServiceDNSName(devcluster.Domain, h.instance.Service)
+}
+
 func (h *acmeHost) runClient(script string) harness.Result {
 	return h.runScript(h.getBlock("acme-environment") + script)
 }
@@ -63,7 +78,7 @@ func (h *acmeHost) runClient(script string) harness.Result {
 func (h *acmeHost) checkRenewals(renew, certificatePath, keyPath string) {
 	serials := serialSet{}
 	checkFiles := func() {
-		h.runScript("openssl verify -x509_strict -CAfile root.pem -verify_hostname wiki.svc."+devcluster.Domain+" "+certificatePath).Expect(0, "OK")
+		h.runScript("openssl verify -x509_strict -CAfile root.pem -verify_hostname "+h.getDNSName()+" "+certificatePath).Expect(0, "OK")
 		pair, err := tls.LoadX509KeyPair(h.getPath(certificatePath), h.getPath(keyPath))
 		harness.Check(h.t, err)
 		harness.Check(h.t, serials.addCertificate(pair.Leaf, len(serials)+1))
@@ -79,7 +94,7 @@ func (h *acmeHost) checkRenewals(renew, certificatePath, keyPath string) {
 
 // checkKeyIsNotLogged looks for the binding key in the cluster's log and in the agent's.
 func (h *acmeHost) checkKeyIsNotLogged() {
-	encoded := strings.TrimSpace(harness.ReadFile(h.t, h.getPath("wiki.key")))
+	encoded := strings.TrimSpace(harness.ReadFile(h.t, h.getPath(h.instance.Service+".key")))
 	key, err := base64.RawURLEncoding.DecodeString(encoded)
 	harness.Check(h.t, err)
 	_, records := h.cluster.ReadLog(1, h.cluster.GetStatus().Size)
@@ -93,13 +108,13 @@ func (h *acmeHost) checkKeyIsNotLogged() {
 func testLego(_ *testing.T, h *acmeHost) {
 	run := h.getBlock("lego")
 	h.runClient("ACME_KEY=$(openssl rand -hex 32)\n"+run).Expect(1, "external account binding")
-	h.runClient(strings.Replace(run, "--domains wiki.", "--domains billing.", 1)).Expect(1, "rejectedIdentifier")
+	h.runClient(strings.Replace(run, "--domains wiki", "--domains billing", 1)).Expect(1, "rejectedIdentifier")
 	h.runClient(run).Expect(0)
 	renew := strings.Replace(run, " run\n", " renew --no-random-sleep\n", 1)
-	const prefix = "lego/certificates/wiki.svc." + devcluster.Domain
+	prefix := "lego/certificates/" + h.getDNSName()
 	h.checkRenewals(renew, prefix+".crt", prefix+".key")
 
-	h.runAsAdmin("instance", "revoke", "wiki", "--instance", "lego").Expect(0)
+	h.runAsAdmin("instance", "revoke", h.instance.Service, "--instance", h.instance.Instance).Expect(0)
 	h.runClient(renew).Expect(1, "unauthorized", "is revoked")
 }
 
@@ -110,7 +125,7 @@ func testCertbot(_ *testing.T, h *acmeHost) {
 }
 
 func testCaddy(t *testing.T, h *acmeHost) {
-	const serverName = "wiki.svc." + devcluster.Domain
+	serverName, address := h.getDNSName(), "127.0.0.1:"+h.serverPort
 	// By default Caddy looks for due renewals every 10 minutes.
 	const options = "{\n\trenew_interval 1s\n\tadmin off\n\tocsp_stapling off\n\tauto_https disable_redirects\n\tskip_install_trust\n"
 	harness.WriteFile(t, h.getPath("Caddyfile"), strings.Replace(h.getBlock("caddy"), "{\n", options, 1))
@@ -118,13 +133,13 @@ func testCaddy(t *testing.T, h *acmeHost) {
 	serials := serialSet{}
 	waitForCertificates := func(expectedCount int) {
 		harness.WaitUntil(t, "Caddy presents a new certificate", func() error {
-			served, err := getServerCertificate("127.0.0.1:9443", serverName)
+			served, err := getServerCertificate(address, serverName)
 			if err != nil {
 				return err
 			}
 			return serials.addCertificate(served, expectedCount)
 		})
-		h.runScript("curl -fsS --cacert root.pem --connect-to ::127.0.0.1:9443 https://"+serverName).Expect(0, "wiki")
+		h.runScript("curl -fsS --cacert root.pem --connect-to ::"+address+" https://"+serverName).Expect(0, "wiki")
 	}
 	waitForCertificates(1)
 	h.agent.Kill()

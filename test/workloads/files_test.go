@@ -26,17 +26,17 @@ http {
 func testNginxServesMutualTLSAcrossRenewals(t *testing.T, cluster *harness.Cluster) {
 	harness.RequirePrograms(t, "nginx", "curl", "python3", "java")
 	const url, greeting, renewalCount = "https://shop.svc." + devcluster.Domain + ":8443/", "hello, CN=frontend.svc." + devcluster.Domain + "\n", 3
-	h := joinHost(t, cluster, "nginx", "dc1")
-	h.configureAgent(getManualBlock(t, "files-config") + formatService("frontend", "f1", "") + formatService("other", "o1", ""))
+	h := joinManualHost(t, cluster, "nginx")
+	h.configureAgent(getManualBlock(t, "files-config") + formatService("frontend", "f1", "") + formatService("ledger", "l2", ""))
 	h.startReadyAgent()
 	harness.WaitUntil(t, "the agent delivers the CRL", func() error {
-		return h.runScript("ls shop-tls/crl.pem frontend-tls/crl.pem other-tls/crl.pem").Match(0)
+		return h.runScript("ls shop-tls/crl.pem frontend-tls/crl.pem ledger-tls/crl.pem").Match(0)
 	})
 	harness.WriteFile(t, h.getPath("nginx.conf"), fmt.Sprintf(nginxConfig, getManualBlock(t, "nginx")))
 	h.startScript("nginx", `exec nginx -e stderr -p "$PWD" -c "$PWD/nginx.conf"`)
 	curl := getManualBlock(t, "curl")
 	harness.WaitUntil(t, "nginx serves", func() error { return h.runScript(curl).Match(0, greeting) })
-	h.runScript(getManualBlock(t, "curl", "frontend-tls", "other-tls")).Expect(22, "403")
+	h.runScript(getManualBlock(t, "curl", "frontend-tls", "ledger-tls")).Expect(22, "403")
 
 	testdata, err := filepath.Abs("testdata")
 	harness.Check(t, err)
@@ -65,7 +65,7 @@ func testNginxServesMutualTLSAcrossRenewals(t *testing.T, cluster *harness.Clust
 	waitForResponses()
 	serverSerials, clientSerials := serialSet{}, serialSet{}
 	harness.WaitUntil(t, "nginx and its clients use renewed certificates", func() error {
-		served, err := getServerCertificate("127.0.0.1:8443", "")
+		served, err := getServerCertificate(manualAddress+":8443", "")
 		harness.Check(t, err)
 		return errors.Join(serverSerials.addCertificate(served, 1+renewalCount), clientSerials.addCertificate(h.loadCertificate("frontend"), 1+renewalCount))
 	})
@@ -81,4 +81,14 @@ func testNginxServesMutualTLSAcrossRenewals(t *testing.T, cluster *harness.Clust
 	harness.WaitUntil(t, "nginx refuses the revoked client", func() error {
 		return errors.Join(h.runScript(curl).Match(22, "400"), h.runScript("cat nginx.log").Match(0, "certificate revoked"))
 	})
+}
+
+func testRustlsAcceptsTheCertificates(t *testing.T, cluster *harness.Cluster) {
+	harness.RequirePrograms(t, "deno")
+	h := joinHost(t, cluster, "rustls", "dc1")
+	h.configureAgent(formatService("rustls", "a", "127.0.0.1:443"))
+	h.startReadyAgent()
+	waitForAddresses(t, "rustls.svc", "127.0.0.1")
+	harness.WriteFile(t, h.getPath("rustls.js"), harness.ReadFile(t, "testdata/rustls.js"))
+	h.runScript("DENO_NO_UPDATE_CHECK=1 deno run --allow-read --allow-net rustls.js rustls-tls rustls.svc."+devcluster.Domain).Expect(0, "verified")
 }

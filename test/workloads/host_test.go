@@ -35,10 +35,19 @@ type host struct {
 var hostCount atomic.Int32
 
 func joinHost(t *testing.T, cluster *harness.Cluster, name, datacenter string) *host {
+	return joinGroup(t, cluster, devcluster.HostGroup, name, datacenter)
+}
+
+// joinManualHost returns a host that has only the manual's grant.
+func joinManualHost(t *testing.T, cluster *harness.Cluster, name string) *host {
+	return joinGroup(t, cluster, "web", name, "dc1")
+}
+
+func joinGroup(t *testing.T, cluster *harness.Cluster, group, name, datacenter string) *host {
 	// The path of t.TempDir is too long for a Unix socket.
 	h := &host{t: t, cluster: cluster.ForTest(t), directory: cluster.Path(name), statusAddress: fmt.Sprintf("127.0.0.1:%d", 5000+hostCount.Add(1))}
 	tokenPath := filepath.Join(t.TempDir(), "join.token")
-	h.runAsAdmin("token", "create", devcluster.HostGroup, "--out", tokenPath).Expect(0)
+	h.runAsAdmin("token", "create", group, "--out", tokenPath).Expect(0)
 	h.runSeptet("host", "join", "--token", tokenPath, "--name", name, "--datacenter", datacenter).Expect(0)
 	h.baseConfig, _, _ = strings.Cut(harness.ReadFile(t, h.getPath("septet.toml")), "[agent]")
 	return h

@@ -9,6 +9,7 @@ package workloads
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,6 +31,8 @@ const (
 	parentNamespaceVariable = "SEPTET_TEST_PARENT_NAMESPACE"
 	// resolverAddress is where glibc, and so every client, sends its queries.
 	resolverAddress = "127.0.0.1:53"
+	// manualAddress is the address of the manual's host.
+	manualAddress = "10.1.0.7"
 
 	exitRejected, exitNotFound = 3, 5
 )
@@ -84,6 +87,7 @@ func configureNamespaces() error {
 	)
 }
 
+// enableLoopback also gives the interface manualAddress.
 func enableLoopback() error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
 	if err != nil {
@@ -95,7 +99,15 @@ func enableLoopback() error {
 		return err
 	}
 	request.SetUint16(unix.IFF_UP)
-	return unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, request)
+	alias, err := unix.NewIfreq("lo:1")
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, request),
+		alias.SetInet4Addr(netip.MustParseAddr(manualAddress).AsSlice()),
+		unix.IoctlIfreq(socket, unix.SIOCSIFADDR, alias),
+	)
 }
 
 // mountContent hides the file at path behind one with content.
@@ -135,12 +147,15 @@ func getManualBlock(t *testing.T, name string, replacements ...string) string {
 func TestWorkloads(t *testing.T) {
 	// A certificate is renewed 6 to 12 s after its issuance, and the CRL is fetched every 3 s.
 	cluster, _ := startCluster(t, 30*time.Second)
+	grant := getManualBlock(t, "grant", `"wiki"`, `"wiki", "`+longService+`"`)
+	cluster.RunSeptet("apply", harness.WriteFile(t, cluster.Path("groups.toml"), grant), "--timeout", harness.Timeout.String()).Expect(0)
 	// The subtests mostly wait for renewals, so they all run at once, whatever -parallel says.
 	var group sync.WaitGroup
 	for name, test := range map[string]func(*testing.T, *harness.Cluster){
 		"NginxServesMutualTLSAcrossRenewals": testNginxServesMutualTLSAcrossRenewals,
 		"WorkloadAPIStreamsRenewals":         testWorkloadAPIStreamsRenewals,
 		"WorkloadAPIDeniesUnmappedCaller":    testWorkloadAPIDeniesUnmappedCaller,
+		"RustlsAcceptsTheCertificates":       testRustlsAcceptsTheCertificates,
 		"ACME":                               testACME,
 		"GoClientRenewsAndAuthorizes":        testGoClientRenewsAndAuthorizes,
 		"GoExamplesRun":                      testGoExamplesRun,
