@@ -13,6 +13,8 @@ choice. Entries record what was true when they were written. Current figures are
 - [The backlog waits at the entry replicas](backlog-placement.md)
 - [The entry window adapts to the cluster's speed](adaptive-window.md)
 - [A peer that floods](flooding-peers.md)
+- [Each host pays for its own waste](host-isolation.md)
+- [Sharing connections before a key is proved](connection-isolation.md)
 - [Evidence files](evidence-format.md)
 - [Keeping the published checkpoint current without a quorum](checkpoint-publication.md)
 
@@ -25,6 +27,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Rejoining: resharing on request, and the quota of rotations](member-quotas.md)
 - [Erasing old shares from memory](erasing-secrets.md)
 - [Peer channels: renewal without loss, and recovery without a flag](transport-peer-channels.md)
+- [Peers after a rotation or a move](peers-after-a-change.md)
 - [Each snapshot chunk proves itself](snapshot-chunks.md)
 - [Voting after an admin recovery](voting-after-a-recovery.md)
 - [A recovery that loses nothing silently](recovery-without-silent-loss.md)
