@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/workloadapi"
@@ -25,6 +26,11 @@ func (a *agent) serveWorkloadAPI(ctx context.Context) error {
 		}
 		selections = append(selections, workloadapi.Instance{Name: i.service.InstanceName(), UserID: caller.userID, GroupID: caller.groupID, GetState: i.getWorkloadState})
 	}
+	directory, err := (&pathResolver{onAbsent: createDirectory}).openDirectory(filepath.Dir(a.host.Agent.WorkloadSocket))
+	if err != nil {
+		return fmt.Errorf("agent.workload_socket: %w", err)
+	}
+	directory.Close()
 	listener, err := workloadapi.Listen(a.host.Agent.WorkloadSocket)
 	if err != nil {
 		return fmt.Errorf("agent.workload_socket: %w", err)

@@ -7,15 +7,17 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/miekg/dns"
 
+	"github.com/lomafreight/septet/internal/fairshare"
+	"github.com/lomafreight/septet/internal/httpserver"
 	"github.com/lomafreight/septet/internal/names"
 )
 
 const (
-	maxTCPConnections = 512
 	// tcpIdleTimeout bounds the arrival of a whole query, and tcpWriteTimeout that of its response.
 	tcpIdleTimeout  = 10 * time.Second
 	tcpWriteTimeout = time.Second
@@ -23,8 +25,13 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
+// serveTCP evicts a connection when it holds its share of the descriptors, so idle clients lock nobody out.
 func (s *Server) serveTCP(ctx context.Context) error {
-	slots := make(chan struct{}, maxTCPConnections)
+	var fileLimit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
+		return err
+	}
+	var connections fairshare.Connections
 	for {
 		connection, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -33,15 +40,11 @@ func (s *Server) serveTCP(ctx context.Context) error {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		select {
-		case slots <- struct{}{}:
-			s.handlers.Go(func() {
-				s.serveConnection(ctx, connection)
-				<-slots
-			})
-		default:
-			connection.Close()
-		}
+		remove := connections.Add(connection.RemoteAddr(), httpserver.GetConnectionLimit(fileLimit.Cur), func() { connection.Close() })
+		s.handlers.Go(func() {
+			defer remove()
+			s.serveConnection(ctx, connection)
+		})
 	}
 }
 

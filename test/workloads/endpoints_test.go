@@ -7,11 +7,16 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/miekg/dns"
 
 	"github.com/lomafreight/septet/internal/credentials"
 	"github.com/lomafreight/septet/internal/devcluster"
@@ -116,4 +121,37 @@ func testRevocation(t *testing.T, cluster *harness.Cluster) {
 	}
 	group.Wait()
 	observer.runScript(getManualBlock(t, "openssl", "peer.pem", "shop-tls/cert.pem")).Expect(0, "OK")
+}
+
+func testIdleConnectionsWithdrawNoEndpoint(t *testing.T, cluster *harness.Cluster) {
+	const fileLimit, dnsAddress, acmeAddress = 256, "127.0.0.1:6053", "127.0.0.1:6054"
+	var probeCount atomic.Int64
+	workload := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { probeCount.Add(1) }))
+	defer workload.Close()
+	h := joinHost(t, cluster, "idle", "dc1")
+	h.configureAgent(fmt.Sprintf("dns_listen = %q\nacme_listen = %q\n%shealth = {http = %q, interval = '100ms'}\n",
+		dnsAddress, acmeAddress, formatService("idle", "a", "127.0.0.1:80"), workload.URL))
+	h.agent = h.startScript("agent", fmt.Sprintf("ulimit -n %d; exec septet agent", fileLimit))
+	h.waitForAgent("")
+	for _, address := range []string{h.statusAddress, dnsAddress, acmeAddress} {
+		for range fileLimit {
+			connection, err := net.Dial("tcp", address)
+			harness.Check(t, err)
+			defer connection.Close()
+		}
+	}
+	query := new(dns.Msg).SetQuestion("idle.svc."+devcluster.Domain+".", dns.TypeA)
+	_, _, err := (&dns.Client{Net: "tcp", Timeout: harness.Timeout}).Exchange(query, dnsAddress)
+	harness.Check(t, err)
+	probeCount.Store(0)
+	harness.WaitUntil(t, "the agent probes ten more times", func() error {
+		if count := probeCount.Load(); count < 10 {
+			return fmt.Errorf("it has probed %d times", count)
+		}
+		return nil
+	})
+	if log := harness.ReadFile(t, h.agent.LogPath); strings.Contains(log, syscall.EMFILE.Error()) {
+		t.Errorf("the agent ran out of descriptors:\n%s", log)
+	}
+	waitForAddresses(t, "idle.svc", "127.0.0.1")
 }

@@ -160,6 +160,7 @@ func TestWorkloads(t *testing.T) {
 		"GoClientRenewsAndAuthorizes":        testGoClientRenewsAndAuthorizes,
 		"GoExamplesRun":                      testGoExamplesRun,
 		"HealthChecksWithdrawAndRestore":     testHealthChecksWithdrawAndRestore,
+		"IdleConnectionsWithdrawNoEndpoint":  testIdleConnectionsWithdrawNoEndpoint,
 		"AgentRecoversAfterLongAbsence":      testAgentRecoversAfterLongAbsence,
 		"Revocation":                         testRevocation,
 	} {
