@@ -171,6 +171,11 @@ var mutants = []mutant{
 		"internal/sim", "DoesNotStartItsViewAgain",
 	},
 	{
+		"a view starts without a recovery's survivors", "internal/pbft/survivors.go",
+		" || len(required) < min(len(c.survivors), c.quorumSize)", "",
+		"internal/sim", "OnlyPausedSurvivorsHold",
+	},
+	{
 		"a snapshot must cover the whole log", "internal/ledger/ledger.go",
 		"min(l.Log.Size(), l.unusableSnapshotSize.Load()+1)", "l.Log.Size()",
 		"internal/sim", "BetweenInstallingAndSaving",

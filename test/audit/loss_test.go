@@ -1,0 +1,140 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/test/harness"
+)
+
+func waitForLearners(cluster *harness.Cluster, numbers ...int) {
+	cluster.WaitForStatus("the learners have the log", func(status harness.Status) bool {
+		return len(status.Replicas) > 0 && !slices.ContainsFunc(numbers, func(number int) bool {
+			learner := status.Replicas[number-1].Status
+			return learner == nil || learner.Phase != protocol.PhaseLearner
+		})
+	})
+}
+
+func eraseData(t *testing.T, cluster *harness.Cluster, numbers ...int) {
+	for _, number := range numbers {
+		harness.Check(t, os.RemoveAll(cluster.Path(devcluster.ReplicaName(number), "data")))
+	}
+}
+
+func TestRecoveryKeepsTheNewestReceiptAndNeedsEveryMember(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	load := cluster.StartLoad()
+	load.WaitForProgress(20)
+	receiptPath := filepath.Join(cluster.IssueCertificate("billing", "newest"), "receipt.tlog-proof")
+	cluster.KillReplicas()
+	eraseData(t, cluster, 1, 2, 3)
+	cluster.StartReplicas(1, 2, 3, 4, 5)
+	waitForLearners(cluster, 1, 2, 3)
+	cluster.RunSeptet("recover").Expect(exitUnavailable, "--abandon r6,r7")
+	cluster.RunSeptet("recover", "--abandon", "R6").Expect(exitUnavailable, "--abandon r7")
+	cluster.RunSeptet("recover", "--abandon", "r9").Expect(exitInvalidInput, "no member named")
+	cluster.RunSeptet("recover", "--abandon", "r5,r6,r7").Expect(exitInvalidInput, "quorum")
+
+	cluster.StartReplicas(6, 7)
+	cluster.WaitForStatus("r6 and r7 answer", func(status harness.Status) bool {
+		return status.Replicas[5].Status != nil && status.Replicas[6].Status != nil
+	})
+	cluster.RunSeptet("recover", "--receipt", receiptPath, "--timeout", harness.Timeout.String()).Expect(0, "r1, r2, r3 accepted")
+	waitUntilAllServe(cluster)
+	cluster.CheckReceipts(1, load.Stop())
+}
+
+// The agent, its relay, a Go client and the command's state file have all seen entries that the mirror lacks.
+func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
+	const relayPortOffset, relayStatusPortOffset = 50, 51
+	for _, dropsEpoch := range []bool{false, true} {
+		t.Run(fmt.Sprint("dropsEpoch=", dropsEpoch), func(t *testing.T) {
+			t.Parallel()
+			cluster, mirrorPath, auditPath := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), t.TempDir()
+			runReader(t, cluster, cluster.LogURL(1), "log", "mirror", mirrorPath).Expect(0)
+			arguments := []string{"recover", "--timeout", harness.Timeout.String()}
+			if dropsEpoch {
+				rotateKey(cluster, 7)
+				arguments = append(arguments, "--abandon", "r7")
+			}
+			growLog(cluster)
+			goClient := cluster.OpenClient()
+			identity, err := goClient.NewIdentity(client.IdentityConfig{Name: schema.InstanceName{Service: "orders", Instance: "o1"}, Address: "192.0.2.1:8443"})
+			harness.Check(t, err)
+			lost, err := identity.WaitForCredential(harness.NewContext(t))
+			harness.Check(t, err)
+			relayAddress, relayStatusAddress := cluster.Address(relayPortOffset), cluster.Address(relayStatusPortOffset)
+			harness.WriteFile(t, cluster.HostConfigPath(), fmt.Sprintf("relays = [%q]\n", relayAddress)+harness.ReadFile(t, cluster.HostConfigPath()))
+			harness.StartProcess(t, filepath.Join(t.TempDir(), "relay.log"), cluster.Executable,
+				"relay", "--config", cluster.HostConfigPath(), "--listen", relayAddress, "--status-listen", relayStatusAddress)
+			waitForReadiness(t, relayStatusAddress, http.StatusOK)
+			cluster.StartReadyAgent()
+			cluster.RunSeptet("name", "register", "unmirrored", "--instance", "u1", "--address", "192.0.2.2:8443").Expect(0)
+			cluster.WaitForDNS("unmirrored.svc", dns.RcodeSuccess)
+			cluster.RunSeptet("cert", "revoke", cluster.IssueCertificate("billing", "unmirrored")).Expect(0)
+			var lostList *client.RevocationList
+			harness.WaitUntil(t, "the client has the CRL", func() (err error) {
+				lostList, err = goClient.GetRevocationList(harness.NewContext(t))
+				if err == nil && lostList.Receipt.Index < lost.Receipt.Index {
+					return errors.New("it precedes the revocation")
+				}
+				return err
+			})
+			runReader(t, cluster, cluster.LogURL(1), "audit", "--once", "--dir", auditPath).Expect(0)
+
+			cluster.KillReplicas()
+			restoreAllReplicas(t, cluster, mirrorPath)
+			waitForReadiness(t, relayStatusAddress, http.StatusServiceUnavailable)
+			cluster.RunSeptet(arguments...).Expect(exitFailure, "--accept-loss")
+			cluster.RunSeptet(append(arguments, "--accept-loss")...).Expect(0, "accepted")
+
+			cluster.WaitForDNS("unmirrored.svc", dns.RcodeNameError)
+			cluster.WaitForDNS("orders.svc", dns.RcodeSuccess)
+			waitForReadiness(t, relayStatusAddress, http.StatusOK)
+			harness.WaitUntil(t, "the lost certificate is replaced", func() error {
+				if identity.Credential() == lost {
+					return errors.Join(errors.New("it is unchanged"), identity.Err())
+				}
+				return nil
+			})
+			cluster.CheckReceipts(1, []*client.Certificate{&identity.Credential().Certificate})
+			if list, err := goClient.GetRevocationList(harness.NewContext(t)); err != nil || list.Receipt.Index >= lostList.Receipt.Index {
+				t.Errorf("GetRevocationList returned %v, expected a CRL before the dropped index %d", err, lostList.Receipt.Index)
+			}
+			cluster.IssueCertificate("billing", "after")
+			runReader(t, cluster, cluster.LogURL(1), "audit", "--once", "--dir", auditPath).Expect(exitMisbehaviour, "loss: an admin recovery dropped entries")
+			if names, err := os.ReadDir(filepath.Join(auditPath, "evidence")); err != nil || len(names) > 0 {
+				t.Errorf("the evidence directory has %v and error %v, expected no evidence against correct members", names, err)
+			}
+			runReader(t, cluster, cluster.LogURL(1), "audit", "--once", "--dir", t.TempDir()).Expect(0, "entries 0 to")
+		})
+	}
+}
+
+func waitForReadiness(t *testing.T, address string, expectedStatusCode int) {
+	t.Helper()
+	harness.WaitUntil(t, fmt.Sprint(address, "/readyz answers ", expectedStatusCode), func() error {
+		response, err := http.Get("http://" + address + "/readyz")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != expectedStatusCode {
+			return errors.New(response.Status)
+		}
+		return nil
+	})
+}
