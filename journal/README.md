@@ -43,6 +43,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Choosing signers, and when to hedge](signer-selection.md)
 - [Signatures are requested when a batch is proposed](early-signing.md)
 - [Certificates come from our own DER encoder](der-encoder.md)
+- [Two parts of the certificate profile that stock clients rejected](certificate-profile.md)
 - [Revoking a certificate blocks its instance](certificate-revocation-blocks-renewal.md)
 - [The name trie announces the latest CRL](current-revocation-list.md)
 - [Bounding and serving large CRLs](large-revocation-lists.md)
@@ -90,6 +91,8 @@ choice. Entries record what was true when they were written. Current figures are
 ## Workloads and operators
 
 - [Swapping credential files](credential-files.md)
+- [The agent lends its privileges to no workload](agent-privileges.md)
+- [An agent checks its own endpoints](endpoint-conflicts.md)
 - [The tail of a cold restart](cold-restart-tail.md)
 - [The agent's memory per instance](agent-memory.md)
 - [Workload API callers are identified by user and group](workload-api-callers.md)
