@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ var (
 	// environmentFaults may hit any number of replicas without a risk to safety.
 	environmentFaults = []fault{
 		(*randomRun).loseMessages, (*randomRun).delayMessages, (*randomRun).dropOneKind, (*randomRun).refuseEntries,
-		(*randomRun).partition, (*randomRun).pauseReplica,
+		(*randomRun).delayBackfill, (*randomRun).partition, (*randomRun).pauseReplica,
 		(*randomRun).crashReplica, (*randomRun).crashLeader, (*randomRun).crashAfterSigning, (*randomRun).failWrite, (*randomRun).crashAll,
 	}
 	// memberFaults count against f.
@@ -31,7 +32,7 @@ var (
 	// operations are what admins and clients do meanwhile.
 	operations = []fault{
 		(*randomRun).rotateKey, (*randomRun).refreshShares, (*randomRun).replaceMember, (*randomRun).advanceClocks,
-		(*randomRun).issueBurst, (*randomRun).fillTile, (*randomRun).makeHostileCalls,
+		(*randomRun).issueBurst, (*randomRun).fillTile, (*randomRun).makeHostileCalls, (*randomRun).revokeActiveHost,
 	}
 )
 
@@ -86,14 +87,30 @@ func (r *randomRun) dropOneKind() {
 // refuseEntries makes the sources seem to have pruned their logs, so catch-up takes a snapshot.
 func (r *randomRun) refuseEntries() {
 	r.logf("serve no entries")
+	r.restrictStateSync(0)
+}
+
+// delayBackfill stands for a long log: catch-up takes a snapshot, and the tiles arrive much later.
+func (r *randomRun) delayBackfill() {
+	delay := r.DrawDuration(time.Second, 3*time.Second)
+	r.logf("serve no entries, and no tiles for %v", delay)
+	r.restrictStateSync(delay)
+}
+
+func (r *randomRun) restrictStateSync(tileDelay time.Duration) {
+	tileTime := r.Now() + tileDelay
 	r.Network.Intercept = func(_, _ *Replica, payload []byte) [][]byte {
-		if message, _ := decodePayload(payload); isType[*node.Entries](message) {
-			entries, _ := message.(*node.Entries)
-			payload = node.Messages.Marshal(&node.Entries{FetchEntries: entries.FetchEntries})
+		switch message, _ := decodePayload(payload); message := message.(type) {
+		case *node.Entries:
+			payload = node.Messages.Marshal(&node.Entries{FetchEntries: message.FetchEntries})
+		case *node.Tiles:
+			if r.Now() < tileTime {
+				return nil
+			}
 		}
 		return [][]byte{payload}
 	}
-	r.undoAfter(10*time.Second, func() { r.Network.Intercept = nil })
+	r.After(tileDelay, func() { r.undoAfter(10*time.Second, func() { r.Network.Intercept = nil }) })
 }
 
 // decodePayload returns a payload's message and the consensus message inside. Either may be nil.
@@ -266,12 +283,13 @@ func (r *randomRun) breakClock() {
 	r.logf("the clock of %s is off by %v", replica.Name, replica.ClockOffset)
 }
 
-func (r *randomRun) wipeData() {
-	replica := r.drawUnhealthy()
+func (r *randomRun) wipeData() { r.wipeAndRestart(r.drawUnhealthy(), 2*time.Second) }
+
+func (r *randomRun) wipeAndRestart(replica *Replica, maxDelay time.Duration) {
 	r.logf("wipe the data of %s", replica.Name)
 	replica.WipeData()
 	r.damaged = append(r.damaged, replica)
-	r.undoAfter(2*time.Second, replica.Start)
+	r.undoAfter(maxDelay, replica.Start)
 }
 
 // rollBackData counts as a lasting fault, because no reachable peer may be able to prove it.
@@ -300,9 +318,9 @@ func (r *randomRun) flipBit() {
 }
 
 // administer does not wait for the outcome, which may be a refusal.
-func (r *randomRun) administer(operation schema.Operation) {
+func (r *randomRun) administer(operation schema.Operation) *Submission {
 	r.logf("submit %T%+[1]v", operation)
-	r.workload.Submit(operation, r.AdminKeys[:2], nil)
+	return r.workload.Submit(operation, r.AdminKeys[:2], nil)
 }
 
 func (r *randomRun) rotateKey() {
@@ -319,10 +337,13 @@ func (r *randomRun) replaceMember() {
 	if r.replacedCount++; r.replacedCount > 2 {
 		return
 	}
-	removed := drawElement(r, append(r.listMembers(), r.listUnhealthy()...))
+	r.submitReplacement(drawElement(r, append(r.listMembers(), r.listUnhealthy()...)))
+}
+
+func (r *randomRun) submitReplacement(removed *Replica) *Submission {
 	added := r.AddReplica()
 	added.Start()
-	r.administer(&schema.ChangeMembership{Remove: []string{removed.Name}, Add: []schema.Member{added.Member}})
+	return r.administer(&schema.ChangeMembership{Remove: []string{removed.Name}, Add: []schema.Member{added.Member}})
 }
 
 // advanceClocks makes the transport certificates due for renewal, or expired.
@@ -343,6 +364,21 @@ func (r *randomRun) fillTile() {
 	if len(r.Entries()) < logstore.TileWidth {
 		r.workload.FloodRegistrations(drawElement(r, r.Replicas), logstore.TileWidth)
 	}
+}
+
+// revokeActiveHost enrols a host, and revokes it while it registers instances.
+func (r *randomRun) revokeActiveHost() {
+	host, token := &Workload{Client: r.NewClient()}, r.GenerateKey()
+	registerAndRevoke := func(*Submission) {
+		r.administer(&schema.RevokeHost{Host: host.getHostName()})
+		for range 4 {
+			r.After(r.DrawDuration(0, time.Second/2), func() { host.FloodRegistrations(drawElement(r, r.Replicas), 1) })
+		}
+	}
+	r.workload.Submit(&schema.CreateToken{TokenKey: schema.PublicKeyOf(token), Group: "fleet", Lifetime: time.Hour, MaxUses: 1}, r.AdminKeys[:2], func(*Submission) {
+		enroll := &schema.Enroll{Host: host.getHostName(), Datacenter: "dc0", HostKey: schema.PublicKeyOf(host.Key)}
+		host.Submit(enroll, []ed25519.PrivateKey{token, host.Key}, registerAndRevoke)
+	})
 }
 
 func (r *randomRun) makeHostileCalls() {

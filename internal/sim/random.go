@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/health"
 	"github.com/lomafreight/septet/internal/quorum"
 	"github.com/lomafreight/septet/schema"
 )
@@ -22,6 +23,8 @@ const (
 	shortPeriod             = 10 * time.Second
 	shortPeriodSeedInterval = 16
 	randomRequestInterval   = 400 * time.Millisecond
+	// One in operatorSeedInterval seeds has an operator. It has fewer faults, or no stop would be safe.
+	operatorSeedInterval = 3
 )
 
 // A randomRun is one seed's history.
@@ -30,6 +33,10 @@ type randomRun struct {
 	workload      *Workload
 	hostile       *Client
 	faultDuration time.Duration
+	// faultProbability is the probability that a kind of fault is enabled.
+	faultProbability float64
+	// runbooks is empty in a history without an operator.
+	runbooks []runbook
 	// enabled holds the faults that this seed draws from. With all of them in every run, the ones
 	// that halt the cluster would hide the others.
 	enabled []fault
@@ -39,7 +46,7 @@ type randomRun struct {
 	twins []*Replica
 	// shuffleCount identifies the latest call to ShuffleTwins.
 	shuffleCount int
-	// damaged lists the honest replicas that have lost data and do not vote again yet.
+	// damaged lists the honest replicas that have lost data and do not vote and sign again yet.
 	damaged []*Replica
 	// replacedCount bounds the membership changes.
 	replacedCount int
@@ -49,10 +56,12 @@ type randomRun struct {
 // be nil, receives the faults and the replicas' logs. The phases are:
 //
 //  1. The first boot, for some seeds under faults.
-//  2. Faults, with at most two faulty members. Safety is checked in this phase and all others.
-//  3. Liveness: five healthy replicas must finish every request and answer lookups, while the
+//  2. Faults, with at most two faulty members, and for some seeds an operator who follows the runbooks.
+//     Safety is checked in this phase and all others.
+//  3. Health: the cluster must survive the destruction of as many members as status allows.
+//  4. Liveness: five healthy replicas must finish every request and answer lookups, while the
 //     other two are stopped or go on lying.
-//  4. Convergence: all members return, and must reach the same log and finish any key ceremony.
+//  5. Convergence: all members return, and must reach the same log and finish any key ceremony.
 func RunRandom(seed uint64, log io.Writer) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -65,8 +74,15 @@ func RunRandom(seed uint64, log io.Writer) (err error) {
 		p.Retention, p.KeyRotationInterval, p.ShareRefreshInterval = shortPeriod, shortPeriod, shortPeriod
 		options.Parameters, duration = p, 2*shortPeriod
 	}
-	r := &randomRun{Cluster: New(options), faultDuration: duration}
-	for _, phase := range []func() error{r.runBoot, r.runFaults, r.runLiveness, r.runConvergence} {
+	r := &randomRun{Cluster: New(options), faultDuration: duration, faultProbability: 0.5}
+	if seed%operatorSeedInterval == 0 {
+		r.faultDuration, r.faultProbability, r.runbooks = max(duration, 2*faultPhaseDuration), 0.1, runbooks
+	}
+	return r.runPhases()
+}
+
+func (r *randomRun) runPhases() error {
+	for _, phase := range []func() error{r.runBoot, r.runFaults, r.checkMargin, r.runLiveness, r.runConvergence} {
 		if err := phase(); err != nil {
 			return err
 		}
@@ -91,7 +107,7 @@ func (r *randomRun) runBoot() (err error) {
 		replica.ClockOffset = r.DrawDuration(-maxOffset, maxOffset)
 		replica.Start()
 	}
-	if r.drawChance(4) {
+	if r.Random.Float64() < r.faultProbability/2 {
 		r.enabled = environmentFaults
 		if err := r.injectFaults(faultPhaseDuration / 4); err != nil {
 			return err
@@ -103,14 +119,19 @@ func (r *randomRun) runBoot() (err error) {
 
 func (r *randomRun) runFaults() error {
 	r.hostile = r.NewClient()
-	r.enabled = slices.DeleteFunc(slices.Concat(environmentFaults, memberFaults, operations), func(fault) bool { return r.drawChance(2) })
-	for range r.Random.IntN(3) {
-		r.startLiar()
+	r.enabled = slices.DeleteFunc(slices.Concat(environmentFaults, memberFaults, operations), func(fault) bool { return r.Random.Float64() >= r.faultProbability })
+	for range quorum.MaxFaulty(memberCount) {
+		if r.Random.Float64() < r.faultProbability {
+			r.startLiar()
+		}
+	}
+	if len(r.runbooks) > 0 {
+		r.startOperator()
 	}
 	return r.injectFaults(r.faultDuration)
 }
 
-// injectFaults draws faults for duration, then heals the network and the disks.
+// injectFaults draws faults for duration, then heals the network and the disks. It starts no replica.
 func (r *randomRun) injectFaults(duration time.Duration) error {
 	r.isHealed = false
 	meanGap := r.DrawDuration(100*time.Millisecond, 600*time.Millisecond)
@@ -130,7 +151,6 @@ func (r *randomRun) injectFaults(duration time.Duration) error {
 	}
 	for _, replica := range r.Replicas {
 		replica.cancelDiskFaults()
-		replica.Start()
 	}
 	return nil
 }
@@ -163,13 +183,18 @@ func (r *randomRun) listMembers() []*Replica {
 
 // listUnhealthy returns the replicas that count against f.
 func (r *randomRun) listUnhealthy() []*Replica {
-	r.damaged = slices.DeleteFunc(r.damaged, func(m *Replica) bool { return m.IsServing() && m.Node.Status().LearnerMark == nil })
+	r.damaged = slices.DeleteFunc(r.damaged, func(m *Replica) bool {
+		return m.isDecommissioned || m.IsServing() && m.Node.Status().LearnerMark == nil && m.Node.Status().Impairments&health.LacksShares == 0
+	})
 	return slices.DeleteFunc(slices.Clone(r.Replicas), func(m *Replica) bool {
 		return !m.IsFaulty && !m.isOutOfService && !slices.Contains(r.damaged, m) || slices.Contains(r.twins, m)
 	})
 }
 
 func (r *randomRun) runLiveness() error {
+	for _, replica := range r.Replicas {
+		replica.Start()
+	}
 	unhealthy, members := r.listUnhealthy(), r.listMembers()
 	for len(unhealthy) < quorum.MaxFaulty(memberCount) {
 		if stopped := drawElement(r, members); !slices.Contains(unhealthy, stopped) {
@@ -178,6 +203,11 @@ func (r *randomRun) runLiveness() error {
 			unhealthy = append(unhealthy, stopped)
 		}
 	}
+	return r.requireService()
+}
+
+// requireService requires that every request finishes, a new one too, and that a lookup then includes it.
+func (r *randomRun) requireService() error {
 	w := r.workload
 	w.Interval = 0
 	w.Issue()

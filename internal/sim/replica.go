@@ -36,8 +36,8 @@ type Replica struct {
 	cluster *Cluster
 	process *process
 	plan    liar.Plan
-	// isOutOfService makes Start do nothing.
-	isOutOfService bool
+	// Start does nothing while either is set. Only isOutOfService counts against f.
+	isOutOfService, isDecommissioned bool
 	// unreachable lists the replicas that are connected to its twin instead.
 	unreachable []*Replica
 	// For the checker: the largest size that it has cosigned, and its signing key when it was last wiped.
@@ -59,7 +59,7 @@ func (c *Cluster) AddReplica() *Replica {
 
 // Start starts a stopped replica. It has a hint for the address of every machine.
 func (r *Replica) Start() {
-	if r.Node != nil || r.isOutOfService {
+	if r.Node != nil || r.isOutOfService || r.isDecommissioned {
 		return
 	}
 	c := r.cluster
@@ -67,7 +67,7 @@ func (r *Replica) Start() {
 	for _, other := range c.Replicas {
 		hints[other.Name] = other.Address
 	}
-	p := &process{replica: r}
+	p := &process{replica: r, signingKeyTimes: map[schema.PublicKey]time.Duration{}}
 	r.process, r.Failure = p, nil
 	opened, err := liar.Open(node.Config{
 		Name: r.Name, Genesis: c.Genesis, KeyDirectory: r.Keys, DataDirectory: r.Data, PeerHints: hints,
@@ -153,6 +153,8 @@ type process struct {
 	// checkedSize is how much of its log the checker has seen.
 	checkedSize int64
 	lastPayload []byte
+	// signingKeyTimes holds when the checker first saw each signing key in its directory.
+	signingKeyTimes map[schema.PublicKey]time.Duration
 }
 
 func (p *process) isRunning() bool { return p != nil && p.replica.process == p }

@@ -48,6 +48,7 @@ type Cluster struct {
 	clock      *sched.Virtual
 	entropy    *rand.ChaCha8
 	checker    checker
+	invariants *invariantChecker
 	violations []error
 }
 
@@ -75,6 +76,8 @@ func New(options Options) *Cluster {
 		c.Genesis.Members = append(c.Genesis.Members, member)
 	}
 	sched.Every(c.clock, checkInterval, c.checker.checkLogs)
+	c.invariants = newInvariantChecker(c)
+	sched.Every(c.clock, checkInterval, c.invariants.checkInvariants)
 	sched.Every(c.clock, handshakeInterval, c.Network.reconnect)
 	return c
 }

@@ -206,6 +206,21 @@ var mutants = []mutant{
 		"internal/sim", "Boundary",
 	},
 	{
+		"a membership activates without the retained log", "internal/node/selfmaintenance.go",
+		" && u.mayAdvanceCeremony()", "",
+		"internal/sim", "OperatorHistories/replace",
+	},
+	{
+		"a member without shares counts as healthy", "internal/node/health.go",
+		"!n.signing.holdsShares", "false",
+		"internal/sim", "OperatorHistories/restore",
+	},
+	{
+		"a member without the retained log counts as healthy", "internal/node/health.go",
+		"!n.ledger.HoldsRetainedLog()", "false",
+		"internal/sim", "OperatorHistories/discard",
+	},
+	{
 		"an audit takes a signed head for the latest", "internal/audit/audit.go",
 		"compared.unresolvedErr, survey.FreshnessErr)", "compared.unresolvedErr)",
 		"internal/audit", "RandomlyLyingSources",

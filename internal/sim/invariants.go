@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// retiredKeyTimeout is how long after it learns of a rotation a replica may accept a transport
+// certificate that the retired key requested.
+const retiredKeyTimeout = 11 * time.Second
+
+// An invariantChecker follows the committed log. It checks that a membership activates only with
+// the retained log, that authority ends with its source, and that log age does not gain on real time.
+type invariantChecker struct {
+	cluster     *Cluster
+	checkedSize int64
+	membership  *schema.Membership
+	// unverifiedMembers have joined, and have not been running since.
+	unverifiedMembers []*Replica
+
+	seals        []sealPosition
+	minRetention time.Duration
+	// clockOffset is that of the median clock, and steppedAge the log age that its steps may have added.
+	clockOffset, steppedAge time.Duration
+
+	// authorityEnds holds the first index at which a key may no longer author a request.
+	authorityEnds map[schema.PublicKey]int64
+	hostKeys      map[string]schema.PublicKey
+	// requesters holds the signing key that requested the certificate of each transport key.
+	requesters map[schema.PublicKey]schema.PublicKey
+}
+
+type sealPosition struct {
+	size int64
+	age  time.Duration
+}
+
+func newInvariantChecker(c *Cluster) *invariantChecker {
+	return &invariantChecker{
+		cluster: c, membership: c.Genesis.Membership(), minRetention: c.Genesis.Parameters.Retention,
+		authorityEnds: map[schema.PublicKey]int64{}, hostKeys: map[string]schema.PublicKey{}, requesters: map[schema.PublicKey]schema.PublicKey{},
+	}
+}
+
+func (k *invariantChecker) checkInvariants() {
+	c := k.cluster
+	k.observeClocks()
+	for _, replica := range c.Replicas {
+		if replica.Node != nil {
+			k.minRetention = min(k.minRetention, replica.Node.CommittedView().Parameters().Retention)
+			k.observeEpochs(replica)
+			k.checkTransportKeys(replica.process)
+		}
+	}
+	for size := min(c.checker.getCommittedSize(c.Now()), int64(len(c.checker.entries))); k.checkedSize < size; k.checkedSize++ {
+		entry, err := schema.ParseEntry(c.checker.entries[k.checkedSize])
+		c.require(err)
+		if seal, isSeal := entry.(*schema.Seal); isSeal {
+			k.checkAge(k.checkedSize, seal)
+		} else if request := schema.RequestOf(entry); request != nil {
+			k.checkAuthority(k.checkedSize, request)
+		}
+	}
+	k.checkNewMembers()
+}
+
+func (k *invariantChecker) observeClocks() {
+	var offsets []time.Duration
+	for _, replica := range k.cluster.Replicas {
+		offsets = append(offsets, k.cluster.ClockOffset+replica.ClockOffset)
+	}
+	slices.Sort(offsets)
+	median := offsets[len(offsets)/2]
+	k.steppedAge += min(max(median-k.clockOffset, 0), k.cluster.Genesis.Parameters.MaxAgeStep())
+	k.clockOffset = median
+}
+
+func (k *invariantChecker) observeEpochs(observer *Replica) {
+	chain := observer.Node.Chain()
+	if chain.Epoch() <= k.membership.Epoch {
+		return
+	}
+	for _, link := range chain.LinksFrom(k.membership.Epoch) {
+		for _, member := range k.membership.Members {
+			if link.Next.ByKey(member.SigningKey) == nil {
+				k.authorityEnds[member.SigningKey] = link.Boundary.Size
+			}
+		}
+		for _, replica := range k.cluster.Replicas {
+			if k.membership.ByName(replica.Name) == nil && link.Next.ByName(replica.Name) != nil {
+				k.unverifiedMembers = append(k.unverifiedMembers, replica)
+			}
+		}
+		k.membership = &link.Next
+	}
+}
+
+func (k *invariantChecker) checkAge(index int64, seal *schema.Seal) {
+	k.seals = append(k.seals, sealPosition{index + 1, seal.Age})
+	if maxAge := k.cluster.Now() + k.steppedAge + 2*k.cluster.Genesis.Parameters.MaxClockSkew; seal.Age > maxAge {
+		k.cluster.violate("entry %d has log age %v, expected at most %v", index, seal.Age, maxAge)
+	}
+}
+
+func (k *invariantChecker) checkAuthority(index int64, request *schema.Request) {
+	if end, hasEnded := k.authorityEnds[request.Author]; hasEnded && index >= end {
+		k.cluster.violate("entry %d is a %T by a key whose authority ended at index %d", index, request.Operation, end)
+	}
+	switch operation := request.Operation.(type) {
+	case *schema.Enroll:
+		k.hostKeys[operation.Host] = operation.HostKey
+	case *schema.RevokeHost:
+		k.authorityEnds[k.hostKeys[operation.Host]] = index + 1
+	case *schema.RevokeToken:
+		k.authorityEnds[operation.TokenKey] = index + 1
+	case *schema.RenewTransport:
+		k.requesters[operation.TransportKey] = request.Author
+	}
+}
+
+func (k *invariantChecker) checkTransportKeys(p *process) {
+	if p.replica.IsFaulty || p.Now() <= p.pausedUntil {
+		return
+	}
+	for _, peer := range p.directory.Peers {
+		if _, isKnown := p.signingKeyTimes[peer.SigningKey]; !isKnown {
+			p.signingKeyTimes[peer.SigningKey] = p.Now()
+		}
+		elapsed := p.Now() - p.signingKeyTimes[peer.SigningKey]
+		for _, key := range peer.TransportKeys {
+			if requester, isLogged := k.requesters[key]; isLogged && requester != peer.SigningKey && elapsed > retiredKeyTimeout {
+				k.cluster.violate("%s accepts a transport certificate of member %d's retired key %v after the rotation", p.replica.Name, peer.ID, elapsed)
+			}
+		}
+	}
+}
+
+// checkNewMembers exempts a cluster in which no replica holds the retained log any more.
+func (k *invariantChecker) checkNewMembers() {
+	for _, member := range k.unverifiedMembers {
+		if member.Node == nil || member.IsFaulty || member.hasLostData {
+			continue
+		}
+		if err := k.checkRetainedLog(member); err != nil && slices.ContainsFunc(k.cluster.Replicas, k.holdsRetainedLog) {
+			k.cluster.violate("a membership activated without the retained log: %w", err)
+		}
+	}
+	k.unverifiedMembers = slices.DeleteFunc(k.unverifiedMembers, func(member *Replica) bool { return member.Node != nil })
+}
+
+func (k *invariantChecker) holdsRetainedLog(replica *Replica) bool {
+	return replica.Node != nil && k.checkRetainedLog(replica) == nil
+}
+
+// checkRetainedLog reads each entry of a running replica's log that is younger than the retention.
+func (k *invariantChecker) checkRetainedLog(replica *Replica) error {
+	var firstIndex int64
+	expiredCount := sort.Search(len(k.seals), func(i int) bool { return k.seals[len(k.seals)-1].age-k.seals[i].age < k.minRetention })
+	if expiredCount > 0 {
+		firstIndex = k.seals[expiredCount-1].size
+	}
+	log := replica.Node.Log()
+	if firstIndex >= log.Size() {
+		return nil
+	}
+	_, err := log.ReadEntries(firstIndex, log.Size(), 1<<30)
+	if err != nil {
+		return fmt.Errorf("%s cannot read entries %d to %d: %w", replica.Name, firstIndex, log.Size(), err)
+	}
+	return nil
+}
