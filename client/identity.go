@@ -70,6 +70,8 @@ type Identity struct {
 	// Renewal is due at this boot time, or at this time of a seal.
 	renewalBootTime time.Duration
 	renewalTime     time.Time
+	// It is also due at a later seal that is dated before notBefore, since the clocks were then set back.
+	notBefore time.Time
 }
 
 // NewIdentity starts an Identity in the background. Call WaitForCredential before using it.

@@ -14,6 +14,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/mockcluster"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
 )
 
 func startIdentity(ctx context.Context, t *testing.T, c *client.Client, config client.IdentityConfig) *client.Identity {
@@ -67,6 +68,15 @@ func TestIdentityUsesAStoredCredentialUntilItIsDue(t *testing.T) {
 			t.Error("an unusable stored credential was kept")
 		}
 	}
+}
+
+func TestIdentityRenewsAfterTheClocksAreSetBack(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	identity := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: webInstance})
+	first := identity.Credential()
+	cluster.EditLog(func(log *verifytest.Log) { log.Time = schema.TimestampOf(time.Now().Add(-time.Hour)) })
+	cluster.Revoke() // The state machine logs a CRL when time steps back.
+	waitUntil(ctx, t, "the certificate from the future is replaced", func() bool { return identity.Credential() != first })
 }
 
 func TestIdentityRecoversFromRejection(t *testing.T) {

@@ -195,12 +195,13 @@ func (i *Identity) setCredential(credential *Credential, now time.Time) {
 func (i *Identity) scheduleRenewal(credential *Credential, now time.Time) {
 	i.lifetime = credential.Leaf.NotAfter.Sub(credential.Leaf.NotBefore)
 	offset := time.Duration(float64(i.lifetime) * (minRenewalFraction + (maxRenewalFraction-minRenewalFraction)*rand.Float64()))
-	i.renewalTime = credential.Leaf.NotBefore.Add(offset)
+	i.notBefore, i.renewalTime = credential.Leaf.NotBefore, credential.Leaf.NotBefore.Add(offset)
 	i.renewalBootTime = sched.BootTime() + min(i.renewalTime.Sub(now), offset)
 }
 
 // isRenewalDue also holds without a certificate, and if list names it. The caller holds the mutex.
 func (i *Identity) isRenewalDue(list *RevocationList) bool {
 	head := i.client.Head()
-	return sched.BootTime() >= i.renewalBootTime || (head != nil && head.Seal.Time.Time().After(i.renewalTime)) || list.IsSerialRevoked(i.serial)
+	isDueAtHead := head != nil && (head.Seal.Time.Time().After(i.renewalTime) || head.Size > i.serial && head.Seal.Time.Time().Before(i.notBefore))
+	return sched.BootTime() >= i.renewalBootTime || isDueAtHead || list.IsSerialRevoked(i.serial)
 }
