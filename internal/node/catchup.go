@@ -149,9 +149,10 @@ func (c *catchUp) receiveEntries(from schema.MemberID, reply *Entries) {
 	}, func(bool) { c.peers.reportSourceFault(from, proofErr) })
 }
 
-// requestSnapshot starts to download the current state, unless that is in progress.
+// requestSnapshot starts to download the current state, unless that is in progress. It starts
+// again if the first sources to announce themselves have offered a state that the later ones lack.
 func (c *catchUp) requestSnapshot(progress replicaProgress) {
-	if c.downloader.isActive() {
+	if c.downloader.isActive() && !c.downloader.isRefusedByLaterSources() {
 		return
 	}
 	minSize := max(progress.size+1, c.ledger.GetMinSnapshotSize(), progress.target.Size-maxReplayGap/2)

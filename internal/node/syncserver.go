@@ -17,8 +17,8 @@ const (
 	servingRate     = 32 << 20 // bytes per second
 	busyServingRate = 8 << 20
 	servingBurst    = 4 * time.Second
-	// minReplyCost, in bytes, pays for the work behind a short reply.
-	minReplyCost = 128 << 10
+	// servingTimeFactor limits the work for one peer to a quarter of a core, however short the replies.
+	servingTimeFactor = 4
 	// maxQueuedFetches covers one fetch from each component of a peer.
 	maxQueuedFetches = 5
 
@@ -89,8 +89,13 @@ func (s *syncServer) enqueueReply(to schema.MemberID, buildReply func() Message)
 func (s *syncServer) sendNextReply(to schema.MemberID, client *syncClient) {
 	buildReply := client.queue[0]
 	var reply []byte
-	s.scheduler.Go(sched.Urgent, func() { reply = Messages.Marshal(buildReply()) }, func() {
-		s.chargeClient(client, len(reply))
+	var workTime time.Duration
+	s.scheduler.Go(sched.Urgent, func() {
+		start := s.scheduler.Now()
+		reply = Messages.Marshal(buildReply())
+		workTime = s.scheduler.Now() - start
+	}, func() {
+		s.chargeClient(client, len(reply), workTime)
 		s.scheduler.After(client.servedUntil-s.scheduler.Now()-servingBurst, func() {
 			for _, payload := range splitReply(reply) {
 				s.replica.sendBulk(to, payload)
@@ -103,12 +108,12 @@ func (s *syncServer) sendNextReply(to schema.MemberID, client *syncClient) {
 	})
 }
 
-func (s *syncServer) chargeClient(client *syncClient, byteCount int) {
+func (s *syncServer) chargeClient(client *syncClient, byteCount int, workTime time.Duration) {
 	rate := time.Duration(servingRate)
 	if s.replica.isBusy() || s.replica.isCongested() {
 		rate = busyServingRate
 	}
-	client.servedUntil = max(client.servedUntil, s.scheduler.Now()) + time.Duration(max(byteCount, minReplyCost))*time.Second/rate
+	client.servedUntil = max(client.servedUntil, s.scheduler.Now()) + max(time.Duration(byteCount)*time.Second/rate, min(servingTimeFactor*workTime, servingBurst))
 }
 
 func (s *syncServer) serveEntries(to schema.MemberID, request *FetchEntries) {

@@ -41,8 +41,8 @@ type offerCheck func(offer *SnapshotPart) (isUsable bool, err error)
 
 type download struct {
 	checkOffer offerCheck
-	// awaited lists the sources whose offers have not arrived. The unchecked offers include those.
-	awaited             []schema.MemberID
+	// awaited lists the asked sources whose offers have not arrived. The unchecked offers include those.
+	asked, awaited      []schema.MemberID
 	uncheckedOfferCount int
 	// snapshot is the largest offer so far, and is final once sources is not nil.
 	snapshot     *fetchedSnapshot
@@ -78,6 +78,18 @@ func (d *download) isComplete() bool { return d.cursors[d.getNextIndex()].IsEnd(
 
 func (s *snapshotDownloader) isActive() bool { return s.download != nil }
 
+// isRefusedByLaterSources reports whether at most f sources of the active download remain, and more
+// than f that were not asked for an offer have refused it.
+func (s *snapshotDownloader) isRefusedByLaterSources() bool {
+	d, refusalCount := s.download, 0
+	for id, source := range d.sources {
+		if source.isExcluded && !slices.Contains(d.asked, id) {
+			refusalCount++
+		}
+	}
+	return refusalCount > s.getMaxFaulty() && len(s.listChunkSources(d)) <= s.getMaxFaulty()
+}
+
 // startDownload sends request, which asks for an offer, to each of sources.
 func (s *snapshotDownloader) startDownload(sources []schema.MemberID, request Message, checkOffer offerCheck) {
 	if len(sources) == 0 {
@@ -85,7 +97,8 @@ func (s *snapshotDownloader) startDownload(sources []schema.MemberID, request Me
 	}
 	s.stallTimeout = max(s.stallTimeout, minStallTimeout)
 	s.download = &download{
-		checkOffer: checkOffer, awaited: sources, uncheckedOfferCount: len(sources), deadline: s.scheduler.Now() + s.stallTimeout,
+		checkOffer: checkOffer, asked: sources, awaited: slices.Clone(sources), uncheckedOfferCount: len(sources),
+		deadline:     s.scheduler.Now() + s.stallTimeout,
 		offeredSizes: map[schema.MemberID]int64{}, cursors: []state.SnapshotCursor{{}}, received: map[int]receivedChunk{},
 	}
 	for _, source := range sources {

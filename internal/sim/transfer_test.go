@@ -149,3 +149,26 @@ func TestColdRestartBetweenInstallingASnapshotAndItsBackfill(t *testing.T) {
 	workload.Issue()
 	require(t, workload.Drain(30*time.Second, cluster.Replicas[:5]...))
 }
+
+// One member announces itself first, offers a state that the others no longer hold, and then sends
+// each chunk just before the download would count as stalled.
+func TestFirstSourceCannotKeepADownloadToItself(t *testing.T) {
+	cluster, workload, returning := bootWithLargeState(t)
+	faulty := cluster.Replicas[6]
+	hiddenUntil, hasOffered := time.Hour, false
+	interceptWithoutEntries(cluster, func(from, to *Replica, message node.Message) bool {
+		part, isPart := message.(*node.SnapshotPart)
+		switch {
+		case isPart && from == faulty && part.Size > 0:
+			deliverAfter(1800*time.Millisecond, from, to, part)
+			return false
+		case isPart && !hasOffered:
+			hiddenUntil, hasOffered = cluster.Now()+200*time.Millisecond, true
+			workload.FloodRegistrations(cluster.Replicas[0], 1)
+		}
+		return !isType[*node.Announce](message) || to != returning || from == faulty || cluster.Now() >= hiddenUntil
+	})
+	returning.Start()
+	require(t, cluster.RunUntil(5*time.Second, "the faulty member has made an offer", func() bool { return hasOffered }))
+	require(t, cluster.RunUntil(2*time.Second, "a snapshot is installed", func() bool { return returning.Node.Stats().SnapshotsInstalled > 0 }))
+}
