@@ -176,8 +176,18 @@ var mutants = []mutant{
 		"internal/sim", "OnlyPausedSurvivorsHold",
 	},
 	{
+		"a membership activates without the log", "internal/node/statesync.go",
+		"n.ledger.HoldsRetainedLog() || n.isLogLost()", "true",
+		"internal/sim", "ReplacingAllMembersKeepsTheLog",
+	},
+	{
+		"one refusal starts a snapshot download", "internal/node/catchup.go",
+		"refusalCount > c.getMaxFaulty()", "refusalCount >= 1",
+		"internal/liar", "RefusalsOfLiars",
+	},
+	{
 		"a snapshot must cover the whole log", "internal/ledger/ledger.go",
-		"min(l.Log.Size(), l.unusableSnapshotSize.Load()+1)", "l.Log.Size()",
+		"min(l.Log.Size(), max(l.unusableSnapshotSize.Load(), l.Log.FindReadableStart())+1)", "l.Log.Size()",
 		"internal/sim", "BetweenInstallingAndSaving",
 	},
 	{
