@@ -54,6 +54,9 @@ func (l *RevocationList) getIndex() int64 {
 // revocation. Like a lookup, it fails without a quorum.
 func (c *Client) GetRevocationList(ctx context.Context) (*RevocationList, error) {
 	answer, err := c.Resolve(ctx, Query(names.RevocationListQuery))
+	if errors.Is(err, ErrNoHostKey) {
+		_, err = c.GetChain(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -117,8 +120,9 @@ func (c *Client) verifyRevocationList(der []byte, receipt schema.Receipt) (*Revo
 	return &RevocationList{parsed, &receipt}, nil
 }
 
-// pollRevocationListIndex returns the largest index of the latest CRLs of a quorum of members, for
-// state version 1, which announces none. One of them is a correct cosigner of any committed CRL.
+// pollRevocationListIndex returns the largest index of the latest CRLs of a quorum of members. One of
+// them is a correct cosigner of any committed CRL. It serves where no sync announces the index: under
+// state version 1, and without a key.
 func (c *Client) pollRevocationListIndex(ctx context.Context) (index int64, err error) {
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"math/big"
@@ -49,14 +50,16 @@ func TestTwoReplicasCannotPassAnOldRevocationListForTheLatest(t *testing.T) {
 			}
 			replayRevocationList(ctx, t, cluster, 1, 2)
 			cluster.Revoke(1000)
-			list, err := newClient(t, cluster).GetRevocationList(ctx)
-			if !list.IsSerialRevoked(1000) {
-				t.Errorf("the list lacks the revocation, with error %v", err)
+			for _, key := range []ed25519.PrivateKey{client.GenerateSigningKey(), nil} {
+				list, err := newClient(t, cluster, func(config *client.Config) { config.HostKey = key }).GetRevocationList(ctx)
+				if !list.IsSerialRevoked(1000) {
+					t.Errorf("the list lacks the revocation, with error %v", err)
+				}
 			}
 			for _, member := range allMembers[4:] {
 				cluster.Stop(member)
 			}
-			_, err = newClient(t, cluster).GetRevocationList(ctx)
+			_, err := newClient(t, cluster).GetRevocationList(ctx)
 			if !errors.Is(err, client.ErrNotFresh) {
 				t.Errorf("error without a quorum is %v, expected ErrNotFresh", err)
 			}

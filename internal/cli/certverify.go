@@ -21,7 +21,7 @@ func newCertVerifyCommand() *cobra.Command {
 		Short: "Check a certificate and its receipt",
 		Long: "Verify checks that the root signed cert.pem, that a quorum cosigned a head with its entry, that\n" +
 			"bundle.pem and key.pem match, and that the certificate is neither expired nor revoked. The last\n" +
-			"check needs an enrolled key, and a quorum to confirm that the CRL is the latest. A CRL omits expired\n" +
+			"check needs a quorum to confirm that the CRL is the latest. A CRL omits expired\n" +
 			"certificates, so for those --allow-expired verifies only the receipt.",
 		Example: "  septet cert verify ./b1\n  septet cert verify ./b1 --skip-revocation",
 		Args:    cobra.ExactArgs(1),
@@ -65,6 +65,6 @@ func newCertVerifyCommand() *cobra.Command {
 		return s.printResult(result, result.String()+"revocation\t"+verdict+"\n")
 	})
 	command.Flags().BoolVar(&allowExpired, "allow-expired", false, "do not check the validity period, since a receipt holds forever")
-	command.Flags().BoolVar(&skipRevocation, "skip-revocation", false, "do not check the CRL, and so need neither a quorum nor an enrolled key")
+	command.Flags().BoolVar(&skipRevocation, "skip-revocation", false, "do not check the CRL, and so need no quorum")
 	return command
 }

@@ -256,13 +256,14 @@ func (s *Session) getReceipt(index int64, reply func(protocol.Message)) *schema.
 	})
 }
 
-// getRevocationList also serves a revoked host, whose workloads must learn of the revocation.
+// getRevocationList serves any key, since a CRL follows from the public log and a revoked host's
+// workloads need it. The keys that were never enrolled have one share of the link together.
 func (s *Session) getRevocationList(query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
-	refusal := s.checkEnrolled()
-	if refusal != nil && s.node.executor.getView().GetKeyOwner(s.key) == "" {
-		return refusal
+	key, view := s.key, s.node.executor.getView()
+	if !view.MayReadNames(key) && view.GetKeyOwner(key) == "" {
+		key = schema.PublicKey{}
 	}
-	return s.node.revocations.serveQuery(s.key, query, reply)
+	return s.node.revocations.serveQuery(key, query, reply)
 }
 
 // readLog replies with what read returns off the loop, also after the Node has failed.

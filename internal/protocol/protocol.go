@@ -235,7 +235,7 @@ type ConsistencyReply struct {
 // Wire implements wire.Message.
 func (m *ConsistencyReply) Wire(c *wire.Codec) { m.Proof.Wire(c) }
 
-// GetRevocationList asks for the replica's latest CRL. It needs a key that is or was enrolled.
+// GetRevocationList asks for the replica's latest CRL. It needs no enrolment.
 type GetRevocationList struct {
 	Query RevocationListQuery
 }

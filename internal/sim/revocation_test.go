@@ -79,7 +79,7 @@ func TestRevokedHostGetsTheRevocationList(t *testing.T) {
 	var reply protocol.Message
 	session := cluster.Replicas[0].Node.NewSession(schema.PublicKey{1}, func(frame protocol.Frame) { reply = frame.Message })
 	session.Handle(protocol.Frame{CallID: 1, Message: &protocol.GetRevocationList{}})
-	if refused, isRefused := reply.(*protocol.Refused); !isRefused || refused.Code != schema.Unauthorized {
-		t.Errorf("a key that was never enrolled got %+v, expected Unauthorized", reply)
+	if _, isList := reply.(*protocol.Committed); !isList {
+		t.Errorf("a key that was never enrolled got %+v, expected the CRL", reply)
 	}
 }
