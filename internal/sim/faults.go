@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -32,7 +31,7 @@ var (
 	// operations are what admins and clients do meanwhile.
 	operations = []fault{
 		(*randomRun).rotateKey, (*randomRun).refreshShares, (*randomRun).replaceMember, (*randomRun).advanceClocks,
-		(*randomRun).issueBurst, (*randomRun).fillTile, (*randomRun).makeHostileCalls, (*randomRun).revokeActiveHost,
+		(*randomRun).issueBurst, (*randomRun).fillTile, (*randomRun).makeHostileCalls, (*randomRun).revokeActiveHost, (*randomRun).revokeCertificate,
 	}
 )
 
@@ -364,21 +363,6 @@ func (r *randomRun) fillTile() {
 	if len(r.Entries()) < logstore.TileWidth {
 		r.workload.FloodRegistrations(drawElement(r, r.Replicas), logstore.TileWidth)
 	}
-}
-
-// revokeActiveHost enrols a host, and revokes it while it registers instances.
-func (r *randomRun) revokeActiveHost() {
-	host, token := &Workload{Client: r.NewClient()}, r.GenerateKey()
-	registerAndRevoke := func(*Submission) {
-		r.administer(&schema.RevokeHost{Host: host.getHostName()})
-		for range 4 {
-			r.After(r.DrawDuration(0, time.Second/2), func() { host.FloodRegistrations(drawElement(r, r.Replicas), 1) })
-		}
-	}
-	r.workload.Submit(&schema.CreateToken{TokenKey: schema.PublicKeyOf(token), Group: "fleet", Lifetime: time.Hour, MaxUses: 1}, r.AdminKeys[:2], func(*Submission) {
-		enroll := &schema.Enroll{Host: host.getHostName(), Datacenter: "dc0", HostKey: schema.PublicKeyOf(host.Key)}
-		host.Submit(enroll, []ed25519.PrivateKey{token, host.Key}, registerAndRevoke)
-	})
 }
 
 func (r *randomRun) makeHostileCalls() {

@@ -20,7 +20,8 @@ type invariantChecker struct {
 	checkedSize int64
 	membership  *schema.Membership
 	// unverifiedMembers have joined, and have not been running since.
-	unverifiedMembers []*Replica
+	unverifiedMembers     []*Replica
+	revocationListIndexes []int64
 
 	seals        []sealPosition
 	minRetention time.Duration
@@ -59,10 +60,13 @@ func (k *invariantChecker) checkInvariants() {
 	for size := min(c.checker.getCommittedSize(c.Now()), int64(len(c.checker.entries))); k.checkedSize < size; k.checkedSize++ {
 		entry, err := schema.ParseEntry(c.checker.entries[k.checkedSize])
 		c.require(err)
-		if seal, isSeal := entry.(*schema.Seal); isSeal {
-			k.checkAge(k.checkedSize, seal)
-		} else if request := schema.RequestOf(entry); request != nil {
-			k.checkAuthority(k.checkedSize, request)
+		switch entry := entry.(type) {
+		case *schema.Seal:
+			k.checkAge(k.checkedSize, entry)
+		case *schema.CertificateEntry, *schema.ChangeEntry:
+			k.checkAuthority(k.checkedSize, schema.RequestOf(entry))
+		case *schema.RevocationListEntry:
+			k.revocationListIndexes = append(k.revocationListIndexes, k.checkedSize)
 		}
 	}
 	k.checkNewMembers()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/health"
 	"github.com/lomafreight/septet/internal/quorum"
+	"github.com/lomafreight/septet/internal/sched"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -119,6 +120,7 @@ func (r *randomRun) runBoot() (err error) {
 
 func (r *randomRun) runFaults() error {
 	r.hostile = r.NewClient()
+	sched.Every(r.clock, randomRequestInterval, r.checkRevocationList)
 	r.enabled = slices.DeleteFunc(slices.Concat(environmentFaults, memberFaults, operations), func(fault) bool { return r.Random.Float64() >= r.faultProbability })
 	for range quorum.MaxFaulty(memberCount) {
 		if r.Random.Float64() < r.faultProbability {
