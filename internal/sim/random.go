@@ -154,7 +154,7 @@ func (r *randomRun) injectFaults(duration time.Duration) error {
 	for _, replica := range r.Replicas {
 		replica.cancelDiskFaults()
 	}
-	return nil
+	return r.RunFor(0)
 }
 
 // undoAfter runs undo after a random delay of at most maxDelay, unless everything is healed by then.

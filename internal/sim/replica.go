@@ -116,10 +116,15 @@ func (r *Replica) WipeData() {
 	}
 }
 
-// cancelDiskFaults drops the faults that have not happened yet.
+// cancelDiskFaults drops the faults that have not happened yet. It also ends a process that has
+// outlived a power loss, which happens if that hit a write whose failure is not fatal.
 func (r *Replica) cancelDiskFaults() {
-	r.Keys.FailAt(math.MaxInt32, memdisk.PowerLoss)
-	r.Data.FailAt(math.MaxInt32, memdisk.PowerLoss)
+	for _, disk := range []*memdisk.Disk{r.Keys, r.Data} {
+		disk.FailAt(math.MaxInt32, memdisk.PowerLoss)
+		if _, err := disk.ReadFile("absent"); errors.Is(err, memdisk.ErrPowerLoss) {
+			r.Crash()
+		}
+	}
 }
 
 // IsServing reports whether the replica admits service requests.
