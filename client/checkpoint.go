@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 

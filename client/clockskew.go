@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/quorum"
+	"github.com/lomafreight/septet/internal/base/quorum"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
 // A request that its replica discards can be told from a late one long before its answer is due,

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/sched"
 )
 
 var errEndpointUnsettled = errors.New("the identity's own request may not resolve yet")

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
 // maxEstimate bounds the wait that a replica can announce.

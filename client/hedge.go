@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
 // A hedge is a further attempt while earlier ones are pending. A hedged Submit costs the cluster

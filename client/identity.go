@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/internal/workqueue"
+	"github.com/lomafreight/septet/internal/base/workqueue"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify/verifytest"
 )

@@ -12,9 +12,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/lomafreight/septet/internal/pkcs10"
-	"github.com/lomafreight/septet/internal/pki"
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/crypto/pkcs10"
+	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )

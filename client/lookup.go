@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/mockcluster"
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/schema"
 )
 

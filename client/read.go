@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/internal/sched"
-	"github.com/lomafreight/septet/internal/workqueue"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/workqueue"
 )
 
 const (

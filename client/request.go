@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/pki"
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 

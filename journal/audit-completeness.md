@@ -38,8 +38,8 @@ snapshot delays a run by up to ten minutes.
 One to three liars mix old heads, chains and snapshots, and pad, truncate, flip, delay or withhold responses. The clock
 is that of `testing/synctest`, so timeouts cost nothing. 5,000 seeds of the auditor and 3,000 of the mirror pass:
 
-    go test ./internal/audit -run RandomlyLying -seeds 5000
-    go test ./internal/mirror -run RandomlyLying -seeds 3000
+    go test ./internal/log/audit -run RandomlyLying -seeds 5000
+    go test ./internal/log/mirror -run RandomlyLying -seeds 3000
 
 `test/mutation` removes the attestation check and the length check, and the default seeds find both. The liars hold no
 keys, so the two cases with colluders have tests of their own.

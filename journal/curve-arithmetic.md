@@ -31,20 +31,20 @@ whereas a point addition has several independent multiplications. I had hoped fo
 keys under "Request signatures"). But its points can be built only from the compressed form, at 5 µs each,
 and do not reveal their coordinates. A signer would pay eleven square roots per signature.
 
-So `internal/curve` implements the group law on CIRCL's field, in about 500 lines. The price is a second
+So `internal/crypto/curve` implements the group law on CIRCL's field, in about 500 lines. The price is a second
 implementation of the group. Tests compare every operation with `edwards25519`, on points of all
 orders, and the field's carries with `math/big`. A fuzz target compares decoding and both products.
 
 ## Threshold signatures: each change by itself
 
 Cluster time per signature in µs, on three cores, from
-`go test ./internal/issuer -bench Cluster -cpu 1 -benchtime 28000x`. It includes filling the pools,
+`go test ./internal/crypto/issuer -bench Cluster -cpu 1 -benchtime 28000x`. It includes filling the pools,
 which is 100,000 of the 240,000 nonces.
 
 | Change | Commit | Core 0 | Core 1 | Core 2 | Gain |
 |---|---|---|---|---|---|
 | Before | a815bd7 | 947 | 1,060 | 941 | |
-| `internal/curve` | 3cf5a7a | 644 | 757 | 670 | 29–32% |
+| `internal/crypto/curve` | 3cf5a7a | 644 | 757 | 670 | 29–32% |
 | A signer's own terms merge into one multiple of the base point | 1bac6d0 | 610 | 720 | 640 | 5% |
 | Sessions of 128 under a backlog, and so Pippenger's method | d1339fd | 554 | 655 | 592 | 8–9% |
 
@@ -99,7 +99,7 @@ runs. The variable-time product, as a control, gave more than 240.
 
 ## Request signatures: each change by itself
 
-In µs per signature, from `go test ./internal/edsig -bench .`.
+In µs per signature, from `go test ./internal/crypto/edsig -bench .`.
 
 | Signatures, keys | `curve25519-voi` | Terms merged per key (eb6c81c) | Decoded keys cached (96a0f8f) |
 |---|---|---|---|

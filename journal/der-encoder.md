@@ -16,7 +16,7 @@ keys it accepts, and a request's validity must not.
 | One buffer, lengths patched afterwards (ce0ca62) | 3.8, 3.7, 2.3 µs | 5, of 760 bytes |
 
 The last two ran alternately on a 32-core EPYC VM at a load average near 50:
-`go test ./internal/pki -run x -bench TBS -benchmem`. I had guessed 1.5 µs for `cryptobyte`. It
+`go test ./internal/crypto/pki -run x -bench TBS -benchmem`. I had guessed 1.5 µs for `cryptobyte`. It
 allocates a child builder per nested element, and took a sixth of the serial execution profile.
 
 ## Choice

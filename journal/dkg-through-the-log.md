@@ -42,7 +42,7 @@ any state that is older.
 
 ## Measurements
 
-Seven members, both keys, on a shared EPYC VM (`go test -bench Resharing ./internal/dkg`):
+Seven members, both keys, on a shared EPYC VM (`go test -bench Resharing ./internal/crypto/dkg`):
 
 | | |
 |---|---|

@@ -43,9 +43,9 @@ Uncompressed points double a request, to about 700 bytes per target and signer.
 
 The last column is an estimate of the roofline for this library and these equations. Five full
 scalars cost about 250 point additions even when all doublings are shared, and the RFC's hashes add
-about 5 µs per signer. A lone signature costs 700 µs. Command: `go test ./internal/frost -bench Step`.
+about 5 µs per signer. A lone signature costs 700 µs. Command: `go test ./internal/crypto/frost -bench Step`.
 
-`go test ./internal/issuer -bench Cluster -cpu 1 -benchtime 70000x` runs the whole protocol, with
+`go test ./internal/crypto/issuer -bench Cluster -cpu 1 -benchtime 70000x` runs the whole protocol, with
 the codec and garbage collection. It reports a mean, so it includes the machine's contention: 856 µs,
 against 1284 µs before the two batch checks, run at the same time. Three shorter pairs (14,000
 signatures) gave 1,101–1,120 against 1,360–1,593 µs. Those are higher because they

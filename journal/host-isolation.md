@@ -47,7 +47,7 @@ Simulator, 8 to 12 ms between replicas, 15 honest requests a second, p99 59 ms w
 | Keeps 1,500 conflicting requests queued at each replica | 0 of 181 issued, 25 view changes | 181 of 181, p99 77 ms, none |
 | Sends the same 10,000 to each replica once | p99 708 ms, 2 view changes | p99 76 ms, none |
 
-With ten hosts (`go test -v ./internal/sim -run TenWasteful`), the slowest certificate fell from 423 to
+With ten hosts (`go test -v ./internal/testing/sim -run TenWasteful`), the slowest certificate fell from 423 to
 468 ms, with 2 or 3 view changes, to 82 to 93 ms with none.
 
 **The price** is about three more round trips at the start of one host's burst. Seconds for

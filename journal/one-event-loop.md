@@ -21,7 +21,7 @@ certificate costs about a millisecond of cluster CPU and almost all of it is cur
 
 ## Choice
 
-Option 2 for `internal/pbft`, option 3 for everything around it. None of the alternatives was
+Option 2 for `internal/consensus/pbft`, option 3 for everything around it. None of the alternatives was
 built, so this is an argument and not a measurement.
 
 The cost: the simulator runs each `work` function atomically, so it cannot find a data race between

@@ -24,7 +24,7 @@ With that built, the same test found a second fault: a recovered member attested
 
 A review then suspected that a recovered member's view change can be byte for byte the one that it lost, since
 Ed25519 is deterministic and an empty WAL numbers its votes from 1 again. It judged that this needs a liar. Four
-directed tests in `internal/pbft/lostvotes_test.go` all failed on the first rule:
+directed tests in `internal/consensus/pbft/lostvotes_test.go` all failed on the first rule:
 
 | Execution | Liars | What an honest member signed twice |
 |---|---|---|

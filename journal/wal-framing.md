@@ -34,7 +34,7 @@ Open rewrites a file of version 1, since appends to it would stay exposed until 
 After a failed `fsync`, Linux keeps the pages readable and marks them clean. A restarted process
 would read a vote that is not on disk. So Open writes the last frame again before it syncs.
 
-**Preallocation.** `go test -bench . ./internal/wal`, three alternating runs, µs per append:
+**Preallocation.** `go test -bench . ./internal/base/wal`, three alternating runs, µs per append:
 
 | Record | Growing file | Zero-filled ahead, at most 256 KiB |
 |---|---|---|

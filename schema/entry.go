@@ -3,7 +3,7 @@ package schema
 import (
 	"time"
 
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
 )
 
 // MaxEntryLength is the largest entry that a tlog-tiles bundle can hold.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
 )
 
 // MaxAdmins bounds the admin keys, and so the approvals of a request.

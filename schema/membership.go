@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/lomafreight/septet/internal/quorum"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/quorum"
+	"github.com/lomafreight/septet/internal/base/wire"
 )
 
 // Limits on a membership.

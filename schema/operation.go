@@ -1,6 +1,6 @@
 package schema
 
-import "github.com/lomafreight/septet/internal/wire"
+import "github.com/lomafreight/septet/internal/base/wire"
 
 // An Operation is the change that a Request asks for.
 type Operation interface {

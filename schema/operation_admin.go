@@ -1,6 +1,6 @@
 package schema
 
-import "github.com/lomafreight/septet/internal/wire"
+import "github.com/lomafreight/septet/internal/base/wire"
 
 // The operations in this file are signed by the threshold of admins.
 

@@ -1,6 +1,6 @@
 package schema
 
-import "github.com/lomafreight/septet/internal/wire"
+import "github.com/lomafreight/septet/internal/base/wire"
 
 // MaxPublicKeyInfoLength bounds a leaf key's DER SubjectPublicKeyInfo. It admits RSA-8192.
 const MaxPublicKeyInfoLength = 1100

@@ -3,7 +3,7 @@ package schema
 import (
 	"time"
 
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
 )
 
 // The operations in this file are signed by an operator whose scope covers them, or by the

@@ -6,7 +6,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
 )
 
 // A RefusalCode classifies why a request or call was not served.

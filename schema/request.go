@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
 )
 
 // Limits on a request.

@@ -20,8 +20,8 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lomafreight/septet/internal/agent"
-	"github.com/lomafreight/septet/internal/credentials"
-	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/agent/credentials"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/test/harness"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	// The go command caches a test's result by its imports, and cannot see what `go build` compiles.
-	_ "github.com/lomafreight/septet/internal/chaos"
+	_ "github.com/lomafreight/septet/internal/testing/chaos"
 	"github.com/lomafreight/septet/test/harness"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/devcluster"
 	"github.com/lomafreight/septet/test/harness"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/transparency-dev/formats/witness"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/test/harness"
 )
 

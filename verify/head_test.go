@@ -12,8 +12,8 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/lomafreight/septet/internal/edsig"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/crypto/edsig"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"

@@ -8,7 +8,7 @@ import (
 
 	"github.com/transparency-dev/formats/proof"
 
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/client/grpcresolver"
-	"github.com/lomafreight/septet/internal/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/chaos"
-	"github.com/lomafreight/septet/internal/history"
+	"github.com/lomafreight/septet/internal/testing/chaos"
+	"github.com/lomafreight/septet/internal/testing/history"
 )
 
 func newChaosCommand() *cobra.Command {

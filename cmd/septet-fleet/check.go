@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/history"
+	"github.com/lomafreight/septet/internal/testing/history"
 )
 
 // errViolation ends the program with status 1 and no further output, so that the summary is last.

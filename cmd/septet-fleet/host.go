@@ -9,7 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/client/hostconfig"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/fleet"
+	"github.com/lomafreight/septet/internal/testing/fleet"
 )
 
 const defaultFleetSize = 160_000

@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/liar"
-	"github.com/lomafreight/septet/internal/node"
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica"
-	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/chaos"
 	"github.com/lomafreight/septet/internal/cli"
-	"github.com/lomafreight/septet/internal/sites"
+	"github.com/lomafreight/septet/internal/testing/chaos"
+	"github.com/lomafreight/septet/internal/testing/sites"
 )
 
 func main() {

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client/hostconfig"
-	"github.com/lomafreight/septet/internal/chaos"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/testing/chaos"
 )
 
 func newRecordCommand() *cobra.Command {

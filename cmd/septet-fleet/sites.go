@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/sites"
+	"github.com/lomafreight/septet/internal/testing/sites"
 )
 
 func newSitesCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/fleet"
+	"github.com/lomafreight/septet/internal/testing/fleet"
 )
 
 // stormGCPercent spares the generator most scans of its waiting requests' stacks, which would make it

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/fleet"
+	"github.com/lomafreight/septet/internal/testing/fleet"
 )
 
 func newSummarizeCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
 )
 
 func TestExampleGreetsTheCaller(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/acme"
-	"github.com/lomafreight/septet/internal/disk"
-	"github.com/lomafreight/septet/internal/httpserver"
+	"github.com/lomafreight/septet/internal/agent/acme"
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/httpserver"
 	"github.com/lomafreight/septet/schema"
 )
 

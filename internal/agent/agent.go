@@ -20,10 +20,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/workqueue"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/disk"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/workqueue"
 )
 
 // maxConcurrentStarts bounds the instances whose stored credentials are read at once. It is above

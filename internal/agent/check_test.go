@@ -10,7 +10,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
 )
 
 func TestUnusableServiceIsReportedAndStopsNoOther(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/credentials"
-	"github.com/lomafreight/septet/internal/workqueue"
+	"github.com/lomafreight/septet/internal/agent/credentials"
+	"github.com/lomafreight/septet/internal/base/workqueue"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/credentials"
-	"github.com/lomafreight/septet/internal/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
 )
 
 // startTestAgent runs an agent without listeners, with an instance for the files in each directory.

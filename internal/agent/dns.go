@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/lomafreight/septet/internal/dnsserver"
+	"github.com/lomafreight/septet/internal/agent/dnsserver"
 )
 
 // firstContactTimeout is how often an agent without an epoch chain logs why it has none.

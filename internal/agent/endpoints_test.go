@@ -9,8 +9,8 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/mockcluster"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
 )
 
 const originalAddress, cloneAddress = "10.1.0.7:8443", "10.1.0.8:8443"

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/credentials"
 )
 
 func requireNoError(t *testing.T, err error) {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
 )
 
 // workloadID is the user and group of an unprivileged workload.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/credentials"
 )
 
 // A certificateSummary is all that stays in memory of a certificate that only the files need.

@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/credentials"
 )
 
 func expectGeneration(t *testing.T, store *fileStore, number int) {

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/credentials"
+	"github.com/lomafreight/septet/internal/agent/credentials"
 )
 
 // maxRevocationFileSize is above the PEM of the longest CRL that a replica can send.

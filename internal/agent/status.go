@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/lomafreight/septet/internal/httpserver"
+	"github.com/lomafreight/septet/internal/base/httpserver"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/lomafreight/septet/internal/agent/workloadapi"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/workloadapi"
 )
 
 // serveWorkloadAPI gives each instance's credentials to the processes that its settings select.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/base/quorum"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/quorum"
 	"github.com/lomafreight/septet/schema"
 )
 

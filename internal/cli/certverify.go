@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/credentials"
+	"github.com/lomafreight/septet/internal/agent/credentials"
 )
 
 // staleListTimeout bounds the wait for a CRL that no quorum confirms.

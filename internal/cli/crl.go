@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/credentials"
+	"github.com/lomafreight/septet/internal/agent/credentials"
 )
 
 func newCRLCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/devcluster"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/evidence"
+	"github.com/lomafreight/septet/internal/log/evidence"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/internal/cli/doctor"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/doctor"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )

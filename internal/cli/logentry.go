@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lomafreight/septet/internal/audit"
+	"github.com/lomafreight/septet/internal/log/audit"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/logwriter"
+	"github.com/lomafreight/septet/internal/base/logwriter"
 )
 
 // logFlags configure the structured log of a long-running command.

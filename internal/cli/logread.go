@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/audit"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/logclient"
+	"github.com/lomafreight/septet/internal/log/audit"
+	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"

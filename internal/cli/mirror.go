@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/logclient"
-	"github.com/lomafreight/septet/internal/mirror"
+	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/log/mirror"
 )
 
 func newLogMirrorCommand() *cobra.Command {

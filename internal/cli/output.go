@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/base/disk"
 )
 
 // Permissions of the files that commands write.

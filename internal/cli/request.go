@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/wire"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/internal/base/logwriter"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/logwriter"
 )
 
 // Run executes the command line in arguments and returns the exit code.

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/cli/doctor"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/doctor"
 )
 
 const surveyInterval = 250 * time.Millisecond

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/audit"
-	"github.com/lomafreight/septet/internal/logclient"
+	"github.com/lomafreight/septet/internal/log/audit"
+	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/schema"
 )
 

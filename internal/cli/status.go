@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/doctor"
-	"github.com/lomafreight/septet/internal/health"
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/cli/doctor"
+	"github.com/lomafreight/septet/internal/net/health"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 

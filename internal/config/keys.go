@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/lomafreight/septet/internal/pkcs10"
+	"github.com/lomafreight/septet/internal/crypto/pkcs10"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
 )
 
 var pemBoundary = regexp.MustCompile(`-----BEGIN ([A-Z0-9 ]+)-----`)

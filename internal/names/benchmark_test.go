@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/names/namestest"
-	"github.com/lomafreight/septet/internal/sched"
-	"github.com/lomafreight/septet/internal/trie"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
 

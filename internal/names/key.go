@@ -3,7 +3,7 @@ package names
 import (
 	"crypto/sha256"
 
-	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 

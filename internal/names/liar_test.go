@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/names/namestest"
-	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/names/namestest"
-	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/names/namestest"
-	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 

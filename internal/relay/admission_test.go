@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 

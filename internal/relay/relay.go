@@ -19,9 +19,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/sched"
-	"github.com/lomafreight/septet/internal/transport"
+	"github.com/lomafreight/septet/internal/net/transport"
 )
 
 const (

@@ -3,10 +3,10 @@ package relay
 import (
 	"golang.org/x/time/rate"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/internal/transport"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
 func TestRefusalsPaceTheirShare(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/lomafreight/septet/internal/httpserver"
-	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/internal/tiles"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/httpserver"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/log/tiles"
+	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
 // serveHTTP serves handler until the replica stops.

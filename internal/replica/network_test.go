@@ -3,8 +3,8 @@ package replica
 import (
 	"testing"
 
-	"github.com/lomafreight/septet/internal/protocol"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
 func TestOversizedReplyBecomesARefusal(t *testing.T) {

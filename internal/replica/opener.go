@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"github.com/lomafreight/septet/internal/node"
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/schema"
 )
 

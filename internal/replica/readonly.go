@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lomafreight/septet/internal/disk"
+	"github.com/lomafreight/septet/internal/base/disk"
 )
 
 const (

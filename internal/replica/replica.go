@@ -16,10 +16,10 @@ import (
 	"runtime/debug"
 	"sync"
 
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/disk"
-	"github.com/lomafreight/septet/internal/node"
-	"github.com/lomafreight/septet/internal/sched"
+	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )

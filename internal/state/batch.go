@@ -3,8 +3,8 @@ package state
 import (
 	"fmt"
 
-	"github.com/lomafreight/septet/internal/edsig"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/crypto/edsig"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/dkg"
-	"github.com/lomafreight/septet/internal/trie"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/crypto/dkg"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 

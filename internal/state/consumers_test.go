@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lomafreight/septet/internal/frost"
+	"github.com/lomafreight/septet/internal/crypto/frost"
 	"github.com/lomafreight/septet/schema"
 )
 

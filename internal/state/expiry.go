@@ -3,7 +3,7 @@ package state
 import (
 	"time"
 
-	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/state/trie"
 )
 
 // baseExpiryBudget bounds the records of each queue that an empty batch expires. Each entry of the

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"runtime"
 
-	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/state/trie"
 )
 
 // A leafUpdate sets a key, or deletes it if the value is nil.

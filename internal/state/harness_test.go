@@ -14,8 +14,8 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/lomafreight/septet/internal/dkg"
-	"github.com/lomafreight/septet/internal/frost"
+	"github.com/lomafreight/septet/internal/crypto/dkg"
+	"github.com/lomafreight/septet/internal/crypto/frost"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 

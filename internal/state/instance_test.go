@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -12,8 +12,8 @@ package state
 import (
 	"fmt"
 
-	"github.com/lomafreight/septet/internal/pki"
-	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 

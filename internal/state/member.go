@@ -5,7 +5,7 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 )
 

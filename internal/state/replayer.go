@@ -1,7 +1,7 @@
 package state
 
 import (
-	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/state/trie"
 )
 
 // A Replayer maintains the tries in parts, of which the first two are the halves of the state trie.

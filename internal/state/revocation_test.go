@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/pki"
 	"github.com/lomafreight/septet/schema"
 )
 

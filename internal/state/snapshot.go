@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/lomafreight/septet/internal/trie"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 

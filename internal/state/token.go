@@ -3,8 +3,8 @@ package state
 import (
 	"time"
 
-	"github.com/lomafreight/septet/internal/trie"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 

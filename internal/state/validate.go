@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -3,9 +3,9 @@ package state
 import (
 	"time"
 
+	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/pki"
-	"github.com/lomafreight/septet/internal/trie"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 

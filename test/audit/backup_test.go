@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/test/harness"
 )
 

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/test/harness"
 	"github.com/lomafreight/septet/test/scenario"
 )

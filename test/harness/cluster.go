@@ -10,7 +10,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 )
 
 // A Cluster is a development cluster that belongs to one test. Its methods end the test on failure.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 )
 
 // A Result is the outcome of a command that has ended.

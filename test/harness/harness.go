@@ -23,7 +23,7 @@ import (
 
 	// The go command caches a test's result by its imports, and cannot see what `go build` compiles.
 	_ "github.com/lomafreight/septet/internal/cli"
-	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 )
 
 // Timeout bounds every wait. It is generous, since tests assert behaviour and not speed.

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/devcluster"
-	"github.com/lomafreight/septet/internal/evidence"
-	"github.com/lomafreight/septet/internal/liar"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/log/evidence"
+	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/test/harness"
 	"github.com/lomafreight/septet/test/scenario"
 )

@@ -78,7 +78,7 @@ func (m *mutant) run(directory string) error {
 
 	history := "not run"
 	if *seedCount > 0 {
-		output, _ := exec.Command("go", "run", overlay, "./internal/sim/sweep", "-failfast", "-workers", *workerCount, "-count", strconv.Itoa(*seedCount)).Output()
+		output, _ := exec.Command("go", "run", overlay, "./internal/testing/sim/sweep", "-failfast", "-workers", *workerCount, "-count", strconv.Itoa(*seedCount)).Output()
 		history = fmt.Sprintf("none of %d", *seedCount)
 		if match := failedSeed.FindSubmatch(output); match != nil {
 			history = fmt.Sprintf("seed %s: %s", match[1], match[2])

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lomafreight/septet/internal/devcluster"
-	"github.com/lomafreight/septet/internal/doctor"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/cli/doctor"
 	"github.com/lomafreight/septet/test/harness"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/devcluster"
 	"github.com/lomafreight/septet/test/harness"
 )
 

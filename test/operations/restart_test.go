@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/devcluster"
-	"github.com/lomafreight/septet/internal/sim"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/testing/sim"
 	"github.com/lomafreight/septet/test/harness"
 )
 

@@ -12,11 +12,11 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/devcluster"
-	"github.com/lomafreight/septet/internal/disk"
-	"github.com/lomafreight/septet/internal/keystore"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/test/harness"
 )
 

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/test/harness"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/devcluster"
-	"github.com/lomafreight/septet/internal/wire"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 	"github.com/lomafreight/septet/test/scenario"

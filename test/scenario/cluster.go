@@ -24,10 +24,10 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/devcluster"
-	"github.com/lomafreight/septet/internal/disk"
-	"github.com/lomafreight/septet/internal/keystore"
-	"github.com/lomafreight/septet/internal/protocol"
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/test/harness"
 )
 

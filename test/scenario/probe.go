@@ -14,9 +14,9 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent/credentials"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/credentials"
-	"github.com/lomafreight/septet/internal/devcluster"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"

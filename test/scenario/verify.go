@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 )

@@ -16,8 +16,8 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/internal/agent"
-	"github.com/lomafreight/septet/internal/credentials"
-	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/agent/credentials"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/test/harness"
 )
 

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 )
 
 const (

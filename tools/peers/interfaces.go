@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/devcluster"
 	"github.com/lomafreight/septet/schema"
 )
 

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lomafreight/septet/internal/devcluster"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/devcluster"
-	"github.com/lomafreight/septet/internal/fleet"
+	"github.com/lomafreight/septet/internal/testing/fleet"
 )
 
 // compareLatency gives Septet's replicas and CometBFT's validators the same cores and request rate.

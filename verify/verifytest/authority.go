@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"github.com/lomafreight/septet/internal/pki"
+	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/schema"
 )
 

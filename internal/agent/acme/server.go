@@ -1,0 +1,190 @@
+// Package acme is an ACME (RFC 8555) server for the instances of one host.
+//
+// Each instance has a key for external account binding. An account bound with it is authorized for
+// that instance's names and no others, so orders start ready and there are no challenges.
+//
+// Invariants: only a public key leaves this package, through Config.Issue, so no replica sees a
+// binding key, an account or a nonce. A change to an account is durable before it is acknowledged.
+// Replacing a binding key ends the accounts bound with it. Everything in memory is bounded.
+package acme
+
+import (
+	"context"
+	"crypto"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/schema"
+)
+
+// Config configures a Server. Every field is required.
+type Config struct {
+	// Genesis determines the names in a certificate.
+	Genesis *schema.Genesis
+	// BindingKeys holds the MAC key of each instance, whose key ID is FormatKeyID of its name.
+	BindingKeys map[schema.InstanceName][]byte
+	// AccountDirectory holds one file of accounts per instance.
+	AccountDirectory disk.FS
+	// Issue returns a verified certificate for a key whose possession has been proven.
+	Issue  func(context.Context, schema.InstanceName, crypto.PublicKey) (*client.Certificate, error)
+	Logger *slog.Logger
+}
+
+// A Server is the http.Handler of the ACME resources. Its directory is at /directory.
+type Server struct {
+	config Config
+	routes *http.ServeMux
+	nonces nonceSet
+	// lifetime ends the issuances that outlast their request.
+	lifetime context.Context
+	// bindings is keyed by key ID.
+	bindings map[string]*binding
+
+	// mutex guards the accounts and orders of every binding.
+	mutex sync.Mutex
+}
+
+// FormatKeyID returns the ID of an instance's binding key: <instance>.<service>.
+func FormatKeyID(name schema.InstanceName) string { return name.Instance + "." + name.Service }
+
+// NewServer loads the accounts. Issuances in progress are cancelled when ctx is done.
+func NewServer(ctx context.Context, config Config) (*Server, error) {
+	s := &Server{config: config, routes: http.NewServeMux(), lifetime: ctx, bindings: map[string]*binding{}}
+	for name, key := range config.BindingKeys {
+		loaded, err := loadBinding(&config, name, key)
+		if err != nil {
+			return nil, fmt.Errorf("load the ACME accounts of %s: %w", name, err)
+		}
+		s.bindings[FormatKeyID(name)] = loaded
+	}
+	s.routes.HandleFunc("GET /directory", serveDirectory)
+	s.routes.HandleFunc("GET /new-nonce", serveNonce)
+	for pattern, handle := range map[string]handler{
+		"/directory":                             getDirectory,
+		"/new-nonce":                             getNonce,
+		newAccountPath:                           s.createAccount,
+		"/key-change":                            s.changeAccountKey,
+		"/new-order":                             s.createOrder,
+		revokeCertificatePath:                    refuseRevocation,
+		"/account/{keyID}/{account}":             updateAccount,
+		"/account/{keyID}/{account}/orders":      listOrders,
+		"/order/{order}":                         withOrder(getOrder),
+		"/order/{order}/authorization/{dnsName}": withOrder(updateAuthorization),
+		"/order/{order}/finalize":                withOrder(s.finalizeOrder),
+		"/order/{order}/certificate":             withOrder(getCertificate),
+	} {
+		s.routes.HandleFunc(pattern, func(writer http.ResponseWriter, httpRequest *http.Request) {
+			s.servePost(writer, httpRequest, handle)
+		})
+	}
+	return s, nil
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	writer.Header().Set("Replay-Nonce", s.nonces.createNonce())
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("Link", "<"+getBaseURL(httpRequest)+`/directory>;rel="index"`)
+	s.routes.ServeHTTP(writer, httpRequest)
+}
+
+// getBaseURL returns the scheme and authority by which the client has reached the server.
+func getBaseURL(httpRequest *http.Request) string {
+	if httpRequest.TLS != nil {
+		return "https://" + httpRequest.Host
+	}
+	return "http://" + httpRequest.Host
+}
+
+func describeDirectory(baseURL string) object {
+	return object{
+		"newNonce": baseURL + "/new-nonce", "newAccount": baseURL + newAccountPath, "newOrder": baseURL + "/new-order",
+		"keyChange": baseURL + "/key-change", "revokeCert": baseURL + revokeCertificatePath,
+		"meta": object{"externalAccountRequired": true},
+	}
+}
+
+// getDirectory and getNonce serve POST-as-GET, which section 6.3 of RFC 8555 requires beside GET.
+func getDirectory(r *request) (*response, error) {
+	return &response{body: describeDirectory(r.baseURL)}, nil
+}
+
+func getNonce(*request) (*response, error) { return &response{body: object{}}, nil }
+
+func serveDirectory(writer http.ResponseWriter, httpRequest *http.Request) {
+	writeJSON(writer, http.StatusOK, "application/json", describeDirectory(getBaseURL(httpRequest)))
+}
+
+func serveNonce(writer http.ResponseWriter, httpRequest *http.Request) {
+	if httpRequest.Method == http.MethodGet {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+}
+
+// An object is a JSON object in a response.
+type object map[string]any
+
+// A response is the success of a POST. It has either a body or a certificateChain.
+type response struct {
+	isCreated        bool
+	location         string
+	body             object
+	certificateChain []byte
+}
+
+// A handler serves an authenticated POST. It runs with Server.mutex held.
+type handler func(*request) (*response, error)
+
+func (s *Server) servePost(writer http.ResponseWriter, httpRequest *http.Request, handle handler) {
+	result, err := s.processPost(writer, httpRequest, handle)
+	if err != nil {
+		failure, isProblem := errors.AsType[*problem](err)
+		if !isProblem {
+			s.config.Logger.Error("cannot serve an ACME request", "path", httpRequest.URL.Path, "error", err)
+			failure = newProblem(http.StatusInternalServerError, "serverInternal", "the agent cannot complete the request; see its log")
+		}
+		failure.write(writer)
+		return
+	}
+	if result.location != "" {
+		writer.Header().Set("Location", result.location)
+	}
+	if result.body["status"] == statusProcessing {
+		writer.Header().Set("Retry-After", "1")
+	}
+	switch {
+	case result.certificateChain != nil:
+		writer.Header().Set("Content-Type", "application/pem-certificate-chain")
+		_, _ = writer.Write(result.certificateChain) // It fails only if the client has disconnected.
+	case result.isCreated:
+		writeJSON(writer, http.StatusCreated, "application/json", result.body)
+	default:
+		writeJSON(writer, http.StatusOK, "application/json", result.body)
+	}
+}
+
+func (s *Server) processPost(writer http.ResponseWriter, httpRequest *http.Request, handle handler) (*response, error) {
+	message, err := readMessage(writer, httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	authenticated, err := s.authenticateRequest(httpRequest, message)
+	if err != nil {
+		return nil, err
+	}
+	return handle(authenticated)
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, contentType string, body any) {
+	writer.Header().Set("Content-Type", contentType)
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(body) // It fails only if the client has disconnected.
+}

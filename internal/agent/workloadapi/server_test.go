@@ -1,0 +1,162 @@
+package workloadapi
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"math/big"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spiffe/go-spiffe/v2/proto/spiffe/workload"
+	spiffeclient "github.com/spiffe/go-spiffe/v2/workloadapi"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
+	"github.com/lomafreight/septet/schema"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// makeSocketPath returns a path that is shorter than those of t.TempDir.
+func makeSocketPath(t *testing.T) string {
+	directory := must(os.MkdirTemp("", "septet"))
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	return filepath.Join(directory, "socket")
+}
+
+func startServer(t *testing.T, instances ...Instance) (path string) {
+	path = makeSocketPath(t)
+	listener, result := must(Listen(path)), make(chan error)
+	go func() { result <- Serve(t.Context(), listener, instances) }()
+	t.Cleanup(func() {
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	})
+	return path
+}
+
+func makeInstance(id string, userID, groupID int, state State) Instance {
+	return Instance{schema.InstanceName{Service: "web", Instance: id}, userID, groupID, func() (State, <-chan struct{}) { return state, nil }}
+}
+
+func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
+	cluster := mockcluster.Start(t, time.Hour)
+	c := must(client.New(client.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey()}))
+	defer c.Close()
+	issueCredential := func() *client.Credential {
+		key := must(client.GenerateKey(""))
+		request := client.IssueRequest{Name: schema.InstanceName{Service: "web", Instance: "a"}, PublicKey: key.Public()}
+		return &client.Credential{Certificate: *must(c.Issue(t.Context(), request)), Key: key}
+	}
+	valid, expired, revoked := State{Credential: issueCredential()}, State{Credential: issueCredential()}, State{Credential: issueCredential()}
+	expired.Credential.Leaf.NotAfter = time.Now().Add(-time.Second)
+	cluster.Revoke(revoked.Credential.Receipt.Index)
+	revoked.RevocationList = must(c.GetRevocationList(t.Context()))
+	withLongList := State{Credential: valid.Credential, RevocationList: &client.RevocationList{RevocationList: &x509.RevocationList{Raw: make([]byte, maxResponseSize)}}}
+	failed := State{Err: errors.New("not granted")}
+
+	user, group := os.Geteuid(), os.Getegid()
+	for name, test := range map[string]struct {
+		instances     []Instance
+		expectedCode  codes.Code
+		expectedHints []string
+	}{
+		"selection": {[]Instance{
+			makeInstance("other-user", user+1, group, valid), makeInstance("other-group", user, group+1, valid),
+			makeInstance("user", user, AnyID, valid), makeInstance("group", AnyID, group, valid), makeInstance("both", user, group, valid),
+		}, codes.OK, []string{"web/user", "web/group", "web/both"}},
+		"omission": {[]Instance{
+			makeInstance("expired", user, group, expired), makeInstance("revoked", user, group, revoked),
+			makeInstance("failed", user, group, failed), makeInstance("valid", user, group, valid),
+		}, codes.OK, []string{"web/valid"}},
+		"long CRL": {[]Instance{makeInstance("a", user, group, withLongList)}, codes.OK, []string{"web/a"}},
+		"unmapped": {[]Instance{makeInstance("a", user+1, AnyID, valid)}, codes.PermissionDenied, nil},
+		"revoked":  {[]Instance{makeInstance("a", user, group, revoked)}, codes.PermissionDenied, nil},
+		"expired":  {[]Instance{makeInstance("a", user, group, expired)}, codes.Unavailable, nil},
+		"pending":  {[]Instance{makeInstance("default", user, group, State{}), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
+	} {
+		svids, err := spiffeclient.FetchX509SVIDs(t.Context(), spiffeclient.WithAddr("unix://"+startServer(t, test.instances...)))
+		var hints []string
+		for _, svid := range svids {
+			hints = append(hints, svid.Hint)
+		}
+		if status.Code(err) != test.expectedCode || !slices.Equal(hints, test.expectedHints) {
+			t.Errorf("%s: result is %q with error %v, expected %q with code %v", name, hints, err, test.expectedHints, test.expectedCode)
+		}
+	}
+}
+
+func TestOpenStreamEndsWhenItsCertificateExpires(t *testing.T) {
+	leaf := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().Add(500 * time.Millisecond), URIs: []*url.URL{{}}}
+	state := State{Credential: &client.Credential{Certificate: client.Certificate{Leaf: leaf, Root: leaf}, Key: client.GenerateSigningKey()}}
+	channel := must(grpc.NewClient("unix://"+startServer(t, makeInstance("a", AnyID, AnyID, state)), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	defer channel.Close()
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), securityHeader, "true"), time.Minute)
+	defer cancel()
+	stream, err := workload.NewSpiffeWorkloadAPIClient(channel).FetchX509SVID(ctx, &workload.X509SVIDRequest{})
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	if status.Code(err) != codes.Unavailable {
+		t.Errorf("error is %v, expected Unavailable", err)
+	}
+}
+
+func TestRequestNeedsTheSecurityHeader(t *testing.T) {
+	channel := must(grpc.NewClient("unix://"+startServer(t, makeInstance("a", os.Geteuid(), AnyID, State{})), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	defer channel.Close()
+	_, err := must(workload.NewSpiffeWorkloadAPIClient(channel).FetchX509SVID(t.Context(), &workload.X509SVIDRequest{})).Recv()
+	if status.Code(err) != codes.InvalidArgument {
+		t.Errorf("error is %v, expected InvalidArgument", err)
+	}
+}
+
+func TestUnmappedCallersCannotDisplaceAWorkload(t *testing.T) {
+	l := &callerListener{connectionCounts: map[int]int{}}
+	var release func()
+	for userID := range maxConnectionsPerUser {
+		release = l.reserveConnection(&caller{userID: userID})
+	}
+	if l.reserveConnection(&caller{userID: 1000}) != nil || l.reserveConnection(&caller{instances: []Instance{{}}}) == nil {
+		t.Error("expected a full budget for unmapped callers, and none used for the workload")
+	}
+	release()
+	release()
+	if l.reserveConnection(&caller{}) == nil || l.reserveConnection(&caller{}) != nil {
+		t.Error("expected one connection to be released")
+	}
+}
+
+func TestListenReplacesOnlyAnUnusedSocket(t *testing.T) {
+	path := makeSocketPath(t)
+	first := must(Listen(path))
+	if mode := must(os.Stat(path)).Mode().Perm(); mode != 0o666 {
+		t.Errorf("mode is %o, expected 666", mode)
+	}
+	if _, err := Listen(path); err == nil {
+		t.Error("Listen replaced a socket in use")
+	}
+	first.SetUnlinkOnClose(false)
+	first.Close()
+	must(Listen(path)).Close()
+	must(os.Create(path)).Close()
+	if _, err := Listen(path); err == nil {
+		t.Error("Listen replaced a regular file")
+	}
+}

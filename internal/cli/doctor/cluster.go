@@ -1,0 +1,125 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/net/protocol"
+)
+
+// checkCluster runs the checks that every machine shares. It returns nil if no replica answers.
+func (r *Report) checkCluster(ctx context.Context, cluster *client.Client) *Survey {
+	survey, err := TakeSurvey(ctx, cluster)
+	if err != nil {
+		r.beginCheck("reachability")
+		r.fail(err.Error(), "Start the replicas, open their TLS port to this machine, and compare the genesis hash with the admins'. The other cluster checks did not run.")
+		return nil
+	}
+	r.checkReachability(survey)
+	r.checkMembers(survey)
+	if survey.countAnswers() > 0 {
+		r.checkClocks(survey)
+	}
+	r.checkPlacement(survey.Membership)
+	return survey
+}
+
+func (r *Report) checkReachability(s *Survey) {
+	defer r.beginCheck("reachability")("all %d members answer, and reach each other", len(s.Members))
+	for _, member := range s.Members {
+		name, address := member.Member.Name, member.Member.Address
+		connected := s.listPeerReporters(name, func(peer protocol.PeerStatus) bool { return peer.Voting })
+		disconnected := s.listPeerReporters(name, func(peer protocol.PeerStatus) bool { return peer.Channel == protocol.ChannelDown })
+		switch {
+		case member.Status == nil && len(connected) > s.Membership.MaxFaulty():
+			r.warn(fmt.Sprintf("%s does not answer this machine, although other members hear it: %v", name, member.Err),
+				"Check DNS, routes and firewalls from this machine to %s.", address)
+		case member.Status == nil:
+			r.warn(fmt.Sprintf("%s does not answer: %v", name, member.Err),
+				"Start %s, or run `septet doctor` on its machine. If it is lost, see runbooks/replace-member.md.", name)
+		case len(disconnected) > 0:
+			r.warn(fmt.Sprintf("%s answers, but has no connection according to %s", name, strings.Join(disconnected, ", ")),
+				"Unless one of them has just started, check the firewalls between them and %s, in both directions.", address)
+		}
+	}
+}
+
+func (r *Report) checkMembers(s *Survey) {
+	servingCount, quorum := len(s.listReporters("", isServing)), s.Membership.Quorum()
+	assessment := s.Assess()
+	margin := assessment.Margin()
+	defer r.beginCheck("quorum")("%d of %d members serve and the quorum is %d, so %d more may fail", servingCount, len(s.Members), quorum, margin)
+	summary := fmt.Sprintf("%d of %d members answer, %d are healthy, and the quorum is %d", s.countAnswers(), len(s.Members), assessment.CountHealthy(), quorum)
+	const remedy = "Restore the missing members before any maintenance."
+	switch {
+	case servingCount < quorum || !assessment.CanServe():
+		r.fail(summary+", so writes and fresh lookups may be refused", "Start the missing members. `septet status` shows what each running one waits for.")
+	case margin < 0:
+		r.fail(summary+", so none may fail", remedy)
+	case assessment.CountHealthy() < len(s.Members):
+		r.warn(fmt.Sprintf("%s, so %d more may fail", summary, margin), remedy)
+	}
+	for _, member := range s.Members {
+		name, status := member.Member.Name, member.Status
+		isAwaited := func(other *client.Status) bool { return slices.Contains(other.CeremonyWaitingFor, name) }
+		if len(s.listReporters(name, isAwaited)) > s.Membership.MaxFaulty() {
+			r.warn("a key ceremony waits for "+name, "The first boot and each resharing need every member. If this lasts, see runbooks/stalled-ceremony.md.")
+		}
+		switch {
+		case status == nil:
+			continue
+		case status.LearnerMark != nil:
+			r.warn(name+" has lost its data and does not vote", "With a quorum it recovers by itself; see runbooks/lost-data.md and runbooks/recovery.md.")
+		case s.getImpairments(member) != 0 && servingCount >= quorum:
+			r.warn(describeProblem(member), "If this lasts, read the log of %s and see operations.md#health.", name)
+		}
+		for _, evidence := range status.Evidence {
+			if s.Membership.ByName(evidence.Member) != nil {
+				r.warn(fmt.Sprintf("%s reports evidence against %s (%s)", name, evidence.Member, evidence.Kind),
+					"Check %s in the data directory of %s with `septet evidence verify`, then see runbooks/replace-member.md.", evidence.File, name)
+			}
+		}
+	}
+}
+
+// checkClocks compares each clock with the members' median, which a minority cannot move outside
+// the honest range. The limit is half of max_clock_skew, since two clocks may err in opposite directions.
+func (r *Report) checkClocks(s *Survey) {
+	var offsets, uncertainties, maxSkews []time.Duration
+	var names []string
+	for _, member := range s.Members {
+		if member.Status != nil {
+			// The bound keeps the differences below from overflowing.
+			const maxOffset = 100 * 365 * 24 * time.Hour
+			offset := member.Status.WallTime.Sub(member.SentAt.Add(member.RoundTrip / 2))
+			offsets, uncertainties = append(offsets, min(max(offset, -maxOffset), maxOffset)), append(uncertainties, member.RoundTrip/2)
+			names, maxSkews = append(names, member.Member.Name), append(maxSkews, member.Status.Parameters.MaxClockSkew)
+		}
+	}
+	median, maxSkew := findMedian(offsets), findMedian(maxSkews)
+	medianUncertainty := uncertainties[slices.Index(offsets, median)]
+	defer r.beginCheck("clocks")("this machine and %d members are within %v of the members' median", len(names), maxSkew/2)
+	names, offsets, uncertainties = append(names, "this machine"), append(offsets, 0), append(uncertainties, 0)
+	for i, name := range names {
+		difference, direction := offsets[i]-median, "ahead of"
+		if difference < 0 {
+			direction = "behind"
+		}
+		summary := fmt.Sprintf("the clock of %s is %v %s the members' median, and max_clock_skew is %v", name, difference.Abs().Round(100*time.Millisecond), direction, maxSkew)
+		const remedy = "Fix time synchronization on %s; see runbooks/clocks.md."
+		switch provenDifference := difference.Abs() - uncertainties[i] - medianUncertainty; {
+		case provenDifference > maxSkew:
+			r.fail(summary, remedy, name)
+		case provenDifference > maxSkew/2:
+			r.warn(summary, remedy, name)
+		}
+	}
+}
+
+func findMedian(values []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(values))[len(values)/2]
+}

@@ -1,0 +1,91 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/net/health"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A Survey is every member's report at one time.
+type Survey struct {
+	// Membership is verified, and Size is that of a verified head.
+	Membership *schema.Membership
+	Size       int64
+	Members    []client.MemberStatus
+}
+
+// TakeSurvey asks all members. It fails only if no replica has ever supplied the epoch chain.
+func TakeSurvey(ctx context.Context, cluster *client.Client) (*Survey, error) {
+	members, err := cluster.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	survey := &Survey{Membership: cluster.Chain().Latest(), Members: members}
+	if head := cluster.Head(); head != nil {
+		survey.Size = head.Size
+	}
+	return survey, nil
+}
+
+// Assess returns the health of s.Members, in their order.
+func (s *Survey) Assess() health.Assessment {
+	assessment := health.Assessment{Quorum: s.Membership.Quorum()}
+	for _, member := range s.Members {
+		assessment.Members = append(assessment.Members, health.Member{Name: member.Member.Name, Impairments: s.getImpairments(member)})
+	}
+	return assessment
+}
+
+// getImpairments also requires that enough others hear the member vote to form a quorum with it.
+// That is more than f, and f liars cannot withhold it.
+func (s *Survey) getImpairments(member client.MemberStatus) health.Impairments {
+	if member.Status == nil {
+		return health.Unreachable
+	}
+	witnesses := s.listPeerReporters(member.Member.Name, func(peer protocol.PeerStatus) bool {
+		return peer.Voting && peer.Channel == protocol.ChannelNormal
+	})
+	return member.Status.Impairments | health.Unconfirmed.If(!isServing(member.Status) || len(witnesses) < s.Membership.Quorum()-1)
+}
+
+// describeProblem says why a member that has impairments does not count. It may quote that member.
+func describeProblem(member client.MemberStatus) string {
+	switch name := member.Member.Name; {
+	case member.Status == nil:
+		return fmt.Sprintf("%s %v: %v", name, health.Unreachable, member.Err)
+	case member.Status.IsReady():
+		return fmt.Sprintf("%s %v by a quorum", name, health.Unconfirmed)
+	default:
+		return name + " " + member.Status.DescribeProblem()
+	}
+}
+
+func (s *Survey) countAnswers() int {
+	return len(s.listReporters("", func(*client.Status) bool { return true }))
+}
+
+// listReporters returns the members, other than the one named subject, whose status meets condition.
+func (s *Survey) listReporters(subject string, condition func(*client.Status) bool) (reporters []string) {
+	for _, member := range s.Members {
+		if member.Status != nil && member.Member.Name != subject && condition(member.Status) {
+			reporters = append(reporters, member.Member.Name)
+		}
+	}
+	return reporters
+}
+
+// listPeerReporters returns the other members whose view of the named member meets condition.
+func (s *Survey) listPeerReporters(name string, condition func(protocol.PeerStatus) bool) []string {
+	return s.listReporters(name, func(status *client.Status) bool {
+		return slices.ContainsFunc(status.Peers, func(peer protocol.PeerStatus) bool { return peer.Name == name && condition(peer) })
+	})
+}
+
+func isServing(status *client.Status) bool {
+	return status.Phase == protocol.PhaseServing && status.WaitingFor == ""
+}

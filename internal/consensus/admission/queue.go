@@ -1,0 +1,204 @@
+// Package admission decides the order in which requests reach a batch, and bounds their waste.
+//
+// The backlog waits in a Queue at each entry replica, which forwards a bounded window of it to
+// the leader's Pool. Nothing here performs I/O or reads a clock.
+//
+// Invariants: under any load, the wait at an honest leader is bounded by the windows, not by the
+// backlog, so one timeout can tell censorship from overload. Each Account has a bounded share of
+// the backlog and of the window, and its waste shrinks no share but its own.
+package admission
+
+import (
+	"cmp"
+	"container/heap"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/fairshare"
+	"github.com/lomafreight/septet/schema"
+)
+
+// An account's limit is how many of its values may be in flight. Each useful one raises it by one,
+// and each wasted one lowers it. See journal/host-isolation.md.
+const (
+	minAccountLimit, initialAccountLimit, maxAccountLimit = 1, 4, 2 * WindowRequests
+	// While fewer than spareCapacity values are in flight in all, the limits do not apply.
+	spareCapacity = 32
+)
+
+// An Account names whoever is charged for a request.
+type Account string
+
+// A Queue shares a stage of the request path among accounts. One account's values leave by priority,
+// then by deadline. Pop alternates between the most urgent value and the account whose turn it is, so
+// that neither a host with many urgent requests nor many hosts with few can starve the others.
+// The zero value is empty.
+type Queue[T any] struct {
+	accounts map[Account]*accountQueue[T]
+	// orders hold the accounts that have queued values.
+	orders    [orderCount]fairshare.Heap[*accountRank[T]]
+	nextOrder int
+	// eventCount numbers the arrivals and the turns.
+	eventCount                                uint64
+	queuedCount, wastefulCount, inFlightCount int
+}
+
+// A Ticket is one value of a Queue: queued until Pop returns it, and then in flight until Release.
+type Ticket[T any] struct {
+	Value T
+
+	owner      *accountQueue[T]
+	priority   schema.Priority
+	isInFlight bool
+	deadline   time.Duration
+	arrival    uint64
+	heapIndex  int
+}
+
+// An accountQueue exists while its account has tickets.
+type accountQueue[T any] struct {
+	queue                *Queue[T]
+	account              Account
+	queued               fairshare.Heap[*Ticket[T]]
+	inFlightCount, limit int
+	lastTurn             uint64
+	ranks                [orderCount]accountRank[T]
+}
+
+// The two orders of the accounts.
+const (
+	byUrgency = iota
+	byTurn
+	orderCount
+)
+
+// An accountRank is an account's element in one order.
+type accountRank[T any] struct {
+	*accountQueue[T]
+	order, heapIndex int
+}
+
+// Len returns the number of queued values.
+func (q *Queue[T]) Len() int { return q.queuedCount }
+
+// CountWasteful returns how many queued values belong to accounts whose recent values were mostly wasted.
+func (q *Queue[T]) CountWasteful() int { return q.wastefulCount }
+
+// Push queues a value.
+func (q *Queue[T]) Push(value T, account Account, priority schema.Priority, deadline time.Duration) *Ticket[T] {
+	q.eventCount++
+	owner := q.accounts[account]
+	if owner == nil {
+		owner = &accountQueue[T]{queue: q, account: account, limit: initialAccountLimit, lastTurn: q.eventCount}
+		for order := range owner.ranks {
+			owner.ranks[order] = accountRank[T]{accountQueue: owner, order: order}
+		}
+		if q.accounts == nil {
+			q.accounts = map[Account]*accountQueue[T]{}
+		}
+		q.accounts[account] = owner
+	}
+	ticket := &Ticket[T]{Value: value, owner: owner, priority: priority, deadline: deadline, arrival: q.eventCount}
+	owner.applyChange(func() { heap.Push(&owner.queued, ticket) })
+	return ticket
+}
+
+// Pop returns the next Ticket, or nil if no account with queued values may have another in flight.
+func (q *Queue[T]) Pop() *Ticket[T] {
+	if q.queuedCount == 0 {
+		return nil
+	}
+	owner := q.orders[q.nextOrder][0].accountQueue
+	if owner.isAtLimit() && q.inFlightCount >= spareCapacity {
+		return nil
+	}
+	q.nextOrder = (q.nextOrder + 1) % orderCount
+	q.eventCount++
+	ticket := owner.queued[0]
+	owner.applyChange(func() {
+		heap.Pop(&owner.queued)
+		ticket.isInFlight, owner.lastTurn = true, q.eventCount
+		owner.inFlightCount++
+	})
+	return ticket
+}
+
+// ListQueued returns the queued values, in a deterministic order.
+func (q *Queue[T]) ListQueued() []T {
+	values := make([]T, 0, q.queuedCount)
+	for _, owner := range q.orders[byTurn] {
+		for _, ticket := range owner.queued {
+			values = append(values, ticket.Value)
+		}
+	}
+	return values
+}
+
+// Account returns the account under which the Ticket was pushed.
+func (t *Ticket[T]) Account() Account { return t.owner.account }
+
+// Release removes the Ticket from its Queue, and must be called once. IsUseful says whether the work
+// on a value in flight had a result, and is ignored for a queued one.
+func (t *Ticket[T]) Release(isUseful bool) {
+	owner := t.owner
+	owner.applyChange(func() {
+		switch {
+		case !t.isInFlight:
+			heap.Remove(&owner.queued, t.heapIndex)
+		case isUseful:
+			owner.inFlightCount, owner.limit = owner.inFlightCount-1, min(owner.limit+1, maxAccountLimit)
+		default:
+			owner.inFlightCount, owner.limit = owner.inFlightCount-1, max(owner.limit-1, minAccountLimit)
+		}
+	})
+	if len(owner.queued)+owner.inFlightCount == 0 {
+		delete(owner.queue.accounts, owner.account)
+	}
+}
+
+func (a *accountQueue[T]) isAtLimit() bool { return a.inFlightCount >= a.limit }
+
+// applyChange keeps the Queue's orders and counts consistent with a change to the account.
+func (a *accountQueue[T]) applyChange(change func()) {
+	wasOrdered := len(a.queued) > 0
+	a.addToCounts(-1)
+	change()
+	a.addToCounts(+1)
+	for order := range a.ranks {
+		accounts, rank := &a.queue.orders[order], &a.ranks[order]
+		switch isOrdered := len(a.queued) > 0; {
+		case wasOrdered && isOrdered:
+			heap.Fix(accounts, rank.heapIndex)
+		case wasOrdered:
+			heap.Remove(accounts, rank.heapIndex)
+		case isOrdered:
+			heap.Push(accounts, rank)
+		}
+	}
+}
+
+func (a *accountQueue[T]) addToCounts(sign int) {
+	a.queue.queuedCount += sign * len(a.queued)
+	a.queue.inFlightCount += sign * a.inFlightCount
+	if a.limit < initialAccountLimit {
+		a.queue.wastefulCount += sign * len(a.queued)
+	}
+}
+
+func (t *Ticket[T]) SetHeapIndex(index int) { t.heapIndex = index }
+
+func (t *Ticket[T]) IsBefore(other *Ticket[T]) bool {
+	return cmp.Or(cmp.Compare(t.priority, other.priority), cmp.Compare(t.deadline, other.deadline), cmp.Compare(t.arrival, other.arrival)) < 0
+}
+
+func (r *accountRank[T]) SetHeapIndex(index int) { r.heapIndex = index }
+
+func (r *accountRank[T]) IsBefore(other *accountRank[T]) bool {
+	switch {
+	case r.isAtLimit() != other.isAtLimit():
+		return other.isAtLimit()
+	case r.order == byUrgency:
+		return r.queued[0].IsBefore(other.queued[0])
+	default:
+		return r.lastTurn < other.lastTurn
+	}
+}

@@ -1,0 +1,38 @@
+package frost
+
+import (
+	"errors"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/crypto/curve"
+)
+
+// An Eighth stands for the point that is 8 times (X, Y). That product has prime order whatever the
+// sender chose, so the receiver needs no subgroup check, and with both coordinates no square root.
+type Eighth curve.Affine
+
+// Wire implements the canonical encoding. Decoding does not check the point.
+func (e *Eighth) Wire(c *wire.Codec) {
+	c.Fixed(e.X[:])
+	c.Fixed(e.Y[:])
+}
+
+// decode sets point to (X, Y). It returns an error unless that is on the curve and stands for a
+// point other than the identity.
+func (e *Eighth) decode(point *curve.Point) error {
+	if err := point.SetAffine((*curve.Affine)(e)); err != nil {
+		return err
+	}
+	if point.HasSmallOrder() {
+		return errors.New("point has small order")
+	}
+	return nil
+}
+
+// clearCofactors multiplies each point by 8 and returns the coordinates of the products.
+func clearCofactors(points []curve.Point) []curve.Affine {
+	for i := range points {
+		points[i].MultiplyByCofactor(&points[i])
+	}
+	return curve.Normalize(points)
+}

@@ -1,0 +1,94 @@
+package frost
+
+import (
+	"fmt"
+	"slices"
+
+	"filippo.io/edwards25519"
+
+	"github.com/lomafreight/septet/internal/crypto/curve"
+	"github.com/lomafreight/septet/schema"
+)
+
+var identityEncoding = schema.PublicKey{1}
+
+// A Key is a Group whose points are checked and decoded. It is immutable.
+type Key struct {
+	encoding           schema.PublicKey
+	point              *curve.Point
+	verificationShares map[schema.MemberID]*curve.Point
+}
+
+// NewKey returns the Key of group, or an error unless all its points have prime order. A
+// verification share may also be the identity: the last dealer can make its own share zero, which
+// reveals only what that member could publish anyway.
+func NewKey(group *Group) (*Key, error) {
+	if err := group.checkStructure(); err != nil {
+		return nil, err
+	}
+	point, err := decodePoint(group.PublicKey)
+	if err != nil {
+		return nil, fmt.Errorf("group key: %w", err)
+	}
+	key := &Key{group.PublicKey, point, map[schema.MemberID]*curve.Point{}}
+	for _, member := range group.Members {
+		key.verificationShares[member.ID], err = decodeVerificationShare(member.VerificationShare)
+		if err != nil {
+			return nil, fmt.Errorf("verification share of member %d: %w", member.ID, err)
+		}
+	}
+	return key, nil
+}
+
+func decodeVerificationShare(encoding schema.PublicKey) (*curve.Point, error) {
+	if encoding != identityEncoding {
+		return decodePoint(encoding)
+	}
+	point := new(curve.Point)
+	return point, point.SetBytes(encoding)
+}
+
+func decodePoint(encoding schema.PublicKey) (*curve.Point, error) {
+	if err := encoding.Validate(); err != nil {
+		return nil, err
+	}
+	point := new(curve.Point)
+	return point, point.SetBytes(encoding)
+}
+
+// A SignerSet is the members that sign together, with their Lagrange coefficients. It is immutable.
+type SignerSet struct {
+	ids          []schema.MemberID
+	encodedIDs   [][]byte
+	coefficients []*edwards25519.Scalar
+}
+
+// NewSignerSet returns the set of ids, which must be exactly a threshold of group, in ascending
+// order. The set serves every Key that has the members and threshold of group.
+func NewSignerSet(group *Group, ids []schema.MemberID) (*SignerSet, error) {
+	if len(ids) != int(group.Threshold) || !slices.IsSorted(ids) {
+		return nil, fmt.Errorf("signers are %v, expected %d in ascending order", ids, group.Threshold)
+	}
+	set := &SignerSet{ids: slices.Clone(ids)}
+	for _, id := range ids {
+		if _, found := group.FindMember(id); !found {
+			return nil, fmt.Errorf("signer %d is not in the group", id)
+		}
+		coefficient, err := LagrangeCoefficient(id, ids)
+		if err != nil {
+			return nil, err
+		}
+		set.coefficients = append(set.coefficients, coefficient)
+		set.encodedIDs = append(set.encodedIDs, IdentifierScalar(id).Bytes())
+	}
+	return set, nil
+}
+
+// findSigner returns the index of id in the set.
+func (s *SignerSet) findSigner(id schema.MemberID) (int, error) {
+	index := slices.Index(s.ids, id)
+	if index < 0 {
+		return 0, fmt.Errorf("member %d is not among the signers %v", id, s.ids)
+	}
+	return index, nil
+}

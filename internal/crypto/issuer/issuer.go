@@ -1,0 +1,159 @@
+package issuer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A Kind says what a Target is, and so which key signs it.
+type Kind uint8
+
+const (
+	// Certificate is the TBSCertificate of the log entry at Index. The CA key signs it.
+	Certificate Kind = iota
+	// Head is the checkpoint of tree size Index. The log key signs it.
+	Head
+	kindCount
+)
+
+// A Target names a message to sign. Each signer derives the message from its own log.
+type Target struct {
+	Kind  Kind
+	Index int64
+}
+
+// Errors that end a call to Sign.
+var (
+	ErrOverloaded = errors.New("too many targets await a threshold signature")
+	ErrTimeout    = errors.New("no threshold signature within the timeout")
+)
+
+// Config connects an Issuer to its host. Callbacks run on the loop unless they say otherwise.
+type Config struct {
+	Self      schema.MemberID
+	Scheduler sched.Scheduler
+	// Random is read on the loop only.
+	Random io.Reader
+	// Send transmits payload to another member over an authenticated channel that may lose it.
+	// The payload is never modified afterwards, and may be passed to several calls.
+	Send func(to schema.MemberID, urgent bool, payload []byte)
+	// IsAvailable reports whether the host may sign target yet: for a certificate, that the log is
+	// executed and durable through Index; for a head, that it has durably cosigned a size ≥ Index.
+	// It must be cheap and, for each Kind, monotonic: true for an index means true for all below.
+	IsAvailable func(target Target) bool
+	// LoadMessage returns the bytes to sign for an available target, and whether it is a control
+	// operation, which alone may be signed urgently. It returns an error for a target that must not
+	// be signed. It runs off the loop, concurrently. Peers choose the target.
+	LoadMessage func(target Target) (message []byte, isControl bool, err error)
+	// ReportCulprit, if not nil, is told of a member that sent an invalid share or commitment.
+	ReportCulprit func(member schema.MemberID, err error)
+}
+
+// Stats are counters since New, and current queue lengths.
+type Stats struct {
+	Signatures     uint64 // completed as coordinator
+	Shares         uint64 // produced for other coordinators
+	Sessions       uint64 // batches sent to a signer set
+	Retries        uint64 // batches sent again, to another signer set
+	InvalidShares  uint64
+	CacheHits      uint64
+	Failures       uint64 // targets that ended with an error
+	PendingTargets int    // awaiting a signature
+}
+
+// An Issuer is one replica's coordinator and signer. Call its methods on the loop.
+type Issuer struct {
+	config      Config
+	sharing     *activeSharing // nil before the first SetSharing
+	stats       Stats
+	coordinator *coordinator
+	signer      *signer
+}
+
+// New returns an Issuer without a sharing. Until it has one, calls to Sign wait.
+func New(config Config) *Issuer {
+	issuer := &Issuer{config: config}
+	issuer.coordinator = newCoordinator(issuer)
+	issuer.signer = &signer{Issuer: issuer}
+	return issuer
+}
+
+// SetSharing activates sharing and erases the shares and nonces of the previous one. Signing in
+// progress continues under the new sharing.
+func (i *Issuer) SetSharing(sharing Sharing) error {
+	next, err := newActiveSharing(i.config, sharing)
+	if err != nil {
+		return fmt.Errorf("sharing %d: %w", sharing.ID, err)
+	}
+	i.EraseShares()
+	i.sharing = next
+	i.signer.switchSharing()
+	i.coordinator.switchSharing()
+	return nil
+}
+
+// EraseShares overwrites the shares of the active sharing, under which the Issuer no longer signs.
+func (i *Issuer) EraseShares() {
+	if i.sharing != nil {
+		i.sharing.shares, i.sharing.hasShares = secretShares{}, false
+	}
+}
+
+// Receive handles a payload that the Issuer of another member sent. It may retain payload.
+func (i *Issuer) Receive(from schema.MemberID, payload []byte) error {
+	message, err := Messages.Unmarshal(payload)
+	if err == nil {
+		err = i.handleMessage(from, message)
+	}
+	if err != nil {
+		return fmt.Errorf("signing message from member %d: %w", from, err)
+	}
+	return nil
+}
+
+// Advance tells the Issuer that more targets may be available.
+func (i *Issuer) Advance() {
+	i.signer.advance()
+	i.coordinator.advance()
+}
+
+// Stats returns the current statistics.
+func (i *Issuer) Stats() Stats {
+	stats := i.stats
+	stats.PendingTargets = len(i.coordinator.tasks)
+	return stats
+}
+
+func (i *Issuer) handleMessage(from schema.MemberID, message Message) error {
+	switch message := message.(type) {
+	case *CommitmentRequest:
+		return i.signer.handleCommitmentRequest(from, message)
+	case *CommitmentResponse:
+		return i.coordinator.handleCommitmentResponse(from, message)
+	case *SignRequest:
+		return i.signer.handleSignRequest(from, message)
+	case *SignResponse:
+		return i.coordinator.handleSignResponse(from, message)
+	default:
+		return fmt.Errorf("unexpected type %T", message)
+	}
+}
+
+// sendMessage sends message to a member. The two roles of this replica exchange commitments the same way.
+func (i *Issuer) sendMessage(to schema.MemberID, urgent bool, message Message) {
+	if to == i.config.Self {
+		i.config.Scheduler.After(0, func() { _ = i.handleMessage(to, message) }) // its own messages are valid
+		return
+	}
+	i.config.Send(to, urgent, Messages.Marshal(message))
+}
+
+func (i *Issuer) reportCulprit(member schema.MemberID, err error) {
+	if i.config.ReportCulprit != nil {
+		i.config.ReportCulprit(member, err)
+	}
+}

@@ -1,0 +1,77 @@
+package issuer
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+)
+
+const (
+	// MaxBatchSize is the largest number of targets in a session, and so in one job of a signer.
+	// Only a busy coordinator makes such batches, which cost each signer a quarter less per target.
+	MaxBatchSize = 128
+	// smallBatchSize is the limit otherwise: small batches run in parallel, so they finish sooner.
+	smallBatchSize = 32
+	// MaxCommitmentCount is the largest number of commitments in a CommitmentResponse.
+	MaxCommitmentCount = 64
+
+	// cacheSize is the number of recent signatures that a coordinator is sure to remember.
+	cacheSize = 1 << 15
+	// maxCoordinators bounds the peers for which a signer keeps state under one sharing.
+	maxCoordinators = 128
+
+	// tickInterval is how often a coordinator with pending targets checks its timeouts.
+	tickInterval = 5 * time.Millisecond
+	// A session that is still incomplete after the hedge timeout gets a competitor. The timeout is
+	// twice the expected latency plus hedgeMargin.
+	hedgeMargin = 15 * time.Millisecond
+	// With busyTargetCount targets pending, processors are the limit and response times vary widely,
+	// so a hedge is mostly wasted work. The expected latency then counts busyHedgeFactor times.
+	busyTargetCount = 4 * smallBatchSize
+	busyHedgeFactor = 3
+	// maxRetryDelay bounds the backoff of a batch whose sessions keep failing.
+	maxRetryDelay = time.Second
+	// After lossFactor hedge timeouts a message is presumed lost, and its recipient is asked again.
+	lossFactor = 3
+	// sessionTimeout is how long a response is awaited, and a request waits for its targets.
+	sessionTimeout = 4 * time.Second
+	// hedgeCost is the number of completed signatures that pay for hedging one.
+	hedgeCost = 8
+	// hedgeCreditInterval counts as one completed signature. At a light load, where each trial of a
+	// slow signer costs more than the signatures between trials earn, it pays for 12 targets a second.
+	hedgeCreditInterval = 10 * time.Millisecond
+)
+
+// laneLimits are the bounds of one lane between one coordinator and one signer.
+type laneLimits struct {
+	class       sched.Class
+	maxWaiters  int // calls to Sign, counted per target, that await a result
+	window      int // targets that a coordinator has in sessions; a signer queues twice as many
+	minPoolSize int // commitments that a coordinator holds before any demand
+	maxPoolSize int // commitments that demand makes it hold
+	maxReserve  int // commitments that it may collect while idle
+	// maxJobs bounds the concurrent nonce jobs at a signer, and its concurrent signing jobs, each of
+	// which counts once per smallBatchSize targets.
+	maxJobs int
+	// itemInterval limits a signer to one share or nonce per interval, after a burst of one second's
+	// worth. The bulk lane needs none, because the worker pool serves all coordinators in turn.
+	itemInterval time.Duration
+}
+
+const (
+	bulkLane = iota
+	urgentLane
+	laneCount
+)
+
+var limitsByLane = [laneCount]laneLimits{
+	bulkLane:   {class: sched.Bulk, maxWaiters: 1 << 18, window: 1024, minPoolSize: 8, maxPoolSize: 2048, maxReserve: 16384, maxJobs: 6},
+	urgentLane: {class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64, maxReserve: 64, maxJobs: 1, itemInterval: time.Millisecond},
+}
+
+func selectLane(urgent bool) int {
+	if urgent {
+		return urgentLane
+	}
+	return bulkLane
+}

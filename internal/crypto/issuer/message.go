@@ -1,0 +1,117 @@
+package issuer
+
+import (
+	"fmt"
+
+	"filippo.io/edwards25519"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/crypto/frost"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A Message is one of the four messages of the protocol.
+type Message interface{ wire.Message }
+
+// Messages is the codec of the payloads that Issuers exchange.
+var Messages = wire.NewUnion(map[uint8]Message{
+	1: (*CommitmentRequest)(nil),
+	2: (*CommitmentResponse)(nil),
+	3: (*SignRequest)(nil),
+	4: (*SignResponse)(nil),
+})
+
+// A CommitmentRequest asks a signer for Count more commitments.
+type CommitmentRequest struct {
+	Sharing uint64
+	Urgent  bool
+	Count   uint16
+}
+
+// A CommitmentResponse carries some of the commitments that a coordinator requested.
+type CommitmentResponse struct {
+	Sharing     uint64
+	Urgent      bool
+	Commitments []frost.Commitment
+}
+
+// A SignRequest starts a session. All its signers receive the same bytes.
+type SignRequest struct {
+	Sharing uint64
+	Urgent  bool
+	Session uint64
+	Signers []schema.MemberID // ascending
+	Targets []Target
+	// Commitments holds those of all signers for the first target, then for the second, and so on.
+	Commitments []frost.Commitment
+	// GroupCommitments has one element per target. Signers verify them. It is empty in a request
+	// that precedes its targets, and signers then compute them.
+	GroupCommitments []frost.Eighth
+}
+
+// A SignResponse carries one share for each target of a session, or a refusal and no shares.
+type SignResponse struct {
+	Session uint64
+	Refusal Refusal
+	Shares  []edwards25519.Scalar
+}
+
+// A Refusal is a signer's reason to send no shares.
+type Refusal uint8
+
+const (
+	// NotRefused accompanies shares.
+	NotRefused Refusal = iota
+	// UnknownNonce means that the signer has restarted, uses another sharing or has used the nonce.
+	UnknownNonce
+	// QueueFull means that the coordinator has too many targets waiting at the signer.
+	QueueFull
+	// Unsignable means that the signer's host rejected a target, or that a commitment is invalid.
+	Unsignable
+)
+
+// Wire implements the canonical encoding.
+func (t *Target) Wire(c *wire.Codec) {
+	wire.Uint8(c, &t.Kind)
+	wire.Int64(c, &t.Index)
+	c.Fail(t.check())
+}
+
+func (t *Target) check() error {
+	if t.Kind >= kindCount || t.Index < 0 {
+		return fmt.Errorf("invalid target: kind %d, index %d", t.Kind, t.Index)
+	}
+	return nil
+}
+
+// Wire implements the canonical encoding.
+func (m *CommitmentRequest) Wire(c *wire.Codec) {
+	wire.Uint64(c, &m.Sharing)
+	c.Bool(&m.Urgent)
+	wire.Uint16(c, &m.Count)
+}
+
+// Wire implements the canonical encoding.
+func (m *CommitmentResponse) Wire(c *wire.Codec) {
+	wire.Uint64(c, &m.Sharing)
+	c.Bool(&m.Urgent)
+	wire.List(c, &m.Commitments, MaxCommitmentCount)
+}
+
+// Wire implements the canonical encoding.
+func (m *SignRequest) Wire(c *wire.Codec) {
+	wire.Uint64(c, &m.Sharing)
+	c.Bool(&m.Urgent)
+	wire.Uint64(c, &m.Session)
+	wire.List(c, &m.Signers, frost.MaxMembers)
+	wire.List(c, &m.Targets, MaxBatchSize)
+	wire.List(c, &m.Commitments, MaxBatchSize*frost.MaxMembers)
+	wire.List(c, &m.GroupCommitments, MaxBatchSize)
+}
+
+// Wire implements the canonical encoding.
+func (m *SignResponse) Wire(c *wire.Codec) {
+	wire.Uint64(c, &m.Session)
+	wire.Uint8(c, &m.Refusal)
+	wire.Slice(c, &m.Shares, MaxBatchSize, frost.WireScalar)
+}

@@ -1,0 +1,107 @@
+package issuer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/internal/crypto/frost"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A commitmentPool holds one signer's checked and unused commitments, oldest first.
+type commitmentPool struct {
+	commitments []frost.Commitment
+	generation  uint64 // counts resets
+
+	requestedCount int           // requested and not yet received
+	progressAt     time.Duration // of the oldest open request or the latest response
+	timed          bool          // progressAt is the time of the only request, so a response measures the round trip
+
+	short      bool // a session has found too few commitments, since shortSince
+	shortSince time.Duration
+}
+
+// reset discards commitments whose nonces the signer no longer has.
+func (p *commitmentPool) reset() { *p = commitmentPool{generation: p.generation + 1} }
+
+func (p *commitmentPool) takeCommitments(count int) []frost.Commitment {
+	taken := p.commitments[:count]
+	p.commitments = p.commitments[count:]
+	return taken
+}
+
+// measureShortage returns for how long the pool has held fewer than the count that a session needs.
+func (p *commitmentPool) measureShortage(now time.Duration, count int) time.Duration {
+	wasShort := p.short
+	p.short = len(p.commitments) < count
+	if !p.short || !wasShort {
+		p.shortSince = now
+	}
+	return now - p.shortSince
+}
+
+// refillPools requests commitments for each pool that has lost a quarter of its size. A refill takes
+// about as long as a session, so the size is a multiple of the most targets that were ever pending.
+func (l *coordinatorLane) refillPools(now time.Duration) {
+	l.poolSize = min(max(l.poolSize, 4*l.waiterCount), l.maxPoolSize)
+	for _, member := range l.members {
+		pool := &member.pool
+		presumedLost := pool.requestedCount > 0 && now-pool.progressAt > lossFactor*l.hedgeTimeout
+		if presumedLost {
+			pool.requestedCount = 0
+		}
+		missingCount := l.poolSize - len(pool.commitments) - pool.requestedCount
+		if missingCount >= l.poolSize/4 {
+			l.requestCommitments(now, member, missingCount, !presumedLost)
+		}
+	}
+}
+
+// BuildReserve collects a few more commitments toward what signatureCount signatures would use,
+// unless the Issuer is busy. Nonces are a quarter of the cost of a signature, and a reserve takes
+// them out of the next storm. Call it periodically.
+func (i *Issuer) BuildReserve(signatureCount int) {
+	l := i.coordinator.lanes[bulkLane]
+	for _, member := range l.members {
+		reserve := min(signatureCount*int(l.sharing.group.Threshold)/len(l.members), l.maxReserve)
+		if l.waiterCount < busyTargetCount && member.pool.requestedCount == 0 && len(member.pool.commitments)+MaxCommitmentCount <= reserve {
+			l.requestCommitments(i.config.Scheduler.Now(), member, MaxCommitmentCount, false)
+		}
+	}
+}
+
+// requestCommitments asks member for count more. If timed, the response measures the round trip.
+func (l *coordinatorLane) requestCommitments(now time.Duration, member *peerLane, count int, timed bool) {
+	if member.pool.requestedCount == 0 {
+		member.pool.progressAt, member.pool.timed = now, timed
+	}
+	member.pool.requestedCount += count
+	l.sendMessage(member.id, l.urgent, &CommitmentRequest{l.sharing.id, l.urgent, uint16(count)})
+}
+
+func (c *coordinator) handleCommitmentResponse(from schema.MemberID, response *CommitmentResponse) error {
+	lane := c.lanes[selectLane(response.Urgent)]
+	member := lane.findMember(from)
+	if member == nil || response.Sharing != c.sharing.id {
+		return nil // sent under another sharing
+	}
+	pool, now := &member.pool, c.config.Scheduler.Now()
+	if len(pool.commitments) >= lane.maxReserve {
+		return nil // the response to a request that was presumed lost
+	}
+	for i := range response.Commitments {
+		if err := response.Commitments[i].Check(); err != nil {
+			err = fmt.Errorf("commitment %d: %w", i, err)
+			c.distrustPeer(member.peer, err)
+			return err
+		}
+	}
+	if pool.timed {
+		member.recordRoundTrip(now - pool.progressAt)
+	}
+	pool.commitments = append(pool.commitments, response.Commitments...)
+	pool.requestedCount = max(pool.requestedCount-len(response.Commitments), 0)
+	pool.progressAt, pool.timed = now, false
+	lane.scheduleDispatch()
+	return nil
+}

@@ -1,0 +1,258 @@
+package issuer
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/crypto/frost"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A signer gives commitments and shares to coordinators.
+type signer struct {
+	*Issuer
+	lanes []*signerLane
+}
+
+// A signerLane is a signer's state for one lane of one coordinator, under one sharing.
+type signerLane struct {
+	*laneLimits
+	coordinator schema.MemberID
+	urgent      bool
+	closed      bool // the sharing has ended
+
+	// A used nonce reveals the share, and a map that grows leaves copies of its values behind.
+	nonces     boundedMap[frost.Commitment, *frost.Nonce]
+	owedNonces int
+	// earlyRequest is the latest request for another sharing, which may become active here soon.
+	earlyRequest *CommitmentRequest
+
+	unavailable, runnable []*queuedJob
+	queuedTargets         int
+
+	signingJobs, nonceJobs int
+	quotaSpentUntil        time.Duration
+	throttled              bool // a timer will call startJobs
+}
+
+type queuedJob struct {
+	signingJob
+	deadline time.Duration // after which the coordinator has abandoned the session
+}
+
+func (s *signer) getLane(coordinator schema.MemberID, urgent bool) (*signerLane, error) {
+	for _, lane := range s.lanes {
+		if lane.coordinator == coordinator && lane.urgent == urgent {
+			return lane, nil
+		}
+	}
+	if len(s.lanes) >= maxCoordinators*laneCount {
+		return nil, fmt.Errorf("more than %d coordinators", maxCoordinators)
+	}
+	lane := &signerLane{laneLimits: &limitsByLane[selectLane(urgent)], coordinator: coordinator, urgent: urgent}
+	lane.nonces.capacity = lane.maxReserve + lane.maxPoolSize // a full pool, and a window of requests in transit
+	s.lanes = append(s.lanes, lane)
+	return lane, nil
+}
+
+// switchSharing drops all nonces and serves the coordinators that switched first.
+func (s *signer) switchSharing() {
+	previous := s.lanes
+	s.lanes = nil
+	for _, lane := range previous {
+		lane.closed = true
+		lane.nonces.erase()
+		for _, job := range slices.Concat(lane.unavailable, lane.runnable) {
+			s.refuseJob(lane, &job.signingJob, UnknownNonce)
+		}
+		if lane.earlyRequest != nil && lane.earlyRequest.Sharing >= s.sharing.id {
+			_ = s.handleCommitmentRequest(lane.coordinator, lane.earlyRequest) // it had a lane, so there is room
+		}
+	}
+}
+
+func (s *signer) holdsShares(sharing uint64) bool {
+	return s.sharing != nil && s.sharing.id == sharing && s.sharing.hasShares
+}
+
+func (s *signer) handleCommitmentRequest(from schema.MemberID, request *CommitmentRequest) error {
+	lane, err := s.getLane(from, request.Urgent)
+	if err != nil {
+		return err
+	}
+	if !s.holdsShares(request.Sharing) {
+		lane.earlyRequest = request
+		return nil
+	}
+	lane.owedNonces = min(lane.owedNonces+int(request.Count), lane.maxPoolSize)
+	s.startJobs(lane)
+	return nil
+}
+
+func (s *signer) handleSignRequest(from schema.MemberID, request *SignRequest) error {
+	lane, err := s.getLane(from, request.Urgent)
+	if err != nil {
+		return err
+	}
+	job := &queuedJob{signingJob{request: request}, s.config.Scheduler.Now() + sessionTimeout}
+	if !s.holdsShares(request.Sharing) {
+		s.refuseJob(lane, &job.signingJob, UnknownNonce)
+		return nil
+	}
+	if len(request.Targets) == 0 || len(request.Commitments) != len(request.Targets)*len(request.Signers) ||
+		!slices.Contains(request.Signers, s.config.Self) {
+		return fmt.Errorf("malformed request: %d targets, %d commitments, signers %v", len(request.Targets), len(request.Commitments), request.Signers)
+	}
+	if job.nonces = lane.takeNonces(s.config.Self, request); job.nonces == nil {
+		s.refuseJob(lane, &job.signingJob, UnknownNonce)
+		return nil
+	}
+	if job.signers, err = s.sharing.getSignerSet(request.Signers); err != nil {
+		job.eraseSecrets()
+		return err
+	}
+	s.advanceLane(lane)
+	if lane.queuedTargets+len(request.Targets) > 2*lane.window {
+		s.refuseJob(lane, &job.signingJob, QueueFull)
+		return nil
+	}
+	lane.queuedTargets += len(request.Targets)
+	lane.unavailable = append(lane.unavailable, job)
+	s.advanceLane(lane)
+	return nil
+}
+
+// takeNonces removes the nonces that request names for self. It returns nil if one is missing, as
+// is the second of a repeated commitment.
+func (l *signerLane) takeNonces(self schema.MemberID, request *SignRequest) []frost.Nonce {
+	position := slices.Index(request.Signers, self)
+	nonces := make([]frost.Nonce, len(request.Targets))
+	for i := range nonces {
+		stored, found := l.nonces.take(request.Commitments[i*len(request.Signers)+position])
+		if !found {
+			clear(nonces)
+			return nil
+		}
+		nonces[i], *stored = *stored, frost.Nonce{}
+	}
+	return nonces
+}
+
+func (s *signer) refuseJob(lane *signerLane, job *signingJob, refusal Refusal) {
+	job.eraseSecrets()
+	s.sendMessage(lane.coordinator, lane.urgent, &SignResponse{Session: job.request.Session, Refusal: refusal})
+}
+
+func (s *signer) advance() {
+	for _, lane := range s.lanes {
+		s.advanceLane(lane)
+	}
+}
+
+// advanceLane drops the waiting jobs that have expired and starts those whose targets are available.
+func (s *signer) advanceLane(lane *signerLane) {
+	if len(lane.unavailable) == 0 {
+		return
+	}
+	now := s.config.Scheduler.Now()
+	lane.unavailable = slices.DeleteFunc(lane.unavailable, func(job *queuedJob) bool {
+		if now > job.deadline {
+			job.eraseSecrets()
+			lane.queuedTargets -= len(job.request.Targets)
+			return true
+		}
+		for _, target := range slices.Backward(job.request.Targets) {
+			if !s.config.IsAvailable(target) {
+				return false
+			}
+		}
+		lane.runnable = append(lane.runnable, job)
+		return true
+	})
+	s.startJobs(lane)
+}
+
+func (s *signer) startJobs(lane *signerLane) {
+	for !lane.closed && len(lane.runnable) > 0 && lane.signingJobs < lane.maxJobs && s.spendQuota(lane, len(lane.runnable[0].nonces)) {
+		job := lane.runnable[0]
+		lane.runnable = slices.Delete(lane.runnable, 0, 1)
+		lane.queuedTargets -= len(job.nonces)
+		s.startSigningJob(lane, &job.signingJob)
+	}
+	for !lane.closed && lane.owedNonces > 0 && lane.nonceJobs < lane.maxJobs {
+		count := min(lane.owedNonces, MaxCommitmentCount)
+		if !s.spendQuota(lane, count) {
+			return
+		}
+		lane.owedNonces -= count
+		s.startNonceJob(lane, count)
+	}
+}
+
+// spendQuota reports whether the lane may process itemCount items now. If not, it arranges a retry.
+func (s *signer) spendQuota(lane *signerLane, itemCount int) bool {
+	now := s.config.Scheduler.Now()
+	delay := lane.quotaSpentUntil - now - time.Second
+	if delay <= 0 {
+		lane.quotaSpentUntil = max(lane.quotaSpentUntil, now) + time.Duration(itemCount)*lane.itemInterval
+		return true
+	}
+	if !lane.throttled {
+		lane.throttled = true
+		s.config.Scheduler.After(delay, func() {
+			lane.throttled = false
+			s.startJobs(lane)
+		})
+	}
+	return false
+}
+
+func (s *signer) startSigningJob(lane *signerLane, job *signingJob) {
+	job.keys, job.secrets = s.sharing.keys, s.sharing.shares
+	weight := (len(job.nonces) + smallBatchSize - 1) / smallBatchSize
+	lane.signingJobs += weight
+	var rejected []*targetError
+	var err error
+	s.config.Scheduler.Go(lane.class, func() { rejected, err = job.run(&s.config) }, func() {
+		lane.signingJobs -= weight
+		if err != nil {
+			s.reportCulprit(lane.coordinator, err) // a coordinator checks commitments on receipt
+		}
+		if err != nil || rejected != nil {
+			s.refuseJob(lane, job, Unsignable)
+		} else {
+			s.stats.Shares += uint64(len(job.shares))
+			s.sendMessage(lane.coordinator, lane.urgent, &SignResponse{Session: job.request.Session, Shares: job.shares})
+		}
+		s.startJobs(lane)
+	})
+}
+
+func (s *signer) startNonceJob(lane *signerLane, count int) {
+	entropy := make([]byte, count*frost.NonceEntropySize)
+	if _, err := io.ReadFull(s.config.Random, entropy); err != nil {
+		return // without entropy this replica must not sign; coordinators choose other signers
+	}
+	share := s.sharing.shares[Certificate]
+	lane.nonceJobs++
+	var nonces []frost.Nonce
+	var commitments []frost.Commitment
+	s.config.Scheduler.Go(lane.class, func() {
+		nonces, commitments = frost.GenerateNonces(&share, entropy)
+		share = frost.SecretShare{}
+		clear(entropy)
+	}, func() {
+		defer clear(nonces)
+		lane.nonceJobs--
+		if lane.closed {
+			return
+		}
+		for i := range nonces {
+			lane.nonces.put(commitments[i], new(nonces[i]))
+		}
+		s.sendMessage(lane.coordinator, lane.urgent, &CommitmentResponse{s.sharing.id, lane.urgent, commitments})
+		s.startJobs(lane)
+	})
+}

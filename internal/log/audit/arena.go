@@ -1,0 +1,42 @@
+package audit
+
+import (
+	"encoding/binary"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	arenaChunkLength = 256 << 10
+	// maxRecordLength covers the length, the two integers and the five strings of a Record.
+	maxRecordLength = 2 + 16 + 5*(1+schema.MaxAddressLength)
+)
+
+// A recordArena holds encoded records, each after its 2-byte length, in chunks that are never
+// copied. Its offsets have 32 bits, which is enough for each record of a segment twice.
+type recordArena struct {
+	chunks [][]byte
+}
+
+// add returns the offset of the new record.
+func (a *recordArena) add(record *Record) uint32 {
+	if len(a.chunks) == 0 || len(a.chunks[len(a.chunks)-1])+maxRecordLength > arenaChunkLength {
+		a.chunks = append(a.chunks, make([]byte, 0, arenaChunkLength))
+	}
+	last := len(a.chunks) - 1
+	start := len(a.chunks[last])
+	chunk := wire.Append(append(a.chunks[last], 0, 0), record)
+	binary.BigEndian.PutUint16(chunk[start:], uint16(len(chunk)-start-2))
+	a.chunks[last] = chunk
+	return uint32(last*arenaChunkLength + start)
+}
+
+// appendRecords appends the records at offsets, with their lengths, to output.
+func (a *recordArena) appendRecords(output []byte, offsets []uint32) []byte {
+	for _, offset := range offsets {
+		data := a.chunks[offset/arenaChunkLength][offset%arenaChunkLength:]
+		output = append(output, data[:2+binary.BigEndian.Uint16(data)]...)
+	}
+	return output
+}

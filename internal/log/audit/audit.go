@@ -1,0 +1,172 @@
+// Package audit checks the log without trusting any replica, given the genesis hash and a source.
+//
+// A pass collects the heads of the sources, of the members and of files, proves that each is a
+// prefix of the largest served head, and replays the new entries with every signature check. It
+// succeeds only if a quorum of members attests that this head is the latest.
+//
+// Invariants: misbehaviour is reported only with evidence that verifies offline, and stays
+// reported while that file exists. Whatever could not be checked is an error of its own, never a
+// success. The saved state is always a replayed prefix of a committed head.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// saveInterval bounds the work that a crash loses, and so the alerts that are repeated after it.
+const saveInterval = time.Minute
+
+var (
+	// ErrMisbehaviour reports proof of a fork, of an invalid entry or of a Loss.
+	ErrMisbehaviour = errors.New("the log is proven faulty")
+	// ErrIncomplete reports entries or heads that could not be checked.
+	ErrIncomplete = errors.New("the audit is incomplete")
+)
+
+// Config configures an Auditor.
+type Config struct {
+	Client *logclient.Client
+	// Directory holds the saved state, the search index and the evidence.
+	Directory string
+	// HeadPaths are checkpoints, receipts and directories of them. Each pass reads them again.
+	HeadPaths []string
+	// WatchedServices are patterns of services whose certificates cause an Alert.
+	WatchedServices []string
+	// SkipMembers leaves out the members' heads and attestations, so the audited head may be old.
+	SkipMembers bool
+	// AcceptedGapEnd is an index before which the operator lets pruned entries go unchecked.
+	AcceptedGapEnd int64
+	// OnEvent gets an Alert, Gap, Progress, Warning, Loss or Misbehaviour. Calls do not overlap.
+	OnEvent func(Event)
+}
+
+// An Auditor is an open state directory. It is not safe for concurrent use.
+type Auditor struct {
+	Config
+	directory disk.Directory
+	lock      io.Closer
+	index     *indexWriter
+	hostNames map[schema.PublicKey]string
+
+	// chain verifies head, and view is the state after a prefix of head. All are nil at first.
+	chain *verify.Chain
+	head  *schema.Head
+	view  *state.View
+	// machine is at view between passes, unless failure is set.
+	machine *state.Machine
+	failure error
+	// firstIndex starts the entries that have been replayed without a gap.
+	firstIndex int64
+	// unconfirmed holds heads of a quorum that were larger than any served tree.
+	unconfirmed []schema.Head
+	// isCatchingUp is set until a replay first reaches the latest head.
+	isCatchingUp bool
+	// pendingAlertCount counts the alerts that no Summary has reported.
+	pendingAlertCount int64
+
+	// savedAt is zero until there is a state file, so a search works soon after the first start.
+	savedAt time.Time
+	isDirty bool
+}
+
+// Open creates or resumes the state in config.Directory, and locks it.
+func Open(config Config) (_ *Auditor, err error) {
+	a := &Auditor{Config: config, hostNames: map[schema.PublicKey]string{}, isCatchingUp: true}
+	if a.directory, err = disk.MakeDirectory(config.Directory); err != nil {
+		return nil, err
+	}
+	if a.lock, err = a.directory.Lock(); err != nil {
+		return nil, err
+	}
+	if err = a.load(); err == nil {
+		a.index, err = openIndexWriter(a.directory, a.getSize())
+	}
+	if err != nil {
+		return nil, errors.Join(err, a.lock.Close())
+	}
+	return a, nil
+}
+
+// Close saves the state and releases the directory.
+func (a *Auditor) Close() error { return errors.Join(a.save(), a.lock.Close()) }
+
+// getSize returns the number of entries that are behind the Auditor.
+func (a *Auditor) getSize() int64 {
+	if a.view == nil {
+		return 0
+	}
+	return a.view.LogSize()
+}
+
+// RunPass audits the log up to its latest head. An error that matches ErrMisbehaviour is final.
+// After one that matches ErrIncomplete, a later pass may succeed.
+func (a *Auditor) RunPass(ctx context.Context) (*Summary, error) {
+	if err := cmp.Or(a.failure, a.checkStoredEvidence()); err != nil {
+		return nil, err
+	}
+	summary := new(Summary)
+	var err error
+	// A source that prunes during the pass has a later head, which justifies that.
+	a.Client.Retry(ctx, func() bool {
+		err = a.auditLatest(ctx, summary)
+		return !logclient.IsPruned(err)
+	})
+	if errors.Is(err, logclient.ErrUnavailable) {
+		err = fmt.Errorf("%w after %d entries: %w", ErrIncomplete, a.getSize(), err)
+	}
+	if saveErr := a.saveIfDue(); saveErr != nil {
+		return nil, saveErr
+	}
+	if err != nil {
+		return nil, err
+	}
+	summary.Tree, summary.Epoch, summary.FirstIndex = a.head.Tree, a.chain.Epoch(), a.firstIndex
+	summary.AlertCount, a.pendingAlertCount = a.pendingAlertCount, 0
+	a.isDirty = a.isDirty || summary.AlertCount > 0
+	return summary, nil
+}
+
+// auditLatest replays what the sources serve even if the pass is then incomplete.
+func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
+	files, unreadableErr, err := a.readHeadFiles()
+	if err != nil {
+		return err
+	}
+	survey, witnesses, err := a.collectHeads(ctx, files)
+	if err != nil {
+		return err
+	}
+	err = a.checkRecoveries(ctx, survey.Tree, witnesses)
+	if err != nil {
+		return err
+	}
+	compared, err := a.compareHeads(ctx, survey.Tree, witnesses)
+	if err != nil {
+		return err
+	}
+	if compared.extendsPrevious {
+		a.chain, a.head = survey.Tree.Chain, survey.Tree.Head
+		if err := a.replayRetained(ctx, survey.Tree, summary); err != nil {
+			return err
+		}
+		if a.isCatchingUp && survey.FreshnessErr == nil {
+			a.isCatchingUp, a.isDirty = false, true
+		}
+	}
+	if err := errors.Join(unreadableErr, compared.unresolvedErr, survey.FreshnessErr); err != nil {
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+	}
+	summary.Consistent = compared.consistent
+	return nil
+}

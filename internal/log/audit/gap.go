@@ -1,0 +1,41 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/schema"
+)
+
+// replayRetained replays up to the head of tree, from a snapshot if the next entry is pruned.
+func (a *Auditor) replayRetained(ctx context.Context, tree *logclient.Tree, summary *Summary) error {
+	for {
+		replayErr := a.replay(ctx, tree, summary)
+		if !logclient.IsPruned(replayErr) {
+			return replayErr
+		}
+		head, machine, err := tree.ReadSnapshot(ctx, a.getSize()+1)
+		if err != nil {
+			return fmt.Errorf("%w, and %w", replayErr, err)
+		}
+		if err := a.checkGap(tree, head); err != nil {
+			return err
+		}
+		a.OnEvent(&Gap{Start: a.getSize(), End: head.Size})
+		a.machine, a.view, a.firstIndex, a.isDirty = machine, machine.View(), head.Size, true
+	}
+}
+
+// checkGap returns an error unless the Auditor may skip the entries before snapshot. A colluding
+// quorum can put any retention into a snapshot, so only that of the genesis excuses a gap, and only
+// at the start of an audit. Every other gap is for the operator to accept.
+func (a *Auditor) checkGap(tree *logclient.Tree, snapshot *schema.Head) error {
+	age, retention := tree.Head.Seal.Age-snapshot.Seal.Age, tree.Chain.Genesis().Parameters.Retention
+	if snapshot.Size <= a.AcceptedGapEnd || a.isCatchingUp && age >= retention {
+		return nil
+	}
+	return fmt.Errorf("%w: entries %d to %d were pruned before this auditor read them; the last is %v old, and the genesis has a retention of %v; "+
+		"add a mirror that has them as --log, or leave them unchecked with --accept-gap %d",
+		ErrIncomplete, a.getSize(), snapshot.Size-1, age, retention, snapshot.Size)
+}

@@ -1,0 +1,178 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/log/evidence"
+	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// maxUnconfirmedHeads bounds the heads that are kept until the log reaches their size.
+const maxUnconfirmedHeads = 64
+
+// A witness is a head that someone has seen. Only its tree and signatures are reliable.
+type witness struct {
+	source string
+	head   *schema.Head
+	// chain, if not nil, has verified head. It may be that of another branch than the audited one.
+	chain *verify.Chain
+	// isMinority marks a file with at most f signatures, all by known members. It is the only kind
+	// of head that cannot be committed on any branch.
+	isMinority bool
+	// isInternal marks a head from the Auditor's own state or from an epoch chain.
+	isInternal bool
+}
+
+// collectHeads returns the survey of the log, and every head that must be a prefix of its tree.
+func (a *Auditor) collectHeads(ctx context.Context, files []headFile) (*logclient.Survey, []witness, error) {
+	survey, err := a.Client.RunSurvey(ctx, logclient.SurveyOptions{Known: a.chain, SkipMembers: a.SkipMembers, GetMinSize: func(chain *verify.Chain) (size int64) {
+		for _, witness := range a.listWitnesses(chain, nil, files) {
+			if witness.head.Size > size && evidence.ExceedsFaultBound(chain, witness.head) {
+				size = witness.head.Size
+			}
+		}
+		return size
+	}})
+	if err != nil {
+		return nil, nil, err
+	}
+	return survey, a.listWitnesses(survey.Tree.Chain, survey.Claims, files), nil
+}
+
+func (a *Auditor) listWitnesses(chain *verify.Chain, claims []logclient.Claim, files []headFile) (witnesses []witness) {
+	addWithChain := func(added witness) {
+		if boundary := findUnknownBoundary(chain, added.chain); boundary != nil {
+			witnesses = append(witnesses, witness{source: added.source, head: boundary, isInternal: true})
+		}
+		witnesses = append(witnesses, added)
+	}
+	for _, claim := range claims {
+		if claim.Err != nil {
+			a.OnEvent(&Warning{claim.Source, "no head: " + claim.Err.Error()})
+		} else {
+			addWithChain(witness{source: claim.Source, head: claim.Head, chain: claim.Chain})
+		}
+	}
+	for _, file := range files {
+		witnesses = append(witnesses, file.buildWitness(chain))
+	}
+	if a.head != nil {
+		addWithChain(witness{source: "the previous audit", head: a.head, chain: a.chain, isInternal: true})
+	}
+	for _, head := range a.unconfirmed {
+		witnesses = append(witnesses, witness{source: "an earlier pass", head: &head, isInternal: true})
+	}
+	for _, link := range chain.LinksFrom(0) {
+		if link.Boundary.Size > a.getSize() {
+			witnesses = append(witnesses, witness{source: "the epoch chain", head: &link.Boundary, isInternal: true})
+		}
+	}
+	return witnesses
+}
+
+// findUnknownBoundary returns the first boundary of own that reference lacks, or nil. It is signed
+// by keys that reference knows, whatever keys own has rotated to since.
+func findUnknownBoundary(reference, own *verify.Chain) *schema.Head {
+	known, links := reference.LinksFrom(0), own.LinksFrom(0)
+	for epoch := range links {
+		if boundary := &links[epoch].Boundary; epoch == len(known) || boundary.Tree != known[epoch].Boundary.Tree {
+			return boundary
+		}
+	}
+	return nil
+}
+
+// A comparison is the result of compareHeads.
+type comparison struct {
+	// consistent names the members, sources and files whose heads are prefixes of the tree.
+	consistent []string
+	// unresolvedErr reports a head that may be committed, and is neither a prefix nor proof of a fork.
+	unresolvedErr error
+	// extendsPrevious reports that the Auditor's head, if it has one, is a prefix of the tree.
+	extendsPrevious bool
+}
+
+// compareHeads checks that each witness is a prefix of tree. It keeps the larger ones for later passes.
+func (a *Auditor) compareHeads(ctx context.Context, tree *logclient.Tree, witnesses []witness) (*comparison, error) {
+	var unconfirmed []schema.Head
+	keep := func(head *schema.Head) {
+		if len(unconfirmed) < maxUnconfirmedHeads && !slices.ContainsFunc(unconfirmed, func(kept schema.Head) bool { return kept.Tree == head.Tree }) {
+			unconfirmed = append(unconfirmed, *head)
+		}
+	}
+	if a.head != nil && a.head.Size > tree.Head.Size {
+		keep(tree.Head) // it may be a shorter fork, which a later pass can prove
+	}
+	result := &comparison{extendsPrevious: a.head == nil}
+	for _, witness := range witnesses {
+		isPrefix, err := a.compareHead(ctx, tree, witness)
+		switch {
+		case err != nil:
+			return nil, err
+		case isPrefix:
+			result.extendsPrevious = result.extendsPrevious || witness.head == a.head
+			if !witness.isInternal {
+				result.consistent = append(result.consistent, witness.source)
+			}
+		case witness.isMinority:
+		case witness.head.Size > tree.Head.Size:
+			if witness.chain != nil || witness.isInternal || evidence.ExceedsFaultBound(tree.Chain, witness.head) {
+				keep(witness.head)
+			}
+			result.unresolvedErr = cmp.Or(result.unresolvedErr,
+				fmt.Errorf("%s has a head of size %d, but the sources serve only %d entries", witness.source, witness.head.Size, tree.Head.Size))
+		default:
+			result.unresolvedErr = fmt.Errorf("%s has a head of size %d that is not in the log, with signatures that no known key verifies: "+
+				"it is damaged, forged, or from a fork that has rotated its keys", witness.source, witness.head.Size)
+		}
+	}
+	a.isDirty = a.isDirty || len(unconfirmed)+len(a.unconfirmed) > 0
+	a.unconfirmed = unconfirmed
+	return result, nil
+}
+
+// compareHead reports whether the head of witness is a prefix of tree, and any misbehaviour that it proves.
+func (a *Auditor) compareHead(ctx context.Context, tree *logclient.Tree, witness witness) (isPrefix bool, err error) {
+	if witness.head.Size > tree.Head.Size {
+		if witness.isMinority {
+			a.OnEvent(&Warning{witness.source, fmt.Sprintf("its head of size %d is not cosigned by a quorum", witness.head.Size)})
+		}
+		return false, nil
+	}
+	conflict, err := findConflict(ctx, tree, witness.head)
+	switch {
+	case conflict == nil:
+		return err == nil, err
+	case witness.chain != nil && witness.head.Seal.Epoch > tree.Chain.Epoch() && evidence.ExceedsFaultBound(witness.chain, tree.Head):
+		// The signers of tree continue an epoch that has ended in the chain of witness.
+		conflict.Committed, conflict.Other = conflict.Other, conflict.Committed
+		err = a.reportProof(witness.chain, conflict)
+	case witness.isMinority || evidence.ExceedsFaultBound(tree.Chain, witness.head):
+		err = a.reportProof(tree.Chain, conflict)
+	}
+	if errors.Is(err, errUnproven) {
+		a.OnEvent(&Warning{witness.source, fmt.Sprintf("its head is not in the log: %v", err)})
+		return false, nil
+	}
+	return false, err
+}
+
+// findConflict returns nil if head, which is not larger than tree, is a prefix of it.
+func findConflict(ctx context.Context, tree *logclient.Tree, head *schema.Head) (_ *evidence.Conflict, err error) {
+	conflict := &evidence.Conflict{Committed: *tree.Head, Other: *head}
+	if conflict.PrefixRoot, err = tree.GetRoot(ctx, head.Size); err != nil || conflict.PrefixRoot == head.Root {
+		return nil, err
+	}
+	if head.Size > 0 {
+		if conflict.PrefixProof, err = tree.ProveConsistency(ctx, head.Size, tree.Head.Size); err != nil {
+			return nil, err
+		}
+	}
+	return conflict, nil
+}

@@ -1,0 +1,144 @@
+package audit
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+const (
+	stateName     = "state"
+	formatVersion = 1
+)
+
+// savedState is the content of the state file, which ends with its SHA-256.
+type savedState struct {
+	chain       []byte
+	head        schema.Head
+	unconfirmed []schema.Head
+	firstIndex  int64
+	image       *state.Image
+	progress    savedProgress
+}
+
+// savedProgress extends the state file. It is absent from one without these fields set.
+type savedProgress struct {
+	isCatchingUp      bool
+	pendingAlertCount int64
+}
+
+func codeProgress(c *wire.Codec, p *savedProgress) {
+	c.Bool(&p.isCatchingUp)
+	wire.Int64(c, &p.pendingAlertCount)
+}
+
+func (s *savedState) Wire(c *wire.Codec) {
+	c.Version(formatVersion)
+	c.Bytes(&s.chain, math.MaxInt32)
+	s.head.Wire(c)
+	wire.List(c, &s.unconfirmed, maxUnconfirmedHeads)
+	wire.Int64(c, &s.firstIndex)
+	wire.Optional(c, &s.image)
+	wire.Extension(c, &s.progress, codeProgress)
+}
+
+func (a *Auditor) saveIfDue() error {
+	if time.Since(a.savedAt) < saveInterval {
+		return nil
+	}
+	return a.save()
+}
+
+// save writes the index first. After a crash in between, Open drops its surplus records.
+func (a *Auditor) save() error {
+	if !a.isDirty || a.head == nil {
+		return nil
+	}
+	var data []byte
+	var encodeErr error
+	var encoder sync.WaitGroup
+	encoder.Go(func() { data, encodeErr = a.encodeState() })
+	err := a.index.flush(a.getSize())
+	if encoder.Wait(); err != nil {
+		return fmt.Errorf("save the search index: %w", err)
+	}
+	if encodeErr != nil {
+		return encodeErr
+	}
+	if err := disk.WriteFile(a.directory, stateName, data, 0o600); err != nil {
+		return fmt.Errorf("save the audit state: %w", err)
+	}
+	a.savedAt, a.isDirty = time.Now(), false
+	return nil
+}
+
+func (a *Auditor) encodeState() ([]byte, error) {
+	saved := &savedState{chain: a.chain.Marshal(), head: *a.head, unconfirmed: a.unconfirmed, firstIndex: a.firstIndex}
+	saved.progress = savedProgress{a.isCatchingUp, a.pendingAlertCount}
+	estimatedLength := len(saved.chain) + 1<<16
+	if a.view != nil {
+		image, err := a.view.BuildImage()
+		if err != nil {
+			return nil, err
+		}
+		saved.image = &image
+		for _, chunk := range image.Chunks {
+			estimatedLength += len(chunk) + 4
+		}
+	}
+	data := wire.Append(make([]byte, 0, estimatedLength), saved)
+	checksum := sha256.Sum256(data)
+	return append(data, checksum[:]...), nil
+}
+
+func (a *Auditor) load() error {
+	data, err := a.directory.ReadFile(stateName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = a.decodeState(data)
+	}
+	if err != nil {
+		return fmt.Errorf("audit state in %s is unusable; give another directory to audit from the start: %w", a.Directory, err)
+	}
+	a.savedAt = time.Now()
+	return nil
+}
+
+func (a *Auditor) decodeState(data []byte) (err error) {
+	length := max(0, len(data)-sha256.Size)
+	if checksum := sha256.Sum256(data[:length]); !bytes.Equal(checksum[:], data[length:]) {
+		return errors.New("checksum does not match")
+	}
+	var saved savedState
+	if err := wire.Unmarshal(data[:length], &saved); err != nil {
+		return err
+	}
+	if a.chain, err = verify.ParseChain(saved.chain, a.Client.GenesisHash()); err != nil {
+		return err
+	}
+	a.head, a.unconfirmed, a.firstIndex = &saved.head, saved.unconfirmed, saved.firstIndex
+	a.isCatchingUp, a.pendingAlertCount = saved.progress.isCatchingUp || saved.image == nil, saved.progress.pendingAlertCount
+	if saved.image != nil {
+		if saved.image.LogSize > saved.head.Size {
+			return fmt.Errorf("state has size %d, expected at most the head's %d", saved.image.LogSize, saved.head.Size)
+		}
+		if a.machine, err = saved.image.Restore(a.chain.Genesis()); err != nil {
+			return err
+		}
+		a.view = a.machine.View()
+	}
+	return nil
+}

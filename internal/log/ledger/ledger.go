@@ -1,0 +1,266 @@
+// Package ledger keeps a replica's log and its state machine in step, on disk.
+//
+// The log is the only record that matters. The epoch chain, the latest heads and the state
+// snapshots beside it verify themselves and can be fetched or derived again, so damage to one of
+// them costs time and nothing else.
+//
+// Invariants: a batch is durable when the method that returns it does; the state is always the
+// replay of a prefix of the log; and Open costs the size of the state plus the entries since the
+// last snapshot. Execute, Replay and Install must not overlap, and neither must SaveSnapshot,
+// Prune, AbandonBundles, ScrubSnapshot and ListSnapshotNeeds; all else is safe alongside them.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// MaxRecentBatches bounds the batches that Open and Replay return.
+const MaxRecentBatches = 256
+
+// ErrUnproven reports data from a peer that the committed head does not cover. Nothing has changed.
+var ErrUnproven = errors.New("data does not match the committed head")
+
+// A Ledger is an open data directory.
+type Ledger struct {
+	Log *logstore.Store
+
+	directory, snapshots disk.FS
+	logger               *slog.Logger
+	machine              *state.Machine
+	needsSnapshot        atomic.Bool
+	// unusableSnapshotSize is the largest size from which Install could read the rest of the log and
+	// not replay it.
+	unusableSnapshotSize atomic.Int64
+
+	// damagedSnapshots is the set of each snapshotName whose checksum failed. The file stays until it
+	// is replaced, so a scrub after a restart finds it again.
+	damagedSnapshots sync.Map
+	damagedFileCount atomic.Uint64
+	// replayStartSize is the size of the snapshot that was last found to be a replay start, or 0.
+	replayStartSize atomic.Int64
+	// scrubbedSize is the size of the snapshot that ScrubSnapshot verified last.
+	scrubbedSize int64
+	// oldestName and oldestRetention cache the retention in the state of the oldest snapshot.
+	oldestName      snapshotName
+	oldestRetention time.Duration
+}
+
+// A Decision is a batch that consensus has ordered.
+type Decision struct {
+	Proposer schema.MemberID
+	Time     schema.Timestamp
+	Requests []state.VerifiedRequest
+}
+
+// A Batch is a slot that is executed and durable.
+type Batch struct {
+	View *state.View
+	// Outcomes has one element per request of a Decision. It is nil for a replayed batch.
+	Outcomes  []state.Outcome
+	Tree      schema.Tree
+	SealProof schema.Proof
+}
+
+// Close closes the log.
+func (l *Ledger) Close() error { return l.Log.Close() }
+
+// NeedsSnapshot reports whether the state could not be rebuilt from what is stored. Only Install
+// can then advance the Ledger.
+func (l *Ledger) NeedsSnapshot() bool { return l.needsSnapshot.Load() }
+
+// HoldsRetainedLog reports whether the Ledger durably stores every hash, a replay start, and every
+// entry after that. It does no I/O, so it knows only of damage that a read or a scrub has found.
+func (l *Ledger) HoldsRetainedLog() bool {
+	return !l.NeedsSnapshot() && l.Log.IsComplete() && l.HasReplayStart()
+}
+
+// HasReplayStart reports whether the stored entries start at the genesis, or at or before a snapshot
+// that an auditor accepts in place of the pruned ones.
+func (l *Ledger) HasReplayStart() bool { return l.Log.FirstIndex() <= l.replayStartSize.Load() }
+
+// Execute runs decisions as the next slots, with one fsync. It stops after one that ends the
+// epoch, so it may return fewer batches. After an error the Ledger must be opened again.
+func (l *Ledger) Execute(decisions []Decision) ([]*Batch, error) {
+	var entries [][]byte
+	var batches []*Batch
+	for _, decision := range decisions {
+		if version := l.machine.View().Parameters().StateVersion; version > state.MaxStateVersion {
+			return nil, fmt.Errorf("the log is at state version %d and this program implements %d; upgrade it", version, state.MaxStateVersion)
+		}
+		result := l.machine.Execute(decision.Proposer, decision.Time, decision.Requests)
+		entries, batches = append(entries, result.Entries...), append(batches, &Batch{View: result.View, Outcomes: result.Outcomes})
+		if result.View.EndsEpoch() {
+			break
+		}
+	}
+	return batches, l.append(entries, batches)
+}
+
+// Replay appends whole batches from an untrusted peer, if proof shows that they lead toward the
+// committed tree goal. It returns the last of them. After any error but ErrUnproven the Ledger
+// must be opened again.
+func (l *Ledger) Replay(entries [][]byte, proof schema.Proof, goal schema.Tree) ([]*Batch, error) {
+	tree, err := l.Log.PreviewAppend(entries)
+	if err == nil {
+		err = verify.CheckConsistency(fromTlog(tree), goal, proof)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnproven, err)
+	}
+	if len(entries) != len(trimToSeal(entries)) {
+		return nil, fmt.Errorf("%w: the last entry is not a seal", ErrUnproven)
+	}
+	var batches []*Batch
+	err = l.replay(entries, func(view *state.View) { batches = appendRecent(batches, &Batch{View: view}) })
+	if err != nil {
+		return nil, err
+	}
+	return batches, l.append(entries, batches)
+}
+
+// GetMinSnapshotSize returns the smallest head that Install may succeed with. It can be below the
+// log's size, because no peer may have the state after the last batches until this replica votes.
+// It decreases as missing tiles are filled.
+func (l *Ledger) GetMinSnapshotSize() int64 {
+	return min(l.Log.Size(), max(l.unusableSnapshotSize.Load(), l.Log.FindReadableStart())+1)
+}
+
+// Install jumps to a committed head, given the state that was restored for it and a peer's
+// untrusted export of the log's right edge. The skipped tiles are then missing from the log. Until
+// the next SaveSnapshot a restart needs a snapshot from a peer again.
+//
+// It returns the batch of head and those that the log holds after it, or none if those do not replay.
+func (l *Ledger) Install(head *schema.Head, edge []byte, machine *state.Machine) ([]*Batch, error) {
+	if l.NeedsSnapshot() && head.Size < l.Log.Size() {
+		return l.replayTail(head, machine), nil
+	}
+	err := l.Log.Install(tlog.Tree{N: head.Size, Hash: head.Root}, edge)
+	if errors.Is(err, logstore.ErrMismatch) || errors.Is(err, logstore.ErrOutOfRange) {
+		return nil, fmt.Errorf("%w: %w", ErrUnproven, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("install snapshot: %w", err)
+	}
+	l.machine = machine
+	l.needsSnapshot.Store(false)
+	return []*Batch{{View: machine.View(), Tree: head.Tree, SealProof: head.SealProof}}, nil
+}
+
+// replayTail rebuilds the state from machine, which is at head, and the entries after head.
+func (l *Ledger) replayTail(head *schema.Head, machine *state.Machine) []*Batch {
+	stored := &Stored{Head: head}
+	tree, err := l.Log.TreeAt(head.Size)
+	if err == nil && tree.Hash != head.Root {
+		err = errors.New("the log contradicts the snapshot's head")
+	}
+	if err == nil {
+		l.machine = machine
+		err = l.replayStored(stored)
+	}
+	if err != nil {
+		l.logger.Warn("the log does not replay from a peer's snapshot", "size", head.Size, "error", err)
+		if _, isUnreadable := errors.AsType[*logstore.TileError](err); !isUnreadable {
+			l.unusableSnapshotSize.Store(head.Size)
+		}
+		return nil
+	}
+	l.needsSnapshot.Store(false)
+	return stored.Batches
+}
+
+// ReadBatches returns whole batches from index start on, and the proof that the tree which ends
+// with them is a prefix of the tree of size goal.
+func (l *Ledger) ReadBatches(start, goal int64, maxEntries, maxBytes int) ([][]byte, schema.Proof, error) {
+	if start >= goal {
+		return nil, nil, fmt.Errorf("start %d is not below goal %d", start, goal)
+	}
+	entries, err := l.Log.ReadEntries(start, start+min(goal-start, int64(maxEntries)), maxBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	entries = trimToSeal(entries)
+	proof, err := l.Log.ProveConsistency(start+int64(len(entries)), goal)
+	return entries, proof, err
+}
+
+// ReadReceipt returns the receipt for the entry at index under a committed head.
+func (l *Ledger) ReadReceipt(index int64, head *schema.Head) (*schema.Receipt, error) {
+	proof, err := l.Log.ProveInclusion(index, head.Size)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := l.Log.ReadEntry(index)
+	if err != nil {
+		return nil, err
+	}
+	return &schema.Receipt{Index: index, Entry: entry, Proof: proof, Head: *head}, nil
+}
+
+// replay runs whole batches that are already trusted, so their signatures are not checked again.
+func (l *Ledger) replay(entries [][]byte, observe func(*state.View)) error {
+	for len(entries) > 0 {
+		length := slices.IndexFunc(entries, schema.IsSeal) + 1
+		result, err := l.machine.Replay(entries[:length], state.SkipSignatures)
+		if err != nil {
+			return fmt.Errorf("replay committed entries: %w", err)
+		}
+		observe(result.View)
+		entries = entries[length:]
+	}
+	return nil
+}
+
+func (l *Ledger) append(entries [][]byte, batches []*Batch) error {
+	if _, err := l.Log.Append(entries); err != nil {
+		return fmt.Errorf("append to the log: %w", err)
+	}
+	return l.addTrees(batches)
+}
+
+// addTrees fills in each batch's tree and seal proof from the log.
+func (l *Ledger) addTrees(batches []*Batch) error {
+	for _, batch := range batches {
+		size := batch.View.LogSize()
+		tree, err := l.Log.TreeAt(size)
+		if err != nil {
+			return err
+		}
+		batch.Tree = fromTlog(tree)
+		if batch.SealProof, err = l.Log.ProveInclusion(size-1, size); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendRecent keeps room for one more batch below MaxRecentBatches.
+func appendRecent(batches []*Batch, batch *Batch) []*Batch {
+	if len(batches) == MaxRecentBatches-1 {
+		batches[0], batches = nil, batches[1:]
+	}
+	return append(batches, batch)
+}
+
+// trimToSeal drops the entries of an incomplete last batch.
+func trimToSeal(entries [][]byte) [][]byte {
+	for len(entries) > 0 && !schema.IsSeal(entries[len(entries)-1]) {
+		entries = entries[:len(entries)-1]
+	}
+	return entries
+}
+
+func fromTlog(tree tlog.Tree) schema.Tree { return schema.Tree{Size: tree.N, Root: tree.Hash} }

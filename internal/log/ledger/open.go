@@ -1,0 +1,238 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// The content of a data directory.
+const (
+	genesisName   = "genesis-hash"
+	logName       = "log"
+	chainName     = "chain"
+	headsName     = "heads"
+	snapshotsName = "snapshots"
+)
+
+// Stored is what Open found and verified.
+type Stored struct {
+	Chain *verify.Chain
+	// Head is the largest stored head, and Published the largest with an origin signature.
+	// Either may be nil.
+	Head, Published *schema.Head
+	// Cosigned is that of Heads.
+	Cosigned []schema.Head
+	// Batches holds the last batches and that of Head, in order. It is never empty.
+	Batches     []*Batch
+	GenesisView *state.View
+	// SnapshotSeal and SnapshotSize describe the state from which replay started.
+	SnapshotSeal schema.Seal
+	SnapshotSize int64
+}
+
+// Open verifies the stored chain, heads and snapshot, and replays the log from there. An empty
+// directory gets the genesis. If the error matches logstore.ErrCorrupt, see DiscardDamagedTail.
+func Open(directory disk.FS, genesis *schema.Genesis, logger *slog.Logger) (*Ledger, *Stored, error) {
+	if err := bindToGenesis(directory, genesis.Hash()); err != nil {
+		return nil, nil, err
+	}
+	logDirectory, err := directory.Sub(logName)
+	if err != nil {
+		return nil, nil, err
+	}
+	snapshots, err := directory.Sub(snapshotsName)
+	if err != nil {
+		return nil, nil, err
+	}
+	log, err := logstore.Open(logDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	l := &Ledger{Log: log, directory: directory, snapshots: snapshots, logger: logger}
+	stored, err := l.load(genesis)
+	if err != nil {
+		return nil, nil, errors.Join(err, log.Close())
+	}
+	return l, stored, nil
+}
+
+// DiscardDamagedTail shortens a corrupt log to a prefix that opens.
+func DiscardDamagedTail(directory disk.FS) error {
+	logDirectory, err := directory.Sub(logName)
+	if err != nil {
+		return err
+	}
+	return logstore.Reset(logDirectory)
+}
+
+// bindToGenesis refuses the data of another cluster, which would otherwise pass for damage and be
+// overwritten. The file holds the hash twice, so that its own damage is not taken for that.
+func bindToGenesis(directory disk.FS, hash schema.Hash) error {
+	if isBound, err := CheckGenesisBinding(directory, hash); isBound || err != nil {
+		return err
+	}
+	return disk.WriteFile(directory, genesisName, formatGenesisBinding(hash), 0o600)
+}
+
+func formatGenesisBinding(hash schema.Hash) []byte { return fmt.Appendf(nil, "%s\n%[1]s\n", hash) }
+
+// CheckGenesisBinding fails if directory holds the data of a genesis other than hash. It only reads.
+func CheckGenesisBinding(directory disk.FS, hash schema.Hash) (isBound bool, err error) {
+	content, err := directory.ReadFile(genesisName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	lines := strings.Fields(string(content))
+	if isBound = len(lines) == 2 && lines[0] == lines[1]; isBound && lines[0] != hash.String() {
+		return true, fmt.Errorf("the data directory belongs to genesis %q, expected the configured %s", lines[0], hash)
+	}
+	return isBound, nil
+}
+
+func (l *Ledger) load(genesis *schema.Genesis) (*Stored, error) {
+	machine, first, err := state.New(genesis)
+	if err != nil {
+		return nil, err
+	}
+	if l.machine = machine; l.Log.Size() == 0 {
+		if err := l.append(first.Entries, nil); err != nil {
+			return nil, err
+		}
+	}
+	stored := &Stored{GenesisView: first.View}
+	if stored.Chain, err = verify.NewChain(genesis, genesis.Hash()); err != nil {
+		return nil, err
+	}
+	for _, file := range []struct {
+		name string
+		load func(*Stored) error
+	}{{chainName, l.loadChain}, {headsName, l.loadHeads}} {
+		if err := file.load(stored); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, verify.ErrUnknownEpoch) {
+			l.ReportDamage(file.name, err)
+		}
+	}
+	if err := l.loadNewestSnapshot(stored); err != nil {
+		l.logger.Warn("ignoring an unusable snapshot", "error", err)
+	}
+	stored.SnapshotSeal, stored.SnapshotSize = l.machine.View().Seal(), l.machine.View().LogSize()
+
+	err = l.replayStored(stored)
+	if tileErr := new(logstore.TileError); errors.As(err, &tileErr) || errors.Is(err, errUnsealed) {
+		l.logger.Warn("the state cannot be rebuilt from the log; a peer's snapshot is needed", "error", err)
+		l.needsSnapshot.Store(true)
+		stored.Batches = []*Batch{{View: first.View, Tree: schema.Tree{Size: first.View.LogSize()}}}
+		return stored, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	view := l.machine.View()
+	_, err = l.ListSnapshotNeeds(stored.Chain, view.Seal().Age, view.Parameters().Retention) // finds the replay start
+	return stored, err
+}
+
+var errUnsealed = errors.New("the log ends inside a batch")
+
+func (l *Ledger) replayStored(stored *Stored) error {
+	const chunkEntries, chunkBytes = 1 << 16, 16 << 20
+	var recent []*Batch
+	var headBatch *Batch
+	observe := func(view *state.View) {
+		recent = appendRecent(recent, &Batch{View: view})
+		if stored.Head != nil && view.LogSize() == stored.Head.Size {
+			headBatch = recent[len(recent)-1]
+		}
+	}
+	observe(l.machine.View())
+	for next := l.machine.View().LogSize(); next < l.Log.Size(); next = l.machine.View().LogSize() {
+		entries, err := l.Log.ReadEntries(next, min(next+chunkEntries, l.Log.Size()), chunkBytes)
+		if err != nil {
+			return err
+		}
+		if entries = trimToSeal(entries); len(entries) == 0 {
+			return errUnsealed
+		}
+		if err := l.replay(entries, observe); err != nil {
+			return err
+		}
+	}
+	if stored.Batches = recent; headBatch != nil && !slices.Contains(recent, headBatch) {
+		stored.Batches = slices.Insert(recent, 0, headBatch)
+	}
+	return l.addTrees(stored.Batches)
+}
+
+// SaveChain durably replaces the stored epoch chain.
+func (l *Ledger) SaveChain(chain *verify.Chain) error {
+	return disk.WriteFile(l.directory, chainName, chain.Marshal(), 0o600)
+}
+
+func (l *Ledger) loadChain(stored *Stored) error {
+	data, err := l.directory.ReadFile(chainName)
+	if err != nil {
+		return err
+	}
+	chain, err := verify.ParseChain(data, stored.Chain.GenesisHash())
+	if err == nil {
+		stored.Chain = chain
+	}
+	return err
+}
+
+// Heads are what a replica keeps besides its log. Any of them may be missing.
+type Heads struct {
+	// Committed is the largest head, and Published the largest with an origin signature. The replica
+	// serves them after a restart without a quorum.
+	Committed, Published *schema.Head
+	// Cosigned holds each peer's newest cosignature, unverified, in a head of its own. It proves that
+	// peer's rollback after a restart of the whole cluster.
+	Cosigned []schema.Head
+}
+
+// Wire implements the stored encoding.
+func (h *Heads) Wire(c *wire.Codec) {
+	c.Version(1)
+	wire.Optional(c, &h.Committed)
+	wire.Optional(c, &h.Published)
+	wire.List(c, &h.Cosigned, 2*schema.MaxMembers)
+}
+
+// SaveHeads durably replaces the stored heads.
+func (l *Ledger) SaveHeads(heads *Heads) error {
+	return disk.WriteFile(l.directory, headsName, wire.Marshal(heads), 0o600)
+}
+
+func (l *Ledger) loadHeads(stored *Stored) error {
+	data, err := l.directory.ReadFile(headsName)
+	if err != nil {
+		return err
+	}
+	var heads Heads
+	if err := wire.Unmarshal(data, &heads); err != nil {
+		return err
+	}
+	for _, head := range []*schema.Head{heads.Committed, heads.Published} {
+		if head != nil {
+			if err := stored.Chain.VerifyHead(head); err != nil {
+				return err
+			}
+		}
+	}
+	stored.Head, stored.Published = heads.Committed, heads.Published
+	// An invalid cosignature is a peer's lie or damage, and proves nothing in either case.
+	stored.Cosigned = slices.DeleteFunc(heads.Cosigned, func(head schema.Head) bool {
+		return len(head.Cosignatures) != 1 || stored.Chain.VerifyCosignature(head.Tree, &head.Seal, head.Cosignatures[0]) != nil
+	})
+	return nil
+}

@@ -1,0 +1,92 @@
+package ledger_test
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/log/logstore"
+)
+
+// pruneAfter prunes at a log age of one retention after committed, when elapsed has passed on the clock.
+func (f *fixture) pruneAfter(committed committedState, elapsed time.Duration) {
+	f.Helper()
+	seal := &committed.head.Seal
+	f.requireError(f.ledger.Prune(f.source.GetChain(), seal.Age+retention, seal.Time.Time().Add(elapsed), retention), nil)
+}
+
+func (f *fixture) requireFirstBundleOf(index int64) {
+	f.Helper()
+	if first, expected := f.ledger.Log.FirstIndex(), index-index%logstore.TileWidth; first != expected {
+		f.Fatalf("the first index is %d, expected %d", first, expected)
+	}
+}
+
+func TestPruneWaitsForTheLocalClock(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	committed := f.enrollHosts(300)
+	f.replayUntil(committed)
+	f.saveSnapshot(committed)
+	f.pruneAfter(committed, retention-time.Second)
+	f.requireFirstBundleOf(0)
+	f.pruneAfter(committed, retention)
+	f.requireFirstBundleOf(committed.head.Size)
+	f.requireRetainedLog(true, "after Prune")
+}
+
+// It is not parallel, because it measures the allocations of the process.
+func TestPruneBuildsNoSecondState(t *testing.T) {
+	f := newFixture(t)
+	committed := f.enrollHosts(5000)
+	f.replayUntil(committed)
+	f.requireError(f.ledger.Log.Maintain(), nil)
+	f.saveSnapshot(committed)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.pruneAfter(committed, retention)
+	runtime.ReadMemStats(&after)
+	f.requireFirstBundleOf(committed.head.Size)
+	if allocated, length := after.TotalAlloc-before.TotalAlloc, uint64(len(f.encodeSnapshot(committed))); allocated > length {
+		t.Errorf("Prune allocated %d bytes, expected at most the snapshot's length of %d", allocated, length)
+	}
+}
+
+func TestLedgerThatAbandonsBundlesNeedsAReplayStart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start, current := f.enrollHosts(200), f.enrollHosts(300)
+	f.installSnapshot(current)
+	f.requireError(f.ledger.AbandonBundles(start.head.Size), nil)
+	f.requireFirstBundleOf(0) // no snapshot is stored yet
+	f.saveSnapshot(current)
+	f.requireError(f.ledger.AbandonBundles(start.head.Size), nil)
+	f.requireFirstBundleOf(start.head.Size)
+	f.fillTiles()
+
+	age := start.head.Seal.Age + retention
+	if needs := f.listPastNeeds(age, retention); len(needs) != 1 || !needs[0].Contains(start.head.Seal.Age) {
+		t.Fatalf("the needs are %v, expected one that contains %v", needs, start.head.Seal.Age)
+	}
+	f.requireRetainedLog(false, "without a replay start")
+	f.requireError(f.ledger.SaveFetchedSnapshot(start.head, start.view), nil)
+	for _, currentRetention := range []time.Duration{retention, 4 * retention} {
+		if needs := f.listPastNeeds(age, currentRetention); len(needs) > 0 {
+			t.Errorf("with a retention of %v the needs are %v, expected none", currentRetention, needs)
+		}
+		f.requireRetainedLog(true, "with a replay start")
+	}
+	f.requireError(f.ledger.AbandonBundles(current.head.Size), nil)
+	f.requireFirstBundleOf(start.head.Size) // stored bundles stay
+}
+
+func TestLedgerThatMissedPeriodsNeedsASnapshotToPruneBehind(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	if needs := f.listPastNeeds(retention*5/4, retention); len(needs) > 0 {
+		t.Errorf("the needs are %v at 1.25 retentions, expected none", needs)
+	}
+	if needs := f.listPastNeeds(2*retention, retention); len(needs) != 1 || needs[0].Max != retention {
+		t.Errorf("the needs are %v at 2 retentions, expected an expired snapshot", needs)
+	}
+}

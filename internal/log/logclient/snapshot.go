@@ -1,0 +1,171 @@
+package logclient
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+// maxSnapshotHeadLength covers the first record of a snapshot.
+const maxSnapshotHeadLength = 8 << 10
+
+// A SnapshotOffer is the head of one source's snapshot. The state after it is not verified yet.
+type SnapshotOffer struct {
+	source string
+	// Head is a committed prefix of the Tree that listed the offer.
+	Head *schema.Head
+}
+
+// ListSnapshots returns the offers of the sources, oldest first, and the failures of the sources
+// that made none. It downloads only the heads.
+func (t *Tree) ListSnapshots(ctx context.Context) (offers []SnapshotOffer, failures error) {
+	type result struct {
+		head *schema.Head
+		err  error
+	}
+	results := mapConcurrently(t.client.sources, func(source string) result {
+		head, err := t.readSnapshotHead(ctx, source)
+		return result{head, err}
+	})
+	for i, source := range t.client.sources {
+		if err := results[i].err; err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", source, err))
+		} else {
+			offers = append(offers, SnapshotOffer{source, results[i].head})
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b SnapshotOffer) int { return cmp.Compare(a.Head.Size, b.Head.Size) })
+	return offers, failures
+}
+
+func (t *Tree) readSnapshotHead(ctx context.Context, source string) (*schema.Head, error) {
+	ctx, cancel := context.WithTimeout(ctx, t.client.timeout)
+	defer cancel()
+	body, err := t.client.open(ctx, source, SnapshotPath, maxSnapshotHeadLength)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	head, err := ledger.ReadSnapshotHead(body)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.Chain.VerifyHead(head); err != nil {
+		return nil, err
+	}
+	return head, t.CheckPrefix(ctx, head.Tree)
+}
+
+// LoadSnapshot downloads an offer, if replay may start from it in a log that is pruned before firstIndex.
+func (t *Tree) LoadSnapshot(ctx context.Context, offer SnapshotOffer, firstIndex int64) (*state.Machine, error) {
+	if offer.Head.Size < firstIndex {
+		return nil, fmt.Errorf("%s: it has size %d, expected at least %d", offer.source, offer.Head.Size, firstIndex)
+	}
+	machine, err := t.downloadSnapshot(ctx, offer)
+	if err == nil && firstIndex > 0 {
+		err = t.CheckRetention(ctx, machine.View())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", offer.source, err)
+	}
+	return machine, nil
+}
+
+func (t *Tree) downloadSnapshot(ctx context.Context, offer SnapshotOffer) (*state.Machine, error) {
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	// The usual timeout applies until the content starts.
+	timer := time.AfterFunc(t.client.timeout, cancel)
+	body, err := t.client.open(ctx, offer.source, SnapshotPath, 0)
+	timer.Stop()
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	head, machine, err := ledger.ReadSnapshot(bufio.NewReader(body), t.Chain)
+	if err == nil && head.Tree != offer.Head.Tree {
+		err = temporaryError{fmt.Errorf("it has replaced its snapshot of size %d", offer.Head.Size)}
+	}
+	return machine, err
+}
+
+// ReadSnapshot returns the oldest snapshot that LoadSnapshot accepts for firstIndex. A Tree takes
+// one snapshot from each source, so a caller that finds the next entries missing calls it again,
+// and a lying source cannot lead it through every old head.
+func (t *Tree) ReadSnapshot(ctx context.Context, firstIndex int64) (head *schema.Head, machine *state.Machine, err error) {
+	t.client.Retry(ctx, func() bool {
+		offers, failures := t.ListSnapshots(ctx)
+		for _, offer := range offers {
+			if size, isUsed := t.snapshotSizes.Load(offer.source); isUsed && size != offer.Head.Size {
+				failures = errors.Join(failures, fmt.Errorf("%s: it has replaced its snapshot of size %d", offer.source, size))
+				continue
+			}
+			machine, err = t.LoadSnapshot(ctx, offer, firstIndex)
+			if err == nil {
+				head = offer.Head
+				t.snapshotSizes.Store(offer.source, head.Size)
+				return true
+			}
+			failures = errors.Join(failures, err)
+		}
+		err = fmt.Errorf("%w %s: %w", ErrUnavailable, SnapshotPath, failures)
+		return !isTemporary(err)
+	})
+	return head, machine, err
+}
+
+// CheckRetention returns an error unless the entries before a snapshot's view may have been pruned:
+// it is older than its retention, or than one that the admins have set since. So a source cannot
+// withhold younger entries by calling them pruned, unless a quorum helps it.
+func (t *Tree) CheckRetention(ctx context.Context, view *state.View) error {
+	age, retention := t.Head.Seal.Age-view.Seal().Age, view.Parameters().Retention
+	if age >= retention {
+		return nil
+	}
+	isShortened, err := t.findRetentionChange(ctx, view.LogSize(), age)
+	if isShortened || err != nil {
+		return err
+	}
+	return fmt.Errorf("it skips to index %d, which is %v old, but the retention is %v", view.LogSize(), age, retention)
+}
+
+// findRetentionChange reports whether an entry from index start on sets a retention of at most
+// maxRetention. It may read all of them, so it is for a snapshot that would otherwise be refused.
+func (t *Tree) findRetentionChange(ctx context.Context, start int64, maxRetention time.Duration) (bool, error) {
+	var isFound atomic.Bool
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(Concurrency)
+	for number := start / logstore.TileWidth; number*logstore.TileWidth < t.Head.Size && !isFound.Load() && groupContext.Err() == nil; number++ {
+		group.Go(func() error {
+			entries, err := t.ReadBundle(groupContext, number)
+			if err != nil {
+				return err
+			}
+			for _, encoded := range entries[max(0, start-number*logstore.TileWidth):] {
+				entry, _ := schema.ParseEntry(encoded) // a replay reports an invalid one
+				if change, isChange := entry.(*schema.ChangeEntry); isChange {
+					if set, isSet := change.Request.Operation.(*schema.SetParameters); isSet && set.Parameters.Retention <= maxRetention {
+						isFound.Store(true)
+					}
+				}
+			}
+			return nil
+		})
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err()); !isFound.Load() {
+		return false, err
+	}
+	return true, nil
+}

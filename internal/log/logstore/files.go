@@ -1,0 +1,245 @@
+package logstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"syscall"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+)
+
+// The file hashes-L holds tile N of level L at offset N*storedTileLength, and may be sparse.
+//
+// The file entries/S is a segment of segmentWidth bundles. It begins with one slot per bundle,
+// offset[8] length[4], which is zero for an absent bundle. The zstd frames follow in the order in
+// which they were written.
+const (
+	segmentDirectoryName = "entries"
+	segmentWidth         = 256
+	slotLength           = 12
+	maxFrameLength       = MaxBundleLength + MaxBundleLength/64
+)
+
+// The codecs are shared by all stores, and start no goroutine for whole-buffer calls.
+var (
+	getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
+		return zstd.NewWriter(nil, zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
+	})
+	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
+		return zstd.NewReader(nil, zstd.WithDecoderConcurrency(16), zstd.WithDecoderMaxMemory(MaxBundleLength))
+	})
+)
+
+// tileFiles stores full tiles without verifying them. Reads may run at any time; the caller
+// serializes all other calls.
+type tileFiles struct {
+	hashFiles [levelCount]disk.File
+	segments  disk.FS
+
+	unsyncedLevels [levelCount]bool
+	// segment is the only segment with unsynced writes, or nil.
+	segment       disk.File
+	segmentNumber int64
+}
+
+func openTileFiles(directory disk.FS) (*tileFiles, error) {
+	f := new(tileFiles)
+	var err error
+	f.segments, err = directory.Sub(segmentDirectoryName)
+	for level := 0; err == nil && level < levelCount; level++ {
+		f.hashFiles[level], err = disk.OpenOrCreate(directory, fmt.Sprintf("hashes-%d", level), 0o600)
+	}
+	if err == nil {
+		err = directory.Sync()
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.close())
+	}
+	return f, nil
+}
+
+func (f *tileFiles) close() error {
+	var err error
+	for _, file := range append(f.hashFiles[:], f.segment) {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}
+
+// classifyReadError maps the errors that a repair can fix to ErrMissing and ErrCorrupt.
+func classifyReadError(err error) error {
+	switch {
+	case errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist):
+		return ErrMissing
+	case errors.Is(err, syscall.EIO):
+		return ErrCorrupt
+	default:
+		return err
+	}
+}
+
+// readHashTile reads the stored rows of tile into nodes.
+func (f *tileFiles) readHashTile(tile tlog.Tile, nodes *hashTile) error {
+	if _, err := f.hashFiles[tile.L].ReadAt(nodes[:storedTileLength], tile.N*storedTileLength); err != nil {
+		return classifyReadError(err)
+	}
+	if *nodes.getNode(groupHeight, 0) == (tlog.Hash{}) {
+		return ErrMissing
+	}
+	return nil
+}
+
+func (f *tileFiles) writeHashTile(tile tlog.Tile, nodes *hashTile) error {
+	f.unsyncedLevels[tile.L] = true
+	_, err := f.hashFiles[tile.L].WriteAt(nodes[:storedTileLength], tile.N*storedTileLength)
+	return err
+}
+
+func formatSegmentName(number int64) string { return fmt.Sprintf("%07d", number) }
+
+func (f *tileFiles) readBundle(number int64) (*bundle, error) {
+	frame, err := f.loadFrame(number)
+	if err != nil {
+		return nil, classifyReadError(err)
+	}
+	decoder, err := getDecoder()
+	if err != nil {
+		return nil, err
+	}
+	data, err := decoder.DecodeAll(frame, nil)
+	if err != nil {
+		return nil, ErrCorrupt
+	}
+	entries, err := parseBundle(data, TileWidth)
+	if err != nil {
+		return nil, ErrCorrupt
+	}
+	return entries, nil
+}
+
+func (f *tileFiles) loadFrame(number int64) (frame []byte, err error) {
+	segment, err := f.segments.Open(formatSegmentName(number / segmentWidth))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, segment.Close()) }()
+	frame, _, err = readFrame(segment, number)
+	return frame, err
+}
+
+// readFrame returns the frame of a bundle and its offset in segment.
+func readFrame(segment disk.File, number int64) ([]byte, int64, error) {
+	var slot [slotLength]byte
+	if _, err := segment.ReadAt(slot[:], number%segmentWidth*slotLength); err != nil {
+		return nil, 0, err
+	}
+	size, err := segment.Size()
+	if err != nil {
+		return nil, 0, err
+	}
+	offset, length := binary.BigEndian.Uint64(slot[:]), binary.BigEndian.Uint32(slot[8:])
+	if offset == 0 && length == 0 {
+		return nil, 0, ErrMissing
+	}
+	if offset > uint64(size) || uint64(length) > min(uint64(size)-offset, maxFrameLength) {
+		return nil, 0, ErrCorrupt
+	}
+	frame := make([]byte, length)
+	_, err = segment.ReadAt(frame, int64(offset))
+	return frame, int64(offset), err
+}
+
+func compressBundle(data []byte) ([]byte, error) {
+	encoder, err := getEncoder()
+	if err != nil {
+		return nil, err
+	}
+	return encoder.EncodeAll(data, nil), nil
+}
+
+func (f *tileFiles) writeBundle(number int64, data []byte) error {
+	frame, err := compressBundle(data)
+	if err != nil {
+		return err
+	}
+	return f.writeFrame(number, frame)
+}
+
+// writeFrame appends a compressed bundle to its segment and points its slot at it. If the segment
+// holds the same frame, it overwrites that one, which may be only in the page cache.
+func (f *tileFiles) writeFrame(number int64, frame []byte) error {
+	if err := f.selectSegment(number / segmentWidth); err != nil {
+		return err
+	}
+	size, err := f.segment.Size()
+	if err != nil {
+		return err
+	}
+	stored, offset, err := readFrame(f.segment, number)
+	if err != nil || !bytes.Equal(stored, frame) {
+		offset = max(size, segmentWidth*slotLength)
+	}
+	if _, err := f.segment.WriteAt(frame, offset); err != nil {
+		return err
+	}
+	slot := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(offset)), uint32(len(frame)))
+	_, err = f.segment.WriteAt(slot, number%segmentWidth*slotLength)
+	return err
+}
+
+func (f *tileFiles) selectSegment(number int64) error {
+	if f.segment != nil && f.segmentNumber == number {
+		return nil
+	}
+	err := f.syncSegment()
+	if err == nil {
+		f.segmentNumber = number
+		f.segment, err = disk.OpenOrCreate(f.segments, formatSegmentName(number), 0o600)
+	}
+	return err
+}
+
+func (f *tileFiles) syncSegment() error {
+	segment := f.segment
+	if segment == nil {
+		return nil
+	}
+	f.segment = nil
+	return errors.Join(segment.Sync(), segment.Close(), f.segments.Sync())
+}
+
+// sync makes all earlier writes durable.
+func (f *tileFiles) sync() error {
+	err := f.syncSegment()
+	for level, isUnsynced := range f.unsyncedLevels {
+		if err == nil && isUnsynced {
+			err = f.hashFiles[level].Sync()
+		}
+	}
+	clear(f.unsyncedLevels[:])
+	return err
+}
+
+// removeSegments removes the segments that hold only bundles before firstBundle.
+func (f *tileFiles) removeSegments(firstBundle int64) error {
+	numbers, err := listNumbers(f.segments, "")
+	for _, number := range numbers {
+		if err == nil && number < uint64(firstBundle/segmentWidth) {
+			err = f.segments.Remove(formatSegmentName(int64(number)))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return f.segments.Sync()
+}

@@ -1,0 +1,199 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/testing/audittest"
+	"github.com/lomafreight/septet/schema"
+)
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+type fixture struct {
+	*audittest.Log
+	t            *testing.T
+	url, path    string
+	withheldPath atomic.Value
+}
+
+func newFixture(t *testing.T) *fixture {
+	parameters := schema.DefaultParameters(time.Hour)
+	parameters.Retention = time.Hour
+	f := &fixture{Log: audittest.NewLog(disk.Directory(t.TempDir()), parameters), t: t, path: t.TempDir()}
+	handler := f.NewHandler()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == f.withheldPath.Load() {
+			http.NotFound(w, r)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	}))
+	t.Cleanup(func() { server.Close(); f.Store.Close() })
+	f.url = server.URL
+	return f
+}
+
+// grow appends one seal per 20 seconds of duration.
+func (f *fixture) grow(duration time.Duration) {
+	for range duration / (20 * time.Second) {
+		f.Time += 20_000
+		f.Execute()
+	}
+	f.Publish()
+}
+
+func (f *fixture) open(source string) *logclient.Client {
+	client, err := logclient.New(f.GenesisHash(), []string{source}, 10*time.Second)
+	check(f.t, err)
+	client.DialMember = f.NewMemberDialer(7)
+	f.t.Cleanup(client.Close)
+	return client
+}
+
+func (f *fixture) sync(repair bool) (*Result, error) {
+	return Sync(f.t.Context(), f.open(f.url), Options{Directory: f.path, Repair: repair})
+}
+
+// expectRestorable restores the mirror and opens the result as a replica does.
+func (f *fixture) expectRestorable(expected *schema.Head, firstIndex int64) {
+	f.t.Helper()
+	data, logger := f.t.TempDir(), slog.New(slog.DiscardHandler)
+	_, err := Restore(f.t.Context(), f.open(f.path), data, logger)
+	check(f.t, err)
+	opened, stored, err := ledger.Open(disk.Directory(data), f.GetChain().Genesis(), logger)
+	check(f.t, err)
+	defer opened.Close()
+	if stats := opened.Log.Stats(); stored.Head.Tree != expected.Tree || stored.SnapshotSize != expected.Size || stats.MissingTileCount != 0 || stats.FirstIndex != firstIndex {
+		f.t.Fatalf("restored head has size %d with %+v, expected size %d from index %d", stored.Head.Size, stats, expected.Size, firstIndex)
+	}
+}
+
+func TestMirrorIsIncrementalAndSurvivesAnInterruption(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for rotation := range 70 { // more than a page of the epoch chain
+		if f.grow(2 * time.Minute); rotation%20 == 0 {
+			_, err := f.sync(false)
+			check(t, err)
+		}
+		f.RotateKey(rotation % 7)
+	}
+	_, err := f.sync(false)
+	check(t, err)
+	if result, err := f.sync(false); err != nil || result.WrittenCount != 0 || result.Epoch != 71 {
+		t.Fatalf("a second run gives %+v, %v, expected epoch 71 and no written file", result, err)
+	}
+	mirrored := f.GetHead()
+	f.grow(6 * time.Hour)
+	f.withheldPath.Store(fmt.Sprintf("/tile/entries/%03d", f.GetHead().Size/256-1))
+	if _, err := f.sync(false); !errors.Is(err, logclient.ErrUnavailable) {
+		t.Fatalf("error is %v, expected the withheld tile", err)
+	}
+	f.expectRestorable(mirrored, 0)
+	f.withheldPath.Store("")
+	_, err = f.sync(false)
+	check(t, err)
+	f.expectRestorable(f.GetHead(), 0)
+}
+
+func TestDamagedMirrorIsDetectedAndRepaired(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.grow(3 * time.Hour)
+	f.SaveSnapshot()
+	_, err := f.sync(false)
+	check(t, err)
+	check(t, filepath.WalkDir(f.path, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		original, err := os.ReadFile(path)
+		check(t, err)
+		damaged := []byte(string(original))
+		damaged[len(damaged)/2] ^= 1
+		check(t, os.WriteFile(path, damaged, 0o600))
+		if strings.Contains(path, "/tile/") {
+			data := t.TempDir()
+			_, err := Restore(t.Context(), f.open(f.path), data, slog.New(slog.DiscardHandler))
+			if names, _ := os.ReadDir(data); err == nil || len(names) > 0 {
+				t.Errorf("Restore with a damaged %s gives %v and leaves %v, expected an error and nothing", path, err, names)
+			}
+		}
+		if strings.Contains(path, "/chain/") {
+			if _, err := f.sync(true); err == nil {
+				t.Errorf("Sync accepts a damaged %s", path)
+			}
+			check(t, os.Remove(path))
+		}
+		_, err = f.sync(true)
+		if repaired, _ := os.ReadFile(path); err != nil || string(repaired) != string(original) {
+			t.Errorf("%s is not repaired: %v", path, err)
+		}
+		return nil
+	}))
+}
+
+func TestMirrorOfAPrunedLog(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	_, err := f.sync(false)
+	check(t, err)
+	f.grow(4 * time.Hour)
+	f.SaveSnapshot()
+	check(t, f.Store.Prune(f.GetHead().Size))
+	if _, err := f.sync(false); err == nil || !strings.Contains(err.Error(), "but the retention is") {
+		t.Fatalf("error is %v, expected premature pruning", err)
+	}
+	f.grow(2 * time.Hour)
+	if result, err := f.sync(false); err != nil || result.FirstIndex != f.Store.FirstIndex() {
+		t.Fatalf("result is %+v, %v, expected the first index %d", result, err, f.Store.FirstIndex())
+	}
+	f.expectRestorable(f.GetHead(), f.Store.FirstIndex())
+}
+
+func TestRepairOfAMirrorThatOutlivesItsSource(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.grow(5 * time.Hour)
+	f.SaveSnapshot()
+	snapshotSize := f.GetHead().Size
+	f.grow(2 * time.Hour)
+	_, err := f.sync(false)
+	check(t, err)
+	check(t, f.Store.Prune(snapshotSize))
+	for _, text := range []string{"4\n", "600\n", "99999\n", "x\n"} {
+		check(t, os.WriteFile(filepath.Join(f.path, logclient.FirstIndexPath), []byte(text), 0o600))
+		if result, err := f.sync(true); err != nil || result.FirstIndex != 0 {
+			t.Fatalf("with the first index %q the result is %+v, %v, expected the first index 0", text, result, err)
+		}
+	}
+
+	bundlePath := filepath.Join(f.path, "tile/entries/001")
+	check(t, os.WriteFile(bundlePath, []byte("damaged"), 0o600))
+	if result, err := f.sync(true); err != nil || result.FirstIndex != 512 || result.LostCount != 1 {
+		t.Fatalf("result is %+v, %v, expected one lost bundle and the first index 512", result, err)
+	}
+	if _, err := os.Stat(bundlePath); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the damaged bundle is still served: %v", err)
+	}
+	f.expectRestorable(f.GetHead(), 512)
+}

@@ -1,0 +1,156 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/schema"
+)
+
+// ErrNotEmpty reports a data directory that Restore would overwrite.
+var ErrNotEmpty = errors.New("the data directory is not empty")
+
+// fillTileCount is the number of tiles that Restore stores between two syncs.
+const fillTileCount = 1024
+
+// Restore fills an empty or absent data directory with the largest log that the client's sources
+// serve, and returns its head. It writes no write-ahead log, so the replica starts as a learner.
+func Restore(ctx context.Context, client *logclient.Client, dataDirectory string, logger *slog.Logger) (head *schema.Head, err error) {
+	tree, _, err := client.OpenLatest(ctx, nil, 0)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := disk.MakeDirectory(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := directory.Lock()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if names, err := listData(directory); err != nil {
+		return nil, err
+	} else if len(names) > 0 {
+		return nil, fmt.Errorf("%w: %s holds %s", ErrNotEmpty, directory, names[0])
+	}
+	if err = copyLedger(ctx, tree, directory, logger); err == nil {
+		err = saveLatestSnapshot(tree, directory, logger)
+	}
+	if err != nil {
+		names, _ := listData(directory)
+		for _, name := range names {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dataDirectory, name)))
+		}
+		return nil, err
+	}
+	return tree.Head, nil
+}
+
+// listData returns the names in directory, except the one that a file system creates.
+func listData(directory disk.FS) (names []string, err error) {
+	all, err := directory.List()
+	for _, name := range all {
+		if name != "lost+found" {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+func copyLedger(ctx context.Context, tree *logclient.Tree, directory disk.FS, logger *slog.Logger) (err error) {
+	opened, _, err := ledger.Open(directory, tree.Chain.Genesis(), logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	edge, err := logstore.BuildEdge(tree.Head.Size, func(tile tlog.Tile) ([]byte, error) { return tree.ReadTile(ctx, tile) })
+	if err != nil {
+		return err
+	}
+	if err := opened.Log.Install(tlog.Tree{N: tree.Head.Size, Hash: tree.Head.Root}, edge); err != nil {
+		return err
+	}
+	if err := fillTiles(ctx, tree, opened.Log); err != nil {
+		return err
+	}
+	firstIndex := opened.Log.FirstIndex()
+	head, machine, err := tree.ReadSnapshot(ctx, firstIndex)
+	switch {
+	case err == nil:
+		err = opened.SaveSnapshot(head, machine.View())
+	case firstIndex == 0:
+		if !errors.Is(err, fs.ErrNotExist) {
+			logger.Warn("replaying from the genesis", "cause", err)
+		}
+		err = nil
+	}
+	if err != nil {
+		return err
+	}
+	// A source that was catching up has links beyond its head. A replica would wait for their entries forever.
+	return errors.Join(opened.SaveChain(tree.Chain.Truncate(tree.Head.Size)), opened.SaveHeads(&ledger.Heads{Committed: tree.Head}))
+}
+
+// fillTiles stores every tile that log lacks, newest first, down to the first pruned bundle.
+func fillTiles(ctx context.Context, tree *logclient.Tree, log *logstore.Store) error {
+	for missing := log.NextMissing(fillTileCount); len(missing) > 0; missing = log.NextMissing(fillTileCount) {
+		contents, failures := make([][]byte, len(missing)), make([]error, len(missing))
+		var group errgroup.Group
+		group.SetLimit(logclient.Concurrency)
+		var hasFailed atomic.Bool
+		for i, tile := range missing {
+			if hasFailed.Load() { // with a source down, each further pruned bundle would cost a timeout
+				missing = missing[:i]
+				break
+			}
+			group.Go(func() error {
+				contents[i], failures[i] = tree.ReadTile(ctx, tile)
+				hasFailed.CompareAndSwap(false, failures[i] != nil)
+				return nil
+			})
+		}
+		_ = group.Wait() // the errors are in failures
+		for i, tile := range missing {
+			err := failures[i]
+			if logclient.IsPruned(err) {
+				err = log.Prune((tile.N + 1) * logstore.TileWidth)
+			} else if err == nil {
+				err = log.Fill(tile, contents[i])
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if err := errors.Join(log.Maintain(), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// saveLatestSnapshot replays the restored log once, so that the replica starts without doing so.
+func saveLatestSnapshot(tree *logclient.Tree, directory disk.FS, logger *slog.Logger) (err error) {
+	opened, stored, err := ledger.Open(directory, tree.Chain.Genesis(), logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	if opened.NeedsSnapshot() {
+		return errors.New("the state cannot be rebuilt from the restored log")
+	}
+	return opened.SaveSnapshot(tree.Head, stored.Batches[len(stored.Batches)-1].View)
+}

@@ -1,0 +1,130 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/log/tiles"
+)
+
+// damagedSuffix ends the name of a damaged bundle that could not be replaced.
+const damagedSuffix = ".damaged"
+
+// copyTiles copies the bundles that are new and not pruned, and all new hash tiles. It derives the
+// first index from the bundles that it gets, whatever a source says that it is.
+func (m *mirror) copyTiles(ctx context.Context) error {
+	start := m.getPreviousSize()
+	m.firstIndex = m.previousFirstIndex
+	if m.Repair { // the stored first index has no checksum
+		start, m.firstIndex = 0, 0
+	}
+	for level := logstore.BundleLevel; m.tree.Head.Size>>(max(level, 0)*logstore.TileHeight) > 0; level++ {
+		if err := m.copyLevel(ctx, level, start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// quarantineTile renames a damaged bundle that no source has, so that readers see a gap instead.
+func (m *mirror) quarantineTile(tile tlog.Tile) error {
+	path := m.getPath(tiles.FormatPath(tile))
+	err := os.Rename(path, path+damagedSuffix)
+	if err == nil {
+		m.lostCount.Add(1)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// copyLevel copies the tiles of one level, newest first, down to the entry at index start. At a
+// pruned bundle it stops and raises the first index.
+func (m *mirror) copyLevel(ctx context.Context, level int, start int64) error {
+	size, shift := m.tree.Head.Size, logstore.TileHeight*(max(level, 0)+1)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(logclient.Concurrency)
+	var isPruned atomic.Bool
+	var firstIndexMutex sync.Mutex
+	for number := size >> shift; number >= start>>shift && !isPruned.Load() && groupContext.Err() == nil; number-- {
+		tile := logclient.GetTile(level, number, size)
+		if tile.W == 0 {
+			continue
+		}
+		end := number*logstore.TileWidth + int64(tile.W)
+		if level == logstore.BundleLevel && m.OnProgress != nil {
+			m.OnProgress(start+size-end, size)
+		}
+		group.Go(func() error {
+			err := m.copyTile(groupContext, tile)
+			if !logclient.IsPruned(err) {
+				return err
+			}
+			isPruned.Store(true)
+			firstIndexMutex.Lock()
+			defer firstIndexMutex.Unlock()
+			m.firstIndex = max(m.firstIndex, end)
+			return m.quarantineTile(tile)
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// copyTile fetches tile unless the mirror has it intact, as it may after an interrupted run.
+func (m *mirror) copyTile(ctx context.Context, tile tlog.Tile) error {
+	check, err := m.tree.NewTileChecker(ctx, tile)
+	if err != nil || check(m.readFile(tiles.FormatPath(tile))) {
+		return err
+	}
+	data, err := m.tree.ReadTile(ctx, tile)
+	if err != nil {
+		return err
+	}
+	if tile.L == logstore.BundleLevel { // deriving the level 0 tile saves a request
+		entries, err := logstore.SplitBundle(data, tile.W)
+		if err == nil {
+			err = m.writeTile(logclient.GetTile(0, tile.N, m.tree.Head.Size), logclient.HashEntries(entries))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return m.writeTile(tile, data)
+}
+
+// writeTile removes the partial tiles that a full tile replaces.
+func (m *mirror) writeTile(tile tlog.Tile, data []byte) error {
+	path := tiles.FormatPath(tile)
+	if err := m.writeFile(path, data); err != nil || tile.W < logstore.TileWidth {
+		return err
+	}
+	return os.RemoveAll(m.getPath(path + ".p"))
+}
+
+// copyPartialTiles writes the partial tiles of the log at an earlier size.
+func (m *mirror) copyPartialTiles(ctx context.Context, size int64) error {
+	for level := logstore.BundleLevel; size>>(max(level, 0)*logstore.TileHeight) > 0; level++ {
+		tile := logclient.GetTile(level, size>>(logstore.TileHeight*(max(level, 0)+1)), size)
+		if tile.W == 0 {
+			continue
+		}
+		data, err := m.tree.ReadTile(ctx, tile)
+		if err == nil {
+			err = m.writeTile(tile, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package protocol
+
+import (
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// GetAttestation asks one member to sign the largest size that it has cosigned. It needs neither
+// enrolment nor a quorum, and a learner refuses it.
+type GetAttestation struct {
+	NonceRoot tlog.Hash
+}
+
+// Wire implements wire.Message.
+func (m *GetAttestation) Wire(c *wire.Codec) { c.Fixed(m.NonceRoot[:]) }
+
+// AttestationReply answers GetAttestation.
+type AttestationReply struct {
+	verify.Attestation
+}
+
+// GetCheckpoint asks for the largest head with an origin signature. It needs neither enrolment nor
+// a quorum.
+type GetCheckpoint struct{}
+
+// Wire implements wire.Message.
+func (*GetCheckpoint) Wire(*wire.Codec) {}
+
+// CheckpointReply answers GetCheckpoint.
+type CheckpointReply struct {
+	schema.Head
+}

@@ -1,0 +1,264 @@
+// Package protocol defines the messages between a client and a replica.
+//
+// A connection carries frames in both directions. Each frame is a call ID, which the client
+// chooses, and one message. A call ends with one reply or a Refused; a Submit or Hedge may first get
+// any number of Accepted. Calls are concurrent, and replies come in any order.
+//
+// Invariant: a client verifies every reply against the genesis hash, except for Accepted, Refused,
+// EstimateReply, KeysReply and StatusReply, which are one replica's word.
+package protocol
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// Limits on frames.
+const (
+	MaxCallLength    = 128 << 10
+	MaxReplyLength   = 16 << 20
+	MaxLinksPerReply = 64
+	MaxKeysPerCheck  = 512
+)
+
+// A Message is a call or a reply.
+type Message wire.Message
+
+var messages = wire.NewUnion(map[uint8]Message{
+	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
+	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{}, 10: &Cancel{},
+	11: &CheckKeys{}, 12: &Hedge{},
+	16: &GetAttestation{}, 17: &GetCheckpoint{},
+	20: &OfferHead{}, 21: &GetRecoveries{},
+
+	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
+	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{}, 136: &KeysReply{},
+	144: &AttestationReply{}, 145: &CheckpointReply{},
+	150: &RecoveriesReply{},
+})
+
+// A Frame is a message with the ID of its call. ID 0 refuses a frame that could not be decoded.
+type Frame struct {
+	CallID  uint64
+	Message Message
+}
+
+// Wire implements wire.Message.
+func (f *Frame) Wire(c *wire.Codec) {
+	wire.Uint64(c, &f.CallID)
+	messages.Code(c, &f.Message)
+}
+
+// Refused ends any call that the replica does not serve.
+type Refused struct {
+	schema.Refusal
+}
+
+// GetChain asks for the epoch chain and the latest head. It needs neither enrolment nor a quorum.
+type GetChain struct {
+	WithGenesis bool
+	// Epoch is the caller's newest epoch. The reply starts with the link that ends it.
+	Epoch uint64
+}
+
+// Wire implements wire.Message.
+func (m *GetChain) Wire(c *wire.Codec) {
+	c.Bool(&m.WithGenesis)
+	wire.Uint64(c, &m.Epoch)
+}
+
+// ChainReply answers GetChain. If Links has MaxLinksPerReply elements, more may follow.
+type ChainReply struct {
+	Genesis *schema.Genesis
+	Links   []schema.EpochLink
+	// Head is nil until the first batch has committed.
+	Head *schema.Head
+}
+
+// Wire implements wire.Message.
+func (m *ChainReply) Wire(c *wire.Codec) {
+	wire.Optional(c, &m.Genesis)
+	wire.List(c, &m.Links, MaxLinksPerReply)
+	wire.Optional(c, &m.Head)
+}
+
+// Submit asks the replica to commit an encoded schema.Request. Submitting it again, through any
+// replica, returns the original entry.
+type Submit struct {
+	Request []byte
+}
+
+// Wire implements wire.Message.
+func (m *Submit) Wire(c *wire.Codec) { c.Bytes(&m.Request, schema.MaxRequestLength) }
+
+// Hedge is a Submit of a request that is pending at another replica. It is refused as Overloaded
+// unless the replica is nearly idle, and it waits for a Cancel if the request is already ordered.
+type Hedge Submit
+
+// Wire implements wire.Message.
+func (m *Hedge) Wire(c *wire.Codec) { (*Submit)(m).Wire(c) }
+
+// Cancel has the call ID of a Submit or Hedge whose reply is no longer needed, and gets none itself. If that
+// request is still queued it is dropped, which saves a threshold signature after a hedge.
+type Cancel struct{}
+
+// Wire implements wire.Message.
+func (*Cancel) Wire(*wire.Codec) {}
+
+// Accepted says that a Submit is queued.
+type Accepted struct {
+	EstimatedWait time.Duration
+}
+
+// Wire implements wire.Message.
+func (m *Accepted) Wire(c *wire.Codec) { schema.WireDuration(c, &m.EstimatedWait) }
+
+// GetEstimate asks how long a Submit would wait now. A client asks before it hedges, so that a
+// cluster that is busy everywhere gets no duplicates. It needs no enrolment, and is refused as
+// Unavailable whenever a Submit would be.
+type GetEstimate struct{}
+
+// Wire implements wire.Message.
+func (*GetEstimate) Wire(*wire.Codec) {}
+
+// EstimateReply answers GetEstimate.
+type EstimateReply struct {
+	EstimatedWait time.Duration
+	// Backlogs holds the reports of up to f other members. They spare the client of a busy cluster
+	// a connection to each.
+	Backlogs []BacklogReport
+}
+
+// Wire implements wire.Message.
+func (m *EstimateReply) Wire(c *wire.Codec) {
+	schema.WireDuration(c, &m.EstimatedWait)
+	wire.List(c, &m.Backlogs, schema.MaxMembers)
+}
+
+// MinReportedWait is the estimate from which a cluster counts as busy, and a member signs a BacklogReport.
+const MinReportedWait = 500 * time.Millisecond
+
+// A BacklogReport is a member's signed estimate, at the time when its committed head had Size.
+type BacklogReport struct {
+	Member    schema.MemberID
+	Size      int64
+	Wait      time.Duration
+	Signature schema.Signature
+}
+
+// Wire implements wire.Message.
+func (r *BacklogReport) Wire(c *wire.Codec) {
+	r.Member.Wire(c)
+	wire.Int64(c, &r.Size)
+	schema.WireDuration(c, &r.Wait)
+	r.Signature.Wire(c)
+}
+
+// SignedMessage returns what the member signs.
+func (r *BacklogReport) SignedMessage(genesis schema.Hash) []byte {
+	return schema.SignedMessage("backlog", genesis, wire.Marshal(&BacklogReport{Member: r.Member, Size: r.Size, Wait: r.Wait}))
+}
+
+// Committed answers Submit, GetReceipt and GetRevocationList.
+type Committed struct {
+	Receipt schema.Receipt
+	// Signed is the DER certificate for a Submit of an Issue, whose head then has an origin
+	// signature, or the DER CRL for GetRevocationList. Otherwise it is empty.
+	Signed []byte
+}
+
+// Wire implements wire.Message.
+func (m *Committed) Wire(c *wire.Codec) {
+	m.Receipt.Wire(c)
+	c.Bytes(&m.Signed, MaxReplyLength)
+}
+
+// Sync carries a resolver's request, as package names encodes it. It needs an enrolled key.
+type Sync struct {
+	Payload []byte
+}
+
+// Wire implements wire.Message.
+func (m *Sync) Wire(c *wire.Codec) { c.Bytes(&m.Payload, MaxCallLength) }
+
+// SyncReply answers Sync.
+type SyncReply struct {
+	Payload []byte
+}
+
+// Wire implements wire.Message.
+func (m *SyncReply) Wire(c *wire.Codec) { c.Bytes(&m.Payload, MaxReplyLength) }
+
+// CheckKeys asks, for a relay, which of Keys may read names. It needs an enrolled key.
+type CheckKeys struct {
+	Keys []schema.PublicKey
+}
+
+// Wire implements wire.Message.
+func (m *CheckKeys) Wire(c *wire.Codec) { wire.List(c, &m.Keys, MaxKeysPerCheck) }
+
+// KeysReply answers CheckKeys.
+type KeysReply struct {
+	// Denied holds the keys that may not read names.
+	Denied []schema.PublicKey
+}
+
+// Wire implements wire.Message.
+func (m *KeysReply) Wire(c *wire.Codec) { wire.List(c, &m.Denied, MaxKeysPerCheck) }
+
+// GetReceipt asks for the entry at Index under the latest head. It needs an enrolled key.
+type GetReceipt struct {
+	Index int64
+}
+
+// Wire implements wire.Message.
+func (m *GetReceipt) Wire(c *wire.Codec) { wire.Int64(c, &m.Index) }
+
+// GetConsistency asks for the proof that one committed tree is a prefix of another.
+type GetConsistency struct {
+	OldSize, NewSize int64
+}
+
+// Wire implements wire.Message.
+func (m *GetConsistency) Wire(c *wire.Codec) {
+	wire.Int64(c, &m.OldSize)
+	wire.Int64(c, &m.NewSize)
+}
+
+// ConsistencyReply answers GetConsistency.
+type ConsistencyReply struct {
+	Proof schema.Proof
+}
+
+// Wire implements wire.Message.
+func (m *ConsistencyReply) Wire(c *wire.Codec) { m.Proof.Wire(c) }
+
+// GetRevocationList asks for the replica's latest CRL. It needs no enrolment.
+type GetRevocationList struct {
+	Query RevocationListQuery
+}
+
+// Wire implements wire.Message.
+func (m *GetRevocationList) Wire(c *wire.Codec) {
+	wire.Extension(c, &m.Query, func(c *wire.Codec, query *RevocationListQuery) {
+		wire.Int64(c, &query.MinIndex)
+		query.BaseHash.Wire(c)
+	})
+}
+
+// A RevocationListQuery says which CRL the caller needs, and which it has.
+type RevocationListQuery struct {
+	// MinIndex is the lowest acceptable index. With 0, only a voting member answers, and with a CRL
+	// that is at least as new as any in a head that it has cosigned.
+	MinIndex int64
+	// BaseHash, unless zero, is the SHA-256 of a TBSCertList. The reply then holds the input of
+	// pki.PatchRevocationList for that base.
+	BaseHash schema.Hash
+}
+
+// Recover hands an admin-approved recovery to a learner. The reply is a StatusReply.
+type Recover struct {
+	schema.Recovery
+}

@@ -1,0 +1,36 @@
+package protocol
+
+import (
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// MaxRecoveryRecords is the number of admin recoveries that a replica remembers.
+const MaxRecoveryRecords = 16
+
+// OfferHead gives a replica a committed head that it may have missed. The replica takes it only if its
+// log holds that tree. The reply is a ChainReply with the replica's head and no links. It needs neither
+// enrolment nor a quorum.
+type OfferHead struct {
+	schema.Head
+}
+
+// GetRecoveries asks for the records of admin recoveries. It needs neither enrolment nor a quorum.
+type GetRecoveries struct{}
+
+// Wire implements wire.Message.
+func (*GetRecoveries) Wire(*wire.Codec) {}
+
+// RecoveriesReply answers GetRecoveries.
+type RecoveriesReply struct {
+	// Records starts with the oldest.
+	Records []schema.RecoveryRecord
+	// IsPending says that the record of a further recovery still lacks its link or endorsements.
+	IsPending bool
+}
+
+// Wire implements wire.Message.
+func (m *RecoveriesReply) Wire(c *wire.Codec) {
+	wire.List(c, &m.Records, MaxRecoveryRecords)
+	c.Bool(&m.IsPending)
+}

@@ -1,0 +1,164 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/fairshare"
+)
+
+// acceptRetryInterval is the pause after a failed accept, as when the process is out of files.
+const acceptRetryInterval = 50 * time.Millisecond
+
+func (s *Server) acceptConnections() {
+	for {
+		conn, err := s.listener.Accept()
+		if s.ctx.Err() == nil && err == nil {
+			s.startHandshake(&socket{Conn: conn})
+			continue
+		}
+		if err == nil {
+			_ = conn.Close()
+		}
+		if s.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+			return
+		}
+		s.config.Logger.Warn("accept failed", "error", err)
+		time.Sleep(acceptRetryInterval)
+	}
+}
+
+// An inboundHandshake is an accepted connection that is not yet authenticated.
+type inboundHandshake struct {
+	server *Server
+	socket *socket
+	cancel context.CancelFunc
+	// release returns the admission slot that the connection holds.
+	release func()
+	// peer is nil for a client.
+	peer *peerConn
+}
+
+func (s *Server) startHandshake(socket *socket) {
+	ctx, cancel := context.WithTimeout(s.ctx, s.config.timeouts.clientHandshake)
+	h := &inboundHandshake{server: s, socket: socket, cancel: cancel, release: s.admission.addUnidentified(socket, cancel)}
+	s.goroutines.Go(func() {
+		defer cancel()
+		if err := h.run(ctx); err != nil {
+			h.release()
+			socket.abort()
+			s.handshakesFailed.Add(1)
+			s.config.Logger.Debug("inbound handshake failed", "address", socket.RemoteAddr(), "error", err)
+		}
+	})
+}
+
+// run completes the handshake and starts the connection's goroutine. That is a new one, because
+// the handshake has grown this goroutine's stack.
+func (h *inboundHandshake) run(ctx context.Context) error {
+	s := h.server
+	conn := tls.Server(h.socket, &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, GetConfigForClient: h.selectConfig})
+	err := conn.HandshakeContext(ctx)
+	h.socket.runBeforeWrite()
+	if err != nil {
+		return err
+	}
+	if h.peer == nil {
+		return s.startClient(newConn(h.socket, conn, &replicaEnd), h.release)
+	}
+	h.release()
+	h.peer.tls = conn
+	if err := h.peer.register(s.ctx); err != nil {
+		return err
+	}
+	s.goroutines.Go(h.peer.serveInbound)
+	return nil
+}
+
+// selectConfig moves the connection to the admission class of its ALPN and its ticket.
+func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	s := h.server
+	h.release()
+	isOffered := func(alpn string) bool { return slices.Contains(hello.SupportedProtos, alpn) }
+	switch {
+	case isOffered(alpnNormal), isOffered(alpnRecovery):
+		handshakes, cpu := &s.admission.unticketedPeers, &s.admission.clientCPU
+		if dialer := s.getRemote(s.trust.Load().verifyTicket(s.config.Genesis, hello.SupportedProtos)); dialer != nil {
+			handshakes, cpu = &dialer.inboundHandshakes, &s.admission.peerCPU
+		}
+		h.release = handshakes.Add(h.socket.RemoteAddr(), maxPeerHandshakes, h.cancel)
+		h.socket.setTimeout(s.config.timeouts.peerHandshake)
+		h.peer = &peerConn{server: s, socket: h.socket, inbound: true}
+		config, err := h.peer.createTLSConfig(!isOffered(alpnNormal))
+		if err != nil {
+			return nil, err
+		}
+		return config, cpu.acquire(hello.Context(), h.socket)
+	case isOffered(alpnClient) && s.config.AcceptClient != nil:
+		switch {
+		case !isOffered(alpnSpeculative):
+		case s.admission.isSaturated():
+			return nil, errors.New("replica has no capacity for a speculative handshake")
+		case !s.admission.allowSpeculative():
+			h.socket.reset() // the common case in a storm, and four packets fewer than an alert
+			return nil, ErrRateLimited
+		}
+		release := s.admission.clients.TryAdd(h.socket.RemoteAddr(), s.admission.maxClients, func() {
+			h.cancel()
+			h.socket.abort()
+		})
+		if release == nil {
+			return nil, fmt.Errorf("replica has its maximum of %d client connections", s.admission.maxClients)
+		}
+		h.release = release
+		return s.trust.Load().clientConfig, s.admission.clientCPU.acquire(hello.Context(), h.socket)
+	default:
+		return nil, fmt.Errorf("none of the %d offered ALPN protocols is served", len(hello.SupportedProtos))
+	}
+}
+
+// Handlers receive the events of one client connection, on its reader goroutine. Either may be nil.
+type Handlers struct {
+	// OnFrame receives a newly allocated payload. Blocking applies backpressure to the client.
+	OnFrame func(payload []byte)
+	// OnClose runs once, after the last OnFrame. The error is io.EOF if the client closed the
+	// connection between frames, and net.ErrClosed if the replica did.
+	OnClose func(err error)
+}
+
+func (s *Server) startClient(conn *Conn, releaseSlot func()) error {
+	conn.budget = &sourceBudget{&s.budget, fairshare.GetSource(conn.RemoteAddr())}
+	conn.output, conn.frameTimeout = &s.admission.output, s.config.timeouts.clientFrame
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return net.ErrClosed
+	}
+	s.clients[conn] = struct{}{}
+	s.counters.ClientsOpened++
+	s.goroutines.Go(func() { s.serveClient(conn, releaseSlot) })
+	return nil
+}
+
+func (s *Server) serveClient(conn *Conn, releaseSlot func()) {
+	handlers := s.config.AcceptClient(conn)
+	payload, err := conn.receive()
+	for ; err == nil; payload, err = conn.receive() {
+		if handlers.OnFrame != nil {
+			handlers.OnFrame(payload)
+		}
+	}
+	if handlers.OnClose != nil {
+		handlers.OnClose(err)
+	}
+	conn.writer.Wait()
+	releaseSlot()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.clients, conn)
+}

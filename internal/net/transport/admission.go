@@ -1,0 +1,112 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/netip"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/lomafreight/septet/internal/base/fairshare"
+	"github.com/lomafreight/septet/internal/base/httpserver"
+)
+
+const (
+	clientsPerUnidentified = 8
+	minUnidentifiedReserve = 64
+	// maxPeerHandshakes applies to the tickets of each member, and to all peers without one together.
+	maxPeerHandshakes = 32
+	// reservedFileCount is the part of the file limit that neither clients nor the HTTP listeners use.
+	reservedFileCount = 1024
+	httpListenerCount = 2
+	// Speculative handshakes get about a sixth of a core, and none while more than
+	// maxSpeculativeQueueLength handshakes wait for the CPU. See journal/sparse-hosts.md.
+	speculativeRate, speculativeBurst = 400, 200
+	maxSpeculativeQueueLength         = 64
+)
+
+// admission bounds inbound connections. Peers and clients share nothing once the ClientHello has
+// arrived, so that no number of clients can delay a peer's handshake. Each bound is divided among
+// source addresses.
+type admission struct {
+	// unidentified holds the connections whose ClientHello has not arrived.
+	unidentified fairshare.Connections
+	// unticketedPeers holds the peer handshakes without a valid ticket, as when this replica has missed
+	// the dialer's key rotation.
+	unticketedPeers fairshare.Connections
+	// clients includes those that are still in their handshake.
+	clients    fairshare.Connections
+	maxClients int
+	// unidentifiedReserve is the capacity of unidentified while every client slot is in use.
+	unidentifiedReserve int
+	peerCPU, clientCPU  cpuLimiter
+	speculative         *rate.Limiter
+	output              congestionMeter
+}
+
+func newAdmission(maxClients int) *admission {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && limit.Cur < math.MaxInt32 {
+		fileCount := max(int(limit.Cur)-reservedFileCount-httpListenerCount*httpserver.GetConnectionLimit(limit.Cur), int(limit.Cur)/2)
+		maxClients = min(maxClients, fileCount-fileCount/(clientsPerUnidentified+1))
+	}
+	cpuCount := max(1, runtime.GOMAXPROCS(0)/2)
+	return &admission{
+		unidentifiedReserve: max(minUnidentifiedReserve, maxClients/clientsPerUnidentified),
+		maxClients:          maxClients,
+		peerCPU:             cpuLimiter{slots: make(chan struct{}, cpuCount)},
+		clientCPU:           cpuLimiter{slots: make(chan struct{}, cpuCount)},
+		speculative:         rate.NewLimiter(speculativeRate, speculativeBurst),
+	}
+}
+
+// addUnidentified also uses the free client slots, so that a burst of clients that fits is not evicted.
+func (a *admission) addUnidentified(s *socket, evict func()) (remove func()) {
+	return a.unidentified.Add(s.RemoteAddr(), a.unidentifiedReserve+a.maxClients-a.clients.Len(), evict)
+}
+
+// isSaturated reports a delay. Resolvers take it as proof that this replica is as slow as their own,
+// so neither many clients nor a high rate of output is enough.
+func (a *admission) isSaturated() bool {
+	return a.clientCPU.waitingCount.Load() > maxSpeculativeQueueLength || a.output.isCongested()
+}
+
+// allowSpeculative leaves the last quarter of the client slots to clients that have no other replica.
+func (a *admission) allowSpeculative() bool {
+	return a.clients.Len() < a.maxClients-a.maxClients/4 && a.speculative.Allow()
+}
+
+// A cpuLimiter bounds the handshakes that compute at one time. Without it, thousands of runnable
+// handshakes would queue ahead of the replica's other goroutines.
+type cpuLimiter struct {
+	slots chan struct{}
+	// turns lets one handshake of each source wait for a slot, and waitingCount counts those.
+	turns        fairshare.Registry[netip.Prefix, *semaphore.Weighted]
+	waitingCount atomic.Int64
+}
+
+// acquire takes a slot until the next write to s. That write sends the server's handshake flight,
+// so a slot is never held while waiting for the network.
+func (l *cpuLimiter) acquire(ctx context.Context, s *socket) error {
+	turn, release := l.turns.Acquire(fairshare.GetSource(s.RemoteAddr()), func() *semaphore.Weighted { return semaphore.NewWeighted(1) })
+	defer release()
+	err := turn.Acquire(ctx, 1)
+	if err != nil {
+		return fmt.Errorf("wait for earlier handshakes of the same source: %w", err)
+	}
+	defer turn.Release(1)
+	l.waitingCount.Add(1)
+	defer l.waitingCount.Add(-1)
+	select {
+	case l.slots <- struct{}{}:
+		s.beforeWrite = func() { <-l.slots }
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("wait for a handshake slot: %w", ctx.Err())
+	}
+}

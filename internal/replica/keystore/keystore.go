@@ -1,0 +1,236 @@
+// Package keystore holds a replica's secrets in its key directory.
+//
+// Invariants: all secrets are in one file that is replaced atomically, so a key and the facts
+// about it never disagree; and a change is durable before the caller can act on it. The learner
+// mark and the view mark are kept here, not in the data directory, because they must survive that
+// directory's loss.
+package keystore
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/crypto/dkg"
+	"github.com/lomafreight/septet/schema"
+)
+
+const fileName = "secrets"
+
+// Keys is the content of a key directory.
+type Keys struct {
+	// Identity is the first signing key's public half. It binds a data directory to this one.
+	Identity schema.PublicKey
+	Signing  ed25519.PrivateKey
+	// Next is the key of a rotation that may already have been requested, or nil.
+	Next ed25519.PrivateKey
+	// Learner is set from a loss of data until a key generated afterwards is in force.
+	Learner   *Learner
+	Threshold dkg.Secrets
+	// PeerAddresses are the members' last known addresses, from which a replica without data
+	// fetches the epoch chain.
+	PeerAddresses []string
+}
+
+// A Learner records that the signing key may have signed votes which the replica has forgotten.
+type Learner struct {
+	// Mark is random, so that an admin recovery names one loss and cannot be replayed for the next.
+	Mark schema.Hash
+	// NextIsNewer reports that Keys.Next was generated after the mark.
+	NextIsNewer bool
+	// Recovered reports that the admins have allowed voting with the current key.
+	Recovered bool
+}
+
+// Wire implements the stored encoding.
+func (l *Learner) Wire(c *wire.Codec) {
+	l.Mark.Wire(c)
+	c.Bool(&l.NextIsNewer)
+	c.Bool(&l.Recovered)
+}
+
+// Wire implements the stored encoding.
+func (k *Keys) Wire(c *wire.Codec) {
+	c.Version(1)
+	k.Identity.Wire(c)
+	c.Bytes((*[]byte)(&k.Signing), ed25519.PrivateKeySize)
+	c.Bytes((*[]byte)(&k.Next), ed25519.PrivateKeySize)
+	if c.Decoding() && (len(k.Signing) != ed25519.PrivateKeySize || len(k.Next)%ed25519.PrivateKeySize != 0) {
+		c.Fail(fmt.Errorf("signing keys have %d and %d bytes, expected %d", len(k.Signing), len(k.Next), ed25519.PrivateKeySize))
+	}
+	wire.Optional(c, &k.Learner)
+	k.Threshold.Wire(c)
+	wire.Strings(c, &k.PeerAddresses, schema.MaxMembers, schema.MaxAddressLength)
+}
+
+// MayVote reports whether the replica remembers everything that its signing key has signed, or
+// has the admins' permission to vote regardless.
+func (k *Keys) MayVote() bool { return k.Learner == nil || k.Learner.Recovered }
+
+// A Store is an open key directory. It is not safe for concurrent use.
+type Store struct {
+	// Keys is read-only. The Store's methods replace it.
+	Keys
+	directory disk.FS
+	random    io.Reader
+}
+
+// Create generates the first signing key. It refuses a directory that already holds keys.
+func Create(directory disk.FS, random io.Reader) (*Store, error) {
+	if _, err := directory.ReadFile(fileName); !errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.Join(errors.New("key directory is already initialized"), err)
+	}
+	key, err := GenerateKey(random)
+	if err != nil {
+		return nil, err
+	}
+	store := &Store{directory: directory, random: random}
+	return store, store.save(Keys{Identity: schema.PublicKeyOf(key), Signing: key})
+}
+
+// Open reads the keys in directory. It corrects one flipped bit in memory, and Scrub in the file.
+func Open(directory disk.FS, random io.Reader) (*Store, error) {
+	data, err := directory.ReadFile(fileName)
+	if err != nil {
+		return nil, fmt.Errorf("read keys: %w", err)
+	}
+	defer clear(data)
+	encoded, isIntact := splitChecksum(data)
+	if !isIntact {
+		return nil, fmt.Errorf("file %q in the key directory is corrupt; the admins must replace this member", fileName)
+	}
+	store := &Store{directory: directory, random: random}
+	if err := wire.Unmarshal(encoded, &store.Keys); err != nil {
+		return nil, fmt.Errorf("read keys: %w", err)
+	}
+	store.Signing, store.Next = bytes.Clone(store.Signing), bytes.Clone(store.Next) // they alias data
+	return store, nil
+}
+
+// HasKeys reports whether directory holds the file that Open reads.
+func HasKeys(directory disk.FS) bool { return disk.Exists(directory, fileName) }
+
+// Rewrite stores the keys in memory again.
+func (s *Store) Rewrite() error { return s.save(s.Keys) }
+
+// Scrub rewrites the file if it differs from the keys in memory.
+func (s *Store) Scrub() (wasDamaged bool, err error) {
+	data := s.encodeFile()
+	defer clear(data)
+	return disk.ScrubFile(s.directory, fileName, data, 0o600)
+}
+
+// Close overwrites the threshold secrets in memory. The Store must not be used afterwards.
+func (s *Store) Close() { s.Threshold.EraseExcept(new(dkg.Secrets)) }
+
+// GenerateKey derives an Ed25519 key from exactly 32 bytes of random.
+func GenerateKey(random io.Reader) (ed25519.PrivateKey, error) {
+	seed := make([]byte, ed25519.SeedSize)
+	defer clear(seed)
+	if _, err := io.ReadFull(random, seed); err != nil {
+		return nil, fmt.Errorf("generate key: %w", err)
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// MarkLearner records a loss of data.
+func (s *Store) MarkLearner() error {
+	keys := s.Keys
+	keys.Learner = new(Learner)
+	if _, err := io.ReadFull(s.random, keys.Learner.Mark[:]); err != nil {
+		return fmt.Errorf("generate learner mark: %w", err)
+	}
+	return s.save(keys)
+}
+
+// MarkRecovered lets a learner vote with its current key until that key has rotated.
+func (s *Store) MarkRecovered() error {
+	keys, learner := s.Keys, *s.Learner
+	learner.Recovered, keys.Learner = true, &learner
+	return s.save(keys)
+}
+
+// PrepareRotation generates Next, unless a rotation is already pending.
+func (s *Store) PrepareRotation() (err error) {
+	if s.Next != nil {
+		return nil
+	}
+	keys := s.Keys
+	if keys.Next, err = GenerateKey(s.random); err != nil {
+		return err
+	}
+	if s.Learner != nil {
+		learner := *s.Learner
+		learner.NextIsNewer, keys.Learner = true, &learner
+	}
+	return s.save(keys)
+}
+
+// CompleteRotation makes Next the signing key and erases the old one. Call it only once the
+// boundary head that puts Next in force is durable.
+func (s *Store) CompleteRotation() error {
+	keys := s.Keys
+	keys.Signing, keys.Next = keys.Next, nil
+	if s.Learner != nil && s.Learner.NextIsNewer {
+		keys.Learner = nil
+	}
+	return s.save(keys)
+}
+
+// SetThreshold replaces the threshold secrets and erases the old ones.
+func (s *Store) SetThreshold(secrets *dkg.Secrets) error {
+	keys := s.Keys
+	keys.Threshold = *secrets
+	return s.save(keys)
+}
+
+// SetPeerAddresses replaces the members' last known addresses.
+func (s *Store) SetPeerAddresses(addresses []string) error {
+	keys := s.Keys
+	keys.PeerAddresses = addresses
+	return s.save(keys)
+}
+
+func (s *Store) save(keys Keys) error {
+	data := keys.encodeFile()
+	defer clear(data)
+	if err := disk.WriteFile(s.directory, fileName, data, 0o600); err != nil {
+		return fmt.Errorf("save keys: %w", err)
+	}
+	s.Threshold.EraseExcept(&keys.Threshold)
+	s.Keys = keys
+	return nil
+}
+
+// encodeFile uses a buffer that need not grow, so that clearing the result leaves no copy.
+func (k *Keys) encodeFile() []byte { return appendChecksum(wire.Append(make([]byte, 0, 16<<10), k)) }
+
+func appendChecksum(encoded []byte) []byte {
+	checksum := sha256.Sum256(encoded)
+	return append(encoded, checksum[:]...)
+}
+
+// splitChecksum is the inverse of appendChecksum. No peer has a copy of these files, so it corrects
+// one flipped bit in data, by a search that is quadratic in a length of about 1 KiB.
+func splitChecksum(data []byte) (encoded []byte, isIntact bool) {
+	const maxSearchLength = 16 << 10
+	encoded = data[:max(0, len(data)-sha256.Size)]
+	hasValidChecksum := func() bool {
+		checksum := sha256.Sum256(encoded)
+		return bytes.Equal(checksum[:], data[len(encoded):])
+	}
+	isIntact = hasValidChecksum()
+	for bit := 0; !isIntact && len(data) <= maxSearchLength && bit < 8*len(data); bit++ {
+		data[bit/8] ^= 1 << (bit % 8)
+		if isIntact = hasValidChecksum(); !isIntact {
+			data[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+	return encoded, isIntact
+}

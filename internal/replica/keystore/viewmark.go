@@ -1,0 +1,67 @@
+package keystore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/wire"
+)
+
+const viewMarkFileName = "view"
+
+// A ViewMark is the latest consensus view in which the replica may have voted. View 0 of any epoch
+// is implied and never stored, so only a view change writes a mark.
+type ViewMark struct {
+	Epoch, View uint64
+}
+
+// Wire implements the stored encoding.
+func (m *ViewMark) Wire(c *wire.Codec) {
+	c.Version(1)
+	wire.Uint64(c, &m.Epoch)
+	wire.Uint64(c, &m.View)
+}
+
+// Covers reports whether a replica that has stored m may vote in the view of other without storing other.
+func (m ViewMark) Covers(other ViewMark) bool {
+	return other.Epoch < m.Epoch || other.View <= m.GetView(other.Epoch)
+}
+
+// GetView returns the marked view if the mark is of epoch, and otherwise 0.
+func (m ViewMark) GetView(epoch uint64) uint64 {
+	if epoch != m.Epoch {
+		return 0
+	}
+	return m.View
+}
+
+// ReadViewMark returns the mark in a key directory, or the zero mark if there is none.
+func ReadViewMark(directory disk.FS) (ViewMark, error) {
+	data, err := directory.ReadFile(viewMarkFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return ViewMark{}, nil
+	}
+	if err != nil {
+		return ViewMark{}, fmt.Errorf("read view mark: %w", err)
+	}
+	var mark ViewMark
+	if encoded, isIntact := splitChecksum(data); !isIntact || wire.Unmarshal(encoded, &mark) != nil {
+		return ViewMark{}, fmt.Errorf("file %q in the key directory is corrupt", viewMarkFileName)
+	}
+	return mark, nil
+}
+
+// WriteViewMark replaces the mark durably. It may run concurrently with the methods of a Store.
+func WriteViewMark(directory disk.FS, mark ViewMark) error {
+	if err := disk.WriteFile(directory, viewMarkFileName, appendChecksum(wire.Marshal(&mark)), 0o600); err != nil {
+		return fmt.Errorf("save view mark: %w", err)
+	}
+	return nil
+}
+
+// ScrubViewMark rewrites the file if it differs from mark. It must not overlap with WriteViewMark.
+func ScrubViewMark(directory disk.FS, mark ViewMark) (wasDamaged bool, err error) {
+	return disk.ScrubFile(directory, viewMarkFileName, appendChecksum(wire.Marshal(&mark)), 0o600)
+}

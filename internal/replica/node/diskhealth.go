@@ -1,0 +1,95 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/net/health"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+)
+
+// keyProbeInterval is how often the key directory is tested. Nothing else may write there until a
+// leader fails, and a failure of that write would then take a second member.
+const keyProbeInterval = 10 * time.Second
+
+// The diskHealth finds the faults of the two directories that no write has reported.
+type diskHealth struct {
+	scheduler    sched.Scheduler
+	logger       *slog.Logger
+	monitor      *disk.Monitor
+	keyDirectory disk.FS
+
+	isChecking bool
+	nextProbe  time.Duration
+
+	probeErr     error
+	deletedFiles []string
+	// restoreCount counts the times that deleted secrets were stored again.
+	restoreCount uint64
+}
+
+// newDiskHealth replaces the directories of config with monitored ones.
+func newDiskHealth(config *Config, scheduler sched.Scheduler) *diskHealth {
+	monitor := disk.NewMonitor(scheduler.Now)
+	config.KeyDirectory, config.DataDirectory = monitor.Wrap(config.KeyDirectory, "keys"), monitor.Wrap(config.DataDirectory, "data")
+	return &diskHealth{scheduler: scheduler, logger: config.Logger, monitor: monitor, keyDirectory: config.KeyDirectory, nextProbe: scheduler.Now() + keyProbeInterval}
+}
+
+// checkFiles updates the findings off the loop. If the secrets were deleted it stores keys again,
+// since no peer has a copy.
+func (d *diskHealth) checkFiles(keys *keystore.Store) {
+	if d.isChecking {
+		return
+	}
+	d.isChecking = true
+	now, probeErr := d.scheduler.Now(), d.probeErr
+	isProbeDue := now >= d.nextProbe || probeErr != nil
+	if isProbeDue {
+		d.nextProbe = now + keyProbeInterval
+	}
+	var deletedFiles []string
+	var hasKeys bool
+	d.scheduler.Go(sched.Urgent, func() {
+		deletedFiles, hasKeys = d.monitor.ListDeletedFiles(), keystore.HasKeys(d.keyDirectory)
+		if isProbeDue {
+			probeErr = disk.ProbeWrite(d.keyDirectory, 4<<10)
+		}
+	}, func() {
+		d.isChecking, d.deletedFiles, d.probeErr = false, deletedFiles, probeErr
+		if !hasKeys {
+			d.restoreKeys(keys)
+		}
+	})
+}
+
+func (d *diskHealth) restoreKeys(keys *keystore.Store) {
+	d.probeErr = keys.Rewrite()
+	if d.probeErr != nil {
+		d.deletedFiles = append(d.deletedFiles, "keys/secrets")
+		return
+	}
+	d.restoreCount++
+	d.logger.Warn("keys/secrets was deleted, and has been stored again from memory")
+}
+
+func (d *diskHealth) isStalled() bool { return d.monitor.MeasureStall() >= silenceTimeout }
+
+func (d *diskHealth) getImpairments() health.Impairments {
+	return health.CannotWrite.If(d.isStalled() || d.probeErr != nil) | health.CannotRestart.If(len(d.deletedFiles) > 0)
+}
+
+func (d *diskHealth) listCauses() (causes []string) {
+	if d.isStalled() {
+		causes = append(causes, fmt.Sprintf("a write has been blocked for %v", d.monitor.MeasureStall().Round(time.Second)))
+	}
+	if d.probeErr != nil {
+		causes = append(causes, "the key directory is not writable: "+d.probeErr.Error())
+	}
+	for _, path := range d.deletedFiles {
+		causes = append(causes, path+" was deleted")
+	}
+	return causes
+}

@@ -1,0 +1,185 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lomafreight/septet/internal/crypto/issuer"
+	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// unavailableRetryDelay is the retry-after of a replica that cannot serve.
+const unavailableRetryDelay = 250 * time.Millisecond
+
+// Counters count events since the Node was opened.
+type Counters struct {
+	Batches, ViewChanges, Renewals, SnapshotsInstalled uint64
+	// SnapshotsRepaired counts the snapshots of past states that were fetched from peers.
+	SnapshotsRepaired uint64
+	// Requests are those for which this replica was the entry.
+	RequestsCommitted, RequestsRefused, OverdueRequests uint64
+	// PeerFaults counts invalid messages and shares from peers.
+	PeerFaults uint64
+	// WastedRequests counts the executed requests that added no entry.
+	WastedRequests uint64
+	// RequestDurations holds the time from the arrival of each committed request to its answer.
+	RequestDurations Histogram
+	// CommitDurations holds the time from the arrival of each proposal to its committed head.
+	CommitDurations Histogram
+}
+
+// Stats are the figures for metrics that Status does not hold.
+type Stats struct {
+	Counters
+	// Voters is the number of responsive members that vote, and Quorum the number required.
+	Voters, Quorum int
+	// Latency is the smoothed time from forwarding a request to answering it.
+	Latency time.Duration
+	Issuer  issuer.Stats
+	Names   names.ServerStats
+	Log     logstore.Stats
+	// RevocationListExpiry is the end of the CRL that the replica serves, or 0 without one.
+	RevocationListExpiry schema.Timestamp
+	// DamagedFileCount counts the damage found in files other than tiles.
+	DamagedFileCount uint64
+}
+
+// Stats returns the current figures.
+func (n *Node) Stats() Stats {
+	stats := Stats{
+		RevocationListExpiry: n.revocations.expiry,
+		Counters:             n.counters, Voters: n.peers.countVoters(), Quorum: n.chain.Latest().Quorum(),
+		Latency: n.intake.estimator.latency, Names: n.names.Stats(), Log: n.ledger.Log.Stats(), DamagedFileCount: n.ledger.CountDamagedFiles() + n.diskHealth.restoreCount,
+	}
+	stats.SnapshotsInstalled, stats.SnapshotsRepaired = n.catchUp.installedCount, n.snapshots.repairedCount
+	if n.signing.issuer != nil {
+		stats.Issuer = n.signing.issuer.Stats()
+	}
+	return stats
+}
+
+// Status describes the replica for operators.
+func (n *Node) Status() protocol.Status {
+	view := n.committer.view
+	status := protocol.Status{
+		Name: n.config.Name, WallTime: n.scheduler.WallTime().UTC(),
+		Epoch: n.chain.Epoch(), View: n.proposer.term.view, Leader: n.proposer.getLeaderName(), Size: n.committer.getSize(),
+		QueuedRequests: len(n.intake.submissions), Sharing: n.signing.sharingID,
+		CeremonyWaitingFor: n.listCeremonyLaggards(), PendingMembers: view.PendingMembers(),
+		Parameters: *view.Parameters(), Admins: *view.Admins(), Evidence: slices.Clone(n.evidence.stored),
+	}
+	status.Phase, status.WaitingFor = n.getPhase()
+	status.Backfill = n.getBackfillStatus()
+	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
+	if n.config.CountRecoveryConnections != nil {
+		status.Recovery = n.config.CountRecoveryConnections()
+	}
+	if n.selfMaintenance.certificate != nil {
+		status.CertificateExpiry = n.selfMaintenance.validity.NotAfter.Time()
+	}
+	if !n.keys.MayVote() {
+		status.LearnerMark = &n.keys.Learner.Mark
+	} else if n.keys.Learner != nil {
+		status.RecoveredMark = &n.keys.Learner.Mark
+	}
+	for _, other := range n.peers.list {
+		described := protocol.PeerStatus{Name: other.Name, Channel: other.channel, Voting: n.peers.isVoter(other), Size: other.announced.Size}
+		described.Impairments = n.peers.getPeerImpairments(other)
+		if core := n.consensus.core; core != nil {
+			described.RoundTrip, _ = core.RoundTripTime(other.ID)
+		}
+		if n.peers.isResponsive(other) {
+			described.Backfill = other.announced.Backfill
+		}
+		status.Peers = append(status.Peers, described)
+	}
+	return status
+}
+
+// getPhase returns the replica's position on the start path, and what it needs in order to serve.
+func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
+	latest := n.chain.Latest()
+	switch {
+	case n.failed:
+		return protocol.PhaseReadOnly, "free disk space, after this error: " + n.failure.Error()
+	case n.isRetired():
+		return protocol.PhaseRetired, "nothing: its signing key was rotated or removed, so the admins must replace it"
+	case n.peers.self == 0:
+		return protocol.PhaseLearner, "a membership change that adds its key " + schema.PublicKeyOf(n.keys.Signing).String()
+	case !n.startup.heard:
+		return protocol.PhaseStarting, fmt.Sprintf("a quorum of %d members; no reply from %s", latest.Quorum(), strings.Join(n.startup.listMissing(), ", "))
+	case !n.startup.isComplete():
+		return protocol.PhaseStarting, fmt.Sprintf("catch-up from size %d to %d", n.executor.tree.Size, n.committer.getTargetSize())
+	case !n.peers.isMember && !n.mayAdvanceCeremony():
+		return protocol.PhaseLearner, "its backfill of the retained log"
+	case !n.peers.isMember:
+		return protocol.PhaseLearner, "the resharing of a membership change, which waits for " + strings.Join(n.listCeremonyLaggards(), ", ")
+	case !n.keys.MayVote() && !n.hasQuorum():
+		return protocol.PhaseLearner, n.describeQuorum() + ", or an admin recovery"
+	case !n.keys.MayVote():
+		return protocol.PhaseLearner, "the rotation of its signing key, after a loss of data"
+	}
+	if phase = protocol.PhaseServing; !n.selfMaintenance.hasCertificate() {
+		phase, waitingFor = protocol.PhaseRenewing, "its transport certificate"
+	} else if !n.executor.getView().HasCertifiedQuorum(schema.TimestampOf(n.scheduler.WallTime())) {
+		phase, waitingFor = protocol.PhaseRenewing, "the transport certificates of a quorum"
+	}
+	switch {
+	case !n.hasQuorum():
+		waitingFor = n.describeQuorum()
+	case n.adminRecovery.describeAbsentSurvivors() != "":
+		waitingFor = n.adminRecovery.describeAbsentSurvivors()
+	case n.committer.view.Sharing() == nil:
+		waitingFor = "the first key generation, which waits for " + strings.Join(n.listCeremonyLaggards(), ", ")
+	}
+	return phase, waitingFor
+}
+
+func (n *Node) describeQuorum() string {
+	var absent []string
+	for _, other := range n.peers.list {
+		if !n.peers.isVoter(other) {
+			absent = append(absent, other.Name)
+		}
+	}
+	return fmt.Sprintf("a quorum of %d voting members; %d vote, and %s do not", n.chain.Latest().Quorum(), n.peers.countVoters(), strings.Join(absent, ", "))
+}
+
+func (n *Node) listCeremonyLaggards() (laggards []string) {
+	view := n.committer.view
+	if view.Ceremony() == nil {
+		return nil
+	}
+	members := schema.Membership{Members: slices.Concat(view.Membership().Members, view.PendingMembers())}
+	for _, id := range view.Ceremony().WaitingFor() {
+		if member := members.ByID(id); member != nil {
+			laggards = append(laggards, member.Name)
+		}
+	}
+	return laggards
+}
+
+func (n *Node) hasQuorum() bool {
+	return !n.failed && n.peers.countVoters() >= n.chain.Latest().Quorum()
+}
+
+// checkQuorum returns a refusal unless this replica votes and hears from a quorum of voters.
+func (n *Node) checkQuorum() *schema.Refusal {
+	if n.mayVote() && n.hasQuorum() {
+		return nil
+	}
+	return n.checkServing()
+}
+
+// checkServing returns a refusal unless the replica admits service requests.
+func (n *Node) checkServing() *schema.Refusal {
+	if phase, waitingFor := n.getPhase(); waitingFor != "" {
+		return refuseFor(unavailableRetryDelay, schema.Unavailable, "%s is %s and waits for %s", n.config.Name, phase, waitingFor)
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/wal"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/schema"
+)
+
+const walName = "wal"
+
+// Init creates a replica's keys and an empty WAL that is bound to them, and returns its signing
+// key. From then on a missing WAL means that data was lost.
+func Init(keyDirectory, dataDirectory disk.FS, random io.Reader) (schema.PublicKey, error) {
+	if _, err := dataDirectory.ReadFile(walName); err == nil {
+		return schema.PublicKey{}, errors.New("data directory is already initialized")
+	}
+	keys, err := keystore.Create(keyDirectory, random)
+	if err != nil {
+		return schema.PublicKey{}, err
+	}
+	log, err := wal.Create(dataDirectory, walName, keys.Identity[:])
+	if err != nil {
+		return schema.PublicKey{}, fmt.Errorf("create WAL: %w", err)
+	}
+	return keys.Identity, log.Close()
+}
+
+func (n *Node) openStorage() (err error) {
+	// The previous process may have ended between a rename and its sync.
+	if err := n.config.KeyDirectory.Sync(); err != nil {
+		return fmt.Errorf("sync the key directory: %w", err)
+	}
+	if n.keys, err = keystore.Open(n.config.KeyDirectory, n.config.Random); err != nil {
+		return err
+	}
+	if n.consensus.viewMark, err = keystore.ReadViewMark(n.config.KeyDirectory); err != nil {
+		n.logger.Warn("continuing without the view mark, which the next vote after a view change replaces", "error", err)
+	}
+	if err := n.openWAL(); err != nil {
+		return fmt.Errorf("open WAL: %w", err)
+	}
+	stored, err := n.openLedger()
+	if err != nil {
+		return errors.Join(fmt.Errorf("open log: %w", err), n.consensus.wal.Close())
+	}
+	n.chain = stored.Chain
+	n.adminRecovery.openStore()
+	n.executor.restore(stored)
+	n.committer.restore(stored)
+	n.diskMaintenance.restore(stored)
+	n.openStateSync(stored)
+	n.publisher.restore(stored)
+	return n.evidence.open()
+}
+
+// openWAL replaces a lost WAL only after the learner mark is durable, so that a crash in between
+// cannot hide the loss.
+func (n *Node) openWAL() error {
+	log, header, records, err := wal.Open(n.config.DataDirectory, walName)
+	switch {
+	case errors.Is(err, wal.ErrNoHeader), errors.Is(err, wal.ErrCorrupt):
+		if err := n.markLearner(err.Error()); err != nil {
+			return err
+		}
+		log, err = wal.Create(n.config.DataDirectory, walName, n.keys.Identity[:])
+	case err == nil && !bytes.Equal(header, n.keys.Identity[:]):
+		return errors.Join(errors.New("data directory belongs to another key directory"), log.Close())
+	}
+	n.consensus.wal, n.consensus.idleRecords = log, records
+	return err
+}
+
+func (n *Node) openLedger() (stored *ledger.Stored, err error) {
+	n.ledger, stored, err = ledger.Open(n.config.DataDirectory, n.config.Genesis, n.logger)
+	if !errors.Is(err, logstore.ErrCorrupt) {
+		return stored, err
+	}
+	// The discarded tail may hold entries that this replica has cosigned.
+	if err := n.markLearner(err.Error()); err != nil {
+		return nil, err
+	}
+	if err := ledger.DiscardDamagedTail(n.config.DataDirectory); err != nil {
+		return nil, err
+	}
+	n.ledger, stored, err = ledger.Open(n.config.DataDirectory, n.config.Genesis, n.logger)
+	return stored, err
+}
+
+func (n *Node) markLearner(cause string) error {
+	n.logger.Warn("data was lost; following as a learner until the signing key has rotated", "cause", cause)
+	return n.keys.MarkLearner()
+}

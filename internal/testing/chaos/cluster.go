@@ -1,0 +1,286 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// SeptetProgram is the name under which Options.Executable must behave as the septet program.
+	SeptetProgram = "septet"
+
+	// listenPortOffset plus its number is where a replica listens. Its proxy has its logged address.
+	listenPortOffset = 40
+	// Port ranges are drawn from below the ephemeral ports.
+	firstPort, portRangeCount = 22000, 100
+
+	// recoveryTimeout bounds each wait for replicas that no fault affects any more.
+	recoveryTimeout = 90 * time.Second
+	pollInterval    = 200 * time.Millisecond
+
+	behaviourFile, clockOffsetFile = "behaviour", "clock-offset"
+)
+
+var (
+	replicaNames  = []string{"r1", "r2", "r3", "r4", "r5", "r6", "r7"}
+	recorderNames = []string{"client1", "client2", "client3"}
+
+	errUnknownDialler = errors.New("no process of the run holds the socket")
+)
+
+// A cluster is a development cluster behind proxies.
+type cluster struct {
+	*devcluster.Cluster
+	fleetExecutable string
+	network         *network
+	// observer is the runner's own client, which no partition affects.
+	observer *client.Client
+	// canLie holds the replicas that run as `septet-fleet liar`, which is honest until told otherwise.
+	canLie map[string]bool
+
+	mutex     sync.Mutex
+	recorders map[string]*devcluster.Process
+}
+
+// startCluster returns a serving cluster in which every replica is the production program.
+func startCluster(ctx context.Context, options Options) (_ *cluster, err error) {
+	basePort, err := findFreePorts()
+	if err != nil {
+		return nil, err
+	}
+	septetPath := filepath.Join(options.Directory, "bin", SeptetProgram)
+	if err := errors.Join(os.Mkdir(filepath.Dir(septetPath), 0o755), os.Symlink(options.Executable, septetPath)); err != nil {
+		return nil, err
+	}
+	c := &cluster{fleetExecutable: options.Executable, canLie: map[string]bool{}, recorders: map[string]*devcluster.Process{}}
+	c.network = newNetwork(c.identifyNode)
+	c.Cluster, err = devcluster.Open(ctx, devcluster.Options{
+		Executable: septetPath, Directory: options.Directory, BasePort: basePort, CertificateLifetime: options.CertificateLifetime,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			c.close()
+		}
+	}()
+	for _, name := range replicaNames {
+		if err := c.insertProxy(name); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.Start(ctx); err != nil {
+		return nil, err
+	}
+	c.observer, err = c.NewClient()
+	return c, err
+}
+
+func findFreePorts() (int, error) {
+	for _, i := range rand.Perm(portRangeCount) {
+		basePort, freeCount := firstPort+i*devcluster.PortCount, 0
+		for freeCount < devcluster.PortCount && devcluster.CheckPortFree(basePort+freeCount) == nil {
+			freeCount++
+		}
+		if freeCount == devcluster.PortCount {
+			return basePort, nil
+		}
+	}
+	return 0, fmt.Errorf("none of %d port ranges from %d is free", portRangeCount, firstPort)
+}
+
+func (c *cluster) insertProxy(name string) error {
+	number, path := devcluster.ReplicaNumber(name), c.Path(name, "replica.toml")
+	settings, err := config.LoadReplica(path)
+	if err != nil {
+		return err
+	}
+	settings.Listen = c.Address(listenPortOffset + number)
+	encoded, err := settings.Encode()
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.ReplicaAddress(number))
+	if err != nil {
+		return err
+	}
+	c.network.addProxy(listener, name, settings.Listen)
+	return os.WriteFile(path, encoded, 0o644)
+}
+
+func (c *cluster) close() {
+	for _, process := range c.recorders {
+		process.Kill()
+	}
+	if c.observer != nil {
+		c.observer.Close()
+	}
+	c.Close()
+	c.network.close()
+}
+
+// getProcess returns the latest process of a replica or recorder, or nil.
+func (c *cluster) getProcess(name string) *devcluster.Process {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if process := c.recorders[name]; process != nil {
+		return process
+	}
+	return c.Replica(devcluster.ReplicaNumber(name))
+}
+
+// identifyNode returns the replica or recorder that has dialled connection. It returns the empty
+// name for the runner, and for any process until the recorders run, since commands set those up.
+func (c *cluster) identifyNode(connection net.Conn) (string, error) {
+	processIDs := map[string]int{"": os.Getpid()}
+	for _, name := range slices.Concat(replicaNames, recorderNames) {
+		if process := c.getProcess(name); process != nil && process.Running() {
+			processIDs[name] = process.PID()
+		}
+	}
+	name, err := findDialler(connection, processIDs)
+	if errors.Is(err, errUnknownDialler) && c.getProcess(recorderNames[len(recorderNames)-1]) == nil {
+		return "", nil
+	}
+	return name, err
+}
+
+// startReplica starts a stopped replica, as the production program unless canLie is set.
+func (c *cluster) startReplica(name string, canLie bool) (err error) {
+	number := devcluster.ReplicaNumber(name)
+	if c.canLie[name] = canLie; !canLie {
+		_, err = c.StartReplica(number)
+		return err
+	}
+	_, err = c.StartReplicaProgram(number, c.fleetExecutable, "liar", "--config", c.Path(name, "replica.toml"), "--accomplice", getAccomplice(name),
+		"--behaviour-file", c.Path(name, behaviourFile), "--clock-offset-file", c.Path(name, clockOffsetFile))
+	return err
+}
+
+// getAccomplice pairs r1 with r2, r3 with r4 and r5 with r6. That of r7 is r1, which leads next.
+func getAccomplice(name string) string {
+	return replicaNames[((devcluster.ReplicaNumber(name)-1)^1)%len(replicaNames)]
+}
+
+// writeLiarFile sets a replica's behaviours or clock offset, and restarts it if it cannot lie.
+func (c *cluster) writeLiarFile(name, file, content string) error {
+	if err := disk.WritePath(c.Path(name, file), []byte(content), 0o644); err != nil || c.canLie[name] {
+		return err
+	}
+	c.getProcess(name).Kill()
+	return c.startReplica(name, true)
+}
+
+// startRecorder enrols a host in the datacenter of the recorder's index, and records with its key.
+func (c *cluster) startRecorder(ctx context.Context, index int, options Options) error {
+	name := recorderNames[index]
+	tokenPath, configPath := c.Path(name+".token"), c.Path(name, "septet.toml")
+	if _, err := c.Run(ctx, "token", "create", devcluster.HostGroup, "--out", tokenPath, "--timeout=1m"); err != nil {
+		return err
+	}
+	datacenter := c.Genesis.Members[2*index].Datacenter
+	if _, err := c.Run(ctx, "host", "join", "--config", configPath, "--token", tokenPath, "--name", name, "--datacenter", datacenter, "--timeout=1m"); err != nil {
+		return err
+	}
+	arguments := []string{
+		"record", "--config", configPath, "--out", c.Path(name + recordSuffix), "--name", name, "--duration=0",
+		"--seed", strconv.FormatUint(options.Seed*uint64(len(recorderNames))+uint64(index), 10), "--instances=64", "--timeout=20s",
+		"--writes-per-second", fmt.Sprint(options.WriteRate / float64(len(recorderNames))), "--lookups-per-second=50", "--heads-per-second=1",
+	}
+	for number := 1 + index; number <= len(replicaNames); number += len(recorderNames) {
+		arguments = append(arguments, "--log-url", c.LogURL(number))
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	process, err := devcluster.StartProcess(c.Path(name, "recorder.log"), c.fleetExecutable, arguments...)
+	if err == nil {
+		c.recorders[name] = process
+	}
+	return err
+}
+
+// waitUntil repeats check until it returns nil, for at most recoveryTimeout.
+func waitUntil(ctx context.Context, check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, fmt.Errorf("no recovery within %v", recoveryTimeout))
+	defer cancel()
+	var lastErr error
+	for {
+		if err := check(ctx); err == nil {
+			return nil
+		} else if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if err := sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("%w: %w", err, lastErr)
+		}
+	}
+}
+
+// checkRunning returns an error if one of the named processes has exited.
+func (c *cluster) checkRunning(names []string) error {
+	for _, name := range names {
+		if process := c.getProcess(name); !process.Running() {
+			return fmt.Errorf("%s exited: %w\n%s", name, process.Wait(), process.ReadLogTail(20))
+		}
+	}
+	return nil
+}
+
+// waitUntilHealthy waits until a write commits, and the named replicas serve that write and are
+// connected to each other. It returns the leader.
+func (c *cluster) waitUntilHealthy(ctx context.Context, names []string) (leader string, err error) {
+	var receipt *schema.Receipt
+	err = waitUntil(ctx, func(ctx context.Context) (err error) {
+		if err := c.checkRunning(names); err != nil {
+			return err
+		}
+		if receipt == nil {
+			if receipt, err = c.observer.Register(ctx, schema.InstanceName{Service: "probe", Instance: "runner"}, "10.0.0.1:1"); err != nil {
+				return err
+			}
+		}
+		members, err := c.observer.GetStatus(ctx)
+		for _, member := range members {
+			if slices.Contains(names, member.Member.Name) {
+				if err = errors.Join(err, checkStatus(member, receipt.Head.Size, names)); err == nil {
+					leader = member.Status.Leader
+				}
+			}
+		}
+		return err
+	})
+	return leader, err
+}
+
+func checkStatus(member client.MemberStatus, minSize int64, peerNames []string) error {
+	name, status := member.Member.Name, member.Status
+	if member.Err != nil {
+		return fmt.Errorf("%s: %w", name, member.Err)
+	}
+	if status.Phase != protocol.PhaseServing || status.Size < minSize {
+		return fmt.Errorf("%s is %s at size %d, expected serving at %d; it waits for %q", name, status.Phase, status.Size, minSize, status.WaitingFor)
+	}
+	for _, peer := range status.Peers {
+		if peer.Channel == protocol.ChannelDown && peer.Name != name && slices.Contains(peerNames, peer.Name) {
+			return fmt.Errorf("%s has no connection to %s", name, peer.Name)
+		}
+	}
+	return nil
+}

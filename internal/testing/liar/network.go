@@ -1,0 +1,127 @@
+package liar
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/crypto/issuer"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A packet is a decoded message to or from a peer, which behaviours may modify.
+type packet struct {
+	peer schema.MemberID
+	// message is the innermost: a pbft.Message, an issuer.Message, a *names.PeerMessage or else a
+	// node.Message. Wrap puts it back in its envelope.
+	message wire.Message
+	wrap    func(wire.Message) node.Message
+
+	isDropped bool
+	delay     time.Duration
+}
+
+// decodePacket returns nil if payload is malformed. The result does not alias payload.
+func decodePacket(peer schema.MemberID, payload []byte) *packet {
+	outer, err := node.Messages.Unmarshal(bytes.Clone(payload))
+	p := &packet{peer: peer, message: outer, wrap: func(m wire.Message) node.Message { return m }}
+	switch outer := outer.(type) {
+	case *node.Consensus:
+		var envelope pbft.Envelope
+		envelope, err = pbft.DecodeMessage(outer.Payload)
+		p.message, p.wrap = envelope.Message, func(m wire.Message) node.Message { return wrapConsensus(envelope.Epoch, m) }
+	case *node.Signing:
+		p.message, err = issuer.Messages.Unmarshal(outer.Payload)
+		p.wrap = func(m wire.Message) node.Message { return &node.Signing{Payload: issuer.Messages.Marshal(m)} }
+	case *node.Freshness:
+		p.message, p.wrap = new(names.PeerMessage), func(m wire.Message) node.Message { return &node.Freshness{Payload: wire.Marshal(m)} }
+		err = wire.Unmarshal(outer.Payload, p.message)
+	}
+	if err != nil {
+		return nil
+	}
+	return p
+}
+
+func (p *packet) encode() []byte { return node.Messages.Marshal(p.wrap(p.message)) }
+
+// drop returns true, so that a hook can return its result.
+func (p *packet) drop() bool {
+	p.isDropped = true
+	return true
+}
+
+func wrapConsensus(epoch uint64, message pbft.Message) node.Message {
+	return &node.Consensus{Payload: pbft.EncodeMessage(epoch, message)}
+}
+
+// A lyingNetwork is the node.Network of the honest node inside a Liar.
+type lyingNetwork struct {
+	node.Network
+	liar *Liar
+}
+
+func (n lyingNetwork) Update(directory transport.Directory) {
+	n.liar.directory = directory
+	n.Network.Update(directory)
+}
+
+func (n lyingNetwork) Send(to schema.MemberID, lane transport.Lane, payload []byte) {
+	l := n.liar
+	l.filterPacket(to, payload, func(b *behaviour) packetHook { return b.onSend }, func(payload []byte) { n.Network.Send(to, lane, payload) })
+}
+
+// Receive replaces node.Node.Receive.
+func (l *Liar) Receive(from schema.MemberID, payload []byte) {
+	l.filterPacket(from, payload, func(b *behaviour) packetHook { return b.onReceive }, func(payload []byte) { l.Node.Receive(from, payload) })
+}
+
+// filterPacket passes payload through one hook of each behaviour, and delivers what remains.
+func (l *Liar) filterPacket(peer schema.MemberID, payload []byte, getHook func(*behaviour) packetHook, deliver func([]byte)) {
+	var p *packet
+	l.applyPlan(func(b *behaviour) bool {
+		hook := getHook(b)
+		if hook != nil && p == nil {
+			p = decodePacket(peer, payload)
+		}
+		return hook != nil && p != nil && !p.isDropped && hook(l, p)
+	})
+	switch {
+	case p == nil:
+		deliver(payload)
+	case p.isDropped:
+	case p.delay > 0:
+		l.config.Scheduler.After(p.delay, func() { deliver(p.encode()) })
+	default:
+		deliver(p.encode())
+	}
+}
+
+// send bypasses the behaviours.
+func (l *Liar) send(to schema.MemberID, message node.Message) {
+	l.config.Network.Send(to, transport.LaneControl, node.Messages.Marshal(message))
+}
+
+func (l *Liar) broadcast(message node.Message) { l.broadcastPayload(node.Messages.Marshal(message)) }
+
+func (l *Liar) broadcastPayload(payload []byte) {
+	for _, peer := range l.directory.Peers {
+		l.config.Network.Send(peer.ID, transport.LaneControl, payload)
+	}
+}
+
+// A shiftedClock is the Scheduler of the honest node inside a Liar.
+type shiftedClock struct {
+	sched.Scheduler
+	offset atomic.Int64
+}
+
+func (c *shiftedClock) WallTime() time.Time {
+	return c.Scheduler.WallTime().Add(time.Duration(c.offset.Load()))
+}

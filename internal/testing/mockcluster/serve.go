@@ -1,0 +1,157 @@
+package mockcluster
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// idleEstimate is the wait that an honest replica estimates.
+const idleEstimate = 10 * time.Millisecond
+
+// Refuse returns the reply that refuses a call.
+func Refuse(code schema.RefusalCode, reason string) protocol.Message {
+	return &protocol.Refused{Refusal: *schema.Refuse(code, "%s", reason)}
+}
+
+func (c *Cluster) serveCall(id schema.MemberID, session *names.Session, message protocol.Message, reply func(protocol.Message)) {
+	switch call := message.(type) {
+	case *protocol.GetChain:
+		links := c.log.Chain.LinksFrom(call.Epoch)
+		chain := &protocol.ChainReply{Links: links[:min(len(links), protocol.MaxLinksPerReply)], Head: c.log.Head}
+		if call.WithGenesis {
+			chain.Genesis = c.log.Chain.Genesis()
+		}
+		reply(chain)
+	case *protocol.GetStatus, *protocol.Recover:
+		reply(&protocol.StatusReply{JSON: fmt.Appendf(nil, `{"name":"r%d","size":%d}`, id, c.log.Head.Size)})
+	case *protocol.GetRecoveries:
+		reply(&protocol.RecoveriesReply{})
+	case *protocol.GetEstimate:
+		reply(&protocol.EstimateReply{EstimatedWait: idleEstimate})
+	case *protocol.Submit:
+		reply(&protocol.Accepted{EstimatedWait: idleEstimate})
+		reply(c.submit(call.Request))
+	case *protocol.Hedge:
+		reply(Refuse(schema.Overloaded, "the mock takes no hedges"))
+	case *protocol.GetReceipt:
+		if call.Index >= c.log.Head.Size {
+			reply(Refuse(schema.NotFound, "index is beyond the head"))
+			return
+		}
+		reply(c.newCommitted(logged{index: call.Index}))
+	case *protocol.GetConsistency:
+		reply(&protocol.ConsistencyReply{Proof: c.log.ProveConsistency(call.OldSize, call.NewSize)})
+	case *protocol.GetRevocationList:
+		list := c.revocationList
+		if call.Query.BaseHash != (schema.Hash{}) {
+			list.signed = pki.DiffRevocationLists(c.revocationListTBS[call.Query.BaseHash], list.signed)
+		}
+		reply(c.newCommitted(list))
+	case *protocol.Sync:
+		session.HandleSync(call.Payload, func(payload []byte, refusal *schema.Refusal) {
+			if refusal != nil {
+				reply(&protocol.Refused{Refusal: *refusal})
+			} else {
+				reply(&protocol.SyncReply{Payload: payload})
+			}
+		})
+	}
+}
+
+func (c *Cluster) newCommitted(entry logged) protocol.Message {
+	return &protocol.Committed{Receipt: *c.log.BuildReceipt(entry.index), Signed: entry.signed}
+}
+
+func (c *Cluster) submit(encoded []byte) protocol.Message {
+	request, err := schema.ParseRequest(encoded)
+	if err != nil {
+		return Refuse(schema.Malformed, err.Error())
+	}
+	id := request.ID(c.GenesisHash)
+	if original, found := c.committed[id]; found {
+		return c.newCommitted(original)
+	}
+	if request.Expiry < c.log.Age {
+		return Refuse(schema.Expired, "the request has expired")
+	}
+	if !c.apply(request) {
+		return Refuse(schema.Superseded, "a later request has committed")
+	}
+	var entry logged
+	if _, isIssue := request.Operation.(*schema.Issue); isIssue {
+		c.log.Time = schema.TimestampOf(time.Now())
+		entry.index, entry.signed = c.log.AppendCertificate(request)
+	} else {
+		entry.index = c.log.Append(&schema.ChangeEntry{Request: *request})
+	}
+	c.committed[id] = entry
+	c.commit()
+	return c.newCommitted(entry)
+}
+
+// apply updates the name trie. It returns false if the request is superseded.
+func (c *Cluster) apply(request *schema.Request) bool {
+	endpoint, isRemoval := schema.Endpoint{Datacenter: c.datacenters[request.Author]}, false
+	switch operation := request.Operation.(type) {
+	case *schema.Issue:
+		endpoint.InstanceName, endpoint.Address = operation.Name, operation.Address
+	case *schema.Register:
+		endpoint.InstanceName, endpoint.Address = operation.Name, operation.Address
+	case *schema.Deregister:
+		endpoint.InstanceName, isRemoval = operation.Name, true
+	case *schema.Enroll:
+		c.datacenters[operation.HostKey] = operation.Datacenter
+		return true
+	default:
+		return true
+	}
+	if request.Sequence <= c.sequences[endpoint.InstanceName] {
+		return false
+	}
+	c.sequences[endpoint.InstanceName] = request.Sequence
+	editor := c.nameTrie.Edit()
+	if isRemoval {
+		editor.Delete(names.Key(endpoint.InstanceName))
+	} else if endpoint.Address != "" {
+		editor.Set(names.Key(endpoint.InstanceName), wire.Marshal(&endpoint))
+	}
+	c.nameTrie = editor.Commit()
+	return true
+}
+
+func (c *Cluster) appendRevocationList(indexes ...int64) {
+	c.revocationList.index, c.revocationList.signed = c.log.AppendRevocationList(slices.Sorted(slices.Values(indexes))...)
+	tbs, _, _ := pki.Split(c.revocationList.signed)
+	c.revocationListTBS[sha256.Sum256(tbs)] = tbs
+	if !c.omitsAnnouncements {
+		editor, endpoint := c.nameTrie.Edit(), names.MakeRevocationListEndpoint(c.revocationList.index)
+		editor.Set(names.Key(endpoint.InstanceName), wire.Marshal(endpoint))
+		c.nameTrie = editor.Commit()
+	}
+}
+
+// OmitAnnouncements removes the index of the latest CRL from the name trie, as under state version 1.
+func (c *Cluster) OmitAnnouncements() {
+	c.runOnLoop(func() {
+		editor := c.nameTrie.Edit()
+		editor.Delete(names.Key(names.MakeRevocationListEndpoint(0).InstanceName))
+		c.nameTrie, c.omitsAnnouncements = editor.Commit(), true
+		c.commit()
+	})
+}
+
+func (c *Cluster) commit() {
+	c.log.NameRoot = c.nameTrie.Root()
+	head := c.log.Commit()
+	for _, r := range c.replicas {
+		r.names.SetHead(head, c.nameTrie)
+	}
+}

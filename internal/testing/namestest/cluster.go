@@ -1,0 +1,252 @@
+// Package namestest runs the name servers of a cluster on one scheduler, without consensus or
+// sockets, for tests and benchmarks of resolvers.
+package namestest
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+	"github.com/lomafreight/septet/verify/verifytest"
+)
+
+// A Cluster is seven replicas that share one log. Use it on its scheduler's loop.
+type Cluster struct {
+	Scheduler sched.Scheduler
+	Log       *verifytest.Log
+	Trie      trie.Trie
+	// Replicas[i] is the member with ID i+1.
+	Replicas []*Replica
+	// Delay is the one-way delay of every message.
+	Delay time.Duration
+	// DropPeerMessage, if set, decides the loss of each message between replicas.
+	DropPeerMessage func() bool
+
+	// logMutex orders the servers' workers with appends to Log.
+	logMutex    sync.RWMutex
+	clientCount byte
+}
+
+// Faults are those that both a Replica and a Relay can have.
+type Faults struct {
+	// Down discards every message to the server.
+	Down bool
+	// AlterRequest and AlterReply, if set, modify what the server receives and sends.
+	AlterRequest func(*names.SyncRequest)
+	AlterReply   func(*names.SyncReply)
+	// ReplyDelay is added to the delay of the server's replies to syncs.
+	ReplyDelay time.Duration
+	// IsCongested is what the server's network reports.
+	IsCongested bool
+}
+
+// A Replica is one member. Its fields inject faults.
+type Replica struct {
+	Faults
+	ID     schema.MemberID
+	Server *names.Server
+	// Lagging withholds new heads from the replica.
+	Lagging bool
+	// Key is nil for a replica that cannot attest. CosignedSize is the size that it attests.
+	Key          ed25519.PrivateKey
+	CosignedSize int64
+	// AheadHints counts the calls of OnPeerAhead.
+	AheadHints int
+
+	membership *schema.Membership
+}
+
+// NewCluster returns a Cluster with an empty name trie.
+func NewCluster(scheduler sched.Scheduler, delay time.Duration) *Cluster {
+	c := &Cluster{Scheduler: scheduler, Log: verifytest.NewLog(7), Delay: delay}
+	for _, member := range c.Log.Chain.Latest().Members {
+		replica := &Replica{ID: member.ID}
+		replica.Server = names.NewServer(names.ServerConfig{
+			Scheduler:  scheduler,
+			Genesis:    c.Log.Chain.GenesisHash(),
+			Self:       func() schema.MemberID { return replica.ID },
+			Membership: func() *schema.Membership { return replica.membership },
+			Attest:     func() (int64, ed25519.PrivateKey) { return replica.CosignedSize, replica.Key },
+			ProveConsistency: func(oldSize, newSize int64) (schema.Proof, error) {
+				c.logMutex.RLock()
+				defer c.logMutex.RUnlock()
+				return c.Log.ProveConsistency(oldSize, newSize), nil
+			},
+			Send:        func(to schema.MemberID, payload []byte) { c.sendToPeer(replica.ID, c.Replicas[to-1], payload) },
+			OnPeerAhead: func(schema.MemberID, int64) { replica.AheadHints++ },
+			IsCongested: func() bool { return replica.IsCongested },
+		})
+		c.Replicas = append(c.Replicas, replica)
+	}
+	c.PublishHead()
+	return c
+}
+
+func (c *Cluster) sendToPeer(from schema.MemberID, to *Replica, payload []byte) {
+	if c.DropPeerMessage != nil && c.DropPeerMessage() {
+		return
+	}
+	c.Scheduler.After(c.Delay, func() {
+		if !to.Down {
+			if err := to.Server.Receive(from, payload); err != nil {
+				panic(err)
+			}
+		}
+	})
+}
+
+// PublishHead gives the log's head and keys to every replica that is not lagging.
+func (c *Cluster) PublishHead() {
+	for _, replica := range c.Replicas {
+		if !replica.Lagging {
+			replica.Key, replica.CosignedSize, replica.membership = c.Log.Keys[replica.ID], c.Log.Head.Size, c.Log.Chain.Latest()
+			replica.Server.SetHead(c.Log.Head, c.Trie)
+		}
+	}
+}
+
+// Commit commits one batch that sets endpoints, or removes those whose Address is empty.
+func (c *Cluster) Commit(endpoints ...schema.Endpoint) {
+	editor := c.Trie.Edit()
+	for _, endpoint := range endpoints {
+		if key := names.Key(endpoint.InstanceName); endpoint.Address == "" && endpoint.Service != names.DualStackService {
+			editor.Delete(key)
+		} else {
+			editor.Set(key, wire.Append(nil, &endpoint))
+		}
+	}
+	c.Trie = editor.Commit()
+	c.logMutex.Lock()
+	c.Log.NameRoot = c.Trie.Root()
+	c.Log.Commit()
+	c.logMutex.Unlock()
+	c.PublishHead()
+}
+
+// MakeEndpoints returns the instances i0, i1 and so on of service, with distinct IPv4 addresses, in
+// the datacenters dc1 to dc3 by turns.
+func MakeEndpoints(service string, count int) []schema.Endpoint {
+	endpoints := make([]schema.Endpoint, count)
+	for i := range endpoints {
+		endpoints[i] = schema.Endpoint{
+			InstanceName: schema.InstanceName{Service: service, Instance: fmt.Sprintf("i%d", i)},
+			Address:      fmt.Sprintf("10.0.%d.%d:8443", i/250, 1+i%250),
+			Datacenter:   fmt.Sprintf("dc%d", 1+i%3),
+		}
+	}
+	return endpoints
+}
+
+// A Client implements names.Cluster. It prefers the members in order of ID.
+type Client struct {
+	// SyncCount counts requests to replicas, and ReplyLength the bytes of all replies.
+	SyncCount, ReplyLength int
+	// FetchCount counts the consistency proofs that a relay has fetched.
+	FetchCount int
+	// IsPartitioned discards the requests to replicas.
+	IsPartitioned bool
+
+	cluster  *Cluster
+	chain    *verify.Chain
+	sessions map[schema.MemberID]*names.Session
+}
+
+func (c *Cluster) newClient() *Client {
+	c.clientCount++
+	return &Client{cluster: c, chain: c.Log.Chain, sessions: map[schema.MemberID]*names.Session{}}
+}
+
+// NewResolver returns a Resolver that uses relays, and its Client. Config needs only its options.
+func (c *Cluster) NewResolver(config names.ResolverConfig, relays ...*Relay) (*names.Resolver, *Client) {
+	client := c.newClient()
+	for _, relay := range relays {
+		config.Relays = append(config.Relays, &relayClient{client, relay, relay.NewSession()})
+	}
+	config.Scheduler, config.Cluster, config.Random = c.Scheduler, client, rand.NewChaCha8([32]byte{c.clientCount})
+	resolver, err := names.NewResolver(config)
+	if err != nil {
+		panic(err)
+	}
+	return resolver, client
+}
+
+// Reconnect closes every session, so that the next sync opens a new one.
+func (c *Client) Reconnect() {
+	for id, session := range c.sessions {
+		session.Close()
+		delete(c.sessions, id)
+	}
+}
+
+// Chain implements names.Cluster.
+func (c *Client) Chain() *verify.Chain { return c.chain }
+
+// ExtendChain implements names.Cluster.
+func (c *Client) ExtendChain(_ schema.MemberID, done func(error)) {
+	c.cluster.Scheduler.After(2*c.cluster.Delay, func() {
+		c.chain = c.cluster.Log.Chain
+		done(nil)
+	})
+}
+
+// RankMembers implements names.Cluster.
+func (c *Client) RankMembers() (ids []schema.MemberID) {
+	for _, member := range c.chain.Latest().Members {
+		ids = append(ids, member.ID)
+	}
+	return ids
+}
+
+// Sync implements names.Cluster.
+func (c *Client) Sync(member schema.MemberID, payload []byte, _ bool, reply func([]byte, error)) {
+	if c.SyncCount++; c.IsPartitioned {
+		return
+	}
+	replica := c.cluster.Replicas[member-1]
+	c.deliverSync(&replica.Faults, payload, reply, func() *names.Session {
+		if c.sessions[member] == nil {
+			c.sessions[member] = replica.Server.NewSession()
+		}
+		return c.sessions[member]
+	})
+}
+
+func (c *Client) deliverSync(faults *Faults, payload []byte, reply func([]byte, error), getSession func() *names.Session) {
+	scheduler := c.cluster.Scheduler
+	scheduler.After(c.cluster.Delay, func() {
+		if faults.Down {
+			return
+		}
+		getSession().HandleSync(alterMessage(payload, faults.AlterRequest), func(payload []byte, refusal *schema.Refusal) {
+			scheduler.After(c.cluster.Delay+faults.ReplyDelay, func() {
+				if c.ReplyLength += len(payload); refusal != nil {
+					reply(nil, errors.Join(refusal))
+				} else {
+					reply(alterMessage(payload, faults.AlterReply), nil)
+				}
+			})
+		})
+	})
+}
+
+func alterMessage[T any, P wire.Pointer[T]](payload []byte, alter func(P)) []byte {
+	if alter == nil {
+		return payload
+	}
+	message := P(new(T))
+	if err := wire.Unmarshal(slices.Clone(payload), message); err != nil {
+		panic(err)
+	}
+	alter(message)
+	return wire.Marshal(message)
+}

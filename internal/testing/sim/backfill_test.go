@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/net/health"
+	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/schema"
+)
+
+// bootWithBundles returns a cluster whose log has bundleCount full bundles in files.
+func bootWithBundles(t *testing.T, bundleCount int) (*Cluster, *Workload) {
+	t.Helper()
+	cluster := newCluster(t)
+	workload, err := cluster.Boot(0)
+	require(t, err)
+	for range bundleCount {
+		workload.FloodRegistrations(cluster.Replicas[0], logstore.TileWidth)
+		require(t, cluster.RunFor(time.Second))
+	}
+	return cluster, workload
+}
+
+func requireWholeLog(t *testing.T, replica *Replica) {
+	t.Helper()
+	log := replica.Node.Log()
+	_, err := log.ReadEntries(0, log.Size(), 1<<30)
+	require(t, err)
+}
+
+func waitForBackfill(t *testing.T, replica *Replica) {
+	t.Helper()
+	require(t, replica.cluster.RunUntil(10*time.Second, replica.Name+" holds the retained log", func() bool {
+		return replica.Node.Status().Impairments&health.LacksLog == 0
+	}))
+}
+
+// The new members start from a snapshot, their backfill is slow, and each old member is destroyed as
+// soon as its removal is in force.
+func TestReplacingAllMembersKeepsTheLog(t *testing.T) {
+	cluster, workload := bootWithBundles(t, 2)
+	var blockedUntil time.Duration
+	interceptWithoutEntries(cluster, func(_, _ *Replica, message node.Message) bool {
+		return !isType[*node.Tiles](message) || cluster.Now() >= blockedUntil
+	})
+	var members []*Replica
+	for removed := range slices.Chunk(cluster.Replicas[:7], 2) {
+		blockedUntil = cluster.Now() + 6*time.Second
+		members = replace(t, workload, removed, len(removed))
+		crashAll(removed...)
+	}
+	crashAll(members...)
+	startAll(members...)
+	for _, member := range members {
+		requireWholeLog(t, member)
+	}
+}
+
+func TestNewMemberHoldsAReplayStartOfAPrunedLog(t *testing.T) {
+	cluster, workload := bootPruningCluster(t)
+	require(t, cluster.RunUntil(time.Minute, "entries are pruned", func() bool { return cluster.Replicas[6].Node.Log().FirstIndex() > 0 }))
+	replace(t, workload, cluster.Replicas[6:7], 1)
+	added := cluster.Replicas[7]
+	if scenario := (&repairScenario{T: t}); !scenario.hasReplayStart(added) {
+		t.Errorf("%s is a member without a replay start", added.Name)
+	}
+}
+
+func TestMemberWithoutTheLogAddsNothingToTheMargin(t *testing.T) {
+	cluster, workload := bootWithBundles(t, 2)
+	interceptWithoutEntries(cluster, func(_, _ *Replica, message node.Message) bool { return !isType[*node.Tiles](message) })
+	wiped, observer := cluster.Replicas[6], cluster.Replicas[0]
+	wiped.WipeData()
+	requireRejoin(t, workload, wiped)
+	require(t, cluster.RunFor(2*time.Second))
+	if margin, backfill := observer.Node.Status().Margin, wiped.Node.Status().Backfill; margin != 1 || backfill == nil || backfill.MissingTiles != 4 {
+		t.Fatalf("the margin is %d and the backfill is at %v, expected 1 and 0 of 4 tiles", margin, backfill)
+	}
+
+	// A removal also waits for it.
+	require(t, workload.Administer(&schema.ChangeMembership{Remove: []string{cluster.Replicas[1].Name}}))
+	require(t, cluster.RunFor(2*time.Second))
+	if len(getMembership(cluster).Members) != 7 {
+		t.Fatal("a member was removed while another lacked the log")
+	}
+	cluster.Network.Intercept = nil
+	require(t, cluster.RunUntil(20*time.Second, "the removal is in force", func() bool { return len(getMembership(cluster).Members) == 6 }))
+	requireWholeLog(t, wiped)
+}
+
+func TestClusterThatHasLostEntriesCanReplaceAMember(t *testing.T) {
+	cluster, workload := bootWithBundles(t, 2)
+	interceptWithoutEntries(cluster, func(_, _ *Replica, message node.Message) bool { return !isType[*node.Tiles](message) })
+	for _, replica := range cluster.Replicas {
+		replica.WipeData()
+		requireRejoin(t, workload, replica)
+	}
+	cluster.Network.Intercept = nil
+	added := cluster.AddReplica()
+	added.Start()
+	require(t, workload.Administer(&schema.ChangeMembership{Remove: []string{"r7"}, Add: []schema.Member{added.Member}}))
+	require(t, cluster.WaitUntilServing(90*time.Second, added))
+	if margin := added.Node.Status().Margin; margin >= 0 {
+		t.Errorf("the margin is %d, expected a negative one", margin)
+	}
+}
+
+// Each source holds a different bundle, and two announce that everything is pruned.
+func TestBackfillCombinesTheTilesOfSeveralSources(t *testing.T) {
+	cluster, workload := bootWithBundles(t, 4)
+	cluster.Lie(cluster.Replicas[4:6], "force-snapshot")
+	interceptWithoutEntries(cluster, func(from, to *Replica, message node.Message) bool {
+		reply, isTiles := message.(*node.Tiles)
+		if isTiles {
+			reply.Tiles = slices.DeleteFunc(reply.Tiles, func(tile node.Tile) bool { return cluster.Replicas[tile.Index] != from })
+			deliverAfter(0, from, to, reply)
+		}
+		return !isTiles
+	})
+	wiped := cluster.Replicas[6]
+	wiped.WipeData()
+	requireRejoin(t, workload, wiped)
+	waitForBackfill(t, wiped)
+	requireWholeLog(t, wiped)
+}
+
+// requireHistoryBelow checks the log age between the first stored entry of replica and its committed head.
+func requireHistoryBelow(t *testing.T, replica *Replica, maxAge time.Duration) {
+	t.Helper()
+	log := replica.Node.Log()
+	entries, err := log.ReadEntries(log.FirstIndex(), log.Size(), 1<<30)
+	require(t, err)
+	entry, err := schema.ParseEntry(entries[slices.IndexFunc(entries, schema.IsSeal)])
+	require(t, err)
+	seal, _ := entry.(*schema.Seal)
+	if age := replica.Node.CommittedView().Seal().Age - seal.Age; age > maxAge {
+		t.Errorf("%s stores %v of entries from index %d, expected at most %v", replica.Name, age, log.FirstIndex(), maxAge)
+	}
+}
+
+// One member claims to have pruned nothing, and serves valid bundles that the others have pruned.
+func TestOnePeerCannotMakeBackfillExceedTheRetention(t *testing.T) {
+	cluster, workload := bootPruningCluster(t)
+	require(t, cluster.RunFor(4*shortRetention))
+	faulty, joiner := cluster.Replicas[1], cluster.Replicas[3]
+	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
+		switch message, _ := decodePayload(payload); message := message.(type) {
+		case *node.Announce:
+			if from == faulty {
+				message.FirstIndex = 0
+				payload = node.Messages.Marshal(message)
+			}
+		case *node.FetchTiles:
+			if to == faulty {
+				bundles := slices.DeleteFunc(message.Tiles, func(tile node.Tile) bool { return tile.Level > 0 })
+				for i := range bundles {
+					bundles[i].Data = logstore.EncodeBundle(cluster.Entries()[bundles[i].Index*logstore.TileWidth:][:logstore.TileWidth])
+				}
+				deliverAfter(0, to, from, &node.Tiles{Tiles: bundles})
+				return nil
+			}
+		}
+		return [][]byte{payload}
+	}
+	joiner.WipeData()
+	requireRejoin(t, workload, joiner)
+	waitForBackfill(t, joiner)
+	requireHistoryBelow(t, joiner, 3*shortRetention)
+}
+
+func TestSuccessiveRejoinsDoNotExceedTheRetention(t *testing.T) {
+	cluster, workload := bootPruningCluster(t)
+	for _, joiner := range cluster.Replicas[1:] {
+		require(t, cluster.RunFor(7*shortRetention/10))
+		joiner.WipeData()
+		requireRejoin(t, workload, joiner)
+		waitForBackfill(t, joiner)
+		requireNothingYoungPruned(t, cluster, joiner, shortRetention)
+	}
+	require(t, cluster.RunFor(shortRetention/2))
+	requireHistoryBelow(t, cluster.Replicas[6], 3*shortRetention)
+}
+
+// No peer has the entries that follow the old log of the returning member, although they are younger
+// than the new retention.
+func TestBackfillEndsAfterTheRetentionIsRaised(t *testing.T) {
+	cluster, workload := bootPruningCluster(t)
+	returning := cluster.Replicas[6]
+	require(t, cluster.RunUntil(time.Minute, "entries are pruned", func() bool { return returning.Node.Log().FirstIndex() > 0 }))
+	returning.Crash()
+	require(t, cluster.RunFor(3*shortRetention))
+	parameters := cluster.Genesis.Parameters
+	parameters.Retention = 90 * 24 * time.Hour
+	require(t, workload.Administer(&schema.SetParameters{Parameters: parameters}))
+	returning.Start()
+	require(t, cluster.WaitUntilServing(10*time.Second, returning))
+	waitForBackfill(t, returning)
+	requireReplayFromSnapshot(t, returning)
+}

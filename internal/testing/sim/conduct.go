@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/log/evidence"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A voteKey is a position at which a key may sign one digest.
+type voteKey struct {
+	signer schema.PublicKey
+	pbft.Statement
+}
+
+// checkMessage checks what an honest replica signs. A fork needs several faults at once, so these
+// checks fail in far more runs than the comparison of logs.
+func (k *checker) checkMessage(sender *process, payload []byte) {
+	if sender.replica.IsFaulty || bytes.Equal(payload, sender.lastPayload) {
+		return
+	}
+	sender.lastPayload = payload
+	message, err := node.Messages.Unmarshal(payload)
+	if !k.cluster.require(err) {
+		return
+	}
+	name := sender.replica.Name
+	switch message := message.(type) {
+	case *node.Consensus:
+		envelope, err := pbft.DecodeMessage(message.Payload)
+		k.cluster.require(err)
+		switch inner := envelope.Message.(type) {
+		case *pbft.Vote:
+			k.checkVote(sender, inner)
+		case *pbft.Proposal:
+			k.checkVote(sender, &inner.Vote)
+		case *pbft.ViewChange:
+			k.checkVote(sender, &inner.Vote)
+		}
+	case *node.Cosign:
+		k.checkVoter(sender, "cosignature")
+		if size := sender.node.Log().Size(); message.Size > size {
+			k.cluster.violate("%s cosigns size %d with %d durable entries", name, message.Size, size)
+		}
+		sender.replica.cosignedSize = max(sender.replica.cosignedSize, message.Size)
+	case *node.Freshness:
+		var inner names.PeerMessage
+		if k.cluster.require(wire.Unmarshal(message.Payload, &inner)) && inner.Attestation != nil {
+			k.checkVoter(sender, "attestation")
+			// A key attests only for heads from the boundary that put it in force.
+			attested := max(inner.Attestation.Size, findFirstSizeOfKey(sender))
+			if cosigned := sender.replica.cosignedSize; attested < cosigned {
+				k.cluster.violate("%s attests size %d after it has cosigned size %d", name, inner.Attestation.Size, cosigned)
+			}
+		}
+	}
+}
+
+func findFirstSizeOfKey(p *process) int64 {
+	key, chain := schema.PublicKeyOf(p.directory.SigningKey), p.node.Chain()
+	for _, link := range chain.LinksFrom(0) {
+		if link.Next.ByKey(key) != nil && chain.Genesis().Membership().ByKey(key) == nil {
+			return link.Boundary.Size
+		}
+	}
+	return 0
+}
+
+func (k *checker) checkVote(sender *process, vote *pbft.Vote) {
+	if vote.Member != sender.directory.Self {
+		return // relayed
+	}
+	k.checkVoter(sender, "vote")
+	membership, err := sender.node.Chain().Membership(vote.Epoch)
+	if !k.cluster.require(err) {
+		return
+	}
+	key := voteKey{membership.ByID(vote.Member).SigningKey, vote.Statement}
+	key.Digest = schema.Hash{}
+	if digest, found := k.votes[key]; found && digest != vote.Digest {
+		k.cluster.violate("%s signs a second %v for slot %d in view %d of epoch %d", sender.replica.Name, vote.Phase, vote.Slot, vote.View, vote.Epoch)
+	}
+	if k.votes == nil {
+		k.votes = map[voteKey]schema.Hash{}
+	}
+	k.votes[key] = vote.Digest
+}
+
+// checkVoter checks that a replica whose disk was wiped has since rotated its key, or has an admin recovery.
+func (k *checker) checkVoter(sender *process, subject string) {
+	r := sender.replica
+	if r.forgetfulKey != schema.PublicKeyOf(sender.directory.SigningKey) {
+		return
+	}
+	if keys, err := keystore.Open(r.Keys, nil); err == nil && (keys.Learner == nil || !keys.Learner.Recovered) {
+		k.cluster.violate("%s signs a %s with the key whose votes it has lost", r.Name, subject)
+	}
+}
+
+const evidenceDirectory = "evidence"
+
+func isEvidencePath(path string) bool { return strings.HasPrefix(path, evidenceDirectory+"/") }
+
+// CheckEvidence verifies every proof that a running replica holds, as `septet evidence verify` does,
+// and returns the findings. A proof against an honest replica is a violation.
+func (c *Cluster) CheckEvidence() (findings []*evidence.Finding) {
+	for _, holder := range c.Replicas {
+		if holder.Node == nil {
+			continue
+		}
+		directory, err := holder.Data.Sub(evidenceDirectory)
+		if !c.require(err) {
+			continue
+		}
+		for _, stored := range holder.Node.Status().Evidence {
+			data, err := directory.ReadFile(stored.Member + "." + stored.Kind)
+			if !c.require(err) {
+				continue
+			}
+			finding, err := evidence.Verify(data, c.Genesis.Hash())
+			if !c.require(err) {
+				continue
+			}
+			findings = append(findings, finding)
+			for _, accused := range c.Replicas {
+				if accused.Name == stored.Member && !accused.IsFaulty {
+					c.violate("%s holds evidence against the honest %s: %s", holder.Name, accused.Name, finding.Summary)
+				}
+			}
+		}
+	}
+	return findings
+}

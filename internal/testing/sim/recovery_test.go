@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/schema"
+)
+
+// recoverWithTerms has lost resume at the head of the first of survivors.
+func recoverWithTerms(t *testing.T, client *Client, lost, survivors []*Replica) {
+	t.Helper()
+	cluster, survivor := client.cluster, survivors[0]
+	call := &protocol.Recover{Recovery: schema.Recovery{
+		Tree:  survivor.Node.BuildChainReply(&protocol.GetChain{}).Head.Tree,
+		Terms: &schema.RecoveryTerms{Epoch: survivor.Node.Chain().Epoch(), Time: schema.TimestampOf(survivor.getWallTime()), Survivors: listNames(survivors)},
+	}}
+	for _, replica := range lost {
+		status := replica.Node.Status()
+		call.Marks = append(call.Marks, *cmp.Or(status.LearnerMark, status.RecoveredMark))
+	}
+	for _, key := range cluster.AdminKeys {
+		call.Approvals = append(call.Approvals, schema.Approval{Key: schema.PublicKeyOf(key), Signature: schema.Sign(key, call.ApprovalMessage(cluster.Genesis.Hash()))})
+	}
+	var errs []error
+	for _, replica := range lost {
+		client.Call(replica, call, func(_ protocol.Message, err error) { errs = append(errs, err) })
+	}
+	require(t, cluster.RunUntil(2*time.Second, "the learners reply", func() bool { return len(errs) == len(lost) }))
+	require(t, errors.Join(errs...))
+}
+
+// Five members execute a batch, whose head a client may hold. Three of them lose their data, and the other
+// two are slow. The remaining two and the three learners are a quorum that has never seen the batch.
+func TestRecoveryKeepsABatchThatOnlyPausedSurvivorsHold(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
+	lost, holders, lagging := cluster.Replicas[:3], cluster.Replicas[3:5], cluster.Replicas[5:]
+	size := lagging[0].Node.Log().Size()
+	crashAll(lagging...)
+	dropMessages(cluster, func(_ *Replica, outer node.Message, _ pbft.Message) bool { return isType[*node.Cosign](outer) })
+	workload.FloodRegistrations(lost[0], 1)
+	require(t, cluster.RunUntil(5*time.Second, "the holders have executed a batch", func() bool {
+		return min(holders[0].Node.Log().Size(), holders[1].Node.Log().Size()) > size
+	}))
+	dropMessages(cluster, func(_ *Replica, outer node.Message, _ pbft.Message) bool { return isType[*node.Consensus](outer) })
+	startAll(lagging...)
+	restartAsLearners(t, cluster, lost)
+	for _, holder := range holders {
+		holder.Pause(5 * time.Second)
+	}
+	cluster.Network.Intercept = nil
+
+	recoverWithTerms(t, workload.Client, lost, slices.Concat(lagging, holders))
+	require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
+	workload.Issue()
+	require(t, workload.Drain(30*time.Second, cluster.Replicas...))
+}
+
+func TestLaterRecoveryAbandonsASurvivor(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	lost, survivors := cluster.Replicas[:3], cluster.Replicas[3:]
+	restartAsLearners(t, cluster, lost)
+	survivors[3].Crash()
+	size := survivors[0].Node.Log().Size()
+	recoverWithTerms(t, workload.Client, lost, survivors)
+	require(t, cluster.RunFor(2*time.Second))
+	crashAll(cluster.Replicas[:6]...)
+	startAll(cluster.Replicas[:6]...)
+	require(t, cluster.RunFor(3*time.Second))
+	if status := survivors[0].Node.Status(); status.Size > size || !strings.Contains(status.WaitingFor, "the votes of r7") {
+		t.Fatalf("expected a log of size %d that waits for r7:\n%s", size, cluster.Describe())
+	}
+	recoverWithTerms(t, workload.Client, lost, survivors[:3])
+	require(t, workload.Drain(30*time.Second, cluster.Replicas[:6]...))
+}
+
+func TestOfferedHeadCommitsEntriesWhoseHeadWasNotSaved(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
+	head, lost, survivor := workload.head, cluster.Replicas[:3], cluster.Replicas[3]
+	crashAll(cluster.Replicas...)
+	for _, replica := range cluster.Replicas[3:] {
+		require(t, replica.Data.Remove("heads"))
+		replica.Start()
+	}
+	restartAsLearners(t, cluster, lost)
+	workload.Call(lost[0], &protocol.OfferHead{Head: *head}, func(protocol.Message, error) {})
+	require(t, cluster.RunFor(time.Second))
+	if size := survivor.Node.Status().Size; size >= head.Size {
+		t.Fatalf("the survivor has committed size %d, expected less than %d: the learner lacks those entries", size, head.Size)
+	}
+	workload.Call(survivor, &protocol.OfferHead{Head: *head}, func(protocol.Message, error) {})
+	require(t, cluster.RunUntil(2*time.Second, "the learner has the head", func() bool { return lost[0].Node.Status().Size == head.Size }))
+}
+
+func TestRecoveryToBeforeAResharingIsRefused(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
+	require(t, cluster.RunFor(2*time.Second))
+	source := cluster.Replicas[0]
+	backup, tree, sharing := source.Data.Clone(), source.Node.BuildChainReply(&protocol.GetChain{}).Head.Tree, source.Node.Status().Sharing
+	require(t, backup.Remove("wal"))
+	require(t, workload.Administer(&schema.RefreshShares{}))
+	require(t, cluster.RunUntil(5*time.Second, "the resharing completes", func() bool { return source.Node.Status().Sharing > sharing }))
+	require(t, cluster.RunFor(time.Second))
+	for _, replica := range cluster.Replicas {
+		replica.WipeData()
+		replica.Data = backup.Clone()
+	}
+	startAll(cluster.Replicas...)
+	require(t, cluster.RunFor(time.Second))
+	for _, err := range submitRecovery(t, workload, cluster.Replicas, tree, 2) {
+		if !strings.Contains(fmt.Sprint(err), "erased the key shares") {
+			t.Errorf("the recovery returned %v, expected a refusal for the erased shares", err)
+		}
+	}
+}
+
+func TestReplicaOnADroppedBranchStopsWithTheCause(t *testing.T) {
+	for name, extendBranch := range map[string]func(*testing.T, *Workload){
+		"shorter than the recovered epoch": func(_ *testing.T, w *Workload) { w.FloodRegistrations(w.cluster.Replicas[0], 1) },
+		"longer than the recovered epoch":  func(_ *testing.T, w *Workload) { w.FloodRegistrations(w.cluster.Replicas[0], 200) },
+		"with a later epoch":               func(t *testing.T, w *Workload) { rotate(t, w, w.cluster.Replicas[3]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newCluster(t)
+			workload, err := cluster.Boot(0)
+			require(t, err)
+			require(t, cluster.RunFor(2*time.Second))
+			lost, abandoned, survivors := cluster.Replicas[:3], cluster.Replicas[3:5], cluster.Replicas[5:]
+			kept := slices.Clone(cluster.Entries())
+			workload.resolver.Close() // the checker must see no answer from the dropped branch
+			crashAll(survivors...)
+			extendBranch(t, workload)
+			require(t, cluster.RunFor(3*time.Second))
+			droppedHead := abandoned[0].Node.BuildChainReply(&protocol.GetChain{}).Head
+			crashAll(cluster.Replicas...)
+			cluster.checker = checker{cluster: cluster}
+			for _, entry := range kept {
+				cluster.checker.appendEntry(entry)
+			}
+			for _, replica := range lost {
+				replica.cosignedSize = 0
+			}
+			startAll(survivors...)
+			restartAsLearners(t, cluster, lost)
+			recoverWithTerms(t, workload.Client, lost, survivors)
+			require(t, cluster.RunUntil(10*time.Second, "every member has the record", func() bool {
+				return !slices.ContainsFunc(slices.Concat(lost, survivors), func(r *Replica) bool { return len(r.Node.BuildRecoveriesReply().Records) != 1 })
+			}))
+			require(t, cluster.RunFor(2*time.Second))
+
+			for _, replica := range slices.Repeat(abandoned, 2) {
+				replica.Start()
+				replica.process.checkedSize = replica.Node.Log().Size() // its log is known to differ
+				err := cluster.RunFor(5 * time.Second)
+				if expected := "on a branch that an admin recovery has dropped"; len(cluster.violations) != 1 || !strings.Contains(fmt.Sprint(replica.Failure), expected) {
+					t.Fatalf("violations are %v, expected only that %s stops %s\n%s", err, replica.Name, expected, cluster.Describe())
+				}
+				cluster.violations = nil
+			}
+			survivors[0].Node.ReceiveChain(&protocol.ChainReply{Head: droppedHead})
+			if findings := cluster.CheckEvidence(); len(findings) > 0 {
+				t.Errorf("the recovery left evidence against correct members: %s", findings[0].Summary)
+			}
+			abandoned[1].WipeData()
+			abandoned[1].cosignedSize = 0
+			requireRejoin(t, workload, abandoned[1])
+		})
+	}
+}

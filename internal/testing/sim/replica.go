@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/testing/liar"
+	"github.com/lomafreight/septet/internal/testing/memdisk"
+	"github.com/lomafreight/septet/schema"
+)
+
+// maxWorkDuration bounds the virtual time that work off the loop takes.
+const maxWorkDuration = time.Millisecond
+
+// A Replica is one machine: its disks and clock, and the process that may be running on it.
+type Replica struct {
+	// Member describes it as it was initialized. The ID is zero.
+	schema.Member
+	Keys, Data *memdisk.Disk
+	// ClockOffset is added to its wall clock.
+	ClockOffset time.Duration
+	// Node is nil while it is stopped, and Failure says why if it stopped by itself.
+	Node    *node.Node
+	Failure error
+
+	// IsFaulty exempts it from the checks that hold only for honest members.
+	IsFaulty bool
+
+	cluster *Cluster
+	process *process
+	plan    liar.Plan
+	// Start does nothing while either is set. Only isOutOfService counts against f.
+	isOutOfService, isDecommissioned bool
+	// unreachable lists the replicas that are connected to its twin instead.
+	unreachable []*Replica
+	// For the checker: the largest size that it has cosigned, and its signing key when it was last wiped.
+	cosignedSize                int64
+	forgetfulKey                schema.PublicKey
+	hasLostData, hasBeenLearner bool
+}
+
+// AddReplica initializes a machine, as `septet replica init` does.
+func (c *Cluster) AddReplica() *Replica {
+	number := len(c.Replicas) + 1
+	r := &Replica{cluster: c, Keys: memdisk.New(c.Random.Uint64()), Data: memdisk.New(c.Random.Uint64())}
+	key, err := node.Init(r.Keys, r.Data, c.entropy)
+	c.require(err)
+	r.Member = schema.Member{Name: fmt.Sprint("r", number), SigningKey: key, Datacenter: fmt.Sprint("dc", number%3), Address: fmt.Sprintf("r%d.test:7000", number)}
+	c.Replicas = append(c.Replicas, r)
+	return r
+}
+
+// Start starts a stopped replica. It has a hint for the address of every machine.
+func (r *Replica) Start() {
+	if r.Node != nil || r.isOutOfService || r.isDecommissioned {
+		return
+	}
+	c := r.cluster
+	hints := map[string]string{}
+	for _, other := range c.Replicas {
+		hints[other.Name] = other.Address
+	}
+	p := &process{replica: r, signingKeyTimes: map[schema.PublicKey]time.Duration{}}
+	r.process, r.Failure = p, nil
+	opened, err := liar.Open(node.Config{
+		Name: r.Name, Genesis: c.Genesis, KeyDirectory: r.Keys, DataDirectory: r.Data, PeerHints: hints,
+		Scheduler: p, Network: p, Random: c.entropy, Logger: r.newLogger(), OnFailure: r.fail,
+	})
+	if err != nil {
+		r.fail(err)
+		return
+	}
+	r.Node, p.node, p.inbox = opened.Node, opened.Node, opened
+	c.require(opened.SetPlan(r.plan))
+	r.Node.Start()
+}
+
+// fail stops a replica that has reported an error. Only an injected fault may cause one.
+func (r *Replica) fail(err error) {
+	if !errors.Is(err, memdisk.ErrPowerLoss) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EIO) {
+		r.cluster.violate("%s stopped: %w", r.Name, err)
+	}
+	r.Crash()
+	r.Failure = err
+}
+
+// Crash cuts the power: the process ends, and unsynced writes are lost or torn.
+func (r *Replica) Crash() {
+	r.cluster.checker.checkLogs() // it may hold the only copy that the checker can read for a while
+	r.Node, r.process = nil, nil
+	r.Keys.Crash()
+	r.Data.Crash()
+	r.cluster.After(0, r.cluster.Network.reconnect)
+}
+
+// Pause suspends the process for duration. Its connections stay open.
+func (r *Replica) Pause(duration time.Duration) {
+	if r.process != nil {
+		r.process.pausedUntil = r.cluster.Now() + duration
+	}
+}
+
+// WipeData crashes the replica and gives it an empty data directory.
+func (r *Replica) WipeData() {
+	r.Crash()
+	r.Data, r.hasLostData = memdisk.New(r.cluster.Random.Uint64()), true
+	if keys, err := keystore.Open(r.Keys, nil); r.cluster.require(err) {
+		r.forgetfulKey = schema.PublicKeyOf(keys.Signing)
+	}
+}
+
+// cancelDiskFaults drops the faults that have not happened yet. It also ends a process that has
+// outlived a power loss, which happens if that hit a write whose failure is not fatal.
+func (r *Replica) cancelDiskFaults() {
+	for _, disk := range []*memdisk.Disk{r.Keys, r.Data} {
+		disk.FailAt(math.MaxInt32, memdisk.PowerLoss)
+		if _, err := disk.ReadFile("absent"); errors.Is(err, memdisk.ErrPowerLoss) {
+			r.Crash()
+		}
+	}
+}
+
+// IsServing reports whether the replica admits service requests.
+func (r *Replica) IsServing() bool { return r.Node != nil && r.Node.Status().WaitingFor == "" }
+
+func (r *Replica) getWallTime() time.Time {
+	return r.cluster.clock.WallTime().Add(r.cluster.ClockOffset).Add(r.ClockOffset)
+}
+
+func (r *Replica) newLogger() *slog.Logger {
+	if r.cluster.options.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	stamp := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(r.Name, r.cluster.Now().Truncate(time.Millisecond))
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(r.cluster.options.Log, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: stamp}))
+}
+
+// A process is one run of a replica. It implements sched.Scheduler and node.Network.
+type process struct {
+	replica *Replica
+	node    *node.Node
+	// inbox passes everything to node unchanged while the replica has no plan to lie.
+	inbox                   *liar.Liar
+	pausedUntil, bulkIdleAt time.Duration
+	connections
+	// checkedSize is how much of its log the checker has seen.
+	checkedSize int64
+	lastPayload []byte
+	// signingKeyTimes holds when the checker first saw each signing key in its directory.
+	signingKeyTimes map[schema.PublicKey]time.Duration
+}
+
+func (p *process) isRunning() bool { return p != nil && p.replica.process == p }
+
+// Now implements sched.Scheduler.
+func (p *process) Now() time.Duration { return p.replica.cluster.Now() }
+
+// WallTime implements sched.Scheduler.
+func (p *process) WallTime() time.Time { return p.replica.getWallTime() }
+
+// After implements sched.Scheduler.
+func (p *process) After(delay time.Duration, callback func()) {
+	p.replica.cluster.After(delay, func() {
+		switch {
+		case !p.isRunning():
+		case p.Now() < p.pausedUntil:
+			p.After(p.pausedUntil-p.Now(), callback)
+		default:
+			callback()
+		}
+	})
+}
+
+// Go implements sched.Scheduler. Other callbacks, and a crash, can come between work and done.
+func (p *process) Go(class sched.Class, work, done func()) {
+	c := p.replica.cluster
+	delay := c.DrawDuration(0, maxWorkDuration/2)
+	if class == sched.Bulk && c.BulkWorkDuration > 0 {
+		p.bulkIdleAt = max(p.bulkIdleAt, p.Now()) + c.BulkWorkDuration
+		delay = p.bulkIdleAt - p.Now()
+	}
+	p.After(delay, func() {
+		if work(); done != nil {
+			p.After(c.DrawDuration(0, maxWorkDuration/2), done)
+		}
+	})
+}
