@@ -152,8 +152,8 @@ func parseCheckpoint(checkpoint []byte) (tlog.Tree, error) {
 }
 
 // verifyCheckpoint checks that checkpoint has a quorum of cosignatures on tree.
-func (c *chain) verifyCheckpoint(checkpoint []byte, tree tlog.Tree) error {
-	text, signers := c.formatNoteText(tree), c.memberships[c.findEpoch(tree.N)]
+func (c *chain) verifyCheckpoint(checkpoint []byte, tree tlog.Tree, signers *membership) error {
+	text := c.formatNoteText(tree)
 	signatureLines, hasText := strings.CutPrefix(string(checkpoint), text+"\n")
 	if !hasText {
 		return fmt.Errorf("checkpoint does not start with %q", text)

@@ -26,6 +26,8 @@ type observation struct {
 	recorder string
 	// head is the verified head that the event holds or refers to, and olderHead that of OlderHeadID.
 	head, olderHead *head
+	// loss is the signed loss that has dropped the head of the event, if any.
+	loss *observation
 }
 
 // A sighting says that a tree was committed by the end of an observation.
@@ -44,6 +46,9 @@ type checker struct {
 	subtrees map[[2]int64]tlog.Hash
 	// receipts holds the first verified receipt of each index.
 	receipts map[int64]receipt
+	// logHashes is the tree of Log.
+	logHashes storedHashes
+	losses    []*observation
 }
 
 // Check merges the records of one cluster and checks them against every promise. It returns an
@@ -69,7 +74,12 @@ func Check(records []*Record, options Options) (*Report, error) {
 			return nil, fmt.Errorf("record of %s has genesis hash %x, expected %x", record.Recorder, record.GenesisHash, c.chain.genesisHash[:])
 		}
 		for _, event := range record.Events {
-			if event.Kind == KindChain {
+			switch {
+			case event.Kind == KindEntry && options.Log == nil:
+				c.Log = append(c.Log, event.Data)
+			case event.Kind == KindLoss:
+				c.losses = append(c.losses, &observation{Event: event})
+			case event.Kind == KindChain:
 				err := c.chain.mergeChain(event.Data)
 				chainResults = append(chainResults, func() { c.recordResult(KeyChanges, &observation{Event: event, recorder: record.Recorder}, err) })
 			}
@@ -78,6 +88,7 @@ func Check(records []*Record, options Options) (*Report, error) {
 	if c.chain.memberships == nil {
 		return nil, errors.New("no record holds the genesis")
 	}
+	c.logHashes = hashEntries(c.Log)
 	for _, record := range records {
 		if err := c.addRecord(record); err != nil {
 			return nil, fmt.Errorf("record of %s: %w", record.Recorder, err)
@@ -104,7 +115,7 @@ func (c *checker) addRecord(record *Record) error {
 	if record.Truncated {
 		c.report.TruncatedCount++
 	}
-	heads := map[int]*head{}
+	heads := map[int]observation{}
 	for i, event := range record.Events {
 		o := &observation{Event: event, recorder: record.Recorder}
 		switch event.Kind {
@@ -115,14 +126,14 @@ func (c *checker) addRecord(record *Record) error {
 			} else if c.checkHead(o, h) {
 				o.head = h
 			}
-			heads[event.HeadID] = o.head
+			heads[event.HeadID] = *o
 		case KindLookup, KindConsistency:
-			var isDefined bool
-			if o.head, isDefined = heads[event.HeadID]; !isDefined && event.Error == "" {
+			definition, isDefined := heads[event.HeadID]
+			if !isDefined && event.Error == "" {
 				return fmt.Errorf("line %d: head_id %d is undefined", i+2, event.HeadID)
 			}
-			o.olderHead = heads[event.OlderHeadID]
-		case KindChain, KindCheckpoint, KindIssue, KindRegister, KindDeregister, KindEntry, KindOutage, KindDegraded, KindFault, KindStall, KindFailure:
+			o.head, o.loss, o.olderHead = definition.head, definition.loss, heads[event.OlderHeadID].head
+		case KindChain, KindCheckpoint, KindIssue, KindRegister, KindDeregister, KindEntry, KindOutage, KindDegraded, KindLoss, KindFault, KindStall, KindFailure:
 		default:
 			return fmt.Errorf("line %d: unknown kind %q", i+2, event.Kind)
 		}

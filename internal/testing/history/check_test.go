@@ -24,6 +24,19 @@ func forkLog(f *fixture) {
 	f.issueCertificate("c", "10.0.0.3:1")
 }
 
+// recordLoss records a certificate and a lookup on a branch that the admins then give up.
+func recordLoss(f *fixture) (loss, droppedLookup *Event) {
+	log := f.log
+	loss = f.addInterval(KindLoss, func() {
+		f.issueCertificate("b", "10.0.0.2:1")
+		droppedLookup = f.lookUp()
+	})
+	delete(f.endpoints, "b")
+	f.log, loss.KeptSize = log, int64(len(log))
+	f.issueCertificate("c", "10.0.0.3:1")
+	return loss, droppedLookup
+}
+
 func rotateKey(f *fixture, author byte, approvers ...byte) {
 	f.memberKeys[0] = rotatedKey
 	f.commitBoundary(encode(1, tagChange, f.signRequest(author, encode(tagRotateSigningKey, getPublicKey(rotatedKey)), approvers...)))
@@ -150,6 +163,17 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"key change without the new key's approval", func(f *fixture) { rotateKey(f, 1) }, expected{KeyChanges}, nil},
 		{"member removed without an entry", func(f *fixture) { f.memberKeys = f.memberKeys[:6]; f.commitBoundary(); f.lookUp() }, expected{KeyChanges}, nil},
 		{"epoch link with four cosignatures", func(f *fixture) { f.cosignatureCount = 4; f.commitBoundary() }, expected{KeyChanges}, expected{KeyChanges}},
+
+		{"signed loss", func(f *fixture) { recordLoss(f) }, nil, nil},
+		{"loss of more than was signed for", func(f *fixture) {
+			loss, _ := recordLoss(f)
+			loss.KeptSize++
+		}, expected{StableIndex}, expected{StableIndex}},
+		{"fork after a signed loss", func(f *fixture) { recordLoss(f); forkLog(f) }, expected{StableIndex, Prefix}, expected{StableIndex, Prefix}},
+		{"answer from a dropped branch after the recovery", func(f *fixture) {
+			_, lookup := recordLoss(f)
+			f.repeatEvent(lookup)
+		}, expected{Freshness}, expected{Freshness}},
 
 		{"write without a quorum", func(f *fixture) { recordOutage(f, func() { f.issueCertificate("b", "10.0.0.2:1") }) }, expected{NoQuorum}, expected{NoQuorum}},
 		{"fresh answer 5 s into an outage", func(f *fixture) { recordOutage(f, func() { f.advanceTime(5 * time.Second); f.lookUp() }) }, expected{NoQuorum}, expected{NoQuorum}},

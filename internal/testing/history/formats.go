@@ -67,18 +67,22 @@ func (d *decoder) skipAdmins() {
 	readList(d, 32, (*decoder).readKey)
 }
 
-// readLifetime reads Parameters and returns certificate_lifetime, in milliseconds.
-func (d *decoder) readLifetime() int64 {
-	d.readUnsigned(2)
-	lifetime := d.readInt64()
+type parameters struct {
+	stateVersion uint64
+	// lifetime is certificate_lifetime, in milliseconds.
+	lifetime int64
+}
+
+func (d *decoder) readParameters() parameters {
+	p := parameters{d.readUnsigned(2), d.readInt64()}
 	d.readFixed(4 * 8)
-	return lifetime
+	return p
 }
 
 type genesis struct {
 	encoded, encodedMembers []byte
 	domain                  string
-	lifetime                int64
+	parameters              parameters
 }
 
 func (d *decoder) readGenesis() (g genesis) {
@@ -90,7 +94,7 @@ func (d *decoder) readGenesis() (g genesis) {
 	readList(d, 16, (*decoder).readMember)
 	g.encodedMembers = d.getBytesSince(membersStart)
 	d.skipAdmins()
-	g.lifetime = d.readLifetime()
+	g.parameters = d.readParameters()
 	g.encoded = d.getBytesSince(start)
 	return g
 }
@@ -147,7 +151,7 @@ type request struct {
 	name                           instanceName
 	// subject is a host or a member.
 	subject, address, datacenter string
-	lifetime                     int64
+	parameters                   parameters
 	removed                      []string
 	added                        []member
 }
@@ -182,7 +186,7 @@ func (d *decoder) readOperation(r *request) {
 	case tagRevokeHost, 17, 38: // DeleteGroup, RequireRotation
 		r.subject = d.readLabel()
 	case tagSetParameters:
-		r.lifetime = d.readLifetime()
+		r.parameters = d.readParameters()
 	case tagChangeMembership:
 		r.removed, r.added = readList(d, 16, (*decoder).readLabel), readList(d, 16, (*decoder).readMember)
 	case tagSetMemberAddress:

@@ -19,6 +19,10 @@ func (c *checker) listWrites() []*observation {
 
 // checkHead verifies a head that a client accepted, and reports whether it is valid.
 func (c *checker) checkHead(source *observation, h *head) bool {
+	source.loss = c.findLoss(source, h.Tree)
+	if source.loss != nil {
+		return c.recordResult(QuorumHeads, source, c.chain.verifySignatures(h, c.findSigners(source, h.Tree), c.chain.getLatest()))
+	}
 	if !c.recordResult(QuorumHeads, source, c.chain.verifyHead(h)) {
 		return false
 	}
@@ -68,11 +72,13 @@ func (c *checker) checkCheckpoints() {
 		}
 		tree, err := parseCheckpoint(o.Data)
 		if err == nil {
-			if err = c.chain.verifyCheckpoint(o.Data, tree); err != nil && tree.N > largestHeadSize {
+			o.loss = c.findLoss(o, tree)
+			err = c.chain.verifyCheckpoint(o.Data, tree, c.findSigners(o, tree))
+			if err != nil && tree.N > largestHeadSize {
 				continue // Its epoch may have started after the last recorded chain.
 			}
 		}
-		if c.recordResult(QuorumHeads, o, err) {
+		if c.recordResult(QuorumHeads, o, err) && o.loss == nil {
 			c.addSighting(o, tree)
 		}
 	}
@@ -109,6 +115,10 @@ func (c *checker) checkWrites() {
 			continue
 		}
 		if !c.checkHead(o, r.head) || !c.recordResult(Issuance, o, c.verifyWrite(o, r)) {
+			continue
+		}
+		if o.loss != nil && r.index >= o.loss.KeptSize {
+			c.report.LostWriteCount++
 			continue
 		}
 		if known, isKnown := c.receipts[r.index]; !isKnown {

@@ -38,17 +38,12 @@ func (s storedHashes) getTree(size int64) tlog.Tree {
 // checkLog compares every head and receipt with the final log, and replays that log.
 func (c *checker) checkLog() {
 	log := c.Log
-	if log == nil {
-		for _, o := range c.observations[KindEntry] {
-			log = append(log, o.Data)
-		}
-	}
 	if c.report.HasLog = log != nil; !c.report.HasLog {
 		return
 	}
 	// No verified head authenticates the later entries.
 	log = log[:min(int64(len(log)), c.report.TreeSize)]
-	size, stored := int64(len(log)), hashEntries(log)
+	size, stored := int64(len(log)), c.logHashes
 	sightings := slices.Clone(c.sightings)
 	for _, boundary := range c.chain.boundaries {
 		if boundary.N <= c.report.TreeSize {
@@ -76,13 +71,14 @@ func (c *checker) checkLog() {
 func (c *checker) replayLog(log [][]byte) {
 	lookups := map[int64][]*observation{}
 	for _, o := range c.observations[KindLookup] {
-		if o.head != nil {
+		if o.head != nil && o.loss == nil {
 			lookups[o.head.N] = append(lookups[o.head.N], o)
 		}
 	}
 	root, _ := x509.ParseCertificate(c.chain.getLatest().rootCertificate) // verifyWrite reports an invalid root.
-	members, names := newMemberModel(c.chain), newNameModel(c.chain.genesis.lifetime)
+	members, names := newMemberModel(c.chain), newNameModel(c.chain.genesis.parameters)
 	var requests []*request
+	var revocationListIndex int64
 	for i, data := range log {
 		index := int64(i)
 		e, err := decode(data, (*decoder).readEntry)
@@ -99,12 +95,15 @@ func (c *checker) replayLog(log [][]byte) {
 			}
 			c.recordResult(Issuance, nil, err)
 		}
+		if e.tag == tagRevocationList {
+			revocationListIndex = index
+		}
 		if e.tag != tagSeal {
 			continue
 		}
 		c.recordResult(KeyChanges, nil, members.applySlot(index+1, requests, e.seal))
-		names.applySlot(requests, e.seal.age)
-		requests = nil
+		names.applySlot(requests, revocationListIndex, e.seal.age)
+		requests, revocationListIndex = nil, 0
 		if names.isExact() {
 			if nameRoot := names.computeRoot(c.chain.memberships[c.chain.findEpoch(index+2)]); nameRoot != e.seal.nameRoot {
 				err = fmt.Errorf("seal at index %d has name root %v, expected %v from the entries", index, e.seal.nameRoot, nameRoot)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -14,6 +15,9 @@ import (
 // maxExactInstanceCount is the number of instances up to which a batch expires every lease and
 // tombstone that is due. With more, a lapsed lease may remain for an unspecified number of batches.
 const maxExactInstanceCount = 1024
+
+// sampleSize is the number of endpoints above which a service of both address families is listed.
+const sampleSize = 48
 
 type host struct{ name, datacenter string }
 
@@ -28,15 +32,18 @@ type lease struct {
 
 // A nameModel derives the endpoints from log entries. Ages are in milliseconds.
 type nameModel struct {
-	age, lifetime int64
-	hosts         map[publicKey]*host
+	parameters
+	age int64
+	// revocationListIndex is 0 until a CRL is logged under state version 2 or later.
+	revocationListIndex int64
+	hosts               map[publicKey]*host
 	// leases holds every instance that the log has named, by service and instance.
 	leases        map[string]map[string]*lease
 	instanceCount int
 }
 
-func newNameModel(lifetime int64) *nameModel {
-	return &nameModel{lifetime: lifetime, hosts: map[publicKey]*host{}, leases: map[string]map[string]*lease{}}
+func newNameModel(initial parameters) *nameModel {
+	return &nameModel{parameters: initial, hosts: map[publicKey]*host{}, leases: map[string]map[string]*lease{}}
 }
 
 func (m *nameModel) isExact() bool { return m.instanceCount <= maxExactInstanceCount }
@@ -61,7 +68,8 @@ func (m *nameModel) getLease(name instanceName) *lease {
 	return l
 }
 
-func (m *nameModel) applySlot(requests []*request, age int64) {
+// applySlot applies one slot, whose revocationListIndex is 0 if it has no CRL.
+func (m *nameModel) applySlot(requests []*request, revocationListIndex, age int64) {
 	for _, r := range requests {
 		switch r.tag {
 		case tagIssue, tagRegister:
@@ -85,8 +93,11 @@ func (m *nameModel) applySlot(requests []*request, age int64) {
 				}
 			}
 		case tagSetParameters:
-			m.lifetime = r.lifetime
+			m.parameters = r.parameters
 		}
+	}
+	if m.stateVersion > 1 {
+		m.revocationListIndex = max(m.revocationListIndex, revocationListIndex)
 	}
 	m.age = age
 }
@@ -128,12 +139,23 @@ func (m *nameModel) computeRoot(members *membership) tlog.Hash {
 	for _, member := range members.members {
 		leaves = append(leaves, newTrieLeaf(instanceName{member.name + ".replica", member.name}, member.address, member.datacenter))
 	}
+	if m.revocationListIndex > 0 {
+		leaves = append(leaves, newTrieLeaf(instanceName{"_crl", ""}, strconv.FormatInt(m.revocationListIndex, 10), ""))
+	}
 	for service, instances := range m.leases {
+		endpointCount, ipv6Count := 0, 0
 		for instance := range instances {
 			name := instanceName{service, instance}
 			if l := m.getLease(name); l.address != "" && l.holder != nil {
 				leaves = append(leaves, newTrieLeaf(name, l.address, l.holder.datacenter))
+				endpointCount++
+				if l.address[0] == '[' {
+					ipv6Count++
+				}
 			}
+		}
+		if m.stateVersion > 1 && endpointCount > sampleSize && ipv6Count > 0 && ipv6Count < endpointCount {
+			leaves = append(leaves, newTrieLeaf(instanceName{"_dual-stack", service}, "", ""))
 		}
 	}
 	slices.SortFunc(leaves, func(a, b trieLeaf) int { return bytes.Compare(a.key[:], b.key[:]) })

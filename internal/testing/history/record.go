@@ -52,6 +52,7 @@ const (
 const (
 	KindOutage   Kind = "outage"   // no quorum could communicate
 	KindDegraded Kind = "degraded" // calls may fail: all calls, or those of Recorder
+	KindLoss     Kind = "loss"     // the admins gave up the entries from KeptSize on, which clients held in the interval
 	KindFault    Kind = "fault"    // a fault was injected; this excuses nothing
 	KindStall    Kind = "stall"    // the machine delayed a timer or an fsync; this excuses nothing
 	KindFailure  Kind = "failure"  // a replica exited by itself or did not recover
@@ -87,6 +88,8 @@ type Event struct {
 	Recorder string `json:"recorder,omitempty"`
 	// Readable is set on an outage in which every recorder could reach a correct replica.
 	Readable bool `json:"readable,omitempty"`
+	// KeptSize is the size of the tree in the recovery that the admins signed.
+	KeptSize int64 `json:"kept_size,omitempty"`
 }
 
 // A Header is the first line of a record.

@@ -56,6 +56,8 @@ type Report struct {
 	MaxWriteLatency, MaxStall time.Duration
 	// OutageReadCount counts the heads, checkpoints and stale answers read without a quorum.
 	OutageReadCount int
+	// LostWriteCount counts the confirmed writes whose loss the admins signed for.
+	LostWriteCount int
 }
 
 // ListViolated returns the promises with a violation.
@@ -86,6 +88,9 @@ func (r *Report) WriteText(output io.Writer) {
 		r.MaxStaleness.Seconds(), r.MaxStalenessWithTTL.Seconds(), r.MaxWriteLatency.Seconds())
 	fmt.Fprintf(output, "%d reads of signed data without a quorum; %d machine stalls, max %.3f s\n",
 		r.OutageReadCount, r.EventCounts[KindStall], r.MaxStall.Seconds())
+	if r.EventCounts[KindLoss] > 0 {
+		fmt.Fprintf(output, "%d signed losses dropped %d confirmed writes\n", r.EventCounts[KindLoss], r.LostWriteCount)
+	}
 	if !r.HasLog {
 		fmt.Fprintln(output, "no final log: answers, and key changes beyond the epoch chain, are not checked")
 	}

@@ -26,7 +26,11 @@ func (c *checker) checkFreshness() {
 			continue
 		}
 		var err error
-		if i := sort.Search(len(earliest), func(i int) bool { return earliest[i].N > o.head.N }); i < len(earliest) {
+		if o.loss != nil {
+			if o.Start.Add(o.TTL) > o.loss.End.Add(c.ClockTolerance) {
+				err = fmt.Errorf("answer has a dropped head of size %d after the recovery", o.head.N)
+			}
+		} else if i := sort.Search(len(earliest), func(i int) bool { return earliest[i].N > o.head.N }); i < len(earliest) {
 			witness := earliest[i].source
 			staleness := o.Start.Sub(witness.End)
 			c.report.MaxStaleness = max(c.report.MaxStaleness, staleness)
@@ -110,6 +114,7 @@ func (c *checker) checkAvailability() {
 			return (interval.Recorder == "" || interval.Recorder == o.recorder) && c.overlaps(o, interval)
 		})
 		switch _, isWrite := writeTags[o.Kind]; {
+		case o.Rejected && c.overlapsLoss(o): // The call may refer to a dropped head.
 		case o.Rejected && o.Kind == KindConsistency:
 			c.recordResult(Prefix, o, errors.New(o.Error))
 		case o.Rejected, o.Error != "" && !isExcused:
