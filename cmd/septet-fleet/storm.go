@@ -35,9 +35,16 @@ resolvers' caches. Then it starts timing: each instance gets a certificate and a
 loop. Each host has its own key and connection. Every certificate, receipt and answer is verified.
 If at most a tenth of the hosts look up names, they do so from a second process, on connections of their own.
 
+A hostile host has one behaviour, and its requests are not part of the latencies:
+  bad-signatures  1,024 requests a second with a bad signature
+  bursts          the whole quota of 6,000 valid requests at once, each minute
+  conflicts       1,024 conflicting deregistrations a second
+  connections     1,024 valid requests a second, on 32 connections to each replica
+
 The exit status is 1 if the storm could not start, a request failed or an answer was wrong.`,
 		Example: `  septet-fleet storm --instances 160000 --hosts 1000 --lookups-per-second 200000 --json
   septet-fleet storm --instances 8100 --hosts 1000 --rate 270 --timeline
+  septet-fleet storm --instances 8100 --hosts 1000 --rate 270 --hostile-hosts 10
 
   # Renew the instances of an earlier run.
   septet-fleet storm --instances 160000 --hosts 1000 --run-id ID --renew
@@ -67,6 +74,7 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 				return err
 			}
 			options.Progress, options.ResolverCommand = command.ErrOrStderr(), []string{executable, resolversCommandName}
+			options.Hostile.InstancesPerHost = config.DefaultMaxInstances
 			report, err := fleet.RunStorm(command.Context(), options)
 			if err != nil {
 				return err
@@ -87,6 +95,8 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 	flags.IntVar(&options.ResolverCount, "resolvers", 64, "largest number of hosts that look up names; each costs this process an agent's work")
 	flags.IntVar(&options.ServicesPerResolver, "services-per-resolver", 100, "number of services that each of those hosts depends on")
 	flags.StringSliceVar(&options.Relays, "relays", nil, "`addresses` of the relays that the resolvers use, separated by commas")
+	flags.IntVar(&options.Hostile.HostCount, "hostile-hosts", 0, "number of further hosts, with the default quota, that misbehave while timing")
+	flags.StringSliceVar(&options.Hostile.Behaviours, "hostile-behaviours", fleet.ListHostileBehaviours(), "`names` of the behaviours that those hosts get in turn")
 	flags.StringVar(&options.RunID, "run-id", "", "label that is part of every name (default: random)")
 	flags.BoolVar(&options.Renew, "renew", false, "renew the instances of the run with the same ID and counts, on new connections")
 	flags.BoolVar(&options.ColdStart, "cold-start", false, "start timing with no connections and no cached names, as after a datacenter restart")

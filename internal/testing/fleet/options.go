@@ -44,6 +44,9 @@ type Options struct {
 	// ResolverCommand, unless empty, is a program and its arguments that call RunResolvers.
 	ResolverCommand []string
 
+	// Hostile hosts misbehave while timing. They are further hosts, which shard 0 runs.
+	Hostile HostileOptions
+
 	// RunID is part of every name. If empty, it is random.
 	RunID string
 	// Renew renews the instances of an earlier run with the same RunID and counts.
@@ -86,7 +89,7 @@ func (o *Options) validate() error {
 	case len(o.RunID) > maxRunIDLength:
 		return fmt.Errorf("--run-id has %d characters, expected at most %d", len(o.RunID), maxRunIDLength)
 	case o.RunID != "":
-		return schema.ValidateLabel("--run-id", o.RunID)
+		return errors.Join(schema.ValidateLabel("--run-id", o.RunID), o.Hostile.validate())
 	}
-	return nil
+	return o.Hostile.validate()
 }

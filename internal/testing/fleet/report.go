@@ -43,6 +43,8 @@ type Report struct {
 	// LookupCallP99 excludes the generator's delay between a lookup's scheduled and actual start.
 	LookupCallP99 float64 `json:"lookup_call_p99_ms"`
 
+	Hostile HostileCounts `json:"hostile,omitzero"`
+
 	// Stats is the sum over all hosts while timing.
 	client.Stats
 	// CPUSeconds is the generator's own processor time while timing.
@@ -146,6 +148,7 @@ func (r *Report) add(other *Report) {
 	r.LookupsWrong += other.LookupsWrong
 	r.Resolvers += other.Resolvers
 	r.LookupSeconds = max(r.LookupSeconds, other.LookupSeconds)
+	r.Hostile.add(other.Hostile)
 	addStats(&r.Stats, other.Stats, 1)
 	r.CPUSeconds += other.CPUSeconds
 	r.Seconds, r.Max, r.MaxStall = max(r.Seconds, other.Seconds), max(r.Max, other.Max), max(r.MaxStall, other.MaxStall)
@@ -195,6 +198,9 @@ func (r *Report) WriteText(w io.Writer) {
 	if r.Lookups+r.LookupsRefused+r.LookupsWrong > 0 {
 		fmt.Fprintf(w, "lookups on %d hosts: %d correct (%.0f/s), %d refused, %d wrong; p50 %.3f ms, p99 %.3f ms (%.4f ms in the call)\n",
 			r.Resolvers, r.Lookups, r.LookupsPerSecond, r.LookupsRefused, r.LookupsWrong, r.LookupP50, r.LookupP99, r.LookupCallP99)
+	}
+	if r.Hostile.Sent > 0 {
+		fmt.Fprintln(w, "hostile hosts:", &r.Hostile)
 	}
 	fmt.Fprintf(w, "generator: %.1f s of CPU, %d submits, %d hedges, %d probes, %d dials (%d declined)\n", r.CPUSeconds, r.Submits, r.Hedges, r.Probes, r.Dials, r.DeclinedDials)
 	for _, message := range slices.Concat(r.Errors, r.LookupErrors) {

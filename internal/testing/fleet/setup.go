@@ -45,12 +45,22 @@ func (s *storm) setUp(ctx context.Context) error {
 	if err := s.generateLeafKeys(ctx); err != nil {
 		return err
 	}
-	return s.setUpHosts(ctx)
+	if err := s.setUpHosts(ctx); err != nil || s.ShardIndex > 0 {
+		return err
+	}
+	// The group is new in each run, so that a renewal's hostile hosts start with a full quota.
+	var err error
+	s.hostileHosts, err = EnrollHostileHosts(ctx, s.getAdminConfig(), s.AdminKeys, "hostile-"+drawRunID(), s.Hostile)
+	return err
+}
+
+func (s *storm) getAdminConfig() client.Config {
+	return client.Config{GenesisHash: s.GenesisHash, Replicas: s.Replicas, HostKey: s.AdminKeys[0]}
 }
 
 // setUpHosts creates this shard's hosts, and enrols them unless they renew.
 func (s *storm) setUpHosts(ctx context.Context) error {
-	admin, err := client.New(client.Config{GenesisHash: s.GenesisHash, Replicas: s.Replicas, HostKey: s.AdminKeys[0]})
+	admin, err := client.New(s.getAdminConfig())
 	if err != nil {
 		return err
 	}
@@ -113,10 +123,15 @@ func (s *storm) createToken(ctx context.Context, admin *client.Client) (*client.
 		Services: []string{s.plan.getPrefix() + "*"}, Networks: []string{endpointNetwork},
 		MaxInstances: instancesPerHost, OperationsPerMinute: min(60*instancesPerHost, math.MaxInt32),
 	}}
-	if _, err := admin.Execute(ctx, group, s.AdminKeys[0], s.AdminKeys[1:]...); err != nil {
+	return createGroupToken(ctx, admin, s.AdminKeys, s.HostCount, group)
+}
+
+// createGroupToken creates group, and a token with which hostCount hosts can join it.
+func createGroupToken(ctx context.Context, admin *client.Client, adminKeys []ed25519.PrivateKey, hostCount int, group *schema.SetGroup) (*client.Token, error) {
+	if _, err := admin.Execute(ctx, group, adminKeys[0], adminKeys[1:]...); err != nil {
 		return nil, fmt.Errorf("create group %s: %w", group.Group, err)
 	}
-	token, err := admin.CreateToken(ctx, group.Group, time.Hour, uint32(s.HostCount), s.AdminKeys[0], s.AdminKeys[1:]...)
+	token, err := admin.CreateToken(ctx, group.Group, time.Hour, uint32(hostCount), adminKeys[0], adminKeys[1:]...)
 	if err != nil {
 		return nil, fmt.Errorf("create a join token: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -30,6 +31,8 @@ type storm struct {
 	hosts     []*host
 	leafKeys  []crypto.PublicKey
 	start     time.Time
+
+	hostileHosts HostileHosts
 }
 
 // RunStorm issues a certificate for each instance and registers it, while hosts look up names. Failed
@@ -39,7 +42,7 @@ func RunStorm(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	if options.RunID == "" {
-		options.RunID = strings.ToLower(rand.Text()[:8])
+		options.RunID = drawRunID()
 	}
 	if options.Progress == nil {
 		options.Progress = io.Discard
@@ -71,6 +74,8 @@ func RunStorm(ctx context.Context, options Options) (*Report, error) {
 	return s.run(ctx, lookups)
 }
 
+func drawRunID() string { return strings.ToLower(rand.Text()[:8]) }
+
 func newStorm(options Options) *storm {
 	return &storm{Options: options, plan: newPlan(options.RunID, options.InstanceCount, options.HostCount)}
 }
@@ -86,11 +91,18 @@ func (s *storm) prepareLookups(ctx context.Context) (lookupLoad, error) {
 func (s *storm) run(ctx context.Context, lookups lookupLoad) (*Report, error) {
 	addUsage := s.measureUsage()
 	lookups.begin(ctx, s.start)
+	var addresses []string
+	for _, member := range s.hosts[0].Chain().Latest().Members {
+		addresses = append(addresses, member.Address)
+	}
+	stopHostileHosts := s.hostileHosts.Start(ctx, addresses)
 	outcomes := s.issueAll(ctx, lookups)
 	report, err := lookups.finish()
-	if err != nil {
+	hostileCounts, hostileErr := stopHostileHosts()
+	if err := errors.Join(err, hostileErr); err != nil {
 		return nil, err
 	}
+	report.Hostile = hostileCounts
 	addUsage(report)
 	report.add(summarizeOutcomes(s.RunID, outcomes))
 	return report, nil
