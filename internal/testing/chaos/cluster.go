@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,8 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lomafreight/septet/client"
@@ -33,6 +34,7 @@ const (
 	// recoveryTimeout bounds each wait for replicas that no fault affects any more.
 	recoveryTimeout = 90 * time.Second
 	pollInterval    = 200 * time.Millisecond
+	commandTimeout  = "--timeout=1m"
 
 	behaviourFile, clockOffsetFile = "behaviour", "clock-offset"
 )
@@ -40,6 +42,8 @@ const (
 var (
 	replicaNames  = []string{"r1", "r2", "r3", "r4", "r5", "r6", "r7"}
 	recorderNames = []string{"client1", "client2", "client3"}
+	hostNames     = append(slices.Clone(recorderNames), relayClientName, relayName)
+	probeName     = schema.InstanceName{Service: "probe", Instance: "runner"}
 
 	errUnknownDialler = errors.New("no process of the run holds the socket")
 )
@@ -52,10 +56,14 @@ type cluster struct {
 	// observer is the runner's own client, which no partition affects.
 	observer *client.Client
 	// canLie holds the replicas that run as `septet-fleet liar`, which is honest until told otherwise.
-	canLie map[string]bool
+	canLie     map[string]bool
+	relayProxy *relayProxy
+	// isCommandRunning is set while a septet command may dial the replicas.
+	isCommandRunning atomic.Bool
 
-	mutex     sync.Mutex
-	recorders map[string]*devcluster.Process
+	mutex sync.Mutex
+	// hostProcesses holds the recorders and the relay.
+	hostProcesses map[string]*devcluster.Process
 }
 
 // startCluster returns a serving cluster in which every replica is the production program.
@@ -68,7 +76,7 @@ func startCluster(ctx context.Context, options Options) (_ *cluster, err error) 
 	if err := errors.Join(os.Mkdir(filepath.Dir(septetPath), 0o755), os.Symlink(options.Executable, septetPath)); err != nil {
 		return nil, err
 	}
-	c := &cluster{fleetExecutable: options.Executable, canLie: map[string]bool{}, recorders: map[string]*devcluster.Process{}}
+	c := &cluster{fleetExecutable: options.Executable, canLie: map[string]bool{}, hostProcesses: map[string]*devcluster.Process{}}
 	c.network = newNetwork(c.identifyNode)
 	c.Cluster, err = devcluster.Open(ctx, devcluster.Options{
 		Executable: septetPath, Directory: options.Directory, BasePort: basePort, CertificateLifetime: options.CertificateLifetime,
@@ -86,6 +94,8 @@ func startCluster(ctx context.Context, options Options) (_ *cluster, err error) 
 			return nil, err
 		}
 	}
+	c.isCommandRunning.Store(true)
+	defer c.isCommandRunning.Store(false)
 	if err := c.Start(ctx); err != nil {
 		return nil, err
 	}
@@ -126,8 +136,11 @@ func (c *cluster) insertProxy(name string) error {
 }
 
 func (c *cluster) close() {
-	for _, process := range c.recorders {
+	for _, process := range c.hostProcesses {
 		process.Kill()
+	}
+	if c.relayProxy != nil {
+		c.relayProxy.Close()
 	}
 	if c.observer != nil {
 		c.observer.Close()
@@ -136,27 +149,27 @@ func (c *cluster) close() {
 	c.network.close()
 }
 
-// getProcess returns the latest process of a replica or recorder, or nil.
+// getProcess returns the latest process of a replica or host, or nil.
 func (c *cluster) getProcess(name string) *devcluster.Process {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if process := c.recorders[name]; process != nil {
+	if process := c.hostProcesses[name]; process != nil {
 		return process
 	}
 	return c.Replica(devcluster.ReplicaNumber(name))
 }
 
-// identifyNode returns the replica or recorder that has dialled connection. It returns the empty
-// name for the runner, and for any process until the recorders run, since commands set those up.
+// identifyNode returns the replica or host that has dialled connection. It returns the empty
+// name for the runner and its commands.
 func (c *cluster) identifyNode(connection net.Conn) (string, error) {
 	processIDs := map[string]int{"": os.Getpid()}
-	for _, name := range slices.Concat(replicaNames, recorderNames) {
+	for _, name := range slices.Concat(replicaNames, hostNames) {
 		if process := c.getProcess(name); process != nil && process.Running() {
 			processIDs[name] = process.PID()
 		}
 	}
 	name, err := findDialler(connection, processIDs)
-	if errors.Is(err, errUnknownDialler) && c.getProcess(recorderNames[len(recorderNames)-1]) == nil {
+	if errors.Is(err, errUnknownDialler) && c.isCommandRunning.Load() {
 		return "", nil
 	}
 	return name, err
@@ -188,32 +201,17 @@ func (c *cluster) writeLiarFile(name, file, content string) error {
 	return c.startReplica(name, true)
 }
 
-// startRecorder enrols a host in the datacenter of the recorder's index, and records with its key.
-func (c *cluster) startRecorder(ctx context.Context, index int, options Options) error {
-	name := recorderNames[index]
-	tokenPath, configPath := c.Path(name+".token"), c.Path(name, "septet.toml")
-	if _, err := c.Run(ctx, "token", "create", devcluster.HostGroup, "--out", tokenPath, "--timeout=1m"); err != nil {
-		return err
-	}
-	datacenter := c.Genesis.Members[2*index].Datacenter
-	if _, err := c.Run(ctx, "host", "join", "--config", configPath, "--token", tokenPath, "--name", name, "--datacenter", datacenter, "--timeout=1m"); err != nil {
-		return err
-	}
-	arguments := []string{
-		"record", "--config", configPath, "--out", c.Path(name + recordSuffix), "--name", name, "--duration=0",
-		"--seed", strconv.FormatUint(options.Seed*uint64(len(recorderNames))+uint64(index), 10), "--instances=64", "--timeout=20s",
-		"--writes-per-second", fmt.Sprint(options.WriteRate / float64(len(recorderNames))), "--lookups-per-second=50", "--heads-per-second=1",
-	}
-	for number := 1 + index; number <= len(replicaNames); number += len(recorderNames) {
-		arguments = append(arguments, "--log-url", c.LogURL(number))
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	process, err := devcluster.StartProcess(c.Path(name, "recorder.log"), c.fleetExecutable, arguments...)
-	if err == nil {
-		c.recorders[name] = process
-	}
-	return err
+// runCommand runs a septet command, whose connections no partition affects.
+func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	c.isCommandRunning.Store(true)
+	defer c.isCommandRunning.Store(false)
+	return c.Run(ctx, arguments...)
+}
+
+func (c *cluster) loadAdminKeys() ([]ed25519.PrivateKey, error) {
+	author, authorErr := config.LoadPrivateKey(c.AdminKeyPath(1))
+	approver, approverErr := config.LoadPrivateKey(c.AdminKeyPath(2))
+	return []ed25519.PrivateKey{author, approver}, errors.Join(authorErr, approverErr)
 }
 
 // waitUntil repeats check until it returns nil, for at most recoveryTimeout.
@@ -252,7 +250,7 @@ func (c *cluster) waitUntilHealthy(ctx context.Context, names []string) (leader 
 			return err
 		}
 		if receipt == nil {
-			if receipt, err = c.observer.Register(ctx, schema.InstanceName{Service: "probe", Instance: "runner"}, "10.0.0.1:1"); err != nil {
+			if receipt, err = c.observer.Register(ctx, probeName, "10.0.0.1:1"); err != nil {
 				return err
 			}
 		}

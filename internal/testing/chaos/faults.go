@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/cli/devcluster"
-	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/testing/history"
 	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/schema"
@@ -140,12 +139,16 @@ func (e *episode) injectRollback(names ...string) (err error) {
 // injectDiskLoss restarts replicas at once with empty data directories.
 func (e *episode) injectDiskLoss(names ...string) (err error) {
 	for _, name := range names {
-		e.addFault(func() error { return nil }, "%s loses its data", name)
 		e.getProcess(name).Kill()
-		path := e.Path(name, "data")
-		err = errors.Join(err, os.RemoveAll(path), os.Mkdir(path, 0o700), e.startReplica(name, false))
+		err = errors.Join(err, e.emptyDataDirectory(name), e.startReplica(name, false))
 	}
 	return err
+}
+
+func (e *episode) emptyDataDirectory(name string) error {
+	e.addFault(func() error { return nil }, "%s loses its data", name)
+	path := e.Path(name, "data")
+	return errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700))
 }
 
 // injectPartition separates side from the other replicas, and from the recorders unless
@@ -186,13 +189,12 @@ func (e *episode) changeKeys(ctx context.Context) error {
 		operation, description = &schema.RefreshShares{}, "the shares are refreshed"
 	}
 	e.addFault(func() error { return nil }, "%s", description)
-	author, authorErr := config.LoadPrivateKey(e.AdminKeyPath(1))
-	approver, approverErr := config.LoadPrivateKey(e.AdminKeyPath(2))
-	if err := errors.Join(authorErr, approverErr); err != nil {
+	adminKeys, err := e.loadAdminKeys()
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	_, err := e.observer.Execute(ctx, operation, author, approver)
+	_, err = e.observer.Execute(ctx, operation, adminKeys[0], adminKeys[1:]...)
 	return err
 }

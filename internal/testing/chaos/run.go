@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lomafreight/septet/internal/testing/fleet"
 	"github.com/lomafreight/septet/internal/testing/history"
 )
 
@@ -44,6 +45,8 @@ type runner struct {
 	*cluster
 	options Options
 	writer  *history.Writer
+	// hostileHosts are enrolled by the first scenario that needs them.
+	hostileHosts fleet.HostileHosts
 }
 
 // Run starts a cluster and recorders, injects faults, and returns the paths of the records. A replica
@@ -67,7 +70,7 @@ func Run(ctx context.Context, options Options) (recordPaths []string, err error)
 		return nil, fmt.Errorf("start the cluster: %w", err)
 	}
 	defer r.close()
-	for _, name := range append(slices.Clone(recorderNames), runnerName) {
+	for _, name := range append(slices.Clone(recorderNames), relayClientName, runnerName) {
 		recordPaths = append(recordPaths, r.Path(name+recordSuffix))
 	}
 	output, err := os.Create(r.Path(runnerName + recordSuffix))
@@ -106,10 +109,13 @@ func (r *runner) recordRun(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.startRelayClient(ctx, r.options.Seed); err != nil {
+		return err
+	}
 	runErr := r.runScenarios(ctx)
-	for _, name := range recorderNames {
+	for _, name := range hostNames {
 		if process := r.getProcess(name); process.Stop() != nil {
-			return fmt.Errorf("recorder %s failed: %s", name, process.ReadLogTail(10))
+			return fmt.Errorf("%s failed: %s", name, process.ReadLogTail(10))
 		}
 	}
 	if err := errors.Join(runErr, r.recordFinalLog(ctx)); err != nil {

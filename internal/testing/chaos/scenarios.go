@@ -32,6 +32,10 @@ var scenarios = []scenario{
 	{"churn", (*episode).runChurn},
 	{"quorum-loss", (*episode).runQuorumLoss},
 	{"cold-restart", (*episode).runColdRestart},
+	{"recovery", (*episode).runRecovery},
+	{"recovery-with-loss", (*episode).runRecoveryWithLoss},
+	{"hostile-hosts", (*episode).runHostileHosts},
+	{"relay-faults", (*episode).runRelayFaults},
 }
 
 // ListScenarios returns the names that Options.Scenarios accepts.
