@@ -124,11 +124,17 @@ func Advance(self schema.MemberID, secrets *Secrets, active *Sharing, ceremony *
 	next.activateSharing(active)
 	var step Step
 	var err error
-	if ceremony != nil && !next.isAheadOf(ceremony) && slices.Contains(ceremony.WaitingFor(), self) {
+	switch {
+	case ceremony == nil || next.isAheadOf(ceremony):
+	case slices.Contains(ceremony.WaitingFor(), self):
 		var m message
-		if m, err = next.createMessage(self, ceremony, random); m != nil {
+		m, err = next.createMessage(self, ceremony, random)
+		if m != nil {
 			step.Payload = wire.Marshal(&payload{ceremony.ID, m})
 		}
+	case slices.Contains(ceremony.acknowledged, self) && next.pending != nil:
+		// A restored key directory may have the seed without the shares that the member has acknowledged.
+		_, err = next.receiveDealings(self, ceremony)
 	}
 	if next != *secrets {
 		step.Persist = &next

@@ -2,6 +2,7 @@ package dkg
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -107,4 +108,17 @@ func FuzzSecrets(f *testing.F) {
 			t.Fatal("secrets have two encodings")
 		}
 	})
+}
+
+func TestAcknowledgedSharesAreDerivedAgainFromARestoredSeed(t *testing.T) {
+	c := newSharedCluster(t)
+	c.startCeremony(sevenMembers)
+	c.postKeys()
+	backups := maps.Clone(c.stored)
+	c.runRound(1, 2, 3, 4, 5)
+	c.runRound(1, 2, 3, 4, 5, 6)
+	c.requireWaitingFor(7)
+	c.stored = backups
+	c.finishCeremony(sevenMembers)
+	c.checkSharing()
 }

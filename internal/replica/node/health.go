@@ -21,7 +21,7 @@ func (l *lagDetector) isLagging(committedSize int64) bool { return committedSize
 func (n *Node) getImpairments() health.Impairments {
 	return health.CannotVote.If(!n.mayVote()) |
 		health.CannotAttest.If(!n.mayAttest()) |
-		health.LacksShares.If(!n.signing.holdsShares) |
+		health.LacksShares.If(!n.signing.holdsShares || n.selfMaintenance.needsNewCeremony) |
 		health.LacksCertificate.If(!n.selfMaintenance.hasCertificate()) |
 		health.Lagging.If(n.lag.isLagging(n.committer.getSize())) |
 		health.CannotWrite.If(n.failed) |
