@@ -21,6 +21,20 @@ outage, so `CanServe` is separate.
 `safe-to-stop` compared each member's size with the previous survey's head. A single survey cannot do that under load, so
 the member now reports that it lacks a head that it has known of for two to three seconds.
 
+## Faults between two members
+
+The first list held only properties of one member, and missed two relations. In the simulator, with two clocks 60 s ahead
+the margin was 2, and one crash stopped issuance. With one link cut the margin was 2, and two crashes stopped it.
+
+| Option | Why it lost or won |
+|---|---|
+| A clock is wrong beyond the maximum skew from the median | Clocks at -20 s and +20 s pass, and refuse each other's batches |
+| Beyond half of it | Three clocks 20 s ahead would report no quorum, although all seven agree on every batch |
+| **Beyond half from the median, and beyond the maximum from some member** | Any two healthy members accept each other, and a liar cannot impair a clock near the median |
+| A link is down if one end says so | One liar could take any correct member out of the count |
+| Impair both ends of a link that both report | One cut would cost 2, although six members still hear each other |
+| **Count the largest set without such a link** | Exact. The search branches only at a link that is down |
+
 ## Finding disk faults
 
 | Option | Why it lost or won |

@@ -48,9 +48,20 @@ A client proves no inclusion for what it holds. It replaces everything from the 
 needlessly renews the few certificates between the recovery and the first rotation, and needs no call that a liar could spoil.
 Since a replica can withhold a record, a client asks each replica that it uses once per epoch, and after a refusal.
 
+## State that outlives the dropped branch
+
+A later reading found three halts, each reproduced in the simulator.
+
+| Halt | Cause | Rule now |
+|---|---|---|
+| A recovery 10 ms after a resharing was refused for erased shares | The check used the saved head, which is up to a second old. Saving it before the erasure would not help, since the erasing member is the one that loses its data. | The check uses the latest sharing that a named survivor has executed. A lying survivor can defeat this guard. |
+| The abandoned members could not be replaced | Key directories held seeds of dropped ceremonies, and their members waited for the log to reach those. | A member whose own renewal has committed knows that its state is current, and discards seeds that are ahead of it. |
+| One dropped head stopped an empty replica, also after the recovery | It verifies until the replica has the next link, and the contradiction was taken for its own. | A head that was only a catch-up target is discarded. |
+
 ## Limits
 
 - An abandoned member or a liar that presents the dropped branch before the epoch has ended can stall or stop replicas.
+- A liar that gives an empty replica links or entries of the dropped branch, ahead of every correct peer, still stops it. It must be emptied again.
 - A lost certificate stays valid until it expires. It cannot be revoked, and its serial number is used again.
 - A recovery cannot go back before a share refresh, because the earlier shares are erased. The members refuse it.
 - `septet evidence verify` knows no recoveries. Two heads of the two branches still verify as a fork.

@@ -63,8 +63,8 @@ func (r *Report) checkMembers(s *Survey) {
 	case assessment.CountHealthy() < len(s.Members):
 		r.warn(fmt.Sprintf("%s, so %d more may fail", summary, margin), remedy)
 	}
-	for _, member := range s.Members {
-		name, status := member.Member.Name, member.Status
+	for index, member := range s.Members {
+		name, status, impairments := member.Member.Name, member.Status, assessment.Members[index].Impairments
 		isAwaited := func(other *client.Status) bool { return slices.Contains(other.CeremonyWaitingFor, name) }
 		if len(s.listReporters(name, isAwaited)) > s.Membership.MaxFaulty() {
 			r.warn("a key ceremony waits for "+name, "The first boot and each resharing need every member. If this lasts, see runbooks/stalled-ceremony.md.")
@@ -74,8 +74,8 @@ func (r *Report) checkMembers(s *Survey) {
 			continue
 		case status.LearnerMark != nil:
 			r.warn(name+" has lost its data and does not vote", "With a quorum it recovers by itself; see runbooks/lost-data.md and runbooks/recovery.md.")
-		case s.getImpairments(member) != 0 && servingCount >= quorum:
-			r.warn(describeProblem(member), "If this lasts, read the log of %s and see operations.md#health.", name)
+		case impairments != 0 && servingCount >= quorum:
+			r.warn(describeProblem(member, impairments), "If this lasts, read the log of %s and see operations.md#health.", name)
 		}
 		for _, evidence := range status.Evidence {
 			if s.Membership.ByName(evidence.Member) != nil {

@@ -46,6 +46,11 @@ func (s *Survey) disconnect(subject int, reporters ...int) {
 	}
 }
 
+func (s *Survey) cutLink(first, second int) {
+	s.disconnect(first, second)
+	s.disconnect(second, first)
+}
+
 func TestCheckStopTrustsNoSingleMember(t *testing.T) {
 	for name, test := range map[string]struct {
 		modify     func(*Survey)
@@ -60,6 +65,8 @@ func TestCheckStopTrustsNoSingleMember(t *testing.T) {
 		"one is down and no spare is required": {func(s *Survey) { s.Members[1].Status = nil }, 0, true},
 		"only two vouch for an isolated one":   {func(s *Survey) { s.disconnect(2, 1, 3, 4, 5) }, 1, false},
 		"one is behind the verified head":      {func(s *Survey) { s.getStatus(2).Impairments = health.Lagging }, 1, false},
+		"two others do not hear each other":    {func(s *Survey) { s.cutLink(2, 3) }, 1, false},
+		"the member that stops lacks a link":   {func(s *Survey) { s.cutLink(1, 3) }, 1, true},
 		"one lacks shares":                     {func(s *Survey) { s.getStatus(2).Impairments = health.LacksShares }, 1, false},
 		"one is a learner":                     {func(s *Survey) { s.getStatus(2).Phase = protocol.PhaseLearner }, 1, false},
 		"one has no quorum":                    {func(s *Survey) { s.getStatus(2).WaitingFor = "a quorum" }, 1, false},

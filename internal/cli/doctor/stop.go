@@ -23,13 +23,13 @@ func (s *Survey) CheckStop(stopping []string, spareCount int) StopVerdict {
 		Healthy: []string{}, Problems: []string{}, Quorum: quorum,
 		RequiredCount: quorum + max(0, min(spareCount, len(s.Membership.Members)-quorum-1)),
 	}
-	for _, member := range s.Members {
-		switch name := member.Member.Name; {
-		case slices.Contains(stopping, name):
-		case s.getImpairments(member) != 0:
-			verdict.Problems = append(verdict.Problems, describeProblem(member))
+	for index, member := range s.assessWithout(stopping).Members {
+		switch {
+		case slices.Contains(stopping, member.Name):
+		case member.Impairments != 0:
+			verdict.Problems = append(verdict.Problems, describeProblem(s.Members[index], member.Impairments))
 		default:
-			verdict.Healthy = append(verdict.Healthy, name)
+			verdict.Healthy = append(verdict.Healthy, member.Name)
 		}
 	}
 	verdict.Safe = len(verdict.Healthy) >= verdict.RequiredCount

@@ -33,12 +33,30 @@ func TakeSurvey(ctx context.Context, cluster *client.Client) (*Survey, error) {
 }
 
 // Assess returns the health of s.Members, in their order.
-func (s *Survey) Assess() health.Assessment {
+func (s *Survey) Assess() health.Assessment { return s.assessWithout(nil) }
+
+// assessWithout counts the members in stopping as unreachable.
+func (s *Survey) assessWithout(stopping []string) health.Assessment {
 	assessment := health.Assessment{Quorum: s.Membership.Quorum()}
 	for _, member := range s.Members {
-		assessment.Members = append(assessment.Members, health.Member{Name: member.Member.Name, Impairments: s.getImpairments(member)})
+		name := member.Member.Name
+		impairments := s.getImpairments(member) | health.Unreachable.If(slices.Contains(stopping, name))
+		assessment.Members = append(assessment.Members, health.Member{Name: name, Impairments: impairments, UnheardPeers: listUnheardPeers(member.Status)})
 	}
+	assessment.MarkDisconnected()
 	return assessment
+}
+
+func listUnheardPeers(status *client.Status) (names []string) {
+	if status == nil {
+		return nil
+	}
+	for _, peer := range status.Peers {
+		if !peer.Voting {
+			names = append(names, peer.Name)
+		}
+	}
+	return names
 }
 
 // getImpairments also requires that enough others hear the member vote to form a quorum with it.
@@ -54,10 +72,12 @@ func (s *Survey) getImpairments(member client.MemberStatus) health.Impairments {
 }
 
 // describeProblem says why a member that has impairments does not count. It may quote that member.
-func describeProblem(member client.MemberStatus) string {
+func describeProblem(member client.MemberStatus, impairments health.Impairments) string {
 	switch name := member.Member.Name; {
 	case member.Status == nil:
 		return fmt.Sprintf("%s %v: %v", name, health.Unreachable, member.Err)
+	case impairments == health.Disconnected:
+		return fmt.Sprintf("%s %v", name, impairments)
 	case member.Status.IsReady():
 		return fmt.Sprintf("%s %v by a quorum", name, health.Unconfirmed)
 	default:

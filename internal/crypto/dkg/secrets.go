@@ -59,9 +59,19 @@ func (s *Secrets) GetShares(sharing *Sharing) *Shares {
 	}
 }
 
-// HasErasedShares reports whether the shares of a later sharing have replaced those of sharing.
-func (s *Secrets) HasErasedShares(sharing *Sharing) bool {
-	return s.active != nil && (sharing == nil || s.active.SharingID > sharing.ID)
+// HasErasedShares reports whether the shares of a later sharing have replaced those of sharingID.
+func (s *Secrets) HasErasedShares(sharingID uint64) bool {
+	return s.active != nil && s.active.SharingID > sharingID
+}
+
+// DiscardDroppedCeremony returns a copy of s without the secrets of ceremony steps that an admin recovery has
+// dropped from the log, or nil if s has none. Advance would wait for the log to reach those steps. LastID and
+// ceremony, which may be nil, must come from a state that is no older than any that Advance has seen.
+func (s *Secrets) DiscardDroppedCeremony(lastID uint64, ceremony *Ceremony) *Secrets {
+	if s.pending != nil && (s.pending.ceremonyID > lastID || ceremony != nil && s.isAheadOf(ceremony)) {
+		return &Secrets{active: s.active}
+	}
+	return nil
 }
 
 // NeedsNewCeremony reports whether member self can obtain shares only from a ceremony that has not

@@ -2,14 +2,16 @@
 // metrics, readiness, doctor and safe-to-stop all use this definition.
 //
 // Invariant: after the destruction of any Margin members, a quorum remains of which each votes,
-// signs, attests, writes to its disk, survives a restart and holds the retained log. A member that
-// reports falsely is one of the tolerated faults.
+// signs, attests, writes to its disk, survives a restart, holds the retained log, hears the others and
+// accepts their clocks. A member that reports falsely is one of the tolerated faults.
 package health
 
 // A Member is one member as an observer sees it. It is healthy if it has no impairment.
 type Member struct {
 	Name        string
 	Impairments Impairments
+	// UnheardPeers names the members that it does not hear vote.
+	UnheardPeers []string
 }
 
 // An Assessment covers every member of one epoch.

@@ -3,6 +3,7 @@ package health
 import (
 	"encoding/json"
 	"testing"
+	"time"
 )
 
 func TestEveryImpairmentLowersTheMargin(t *testing.T) {
@@ -14,7 +15,7 @@ func TestEveryImpairmentLowersTheMargin(t *testing.T) {
 				t.Errorf("with %d members %s the margin is %d, expected %d", index+1, d.name, margin, 1-index)
 			}
 		}
-		expected := d.name == "unconfirmed" || d.name == "cannot_restart" || d.name == "lacks_log"
+		expected := d.name == "unconfirmed" || d.name == "disconnected" || d.name == "cannot_restart" || d.name == "lacks_log"
 		if assessment.CanServe() != expected {
 			t.Errorf("with three members %s CanServe is %v, expected %v", d.name, !expected, expected)
 		}
@@ -33,5 +34,24 @@ func TestImpairmentsSurviveJSON(t *testing.T) {
 	err := json.Unmarshal([]byte(`["of_a_later_version"]`), &decoded)
 	if err != nil || decoded == 0 {
 		t.Errorf("an unknown name decodes to %q with error %v, expected an impairment", decoded, err)
+	}
+}
+
+func TestIsClockWrong(t *testing.T) {
+	const maxSkew = 30
+	for name, test := range map[string]struct {
+		peerOffsets []time.Duration
+		expected    bool
+	}{
+		"no peer":                       {nil, false},
+		"two peers are wrong":           {[]time.Duration{0, 0, 0, 0, 999, 999}, false},
+		"all accept it":                 {[]time.Duration{30, 30, 30, 30, 30, 30}, false},
+		"behind the others":             {[]time.Duration{0, 31, 31, 31, 31, 31}, true},
+		"ahead of the others":           {[]time.Duration{0, -31, -31, -31, -31, -31}, true},
+		"a peer has the opposite error": {[]time.Duration{20, 20, 20, 20, 20, 40}, true},
+	} {
+		if actual := IsClockWrong(test.peerOffsets, maxSkew); actual != test.expected {
+			t.Errorf("%s: IsClockWrong is %v, expected %v", name, actual, test.expected)
+		}
 	}
 }

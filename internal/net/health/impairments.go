@@ -9,10 +9,11 @@ import (
 // Impairments is a set of reasons why a member adds nothing to the margin. Its JSON is a list of names.
 type Impairments uint16
 
-// The impairments. An observer determines the first two, and a member reports the others itself.
+// The impairments. An observer determines the first three, and a member reports the others itself.
 const (
 	Unreachable Impairments = 1 << iota
 	Unconfirmed
+	Disconnected
 	CannotVote
 	CannotAttest
 	LacksShares
@@ -21,13 +22,14 @@ const (
 	CannotWrite
 	CannotRestart
 	LacksLog
+	WrongClock
 	// unknown stands for every name of a later version.
 	unknown
 
 	// All holds every impairment that this version reports.
 	All = unknown - 1
 	// latentImpairments do not keep a member from serving now.
-	latentImpairments = Unconfirmed | CannotRestart | LacksLog
+	latentImpairments = Unconfirmed | Disconnected | CannotRestart | LacksLog
 )
 
 type definition struct{ name, description string }
@@ -36,6 +38,7 @@ type definition struct{ name, description string }
 var definitions = []definition{
 	{"unreachable", "does not answer"},
 	{"unconfirmed", "is not heard to vote on the normal channel"},
+	{"disconnected", "cannot reach some of the healthy members"},
 	{"cannot_vote", "does not vote"},
 	{"cannot_attest", "does not attest freshness"},
 	{"lacks_shares", "holds no shares of the CA key"},
@@ -44,6 +47,7 @@ var definitions = []definition{
 	{"cannot_write", "cannot write to its disk"},
 	{"cannot_restart", "would lose data in a restart"},
 	{"lacks_log", "lacks part of the retained log"},
+	{"wrong_clock", "has a clock that differs from the other members'"},
 	{"unknown", "reports an impairment that this version does not know"},
 }
 

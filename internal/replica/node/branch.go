@@ -42,12 +42,15 @@ func (n *Node) stopOnDroppedBranch(committedSize int64) {
 		"move the data directory aside to rejoin as a learner, and keep it, since it holds the dropped entries", n.executor.tree.Size, committedSize))
 }
 
-// checkExtension reports whether the links that extended adds fit the log and the largest known head.
+// checkExtension reports whether the links that extended adds fit the log. It discards a target that they
+// show to be dropped: any peer can send one to a replica that lacks those links.
 func (b *branchCheck) checkExtension(extended *verify.Chain) bool {
-	boundary, target := &extended.LinksFrom(b.chain.Epoch())[0].Boundary, b.committer.target
+	boundary, head, target := &extended.LinksFrom(b.chain.Epoch())[0].Boundary, b.committer.head, b.committer.target
 	tree, err := b.ledger.Log.TreeAt(boundary.Size)
-	if err == nil && tree.Hash != boundary.Root || target != nil && extended.VerifyHead(target) != nil {
+	if err == nil && tree.Hash != boundary.Root || head != nil && extended.VerifyHead(head) != nil {
 		b.stopOnDroppedBranch(boundary.Size)
+	} else if target != nil && extended.VerifyHead(target) != nil {
+		b.committer.target, b.catchUp.goal, b.startup.requiredSize = head, boundary, min(b.startup.requiredSize, boundary.Size)
 	}
 	return !b.failed
 }

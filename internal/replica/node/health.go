@@ -26,6 +26,7 @@ func (n *Node) getImpairments() health.Impairments {
 		health.Lagging.If(n.lag.isLagging(n.committer.getSize())) |
 		health.CannotWrite.If(n.failed) |
 		health.LacksLog.If(!n.ledger.HoldsRetainedLog()) |
+		health.WrongClock.If(health.IsClockWrong(n.peers.listClockOffsets(), n.committer.view.Parameters().MaxClockSkew)) |
 		n.diskHealth.getImpairments()
 }
 
@@ -49,11 +50,15 @@ func (t *peerTable) getPeerImpairments(p *peer) health.Impairments {
 func (n *Node) assessHealth() health.Assessment {
 	assessment := health.Assessment{Quorum: n.chain.Latest().Quorum()}
 	for _, member := range n.chain.Latest().Members {
-		impairments := n.peers.getPeerImpairments(n.peers.find(member.ID))
+		other := n.peers.find(member.ID)
+		assessed := health.Member{Name: member.Name, Impairments: n.peers.getPeerImpairments(other)}
 		if member.ID == n.peers.self {
-			impairments = n.getImpairments()
+			assessed.Impairments, assessed.UnheardPeers = n.getImpairments(), n.peers.listUnheardPeers()
+		} else if other != nil {
+			assessed.UnheardPeers = other.announced.UnheardPeers
 		}
-		assessment.Members = append(assessment.Members, health.Member{Name: member.Name, Impairments: impairments})
+		assessment.Members = append(assessment.Members, assessed)
 	}
+	assessment.MarkDisconnected()
 	return assessment
 }

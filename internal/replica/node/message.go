@@ -66,6 +66,11 @@ type Announce struct {
 	Size        int64
 	Voting      bool
 	Impairments health.Impairments
+	// UnheardPeers names the peers that the sender does not hear vote.
+	UnheardPeers []string
+	WallTime     schema.Timestamp
+	// ExecutedSharingID is that of the active sharing at the end of the sender's log, committed or not.
+	ExecutedSharingID uint64
 	// FirstIndex is that of the first entry that the sender has not pruned.
 	FirstIndex int64
 	// Backfill is for operators. It is nil if the sender holds the retained log.
@@ -82,6 +87,9 @@ func (m *Announce) Wire(c *wire.Codec) {
 	wire.Int64(c, &m.Size)
 	c.Bool(&m.Voting)
 	wire.Uint16(c, &m.Impairments)
+	wire.Strings(c, &m.UnheardPeers, 2*schema.MaxMembers, schema.MaxLabelLength)
+	m.WallTime.Wire(c)
+	wire.Uint64(c, &m.ExecutedSharingID)
 	wire.Int64(c, &m.FirstIndex)
 	wire.Optional(c, &m.Backfill)
 	schema.WireDuration(c, &m.Wait)

@@ -39,6 +39,8 @@ type peer struct {
 	addresses []string
 	channel   protocol.Channel
 	announced Announce
+	// clockOffset is how far its wall clock was ahead of this replica's when announced arrived.
+	clockOffset time.Duration
 	// published is the peer's latest origin-signed head, unverified.
 	published *schema.Head
 	// The peer is responsive until silentAt. The other times limit how often it is answered.
@@ -244,6 +246,8 @@ func (t *peerTable) poll() {
 func (t *peerTable) buildAnnounce() *Announce {
 	announce := &Announce{Epoch: t.chain.Epoch(), Size: t.committer.getSize(), Voting: t.mayVote(), Impairments: t.getImpairments(), Wait: t.intake.estimateOwnWait()}
 	announce.FirstIndex, announce.Backfill = t.ledger.Log.FirstIndex(), t.getBackfillStatus()
+	announce.UnheardPeers, announce.WallTime = t.listUnheardPeers(), schema.TimestampOf(t.scheduler.WallTime())
+	announce.ExecutedSharingID = t.getExecutedSharingID()
 	if wait := t.intake.estimateWait(); announce.Voting && wait >= protocol.MinReportedWait {
 		announce.Backlog = &protocol.BacklogReport{Member: t.self, Size: announce.Size, Wait: wait}
 		announce.Backlog.Signature = schema.Sign(t.keys.Signing, announce.Backlog.SignedMessage(t.chain.GenesisHash()))
@@ -267,6 +271,7 @@ func (t *peerTable) announceTo(id schema.MemberID) { t.send(id, t.buildAnnounce(
 
 func (t *peerTable) receiveAnnounce(from *peer, announce *Announce) {
 	from.announced, from.silentAt = *announce, t.scheduler.Now()+silenceTimeout
+	from.clockOffset = announce.WallTime.Time().Sub(t.scheduler.WallTime())
 	// The target is passed on before it is executed here. Peers that hold its entries but missed its
 	// quorum announce a smaller size, and would never be asked for them.
 	isBehind := announce.Size < t.committer.getTargetSize() || announce.Epoch < t.chain.Epoch()
@@ -282,6 +287,24 @@ func (t *peerTable) isResponsive(p *peer) bool { return t.scheduler.Now() < p.si
 
 func (t *peerTable) isVoter(p *peer) bool {
 	return t.isResponsive(p) && p.announced.Voting && t.chain.Latest().ByID(p.ID) != nil
+}
+
+func (t *peerTable) listUnheardPeers() (unheard []string) {
+	for _, other := range t.list {
+		if !t.isVoter(other) {
+			unheard = append(unheard, other.Name)
+		}
+	}
+	return unheard
+}
+
+func (t *peerTable) listClockOffsets() (offsets []time.Duration) {
+	for _, other := range t.list {
+		if t.isVoter(other) {
+			offsets = append(offsets, other.clockOffset)
+		}
+	}
+	return offsets
 }
 
 // countVoters returns how many members, this one included, are responsive and say that they vote.

@@ -77,7 +77,7 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 	if tree, err := a.ledger.Log.TreeAt(request.Tree.Size); err != nil || tree.Hash != request.Tree.Root {
 		return schema.Refuse(schema.Conflict, "the log of %s does not contain the recovery's tree of size %d", a.config.Name, request.Tree.Size)
 	}
-	if a.keys.Threshold.HasErasedShares(a.committer.view.Sharing()) {
+	if a.keys.Threshold.HasErasedShares(a.findSurvivingSharingID(request.Terms)) {
 		return schema.Refuse(schema.Conflict, "a resharing after size %d has erased the key shares of %s, so the recovered cluster could not sign; restore a later log",
 			a.committer.getSize(), a.config.Name)
 	}
@@ -92,6 +92,26 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 		a.peers.broadcast(&Recoveries{a.store.Records})
 	}
 	return nil
+}
+
+// findSurvivingSharingID returns the latest sharing that a recovery with terms, which may be nil, keeps. After
+// a power loss, the survivors may hold the batch that activated it without the head that committed that batch.
+func (a *adminRecovery) findSurvivingSharingID(terms *schema.RecoveryTerms) uint64 {
+	sharingID := a.getExecutedSharingID()
+	for _, other := range a.peers.list {
+		if terms != nil && slices.Contains(terms.Survivors, other.Name) {
+			sharingID = max(sharingID, other.announced.ExecutedSharingID)
+		}
+	}
+	return sharingID
+}
+
+// getExecutedSharingID returns 0 before the first key generation.
+func (n *Node) getExecutedSharingID() uint64 {
+	if sharing := n.executor.getView().Sharing(); sharing != nil {
+		return sharing.ID
+	}
+	return 0
 }
 
 func (a *adminRecovery) requireSurvivors() {

@@ -121,6 +121,7 @@ func (u *selfMaintenance) renewTransport() bool {
 			u.counters.Renewals++
 			u.logger.Info("renewed transport certificate", "index", committed.Receipt.Index, "not_after", logged.NotAfter.Time(), "latency", u.scheduler.Now()-start)
 			u.peers.update()
+			u.discardDroppedCeremony()
 		}
 	})
 }
@@ -159,6 +160,17 @@ func (u *selfMaintenance) advanceCeremony() {
 	if step.Persist == nil || u.succeeded(u.keys.SetThreshold(step.Persist)) {
 		u.sharing, u.ceremony, u.ceremonyPayload = sharing, ceremony, step.Payload
 		u.needsNewCeremony = u.keys.Threshold.NeedsNewCeremony(u.signing.self, sharing, ceremony)
+	}
+}
+
+// discardDroppedCeremony may run only after a renewal by this process has committed. Until then,
+// secrets that are ahead of the committed state may belong to entries that it has yet to fetch.
+func (u *selfMaintenance) discardDroppedCeremony() {
+	view := u.committer.view
+	kept := u.keys.Threshold.DiscardDroppedCeremony(view.LastCeremonyID(), view.Ceremony())
+	if kept != nil && u.succeeded(u.keys.SetThreshold(kept)) {
+		u.logger.Warn("discarded the secrets of a key ceremony that an admin recovery has dropped")
+		u.sharing, u.ceremony = nil, nil
 	}
 }
 

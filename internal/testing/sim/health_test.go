@@ -69,3 +69,32 @@ func TestDeletedSecretsAreReportedAndStoredAgain(t *testing.T) {
 	replica.Start()
 	waitForMargin(t, cluster, 2)
 }
+
+// Their certificates stay valid and they follow the log, but they vote for no batch.
+func TestMembersWithWrongClocksAddNothingToTheMargin(t *testing.T) {
+	cluster, _ := bootCluster(t)
+	waitForMargin(t, cluster, 2)
+	for i, replica := range cluster.Replicas[5:] {
+		replica.ClockOffset = 2 * cluster.Genesis.Parameters.MaxClockSkew
+		waitForMargin(t, cluster, 1-i)
+		if impairments := replica.Node.Status().Impairments; impairments != health.WrongClock {
+			t.Errorf("%s reports %q, expected %q", replica.Name, impairments, health.WrongClock)
+		}
+	}
+	cluster.Replicas[5].ClockOffset, cluster.Replicas[6].ClockOffset = 0, 0
+	waitForMargin(t, cluster, 2)
+}
+
+// A quorum that includes both ends of a cut link decides nothing.
+func TestCutLinksLowerTheMargin(t *testing.T) {
+	cluster, _ := bootCluster(t)
+	waitForMargin(t, cluster, 2)
+	cutLinks := map[*Replica]*Replica{}
+	cluster.Network.IsBlocked = func(from, to *Replica) bool { return cutLinks[from] == to || cutLinks[to] == from }
+	for i := range 2 {
+		cutLinks[cluster.Replicas[1+i]] = cluster.Replicas[5+i]
+		waitForMargin(t, cluster, 1-i)
+	}
+	clear(cutLinks)
+	waitForMargin(t, cluster, 2)
+}

@@ -125,6 +125,80 @@ func TestRecoveryToBeforeAResharingIsRefused(t *testing.T) {
 	}
 }
 
+// The survivors hold the batch that activated the sharing, and have not saved its head.
+func TestRecoveryJustAfterAResharing(t *testing.T) {
+	cluster := newCluster(t)
+	workload, err := cluster.Boot(0)
+	require(t, err)
+	require(t, cluster.RunFor(2*time.Second))
+	lost, survivors := cluster.Replicas[:3], cluster.Replicas[3:]
+	refreshShares(t, workload)
+	require(t, cluster.RunFor(10*time.Millisecond))
+	crashAll(cluster.Replicas...)
+	startAll(survivors...)
+	restartAsLearners(t, cluster, lost)
+	recoverWithTerms(t, workload.Client, lost, survivors)
+	require(t, cluster.WaitUntilServing(20*time.Second, cluster.Replicas...))
+}
+
+// recoverWithLoss stops all replicas, and resumes with survivors that hold only keptEntries.
+func recoverWithLoss(t *testing.T, client *Client, keptEntries [][]byte, lost, survivors []*Replica) {
+	t.Helper()
+	cluster := client.cluster
+	crashAll(cluster.Replicas...)
+	cluster.checker = checker{cluster: cluster}
+	for _, entry := range keptEntries {
+		cluster.checker.appendEntry(entry)
+	}
+	for _, replica := range lost {
+		replica.cosignedSize = 0
+	}
+	startAll(survivors...)
+	restartAsLearners(t, cluster, lost)
+	recoverWithTerms(t, client, lost, survivors)
+}
+
+func TestAbandonedMembersAreReplacedAfterARecoveryDropsCeremonies(t *testing.T) {
+	cluster := newCluster(t)
+	workload, err := cluster.Boot(0)
+	require(t, err)
+	require(t, cluster.RunFor(2*time.Second))
+	lost, abandoned, survivors := cluster.Replicas[:3], cluster.Replicas[3:5], cluster.Replicas[5:]
+	kept := slices.Clone(cluster.Entries())
+	workload.resolver.Close() // the checker must see no answer from the dropped branch
+	crashAll(survivors...)
+	for range 2 {
+		require(t, workload.Administer(&schema.RefreshShares{}))
+		require(t, cluster.RunFor(time.Second))
+	}
+	recoverWithLoss(t, workload.Client, kept, lost, survivors)
+	waitForMargin(t, cluster, 0)
+	replace(t, &Workload{Client: cluster.NewClient()}, abandoned, 2)
+}
+
+// Without the link that ends the recovered epoch, the dropped head verifies.
+func TestDroppedHeadDoesNotStopAnEmptyReplica(t *testing.T) {
+	cluster := newCluster(t)
+	workload, err := cluster.Boot(0)
+	require(t, err)
+	require(t, cluster.RunFor(2*time.Second))
+	lost, rejoining, survivors := cluster.Replicas[:3], cluster.Replicas[3], cluster.Replicas[5:]
+	kept := slices.Clone(cluster.Entries())
+	workload.resolver.Close() // the checker must see no answer from the dropped branch
+	crashAll(survivors...)
+	workload.FloodRegistrations(lost[0], 200)
+	require(t, cluster.RunFor(3*time.Second))
+	droppedChain := rejoining.Node.BuildChainReply(&protocol.GetChain{})
+	recoverWithLoss(t, workload.Client, kept, lost, survivors)
+	waitForMargin(t, cluster, 0)
+
+	rejoining.WipeData()
+	rejoining.cosignedSize = 0
+	rejoining.Start()
+	rejoining.Node.ReceiveChain(droppedChain)
+	requireRejoin(t, workload, rejoining)
+}
+
 func TestReplicaOnADroppedBranchStopsWithTheCause(t *testing.T) {
 	for name, extendBranch := range map[string]func(*testing.T, *Workload){
 		"shorter than the recovered epoch": func(_ *testing.T, w *Workload) { w.FloodRegistrations(w.cluster.Replicas[0], 1) },
@@ -143,17 +217,7 @@ func TestReplicaOnADroppedBranchStopsWithTheCause(t *testing.T) {
 			extendBranch(t, workload)
 			require(t, cluster.RunFor(3*time.Second))
 			droppedHead := abandoned[0].Node.BuildChainReply(&protocol.GetChain{}).Head
-			crashAll(cluster.Replicas...)
-			cluster.checker = checker{cluster: cluster}
-			for _, entry := range kept {
-				cluster.checker.appendEntry(entry)
-			}
-			for _, replica := range lost {
-				replica.cosignedSize = 0
-			}
-			startAll(survivors...)
-			restartAsLearners(t, cluster, lost)
-			recoverWithTerms(t, workload.Client, lost, survivors)
+			recoverWithLoss(t, workload.Client, kept, lost, survivors)
 			require(t, cluster.RunUntil(10*time.Second, "every member has the record", func() bool {
 				return !slices.ContainsFunc(slices.Concat(lost, survivors), func(r *Replica) bool { return len(r.Node.BuildRecoveriesReply().Records) != 1 })
 			}))
