@@ -210,7 +210,7 @@ func (e *executor) modifyLedger(job func() ([]*ledger.Batch, error), observe fun
 			e.advanceTo(batches[len(batches)-1])
 		}
 		observe(batches)
-		e.proposer.pool.ForgetProposed(e.getSlot())
+		e.proposer.observeExecution(e.getSlot())
 		e.committer.addBatches(batches)
 		e.signing.advance()
 		e.executeReady()

@@ -42,9 +42,10 @@ type proposer struct {
 	// lastActivity is when the term started, or when this leader last proposed.
 	lastActivity time.Duration
 
-	// watched is in the order of arrival.
-	watched       []*watchedRequest
-	isComplaining bool
+	// watched is undecided and sorted by startsAt. decidedWatched awaits execution, in slot order.
+	watched, decidedWatched []*watchedRequest
+	wastePaidAt             map[schema.MemberID]time.Duration
+	isComplaining           bool
 }
 
 // A term is a period with one leader. Its leader is zero during a view change.
@@ -70,6 +71,9 @@ func (p *proposer) observeView() {
 	if current.epoch != p.term.epoch || current.view != p.term.view {
 		p.monitor.EnterView(now, current.view)
 		p.isComplaining = false
+	}
+	if current.epoch != p.term.epoch {
+		p.decidedWatched = nil // slots behind the boundary are void
 	}
 	p.monitor.RestartTimers(now) // a view change has a deadline of its own
 	p.term, p.lastActivity = current, now

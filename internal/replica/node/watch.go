@@ -2,8 +2,10 @@ package node
 
 import (
 	"slices"
+	"sort"
 	"time"
 
+	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/consensus/leadermonitor"
 	"github.com/lomafreight/septet/schema"
 )
@@ -17,13 +19,20 @@ const (
 	maxWatchedPerPeer = 16
 	// maxWatchedOwn is how much of that quota a replica uses. The rest is for members that decide later.
 	maxWatchedOwn = maxWatchedPerPeer / 2
+	// The leader charges waste to the member that forwards it. So each unit of waste among an origin's
+	// watched requests costs it watchWasteInterval, and beyond watchWasteBurst its next ones are deferred.
+	watchWasteInterval = 20 * time.Millisecond
+	watchWasteBurst    = time.Second
 )
 
-// A watchedRequest is another member's undecided request.
+// A watchedRequest is another member's request.
 type watchedRequest struct {
 	*request
-	origin            schema.MemberID
-	arrivedAt, sentAt time.Duration
+	origin schema.MemberID
+	// It is forwarded and timed from startsAt.
+	startsAt, sentAt time.Duration
+	// slot is set once it is decided.
+	slot uint64
 }
 
 // The timing of a submission in the current term.
@@ -97,9 +106,10 @@ func (p *proposer) receiveWatch(from schema.MemberID, message *Watch) {
 // watch reports whether it has started to time a request. It times only valid requests, which the
 // state machine's quotas bound.
 func (p *proposer) watch(origin schema.MemberID, added *request) bool {
-	originCount := 0
+	originCount, startsAt := 0, max(p.scheduler.Now(), p.wastePaidAt[origin]-watchWasteBurst)
 	for _, watched := range p.watched {
-		if watched.digest == added.digest {
+		// A deferred origin must not delay another's request by sending it first.
+		if watched.verified.ID == added.verified.ID && watched.startsAt <= startsAt {
 			return false
 		}
 		if watched.origin == origin && watched.isControl() == added.isControl() {
@@ -109,10 +119,31 @@ func (p *proposer) watch(origin schema.MemberID, added *request) bool {
 	if originCount >= maxWatchedPerPeer || !p.isExecutable(added) {
 		return false
 	}
-	now := p.scheduler.Now()
-	p.watched = append(p.watched, &watchedRequest{request: added, origin: origin, arrivedAt: now, sentAt: now})
-	p.forward([]*request{added}, true) // the origin may have left out the leader
+	watched := &watchedRequest{request: added, origin: origin, startsAt: startsAt}
+	index := sort.Search(len(p.watched), func(i int) bool { return p.watched[i].startsAt > startsAt })
+	p.watched = slices.Insert(p.watched, index, watched)
+	p.forwardWatched(watched) // the origin may have left out the leader
 	return true
+}
+
+// chargeOriginOfWaste takes a watched request that is executed or no longer executable.
+func (p *proposer) chargeOriginOfWaste(ended *watchedRequest) {
+	if !p.executor.isLogged(ended.request) {
+		if p.wastePaidAt == nil {
+			p.wastePaidAt = map[schema.MemberID]time.Duration{}
+		}
+		cost := time.Duration(admission.MeasureCost(len(ended.encoded))) * watchWasteInterval
+		p.wastePaidAt[ended.origin] = max(p.wastePaidAt[ended.origin], p.scheduler.Now()) + cost
+	}
+}
+
+// observeExecution forgets the requests of the slots up to lastSlot.
+func (p *proposer) observeExecution(lastSlot uint64) {
+	p.pool.ForgetProposed(lastSlot)
+	for len(p.decidedWatched) > 0 && p.decidedWatched[0].slot <= lastSlot {
+		p.chargeOriginOfWaste(p.decidedWatched[0])
+		p.decidedWatched = slices.Delete(p.decidedWatched, 0, 1)
+	}
 }
 
 // isExecutable reports whether the request would add an entry to the log now.
@@ -121,8 +152,10 @@ func (p *proposer) isExecutable(r *request) bool {
 }
 
 func (p *proposer) forwardWatched(watched *watchedRequest) {
-	watched.sentAt = p.scheduler.Now()
-	p.forward([]*request{watched.request}, true)
+	if now := p.scheduler.Now(); now >= watched.startsAt {
+		watched.sentAt = now
+		p.forward([]*request{watched.request}, true)
+	}
 }
 
 // observeDecision stops timing the requests of a batch, whatever their outcome.
@@ -133,7 +166,12 @@ func (p *proposer) observeDecision(batch *preparedBatch) {
 			own.isDecided, own.slot = true, batch.slot
 		}
 	}
-	p.watched = slices.DeleteFunc(p.watched, func(w *watchedRequest) bool { return slices.Contains(batch.digests, w.digest) })
+	for _, watched := range p.watched {
+		if slices.Contains(batch.digests, watched.digest) {
+			watched.slot, p.decidedWatched = batch.slot, append(p.decidedWatched, watched)
+		}
+	}
+	p.watched = slices.DeleteFunc(p.watched, func(w *watchedRequest) bool { return w.slot != 0 })
 }
 
 // findOldestArrival returns when the oldest undecided request arrived, or the current time. Requests
@@ -141,10 +179,11 @@ func (p *proposer) observeDecision(batch *preparedBatch) {
 func (p *proposer) findOldestArrival() time.Duration {
 	oldest := p.scheduler.Now()
 	for len(p.watched) > 0 && !p.isExecutable(p.watched[0].request) {
+		p.chargeOriginOfWaste(p.watched[0])
 		p.watched = slices.Delete(p.watched, 0, 1)
 	}
 	if len(p.watched) > 0 {
-		oldest = p.watched[0].arrivedAt
+		oldest = min(oldest, p.watched[0].startsAt)
 	}
 	for _, window := range [][]*submission{p.intake.control, p.intake.forwarded} {
 		index := slices.IndexFunc(window, func(s *submission) bool { return !s.isDecided && !p.executor.isLogged(&s.request) })
