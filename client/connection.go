@@ -36,7 +36,7 @@ var (
 )
 
 // A connection carries concurrent exchanges with one replica. It dials in the background, and
-// holds back every message but GetChain until the replica's key is found in the epoch chain.
+// holds back each message that needs authentication until the replica's key is in the epoch chain.
 type connection struct {
 	replica *replica
 	client  *Client
@@ -119,11 +119,20 @@ func (c *connection) start(message protocol.Message, wakeup chan<- struct{}) *ex
 		return e
 	}
 	c.pending[e.id] = e
-	_, isSelfVerifying := message.(*protocol.GetChain)
-	if frame := (heldFrame{e, payload, !isSelfVerifying}); !c.trySendLocked(frame) {
+	if frame := (heldFrame{e, payload, needsAuthentication(message)}); !c.trySendLocked(frame) {
 		c.held = append(c.held, frame)
 	}
 	return e
+}
+
+// needsAuthentication is false for the calls by which a replica proves its key. Their replies verify themselves.
+func needsAuthentication(message protocol.Message) bool {
+	switch message.(type) {
+	case *protocol.GetChain, *protocol.GetRecoveries:
+		return false
+	default:
+		return true
+	}
 }
 
 // trySendLocked sends frame, or drops it if its exchange has ended. It returns false if frame must wait.

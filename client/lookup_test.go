@@ -115,3 +115,14 @@ func TestResolveOnceLeavesOnlyUsedNamesCached(t *testing.T) {
 	_, err = c.ResolveCached(client.Query{Service: "used"})
 	expectNoError(t, err)
 }
+
+// Each replica must supply its new key, and any recovery before it, while it is still unauthenticated.
+func TestFirstLookupSucceedsAfterEveryKeyHasRotated(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newInformedClient(t, cluster)
+	for _, id := range allMembers {
+		cluster.RotateKey(id)
+	}
+	_, err := c.Lookup(ctx, "web")
+	expectNoError(t, err)
+}

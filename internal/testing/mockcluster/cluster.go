@@ -168,6 +168,17 @@ func (c *Cluster) Revoke(indexes ...int64) {
 	c.EditLog(func(*verifytest.Log) { c.appendRevocationList(indexes...) })
 }
 
+// RotateKey gives a running replica a new signing key.
+func (c *Cluster) RotateKey(id schema.MemberID) {
+	c.EditLog(func(log *verifytest.Log) {
+		log.RotateKey(id)
+		err := c.replicas[id].server.Update(transport.Directory{Self: id, SigningKey: log.Keys[id]})
+		if err != nil {
+			c.t.Errorf("rotate the key of replica %d: %v", id, err)
+		}
+	})
+}
+
 // Move restarts a replica with a new signing key at a new address, which it returns.
 func (c *Cluster) Move(id schema.MemberID) string {
 	listener := listen(c.t)
