@@ -3,6 +3,7 @@ package names
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -146,6 +147,10 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 	if reply.Head != nil {
 		if err := chain.VerifyHead(reply.Head); err != nil {
 			return nil, err
+		}
+		// An admin recovery may have dropped such a head, and no later head would then extend it.
+		if epoch := reply.Head.Seal.Epoch; epoch < chain.Epoch() && reply.Head.Tree != chain.LinksFrom(epoch)[0].Boundary.Tree {
+			return nil, fmt.Errorf("head of size %d precedes the end of epoch %d", reply.Head.Size, epoch)
 		}
 		if t.base.head != nil {
 			if err := verify.CheckConsistency(t.base.head.Tree, reply.Head.Tree, reply.Consistency); err != nil {
