@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -26,97 +28,119 @@ type pathResolver struct {
 	linkCount int
 }
 
-// openParent returns the directory that holds path's target, and the target's information.
-func (r *pathResolver) openParent(path string) (*os.Root, fs.FileInfo, error) {
-	parent, err := r.openDirectory(filepath.Dir(path))
-	if err != nil {
-		return nil, nil, err
-	}
-	name := filepath.Base(path)
-	info, err := parent.Lstat(name)
-	if errors.Is(err, fs.ErrNotExist) && r.onAbsent != nil {
-		err = r.onAbsent(parent, name)
-		if err == nil {
-			info, err = parent.Lstat(name)
-		}
-	}
-	if err == nil && info.Mode().Type() != fs.ModeSymlink {
-		return parent, info, nil
-	}
-	defer parent.Close()
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", getRootPath(parent), err)
-	}
-	r.linkCount++
-	if r.linkCount > maxLinkCount {
-		return nil, nil, &fs.PathError{Op: "open", Path: path, Err: syscall.ELOOP}
-	}
-	target, err := readTrustedLink(parent, info)
-	if err != nil {
-		return nil, nil, err
-	}
-	return r.openParent(target)
-}
-
-func (r *pathResolver) openDirectory(path string) (*os.Root, error) {
+// openElement opens the target of path with flags. The file's name is a path without links.
+func (r *pathResolver) openElement(path string, flags int) (*os.File, error) {
+	path = filepath.Clean(path)
 	if path == filepath.Dir(path) {
-		return os.OpenRoot(path)
+		return os.OpenFile(path, flags, 0)
 	}
-	parent, info, err := r.openParent(filepath.Clean(path))
+	parent, err := r.openElement(filepath.Dir(path), searchFlags)
 	if err != nil {
 		return nil, err
 	}
 	defer parent.Close()
-	// The final dot makes the call fail on a FIFO instead of blocking.
-	directory, err := parent.OpenRoot(info.Name() + "/.")
+	name := filepath.Base(path)
+	path = filepath.Join(parent.Name(), name)
+	status, err := r.statElement(parent, name)
 	if err != nil {
-		return nil, &fs.PathError{Op: "open", Path: path, Err: errors.Unwrap(err)}
+		return nil, fmt.Errorf("%s: %w", parent.Name(), err)
 	}
-	if opened, err := directory.Stat("."); err != nil || !os.SameFile(info, opened) {
-		return nil, errors.Join(fmt.Errorf("%s was replaced while it was opened", path), err, directory.Close())
+	if status.Mode&unix.S_IFMT != unix.S_IFLNK {
+		descriptor, err := unix.Openat(int(parent.Fd()), name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+		return os.NewFile(uintptr(descriptor), path), nil
 	}
-	return directory, nil
+	r.linkCount++
+	if r.linkCount > maxLinkCount {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.ELOOP}
+	}
+	target, err := readTrustedLink(parent, name, int(status.Uid))
+	if err != nil {
+		return nil, err
+	}
+	return r.openElement(target, flags)
+}
+
+// statElement returns the status of name itself, after onAbsent has had the chance to create it.
+func (r *pathResolver) statElement(parent *os.File, name string) (status unix.Stat_t, err error) {
+	err = unix.Fstatat(int(parent.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW)
+	if err == nil {
+		return status, nil
+	}
+	if !errors.Is(err, fs.ErrNotExist) || r.onAbsent == nil {
+		return status, &fs.PathError{Op: "stat", Path: name, Err: err}
+	}
+	root, err := reopenAsRoot(parent)
+	if err != nil {
+		return status, err
+	}
+	defer root.Close()
+	err = r.onAbsent(root, name)
+	if err != nil {
+		return status, err
+	}
+	return new(pathResolver).statElement(parent, name)
+}
+
+func (r *pathResolver) openDirectory(path string) (*os.Root, error) {
+	directory, err := r.openElement(path, searchFlags)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return reopenAsRoot(directory)
+}
+
+// reopenAsRoot opens directory again by its name, since an os.Root cannot be made from a descriptor.
+func reopenAsRoot(directory *os.File) (*os.Root, error) {
+	// The final slash makes the call fail on a FIFO instead of blocking.
+	root, err := os.OpenRoot(directory.Name() + "/")
+	if err != nil {
+		return nil, err
+	}
+	expected, expectedErr := directory.Stat()
+	opened, openedErr := root.Stat(".")
+	if !os.SameFile(expected, opened) {
+		return nil, errors.Join(fmt.Errorf("%s was replaced while it was opened", directory.Name()), expectedErr, openedErr, root.Close())
+	}
+	return root, nil
 }
 
 func (r *pathResolver) openRegularFile(path string) (*os.File, fs.FileInfo, error) {
-	parent, info, err := r.openParent(path)
+	file, err := r.openElement(path, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOCTTY)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer parent.Close()
-	if !info.Mode().IsRegular() {
-		return nil, nil, fmt.Errorf("%s is not a regular file", path)
-	}
-	file, err := parent.OpenFile(info.Name(), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, nil, &fs.PathError{Op: "open", Path: path, Err: errors.Unwrap(err)}
-	}
-	if opened, err := file.Stat(); err != nil || !os.SameFile(info, opened) {
-		return nil, nil, errors.Join(fmt.Errorf("%s was replaced while it was opened", path), err, file.Close())
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return nil, nil, errors.Join(fmt.Errorf("%s is not a regular file", path), err, file.Close())
 	}
 	return file, info, nil
 }
 
-// readTrustedLink returns the absolute target of link, unless an unprivileged user can replace it.
-func readTrustedLink(parent *os.Root, link fs.FileInfo) (string, error) {
-	directory, err := parent.Stat(".")
+// readTrustedLink returns the absolute target of the link name, unless an unprivileged user can replace it.
+func readTrustedLink(parent *os.File, name string, linkOwnerID int) (string, error) {
+	directory, err := parent.Stat()
 	if err != nil {
 		return "", err
 	}
-	isProtectedByStickyBit := directory.Mode()&fs.ModeSticky != 0 && isPrivileged(getOwnership(link).userID)
+	path := filepath.Join(parent.Name(), name)
+	isProtectedByStickyBit := directory.Mode()&fs.ModeSticky != 0 && isPrivileged(linkOwnerID)
 	if !isPrivileged(getOwnership(directory).userID) || (directory.Mode()&0o022 != 0 && !isProtectedByStickyBit) {
-		return "", fmt.Errorf("%s is a symbolic link in a directory that another user can write; configure its target instead", getRootPath(parent, link.Name()))
+		return "", fmt.Errorf("%s is a symbolic link in a directory that another user can write; configure its target instead", path)
 	}
-	target, err := parent.Readlink(link.Name())
+	buffer := make([]byte, unix.PathMax)
+	length, err := unix.Readlinkat(int(parent.Fd()), name, buffer)
+	if err != nil {
+		return "", &fs.PathError{Op: "readlink", Path: path, Err: err}
+	}
+	target := string(buffer[:length])
 	if filepath.IsAbs(target) {
-		return filepath.Clean(target), err
+		return target, nil
 	}
-	return getRootPath(parent, target), err
-}
-
-// getRootPath returns the path of elements in root. For a root from a pathResolver, root's own part has no links.
-func getRootPath(root *os.Root, elements ...string) string {
-	return filepath.Join(root.Name(), filepath.Join(elements...))
+	return filepath.Join(parent.Name(), target), nil
 }
 
 // createDirectory durably creates name. After an error it removes it, so that a retry repeats every step.
