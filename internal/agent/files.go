@@ -106,12 +106,12 @@ func (s *fileStore) openDirectory(onAbsent func(parent *os.Root, name string) er
 	if err != nil {
 		return nil, err
 	}
-	path := getRootPath(root)
+	path := filepath.Clean(root.Name())
 	holder, _ := s.registry.stores.LoadOrStore(path, s)
-	if holder == s {
-		err = credentials.CheckKeyReplaceable(path)
-	} else {
+	if holder != s {
 		err = fmt.Errorf("%s resolves to %s, which is the directory of another instance", s.settings.Directory, path)
+	} else if credentials.ChooseKeyBackupName(path) == "" {
+		err = credentials.CheckKeyReplaceable(path)
 	}
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
@@ -127,6 +127,9 @@ type credentialDirectory struct {
 }
 
 func (d *credentialDirectory) replaceGeneration(files map[string][]byte, syncDirectory func(*os.File) error) error {
+	if err := d.backUpUnrecordedKey(); err != nil {
+		return err
+	}
 	generation := fmt.Sprint(generationPrefix, rand.Uint32())
 	if err := d.root.Mkdir(generation, 0o700); err != nil {
 		return err
@@ -148,6 +151,19 @@ func (d *credentialDirectory) replaceGeneration(files map[string][]byte, syncDir
 		return err
 	}
 	return d.removeGenerationsExcept(generation, previous)
+}
+
+// backUpUnrecordedKey makes a hard link, so that the backup keeps the key's owner and mode.
+func (d *credentialDirectory) backUpUnrecordedKey() error {
+	backupName := credentials.ChooseKeyBackupName(d.root.Name())
+	if backupName == "" {
+		return nil
+	}
+	err := d.root.Link(credentials.KeyFile, backupName)
+	if err != nil && !errors.Is(err, fs.ErrExist) { // The name has the key's digest.
+		return err
+	}
+	return applyToDirectory(d.root, ".", (*os.File).Sync)
 }
 
 // isCurrent reports whether each visible name already links to its content, with its mode and owner.

@@ -116,3 +116,24 @@ func TestFailedDirectorySyncIsNotForgotten(t *testing.T) {
 		t.Errorf("the current generation is still %s, whose link was not synced", unsynced)
 	}
 }
+
+func TestWriteTakesOverADirectoryThatTheFirstReleaseIssuedInto(t *testing.T) {
+	store := newTestStore(t, config.Files{})
+	requireNoError(t, os.WriteFile(store.getPath(credentials.KeyFile), []byte("from cert issue"), 0o600))
+	requireNoError(t, os.WriteFile(store.getPath(credentials.ReceiptFile), nil, 0o600))
+	requireNoError(t, store.checkWritable())
+	failing := makeGeneration(1)
+	failing[strings.Repeat("n", 300)] = nil
+	expectError(t, store.write(failing), syscall.ENAMETOOLONG.Error())
+	requireNoError(t, store.write(makeGeneration(1)))
+	requireNoError(t, store.write(makeGeneration(2)))
+	backupPaths, _ := filepath.Glob(store.getPath(credentials.KeyFile + ".*"))
+	if len(backupPaths) != 1 {
+		t.Fatalf("found the backups %q, expected one", backupPaths)
+	}
+	backup, _ := os.ReadFile(backupPaths[0])
+	key, _ := os.ReadFile(store.getPath(credentials.KeyFile))
+	if string(backup) != "from cert issue" || !strings.HasPrefix(string(key), "2\n") {
+		t.Errorf("backup is %.20q and key is %.10q, expected the previous key and generation 2", backup, key)
+	}
+}

@@ -32,8 +32,7 @@ func findGeneratedKey(directory string) string {
 // CheckKeyReplaceable fails if the KeyFile in directory is a regular file that Septet has not generated.
 func CheckKeyReplaceable(directory string) error {
 	keyPath := filepath.Join(directory, KeyFile)
-	info, err := os.Lstat(keyPath)
-	if err == nil && info.Mode().IsRegular() && findGeneratedKey(directory) == "" {
+	if isRegularFile(keyPath) && findGeneratedKey(directory) == "" {
 		return fmt.Errorf("%s is not overwritten, since %s does not show that Septet generated it; move it or use another directory", keyPath, generatedKeysFile)
 	}
 	return nil
@@ -49,16 +48,37 @@ func RecordGeneratedKey(directory string, key []byte) error {
 	return disk.WritePath(filepath.Join(directory, generatedKeysFile), []byte(digests), 0o600)
 }
 
-// BackUpUnrecordedKey copies the KeyFile of a credential without generatedKeysFile, which the first
-// release wrote and which may have either origin. It returns the copy's path, or "" for any other directory.
-func BackUpUnrecordedKey(directory string) (string, error) {
+// ChooseKeyBackupName returns the name under which to keep the KeyFile of a credential without
+// generatedKeysFile, which the first release wrote and which may have either origin. It returns "" for
+// any other directory.
+func ChooseKeyBackupName(directory string) string {
 	_, recordErr := os.Lstat(filepath.Join(directory, generatedKeysFile))
-	_, receiptErr := os.Lstat(filepath.Join(directory, ReceiptFile))
-	key, keyErr := os.ReadFile(filepath.Join(directory, KeyFile))
-	isUnrecorded := errors.Is(recordErr, fs.ErrNotExist) && receiptErr == nil && keyErr == nil
-	if !isUnrecorded {
+	keyPath := filepath.Join(directory, KeyFile)
+	if !errors.Is(recordErr, fs.ErrNotExist) || !isRegularFile(keyPath) || !isRegularFile(filepath.Join(directory, ReceiptFile)) {
+		return ""
+	}
+	key, err := config.ReadRegularText(keyPath)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s.%.16s", KeyFile, formatKeyDigest(key))
+}
+
+// BackUpUnrecordedKey copies the KeyFile if ChooseKeyBackupName has a name. It returns the copy's path, or "".
+func BackUpUnrecordedKey(directory string) (string, error) {
+	backupName := ChooseKeyBackupName(directory)
+	if backupName == "" {
 		return "", nil
 	}
-	backupPath := filepath.Join(directory, fmt.Sprintf("%s.%.16s", KeyFile, formatKeyDigest(string(key))))
+	backupPath := filepath.Join(directory, backupName)
+	key, err := os.ReadFile(filepath.Join(directory, KeyFile))
+	if err != nil {
+		return backupPath, err
+	}
 	return backupPath, disk.WritePath(backupPath, key, 0o600)
+}
+
+func isRegularFile(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode().IsRegular()
 }
