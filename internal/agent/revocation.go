@@ -17,6 +17,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
+	"github.com/lomafreight/septet/internal/agent/workloadapi"
 )
 
 // maxRevocationFileSize is above the PEM of the longest CRL that a replica can send.
@@ -102,7 +103,7 @@ type RevocationListStatus struct {
 	Current bool `json:"current"`
 }
 
-// getRevocationListStatus returns an error if workloads that check the CRL would reject every peer.
+// getRevocationListStatus returns an error if workloads that check the CRL would reject every peer, or may get none.
 func (a *agent) getRevocationListStatus() (status RevocationListStatus, err error) {
 	list, isCurrent := a.client.RevocationList()
 	if list == nil {
@@ -110,6 +111,9 @@ func (a *agent) getRevocationListStatus() (status RevocationListStatus, err erro
 	}
 	if time.Now().After(list.NextUpdate) {
 		err = fmt.Errorf("the CRL expired at %s", list.NextUpdate.Format(time.RFC3339))
+	} else if a.host.Agent.WorkloadSocket != "" && len(list.Raw) > workloadapi.MaxRevocationListSize {
+		err = fmt.Errorf("the CRL has %d bytes, and the Workload API may omit one of more than %d; its callers must read %s",
+			len(list.Raw), workloadapi.MaxRevocationListSize, credentials.RevocationListFile)
 	}
 	return RevocationListStatus{list.Number.Int64(), list.ThisUpdate, list.NextUpdate, isCurrent}, err
 }

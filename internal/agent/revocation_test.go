@@ -91,3 +91,17 @@ func TestRevocationListIsEncodedOnceAndItsExpiryIsReported(t *testing.T) {
 		t.Errorf("error is %v, expected the CRL's expiry", err)
 	}
 }
+
+func TestRevocationListThatTheWorkloadAPIOmitsIsReported(t *testing.T) {
+	t.Parallel()
+	c := newTestClient(t, mockcluster.Start(t, time.Hour), client.GenerateSigningKey())
+	list, err := c.GetRevocationList(t.Context())
+	requireNoError(t, err)
+	list.Raw = make([]byte, 4<<20)
+	a := newTestAgent(new(config.Host), c)
+	for socketPath, expectedText := range map[string]string{"": "", "workload.sock": "Workload API"} {
+		a.host.Agent.WorkloadSocket = socketPath
+		_, err = a.getRevocationListStatus()
+		expectError(t, err, expectedText)
+	}
+}

@@ -37,6 +37,8 @@ const (
 	// maxResponseSize is the default limit of gRPC clients. A CRL that would exceed it is left out,
 	// since the caller would otherwise get no certificate either.
 	maxResponseSize = 4 << 20
+	// MaxRevocationListSize is the length of a CRL that fits in a response beside 64 certificates of any key type.
+	MaxRevocationListSize = maxResponseSize - 64*(5<<10)
 )
 
 // AnyID is the UserID or GroupID that matches every caller.
