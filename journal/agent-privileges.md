@@ -13,7 +13,8 @@ process. A FIFO named `cert.pem` blocked the agent's start, and one unknown owne
 | Refuse every link | Refuses `/var/run`, and a directory that an administrator has moved. |
 | Keep the descriptor from the start | Follows a link that is there at a restart, and holds a descriptor per instance. |
 | Follow a link that root owns | The link can be swapped between `lstat` and `readlink`. |
-| Open each element through its parent's `os.Root`, and follow a link only where no other user can write | Chosen. The agent needs read permission on each ancestor. |
+| Open each element through its parent's `os.Root`, and follow a link only where no other user can write | Needs read permission on each ancestor, so an agent that is not root failed below a directory of mode 0711. |
+| The same with `openat` and `O_PATH`, then `os.OpenRoot` on the resolved path, which must be the same inode | Chosen. |
 
 Stored credentials are still read by path. Whatever is read must verify as this instance's, so a link gains nothing,
 and only regular files are opened.

@@ -58,6 +58,14 @@ A later reading found three halts, each reproduced in the simulator.
 | The abandoned members could not be replaced | Key directories held seeds of dropped ceremonies, and their members waited for the log to reach those. | A member whose own renewal has committed knows that its state is current, and discards seeds that are ahead of it. |
 | One dropped head stopped an empty replica, also after the recovery | It verifies until the replica has the next link, and the contradiction was taken for its own. | A head that was only a catch-up target is discarded. |
 
+Clients had two faults as well:
+
+- `GetRecoveries` waited for the replica's authentication, which waited for it. A connection to a replica with a new key stalled
+  for 5 s, and 1 of 5,236 lookups was refused while all keys rotated. The reply verifies itself, so the call no longer waits.
+- A dropped head that is smaller than the recovery's boundary still verifies. One replica could give it to a resolver in a sync
+  without a nonce, and no later head extended it. Checking only a resolver's first head was not enough, since a dropped head
+  extends a kept one. Of an epoch that has ended, a resolver now adopts only the boundary.
+
 ## Limits
 
 - An abandoned member or a liar that presents the dropped branch before the epoch has ended can stall or stop replicas.
