@@ -11,6 +11,7 @@ linters:
     - bidichk
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - exptostd
@@ -28,6 +29,102 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    # Each layer imports only those before it; see docs/architecture.md.
+    depguard:
+      rules:
+        product:
+          files: ["$all", "!$test", "!**/internal/testing/**", "!**/cmd/septet-fleet/**", "!**/test/**", "!**/tools/**"]
+          deny: [{pkg: github.com/lomafreight/septet/internal/testing, desc: only tests and tools may import it}]
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          list-mode: lax
+          deny: &module [{pkg: github.com/lomafreight/septet, desc: it is in a higher layer}]
+          allow:
+            - github.com/lomafreight/septet/internal/base
+        crypto:
+          files: ["**/internal/crypto/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/lomafreight/septet/internal/base
+            - github.com/lomafreight/septet/internal/crypto
+            - github.com/lomafreight/septet/schema
+        consensus:
+          files: ["**/internal/consensus/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/lomafreight/septet/internal/base
+            - github.com/lomafreight/septet/internal/consensus
+            - github.com/lomafreight/septet/schema
+        state:
+          files: ["**/internal/state/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/lomafreight/septet/internal/base
+            - github.com/lomafreight/septet/internal/crypto
+            - github.com/lomafreight/septet/internal/state
+            - github.com/lomafreight/septet/schema
+        net:
+          files: ["**/internal/net/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/lomafreight/septet/internal/base
+            - github.com/lomafreight/septet/internal/net
+            - github.com/lomafreight/septet/schema
+            - github.com/lomafreight/septet/verify
+        names:
+          files: ["**/internal/names/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/lomafreight/septet/internal/base
+            - github.com/lomafreight/septet/internal/net
+            - github.com/lomafreight/septet/internal/state/trie
+            - github.com/lomafreight/septet/internal/state/nametrie
+            - github.com/lomafreight/septet/internal/names
+            - github.com/lomafreight/septet/schema
+            - github.com/lomafreight/septet/verify
+        config:
+          files: ["**/internal/config/*.go", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/lomafreight/septet/internal/base
+            - github.com/lomafreight/septet/internal/crypto
+            - github.com/lomafreight/septet/internal/config
+            - github.com/lomafreight/septet/schema
+        log:
+          files: ["**/internal/log/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/lomafreight/septet/internal/base
+            - github.com/lomafreight/septet/internal/crypto
+            - github.com/lomafreight/septet/internal/consensus
+            - github.com/lomafreight/septet/internal/state
+            - github.com/lomafreight/septet/internal/net
+            - github.com/lomafreight/septet/internal/log
+            - github.com/lomafreight/septet/schema
+            - github.com/lomafreight/septet/verify
+        replica:
+          files: ["**/internal/replica/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/lomafreight/septet/internal/base
+            - github.com/lomafreight/septet/internal/crypto
+            - github.com/lomafreight/septet/internal/consensus
+            - github.com/lomafreight/septet/internal/state
+            - github.com/lomafreight/septet/internal/net
+            - github.com/lomafreight/septet/internal/names
+            - github.com/lomafreight/septet/internal/config
+            - github.com/lomafreight/septet/internal/log
+            - github.com/lomafreight/septet/internal/replica
+            - github.com/lomafreight/septet/schema
+            - github.com/lomafreight/septet/verify
     errcheck:
       exclude-functions:
         - (*crypto/tls.Conn).SetDeadline

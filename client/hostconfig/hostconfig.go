@@ -8,6 +8,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/config/clientconfig"
 )
 
 // Load reads the host configuration at path, or at $SEPTET_CONFIG if path is empty, and the host
@@ -20,7 +21,7 @@ func Load(path string) (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
-	clientConfig := host.BuildClientConfig(nil)
+	clientConfig := clientconfig.Build(host, nil)
 	if host.HostKeyFile != "" {
 		clientConfig.HostKey, err = config.LoadPrivateKey(host.HostKeyFile)
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/workqueue"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/internal/names"
 )
 
@@ -66,7 +67,7 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, log
 	}
 	defer lock.Close()
 
-	settings := host.BuildClientConfig(hostKey)
+	settings := clientconfig.Build(host, hostKey)
 	settings.Logger, settings.KeepNamesFresh, settings.MirrorNames = logger, true, host.Agent.MirrorNames
 	cluster, err := client.New(settings)
 	if err != nil {

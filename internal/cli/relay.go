@@ -3,6 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/internal/relay"
 )
 
@@ -25,7 +26,7 @@ func newRelayCommand() *cobra.Command {
 			if err != nil {
 				return invalidInput(err)
 			}
-			settings.Client, settings.Logger = host.BuildClientConfig(key), logging.newLogger(command)
+			settings.Client, settings.Logger = clientconfig.Build(host, key), logging.newLogger(command)
 			return relay.Run(command.Context(), settings)
 		},
 	}

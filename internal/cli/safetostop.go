@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/cli/doctor"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/config/clientconfig"
 )
 
 const surveyInterval = 250 * time.Millisecond
@@ -79,7 +80,7 @@ func openAnonymousClient(command *cobra.Command) (cluster *client.Client, member
 	if err != nil {
 		return nil, "", err
 	}
-	cluster, err = client.New(host.BuildClientConfig(nil))
+	cluster, err = client.New(clientconfig.Build(host, nil))
 	return cluster, "", invalidInput(err)
 }
 

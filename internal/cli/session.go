@@ -14,6 +14,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/config/clientconfig"
 )
 
 const (
@@ -62,7 +63,7 @@ func addSessionFlags(command *cobra.Command) {
 
 // runSession calls run with a client that authenticates with key.
 func runSession(command *cobra.Command, host *config.Host, key ed25519.PrivateKey, run func(context.Context, *session) error) error {
-	cluster, err := client.New(host.BuildClientConfig(key))
+	cluster, err := client.New(clientconfig.Build(host, key))
 	if err != nil {
 		return invalidInput(err)
 	}

@@ -2,13 +2,11 @@ package config
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/netip"
 	"net/url"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,7 +15,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -152,14 +149,6 @@ func LoadHost(path string) (*Host, error) {
 // Encode returns the configuration as TOML.
 func (h *Host) Encode() ([]byte, error) {
 	return encodeDocument("Septet configuration of one machine. Paths are relative to this file.", h)
-}
-
-// BuildClientConfig returns the settings of a client that authenticates with key, which may be nil.
-func (h *Host) BuildClientConfig(key ed25519.PrivateKey) client.Config {
-	return client.Config{
-		GenesisHash: h.GenesisHash, Replicas: h.Replicas, Relays: h.Relays, HostKey: key, Datacenter: h.Datacenter,
-		StateFile: filepath.Join(h.StateDirectory, "chain-"+h.GenesisHash.String()[:16]),
-	}
 }
 
 // ListSigningKeyPaths returns the fields that name admin and operator key files.

@@ -11,6 +11,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
@@ -60,13 +61,13 @@ func (f *fleet) commitChanges(count int) {
 
 // drawSelection returns the selection of a host that uses 100 distinct Zipf-distributed services.
 func (f *fleet) drawSelection(prefixBits int, sampled bool) trie.Selection {
-	sample := trie.Sample{Path: names.Key(schema.InstanceName{Instance: fmt.Sprint(f.random.Int())}), MaxLeaves: names.SampleSize}
+	sample := trie.Sample{Path: nametrie.Key(schema.InstanceName{Instance: fmt.Sprint(f.random.Int())}), MaxLeaves: nametrie.SampleSize}
 	zipf, seen := rand.NewZipf(f.random, 1.01, 1, fleetServiceCount-1), map[uint64]bool{}
 	var selectors []trie.Selector
 	for len(selectors) < servicesPerHost {
 		if rank := zipf.Uint64(); !seen[rank] {
 			seen[rank] = true
-			prefix := trie.NewPrefix(names.ServicePrefix(formatService(int(rank))).First(), prefixBits)
+			prefix := trie.NewPrefix(nametrie.ServicePrefix(formatService(int(rank))).First(), prefixBits)
 			selectors = append(selectors, trie.Selector{Prefix: prefix, Sampled: sampled})
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -49,7 +50,7 @@ func (f *fixture) requireCurrent(service string) names.Answer {
 	if err != nil {
 		f.Fatalf("resolve %s: %v", service, err)
 	}
-	if expected := names.ListEndpoints(f.Trie, service); !slices.Equal(answer.Endpoints, expected) || answer.Stale || !answer.Complete {
+	if expected := nametrie.ListEndpoints(f.Trie, service); !slices.Equal(answer.Endpoints, expected) || answer.Stale || !answer.Complete {
 		f.Fatalf("answer for %s is %v (stale %t), expected %v", service, answer.Endpoints, answer.Stale, expected)
 	}
 	return answer

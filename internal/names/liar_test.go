@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
@@ -47,7 +48,7 @@ var lies = map[string]lie{
 	},
 	"update hidden behind a hash": func(_ *fixture, liar *namestest.Faults) {
 		liar.AlterRequest = func(request *names.SyncRequest) {
-			request.Remove = []trie.Selector{{Prefix: names.ServicePrefix("web")}}
+			request.Remove = []trie.Selector{{Prefix: nametrie.ServicePrefix("web")}}
 		}
 	},
 	"absence proof of the empty trie": func(_ *fixture, liar *namestest.Faults) {

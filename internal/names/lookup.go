@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -31,7 +32,7 @@ type Query struct {
 	Service string
 	// Instance, if not empty, selects that one instance.
 	Instance string
-	// All selects every endpoint. Otherwise a service with more than SampleSize endpoints gives a
+	// All selects every endpoint. Otherwise a service with more than nametrie.SampleSize endpoints gives a
 	// proven random subset, so that its churn costs each resolver little.
 	All bool
 	// AllowStale accepts signed data whose freshness no quorum has confirmed.
@@ -60,14 +61,14 @@ func (q Query) Validate() error {
 
 // instanceSelectorBits shortens the selector of an instance, so that a full selection fits in a
 // request. A Record is filtered by name, so a collision costs only bytes.
-const instanceSelectorBits = serviceBits + 64
+const instanceSelectorBits = nametrie.ServiceBits + 64
 
 func (q Query) getSelector() trie.Selector {
 	if q.Instance != "" {
-		key := Key(schema.InstanceName{Service: q.Service, Instance: q.Instance})
+		key := nametrie.Key(schema.InstanceName{Service: q.Service, Instance: q.Instance})
 		return trie.Selector{Prefix: trie.NewPrefix(key, instanceSelectorBits)}
 	}
-	return trie.Selector{Prefix: ServicePrefix(q.Service), Sampled: !q.All}
+	return trie.Selector{Prefix: nametrie.ServicePrefix(q.Service), Sampled: !q.All}
 }
 
 // A Record is the proven result of a Query. It is shared and must not be modified. A cached Record

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -36,7 +37,7 @@ func newRelayFixture(t *testing.T, relayCount int) (*fixture, []*namestest.Relay
 func (f *fixture) requireChanges(changeCount int) {
 	f.Helper()
 	for range changeCount {
-		f.Commit(namestest.MakeEndpoints("web", len(names.ListEndpoints(f.Trie, "web"))+1)...)
+		f.Commit(namestest.MakeEndpoints("web", len(nametrie.ListEndpoints(f.Trie, "web"))+1)...)
 		f.requireNoRefusal(allWebQuery, names.MaxStaleness)
 		f.requireCurrent("web")
 	}
@@ -150,9 +151,9 @@ func TestFaultyRelayCannotExtendTheDeadline(t *testing.T) {
 			f.client.IsPartitioned = true
 			f.requireCurrent("web")
 			injectFault(f, &relays[0].Faults)
-			previous := names.ListEndpoints(f.Trie, "web")
+			previous := nametrie.ListEndpoints(f.Trie, "web")
 			f.Commit(namestest.MakeEndpoints("web", 4)...)
-			expected := names.ListEndpoints(f.Trie, "web")
+			expected := nametrie.ListEndpoints(f.Trie, "web")
 			for changedAt := f.clock.Now(); f.clock.Now() < changedAt+3*names.MaxStaleness; f.clock.RunFor(10 * time.Millisecond) {
 				answer, err := f.resolver.Lookup(allWebQuery)
 				if err != nil || slices.Equal(answer.Endpoints, expected) {

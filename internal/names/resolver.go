@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -19,8 +20,6 @@ import (
 const (
 	// MaxStaleness bounds how far a fresh answer is behind the latest committed change.
 	MaxStaleness = 5 * time.Second
-	// SampleSize bounds the endpoints of an answer without Query.All. A larger service gives 32.
-	SampleSize = 48
 	// RefreshInterval is the time between nonces. It leaves 200 ms of a second for a change to
 	// commit and for the sync that carries it.
 	RefreshInterval = 800 * time.Millisecond
@@ -117,7 +116,7 @@ func NewResolver(config ResolverConfig) (*Resolver, error) {
 		return nil, fmt.Errorf("read the resolver's seed: %w", err)
 	}
 	r := &Resolver{config: config, random: rand.NewChaCha8(seed)}
-	sample := trie.Sample{Path: r.generateHash(), MaxLeaves: SampleSize, ByRank: true}
+	sample := trie.Sample{Path: r.generateHash(), MaxLeaves: nametrie.SampleSize, ByRank: true}
 	r.view.Store(&view{partial: trie.NewPartial(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}})
 	r.scheduleExchange()
 	return r, nil

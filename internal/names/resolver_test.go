@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -155,7 +156,7 @@ func TestLargeServiceIsSampled(t *testing.T) {
 	for range 20 {
 		f.resolver, f.client = f.NewResolver(names.ResolverConfig{})
 		answer, err := f.resolve(names.Query{Service: "large"})
-		if err != nil || answer.Complete || len(answer.Endpoints) < 8 || len(answer.Endpoints) > names.SampleSize || f.client.ReplyLength > 8<<10 {
+		if err != nil || answer.Complete || len(answer.Endpoints) < 8 || len(answer.Endpoints) > nametrie.SampleSize || f.client.ReplyLength > 8<<10 {
 			t.Fatalf("answer is %+v, %v in %d bytes, expected a small subset", answer.Record, err, f.client.ReplyLength)
 		}
 		firstInstances[answer.Endpoints[0].Instance] = true
@@ -291,7 +292,7 @@ func TestAnswersMatchHistory(t *testing.T) {
 			}
 			next := &version{f.Log.Head.Size, map[string][]schema.Endpoint{}, time.Hour}
 			for _, service := range services {
-				next.endpoints[service] = names.ListEndpoints(f.Trie, service)
+				next.endpoints[service] = nametrie.ListEndpoints(f.Trie, service)
 			}
 			history = append(history, next)
 		}

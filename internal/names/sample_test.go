@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -16,11 +17,11 @@ import (
 // of its first 12 bits, and then fill a sample.
 func makeAdjacentEndpoints(target schema.InstanceName, address string) (endpoints []schema.Endpoint) {
 	const prefixLength = 12
-	targetKey := names.Key(target)
-	missingCounts := append(slices.Repeat([]int{1}, prefixLength), names.SampleSize)
+	targetKey := nametrie.Key(target)
+	missingCounts := append(slices.Repeat([]int{1}, prefixLength), nametrie.SampleSize)
 	for number := 0; slices.Max(missingCounts) > 0; number++ {
 		name := schema.InstanceName{Service: target.Service, Instance: fmt.Sprint(target.Instance, "-", number)}
-		key := names.Key(name)
+		key := nametrie.Key(name)
 		commonBits := min(prefixLength, bits.LeadingZeros64(binary.BigEndian.Uint64(key[16:])^binary.BigEndian.Uint64(targetKey[16:])))
 		if missingCounts[commonBits] > 0 {
 			missingCounts[commonBits]--

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -109,7 +110,7 @@ func TestAttestationMustComeFromItsMember(t *testing.T) {
 }
 
 func FuzzServerInput(f *testing.F) {
-	selectors := []trie.Selector{{Prefix: names.ServicePrefix("web"), Sampled: true}, {}}
+	selectors := []trie.Selector{{Prefix: nametrie.ServicePrefix("web"), Sampled: true}, {}}
 	f.Add(wire.Marshal(&names.SyncRequest{Nonce: new(schema.Hash), Size: 1, Held: &names.HeldSelection{Selectors: selectors}, Add: selectors}))
 	f.Add(wire.Marshal(&names.PeerMessage{Attestation: &verify.Attestation{Member: 2}}))
 	cluster := newFixture(nil, names.ResolverConfig{})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -92,7 +93,7 @@ func (r *Record) decodeEndpoints(leaves trie.Trie, previous *Record) {
 		if len(value) == 0 {
 			continue
 		}
-		source := endpointSource{binary.BigEndian.Uint64(key[serviceBits/8:]), &value[0]}
+		source := endpointSource{binary.BigEndian.Uint64(key[nametrie.ServiceBits/8:]), &value[0]}
 		for index < len(previous.sources) && previous.sources[index].order < source.order {
 			index++
 		}
@@ -238,7 +239,7 @@ func (u *update) mirrorServices(base trie.Partial) {
 		var lastService trie.Prefix
 		for key, value := range versions[0].ChangedSince(versions[1]) {
 			var endpoint schema.Endpoint
-			if service := trie.NewPrefix(key, serviceBits); service != lastService && wire.Unmarshal(value, &endpoint) == nil {
+			if service := trie.NewPrefix(key, nametrie.ServiceBits); service != lastService && wire.Unmarshal(value, &endpoint) == nil {
 				lastService = service
 				if query := (Query{Service: endpoint.Service}); after.Subtree(service).Len() == 0 {
 					u.replaceRecord(query, nil)

@@ -3,7 +3,7 @@ package state
 import (
 	"strings"
 
-	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -27,9 +27,9 @@ func (c familyCounts) replaceAddress(previous, next string) familyCounts {
 	return familyCounts{c.ipv4 - removed.ipv4 + added.ipv4, c.ipv6 - removed.ipv6 + added.ipv6}
 }
 
-// isListedAsDualStack reports whether names.DualStackService lists the service.
+// isListedAsDualStack reports whether nametrie.DualStackService lists the service.
 func (c familyCounts) isListedAsDualStack() bool {
-	return c.ipv4 > 0 && c.ipv6 > 0 && c.ipv4+c.ipv6 > names.SampleSize
+	return c.ipv4 > 0 && c.ipv6 > 0 && c.ipv4+c.ipv6 > nametrie.SampleSize
 }
 
 // setEndpoint gives target an address in datacenter. The caller then stores target.
@@ -41,7 +41,7 @@ func (t *transaction) setEndpoint(target *instance, address, datacenter string) 
 // withdrawEndpoint removes the endpoint of target, which the caller then stores.
 func (t *transaction) withdrawEndpoint(target *instance) {
 	t.setAddress(target, "")
-	t.names.Delete(names.Key(target.Name))
+	t.names.Delete(nametrie.Key(target.Name))
 }
 
 func (t *transaction) setAddress(target *instance, address string) {
@@ -53,9 +53,9 @@ func (t *transaction) setAddress(target *instance, address string) {
 	switch {
 	case t.cluster.Parameters.StateVersion == 1 || before.isListedAsDualStack() == after.isListedAsDualStack():
 	case after.isListedAsDualStack():
-		t.storeEndpoint(names.MakeDualStackEndpoint(service))
+		t.storeEndpoint(nametrie.MakeDualStackEndpoint(service))
 	default:
-		t.names.Delete(names.Key(names.MakeDualStackEndpoint(service).InstanceName))
+		t.names.Delete(nametrie.Key(nametrie.MakeDualStackEndpoint(service).InstanceName))
 	}
 }
 
@@ -63,7 +63,7 @@ func (t *transaction) setAddress(target *instance, address string) {
 func (t *transaction) listDualStackServices() {
 	for service, counts := range t.indexes.families { // the trie does not record the order
 		if counts.isListedAsDualStack() {
-			t.storeEndpoint(names.MakeDualStackEndpoint(service))
+			t.storeEndpoint(nametrie.MakeDualStackEndpoint(service))
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -15,10 +15,10 @@ func TestLargeServiceWithBothAddressFamiliesIsListed(t *testing.T) {
 	}
 	requireListedCount := func(expected int) {
 		t.Helper()
-		requireEqual(t, "number of listed services", len(names.ListEndpoints(h.getView().Names(), names.DualStackService)), expected)
+		requireEqual(t, "number of listed services", len(nametrie.ListEndpoints(h.getView().Names(), nametrie.DualStackService)), expected)
 		h.follower = h.restoreMachine()
 	}
-	for number := range names.SampleSize {
+	for number := range nametrie.SampleSize {
 		h.accept(register(1+number, "10.0.0.1:80"))
 	}
 	grant := makeGrant("web-*")
@@ -27,7 +27,7 @@ func TestLargeServiceWithBothAddressFamiliesIsListed(t *testing.T) {
 	requireListedCount(0)
 	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(testLifetime)}))
 	requireListedCount(1)
-	requireEqual(t, "endpoint count", h.getView().CountEndpoints(), 4+names.SampleSize+1)
+	requireEqual(t, "endpoint count", h.getView().CountEndpoints(), 4+nametrie.SampleSize+1)
 
 	// A failed replay must leave the follower's counts as they were.
 	change, seal := register(0, "10.0.0.1:80"), h.getView().Seal()

@@ -16,7 +16,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/crypto/dkg"
 	"github.com/lomafreight/septet/internal/crypto/frost"
-	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -320,7 +320,7 @@ func (h *harness) makePublication() *schema.PublishAuthority {
 func (h *harness) requireAddresses(service string, expected ...string) {
 	h.Helper()
 	var addresses []string
-	for _, endpoint := range names.ListEndpoints(h.getView().Names(), service) {
+	for _, endpoint := range nametrie.ListEndpoints(h.getView().Names(), service) {
 		addresses = append(addresses, endpoint.Address)
 	}
 	if slices.Sort(addresses); !slices.Equal(addresses, expected) {

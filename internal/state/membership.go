@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -48,7 +48,7 @@ func (t *transaction) activatePendingChange() {
 		position := cluster.findMember(id)
 		member := &membership.Members[position]
 		t.storePrincipal(member.SigningKey, roleRetired, member.Name)
-		t.names.Delete(names.Key(makeReplicaEndpoint(member).InstanceName))
+		t.names.Delete(nametrie.Key(makeReplicaEndpoint(member).InstanceName))
 		membership.Members = slices.Delete(membership.Members, position, position+1)
 		cluster.Replicas = slices.Delete(cluster.Replicas, position, position+1)
 	}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -100,7 +100,7 @@ func (h *harness) checkInvariants() {
 		leases[record.Host]++
 		isIndexed := slices.Contains(h.machine.indexes.listOwned(record.Host), makeInstanceKey(record.Name))
 		requireEqual(h, "presence in the index of "+record.Name.String(), isIndexed, record.Host != "")
-		endpoint, _ := loadRecord[schema.Endpoint](view.Names(), names.Key(record.Name))
+		endpoint, _ := loadRecord[schema.Endpoint](view.Names(), nametrie.Key(record.Name))
 		requireEqual(h, "address of "+record.Name.String(), endpoint.Address, record.Address)
 		if record.getDeadline() < view.Seal().Age {
 			h.Fatalf("instance %s has deadline %v at age %v", record.Name, record.getDeadline(), view.Seal().Age)
@@ -116,8 +116,8 @@ func (h *harness) checkInvariants() {
 	}
 	for _, value := range view.Names().All() {
 		endpoint := decodeRecord[schema.Endpoint](value)
-		if endpoint.Service == names.RevocationListService {
-			requireEqual(h, "announced CRL", *endpoint, *names.MakeRevocationListEndpoint(view.RevocationList().Index))
+		if endpoint.Service == nametrie.RevocationListService {
+			requireEqual(h, "announced CRL", *endpoint, *nametrie.MakeRevocationListEndpoint(view.RevocationList().Index))
 		} else if _, leased := view.FindInstance(endpoint.InstanceName); !leased && !strings.HasSuffix(endpoint.Service, schema.ReplicaSuffix) {
 			h.Fatalf("endpoint %s has no lease", endpoint.InstanceName)
 		}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/pki"
-	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -143,7 +143,7 @@ func (t *transaction) publishRevocationList() {
 	t.editCluster().RevocationList = list
 	t.appendEntry(&list.Entry)
 	if t.announcesRevocationLists() {
-		t.storeEndpoint(names.MakeRevocationListEndpoint(list.Index))
+		t.storeEndpoint(nametrie.MakeRevocationListEndpoint(list.Index))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -121,7 +122,7 @@ func TestClockJumpAndReturnLosesNothing(t *testing.T) {
 func TestRevocationListFollowsStateVersionAndLifetime(t *testing.T) {
 	h := newServingHarness(t, useVersion1)
 	getAnnouncedIndex := func() int64 {
-		return (&names.Record{Endpoints: names.ListEndpoints(h.getView().Names(), names.RevocationListService)}).GetRevocationListIndex()
+		return (&names.Record{Endpoints: nametrie.ListEndpoints(h.getView().Names(), nametrie.RevocationListService)}).GetRevocationListIndex()
 	}
 	requireEqual(t, "announced CRL under version 1", getAnnouncedIndex(), 0)
 	parameters := *h.getView().Parameters()

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -147,7 +147,7 @@ func (t *transaction) storePrincipal(key schema.PublicKey, role principalRole, n
 }
 
 func (t *transaction) storeEndpoint(endpoint *schema.Endpoint) {
-	t.names.Set(names.Key(endpoint.InstanceName), wire.Marshal(endpoint))
+	t.names.Set(nametrie.Key(endpoint.InstanceName), wire.Marshal(endpoint))
 }
 
 // makeIssuance returns the validity period of a certificate or CRL of this batch. It starts one

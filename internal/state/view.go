@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
-	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -156,8 +156,8 @@ func (v *View) RevocationListTBS() []byte { return v.revocationListTBS }
 // CountEndpoints returns the number of endpoints of instances and replicas.
 func (v *View) CountEndpoints() int {
 	count := v.names.Len()
-	for _, reserved := range []string{names.RevocationListService, names.DualStackService} {
-		count -= v.names.Subtree(names.ServicePrefix(reserved)).Len()
+	for _, reserved := range []string{nametrie.RevocationListService, nametrie.DualStackService} {
+		count -= v.names.Subtree(nametrie.ServicePrefix(reserved)).Len()
 	}
 	return count
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -21,9 +22,9 @@ const verifierStride = 64
 
 func drawSelection(seed uint64) trie.Selection {
 	popularity := rand.NewZipf(rand.New(rand.NewPCG(seed, 1)), popularityExponent, 1, serviceCount-1)
-	selection := trie.NewSelection(trie.Sample{Path: sha256.Sum256(fmt.Append(nil, seed)), MaxLeaves: names.SampleSize})
+	selection := trie.NewSelection(trie.Sample{Path: sha256.Sum256(fmt.Append(nil, seed)), MaxLeaves: nametrie.SampleSize})
 	for len(selection.Selectors()) < servicesPerResolver {
-		selection = selection.Update([]trie.Selector{{Prefix: names.ServicePrefix(formatService(popularity.Uint64())), Sampled: true}}, nil)
+		selection = selection.Update([]trie.Selector{{Prefix: nametrie.ServicePrefix(formatService(popularity.Uint64())), Sampled: true}}, nil)
 	}
 	return selection
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -43,7 +44,7 @@ func (b *responseBuilder) lookUpEndpoints(lookup lookupFunc, query names.Query) 
 	if err != nil {
 		return nil, err
 	}
-	if list.Head.Seal.StateVersion > 1 && !slices.Contains(list.Endpoints, *names.MakeDualStackEndpoint(query.Service)) {
+	if list.Head.Seal.StateVersion > 1 && !slices.Contains(list.Endpoints, *nametrie.MakeDualStackEndpoint(query.Service)) {
 		b.dualStackList = list.Record
 		return b.answer.Endpoints, nil
 	}
@@ -55,7 +56,7 @@ func (b *responseBuilder) lookUpEndpoints(lookup lookupFunc, query names.Query) 
 	}
 	all := b.answer.Endpoints
 	start := int(subsetStart * float64(len(all)))
-	for offset := 0; offset < len(all) && len(endpoints) < names.SampleSize; offset++ {
+	for offset := 0; offset < len(all) && len(endpoints) < nametrie.SampleSize; offset++ {
 		if endpoint := all[(start+offset)%len(all)]; hasFamily(endpoint) {
 			endpoints = append(endpoints, endpoint)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 )
 
@@ -18,7 +19,7 @@ func TestSubsetGivesNoFalseNegativeAnswer(t *testing.T) {
 			endpoints = append(endpoints, makeEndpoint("mixed", fmt.Sprint("v6-", i), fmt.Sprintf("[fd00::%d]:443", i+1), "dc2"))
 		}
 		if stateVersion > 1 {
-			endpoints = append(endpoints, *names.MakeDualStackEndpoint("mixed"))
+			endpoints = append(endpoints, *nametrie.MakeDualStackEndpoint("mixed"))
 		}
 		f.Log.StateVersion = stateVersion
 		f.Commit(endpoints...)
@@ -49,7 +50,7 @@ func TestNegativeAnswerOfALargeServiceIsCachedUntilItGainsTheFamily(t *testing.T
 		t.Error("the negative answer is not on the fast path")
 	}
 	// The instance changes its address, so the sample of most resolvers stays the same.
-	f.Commit(makeEndpoint("large", "i7", "[fd00::1]:443", "dc1"), *names.MakeDualStackEndpoint("large"))
+	f.Commit(makeEndpoint("large", "i7", "[fd00::1]:443", "dc1"), *nametrie.MakeDualStackEndpoint("large"))
 	f.clock.RunFor(time.Second)
 	if response := f.exchange(t, query); len(response.Answer) != 1 {
 		t.Fatalf("response is %v, expected the IPv6 endpoint", response)

@@ -23,6 +23,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -258,5 +259,5 @@ func (c *Cluster) NewClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(host.BuildClientConfig(key))
+	return client.New(clientconfig.Build(host, key))
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -92,7 +93,7 @@ func (c *Cluster) getStatuses(ctx context.Context) ([]client.MemberStatus, *sche
 	if err != nil {
 		return nil, nil, err
 	}
-	settings := host.BuildClientConfig(nil)
+	settings := clientconfig.Build(host, nil)
 	if settings.Chain, err = verify.NewChain(c.Genesis, host.GenesisHash); err != nil {
 		return nil, nil, err
 	}

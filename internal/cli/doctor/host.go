@@ -13,6 +13,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -33,7 +34,7 @@ func CheckHost(ctx context.Context, path string, host *config.Host) *Report {
 		r.checkAgent(ctx, host)
 	}
 	end := r.beginCheck("genesis")
-	cluster, err := client.New(host.BuildClientConfig(hostKey))
+	cluster, err := client.New(clientconfig.Build(host, hostKey))
 	if err != nil {
 		r.fail(err.Error(), "Correct %s.", path)
 		return r

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -192,7 +192,7 @@ func (t *peerTable) update() {
 // case the state is behind the chain, and then the configured hint.
 func (t *peerTable) listAddresses(member schema.Member) []string {
 	var addresses []string
-	for _, endpoint := range names.ListEndpoints(t.committer.view.Names(), member.Name+schema.ReplicaSuffix) {
+	for _, endpoint := range nametrie.ListEndpoints(t.committer.view.Names(), member.Name+schema.ReplicaSuffix) {
 		addresses = append(addresses, endpoint.Address)
 	}
 	for _, address := range []string{member.Address, t.config.PeerHints[member.Name]} {

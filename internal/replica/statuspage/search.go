@@ -10,6 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -113,13 +114,13 @@ func (s *search) findEntry(log Log, index int64) {
 func (s *search) findInstances(name schema.InstanceName) {
 	if name.Instance != "" {
 		endpoint := schema.Endpoint{InstanceName: name}
-		value, isRegistered := s.View.Names().Get(names.Key(name))
+		value, isRegistered := s.View.Names().Get(nametrie.Key(name))
 		if _, isLeased := s.View.FindInstance(name); isRegistered && wire.Unmarshal(value, &endpoint) == nil || isLeased {
 			s.addInstance(endpoint)
 		}
 		return
 	}
-	subtree := s.View.Names().Subtree(names.ServicePrefix(name.Service))
+	subtree := s.View.Names().Subtree(nametrie.ServicePrefix(name.Service))
 	s.EndpointCount = int64(subtree.Len())
 	for _, value := range subtree.All() {
 		if len(s.Instances) == maxInstanceRows {

@@ -10,6 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -119,9 +120,9 @@ func (c *Cluster) apply(request *schema.Request) bool {
 	c.sequences[endpoint.InstanceName] = request.Sequence
 	editor := c.nameTrie.Edit()
 	if isRemoval {
-		editor.Delete(names.Key(endpoint.InstanceName))
+		editor.Delete(nametrie.Key(endpoint.InstanceName))
 	} else if endpoint.Address != "" {
-		editor.Set(names.Key(endpoint.InstanceName), wire.Marshal(&endpoint))
+		editor.Set(nametrie.Key(endpoint.InstanceName), wire.Marshal(&endpoint))
 	}
 	c.nameTrie = editor.Commit()
 	return true
@@ -132,8 +133,8 @@ func (c *Cluster) appendRevocationList(indexes ...int64) {
 	tbs, _, _ := pki.Split(c.revocationList.signed)
 	c.revocationListTBS[sha256.Sum256(tbs)] = tbs
 	if !c.omitsAnnouncements {
-		editor, endpoint := c.nameTrie.Edit(), names.MakeRevocationListEndpoint(c.revocationList.index)
-		editor.Set(names.Key(endpoint.InstanceName), wire.Marshal(endpoint))
+		editor, endpoint := c.nameTrie.Edit(), nametrie.MakeRevocationListEndpoint(c.revocationList.index)
+		editor.Set(nametrie.Key(endpoint.InstanceName), wire.Marshal(endpoint))
 		c.nameTrie = editor.Commit()
 	}
 }
@@ -142,7 +143,7 @@ func (c *Cluster) appendRevocationList(indexes ...int64) {
 func (c *Cluster) OmitAnnouncements() {
 	c.runOnLoop(func() {
 		editor := c.nameTrie.Edit()
-		editor.Delete(names.Key(names.MakeRevocationListEndpoint(0).InstanceName))
+		editor.Delete(nametrie.Key(nametrie.MakeRevocationListEndpoint(0).InstanceName))
 		c.nameTrie, c.omitsAnnouncements = editor.Commit(), true
 		c.commit()
 	})

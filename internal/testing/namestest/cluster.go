@@ -14,6 +14,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -119,7 +120,7 @@ func (c *Cluster) PublishHead() {
 func (c *Cluster) Commit(endpoints ...schema.Endpoint) {
 	editor := c.Trie.Edit()
 	for _, endpoint := range endpoints {
-		if key := names.Key(endpoint.InstanceName); endpoint.Address == "" && endpoint.Service != names.DualStackService {
+		if key := nametrie.Key(endpoint.InstanceName); endpoint.Address == "" && endpoint.Service != nametrie.DualStackService {
 			editor.Delete(key)
 		} else {
 			editor.Set(key, wire.Append(nil, &endpoint))

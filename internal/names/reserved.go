@@ -1,0 +1,21 @@
+package names
+
+import (
+	"strconv"
+
+	"github.com/lomafreight/septet/internal/state/nametrie"
+)
+
+// The queries of the reserved services.
+var (
+	RevocationListQuery = Query{Service: nametrie.RevocationListService, All: true}
+	DualStackQuery      = Query{Service: nametrie.DualStackService, All: true}
+)
+
+// GetRevocationListIndex returns the index in the Record of RevocationListQuery, or 0 if the leaf is absent.
+func (r *Record) GetRevocationListIndex() (index int64) {
+	if len(r.Endpoints) > 0 {
+		index, _ = strconv.ParseInt(r.Endpoints[0].Address, 10, 64)
+	}
+	return index
+}
