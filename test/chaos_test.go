@@ -11,12 +11,19 @@ import (
 	"github.com/lomafreight/septet/test/harness"
 )
 
-func TestChaosRunKeepsEveryPromise(t *testing.T) {
+// prepareChaosRun returns the path of septet-fleet and that of a new directory.
+func prepareChaosRun(t *testing.T) (fleet, directory string) {
+	t.Helper()
 	if runtime.GOOS != "linux" || testing.Short() {
 		t.Skip("a chaos run needs Linux and about a minute")
 	}
-	fleet, directory := harness.BuildProgram(t, "septet-fleet"), filepath.Join(t.TempDir(), "run")
+	fleet, directory = harness.BuildProgram(t, "septet-fleet"), filepath.Join(t.TempDir(), "run")
 	harness.AcquireSlots(t, 2)
+	return fleet, directory
+}
+
+func TestChaosRunKeepsEveryPromise(t *testing.T) {
+	fleet, directory := prepareChaosRun(t)
 	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=disk-loss,minority-partition,cold-restart", "--cert-lifetime=15s", "--dir", directory)
 	harness.Check(t, result.Match(0, "1 outages", "\nPASS\n"))
 
@@ -29,4 +36,10 @@ func TestChaosRunKeepsEveryPromise(t *testing.T) {
 	if harness.Check(t, result.Match(exitFailure)); !strings.HasSuffix(result.Stdout, "FAIL [no-quorum progress]\n") {
 		t.Errorf("output does not end with the violated promises:\n%s", result.Stdout)
 	}
+}
+
+func TestChaosRunCoversRecoveriesHostileHostsAndRelays(t *testing.T) {
+	fleet, directory := prepareChaosRun(t)
+	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=relay-faults,recovery,recovery-with-loss,hostile-hosts", "--dir", directory)
+	harness.Check(t, result.Match(0, "2 outages", "1 signed losses", "\nPASS\n"))
 }

@@ -17,9 +17,10 @@ func newChaosCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Record clients of a new cluster under faults, and check every promise",
-		Long: `Chaos starts seven replicas and three recording clients on loopback. Replicas then lie, crash, pause,
-are partitioned, rotate keys, lose their data, lose their quorum and restart after every certificate
-has expired. The records are checked as by the check command, and the summary is printed last.
+		Long: `Chaos starts seven replicas, a relay and four recording clients on loopback. Replicas then lie, crash,
+pause, are partitioned, rotate keys, lose their data, lose their quorum, need an admin recovery and
+restart after every certificate has expired. Enrolled hosts flood them, and the relay fails and lies.
+The records are checked as by the check command, and the summary is printed last.
 
 The exit status is 1 if a promise was violated. The directory is then kept.`,
 		Example: "  septet-fleet chaos --seed 1 --duration 3m\n  septet-fleet chaos --seed 2 --scenario liars,cold-restart --dir run2",

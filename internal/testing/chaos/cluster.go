@@ -46,6 +46,7 @@ var (
 	probeName     = schema.InstanceName{Service: "probe", Instance: "runner"}
 
 	errUnknownDialler = errors.New("no process of the run holds the socket")
+	errExited         = errors.New("exited")
 )
 
 // A cluster is a development cluster behind proxies.
@@ -214,15 +215,17 @@ func (c *cluster) loadAdminKeys() ([]ed25519.PrivateKey, error) {
 	return []ed25519.PrivateKey{author, approver}, errors.Join(authorErr, approverErr)
 }
 
-// waitUntil repeats check until it returns nil, for at most recoveryTimeout.
+// waitUntil repeats check until it returns nil or errExited, for at most recoveryTimeout.
 func waitUntil(ctx context.Context, check func(context.Context) error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, fmt.Errorf("no recovery within %v", recoveryTimeout))
 	defer cancel()
 	var lastErr error
 	for {
-		if err := check(ctx); err == nil {
-			return nil
-		} else if lastErr == nil || ctx.Err() == nil {
+		err := check(ctx)
+		if err == nil || errors.Is(err, errExited) {
+			return err
+		}
+		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
 		if err := sleep(ctx, pollInterval); err != nil {
@@ -235,7 +238,7 @@ func waitUntil(ctx context.Context, check func(context.Context) error) error {
 func (c *cluster) checkRunning(names []string) error {
 	for _, name := range names {
 		if process := c.getProcess(name); !process.Running() {
-			return fmt.Errorf("%s exited: %w\n%s", name, process.Wait(), process.ReadLogTail(20))
+			return fmt.Errorf("%s %w: %w\n%s", name, errExited, process.Wait(), process.ReadLogTail(20))
 		}
 	}
 	return nil

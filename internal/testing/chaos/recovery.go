@@ -42,11 +42,13 @@ func (e *episode) runRecoveryWithLoss(ctx context.Context) (err error) {
 	if err := errors.Join(e.injectCrash(survivors...), sleep(ctx, lostWriteTime)); err != nil {
 		return err
 	}
-	defer e.appendInterval(&history.Event{Kind: history.KindDegraded, Start: history.Now(), Text: "admin recovery with a loss"})
+	degraded := &history.Event{Kind: history.KindDegraded, Start: history.Now(), Text: "admin recovery with a loss"}
 	loss.KeptSize, err = e.loseDataAndRecover(ctx, abandoned)
 	err = errors.Join(err, sleep(ctx, reconnectTime))
+	e.appendInterval(degraded)
 	if loss.KeptSize > 0 {
-		e.appendInterval(loss)
+		// An abandoned replica serves its last checkpoint until a peer proves the recovery to it.
+		defer e.appendInterval(loss)
 	}
 	for _, name := range abandoned {
 		if err == nil {
