@@ -70,6 +70,9 @@ type Config struct {
 	// too low, it then signs no prepare or commit until it has helped to start a view.
 	HasLostVotes bool
 	LastLostView uint64
+	// FirstView is the lowest view in which this member makes or prepares a fresh proposal. It complains
+	// about the earlier ones. Members may differ in it.
+	FirstView uint64
 
 	// ValidateProposal decides whether a backup prepares a fresh proposal. A refused proposal is
 	// offered again every StatusInterval and by RetryProposals, and so is one that waits for the slot

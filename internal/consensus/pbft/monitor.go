@@ -87,6 +87,8 @@ func (c *Core) monitorLeader() bool {
 	return true
 }
 
+func (c *Core) isSkippedView() bool { return c.view.number < c.config.FirstView }
+
 func (c *Core) shouldComplain() bool {
 	m, leader := &c.monitor, c.getLeader(c.view.number)
 	if leader == c.self && c.clock-m.connectedAt >= m.timeout {
@@ -101,7 +103,7 @@ func (c *Core) shouldComplain() bool {
 	// Only the leader itself can see that its disk hangs or that it receives nothing.
 	hasResigned := leader != c.self && leader.complaint.isInView(c.view.number)
 	isStalled := c.clock-m.progressAt >= 2*m.timeout
-	cannotVote := c.isLostView(c.view.number) || (c.isAbstaining && c.view.isActive)
+	cannotVote := c.isSkippedView() || c.isLostView(c.view.number) || (c.isAbstaining && c.view.isActive)
 	return m.isSuspected || cannotVote || hasResigned || isStalled || leader.hasEquivocated || c.isSilent(leader)
 }
 

@@ -8,7 +8,8 @@ import (
 
 // CanPropose reports whether this member leads an active view and has room in its Window.
 func (c *Core) CanPropose() bool {
-	return c.view.isActive && c.isLeader() && !c.isAbstaining && c.getNextSlot()-c.checkpoint.Slot <= uint64(c.config.Window)
+	return c.view.isActive && c.isLeader() && !c.isAbstaining && !c.isSkippedView() &&
+		c.getNextSlot()-c.checkpoint.Slot <= uint64(c.config.Window)
 }
 
 // Propose assigns payload, which it retains, to the next slot. A view change may drop the proposal.
@@ -193,7 +194,7 @@ func (c *Core) prepareSlot(s *slot) {
 	}
 	if s.number > c.view.plan.getLastSlot() {
 		leader := c.getLeader(c.view.number)
-		if !c.verifyBallot(&s.prepares[leader.index]) {
+		if c.isSkippedView() || !c.verifyBallot(&s.prepares[leader.index]) {
 			return
 		}
 		s.isRefused = c.config.ValidateProposal(leader.ID, Batch{c.view.number, s.number, digest, payload}) != nil

@@ -30,6 +30,10 @@ type consensus struct {
 	idleRecords [][]byte
 	epoch       uint64
 	drain       deferredCall
+	// leaderOrder is the Config.Members of epoch.
+	leaderOrder []pbft.Member
+	// boundaryTerm is the term that decided the last boundary which this process executed.
+	boundaryTerm term
 
 	wal             *wal.Log
 	unwritten       [][]byte
@@ -82,11 +86,15 @@ func (c *consensus) startCore() {
 	for _, member := range members {
 		config.Members = append(config.Members, pbft.Member{ID: member.ID, Key: member.SigningKey})
 	}
+	if c.boundaryTerm.epoch+1 == c.epoch {
+		// A boundary that was carried over must not reinstate its proposer. See journal/leaders-across-epochs.md.
+		config.FirstView = uint64(max(0, slices.IndexFunc(members, func(m schema.Member) bool { return m.ID == c.boundaryTerm.leader })))
+	}
 	core, err := pbft.New(config, c.idleRecords)
 	if !c.succeeded(err) {
 		return
 	}
-	c.core, c.idleRecords = core, nil
+	c.core, c.idleRecords, c.leaderOrder = core, nil, config.Members
 	c.adminRecovery.requireSurvivors()
 	core.Tick(c.scheduler.Now())
 	c.setCheckpoint(c.committer.target)
@@ -202,7 +210,8 @@ func (c *consensus) handleReady() {
 		c.intake.observeProposal(c.executor.prepare(proposal, decidedSender))
 	}
 	for _, decision := range ready.Decisions {
-		c.executor.enqueue(c.epoch, decision)
+		leader := c.leaderOrder[decision.View%uint64(len(c.leaderOrder))]
+		c.executor.enqueue(term{c.epoch, decision.View, leader.ID}, decision)
 	}
 	for i := range ready.Equivocations {
 		c.evidence.saveEquivocation(&ready.Equivocations[i])

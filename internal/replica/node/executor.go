@@ -49,7 +49,8 @@ type preparedBatch struct {
 	// err is errVerifying or errInvalidRequest until every request has its result.
 	err     error
 	decided bool
-	epoch   uint64
+	// term is that of the decision.
+	term
 }
 
 func (b *preparedBatch) buildDecision() ledger.Decision {
@@ -133,10 +134,10 @@ func (e *executor) verifyBatch(batch *preparedBatch, sender schema.MemberID) {
 	})
 }
 
-func (e *executor) enqueue(epoch uint64, decision pbft.Batch) {
+func (e *executor) enqueue(decidedIn term, decision pbft.Batch) {
 	if decision.Slot > e.getSlot() {
 		batch := e.prepare(decision, decidedSender)
-		batch.decided, batch.epoch = true, epoch
+		batch.decided, batch.term = true, decidedIn
 		e.proposer.observeDecision(batch)
 		e.executeReady()
 	}
@@ -189,6 +190,9 @@ func (e *executor) executeReady() {
 	e.modifyLedger(func() ([]*ledger.Batch, error) { return e.ledger.Execute(decisions) }, func(executed []*ledger.Batch) {
 		for i, batch := range executed {
 			e.counters.Batches++
+			if batch.View.EndsEpoch() {
+				e.consensus.boundaryTerm = ready[i].term
+			}
 			e.proposer.chargeWaste(ready[i], batch.Outcomes)
 			e.intake.observeExecution(batch, ready[i].digests)
 		}
