@@ -70,6 +70,8 @@ Clients had two faults as well:
 
 - An abandoned member or a liar that presents the dropped branch before the epoch has ended can stall or stop replicas.
 - A liar that gives an empty replica links or entries of the dropped branch, ahead of every correct peer, still stops it. It must be emptied again.
+- If five members lose their WALs but keep their logs, a batch that only some of them have executed is not carried over.
+  The others execute another batch at that index, and the holders' logs diverge from theirs.
 - A lost certificate stays valid until it expires. It cannot be revoked, and its serial number is used again.
 - A recovery cannot go back before a share refresh, because the earlier shares are erased. The members refuse it.
 - `septet evidence verify` knows no recoveries. Two heads of the two branches still verify as a fork.

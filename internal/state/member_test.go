@@ -73,3 +73,12 @@ func TestVersion1RefusesARequestForResharing(t *testing.T) {
 	h := newServingHarness(t, useVersion1)
 	h.refuse(schema.Unauthorized, "state version 1", h.signResharingRequest("r1"))
 }
+
+func TestVersion1AllowsFourRotationsInARow(t *testing.T) {
+	h, keyLabel := newServingHarness(t, useVersion1), "r1"
+	for range 4 {
+		h.accept(h.signRotation(keyLabel, keyLabel+"+"))
+		keyLabel += "+"
+	}
+	h.refuse(schema.Overloaded, "rotations", h.signRotation(keyLabel, "excess"))
+}
