@@ -34,6 +34,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [A snapshot below the replica's own log](snapshot-below-the-log.md)
 - [Stopping a replica on purpose](rolling-restart.md)
 - [One definition of the margin](health-margin.md)
+- [A replaced leader stays replaced, and a correct one stays](leaders-across-epochs.md)
 
 ## Certificates
 
