@@ -87,7 +87,7 @@ func (r *Restorer) checkChunk(chunk *snapshotChunk) ([]trie.Trie, error) {
 		return nil, err
 	}
 	var subtrees []trie.Trie
-	content, lastKey := 0, trie.Key{}
+	content, expectedLast := 0, makeMaxKey()
 	for _, selector := range selection.Selectors() {
 		subtree, _, proven := partial.Select(selector)
 		if !proven {
@@ -97,12 +97,16 @@ func (r *Restorer) checkChunk(chunk *snapshotChunk) ([]trie.Trie, error) {
 			if err := checkLeaf(r.cursor.part, key, value); err != nil {
 				return nil, fmt.Errorf("key %x: %w", key, err)
 			}
-			content, lastKey = content+len(key)+len(value), key
+			isFull := content >= minChunkContent
+			content += len(key) + len(value)
+			if !isFull && content >= minChunkContent {
+				expectedLast = key
+			}
 		}
 		subtrees = append(subtrees, subtree)
 	}
-	if chunk.last != makeMaxKey() && (content < minChunkContent || lastKey != chunk.last) {
-		return nil, fmt.Errorf("chunk ends at key %x after %d bytes, expected a leaf's key after at least %d", chunk.last, content, minChunkContent)
+	if chunk.last != expectedLast {
+		return nil, fmt.Errorf("chunk ends at key %x after %d bytes, expected the first leaf that reaches %d, or the end of the trie", chunk.last, content, minChunkContent)
 	}
 	return subtrees, nil
 }

@@ -14,8 +14,8 @@ import (
 // MaxSnapshotChunkLength bounds an encoded snapshot chunk.
 const MaxSnapshotChunkLength = 1 << 20
 
-// minChunkContent is the size of the keys and values at which a chunk ends. Only the last chunk of
-// a trie may have less, so a lying source cannot slow a transfer with tiny chunks.
+// minChunkContent is the size of the keys and values at which a chunk ends. No other end is
+// accepted, so a lying source can neither send tiny chunks nor shift the cursors of later ones.
 const minChunkContent = 512 << 10
 
 // The parts of a snapshot, in order.

@@ -71,6 +71,24 @@ func TestSnapshotRefusesProvenButTinyChunk(t *testing.T) {
 	}
 }
 
+// A transfer requests later chunks in advance, and blames a source whose chunk starts at another cursor.
+func TestSnapshotRefusesProvenChunkWithAnExtraLeaf(t *testing.T) {
+	h := newServingHarness(t)
+	h.machine.Execute(1, h.now, h.makeUnsignedIssues(0, 7000))
+	chunk, records := h.getView().findChunk(SnapshotCursor{})
+	for key := range records.From(chunk.getNextCursor().first) {
+		chunk.last = key
+		break
+	}
+	var err error
+	chunk.proof, err = trie.ProveDelta(trie.Version{}, trie.Version{Trie: records, Selection: chunk.makeSelection()}, maxChunkProofLength)
+	h.requireNoError(err)
+	err = h.newRestorer().AddChunk(wire.Marshal(&chunk))
+	if err == nil || !strings.Contains(err.Error(), "chunk ends at") {
+		t.Fatalf("error is %v, expected one about the chunk's last key", err)
+	}
+}
+
 func TestSnapshotRefusesSealedInvalidRecords(t *testing.T) {
 	h := newHarness(t)
 	view, editor := *h.getView(), h.getView().records.Edit()
