@@ -224,7 +224,11 @@ func (s *snapshotDownloader) receiveOffer(d *download, from schema.MemberID, off
 		s.peers.reportSourceFault(from, ignoreUnknownEpoch(err))
 		d.uncheckedOfferCount--
 		if offered != nil && d.sources == nil {
-			d.offeredSizes[from], d.deadline = offered.head.Size, min(d.deadline, s.scheduler.Now()+fetchHedgeDelay)
+			d.offeredSizes[from] = offered.head.Size
+			// Only more than f offers include a correct one, and so a state that the other sources keep.
+			if len(d.offeredSizes) > s.getMaxFaulty() {
+				d.deadline = min(d.deadline, s.scheduler.Now()+fetchHedgeDelay)
+			}
 			if d.snapshot == nil || offered.head.Size > d.snapshot.head.Size {
 				d.snapshot = offered
 			}

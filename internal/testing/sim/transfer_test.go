@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -171,4 +172,32 @@ func TestFirstSourceCannotKeepADownloadToItself(t *testing.T) {
 	returning.Start()
 	require(t, cluster.RunUntil(5*time.Second, "the faulty member has made an offer", func() bool { return hasOffered }))
 	require(t, cluster.RunUntil(2*time.Second, "a snapshot is installed", func() bool { return returning.Node.Stats().SnapshotsInstalled > 0 }))
+}
+
+// The offers of the correct members take 500 ms. One member answers at once with a state that they no
+// longer hold, and sends no chunk of it.
+func TestFastestSourceCannotChooseTheSnapshot(t *testing.T) {
+	cluster, workload, returning := bootWithLargeState(t)
+	faulty := cluster.Replicas[6]
+	var staleOffer *node.SnapshotPart
+	isStateReleased := false
+	interceptWithoutEntries(cluster, func(from, to *Replica, message node.Message) bool {
+		part, isPart := message.(*node.SnapshotPart)
+		switch {
+		case !isPart:
+			return isStateReleased || to == faulty || !isType[*node.FetchSnapshot](message)
+		case from != faulty:
+			deliverAfter(500*time.Millisecond, from, to, part)
+		case part.Head != nil:
+			staleOffer = cmp.Or(staleOffer, part)
+			deliverAfter(0, from, to, staleOffer)
+		}
+		return false
+	})
+	returning.Start()
+	require(t, cluster.RunUntil(5*time.Second, "the faulty member has made an offer", func() bool { return staleOffer != nil }))
+	workload.FloodRegistrations(cluster.Replicas[0], 1)
+	require(t, cluster.RunFor(time.Second))
+	isStateReleased = true
+	require(t, cluster.RunUntil(time.Minute, "a snapshot is installed", func() bool { return returning.Node.Stats().SnapshotsInstalled > 0 }))
 }
