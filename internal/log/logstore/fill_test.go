@@ -97,3 +97,17 @@ func TestRepairStoresNoBundleTwice(t *testing.T) {
 		}
 	}
 }
+
+// The process ends before it has synced the filled tiles, so the next one reads them from the page cache.
+func TestTilesThatScrubFindsSurviveAPowerLoss(t *testing.T) {
+	t.Parallel()
+	simulated := memdisk.New(1)
+	requireError(t, fillAll(installReference(t, simulated)), nil)
+	store := openStore(t, simulated)
+	scrubAll(t, store)
+	if !store.IsComplete() {
+		t.Fatal("the log is incomplete after Scrub")
+	}
+	simulated.Crash()
+	requireIntact(t, openStore(t, simulated))
+}

@@ -197,10 +197,27 @@ func (s *Store) scrubTile(tile tlog.Tile) error {
 		_, err = r.loadWholeTile(tile)
 	}
 	if err == nil && s.missing.containsTile(tile) {
-		s.missing.removeTile(tile)
+		err = s.adoptTile(r, tile)
 	}
 	if _, isListed := errors.AsType[*TileError](err); isListed {
 		return nil
+	}
+	return err
+}
+
+// adoptTile unlists a tile that r finds intact. It writes the tile again, since an earlier process may
+// have left it only in the page cache.
+func (s *Store) adoptTile(r *reader, tile tlog.Tile) error {
+	data, err := r.readTile(tile)
+	if err != nil {
+		return err
+	}
+	verified, err := s.verifyTile(TileData{tile, data})
+	if err == nil {
+		err = s.writeTile(verified)
+	}
+	if err == nil {
+		s.missing.removeTile(tile)
 	}
 	return err
 }
