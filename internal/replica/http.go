@@ -7,11 +7,11 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/lomafreight/septet/internal/base/httpserver"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/tiles"
 	"github.com/lomafreight/septet/internal/net/protocol"
 )
@@ -29,7 +29,7 @@ func (p *process) newLogHandler() http.Handler {
 		w.Header().Set("Cache-Control", "no-store")
 		fmt.Fprintln(w, p.node.Log().FirstIndex())
 	})
-	mux.Handle("GET /snapshot", p.newSnapshotHandler())
+	mux.Handle("GET /snapshot", newSnapshotHandler(p.node.OpenReplayStart))
 	mux.Handle("/", tiles.NewHandler(tiles.Config{
 		Store:         p.node.Log(),
 		CommittedSize: p.node.CommittedSize,
@@ -61,18 +61,19 @@ func (p *process) serveChain(w http.ResponseWriter, r *http.Request) {
 }
 
 // newSnapshotHandler serves the snapshot from which an auditor replays a pruned log.
-func (p *process) newSnapshotHandler() http.HandlerFunc {
-	const maxDownloads, downloadTimeout = 2, 10 * time.Minute
-	downloads := semaphore.NewWeighted(maxDownloads)
+func newSnapshotHandler(openSnapshot func() (*ledger.SnapshotFile, error)) http.HandlerFunc {
+	const maxDownloadsPerSource, downloadTimeout = 2, 10 * time.Minute
+	downloads := httpserver.SourceBudget{Capacity: 2 * maxDownloadsPerSource}
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
-		if !downloads.TryAcquire(1) {
+		release := downloads.Reserve(r, 1)
+		if release == nil {
 			w.Header().Set("Retry-After", "5")
 			http.Error(w, "too many snapshot downloads", http.StatusServiceUnavailable)
 			return
 		}
-		defer downloads.Release(1)
-		snapshot, err := p.node.OpenReplayStart()
+		defer release()
+		snapshot, err := openSnapshot()
 		if err != nil {
 			http.Error(w, "no snapshot is stored; unless entries are pruned, replay starts at entry 0", http.StatusNotFound)
 			return

@@ -80,7 +80,7 @@ func (h *handler) serveTile(w http.ResponseWriter, request *http.Request, tile t
 	}
 	// Hashes are incompressible.
 	useGzip := tile.L == logstore.BundleLevel && acceptsGzip(request.Header)
-	body, release, err := h.limits.produceBody(request.Context(), func() ([]byte, error) {
+	body, release, err := h.limits.produceBody(request, func() ([]byte, error) {
 		data, err := h.Store.ReadTile(tile)
 		if err == nil && useGzip {
 			return compressGzip(data)

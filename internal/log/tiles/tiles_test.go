@@ -149,11 +149,12 @@ func TestLimitsBoundWorkersAndQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := newLimits()
 		ctx, cancel := context.WithCancel(t.Context())
+		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
 		var startedCount atomic.Int64
 		unblock := make(chan struct{})
-		for range maxRequestCount {
+		for range maxRequestCount / 2 {
 			go func() {
-				_, release, err := limiter.produceBody(ctx, func() ([]byte, error) {
+				_, release, err := limiter.produceBody(request, func() ([]byte, error) {
 					startedCount.Add(1)
 					<-unblock
 					return nil, nil
@@ -164,29 +165,57 @@ func TestLimitsBoundWorkersAndQueue(t *testing.T) {
 			}()
 		}
 		synctest.Wait()
-		if _, _, err := limiter.produceBody(ctx, nil); !errors.Is(err, errOverloaded) || startedCount.Load() != workerCount {
+		if _, _, err := limiter.produceBody(request, nil); !errors.Is(err, errOverloaded) || startedCount.Load() != workerCount {
 			t.Errorf("%d workers started and the excess request returned %v", startedCount.Load(), err)
 		}
 		cancel()
 		close(unblock)
 		synctest.Wait()
-		if !limiter.requests.TryAcquire(maxRequestCount) || !limiter.workers.TryAcquire(workerCount) {
+		if limiter.requests.Reserve(request, maxRequestCount/2) == nil || !limiter.workers.TryAcquire(workerCount) {
 			t.Error("finished and cancelled requests still hold capacity")
 		}
 	})
 }
 
 func TestLimitsBoundBufferedBytes(t *testing.T) {
-	limiter, body := newLimits(), make([]byte, maxBufferedBytes/2+1)
+	limiter, body := newLimits(), make([]byte, maxBufferedBytes/4+1)
+	request := httptest.NewRequest(http.MethodGet, "/", nil)
 	produce := func() ([]byte, error) { return body, nil }
 	for range 2 {
-		_, release, err := limiter.produceBody(t.Context(), produce)
+		_, release, err := limiter.produceBody(request, produce)
 		requireNoError(t, err)
-		if _, _, err := limiter.produceBody(t.Context(), produce); !errors.Is(err, errOverloaded) {
+		if _, _, err := limiter.produceBody(request, produce); !errors.Is(err, errOverloaded) {
 			t.Errorf("second body returned %v, expected errOverloaded", err)
 		}
 		release()
 	}
+}
+
+// A blockedWriter is the response to a client that reads nothing until ctx is done.
+type blockedWriter struct {
+	http.ResponseWriter
+	ctx context.Context
+}
+
+func (w blockedWriter) Write([]byte) (int, error) {
+	<-w.ctx.Done()
+	return 0, w.ctx.Err()
+}
+
+func TestSlowReaderDoesNotBlockAnotherAddress(t *testing.T) {
+	store := newTestLog(t, 10).store
+	synctest.Test(t, func(t *testing.T) {
+		log := &testLog{Handler: NewHandler(Config{Store: store, CommittedSize: store.Size})}
+		for range maxRequestCount {
+			request := httptest.NewRequest(http.MethodGet, "/tile/0/000.p/10", nil)
+			request.RemoteAddr = "127.0.0.2:1000"
+			go log.ServeHTTP(blockedWriter{httptest.NewRecorder(), t.Context()}, request)
+		}
+		synctest.Wait()
+		if response := log.sendRequest(http.MethodGet, "/tile/0/000.p/10", ""); response.Code != http.StatusOK {
+			t.Errorf("response is %d %q, expected the tile", response.Code, response.Body)
+		}
+	})
 }
 
 func FuzzParsePath(f *testing.F) {
