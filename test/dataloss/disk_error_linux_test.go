@@ -76,17 +76,34 @@ func requireStrace(t *testing.T) {
 	}
 }
 
-func checkFailedSync(t *testing.T, cluster *scenario.Cluster, runbook *scenario.Runbook) {
-	const faultTarget = 3
-	requireStrace(t)
-	harness.Check(t, cluster.Replica(faultTarget).Stop())
-	// Only the 20th call of a thread fails, so a replica that retried would continue.
-	_, err := cluster.StartReplicaProgram(faultTarget, "strace", "-D", "-f", "--seccomp-bpf", "-o", os.DevNull,
-		"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:when=20:error=EIO",
-		cluster.Executable, "replica", "run", "--config", cluster.ReplicaPath(faultTarget, "replica.toml"))
+// restartWithFailingSync fails only the 20th sync of a thread, so a replica that retried would continue.
+func restartWithFailingSync(t *testing.T, cluster *scenario.Cluster, number int, errorName string) {
+	t.Helper()
+	harness.Check(t, cluster.Replica(number).Stop())
+	_, err := cluster.StartReplicaProgram(number, "strace", "-D", "-f", "--seccomp-bpf", "-o", os.DevNull,
+		"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:when=20:error="+errorName,
+		cluster.Executable, "replica", "run", "--config", cluster.ReplicaPath(number, "replica.toml"))
 	harness.Check(t, err)
+}
+
+func checkFailedSync(t *testing.T, cluster *scenario.Cluster, runbook *scenario.Runbook) {
+	const faultTarget, readOnlyMessage = 3, "serving only reads"
+	requireStrace(t)
+	restartWithFailingSync(t, cluster, faultTarget, "EIO")
 	harness.Check(t, runbook.MatchOutput("failed", requireCleanStop(t, cluster, faultTarget)))
 	runbook.WaitForOutput("symptom")
 	runbook.StartReplicas("start", faultTarget)
+	requireNoLoss(t, cluster, faultTarget)
+
+	initialCount := cluster.CountLogLines(faultTarget, readOnlyMessage)
+	restartWithFailingSync(t, cluster, faultTarget, "ENOSPC")
+	harness.WaitUntil(t, "the replica is read-only", func() error {
+		if cluster.CountLogLines(faultTarget, readOnlyMessage) == initialCount {
+			return errors.New("it has not logged that")
+		}
+		return nil
+	})
+	harness.Check(t, cluster.Replica(faultTarget).Stop())
+	cluster.StartReplicas(faultTarget)
 	requireNoLoss(t, cluster, faultTarget)
 }
