@@ -108,6 +108,7 @@ choice. Entries record what was true when they were written. Current figures are
 
 - [How much the consensus tests can see](pbft-verification.md)
 - [Random whole-cluster simulation](random-simulation.md)
+- [An operator and invariants in the simulator](simulated-operator.md)
 - [Lying replicas as a wrapper](lying-replicas.md)
 - [Seeded bugs](seeded-bugs.md)
 - [Checking the promises from the clients' records](promise-check.md)
