@@ -287,7 +287,7 @@ func TestSeptetContainsNoLyingCode(t *testing.T) {
 	imports := func(name string) bool {
 		return slices.Contains(dependencies, "github.com/lomafreight/septet/internal/"+name)
 	}
-	if !imports("node") || imports("liar") || imports("sim") {
-		t.Errorf("cmd/septet imports node: %v, liar: %v, sim: %v; expected node only", imports("node"), imports("liar"), imports("sim"))
+	if !imports("replica/node") || imports("testing/liar") || imports("testing/sim") {
+		t.Errorf("cmd/septet imports node: %v, liar: %v, sim: %v; expected node only", imports("replica/node"), imports("testing/liar"), imports("testing/sim"))
 	}
 }
