@@ -9,9 +9,9 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-const membershipChangeHelp = "The change activates once every member of the new membership holds its share of the threshold\n" +
-	"keys, so each new replica must be running. Until then `septet status` shows it as pending. A later\n" +
-	"change supersedes a pending one."
+const membershipChangeHelp = "The change activates once every member of the new membership holds the retained log and its shares\n" +
+	"of the threshold keys, so each new replica must be running. Until then `septet status` shows it as\n" +
+	"pending. A later change supersedes a pending one."
 
 func newMemberCommand() *cobra.Command {
 	return newCommandGroup("member", "Change the membership and rotate members' keys",
