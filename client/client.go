@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,9 @@ type Config struct {
 	// because every change in the fleet then costs this client bandwidth and memory; turn it on to
 	// look up more than 4,096 services. See journal/names-partial-trie.md.
 	MirrorNames bool
+	// DialContext opens every TCP connection: to replicas, to relays and, for Dial, to instances. If
+	// nil, a zero net.Dialer does.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Logger gets failures in the background. If nil, they are discarded.
 	Logger *slog.Logger
 }
@@ -89,6 +93,9 @@ type Client struct {
 func New(config Config) (*Client, error) {
 	config.Validity = cmp.Or(config.Validity, DefaultValidity)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.DialContext == nil {
+		config.DialContext = new(net.Dialer).DialContext
+	}
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}

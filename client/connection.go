@@ -208,9 +208,10 @@ func (c *connection) dial() (*transport.ReplicaConn, error) {
 	c.client.counters.dials.Add(1)
 	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	defer cancel()
-	dial := transport.Dial
+	dialer := transport.Dialer(c.client.config.DialContext)
+	dial := dialer.Dial
 	if c.isSpeculative {
-		dial = transport.DialSpeculatively
+		dial = dialer.DialSpeculatively
 	}
 	switch socket, err := dial(ctx, c.replica.address, c.hostKey); {
 	case err == nil:

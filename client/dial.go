@@ -26,7 +26,7 @@ var ErrNoEndpoints = errors.New("service has no registered endpoint")
 // Dial opens a TCP connection to an instance of service. It tries up to 8 fresh endpoints in the
 // order of OrderEndpoints.
 func (c *Client) Dial(ctx context.Context, service string) (net.Conn, error) {
-	return c.dialService(ctx, service, new(net.Dialer).DialContext)
+	return c.dialService(ctx, service, c.config.DialContext)
 }
 
 // DialContext is Dial for http.Transport. The address is <service> or <service>.svc.<domain>, with

@@ -40,8 +40,19 @@ func (i *Identity) ClientTLSConfig(service string) *tls.Config {
 // DialTLS connects to an instance of service, as Client.Dial does, with mutual TLS. It tries
 // another instance if the handshake fails.
 func (i *Identity) DialTLS(ctx context.Context, service string) (net.Conn, error) {
-	dialer := &tls.Dialer{Config: i.ClientTLSConfig(service)}
-	return i.client.dialService(ctx, service, dialer.DialContext)
+	config := i.ClientTLSConfig(service)
+	return i.client.dialService(ctx, service, func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := i.client.config.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		conn := tls.Client(socket, config)
+		if err := conn.HandshakeContext(ctx); err != nil {
+			socket.Close()
+			return nil, err
+		}
+		return conn, nil
+	})
 }
 
 // ParseInstanceName returns the instance that a Septet service certificate names. It verifies

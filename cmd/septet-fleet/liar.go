@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica"
 	"github.com/lomafreight/septet/internal/replica/node"
@@ -48,16 +47,7 @@ func newLiarCommand() *cobra.Command {
 			if err := options.plan.Validate(); err != nil {
 				return err
 			}
-			settings, err := config.LoadReplica(options.settingsPath)
-			if err != nil {
-				return err
-			}
-			genesis, err := config.LoadGenesis(settings.GenesisFile)
-			if err != nil {
-				return err
-			}
-			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: options.logLevel}))
-			return replica.RunWith(command.Context(), settings, genesis, logger, options.openNode)
+			return runReplica(command, options.settingsPath, options.logLevel, options.openNode)
 		},
 	}
 	flags := command.Flags()

@@ -14,7 +14,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/cli"
 	"github.com/lomafreight/septet/internal/testing/chaos"
-	"github.com/lomafreight/septet/internal/testing/sites"
 )
 
 func main() {
@@ -25,12 +24,8 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newStormCommand(), newResolversCommand(), newMergeCommand(), newLiarCommand(), newChaosCommand(), newRecordCommand(), newCheckCommand())
-	root.AddCommand(newServicesCommand(), newHostCommand(), newSummarizeCommand(), newSitesCommand())
+	root.AddCommand(newServicesCommand(), newHostCommand(), newSummarizeCommand(), newSitesCommand(), newSiteReplicaCommand())
 	cli.RefuseLeadingZeros(root)
-	if err := sites.InstallDelays(); err != nil {
-		fmt.Fprintln(os.Stderr, "septet-fleet:", err)
-		os.Exit(1)
-	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	if filepath.Base(os.Args[0]) == chaos.SeptetProgram { // A chaos run links this name, to need no other program.
 		os.Exit(cli.Run(ctx, os.Args[1:], os.Stdout, os.Stderr))

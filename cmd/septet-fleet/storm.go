@@ -15,6 +15,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/testing/fleet"
+	"github.com/lomafreight/septet/internal/testing/sites"
 )
 
 // stormGCPercent spares the generator most scans of its waiting requests' stacks, which would make it
@@ -73,6 +74,10 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 			if err != nil {
 				return err
 			}
+			options.Dialer, err = sites.LoadDialer()
+			if err != nil {
+				return err
+			}
 			options.Progress, options.ResolverCommand = command.ErrOrStderr(), []string{executable, resolversCommandName}
 			options.Hostile.InstancesPerHost = config.DefaultMaxInstances
 			report, err := fleet.RunStorm(command.Context(), options)
@@ -116,7 +121,11 @@ const resolversCommandName = "storm-resolvers"
 // newResolversCommand returns the command that a storm starts for its resolvers.
 func newResolversCommand() *cobra.Command {
 	return &cobra.Command{Use: resolversCommandName, Hidden: true, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
-		return fleet.RunResolvers(command.Context(), command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr())
+		dialer, err := sites.LoadDialer()
+		if err != nil {
+			return err
+		}
+		return fleet.RunResolvers(command.Context(), dialer, command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr())
 	}}
 }
 

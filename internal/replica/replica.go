@@ -19,6 +19,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -60,13 +61,22 @@ type process struct {
 
 // Run runs a replica until ctx is done, which is a clean shutdown, or until it fails.
 func Run(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger) error {
-	return RunWith(ctx, settings, genesis, logger, openNode)
+	return RunWith(ctx, settings, genesis, logger, Options{})
 }
 
-// RunWith is Run with another Opener.
-func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, open Opener) error {
+// Options replace parts of a replica, for tests. A nil field selects the production part.
+type Options struct {
+	Open   Opener
+	Dialer transport.Dialer
+}
+
+// RunWith is Run with options.
+func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, options Options) error {
+	if options.Open == nil {
+		options.Open = openNode
+	}
 	for {
-		err := runProcess(ctx, settings, genesis, logger, open)
+		err := runProcess(ctx, settings, genesis, logger, options)
 		if !errors.Is(err, errSpaceFreed) {
 			return err
 		}
@@ -74,7 +84,7 @@ func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.Sign
 	}
 }
 
-func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, open Opener) (err error) {
+func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, options Options) (err error) {
 	if err := verify.CheckGenesis(genesis); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
@@ -104,8 +114,8 @@ func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.S
 	p := &process{logger: logger, loop: sched.NewLoop(), readerGate: make(gate, 1)}
 	p.ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
-	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash())
-	p.node, p.inbox, err = open(node.Config{
+	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash(), options.Dialer)
+	p.node, p.inbox, err = options.Open(node.Config{
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
 		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: func(err error) { p.handleFailure(err, keys, data) },
 		CountRecoveryConnections: p.network.countRecoveryConnections,

@@ -251,21 +251,26 @@ var ErrRateLimited = errors.New("too many speculative handshakes")
 // Dial connects to the replica at address, as the holder of hostKey or, if that is nil,
 // anonymously. It accepts any replica key and reads no wall clock: the caller must check PeerKey
 // against its epoch chain. The context bounds only the dial and the handshake.
+func (d Dialer) Dial(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*ReplicaConn, error) {
+	return d.dial(ctx, address, hostKey, alpnClient)
+}
+
+// Dial is Dialer.Dial with the default Dialer.
 func Dial(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*ReplicaConn, error) {
-	return dial(ctx, address, hostKey, alpnClient)
+	return Dialer(nil).Dial(ctx, address, hostKey)
 }
 
 // DialSpeculatively is Dial for a client that still waits for another replica. A whole fleet does so
 // at once when the cluster is slow, so the replica limits the rate of these handshakes, and refuses
 // the excess with ErrHandshakeRefused before it has computed anything.
-func DialSpeculatively(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*ReplicaConn, error) {
-	return dial(ctx, address, hostKey, alpnClient, alpnSpeculative)
+func (d Dialer) DialSpeculatively(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*ReplicaConn, error) {
+	return d.dial(ctx, address, hostKey, alpnClient, alpnSpeculative)
 }
 
-func dial(ctx context.Context, address string, hostKey ed25519.PrivateKey, alpns ...string) (*ReplicaConn, error) {
+func (d Dialer) dial(ctx context.Context, address string, hostKey ed25519.PrivateKey, alpns ...string) (*ReplicaConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, defaultTimeouts.clientHandshake)
 	defer cancel()
-	tcp, err := DialTCP(ctx, address)
+	tcp, err := d.DialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func TestOnlyUndeliveredOutputIsCongestion(t *testing.T) {
 		sendReply(generateKey(), true)
 		return n.IsCongested()
 	})
-	_, err := DialSpeculatively(t.Context(), n.entry.Addresses[0], generateKey())
+	_, err := Dialer(nil).DialSpeculatively(t.Context(), n.entry.Addresses[0], generateKey())
 	if !errors.Is(err, ErrHandshakeRefused) || errors.Is(err, ErrRateLimited) {
 		t.Fatalf("speculative dial returned %v, expected the refusal of a saturated replica", err)
 	}

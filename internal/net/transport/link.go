@@ -244,7 +244,7 @@ func (l *link) dialAddress(ctx context.Context, address string, recovery bool) (
 	config.NextProtos = append(config.NextProtos, s.trust.Load().createTicket(s.config.Genesis, l.remote.id))
 	dialCtx, cancelDial := context.WithTimeout(ctx, s.config.timeouts.peerSilence)
 	defer cancelDial()
-	tcp, err := DialTCP(dialCtx, address)
+	tcp, err := s.config.Dialer.DialTCP(dialCtx, address)
 	if err != nil {
 		return nil, err
 	}

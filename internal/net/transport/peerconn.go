@@ -181,8 +181,10 @@ func (c *peerConn) writeFrames(payloads ...[]byte) error {
 func (c *peerConn) closeWrite() error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	tcp, _ := c.socket.Conn.(OutboundSocket) // DialTCP has returned it
-	return tcp.CloseWrite()
+	if tcp, hasHalfClose := c.socket.Conn.(interface{ CloseWrite() error }); hasHalfClose {
+		return tcp.CloseWrite()
+	}
+	return c.socket.Close()
 }
 
 // readFrame returns no frame once the connection is cancelled, although TLS may have buffered

@@ -51,6 +51,8 @@ type Config struct {
 	MaxClients int
 	// Now is the wall clock against which transport certificates are checked. It defaults to time.Now.
 	Now func() time.Time
+	// Dialer opens the connections to peers.
+	Dialer Dialer
 	// Logger defaults to none.
 	Logger *slog.Logger
 

@@ -108,18 +108,15 @@ func isRejection(err error) bool {
 	return errors.Is(err, errUntrustedPeer) || isOperation && operation.Op == "remote error" // a TLS alert
 }
 
-// An OutboundSocket is the part of a *net.TCPConn that the dialling end uses.
-type OutboundSocket interface {
-	net.Conn
-	CloseWrite() error
-}
+// A Dialer opens the stream below TLS, like net.Dialer.DialContext, which is what a nil Dialer does.
+type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
 
-// DialTCP opens every connection to a replica. A program that emulates a network replaces it before
-// its first dial.
-var DialTCP = func(ctx context.Context, address string) (OutboundSocket, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	tcp, _ := conn.(OutboundSocket) // nil after an error
-	return tcp, err
+// DialTCP opens a stream to address.
+func (d Dialer) DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	if d == nil {
+		d = new(net.Dialer).DialContext
+	}
+	return d(ctx, "tcp", address)
 }
 
 // A socket is the TCP connection below TLS. Closing it never blocks, unlike closing a tls.Conn.

@@ -125,7 +125,7 @@ func EnrollHostileHosts(ctx context.Context, adminConfig client.Config, adminKey
 		members := chain.Latest().Members
 		hosts[i] = &hostileHost{
 			name: group + "-" + strconv.Itoa(i), behaviour: options.Behaviours[i%len(options.Behaviours)], instanceCount: options.InstancesPerHost,
-			config: client.Config{GenesisHash: chain.GenesisHash(), Chain: chain, HostKey: client.GenerateSigningKey(), Datacenter: members[i%len(members)].Datacenter},
+			config: client.Config{GenesisHash: chain.GenesisHash(), Chain: chain, DialContext: adminConfig.DialContext, HostKey: client.GenerateSigningKey(), Datacenter: members[i%len(members)].Datacenter},
 		}
 		cluster, err := client.New(hosts[i].config)
 		if err != nil {
@@ -169,7 +169,7 @@ func (h *hostileHost) run(ctx context.Context, addresses []string) (_ HostileCou
 	}
 	defer h.client.Close()
 	behaviour := hostileBehaviours[h.behaviour]
-	pool := newSubmitPool(h.config.HostKey, slices.Repeat(addresses, behaviour.connectionsPerReplica))
+	pool := newSubmitPool(h.config.DialContext, h.config.HostKey, slices.Repeat(addresses, behaviour.connectionsPerReplica))
 	for ctx.Err() == nil && err == nil {
 		start := time.Now()
 		pool.dialClosed(ctx)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -57,6 +58,8 @@ type Options struct {
 	ShardIndex, ShardCount int
 	// StartTime, unless zero, is when timing starts. Setup must be complete by then.
 	StartTime time.Time
+	// Dialer opens the connections to replicas and relays.
+	Dialer transport.Dialer `json:"-"`
 	// Progress gets a line for each step of the setup.
 	Progress io.Writer `json:"-"`
 	// CPUProfile, unless nil, gets a profile of the generator while timing.

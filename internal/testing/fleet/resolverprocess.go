@@ -8,6 +8,8 @@ import (
 	"io"
 	"os/exec"
 	"time"
+
+	"github.com/lomafreight/septet/internal/net/transport"
 )
 
 // A storm's requests saturate their process, and resolvers in it would miss their deadlines in the
@@ -78,9 +80,9 @@ func (p *resolverProcess) close() {
 }
 
 // RunResolvers is the program of Options.ResolverCommand.
-func RunResolvers(ctx context.Context, stdin io.Reader, stdout, stderr io.Writer) error {
+func RunResolvers(ctx context.Context, dialer transport.Dialer, stdin io.Reader, stdout, stderr io.Writer) error {
 	input, output := json.NewDecoder(stdin), json.NewEncoder(stdout)
-	options := Options{Progress: stderr}
+	options := Options{Dialer: dialer, Progress: stderr}
 	if err := input.Decode(&options); err != nil {
 		return fmt.Errorf("read the options: %w", err)
 	}

@@ -18,7 +18,7 @@ func TestMain(m *testing.M) {
 	if os.Args[len(os.Args)-1] != resolversArgument {
 		os.Exit(m.Run())
 	}
-	if err := RunResolvers(context.Background(), os.Stdin, os.Stdout, os.Stderr); err != nil {
+	if err := RunResolvers(context.Background(), nil, os.Stdin, os.Stdout, os.Stderr); err != nil {
 		log.Fatal(err)
 	}
 }

@@ -55,7 +55,7 @@ func (s *storm) setUp(ctx context.Context) error {
 }
 
 func (s *storm) getAdminConfig() client.Config {
-	return client.Config{GenesisHash: s.GenesisHash, Replicas: s.Replicas, HostKey: s.AdminKeys[0]}
+	return client.Config{GenesisHash: s.GenesisHash, Replicas: s.Replicas, HostKey: s.AdminKeys[0], DialContext: s.Dialer}
 }
 
 // setUpHosts creates this shard's hosts, and enrols them unless they renew.
@@ -103,7 +103,7 @@ func (s *storm) setUpHosts(ctx context.Context) error {
 func (s *storm) startClient(h *host, informed *client.Client) error {
 	started, err := client.New(client.Config{
 		GenesisHash: s.GenesisHash, Replicas: s.Replicas, Relays: s.Relays, Chain: informed.Chain(), Head: informed.Head(),
-		HostKey: s.deriveHostKey(h.number), Datacenter: h.datacenter,
+		HostKey: s.deriveHostKey(h.number), Datacenter: h.datacenter, DialContext: s.Dialer,
 	})
 	if err == nil {
 		h.Client = started

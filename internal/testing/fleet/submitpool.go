@@ -14,6 +14,7 @@ import (
 
 // A submitPool submits requests with none of the client's flow control, and counts the replies.
 type submitPool struct {
+	dialer    transport.Dialer
 	hostKey   ed25519.PrivateKey
 	addresses []string
 	// connections[i] leads to addresses[i], and is nil while it is closed.
@@ -24,8 +25,8 @@ type submitPool struct {
 	committedCount, refusedCount atomic.Int64
 }
 
-func newSubmitPool(hostKey ed25519.PrivateKey, addresses []string) *submitPool {
-	return &submitPool{hostKey: hostKey, addresses: addresses, connections: make([]atomic.Pointer[transport.ReplicaConn], len(addresses))}
+func newSubmitPool(dialer transport.Dialer, hostKey ed25519.PrivateKey, addresses []string) *submitPool {
+	return &submitPool{dialer: dialer, hostKey: hostKey, addresses: addresses, connections: make([]atomic.Pointer[transport.ReplicaConn], len(addresses))}
 }
 
 // dialClosed makes one attempt to open each closed connection.
@@ -38,7 +39,7 @@ func (p *submitPool) dialClosed(ctx context.Context) {
 			continue
 		}
 		dials.Go(func() {
-			connection, err := transport.Dial(ctx, address, p.hostKey)
+			connection, err := p.dialer.Dial(ctx, address, p.hostKey)
 			if err != nil {
 				return
 			}

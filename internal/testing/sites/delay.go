@@ -22,33 +22,31 @@ const (
 	maxChunkCount, chunkLength = 256, 16 << 10
 )
 
-// InstallDelays delays the connections that this process opens to the replicas of other sites, if
-// Run has started it.
-func InstallDelays() error {
+// LoadDialer returns the Dialer that delays this process's connections to the replicas of other
+// sites. It returns nil, the default Dialer, unless Run has started the process.
+func LoadDialer() (transport.Dialer, error) {
 	fields := strings.Fields(os.Getenv(delayVariable))
 	if len(fields) == 0 {
-		return nil
+		return nil, nil
 	}
 	delay, err := time.ParseDuration(fields[0])
 	if err != nil {
-		return fmt.Errorf("%s: %w", delayVariable, err)
+		return nil, fmt.Errorf("%s: %w", delayVariable, err)
 	}
-	dialTCP := transport.DialTCP
-	transport.DialTCP = func(ctx context.Context, address string) (transport.OutboundSocket, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		if !slices.Contains(fields[1:], address) {
-			return dialTCP(ctx, address)
+			return new(net.Dialer).DialContext(ctx, network, address)
 		}
 		select {
 		case <-time.After(2 * delay): // the TCP handshake
 		case <-ctx.Done():
 		}
-		socket, err := dialTCP(ctx, address)
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return newDelayedConn(socket, delay), nil
-	}
-	return nil
+		return newDelayedConn(socket.(*net.TCPConn), delay), nil
+	}, nil
 }
 
 // A delayedConn delays both directions of a socket, so the other end needs no emulation.
@@ -61,7 +59,7 @@ type delayedConn struct {
 	markClosed context.CancelFunc
 }
 
-func newDelayedConn(socket transport.OutboundSocket, delay time.Duration) *delayedConn {
+func newDelayedConn(socket *net.TCPConn, delay time.Duration) *delayedConn {
 	reader, inbound := net.Pipe()
 	writer, outbound := net.Pipe()
 	lifetime, cancel := context.WithCancel(context.Background())

@@ -7,8 +7,6 @@ import (
 	"os"
 	"testing"
 	"time"
-
-	"github.com/lomafreight/septet/internal/net/transport"
 )
 
 func TestDelayedConnDelaysBothDirectionsAndKeepsAHalfClose(t *testing.T) {
@@ -25,11 +23,11 @@ func TestDelayedConnDelaysBothDirectionsAndKeepsAHalfClose(t *testing.T) {
 			_, _ = accepted.Write(received)
 		}
 	}()
-	socket, err := transport.DialTCP(t.Context(), listener.Addr().String())
+	socket, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn := newDelayedConn(socket, delay)
+	conn := newDelayedConn(socket.(*net.TCPConn), delay)
 	defer conn.Close()
 
 	_ = conn.SetReadDeadline(time.Now())

@@ -33,6 +33,9 @@ const (
 	FaultPause = "pause"
 )
 
+// ReplicaCommand is the command of septet-fleet that runs a correct replica with the Dialer of LoadDialer.
+const ReplicaCommand = "site-replica"
+
 const (
 	behaviourFile = "behaviour"
 	// startTimeout bounds the cluster's first boot.
@@ -119,9 +122,10 @@ func (r *runner) getDelaySetting(datacenter string) string {
 	return setting
 }
 
-// getReplicaCommand adds the delays to command, which it replaces for a replica that will lie.
-func (r *runner) getReplicaCommand(number int, command []string) []string {
+// getReplicaCommand returns the command of a correct or lying replica with the delays of its site.
+func (r *runner) getReplicaCommand(number int, _ []string) []string {
 	name := devcluster.ReplicaName(number)
+	command := []string{r.options.Executable, ReplicaCommand, r.cluster.Path(name, "replica.toml")}
 	if len(r.options.Faults) > 0 && !r.options.stopsProcesses() && slices.Contains(r.options.FaultyReplicas, name) {
 		accomplices := slices.DeleteFunc(slices.Clone(r.options.FaultyReplicas), func(other string) bool { return other == name })
 		command = []string{
