@@ -32,6 +32,8 @@ choice. Entries record what was true when they were written. Current figures are
 - [Voting after an admin recovery](voting-after-a-recovery.md)
 - [A recovery that loses nothing silently](recovery-without-silent-loss.md)
 - [A snapshot below the replica's own log](snapshot-below-the-log.md)
+- [State sync from all sources](state-sync-from-all-sources.md)
+- [A membership waits for the log](membership-waits-for-the-log.md)
 - [Stopping a replica on purpose](rolling-restart.md)
 - [One definition of the margin](health-margin.md)
 - [A replaced leader stays replaced, and a correct one stays](leaders-across-epochs.md)
