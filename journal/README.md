@@ -10,6 +10,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [View changes: who complains, and who holds the payload](pbft-view-change.md)
 - [One event loop per replica, with work moved off it](one-event-loop.md)
 - [Request signatures are checked at execution, not before the prepare vote](validity-at-execution.md)
+- [One leader monitor, signatures before the vote, and relayed proposals](leader-monitor.md)
 - [The backlog waits at the entry replicas](backlog-placement.md)
 - [The entry window adapts to the cluster's speed](adaptive-window.md)
 - [A peer that floods](flooding-peers.md)

@@ -25,3 +25,10 @@ and a test covers all 196 pairs of small-order encodings.
 
 A batch that fails is verified again item by item, so one invalid signature makes its batch cost
 about 48 µs per item instead of 18. The result never depends on the batch's random weights.
+
+## Bisection
+
+A failed batch is now bisected, and the second half's sum comes from a subtraction. Of 512 signatures by 512 keys, in one run of
+`BenchmarkVerifyBatchWithInvalidItems`, each cost 14 µs with none invalid, 27 with one, 31 with two, 70 with four and 63 with all.
+Item by item it would be about 51 for any number, so the worst case is dearer. What bounds it is that a
+peer's requests have [their own queue](leader-monitor.md), and a host's their own account.

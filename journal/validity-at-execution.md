@@ -31,3 +31,5 @@ certificates" from proposal validation into execution, where the state is exactl
 
 The cost: an invalid request from a lying replica still costs every replica a signature check and the log a seal.
 Both are bounded by the window and by the pacing of proposals.
+
+That bound proved too loose, and signatures are now [checked before the vote](leader-monitor.md).

@@ -114,7 +114,7 @@ func (m *Monitor) Tick(c Conditions) {
 // updateDeadline allows for the four message delays and three writes from forwarding to decision.
 func (m *Monitor) updateDeadline(c Conditions, elapsed time.Duration) {
 	if c.WaitingSince < c.Now { // an idle cluster says nothing about its disks
-		m.slowestStep -= m.slowestStep * elapsed / stepDecayTime
+		m.slowestStep -= time.Duration(float64(m.slowestStep) * float64(elapsed) / float64(stepDecayTime))
 	}
 	step := m.measureStep(c, elapsed)
 	m.slowestStep = max(m.slowestStep, min(step, maxStepDuration))

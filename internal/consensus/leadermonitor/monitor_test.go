@@ -152,11 +152,11 @@ func TestComplaintLapsesAndEndsWithItsView(t *testing.T) {
 
 func TestDeadlineBacksOffAndRecovers(t *testing.T) {
 	m := newMember()
-	for view, factor := range []time.Duration{1, 1, 1, 2, 4, 8, 16, 32, 64, 64} {
+	for view, doublings := range []int{0, 0, 0, 1, 2, 3, 4, 5, 6, 6} {
 		m.EnterView(m.Now, uint64(view))
 		m.runIdle(TickInterval)
-		if m.GetDeadline() != factor*healthyDeadline {
-			t.Errorf("the deadline in view %d is %v, expected %v", view, m.GetDeadline(), factor*healthyDeadline)
+		if m.GetDeadline() != healthyDeadline<<doublings {
+			t.Errorf("the deadline in view %d is %v, expected %v", view, m.GetDeadline(), healthyDeadline<<doublings)
 		}
 	}
 	m.runIdle(maxDoublings * backoffDecayTime)

@@ -1,0 +1,78 @@
+# One leader monitor, signatures before the vote, and relayed proposals
+
+## Problem
+
+Each leader fault had been given a trigger of its own, and the next one passed between them.
+
+| Fault | Effect | Why no trigger fired |
+|---|---|---|
+| One slot in 15 is withheld for 850 ms | p99 931 ms, never replaced | The other slots filled the pipeline, which stopped the leader's clock. |
+| Batches of invalid requests | p99 2,533 ms | Each leader was allowed 24 of them, and its pipeline. |
+| Two members are starved, and shares withheld | p50 180 ms | Two complaints end no view. |
+| Backups forward bursts of waste | a correct leader is replaced | The senders' allowances exceeded the leader's. |
+| Batch times in a sawtooth | 87 minutes of log age in 3 s, simulated | Slots were validated out of order. |
+
+## Decisions
+
+A prototype gave each change's own gain in simulated p99: 2,312 to 137 ms for verifying before the vote,
+248 to 105 ms for relaying, and 997 to 72 ms for timing requests until they are decided.
+
+**Prepare in order.** The state takes a step back of more than twice the skew bound for a clock correction. One member that
+validates two slots in order never accepts such a step, and any two quorums share a correct member. As a voting rule it also
+protects state version 1. A budget of age against the monotonic clock was not built: it would refuse a correct leader's
+batches after a clock correction. [What a view change can still gain](leaders-across-epochs.md) is not closed.
+
+**Verify before the vote**, which reverses [an earlier choice](validity-at-execution.md). Only the checks that need no state
+moved, so no dispute arises. The leader must check first, or a backup could have it replaced. Each sender has its own queue.
+
+**Relay.** Pulling on a peer's prepare vote would cost two more delays, so backups push up to 8 KiB. Above that they push
+the leader's vote, and a member asks one holder. Asking f+1 was rejected, since it triples the traffic on a link that is already slow.
+
+**No load threshold.** The prototype's monitor was off above a queue length, and replaced correct leaders during enrolment.
+Here load extends the deadline continuously. Stopping the clock while the pipeline is full was rejected, since a leader can keep
+it full. The time from a decision to its committed head counts instead: it needs a quorum's processors and disks, and no leader.
+
+## Tuning
+
+Each member's inputs were recorded in five healthy runs of 20 s at 270 requests a second, on 32 cores with a load average of
+127 to 163, and replayed through variants. The table gives the third largest share of the budget that a member used; 1 ends the view.
+
+| Slow steps allowed | A tick is late after | Decay | Five runs | Median deadline, ms |
+|---|---|---|---|---|
+| 3 | 25 ms | 2 s | 1.0, 0.3, 0.4, 0.7, 1.4 | 111 to 290 |
+| 3 | 10 ms | 2 s | 0.7, 0.3, 0.2, 0.6, 1.0 | 112 to 295 |
+| 3 | 10 ms | 8 s | 0.2, 0.1, 0.1, 0.3, 0.8 | 172 to 361 |
+| **5** | **10 ms** | **2 s** | 0, 0, 0, 0, 0.2 | 139 to 401 |
+| 7 | 10 ms | 2 s | 0, 0, 0, 0, 0 | 165 to 506 |
+
+The first row was my first guess, one step per write, and it did replace a correct leader on a busy machine.
+An allowance of 0.5 ms per queued request let two censoring leaders delay renewals by 1.37 s; 0.25 ms gives 0.86 s.
+
+## Results
+
+`septet-fleet sites` on the same shared machine, at load averages of 22 to 113. Runs at 270 a second last 15 s, in which
+two replacements affect over 1% of the requests. "Before" already prepares in order, which alone gets `withhold-slot` replaced.
+
+| Run | Before | After |
+|---|---|---|
+| Healthy, three runs: p50; p99, ms | 55, 72, 57; 76, 156, 87 | 59, 66, 62; 80, 98, 110 |
+| `withhold-slot`: p99 | 501 | 319 |
+| `invalid-batches,invalid-requests,slow-names`: p99 | 2,533 | 206 |
+| `slightly-slow-leader,no-shares,starve-minority`: p50; p99 | 180; 244 | 60; 153 |
+| 160,000 at once: seconds | 19.6, 19.0, 19.7 | 29.4, 20.0, 23.9 |
+| 80,000 at once: seconds | 7.9, 9.7, 6.2, 5.5, 4.4 | 12.1, 13.0, 5.6, 5.1, 5.7 |
+| The same: seconds of user time, hosts included | 107, 106, 109, 105, 98 | 113, 114, 110, 108, 108 |
+
+Only the builds of the last two rows differ in nothing else. A burst takes 5% more processor time. Its duration varied more with the
+machine's other work than with the build, but was longer in six pairs of eight, and needs measuring on idle machines.
+No burst changed the view, nor did enrolling 6,000 hosts, 5,000 requests a second, or WAL writes delayed by 10 to 50 ms.
+
+The tuning constants of the monitor, the watches and the waste limits went from 25 to 22, those of relaying and verification included.
+Their files grew from 1,052 to 1,307 lines.
+
+## Open
+
+- A leader can pad batches above 8 KiB within its allowance of waste, and starve two members. Their fetch delays the committed
+  head, which extends every deadline. This is not measured.
+- A member learns that all disks have become slow only from its own write, so the first such stall replaces one leader.
+- A site that reaches only four members gets proposals, but no quorum of votes or shares. Its hosts must use another site.
