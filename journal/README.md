@@ -118,6 +118,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Testing the self-hosting loop on real processes](self-hosting-scenarios.md)
 - [Stock clients run in a private network and mount namespace](stock-client-tests.md)
 - [How many test clusters run at once](test-scheduling.md)
+- [Checking recoveries, hostile hosts and relays from outside](chaos-recovery-and-hostile-hosts.md)
 
 ## Measuring
 
