@@ -54,7 +54,7 @@ A later reading found three halts, each reproduced in the simulator.
 
 | Halt | Cause | Rule now |
 |---|---|---|
-| A recovery 10 ms after a resharing was refused for erased shares | The check used the saved head, which is up to a second old. Saving it before the erasure would not help, since the erasing member is the one that loses its data. | The check uses the latest sharing that a named survivor has executed. A lying survivor can defeat this guard. |
+| A recovery 10 ms after a resharing was refused for erased shares | The check used the saved head, which is up to a second old. Saving it before the erasure would not help, since the erasing member is the one that loses its data. | The check uses the latest sharing that a named survivor has executed. |
 | The abandoned members could not be replaced | Key directories held seeds of dropped ceremonies, and their members waited for the log to reach those. | A member whose own renewal has committed knows that its state is current, and discards seeds that are ahead of it. |
 | One dropped head stopped an empty replica, also after the recovery | It verifies until the replica has the next link, and the contradiction was taken for its own. | A head that was only a catch-up target is discarded. |
 
@@ -66,12 +66,22 @@ Clients had two faults as well:
   without a nonce, and no later head extended it. Checking only a resolver's first head was not enough, since a dropped head
   extends a kept one. Of an epoch that has ended, a resolver now adopts only the boundary.
 
+A second reading reproduced five more.
+
+| Fault | Rule now | Options that lost |
+|---|---|---|
+| Five members lost their WALs and kept logs of different lengths. No view change carried the longer logs' batches over, and the replicas split 3 to 4. | In the recovered epoch, a leader proposes its executed, uncommitted batches again, rebuilt from their entries, and a member prepares no other batch in a slot that it has executed. Backups therefore accept a past time and another proposer in that epoch. | Truncating to the saved head loses up to a second of issued entries. Fetching the longest log lets a liar give each member another. Neither was built. |
+| A restored log ended one acknowledgement short of a ceremony that the dropped branch had superseded. It activated, six members had overwritten its shares, and they erased the old ones: the CA key was lost. | A member keeps its last eight superseded sets of shares until a sharing that is as new activates. | Refusing the recovery gives up a cluster whose key is intact. Requesting a new ceremony is a race against the acknowledgement. |
+| A lying survivor got a recovery to before a resharing accepted. The members rotated their signing keys, after which the later log could not be restored either. | A member does not rotate in a log whose shares it has erased. | Requiring f+1 survivors' claims refuses a recovery in which only two hold the batch. |
+| Dropped links stopped an empty replica. | It replaces the links, unless its log goes beyond the recovered tree. | |
+| An empty replica that reached only an abandoned member fetched its dropped entries. | A learner too fetches only after it has heard from a quorum. | |
+
 ## Limits
 
 - An abandoned member or a liar that presents the dropped branch before the epoch has ended can stall or stop replicas.
-- A liar that gives an empty replica links or entries of the dropped branch, ahead of every correct peer, still stops it. It must be emptied again.
-- If five members lose their WALs but keep their logs, a batch that only some of them have executed is not carried over.
-  The others execute another batch at that index, and the holders' logs diverge from theirs.
+- A batch that no WAL holds is dropped if a quorum lacks it, or if a survivor's certificates decide its slot otherwise.
+  Its holders stop, and must be emptied. Only the last 256 uncommitted batches of a log can be proposed again.
+- Until the first rotation ends the recovered epoch, a faulty leader can keep the log's time from advancing.
 - A lost certificate stays valid until it expires. It cannot be revoked, and its serial number is used again.
 - A recovery cannot go back before a share refresh, because the earlier shares are erased. The members refuse it.
 - `septet evidence verify` knows no recoveries. Two heads of the two branches still verify as a fork.

@@ -9,7 +9,7 @@ import (
 // CanPropose reports whether this member leads an active view and has room in its Window.
 func (c *Core) CanPropose() bool {
 	return c.view.isActive && c.isLeader() && !c.isAbstaining && !c.isSkippedView() &&
-		c.getNextSlot()-c.checkpoint.Slot <= uint64(c.config.Window)
+		c.NextSlot()-c.checkpoint.Slot <= uint64(c.config.Window)
 }
 
 // Propose assigns payload, which it retains, to the next slot. A view change may drop the proposal.
@@ -20,7 +20,7 @@ func (c *Core) Propose(payload []byte) (slot uint64, err error) {
 	if !c.CanPropose() {
 		return 0, fmt.Errorf("member %d cannot propose in view %d: it is not the active leader or its window is full", c.self.ID, c.view.number)
 	}
-	s, digest := c.getSlot(c.getNextSlot()), HashPayload(payload)
+	s, digest := c.getSlot(c.NextSlot()), HashPayload(payload)
 	s.storePayload(digest, payload)
 	c.signPrepare(s, digest, payload)
 	return s.number, nil
@@ -37,7 +37,8 @@ func (c *Core) UndecidedCount() int {
 	return count
 }
 
-func (c *Core) getNextSlot() uint64 {
+// NextSlot returns the slot that Propose would assign.
+func (c *Core) NextSlot() uint64 {
 	last := max(c.delivered, c.view.plan.getLastSlot())
 	for _, s := range c.slots {
 		if s.hasPreparedIn(c.view.number) {

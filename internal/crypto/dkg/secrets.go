@@ -1,6 +1,7 @@
 package dkg
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -14,8 +15,9 @@ import (
 // Secrets are everything that a member keeps in its key directory for the threshold keys. The
 // zero value is that of a new member. Advance never modifies Secrets; it returns new ones.
 type Secrets struct {
-	active  *Shares
-	pending *pendingSecrets
+	active     *Shares
+	pending    *pendingSecrets
+	superseded supersededShares
 }
 
 // pendingSecrets belong to the newest ceremony in which the member has taken part.
@@ -53,9 +55,9 @@ func (s *Secrets) GetShares(sharing *Sharing) *Shares {
 	case s.active != nil && s.active.SharingID == sharing.ID:
 		return s.active
 	case s.pending != nil && s.pending.ceremonyID == sharing.ID:
-		return s.pending.shares
+		return cmp.Or(s.superseded.findShares(sharing), s.pending.shares)
 	default:
-		return nil
+		return s.superseded.findShares(sharing)
 	}
 }
 
@@ -64,12 +66,14 @@ func (s *Secrets) HasErasedShares(sharingID uint64) bool {
 	return s.active != nil && s.active.SharingID > sharingID
 }
 
-// DiscardDroppedCeremony returns a copy of s without the secrets of ceremony steps that an admin recovery has
+// DiscardDroppedCeremony returns a copy of s without the seed of ceremony steps that an admin recovery has
 // dropped from the log, or nil if s has none. Advance would wait for the log to reach those steps. LastID and
 // ceremony, which may be nil, must come from a state that is no older than any that Advance has seen.
 func (s *Secrets) DiscardDroppedCeremony(lastID uint64, ceremony *Ceremony) *Secrets {
 	if s.pending != nil && (s.pending.ceremonyID > lastID || ceremony != nil && s.isAheadOf(ceremony)) {
-		return &Secrets{active: s.active}
+		kept := *s
+		kept.replacePending(nil)
+		return &kept
 	}
 	return nil
 }
@@ -106,10 +110,11 @@ func (s *Secrets) EraseExcept(kept *Secrets) {
 }
 
 func (s *Secrets) listShares() []*Shares {
-	if s.pending == nil {
-		return []*Shares{s.active}
+	shares := append([]*Shares{s.active}, s.superseded[:]...)
+	if s.pending != nil {
+		shares = append(shares, s.pending.shares)
 	}
-	return []*Shares{s.active, s.pending.shares}
+	return shares
 }
 
 // A Step is what a member does next. Both fields are often nil.
@@ -163,6 +168,7 @@ func (s *Secrets) activateSharing(sharing *Sharing) {
 	if s.pending != nil && s.pending.ceremonyID <= sharing.ID {
 		s.pending = nil
 	}
+	s.superseded.removeThrough(sharing.ID)
 }
 
 // isAheadOf reports whether the secrets come from a later state of the log than c. Acting on c
@@ -182,7 +188,7 @@ func (s *Secrets) createMessage(self schema.MemberID, c *Ceremony, random io.Rea
 		if _, err := io.ReadFull(random, pending.seed[:]); err != nil {
 			return nil, fmt.Errorf("generate the seed for ceremony %d: %w", c.ID, err)
 		}
-		s.pending = pending
+		s.replacePending(pending)
 	}
 	switch {
 	case len(c.listRecipientsWithoutKeys()) > 0:
@@ -224,7 +230,7 @@ func (s *Secrets) receiveDealings(self schema.MemberID, c *Ceremony) (message, e
 		}
 	}
 	if stored := s.pending.shares; stored == nil || stored.CA.Scalar.Equal(&combined.CA.Scalar)&stored.Log.Scalar.Equal(&combined.Log.Scalar) == 0 {
-		s.pending = &pendingSecrets{ceremonyID: c.ID, seed: s.pending.seed, shares: new(combined), excludedCount: uint8(len(c.excluded))}
+		s.replacePending(&pendingSecrets{ceremonyID: c.ID, seed: s.pending.seed, shares: new(combined), excludedCount: uint8(len(c.excluded))})
 	}
 	return &acknowledgement{c.hashDealings()}, nil
 }

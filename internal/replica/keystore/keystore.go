@@ -67,6 +67,7 @@ func (k *Keys) Wire(c *wire.Codec) {
 	wire.Optional(c, &k.Learner)
 	k.Threshold.Wire(c)
 	wire.Strings(c, &k.PeerAddresses, schema.MaxMembers, schema.MaxAddressLength)
+	k.Threshold.WireSuperseded(c)
 }
 
 // MayVote reports whether the replica remembers everything that its signing key has signed, or

@@ -115,11 +115,24 @@ func (c *consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch
 	if batch.err != nil {
 		return batch.err
 	}
-	if batch.proposer != leader {
+	executed, err := c.buildReproposal(proposal.Slot)
+	if err != nil {
+		return err
+	}
+	if executed != nil && pbft.HashPayload(executed) != proposal.Digest {
+		return fmt.Errorf("batch differs from the one that this member has executed in slot %d", proposal.Slot)
+	}
+	// A batch that is proposed again after a recovery keeps its proposer and its time.
+	isRecovering := c.isRecovering()
+	if batch.proposer != leader && !isRecovering {
 		return fmt.Errorf("batch names proposer %d, expected %d", batch.proposer, leader)
 	}
 	maxSkew := c.executor.getView().Parameters().MaxClockSkew
-	if skew := batch.time.Time().Sub(c.scheduler.WallTime()).Abs(); skew > maxSkew {
+	skew := batch.time.Time().Sub(c.scheduler.WallTime())
+	if !isRecovering {
+		skew = skew.Abs()
+	}
+	if skew > maxSkew {
 		return fmt.Errorf("batch time differs from the local clock by %v, expected at most %v", skew, maxSkew)
 	}
 	return nil

@@ -157,7 +157,7 @@ func (p *proposer) requestProposal() {
 // it spreads the pipeline over the time that a slot takes to commit, so batches grow with load.
 func (p *proposer) propose() {
 	core, view, now := p.consensus.core, p.executor.getView(), p.scheduler.Now()
-	if core == nil || !core.CanPropose() || view.Membership().Epoch != p.consensus.epoch {
+	if core == nil || !core.CanPropose() || p.reproposeExecuted() || view.Membership().Epoch != p.consensus.epoch {
 		return
 	}
 	if p.pool.Len() == 0 && now < p.lastActivity+view.Parameters().HeartbeatInterval() {
@@ -183,6 +183,16 @@ func (p *proposer) propose() {
 		p.nextProposal = now + min(max(spacing, minProposalSpacing), maxProposalSpacing)
 		p.consensus.handleReady()
 	}
+}
+
+// reproposeExecuted reports whether the next slot is reserved for a batch that this leader has executed.
+func (p *proposer) reproposeExecuted() bool {
+	payload, err := p.buildReproposal(p.consensus.core.NextSlot())
+	if payload != nil {
+		_, err = p.consensus.core.Propose(payload)
+		p.consensus.handleReady()
+	}
+	return !p.succeeded(err) || payload != nil
 }
 
 // observeCommit measures how long this leader's slots take to commit.

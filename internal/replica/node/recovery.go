@@ -190,12 +190,16 @@ func (a *adminRecovery) addCompleteRecords(records []schema.RecoveryRecord) erro
 		if a.failed || a.store.IsComplete(&record.Recovery) {
 			continue
 		}
-		if _, err := a.chain.ApplyRecovery(&record); err != nil {
+		applied, err := a.chain.ApplyRecovery(&record)
+		if err != nil {
 			return ignoreUnknownEpoch(err)
 		}
 		if a.chain.IsDroppedBy(&record) {
-			a.stopOnDroppedBranch(record.Link.Boundary.Size)
-			return nil
+			if a.executor.tree.Size > record.Tree.Size {
+				a.stopOnDroppedBranch(record.Link.Boundary.Size)
+				return nil
+			}
+			a.chain = applied.Truncate(record.Link.Boundary.Size - 1) // any peer can supply dropped links
 		}
 		if err := a.extendChain([]schema.EpochLink{*record.Link}); err != nil || a.failed {
 			return err

@@ -185,8 +185,13 @@ func (u *selfMaintenance) requestResharing() bool {
 		u.submit(dutyResharing, &schema.RequestResharing{LastCeremony: view.LastCeremonyID()}, nil, nil)
 }
 
-// rotateSigningKey rotates on schedule, on command, and to end the life of a learner's key.
+// rotateSigningKey rotates on schedule, on command, and to end the life of a learner's key. It does
+// not rotate in a log whose shares this member has erased: the admins can restore a later log only
+// while the old key exists.
 func (u *selfMaintenance) rotateSigningKey() bool {
+	if u.keys.Threshold.HasErasedShares(u.getExecutedSharingID()) {
+		return false
+	}
 	isDue := u.keys.Next != nil || u.keys.Learner != nil || u.committer.view.IsRotationDue(u.peers.self)
 	return isDue && u.peers.isMember && u.succeeded(u.keys.PrepareRotation()) &&
 		u.submit(dutyRotation, &schema.RotateSigningKey{NewKey: schema.PublicKeyOf(u.keys.Next)}, u.keys.Next, nil)

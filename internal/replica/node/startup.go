@@ -36,8 +36,9 @@ func (s *startup) isComplete() bool {
 	return s.heard && s.executor.tree.Size >= s.requiredSize && !s.ledger.NeedsSnapshot()
 }
 
-// mayFetch reports whether the log may grow. Before step 2 is over that would hide a rollback.
-func (s *startup) mayFetch() bool { return s.heard || !s.keys.MayVote() }
+// mayFetch reports whether the log may grow. Before step 2 is over that would hide a rollback, and
+// the only source may be on a branch that an admin recovery has dropped.
+func (s *startup) mayFetch() bool { return s.heard }
 
 func (s *startup) poll() {
 	for _, member := range s.peers.list {

@@ -84,6 +84,11 @@ func (s *Store) Contains(recovery *schema.Recovery) bool {
 	return s.IsComplete(recovery) || s.findRecord(s.Pending, recovery) != nil
 }
 
+// IsPendingIn reports whether a pending record is of epoch.
+func (s *Store) IsPendingIn(epoch uint64) bool {
+	return slices.ContainsFunc(s.Pending, func(r schema.RecoveryRecord) bool { return r.Terms.Epoch == epoch })
+}
+
 func (s *Store) findRecord(records []schema.RecoveryRecord, recovery *schema.Recovery) *schema.RecoveryRecord {
 	for i := range records {
 		if bytes.Equal(records[i].ApprovalMessage(s.genesis), recovery.ApprovalMessage(s.genesis)) {

@@ -146,10 +146,7 @@ func recoverWithLoss(t *testing.T, client *Client, keptEntries [][]byte, lost, s
 	t.Helper()
 	cluster := client.cluster
 	crashAll(cluster.Replicas...)
-	cluster.checker = checker{cluster: cluster}
-	for _, entry := range keptEntries {
-		cluster.checker.appendEntry(entry)
-	}
+	resetChecker(cluster, keptEntries)
 	for _, replica := range lost {
 		replica.cosignedSize = 0
 	}

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+// bootIdleCluster returns a cluster that has saved its heads and whose workload makes no lookups.
+func bootIdleCluster(t *testing.T, stateVersion uint16) (*Cluster, *Workload) {
+	t.Helper()
+	cluster := newCluster(t)
+	cluster.Genesis.Parameters.StateVersion = stateVersion
+	workload, err := cluster.Boot(0)
+	require(t, err)
+	require(t, cluster.RunFor(2*time.Second))
+	workload.resolver.Close() // the checker must see no answer from a dropped branch
+	return cluster, workload
+}
+
+// resetChecker makes entries the canonical log.
+func resetChecker(cluster *Cluster, entries [][]byte) {
+	cluster.checker = checker{cluster: cluster}
+	for _, entry := range entries {
+		cluster.checker.appendEntry(entry)
+	}
+}
+
+// createLogBackup returns a function that restarts every replica as a learner with the present log of source.
+func createLogBackup(t *testing.T, source *Replica) (restoreBackup func()) {
+	cluster := source.cluster
+	data, entries := source.Data.Clone(), slices.Clone(cluster.Entries()[:source.Node.Log().Size()])
+	require(t, data.Remove("wal"))
+	return func() {
+		for _, replica := range cluster.Replicas {
+			replica.WipeData()
+			replica.Data, replica.cosignedSize = data.Clone(), 0
+		}
+		resetChecker(cluster, entries)
+		startAll(cluster.Replicas...)
+		require(t, cluster.RunFor(time.Second))
+	}
+}
+
+// In the restored log, one more acknowledgement activates a ceremony that six members have left since.
+func TestRecoveryToASupersededCeremonyKeepsTheCAKey(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, 1) // in version 2, a request for a resharing may overtake the acknowledgement
+	source, late := cluster.Replicas[0], cluster.Replicas[6]
+	hasPostedKeys := false
+	cluster.Network.IsBlocked = func(from, _ *Replica) bool {
+		if ceremony := late.Node.CommittedView().Ceremony(); ceremony != nil && !slices.Contains(ceremony.WaitingFor(), 7) {
+			hasPostedKeys = true
+		}
+		return from == late && hasPostedKeys
+	}
+	require(t, workload.Administer(&schema.RefreshShares{}))
+	require(t, cluster.RunFor(3*time.Second))
+	cluster.Network.IsBlocked = nil
+	late.Crash()
+	if waitingFor := source.Node.Status().CeremonyWaitingFor; !slices.Equal(waitingFor, []string{late.Name}) {
+		t.Fatalf("the ceremony waits for %v, expected %s alone", waitingFor, late.Name)
+	}
+	restoreBackup := createLogBackup(t, source)
+	require(t, workload.Administer(&schema.RefreshShares{}))
+	require(t, cluster.RunFor(time.Second))
+
+	restoreBackup()
+	recoverWithTerms(t, workload.Client, cluster.Replicas, cluster.Replicas[:1])
+	require(t, cluster.RunFor(5*time.Second))
+	for _, replica := range cluster.Replicas {
+		waitUntilHoldsShares(t, replica)
+	}
+}
+
+// A survivor's false claim gets a recovery to before a resharing accepted. The later log must stay restorable.
+func TestRecoveryWithoutSharesErasesNoSigningKey(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	correct, liars := cluster.Replicas[:6], cluster.Replicas[6:]
+	restoreOldBackup := createLogBackup(t, correct[0])
+	refreshShares(t, workload)
+	require(t, cluster.RunFor(2*time.Second))
+	restoreNewBackup := createLogBackup(t, correct[0])
+
+	cluster.Network.Intercept = func(_, _ *Replica, payload []byte) [][]byte {
+		message, _ := decodePayload(payload)
+		if announce, isAnnounce := message.(*node.Announce); isAnnounce {
+			announce.ExecutedSharingID++ // the liar accepts the recovery too
+			payload = node.Messages.Marshal(announce)
+		}
+		return [][]byte{payload}
+	}
+	restoreOldBackup()
+	recoverWithTerms(t, workload.Client, cluster.Replicas, slices.Concat(correct[:1], liars))
+	require(t, cluster.RunFor(15*time.Second))
+	if epoch := correct[0].Node.Chain().Epoch(); correct[0].Node.Status().RecoveredMark == nil {
+		t.Errorf("%s has rotated its signing key by epoch %d, in a log for which it has no shares", correct[0].Name, epoch)
+	}
+
+	cluster.Network.Intercept = nil
+	restoreNewBackup()
+	recoverWithTerms(t, workload.Client, cluster.Replicas, correct[:1])
+	waitForMargin(t, cluster, 2)
+}
+
+func TestDroppedLinksDoNotStopAnEmptyReplica(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	lost, rejoining, survivors := cluster.Replicas[:3], cluster.Replicas[3], cluster.Replicas[5:]
+	kept := slices.Clone(cluster.Entries())
+	crashAll(survivors...)
+	rotate(t, workload, cluster.Replicas[4])
+	require(t, cluster.RunFor(3*time.Second))
+	droppedChain := rejoining.Node.BuildChainReply(&protocol.GetChain{})
+	recoverWithLoss(t, workload.Client, kept, lost, survivors)
+	waitForMargin(t, cluster, 0)
+
+	rejoining.WipeData()
+	rejoining.cosignedSize = 0
+	rejoining.Start()
+	rejoining.Node.ReceiveChain(droppedChain)
+	requireRejoin(t, workload, rejoining)
+}
+
+// For a second, the empty replica reaches only an abandoned member, which knows nothing of the recovery.
+func TestDroppedEntriesDoNotStopAnEmptyReplica(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	lost, abandoned, survivors := cluster.Replicas[:3], cluster.Replicas[3:5], cluster.Replicas[5:]
+	kept := slices.Clone(cluster.Entries())
+	crashAll(survivors...)
+	workload.FloodRegistrations(lost[0], 200)
+	require(t, cluster.RunFor(3*time.Second))
+	recoverWithLoss(t, workload.Client, kept, lost, survivors)
+	waitForMargin(t, cluster, 0)
+
+	rejoining, source := abandoned[0], abandoned[1]
+	rejoining.WipeData()
+	rejoining.cosignedSize = 0
+	crashAll(cluster.Replicas...)
+	startAll(abandoned...)
+	source.process.checkedSize = source.Node.Log().Size() // its log is known to differ
+	commits := slices.Clone(cluster.checker.commits)
+	require(t, cluster.RunFor(time.Second))
+	source.Crash()
+	cluster.checker.commits = commits
+	startAll(slices.Concat(lost, survivors)...)
+	requireRejoin(t, workload, rejoining)
+}
