@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -18,6 +19,8 @@ import (
 const (
 	// delayVariable holds a one-way delay and then the addresses that it applies to, separated by spaces.
 	delayVariable = "SEPTET_FLEET_DELAY"
+	// sourceVariable, if set, holds the first three bytes of the addresses to dial from.
+	sourceVariable = "SEPTET_FLEET_SOURCE"
 	// At most maxChunkCount reads of up to chunkLength bytes are in flight in each direction.
 	maxChunkCount, chunkLength = 256, 16 << 10
 )
@@ -33,15 +36,20 @@ func LoadDialer() (transport.Dialer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", delayVariable, err)
 	}
+	sourcePrefix := os.Getenv(sourceVariable)
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		var dialer net.Dialer
+		if sourcePrefix != "" { // One address would run out of ports.
+			dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(fmt.Sprint(sourcePrefix, 1+rand.N(254)))}
+		}
 		if !slices.Contains(fields[1:], address) {
-			return new(net.Dialer).DialContext(ctx, network, address)
+			return dialer.DialContext(ctx, network, address)
 		}
 		select {
 		case <-time.After(2 * delay): // the TCP handshake
 		case <-ctx.Done():
 		}
-		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		socket, err := dialer.DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}

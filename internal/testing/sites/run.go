@@ -1,8 +1,8 @@
 // Package sites runs a storm on one machine against seven replicas in three emulated sites.
 //
 // Invariants: every byte between two sites, of replicas and of clients, is delayed by at least half
-// the round trip. Bandwidth, loss and jitter are not emulated. Only processes that the run has
-// started are signalled.
+// the round trip. Only processes that the run has started are signalled, and only a network namespace
+// of its own is shaped.
 package sites
 
 import (
@@ -31,6 +31,8 @@ import (
 const (
 	FaultKill  = "kill"
 	FaultPause = "pause"
+	// FaultCutLink drops all packets between the sites of the two faulty replicas.
+	FaultCutLink = "cut-link"
 )
 
 // ReplicaCommand is the command of septet-fleet that runs a correct replica with the Dialer of LoadDialer.
@@ -42,7 +44,10 @@ const (
 	startTimeout = 2 * time.Minute
 )
 
-var replicaDatacenters = []string{"dc1", "dc1", "dc1", "dc2", "dc2", "dc3", "dc3"}
+var (
+	datacenters        = []string{"dc1", "dc2", "dc3"}
+	replicaDatacenters = []string{"dc1", "dc1", "dc1", "dc2", "dc2", "dc3", "dc3"}
+)
 
 // Options describe a run.
 type Options struct {
@@ -50,9 +55,11 @@ type Options struct {
 	Executable, Directory string
 	BasePort              int
 	RoundTrip             time.Duration
+	// MegabytesPerSecond, unless 0, limits what each replica sends on all its connections together.
+	MegabytesPerSecond float64
 	// SetupTime is what the storm's shards get to enrol their hosts and fill their caches.
 	SetupTime time.Duration
-	// Faults is FaultKill, FaultPause or behaviours of package liar. It applies to the members named
+	// Faults is one of the Fault constants or behaviours of package liar. It applies to the members named
 	// in FaultyReplicas, from FaultDelay after the first request.
 	Faults, FaultyReplicas []string
 	FaultDelay             time.Duration
@@ -64,6 +71,21 @@ func (o *Options) stopsProcesses() bool {
 	return len(o.Faults) == 1 && (o.Faults[0] == FaultKill || o.Faults[0] == FaultPause)
 }
 
+func (o *Options) cutsLink() bool { return slices.Equal(o.Faults, []string{FaultCutLink}) }
+
+func (o *Options) hasLiars() bool { return len(o.Faults) > 0 && !o.stopsProcesses() && !o.cutsLink() }
+
+func (o *Options) shapesTraffic() bool { return o.MegabytesPerSecond > 0 || o.cutsLink() }
+
+// listFaultyDatacenters returns the distinct datacenters of FaultyReplicas.
+func (o *Options) listFaultyDatacenters() (listed []string) {
+	for _, name := range o.FaultyReplicas {
+		listed = append(listed, replicaDatacenters[devcluster.ReplicaNumber(name)-1])
+	}
+	slices.Sort(listed)
+	return slices.Compact(listed)
+}
+
 func (o *Options) validate() error {
 	for _, name := range o.FaultyReplicas {
 		if number := devcluster.ReplicaNumber(name); number < 1 || number > devcluster.ReplicaCount || name != devcluster.ReplicaName(number) {
@@ -73,7 +95,13 @@ func (o *Options) validate() error {
 	if o.RoundTrip < 0 {
 		return fmt.Errorf("round trip is %v, expected 0 or more", o.RoundTrip)
 	}
-	if o.stopsProcesses() {
+	if o.MegabytesPerSecond < 0 {
+		return fmt.Errorf("bandwidth is %v MB/s, expected 0 or more", o.MegabytesPerSecond)
+	}
+	if o.cutsLink() && len(o.listFaultyDatacenters()) != 2 {
+		return fmt.Errorf("faulty replicas are %v, expected one at each end of the cut link, such as r1,r4", o.FaultyReplicas)
+	}
+	if !o.hasLiars() {
 		return nil
 	}
 	return liar.Plan{Behaviours: o.Faults}.Validate()
@@ -85,9 +113,15 @@ type runner struct {
 }
 
 // Run starts a new cluster and one shard of a storm in each site, and returns their merged report.
+// To limit bandwidth or cut a link, it first executes the program again in a new network namespace.
 func Run(ctx context.Context, options Options) (*fleet.Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
+	}
+	if options.shapesTraffic() {
+		if err := enterNamespace(ctx, options.Executable); err != nil {
+			return nil, err
+		}
 	}
 	septetPath := filepath.Join(options.Directory, "bin", chaos.SeptetProgram)
 	if err := errors.Join(os.Mkdir(filepath.Dir(septetPath), 0o755), os.Symlink(options.Executable, septetPath)); err != nil {
@@ -111,39 +145,41 @@ func Run(ctx context.Context, options Options) (*fleet.Report, error) {
 	return r.runStorm(ctx)
 }
 
-// getDelaySetting returns the NAME=value pair for a process in datacenter.
-func (r *runner) getDelaySetting(datacenter string) string {
+// listSettings returns the NAME=value pairs for a process in datacenter. A storm's replicaNumber is 0.
+func (r *runner) listSettings(datacenter string, replicaNumber int) []string {
 	setting := delayVariable + "=" + (r.options.RoundTrip / 2).String()
 	for _, member := range r.cluster.Genesis.Members {
 		if member.Datacenter != datacenter {
 			setting += " " + member.Address
 		}
 	}
-	return setting
+	if !r.options.shapesTraffic() {
+		return []string{setting}
+	}
+	return []string{setting, sourceVariable + "=" + getSourcePrefix(datacenter, replicaNumber)}
 }
 
 // getReplicaCommand returns the command of a correct or lying replica with the delays of its site.
 func (r *runner) getReplicaCommand(number int, _ []string) []string {
 	name := devcluster.ReplicaName(number)
 	command := []string{r.options.Executable, ReplicaCommand, r.cluster.Path(name, "replica.toml")}
-	if len(r.options.Faults) > 0 && !r.options.stopsProcesses() && slices.Contains(r.options.FaultyReplicas, name) {
+	if r.options.hasLiars() && slices.Contains(r.options.FaultyReplicas, name) {
 		accomplices := slices.DeleteFunc(slices.Clone(r.options.FaultyReplicas), func(other string) bool { return other == name })
 		command = []string{
 			r.options.Executable, "liar", "--config", r.cluster.Path(name, "replica.toml"),
 			"--behaviour-file", r.cluster.Path(behaviourFile), "--accomplice", strings.Join(accomplices, ","),
 		}
 	}
-	return append([]string{"env", r.getDelaySetting(replicaDatacenters[number-1])}, command...)
+	return slices.Concat([]string{"env"}, r.listSettings(replicaDatacenters[number-1], number), command)
 }
 
 func (r *runner) runStorm(ctx context.Context) (*fleet.Report, error) {
-	datacenters := slices.Compact(slices.Clone(replicaDatacenters))
 	start, reports := time.Now().Add(r.options.SetupTime), make([]*fleet.Report, len(datacenters))
 	shards, shardCtx := errgroup.WithContext(ctx)
 	for i, datacenter := range datacenters {
 		shards.Go(func() error {
 			command := r.cluster.Command(shardCtx)
-			command.Path, command.Env = r.options.Executable, append(command.Env, r.getDelaySetting(datacenter))
+			command.Path, command.Env = r.options.Executable, append(command.Env, r.listSettings(datacenter, 0)...)
 			command.Args = slices.Concat([]string{r.options.Executable, "storm"}, r.options.StormArguments, []string{
 				"--json", "--timeline", "--run-id", "sites", "--datacenter", datacenter, "--start-at", start.Format(time.RFC3339Nano),
 				"--shards", strconv.Itoa(len(datacenters)), "--shard", strconv.Itoa(i),
@@ -157,19 +193,34 @@ func (r *runner) runStorm(ctx context.Context) (*fleet.Report, error) {
 			return nil
 		})
 	}
-	var faultErr error
-	select {
-	case <-time.After(time.Until(start) + r.options.FaultDelay):
-		faultErr = r.injectFaults()
-	case <-shardCtx.Done():
+	runAt := func(at time.Time, action func(context.Context) error) {
+		shards.Go(func() error {
+			select {
+			case <-time.After(time.Until(at)):
+				return action(shardCtx)
+			case <-shardCtx.Done():
+				return nil
+			}
+		})
 	}
-	if err := errors.Join(shards.Wait(), faultErr); err != nil {
+	runAt(start.Add(r.options.FaultDelay), r.injectFaults)
+	if r.options.MegabytesPerSecond > 0 {
+		runAt(start, r.limitBandwidth) // Enrolment would take long under the limit.
+	}
+	if err := shards.Wait(); err != nil {
 		return nil, err
 	}
 	return fleet.MergeReports(reports)
 }
 
-func (r *runner) injectFaults() error {
+func (r *runner) limitBandwidth(ctx context.Context) error {
+	return runBatch(ctx, "tc", listBandwidthCommands(r.cluster.Genesis.Members, int64(r.options.MegabytesPerSecond*1e6)))
+}
+
+func (r *runner) injectFaults(ctx context.Context) error {
+	if r.options.cutsLink() {
+		return runBatch(ctx, "tc", listCutCommands(r.cluster.Genesis.Members, [2]string(r.options.listFaultyDatacenters())))
+	}
 	if !r.options.stopsProcesses() {
 		return disk.WritePath(r.cluster.Path(behaviourFile), []byte(strings.Join(r.options.Faults, ",")), 0o644)
 	}
