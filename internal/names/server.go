@@ -11,6 +11,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/base/workcount"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -291,6 +292,7 @@ func (p *pendingSync) hasVersionsOf(other *pendingSync) bool {
 // buildReplies runs off the loop. Resolvers that share a round mostly shared their previous one,
 // so a batch needs few distinct consistency proofs.
 func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, load serverLoad) {
+	workcount.Add(workcount.SyncReply, len(batch))
 	proofs := map[[2]int64]schema.Proof{}
 	defer worker.release()
 	for index, pending := range batch {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/base/workcount"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
@@ -119,6 +120,7 @@ func (t *transaction) appendSeal(stateRoot, nameRoot schema.Hash) *Result {
 func (t *transaction) getNextIndex() int64 { return t.base.logSize + int64(len(t.entries)) }
 
 func (t *transaction) appendEntry(entry schema.Entry) {
+	workcount.Add(workcount.LogEntry, 1)
 	t.entries = append(t.entries, schema.MarshalEntry(entry))
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/workcount"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -47,10 +48,14 @@ type Ed25519 struct {
 }
 
 // Sign implements Signer.
-func (e Ed25519) Sign(message []byte) schema.Signature { return schema.Sign(e.Key, message) }
+func (e Ed25519) Sign(message []byte) schema.Signature {
+	workcount.Add(workcount.SignatureCreation, 1)
+	return schema.Sign(e.Key, message)
+}
 
 // Verify implements Verifier.
 func (Ed25519) Verify(key schema.PublicKey, message []byte, signature schema.Signature) bool {
+	workcount.Add(workcount.SignatureCheck, 1)
 	return ed25519.Verify(key[:], message, signature[:])
 }
 

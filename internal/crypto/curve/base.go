@@ -8,6 +8,8 @@ import (
 
 	"filippo.io/edwards25519"
 	fp "github.com/cloudflare/circl/math/fp25519"
+
+	"github.com/lomafreight/septet/internal/base/workcount"
 )
 
 const (
@@ -69,6 +71,7 @@ func (c *coordinateColumn) load(element *fp.Elt, masks *[rowLength]uint64) {
 // MultiplyBase sets p to scalar times the base point and returns p. No branch and no memory address
 // depends on scalar.
 func (p *Point) MultiplyBase(scalar *edwards25519.Scalar) *Point {
+	workcount.Add(workcount.BaseMultiplication, 1)
 	digits, table := newScalarBits(scalar), getBaseTable()
 	entry := addend{z2: one, isScaled: true}
 	var masks [rowLength]uint64

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"filippo.io/edwards25519"
+
+	"github.com/lomafreight/septet/internal/base/workcount"
 )
 
 const (
@@ -36,6 +38,8 @@ func (c *Combination) AddBaseTerm(scalar *edwards25519.Scalar) { c.AddTerm(scala
 
 // Evaluate returns the sum.
 func (c *Combination) Evaluate() Point {
+	workcount.Add(workcount.MultiscalarProduct, 1)
+	workcount.Add(workcount.MultiscalarTerm, len(c.terms))
 	if len(c.terms) < minPippengerTerms {
 		return evaluateStraus(c.terms)
 	}

@@ -13,6 +13,7 @@ import (
 	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
+	"github.com/lomafreight/septet/internal/base/workcount"
 	"github.com/lomafreight/septet/internal/crypto/curve"
 )
 
@@ -20,6 +21,7 @@ var options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
 // Verify reports whether signature is a valid signature of message by publicKey.
 func Verify(publicKey [32]byte, message []byte, signature [64]byte) bool {
+	workcount.Add(workcount.SignatureCheck, 1)
 	return ed25519.VerifyWithOptions(publicKey[:], message, signature[:], options)
 }
 

@@ -18,6 +18,8 @@ const handshakeInterval = 50 * time.Millisecond
 // two replicas are connected if each accepts the other's transport certificate or signing key.
 type Network struct {
 	MinDelay, MaxDelay time.Duration
+	// SiteDelay is added between machines of different sites.
+	SiteDelay time.Duration
 	// LossRate is the share of messages lost. Reorder lets messages on one lane overtake each other.
 	LossRate float64
 	Reorder  bool
@@ -29,6 +31,8 @@ type Network struct {
 	RecoveryConnectionCount int
 
 	cluster *Cluster
+	// cutLinks holds pairs of a sending and a receiving site.
+	cutLinks map[[2]int]bool
 }
 
 // The connections of one process.
@@ -72,6 +76,7 @@ func (p *process) Send(to schema.MemberID, lane transport.Lane, payload []byte) 
 		return
 	}
 	n.cluster.checker.checkMessage(p, payload)
+	p.chargeMessage(len(payload))
 	payloads := [][]byte{payload}
 	if n.Intercept != nil {
 		payloads = n.Intercept(p.replica, l.to.replica, payload)
@@ -80,12 +85,19 @@ func (p *process) Send(to schema.MemberID, lane transport.Lane, payload []byte) 
 		if n.isLost(p.replica, l.to.replica) {
 			continue
 		}
-		arrival := p.Now() + n.drawDelay()
+		delay, isDelivered := n.transmit(&p.replica.Machine, &l.to.replica.Machine, len(payload))
+		if !isDelivered {
+			continue
+		}
+		arrival := p.Now() + delay
 		if !n.Reorder {
 			arrival = max(arrival, l.lastArrival[lane])
 		}
 		l.lastArrival[lane] = arrival
-		l.to.After(arrival-p.Now(), func() { l.to.inbox.Receive(l.fromID, payload) })
+		l.to.After(arrival-p.Now(), func() {
+			l.to.chargeMessage(len(payload))
+			l.to.inbox.Receive(l.fromID, payload)
+		})
 	}
 }
 
@@ -182,6 +194,3 @@ func (p *process) acceptsCertificate(peer transport.Peer, other *process) bool {
 		slices.Contains(peer.TransportKeys, schema.PublicKeyOf(other.directory.TransportKey)) &&
 		!p.WallTime().Before(certificate.NotBefore) && p.WallTime().Before(certificate.NotAfter)
 }
-
-// IsCongested implements node.Network. The simulated network has no bandwidth limit.
-func (p *process) IsCongested() bool { return false }

@@ -23,6 +23,7 @@ const maxWorkDuration = time.Millisecond
 type Replica struct {
 	// Member describes it as it was initialized. The ID is zero.
 	schema.Member
+	Machine
 	Keys, Data *memdisk.Disk
 	// ClockOffset is added to its wall clock.
 	ClockOffset time.Duration
@@ -155,6 +156,7 @@ type process struct {
 	inbox                   *liar.Liar
 	pausedUntil, bulkIdleAt time.Duration
 	connections
+	processor
 	// checkedSize is how much of its log the checker has seen.
 	checkedSize int64
 	lastPayload []byte
@@ -172,11 +174,20 @@ func (p *process) WallTime() time.Time { return p.replica.getWallTime() }
 
 // After implements sched.Scheduler.
 func (p *process) After(delay time.Duration, callback func()) {
+	if p.replica.cluster.CoreCount == 0 {
+		p.scheduleEvent(delay, callback)
+		return
+	}
+	p.scheduleEvent(delay, func() { p.postCallback(callback) })
+}
+
+// scheduleEvent runs callback after delay and any pause, unless the process has ended.
+func (p *process) scheduleEvent(delay time.Duration, callback func()) {
 	p.replica.cluster.After(delay, func() {
 		switch {
 		case !p.isRunning():
 		case p.Now() < p.pausedUntil:
-			p.After(p.pausedUntil-p.Now(), callback)
+			p.scheduleEvent(p.pausedUntil-p.Now(), callback)
 		default:
 			callback()
 		}
@@ -191,9 +202,17 @@ func (p *process) Go(class sched.Class, work, done func()) {
 		p.bulkIdleAt = max(p.bulkIdleAt, p.Now()) + c.BulkWorkDuration
 		delay = p.bulkIdleAt - p.Now()
 	}
-	p.After(delay, func() {
-		if work(); done != nil {
+	finishJob := func() {
+		if done != nil {
 			p.After(c.DrawDuration(0, maxWorkDuration/2), done)
 		}
+	}
+	p.scheduleEvent(delay, func() {
+		if c.CoreCount > 0 {
+			p.startJob(class, work, finishJob)
+			return
+		}
+		work()
+		finishJob()
 	})
 }

@@ -42,7 +42,10 @@ type Cluster struct {
 	ClockOffset time.Duration
 	// BulkWorkDuration is added to each job of class sched.Bulk, of which a replica runs one at a time.
 	BulkWorkDuration time.Duration
-	Random           *rand.Rand
+	// CoreCount, unless 0, makes work take processor time on that many cores of each replica. Work is counted
+	// for the whole program, so nothing else may run in it meanwhile: a test must not be parallel.
+	CoreCount float64
+	Random    *rand.Rand
 
 	options    Options
 	clock      *sched.Virtual
@@ -61,7 +64,7 @@ func New(options Options) *Cluster {
 	binary.BigEndian.PutUint64(seed[:], options.Seed)
 	c := &Cluster{options: options, entropy: rand.NewChaCha8(seed), clock: &sched.Virtual{Origin: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}}
 	c.Random = rand.New(c.entropy)
-	c.Network = Network{cluster: c, MinDelay: time.Millisecond, MaxDelay: 10 * time.Millisecond}
+	c.Network = Network{cluster: c, MinDelay: time.Millisecond, MaxDelay: 10 * time.Millisecond, cutLinks: map[[2]int]bool{}}
 	c.checker.cluster = c
 
 	c.Genesis = &schema.Genesis{Domain: "sim.test", Time: schema.TimestampOf(c.clock.Origin), Parameters: options.Parameters}
