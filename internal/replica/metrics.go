@@ -5,9 +5,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lomafreight/septet/internal/base/histogram"
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
 )
 
 const metricPrefix = "septet_replica_"
@@ -90,13 +90,13 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-func convertHistogram(name, help string, histogram *node.Histogram) prometheus.Metric {
+func convertHistogram(name, help string, durations *histogram.Histogram) prometheus.Metric {
 	buckets, cumulativeCount := map[float64]uint64{}, uint64(0)
-	for index, bound := range node.HistogramBounds {
-		cumulativeCount += histogram.Counts[index]
+	for index, bound := range histogram.Bounds {
+		cumulativeCount += durations.Counts[index]
 		buckets[bound.Seconds()] = cumulativeCount
 	}
-	return prometheus.MustNewConstHistogram(prometheus.NewDesc(metricPrefix+name, help, nil, nil), histogram.Count(), histogram.SumSeconds, buckets)
+	return prometheus.MustNewConstHistogram(prometheus.NewDesc(metricPrefix+name, help, nil, nil), durations.Count(), durations.SumSeconds, buckets)
 }
 
 func toFloat(condition bool) float64 {

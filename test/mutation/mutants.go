@@ -20,12 +20,12 @@ var mutants = []mutant{
 		"internal/testing/sim", "Twins",
 	},
 	{
-		"cosign before decision", "internal/replica/node/consensus.go",
+		"cosign before decision", "internal/replica/ordering/consensus.go",
 		"range ready.Decisions {", "range ready.Accepted {",
 		"internal/testing/liar", "EachBehaviour/equivocate",
 	},
 	{
-		"vote before its record is durable", "internal/replica/node/consensus.go",
+		"vote before its record is durable", "internal/replica/ordering/consensus.go",
 		"c.unwritten, c.writing = nil, true", "c.unwritten, c.writing = nil, true; if c.core != nil { c.core.MarkDurable(serial); c.requestDrain() }",
 		"internal/testing/sim", "RightAfter",
 	},
@@ -70,8 +70,8 @@ var mutants = []mutant{
 		"internal/consensus/pbft", ".",
 	},
 	{
-		"slots after an epoch boundary are executed", "internal/replica/node/executor.go",
-		" && batch.epoch == e.getView().Membership().Epoch", "",
+		"slots after an epoch boundary are executed", "internal/replica/ordering/executor.go",
+		" && batch.epoch == e.GetView().Membership().Epoch", "",
 		"internal/testing/sim", "BehindABoundary",
 	},
 	{
@@ -86,7 +86,7 @@ var mutants = []mutant{
 	},
 	{
 		"attestation of the committed size", "internal/replica/node/node.go",
-		"return n.executor.tree.Size, n.keys.Signing", "return n.committer.getSize(), n.keys.Signing",
+		"return n.executor.GetSize(), n.keys.Signing", "return n.committer.GetSize(), n.keys.Signing",
 		"internal/testing/sim", "Attest",
 	},
 	{
@@ -110,8 +110,8 @@ var mutants = []mutant{
 		"internal/testing/liar", "ColdRestart",
 	},
 	{
-		"cosignatures are not verified", "internal/replica/node/committer.go",
-		"c.chain.VerifyCosignature(pending.Tree, &pending.Seal, next)", "error(nil)",
+		"cosignatures are not verified", "internal/replica/commit/committer.go",
+		"c.GetChain().VerifyCosignature(pending.Tree, &pending.Seal, next)", "error(nil)",
 		"internal/testing/liar", "EachBehaviour/bad-cosignatures",
 	},
 	{
@@ -120,12 +120,12 @@ var mutants = []mutant{
 		"internal/testing/liar", "EntriesAndTiles",
 	},
 	{
-		"batch time is not checked", "internal/replica/node/consensus.go",
+		"batch time is not checked", "internal/replica/ordering/consensus.go",
 		"skew > maxSkew {", "skew < 0 {",
 		"internal/testing/liar", "EachBehaviour/forge-time",
 	},
 	{
-		"a share for any log entry", "internal/replica/node/signing.go",
+		"a share for any log entry", "internal/replica/signing/signer.go",
 		"return s.deriveTBS(target.Index, encoded)",
 		"if tbs, control, err := s.deriveTBS(target.Index, encoded); err == nil { return tbs, control, nil }; return encoded, true, nil",
 		"internal/testing/liar", "EachBehaviour/sign-unlogged",
@@ -151,8 +151,8 @@ var mutants = []mutant{
 		"internal/consensus/admission", "PadsItsBatches",
 	},
 	{
-		"invalid requests get a vote", "internal/replica/node/verifier.go",
-		"return item.verified.Refusal != nil", "return false",
+		"invalid requests get a vote", "internal/replica/ordering/verifier.go",
+		"return item.Verified.Refusal != nil", "return false",
 		"internal/testing/liar", "InvalidRequestsAreNeverExecuted",
 	},
 	{
@@ -161,12 +161,12 @@ var mutants = []mutant{
 		"internal/testing/liar", "SlowLeadersAreReplaced",
 	},
 	{
-		"a recovered member votes in the view of its lost votes", "internal/replica/node/consensus.go",
-		"HasLostVotes: c.keys.Learner != nil,", "",
+		"a recovered member votes in the view of its lost votes", "internal/replica/ordering/consensus.go",
+		"HasLostVotes: c.Keys.Learner != nil,", "",
 		"internal/testing/sim", "RecoveredLeader",
 	},
 	{
-		"a recovered member ignores its view mark", "internal/replica/node/consensus.go",
+		"a recovered member ignores its view mark", "internal/replica/ordering/consensus.go",
 		"LastLostView: c.viewMark.GetView(c.epoch),", "",
 		"internal/testing/sim", "DoesNotStartItsViewAgain",
 	},
@@ -176,12 +176,12 @@ var mutants = []mutant{
 		"internal/testing/sim", "OnlyPausedSurvivorsHold",
 	},
 	{
-		"a membership activates without the log", "internal/replica/node/statesync.go",
+		"a membership activates without the log", "internal/replica/node/health.go",
 		"n.ledger.HoldsRetainedLog() || n.isLogLost()", "true",
 		"internal/testing/sim", "ReplacingAllMembersKeepsTheLog",
 	},
 	{
-		"one refusal starts a snapshot download", "internal/replica/node/catchup.go",
+		"one refusal starts a snapshot download", "internal/replica/statesync/catchup.go",
 		"refusalCount > c.getMaxFaulty()", "refusalCount >= 1",
 		"internal/testing/liar", "RefusalsOfLiars",
 	},
@@ -201,8 +201,8 @@ var mutants = []mutant{
 		"internal/testing/liar", "AdvanceLogAge",
 	},
 	{
-		"a head is passed on only once it is executed", "internal/replica/node/peers.go",
-		"update.Head = t.committer.target", "",
+		"a head is passed on only once it is executed", "internal/replica/node/announce.go",
+		"update.Head = n.committer.GetTarget()", "",
 		"internal/testing/sim", "OnlyALaggingReplica",
 	},
 	{
@@ -211,18 +211,18 @@ var mutants = []mutant{
 		"internal/testing/sim", "ReconnectInEverySession",
 	},
 	{
-		"no vote while an executed boundary is uncommitted", "internal/replica/node/consensus.go",
-		"Membership().Epoch >= c.chain.Epoch() {", "Membership().Epoch == c.chain.Epoch() {",
+		"no vote while an executed boundary is uncommitted", "internal/replica/ordering/consensus.go",
+		"Membership().Epoch >= c.GetChain().Epoch() {", "Membership().Epoch == c.GetChain().Epoch() {",
 		"internal/testing/sim", "Boundary",
 	},
 	{
-		"a membership activates without the retained log", "internal/replica/node/selfmaintenance.go",
-		" && u.mayAdvanceCeremony()", "",
+		"a membership activates without the retained log", "internal/replica/renewal/renewer.go",
+		" && r.MayAdvanceCeremony()", "",
 		"internal/testing/sim", "OperatorHistories/replace",
 	},
 	{
 		"a member without shares counts as healthy", "internal/replica/node/health.go",
-		"!n.signing.holdsShares", "false",
+		"!n.signer.HoldsShares()", "false",
 		"internal/testing/sim", "OperatorHistories/restore",
 	},
 	{

@@ -1,12 +1,12 @@
 package node
 
 import (
-	"errors"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
-	"github.com/lomafreight/septet/verify"
 )
 
 // ReceiveChain handles the reply to a Network.FetchChain. It is untrusted, and ignored if invalid.
@@ -15,48 +15,47 @@ func (n *Node) ReceiveChain(reply *protocol.ChainReply) {
 		return
 	}
 	if len(reply.Links) == protocol.MaxLinksPerReply && reply.Links[0].Boundary.Seal.Epoch == n.chain.Epoch() {
-		n.peers.nextChainFetch = 0 // more may follow
+		n.peers.RequestChainFetch() // more may follow
 	}
-	if err := n.receiveHeadUpdate(&HeadUpdate{reply.Links, reply.Head}); err != nil {
+	if err := n.receiveHeadUpdate(&peermsg.HeadUpdate{Links: reply.Links, Head: reply.Head}); err != nil {
 		n.logger.Debug("fetched epoch chain is unusable", "error", err)
 	}
 }
 
 // buildHeadUpdate returns the committed head with the first links from epoch on.
-func (n *Node) buildHeadUpdate(epoch uint64) *HeadUpdate {
-	links := n.chain.LinksFrom(epoch)
-	return &HeadUpdate{Links: links[:min(len(links), protocol.MaxLinksPerReply)], Head: n.committer.head}
+func (n *Node) buildHeadUpdate(epoch uint64) *peermsg.HeadUpdate {
+	return &peermsg.HeadUpdate{Links: peermsg.ListLinks(n.chain, epoch), Head: n.committer.GetHead()}
 }
 
-func (n *Node) receiveHeadUpdate(update *HeadUpdate) error {
+func (n *Node) receiveHeadUpdate(update *peermsg.HeadUpdate) error {
 	if err := n.extendChain(update.Links); err != nil {
 		return err
 	}
 	if update.Head == nil {
 		return nil
 	}
-	if update.Head.Size <= n.committer.getTargetSize() {
-		n.evidence.inspectHead(update.Head)
+	if update.Head.Size <= n.committer.GetTargetSize() {
+		n.evidence.InspectHead(update.Head)
 		return nil
 	}
 	if err := n.chain.VerifyHead(update.Head); err != nil {
 		return err
 	}
-	n.committer.learnHead(update.Head)
+	n.committer.LearnHead(update.Head)
 	return nil
 }
 
 // extendChain verifies links, makes them durable and moves to the epoch that they start.
 func (n *Node) extendChain(links []schema.EpochLink) error {
 	extended, err := n.chain.Extend(links)
-	if err != nil || extended == n.chain || !n.branchCheck.checkExtension(extended) || !n.succeeded(n.ledger.SaveChain(extended)) {
+	if err != nil || extended == n.chain || !n.branchCheck.CheckExtension(extended) || n.stopOnError(n.ledger.SaveChain(extended)) {
 		return err
 	}
 	n.chain = extended
 	n.logger.Info("entered epoch", "epoch", extended.Epoch())
 	n.adoptChain()
-	n.committer.learnHead(n.getLastBoundary())
-	n.consensus.reconcile()
+	n.committer.LearnHead(ledger.GetLastBoundary(n.chain))
+	n.consensus.Reconcile()
 	return nil
 }
 
@@ -68,34 +67,18 @@ func (n *Node) adoptChain() {
 	}
 	latest := n.chain.Latest()
 	if n.keys.Next != nil && latest.ByKey(schema.PublicKeyOf(n.keys.Next)) != nil {
-		if !n.succeeded(n.keys.CompleteRotation()) {
+		if n.stopOnError(n.keys.CompleteRotation()) {
 			return
 		}
 		n.logger.Info("rotated signing key", "key", schema.PublicKeyOf(n.keys.Signing))
 	}
-	n.peers.update()
-	n.peers.storeAddresses()
-}
-
-// getLastBoundary returns the head that started the latest epoch, or nil in epoch 0.
-func (n *Node) getLastBoundary() *schema.Head {
-	if n.chain.Epoch() == 0 {
-		return nil
-	}
-	return &n.chain.LinksFrom(n.chain.Epoch() - 1)[0].Boundary
+	n.peers.Update()
+	n.peers.StoreAddresses()
 }
 
 // isRetired reports whether the signing key was a member's in an earlier epoch and no longer is.
 func (n *Node) isRetired() bool {
 	ownKey := schema.PublicKeyOf(n.keys.Signing)
-	return !n.peers.isMember && (n.config.Genesis.Membership().ByKey(ownKey) != nil ||
+	return !n.peers.IsMember() && (n.config.Genesis.Membership().ByKey(ownKey) != nil ||
 		slices.ContainsFunc(n.chain.LinksFrom(0), func(link schema.EpochLink) bool { return link.Next.ByKey(ownKey) != nil }))
-}
-
-// ignoreUnknownEpoch drops an error that only says that the local chain is behind.
-func ignoreUnknownEpoch(err error) error {
-	if errors.Is(err, verify.ErrUnknownEpoch) {
-		return nil
-	}
-	return err
 }

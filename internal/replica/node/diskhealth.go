@@ -9,6 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/peers"
 )
 
 // keyProbeInterval is how often the key directory is tested. Nothing else may write there until a
@@ -75,7 +76,7 @@ func (d *diskHealth) restoreKeys(keys *keystore.Store) {
 	d.logger.Warn("keys/secrets was deleted, and has been stored again from memory")
 }
 
-func (d *diskHealth) isStalled() bool { return d.monitor.MeasureStall() >= silenceTimeout }
+func (d *diskHealth) isStalled() bool { return d.monitor.MeasureStall() >= peers.SilenceTimeout }
 
 func (d *diskHealth) getImpairments() health.Impairments {
 	return health.CannotWrite.If(d.isStalled() || d.probeErr != nil) | health.CannotRestart.If(len(d.deletedFiles) > 0)

@@ -6,7 +6,10 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/replica/commit"
+	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -15,13 +18,20 @@ const (
 	maxUncompressedEntries = 200_000
 	// scrubTileCount tiles are verified per maintenance run: 120 million entries in about 4 hours.
 	scrubTileCount = 64
-	scrubPassPause = 10 * time.Second
 )
 
 // The diskMaintenance does the background work on the disk: it compresses the log, saves heads,
 // and finds damage.
 type diskMaintenance struct {
-	*Node
+	env.Env
+	keys      *keystore.Store
+	isBusy    func() bool
+	executor  *ordering.Executor
+	consensus *ordering.Consensus
+	committer *commit.Committer
+	publisher *commit.Publisher
+	evidence  *commit.EvidenceStore
+
 	maintaining               bool
 	savedHead, savedPublished *schema.Head
 	// areHeadsDue forces a rewrite of the heads, which have no checksum.
@@ -30,42 +40,38 @@ type diskMaintenance struct {
 	nextScrub      time.Duration
 }
 
-func (c *diskMaintenance) restore(stored *ledger.Stored) {
-	c.savedHead, c.savedPublished = stored.Head, stored.Published
-}
-
-func (c *diskMaintenance) maintain() {
+func (c *diskMaintenance) maintainLog() {
 	if c.maintaining {
 		return
 	}
 	c.maintaining = true
 	// New entries are durable in the log's journal. Their compression can wait for a backlog to drain.
-	isIdle := !c.intake.isBusy()
-	compress := isIdle || c.executor.tree.Size-c.compressedSize >= maxUncompressedEntries
+	isIdle := !c.isBusy()
+	compress := isIdle || c.executor.GetSize()-c.compressedSize >= maxUncompressedEntries
 	if compress {
-		c.compressedSize = c.executor.tree.Size
+		c.compressedSize = c.executor.GetSize()
 	}
-	head, published := c.committer.head, c.publisher.head
-	heads := &ledger.Heads{Committed: head, Published: published, Cosigned: c.committer.listNewestCosigned()}
+	head, published := c.committer.GetHead(), c.publisher.GetHead()
+	heads := &ledger.Heads{Committed: head, Published: published, Cosigned: c.committer.ListNewestCosigned()}
 	saveHeads := head != nil && (head != c.savedHead || published != c.savedPublished || c.areHeadsDue)
 	c.areHeadsDue = false
-	scrub := isIdle && c.scheduler.Now() >= c.nextScrub
+	scrub := isIdle && c.Scheduler.Now() >= c.nextScrub
 	var passCompleted bool
 	var err error
-	c.scheduler.Go(sched.Urgent, func() {
+	c.Scheduler.Go(sched.Urgent, func() {
 		if compress {
-			err = c.ledger.Log.Maintain()
+			err = c.Ledger.Log.Maintain()
 		}
 		if err == nil && saveHeads {
-			err = c.ledger.SaveHeads(heads)
+			err = c.Ledger.SaveHeads(heads)
 		}
 		if err == nil && scrub {
-			passCompleted, err = c.ledger.Log.Scrub(scrubTileCount)
+			passCompleted, err = c.Ledger.Log.Scrub(scrubTileCount)
 		}
 	}, func() {
 		c.maintaining, c.savedHead, c.savedPublished = false, head, published
-		if c.succeeded(err) && passCompleted {
-			c.nextScrub = c.scheduler.Now() + scrubPassPause
+		if !c.StopOnError(err) && passCompleted {
+			c.nextScrub = c.Scheduler.Now() + env.ScrubPassPause
 		}
 	})
 }
@@ -74,10 +80,7 @@ func (c *diskMaintenance) maintain() {
 // that it overlaps with none of their writes.
 func (c *diskMaintenance) scrubSmallFiles() {
 	c.areHeadsDue = true
-	err := errors.Join(c.ledger.ScrubChain(c.chain), c.evidence.scrub())
-	c.succeeded(errors.Join(err, c.ledger.RunScrub("secrets in the key directory", c.keys.Scrub)))
-	if !c.consensus.writing {
-		scrubViewMark := func() (bool, error) { return keystore.ScrubViewMark(c.config.KeyDirectory, c.consensus.viewMark) }
-		c.succeeded(c.ledger.RunScrub("view in the key directory", scrubViewMark))
-	}
+	err := errors.Join(c.Ledger.ScrubChain(c.GetChain()), c.evidence.Scrub())
+	c.StopOnError(errors.Join(err, c.Ledger.RunScrub("secrets in the key directory", c.keys.Scrub)))
+	c.StopOnError(c.consensus.ScrubViewMark())
 }

@@ -1,22 +1,7 @@
-// Package node is a replica without its sockets: start-up, consensus, execution, cosigning,
-// catch-up, admission and the renewal of its own certificates and keys.
-//
-// A Node runs on one event loop and reaches the world only through its Config, so the simulator
-// runs the same code as production. A request passes through these components, one file each:
-//
-//	session → intake → proposer → consensus → executor → committer → completion
-//
-// Invariants:
-//   - Until it has heard from a quorum and caught up, and while it is a learner, a Node signs no
-//     vote, cosignature or attestation.
-//   - It cosigns a head, or releases a share for an entry, only after the batch is decided,
-//     executed and durable.
-//   - It votes in an epoch only once the previous epoch's boundary head is committed and durable,
-//     and never executes a slot of an epoch after that epoch's boundary.
-//   - After a failed write, or on state that contradicts a quorum, it stops.
 package node
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"io"
@@ -32,19 +17,19 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/replica/commit"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/ingress"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/ordering"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/replica/peers"
+	"github.com/lomafreight/septet/internal/replica/renewal"
+	"github.com/lomafreight/septet/internal/replica/signing"
+	"github.com/lomafreight/septet/internal/replica/statesync"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
-)
-
-const (
-	// tickInterval drives the timers of consensus and of the leader's monitor.
-	tickInterval = 10 * time.Millisecond
-	// pollInterval drives announcements, retransmission and selfMaintenance.
-	pollInterval = 100 * time.Millisecond
-	// maintenanceInterval drives the background work on the disk.
-	maintenanceInterval = time.Second
 )
 
 // A Network connects a Node to its peers. The Node calls it on the loop, and no call may block.
@@ -91,32 +76,30 @@ type Node struct {
 	chain     *verify.Chain
 	failed    bool
 	// failure is the error that has set failed.
-	failure  error
-	counters Counters
+	failure error
 
-	peers           peerTable
+	peers       peers.Table
+	intake      ingress.Intake
+	proposer    ordering.Proposer
+	consensus   ordering.Consensus
+	executor    ordering.Executor
+	committer   commit.Committer
+	publisher   commit.Publisher
+	branchCheck commit.BranchCheck
+	evidence    commit.EvidenceStore
+	signer      signing.Signer
+	revocations signing.RevocationCache
+	syncer      statesync.Syncer
+	renewer     renewal.Renewer
+	names       *names.Server
+
 	startup         startup
 	adminRecovery   adminRecovery
-	branchCheck     branchCheck
-	consensus       consensus
-	proposer        proposer
-	executor        executor
-	committer       committer
-	catchUp         *catchUp
-	backfill        *backfill
-	syncServer      *syncServer
 	diskMaintenance diskMaintenance
-	snapshots       *snapshotMaintenance
-	publisher       publisher
-	intake          intake
-	completion      completion
-	signing         signing
-	selfMaintenance selfMaintenance
-	evidence        evidenceStore
-	revocations     revocationCache
-	names           *names.Server
 	diskHealth      *diskHealth
 	lag             lagDetector
+
+	headUpdates, helloReplies peers.Throttle
 	// logReads counts the clients' calls that are reading the log off the loop.
 	logReads fairshare.Budget[admission.Account]
 }
@@ -127,14 +110,6 @@ func Open(config Config) (*Node, error) {
 	n := &Node{config: config, logger: config.Logger}
 	n.scheduler = haltingScheduler{config.Scheduler, n}
 	n.diskHealth = newDiskHealth(&n.config, n.scheduler)
-	for _, owner := range []**Node{
-		&n.peers.Node, &n.startup.Node, &n.consensus.Node, &n.proposer.Node, &n.executor.Node, &n.committer.Node,
-		&n.diskMaintenance.Node, &n.publisher.Node, &n.intake.Node, &n.completion.Node,
-		&n.signing.Node, &n.selfMaintenance.Node, &n.evidence.Node, &n.revocations.Node,
-		&n.adminRecovery.Node, &n.branchCheck.Node,
-	} {
-		*owner = n
-	}
 	if err := n.openStorage(); err != nil {
 		return nil, err
 	}
@@ -145,20 +120,18 @@ func Open(config Config) (*Node, error) {
 func (n *Node) Start() {
 	n.names = n.newNameServer()
 	n.adoptChain()
-	n.committer.start()
-	n.startup.start()
-	sched.Every(n.scheduler, tickInterval, n.tick)
-	sched.Every(n.scheduler, pollInterval, n.poll)
-	sched.Every(n.scheduler, maintenanceInterval, n.maintain)
+	n.committer.Start()
+	n.startup.drawNonce()
+	sched.Every(n.scheduler, env.TickInterval, n.runTickTasks)
+	sched.Every(n.scheduler, env.PollInterval, n.runPollTasks)
+	sched.Every(n.scheduler, env.MaintenanceInterval, n.runMaintenanceTasks)
 }
 
 // Close releases the files and erases the shares, after the loop and its work have stopped.
 func (n *Node) Close() error {
 	n.keys.Close()
-	if n.signing.issuer != nil {
-		n.signing.issuer.EraseShares()
-	}
-	return errors.Join(n.consensus.wal.Close(), n.ledger.Close())
+	n.signer.EraseShares()
+	return errors.Join(n.consensus.Close(), n.ledger.Close())
 }
 
 // Log returns the log, which is safe for concurrent readers.
@@ -172,75 +145,78 @@ func (n *Node) OpenReplayStart() (*ledger.SnapshotFile, error) { return n.ledger
 func (n *Node) Chain() *verify.Chain { return n.chain }
 
 // CommittedView returns the state at the committed head.
-func (n *Node) CommittedView() *state.View { return n.committer.view }
+func (n *Node) CommittedView() *state.View { return n.committer.GetView() }
 
 // WallTime returns the replica's clock. It is safe for concurrent use.
 func (n *Node) WallTime() time.Time { return n.scheduler.WallTime() }
 
-func (n *Node) tick() {
-	n.consensus.tick()
-	n.proposer.tick()
-	n.intake.retryOverdue()
+func (n *Node) runTickTasks() {
+	n.consensus.Tick()
+	n.proposer.Tick()
+	n.intake.RetryOverdue()
 }
 
-func (n *Node) poll() {
-	n.peers.poll()
-	n.startup.poll()
-	n.adminRecovery.poll()
-	n.consensus.reconcile()
-	n.committer.poll()
-	n.publisher.poll()
-	n.pollStateSync()
-	n.intake.poll()
-	n.signing.poll()
-	n.selfMaintenance.run()
+func (n *Node) runPollTasks() {
+	n.peers.BroadcastAnnounce(n.buildAnnounce())
+	n.startup.repeatHellos()
+	n.adminRecovery.spreadRecords()
+	n.consensus.Reconcile()
+	n.committer.RepeatCosignature()
+	n.publisher.RefreshCheckpoint()
+	n.syncer.ContinueFetches()
+	if n.startup.isComplete() {
+		n.syncer.RepairSnapshots()
+	}
+	n.intake.ReviewSubmissions()
+	n.signer.BuildReserve()
+	n.renewer.RunDueTasks()
 }
 
-func (n *Node) maintain() {
-	n.lag.recordTarget(n.committer.getTargetSize())
+func (n *Node) runMaintenanceTasks() {
+	n.lag.recordTarget(n.committer.GetTargetSize())
 	n.diskHealth.checkFiles(n.keys)
-	n.revocations.refresh()
-	n.branchCheck.fetchPrefix()
-	n.snapshots.maintainSnapshots()
-	n.diskMaintenance.maintain()
-	n.syncServer.releaseIdleOffers()
+	n.revocations.Refresh()
+	n.branchCheck.FetchPrefix()
+	n.syncer.MaintainSnapshots()
+	n.diskMaintenance.maintainLog()
+	n.syncer.ReleaseIdleOffers()
 }
 
 // mayVote reports whether the Node may sign votes, cosignatures and attestations.
 func (n *Node) mayVote() bool {
-	return n.startup.isComplete() && n.keys.MayVote() && n.peers.isMember
+	return n.startup.isComplete() && n.keys.MayVote() && n.peers.IsMember()
 }
 
 // mayAttest is false after an admin recovery, since the old key may have cosigned heads that the log lacks.
 func (n *Node) mayAttest() bool { return n.mayVote() && n.keys.Learner == nil }
 
-// succeeded reports whether err is nil. Otherwise it stops the Node: no later callback runs.
-func (n *Node) succeeded(err error) bool {
+// stopOnError stops the Node if err is not nil, and reports whether it was not. No later callback runs.
+func (n *Node) stopOnError(err error) bool {
 	if err != nil && !n.failed {
 		n.failed, n.failure = true, err
 		n.config.OnFailure(err)
 	}
-	return err == nil
+	return err != nil
 }
 
 func (n *Node) newNameServer() *names.Server {
 	return names.NewServer(names.ServerConfig{
 		Scheduler:  n.scheduler,
 		Genesis:    n.chain.GenesisHash(),
-		Self:       func() schema.MemberID { return n.peers.self },
-		Membership: func() *schema.Membership { return n.committer.view.Membership() },
+		Self:       func() schema.MemberID { return n.peers.GetSelf() },
+		Membership: func() *schema.Membership { return n.committer.GetView().Membership() },
 		Attest: func() (int64, ed25519.PrivateKey) {
 			if !n.mayAttest() {
 				return 0, nil
 			}
 			// Every cosigned head is in the durable log, so its size is never too small.
-			return n.executor.tree.Size, n.keys.Signing
+			return n.executor.GetSize(), n.keys.Signing
 		},
 		ProveConsistency: func(oldSize, newSize int64) (schema.Proof, error) {
 			return n.ledger.Log.ProveConsistency(oldSize, newSize)
 		},
-		Send:        func(to schema.MemberID, payload []byte) { n.peers.send(to, &Freshness{payload}) },
-		OnPeerAhead: func(peer schema.MemberID, _ int64) { n.peers.announceTo(peer) },
+		Send:        func(to schema.MemberID, payload []byte) { n.peers.Send(to, &peermsg.Freshness{Payload: payload}) },
+		OnPeerAhead: func(peer schema.MemberID, _ int64) { n.announceTo(peer) },
 		IsCongested: n.config.Network.IsCongested,
 	})
 }
@@ -269,16 +245,17 @@ func (h haltingScheduler) guard(callback func()) func() {
 	}
 }
 
-// A deferredCall runs a function once after the callbacks that are already queued, however often
-// it is requested meanwhile. Work that arrives together is so handled together, without a timer.
-type deferredCall struct{ pending bool }
-
-func (d *deferredCall) request(scheduler sched.Scheduler, function func()) {
-	if !d.pending {
-		d.pending = true
-		scheduler.After(0, func() {
-			d.pending = false
-			function()
-		})
-	}
+// GetCheckpoint calls done with the published checkpoint as a signed note, or with nil if there is
+// none yet. Until the first origin signature it has cosignatures only.
+func (n *Node) GetCheckpoint(done func(note []byte)) {
+	n.publisher.PublishHead(func() {
+		var note []byte
+		if head := cmp.Or(n.publisher.GetHead(), n.committer.GetHead()); head != nil {
+			note, _ = n.chain.FormatCheckpoint(head) // fails only before the authority is published
+		}
+		done(note)
+	})
 }
+
+// CommittedSize returns the size up to which the log may be served. It is safe for concurrent use.
+func (n *Node) CommittedSize() int64 { return n.publisher.GetCommittedSize() }

@@ -5,7 +5,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/commit"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/ordering"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/replica/peers"
 	"github.com/lomafreight/septet/internal/replica/recovery"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -15,13 +22,20 @@ import (
 // that at most f members have accepted never completes, and has had no effect.
 const endorsementTimeout = time.Minute
 
-// Recoveries carries the sender's records of admin recoveries.
-type Recoveries struct{ recovery.Records }
-
 // The adminRecovery resumes a cluster in which too few members still vote to commit the learners'
 // rotations. It spreads each recovery to all members, and collects the record that proves it to clients.
 type adminRecovery struct {
-	*Node
+	env.Env
+	keys                *keystore.Store
+	peers               *peers.Table
+	executor            *ordering.Executor
+	consensus           *ordering.Consensus
+	committer           *commit.Committer
+	isStarted           func() bool
+	replaceChain        func(*verify.Chain)
+	extendChain         func([]schema.EpochLink) error
+	stopOnDroppedBranch func(committedSize int64)
+
 	store *recovery.Store
 	// pendingUntil is endorsementTimeout after the start of the replica or of the latest epoch.
 	pendingUntil time.Duration
@@ -30,10 +44,10 @@ type adminRecovery struct {
 	handled []schema.MemberID
 }
 
-func (a *adminRecovery) openStore() {
-	store, err := recovery.Open(a.config.DataDirectory, a.chain)
+func (a *adminRecovery) openStore(dataDirectory disk.FS) {
+	store, err := recovery.Open(dataDirectory, a.GetChain())
 	if err != nil {
-		a.ledger.ReportDamage(recovery.FileName, err)
+		a.Ledger.ReportDamage(recovery.FileName, err)
 	}
 	a.store = store
 }
@@ -41,10 +55,10 @@ func (a *adminRecovery) openStore() {
 // offerHead takes a head whose entries are executed here. Heads are saved only once a second, so after a
 // crash a client may hold the only copy. Any other head would start a catch-up that may never end.
 func (a *adminRecovery) offerHead(head *schema.Head) *protocol.ChainReply {
-	if pending := a.committer.findPending(head.Size); pending != nil && pending.Tree == head.Tree && a.chain.VerifyHead(head) == nil {
-		a.committer.learnHead(head)
+	if a.committer.IsPending(head.Tree) && a.GetChain().VerifyHead(head) == nil {
+		a.committer.LearnHead(head)
 	}
-	return &protocol.ChainReply{Head: a.committer.head}
+	return &protocol.ChainReply{Head: a.committer.GetHead()}
 }
 
 // resumeVoting lets this learner vote.
@@ -54,42 +68,42 @@ func (a *adminRecovery) resumeVoting(request *schema.Recovery) *schema.Refusal {
 		return nil // the others have resumed, and committed this member's rotation
 	}
 	if learner == nil || !slices.Contains(request.Marks, learner.Mark) {
-		return schema.Refuse(schema.NotFound, "the recovery does not name a learner mark of %s", a.config.Name)
+		return schema.Refuse(schema.NotFound, "the recovery does not name a learner mark of %s", a.Name)
 	}
 	if refusal := a.acceptRecovery(request); refusal != nil {
 		return refusal
 	}
-	if !learner.Recovered && !a.failed && a.succeeded(a.keys.MarkRecovered()) {
-		a.logger.Warn("voting again by admin recovery", "size", request.Tree.Size)
+	if !learner.Recovered && !a.IsStopped() && !a.StopOnError(a.keys.MarkRecovered()) {
+		a.Logger.Warn("voting again by admin recovery", "size", request.Tree.Size)
 	}
 	return nil
 }
 
 // acceptRecovery checks request against the log and its admins, and stores its record.
 func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal {
-	if requiredSize := max(request.Tree.Size, a.committer.getTargetSize()); !a.startup.isComplete() || a.committer.getSize() < requiredSize {
-		return schema.Refuse(schema.Unavailable, "%s has %d entries and has not caught up with %d", a.config.Name, a.committer.getSize(), requiredSize)
+	if requiredSize := max(request.Tree.Size, a.committer.GetTargetSize()); !a.isStarted() || a.committer.GetSize() < requiredSize {
+		return schema.Refuse(schema.Unavailable, "%s has %d entries and has not caught up with %d", a.Name, a.committer.GetSize(), requiredSize)
 	}
-	admins := a.committer.view.Admins()
-	if err := verify.CheckApprovals(admins, request.ApprovalMessage(a.chain.GenesisHash()), request.Approvals); err != nil {
+	admins := a.committer.GetView().Admins()
+	if err := verify.CheckApprovals(admins, request.ApprovalMessage(a.GetChain().GenesisHash()), request.Approvals); err != nil {
 		return schema.Refuse(schema.Unauthorized, "recovery: %v", err)
 	}
-	if tree, err := a.ledger.Log.TreeAt(request.Tree.Size); err != nil || tree.Hash != request.Tree.Root {
-		return schema.Refuse(schema.Conflict, "the log of %s does not contain the recovery's tree of size %d", a.config.Name, request.Tree.Size)
+	if tree, err := a.Ledger.Log.TreeAt(request.Tree.Size); err != nil || tree.Hash != request.Tree.Root {
+		return schema.Refuse(schema.Conflict, "the log of %s does not contain the recovery's tree of size %d", a.Name, request.Tree.Size)
 	}
 	if a.keys.Threshold.HasErasedShares(a.findSurvivingSharingID(request.Terms)) {
 		return schema.Refuse(schema.Conflict, "a resharing after size %d has erased the key shares of %s, so the recovered cluster could not sign; restore a later log",
-			a.committer.getSize(), a.config.Name)
+			a.committer.GetSize(), a.Name)
 	}
 	if request.Terms == nil || a.store.Contains(request) {
 		return nil
 	}
-	if request.Terms.Epoch != a.chain.Epoch() {
-		return schema.Refuse(schema.Conflict, "the recovery is for epoch %d, and %s is in epoch %d", request.Terms.Epoch, a.config.Name, a.chain.Epoch())
+	if request.Terms.Epoch != a.GetChain().Epoch() {
+		return schema.Refuse(schema.Conflict, "the recovery is for epoch %d, and %s is in epoch %d", request.Terms.Epoch, a.Name, a.GetChain().Epoch())
 	}
-	if a.succeeded(a.store.AddPending(request, admins)) {
-		a.requireSurvivors()
-		a.peers.broadcast(&Recoveries{a.store.Records})
+	if !a.StopOnError(a.store.AddPending(request, admins)) {
+		a.consensus.RequireSurvivors()
+		a.peers.Broadcast(&peermsg.Recoveries{Records: a.store.Records})
 	}
 	return nil
 }
@@ -97,34 +111,24 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 // findSurvivingSharingID returns the latest sharing that a recovery with terms, which may be nil, keeps. After
 // a power loss, the survivors may hold the batch that activated it without the head that committed that batch.
 func (a *adminRecovery) findSurvivingSharingID(terms *schema.RecoveryTerms) uint64 {
-	sharingID := a.getExecutedSharingID()
-	for _, other := range a.peers.list {
+	sharingID := a.executor.GetSharingID()
+	for _, other := range a.peers.List() {
 		if terms != nil && slices.Contains(terms.Survivors, other.Name) {
-			sharingID = max(sharingID, other.announced.ExecutedSharingID)
+			sharingID = max(sharingID, other.Announced.ExecutedSharingID)
 		}
 	}
 	return sharingID
 }
 
-// getExecutedSharingID returns 0 before the first key generation.
-func (n *Node) getExecutedSharingID() uint64 {
-	if sharing := n.executor.getView().Sharing(); sharing != nil {
-		return sharing.ID
-	}
-	return 0
-}
-
-func (a *adminRecovery) requireSurvivors() {
-	if core := a.consensus.core; core != nil {
-		core.RequireSurvivors(a.store.ListSurvivors(a.chain.Latest()))
-	}
+func (a *adminRecovery) listSurvivors() []schema.MemberID {
+	return a.store.ListSurvivors(a.GetChain().Latest())
 }
 
 // describeAbsentSurvivors returns what a recovery waits for, or "" if every survivor votes.
 func (a *adminRecovery) describeAbsentSurvivors() string {
 	var absent []string
-	for _, id := range a.store.ListSurvivors(a.chain.Latest()) {
-		if survivor := a.peers.find(id); survivor != nil && !a.peers.isVoter(survivor) {
+	for _, id := range a.listSurvivors() {
+		if survivor := a.peers.Find(id); survivor != nil && !a.peers.IsVoter(survivor) {
 			absent = append(absent, survivor.Name)
 		}
 	}
@@ -136,36 +140,41 @@ func (a *adminRecovery) describeAbsentSurvivors() string {
 
 // endorseLinks must run before a rotation erases the signing key of the epoch that has ended.
 func (a *adminRecovery) endorseLinks() bool {
-	a.pendingUntil = a.scheduler.Now() + endorsementTimeout
-	return a.succeeded(a.store.EndorseLinks(a.chain, a.keys.Signing))
+	a.pendingUntil = a.Scheduler.Now() + endorsementTimeout
+	return !a.StopOnError(a.store.EndorseLinks(a.GetChain(), a.keys.Signing))
 }
 
 func (a *adminRecovery) isPending() bool {
-	return slices.ContainsFunc(a.store.Pending, func(r schema.RecoveryRecord) bool { return r.Link == nil || a.scheduler.Now() < a.pendingUntil })
+	return slices.ContainsFunc(a.store.Pending, func(r schema.RecoveryRecord) bool { return r.Link == nil || a.Scheduler.Now() < a.pendingUntil })
 }
 
-// poll sends the records to every peer while one is pending, and otherwise to those in an earlier
+// isRecovering reports whether an admin recovery has resumed the current epoch.
+func (a *adminRecovery) isRecovering() bool {
+	return a.keys.Learner != nil || a.store.IsPendingIn(a.GetChain().Epoch())
+}
+
+// spreadRecords sends the records to every peer while one is pending, and otherwise to those in an earlier
 // epoch, which may be on a dropped branch.
-func (a *adminRecovery) poll() {
+func (a *adminRecovery) spreadRecords() {
 	a.handled = a.handled[:0]
 	if a.isPending() {
-		a.peers.broadcast(&Recoveries{a.store.Records})
-	} else if a.isDue(&a.nextSend, maintenanceInterval) {
-		for _, other := range a.peers.list {
-			if a.peers.isResponsive(other) && other.announced.Epoch < a.chain.Epoch() {
+		a.peers.Broadcast(&peermsg.Recoveries{Records: a.store.Records})
+	} else if a.IsDue(&a.nextSend, env.MaintenanceInterval) {
+		for _, other := range a.peers.List() {
+			if a.peers.IsResponsive(other) && other.Announced.Epoch < a.GetChain().Epoch() {
 				a.sendRecords(other)
 			}
 		}
 	}
 }
 
-func (a *adminRecovery) sendRecords(to *peer) {
+func (a *adminRecovery) sendRecords(to *peers.Peer) {
 	if len(a.store.Complete) > 0 {
-		a.peers.send(to.ID, &Recoveries{recovery.Records{Complete: a.store.Complete}})
+		a.peers.Send(to.ID, &peermsg.Recoveries{Records: recovery.Records{Complete: a.store.Complete}})
 	}
 }
 
-func (a *adminRecovery) receiveRecords(from *peer, message *Recoveries) error {
+func (a *adminRecovery) receiveRecords(from *peers.Peer, message *peermsg.Recoveries) error {
 	if slices.Contains(a.handled, from.ID) {
 		return nil
 	}
@@ -176,35 +185,35 @@ func (a *adminRecovery) receiveRecords(from *peer, message *Recoveries) error {
 	completeCount := len(a.store.Complete)
 	for _, record := range message.Pending {
 		if a.store.Contains(&record.Recovery) || a.acceptRecovery(&record.Recovery) == nil {
-			a.succeeded(a.store.MergeEndorsements(a.chain, &record))
+			a.StopOnError(a.store.MergeEndorsements(a.GetChain(), &record))
 		}
 	}
 	if len(a.store.Complete) > completeCount {
-		a.peers.broadcast(&Recoveries{a.store.Records})
+		a.peers.Broadcast(&peermsg.Recoveries{Records: a.store.Records})
 	}
 	return a.addCompleteRecords(message.Complete)
 }
 
 func (a *adminRecovery) addCompleteRecords(records []schema.RecoveryRecord) error {
 	for _, record := range records {
-		if a.failed || a.store.IsComplete(&record.Recovery) {
+		if a.IsStopped() || a.store.IsComplete(&record.Recovery) {
 			continue
 		}
-		applied, err := a.chain.ApplyRecovery(&record)
+		applied, err := a.GetChain().ApplyRecovery(&record)
 		if err != nil {
-			return ignoreUnknownEpoch(err)
+			return peers.IgnoreUnknownEpoch(err)
 		}
-		if a.chain.IsDroppedBy(&record) {
-			if a.executor.tree.Size > record.Tree.Size {
+		if a.GetChain().IsDroppedBy(&record) {
+			if a.executor.GetSize() > record.Tree.Size {
 				a.stopOnDroppedBranch(record.Link.Boundary.Size)
 				return nil
 			}
-			a.chain = applied.Truncate(record.Link.Boundary.Size - 1) // any peer can supply dropped links
+			a.replaceChain(applied.Truncate(record.Link.Boundary.Size - 1)) // any peer can supply dropped links
 		}
-		if err := a.extendChain([]schema.EpochLink{*record.Link}); err != nil || a.failed {
+		if err := a.extendChain([]schema.EpochLink{*record.Link}); err != nil || a.IsStopped() {
 			return err
 		}
-		a.succeeded(a.store.AddComplete(record))
+		a.StopOnError(a.store.AddComplete(record))
 	}
 	return nil
 }

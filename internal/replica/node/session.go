@@ -9,16 +9,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/ingress"
 	"github.com/lomafreight/septet/schema"
 )
 
 const (
-	// maxGuestSubmissions bounds the unanswered submissions of a connection whose key is not enrolled.
-	maxGuestSubmissions = 1024
 	// One connection may make queryBurst calls at once and queryRate per second, of those that
 	// cost the replica more than they cost the caller.
 	queryRate, queryBurst = 200, 1000
@@ -34,25 +34,23 @@ type Session struct {
 	key  schema.PublicKey
 	send func(protocol.Frame)
 
-	closed bool
-	// account is empty until the key has submitted a request while enrolled.
-	account admission.Account
-	// awaited holds the call IDs of the submissions that are neither answered nor cancelled.
-	awaited         map[uint64]bool
-	submissionCount int
-	queries         *rate.Limiter
-	names           *names.Session
+	closed  bool
+	client  *ingress.Client
+	queries *rate.Limiter
+	names   *names.Session
 }
 
 // NewSession returns the Session of a client that has proved key, which is zero if it is anonymous.
 // Send is called on the loop and must not block.
 func (n *Node) NewSession(key schema.PublicKey, send func(protocol.Frame)) *Session {
-	return &Session{node: n, key: key, send: send, awaited: map[uint64]bool{}, queries: rate.NewLimiter(queryRate, queryBurst)}
+	return &Session{node: n, key: key, send: send, client: n.intake.NewClient(key), queries: rate.NewLimiter(queryRate, queryBurst)}
 }
 
 // Close releases the Session. Its requests that are still queued are dropped.
 func (s *Session) Close() {
-	if s.closed, s.awaited = true, nil; s.names != nil {
+	s.closed = true
+	s.client.Close()
+	if s.names != nil {
 		s.names.Close()
 	}
 }
@@ -67,38 +65,38 @@ func (s *Session) Handle(call protocol.Frame) {
 			s.send(protocol.Frame{CallID: call.CallID, Message: message})
 		}
 	}
-	if refusal := s.dispatch(call.CallID, call.Message, reply); refusal != nil {
+	if refusal := s.dispatchCall(call.CallID, call.Message, reply); refusal != nil {
 		reply(&protocol.Refused{Refusal: *refusal})
 	}
 }
 
-// dispatch either returns a refusal or arranges for reply to be called, unless the call is cancelled.
-func (s *Session) dispatch(id uint64, call protocol.Message, reply func(protocol.Message)) *schema.Refusal {
+// dispatchCall either returns a refusal or arranges for reply to be called, unless the call is cancelled.
+func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(protocol.Message)) *schema.Refusal {
 	n := s.node
 	if n.failed && !isServedAfterFailure(call) {
 		return n.checkServing()
 	}
 	switch call := call.(type) {
 	case *protocol.Submit:
-		return s.submit(id, call.Request, reply)
+		return s.client.Submit(id, call.Request, reply)
 	case *protocol.Cancel:
-		delete(s.awaited, id)
+		s.client.Cancel(id)
 		return nil
 	case *protocol.Sync:
-		return s.sync(call.Payload, reply)
+		return s.syncNames(call.Payload, reply)
 	case *protocol.GetEstimate:
 		refusal := n.checkServing()
 		if refusal == nil {
-			reply(&protocol.EstimateReply{EstimatedWait: n.intake.estimateWait(), Backlogs: n.peers.listBacklogs()})
+			reply(&protocol.EstimateReply{EstimatedWait: n.intake.EstimateWait(), Backlogs: n.peers.ListBacklogs()})
 		}
 		return refusal
 	}
 	if !s.queries.AllowN(time.Time{}.Add(n.scheduler.Now()), 1) {
-		return refuseFor(time.Second, schema.Overloaded, "more than %d queries per second on one connection", queryRate)
+		return protocol.RefuseFor(time.Second, schema.Overloaded, "more than %d queries per second on one connection", queryRate)
 	}
 	switch call := call.(type) {
 	case *protocol.Hedge:
-		return s.hedge(id, call.Request, reply)
+		return s.client.Hedge(id, call.Request, reply)
 	case *protocol.GetChain:
 		reply(n.BuildChainReply(call))
 	case *protocol.GetStatus:
@@ -152,40 +150,16 @@ func (n *Node) BuildChainReply(call *protocol.GetChain) *protocol.ChainReply {
 // checkEnrolled is evaluated for each call, since a host enrols or is revoked on an open connection.
 func (s *Session) checkEnrolled() *schema.Refusal {
 	switch {
-	case s.node.executor.getView().MayReadNames(s.key):
+	case s.node.executor.GetView().MayReadNames(s.key):
 		return nil
-	case !s.node.startup.isComplete() || s.node.committer.getTargetSize() > s.node.executor.tree.Size:
-		return refuseFor(pollInterval, schema.Unavailable, "%s is catching up and does not know the connection's key", s.node.config.Name)
+	case !s.node.startup.isComplete() || s.node.committer.GetTargetSize() > s.node.executor.GetSize():
+		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "%s is catching up and does not know the connection's key", s.node.config.Name)
 	default:
 		return schema.Refuse(schema.Unauthorized, "the connection's key %s is not enrolled", s.key)
 	}
 }
 
-func (s *Session) submit(id uint64, encoded []byte, reply func(protocol.Message)) *schema.Refusal {
-	n := s.node
-	if refusal := n.checkQuorum(); refusal != nil {
-		return refusal
-	}
-	account := s.getAccount()
-	if account == guestAccount && s.submissionCount >= maxGuestSubmissions {
-		return refuseFor(time.Second, schema.Overloaded, "the connection has %d unanswered requests", s.submissionCount)
-	}
-	refusal := n.intake.submit(encoded, waiter{s, account, id, func(message protocol.Message) {
-		s.submissionCount--
-		if s.awaited[id] {
-			delete(s.awaited, id)
-			reply(message)
-		}
-	}})
-	if refusal == nil {
-		s.submissionCount++
-		s.awaited[id] = true
-		reply(&protocol.Accepted{EstimatedWait: n.intake.estimateWait()})
-	}
-	return refusal
-}
-
-func (s *Session) sync(payload []byte, reply func(protocol.Message)) *schema.Refusal {
+func (s *Session) syncNames(payload []byte, reply func(protocol.Message)) *schema.Refusal {
 	if refusal := s.checkEnrolled(); refusal != nil {
 		return refusal
 	}
@@ -207,7 +181,7 @@ func (s *Session) checkKeys(keys []schema.PublicKey, reply func(protocol.Message
 		return refusal
 	}
 	s.queries.ReserveN(time.Time{}.Add(s.node.scheduler.Now()), len(keys)/keysPerQuery)
-	reply(&protocol.KeysReply{Denied: slices.DeleteFunc(slices.Clone(keys), s.node.executor.getView().MayReadNames)})
+	reply(&protocol.KeysReply{Denied: slices.DeleteFunc(slices.Clone(keys), s.node.executor.GetView().MayReadNames)})
 	return nil
 }
 
@@ -224,8 +198,8 @@ func (s *Session) proveConsistency(call *protocol.GetConsistency, reply func(pro
 	if call.OldSize > call.NewSize {
 		return schema.Refuse(schema.Malformed, "old size %d exceeds new size %d", call.OldSize, call.NewSize)
 	}
-	if size := s.node.committer.getSize(); call.NewSize > size {
-		return refuseFor(pollInterval, schema.Unavailable, "size %d exceeds this replica's committed size %d", call.NewSize, size)
+	if size := s.node.committer.GetSize(); call.NewSize > size {
+		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "size %d exceeds this replica's committed size %d", call.NewSize, size)
 	}
 	return s.readLog(reply, func() protocol.Message {
 		proof, err := s.node.ledger.Log.ProveConsistency(call.OldSize, call.NewSize)
@@ -240,12 +214,12 @@ func (s *Session) getReceipt(index int64, reply func(protocol.Message)) *schema.
 	if refusal := s.checkEnrolled(); refusal != nil {
 		return refusal
 	}
-	head := s.node.committer.head
-	if published := s.node.publisher.head; index < getHeadSize(published) {
+	head := s.node.committer.GetHead()
+	if published := s.node.publisher.GetHead(); index < ledger.GetHeadSize(published) {
 		head = published
 	}
-	if index >= getHeadSize(head) {
-		return schema.Refuse(schema.NotFound, "index %d is not below the committed size %d", index, getHeadSize(head))
+	if index >= ledger.GetHeadSize(head) {
+		return schema.Refuse(schema.NotFound, "index %d is not below the committed size %d", index, ledger.GetHeadSize(head))
 	}
 	return s.readLog(reply, func() protocol.Message {
 		receipt, err := s.node.ledger.ReadReceipt(index, head)
@@ -259,19 +233,19 @@ func (s *Session) getReceipt(index int64, reply func(protocol.Message)) *schema.
 // getRevocationList serves any key, since a CRL follows from the public log and a revoked host's
 // workloads need it. The keys that were never enrolled have one share of the link together.
 func (s *Session) getRevocationList(query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
-	key, view := s.key, s.node.executor.getView()
+	key, view := s.key, s.node.executor.GetView()
 	if !view.MayReadNames(key) && view.GetKeyOwner(key) == "" {
 		key = schema.PublicKey{}
 	}
-	return s.node.revocations.serveQuery(key, query, reply)
+	return s.node.revocations.ServeQuery(key, query, reply)
 }
 
 // readLog replies with what read returns off the loop, also after the Node has failed.
 func (s *Session) readLog(reply func(protocol.Message), read func() protocol.Message) *schema.Refusal {
 	n := s.node
-	account := s.getAccount()
+	account := s.client.GetAccount()
 	if !n.logReads.Reserve(account, 1, maxLogReads) {
-		return refuseFor(pollInterval, schema.Overloaded, "%s is serving %d log reads, and the share of %s is full", n.config.Name, n.logReads.GetTotal(), account)
+		return protocol.RefuseFor(env.PollInterval, schema.Overloaded, "%s is serving %d log reads, and the share of %s is full", n.config.Name, n.logReads.GetTotal(), account)
 	}
 	var message protocol.Message
 	n.config.Scheduler.Go(sched.Urgent, func() { message = read() }, func() {
@@ -285,5 +259,5 @@ func refuseRead(err error) protocol.Message {
 	if errors.Is(err, logstore.ErrPruned) {
 		return &protocol.Refused{Refusal: *schema.Refuse(schema.NotFound, "the entry is older than the retention period: %v", err)}
 	}
-	return &protocol.Refused{Refusal: *refuseFor(time.Second, schema.Unavailable, "read the log: %v", err)}
+	return &protocol.Refused{Refusal: *protocol.RefuseFor(time.Second, schema.Unavailable, "read the log: %v", err)}
 }

@@ -6,6 +6,12 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/replica/commit"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/ordering"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/replica/peers"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -17,7 +23,17 @@ const helloGrace = 300 * time.Millisecond
 // The startup is steps 2 and 3 of the start path: hear from a quorum, then catch up with the
 // largest head that any of them proved.
 type startup struct {
-	*Node
+	env.Env
+	keys              *keystore.Store
+	peers             *peers.Table
+	executor          *ordering.Executor
+	consensus         *ordering.Consensus
+	committer         *commit.Committer
+	receiveHeadUpdate func(*peermsg.HeadUpdate) error
+	markLearner       func(cause string) error
+	// onHeard is called at the end of step 2.
+	onHeard func()
+
 	nonce   schema.Hash
 	replied []schema.MemberID
 	// graceEnd is zero until a quorum has replied.
@@ -27,57 +43,48 @@ type startup struct {
 	requiredSize int64
 }
 
-func (s *startup) start() {
-	_, err := io.ReadFull(s.config.Random, s.nonce[:])
-	s.succeeded(err)
+func (s *startup) drawNonce() {
+	_, err := io.ReadFull(s.Random, s.nonce[:])
+	s.StopOnError(err)
 }
 
 func (s *startup) isComplete() bool {
-	return s.heard && s.executor.tree.Size >= s.requiredSize && !s.ledger.NeedsSnapshot()
+	return s.heard && s.executor.GetSize() >= s.requiredSize && !s.Ledger.NeedsSnapshot()
 }
+
+// limitRequiredSize lowers the goal of step 3 when an admin recovery has dropped it.
+func (s *startup) limitRequiredSize(size int64) { s.requiredSize = min(s.requiredSize, size) }
 
 // mayFetch reports whether the log may grow. Before step 2 is over that would hide a rollback, and
 // the only source may be on a branch that an admin recovery has dropped.
 func (s *startup) mayFetch() bool { return s.heard }
 
-func (s *startup) poll() {
-	for _, member := range s.peers.list {
+func (s *startup) repeatHellos() {
+	for _, member := range s.peers.List() {
 		s.sendHello(member)
 	}
 	s.checkReplies()
 }
 
 // sendHello asks a peer that has not replied yet. A late reply can still prove a rollback.
-func (s *startup) sendHello(to *peer) {
+func (s *startup) sendHello(to *peers.Peer) {
 	if !slices.Contains(s.replied, to.ID) {
-		s.peers.send(to.ID, &Hello{Nonce: s.nonce, Epoch: s.chain.Epoch()})
+		s.peers.Send(to.ID, &peermsg.Hello{Nonce: s.nonce, Epoch: s.GetChain().Epoch()})
 	}
 }
 
-func (s *startup) answerHello(from *peer, hello *Hello) {
-	if s.isDue(&from.nextHelloReply, pollInterval/2) {
-		s.peers.send(from.ID, &HelloReply{
-			Nonce:          hello.Nonce,
-			HeadUpdate:     *s.buildHeadUpdate(hello.Epoch),
-			NewestVote:     s.consensus.getNewestVote(from.ID),
-			NewestCosigned: s.committer.newestCosigned[from.ID],
-		})
-		s.adminRecovery.sendRecords(from)
-	}
-}
-
-func (s *startup) receiveHelloReply(from *peer, reply *HelloReply) error {
+func (s *startup) receiveHelloReply(from *peers.Peer, reply *peermsg.HelloReply) error {
 	if reply.Nonce != s.nonce || slices.Contains(s.replied, from.ID) {
 		return nil
 	}
 	if err := s.receiveHeadUpdate(&reply.HeadUpdate); err != nil {
-		return ignoreUnknownEpoch(err)
+		return peers.IgnoreUnknownEpoch(err)
 	}
 	if s.keys.Learner == nil && s.provesRollback(reply) {
-		if !s.succeeded(s.markLearner(from.Name + " holds a signature that this replica has no record of")) {
+		if s.StopOnError(s.markLearner(from.Name + " holds a signature that this replica has no record of")) {
 			return nil
 		}
-		s.consensus.reconcile()
+		s.consensus.Reconcile()
 	}
 	s.replied = append(s.replied, from.ID)
 	s.checkReplies()
@@ -86,15 +93,15 @@ func (s *startup) receiveHelloReply(from *peer, reply *HelloReply) error {
 
 // provesRollback accepts only signatures under the current key above what is durable here.
 // Anything weaker would let a liar demote every replica.
-func (s *startup) provesRollback(reply *HelloReply) bool {
+func (s *startup) provesRollback(reply *peermsg.HelloReply) bool {
 	ownKey := schema.PublicKeyOf(s.keys.Signing)
-	highWaterMark, err := pbft.ReadHighWaterMark(s.consensus.getRecords())
-	if !s.succeeded(err) {
+	highWaterMark, err := pbft.ReadHighWaterMark(s.consensus.GetRecords())
+	if s.StopOnError(err) {
 		return false
 	}
-	return pbft.ProvesRollback(s.chain.GenesisHash(), ownKey, pbft.Ed25519{}, reply.NewestVote, highWaterMark) ||
+	return pbft.ProvesRollback(s.GetChain().GenesisHash(), ownKey, pbft.Ed25519{}, reply.NewestVote, highWaterMark) ||
 		slices.ContainsFunc([]*schema.Head{reply.Head, reply.NewestCosigned}, func(head *schema.Head) bool {
-			return head != nil && head.Size > s.ledger.Log.Size() && isCosignedBy(s.chain, head, ownKey)
+			return head != nil && head.Size > s.Ledger.Log.Size() && isCosignedBy(s.GetChain(), head, ownKey)
 		})
 }
 
@@ -110,8 +117,8 @@ func isCosignedBy(chain *verify.Chain, head *schema.Head, key schema.PublicKey) 
 
 // listMissing returns the names of the other members that have not replied.
 func (s *startup) listMissing() (missing []string) {
-	for _, member := range s.chain.Latest().Members {
-		if member.ID != s.peers.self && !slices.Contains(s.replied, member.ID) {
+	for _, member := range s.GetChain().Latest().Members {
+		if member.ID != s.peers.GetSelf() && !slices.Contains(s.replied, member.ID) {
 			missing = append(missing, member.Name)
 		}
 	}
@@ -119,17 +126,16 @@ func (s *startup) listMissing() (missing []string) {
 }
 
 func (s *startup) checkReplies() {
-	latest, missingCount := s.chain.Latest(), len(s.listMissing())
+	latest, missingCount := s.GetChain().Latest(), len(s.listMissing())
 	if s.heard || len(latest.Members)-missingCount < latest.Quorum() {
 		return
 	}
 	if s.graceEnd == 0 {
-		s.graceEnd = s.scheduler.Now() + helloGrace
+		s.graceEnd = s.Scheduler.Now() + helloGrace
 	}
-	if missingCount == 0 || s.scheduler.Now() >= s.graceEnd {
-		s.heard, s.requiredSize = true, s.committer.getTargetSize()
-		s.logger.Info("heard from a quorum", "committed_size", s.requiredSize, "own_size", s.executor.tree.Size)
-		s.catchUp.advance()
-		s.consensus.reconcile()
+	if missingCount == 0 || s.Scheduler.Now() >= s.graceEnd {
+		s.heard, s.requiredSize = true, s.committer.GetTargetSize()
+		s.Logger.Info("heard from a quorum", "committed_size", s.requiredSize, "own_size", s.executor.GetSize())
+		s.onHeard()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/histogram"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/names"
@@ -28,9 +29,9 @@ type Counters struct {
 	// WastedRequests counts the executed requests that added no entry.
 	WastedRequests uint64
 	// RequestDurations holds the time from the arrival of each committed request to its answer.
-	RequestDurations Histogram
+	RequestDurations histogram.Histogram
 	// CommitDurations holds the time from the arrival of each proposal to its committed head.
-	CommitDurations Histogram
+	CommitDurations histogram.Histogram
 }
 
 // Stats are the figures for metrics that Status does not hold.
@@ -51,50 +52,50 @@ type Stats struct {
 
 // Stats returns the current figures.
 func (n *Node) Stats() Stats {
-	stats := Stats{
-		RevocationListExpiry: n.revocations.expiry,
-		Counters:             n.counters, Voters: n.peers.countVoters(), Quorum: n.chain.Latest().Quorum(),
-		Latency: n.intake.estimator.latency, Names: n.names.Stats(), Log: n.ledger.Log.Stats(), DamagedFileCount: n.ledger.CountDamagedFiles() + n.diskHealth.restoreCount,
+	requests := n.intake.GetCounters()
+	counters := Counters{
+		Batches: n.executor.CountBatches(), CommitDurations: n.executor.GetCommitDurations(),
+		ViewChanges: n.proposer.CountViewChanges(), WastedRequests: n.proposer.CountWastedRequests(),
+		RequestsCommitted: requests.CommittedCount, RequestsRefused: requests.RefusedCount,
+		OverdueRequests: requests.OverdueCount, RequestDurations: requests.Durations,
+		Renewals: n.renewer.CountRenewals(), PeerFaults: n.peers.CountFaults(),
 	}
-	stats.SnapshotsInstalled, stats.SnapshotsRepaired = n.catchUp.installedCount, n.snapshots.repairedCount
-	if n.signing.issuer != nil {
-		stats.Issuer = n.signing.issuer.Stats()
+	counters.SnapshotsInstalled, counters.SnapshotsRepaired = n.syncer.CountSnapshots()
+	return Stats{
+		Counters: counters, Voters: n.peers.CountVoters(), Quorum: n.chain.Latest().Quorum(),
+		Latency: n.intake.GetLatency(), Issuer: n.signer.Stats(), Names: n.names.Stats(), Log: n.ledger.Log.Stats(),
+		RevocationListExpiry: n.revocations.GetExpiry(), DamagedFileCount: n.ledger.CountDamagedFiles() + n.diskHealth.restoreCount,
 	}
-	return stats
 }
 
 // Status describes the replica for operators.
 func (n *Node) Status() protocol.Status {
-	view := n.committer.view
+	view := n.committer.GetView()
 	status := protocol.Status{
 		Name: n.config.Name, WallTime: n.scheduler.WallTime().UTC(),
-		Epoch: n.chain.Epoch(), View: n.proposer.term.view, Leader: n.proposer.getLeaderName(), Size: n.committer.getSize(),
-		QueuedRequests: len(n.intake.submissions), Sharing: n.signing.sharingID,
+		Epoch: n.chain.Epoch(), View: n.proposer.GetViewNumber(), Leader: n.proposer.GetLeaderName(), Size: n.committer.GetSize(),
+		QueuedRequests: n.intake.CountUnanswered(), Sharing: n.signer.GetSharingID(),
 		CeremonyWaitingFor: n.listCeremonyLaggards(), PendingMembers: view.PendingMembers(),
-		Parameters: *view.Parameters(), Admins: *view.Admins(), Evidence: slices.Clone(n.evidence.stored),
+		Parameters: *view.Parameters(), Admins: *view.Admins(), Evidence: slices.Clone(n.evidence.ListFiles()),
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
-	status.Backfill = n.getBackfillStatus()
+	status.Backfill = n.syncer.GetBackfillStatus()
 	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
 	if n.config.CountRecoveryConnections != nil {
 		status.Recovery = n.config.CountRecoveryConnections()
 	}
-	if n.selfMaintenance.certificate != nil {
-		status.CertificateExpiry = n.selfMaintenance.validity.NotAfter.Time()
-	}
+	status.CertificateExpiry = n.renewer.GetCertificateExpiry()
 	if !n.keys.MayVote() {
 		status.LearnerMark = &n.keys.Learner.Mark
 	} else if n.keys.Learner != nil {
 		status.RecoveredMark = &n.keys.Learner.Mark
 	}
-	for _, other := range n.peers.list {
-		described := protocol.PeerStatus{Name: other.Name, Channel: other.channel, Voting: n.peers.isVoter(other), Size: other.announced.Size}
-		described.Impairments = n.peers.getPeerImpairments(other)
-		if core := n.consensus.core; core != nil {
-			described.RoundTrip, _ = core.RoundTripTime(other.ID)
-		}
-		if n.peers.isResponsive(other) {
-			described.Backfill = other.announced.Backfill
+	for _, other := range n.peers.List() {
+		described := protocol.PeerStatus{Name: other.Name, Channel: other.Channel, Voting: n.peers.IsVoter(other), Size: other.Announced.Size}
+		described.Impairments = n.peers.GetImpairments(other)
+		described.RoundTrip = n.consensus.GetRoundTrip(other.ID)
+		if n.peers.IsResponsive(other) {
+			described.Backfill = other.Announced.Backfill
 		}
 		status.Peers = append(status.Peers, described)
 	}
@@ -109,24 +110,25 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 		return protocol.PhaseReadOnly, "free disk space, after this error: " + n.failure.Error()
 	case n.isRetired():
 		return protocol.PhaseRetired, "nothing: its signing key was rotated or removed, so the admins must replace it"
-	case n.peers.self == 0:
+	case n.peers.GetSelf() == 0:
 		return protocol.PhaseLearner, "a membership change that adds its key " + schema.PublicKeyOf(n.keys.Signing).String()
 	case !n.startup.heard:
 		return protocol.PhaseStarting, fmt.Sprintf("a quorum of %d members; no reply from %s", latest.Quorum(), strings.Join(n.startup.listMissing(), ", "))
 	case !n.startup.isComplete():
-		return protocol.PhaseStarting, fmt.Sprintf("catch-up from size %d to %d", n.executor.tree.Size, n.committer.getTargetSize())
-	case !n.peers.isMember && !n.mayAdvanceCeremony():
+		return protocol.PhaseStarting, fmt.Sprintf("catch-up from size %d to %d", n.executor.GetSize(), n.committer.GetTargetSize())
+	case !n.peers.IsMember() && !n.mayAdvanceCeremony():
 		return protocol.PhaseLearner, "its backfill of the retained log"
-	case !n.peers.isMember:
+	case !n.peers.IsMember():
 		return protocol.PhaseLearner, "the resharing of a membership change, which waits for " + strings.Join(n.listCeremonyLaggards(), ", ")
 	case !n.keys.MayVote() && !n.hasQuorum():
 		return protocol.PhaseLearner, n.describeQuorum() + ", or an admin recovery"
 	case !n.keys.MayVote():
 		return protocol.PhaseLearner, "the rotation of its signing key, after a loss of data"
 	}
-	if phase = protocol.PhaseServing; !n.selfMaintenance.hasCertificate() {
+	phase = protocol.PhaseServing
+	if !n.renewer.HasCertificate() {
 		phase, waitingFor = protocol.PhaseRenewing, "its transport certificate"
-	} else if !n.executor.getView().HasCertifiedQuorum(schema.TimestampOf(n.scheduler.WallTime())) {
+	} else if !n.executor.GetView().HasCertifiedQuorum(schema.TimestampOf(n.scheduler.WallTime())) {
 		phase, waitingFor = protocol.PhaseRenewing, "the transport certificates of a quorum"
 	}
 	switch {
@@ -134,24 +136,19 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 		waitingFor = n.describeQuorum()
 	case n.adminRecovery.describeAbsentSurvivors() != "":
 		waitingFor = n.adminRecovery.describeAbsentSurvivors()
-	case n.committer.view.Sharing() == nil:
+	case n.committer.GetView().Sharing() == nil:
 		waitingFor = "the first key generation, which waits for " + strings.Join(n.listCeremonyLaggards(), ", ")
 	}
 	return phase, waitingFor
 }
 
 func (n *Node) describeQuorum() string {
-	var absent []string
-	for _, other := range n.peers.list {
-		if !n.peers.isVoter(other) {
-			absent = append(absent, other.Name)
-		}
-	}
-	return fmt.Sprintf("a quorum of %d voting members; %d vote, and %s do not", n.chain.Latest().Quorum(), n.peers.countVoters(), strings.Join(absent, ", "))
+	absent := n.peers.ListUnheardPeers()
+	return fmt.Sprintf("a quorum of %d voting members; %d vote, and %s do not", n.chain.Latest().Quorum(), n.peers.CountVoters(), strings.Join(absent, ", "))
 }
 
 func (n *Node) listCeremonyLaggards() (laggards []string) {
-	view := n.committer.view
+	view := n.committer.GetView()
 	if view.Ceremony() == nil {
 		return nil
 	}
@@ -165,7 +162,7 @@ func (n *Node) listCeremonyLaggards() (laggards []string) {
 }
 
 func (n *Node) hasQuorum() bool {
-	return !n.failed && n.peers.countVoters() >= n.chain.Latest().Quorum()
+	return !n.failed && n.peers.CountVoters() >= n.chain.Latest().Quorum()
 }
 
 // checkQuorum returns a refusal unless this replica votes and hears from a quorum of voters.
@@ -179,7 +176,7 @@ func (n *Node) checkQuorum() *schema.Refusal {
 // checkServing returns a refusal unless the replica admits service requests.
 func (n *Node) checkServing() *schema.Refusal {
 	if phase, waitingFor := n.getPhase(); waitingFor != "" {
-		return refuseFor(unavailableRetryDelay, schema.Unavailable, "%s is %s and waits for %s", n.config.Name, phase, waitingFor)
+		return protocol.RefuseFor(unavailableRetryDelay, schema.Unavailable, "%s is %s and waits for %s", n.config.Name, phase, waitingFor)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -38,44 +39,41 @@ func (n *Node) openStorage() (err error) {
 	if err := n.config.KeyDirectory.Sync(); err != nil {
 		return fmt.Errorf("sync the key directory: %w", err)
 	}
-	if n.keys, err = keystore.Open(n.config.KeyDirectory, n.config.Random); err != nil {
+	n.keys, err = keystore.Open(n.config.KeyDirectory, n.config.Random)
+	if err != nil {
 		return err
 	}
-	if n.consensus.viewMark, err = keystore.ReadViewMark(n.config.KeyDirectory); err != nil {
+	var votes ordering.StoredVotes
+	votes.ViewMark, err = keystore.ReadViewMark(n.config.KeyDirectory)
+	if err != nil {
 		n.logger.Warn("continuing without the view mark, which the next vote after a view change replaces", "error", err)
 	}
-	if err := n.openWAL(); err != nil {
+	votes.WAL, votes.Records, err = n.openWAL()
+	if err != nil {
 		return fmt.Errorf("open WAL: %w", err)
 	}
 	stored, err := n.openLedger()
 	if err != nil {
-		return errors.Join(fmt.Errorf("open log: %w", err), n.consensus.wal.Close())
+		return errors.Join(fmt.Errorf("open log: %w", err), votes.WAL.Close())
 	}
 	n.chain = stored.Chain
-	n.adminRecovery.openStore()
-	n.executor.restore(stored)
-	n.committer.restore(stored)
-	n.diskMaintenance.restore(stored)
-	n.openStateSync(stored)
-	n.publisher.restore(stored)
-	return n.evidence.open()
+	return n.wireComponents(stored, votes)
 }
 
 // openWAL replaces a lost WAL only after the learner mark is durable, so that a crash in between
 // cannot hide the loss.
-func (n *Node) openWAL() error {
+func (n *Node) openWAL() (*wal.Log, [][]byte, error) {
 	log, header, records, err := wal.Open(n.config.DataDirectory, walName)
 	switch {
 	case errors.Is(err, wal.ErrNoHeader), errors.Is(err, wal.ErrCorrupt):
 		if err := n.markLearner(err.Error()); err != nil {
-			return err
+			return nil, nil, err
 		}
 		log, err = wal.Create(n.config.DataDirectory, walName, n.keys.Identity[:])
 	case err == nil && !bytes.Equal(header, n.keys.Identity[:]):
-		return errors.Join(errors.New("data directory belongs to another key directory"), log.Close())
+		return nil, nil, errors.Join(errors.New("data directory belongs to another key directory"), log.Close())
 	}
-	n.consensus.wal, n.consensus.idleRecords = log, records
-	return err
+	return log, records, err
 }
 
 func (n *Node) openLedger() (stored *ledger.Stored, err error) {

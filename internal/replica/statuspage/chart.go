@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/base/histogram"
 )
 
 // The viewBox of a chart, as in overview.html.
@@ -47,11 +47,11 @@ func buildCharts(samples []sample) []chart {
 			}
 			return float64(s.changeCount)
 		}),
-		plotLatency(samples, "Commit latency", "proposal to cosigned head", func(s *sample) *node.Histogram { return &s.commitDurations }),
+		plotLatency(samples, "Commit latency", "proposal to cosigned head", func(s *sample) *histogram.Histogram { return &s.commitDurations }),
 		plot(samples, "Queued requests", "from this replica's clients", 10, formatNumber,
 			series{"requests", "primary", func(_, current *sample) float64 { return float64(current.queueLength) }}),
 		plotRate(samples, "Resolver syncs", "from this replica's clients", func(s *sample) float64 { return float64(s.syncCount) }),
-		plotLatency(samples, "Request latency", "from this replica's clients", func(s *sample) *node.Histogram { return &s.requestDurations }),
+		plotLatency(samples, "Request latency", "from this replica's clients", func(s *sample) *histogram.Histogram { return &s.requestDurations }),
 	}
 }
 
@@ -61,7 +61,7 @@ func plotRate(samples []sample, title, scope string, getCounter func(*sample) fl
 	}})
 }
 
-func plotLatency(samples []sample, title, scope string, getHistogram func(*sample) *node.Histogram) chart {
+func plotLatency(samples []sample, title, scope string, getHistogram func(*sample) *histogram.Histogram) chart {
 	newSeries := func(name, class string, quantile float64) series {
 		return series{name, class, func(previous, current *sample) float64 {
 			if durations := getHistogram(current).Subtract(getHistogram(previous)); durations.Count() > 0 {

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/histogram"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
 )
 
 const (
@@ -27,7 +27,7 @@ type sample struct {
 	voters, quorum, members           int
 	syncCount                         uint64
 	queueLength                       int
-	requestDurations, commitDurations node.Histogram
+	requestDurations, commitDurations histogram.Histogram
 }
 
 func newSample(snapshot *Snapshot) sample {

@@ -8,7 +8,7 @@ import (
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 )
 
 // A behaviour is a set of hooks, any of which may be nil. Each reports whether it has lied.
@@ -57,7 +57,7 @@ var behaviours = map[string]*behaviour{
 	"censor-datacenter": newCensor("ignore the requests that enter in one other datacenter", (*Liar).isFromCensoredDatacenter),
 	"censor-renewals":   newCensor("ignore the renewals of other replicas", (*Liar).isRenewal),
 
-	"no-cosignatures":  {summary: "withhold cosignatures", onSend: dropMessage[*node.Cosign]},
+	"no-cosignatures":  {summary: "withhold cosignatures", onSend: dropMessage[*peermsg.Cosign]},
 	"bad-cosignatures": {summary: "send invalid cosignatures, some of which ZIP-215 accepts", onSend: forMessage((*Liar).corruptCosignature)},
 	"no-attestations":  {summary: "withhold freshness attestations", onSend: forMessage(dropAttestation)},
 	"bad-attestations": {summary: "attest size 0, a huge size, or with a bad signature", onSend: forMessage((*Liar).corruptAttestation)},

@@ -4,16 +4,16 @@ import (
 	"slices"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
 // getRequests returns the requests that a message asks the recipient to order, or nil.
 func getRequests(p *packet) *[][]byte {
 	switch message := p.message.(type) {
-	case *node.Forward:
+	case *peermsg.Forward:
 		return &message.Requests
-	case *node.Watch:
+	case *peermsg.Watch:
 		return &message.Requests
 	}
 	return nil

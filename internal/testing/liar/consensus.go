@@ -7,7 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -82,7 +82,7 @@ func (l *Liar) sendVote(to schema.MemberID, vote pbft.Vote, phase pbft.Phase) {
 // starveMinority leaves at most f honest members behind, too few to replace a leader.
 func (l *Liar) starveMinority(p *packet) bool {
 	switch p.message.(type) {
-	case *pbft.Proposal, *pbft.Vote, *pbft.Certificate, *pbft.PayloadReply, *node.Cosign:
+	case *pbft.Proposal, *pbft.Vote, *pbft.Certificate, *pbft.PayloadReply, *peermsg.Cosign:
 		honest := l.listHonestMembers()
 		return slices.Index(honest, p.peer) >= len(honest)-l.getMembership().MaxFaulty() && p.drop()
 	}

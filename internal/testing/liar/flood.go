@@ -7,7 +7,7 @@ import (
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -22,22 +22,22 @@ func (l *Liar) floodPeers() bool {
 		request := schema.Request{Author: schema.PublicKey(l.drawBytes(32)), Operation: &schema.Deregister{}}
 		invalid := [][]byte{l.drawBytes(1024), request.Marshal()}
 		future := pbft.Vote{Statement: pbft.Statement{Phase: pbft.PhasePrepare, Epoch: epoch + 1, Slot: l.random.Uint64()}}
-		messages := []node.Message{
-			&node.Hello{Nonce: schema.Hash(l.drawBytes(32))},
-			&node.Announce{Voting: true},
-			&node.Cosign{Size: view.LogSize() + l.random.Int64N(1<<20)},
-			&node.Forward{Requests: invalid, Urgent: l.random.IntN(2) == 0},
-			&node.Watch{Requests: invalid},
-			&node.FetchEntries{Goal: view.LogSize()},
-			&node.FetchSnapshot{Size: view.LogSize() * l.random.Int64N(2)},
-			&node.FetchStoredSnapshot{AgeRange: ledger.AgeRange{Max: view.Seal().Age}},
-			&node.FetchTiles{Tiles: []node.Tile{{}, {Level: uint8(l.random.Uint32()), Index: l.random.Int64()}}},
-			&node.Freshness{Payload: wire.Marshal(&names.PeerMessage{NonceRoot: [32]byte(l.drawBytes(32))})},
+		messages := []peermsg.Message{
+			&peermsg.Hello{Nonce: schema.Hash(l.drawBytes(32))},
+			&peermsg.Announce{Voting: true},
+			&peermsg.Cosign{Size: view.LogSize() + l.random.Int64N(1<<20)},
+			&peermsg.Forward{Requests: invalid, Urgent: l.random.IntN(2) == 0},
+			&peermsg.Watch{Requests: invalid},
+			&peermsg.FetchEntries{Goal: view.LogSize()},
+			&peermsg.FetchSnapshot{Size: view.LogSize() * l.random.Int64N(2)},
+			&peermsg.FetchStoredSnapshot{AgeRange: ledger.AgeRange{Max: view.Seal().Age}},
+			&peermsg.FetchTiles{Tiles: []peermsg.Tile{{}, {Level: uint8(l.random.Uint32()), Index: l.random.Int64()}}},
+			&peermsg.Freshness{Payload: wire.Marshal(&names.PeerMessage{NonceRoot: [32]byte(l.drawBytes(32))})},
 			wrapConsensus(epoch, &pbft.Status{}),
 			wrapConsensus(epoch+1, &pbft.Proposal{Vote: future, Payload: invalid[0]}),
 		}
 		for _, message := range messages {
-			payload := node.Messages.Marshal(message)
+			payload := peermsg.Messages.Marshal(message)
 			l.broadcastPayload(payload)
 			mutated := append([]byte(nil), payload...)
 			l.flipBit(mutated)
@@ -46,7 +46,7 @@ func (l *Liar) floodPeers() bool {
 	}
 	if sharing := view.Sharing(); sharing != nil {
 		request := &issuer.CommitmentRequest{Sharing: sharing.ID, Count: 2 * floodRoundCount, Urgent: l.random.IntN(2) == 0}
-		l.broadcast(&node.Signing{Payload: issuer.Messages.Marshal(request)})
+		l.broadcast(&peermsg.Signing{Payload: issuer.Messages.Marshal(request)})
 	}
 	return true
 }
@@ -71,7 +71,7 @@ func (l *Liar) forwardInvalidRequests() bool {
 	if leader == nil || leader.ID == l.directory.Self {
 		return false
 	}
-	l.send(leader.ID, &node.Forward{Requests: l.getInvalidRequests()})
+	l.send(leader.ID, &peermsg.Forward{Requests: l.getInvalidRequests()})
 	return true
 }
 

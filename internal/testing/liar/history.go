@@ -10,7 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -47,11 +47,11 @@ func (m *memory) observeHead(l *Liar) {
 }
 
 // getHeadUpdate returns the head and links that a message offers, or nil.
-func getHeadUpdate(p *packet) *node.HeadUpdate {
-	if reply, isReply := p.message.(*node.HelloReply); isReply {
+func getHeadUpdate(p *packet) *peermsg.HeadUpdate {
+	if reply, isReply := p.message.(*peermsg.HelloReply); isReply {
 		return &reply.HeadUpdate
 	}
-	update, _ := p.message.(*node.HeadUpdate)
+	update, _ := p.message.(*peermsg.HeadUpdate)
 	return update
 }
 
@@ -66,7 +66,7 @@ func (l *Liar) recordPacket(p *packet) bool {
 		if m.firstVotes[p.peer] == nil {
 			m.firstVotes[p.peer] = message
 		}
-	case *pbft.Certificate, *pbft.ViewChange, *pbft.NewView, *pbft.Checkpoint, *node.Watch, *node.HeadUpdate, *node.Published:
+	case *pbft.Certificate, *pbft.ViewChange, *pbft.NewView, *pbft.Checkpoint, *peermsg.Watch, *peermsg.HeadUpdate, *peermsg.Published:
 	default:
 		return false
 	}
@@ -85,7 +85,7 @@ func (l *Liar) replayRecorded() bool {
 	}
 	p := l.memory.packets[l.random.IntN(len(l.memory.packets))]
 	message := p.wrap(p.message)
-	if _, isConsensus := message.(*node.Consensus); isConsensus {
+	if _, isConsensus := message.(*peermsg.Consensus); isConsensus {
 		message = wrapConsensus(l.Node.Chain().Epoch(), p.message)
 	}
 	l.broadcast(message)
@@ -97,8 +97,8 @@ func (l *Liar) replayToPeer(p *packet) bool {
 	if update == nil {
 		return false
 	}
-	*update = node.HeadUpdate{Head: l.memory.firstHead}
-	if reply, isReply := p.message.(*node.HelloReply); isReply {
+	*update = peermsg.HeadUpdate{Head: l.memory.firstHead}
+	if reply, isReply := p.message.(*peermsg.HelloReply); isReply {
 		reply.NewestCosigned = l.memory.firstHead
 		if vote := l.memory.firstVotes[p.peer]; vote != nil {
 			reply.NewestVote = wire.Marshal(vote)
@@ -108,7 +108,7 @@ func (l *Liar) replayToPeer(p *packet) bool {
 }
 
 // hideRollback lets a second process with the same keys vote, as one of twins.
-func hideRollback(_ *Liar, _ *packet, reply *node.HelloReply) bool {
+func hideRollback(_ *Liar, _ *packet, reply *peermsg.HelloReply) bool {
 	reply.NewestVote, reply.NewestCosigned, reply.Head = nil, nil, nil
 	return true
 }
@@ -150,16 +150,16 @@ func (l *Liar) forgeLink() []schema.EpochLink {
 	return []schema.EpochLink{{Boundary: *boundary, Next: next}}
 }
 
-func (l *Liar) forgeHeadUpdate(update *node.HeadUpdate) bool {
+func (l *Liar) forgeHeadUpdate(update *peermsg.HeadUpdate) bool {
 	return l.runOneOf(func() { update.Head = l.forgeHead(l.memory.lastHead) }, func() { update.Links = l.forgeLink() })
 }
 
 func (l *Liar) forgeHeadForPeer(p *packet) bool {
 	switch message := p.message.(type) {
-	case *node.Announce:
+	case *peermsg.Announce:
 		message.Size, message.Epoch = math.MaxInt64, math.MaxUint64
 		return true
-	case *node.Published:
+	case *peermsg.Published:
 		genuine := message.Head
 		message.Head = *l.forgeHead(&genuine)
 		message.Head.OriginSignature = genuine.OriginSignature
@@ -167,7 +167,7 @@ func (l *Liar) forgeHeadForPeer(p *packet) bool {
 	case *pbft.Checkpoint:
 		message.Slot += 1000
 		return true
-	case *node.HelloReply:
+	case *peermsg.HelloReply:
 		message.NewestCosigned = l.forgeHead(l.memory.lastHead)
 		vote := pbft.Vote{Endorsement: pbft.Endorsement{Member: p.peer, Serial: math.MaxUint64}}
 		message.NewestVote = wire.Marshal(&vote)
@@ -177,19 +177,19 @@ func (l *Liar) forgeHeadForPeer(p *packet) bool {
 }
 
 func (l *Liar) broadcastForgedHead() bool {
-	update := new(node.HeadUpdate)
+	update := new(peermsg.HeadUpdate)
 	l.forgeHeadUpdate(update)
 	l.broadcast(update)
 	if head := l.forgeHead(l.memory.lastHead); head != nil {
 		head.OriginSignature = new(schema.Signature)
-		l.broadcast(&node.Published{Head: *head})
+		l.broadcast(&peermsg.Published{Head: *head})
 	}
 	return l.memory.lastHead != nil
 }
 
 func (l *Liar) forgeTransfer(p *packet) bool {
 	switch message := p.message.(type) {
-	case *node.Entries:
+	case *peermsg.Entries:
 		count := len(message.Entries)
 		return count > 0 && l.runOneOf(
 			func() { l.flipBit(message.Entries[l.random.IntN(count)]) },
@@ -197,13 +197,13 @@ func (l *Liar) forgeTransfer(p *packet) bool {
 			func() { message.Entries = message.Entries[:count-1] },
 			func() { message.Entries = nil },
 		)
-	case *node.SnapshotPart:
+	case *peermsg.SnapshotPart:
 		if message.Head != nil && l.random.IntN(2) == 0 {
 			return l.runOneOf(func() { message.Head = l.forgeHead(message.Head) }, func() { message.Head = l.memory.firstHead })
 		}
 		// Some parts pass, so that a lie can also come late in a transfer.
 		return l.random.IntN(3) > 0 && l.flipBit(message.Data)
-	case *node.Tiles:
+	case *peermsg.Tiles:
 		for i := range message.Tiles {
 			l.flipBit(message.Tiles[i].Data)
 		}
@@ -214,9 +214,9 @@ func (l *Liar) forgeTransfer(p *packet) bool {
 
 func (l *Liar) stallTransfer(p *packet) bool {
 	switch message := p.message.(type) {
-	case *node.Announce:
+	case *peermsg.Announce:
 		message.Size = math.MaxInt64 // so that every peer takes it for a source
-	case *node.Entries, *node.SnapshotPart, *node.Tiles:
+	case *peermsg.Entries, *peermsg.SnapshotPart, *peermsg.Tiles:
 		return l.runOneOf(func() { p.drop() }, func() { p.delay = stallDelay })
 	}
 	return false

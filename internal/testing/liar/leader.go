@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -23,7 +23,7 @@ func (l *Liar) advanceAge(p *packet, proposal *pbft.Proposal) bool {
 	operation := &schema.Deregister{Name: schema.InstanceName{Service: "filler", Instance: "filler"}}
 	filler, err := schema.NewRequest(l.genesis, l.getKey(), proposal.Vote.Slot, 0, operation)
 	if err == nil {
-		payload := node.Messages.Marshal(&node.Forward{Requests: [][]byte{filler.Marshal()}})
+		payload := peermsg.Messages.Marshal(&peermsg.Forward{Requests: [][]byte{filler.Marshal()}})
 		l.config.Scheduler.After(0, func() { l.Node.Receive(p.peer, payload) })
 	}
 	return true

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/sim"
 	"github.com/lomafreight/septet/schema"
 )
@@ -35,14 +35,14 @@ func (s *scenario) requireView(expected uint64) {
 	}
 }
 
-// A delayRule returns the added delay of a node.Message, or of the pbft.Message inside it.
+// A delayRule returns the added delay of a peermsg.Message, or of the pbft.Message inside it.
 type delayRule func(s *scenario, from, to *sim.Replica, message any) time.Duration
 
 func (s *scenario) delayMessages(getDelay delayRule) {
 	s.Network.Intercept = func(from, to *sim.Replica, payload []byte) [][]byte {
 		var message any
-		message, _ = node.Messages.Unmarshal(payload)
-		if consensus, isConsensus := message.(*node.Consensus); isConsensus {
+		message, _ = peermsg.Messages.Unmarshal(payload)
+		if consensus, isConsensus := message.(*peermsg.Consensus); isConsensus {
 			envelope, _ := pbft.DecodeMessage(consensus.Payload)
 			message = envelope.Message
 		}
@@ -117,7 +117,7 @@ func TestLeaderIsKeptThroughFaultsOfOthers(t *testing.T) {
 			return 0
 		},
 		"late cosignatures block the pipeline": func(_ *scenario, _, _ *sim.Replica, message any) time.Duration {
-			if _, isCosign := message.(*node.Cosign); isCosign {
+			if _, isCosign := message.(*peermsg.Cosign); isCosign {
 				return 700 * time.Millisecond
 			}
 			return 0
@@ -153,13 +153,13 @@ func TestMembersBehindACutLinkToTheLeaderServeWithoutDelay(t *testing.T) {
 func (s *scenario) forwardWaste(genesis schema.Hash) {
 	operation := &schema.Deregister{Name: schema.InstanceName{Service: "waste", Instance: "waste"}}
 	for _, sender := range s.liars {
-		key, forward := s.GenerateKey(), new(node.Forward)
+		key, forward := s.GenerateKey(), new(peermsg.Forward)
 		for sequence := range uint64(256) {
 			request, err := schema.NewRequest(genesis, key, sequence, 0, operation)
 			s.require(err)
 			forward.Requests = append(forward.Requests, request.Marshal())
 		}
-		s.honest[0].Node.Receive(s.getID(sender), node.Messages.Marshal(forward))
+		s.honest[0].Node.Receive(s.getID(sender), peermsg.Messages.Marshal(forward))
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/log/evidence"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/internal/testing/sim"
 	"github.com/lomafreight/septet/schema"
@@ -187,13 +187,13 @@ func wipeOneReplica(s *scenario) {
 // hideHonestSources has the honest replicas announce an empty log to faultTarget until it asks a liar.
 func (s *scenario) hideHonestSources(faultTarget *sim.Replica) {
 	s.Network.Intercept = func(from, to *sim.Replica, payload []byte) [][]byte {
-		switch message, _ := node.Messages.Unmarshal(payload); message := message.(type) {
-		case *node.Announce:
+		switch message, _ := peermsg.Messages.Unmarshal(payload); message := message.(type) {
+		case *peermsg.Announce:
 			if to == faultTarget && !slices.Contains(s.liars, from) {
 				message.Size = 0
-				payload = node.Messages.Marshal(message)
+				payload = peermsg.Messages.Marshal(message)
 			}
-		case *node.FetchEntries, *node.FetchSnapshot:
+		case *peermsg.FetchEntries, *peermsg.FetchSnapshot:
 			if from == faultTarget {
 				s.After(50*time.Millisecond, func() { s.Network.Intercept = nil })
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -19,9 +20,9 @@ import (
 type packet struct {
 	peer schema.MemberID
 	// message is the innermost: a pbft.Message, an issuer.Message, a *names.PeerMessage or else a
-	// node.Message. Wrap puts it back in its envelope.
+	// peermsg.Message. Wrap puts it back in its envelope.
 	message wire.Message
-	wrap    func(wire.Message) node.Message
+	wrap    func(wire.Message) peermsg.Message
 
 	isDropped bool
 	delay     time.Duration
@@ -29,18 +30,18 @@ type packet struct {
 
 // decodePacket returns nil if payload is malformed. The result does not alias payload.
 func decodePacket(peer schema.MemberID, payload []byte) *packet {
-	outer, err := node.Messages.Unmarshal(bytes.Clone(payload))
-	p := &packet{peer: peer, message: outer, wrap: func(m wire.Message) node.Message { return m }}
+	outer, err := peermsg.Messages.Unmarshal(bytes.Clone(payload))
+	p := &packet{peer: peer, message: outer, wrap: func(m wire.Message) peermsg.Message { return m }}
 	switch outer := outer.(type) {
-	case *node.Consensus:
+	case *peermsg.Consensus:
 		var envelope pbft.Envelope
 		envelope, err = pbft.DecodeMessage(outer.Payload)
-		p.message, p.wrap = envelope.Message, func(m wire.Message) node.Message { return wrapConsensus(envelope.Epoch, m) }
-	case *node.Signing:
+		p.message, p.wrap = envelope.Message, func(m wire.Message) peermsg.Message { return wrapConsensus(envelope.Epoch, m) }
+	case *peermsg.Signing:
 		p.message, err = issuer.Messages.Unmarshal(outer.Payload)
-		p.wrap = func(m wire.Message) node.Message { return &node.Signing{Payload: issuer.Messages.Marshal(m)} }
-	case *node.Freshness:
-		p.message, p.wrap = new(names.PeerMessage), func(m wire.Message) node.Message { return &node.Freshness{Payload: wire.Marshal(m)} }
+		p.wrap = func(m wire.Message) peermsg.Message { return &peermsg.Signing{Payload: issuer.Messages.Marshal(m)} }
+	case *peermsg.Freshness:
+		p.message, p.wrap = new(names.PeerMessage), func(m wire.Message) peermsg.Message { return &peermsg.Freshness{Payload: wire.Marshal(m)} }
 		err = wire.Unmarshal(outer.Payload, p.message)
 	}
 	if err != nil {
@@ -49,7 +50,7 @@ func decodePacket(peer schema.MemberID, payload []byte) *packet {
 	return p
 }
 
-func (p *packet) encode() []byte { return node.Messages.Marshal(p.wrap(p.message)) }
+func (p *packet) encode() []byte { return peermsg.Messages.Marshal(p.wrap(p.message)) }
 
 // drop returns true, so that a hook can return its result.
 func (p *packet) drop() bool {
@@ -57,8 +58,8 @@ func (p *packet) drop() bool {
 	return true
 }
 
-func wrapConsensus(epoch uint64, message pbft.Message) node.Message {
-	return &node.Consensus{Payload: pbft.EncodeMessage(epoch, message)}
+func wrapConsensus(epoch uint64, message pbft.Message) peermsg.Message {
+	return &peermsg.Consensus{Payload: pbft.EncodeMessage(epoch, message)}
 }
 
 // A lyingNetwork is the node.Network of the honest node inside a Liar.
@@ -104,11 +105,13 @@ func (l *Liar) filterPacket(peer schema.MemberID, payload []byte, getHook func(*
 }
 
 // send bypasses the behaviours.
-func (l *Liar) send(to schema.MemberID, message node.Message) {
-	l.config.Network.Send(to, transport.LaneControl, node.Messages.Marshal(message))
+func (l *Liar) send(to schema.MemberID, message peermsg.Message) {
+	l.config.Network.Send(to, transport.LaneControl, peermsg.Messages.Marshal(message))
 }
 
-func (l *Liar) broadcast(message node.Message) { l.broadcastPayload(node.Messages.Marshal(message)) }
+func (l *Liar) broadcast(message peermsg.Message) {
+	l.broadcastPayload(peermsg.Messages.Marshal(message))
+}
 
 func (l *Liar) broadcastPayload(payload []byte) {
 	for _, peer := range l.directory.Peers {

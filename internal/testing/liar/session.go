@@ -7,6 +7,7 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -132,7 +133,7 @@ func (s *Session) replayToClient(f *frame) bool {
 }
 
 func (s *Session) forgeChainReply(_ *frame, reply *protocol.ChainReply) bool {
-	update := node.HeadUpdate{Links: reply.Links, Head: reply.Head}
+	update := peermsg.HeadUpdate{Links: reply.Links, Head: reply.Head}
 	s.liar.forgeHeadUpdate(&update)
 	reply.Links, reply.Head = update.Links, update.Head
 	return true
@@ -196,7 +197,7 @@ func (s *Session) discardRequest(f *frame, _ *protocol.Submit) bool {
 	return f.drop()
 }
 
-func announceLongWait(_ *Liar, _ *packet, announce *node.Announce) bool {
+func announceLongWait(_ *Liar, _ *packet, announce *peermsg.Announce) bool {
 	announce.Wait = time.Hour
 	return true
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/sim"
 )
 
@@ -18,13 +18,13 @@ func TestRefusalsOfLiarsStartNoSnapshotDownload(t *testing.T) {
 	s.require(s.RunFor(time.Second))
 	hiddenUntil := s.Now() + time.Second
 	s.Network.Intercept = func(from, to *sim.Replica, payload []byte) [][]byte {
-		switch message, _ := node.Messages.Unmarshal(payload); message := message.(type) {
-		case *node.Announce:
+		switch message, _ := peermsg.Messages.Unmarshal(payload); message := message.(type) {
+		case *peermsg.Announce:
 			if to == faultTarget && s.Now() < hiddenUntil && !slices.Contains(s.liars, from) {
 				message.Size = 0
-				payload = node.Messages.Marshal(message)
+				payload = peermsg.Messages.Marshal(message)
 			}
-		case *node.FetchSnapshot:
+		case *peermsg.FetchSnapshot:
 			t.Fatalf("%s asks %s for a snapshot", from.Name, to.Name)
 		}
 		return [][]byte{payload}

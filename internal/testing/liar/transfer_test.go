@@ -11,7 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/log/logstore"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
 	"github.com/lomafreight/septet/internal/testing/sim"
 )
@@ -99,8 +99,8 @@ func TestSnapshotOfSeveralChunksPassesFaultySources(t *testing.T) {
 	s.forceSnapshot(faultTarget)
 	hasCrashed := false
 	s.Network.Intercept = func(from, _ *sim.Replica, payload []byte) [][]byte {
-		message, _ := node.Messages.Unmarshal(payload)
-		part, isPart := message.(*node.SnapshotPart)
+		message, _ := peermsg.Messages.Unmarshal(payload)
+		part, isPart := message.(*peermsg.SnapshotPart)
 		if isPart && part.SkipCount == 1 && len(part.Data) > 0 && !hasCrashed {
 			hasCrashed = true
 			s.After(0, from.Crash)
@@ -136,8 +136,8 @@ func TestPowerLossAtEveryWriteOfASnapshotInstallation(t *testing.T) {
 	damaged := faultTarget.Data.Clone()
 	// The target is cut off from consensus, so that each attempt can start from the same disk.
 	s.Network.Intercept = func(_, to *sim.Replica, payload []byte) [][]byte {
-		message, _ := node.Messages.Unmarshal(payload)
-		if _, isConsensus := message.(*node.Consensus); isConsensus && to == faultTarget {
+		message, _ := peermsg.Messages.Unmarshal(payload)
+		if _, isConsensus := message.(*peermsg.Consensus); isConsensus && to == faultTarget {
 			return nil
 		}
 		return [][]byte{payload}

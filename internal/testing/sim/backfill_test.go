@@ -7,7 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/net/health"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -43,8 +43,8 @@ func waitForBackfill(t *testing.T, replica *Replica) {
 func TestReplacingAllMembersKeepsTheLog(t *testing.T) {
 	cluster, workload := bootWithBundles(t, 2)
 	var blockedUntil time.Duration
-	interceptWithoutEntries(cluster, func(_, _ *Replica, message node.Message) bool {
-		return !isType[*node.Tiles](message) || cluster.Now() >= blockedUntil
+	interceptWithoutEntries(cluster, func(_, _ *Replica, message peermsg.Message) bool {
+		return !isType[*peermsg.Tiles](message) || cluster.Now() >= blockedUntil
 	})
 	var members []*Replica
 	for removed := range slices.Chunk(cluster.Replicas[:7], 2) {
@@ -71,7 +71,7 @@ func TestNewMemberHoldsAReplayStartOfAPrunedLog(t *testing.T) {
 
 func TestMemberWithoutTheLogAddsNothingToTheMargin(t *testing.T) {
 	cluster, workload := bootWithBundles(t, 2)
-	interceptWithoutEntries(cluster, func(_, _ *Replica, message node.Message) bool { return !isType[*node.Tiles](message) })
+	interceptWithoutEntries(cluster, func(_, _ *Replica, message peermsg.Message) bool { return !isType[*peermsg.Tiles](message) })
 	wiped, observer := cluster.Replicas[6], cluster.Replicas[0]
 	wiped.WipeData()
 	requireRejoin(t, workload, wiped)
@@ -93,7 +93,7 @@ func TestMemberWithoutTheLogAddsNothingToTheMargin(t *testing.T) {
 
 func TestClusterThatHasLostEntriesCanReplaceAMember(t *testing.T) {
 	cluster, workload := bootWithBundles(t, 2)
-	interceptWithoutEntries(cluster, func(_, _ *Replica, message node.Message) bool { return !isType[*node.Tiles](message) })
+	interceptWithoutEntries(cluster, func(_, _ *Replica, message peermsg.Message) bool { return !isType[*peermsg.Tiles](message) })
 	for _, replica := range cluster.Replicas {
 		replica.WipeData()
 		requireRejoin(t, workload, replica)
@@ -112,10 +112,10 @@ func TestClusterThatHasLostEntriesCanReplaceAMember(t *testing.T) {
 func TestBackfillCombinesTheTilesOfSeveralSources(t *testing.T) {
 	cluster, workload := bootWithBundles(t, 4)
 	cluster.Lie(cluster.Replicas[4:6], "force-snapshot")
-	interceptWithoutEntries(cluster, func(from, to *Replica, message node.Message) bool {
-		reply, isTiles := message.(*node.Tiles)
+	interceptWithoutEntries(cluster, func(from, to *Replica, message peermsg.Message) bool {
+		reply, isTiles := message.(*peermsg.Tiles)
 		if isTiles {
-			reply.Tiles = slices.DeleteFunc(reply.Tiles, func(tile node.Tile) bool { return cluster.Replicas[tile.Index] != from })
+			reply.Tiles = slices.DeleteFunc(reply.Tiles, func(tile peermsg.Tile) bool { return cluster.Replicas[tile.Index] != from })
 			deliverAfter(0, from, to, reply)
 		}
 		return !isTiles
@@ -148,18 +148,18 @@ func TestOnePeerCannotMakeBackfillExceedTheRetention(t *testing.T) {
 	faulty, joiner := cluster.Replicas[1], cluster.Replicas[3]
 	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
 		switch message, _ := decodePayload(payload); message := message.(type) {
-		case *node.Announce:
+		case *peermsg.Announce:
 			if from == faulty {
 				message.FirstIndex = 0
-				payload = node.Messages.Marshal(message)
+				payload = peermsg.Messages.Marshal(message)
 			}
-		case *node.FetchTiles:
+		case *peermsg.FetchTiles:
 			if to == faulty {
-				bundles := slices.DeleteFunc(message.Tiles, func(tile node.Tile) bool { return tile.Level > 0 })
+				bundles := slices.DeleteFunc(message.Tiles, func(tile peermsg.Tile) bool { return tile.Level > 0 })
 				for i := range bundles {
 					bundles[i].Data = logstore.EncodeBundle(cluster.Entries()[bundles[i].Index*logstore.TileWidth:][:logstore.TileWidth])
 				}
-				deliverAfter(0, to, from, &node.Tiles{Tiles: bundles})
+				deliverAfter(0, to, from, &peermsg.Tiles{Tiles: bundles})
 				return nil
 			}
 		}

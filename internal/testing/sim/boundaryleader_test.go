@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -17,7 +17,7 @@ func TestCarriedOverBoundaryDoesNotReinstateItsProposer(t *testing.T) {
 	id, epoch := replaced.process.directory.Self, replaced.Node.Chain().Epoch()
 	workload.Submit(&schema.RequireRotation{Member: replaced.Name}, cluster.AdminKeys, nil)
 	require(t, cluster.RunUntil(time.Second, "the rotation is due", func() bool { return replaced.Node.CommittedView().IsRotationDue(id) }))
-	dropMessages(cluster, func(_ *Replica, _ node.Message, inner pbft.Message) bool {
+	dropMessages(cluster, func(_ *Replica, _ peermsg.Message, inner pbft.Message) bool {
 		vote, isVote := inner.(*pbft.Vote)
 		return isVote && vote.Phase == pbft.PhaseCommit && vote.Epoch == epoch && vote.View == 0
 	})

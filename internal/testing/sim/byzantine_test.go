@@ -10,7 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 )
 
 func TestRandomHistories(t *testing.T) {
@@ -61,7 +61,7 @@ func TestSignersThatReconnectInEverySessionAreAvoided(t *testing.T) {
 	reconnectCount := 0
 	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
 		outer, _ := decodePayload(payload)
-		if signing, isSigning := outer.(*node.Signing); isSigning && slices.Contains(liars, to) {
+		if signing, isSigning := outer.(*peermsg.Signing); isSigning && slices.Contains(liars, to) {
 			if message, _ := issuer.Messages.Unmarshal(signing.Payload); isType[*issuer.SignRequest](message) {
 				reconnectCount++
 				id := to.process.directory.Self

@@ -9,7 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/log/evidence"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/replica/keystore"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -26,13 +26,13 @@ func (k *checker) checkMessage(sender *process, payload []byte) {
 		return
 	}
 	sender.lastPayload = payload
-	message, err := node.Messages.Unmarshal(payload)
+	message, err := peermsg.Messages.Unmarshal(payload)
 	if !k.cluster.require(err) {
 		return
 	}
 	name := sender.replica.Name
 	switch message := message.(type) {
-	case *node.Consensus:
+	case *peermsg.Consensus:
 		envelope, err := pbft.DecodeMessage(message.Payload)
 		k.cluster.require(err)
 		switch inner := envelope.Message.(type) {
@@ -43,13 +43,13 @@ func (k *checker) checkMessage(sender *process, payload []byte) {
 		case *pbft.ViewChange:
 			k.checkVote(sender, &inner.Vote)
 		}
-	case *node.Cosign:
+	case *peermsg.Cosign:
 		k.checkVoter(sender, "cosignature")
 		if size := sender.node.Log().Size(); message.Size > size {
 			k.cluster.violate("%s cosigns size %d with %d durable entries", name, message.Size, size)
 		}
 		sender.replica.cosignedSize = max(sender.replica.cosignedSize, message.Size)
-	case *node.Freshness:
+	case *peermsg.Freshness:
 		var inner names.PeerMessage
 		if k.cluster.require(wire.Unmarshal(message.Payload, &inner)) && inner.Attestation != nil {
 			k.checkVoter(sender, "attestation")

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
 	"github.com/lomafreight/septet/schema"
 )
@@ -120,7 +120,7 @@ func TestRecoveredLeaderDoesNotProposeForASlotAgain(t *testing.T) {
 	for _, lostCount := range []int{3, 4} {
 		t.Run(fmt.Sprint(lostCount), func(t *testing.T) {
 			cluster, workload := bootCluster(t)
-			dropMessages(cluster, func(_ *Replica, outer node.Message, _ pbft.Message) bool { return isType[*node.Cosign](outer) })
+			dropMessages(cluster, func(_ *Replica, outer peermsg.Message, _ pbft.Message) bool { return isType[*peermsg.Cosign](outer) })
 			require(t, cluster.RunFor(2*requestInterval))
 			cluster.Network.Intercept = nil
 			restartAsLearners(t, cluster, cluster.Replicas[:lostCount])
@@ -135,7 +135,7 @@ func TestRecoveredLeaderDoesNotStartItsViewAgain(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	require(t, workload.Drain(time.Second))
 	lost, lagging := cluster.Replicas[1:4], cluster.Replicas[5:]
-	dropMessages(cluster, func(to *Replica, _ node.Message, inner pbft.Message) bool {
+	dropMessages(cluster, func(to *Replica, _ peermsg.Message, inner pbft.Message) bool {
 		return slices.Contains(lagging, to) && isType[*pbft.NewView](inner) || isCommitMessage(inner)
 	})
 	cluster.Replicas[0].Pause(700 * time.Millisecond)

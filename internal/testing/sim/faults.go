@@ -7,7 +7,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/quorum"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/log/logstore"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
 	"github.com/lomafreight/septet/schema"
@@ -60,17 +60,17 @@ func (r *randomRun) delayMessages() {
 // dropOneKind keeps one step of the protocol from some replicas, so that a batch stays prepared,
 // decided or cosigned on only the others.
 func (r *randomRun) dropOneKind() {
-	kinds := []func(node.Message, pbft.Message) bool{
-		func(m node.Message, _ pbft.Message) bool {
-			return isType[*node.Cosign](m) || isType[*node.HeadUpdate](m)
+	kinds := []func(peermsg.Message, pbft.Message) bool{
+		func(m peermsg.Message, _ pbft.Message) bool {
+			return isType[*peermsg.Cosign](m) || isType[*peermsg.HeadUpdate](m)
 		},
-		func(_ node.Message, m pbft.Message) bool {
+		func(_ peermsg.Message, m pbft.Message) bool {
 			return isType[*pbft.Proposal](m) || isType[*pbft.PayloadReply](m)
 		},
-		func(_ node.Message, m pbft.Message) bool {
+		func(_ peermsg.Message, m pbft.Message) bool {
 			return isType[*pbft.ViewChange](m) || isType[*pbft.NewView](m)
 		},
-		func(_ node.Message, m pbft.Message) bool { return isCommitMessage(m) },
+		func(_ peermsg.Message, m pbft.Message) bool { return isCommitMessage(m) },
 	}
 	kind, faultTargets := r.Random.IntN(len(kinds)), r.drawSubset()
 	r.logf("drop messages of kind %d to %v", kind, listNames(faultTargets))
@@ -100,9 +100,9 @@ func (r *randomRun) restrictStateSync(tileDelay time.Duration) {
 	tileTime := r.Now() + tileDelay
 	r.Network.Intercept = func(_, _ *Replica, payload []byte) [][]byte {
 		switch message, _ := decodePayload(payload); message := message.(type) {
-		case *node.Entries:
-			payload = node.Messages.Marshal(&node.Entries{FetchEntries: message.FetchEntries})
-		case *node.Tiles:
+		case *peermsg.Entries:
+			payload = peermsg.Messages.Marshal(&peermsg.Entries{FetchEntries: message.FetchEntries})
+		case *peermsg.Tiles:
 			if r.Now() < tileTime {
 				return nil
 			}
@@ -113,9 +113,9 @@ func (r *randomRun) restrictStateSync(tileDelay time.Duration) {
 }
 
 // decodePayload returns a payload's message and the consensus message inside. Either may be nil.
-func decodePayload(payload []byte) (node.Message, pbft.Message) {
-	message, _ := node.Messages.Unmarshal(payload)
-	if consensus, isConsensus := message.(*node.Consensus); isConsensus {
+func decodePayload(payload []byte) (peermsg.Message, pbft.Message) {
+	message, _ := peermsg.Messages.Unmarshal(payload)
+	if consensus, isConsensus := message.(*peermsg.Consensus); isConsensus {
 		if envelope, err := pbft.DecodeMessage(consensus.Payload); err == nil {
 			return message, envelope.Message
 		}
@@ -197,8 +197,8 @@ func (r *randomRun) crashAfterSigning() {
 	}
 }
 
-func isSignedMessage(outer node.Message, inner pbft.Message) bool {
-	return isType[*node.Cosign](outer) || isType[*pbft.Vote](inner) || isType[*pbft.Proposal](inner) || isType[*pbft.ViewChange](inner)
+func isSignedMessage(outer peermsg.Message, inner pbft.Message) bool {
+	return isType[*peermsg.Cosign](outer) || isType[*pbft.Vote](inner) || isType[*pbft.Proposal](inner) || isType[*pbft.ViewChange](inner)
 }
 
 func (r *randomRun) crashAll() {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -169,8 +169,8 @@ func TestOverdueServiceRequestsDoNotDelayTheTransportRenewal(t *testing.T) {
 	nextBroadcast := dueAt.Truncate(pollInterval) + pollInterval
 	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
 		message, _ := decodePayload(payload)
-		watch, isWatch := message.(*node.Watch)
-		switch isForward := isType[*node.Forward](message); {
+		watch, isWatch := message.(*peermsg.Watch)
+		switch isForward := isType[*peermsg.Forward](message); {
 		case to != leader || !isForward && (!isWatch || from != member):
 			return [][]byte{payload}
 		case isWatch && slices.ContainsFunc(watch.Requests, isTransportRenewal):

@@ -7,12 +7,12 @@ import (
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/replica/keystore"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
 // dropMessages drops the messages between replicas for which isDropped is true.
-func dropMessages(cluster *Cluster, isDropped func(to *Replica, outer node.Message, inner pbft.Message) bool) {
+func dropMessages(cluster *Cluster, isDropped func(to *Replica, outer peermsg.Message, inner pbft.Message) bool) {
 	cluster.Network.Intercept = func(_, to *Replica, payload []byte) [][]byte {
 		if outer, inner := decodePayload(payload); isDropped(to, outer, inner) {
 			return nil
@@ -32,7 +32,7 @@ func TestBoundaryThatAMinorityExecutedIsDecidedAfterAPowerLoss(t *testing.T) {
 	isDue := func() bool { return rotating.Node.CommittedView().IsRotationDue(5) }
 	require(t, cluster.RunUntil(time.Second, "the rotation is due", isDue))
 	slot := rotating.Node.CommittedView().Seal().Slot
-	dropMessages(cluster, func(to *Replica, _ node.Message, inner pbft.Message) bool {
+	dropMessages(cluster, func(to *Replica, _ peermsg.Message, inner pbft.Message) bool {
 		vote, isVote := inner.(*pbft.Vote)
 		return !slices.Contains(ahead, to) && isCommitMessage(inner) && (!isVote || vote.Slot > slot)
 	})
@@ -73,7 +73,7 @@ func TestSlotsBehindABoundaryAreProposedAgain(t *testing.T) {
 		if seal, _ := entry.(*schema.Seal); seal.Epoch > from.Node.Chain().Epoch() {
 			t.Fatalf("%s executed slot %d before the boundary ahead of it had committed", from.Name, seal.Slot)
 		}
-		if !isType[*node.Cosign](outer) {
+		if !isType[*peermsg.Cosign](outer) {
 			return [][]byte{payload}
 		}
 		// Late cosignatures leave the old epoch time to decide the slots behind its boundary.
@@ -98,7 +98,7 @@ func TestBatchThatIsBothFetchedAndDecidedExecutesOnce(t *testing.T) {
 	faultTarget, fetchCount := cluster.Replicas[5], 0
 	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
 		outer, inner := decodePayload(payload)
-		if to == faultTarget && isType[*node.Entries](outer) {
+		if to == faultTarget && isType[*peermsg.Entries](outer) {
 			fetchCount++
 		}
 		if sender, p := from.process.directory.Self, to.process; to == faultTarget && isCommitMessage(inner) {
@@ -147,7 +147,7 @@ func TestPowerLossRightAfterEachSignatureIsNoRollback(t *testing.T) {
 // must therefore attest its size, though it has not seen the quorum.
 func TestAttestationCoversAHeadWhoseQuorumIsUnseen(t *testing.T) {
 	cluster, workload := bootCluster(t)
-	dropMessages(cluster, func(_ *Replica, outer node.Message, _ pbft.Message) bool { return isType[*node.Cosign](outer) })
+	dropMessages(cluster, func(_ *Replica, outer peermsg.Message, _ pbft.Message) bool { return isType[*peermsg.Cosign](outer) })
 	require(t, cluster.RunFor(7*time.Second))
 	if workload.FailedLookups == 0 {
 		t.Error("every lookup was answered from a head that five replicas have moved past")
@@ -159,8 +159,8 @@ func TestAttestationCoversAHeadWhoseQuorumIsUnseen(t *testing.T) {
 func TestLeaderThatStopsReadingIsReplacedOnceUnderABacklog(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	leader := findLeader(t, cluster)
-	dropMessages(cluster, func(to *Replica, outer node.Message, _ pbft.Message) bool {
-		return to == leader && (isType[*node.Forward](outer) || isType[*node.Watch](outer))
+	dropMessages(cluster, func(to *Replica, outer peermsg.Message, _ pbft.Message) bool {
+		return to == leader && (isType[*peermsg.Forward](outer) || isType[*peermsg.Watch](outer))
 	})
 	for _, entry := range cluster.Replicas[2:4] {
 		workload.FloodRegistrations(entry, 1200) // more than a window
@@ -212,9 +212,9 @@ func TestHeadThatOnlyALaggingReplicaKnowsReachesTheOthers(t *testing.T) {
 	require(t, workload.Drain(time.Second, cluster.Replicas...))
 	lagging, witness := cluster.Replicas[4], cluster.Replicas[6]
 	lagging.Crash()
-	dropMessages(cluster, func(to *Replica, outer node.Message, inner pbft.Message) bool {
-		carriesQuorum := isType[*node.Cosign](outer) || isType[*node.HeadUpdate](outer) || isType[*node.HelloReply](outer) || isType[*pbft.Checkpoint](inner)
-		return to != witness && to != lagging && carriesQuorum || isType[*node.Entries](outer)
+	dropMessages(cluster, func(to *Replica, outer peermsg.Message, inner pbft.Message) bool {
+		carriesQuorum := isType[*peermsg.Cosign](outer) || isType[*peermsg.HeadUpdate](outer) || isType[*peermsg.HelloReply](outer) || isType[*pbft.Checkpoint](inner)
+		return to != witness && to != lagging && carriesQuorum || isType[*peermsg.Entries](outer)
 	})
 	cluster.Network.IsBlocked = func(from, to *Replica) bool { return from == witness && to != lagging }
 	size := witness.Node.CommittedSize()

@@ -11,7 +11,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -46,12 +46,12 @@ func TestRecoveryKeepsABatchThatOnlyPausedSurvivorsHold(t *testing.T) {
 	lost, holders, lagging := cluster.Replicas[:3], cluster.Replicas[3:5], cluster.Replicas[5:]
 	size := lagging[0].Node.Log().Size()
 	crashAll(lagging...)
-	dropMessages(cluster, func(_ *Replica, outer node.Message, _ pbft.Message) bool { return isType[*node.Cosign](outer) })
+	dropMessages(cluster, func(_ *Replica, outer peermsg.Message, _ pbft.Message) bool { return isType[*peermsg.Cosign](outer) })
 	workload.FloodRegistrations(lost[0], 1)
 	require(t, cluster.RunUntil(5*time.Second, "the holders have executed a batch", func() bool {
 		return min(holders[0].Node.Log().Size(), holders[1].Node.Log().Size()) > size
 	}))
-	dropMessages(cluster, func(_ *Replica, outer node.Message, _ pbft.Message) bool { return isType[*node.Consensus](outer) })
+	dropMessages(cluster, func(_ *Replica, outer peermsg.Message, _ pbft.Message) bool { return isType[*peermsg.Consensus](outer) })
 	startAll(lagging...)
 	restartAsLearners(t, cluster, lost)
 	for _, holder := range holders {

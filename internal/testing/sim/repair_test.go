@@ -11,7 +11,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logstore"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
 	"github.com/lomafreight/septet/schema"
@@ -210,8 +210,8 @@ func (s *repairScenario) checkRepairAfterTheRetentionIsRaised() {
 func (s *repairScenario) checkSnapshotWithoutItsEntriesIsNotStored() {
 	t := s.T
 	s.Network.Intercept = func(_, _ *Replica, payload []byte) [][]byte {
-		if message, _ := decodePayload(payload); isType[*node.Tiles](message) {
-			payload = node.Messages.Marshal(&node.Tiles{})
+		if message, _ := decodePayload(payload); isType[*peermsg.Tiles](message) {
+			payload = peermsg.Messages.Marshal(&peermsg.Tiles{})
 		}
 		return [][]byte{payload}
 	}
@@ -243,7 +243,7 @@ func (s *repairScenario) checkPowerLossAtEveryWrite() {
 		}
 		isArmed := false
 		s.Network.Intercept = func(from, _ *Replica, payload []byte) [][]byte {
-			if message, _ := decodePayload(payload); from == faultTarget && !isArmed && isType[*node.FetchTiles](message) {
+			if message, _ := decodePayload(payload); from == faultTarget && !isArmed && isType[*peermsg.FetchTiles](message) {
 				isArmed = true
 				faultTarget.Data.FailAt(skipCount, memdisk.PowerLoss)
 			}

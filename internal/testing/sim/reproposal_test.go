@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 )
 
@@ -29,7 +29,7 @@ func TestRecoveryKeepsBatchesThatOnlyLogsHold(t *testing.T) {
 			require(t, cluster.RunFor(2*time.Second))
 			lost, survivors := cluster.Replicas[:5], cluster.Replicas[5:]
 			holders, committedSize := lost[test.firstHolder:][:3], lost[0].Node.CommittedSize()
-			dropMessages(cluster, func(to *Replica, _ node.Message, inner pbft.Message) bool {
+			dropMessages(cluster, func(to *Replica, _ peermsg.Message, inner pbft.Message) bool {
 				return !slices.Contains(holders, to) && isCommitMessage(inner)
 			})
 			crashAll(survivors...)
@@ -59,7 +59,7 @@ func TestRecoveryKeepsBatchesThatOnlyLogsHold(t *testing.T) {
 func TestOnlyHolderOfABatchStopsAfterARecovery(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
 	holder, kept := cluster.Replicas[0], slices.Clone(cluster.Entries())
-	dropMessages(cluster, func(to *Replica, _ node.Message, inner pbft.Message) bool {
+	dropMessages(cluster, func(to *Replica, _ peermsg.Message, inner pbft.Message) bool {
 		return to != holder && isCommitMessage(inner)
 	})
 	workload.FloodRegistrations(holder, 1)

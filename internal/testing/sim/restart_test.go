@@ -9,7 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
 	"github.com/lomafreight/septet/schema"
 )
@@ -185,11 +185,11 @@ func TestFifthReplicaRestartsBetweenInstallingAndSavingASnapshot(t *testing.T) {
 	// The gap stands for one that is too long to replay, and takes a while to backfill.
 	cluster.Network.Intercept = func(from, _ *Replica, payload []byte) [][]byte {
 		switch message, _ := decodePayload(payload); message := message.(type) {
-		case *node.Entries:
-			payload = node.Messages.Marshal(&node.Entries{FetchEntries: message.FetchEntries})
-		case *node.Tiles:
+		case *peermsg.Entries:
+			payload = peermsg.Messages.Marshal(&peermsg.Entries{FetchEntries: message.FetchEntries})
+		case *peermsg.Tiles:
 			return nil
-		case *node.Cosign:
+		case *peermsg.Cosign:
 			if from == fifth {
 				return nil
 			}

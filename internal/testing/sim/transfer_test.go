@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/log/logstore"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 )
 
 // interceptWithoutEntries empties every reply with entries, as for a gap that is pruned or too long
 // to replay. It delivers another message if mayDeliver returns true.
-func interceptWithoutEntries(cluster *Cluster, mayDeliver func(from, to *Replica, message node.Message) bool) {
+func interceptWithoutEntries(cluster *Cluster, mayDeliver func(from, to *Replica, message peermsg.Message) bool) {
 	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
 		message, _ := decodePayload(payload)
-		if entries, isEntries := message.(*node.Entries); isEntries {
-			return [][]byte{node.Messages.Marshal(&node.Entries{FetchEntries: entries.FetchEntries})}
+		if entries, isEntries := message.(*peermsg.Entries); isEntries {
+			return [][]byte{peermsg.Messages.Marshal(&peermsg.Entries{FetchEntries: entries.FetchEntries})}
 		}
 		if !mayDeliver(from, to, message) {
 			return nil
@@ -25,8 +25,8 @@ func interceptWithoutEntries(cluster *Cluster, mayDeliver func(from, to *Replica
 	}
 }
 
-func deliverAfter(delay time.Duration, from, to *Replica, message node.Message) {
-	sender, recipient, payload := from.process.directory.Self, to.process, node.Messages.Marshal(message)
+func deliverAfter(delay time.Duration, from, to *Replica, message peermsg.Message) {
+	sender, recipient, payload := from.process.directory.Self, to.process, peermsg.Messages.Marshal(message)
 	recipient.After(delay, func() { recipient.inbox.Receive(sender, payload) })
 }
 
@@ -56,8 +56,8 @@ func TestSnapshotTransferCompletesOnASlowLink(t *testing.T) {
 	crashAll(cluster.Replicas[5:]...)
 	var idleAt time.Duration
 	deliveredLength := 0
-	interceptWithoutEntries(cluster, func(from, to *Replica, message node.Message) bool {
-		part, isPart := message.(*node.SnapshotPart)
+	interceptWithoutEntries(cluster, func(from, to *Replica, message peermsg.Message) bool {
+		part, isPart := message.(*peermsg.SnapshotPart)
 		if isPart {
 			deliveredLength += len(part.Data)
 			idleAt = max(idleAt, cluster.Now()) + time.Duration(len(part.Data))*time.Second/bytesPerSecond
@@ -76,8 +76,8 @@ func TestSnapshotTransferCompletesOnASlowLink(t *testing.T) {
 func TestSnapshotTransferCombinesTheChunksOfSeveralSources(t *testing.T) {
 	cluster, _, returning := bootWithLargeState(t)
 	var sources []*Replica
-	interceptWithoutEntries(cluster, func(from, _ *Replica, message node.Message) bool {
-		if part, isPart := message.(*node.SnapshotPart); !isPart || part.Size == 0 || len(part.Data) == 0 {
+	interceptWithoutEntries(cluster, func(from, _ *Replica, message peermsg.Message) bool {
+		if part, isPart := message.(*peermsg.SnapshotPart); !isPart || part.Size == 0 || len(part.Data) == 0 {
 			return true
 		}
 		if slices.Contains(sources, from) {
@@ -109,11 +109,11 @@ func TestSnapshotDownloadDoesNotBlockReplay(t *testing.T) {
 	isDownloading := false
 	cluster.Network.Intercept = func(from, _ *Replica, payload []byte) [][]byte {
 		switch message, _ := decodePayload(payload); message := message.(type) {
-		case *node.Entries:
+		case *peermsg.Entries:
 			if !isDownloading || slices.Contains(cluster.Replicas[:3], from) {
-				payload = node.Messages.Marshal(&node.Entries{FetchEntries: message.FetchEntries})
+				payload = peermsg.Messages.Marshal(&peermsg.Entries{FetchEntries: message.FetchEntries})
 			}
-		case *node.SnapshotPart:
+		case *peermsg.SnapshotPart:
 			if message.Size > 0 {
 				isDownloading = true
 				return nil
@@ -139,7 +139,7 @@ func TestColdRestartBetweenInstallingASnapshotAndItsBackfill(t *testing.T) {
 	workload.FloodRegistrations(cluster.Replicas[1], logstore.TileWidth)
 	require(t, cluster.RunFor(100*time.Millisecond))
 
-	interceptWithoutEntries(cluster, func(_, _ *Replica, message node.Message) bool { return !isType[*node.Tiles](message) })
+	interceptWithoutEntries(cluster, func(_, _ *Replica, message peermsg.Message) bool { return !isType[*peermsg.Tiles](message) })
 	returning.Start()
 	require(t, cluster.RunUntil(800*time.Millisecond, "a snapshot is installed", func() bool { return returning.Node.Stats().SnapshotsInstalled == 1 }))
 	crashAll(cluster.Replicas...)
@@ -157,8 +157,8 @@ func TestFirstSourceCannotKeepADownloadToItself(t *testing.T) {
 	cluster, workload, returning := bootWithLargeState(t)
 	faulty := cluster.Replicas[6]
 	hiddenUntil, hasOffered := time.Hour, false
-	interceptWithoutEntries(cluster, func(from, to *Replica, message node.Message) bool {
-		part, isPart := message.(*node.SnapshotPart)
+	interceptWithoutEntries(cluster, func(from, to *Replica, message peermsg.Message) bool {
+		part, isPart := message.(*peermsg.SnapshotPart)
 		switch {
 		case isPart && from == faulty && part.Size > 0:
 			deliverAfter(1800*time.Millisecond, from, to, part)
@@ -167,7 +167,7 @@ func TestFirstSourceCannotKeepADownloadToItself(t *testing.T) {
 			hiddenUntil, hasOffered = cluster.Now()+200*time.Millisecond, true
 			workload.FloodRegistrations(cluster.Replicas[0], 1)
 		}
-		return !isType[*node.Announce](message) || to != returning || from == faulty || cluster.Now() >= hiddenUntil
+		return !isType[*peermsg.Announce](message) || to != returning || from == faulty || cluster.Now() >= hiddenUntil
 	})
 	returning.Start()
 	require(t, cluster.RunUntil(5*time.Second, "the faulty member has made an offer", func() bool { return hasOffered }))
@@ -179,13 +179,13 @@ func TestFirstSourceCannotKeepADownloadToItself(t *testing.T) {
 func TestFastestSourceCannotChooseTheSnapshot(t *testing.T) {
 	cluster, workload, returning := bootWithLargeState(t)
 	faulty := cluster.Replicas[6]
-	var staleOffer *node.SnapshotPart
+	var staleOffer *peermsg.SnapshotPart
 	isStateReleased := false
-	interceptWithoutEntries(cluster, func(from, to *Replica, message node.Message) bool {
-		part, isPart := message.(*node.SnapshotPart)
+	interceptWithoutEntries(cluster, func(from, to *Replica, message peermsg.Message) bool {
+		part, isPart := message.(*peermsg.SnapshotPart)
 		switch {
 		case !isPart:
-			return isStateReleased || to == faulty || !isType[*node.FetchSnapshot](message)
+			return isStateReleased || to == faulty || !isType[*peermsg.FetchSnapshot](message)
 		case from != faulty:
 			deliverAfter(500*time.Millisecond, from, to, part)
 		case part.Head != nil:

@@ -7,7 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/log/evidence"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -45,9 +45,9 @@ func (s *twinsScenario) routeMessage(from, to *Replica, payload []byte) [][]byte
 		}
 		switch isCrossing := slices.Contains(s.minority, from) != slices.Contains(s.minority, recipient); {
 		case recipient.Name != to.Name, isCrossing && (from.IsFaulty || recipient.IsFaulty):
-		case slices.Contains(s.twins, recipient) && (isType[*node.Watch](outer) || s.minority == nil && isType[*node.Forward](outer)):
+		case slices.Contains(s.twins, recipient) && (isType[*peermsg.Watch](outer) || s.minority == nil && isType[*peermsg.Forward](outer)):
 			// A twin that proposed outside a partition would end its view before the next one.
-		case s.minority != nil && isType[*node.Cosign](outer):
+		case s.minority != nil && isType[*peermsg.Cosign](outer):
 			// A head would discard its slot before the conflicting votes meet.
 			s.delayed = append(s.delayed, func() { deliverAfter(3 * s.Network.MaxDelay) })
 		case isCrossing:

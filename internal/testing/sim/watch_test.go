@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -14,7 +14,7 @@ func sendExpiringWatch(t *testing.T, origin, watcher *Replica, transportKey sche
 	t.Helper()
 	view, directory := watcher.Node.CommittedView(), origin.process.directory
 	operation := &schema.RenewTransport{Member: origin.Name, TransportKey: transportKey, MaxStateVersion: state.MaxStateVersion}
-	var message node.Watch
+	var message peermsg.Watch
 	var sequence uint64
 	for range 16 {
 		sequence = schema.NextSequence(sequence, view.LogSize())
@@ -22,7 +22,7 @@ func sendExpiringWatch(t *testing.T, origin, watcher *Replica, transportKey sche
 		require(t, err)
 		message.Requests = append(message.Requests, request.Marshal())
 	}
-	watcher.process.inbox.Receive(directory.Self, node.Messages.Marshal(&message))
+	watcher.process.inbox.Receive(directory.Self, peermsg.Messages.Marshal(&message))
 }
 
 // A leader that throttled the watcher for this waste would get its complaint, which is the third.

@@ -1,0 +1,9 @@
+// Package ingress takes a client's request from its arrival at a replica to its answer: admission, fair queues,
+// the window that is forwarded to the leader, and the assembly of the receipt and the certificate.
+//
+// Invariants:
+//   - A call that is accepted and not cancelled gets at most one final reply.
+//   - A request is verified before it is forwarded, and its receipt is under a committed head.
+//   - The backlog is bounded, and each waiter is charged to an account until it is answered.
+//   - Control requests have a queue and a window of their own, so service requests cannot starve them.
+package ingress

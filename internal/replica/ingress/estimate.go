@@ -1,0 +1,89 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
+)
+
+// Until it has been measured, the drain rate is assumed low: a client hedges when an estimate is
+// missed, and a needless hedge costs a threshold signature.
+const (
+	initialDrainRate = 250.0 // requests per second
+	minDrainRate     = 10.0
+	estimateMargin   = 1.5
+)
+
+// A waitEstimator predicts how long a request that arrives now will wait.
+type waitEstimator struct {
+	// latency is the smoothed time from forwarding to the answer.
+	latency time.Duration
+	// drainRate is the smoothed rate of answers while a backlog waits. Zero means unmeasured.
+	drainRate    float64
+	lastProgress time.Duration
+
+	periodStart time.Duration
+	answerCount int
+}
+
+// resume notes that a request has arrived at an idle replica.
+func (e *waitEstimator) resume(now time.Duration) { e.lastProgress = now }
+
+func (e *waitEstimator) observeAnswer(now, forwardedAt time.Duration) {
+	e.latency += (now - forwardedAt - e.latency) / 16
+	e.lastProgress = now
+	e.answerCount++
+}
+
+func (e *waitEstimator) sampleDrainRate(now time.Duration, hasBacklog bool) {
+	if hasBacklog && now > e.periodStart {
+		if e.drainRate == 0 {
+			e.drainRate = initialDrainRate
+		}
+		rate := float64(e.answerCount) / (now - e.periodStart).Seconds()
+		e.drainRate = max(e.drainRate+(rate-e.drainRate)/16, minDrainRate)
+	}
+	e.periodStart, e.answerCount = now, 0
+}
+
+func (e *waitEstimator) estimateWait(now time.Duration, backlog int) time.Duration {
+	if backlog == 0 {
+		return time.Duration(estimateMargin * float64(min(e.latency, 100*time.Millisecond)))
+	}
+	rate := e.drainRate
+	if rate == 0 {
+		rate = initialDrainRate
+	}
+	wait := e.latency + now - e.lastProgress + time.Duration(float64(backlog)/rate*float64(time.Second))
+	return time.Duration(estimateMargin * float64(wait))
+}
+
+// countLoad returns the number of unanswered requests. Like hasBacklog, it omits those that wait behind
+// their own account's waste, since they delay nobody else.
+func (i *Intake) countLoad() int {
+	return max(0, len(i.submissions)-i.unverified.CountWasteful()-i.controlQueue.CountWasteful()-i.queue.CountWasteful())
+}
+
+func (i *Intake) hasBacklog() bool { return i.queue.Len() > i.queue.CountWasteful() }
+
+// IsBusy reports whether background work would delay requests: here, or at the peers for which this
+// replica signs. A backlog ends with a full window, about two seconds after its queue is empty.
+func (i *Intake) IsBusy() bool {
+	return i.hasBacklog() || i.EstimateWait() >= protocol.MinReportedWait
+}
+
+// isLoadLight reports whether few requests are unanswered here or in proposals. Unlike isBusy, it
+// does not take a short stall for load.
+func (i *Intake) isLoadLight() bool {
+	return i.countLoad()+i.Executor.CountProposed() < lightLoadRequests
+}
+
+// EstimateWait is what clients are told. All replicas share the signing, so in a busy cluster one
+// with a short queue has no capacity to spare, and must not attract hedges.
+func (i *Intake) EstimateWait() time.Duration {
+	return max(i.EstimateOwnWait(), i.Peers.GetCommonWait())
+}
+
+func (i *Intake) EstimateOwnWait() time.Duration {
+	return i.estimator.estimateWait(i.Scheduler.Now(), i.countLoad())
+}

@@ -1,0 +1,131 @@
+package ingress
+
+import (
+	"slices"
+
+	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/crypto/issuer"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/ordering"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/schema"
+)
+
+// The window is the part of the intake's backlog that has been forwarded to the leader and not yet answered.
+const (
+	// maxUnexecuted is the part of the window that may await execution. Slots execute in order, so
+	// a control operation cannot overtake it as it overtakes the part that awaits signatures.
+	maxUnexecuted = 512
+	// maxControlInFlight leaves part of the watch quota for the replica's own requests.
+	maxControlInFlight = peermsg.MaxWatchedPerPeer / 2
+)
+
+// fillWindow fills the windows from the queues.
+func (i *Intake) fillWindow() {
+	for len(i.control) < maxControlInFlight {
+		s := popSubmission(&i.controlQueue)
+		if s == nil {
+			break
+		}
+		i.moveToWindow(s)
+	}
+	first := len(i.forwarded)
+	for i.windowRequests < i.windowLimit.Get() && i.windowBytes < admission.WindowBytes && len(i.forwarded) < maxUnexecuted {
+		s := popSubmission(&i.queue)
+		if s == nil {
+			break
+		}
+		i.moveToWindow(s)
+	}
+	i.forwardAdded(i.forwarded[first:])
+	i.completion.flush()
+}
+
+// moveToWindow moves a submission from its queue into its window.
+func (i *Intake) moveToWindow(s *submission) {
+	if !slices.ContainsFunc(s.waiters, func(w waiter) bool { return w.client == nil || w.client.awaited[w.callID] }) {
+		i.finishSubmission(s, &protocol.Refused{Refusal: *schema.Refuse(schema.Unavailable, "the call was cancelled")})
+		return
+	}
+	s.inWindow, s.forwardedAt = true, i.Scheduler.Now()
+	i.windowRequests++
+	i.windowBytes += len(s.Encoded)
+	switch index, logged := i.Executor.GetView().FindRequest(&s.Verified); {
+	case logged:
+		s.isReplay = true
+		i.completion.addExecuted(s, index)
+	case s.IsControl():
+		i.control = append(i.control, s)
+		i.sendToLeader([]*submission{s}, true)
+	default:
+		i.forwarded = append(i.forwarded, s)
+	}
+}
+
+func (i *Intake) ObserveProposal(batch *ordering.Batch) {
+	var positions []int
+	for position, digest := range batch.Digests {
+		if s := i.submissions[digest]; s != nil && s.inWindow && s.slot == 0 {
+			s.slot = batch.Slot
+			if !s.IsControl() && !s.executed && s.isCertificate() {
+				positions = append(positions, position)
+			}
+		}
+	}
+	// A signer that is asked early computes the group commitment, at twice the cost of checking it.
+	if len(positions) > 0 && !i.IsBusy() {
+		i.signEarly(batch, positions)
+	}
+}
+
+// signEarly asks for the signatures of the certificates at positions in a proposal, and of its
+// head, at the indexes that they get if the pipeline is decided and every request is accepted.
+func (i *Intake) signEarly(batch *ordering.Batch, positions []int) {
+	firstIndex, predictable := i.Executor.PredictFirstIndex(batch.Slot)
+	if !predictable {
+		return
+	}
+	targets := []issuer.Target{{Kind: issuer.Head, Index: firstIndex + int64(len(batch.Digests)) + 1}}
+	for _, position := range positions {
+		targets = append(targets, issuer.Target{Kind: issuer.Certificate, Index: firstIndex + int64(position)})
+	}
+	i.Signer.SignEarly(targets)
+}
+
+// ObserveExecution takes the outcomes of a batch whose requests have the given digests.
+func (i *Intake) ObserveExecution(batch *ledger.Batch, digests []schema.Hash) {
+	for j, digest := range digests {
+		s := i.submissions[digest]
+		if s == nil || !s.inWindow || s.executed {
+			continue
+		}
+		if outcome := batch.Outcomes[j]; outcome.Refusal != nil {
+			i.finishSubmission(s, &protocol.Refused{Refusal: *outcome.Refusal})
+		} else {
+			i.completion.addExecuted(s, outcome.Index)
+		}
+	}
+	i.removeExecuted()
+	i.completion.flushWithHead(batch.Tree.Size)
+}
+
+// ObserveCommit continues the executed requests that head covers.
+func (i *Intake) ObserveCommit(head *schema.Head) { i.completion.observeCommit(head) }
+
+// ObserveReplay finds the window's requests in entries that were fetched and not executed here.
+func (i *Intake) ObserveReplay() {
+	for _, s := range slices.Concat(i.forwarded, i.control) {
+		if index, logged := i.Executor.GetView().FindRequest(&s.Verified); logged {
+			i.completion.addExecuted(s, index)
+		}
+	}
+	i.removeExecuted()
+	i.completion.flush()
+}
+
+func (i *Intake) removeExecuted() {
+	isExecuted := func(s *submission) bool { return s.executed || !s.inWindow }
+	i.forwarded, i.control = slices.DeleteFunc(i.forwarded, isExecuted), slices.DeleteFunc(i.control, isExecuted)
+	i.forwarding.Request(i.Scheduler, i.fillWindow)
+}

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/replica/peers"
+	"github.com/lomafreight/septet/schema"
+)
+
+// Receive handles a payload from an authenticated peer.
+func (n *Node) Receive(from schema.MemberID, payload []byte) {
+	sender := n.peers.Find(from)
+	if sender == nil || n.failed || n.peers.IsMuted(sender) {
+		return
+	}
+	message, err := peermsg.Messages.Unmarshal(payload)
+	if err == nil {
+		err = n.dispatchMessage(sender, message)
+	}
+	n.peers.ReportFault(sender.ID, err)
+}
+
+func (n *Node) dispatchMessage(from *peers.Peer, message peermsg.Message) error {
+	switch message := message.(type) {
+	case *peermsg.Hello:
+		n.answerHello(from, message)
+	case *peermsg.HelloReply:
+		return n.startup.receiveHelloReply(from, message)
+	case *peermsg.Announce:
+		n.receiveAnnounce(from, message)
+	case *peermsg.HeadUpdate:
+		return peers.IgnoreUnknownEpoch(n.receiveHeadUpdate(message))
+	case *peermsg.Published:
+		n.publisher.ReceivePublished(from.ID, &message.Head)
+	case *peermsg.Cosign:
+		n.committer.ReceiveCosign(from, message)
+	case *peermsg.Forward:
+		n.proposer.ReceiveForward(from.ID, message)
+	case *peermsg.Watch:
+		n.proposer.ReceiveWatch(from.ID, message)
+	case *peermsg.Consensus:
+		return n.consensus.Receive(from.ID, message.Payload)
+	case *peermsg.Signing:
+		return n.signer.Receive(from.ID, message.Payload)
+	case *peermsg.Freshness:
+		return n.names.Receive(from.ID, message.Payload)
+	case *peermsg.FetchEvidence:
+		n.evidence.ServeFile(from, message)
+	case *peermsg.Evidence:
+		n.evidence.ReceiveFile(from, message)
+	case *peermsg.Recoveries:
+		return n.adminRecovery.receiveRecords(from, message)
+	case *peermsg.FetchPrefix:
+		n.branchCheck.ServePrefix(from, message)
+	case *peermsg.Prefix:
+		return n.branchCheck.ReceivePrefix(from, message)
+	case *peermsg.Fragment:
+		reply, err := from.AddFragment(message)
+		if reply == nil {
+			return err
+		}
+		return n.dispatchMessage(from, reply)
+	default:
+		return n.syncer.Receive(from.ID, message)
+	}
+	return nil
+}
+
+// SetChannel reports a change of the connection to a peer.
+func (n *Node) SetChannel(id schema.MemberID, channel protocol.Channel) {
+	changed := n.peers.Find(id)
+	if changed == nil || n.failed {
+		return
+	}
+	wasDown := changed.Channel == protocol.ChannelDown
+	changed.SetChannel(channel)
+	n.signer.SetPeerConnected(id, channel != protocol.ChannelDown)
+	switch {
+	case channel == protocol.ChannelDown:
+		n.consensus.ReportPeerDown(id)
+	case wasDown:
+		n.startup.sendHello(changed)
+		n.announceTo(id)
+	}
+}

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/replica/ordering"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+// This file routes the events that concern several components, in the order of a batch's life.
+
+func (n *Node) handleVerified(sender schema.MemberID, isAccepted bool) {
+	if !isAccepted {
+		n.proposer.ReportInvalidRequest(sender)
+	}
+	n.consensus.RetryProposals()
+}
+
+func (n *Node) handleDecided(batch *ordering.Batch) {
+	n.proposer.ObserveDecision(batch)
+	n.intake.ObserveDecision(batch)
+}
+
+func (n *Node) handleExecuted(batch *ordering.Batch, executed *ledger.Batch) {
+	n.consensus.ObserveExecution(batch, executed)
+	n.proposer.ChargeWaste(batch, executed.Outcomes)
+	n.intake.ObserveExecution(executed, batch.Digests)
+}
+
+func (n *Node) handleAppended(batches []*ledger.Batch) {
+	n.proposer.ObserveExecution(n.executor.GetSlot())
+	n.signer.RecordRevocationLists(batches)
+	n.committer.AddBatches(batches)
+	n.signer.ObserveAppend()
+}
+
+// handleProgress runs whenever the replica may have become able to fetch or to vote.
+func (n *Node) handleProgress() {
+	n.syncer.ContinueCatchUp()
+	n.consensus.Reconcile()
+}
+
+func (n *Node) handleTarget(target *schema.Head) {
+	n.consensus.SetCheckpoint(target)
+	n.syncer.ContinueCatchUp()
+}
+
+func (n *Node) handleTargetDropped(boundary *schema.Head) {
+	n.syncer.ReplaceGoal(boundary)
+	n.startup.limitRequiredSize(boundary.Size)
+}
+
+// handleCommit makes the link of a boundary durable before any client sees its head.
+func (n *Node) handleCommit(head *schema.Head, views []*state.View) {
+	n.syncer.ObserveCommit(views)
+	n.executor.ObserveCommit(head.Seal.Slot)
+	n.publisher.ObserveCommit(head)
+	if view := n.committer.GetView(); view.EndsEpoch() {
+		err := n.extendChain([]schema.EpochLink{{Boundary: *head, Next: *view.Membership()}})
+		if n.stopOnError(err) {
+			return
+		}
+	}
+	n.proposer.ObserveCommit(&head.Seal)
+	n.names.SetHead(head, n.committer.GetView().Names())
+	n.revocations.SignCommitted()
+	n.intake.ObserveCommit(head)
+	n.renewer.RequestRun()
+}

@@ -1,0 +1,137 @@
+package node
+
+import (
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/replica/commit"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/ingress"
+	"github.com/lomafreight/septet/internal/replica/ordering"
+	"github.com/lomafreight/septet/internal/replica/peers"
+	"github.com/lomafreight/septet/internal/replica/renewal"
+	"github.com/lomafreight/septet/internal/replica/signing"
+	"github.com/lomafreight/septet/internal/replica/statesync"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// wireComponents gives each component its inputs. The components are fields of the Node, so one can
+// be named here before it is initialized. None calls another until Start.
+func (n *Node) wireComponents(stored *ledger.Stored, votes ordering.StoredVotes) error {
+	shared := env.Env{
+		Name: n.config.Name, Scheduler: n.scheduler, Logger: n.logger, Random: n.config.Random, Ledger: n.ledger,
+		GetChain: n.Chain, StopOnError: n.stopOnError, IsStopped: func() bool { return n.failed },
+	}
+	n.wireLifecycle(shared)
+	n.wireOrdering(shared, stored, votes)
+	n.wireCommit(shared, stored)
+	n.wireSigning(shared, stored)
+	return n.wireStorage(shared, stored)
+}
+
+func (n *Node) wireLifecycle(shared env.Env) {
+	n.peers.Init(peers.Config{
+		Env: shared, Keys: n.keys, Executor: &n.executor, Committer: &n.committer,
+		MayVote: n.mayVote, IsStarted: n.startup.isComplete,
+		Network: n.config.Network, PeerHints: n.config.PeerHints, GetCredentials: n.renewer.GetCredentials,
+		OnUpdate: n.signer.Reconcile,
+	})
+	n.startup = startup{
+		Env: shared, keys: n.keys, peers: &n.peers, executor: &n.executor, consensus: &n.consensus, committer: &n.committer,
+		receiveHeadUpdate: n.receiveHeadUpdate, markLearner: n.markLearner, onHeard: n.handleProgress,
+	}
+	n.adminRecovery = adminRecovery{
+		Env: shared, keys: n.keys, peers: &n.peers, executor: &n.executor, consensus: &n.consensus, committer: &n.committer,
+		replaceChain: func(chain *verify.Chain) { n.chain = chain },
+		isStarted:    n.startup.isComplete, extendChain: n.extendChain, stopOnDroppedBranch: n.branchCheck.StopOnDroppedBranch,
+	}
+	n.adminRecovery.openStore(n.config.DataDirectory)
+	n.renewer.Init(renewal.Config{
+		Env: shared, Keys: n.keys, Peers: &n.peers, Intake: &n.intake, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
+		IsStarted: n.startup.isComplete, MayAdvanceCeremony: n.mayAdvanceCeremony,
+		OnRenewed: n.peers.Update,
+	})
+}
+
+func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes ordering.StoredVotes) {
+	n.intake.Init(ingress.Config{
+		Env: shared, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
+		CheckQuorum: n.checkQuorum, CheckServing: n.checkServing,
+	})
+	n.proposer.Init(ordering.ProposerConfig{
+		Env: shared, Peers: &n.peers, Intake: &n.intake, Consensus: &n.consensus, Executor: &n.executor, Committer: &n.committer,
+	})
+	n.consensus.Init(ordering.ConsensusConfig{
+		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer,
+		IsRecovering: n.adminRecovery.isRecovering, MayVote: n.mayVote,
+		KeyDirectory: n.config.KeyDirectory, ListSurvivors: n.adminRecovery.listSurvivors,
+		OnCoreStarted: n.committer.CosignPending, OnAccepted: n.intake.ObserveProposal, OnEquivocation: n.evidence.SaveEquivocation,
+	}, votes)
+	n.executor.Init(ordering.ExecutorConfig{
+		Env: shared, FindAdmitted: n.intake.FindAdmitted,
+		OnVerified: n.handleVerified, OnDecided: n.handleDecided, OnPeersChanged: n.peers.Update,
+		OnExecuted: n.handleExecuted, OnAppended: n.handleAppended, OnJobFinished: n.handleProgress,
+	}, stored)
+}
+
+func (n *Node) wireCommit(shared env.Env, stored *ledger.Stored) {
+	n.committer.Init(commit.Config{
+		Env: shared, Keys: n.keys, Peers: &n.peers, Executor: &n.executor,
+		MayVote:        n.mayVote,
+		GetCatchUpGoal: n.syncer.GetGoal, OnTarget: n.handleTarget, OnCommit: n.handleCommit,
+	}, stored)
+	n.publisher.Init(commit.PublisherConfig{
+		Env: shared, Peers: &n.peers, Committer: &n.committer, Signer: &n.signer,
+		HasQuorum: n.hasQuorum,
+	}, stored)
+	n.branchCheck.Init(commit.BranchConfig{
+		Env: shared, Peers: &n.peers, Executor: &n.executor, Committer: &n.committer,
+		MayHaveDropped: n.adminRecovery.store.MayHaveDropped, OnTargetDropped: n.handleTargetDropped,
+	})
+}
+
+func (n *Node) wireSigning(shared env.Env, stored *ledger.Stored) {
+	n.signer.Init(signing.Config{
+		Env: shared, Keys: n.keys, Peers: &n.peers, Executor: &n.executor, Committer: &n.committer,
+		IsBusy: n.intake.IsBusy, OnHeadSigned: n.publisher.ObserveSigned,
+	})
+	n.signer.RecordRevocationLists(stored.Batches)
+	n.revocations.Init(signing.RevocationConfig{
+		Env: shared, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
+		MayVote: n.mayVote, HasQuorum: n.hasQuorum,
+	})
+}
+
+func (n *Node) wireStorage(shared env.Env, stored *ledger.Stored) error {
+	n.syncer.Init(statesync.Config{
+		Env: shared, Peers: &n.peers, GetProgress: n.getProgress, AppendFetched: n.appendFetched,
+		GetCommitted: func() (*schema.Head, *state.View) { return n.committer.GetHead(), n.committer.GetView() },
+		IsBusy:       n.intake.IsBusy, OnScrubPass: n.diskMaintenance.scrubSmallFiles,
+		IsCongested: func() bool { return n.config.Network.IsCongested() }, // Open needs no Network
+	}, stored)
+	n.diskMaintenance = diskMaintenance{
+		Env: shared, keys: n.keys, isBusy: n.intake.IsBusy, executor: &n.executor, consensus: &n.consensus,
+		committer: &n.committer, publisher: &n.publisher, evidence: &n.evidence,
+		savedHead: stored.Head, savedPublished: stored.Published,
+	}
+	return n.evidence.Open(commit.EvidenceConfig{
+		Env: shared, Peers: &n.peers, Committer: &n.committer,
+		EnqueueReply: n.syncer.EnqueueReply, ExplainsCosignatures: n.adminRecovery.store.ExplainsCosignatures,
+	}, n.config.DataDirectory)
+}
+
+func (n *Node) getProgress() statesync.Progress {
+	return statesync.Progress{
+		Size: n.executor.GetSize(), Target: n.committer.GetTarget(),
+		MayAppend: n.startup.mayFetch() && !n.executor.IsBusy(), IsNextSlotDecided: n.executor.IsNextSlotDecided(),
+	}
+}
+
+func (n *Node) appendFetched(job func() ([]*ledger.Batch, error), done func(hasAppended bool)) {
+	n.executor.ModifyLedger(job, func(batches []*ledger.Batch) {
+		done(len(batches) > 0)
+		if len(batches) > 0 {
+			n.intake.ObserveReplay()
+		}
+	})
+}

@@ -1,0 +1,392 @@
+package ordering
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wal"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// pipelineDepth bounds the leader's proposals above the committed head.
+	pipelineDepth = 16
+	// compactionThreshold is the WAL size above which it is rewritten.
+	compactionThreshold = 32 << 20
+	// maxEarlyBytes bounds what is kept of one peer's messages for the next epoch.
+	maxEarlyBytes = 2 << 20
+)
+
+// ConsensusConfig holds the inputs of a Consensus.
+type ConsensusConfig struct {
+	env.Env
+	Keys  *keystore.Store
+	Peers interface {
+		GetSelf() schema.MemberID
+		ReportFault(id schema.MemberID, err error)
+		Send(to schema.MemberID, message peermsg.Message)
+	}
+	Proposer interface {
+		ObserveView()
+		ReportLeaderFault(member schema.MemberID, reason string)
+		RequestProposal()
+	}
+	Executor  *Executor
+	Committer interface {
+		FindPendingSlot(slot uint64) (start int64, head *schema.Head)
+		GetTarget() *schema.Head
+		LearnHead(head *schema.Head)
+	}
+	// IsRecovering reports whether an admin recovery has resumed the current epoch.
+	IsRecovering func() bool
+	// MayVote reports whether the replica may sign votes and cosignatures.
+	MayVote func() bool
+	// KeyDirectory holds the view mark.
+	KeyDirectory disk.FS
+	// ListSurvivors returns the members whose votes a pending admin recovery requires.
+	ListSurvivors func() []schema.MemberID
+	// OnCoreStarted is called when the replica starts to vote in an epoch.
+	OnCoreStarted func()
+	// OnAccepted takes each proposal that the core has accepted. It may never be decided.
+	OnAccepted     func(*Batch)
+	OnEquivocation func(*pbft.Equivocation)
+}
+
+// The Consensus drives the pbft.Core of the current epoch and its WAL.
+type Consensus struct {
+	ConsensusConfig
+	// core is nil while the replica does not vote, and idleRecords is then the WAL's content.
+	core        *pbft.Core
+	idleRecords [][]byte
+	epoch       uint64
+	drain       sched.DeferredCall
+	// leaderOrder is the Config.Members of epoch.
+	leaderOrder []pbft.Member
+	// boundaryTerm is the term that decided the last boundary which this process executed.
+	boundaryTerm term
+
+	wal             *wal.Log
+	unwritten       [][]byte
+	unwrittenSerial uint64
+	unwrittenView   keystore.ViewMark
+	writing         bool
+	writeStartedAt  time.Duration
+	// viewMark is in the key directory, or is written ahead of the records that are being written.
+	viewMark keystore.ViewMark
+
+	// early holds messages that overtook the boundary head of their epoch.
+	early      []earlyMessage
+	earlyBytes map[schema.MemberID]int
+}
+
+type earlyMessage struct {
+	from    schema.MemberID
+	payload []byte
+}
+
+// StoredVotes is the durable state of a Consensus.
+type StoredVotes struct {
+	WAL      *wal.Log
+	Records  [][]byte
+	ViewMark keystore.ViewMark
+}
+
+// Init takes ownership of the WAL. The first Reconcile that may vote starts the core.
+func (c *Consensus) Init(config ConsensusConfig, votes StoredVotes) {
+	c.ConsensusConfig, c.wal, c.idleRecords, c.viewMark = config, votes.WAL, votes.Records, votes.ViewMark
+}
+
+// Close closes the WAL.
+func (c *Consensus) Close() error { return c.wal.Close() }
+
+// Reconcile stops a core that must no longer vote, and starts one that may.
+func (c *Consensus) Reconcile() {
+	if c.core != nil && (c.epoch != c.GetChain().Epoch() || !c.MayVote()) {
+		c.handleReady()
+		c.core, c.idleRecords = nil, c.core.CompactRecords()
+		c.Proposer.ObserveView()
+	}
+	// The state is one epoch ahead while its boundary is executed and not committed. The core must
+	// run then too: after a restart, other members may need its votes to decide that batch again.
+	if c.core == nil && !c.writing && c.MayVote() && c.Executor.GetView().Membership().Epoch >= c.GetChain().Epoch() {
+		c.startCore()
+	}
+}
+
+func (c *Consensus) startCore() {
+	c.epoch = c.GetChain().Epoch()
+	config := pbft.Config{
+		Genesis: c.GetChain().GenesisHash(), Epoch: c.epoch, Self: c.Peers.GetSelf(), Signer: pbft.Ed25519{Key: c.Keys.Signing},
+		ValidateProposal: c.validateProposal, VerifyCheckpoint: c.verifyCheckpoint, Window: pipelineDepth,
+		HasLostVotes: c.Keys.Learner != nil, // an admin recovery lets it vote
+		LastLostView: c.viewMark.GetView(c.epoch),
+	}
+	members := c.GetChain().Latest().Members
+	if boundary := ledger.GetLastBoundary(c.GetChain()); boundary != nil {
+		// The leader carries across the boundary. If it has left, the next ID takes over.
+		config.StartSlot = boundary.Seal.Slot
+		first := max(0, slices.IndexFunc(members, func(m schema.Member) bool { return m.ID >= boundary.Seal.Proposer }))
+		members = slices.Concat(members[first:], members[:first])
+	}
+	for _, member := range members {
+		config.Members = append(config.Members, pbft.Member{ID: member.ID, Key: member.SigningKey})
+	}
+	if c.boundaryTerm.epoch+1 == c.epoch {
+		// A boundary that was carried over must not reinstate its proposer. See journal/leaders-across-epochs.md.
+		config.FirstView = uint64(max(0, slices.IndexFunc(members, func(m schema.Member) bool { return m.ID == c.boundaryTerm.leader })))
+	}
+	core, err := pbft.New(config, c.idleRecords)
+	if c.StopOnError(err) {
+		return
+	}
+	c.core, c.idleRecords, c.leaderOrder = core, nil, config.Members
+	c.RequireSurvivors()
+	core.Tick(c.Scheduler.Now())
+	c.SetCheckpoint(c.Committer.GetTarget())
+
+	early := c.early
+	c.early, c.earlyBytes = nil, nil
+	for _, message := range early {
+		c.Peers.ReportFault(message.from, c.Receive(message.from, message.payload))
+	}
+	c.OnCoreStarted()
+	c.requestDrain()
+}
+
+// validateProposal checks all that a backup checks before it votes. It refuses a proposal while its
+// requests are being verified. What depends on the state is checked at execution.
+func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch) error {
+	batch := c.Executor.prepareBatch(proposal, leader)
+	if batch.err != nil {
+		return batch.err
+	}
+	executed, err := c.buildReproposal(proposal.Slot)
+	if err != nil {
+		return err
+	}
+	if executed != nil && pbft.HashPayload(executed) != proposal.Digest {
+		return fmt.Errorf("batch differs from the one that this member has executed in slot %d", proposal.Slot)
+	}
+	// A batch that is proposed again after a recovery keeps its proposer and its time.
+	isRecovering := c.IsRecovering()
+	if batch.proposer != leader && !isRecovering {
+		return fmt.Errorf("batch names proposer %d, expected %d", batch.proposer, leader)
+	}
+	maxSkew := c.Executor.GetView().Parameters().MaxClockSkew
+	skew := batch.time.Time().Sub(c.Scheduler.WallTime())
+	if !isRecovering {
+		skew = skew.Abs()
+	}
+	if skew > maxSkew {
+		return fmt.Errorf("batch time differs from the local clock by %v, expected at most %v", skew, maxSkew)
+	}
+	return nil
+}
+
+// RetryProposals lets the core prepare the proposals whose verification has ended.
+func (c *Consensus) RetryProposals() {
+	if c.core != nil {
+		c.core.RetryProposals()
+		c.requestDrain()
+	}
+}
+
+func (c *Consensus) verifyCheckpoint(proof []byte) (uint64, error) {
+	var head schema.Head
+	if err := wire.Unmarshal(proof, &head); err != nil {
+		return 0, err
+	}
+	if head.Seal.Epoch != c.epoch {
+		return 0, fmt.Errorf("checkpoint is of epoch %d, expected %d", head.Seal.Epoch, c.epoch)
+	}
+	return head.Seal.Slot, c.GetChain().VerifyHead(&head)
+}
+
+// SetCheckpoint makes a verified head, which may be nil, the core's stable checkpoint.
+func (c *Consensus) SetCheckpoint(head *schema.Head) {
+	if c.core != nil && head != nil && head.Seal.Epoch == c.epoch {
+		c.StopOnError(c.core.SetCheckpoint(pbft.Checkpoint{Slot: head.Seal.Slot, Proof: wire.Marshal(head)}))
+		c.requestDrain()
+	}
+}
+
+func (c *Consensus) Receive(from schema.MemberID, payload []byte) error {
+	epoch, _ := pbft.PeekEpoch(payload)
+	if c.core != nil && epoch == c.epoch {
+		if c.GetChain().Latest().ByID(from) == nil {
+			return nil
+		}
+		c.requestDrain()
+		c.core.Tick(c.Scheduler.Now()) // round trips are measured on this clock
+		err := c.core.Step(from, payload)
+		if err != nil {
+			// The core ignores the sender for a while, which delays its proposals.
+			c.Proposer.ReportLeaderFault(from, "it sends invalid messages")
+		}
+		return err
+	}
+	if c.MayVote() && epoch == c.epoch+1 && c.earlyBytes[from]+len(payload) <= maxEarlyBytes {
+		if c.earlyBytes == nil {
+			c.earlyBytes = map[schema.MemberID]int{}
+		}
+		c.earlyBytes[from] += len(payload)
+		c.early = append(c.early, earlyMessage{from, payload})
+	}
+	return nil
+}
+
+func (c *Consensus) Tick() {
+	if c.core != nil {
+		c.core.Tick(c.Scheduler.Now())
+		c.handleReady()
+	}
+}
+
+func (c *Consensus) ReportPeerDown(id schema.MemberID) {
+	if c.core != nil {
+		c.core.ReportPeerDown(id)
+	}
+}
+
+func (c *Consensus) requestDrain() { c.drain.Request(c.Scheduler, c.handleReady) }
+
+func (c *Consensus) handleReady() {
+	if c.core == nil {
+		return
+	}
+	ready := c.core.TakeReady()
+	for _, message := range ready.Messages {
+		c.Peers.Send(message.To, &peermsg.Consensus{Payload: message.Data})
+	}
+	if len(ready.Records) > 0 {
+		c.unwritten, c.unwrittenSerial = append(c.unwritten, ready.Records...), ready.Serial
+		c.unwrittenView = keystore.ViewMark{Epoch: c.epoch, View: c.core.View()}
+		c.writeRecords()
+	}
+	c.Proposer.ObserveView()
+	for _, proposal := range ready.Accepted {
+		c.OnAccepted(c.Executor.prepareBatch(proposal, decidedSender))
+	}
+	for _, decision := range ready.Decisions {
+		leader := c.leaderOrder[decision.View%uint64(len(c.leaderOrder))]
+		c.Executor.enqueueDecision(term{c.epoch, decision.View, leader.ID}, decision)
+	}
+	for i := range ready.Equivocations {
+		c.OnEquivocation(&ready.Equivocations[i])
+	}
+	if ready.Checkpoint != nil {
+		// Deferred, because a boundary head would replace the core that is being drained.
+		c.Scheduler.After(0, func() {
+			head := new(schema.Head)
+			if !c.StopOnError(wire.Unmarshal(ready.Checkpoint.Proof, head)) {
+				c.Committer.LearnHead(head)
+			}
+		})
+	}
+	c.Proposer.RequestProposal()
+}
+
+// writeRecords makes all unwritten records durable with one fsync. The core holds back the votes
+// that depend on them until MarkDurable.
+func (c *Consensus) writeRecords() {
+	if c.writing || len(c.unwritten) == 0 {
+		return
+	}
+	records, serial := c.unwritten, c.unwrittenSerial
+	write := func() error { return c.wal.Append(records...) }
+	if c.wal.Size() > compactionThreshold {
+		compacted := c.GetRecords()
+		write = func() error { return c.wal.Rewrite(compacted) }
+	}
+	if !c.viewMark.Covers(c.unwrittenView) {
+		c.viewMark, write = c.unwrittenView, c.prependViewMark(c.unwrittenView, write)
+	}
+	c.unwritten, c.writing = nil, true
+	c.writeStartedAt = c.Scheduler.Now()
+	var err error
+	c.Scheduler.Go(sched.Urgent, func() { err = write() }, func() {
+		if c.StopOnError(err) {
+			return
+		}
+		c.writing = false
+		if c.core != nil {
+			c.core.MarkDurable(serial)
+			c.handleReady()
+		}
+		c.writeRecords()
+		c.Reconcile()
+	})
+}
+
+// prependViewMark returns a job that stores mark before it runs writeWAL. The key directory outlives
+// the WAL, so the mark tells a recovered member in which views it may have voted.
+func (c *Consensus) prependViewMark(mark keystore.ViewMark, writeWAL func() error) func() error {
+	return func() error {
+		if err := keystore.WriteViewMark(c.KeyDirectory, mark); err != nil {
+			return err
+		}
+		return writeWAL()
+	}
+}
+
+// GetRecords returns records that are equivalent to the whole WAL, unwritten ones included.
+func (c *Consensus) GetRecords() [][]byte {
+	if c.core == nil {
+		return c.idleRecords
+	}
+	return c.core.CompactRecords()
+}
+
+func (c *Consensus) GetNewestVote(member schema.MemberID) []byte {
+	if c.core == nil {
+		return nil
+	}
+	return c.core.NewestVote(member)
+}
+
+// getWriteDuration returns how long the current write of the WAL has taken, or zero.
+func (c *Consensus) getWriteDuration() time.Duration {
+	if !c.writing {
+		return 0
+	}
+	return c.Scheduler.Now() - c.writeStartedAt
+}
+
+// ObserveExecution records the term that has decided an epoch's boundary.
+func (c *Consensus) ObserveExecution(batch *Batch, executed *ledger.Batch) {
+	if executed.View.EndsEpoch() {
+		c.boundaryTerm = batch.term
+	}
+}
+
+// RequireSurvivors passes the result of ListSurvivors to the core.
+func (c *Consensus) RequireSurvivors() {
+	if c.core != nil {
+		c.core.RequireSurvivors(c.ListSurvivors())
+	}
+}
+
+// GetRoundTrip returns the measured round trip time to member, or zero.
+func (c *Consensus) GetRoundTrip(member schema.MemberID) (roundTrip time.Duration) {
+	if c.core != nil {
+		roundTrip, _ = c.core.RoundTripTime(member)
+	}
+	return roundTrip
+}
+
+// ScrubViewMark restores the stored view mark from memory, unless a write may be replacing it.
+func (c *Consensus) ScrubViewMark() error {
+	if c.writing {
+		return nil
+	}
+	return c.Ledger.RunScrub("view in the key directory", func() (bool, error) { return keystore.ScrubViewMark(c.KeyDirectory, c.viewMark) })
+}

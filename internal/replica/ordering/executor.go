@@ -1,0 +1,318 @@
+package ordering
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lomafreight/septet/internal/base/histogram"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// VerificationChunk is the number of requests whose signatures one job checks as a batch.
+	VerificationChunk = 512
+	// maxPreparedBatches bounds the batches that await a decision or execution. A replica that is
+	// further behind fetches the committed entries instead.
+	maxPreparedBatches = 2 * pbft.SlotCapacity
+)
+
+// ExecutorConfig holds the inputs of an Executor.
+type ExecutorConfig struct {
+	env.Env
+	// FindAdmitted returns the verified request with digest that a client has submitted here, or nil.
+	FindAdmitted func(digest schema.Hash) *Request
+	// OnVerified is called when the requests of a proposal by sender have been checked off the loop.
+	OnVerified func(sender schema.MemberID, isAccepted bool)
+	// OnDecided takes each decision that is not executed yet.
+	OnDecided func(*Batch)
+
+	// The remaining events follow a job on the ledger, in this order, once its batches are durable.
+
+	// OnPeersChanged is called if members or transport certificates have changed.
+	OnPeersChanged func()
+	// OnExecuted takes each decided batch with its result.
+	OnExecuted func(*Batch, *ledger.Batch)
+	// OnAppended takes all batches of the job, whether decided here or fetched.
+	OnAppended func([]*ledger.Batch)
+	// OnJobFinished is called after the next execution, if one is ready, has started.
+	OnJobFinished func()
+}
+
+// The Executor applies decided batches to the ledger, in order and off the loop.
+type Executor struct {
+	ExecutorConfig
+	// view and tree describe the durable log. Signers read view from other goroutines.
+	view atomic.Pointer[state.View]
+	tree schema.Tree
+	// busy is set while a job owns the ledger.
+	busy bool
+	// prepared holds proposals and decisions in the order of their arrival.
+	prepared    []*Batch
+	commitTimer commitTimer
+	verifier    *verifier
+	cache       requestCache
+
+	batchCount      uint64
+	commitDurations histogram.Histogram
+}
+
+var errVerifying = errors.New("the batch's requests are being verified")
+
+// A Batch is a proposal whose requests are verified once, for the vote and for execution.
+type Batch struct {
+	Slot     uint64
+	digest   schema.Hash
+	proposer schema.MemberID
+	time     schema.Timestamp
+	requests []*Request
+	Digests  []schema.Hash // of each request's encoding
+	// err is errVerifying or errInvalidRequest until every request has its result.
+	err     error
+	decided bool
+	// term is that of the decision.
+	term
+}
+
+func (b *Batch) buildDecision() ledger.Decision {
+	decision := ledger.Decision{Proposer: b.proposer, Time: b.time, Requests: make([]state.VerifiedRequest, len(b.requests))}
+	for i, r := range b.requests {
+		decision.Requests[i] = r.Verified
+	}
+	return decision
+}
+
+// Init resumes after the last stored batch.
+func (e *Executor) Init(config ExecutorConfig, stored *ledger.Stored) {
+	e.ExecutorConfig = config
+	last := stored.Batches[len(stored.Batches)-1]
+	e.view.Store(last.View)
+	e.tree = last.Tree
+	e.verifier = newVerifier(e.Scheduler, e.GetChain().GenesisHash())
+}
+
+// GetSize returns the size of the durable log.
+func (e *Executor) GetSize() int64 { return e.tree.Size }
+
+// GetTree returns the tree of the durable log.
+func (e *Executor) GetTree() schema.Tree { return e.tree }
+
+// IsBusy reports whether a job owns the ledger.
+func (e *Executor) IsBusy() bool { return e.busy }
+
+// CountBatches returns the number of decisions that this process has executed.
+func (e *Executor) CountBatches() uint64 { return e.batchCount }
+
+// GetCommitDurations returns the times from the arrival of proposals to their committed heads.
+func (e *Executor) GetCommitDurations() histogram.Histogram { return e.commitDurations }
+
+func (e *Executor) GetView() *state.View { return e.view.Load() }
+
+func (e *Executor) GetSlot() uint64 { return e.GetView().Seal().Slot }
+
+// GetSharingID returns 0 before the first key generation.
+func (e *Executor) GetSharingID() uint64 {
+	if sharing := e.GetView().Sharing(); sharing != nil {
+		return sharing.ID
+	}
+	return 0
+}
+
+func (e *Executor) IsLogged(r *Request) bool {
+	_, isLogged := e.GetView().FindRequest(&r.Verified)
+	return isLogged
+}
+
+// IsEncodingLogged is IsLogged for a request that has not been verified.
+func (e *Executor) IsEncodingLogged(encoded []byte) bool {
+	parsed, err := schema.ParseRequest(encoded)
+	if err != nil {
+		return false
+	}
+	_, found := e.GetView().FindRequest(&state.VerifiedRequest{Request: parsed, ID: parsed.ID(e.GetChain().GenesisHash())})
+	return found
+}
+
+// findVerified returns the request with digest if it is known to pass the stateless checks, or nil.
+func (e *Executor) findVerified(digest schema.Hash) *Request {
+	if own := e.FindAdmitted(digest); own != nil {
+		return own
+	}
+	return e.cache.findRequest(digest)
+}
+
+// prepareBatch returns the batch for a proposal. If it is new, it starts to verify it in the queue of sender.
+func (e *Executor) prepareBatch(proposal pbft.Batch, sender schema.MemberID) *Batch {
+	for _, batch := range e.prepared {
+		if batch.Slot == proposal.Slot && batch.digest == proposal.Digest {
+			return batch
+		}
+	}
+	e.commitTimer.start(proposal.Slot, e.Scheduler.Now())
+	parsed, err := state.ParseBatch(proposal.Payload)
+	if err != nil {
+		parsed = new(state.Batch) // every replica executes it as the null batch
+	}
+	batch := &Batch{Slot: proposal.Slot, digest: proposal.Digest, proposer: parsed.Proposer, time: parsed.Time}
+	for _, encoded := range parsed.Requests {
+		digest := sha256.Sum256(encoded)
+		r := e.findVerified(digest)
+		if r == nil {
+			r = &Request{Encoded: encoded, Digest: digest}
+		}
+		batch.requests, batch.Digests = append(batch.requests, r), append(batch.Digests, digest)
+	}
+	e.verifyBatch(batch, sender)
+	if len(e.prepared) == maxPreparedBatches {
+		// Proposals of past views go first.
+		evicted := max(0, slices.IndexFunc(e.prepared, func(b *Batch) bool { return !b.decided }))
+		e.prepared = slices.Delete(e.prepared, evicted, evicted+1)
+	}
+	e.prepared = append(e.prepared, batch)
+	return batch
+}
+
+func (e *Executor) verifyBatch(batch *Batch, sender schema.MemberID) {
+	unverified := slices.DeleteFunc(slices.Clone(batch.requests), func(r *Request) bool { return r.Verified.Request != nil })
+	if len(unverified) == 0 {
+		batch.err = nil
+		return
+	}
+	batch.err = errVerifying
+	e.verifier.verifyRequests(sender, unverified, func(isAccepted bool) {
+		batch.err = nil
+		if !isAccepted {
+			batch.err = errInvalidRequest
+		}
+		e.OnVerified(sender, isAccepted)
+		e.executeReady()
+	})
+}
+
+func (e *Executor) enqueueDecision(decidedIn term, decision pbft.Batch) {
+	if decision.Slot > e.GetSlot() {
+		batch := e.prepareBatch(decision, decidedSender)
+		batch.decided, batch.term = true, decidedIn
+		e.OnDecided(batch)
+		e.executeReady()
+	}
+}
+
+// findDecided returns the decision for a slot in the epoch that the executed state is in. One of
+// an earlier epoch was pipelined behind that epoch's boundary, and is void.
+func (e *Executor) findDecided(slot uint64) *Batch {
+	for _, batch := range e.prepared {
+		if batch.decided && batch.Slot == slot && batch.epoch == e.GetView().Membership().Epoch {
+			return batch
+		}
+	}
+	return nil
+}
+
+// IsNextSlotDecided reports whether execution can continue without fetching entries.
+func (e *Executor) IsNextSlotDecided() bool { return e.findDecided(e.GetSlot()+1) != nil }
+
+// IsProposed reports whether a batch that awaits execution holds the request with digest.
+func (e *Executor) IsProposed(digest schema.Hash) bool {
+	return slices.ContainsFunc(e.prepared, func(b *Batch) bool { return slices.Contains(b.Digests, digest) })
+}
+
+// CountProposed returns the number of requests in the batches that await execution.
+func (e *Executor) CountProposed() (count int) {
+	for _, batch := range e.prepared {
+		count += len(batch.Digests)
+	}
+	return count
+}
+
+// ObserveCommit records how long the proposals up to slot took to commit.
+func (e *Executor) ObserveCommit(slot uint64) {
+	e.commitTimer.stop(slot, e.Scheduler.Now(), &e.commitDurations)
+}
+
+// PredictFirstIndex returns the log index at which slot starts, if the proposals before it are
+// known and each of their requests adds one entry.
+func (e *Executor) PredictFirstIndex(slot uint64) (index int64, predictable bool) {
+	index, count := e.tree.Size, uint64(0)
+	for _, batch := range e.prepared {
+		if batch.Slot < slot {
+			index += int64(len(batch.Digests)) + 1
+			count++
+		}
+	}
+	return index, e.GetSlot()+count+1 == slot
+}
+
+// executeReady executes all consecutive slots that are decided and verified, with one fsync.
+func (e *Executor) executeReady() {
+	if e.busy || e.Ledger.NeedsSnapshot() {
+		return
+	}
+	var ready []*Batch
+	var decisions []ledger.Decision
+	for slot := e.GetSlot() + 1; ; slot++ {
+		batch := e.findDecided(slot)
+		if batch != nil && errors.Is(batch.err, errInvalidRequest) {
+			e.verifyBatch(batch, decidedSender) // a quorum has accepted what this member rejected
+		}
+		if batch == nil || batch.err != nil {
+			break
+		}
+		ready, decisions = append(ready, batch), append(decisions, batch.buildDecision())
+	}
+	if len(ready) == 0 {
+		return
+	}
+	e.ModifyLedger(func() ([]*ledger.Batch, error) { return e.Ledger.Execute(decisions) }, func(executed []*ledger.Batch) {
+		for i, batch := range executed {
+			e.batchCount++
+			e.OnExecuted(ready[i], batch)
+		}
+	})
+}
+
+// ModifyLedger runs a job that appends batches, which are durable when it returns. The executor
+// must not be busy. An error stops the Node.
+func (e *Executor) ModifyLedger(job func() ([]*ledger.Batch, error), observe func([]*ledger.Batch)) {
+	e.busy = true
+	var batches []*ledger.Batch
+	var err error
+	e.Scheduler.Go(sched.Urgent, func() { batches, err = job() }, func() {
+		if e.StopOnError(err) {
+			return
+		}
+		e.busy = false
+		if len(batches) > 0 {
+			e.advanceTo(batches[len(batches)-1])
+		}
+		observe(batches)
+		e.OnAppended(batches)
+		e.executeReady()
+		e.OnJobFinished()
+	})
+}
+
+func (e *Executor) advanceTo(last *ledger.Batch) {
+	previous := e.view.Swap(last.View)
+	e.tree = last.Tree
+	slot := e.GetSlot()
+	e.prepared = slices.DeleteFunc(e.prepared, func(b *Batch) bool { return b.Slot <= slot })
+	if havePeersChanged(previous, last.View) {
+		e.OnPeersChanged()
+	}
+}
+
+// havePeersChanged compares what two views contribute to the network's directory.
+func havePeersChanged(before, after *state.View) bool {
+	return before.Membership().Epoch != after.Membership().Epoch ||
+		!slices.Equal(before.PendingMembers(), after.PendingMembers()) ||
+		slices.ContainsFunc(after.Membership().Members, func(m schema.Member) bool {
+			return !slices.Equal(before.TransportCertificates(m.ID), after.TransportCertificates(m.ID))
+		})
+}

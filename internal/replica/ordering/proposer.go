@@ -1,0 +1,233 @@
+package ordering
+
+import (
+	"math"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/consensus/leadermonitor"
+	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	maxBatchRequests = 4096
+	maxBatchBytes    = state.MaxBatchLength - state.BatchOverhead - maxBatchRequests*state.RequestOverhead
+	// Proposals in flight are at least minProposalSpacing apart and at most maxProposalSpacing.
+	minProposalSpacing = 2 * time.Millisecond
+	maxProposalSpacing = 60 * time.Millisecond
+	// A slot costs each replica more than its few requests do at a light load. So proposals are also
+	// a fifth of the commit latency apart, up to maxBatchingDelay. See journal/latency-under-faults.md.
+	maxBatchingDelay = 8 * time.Millisecond
+)
+
+// ProposerConfig holds the inputs of a Proposer.
+type ProposerConfig struct {
+	env.Env
+	Peers interface {
+		GetSelf() schema.MemberID
+		ReportFault(id schema.MemberID, err error)
+		Send(to schema.MemberID, message peermsg.Message)
+		SendOn(lane transport.Lane, to schema.MemberID, message peermsg.Message)
+	}
+	Intake interface {
+		CountForwardable() int
+		FindOldestUndecided() time.Duration
+		ForwardAgain()
+	}
+	Consensus *Consensus
+	Executor  *Executor
+	Committer interface {
+		GetTargetSize() int64
+		GetView() *state.View
+	}
+}
+
+// The Proposer is both sides of leadership: as the leader it makes batches, and as any
+// member it forwards requests and complains if the leader does not have them decided (watch.go).
+type Proposer struct {
+	ProposerConfig
+	pool    admission.Pool
+	monitor leadermonitor.Monitor
+	waste   admission.WasteMeter
+	term    term
+
+	attempt      sched.DeferredCall
+	timerPending bool
+	// nextProposal is the earliest time for a proposal while another is in flight.
+	nextProposal time.Duration
+	// proposedAt holds when this leader proposed its recent slots, by slot modulo its length.
+	proposedAt    [pipelineDepth]time.Duration
+	commitLatency time.Duration
+	// lastActivity is when the term started, or when this leader last proposed.
+	lastActivity time.Duration
+
+	// watched is undecided and sorted by startsAt. decidedWatched awaits execution, in slot order.
+	watched, decidedWatched []*watchedRequest
+	wastePaidAt             map[schema.MemberID]time.Duration
+	isComplaining           bool
+
+	viewChangeCount, wastedCount uint64
+}
+
+// Init must precede all other calls.
+func (p *Proposer) Init(config ProposerConfig) { p.ProposerConfig = config }
+
+// GetViewNumber returns the view of the current term.
+func (p *Proposer) GetViewNumber() uint64 { return p.term.view }
+
+// CountViewChanges returns the number of views entered after an epoch's first.
+func (p *Proposer) CountViewChanges() uint64 { return p.viewChangeCount }
+
+// CountWastedRequests returns the number of executed requests that added no entry.
+func (p *Proposer) CountWastedRequests() uint64 { return p.wastedCount }
+
+// A term is a period with one leader. Its leader is zero during a view change.
+type term struct {
+	epoch, view uint64
+	leader      schema.MemberID
+}
+
+// ObserveView starts a new term if the core's has changed. The proposals of the old one may have
+// been discarded, so everything outstanding is forwarded and timed again.
+func (p *Proposer) ObserveView() {
+	var current term
+	if core := p.Consensus.core; core != nil {
+		current = term{epoch: p.Consensus.epoch, view: core.View()}
+		if core.IsActive() {
+			current.leader = core.Leader()
+		}
+	}
+	if current == p.term {
+		return
+	}
+	now := p.Scheduler.Now()
+	if current.epoch != p.term.epoch || current.view != p.term.view {
+		p.monitor.EnterView(now, current.view)
+		p.isComplaining = false
+	}
+	if current.epoch != p.term.epoch {
+		p.decidedWatched = nil // slots behind the boundary are void
+	}
+	p.monitor.RestartTimers(now) // a view change has a deadline of its own
+	p.term, p.lastActivity = current, now
+	if current.leader == 0 {
+		return
+	}
+	if current.view > 0 {
+		p.viewChangeCount++
+		p.Logger.Info("entered view", "epoch", current.epoch, "view", current.view, "leader", p.GetLeaderName())
+	}
+	p.waste.ObserveLeaderChange()
+	p.pool.ForgetProposed(math.MaxUint64)
+	if current.leader != p.Peers.GetSelf() {
+		p.pool = admission.Pool{}
+	}
+	for _, watched := range p.watched {
+		p.forwardWatched(watched)
+	}
+	p.Intake.ForwardAgain()
+}
+
+func (p *Proposer) GetLeaderName() string {
+	if leader := p.GetChain().Latest().ByID(p.term.leader); leader != nil {
+		return leader.Name
+	}
+	return ""
+}
+
+// ForwardRequests sends requests to the leader, if there is one.
+func (p *Proposer) ForwardRequests(requests []*Request, isUrgent bool) {
+	switch {
+	case p.term.leader == 0 || len(requests) == 0:
+	case p.term.leader == p.Peers.GetSelf():
+		for _, r := range requests {
+			p.addToPool(p.Peers.GetSelf(), r, isUrgent)
+		}
+	case isUrgent:
+		p.Peers.Send(p.term.leader, &peermsg.Forward{Urgent: true, Requests: ListEncodings(requests)})
+	default:
+		p.Peers.SendOn(transport.LaneBulk, p.term.leader, &peermsg.Forward{Requests: ListEncodings(requests)})
+	}
+}
+
+// ReceiveForward pools requests even if this replica does not lead yet: the sender may be ahead.
+func (p *Proposer) ReceiveForward(from schema.MemberID, forward *peermsg.Forward) {
+	p.receiveRequests(from, forward.Requests, func(r *Request) bool { return p.addToPool(from, r, forward.Urgent) })
+}
+
+// addToPool reports whether the pool has taken a verified request.
+func (p *Proposer) addToPool(sender schema.MemberID, r *Request, isUrgent bool) bool {
+	// Every member forwards a watched request, and some copies arrive after it has executed.
+	isAdded := !p.Executor.IsLogged(r) && p.pool.Add(sender, r.Digest, r.Encoded, isUrgent)
+	p.RequestProposal()
+	return isAdded
+}
+
+func (p *Proposer) RequestProposal() {
+	if p.term.leader == p.Peers.GetSelf() && p.pool.Len() > 0 {
+		p.attempt.Request(p.Scheduler, p.proposeBatch)
+	}
+}
+
+// proposeBatch makes a batch of what is waiting. With nothing in flight it does so at once. Otherwise
+// it spreads the pipeline over the time that a slot takes to commit, so batches grow with load.
+func (p *Proposer) proposeBatch() {
+	core, view, now := p.Consensus.core, p.Executor.GetView(), p.Scheduler.Now()
+	if core == nil || !core.CanPropose() || p.reproposeExecuted() || view.Membership().Epoch != p.Consensus.epoch {
+		return
+	}
+	if p.pool.Len() == 0 && now < p.lastActivity+view.Parameters().HeartbeatInterval() {
+		return
+	}
+	if core.UndecidedCount() > 0 && now < p.nextProposal {
+		if !p.timerPending {
+			p.timerPending = true
+			p.Scheduler.After(p.nextProposal-now, func() {
+				p.timerPending = false
+				p.proposeBatch()
+			})
+		}
+		return
+	}
+	requests := p.pool.TakeBatch(maxBatchRequests, maxBatchBytes)
+	payload := wire.Marshal(&state.Batch{Proposer: p.Peers.GetSelf(), Time: schema.TimestampOf(p.Scheduler.WallTime()), Requests: requests})
+	slot, err := core.Propose(payload)
+	if !p.StopOnError(err) {
+		p.pool.AssignSlot(slot)
+		p.proposedAt[slot%pipelineDepth], p.lastActivity = now, now
+		spacing := max(p.commitLatency/(pipelineDepth-2), min(p.commitLatency/5, maxBatchingDelay))
+		p.nextProposal = now + min(max(spacing, minProposalSpacing), maxProposalSpacing)
+		p.Consensus.handleReady()
+	}
+}
+
+// reproposeExecuted reports whether the next slot is reserved for a batch that this leader has executed.
+func (p *Proposer) reproposeExecuted() bool {
+	payload, err := p.Consensus.buildReproposal(p.Consensus.core.NextSlot())
+	if payload != nil {
+		_, err = p.Consensus.core.Propose(payload)
+		p.Consensus.handleReady()
+	}
+	return p.StopOnError(err) || payload != nil
+}
+
+// ObserveCommit measures how long this leader's slots take to commit.
+func (p *Proposer) ObserveCommit(seal *schema.Seal) {
+	if proposedAt := &p.proposedAt[seal.Slot%pipelineDepth]; *proposedAt != 0 && seal.Proposer == p.Peers.GetSelf() {
+		p.commitLatency += (min(p.Scheduler.Now()-*proposedAt, time.Second) - p.commitLatency) / 8
+		*proposedAt = 0
+	}
+}
+
+func (p *Proposer) Tick() {
+	p.monitorLeader()
+	if p.term.leader != 0 {
+		p.proposeBatch()
+	}
+}

@@ -1,0 +1,45 @@
+package ordering
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+// buildReproposal returns the only payload that this member may propose or prepare for slot, or nil
+// if it is free to choose. After an admin recovery, members may have executed batches that no WAL
+// holds, so that no view change carries them over. A leader that has executed such a batch proposes
+// it again, and a backup that has executed it prepares no other.
+func (c *Consensus) buildReproposal(slot uint64) ([]byte, error) {
+	if !c.IsRecovering() {
+		return nil, nil
+	}
+	start, head := c.Committer.FindPendingSlot(slot)
+	if head == nil {
+		return nil, nil
+	}
+	return readBatchPayload(c.Ledger.Log, start, head)
+}
+
+// readBatchPayload returns a payload whose execution derives the entries from start to the seal of head.
+func readBatchPayload(log *logstore.Store, start int64, head *schema.Head) ([]byte, error) {
+	entries, err := log.ReadEntries(start, head.Size, math.MaxInt)
+	if err != nil {
+		return nil, fmt.Errorf("read slot %d: %w", head.Seal.Slot, err)
+	}
+	batch := state.Batch{Proposer: head.Seal.Proposer, Time: head.Seal.Time}
+	for _, encoded := range entries {
+		entry, err := schema.ParseEntry(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("read slot %d: %w", head.Seal.Slot, err)
+		}
+		if request := schema.RequestOf(entry); request != nil {
+			batch.Requests = append(batch.Requests, request.Marshal())
+		}
+	}
+	return wire.Marshal(&batch), nil
+}

@@ -1,0 +1,27 @@
+package ordering
+
+import (
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A Request is a request's encoding with the result of the stateless checks.
+type Request struct {
+	Encoded  []byte
+	Digest   schema.Hash
+	Verified state.VerifiedRequest
+}
+
+// IsControl reports whether the verified request has control priority.
+func (r *Request) IsControl() bool {
+	return r.Verified.Operation.Priority() == schema.PriorityControl
+}
+
+// ListEncodings returns the Encoded field of each request.
+func ListEncodings(requests []*Request) [][]byte {
+	encodings := make([][]byte, len(requests))
+	for i, r := range requests {
+		encodings[i] = r.Encoded
+	}
+	return encodings
+}

@@ -1,0 +1,172 @@
+package ordering
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/consensus/leadermonitor"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/schema"
+)
+
+// This file gives the leader monitor its requests. An entry replica times its own window, and asks
+// all members to watch a part of it: they forward those requests too, and time them.
+
+const (
+	// The leader charges waste to the member that forwards it. So each unit of waste among an origin's
+	// watched requests costs it watchWasteInterval, and beyond watchWasteBurst its next ones are deferred.
+	watchWasteInterval = 20 * time.Millisecond
+	watchWasteBurst    = time.Second
+)
+
+// A watchedRequest is another member's request.
+type watchedRequest struct {
+	*Request
+	origin schema.MemberID
+	// It is forwarded and timed from startsAt.
+	startsAt, sentAt time.Duration
+	// slot is set once it is decided.
+	slot uint64
+}
+
+func (p *Proposer) IsResendDue(sentAt time.Duration) bool {
+	return p.Scheduler.Now()-sentAt > p.monitor.GetDeadline()
+}
+
+func (p *Proposer) ReceiveWatch(from schema.MemberID, message *peermsg.Watch) {
+	if p.Consensus.core != nil {
+		p.receiveRequests(from, message.Requests, func(r *Request) bool { return p.watchRequest(from, r) })
+	}
+}
+
+// watchRequest reports whether it has started to time a request. It times only valid requests, which the
+// state machine's quotas bound.
+func (p *Proposer) watchRequest(origin schema.MemberID, added *Request) bool {
+	originCount, startsAt := 0, max(p.Scheduler.Now(), p.wastePaidAt[origin]-watchWasteBurst)
+	for _, watched := range p.watched {
+		// A deferred origin must not delay another's request by sending it first.
+		if watched.Verified.ID == added.Verified.ID && watched.startsAt <= startsAt {
+			return false
+		}
+		if watched.origin == origin && watched.IsControl() == added.IsControl() {
+			originCount++
+		}
+	}
+	if originCount >= peermsg.MaxWatchedPerPeer || !p.isExecutable(added) {
+		return false
+	}
+	watched := &watchedRequest{Request: added, origin: origin, startsAt: startsAt}
+	index := sort.Search(len(p.watched), func(i int) bool { return p.watched[i].startsAt > startsAt })
+	p.watched = slices.Insert(p.watched, index, watched)
+	p.forwardWatched(watched) // the origin may have left out the leader
+	return true
+}
+
+// chargeOriginOfWaste takes a watched request that is executed or no longer executable.
+func (p *Proposer) chargeOriginOfWaste(ended *watchedRequest) {
+	if !p.Executor.IsLogged(ended.Request) {
+		if p.wastePaidAt == nil {
+			p.wastePaidAt = map[schema.MemberID]time.Duration{}
+		}
+		cost := time.Duration(admission.MeasureCost(len(ended.Encoded))) * watchWasteInterval
+		p.wastePaidAt[ended.origin] = max(p.wastePaidAt[ended.origin], p.Scheduler.Now()) + cost
+	}
+}
+
+// ObserveExecution forgets the requests of the slots up to lastSlot.
+func (p *Proposer) ObserveExecution(lastSlot uint64) {
+	p.pool.ForgetProposed(lastSlot)
+	for len(p.decidedWatched) > 0 && p.decidedWatched[0].slot <= lastSlot {
+		p.chargeOriginOfWaste(p.decidedWatched[0])
+		p.decidedWatched = slices.Delete(p.decidedWatched, 0, 1)
+	}
+}
+
+// isExecutable reports whether the request would add an entry to the log now.
+func (p *Proposer) isExecutable(r *Request) bool {
+	return p.Executor.GetView().Check(&r.Verified) == nil && !p.Executor.IsLogged(r)
+}
+
+func (p *Proposer) forwardWatched(watched *watchedRequest) {
+	if now := p.Scheduler.Now(); now >= watched.startsAt {
+		watched.sentAt = now
+		p.ForwardRequests([]*Request{watched.Request}, true)
+	}
+}
+
+// ObserveDecision stops timing the requests of a batch, whatever their outcome.
+func (p *Proposer) ObserveDecision(batch *Batch) {
+	p.monitor.ObserveDecision(p.Scheduler.Now(), batch.Slot)
+	for _, watched := range p.watched {
+		if slices.Contains(batch.Digests, watched.Digest) {
+			watched.slot, p.decidedWatched = batch.Slot, append(p.decidedWatched, watched)
+		}
+	}
+	p.watched = slices.DeleteFunc(p.watched, func(w *watchedRequest) bool { return w.slot != 0 })
+}
+
+// findOldestArrival returns when the oldest undecided request arrived, or the current time. Requests
+// whose decision this member has missed are recognized in the state.
+func (p *Proposer) findOldestArrival() time.Duration {
+	oldest := p.Scheduler.Now()
+	for len(p.watched) > 0 && !p.isExecutable(p.watched[0].Request) {
+		p.chargeOriginOfWaste(p.watched[0])
+		p.watched = slices.Delete(p.watched, 0, 1)
+	}
+	if len(p.watched) > 0 {
+		oldest = min(oldest, p.watched[0].startsAt)
+	}
+	return min(oldest, p.Intake.FindOldestUndecided())
+}
+
+// monitorLeader ticks the monitor, and passes its verdict to the core.
+func (p *Proposer) monitorLeader() {
+	core, now := p.Consensus.core, p.Scheduler.Now()
+	conditions := leadermonitor.Conditions{
+		Now:             now,
+		WaitingSince:    p.findOldestArrival(),
+		WriteDuration:   p.Consensus.getWriteDuration(),
+		CommittedSlot:   p.Committer.GetView().Seal().Slot,
+		QueueLength:     p.Intake.CountForwardable(),
+		MaxIdleDuration: 2 * p.Executor.GetView().Parameters().HeartbeatInterval(),
+		MaxFaulty:       p.GetChain().Latest().MaxFaulty(),
+		IsCatchingUp:    p.Executor.GetSize() < p.Committer.GetTargetSize() && !p.Executor.IsNextSlotDecided(),
+	}
+	if core != nil {
+		conditions.RoundTrip = core.QuorumRoundTripTime()
+	}
+	if core == nil || core.IsIsolated() {
+		p.monitor.RestartTimers(now)
+	}
+	p.monitor.Tick(conditions)
+	for _, watched := range p.watched {
+		if p.IsResendDue(watched.sentAt) {
+			p.forwardWatched(watched)
+		}
+	}
+	if core != nil && core.Leader() != p.Peers.GetSelf() {
+		p.updateComplaint()
+	}
+}
+
+func (p *Proposer) updateComplaint() {
+	core := p.Consensus.core
+	reason, isComplaining := p.monitor.GetComplaint()
+	switch {
+	case isComplaining && !p.isComplaining:
+		p.Logger.Info("complaining about the leader", "leader", p.GetLeaderName(), "reason", reason, "deadline", p.monitor.GetDeadline())
+		core.Complain()
+	case !isComplaining && p.isComplaining:
+		core.WithdrawComplaint()
+	}
+	p.isComplaining = isComplaining
+}
+
+// ReportLeaderFault complains about member if it leads. Reason is something that no correct member does.
+func (p *Proposer) ReportLeaderFault(member schema.MemberID, reason string) {
+	if member != 0 && member == p.term.leader {
+		p.monitor.ReportFault(p.Scheduler.Now(), reason)
+	}
+}

@@ -1,0 +1,63 @@
+package peers
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+)
+
+// A replica that slept through a peer's rotation or move cannot authenticate or dial that peer, until it has
+// the links of the epoch chain that it missed. So every chainFetchInterval it asks silent peers for the
+// chain, and sends its own to those that it can reach.
+const chainFetchInterval = time.Second
+
+// fetchChains asks for the epoch chain wherever a missing link may be the reason for silence.
+func (t *Table) fetchChains() {
+	var addresses []string
+	for _, silent := range t.list {
+		if !t.IsResponsive(silent) {
+			addresses = append(addresses, silent.addresses...)
+		}
+	}
+	if t.CountVoters() < t.GetChain().Latest().Quorum() {
+		addresses = slices.AppendSeq(append(addresses, t.Keys.PeerAddresses...), maps.Values(t.PeerHints))
+	}
+	slices.Sort(addresses)
+	for _, address := range slices.Compact(addresses) {
+		t.Network.FetchChain(address, t.GetChain().Epoch())
+	}
+}
+
+// RequestChainFetch makes the next fetch of the epoch chain due at once.
+func (t *Table) RequestChainFetch() { t.nextChainFetch = 0 }
+
+// pushChains sends the epoch chain to each peer that accepts this replica's connection and is silent. Its
+// epoch is unknown, so it gets one message's worth of links at a time, in a cycle.
+func (t *Table) pushChains() {
+	for _, other := range t.list {
+		if t.IsResponsive(other) || other.Channel == protocol.ChannelDown {
+			other.nextPushedEpoch = other.Announced.Epoch
+			continue
+		}
+		if other.nextPushedEpoch >= t.GetChain().Epoch() {
+			other.nextPushedEpoch = 0
+		}
+		t.Send(other.ID, &peermsg.HeadUpdate{Links: peermsg.ListLinks(t.GetChain(), other.nextPushedEpoch)})
+		other.nextPushedEpoch += protocol.MaxLinksPerReply
+	}
+}
+
+// StoreAddresses keeps the members' addresses in the key directory, for a start without data. It waits for
+// a quorum's word, since until then the chain may be older than the stored addresses.
+func (t *Table) StoreAddresses() {
+	var addresses []string
+	for _, member := range t.GetChain().Latest().Members {
+		addresses = append(addresses, member.Address)
+	}
+	if t.isMember && t.IsStarted() && !slices.Equal(addresses, t.Keys.PeerAddresses) {
+		t.StopOnError(t.Keys.SetPeerAddresses(addresses))
+	}
+}

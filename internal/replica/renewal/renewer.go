@@ -1,0 +1,286 @@
+package renewal
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/crypto/dkg"
+	"github.com/lomafreight/septet/internal/crypto/issuer"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/peers"
+	"github.com/lomafreight/septet/internal/replica/signing"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// ownRequestValidity is in log age, so it does not run out while there is no quorum.
+	ownRequestValidity = 5 * time.Minute
+	// ownRequestTimeout is how long one request may hold back those for other tasks.
+	ownRequestTimeout = 2 * time.Second
+	// minRenewalInterval bounds the renewals of a replica whose clock rejects every certificate.
+	minRenewalInterval = time.Second
+)
+
+// The tasks, in order of urgency.
+const (
+	taskRenewal = iota
+	taskAuthority
+	taskCeremony
+	taskRotation
+	taskResharing
+	taskCount
+)
+
+// Config holds the inputs of a Renewer.
+type Config struct {
+	env.Env
+	Keys  *keystore.Store
+	Peers interface {
+		GetSelf() schema.MemberID
+		IsMember() bool
+	}
+	Intake interface {
+		SubmitOwn(encoded []byte, reply func(protocol.Message))
+	}
+	Executor  interface{ GetSharingID() uint64 }
+	Committer interface{ GetView() *state.View }
+	Signer    interface {
+		GetMemberID() schema.MemberID
+		Reconcile()
+		Sign(targets []issuer.Target, urgent bool, timeout time.Duration, done func(issuer.Target, schema.Signature, error))
+	}
+	// IsStarted reports whether the replica has heard from a quorum and caught up.
+	IsStarted func() bool
+	// MayAdvanceCeremony is false while this member must delay a membership change.
+	MayAdvanceCeremony func() bool
+	// OnRenewed is called when the result of GetCredentials has changed.
+	OnRenewed func()
+}
+
+// The Renewer closes the self-hosting loop: it makes the replica's own requests. Each run derives
+// what is due from the committed state and the keys alone, so the first boot, a cold restart and
+// steady operation are one path, and a crash loses nothing.
+type Renewer struct {
+	Config
+	running sched.DeferredCall
+
+	// The transport key is never stored: every start begins on the recovery channel.
+	transportKey     ed25519.PrivateKey
+	certificate      []byte
+	validity         schema.Issuance
+	certificateIndex int64
+	renewalCount     uint64
+
+	rootSignature *schema.Signature
+	signingRoot   bool
+
+	// ceremonyPayload and needsNewCeremony hold for this sharing and ceremony.
+	sharing          *dkg.Sharing
+	ceremony         *dkg.Ceremony
+	ceremonyPayload  []byte
+	needsNewCeremony bool
+
+	sequence uint64
+	// Requests go one at a time, since a later one would supersede an earlier. A task has at most
+	// one unanswered, and is not tried again before its notBefore.
+	busyUntil  time.Duration
+	unanswered [taskCount]bool
+	notBefore  [taskCount]time.Duration
+	// refusals holds the reason for each task that waits for a quota.
+	refusals [taskCount]string
+}
+
+// Init must precede all other calls.
+func (r *Renewer) Init(config Config) { r.Config = config }
+
+// CountRenewals returns the number of transport certificates that this process has obtained.
+func (r *Renewer) CountRenewals() uint64 { return r.renewalCount }
+
+// NeedsNewCeremony reports whether only a new ceremony can give this member shares.
+func (r *Renewer) NeedsNewCeremony() bool { return r.needsNewCeremony }
+
+func (r *Renewer) RequestRun() { r.running.Request(r.Scheduler, r.RunDueTasks) }
+
+func (r *Renewer) RunDueTasks() {
+	r.advanceCeremony()
+	r.Signer.Reconcile()
+	now := r.Scheduler.Now()
+	if r.Peers.GetSelf() == 0 || !r.IsStarted() || r.Committer.GetView().Membership().Epoch != r.GetChain().Epoch() || now < r.busyUntil {
+		return
+	}
+	tasks := [taskCount]func() bool{r.renewTransport, r.publishAuthority, r.postCeremonyStep, r.rotateSigningKey, r.requestResharing}
+	for task, submitIfDue := range tasks {
+		if r.unanswered[task] || now < r.notBefore[task] {
+			continue
+		}
+		if submitIfDue() {
+			return
+		}
+		r.refusals[task] = ""
+	}
+}
+
+// HasCertificate reports whether the transport certificate is valid by the local clock.
+func (r *Renewer) HasCertificate() bool {
+	now := schema.TimestampOf(r.Scheduler.WallTime())
+	return r.certificate != nil && r.validity.NotBefore <= now && now < r.validity.NotAfter
+}
+
+// isRenewalDue is true from about half-life, with members staggered over a tenth of the lifetime, and
+// once the signing key has changed.
+func (r *Renewer) isRenewalDue() bool {
+	members := r.GetChain().Latest().Members
+	position := slices.IndexFunc(members, func(m schema.Member) bool { return m.ID == r.Peers.GetSelf() })
+	lifetime := min(r.Committer.GetView().Parameters().CertificateLifetime, r.validity.NotAfter.Time().Sub(r.validity.NotBefore.Time()))
+	remaining := lifetime/2 + lifetime/10*time.Duration(position)/time.Duration(len(members))
+	return !r.HasCertificate() || r.validity.NotAfter.Time().Sub(r.Scheduler.WallTime()) < remaining ||
+		peers.IsRequestedByRetiredKey(r.GetChain(), r.Peers.GetSelf(), r.certificateIndex)
+}
+
+func (r *Renewer) renewTransport() bool {
+	if r.GetChain().Latest().Authority == nil || !r.Peers.IsMember() || !r.isRenewalDue() {
+		return false
+	}
+	key, err := keystore.GenerateKey(r.Random)
+	if r.StopOnError(err) {
+		return false
+	}
+	operation := &schema.RenewTransport{Member: r.Name, TransportKey: schema.PublicKeyOf(key), MaxStateVersion: state.MaxStateVersion}
+	start := r.Scheduler.Now()
+	return r.submitOperation(taskRenewal, operation, nil, func(committed *protocol.Committed) {
+		entry, err := schema.ParseEntry(committed.Receipt.Entry)
+		if logged, isCertificate := entry.(*schema.CertificateEntry); !r.StopOnError(err) && isCertificate {
+			r.transportKey, r.certificate, r.validity, r.certificateIndex = key, committed.Signed, logged.Issuance, committed.Receipt.Index
+			r.notBefore[taskRenewal] = r.Scheduler.Now() + minRenewalInterval
+			r.renewalCount++
+			r.Logger.Info("renewed transport certificate", "index", committed.Receipt.Index, "not_after", logged.NotAfter.Time(), "latency", r.Scheduler.Now()-start)
+			r.OnRenewed()
+			r.discardDroppedCeremony()
+		}
+	})
+}
+
+// publishAuthority has the logged root signed, on the first boot.
+func (r *Renewer) publishAuthority() bool {
+	root := r.Committer.GetView().UnpublishedRoot()
+	if root == nil || !r.Peers.IsMember() {
+		return false
+	}
+	if r.rootSignature != nil {
+		return r.submitOperation(taskAuthority, &schema.PublishAuthority{RootSignature: *r.rootSignature}, nil, nil)
+	}
+	if !r.signingRoot {
+		r.signingRoot = true
+		r.Signer.Sign([]issuer.Target{{Kind: issuer.Certificate, Index: root.Index}}, true, signing.Timeout, func(_ issuer.Target, signature schema.Signature, err error) {
+			r.signingRoot = false
+			if err == nil {
+				r.rootSignature = &signature
+				r.RequestRun()
+			}
+		})
+	}
+	return false
+}
+
+// advanceCeremony stores new shares, erases old ones and derives the next ceremony step.
+func (r *Renewer) advanceCeremony() {
+	sharing, ceremony := r.Committer.GetView().Sharing(), r.Committer.GetView().Ceremony()
+	if r.Signer.GetMemberID() == 0 || !r.IsStarted() && r.Peers.IsMember() || sharing == r.sharing && ceremony == r.ceremony {
+		return
+	}
+	step, err := dkg.Advance(r.Signer.GetMemberID(), &r.Keys.Threshold, sharing, ceremony, r.Random)
+	if err != nil {
+		r.Logger.Warn("cannot take part in the key ceremony", "error", err)
+	}
+	if step.Persist == nil || !r.StopOnError(r.Keys.SetThreshold(step.Persist)) {
+		r.sharing, r.ceremony, r.ceremonyPayload = sharing, ceremony, step.Payload
+		r.needsNewCeremony = r.Keys.Threshold.NeedsNewCeremony(r.Signer.GetMemberID(), sharing, ceremony)
+	}
+}
+
+// discardDroppedCeremony may run only after a renewal by this process has committed. Until then,
+// secrets that are ahead of the committed state may belong to entries that it has yet to fetch.
+func (r *Renewer) discardDroppedCeremony() {
+	view := r.Committer.GetView()
+	kept := r.Keys.Threshold.DiscardDroppedCeremony(view.LastCeremonyID(), view.Ceremony())
+	if kept != nil && !r.StopOnError(r.Keys.SetThreshold(kept)) {
+		r.Logger.Warn("discarded the secrets of a key ceremony that an admin recovery has dropped")
+		r.sharing, r.ceremony = nil, nil
+	}
+}
+
+func (r *Renewer) postCeremonyStep() bool {
+	return r.ceremonyPayload != nil && r.MayAdvanceCeremony() && r.submitOperation(taskCeremony, &schema.KeyCeremony{Payload: r.ceremonyPayload}, nil, nil)
+}
+
+// requestResharing has the cluster replace shares that this member has lost.
+func (r *Renewer) requestResharing() bool {
+	view := r.Committer.GetView()
+	return r.needsNewCeremony && r.Peers.IsMember() && view.Parameters().StateVersion > 1 &&
+		r.submitOperation(taskResharing, &schema.RequestResharing{LastCeremony: view.LastCeremonyID()}, nil, nil)
+}
+
+// rotateSigningKey rotates on schedule, on command, and to end the life of a learner's key. It does
+// not rotate in a log whose shares this member has erased: the admins can restore a later log only
+// while the old key exists.
+func (r *Renewer) rotateSigningKey() bool {
+	if r.Keys.Threshold.HasErasedShares(r.Executor.GetSharingID()) {
+		return false
+	}
+	isDue := r.Keys.Next != nil || r.Keys.Learner != nil || r.Committer.GetView().IsRotationDue(r.Peers.GetSelf())
+	return isDue && r.Peers.IsMember() && !r.StopOnError(r.Keys.PrepareRotation()) &&
+		r.submitOperation(taskRotation, &schema.RotateSigningKey{NewKey: schema.PublicKeyOf(r.Keys.Next)}, r.Keys.Next, nil)
+}
+
+// submitOperation signs and submits operation, and reports whether it did. Approver and done may be nil.
+func (r *Renewer) submitOperation(task int, operation schema.Operation, approver ed25519.PrivateKey, done func(*protocol.Committed)) bool {
+	genesis, view := r.GetChain().GenesisHash(), r.Committer.GetView()
+	r.sequence = schema.NextSequence(r.sequence, view.LogSize())
+	request, err := schema.NewRequest(genesis, r.Keys.Signing, r.sequence, view.Seal().Age+ownRequestValidity, operation)
+	if r.StopOnError(err) {
+		return false
+	}
+	if approver != nil {
+		request.Approve(genesis, approver)
+	}
+	r.unanswered[task], r.busyUntil = true, r.Scheduler.Now()+ownRequestTimeout
+	r.Intake.SubmitOwn(request.Marshal(), func(reply protocol.Message) {
+		r.unanswered[task], r.busyUntil = false, 0
+		switch reply := reply.(type) {
+		case *protocol.Refused:
+			r.notBefore[task] = r.Scheduler.Now() + min(max(reply.RetryAfter, env.PollInterval), 10*time.Second)
+			if reply.RetryAfter > time.Second {
+				r.refusals[task] = reply.Reason
+			}
+			r.Logger.Debug("own request was refused", "operation", fmt.Sprintf("%T", operation), "error", &reply.Refusal)
+		case *protocol.Committed:
+			if done != nil {
+				done(reply)
+			}
+		}
+		r.RequestRun()
+	})
+	return true
+}
+
+// GetCredentials returns the transport certificate and its key, which are nil until the first renewal.
+func (r *Renewer) GetCredentials() ([]byte, ed25519.PrivateKey) { return r.certificate, r.transportKey }
+
+// GetCertificateExpiry returns the zero time until the first renewal.
+func (r *Renewer) GetCertificateExpiry() time.Time {
+	if r.certificate == nil {
+		return time.Time{}
+	}
+	return r.validity.NotAfter.Time()
+}
+
+// ListRefusals returns the reason for each task that waits for a quota.
+func (r *Renewer) ListRefusals() []string {
+	return slices.DeleteFunc(slices.Clone(r.refusals[:]), func(reason string) bool { return reason == "" })
+}

@@ -1,0 +1,254 @@
+package signing
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/internal/crypto/issuer"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/replica/peers"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// Timeout bounds one threshold signature, the wait behind others included.
+	Timeout = 30 * time.Second
+	// minReserveFleetSize is the number of endpoints below which a storm is too short to prepare for.
+	minReserveFleetSize = 20_000
+)
+
+var (
+	errNoIssuer               = errors.New("replica is not a member")
+	errRevocationListReplaced = errors.New("a newer revocation list has replaced it")
+)
+
+// Config holds the inputs of a Signer.
+type Config struct {
+	env.Env
+	Keys  *keystore.Store
+	Peers interface {
+		GetSelf() schema.MemberID
+		List() []*peers.Peer
+		ReportFault(id schema.MemberID, err error)
+		SendOn(lane transport.Lane, to schema.MemberID, message peermsg.Message)
+	}
+	Executor interface {
+		GetSize() int64
+		GetView() *state.View
+	}
+	Committer interface{ GetView() *state.View }
+	// IsBusy reports whether background work would delay requests.
+	IsBusy func() bool
+	// OnHeadSigned takes each head with a new origin signature, before the caller of SignHead does.
+	OnHeadSigned func(*schema.Head)
+}
+
+// The Signer connects the threshold issuer to the log. What a share is released for is decided
+// here alone, in loadMessage.
+type Signer struct {
+	Config
+	// issuer is nil while the replica has no member ID.
+	issuer    *issuer.Issuer
+	self      schema.MemberID
+	sharingID uint64
+	// holdsShares reports whether the issuer can contribute to signatures under that sharing.
+	holdsShares bool
+	history     revocationHistory
+}
+
+// Init must precede all other calls.
+func (s *Signer) Init(config Config) { s.Config = config }
+
+// GetMemberID returns the ID under which the issuer signs, or zero.
+func (s *Signer) GetMemberID() schema.MemberID { return s.self }
+
+// GetSharingID returns the ID of the active sharing, or zero.
+func (s *Signer) GetSharingID() uint64 { return s.sharingID }
+
+// HoldsShares reports whether the replica can contribute to signatures under the active sharing.
+func (s *Signer) HoldsShares() bool { return s.holdsShares }
+
+// Reconcile follows the member ID and the committed sharing.
+func (s *Signer) Reconcile() {
+	if s.Peers.GetSelf() != 0 && s.Peers.GetSelf() != s.self {
+		s.self, s.sharingID, s.holdsShares, s.issuer = s.Peers.GetSelf(), 0, false, s.newIssuer()
+	}
+	active := s.Committer.GetView().Sharing()
+	if s.issuer == nil || active == nil || active.ID == s.sharingID {
+		return
+	}
+	sharing := issuer.Sharing{ID: active.ID, CAGroup: &active.CA, LogGroup: &active.Log}
+	// Shares of the right sharing are wrong if a copy of the key directory has acknowledged others.
+	if shares := s.Keys.Threshold.GetShares(active); active.CheckShares(shares) == nil {
+		sharing.CAShare, sharing.LogShare = &shares.CA, &shares.Log
+	}
+	// An error must not stop the replica: every member would stop, and none could commit a repair.
+	err := s.issuer.SetSharing(sharing)
+	s.sharingID, s.holdsShares = active.ID, err == nil && sharing.CAShare != nil
+	if err != nil {
+		s.Logger.Error("cannot sign under the committed sharing", "error", err)
+		return
+	}
+	s.Logger.Info("activated sharing", "sharing", active.ID, "holds_shares", s.holdsShares)
+}
+
+func (s *Signer) newIssuer() *issuer.Issuer {
+	origin := s.GetChain().Origin()
+	created := issuer.New(issuer.Config{
+		Self: s.Peers.GetSelf(), Scheduler: s.Scheduler, Random: s.Random,
+		Send: func(to schema.MemberID, urgent bool, payload []byte) {
+			lane := transport.LaneBulk
+			if urgent {
+				lane = transport.LaneControl
+			}
+			s.Peers.SendOn(lane, to, &peermsg.Signing{Payload: payload})
+		},
+		IsAvailable: func(target issuer.Target) bool {
+			size := s.Executor.GetSize()
+			return target.Index < size || target.Kind == issuer.Head && target.Index == size
+		},
+		LoadMessage:   func(target issuer.Target) ([]byte, bool, error) { return s.loadMessage(origin, target) },
+		ReportCulprit: func(member schema.MemberID, err error) { s.Peers.ReportFault(member, err) },
+	})
+	for _, other := range s.Peers.List() {
+		created.SetPeerConnected(other.ID, other.Channel != protocol.ChannelDown)
+	}
+	return created
+}
+
+// loadMessage derives what to sign from this replica's own durable log, so no signature exists for
+// anything outside it. It runs off the loop.
+func (s *Signer) loadMessage(origin string, target issuer.Target) (message []byte, isControl bool, err error) {
+	if target.Kind == issuer.Certificate {
+		encoded, err := s.Ledger.Log.ReadEntry(target.Index)
+		if err != nil {
+			return nil, false, err
+		}
+		return s.deriveTBS(target.Index, encoded)
+	}
+	last, err := s.Ledger.Log.ReadEntry(target.Index - 1)
+	if err != nil {
+		return nil, false, err
+	}
+	if !schema.IsSeal(last) {
+		return nil, false, fmt.Errorf("tree of size %d does not end with a seal", target.Index)
+	}
+	tree, err := s.Ledger.Log.TreeAt(target.Index)
+	return schema.Tree{Size: tree.N, Root: tree.Hash}.NoteText(origin), false, err
+}
+
+// deriveTBS returns what the CA key signs for the log entry at index. It runs off the loop.
+func (s *Signer) deriveTBS(index int64, encoded []byte) (tbs []byte, isControl bool, err error) {
+	parsed, err := schema.ParseEntry(encoded)
+	if err != nil {
+		return nil, false, err
+	}
+	view := s.Executor.GetView()
+	var logged schema.Issuance
+	switch entry := parsed.(type) {
+	case *schema.CertificateEntry:
+		logged, isControl = entry.Issuance, entry.Request.Operation.Priority() == schema.PriorityControl
+		tbs, err = view.Profile().EncodeCertificateTBS(index, entry)
+	case *schema.RootEntry:
+		logged, isControl = entry.Issuance, true
+		tbs, err = view.Profile().EncodeRootTBS(index, entry)
+	case *schema.RevocationListEntry:
+		logged, tbs = entry.Issuance, s.history.findTBS(entry.TBSHash)
+		if tbs == nil {
+			err = errRevocationListReplaced
+		}
+	default:
+		err = fmt.Errorf("entry %d is a %T, which the CA key does not sign", index, parsed)
+	}
+	if err == nil && sha256.Sum256(tbs) != logged.TBSHash {
+		err = fmt.Errorf("derived TBS of entry %d does not have the logged hash", index)
+	}
+	return tbs, isControl, err
+}
+
+func (s *Signer) Sign(targets []issuer.Target, urgent bool, timeout time.Duration, done func(issuer.Target, schema.Signature, error)) {
+	if s.issuer != nil {
+		s.issuer.Sign(targets, urgent, timeout, done)
+		return
+	}
+	for _, target := range targets {
+		done(target, schema.Signature{}, errNoIssuer)
+	}
+}
+
+// SignEarly asks for the signatures of targets that are proposed and not yet executed.
+func (s *Signer) SignEarly(targets []issuer.Target) {
+	if s.issuer != nil {
+		s.issuer.SignEarly(targets)
+	}
+}
+
+// SignHead calls done with a copy of a committed head that has its origin signature.
+func (s *Signer) SignHead(head *schema.Head, timeout time.Duration, done func(*schema.Head, error)) {
+	s.Sign([]issuer.Target{{Kind: issuer.Head, Index: head.Size}}, false, timeout, func(_ issuer.Target, signature schema.Signature, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		signed := *head
+		signed.OriginSignature = &signature
+		s.OnHeadSigned(&signed)
+		done(&signed, nil)
+	})
+}
+
+func (s *Signer) Receive(from schema.MemberID, payload []byte) error {
+	if s.issuer == nil {
+		return nil
+	}
+	return s.issuer.Receive(from, payload)
+}
+
+// BuildReserve prepares, while the replica is idle, for its share of a renewal of the whole fleet.
+func (s *Signer) BuildReserve() {
+	if view := s.Committer.GetView(); s.issuer != nil && !s.IsBusy() && view.Names().Len() >= minReserveFleetSize {
+		s.issuer.BuildReserve(view.Names().Len() / len(view.Membership().Members))
+	}
+}
+
+func (s *Signer) ObserveAppend() {
+	if s.issuer != nil {
+		s.issuer.Advance()
+	}
+}
+
+func (s *Signer) SetPeerConnected(member schema.MemberID, connected bool) {
+	if s.issuer != nil {
+		s.issuer.SetPeerConnected(member, connected)
+	}
+}
+
+// RecordRevocationLists keeps the CRLs of durable batches, so that they can be signed.
+func (s *Signer) RecordRevocationLists(batches []*ledger.Batch) {
+	for _, batch := range batches {
+		s.history.addList(batch.View)
+	}
+}
+
+// Stats returns the issuer's figures.
+func (s *Signer) Stats() issuer.Stats {
+	if s.issuer == nil {
+		return issuer.Stats{}
+	}
+	return s.issuer.Stats()
+}
+
+// EraseShares overwrites the issuer's shares in memory.
+func (s *Signer) EraseShares() {
+	if s.issuer != nil {
+		s.issuer.EraseShares()
+	}
+}

@@ -1,0 +1,172 @@
+package statesync
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/schema"
+)
+
+// maxReplayGap is the number of missing entries above which a snapshot is cheaper than replay.
+const maxReplayGap = 500_000
+
+// The catchUp fetches committed entries that consensus will not deliver, and replays them.
+// Every reply is proven against a committed head before it is applied, so a source can only
+// waste time; sources take turns, so a slow one wastes little.
+//
+// If the entries seem to be pruned, it also downloads a snapshot. Peers may lie about that, so it
+// goes on asking for the entries, and whichever reaches the goal first ends the other.
+type catchUp struct {
+	*Config
+	// onInstall is called when a snapshot has replaced the state.
+	onInstall func()
+	// goal stays fixed until it is reached, so that the committed head advances under load too.
+	goal *schema.Head
+
+	source  schema.MemberID
+	request peermsg.FetchEntries
+	timer   fetchTimer
+	// refusals has an element for each source that was asked for goal, which is true if it refused.
+	refusals map[schema.MemberID]bool
+	// The log has had stalledSize entries, and a goal above that, since stalledSince.
+	stalledSize  int64
+	stalledSince time.Duration
+
+	downloader     snapshotDownloader
+	installedCount uint64
+}
+
+func newCatchUp(config *Config, onInstall func()) *catchUp {
+	return &catchUp{
+		Config: config, onInstall: onInstall, refusals: map[schema.MemberID]bool{},
+		downloader: snapshotDownloader{Config: config, class: sched.Urgent},
+	}
+}
+
+// continueCatchUp takes the next step toward the goal.
+func (c *catchUp) continueCatchUp() {
+	progress, now := c.GetProgress(), c.Scheduler.Now()
+	isAtGoal := ledger.GetHeadSize(c.goal) <= progress.Size
+	if isAtGoal {
+		c.goal = progress.Target
+		clear(c.refusals)
+		c.downloader.endDownload()
+	}
+	if isAtGoal || progress.Size != c.stalledSize {
+		c.stalledSize, c.stalledSince = progress.Size, now
+	}
+	if ledger.GetHeadSize(c.goal) <= progress.Size || !progress.MayAppend {
+		return
+	}
+	if fetched := c.downloader.takeSnapshot(); fetched != nil && fetched.head.Size > progress.Size {
+		c.installSnapshot(fetched)
+		return
+	}
+	if c.Ledger.NeedsSnapshot() || progress.Target.Size-progress.Size > maxReplayGap {
+		c.requestSnapshot(progress)
+		return
+	}
+	if progress.IsNextSlotDecided || c.timer.isOutstanding(now) {
+		return
+	}
+	sources := c.listSourcesWithSize(progress.Size + 1)
+	if len(sources) == 0 {
+		return
+	}
+	if c.areEntriesUnavailable(sources) {
+		c.requestSnapshot(progress)
+	}
+	c.source, c.request = selectNextSource(sources, c.source), peermsg.FetchEntries{Start: progress.Size, Goal: c.goal.Size}
+	if _, wasAsked := c.refusals[c.source]; !wasAsked {
+		c.refusals[c.source] = false
+	}
+	c.timer.recordRequest(now)
+	c.Peers.Send(c.source, &c.request)
+}
+
+// areEntriesUnavailable reports whether each of sources has had a turn and more than f have refused.
+// Fewer refusals suffice once the log has stalled, since no more sources may be left.
+func (c *catchUp) areEntriesUnavailable(sources []schema.MemberID) bool {
+	refusalCount := 0
+	for _, source := range sources {
+		hasRefused, wasAsked := c.refusals[source]
+		if !wasAsked {
+			return false
+		}
+		if hasRefused {
+			refusalCount++
+		}
+	}
+	return refusalCount > c.getMaxFaulty() || refusalCount > 0 && c.Scheduler.Now()-c.stalledSince >= minStallTimeout
+}
+
+func (c *catchUp) receiveEntries(from schema.MemberID, reply *peermsg.Entries) {
+	if !c.timer.isRunning || from != c.source || reply.FetchEntries != c.request {
+		return
+	}
+	c.timer.recordReply(c.Scheduler.Now())
+	goal, progress := c.goal, c.GetProgress()
+	if reply.Goal == goal.Size && len(reply.Entries) == 0 {
+		c.refusals[from] = slices.Contains(c.listSourcesWithSize(goal.Size), from)
+		return // the next poll tries another source
+	}
+	// Consensus may have delivered some of the entries meanwhile.
+	skipCount := progress.Size - reply.Start
+	if reply.Goal != goal.Size || !progress.MayAppend || skipCount >= int64(len(reply.Entries)) {
+		c.continueCatchUp()
+		return
+	}
+	var proofErr error
+	c.AppendFetched(func() ([]*ledger.Batch, error) {
+		batches, err := c.Ledger.Replay(reply.Entries[skipCount:], reply.Proof, goal.Tree)
+		if errors.Is(err, ledger.ErrUnproven) {
+			proofErr = err
+			return nil, nil
+		}
+		return batches, err
+	}, func(bool) { c.Peers.ReportFault(from, proofErr) })
+}
+
+// requestSnapshot starts to download the current state, unless that is in progress. It starts
+// again if the first sources to announce themselves have offered a state that the later ones lack.
+func (c *catchUp) requestSnapshot(progress Progress) {
+	if c.downloader.isActive() && !c.downloader.isRefusedByLaterSources() {
+		return
+	}
+	minSize := max(progress.Size+1, c.Ledger.GetMinSnapshotSize(), progress.Target.Size-maxReplayGap/2)
+	c.downloader.startDownload(c.listSourcesWithSize(minSize), &peermsg.FetchSnapshot{}, func(offer *peermsg.SnapshotPart) (bool, error) {
+		if offer.Head.Size < minSize {
+			return false, nil
+		}
+		return true, logstore.CheckEdge(tlog.Tree{N: offer.Head.Size, Hash: offer.Head.Root}, offer.Data)
+	})
+}
+
+func (c *catchUp) installSnapshot(fetched *fetchedSnapshot) {
+	c.AppendFetched(func() ([]*ledger.Batch, error) {
+		machine, err := fetched.restorer.Finish()
+		if err != nil {
+			return nil, err
+		}
+		batches, err := c.Ledger.Install(fetched.head, fetched.edge, machine)
+		if errors.Is(err, ledger.ErrUnproven) {
+			c.Logger.Warn("cannot install a peer's snapshot", "size", fetched.head.Size, "error", err)
+			return nil, nil
+		}
+		return batches, err
+	}, func(hasAppended bool) {
+		if hasAppended {
+			c.Logger.Info("installed a snapshot", "size", fetched.head.Size)
+			c.goal = fetched.head
+			c.installedCount++
+			c.onInstall()
+		}
+	})
+}

@@ -1,0 +1,73 @@
+package statesync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// The timeout of a fetch doubles, for slow links, while none succeeds.
+	minFetchTimeout = 500 * time.Millisecond
+	maxFetchTimeout = 16 * time.Second
+	// fetchHedgeDelay is the age of a fetch at which a source with no other work duplicates it.
+	fetchHedgeDelay = 200 * time.Millisecond
+)
+
+// listSourcesWithSize returns the sources that have announced at least minSize.
+func (c *Config) listSourcesWithSize(minSize int64) (ids []schema.MemberID) {
+	for _, source := range c.Peers.ListResponsiveMembers() {
+		if source.Announced.Size >= minSize {
+			ids = append(ids, source.ID)
+		}
+	}
+	return ids
+}
+
+// selectNextSource returns the source whose turn follows that of previous. There must be one.
+func selectNextSource(sources []schema.MemberID, previous schema.MemberID) schema.MemberID {
+	return sources[max(0, slices.IndexFunc(sources, func(id schema.MemberID) bool { return id > previous }))]
+}
+
+func (c *Config) getMaxFaulty() int { return c.GetChain().Latest().MaxFaulty() }
+
+// getCommonFirstIndex returns the index up to which more than f sources, and so a correct one, have
+// pruned. The retained log starts at or after it.
+func (c *Config) getCommonFirstIndex() int64 {
+	var indexes []int64
+	for _, source := range c.Peers.ListResponsiveMembers() {
+		indexes = append(indexes, source.Announced.FirstIndex)
+	}
+	slices.Sort(indexes)
+	if position := len(indexes) - 1 - c.getMaxFaulty(); position >= 0 {
+		return indexes[position]
+	}
+	return 0
+}
+
+// A fetchTimer times one request at a time.
+type fetchTimer struct {
+	isRunning      bool
+	start, timeout time.Duration
+}
+
+// isOutstanding reports whether a reply is still expected, and backs off after a timeout.
+func (f *fetchTimer) isOutstanding(now time.Duration) bool {
+	if f.isRunning && now-f.start >= f.timeout {
+		f.isRunning, f.timeout = false, min(2*f.timeout, maxFetchTimeout)
+	}
+	return f.isRunning
+}
+
+func (f *fetchTimer) recordRequest(now time.Duration) {
+	f.isRunning, f.start, f.timeout = true, now, max(f.timeout, minFetchTimeout)
+}
+
+// recordReply halves the timeout if that leaves twice the time that the reply took.
+func (f *fetchTimer) recordReply(now time.Duration) {
+	f.isRunning = false
+	if now-f.start < f.timeout/4 {
+		f.timeout /= 2
+	}
+}

@@ -1,0 +1,151 @@
+package statesync
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// A snapshot is due when replay since the last would cost about a second, counting a batch as
+	// batchReplayCost entries. A backlog of requests postpones it, up to a factor.
+	snapshotReplayCost  = 100_000
+	batchReplayCost     = 8
+	maxSnapshotDeferral = 8
+	// snapshotScrubRate, in bytes per second, takes about a thousandth of a core.
+	snapshotScrubRate = 1 << 20
+)
+
+// The snapshotMaintenance saves snapshots, prunes behind them, scrubs them, and stores those that its
+// repair has fetched.
+type snapshotMaintenance struct {
+	*Config
+	repair snapshotRepair
+	// isRunning is set while a job owns the snapshot files.
+	isRunning bool
+	// isRequired makes the next snapshot due at once.
+	isRequired    bool
+	savedSeal     schema.Seal
+	savedSize     int64
+	nextScrub     time.Duration
+	repairedCount uint64
+}
+
+func newSnapshotMaintenance(config *Config, stored *ledger.Stored) *snapshotMaintenance {
+	return &snapshotMaintenance{
+		Config: config, savedSeal: stored.SnapshotSeal, savedSize: stored.SnapshotSize,
+		repair: snapshotRepair{Config: config, downloader: snapshotDownloader{Config: config, class: sched.Bulk}},
+	}
+}
+
+// requireSnapshot has the next run save the committed state.
+func (m *snapshotMaintenance) requireSnapshot() { m.isRequired = true }
+
+// maintainSnapshots starts the job that is due.
+func (m *snapshotMaintenance) maintainSnapshots() {
+	head, view := m.GetCommitted()
+	switch {
+	case m.isRunning || head == nil:
+	case m.isSnapshotDue(head, view.Parameters().Retention):
+		m.isRequired, m.savedSeal, m.savedSize = false, head.Seal, head.Size
+		m.saveAndPrune(func() error { return m.Ledger.SaveSnapshot(head, view) }, nil)
+	case m.IsBusy() || m.Scheduler.Now() < m.nextScrub:
+		m.runJob(func() error { return nil }, nil) // a read may have found damage
+	default:
+		m.scrubNext()
+	}
+}
+
+// isSnapshotDue is also true at the start of each retention period.
+func (m *snapshotMaintenance) isSnapshotDue(head *schema.Head, retention time.Duration) bool {
+	if head.Size <= m.savedSize {
+		return m.isRequired && head.Size == m.savedSize
+	}
+	threshold := int64(snapshotReplayCost)
+	if m.IsBusy() {
+		threshold *= maxSnapshotDeferral
+	}
+	replayCost := head.Size - m.savedSize + batchReplayCost*int64(head.Seal.Slot-m.savedSeal.Slot)
+	return m.isRequired || replayCost >= threshold || ledger.GetPeriod(head.Seal.Age, retention) != ledger.GetPeriod(m.savedSeal.Age, retention)
+}
+
+func (m *snapshotMaintenance) scrubNext() {
+	var length int64
+	var isComplete bool
+	m.runJob(func() error {
+		length, isComplete = m.Ledger.ScrubSnapshot()
+		return nil
+	}, func() {
+		m.nextScrub = m.Scheduler.Now() + time.Duration(length/snapshotScrubRate)*time.Second
+		if isComplete {
+			m.nextScrub += env.ScrubPassPause
+			m.OnScrubPass()
+		}
+	})
+}
+
+// repairSnapshots takes the next step toward a needed snapshot. It waits for a backlog of requests to drain.
+func (m *snapshotMaintenance) repairSnapshots() {
+	if m.isRunning || m.IsBusy() {
+		return
+	}
+	fetched := m.repair.continueRepair()
+	if fetched == nil {
+		return
+	}
+	m.saveAndPrune(func() error {
+		machine, err := fetched.restorer.Finish()
+		if err != nil {
+			return err
+		}
+		return m.Ledger.SaveFetchedSnapshot(fetched.head, machine.View())
+	}, func() {
+		m.Logger.Info("stored a peer's snapshot of a past state", "size", fetched.head.Size)
+		m.repairedCount++
+	})
+}
+
+func (m *snapshotMaintenance) saveAndPrune(save func() error, done func()) {
+	_, view := m.GetCommitted()
+	chain := m.GetChain()
+	m.runJob(func() error {
+		if err := save(); err != nil {
+			return err
+		}
+		return m.Ledger.Prune(chain, view.Seal().Age, m.Scheduler.WallTime(), view.Parameters().Retention)
+	}, done)
+}
+
+// runJob runs work on the snapshot files off the loop, updates the needs, and calls done unless it
+// is nil. An error of work stops the replica.
+func (m *snapshotMaintenance) runJob(work func() error, done func()) {
+	m.isRunning = true
+	_, view := m.GetCommitted()
+	chain, firstIndex := m.GetChain(), m.getCommonFirstIndex()
+	var needs ledger.SnapshotNeeds
+	var err, listErr error
+	m.Scheduler.Go(sched.Urgent, func() {
+		err = work()
+		if err == nil {
+			err = m.Ledger.AbandonBundles(firstIndex)
+		}
+		if err == nil {
+			needs, listErr = m.Ledger.ListSnapshotNeeds(chain, view.Seal().Age, view.Parameters().Retention)
+		}
+	}, func() {
+		if m.StopOnError(err) {
+			return
+		}
+		if listErr != nil {
+			m.Logger.Warn("cannot inspect the snapshots", "error", listErr)
+		}
+		m.isRunning, m.isRequired = false, m.isRequired || needs.Current
+		m.repair.setNeeds(needs.Past)
+		if done != nil {
+			done()
+		}
+	})
+}
