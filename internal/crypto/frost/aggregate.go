@@ -21,8 +21,9 @@ func (e *InvalidShareError) Error() string {
 }
 
 // Aggregate returns the signature of each input, given shares[signer][input]. It verifies each
-// signature, and checks single shares only after a failure, to return an *InvalidShareError.
-func (b *Batch) Aggregate(shares [][]edwards25519.Scalar) ([]schema.Signature, error) {
+// signature. Only after a failure does it check single shares against commitments, which must be
+// those that SumCommitments accepted, to return an *InvalidShareError.
+func (b *Batch) Aggregate(shares [][]edwards25519.Scalar, commitments [][]Commitment) ([]schema.Signature, error) {
 	if len(shares) != len(b.signers.ids) {
 		return nil, fmt.Errorf("shares of %d signers, expected %d", len(shares), len(b.signers.ids))
 	}
@@ -43,7 +44,7 @@ func (b *Batch) Aggregate(shares [][]edwards25519.Scalar) ([]schema.Signature, e
 	if !b.verifySignatures(0, sums) {
 		for i := range sums {
 			if !b.verifySignatures(i, sums[i:i+1]) {
-				return nil, &InvalidShareError{b.findCulprits(i, shares)}
+				return nil, &InvalidShareError{b.findCulprits(i, shares, commitments)}
 			}
 		}
 	}
@@ -75,15 +76,18 @@ func (b *Batch) verifySignatures(firstIndex int, sums []edwards25519.Scalar) boo
 	return total.IsIdentity()
 }
 
-// findCulprits implements section 5.4 of the RFC for the input at index.
-func (b *Batch) findCulprits(index int, shares [][]edwards25519.Scalar) (culprits []schema.MemberID) {
+// findCulprits returns the signers for which Dᵢ + b·Eᵢ + c·λᵢ·Xᵢ - zᵢ·B is not 0, for the input at index.
+func (b *Batch) findCulprits(index int, shares [][]edwards25519.Scalar, commitments [][]Commitment) (culprits []schema.MemberID) {
 	for signer, id := range b.signers.ids {
-		term := b.getTermIndex(index, signer)
+		var hiding, binding curve.Point
+		_ = commitments[signer][index].decode(&hiding, &binding) // SumCommitments has checked it
 		var products curve.Combination
-		products.AddTerm(&b.bindingFactors[term], &b.binding[term])
+		products.AddTerm(&b.bindingFactors[index], binding.MultiplyByCofactor(&binding))
 		products.AddTerm(edwards25519.NewScalar().Multiply(&b.challenges[index], b.signers.coefficients[signer]), b.keys[index].verificationShares[id])
 		products.AddBaseTerm(edwards25519.NewScalar().Negate(&shares[signer][index]))
-		if sum := products.Evaluate(); !sum.Add(&sum, &b.hiding[term]).IsIdentity() {
+		sum := products.Evaluate()
+		sum.Add(&sum, hiding.MultiplyByCofactor(&hiding))
+		if !sum.IsIdentity() {
 			culprits = append(culprits, id)
 		}
 	}

@@ -3,13 +3,10 @@ package frost_test
 import (
 	"crypto/ed25519"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/bits"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 
@@ -37,14 +34,14 @@ type fixture struct {
 	signers     *frost.SignerSet
 	inputs      []frost.Input
 	nonces      [][]frost.Nonce
-	commitments []frost.Commitment
+	commitments [][]frost.Commitment
 }
 
 // newFixture prepares inputCount inputs for the members whose bits are set in signerMask.
 func newFixture(signerMask uint, inputCount int) *fixture {
 	random := rand.NewChaCha8([32]byte{byte(signerMask)})
 	group, shares := frosttest.Deal(random, 5, members)
-	f := &fixture{group: group, commitments: make([]frost.Commitment, 5*inputCount)}
+	f := &fixture{group: group}
 	key := must(frost.NewKey(group))
 	for i := range inputCount {
 		f.inputs = append(f.inputs, frost.Input{Key: key, Message: fmt.Appendf(nil, "%0400d", i)})
@@ -54,20 +51,25 @@ func newFixture(signerMask uint, inputCount int) *fixture {
 		if signerMask>>i&1 == 0 {
 			continue
 		}
-		entropy := make([]byte, inputCount*frost.NonceEntropySize)
-		_, _ = random.Read(entropy)
-		nonces, commitments := frost.GenerateNonces(share, entropy)
-		for input, commitment := range commitments {
-			f.commitments[5*input+len(ids)] = commitment
+		var blocks []frost.NonceBlock
+		var commitments []frost.Commitment
+		for len(commitments) < inputCount {
+			block, generated := frost.GenerateNonces(share, &[32]byte{byte(len(blocks))}, min(inputCount-len(commitments), frost.MaxNonceBlockSize))
+			blocks, commitments = append(blocks, block), append(commitments, generated...)
 		}
-		ids, f.shares, f.nonces = append(ids, share.ID), append(f.shares, share), append(f.nonces, nonces)
+		ids, f.shares = append(ids, share.ID), append(f.shares, share)
+		f.nonces, f.commitments = append(f.nonces, frost.ExtractNonces(blocks)), append(f.commitments, commitments)
 	}
 	f.signers = must(frost.NewSignerSet(group, ids))
 	return f
 }
 
-func (f *fixture) verifyBatch(signer int, groupCommitments []frost.Eighth) (*frost.Batch, error) {
-	return frost.VerifyBatch(f.signers, f.inputs, f.commitments, groupCommitments, f.shares[signer].ID, f.nonces[signer])
+func (f *fixture) sumCommitments() []frost.Commitment {
+	return must(frost.SumCommitments(f.commitments))
+}
+
+func (f *fixture) verifyBatch(groupCommitments []frost.Eighth) (*frost.Batch, error) {
+	return frost.VerifyBatch(f.signers, f.inputs, f.sumCommitments(), groupCommitments)
 }
 
 // addPoint returns the sum of an Eighth and any point.
@@ -80,10 +82,10 @@ func addPoint(eighth frost.Eighth, addend *edwards25519.Point) frost.Eighth {
 }
 
 func (f *fixture) signAll() (*frost.Batch, [][]edwards25519.Scalar) {
-	batch, groupCommitments, err := frost.NewBatch(f.signers, f.inputs, f.commitments)
+	batch, groupCommitments, err := frost.NewBatch(f.signers, f.inputs, f.sumCommitments())
 	shares := make([][]edwards25519.Scalar, len(f.shares))
 	for signer, share := range f.shares {
-		signerBatch := must(f.verifyBatch(signer, groupCommitments))
+		signerBatch := must(f.verifyBatch(groupCommitments))
 		for input := range f.inputs {
 			shares[signer] = append(shares[signer], must(signerBatch.Sign(input, share, &f.nonces[signer][input])))
 		}
@@ -94,7 +96,7 @@ func (f *fixture) signAll() (*frost.Batch, [][]edwards25519.Scalar) {
 func (f *fixture) checkSignatures(t *testing.T) {
 	t.Helper()
 	batch, shares := f.signAll()
-	for i, signature := range must(batch.Aggregate(shares)) {
+	for i, signature := range must(batch.Aggregate(shares, f.commitments)) {
 		if !ed25519.Verify(f.group.PublicKey[:], f.inputs[i].Message, signature[:]) {
 			t.Errorf("crypto/ed25519 rejects signature %d", i)
 		}
@@ -113,14 +115,14 @@ var orderEight = must(new(edwards25519.Point).SetBytes(must(hex.DecodeString("26
 
 func TestTorsionInCommitmentHasNoEffect(t *testing.T) {
 	f := newFixture(0b11111, 2)
-	f.commitments[2].Binding = addPoint(f.commitments[2].Binding, orderEight)
-	f.commitments[6].Hiding = addPoint(f.commitments[6].Hiding, orderEight)
+	f.commitments[2][0].Binding = addPoint(f.commitments[2][0].Binding, orderEight)
+	f.commitments[1][1].Hiding = addPoint(f.commitments[1][1].Hiding, orderEight)
 	f.checkSignatures(t)
 }
 
 func TestInvalidCommitmentsAreRejected(t *testing.T) {
 	f := newFixture(0b11111, 1)
-	offCurve, unreduced := f.commitments[0].Hiding, f.commitments[0].Hiding
+	offCurve, unreduced := f.commitments[0][0].Hiding, f.commitments[0][0].Hiding
 	offCurve.X[3] ^= 1
 	unreduced.Y[31] |= 0x80
 	invalid := []frost.Eighth{offCurve, unreduced, {Y: [32]byte{1}}}
@@ -128,8 +130,10 @@ func TestInvalidCommitmentsAreRejected(t *testing.T) {
 		invalid = append(invalid, addPoint(invalid[len(invalid)-1], orderEight))
 	}
 	for _, eighth := range invalid {
-		f.commitments[0].Hiding = eighth
-		if _, _, err := frost.NewBatch(f.signers, f.inputs, f.commitments); err == nil || f.commitments[0].Check() == nil {
+		f.commitments[0][0].Hiding = eighth
+		_, sumErr := frost.SumCommitments(f.commitments)
+		_, _, batchErr := frost.NewBatch(f.signers, f.inputs, f.commitments[0])
+		if sumErr == nil || batchErr == nil || f.commitments[0][0].Check() == nil {
 			t.Errorf("commitment %x is accepted", eighth)
 		}
 	}
@@ -137,7 +141,7 @@ func TestInvalidCommitmentsAreRejected(t *testing.T) {
 
 func TestWrongGroupCommitmentsAreRejected(t *testing.T) {
 	f := newFixture(0b11111, 3)
-	_, correct, _ := frost.NewBatch(f.signers, f.inputs, f.commitments)
+	_, correct, _ := frost.NewBatch(f.signers, f.inputs, f.sumCommitments())
 	base := edwards25519.NewGeneratorPoint()
 	for name, claimed := range map[string][]frost.Eighth{
 		"one wrong":          {correct[0], correct[1], addPoint(correct[2], base)},
@@ -146,45 +150,46 @@ func TestWrongGroupCommitmentsAreRejected(t *testing.T) {
 		"off the curve":      {correct[0], correct[1], {}},
 		"too few":            correct[:2],
 	} {
-		if _, err := f.verifyBatch(2, claimed); err == nil {
+		if _, err := f.verifyBatch(claimed); err == nil {
 			t.Errorf("%s: VerifyBatch accepts the group commitments", name)
 		}
 	}
 }
 
-func TestVerifyBatchRejectsOtherNonces(t *testing.T) {
-	f := newFixture(0b11111, 2)
-	_, groupCommitments, _ := frost.NewBatch(f.signers, f.inputs, f.commitments)
-	f.nonces[0], f.nonces[1], f.shares[2].ID = f.nonces[4], f.nonces[1][:1], 4
-	for signer, name := range []string{"nonces of another signer", "too few nonces", "a member that is not a signer"} {
-		if _, err := f.verifyBatch(signer, groupCommitments); err == nil {
-			t.Errorf("VerifyBatch accepts %s", name)
-		}
+func TestSignRejectsMemberOutsideSignerSet(t *testing.T) {
+	f := newFixture(0b11111, 1)
+	batch, _, _ := frost.NewBatch(f.signers, f.inputs, f.sumCommitments())
+	f.shares[0].ID = 300
+	_, err := batch.Sign(0, f.shares[0], &f.nonces[0][0])
+	if err == nil {
+		t.Error("Sign accepts a member that is not a signer")
 	}
 }
 
 func TestLargeBatchSigns(t *testing.T) { newFixture(0b11111, 128).checkSignatures(t) }
 
 func TestAggregateRejectsErrorsThatCancel(t *testing.T) {
-	batch, shares := newFixture(0b11111, 2).signAll()
+	f := newFixture(0b11111, 2)
+	batch, shares := f.signAll()
 	shares[0][0].Add(&shares[0][0], frost.IdentifierScalar(1))
 	shares[0][1].Subtract(&shares[0][1], frost.IdentifierScalar(1))
-	if _, err := batch.Aggregate(shares); err == nil {
+	if _, err := batch.Aggregate(shares, f.commitments); err == nil {
 		t.Error("Aggregate accepts two invalid signatures")
 	}
 }
 
 func TestAggregateNamesCulprits(t *testing.T) {
-	batch, shares := newFixture(0b1110101, 9).signAll()
+	f := newFixture(0b1110101, 9)
+	batch, shares := f.signAll()
 	shares[1][8], shares[4][8] = shares[1][7], shares[0][8]
-	_, err := batch.Aggregate(shares)
+	_, err := batch.Aggregate(shares, f.commitments)
 	invalid, ok := errors.AsType[*frost.InvalidShareError](err)
 	if expected := []schema.MemberID{3, 65535}; !ok || !slices.Equal(invalid.Culprits, expected) {
 		t.Errorf("error is %v, expected the culprits %v", err, expected)
 	}
 	shares[0] = shares[0][1:]
 	for _, incomplete := range [][][]edwards25519.Scalar{shares, shares[1:]} {
-		if _, err := batch.Aggregate(incomplete); err == nil {
+		if _, err := batch.Aggregate(incomplete, f.commitments); err == nil {
 			t.Error("Aggregate accepts too few shares")
 		}
 	}
@@ -224,49 +229,29 @@ func TestInvalidGroupsAndSignerSetsAreRejected(t *testing.T) {
 	}
 }
 
-func TestRFC9591Vector(t *testing.T) {
-	data, err := os.ReadFile("../../../../shared/vectors/frost-ed25519-sha512.json")
-	if errors.Is(err, fs.ErrNotExist) {
-		t.Skip("the test vector of RFC 9591 is not in ../shared/vectors")
-	}
-	type record = map[string]any
-	var vector record
-	if err := json.Unmarshal(must(data, err), &vector); err != nil {
-		t.Fatal(err)
-	}
-	getBytes := func(from any, name string) []byte { return must(hex.DecodeString(from.(record)[name].(string))) }
-	getList := func(section, name string) []any { return vector[section].(record)[name].([]any) }
-
-	group := &frost.Group{Threshold: 2, PublicKey: schema.PublicKey(getBytes(vector["inputs"], "group_public_key"))}
-	secrets := map[schema.MemberID]*frost.SecretShare{}
-	for i, participant := range getList("inputs", "participant_shares") {
-		share := &frost.SecretShare{ID: schema.MemberID(i + 1)}
-		must(share.Scalar.SetCanonicalBytes(getBytes(participant, "participant_share")))
-		secrets[share.ID] = share
-		group.Members = append(group.Members, frost.Member{ID: share.ID, VerificationShare: share.VerificationShare()})
-	}
-	var ids []schema.MemberID
-	var nonces []frost.Nonce
-	var commitments []frost.Commitment
-	for _, output := range getList("round_one_outputs", "outputs") {
-		id := schema.MemberID(output.(record)["identifier"].(float64))
-		nonce, commitment := frost.GenerateNonces(secrets[id], append(getBytes(output, "hiding_nonce_randomness"), getBytes(output, "binding_nonce_randomness")...))
-		ids, nonces, commitments = append(ids, id), append(nonces, nonce...), append(commitments, commitment...)
-	}
-	inputs := []frost.Input{{Key: must(frost.NewKey(group)), Message: getBytes(vector["inputs"], "message")}}
-	signers := must(frost.NewSignerSet(group, ids))
-	batch, groupCommitments, _ := frost.NewBatch(signers, inputs, commitments)
-	var shares [][]edwards25519.Scalar
-	for i, output := range getList("round_two_outputs", "outputs") {
-		signerBatch := must(frost.VerifyBatch(signers, inputs, commitments, groupCommitments, ids[i], nonces[i:i+1]))
-		share := must(signerBatch.Sign(0, secrets[ids[i]], &nonces[i]))
-		if expected := getBytes(output, "sig_share"); !slices.Equal(share.Bytes(), expected) {
-			t.Errorf("share of member %d is %x, expected %x", ids[i], share.Bytes(), expected)
+func TestNonceBlockReleasesEachNonceOnce(t *testing.T) {
+	share, random := newFixture(0b11111, 0).shares[0], rand.New(rand.NewPCG(1, 2))
+	for _, size := range []int{1, 7, frost.MaxNonceBlockSize} {
+		block, _ := frost.GenerateNonces(share, &[32]byte{}, size)
+		allNonces := frost.ExtractNonces([]frost.NonceBlock{block})
+		isUsed := make([]bool, size)
+		for slices.Contains(isUsed, false) {
+			firstIndex, count := random.IntN(256>>random.IntN(8)), random.IntN(256>>random.IntN(8))
+			endIndex := firstIndex + count
+			taken, found := block.TakeRange(uint8(firstIndex), uint8(count))
+			var expected []frost.Nonce
+			if count > 0 && endIndex <= size && !slices.Contains(isUsed[firstIndex:endIndex], true) {
+				expected = allNonces[firstIndex:endIndex]
+				copy(isUsed[firstIndex:], slices.Repeat([]bool{true}, count))
+			}
+			blocks := []frost.NonceBlock{taken}
+			if found != (expected != nil) || !slices.Equal(frost.ExtractNonces(blocks), expected) || blocks[0] != (frost.NonceBlock{}) {
+				t.Fatalf("size %d: TakeRange(%d, %d) found %v, expected %d nonces once", size, firstIndex, count, found, len(expected))
+			}
 		}
-		shares = append(shares, []edwards25519.Scalar{share})
-	}
-	if signature, expected := must(batch.Aggregate(shares))[0], getBytes(vector["final_output"], "sig"); !slices.Equal(signature[:], expected) {
-		t.Errorf("signature is %x, expected %x", signature, expected)
+		if block != (frost.NonceBlock{}) {
+			t.Errorf("size %d: the seed outlives the last nonce", size)
+		}
 	}
 }
 
@@ -274,7 +259,7 @@ func FuzzDecode(f *testing.F) {
 	seed := newFixture(0b11111, 1)
 	f.Add(wire.Marshal(seed.group))
 	f.Add(wire.Marshal(seed.shares[0]))
-	f.Add(wire.Marshal(&seed.commitments[0]))
+	f.Add(wire.Marshal(&seed.commitments[0][0]))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		group, commitment := new(frost.Group), new(frost.Commitment)
 		for _, message := range []wire.Message{group, commitment, new(frost.SecretShare)} {
@@ -283,26 +268,33 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 		_, _ = frost.NewKey(group)
-		_, _ = frost.VerifyBatch(seed.signers, seed.inputs, slices.Repeat([]frost.Commitment{*commitment}, 5), []frost.Eighth{commitment.Hiding}, members[0], seed.nonces[0])
+		_, _ = frost.VerifyBatch(seed.signers, seed.inputs, []frost.Commitment{*commitment}, []frost.Eighth{commitment.Hiding})
 	})
 }
 
-// BenchmarkStep times each step per signature. A signature takes five nonces, one
-// NewBatch, four VerifyBatch and one Aggregate.
+// BenchmarkStep times each step per signature. A signature takes five GenerateNonces and
+// ExtractNonces, four VerifyBatch and one of each other step.
 func BenchmarkStep(b *testing.B) {
 	for _, count := range []int{1, 32, 128, 256} {
 		f := newFixture(0b11111, count)
 		batch, shares := newFixture(0b11111, count).signAll()
-		_, groupCommitments, _ := frost.NewBatch(f.signers, f.inputs, f.commitments)
-		entropy := make([]byte, count*frost.NonceEntropySize)
+		_, groupCommitments, _ := frost.NewBatch(f.signers, f.inputs, f.sumCommitments())
+		sums, blockSize := f.sumCommitments(), min(count, frost.MaxNonceBlockSize)
+		block, _ := frost.GenerateNonces(f.shares[0], &[32]byte{}, blockSize)
 		for _, step := range []struct {
 			name string
 			run  func()
 		}{
-			{"GenerateNonces", func() { frost.GenerateNonces(f.shares[0], entropy) }},
-			{"NewBatch", func() { _, _, _ = frost.NewBatch(f.signers, f.inputs, f.commitments) }},
-			{"VerifyBatch", func() { must(f.verifyBatch(0, groupCommitments)) }},
-			{"Aggregate", func() { must(batch.Aggregate(shares)) }},
+			{"GenerateNonces", func() {
+				for index := range count / blockSize {
+					frost.GenerateNonces(f.shares[0], &[32]byte{byte(index)}, blockSize)
+				}
+			}},
+			{"ExtractNonces", func() { frost.ExtractNonces(slices.Repeat([]frost.NonceBlock{block}, count/blockSize)) }},
+			{"SumCommitments", func() { f.sumCommitments() }},
+			{"NewBatch", func() { _, _, _ = frost.NewBatch(f.signers, f.inputs, sums) }},
+			{"VerifyBatch", func() { must(frost.VerifyBatch(f.signers, f.inputs, sums, groupCommitments)) }},
+			{"Aggregate", func() { must(batch.Aggregate(shares, f.commitments)) }},
 		} {
 			b.Run(fmt.Sprintf("%s/%d", step.name, count), func(b *testing.B) {
 				for b.Loop() {

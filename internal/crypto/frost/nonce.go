@@ -1,20 +1,21 @@
 package frost
 
 import (
-	"cmp"
 	"crypto/sha512"
+	"math/bits"
 
 	"filippo.io/edwards25519"
 
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/curve"
 )
 
-// NonceEntropySize is the number of random bytes that one Nonce consumes.
-const NonceEntropySize = 64
+// MaxNonceBlockSize is the largest number of nonces in a NonceBlock.
+const MaxNonceBlockSize = 64
 
-// contextString separates the hashes of this ciphersuite from all others.
-const contextString = "FROST-ED25519-SHA512-v1"
+const (
+	seedDomain  = "septet/v1/frost3/seed"
+	nonceDomain = "septet/v1/frost3/nonce"
+)
 
 var inverseCofactor = edwards25519.NewScalar().Invert(IdentifierScalar(8))
 
@@ -22,54 +23,81 @@ var inverseCofactor = edwards25519.NewScalar().Invert(IdentifierScalar(8))
 // secret share, so it is never stored or copied to a second owner. The zero value cannot sign.
 type Nonce struct{ hiding, binding edwards25519.Scalar }
 
-// A Commitment is the public half of a Nonce.
-type Commitment struct{ Hiding, Binding Eighth }
-
-// Wire implements the canonical encoding. Decoding does not call Check.
-func (m *Commitment) Wire(c *wire.Codec) {
-	m.Hiding.Wire(c)
-	m.Binding.Wire(c)
+// A NonceBlock holds unused nonces as the seed from which they derive. Like a Nonce, it is never
+// stored or copied to a second owner. The zero value is empty.
+type NonceBlock struct {
+	seed [32]byte
+	// unusedMask has a bit for each index whose nonce the block holds.
+	unusedMask uint64
 }
 
-// Check returns an error unless both halves stand for points of prime order.
-func (m *Commitment) Check() error {
-	var hiding, binding curve.Point
-	return m.decode(&hiding, &binding)
-}
-
-func (m *Commitment) decode(hiding, binding *curve.Point) error {
-	return cmp.Or(m.Hiding.decode(hiding), m.Binding.decode(binding))
-}
-
-// GenerateNonces returns one nonce and its commitment for each NonceEntropySize bytes of entropy,
-// which must be fresh and secret. The nonces may sign under any key; share only hedges the entropy.
-func GenerateNonces(share *SecretShare, entropy []byte) ([]Nonce, []Commitment) {
-	nonces := make([]Nonce, len(entropy)/NonceEntropySize)
-	points := make([]curve.Point, 2*len(nonces))
-
-	const prefix = contextString + "nonce"
-	var input [len(prefix) + 64]byte
+// GenerateNonces returns a block of count nonces, at most MaxNonceBlockSize, and their commitments.
+// Entropy must be fresh and secret. The nonces may sign under any key; share only hedges the entropy.
+func GenerateNonces(share *SecretShare, entropy *[32]byte, count int) (NonceBlock, []Commitment) {
+	var input [len(seedDomain) + 64]byte
 	defer clear(input[:])
-	copy(input[:], prefix)
-	copy(input[len(prefix)+32:], share.Scalar.Bytes())
-	for i := range nonces {
-		for half, scalar := range [2]*edwards25519.Scalar{&nonces[i].hiding, &nonces[i].binding} {
-			copy(input[len(prefix):][:32], entropy[i*NonceEntropySize+32*half:])
-			digest := sha512.Sum512(input[:])
-			reduceDigest(scalar, digest[:])
-			points[2*i+half].MultiplyBase(edwards25519.NewScalar().Multiply(scalar, inverseCofactor))
+	copy(input[:], seedDomain)
+	copy(input[len(seedDomain):], entropy[:])
+	copy(input[len(seedDomain)+32:], share.Scalar.Bytes())
+	block := NonceBlock{sha512.Sum512_256(input[:]), 1<<count - 1}
+
+	eighths := make([]curve.Point, 2*count)
+	var scalar edwards25519.Scalar
+	for i := range eighths {
+		block.deriveScalar(&scalar, i)
+		eighths[i].MultiplyBase(scalar.Multiply(&scalar, inverseCofactor))
+	}
+	return block, encodeCommitments(eighths)
+}
+
+// deriveScalar sets scalar to the hiding half of nonce scalarIndex/2 if scalarIndex is even, and
+// otherwise to its binding half.
+func (b *NonceBlock) deriveScalar(scalar *edwards25519.Scalar, scalarIndex int) {
+	var input [len(nonceDomain) + len(b.seed) + 1]byte
+	defer clear(input[:])
+	copy(input[:], nonceDomain)
+	copy(input[len(nonceDomain):], b.seed[:])
+	input[len(input)-1] = byte(scalarIndex)
+	hashToScalar(scalar, input[:])
+}
+
+// TakeRange moves count nonces from firstIndex to a new block. If b lacks one of them, or count is
+// zero, it returns false and changes nothing. It erases the seed of b with the last nonce.
+func (b *NonceBlock) TakeRange(firstIndex, count uint8) (NonceBlock, bool) {
+	mask := (uint64(1)<<count - 1) << firstIndex
+	if count == 0 || bits.OnesCount64(b.unusedMask&mask) != int(count) {
+		return NonceBlock{}, false
+	}
+	taken := NonceBlock{b.seed, mask}
+	b.unusedMask &^= mask
+	if b.unusedMask == 0 {
+		*b = NonceBlock{}
+	}
+	return taken, true
+}
+
+// ExtractNonces returns all nonces of blocks in order, and erases blocks.
+func ExtractNonces(blocks []NonceBlock) []Nonce {
+	defer clear(blocks)
+	count := 0
+	for i := range blocks {
+		count += bits.OnesCount64(blocks[i].unusedMask)
+	}
+	nonces := make([]Nonce, 0, count) // growth would leave copies behind
+	for i := range blocks {
+		for mask := blocks[i].unusedMask; mask != 0; mask &= mask - 1 {
+			var nonce Nonce
+			index := bits.TrailingZeros64(mask)
+			blocks[i].deriveScalar(&nonce.hiding, 2*index)
+			blocks[i].deriveScalar(&nonce.binding, 2*index+1)
+			nonces = append(nonces, nonce)
 		}
 	}
-
-	eighths := curve.Normalize(points)
-	commitments := make([]Commitment, len(nonces))
-	for i := range commitments {
-		commitments[i] = Commitment{Eighth(eighths[2*i]), Eighth(eighths[2*i+1])}
-	}
-	return nonces, commitments
+	return nonces
 }
 
-// reduceDigest sets scalar to a SHA-512 digest modulo the group order.
-func reduceDigest(scalar *edwards25519.Scalar, digest []byte) {
-	_, _ = scalar.SetUniformBytes(digest) // fails only on a wrong length
+// hashToScalar sets scalar to the SHA-512 digest of input, modulo the group order.
+func hashToScalar(scalar *edwards25519.Scalar, input []byte) {
+	digest := sha512.Sum512(input)
+	_, _ = scalar.SetUniformBytes(digest[:]) // fails only on a wrong length
 }

@@ -29,10 +29,11 @@ func (e *Eighth) decode(point *curve.Point) error {
 	return nil
 }
 
-// clearCofactors multiplies each point by 8 and returns the coordinates of the products.
-func clearCofactors(points []curve.Point) []curve.Affine {
-	for i := range points {
-		points[i].MultiplyByCofactor(&points[i])
+// decodeProduct is like decode, and sets point to the point that e stands for.
+func (e *Eighth) decodeProduct(point *curve.Point) error {
+	err := e.decode(point)
+	if err == nil {
+		point.MultiplyByCofactor(point)
 	}
-	return curve.Normalize(points)
+	return err
 }

@@ -1,18 +1,17 @@
 package frost
 
 import (
-	"crypto/sha512"
-	"encoding"
+	"cmp"
 	"errors"
 	"fmt"
-	"hash"
-	"slices"
 
 	"filippo.io/edwards25519"
 
 	"github.com/lomafreight/septet/internal/crypto/curve"
-	"github.com/lomafreight/septet/schema"
 )
+
+// bindingFactorDomain has 32 bytes that encode no point, so no challenge hashes the same input.
+const bindingFactorDomain = "septet/v1/frost3/binding-factor/"
 
 // An Input is one message to sign.
 type Input struct {
@@ -20,44 +19,37 @@ type Input struct {
 	Message []byte
 }
 
-// A Batch holds the public values from which one SignerSet signs several inputs. A coordinator that
-// is also a signer uses one Batch for both roles. It is immutable.
+// A Batch holds the public values from which one SignerSet signs several inputs, each in its own
+// instance of the scheme. A coordinator that is also a signer uses one Batch for both roles. It is immutable.
 type Batch struct {
 	signers *SignerSet
 	// These have one element per input.
 	keys                    []*Key
+	bindingFactors          []edwards25519.Scalar
 	groupCommitments        []curve.Point
 	encodedGroupCommitments [][32]byte
 	challenges              []edwards25519.Scalar
-	// These have one element per input and signer.
-	hiding, binding []curve.Point
-	bindingFactors  []edwards25519.Scalar
 }
 
-// NewBatch computes the group commitment of each input, for the coordinator to pass to VerifyBatch
-// at each signer. Commitments holds those of all signers for the first input, then for the second,
-// and so on.
-func NewBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Batch, []Eighth, error) {
-	b, eighths, err := decodeBatch(signers, inputs, commitments)
+// NewBatch computes the group commitment of each input from the result of SumCommitments, for the
+// coordinator to pass to VerifyBatch at each signer.
+func NewBatch(signers *SignerSet, inputs []Input, sums []Commitment) (*Batch, []Eighth, error) {
+	b, hiding, binding, err := decodeBatch(signers, inputs, sums)
 	if err != nil {
 		return nil, nil, err
 	}
-	hiding, binding := eighths[:len(commitments)], eighths[len(commitments):]
+	eighths := hiding
+	var scalar edwards25519.Scalar
 	for i := range inputs {
-		var products curve.Combination
-		products.Grow(len(signers.ids))
-		for signer := range signers.ids {
-			term := b.getTermIndex(i, signer)
-			products.AddTerm(&b.bindingFactors[term], &binding[term])
-		}
-		sum := products.Evaluate()
-		for signer := range signers.ids {
-			sum.Add(&sum, &hiding[b.getTermIndex(i, signer)])
-		}
-		b.groupCommitments[i] = sum
+		// R/8 = D/8 + (b/8)·E
+		_ = sums[i].Hiding.decode(&eighths[i]) // decodeBatch has checked it
+		var combination curve.Combination
+		combination.AddTerm(scalar.Multiply(&b.bindingFactors[i], inverseCofactor), &binding[i])
+		product := combination.Evaluate()
+		b.groupCommitments[i].MultiplyByCofactor(eighths[i].Add(&eighths[i], &product))
 	}
 	groupCommitments := make([]Eighth, len(inputs))
-	for i, coordinates := range curve.Normalize(b.groupCommitments) {
+	for i, coordinates := range curve.Normalize(eighths) {
 		groupCommitments[i] = Eighth(coordinates)
 	}
 	b.deriveChallenges(inputs)
@@ -65,148 +57,95 @@ func NewBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Ba
 }
 
 // VerifyBatch returns the same Batch as NewBatch, or an error if groupCommitments are not those of
-// NewBatch. Checking them together takes fewer doublings than computing each. Nonces are those of
-// the commitments of the signer self, one for each input, and remain unused.
-func VerifyBatch(signers *SignerSet, inputs []Input, commitments []Commitment, groupCommitments []Eighth, self schema.MemberID, nonces []Nonce) (*Batch, error) {
-	if len(groupCommitments) != len(inputs) || len(nonces) != len(inputs) {
-		return nil, fmt.Errorf("%d group commitments and %d nonces for %d inputs", len(groupCommitments), len(nonces), len(inputs))
+// NewBatch. Checking them together takes fewer doublings than computing each. Sums are untrusted:
+// the scheme is unforgeable even if they omit the signer's own commitment.
+func VerifyBatch(signers *SignerSet, inputs []Input, sums []Commitment, groupCommitments []Eighth) (*Batch, error) {
+	if len(groupCommitments) != len(inputs) {
+		return nil, fmt.Errorf("%d group commitments for %d inputs", len(groupCommitments), len(inputs))
 	}
-	ownSigner, err := signers.findSigner(self)
-	if err != nil {
-		return nil, err
-	}
-	b, _, err := decodeBatch(signers, inputs, commitments)
+	b, hiding, binding, err := decodeBatch(signers, inputs, sums)
 	if err != nil {
 		return nil, err
 	}
 	for i := range groupCommitments {
-		if err := groupCommitments[i].decode(&b.groupCommitments[i]); err != nil {
+		err := groupCommitments[i].decodeProduct(&b.groupCommitments[i])
+		if err != nil {
 			return nil, fmt.Errorf("group commitment %d: %w", i, err)
 		}
 	}
 	b.deriveChallenges(inputs)
-	if !b.verifyGroupCommitments(ownSigner, nonces) {
-		return nil, errors.New("a group commitment does not match the signers' commitments")
+	if !b.verifyGroupCommitments(hiding, binding) {
+		return nil, errors.New("a group commitment does not match the sum of the signers' commitments")
 	}
 	return b, nil
 }
 
-// verifyGroupCommitments checks Σ hiding - R + Σ bindingFactor·binding = 0 for each input. The binding
-// points of ownSigner are known multiples of the base point, so their terms merge into one.
-func (b *Batch) verifyGroupCommitments(ownSigner int, nonces []Nonce) bool {
-	// Any binding factor of an input is a hash of its key, its message and all its commitments.
-	transcript := []byte("septet/v1/group-commitments")
-	for i := range nonces {
-		transcript = append(transcript, b.bindingFactors[b.getTermIndex(i, 0)].Bytes()...)
-		transcript = append(transcript, b.encodedGroupCommitments[i][:]...)
+// verifyGroupCommitments checks D - R + b·E = 0 for each input. It overwrites hiding.
+func (b *Batch) verifyGroupCommitments(hiding, binding []curve.Point) bool {
+	// A binding factor is a hash of D and E, so the transcript determines the equations.
+	transcript := append(make([]byte, 0, 64*(len(hiding)+1)), "septet/v1/group-commitments"...)
+	for i := range hiding {
+		transcript = append(append(transcript, b.bindingFactors[i].Bytes()...), b.encodedGroupCommitments[i][:]...)
 	}
 	var sum curve.Combination
-	sum.Grow(len(b.binding))
-	var product, secretScalar edwards25519.Scalar
-	differences := make([]curve.Point, len(nonces))
-	for i, weight := range curve.DeriveWeights(transcript, len(nonces)) {
-		difference := differences[i].Negate(&b.groupCommitments[i])
-		for signer := range b.signers.ids {
-			term := b.getTermIndex(i, signer)
-			difference.Add(difference, &b.hiding[term])
-			if product.Multiply(&weight, &b.bindingFactors[term]); signer == ownSigner {
-				secretScalar.MultiplyAdd(&product, &nonces[i].binding, &secretScalar)
-			} else {
-				sum.AddTerm(&product, &b.binding[term])
-			}
-		}
-		sum.AddTerm(&weight, difference)
+	sum.Grow(2 * len(hiding))
+	var product edwards25519.Scalar
+	var negated curve.Point
+	for i, weight := range curve.DeriveWeights(transcript, len(hiding)) {
+		sum.AddTerm(&weight, hiding[i].Add(&hiding[i], negated.Negate(&b.groupCommitments[i])))
+		sum.AddTerm(product.Multiply(&weight, &b.bindingFactors[i]), &binding[i])
 	}
-	// The merged scalar would reveal a nonce, so it stays out of the variable-time sum.
-	total, ownTerm := sum.Evaluate(), new(curve.Point).MultiplyBase(&secretScalar)
-	return total.Add(&total, ownTerm).IsIdentity()
+	total := sum.Evaluate()
+	return total.IsIdentity()
 }
 
-// decodeBatch returns a Batch that lacks group commitments and challenges, and the eighths of its
-// hiding points followed by those of its binding points.
-func decodeBatch(signers *SignerSet, inputs []Input, commitments []Commitment) (*Batch, []curve.Point, error) {
-	termCount := len(commitments)
-	if termCount != len(inputs)*len(signers.ids) {
-		return nil, nil, fmt.Errorf("%d commitments for %d inputs and %d signers", termCount, len(inputs), len(signers.ids))
+// decodeBatch returns a Batch that lacks group commitments and challenges, and D and E of each input.
+func decodeBatch(signers *SignerSet, inputs []Input, sums []Commitment) (b *Batch, hiding, binding []curve.Point, err error) {
+	inputCount := len(inputs)
+	if len(sums) != inputCount {
+		return nil, nil, nil, fmt.Errorf("%d commitment sums for %d inputs", len(sums), inputCount)
 	}
-	eighths := make([]curve.Point, 2*termCount)
-	for i := range commitments {
-		if err := commitments[i].decode(&eighths[i], &eighths[termCount+i]); err != nil {
-			return nil, nil, fmt.Errorf("commitment %d: %w", i, err)
+	points := make([]curve.Point, 2*inputCount)
+	hiding, binding = points[:inputCount], points[inputCount:]
+	for i := range sums {
+		err := cmp.Or(sums[i].Hiding.decodeProduct(&hiding[i]), sums[i].Binding.decodeProduct(&binding[i]))
+		if err != nil {
+			return nil, nil, nil, fmt.Errorf("commitment sum %d: %w", i, err)
 		}
 	}
-	points := slices.Clone(eighths)
-	coordinates := clearCofactors(points)
-	b := &Batch{
+	coordinates := curve.Normalize(points)
+	b = &Batch{
 		signers:                 signers,
-		keys:                    make([]*Key, len(inputs)),
-		encodedGroupCommitments: make([][32]byte, len(inputs)),
-		groupCommitments:        make([]curve.Point, len(inputs)),
-		challenges:              make([]edwards25519.Scalar, len(inputs)),
-		hiding:                  points[:termCount],
-		binding:                 points[termCount:],
-		bindingFactors:          make([]edwards25519.Scalar, termCount),
+		keys:                    make([]*Key, inputCount),
+		bindingFactors:          make([]edwards25519.Scalar, inputCount),
+		groupCommitments:        make([]curve.Point, inputCount),
+		encodedGroupCommitments: make([][32]byte, inputCount),
+		challenges:              make([]edwards25519.Scalar, inputCount),
 	}
-	b.deriveBindingFactors(inputs, coordinates[:termCount], coordinates[termCount:])
-	return b, eighths, nil
-}
-
-// getTermIndex returns the index in hiding, binding and bindingFactors for an input and a signer.
-func (b *Batch) getTermIndex(input, signer int) int { return input*len(b.signers.ids) + signer }
-
-// deriveChallenges implements section 4.6 of the RFC. It first multiplies groupCommitments, which
-// hold eighths until then, by 8.
-func (b *Batch) deriveChallenges(inputs []Input) {
-	coordinates := clearCofactors(b.groupCommitments)
 	var buffer []byte
 	for i, input := range inputs {
-		b.keys[i], b.encodedGroupCommitments[i] = input.Key, coordinates[i].Bytes()
+		b.keys[i] = input.Key
+		encodedHiding, encodedBinding := coordinates[i].Bytes(), coordinates[inputCount+i].Bytes()
+		buffer = append(append(append(buffer[:0], bindingFactorDomain...), input.Key.encoding[:]...), signers.encoding...)
+		buffer = append(append(append(buffer, encodedHiding[:]...), encodedBinding[:]...), input.Message...)
+		hashToScalar(&b.bindingFactors[i], buffer)
+	}
+	return b, hiding, binding, nil
+}
+
+// deriveChallenges encodes groupCommitments and computes the challenges of RFC 8032.
+func (b *Batch) deriveChallenges(inputs []Input) {
+	coordinates := curve.Normalize(b.groupCommitments)
+	var buffer []byte
+	for i, input := range inputs {
+		b.encodedGroupCommitments[i] = coordinates[i].Bytes()
 		buffer = append(append(buffer[:0], b.encodedGroupCommitments[i][:]...), input.Key.encoding[:]...)
 		buffer = append(buffer, input.Message...)
-		digest := sha512.Sum512(buffer)
-		reduceDigest(&b.challenges[i], digest[:])
+		hashToScalar(&b.challenges[i], buffer)
 	}
 }
 
-// A resumableHash can save and restore its state, as sha512.New documents.
-type resumableHash interface {
-	hash.Hash
-	encoding.BinaryAppender
-	encoding.BinaryUnmarshaler
-}
-
-// deriveBindingFactors implements section 4.4 of the RFC.
-func (b *Batch) deriveBindingFactors(inputs []Input, hiding, binding []curve.Affine) {
-	var buffer, prefixState []byte
-	hasher, _ := sha512.New().(resumableHash)
-	for i, input := range inputs {
-		firstTerm := b.getTermIndex(i, 0)
-		buffer = append(append(buffer[:0], contextString+"msg"...), input.Message...)
-		messageDigest := sha512.Sum512(buffer)
-
-		buffer = append(buffer[:0], contextString+"com"...)
-		for signer, id := range b.signers.encodedIDs {
-			encodedHiding, encodedBinding := hiding[firstTerm+signer].Bytes(), binding[firstTerm+signer].Bytes()
-			buffer = append(append(append(buffer, id...), encodedHiding[:]...), encodedBinding[:]...)
-		}
-		commitmentDigest := sha512.Sum512(buffer)
-
-		buffer = append(append(buffer[:0], contextString+"rho"...), input.Key.encoding[:]...)
-		buffer = append(append(buffer, messageDigest[:]...), commitmentDigest[:]...)
-		// The signers' inputs share their first SHA-512 block, which is compressed once.
-		hasher.Reset()
-		hasher.Write(buffer)
-		prefixState, _ = hasher.AppendBinary(prefixState[:0])
-		for signer, id := range b.signers.encodedIDs {
-			_ = hasher.UnmarshalBinary(prefixState) // the hasher wrote it
-			hasher.Write(id)
-			reduceDigest(&b.bindingFactors[firstTerm+signer], hasher.Sum(buffer[:0]))
-		}
-	}
-}
-
-// Sign returns the signature share for the input at index, and erases nonce. The caller must have
-// checked that the signer's commitment for that input is the commitment of nonce.
+// Sign returns the signature share for the input at index, and erases nonce.
 func (b *Batch) Sign(index int, share *SecretShare, nonce *Nonce) (edwards25519.Scalar, error) {
 	defer func() { *nonce = Nonce{} }()
 	var result edwards25519.Scalar
@@ -219,6 +158,6 @@ func (b *Batch) Sign(index int, share *SecretShare, nonce *Nonce) (edwards25519.
 	}
 	result.Multiply(b.signers.coefficients[signer], &b.challenges[index])
 	result.MultiplyAdd(&result, &share.Scalar, &nonce.hiding)
-	result.MultiplyAdd(&nonce.binding, &b.bindingFactors[b.getTermIndex(index, signer)], &result)
+	result.MultiplyAdd(&nonce.binding, &b.bindingFactors[index], &result)
 	return result, nil
 }

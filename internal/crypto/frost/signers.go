@@ -1,6 +1,7 @@
 package frost
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -59,7 +60,7 @@ func decodePoint(encoding schema.PublicKey) (*curve.Point, error) {
 // A SignerSet is the members that sign together, with their Lagrange coefficients. It is immutable.
 type SignerSet struct {
 	ids          []schema.MemberID
-	encodedIDs   [][]byte
+	encoding     []byte // the number of ids, then each
 	coefficients []*edwards25519.Scalar
 }
 
@@ -69,7 +70,7 @@ func NewSignerSet(group *Group, ids []schema.MemberID) (*SignerSet, error) {
 	if len(ids) != int(group.Threshold) || !slices.IsSorted(ids) {
 		return nil, fmt.Errorf("signers are %v, expected %d in ascending order", ids, group.Threshold)
 	}
-	set := &SignerSet{ids: slices.Clone(ids)}
+	set := &SignerSet{ids: slices.Clone(ids), encoding: []byte{byte(len(ids))}}
 	for _, id := range ids {
 		if _, found := group.FindMember(id); !found {
 			return nil, fmt.Errorf("signer %d is not in the group", id)
@@ -79,7 +80,7 @@ func NewSignerSet(group *Group, ids []schema.MemberID) (*SignerSet, error) {
 			return nil, err
 		}
 		set.coefficients = append(set.coefficients, coefficient)
-		set.encodedIDs = append(set.encodedIDs, IdentifierScalar(id).Bytes())
+		set.encoding = binary.BigEndian.AppendUint16(set.encoding, uint16(id))
 	}
 	return set, nil
 }

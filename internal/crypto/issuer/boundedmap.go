@@ -24,17 +24,3 @@ func (m *boundedMap[K, V]) get(key K) (V, bool) {
 	}
 	return value, found
 }
-
-// take removes and returns the value of key.
-func (m *boundedMap[K, V]) take(key K) (V, bool) {
-	value, found := m.get(key)
-	delete(m.newer, key)
-	delete(m.older, key)
-	return value, found
-}
-
-// erase overwrites and removes all entries.
-func (m *boundedMap[K, V]) erase() {
-	clear(m.newer)
-	clear(m.older)
-}

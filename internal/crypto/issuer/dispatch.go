@@ -133,7 +133,7 @@ func (l *coordinatorLane) startBatch(now time.Duration) int {
 		return 0
 	}
 	for _, member := range signers {
-		count = min(count, len(member.pool.commitments))
+		count = min(count, member.pool.count)
 	}
 	b := &batch{}
 	for _, kind := range []Kind{Head, Certificate} {

@@ -71,7 +71,7 @@ func TestReserveCoversAStormWithoutNewNonces(t *testing.T) {
 		c.clock.RunFor(100 * time.Millisecond)
 	}
 	for _, member := range c.nodes[1].coordinator.lanes[bulkLane].members {
-		if count, expected := len(member.pool.commitments), signatureCount*5/7; count > expected || count < expected-MaxCommitmentCount {
+		if count, expected := member.pool.count, signatureCount*5/7; count > expected || count < expected-MaxCommitmentCount {
 			t.Errorf("the reserve of member %d is %d, expected about %d", member.id, count, expected)
 		}
 	}

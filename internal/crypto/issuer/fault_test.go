@@ -150,6 +150,7 @@ func TestOverloadDoesNotMultiplyWork(t *testing.T) {
 type faultyCoordinator struct {
 	*testCluster
 	commitments []frost.Commitment
+	nonces      []NonceRange // one for each commitment
 	responses   []*SignResponse
 }
 
@@ -159,6 +160,9 @@ func newFaultyCoordinator(t testing.TB, urgent bool) *faultyCoordinator {
 		switch message := message.(type) {
 		case *CommitmentResponse:
 			f.commitments = append(f.commitments, message.Commitments...)
+			for index := range message.Commitments {
+				f.nonces = append(f.nonces, NonceRange{message.BlockID, uint8(index), 1})
+			}
 		case *SignResponse:
 			f.responses = append(f.responses, message)
 		}
@@ -174,15 +178,16 @@ func (f *faultyCoordinator) deliver(message Message) error {
 	return err
 }
 
-// buildRequest names one commitment per target, for all five signers.
-func (f *faultyCoordinator) buildRequest(urgent bool, commitments ...frost.Commitment) *SignRequest {
+// buildRequest names one nonce per target, for all five signers. A signer cannot check the sums, so
+// they are those of arbitrary commitments.
+func (f *faultyCoordinator) buildRequest(urgent bool, nonces ...NonceRange) *SignRequest {
 	f.nextIndex = max(f.nextIndex, firstControlIndex)
-	request := &SignRequest{Sharing: 1, Urgent: urgent, Signers: slices.Clone(allMembers[:5]), Targets: f.createTargets(len(commitments))}
-	for _, commitment := range commitments {
-		request.Commitments = append(request.Commitments, slices.Repeat([]frost.Commitment{commitment}, 5)...)
+	request := &SignRequest{
+		Sharing: 1, Urgent: urgent, Signers: slices.Clone(allMembers[:5]), Targets: f.createTargets(len(nonces)),
+		NonceRanges: slices.Repeat([][]NonceRange{slices.Clone(nonces)}, 5),
 	}
 	sharing := f.nodes[1].sharing
-	job := &signingJob{request: request, isCoordinator: true, keys: sharing.keys}
+	job := &signingJob{request: request, commitments: [][]frost.Commitment{f.commitments[:len(nonces)]}, keys: sharing.keys}
 	job.signers, _ = sharing.getSignerSet(request.Signers)
 	if rejected, err := job.run(&f.nodes[1].config); rejected != nil || err != nil {
 		f.t.Fatal(rejected, err)
@@ -192,7 +197,7 @@ func (f *faultyCoordinator) buildRequest(urgent bool, commitments ...frost.Commi
 
 func TestNonceSignsOnce(t *testing.T) {
 	f := newFaultyCoordinator(t, false)
-	first, second, third := f.commitments[0], f.commitments[1], f.commitments[2]
+	first, second, third := f.nonces[0], f.nonces[1], f.nonces[2]
 	_ = f.deliver(f.buildRequest(false, first))
 	_ = f.deliver(f.buildRequest(false, first))
 	_ = f.deliver(f.buildRequest(false, second, second))
@@ -212,20 +217,27 @@ func TestNonceSignsOnce(t *testing.T) {
 
 func TestSignerRejectsInvalidRequests(t *testing.T) {
 	for name, corrupt := range map[string]func(*SignRequest){
-		"too few signers":        func(r *SignRequest) { r.Signers, r.Commitments = r.Signers[:4], r.Commitments[:4] },
+		"too few signers":        func(r *SignRequest) { r.Signers, r.NonceRanges = r.Signers[:4], r.NonceRanges[:4] },
 		"repeated signer":        func(r *SignRequest) { r.Signers[4] = 4 },
 		"unknown signer":         func(r *SignRequest) { r.Signers[4] = 9 },
 		"unsorted signers":       func(r *SignRequest) { slices.Reverse(r.Signers) },
 		"without the signer":     func(r *SignRequest) { r.Signers = allMembers[2:] },
-		"missing commitment":     func(r *SignRequest) { r.Commitments = r.Commitments[:4] },
-		"invalid commitment":     func(r *SignRequest) { r.Commitments[0].Binding.Y[0] ^= 1 },
-		"wrong group commitment": func(r *SignRequest) { r.GroupCommitments[0] = r.Commitments[0].Hiding },
+		"missing nonce ranges":   func(r *SignRequest) { r.NonceRanges = r.NonceRanges[:4] },
+		"too few nonces":         func(r *SignRequest) { r.NonceRanges[1] = nil },
+		"too many nonces":        func(r *SignRequest) { r.NonceRanges[1][0].Count++ },
+		"nonce past its block":   func(r *SignRequest) { r.NonceRanges[1][0].FirstIndex = 4 },
+		"future block":           func(r *SignRequest) { r.NonceRanges[1][0].BlockID += 1 << 20 },
+		"evicted block":          func(r *SignRequest) { r.NonceRanges[1][0].BlockID -= 1 << 20 },
+		"missing sum":            func(r *SignRequest) { r.CommitmentSums = nil },
+		"missing sum, early":     func(r *SignRequest) { r.CommitmentSums, r.GroupCommitments = nil, nil },
+		"invalid sum":            func(r *SignRequest) { r.CommitmentSums[0].Binding.Y[0] ^= 1 },
+		"wrong group commitment": func(r *SignRequest) { r.GroupCommitments[0] = r.CommitmentSums[0].Hiding },
 		"rejected target":        func(r *SignRequest) { r.Targets[0].Index = rejectedIndex },
 		"other sharing":          func(r *SignRequest) { r.Sharing = 2 },
-		"no targets":             func(r *SignRequest) { r.Targets, r.Commitments = nil, nil },
+		"no targets":             func(r *SignRequest) { r.Targets, r.NonceRanges[1], r.CommitmentSums = nil, nil, nil },
 	} {
 		f := newFaultyCoordinator(t, true)
-		request := f.buildRequest(true, f.commitments[0])
+		request := f.buildRequest(true, f.nonces[0])
 		corrupt(request)
 		if err := f.deliver(request); f.nodes[2].Stats().Shares != 0 || err == nil && len(f.responses) == 0 {
 			t.Errorf("%s: expected an error or a refusal, and no share", name)
@@ -236,7 +248,7 @@ func TestSignerRejectsInvalidRequests(t *testing.T) {
 func TestSignerRefusesUrgentServiceTarget(t *testing.T) {
 	f := newFaultyCoordinator(t, true)
 	f.nodes[2].config.LoadMessage = func(target Target) ([]byte, bool, error) { return buildMessage(target), false, nil }
-	_ = f.deliver(f.buildRequest(true, f.commitments[0]))
+	_ = f.deliver(f.buildRequest(true, f.nonces[0]))
 	if len(f.responses) != 1 || f.responses[0].Refusal != Unsignable {
 		t.Errorf("responses are %v, expected one refusal", f.responses)
 	}
@@ -248,7 +260,7 @@ func TestFloodIsBounded(t *testing.T) {
 	const duration = 500 * time.Millisecond
 	for end := f.clock.Now() + duration; f.clock.Now() < end; {
 		_ = f.deliver(&CommitmentRequest{1, true, 65535})
-		request := f.buildRequest(true, f.commitments[len(f.commitments)-1])
+		request := f.buildRequest(true, f.nonces[len(f.nonces)-1])
 		request.Targets[0].Index = 1 << 40 // never available
 		_ = f.deliver(request)
 	}
@@ -256,8 +268,8 @@ func TestFloodIsBounded(t *testing.T) {
 		t.Errorf("signer generated %d nonces, expected at most %d", len(f.commitments), quota)
 	}
 	lane, _ := f.nodes[2].signer.getLane(1, true)
-	if count := len(lane.nonces.newer) + len(lane.nonces.older); count > 4*limits.maxPoolSize || lane.queuedTargets > 2*limits.window {
-		t.Errorf("signer holds %d nonces and %d targets", count, lane.queuedTargets)
+	if count := len(lane.nonces.blocks); count > 4*limits.maxPoolSize || lane.queuedTargets > 2*limits.window {
+		t.Errorf("signer holds %d nonce blocks and %d targets", count, lane.queuedTargets)
 	}
 	f.intercept = nil
 	f.signTargets(3, true, Target{Head, firstControlIndex})
@@ -266,9 +278,9 @@ func TestFloodIsBounded(t *testing.T) {
 
 func FuzzReceive(f *testing.F) {
 	c := newFaultyCoordinator(f, false)
-	f.Add(Messages.Marshal(c.buildRequest(false, c.commitments[:2]...)))
+	f.Add(Messages.Marshal(c.buildRequest(false, c.nonces[:2]...)))
 	f.Add(Messages.Marshal(&CommitmentRequest{1, true, 1}))
-	f.Add(Messages.Marshal(&CommitmentResponse{1, false, c.commitments}))
+	f.Add(Messages.Marshal(&CommitmentResponse{1, false, 0, c.commitments}))
 	f.Add(Messages.Marshal(&SignResponse{Refusal: QueueFull}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if message, err := Messages.Unmarshal(payload); err == nil && !slices.Equal(Messages.Marshal(message), payload) {
@@ -276,7 +288,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		_ = c.nodes[2].Receive(1, payload)
 		c.clock.RunFor(time.Millisecond)
-		c.commitments, c.responses = nil, nil
+		c.commitments, c.nonces, c.responses = nil, nil, nil
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/crypto/frost"
 )
 
 const (
@@ -13,7 +14,7 @@ const (
 	// smallBatchSize is the limit otherwise: small batches run in parallel, so they finish sooner.
 	smallBatchSize = 32
 	// MaxCommitmentCount is the largest number of commitments in a CommitmentResponse.
-	MaxCommitmentCount = 64
+	MaxCommitmentCount = frost.MaxNonceBlockSize
 
 	// cacheSize is the number of recent signatures that a coordinator is sure to remember.
 	cacheSize = 1 << 15
@@ -50,6 +51,8 @@ type laneLimits struct {
 	minPoolSize int // commitments that a coordinator holds before any demand
 	maxPoolSize int // commitments that demand makes it hold
 	maxReserve  int // commitments that it may collect while idle
+	// maxNonceBlocks, a power of two, covers a full pool at a signer, and the requests in transit.
+	maxNonceBlocks int
 	// maxJobs bounds the concurrent nonce jobs at a signer, and its concurrent signing jobs, each of
 	// which counts once per smallBatchSize targets.
 	maxJobs int
@@ -65,8 +68,8 @@ const (
 )
 
 var limitsByLane = [laneCount]laneLimits{
-	bulkLane:   {class: sched.Bulk, maxWaiters: 1 << 18, window: 1024, minPoolSize: 8, maxPoolSize: 2048, maxReserve: 16384, maxJobs: 6},
-	urgentLane: {class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64, maxReserve: 64, maxJobs: 1, itemInterval: time.Millisecond},
+	bulkLane:   {class: sched.Bulk, maxWaiters: 1 << 18, window: 1024, minPoolSize: 8, maxPoolSize: 2048, maxReserve: 16384, maxNonceBlocks: 1024, maxJobs: 6},
+	urgentLane: {class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64, maxReserve: 64, maxNonceBlocks: 128, maxJobs: 1, itemInterval: time.Millisecond},
 }
 
 func selectLane(urgent bool) int {

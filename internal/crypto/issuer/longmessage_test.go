@@ -9,7 +9,7 @@ func TestRequestHasAtMostOneLongMessage(t *testing.T) {
 			loadCount++
 			return make([]byte, maxShortMessageLength+1), false, nil
 		}
-		request := f.buildRequest(false, f.commitments[:targetCount]...)
+		request := f.buildRequest(false, f.nonces[:targetCount]...)
 		request.GroupCommitments = nil // the signer computes them
 		_ = f.deliver(request)
 		if len(f.responses) != 1 || f.responses[0].Refusal != expected || loadCount > 2 {

@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"fmt"
+	"slices"
 
 	"filippo.io/edwards25519"
 
@@ -32,6 +33,7 @@ type CommitmentRequest struct {
 type CommitmentResponse struct {
 	Sharing     uint64
 	Urgent      bool
+	BlockID     uint64 // of the nonce block that Commitments belong to, in order
 	Commitments []frost.Commitment
 }
 
@@ -42,11 +44,19 @@ type SignRequest struct {
 	Session uint64
 	Signers []schema.MemberID // ascending
 	Targets []Target
-	// Commitments holds those of all signers for the first target, then for the second, and so on.
-	Commitments []frost.Commitment
+	// NonceRanges names, for each signer, its nonce for each target.
+	NonceRanges [][]NonceRange
+	// CommitmentSums has the sum of the signers' commitments for each target.
+	CommitmentSums []frost.Commitment
 	// GroupCommitments has one element per target. Signers verify them. It is empty in a request
 	// that precedes its targets, and signers then compute them.
 	GroupCommitments []frost.Eighth
+}
+
+// A NonceRange names consecutive nonces of one block of a signer.
+type NonceRange struct {
+	BlockID           uint64
+	FirstIndex, Count uint8
 }
 
 // A SignResponse carries one share for each target of a session, or a refusal and no shares.
@@ -95,6 +105,7 @@ func (m *CommitmentRequest) Wire(c *wire.Codec) {
 func (m *CommitmentResponse) Wire(c *wire.Codec) {
 	wire.Uint64(c, &m.Sharing)
 	c.Bool(&m.Urgent)
+	wire.Uint64(c, &m.BlockID)
 	wire.List(c, &m.Commitments, MaxCommitmentCount)
 }
 
@@ -105,8 +116,32 @@ func (m *SignRequest) Wire(c *wire.Codec) {
 	wire.Uint64(c, &m.Session)
 	wire.List(c, &m.Signers, frost.MaxMembers)
 	wire.List(c, &m.Targets, MaxBatchSize)
-	wire.List(c, &m.Commitments, MaxBatchSize*frost.MaxMembers)
+	wire.Slice(c, &m.NonceRanges, frost.MaxMembers, func(c *wire.Codec, ranges *[]NonceRange) { wire.List(c, ranges, MaxBatchSize) })
+	wire.List(c, &m.CommitmentSums, MaxBatchSize)
 	wire.List(c, &m.GroupCommitments, MaxBatchSize)
+}
+
+// getNonceRanges returns those of signer, or an error unless they name one nonce for each target.
+func (m *SignRequest) getNonceRanges(signer schema.MemberID) ([]NonceRange, error) {
+	index := slices.Index(m.Signers, signer)
+	if index < 0 || len(m.NonceRanges) != len(m.Signers) {
+		return nil, fmt.Errorf("request to member %d has signers %v and nonce ranges for %d", signer, m.Signers, len(m.NonceRanges))
+	}
+	nonceCount := 0
+	for _, nonceRange := range m.NonceRanges[index] {
+		nonceCount += int(nonceRange.Count)
+	}
+	if nonceCount == 0 || nonceCount != len(m.Targets) {
+		return nil, fmt.Errorf("request names %d nonces for %d targets", nonceCount, len(m.Targets))
+	}
+	return m.NonceRanges[index], nil
+}
+
+// Wire implements the canonical encoding.
+func (r *NonceRange) Wire(c *wire.Codec) {
+	wire.Uint64(c, &r.BlockID)
+	wire.Uint8(c, &r.FirstIndex)
+	wire.Uint8(c, &r.Count)
 }
 
 // Wire implements the canonical encoding.

@@ -116,7 +116,8 @@ func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEx
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
 	signers := make([]*peerLane, threshold)
 	for i := range signers {
-		if signers[i] = candidates[i].peerLane; len(signers[i].pool.commitments) < targetCount {
+		signers[i] = candidates[i].peerLane
+		if signers[i].pool.count < targetCount {
 			return nil
 		}
 	}

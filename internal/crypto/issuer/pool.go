@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,8 +11,9 @@ import (
 
 // A commitmentPool holds one signer's checked and unused commitments, oldest first.
 type commitmentPool struct {
-	commitments []frost.Commitment
-	generation  uint64 // counts resets
+	blocks     []commitmentBlock
+	count      int    // of commitments in blocks
+	generation uint64 // counts resets
 
 	requestedCount int           // requested and not yet received
 	progressAt     time.Duration // of the oldest open request or the latest response
@@ -21,19 +23,38 @@ type commitmentPool struct {
 	shortSince time.Duration
 }
 
+// A commitmentBlock holds the commitments of one nonce block, from firstIndex.
+type commitmentBlock struct {
+	id          uint64
+	firstIndex  uint8
+	commitments []frost.Commitment
+}
+
 // reset discards commitments whose nonces the signer no longer has.
 func (p *commitmentPool) reset() { *p = commitmentPool{generation: p.generation + 1} }
 
-func (p *commitmentPool) takeCommitments(count int) []frost.Commitment {
-	taken := p.commitments[:count]
-	p.commitments = p.commitments[count:]
-	return taken
+// takeCommitments removes the count oldest commitments, and returns them with the names of their nonces.
+func (p *commitmentPool) takeCommitments(count int) (taken []frost.Commitment, ranges []NonceRange) {
+	p.count -= count
+	taken = make([]frost.Commitment, 0, count)
+	for len(taken) < count {
+		block := &p.blocks[0]
+		rangeCount := min(count-len(taken), len(block.commitments))
+		taken = append(taken, block.commitments[:rangeCount]...)
+		ranges = append(ranges, NonceRange{block.id, block.firstIndex, uint8(rangeCount)})
+		block.firstIndex += uint8(rangeCount)
+		block.commitments = block.commitments[rangeCount:]
+		if len(block.commitments) == 0 {
+			block.commitments, p.blocks = nil, p.blocks[1:]
+		}
+	}
+	return taken, ranges
 }
 
 // measureShortage returns for how long the pool has held fewer than the count that a session needs.
 func (p *commitmentPool) measureShortage(now time.Duration, count int) time.Duration {
 	wasShort := p.short
-	p.short = len(p.commitments) < count
+	p.short = p.count < count
 	if !p.short || !wasShort {
 		p.shortSince = now
 	}
@@ -50,7 +71,7 @@ func (l *coordinatorLane) refillPools(now time.Duration) {
 		if presumedLost {
 			pool.requestedCount = 0
 		}
-		missingCount := l.poolSize - len(pool.commitments) - pool.requestedCount
+		missingCount := l.poolSize - pool.count - pool.requestedCount
 		if missingCount >= l.poolSize/4 {
 			l.requestCommitments(now, member, missingCount, !presumedLost)
 		}
@@ -64,7 +85,7 @@ func (i *Issuer) BuildReserve(signatureCount int) {
 	l := i.coordinator.lanes[bulkLane]
 	for _, member := range l.members {
 		reserve := min(signatureCount*int(l.sharing.group.Threshold)/len(l.members), l.maxReserve)
-		if l.waiterCount < busyTargetCount && member.pool.requestedCount == 0 && len(member.pool.commitments)+MaxCommitmentCount <= reserve {
+		if l.waiterCount < busyTargetCount && member.pool.requestedCount == 0 && member.pool.count+MaxCommitmentCount <= reserve {
 			l.requestCommitments(i.config.Scheduler.Now(), member, MaxCommitmentCount, false)
 		}
 	}
@@ -85,8 +106,11 @@ func (c *coordinator) handleCommitmentResponse(from schema.MemberID, response *C
 	if member == nil || response.Sharing != c.sharing.id {
 		return nil // sent under another sharing
 	}
+	if len(response.Commitments) == 0 {
+		return errors.New("response has no commitments")
+	}
 	pool, now := &member.pool, c.config.Scheduler.Now()
-	if len(pool.commitments) >= lane.maxReserve {
+	if pool.count >= lane.maxReserve {
 		return nil // the response to a request that was presumed lost
 	}
 	for i := range response.Commitments {
@@ -99,7 +123,8 @@ func (c *coordinator) handleCommitmentResponse(from schema.MemberID, response *C
 	if pool.timed {
 		member.recordRoundTrip(now - pool.progressAt)
 	}
-	pool.commitments = append(pool.commitments, response.Commitments...)
+	pool.blocks = append(pool.blocks, commitmentBlock{id: response.BlockID, commitments: response.Commitments})
+	pool.count += len(response.Commitments)
 	pool.requestedCount = max(pool.requestedCount-len(response.Commitments), 0)
 	pool.progressAt, pool.timed = now, false
 	lane.scheduleDispatch()

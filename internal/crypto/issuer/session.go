@@ -25,6 +25,7 @@ type session struct {
 	// These have one element per signer.
 	signers         []*peerLane
 	poolGenerations []uint64
+	commitments     [][]frost.Commitment
 	shares          [][]edwards25519.Scalar
 
 	unansweredCount int
@@ -41,19 +42,15 @@ func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*p
 	}
 	b.sessions, b.lastAttemptAt = append(b.sessions, s), now
 	b.attemptCount++
-	request := &SignRequest{
-		Sharing: l.sharing.id, Urgent: l.urgent, Session: s.id,
-		Commitments: make([]frost.Commitment, len(s.tasks)*len(signers)),
-	}
+	request := &SignRequest{Sharing: l.sharing.id, Urgent: l.urgent, Session: s.id}
 	for _, pending := range s.tasks {
 		request.Targets = append(request.Targets, pending.target)
 	}
-	for position, member := range signers {
+	for _, member := range signers {
 		request.Signers = append(request.Signers, member.id)
 		s.poolGenerations = append(s.poolGenerations, member.pool.generation)
-		for i, commitment := range member.pool.takeCommitments(len(s.tasks)) {
-			request.Commitments[i*len(signers)+position] = commitment
-		}
+		commitments, ranges := member.pool.takeCommitments(len(s.tasks))
+		s.commitments, request.NonceRanges = append(s.commitments, commitments), append(request.NonceRanges, ranges)
 	}
 	job := l.prepareOwnJob(s, request)
 	if job == nil {
@@ -68,8 +65,10 @@ func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*p
 			member.unansweredTargets += len(s.tasks)
 		}
 	}
-	if s.isEarly = len(l.listUnavailable(s.tasks)) > 0; s.isEarly {
+	s.isEarly = len(l.listUnavailable(s.tasks)) > 0
+	if s.isEarly {
 		l.earlyJobs = append(l.earlyJobs, earlyJob{s, job})
+		job.sumCommitments()
 		l.sendRequest(s, request)
 	} else {
 		l.runOwnJob(s, job)
@@ -98,11 +97,11 @@ func (l *coordinatorLane) prepareOwnJob(s *session, request *SignRequest) *signi
 	if err != nil {
 		return nil
 	}
-	job := &signingJob{request: request, isCoordinator: true, signers: signers, keys: l.sharing.keys}
+	job := &signingJob{request: request, commitments: s.commitments, signers: signers, keys: l.sharing.keys}
 	position := slices.Index(request.Signers, l.config.Self)
 	if position >= 0 {
 		if ownLane, err := l.signer.getLane(l.config.Self, l.urgent); err == nil {
-			job.nonces = ownLane.takeNonces(l.config.Self, request)
+			job.nonces = ownLane.nonces.takeNonces(request.NonceRanges[position])
 		}
 		if job.nonces == nil {
 			s.signers[position].pool.reset()
@@ -204,9 +203,9 @@ func (l *coordinatorLane) aggregateIfComplete(s *session) {
 	}
 	var signatures []schema.Signature
 	var err error
-	l.config.Scheduler.Go(l.class, func() { signatures, err = s.prepared.Aggregate(s.shares) }, func() {
+	l.config.Scheduler.Go(l.class, func() { signatures, err = s.prepared.Aggregate(s.shares, s.commitments) }, func() {
 		s.failed = err != nil
-		s.prepared, s.shares = nil, nil
+		s.prepared, s.shares, s.commitments = nil, nil, nil
 		if invalid, ok := errors.AsType[*frost.InvalidShareError](err); ok {
 			for _, id := range invalid.Culprits {
 				l.stats.InvalidShares++

@@ -32,9 +32,9 @@ type activeSharing struct {
 	hasShares  bool
 	shares     secretShares
 	signerSets boundedMap[string, *frost.SignerSet]
-	// lastSession starts at a random value, so that a response to a session of an earlier boot or
-	// sharing is not mistaken for an invalid share.
-	lastSession uint64
+	// firstID is random. Sessions and nonce blocks count from it, so that one of an earlier boot or
+	// sharing is not mistaken for a current one, which would look like an invalid share.
+	firstID, lastSession uint64
 }
 
 func newActiveSharing(config Config, sharing Sharing) (*activeSharing, error) {
@@ -66,7 +66,8 @@ func newActiveSharing(config Config, sharing Sharing) (*activeSharing, error) {
 	if _, err := io.ReadFull(config.Random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read random source: %w", err)
 	}
-	active.lastSession = binary.BigEndian.Uint64(seed[:])
+	active.firstID = binary.BigEndian.Uint64(seed[:])
+	active.lastSession = active.firstID
 	return active, nil
 }
 
@@ -89,12 +90,14 @@ func (s *activeSharing) getSignerSet(ids []schema.MemberID) (*frost.SignerSet, e
 // A signingJob is the computation that a SignRequest asks of a signer or of its coordinator. It
 // owns copies of its secrets, so the loop may erase the sharing while the job runs.
 type signingJob struct {
-	request       *SignRequest
-	isCoordinator bool // the job completes request with its group commitments
-	signers       *frost.SignerSet
-	keys          [kindCount]*frost.Key
-	secrets       secretShares
-	nonces        []frost.Nonce // nil at a coordinator that is not a signer
+	request *SignRequest
+	// commitments, indexed by signer and target, is nil except at the coordinator, whose job completes
+	// request with their sums and the group commitments.
+	commitments [][]frost.Commitment
+	signers     *frost.SignerSet
+	keys        [kindCount]*frost.Key
+	secrets     secretShares
+	nonces      []frost.NonceBlock // nil at a coordinator that is not a signer
 
 	batch  *frost.Batch
 	shares []edwards25519.Scalar
@@ -143,23 +146,38 @@ func (j *signingJob) run(config *Config) (rejected []*targetError, err error) {
 	if rejected != nil {
 		return rejected, nil
 	}
-	if j.isCoordinator {
-		j.batch, j.request.GroupCommitments, err = frost.NewBatch(j.signers, inputs, j.request.Commitments)
-	} else if len(j.request.GroupCommitments) == 0 {
-		j.batch, _, err = frost.NewBatch(j.signers, inputs, j.request.Commitments)
-	} else {
-		j.batch, err = frost.VerifyBatch(j.signers, inputs, j.request.Commitments, j.request.GroupCommitments, config.Self, j.nonces)
-	}
+	j.batch, err = j.buildBatch(inputs)
 	if err != nil {
 		return nil, err
 	}
-	j.shares = make([]edwards25519.Scalar, len(j.nonces))
-	for i := range j.nonces {
-		if j.shares[i], err = j.batch.Sign(i, &j.secrets[j.request.Targets[i].Kind], &j.nonces[i]); err != nil {
+	nonces := frost.ExtractNonces(j.nonces)
+	defer clear(nonces)
+	j.shares = make([]edwards25519.Scalar, len(nonces))
+	for i := range nonces {
+		j.shares[i], err = j.batch.Sign(i, &j.secrets[j.request.Targets[i].Kind], &nonces[i])
+		if err != nil {
 			return nil, err
 		}
 	}
 	return nil, nil
+}
+
+func (j *signingJob) buildBatch(inputs []frost.Input) (*frost.Batch, error) {
+	request := j.request
+	if len(request.GroupCommitments) > 0 {
+		return frost.VerifyBatch(j.signers, inputs, request.CommitmentSums, request.GroupCommitments)
+	}
+	j.sumCommitments()
+	batch, groupCommitments, err := frost.NewBatch(j.signers, inputs, request.CommitmentSums)
+	request.GroupCommitments = groupCommitments
+	return batch, err
+}
+
+// sumCommitments sets the CommitmentSums of a coordinator's request, unless that is done.
+func (j *signingJob) sumCommitments() {
+	if j.commitments != nil && j.request.CommitmentSums == nil {
+		j.request.CommitmentSums, _ = frost.SumCommitments(j.commitments) // each was checked on receipt
+	}
 }
 
 func (j *signingJob) eraseSecrets() {

@@ -23,8 +23,7 @@ type signerLane struct {
 	urgent      bool
 	closed      bool // the sharing has ended
 
-	// A used nonce reveals the share, and a map that grows leaves copies of its values behind.
-	nonces     boundedMap[frost.Commitment, *frost.Nonce]
+	nonces     nonceStore
 	owedNonces int
 	// earlyRequest is the latest request for another sharing, which may become active here soon.
 	earlyRequest *CommitmentRequest
@@ -52,7 +51,10 @@ func (s *signer) getLane(coordinator schema.MemberID, urgent bool) (*signerLane,
 		return nil, fmt.Errorf("more than %d coordinators", maxCoordinators)
 	}
 	lane := &signerLane{laneLimits: &limitsByLane[selectLane(urgent)], coordinator: coordinator, urgent: urgent}
-	lane.nonces.capacity = lane.maxReserve + lane.maxPoolSize // a full pool, and a window of requests in transit
+	if s.sharing != nil {
+		firstBlockID := s.sharing.firstID + uint64(len(s.lanes))<<48 // no two lanes use the same ID
+		lane.nonces = nonceStore{make([]frost.NonceBlock, lane.maxNonceBlocks), firstBlockID}
+	}
 	s.lanes = append(s.lanes, lane)
 	return lane, nil
 }
@@ -63,7 +65,7 @@ func (s *signer) switchSharing() {
 	s.lanes = nil
 	for _, lane := range previous {
 		lane.closed = true
-		lane.nonces.erase()
+		clear(lane.nonces.blocks)
 		for _, job := range slices.Concat(lane.unavailable, lane.runnable) {
 			s.refuseJob(lane, &job.signingJob, UnknownNonce)
 		}
@@ -101,11 +103,12 @@ func (s *signer) handleSignRequest(from schema.MemberID, request *SignRequest) e
 		s.refuseJob(lane, &job.signingJob, UnknownNonce)
 		return nil
 	}
-	if len(request.Targets) == 0 || len(request.Commitments) != len(request.Targets)*len(request.Signers) ||
-		!slices.Contains(request.Signers, s.config.Self) {
-		return fmt.Errorf("malformed request: %d targets, %d commitments, signers %v", len(request.Targets), len(request.Commitments), request.Signers)
+	ranges, err := request.getNonceRanges(s.config.Self)
+	if err != nil {
+		return err
 	}
-	if job.nonces = lane.takeNonces(s.config.Self, request); job.nonces == nil {
+	job.nonces = lane.nonces.takeNonces(ranges)
+	if job.nonces == nil {
 		s.refuseJob(lane, &job.signingJob, UnknownNonce)
 		return nil
 	}
@@ -122,22 +125,6 @@ func (s *signer) handleSignRequest(from schema.MemberID, request *SignRequest) e
 	lane.unavailable = append(lane.unavailable, job)
 	s.advanceLane(lane)
 	return nil
-}
-
-// takeNonces removes the nonces that request names for self. It returns nil if one is missing, as
-// is the second of a repeated commitment.
-func (l *signerLane) takeNonces(self schema.MemberID, request *SignRequest) []frost.Nonce {
-	position := slices.Index(request.Signers, self)
-	nonces := make([]frost.Nonce, len(request.Targets))
-	for i := range nonces {
-		stored, found := l.nonces.take(request.Commitments[i*len(request.Signers)+position])
-		if !found {
-			clear(nonces)
-			return nil
-		}
-		nonces[i], *stored = *stored, frost.Nonce{}
-	}
-	return nonces
 }
 
 func (s *signer) refuseJob(lane *signerLane, job *signingJob, refusal Refusal) {
@@ -175,10 +162,10 @@ func (s *signer) advanceLane(lane *signerLane) {
 }
 
 func (s *signer) startJobs(lane *signerLane) {
-	for !lane.closed && len(lane.runnable) > 0 && lane.signingJobs < lane.maxJobs && s.spendQuota(lane, len(lane.runnable[0].nonces)) {
+	for !lane.closed && len(lane.runnable) > 0 && lane.signingJobs < lane.maxJobs && s.spendQuota(lane, len(lane.runnable[0].request.Targets)) {
 		job := lane.runnable[0]
 		lane.runnable = slices.Delete(lane.runnable, 0, 1)
-		lane.queuedTargets -= len(job.nonces)
+		lane.queuedTargets -= len(job.request.Targets)
 		s.startSigningJob(lane, &job.signingJob)
 	}
 	for !lane.closed && lane.owedNonces > 0 && lane.nonceJobs < lane.maxJobs {
@@ -211,7 +198,7 @@ func (s *signer) spendQuota(lane *signerLane, itemCount int) bool {
 
 func (s *signer) startSigningJob(lane *signerLane, job *signingJob) {
 	job.keys, job.secrets = s.sharing.keys, s.sharing.shares
-	weight := (len(job.nonces) + smallBatchSize - 1) / smallBatchSize
+	weight := (len(job.request.Targets) + smallBatchSize - 1) / smallBatchSize
 	lane.signingJobs += weight
 	var rejected []*targetError
 	var err error
@@ -231,28 +218,27 @@ func (s *signer) startSigningJob(lane *signerLane, job *signingJob) {
 }
 
 func (s *signer) startNonceJob(lane *signerLane, count int) {
-	entropy := make([]byte, count*frost.NonceEntropySize)
-	if _, err := io.ReadFull(s.config.Random, entropy); err != nil {
+	var entropy [32]byte
+	_, err := io.ReadFull(s.config.Random, entropy[:])
+	if err != nil {
 		return // without entropy this replica must not sign; coordinators choose other signers
 	}
 	share := s.sharing.shares[Certificate]
 	lane.nonceJobs++
-	var nonces []frost.Nonce
+	var block frost.NonceBlock
 	var commitments []frost.Commitment
 	s.config.Scheduler.Go(lane.class, func() {
-		nonces, commitments = frost.GenerateNonces(&share, entropy)
+		block, commitments = frost.GenerateNonces(&share, &entropy, count)
 		share = frost.SecretShare{}
-		clear(entropy)
+		clear(entropy[:])
 	}, func() {
-		defer clear(nonces)
+		defer func() { block = frost.NonceBlock{} }()
 		lane.nonceJobs--
 		if lane.closed {
 			return
 		}
-		for i := range nonces {
-			lane.nonces.put(commitments[i], new(nonces[i]))
-		}
-		s.sendMessage(lane.coordinator, lane.urgent, &CommitmentResponse{s.sharing.id, lane.urgent, commitments})
+		blockID := lane.nonces.addBlock(&block)
+		s.sendMessage(lane.coordinator, lane.urgent, &CommitmentResponse{s.sharing.id, lane.urgent, blockID, commitments})
 		s.startJobs(lane)
 	})
 }

@@ -91,7 +91,6 @@ func (l *Liar) forgeSignRequest(p *packet, request *issuer.SignRequest) bool {
 	if len(request.Targets) == 0 || sharing == nil {
 		return false
 	}
-	request.Commitments = request.Commitments[:len(request.Signers)]
 	type item struct {
 		target  issuer.Target
 		message []byte
@@ -106,14 +105,18 @@ func (l *Liar) forgeSignRequest(p *packet, request *issuer.SignRequest) bool {
 	}
 	// ask puts items in the request, all with the same nonces.
 	ask := func(items ...item) {
-		request.Targets, request.Commitments = nil, slices.Repeat(request.Commitments, len(items))
+		request.Targets, request.CommitmentSums = nil, slices.Repeat(request.CommitmentSums[:1], len(items))
+		for signer, ranges := range request.NonceRanges {
+			ranges[0].Count = 1
+			request.NonceRanges[signer] = slices.Repeat(ranges[:1], len(items))
+		}
 		var inputs []frost.Input
 		for _, added := range items {
 			key, _ := frost.NewKey(map[issuer.Kind]*frost.Group{issuer.Certificate: &sharing.CA, issuer.Head: &sharing.Log}[added.target.Kind])
 			request.Targets, inputs = append(request.Targets, added.target), append(inputs, frost.Input{Key: key, Message: added.message})
 		}
 		if signers, err := frost.NewSignerSet(&sharing.CA, request.Signers); err == nil {
-			_, request.GroupCommitments, _ = frost.NewBatch(signers, inputs, request.Commitments)
+			_, request.GroupCommitments, _ = frost.NewBatch(signers, inputs, request.CommitmentSums)
 		}
 		if l.random.IntN(2) == 0 {
 			request.GroupCommitments = nil // as in a request that precedes its targets

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/internal/testing/sim"
@@ -20,7 +19,12 @@ func watchShares(s *scenario) {
 		coordinator, signer *sim.Replica
 		id                  uint64
 	}
-	requests, usedNonces := map[session]*issuer.SignRequest{}, map[string]bool{}
+	type nonceID struct {
+		signer  *sim.Replica
+		blockID uint64
+		index   uint8
+	}
+	requests, usedNonces := map[session]*issuer.SignRequest{}, map[nonceID]bool{}
 	s.Network.Intercept = func(from, to *sim.Replica, payload []byte) [][]byte {
 		var message issuer.Message
 		if outer, _ := node.Messages.Unmarshal(bytes.Clone(payload)); outer != nil {
@@ -37,8 +41,14 @@ func watchShares(s *scenario) {
 				break
 			}
 			position := slices.Index(request.Signers, from.Node.Chain().Latest().ByName(from.Name).ID)
+			var nonces []nonceID
+			for _, nonceRange := range request.NonceRanges[position] {
+				for offset := range nonceRange.Count {
+					nonces = append(nonces, nonceID{from, nonceRange.BlockID, nonceRange.FirstIndex + offset})
+				}
+			}
 			for i := range message.Shares {
-				nonce := string(wire.Marshal(&request.Commitments[i*len(request.Signers)+position]))
+				nonce := nonces[i]
 				if target := request.Targets[i]; usedNonces[nonce] || !isSignable(s.Entries(), target) {
 					s.Errorf("%s gave a share for %+v; its nonce was used before: %v", from.Name, target, usedNonces[nonce])
 				}
