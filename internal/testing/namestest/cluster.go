@@ -35,7 +35,7 @@ type Cluster struct {
 
 	// logMutex orders the servers' workers with appends to Log.
 	logMutex    sync.RWMutex
-	clientCount byte
+	clientCount int
 }
 
 // Faults are those that both a Replica and a Relay can have.
@@ -150,8 +150,8 @@ func MakeEndpoints(service string, count int) []schema.Endpoint {
 
 // A Client implements names.Cluster. It prefers the members in order of ID.
 type Client struct {
-	// SyncCount counts requests to replicas, and ReplyLength the bytes of all replies.
-	SyncCount, ReplyLength int
+	// SyncCount counts requests to replicas, and the lengths are the bytes of all requests and replies.
+	SyncCount, RequestLength, ReplyLength int
 	// FetchCount counts the consistency proofs that a relay has fetched.
 	FetchCount int
 	// IsPartitioned discards the requests to replicas.
@@ -160,6 +160,10 @@ type Client struct {
 	cluster  *Cluster
 	chain    *verify.Chain
 	sessions map[schema.MemberID]*names.Session
+}
+
+func (c *Cluster) newRandom() *rand.ChaCha8 {
+	return rand.NewChaCha8([32]byte{byte(c.clientCount), byte(c.clientCount >> 8)})
 }
 
 func (c *Cluster) newClient() *Client {
@@ -173,7 +177,7 @@ func (c *Cluster) NewResolver(config names.ResolverConfig, relays ...*Relay) (*n
 	for _, relay := range relays {
 		config.Relays = append(config.Relays, &relayClient{client, relay, relay.NewSession()})
 	}
-	config.Scheduler, config.Cluster, config.Random = c.Scheduler, client, rand.NewChaCha8([32]byte{c.clientCount})
+	config.Scheduler, config.Cluster, config.Random = c.Scheduler, client, c.newRandom()
 	resolver, err := names.NewResolver(config)
 	if err != nil {
 		panic(err)
@@ -224,6 +228,7 @@ func (c *Client) Sync(member schema.MemberID, payload []byte, _ bool, reply func
 
 func (c *Client) deliverSync(faults *Faults, payload []byte, reply func([]byte, error), getSession func() *names.Session) {
 	scheduler := c.cluster.Scheduler
+	c.RequestLength += len(payload)
 	scheduler.After(c.cluster.Delay, func() {
 		if faults.Down {
 			return

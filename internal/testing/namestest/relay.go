@@ -1,8 +1,6 @@
 package namestest
 
 import (
-	"math/rand/v2"
-
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -19,7 +17,7 @@ type Relay struct {
 func (c *Cluster) NewRelay() *Relay {
 	relay := &Relay{Upstream: c.newClient()}
 	var err error
-	relay.Relay, err = names.NewRelay(c.Scheduler, relay.Upstream, rand.NewChaCha8([32]byte{c.clientCount}), func() bool { return relay.IsCongested })
+	relay.Relay, err = names.NewRelay(c.Scheduler, relay.Upstream, c.newRandom(), func() bool { return relay.IsCongested })
 	if err != nil {
 		panic(err)
 	}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// The services have the sizes and the popularity of those of `septet-fleet storm`.
+const (
+	instanceCount, serviceCount      = 160_000, 40_000
+	sizeExponent, popularityExponent = 0.9, 1.1
+)
+
+// A scenario changes names at changeRate a second. GetChange returns change number index.
+type scenario struct {
+	name        string
+	changeRate  int
+	startsEmpty bool
+	getChange   func(f *fleet, index int) schema.Endpoint
+}
+
+var scenarios = []scenario{
+	{"rest", 15, false, (*fleet).moveInstance},
+	{"storm", 270, false, (*fleet).moveInstance},
+	{"deploy", 200, false, (*fleet).redeployLargestService},
+	{"restart", 3000, false, (*fleet).moveInstance},
+	{"burst", 8000, true, (*fleet).moveInstance},
+}
+
+type fleet struct {
+	random           *rand.Rand
+	instanceIDLength int
+	// instances is sorted by service, largest first, and order is a permutation of its indexes.
+	instances []schema.InstanceName
+	order     []int
+}
+
+func formatService(rank uint64) string { return fmt.Sprintf("freight-service-%d", rank) }
+
+func newFleet(instanceIDLength int) *fleet {
+	f := &fleet{random: rand.New(rand.NewPCG(1, 1)), instanceIDLength: instanceIDLength}
+	var totalWeight, weight float64
+	for rank := range serviceCount {
+		totalWeight += math.Pow(float64(rank+1), -sizeExponent)
+	}
+	for rank := range serviceCount {
+		weight += math.Pow(float64(rank+1), -sizeExponent)
+		for end := rank + 1 + int((instanceCount-serviceCount)*weight/totalWeight); len(f.instances) < end; {
+			f.instances = append(f.instances, f.makeName(rank, len(f.instances)))
+		}
+	}
+	f.order = f.random.Perm(len(f.instances))
+	return f
+}
+
+func (f *fleet) makeName(rank, number int) schema.InstanceName {
+	return schema.InstanceName{Service: formatService(uint64(rank)), Instance: fmt.Sprintf("i%0*d", f.instanceIDLength-1, number)}
+}
+
+func (f *fleet) drawEndpoint(name schema.InstanceName) schema.Endpoint {
+	address := fmt.Sprintf("198.18.%d.%d:%d", f.random.IntN(256), f.random.IntN(256), 1024+f.random.IntN(8000))
+	return schema.Endpoint{InstanceName: name, Address: address, Datacenter: "dc1"}
+}
+
+func (f *fleet) moveInstance(index int) schema.Endpoint {
+	return f.drawEndpoint(f.instances[f.order[index%len(f.order)]])
+}
+
+// redeployLargestService adds an instance and removes one by turns.
+func (f *fleet) redeployLargestService(index int) schema.Endpoint {
+	if index%2 == 0 {
+		return f.drawEndpoint(f.makeName(0, instanceCount+index))
+	}
+	return schema.Endpoint{InstanceName: f.instances[index/2]}
+}
+
+// drawDependencies returns count distinct services, of which the large ones are the most likely.
+func (f *fleet) drawDependencies(count int) (services []string) {
+	popularity, isDrawn := rand.NewZipf(f.random, popularityExponent, 1, serviceCount-1), map[uint64]bool{}
+	for len(services) < count {
+		rank := popularity.Uint64()
+		if !isDrawn[rank] {
+			services, isDrawn[rank] = append(services, formatService(rank)), true
+		}
+	}
+	return services
+}
