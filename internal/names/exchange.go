@@ -134,7 +134,7 @@ func (r *Resolver) countMaxAdditions(base *view) int {
 // replica that will probably send a self-contained proof, and leaves out the names that are not in use.
 func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 	base := t.base
-	t.request = SyncRequest{Nonce: t.nonce, IsRelayTier: t.isForRelay, HeldID: base.selectionID}
+	t.request = SyncRequest{Nonce: t.nonce, IsRelayTier: t.isForRelay, HeldID: base.selectionID, SyncOptions: SyncOptions{IsCompact: true}}
 	if base.head != nil {
 		t.request.Size, t.request.LogRoot, t.request.NameRoot = base.head.Size, base.head.Root, base.head.Seal.NameRoot
 	} else if t.mirror {

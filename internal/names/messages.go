@@ -42,6 +42,17 @@ type SyncRequest struct {
 	// NextID names the selection that results from Add and Remove.
 	NextID      uint64
 	Add, Remove []trie.Selector
+	SyncOptions
+}
+
+// SyncOptions extend a SyncRequest. A resolver of the first release sends none.
+type SyncOptions struct {
+	// IsCompact asks for a header that needs ExpandHeader, and for a delta in nametrie.CompactFormat.
+	IsCompact bool
+}
+
+func codeSyncOptions(c *wire.Codec, o *SyncOptions) {
+	c.Bool(&o.IsCompact)
 }
 
 // Wire implements the canonical encoding.
@@ -57,6 +68,7 @@ func (r *SyncRequest) Wire(c *wire.Codec) {
 	wire.Uint64(c, &r.NextID)
 	wire.List(c, &r.Add, MaxChanges)
 	wire.List(c, &r.Remove, MaxChanges)
+	wire.Extension(c, &r.SyncOptions, codeSyncOptions)
 }
 
 // A HeldSelection is a trie.Selection in transit.

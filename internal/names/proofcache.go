@@ -3,6 +3,7 @@ package names
 import (
 	"maps"
 	"math/bits"
+	"slices"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -68,17 +69,24 @@ func (c proofCache) addProof(older schema.Tree, newSize int64, proof schema.Proo
 
 // deriveProof returns nil if a hash is missing. It requires 0 < oldSize < newSize.
 func (c proofCache) deriveProof(oldSize, newSize int64) schema.Proof {
-	ranges := listProofRanges(oldSize, newSize)
-	if ranges[len(ranges)-1].start == 0 {
-		ranges = ranges[:len(ranges)-1]
-	}
-	proof := make(schema.Proof, len(ranges))
-	for index, subtree := range ranges {
+	subtrees := listProofSubtrees(oldSize, newSize)
+	proof := make(schema.Proof, len(subtrees))
+	for index, subtree := range subtrees {
 		cached, found := c[subtree]
 		if !found {
 			return nil
 		}
-		proof[len(proof)-1-index] = cached.hash
+		proof[index] = cached.hash
 	}
 	return proof
+}
+
+// listProofSubtrees returns the subtree of each hash of the proof, where 0 < oldSize < newSize.
+func listProofSubtrees(oldSize, newSize int64) []leafRange {
+	ranges := listProofRanges(oldSize, newSize)
+	slices.Reverse(ranges)
+	if ranges[0].start == 0 {
+		return ranges[1:]
+	}
+	return ranges
 }

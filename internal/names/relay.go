@@ -56,8 +56,9 @@ func NewRelay(scheduler sched.Scheduler, upstream Upstream, random io.Reader, is
 	if err != nil {
 		return nil, err
 	}
+	getMembership := func() *schema.Membership { return upstream.Chain().Latest() }
 	r := &Relay{
-		server: NewServer(ServerConfig{Scheduler: scheduler, IsCongested: isCongested}), mirror: mirror, upstream: upstream,
+		server: NewServer(ServerConfig{Scheduler: scheduler, Membership: getMembership, IsCongested: isCongested}), mirror: mirror, upstream: upstream,
 		proofs: proofCache{}, fetches: map[[2]schema.Tree][]*pendingSync{},
 	}
 	r.server.scheduleSync, mirror.downstream = r.scheduleSync, r

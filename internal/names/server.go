@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/base/workcount"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -114,6 +115,7 @@ type servedVersion struct {
 
 // A pendingSync is an accepted request that has no reply yet.
 type pendingSync struct {
+	SyncOptions
 	session  *Session
 	callback func([]byte, *schema.Refusal)
 	nonce    *schema.Hash
@@ -254,7 +256,8 @@ func (s *Server) startWorkers() {
 	for len(s.ready)+len(s.readyForRelays) > 0 && len(s.idleWorkers) > 0 {
 		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.isSheddingLoad()}
 		s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
-		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, load) }, func() {
+		membership := s.config.Membership()
+		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, load, membership) }, func() {
 			s.idleWorkers = append(s.idleWorkers, worker)
 			for _, pending := range batch {
 				s.finishSync(pending)
@@ -291,27 +294,18 @@ func (p *pendingSync) hasVersionsOf(other *pendingSync) bool {
 
 // buildReplies runs off the loop. Resolvers that share a round mostly shared their previous one,
 // so a batch needs few distinct consistency proofs.
-func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, load serverLoad) {
+func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, load serverLoad, membership *schema.Membership) {
 	workcount.Add(workcount.SyncReply, len(batch))
-	proofs := map[[2]int64]schema.Proof{}
+	headers := map[headerKey]SyncReply{}
 	defer worker.release()
 	for index, pending := range batch {
 		if index == 0 || !pending.hasVersionsOf(batch[index-1]) {
 			worker.diff.Reset(pending.base.Trie, pending.next.Trie)
 		}
-		reply := SyncReply{Freshness: pending.freshness, Relayed: pending.relayed}
-		var err error
-		if pending.head != nil && pending.oldSize < pending.head.Size {
-			sizes := [2]int64{pending.oldSize, pending.head.Size}
-			if pending.consistency != nil {
-				proofs[sizes] = pending.consistency
-			} else if proofs[sizes] == nil && sizes[0] > 0 {
-				proofs[sizes], err = s.config.ProveConsistency(sizes[0], sizes[1])
-			}
-			reply.Head, reply.Consistency = pending.head, proofs[sizes]
-		}
+		reply, err := s.buildHeader(headers, pending, membership)
+		reply.Freshness, reply.Relayed = pending.freshness, pending.relayed
 		if err == nil {
-			worker.delta, err = worker.diff.AppendDelta(worker.delta[:0], pending.base.Selection, pending.next.Selection, MaxDeltaLength)
+			worker.delta, err = worker.diff.AppendDelta(worker.delta[:0], pending.getFormat(), pending.base.Selection, pending.next.Selection, MaxDeltaLength)
 		}
 		switch {
 		case errors.Is(err, trie.ErrDeltaTooLarge):
@@ -333,6 +327,41 @@ func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, load se
 			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(reply.Delta)), &reply)
 		}
 	}
+}
+
+type headerKey struct {
+	oldSize, newSize int64
+	isCompact        bool
+}
+
+// buildHeader returns a reply with only Head and Consistency.
+func (s *Server) buildHeader(cache map[headerKey]SyncReply, pending *pendingSync, membership *schema.Membership) (header SyncReply, err error) {
+	if pending.head == nil || pending.oldSize == pending.head.Size {
+		return header, nil
+	}
+	key := headerKey{pending.oldSize, pending.head.Size, pending.IsCompact}
+	if cached, found := cache[key]; found {
+		return cached, nil
+	}
+	header.Head, header.Consistency = pending.head, pending.consistency
+	if key.oldSize > 0 && header.Consistency == nil {
+		header.Consistency, err = s.config.ProveConsistency(key.oldSize, key.newSize)
+	}
+	if err != nil {
+		return header, err
+	}
+	if key.oldSize > 0 && key.isCompact {
+		header.Head, header.Consistency = compactHeader(key.oldSize, header.Head, header.Consistency, membership)
+	}
+	cache[key] = header
+	return header, nil
+}
+
+func (o SyncOptions) getFormat() trie.Format {
+	if o.IsCompact {
+		return nametrie.CompactFormat
+	}
+	return trie.Format{}
 }
 
 // release drops the references to tries, and a buffer that only a mirror needs.

@@ -121,6 +121,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	base := server.findVersion(request.NameRoot)
 	isMirror := len(next.Selectors()) > 0 && next.Selectors()[0] == trie.Selector{}
 	return &pendingSync{
+		SyncOptions:  request.SyncOptions,
 		isFromRelay:  request.IsRelayTier && isMirror,
 		isFallback:   request.IsRelayTier && !isMirror,
 		isRefresh:    request.Nonce != nil && len(request.Add) == 0 && base.Len() > 0 && (!request.IsRelayTier || !isMirror),

@@ -144,6 +144,9 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 	if err := wire.Unmarshal(payload, &reply); err != nil {
 		return nil, err
 	}
+	if err := reply.ExpandHeader(t.base.head); err != nil {
+		return nil, err
+	}
 	next := *t.base
 	if reply.Head != nil {
 		if err := chain.VerifyHead(reply.Head); err != nil {
@@ -170,7 +173,7 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 		next.deadline, next.refreshError = t.startedAt+MaxStaleness-driftMargin, nil
 	}
 	var err error
-	if next.partial, err = trie.CheckDelta(t.base.partial, reply.Delta, next.head.Seal.NameRoot, t.selection); err != nil {
+	if next.partial, err = nametrie.CompactFormat.CheckDelta(t.base.partial, reply.Delta, next.head.Seal.NameRoot, t.selection); err != nil {
 		return nil, err
 	}
 	next.selectionID = t.selectionID

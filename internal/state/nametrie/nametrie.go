@@ -38,6 +38,13 @@ func Key(name schema.InstanceName) trie.Key {
 	return key
 }
 
+// CompactFormat is the format of deltas that omits the keys of leaves.
+var CompactFormat = trie.Format{DeriveKey: func(value []byte) trie.Key {
+	var endpoint schema.Endpoint
+	_ = wire.Unmarshal(value, &endpoint) // The name comes first, and a wrong key gives a wrong root.
+	return Key(endpoint.InstanceName)
+}}
+
 // ServicePrefix returns the prefix that holds the instances of service.
 func ServicePrefix(service string) trie.Prefix {
 	return trie.NewPrefix(sha256.Sum256([]byte(service)), ServiceBits)

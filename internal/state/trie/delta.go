@@ -18,7 +18,17 @@ const (
 	tagPruned           // hash
 	tagLeaf             // key bytes, value length, value
 	tagInner            // depth, key bytes, leaf count, the left child's count under a window, then the two children
+	tagSameInner        // tagInner without the depth, key bytes and leaf count, which are those of the aligned base node
 )
+
+// A Format is an encoding of deltas. The zero value is that of snapshots and of the first release.
+type Format struct {
+	// DeriveKey, if set, returns the key of any leaf from its value. The delta then omits the keys of leaves,
+	// and uses tagSameInner.
+	DeriveKey func(value []byte) Key
+}
+
+func (f Format) isCompact() bool { return f.DeriveKey != nil }
 
 // maxDeltaNodes bounds the memory that a forged delta can take before its root is checked.
 const maxDeltaNodes = 1 << 20
@@ -44,12 +54,17 @@ func ProveDelta(base, next Version, maxLength int) ([]byte, error) {
 	return e.finish()
 }
 
+// CheckDelta is Format.CheckDelta for a delta of ProveDelta.
+func CheckDelta(base Partial, delta []byte, root schema.Hash, selection Selection) (Partial, error) {
+	return Format{}.CheckDelta(base, delta, root, selection)
+}
+
 // CheckDelta applies an untrusted delta to base. It returns the Partial that has root and covers
 // exactly selection, or an error. The result does not alias delta.
-func CheckDelta(base Partial, delta []byte, root schema.Hash, selection Selection) (Partial, error) {
+func (f Format) CheckDelta(base Partial, delta []byte, root schema.Hash, selection Selection) (Partial, error) {
 	next := Partial{selection: selection}
 	if !bytes.Equal(delta, []byte{tagEmpty}) {
-		d := deltaDecoder{sample: &selection.sample, input: delta}
+		d := deltaDecoder{Format: f, sample: &selection.sample, input: delta}
 		next.root = d.decodeNode(cursor{selectors: selection.selectors}, Prefix{}, alignRoot(base.root, base.selection, selection))
 		if len(d.input) > 0 {
 			d.fail(fmt.Errorf("%d trailing bytes", len(d.input)))
@@ -104,7 +119,17 @@ func (b baseNode) covers(c cursor) bool {
 	return b.node != nil && (!c.isActive() || c.equals(b.cursor))
 }
 
+// isHeldInner reports whether b is an inner node that the base holds in full.
+func (b baseNode) isHeldInner() bool {
+	return b.node != nil && b.cursor.isActive() && b.kind != kindLeaf
+}
+
+func (n *node) hasShapeOf(other *node) bool {
+	return n.leafCount == other.leafCount && n.getPrefix() == other.getPrefix()
+}
+
 type deltaEncoder struct {
+	Format
 	sample    *Sample
 	maxLength int
 	output    []byte
@@ -119,7 +144,11 @@ func (e *deltaEncoder) finish() ([]byte, error) {
 	return e.output, nil
 }
 
-func (e *deltaEncoder) appendInner(key []byte, depth, knownBits int, leafCount uint32) {
+func (e *deltaEncoder) appendInner(key []byte, depth, knownBits int, leafCount uint32, isSame bool) {
+	if isSame && e.isCompact() {
+		e.output = append(e.output, tagSameInner)
+		return
+	}
 	output := append(append(e.output, tagInner, byte(depth)), key[knownBits/8:(depth+7)/8]...)
 	e.output = binary.AppendUvarint(output, uint64(leafCount))
 }
@@ -133,12 +162,15 @@ func (e *deltaEncoder) encodeNode(n *node, c cursor, knownBits int, base baseNod
 	case !c.isActive():
 		e.output = append(append(e.output, tagPruned), n.hash[:]...)
 	case n.kind == kindLeaf:
-		e.output = append(append(e.output, tagLeaf), n.key[knownBits/8:]...)
+		e.output = append(e.output, tagLeaf)
+		if !e.isCompact() {
+			e.output = append(e.output, n.key[knownBits/8:]...)
+		}
 		e.output = append(binary.AppendUvarint(e.output, uint64(len(n.value))), n.value...)
 	case c.all && e.subtrees != nil && (base.cursor.all || !base.cursor.isActive()):
 		e.subtrees.encodeSubtree(e, n, knownBits, base)
 	default:
-		e.appendInner(n.key[:], int(n.depth), knownBits, n.leafCount)
+		e.appendInner(n.key[:], int(n.depth), knownBits, n.leafCount, base.isHeldInner() && n.hasShapeOf(base.node))
 		cursors, hasWindow := c.descend(n, e.sample)
 		if hasWindow {
 			e.output = binary.AppendUvarint(e.output, uint64(n.countLeftLeaves()))
@@ -151,6 +183,7 @@ func (e *deltaEncoder) encodeNode(n *node, c cursor, knownBits int, base baseNod
 }
 
 type deltaDecoder struct {
+	Format
 	sample    *Sample
 	input     []byte
 	nodeCount int
@@ -174,17 +207,28 @@ func (d *deltaDecoder) decodeNode(c cursor, known Prefix, base baseNode) *node {
 		copy(n.hash[:], d.readBytes(len(n.hash)))
 		return n
 	case tag == tagLeaf && c.isActive():
-		n := &node{kind: kindLeaf, key: known.key, depth: KeyBits, leafCount: 1}
-		d.readKey(n, known)
-		n.value = bytes.Clone(d.readBytes(d.readCount()))
-		n.computeHash()
-		return n
+		return d.decodeLeaf(known)
 	case tag == tagInner && c.isActive():
 		return d.decodeInner(c, known, base)
+	case tag == tagSameInner && c.isActive() && d.isCompact() && base.isHeldInner() && base.depth >= known.length:
+		return d.decodeChildren(&node{kind: kindInner, key: base.key, depth: base.depth, leafCount: base.leafCount}, c, base)
 	default:
 		d.fail(fmt.Errorf("tag %d at prefix %v does not match the selection", tag, known))
 	}
 	return nil
+}
+
+func (d *deltaDecoder) decodeLeaf(known Prefix) *node {
+	n := &node{kind: kindLeaf, key: known.key, depth: KeyBits, leafCount: 1}
+	if !d.isCompact() {
+		d.readKey(n, known)
+	}
+	n.value = bytes.Clone(d.readBytes(d.readCount()))
+	if d.isCompact() {
+		n.key = d.DeriveKey(n.value)
+	}
+	n.computeHash()
+	return n
 }
 
 func (d *deltaDecoder) decodeInner(c cursor, known Prefix, base baseNode) *node {
@@ -195,6 +239,10 @@ func (d *deltaDecoder) decodeInner(c cursor, known Prefix, base baseNode) *node 
 	}
 	d.readKey(n, known)
 	n.leafCount = uint32(d.readCount())
+	return d.decodeChildren(n, c, base)
+}
+
+func (d *deltaDecoder) decodeChildren(n *node, c cursor, base baseNode) *node {
 	c, leftCount := c.enter(n, d.sample), 0
 	if c.window.length > 0 {
 		leftCount = d.readCount()

@@ -48,6 +48,8 @@ type diffEntry struct {
 	firstChild uint32
 	depth      uint8
 	kind       entryKind
+	// hasBaseShape is set if the base node has the same prefix and leaf count.
+	hasBaseShape bool
 }
 
 type diffSource struct{ next, base *node }
@@ -64,11 +66,11 @@ func (d *Diff) Reset(base, next Trie) {
 
 // AppendDelta appends the delta that moves a Partial of the base under held to a Partial of the next
 // trie under requested. MaxLength includes output.
-func (d *Diff) AppendDelta(output []byte, held, requested Selection, maxLength int) ([]byte, error) {
+func (d *Diff) AppendDelta(output []byte, format Format, held, requested Selection, maxLength int) ([]byte, error) {
 	if d.next.root == nil {
 		return append(output, tagEmpty), nil
 	}
-	e := deltaEncoder{sample: &requested.sample, maxLength: maxLength, output: output, subtrees: &d.subtrees}
+	e := deltaEncoder{Format: format, sample: &requested.sample, maxLength: maxLength, output: output, subtrees: &d.subtrees}
 	c, base := cursor{selectors: requested.selectors}, alignRoot(d.base.root, held, requested)
 	isShared := d.base.root == nil || base.node != nil && c.equals(base.cursor)
 	if isShared && d.entries[0].kind == entryIndexed && d.loadKeys(c.selectors) {
@@ -97,6 +99,7 @@ func (d *Diff) addEntry(next, base *node) {
 	case next == base || base != nil && next.hash == base.hash:
 	case next.depth <= maxIndexedDepth && (base == nil || base.getPrefix() == next.getPrefix()):
 		entry = diffEntry{kind: entryIndexed, hash: next.hash, prefix: binary.BigEndian.Uint64(next.key[:]), leafCount: next.leafCount, depth: uint8(next.depth)}
+		entry.hasBaseShape = base != nil && next.hasShapeOf(base)
 	default:
 		entry = diffEntry{kind: entryUnindexed, hash: next.hash}
 	}
@@ -131,7 +134,7 @@ func (d *Diff) encodeEntry(e *deltaEncoder, index uint32, selectors []Selector, 
 		depth, prefix, firstChild := int(entry.depth), entry.prefix, entry.firstChild
 		var key [8]byte
 		binary.BigEndian.PutUint64(key[:], prefix)
-		e.appendInner(key[:], depth, knownBits, entry.leafCount)
+		e.appendInner(key[:], depth, knownBits, entry.leafCount, entry.hasBaseShape)
 		if firstChild == 0 {
 			firstChild = d.addChildren(index)
 		}
@@ -165,11 +168,12 @@ type subtreeKey struct {
 	next, base *node
 	// holdsBase is set if the peer holds all the leaves below base, and unset if it holds none.
 	holdsBase bool
+	isCompact bool
 }
 
 // encodeSubtree is e.encodeNode for a cursor that selects every leaf.
 func (s *subtreeCache) encodeSubtree(e *deltaEncoder, n *node, knownBits int, base baseNode) {
-	key := subtreeKey{n, base.node, base.cursor.all}
+	key := subtreeKey{n, base.node, base.cursor.all, e.isCompact()}
 	if cached, found := s.ranges[key]; found {
 		e.output = append(e.output, s.data[cached[0]:cached[1]]...)
 		return

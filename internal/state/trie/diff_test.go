@@ -30,7 +30,7 @@ func TestDiffMatchesProveDelta(t *testing.T) {
 				if key := generateSparseKey(); random.IntN(3) == 0 {
 					editor.Delete(key)
 				} else {
-					editor.Set(key, []byte{byte(random.IntN(4))})
+					editor.Set(key, append(key[:], byte(random.IntN(4))))
 				}
 			}
 			next := editor.Commit()
@@ -38,15 +38,32 @@ func TestDiffMatchesProveDelta(t *testing.T) {
 			for range 30 {
 				held := generateSelection(NewSelection(Sample{generateKey(random), uint16(random.IntN(12)), random.IntN(2) == 0}), random.IntN(8))
 				requested := generateSelection(held, random.IntN(4)/3)
-				if _, err := diff.AppendDelta(nil, held, requested, 20); err != nil && !errors.Is(err, ErrDeltaTooLarge) {
+				if _, err := diff.AppendDelta(nil, Format{}, held, requested, 20); err != nil && !errors.Is(err, ErrDeltaTooLarge) {
 					t.Fatal(err)
 				}
-				delta, err := diff.AppendDelta(nil, held, requested, testMaxLength)
+				delta, err := diff.AppendDelta(nil, Format{}, held, requested, testMaxLength)
 				if expected := mustProve(t, Version{base, held}, Version{next, requested}); err != nil || !bytes.Equal(delta, expected) {
 					t.Fatalf("seed %d: delta is %x with error %v, expected %x", seed, delta, err, expected)
 				}
+				requireCompactDelta(t, &diff, held, requested, len(delta))
 			}
 			base = next
 		}
+	}
+}
+
+// compactFormat is for leaves whose values start with their keys.
+var compactFormat = Format{DeriveKey: func(value []byte) (key Key) {
+	copy(key[:], value)
+	return key
+}}
+
+func requireCompactDelta(t *testing.T, diff *Diff, held, requested Selection, maxLength int) {
+	t.Helper()
+	partial, baseErr := CheckDelta(Partial{}, mustProve(t, Version{}, Version{diff.base, held}), diff.base.Root(), held)
+	delta, encodeErr := diff.AppendDelta(nil, compactFormat, held, requested, maxLength)
+	_, decodeErr := compactFormat.CheckDelta(partial, delta, diff.next.Root(), requested)
+	if err := errors.Join(baseErr, encodeErr, decodeErr); err != nil {
+		t.Fatal(err)
 	}
 }
