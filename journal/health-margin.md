@@ -58,3 +58,12 @@ restart makes the member rejoin as a learner, which `safe-to-stop` can gate.
 The process used to exit. It now keeps the stopped node for reads, and takes the normal start path once a 16 MiB
 probe succeeds. Resuming the same node was rejected, because after a failed fsync it cannot know what is durable.
 Other errors still end the process: a failing device may not read correctly either.
+
+## A pending membership
+
+Two members were being replaced. One new member acknowledged and failed, and the other was down. The margin was 2, and two
+current members failed. The second new member then returned and activated a membership of which four of seven ran.
+
+Counting the pending membership in the margin would report this and not prevent it. Instead, a recipient posts a ceremony
+step only while it hears a quorum of the pending membership. A liar that withholds the last acknowledgement can still choose
+the moment, and so can a failure within the 3 s in which a silent peer counts as responsive.

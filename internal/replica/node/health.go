@@ -65,7 +65,18 @@ const lostLogTimeout = time.Minute
 // ceremony needs each of them, so the membership activates only once they all hold the log.
 func (n *Node) mayAdvanceCeremony() bool {
 	pending := schema.Membership{Members: n.committer.GetView().PendingMembers()}
-	return pending.ByID(n.peers.GetSelf()) == nil || n.ledger.HoldsRetainedLog() || n.isLogLost()
+	return pending.ByID(n.peers.GetSelf()) == nil || n.hearsQuorumOf(&pending) && (n.ledger.HoldsRetainedLog() || n.isLogLost())
+}
+
+// hearsQuorumOf keeps a late acknowledgement from activating a membership whose other members have failed since theirs.
+func (n *Node) hearsQuorumOf(membership *schema.Membership) bool {
+	count := 0
+	for _, member := range membership.Members {
+		if other := n.peers.Find(member.ID); member.ID == n.peers.GetSelf() || other != nil && n.peers.IsResponsive(other) {
+			count++
+		}
+	}
+	return count >= membership.Quorum()
 }
 
 // isLogLost reports whether a quorum of members lack part of the log and no peer supplies any more

@@ -50,22 +50,8 @@ func createLogBackup(t *testing.T, source *Replica) (restoreBackup func()) {
 // In the restored log, one more acknowledgement activates a ceremony that six members have left since.
 func TestRecoveryToASupersededCeremonyKeepsTheCAKey(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, 1) // in version 2, a request for a resharing may overtake the acknowledgement
-	source, late := cluster.Replicas[0], cluster.Replicas[6]
-	hasPostedKeys := false
-	cluster.Network.IsBlocked = func(from, _ *Replica) bool {
-		if ceremony := late.Node.CommittedView().Ceremony(); ceremony != nil && !slices.Contains(ceremony.WaitingFor(), 7) {
-			hasPostedKeys = true
-		}
-		return from == late && hasPostedKeys
-	}
-	require(t, workload.Administer(&schema.RefreshShares{}))
-	require(t, cluster.RunFor(3*time.Second))
-	cluster.Network.IsBlocked = nil
-	late.Crash()
-	if waitingFor := source.Node.Status().CeremonyWaitingFor; !slices.Equal(waitingFor, []string{late.Name}) {
-		t.Fatalf("the ceremony waits for %v, expected %s alone", waitingFor, late.Name)
-	}
-	restoreBackup := createLogBackup(t, source)
+	stallCeremony(t, workload, &schema.RefreshShares{}, cluster.Replicas[6])
+	restoreBackup := createLogBackup(t, cluster.Replicas[0])
 	require(t, workload.Administer(&schema.RefreshShares{}))
 	require(t, cluster.RunFor(time.Second))
 
