@@ -42,18 +42,30 @@ func editCommitted(edit func(*protocol.Committed)) mockcluster.Fault {
 	})
 }
 
-// claimWait returns a fault that announces wait in every estimate and never commits.
-func claimWait(wait time.Duration) mockcluster.Fault {
+// discardRequests is the fault that accepts every request and commits none.
+var discardRequests = onSubmit(func(call mockcluster.Call) { call.Reply(&protocol.Accepted{}) })
+
+// claimLoad returns a fault that declines each Hedge with retryAfter, and discards each Submit.
+func claimLoad(retryAfter time.Duration) mockcluster.Fault {
 	return func(call mockcluster.Call) {
-		switch call.Message.(type) {
-		case *protocol.Submit:
-			call.Reply(&protocol.Accepted{EstimatedWait: wait})
-		case *protocol.GetEstimate:
-			call.Reply(&protocol.EstimateReply{EstimatedWait: wait})
-		default:
-			call.Serve(call.Reply)
+		if call.IsOptional {
+			call.Reply(&protocol.Refused{Refusal: schema.Refusal{Code: schema.Overloaded, RetryAfter: retryAfter}})
+		} else {
+			discardRequests(call)
 		}
 	}
+}
+
+// refuseAfterQuorumLoss adds to fault what a replica does once it has noticed that its peers are silent.
+func refuseAfterQuorumLoss(fault mockcluster.Fault) mockcluster.Fault {
+	const peerSilenceTimeout = time.Second
+	getLossTime := sync.OnceValue(func() time.Time { return time.Now().Add(peerSilenceTimeout) })
+	return onSubmit(func(call mockcluster.Call) {
+		if time.Now().Before(getLossTime()) {
+			fault(call)
+		}
+		time.AfterFunc(time.Until(getLossTime()), func() { call.Reply(mockcluster.Refuse(schema.Unavailable, "no quorum")) })
+	})
 }
 
 func commitAndRefuse(code schema.RefusalCode) mockcluster.Fault {
@@ -68,8 +80,8 @@ func TestTwoFaultyReplicasNeitherFailNorDuplicateARequest(t *testing.T) {
 	for name, fault := range map[string]mockcluster.Fault{
 		"silent":                func(mockcluster.Call) {},
 		"silent on Submit":      onSubmit(func(mockcluster.Call) {}),
-		"short estimate":        claimWait(0),
-		"long estimate":         claimWait(time.Hour),
+		"discarding":            discardRequests,
+		"claiming load":         claimLoad(time.Hour),
 		"unauthorized":          refuseSubmit(schema.Unauthorized, "lie"),
 		"committed, superseded": commitAndRefuse(schema.Superseded),
 		"committed, expired":    commitAndRefuse(schema.Expired),
@@ -104,12 +116,20 @@ func TestTwoFaultyReplicasNeitherFailNorDuplicateARequest(t *testing.T) {
 	}
 }
 
-func TestClientLeavesAFaultyHomeReplica(t *testing.T) {
+// The correct replicas decline every hedge, as under load.
+func TestClientLeavesAFaultyPrimaryReplica(t *testing.T) {
 	ctx, cluster := startCluster(t)
 	c := newInformedClient(t, cluster)
-	_, err := c.GetStatus(ctx) // so that no handshake keeps the first request from the home replica
+	_, err := c.GetStatus(ctx) // so that no handshake keeps the first request from the primary replica
 	expectNoError(t, err)
-	cluster.SetFault(claimWait(time.Hour), 1)
+	cluster.SetFault(func(call mockcluster.Call) {
+		if call.IsOptional {
+			claimLoad(100 * time.Millisecond)(call)
+		} else {
+			call.Serve(call.Reply)
+		}
+	}, allMembers...)
+	cluster.SetFault(discardRequests, 1)
 	for range 5 {
 		_, err := issue(ctx, c, webInstance)
 		expectNoError(t, err)
@@ -117,12 +137,13 @@ func TestClientLeavesAFaultyHomeReplica(t *testing.T) {
 	if count := cluster.CountCalls(&protocol.Submit{}, 1); count != 1 {
 		t.Errorf("the faulty replica received %d requests, expected 1", count)
 	}
+	waitUntil(ctx, t, "the request is withdrawn from the faulty replica", func() bool { return cluster.CountCalls(&protocol.Cancel{}, 1) == 1 })
 }
 
 func TestBusyClusterGetsNoDuplicates(t *testing.T) {
 	testCtx, cluster := startCluster(t)
 	c := newInformedClient(t, cluster)
-	cluster.SetFault(claimWait(time.Minute), allMembers...)
+	cluster.SetFault(claimLoad(time.Minute), allMembers...)
 	const requestCount = 50
 	ctx, cancel := context.WithCancel(testCtx)
 	defer cancel()
@@ -137,8 +158,8 @@ func TestBusyClusterGetsNoDuplicates(t *testing.T) {
 			}
 		})
 	}
-	waitUntil(ctx, t, "two replicas have each given three estimates", func() bool {
-		return cluster.CountCalls(&protocol.Submit{}) >= requestCount && cluster.CountCalls(&protocol.GetEstimate{}) >= 6
+	waitUntil(ctx, t, "the client has offered hedges repeatedly", func() bool {
+		return cluster.CountCalls(&protocol.Submit{}) >= requestCount && cluster.CountCalls(&protocol.Hedge{}) >= 10
 	})
 	cancel()
 	requests.Wait()
@@ -205,9 +226,9 @@ func TestErrorSaysWhyThereIsNoQuorum(t *testing.T) {
 		isPaused  bool
 	}{
 		"survivors refuse":                {survivors: refuseSubmit(schema.Unavailable, "no leader")},
-		"survivors accept":                {survivors: claimWait(10 * time.Millisecond)},
-		"survivors claim load":            {survivors: claimWait(time.Minute), isPaused: true},
-		"survivors accept, others paused": {survivors: claimWait(10 * time.Millisecond), isPaused: true},
+		"survivors accept":                {survivors: refuseAfterQuorumLoss(discardRequests)},
+		"survivors claim load":            {survivors: refuseAfterQuorumLoss(claimLoad(time.Minute)), isPaused: true},
+		"survivors accept, others paused": {survivors: refuseAfterQuorumLoss(discardRequests), isPaused: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, cluster := startCluster(t)

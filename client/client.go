@@ -72,10 +72,10 @@ type Client struct {
 	// resolverMutex serializes the start of resolver.
 	resolverMutex sync.Mutex
 	resolver      atomic.Pointer[names.Blocking]
-	requestSlots  *requestSlots
-
-	// confirmedWait is the latest time.Duration of a backlog that f+1 replicas have reported.
-	confirmedWait atomic.Int64
+	// discoveryCount counts the dials of rediscoverMembers.
+	discoveryCount atomic.Uint64
+	// requestSlots is the semaphore of the requests in flight.
+	requestSlots chan struct{}
 
 	counters struct{ dials, declinedDials, submits, hedges, probes atomic.Int64 }
 
@@ -103,9 +103,10 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
-	c := &Client{config: config, trust: trust, hostKey: config.HostKey, requestSlots: newRequestSlots()}
+	c := &Client{config: config, trust: trust, hostKey: config.HostKey, requestSlots: make(chan struct{}, maxRequestsInFlight)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.replicas = &replicaSet{client: c}
+	c.replicas = startReplicaSet(c)
+	trust.notifyChainChange = func() { c.replicas.loop.Post(c.replicas.updateReplicas) }
 	c.identities = &identitySet{client: c}
 	c.revocations = &revocationTracker{client: c, changed: make(chan struct{})}
 	if config.MirrorNames && config.HostKey != nil {
@@ -161,15 +162,14 @@ func (c *Client) Head() *schema.Head {
 
 // Stats counts what a client has done since New.
 type Stats struct {
-	// DeclinedDials counts the Dials for a probe or hedge that a busy replica refused before the key exchange.
+	// DeclinedDials counts the optional Dials that a loaded replica refused before the key exchange.
 	Dials         int64 `json:"dials"`
 	DeclinedDials int64 `json:"declined_dials"`
-	// Submits counts the attempts to submit a request. Hedges counts those among them that were
-	// made while another attempt was pending, each of which can cost the cluster a signature.
+	// Submits counts the transmissions of a request that a replica must queue, and Hedges the optional
+	// ones, each of which can cost the cluster a further signature.
 	Submits int64 `json:"submits"`
 	Hedges  int64 `json:"hedges"`
-	// Probes counts the wait estimates that were requested to decide on a hedge, and the early hedges,
-	// which a replica serves only if the request is neglected.
+	// Probes counts the Hedges that a loaded replica declined.
 	Probes int64 `json:"probes"`
 }
 

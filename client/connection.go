@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
@@ -26,12 +28,13 @@ const (
 	silenceTimeout = 10 * time.Second
 	// idleCheckInterval is the period of the checks that close silent and unneeded connections.
 	idleCheckInterval = 3 * time.Second
+	// standbyTimeout is how long a connection that has carried a request stays open without one. So a
+	// busy host keeps f+1 connections and an idle host one. See journal/calling-policy.md.
+	standbyTimeout = 30 * time.Second
 )
 
 var (
-	errNotMember = errors.New("replica's key is not that of a current member")
-	// errBusy is not a fault of the replica.
-	errBusy           = names.ErrBusy
+	errNotMember      = errors.New("replica's key is not that of a current member")
 	errConnectionIdle = errors.New("connection was closed while idle")
 )
 
@@ -41,15 +44,15 @@ type connection struct {
 	replica *replica
 	client  *Client
 	hostKey ed25519.PrivateKey
-	// isSpeculative makes the dial one that a busy replica refuses, with errBusy.
+	// isSpeculative makes the dial one that a busy replica refuses, with calling.ErrDialDeclined.
 	isSpeculative bool
 	// ctx ends when the connection has failed.
 	ctx    context.Context
 	cancel context.CancelFunc
 	// peer is nil until the replica has authenticated.
 	peer atomic.Pointer[schema.Member]
-	// isReportedBusy is set for as long as the replica keeps proving that the cluster is busy.
-	isReportedBusy atomic.Bool
+	// hasCarriedRequest is set by the first Submit or Hedge.
+	hasCarriedRequest atomic.Bool
 	// chainMutex lets one GetChain serve all the replies that wait for the same epoch.
 	chainMutex sync.Mutex
 
@@ -63,11 +66,6 @@ type connection struct {
 	startedAt, receivedAt time.Time
 	// unansweredSince is the time of the first message since the last frame, or zero.
 	unansweredSince time.Time
-	// earlyHedgeCount counts the pending exchanges of a Hedge, and nextEarlyHedge delays further ones.
-	earlyHedgeCount int
-	nextEarlyHedge  time.Time
-	// committedAt is the time of the last Committed, and nextTrial the earliest for a further trial.
-	committedAt, nextTrial time.Time
 }
 
 type heldFrame struct {
@@ -88,9 +86,17 @@ func openConnection(r *replica, isSpeculative bool) *connection {
 // getPeer returns the member that authenticated, with the key that it used, or nil.
 func (c *connection) getPeer() *schema.Member { return c.peer.Load() }
 
+// getCurrentMemberID returns 0 unless the replica has authenticated with a key of the latest epoch.
+func (c *connection) getCurrentMemberID() schema.MemberID {
+	if peer := c.getPeer(); peer != nil && c.client.Chain().Latest().ByKey(peer.SigningKey) != nil {
+		return peer.ID
+	}
+	return 0
+}
+
 // isUsable reports whether the connection is open and both ends' keys are still the current ones.
 func (c *connection) isUsable() bool {
-	if peer := c.getPeer(); peer != nil && c.client.Chain().Latest().ByKey(peer.SigningKey) == nil {
+	if c.getPeer() != nil && c.getCurrentMemberID() == 0 {
 		return false
 	}
 	return c.ctx.Err() == nil && slices.Equal(c.hostKey, c.client.getHostKey())
@@ -103,15 +109,18 @@ func (c *connection) hasReceivedSince(start time.Time) bool {
 	return c.err == nil && c.receivedAt.After(start)
 }
 
-// start sends message, or holds it until the connection is ready. The end of the exchange signals wakeup.
-func (c *connection) start(message protocol.Message, wakeup chan<- struct{}) *exchange {
+// startExchange sends message, or holds it until the connection is ready. The end of the exchange
+// signals wakeup. Attempt may be nil.
+func (c *connection) startExchange(message protocol.Message, attempt *calling.Attempt[*replica], wakeup chan<- struct{}) *exchange {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastID++
 	c.startedAt = time.Now()
-	e := &exchange{connection: c, id: c.lastID, startedAt: c.startedAt, wakeups: []chan<- struct{}{wakeup}}
-	if _, e.isEarlyHedge = message.(*protocol.Hedge); e.isEarlyHedge {
-		c.earlyHedgeCount++
+	e := &exchange{connection: c, id: c.lastID, attempt: attempt, wakeup: wakeup}
+	_, e.isSubmit = message.(*protocol.Submit)
+	_, e.isHedge = message.(*protocol.Hedge)
+	if e.isSubmit || e.isHedge {
+		c.hasCarriedRequest.Store(true)
 	}
 	payload, err := wire.Encode(&protocol.Frame{CallID: e.id, Message: message})
 	if err = cmp.Or(c.err, err); err != nil {
@@ -137,7 +146,7 @@ func needsAuthentication(message protocol.Message) bool {
 
 // trySendLocked sends frame, or drops it if its exchange has ended. It returns false if frame must wait.
 func (c *connection) trySendLocked(frame heldFrame) bool {
-	if frame.exchange.state.isDone() {
+	if frame.exchange.state.isDone {
 		return true
 	}
 	if c.socket == nil || (frame.needsAuthentication && c.getPeer() == nil && !c.replica.isRelay) {
@@ -148,6 +157,11 @@ func (c *connection) trySendLocked(frame heldFrame) bool {
 		return true
 	}
 	frame.exchange.state.wasSent = true
+	if frame.exchange.isSubmit {
+		c.client.counters.submits.Add(1)
+	} else if frame.exchange.isHedge {
+		c.client.counters.hedges.Add(1)
+	}
 	if c.unansweredSince.IsZero() {
 		c.unansweredSince = time.Now()
 	}
@@ -180,7 +194,6 @@ func (c *connection) failLocked(err error) {
 func (c *connection) run() {
 	socket, err := c.dial()
 	if err != nil {
-		c.replica.recordDial(err)
 		c.fail(err)
 		return
 	}
@@ -190,9 +203,7 @@ func (c *connection) run() {
 	c.mutex.Unlock()
 	c.sendHeldFrames()
 	time.AfterFunc(addJitter(idleCheckInterval), c.closeIfUnneeded)
-	if c.replica.isRelay {
-		c.replica.recordDial(nil)
-	} else if !c.tryAuthenticate(socket.PeerKey()) {
+	if !c.replica.isRelay && !c.tryAuthenticate(socket.PeerKey()) {
 		c.client.runInBackground(func() { c.authenticateAfterSync(socket.PeerKey()) })
 	}
 	for err == nil {
@@ -219,9 +230,9 @@ func (c *connection) dial() (*transport.ReplicaConn, error) {
 	case c.isSpeculative && errors.Is(err, transport.ErrHandshakeRefused):
 		c.client.counters.declinedDials.Add(1)
 		if errors.Is(err, transport.ErrRateLimited) {
-			return nil, errBusy
+			return nil, fmt.Errorf("%w: %w", calling.ErrDialDeclined, names.ErrBusy)
 		}
-		return nil, names.ErrSaturated
+		return nil, fmt.Errorf("%w: %w", calling.ErrDialDeclined, names.ErrSaturated)
 	default:
 		return nil, fmt.Errorf("unreachable: %w", err)
 	}
@@ -234,7 +245,6 @@ func (c *connection) tryAuthenticate(key schema.PublicKey) bool {
 		return false
 	}
 	c.peer.Store(chain.Latest().ByKey(key))
-	c.replica.recordDial(nil)
 	c.sendHeldFrames()
 	return true
 }
@@ -245,7 +255,6 @@ func (c *connection) authenticateAfterSync(key schema.PublicKey) {
 	if !c.tryAuthenticate(key) {
 		// A refusal by an unauthenticated replica is only text.
 		err = fmt.Errorf("cannot authenticate: %s", cmp.Or(err, errNotMember).Error())
-		c.replica.recordDial(err)
 		c.fail(err)
 	}
 }
@@ -270,8 +279,7 @@ func (c *connection) syncChain(ctx context.Context) error {
 func (c *connection) handleFrame(payload []byte) error {
 	var frame protocol.Frame
 	if err := wire.Unmarshal(payload, &frame); err != nil {
-		c.replica.penalize(maxPenalty)
-		return err
+		return fmt.Errorf("%w: %w", calling.ErrInvalidReply, err)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -282,8 +290,9 @@ func (c *connection) handleFrame(payload []byte) error {
 	}
 	switch message := frame.Message.(type) {
 	case *protocol.Accepted:
-		if e.state.dueAt.IsZero() {
-			e.state.dueAt = c.receivedAt.Add(min(message.EstimatedWait, maxEstimate))
+		if e.attempt != nil && !e.isAccepted {
+			e.isAccepted = true
+			c.client.replicas.loop.Post(e.attempt.Acknowledge)
 		}
 	case *protocol.ChainReply:
 		if !c.mayFollowRecovery(message) {
@@ -296,9 +305,11 @@ func (c *connection) handleFrame(payload []byte) error {
 		if message.Code == schema.Unavailable { // also the code for a client whose head is ahead of the log
 			c.replica.recoveriesEpochCount.Store(0)
 		}
+		if e.isHedge && message.Code == schema.Overloaded {
+			c.client.counters.probes.Add(1)
+		}
 		e.finishLocked(nil, &message.Refusal)
 	case *protocol.Committed:
-		c.committedAt = c.receivedAt
 		if !c.lacksEpochOf(&message.Receipt.Head) {
 			e.finishLocked(message, nil)
 		} else if !e.isAwaitingChain {
@@ -325,7 +336,7 @@ func (c *connection) lacksEpochOf(head *schema.Head) bool {
 // Meanwhile the caller goes on hedging, so a replica that invents an epoch delays nothing.
 func (c *connection) finishAfterSync(e *exchange, reply *protocol.Committed) {
 	c.chainMutex.Lock()
-	if state := e.getState(); !state.isDone() && c.lacksEpochOf(&reply.Receipt.Head) {
+	if state := e.getState(); !state.isDone && c.lacksEpochOf(&reply.Receipt.Head) {
 		_ = c.syncChain(c.ctx) // If this fails, so does the verification of the reply.
 	}
 	c.chainMutex.Unlock()
@@ -338,20 +349,42 @@ func (c *connection) finishAfterSync(e *exchange, reply *protocol.Committed) {
 	e.finishLocked(reply, nil)
 }
 
-// closeIfUnneeded closes the connection if it is silent, or if it is idle and not the home
-// connection. Otherwise it schedules itself again.
+// closeIfUnneeded closes the connection if it is silent, or if it is idle and not the primary
+// replica's. Otherwise it schedules itself again.
 func (c *connection) closeIfUnneeded() {
 	c.syncRecoveriesIfDue()
-	isHome := c.client.replicas.rank()[0] == c.replica && c.isUsable()
+	rank, idleTimeout := slices.Index(c.client.replicas.rankReplicas(), c.replica), idleCheckInterval
+	switch {
+	case rank < 0 || !c.isUsable():
+	case rank == 0:
+		idleTimeout = math.MaxInt64
+	case c.hasCarriedRequest.Load():
+		idleTimeout = standbyTimeout
+	}
+	c.closeIfIdle(idleTimeout)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
 	case c.ctx.Err() != nil:
 	case !c.unansweredSince.IsZero() && time.Since(c.unansweredSince) > silenceTimeout:
-		c.failLocked(errNoResponse)
-	case !isHome && len(c.pending) == 0 && time.Since(c.startedAt) > idleCheckInterval:
-		c.failLocked(errConnectionIdle)
+		c.failLocked(calling.ErrNoResponse)
 	default:
 		time.AfterFunc(idleCheckInterval, c.closeIfUnneeded)
 	}
+}
+
+// closeIfIdle closes the connection if it has no pending exchange, and has started none for timeout.
+func (c *connection) closeIfIdle(timeout time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.pending) == 0 && time.Since(c.startedAt) >= timeout {
+		c.failLocked(errConnectionIdle)
+	}
+}
+
+// getError returns the reason why the connection has closed, or nil.
+func (c *connection) getError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.err
 }

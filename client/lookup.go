@@ -9,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -168,7 +169,7 @@ func (r *resolverCluster) Chain() *verify.Chain { return r.client.Chain() }
 
 func (r *resolverCluster) RankMembers() []schema.MemberID {
 	var ids []schema.MemberID
-	for _, replica := range r.client.replicas.rank() {
+	for _, replica := range r.client.replicas.rankReplicas() {
 		if member := replica.getMember(); member != nil && !slices.Contains(ids, member.ID) {
 			ids = append(ids, member.ID)
 		}
@@ -177,7 +178,7 @@ func (r *resolverCluster) RankMembers() []schema.MemberID {
 }
 
 func (r *resolverCluster) ExtendChain(member schema.MemberID, done func(error)) {
-	r.callMember(member, 0, done, func(ctx context.Context, connection *connection) error { return connection.syncChain(ctx) })
+	r.callMember(member, false, done, func(ctx context.Context, connection *connection) error { return connection.syncChain(ctx) })
 }
 
 func (r *resolverCluster) Sync(member schema.MemberID, payload []byte, isSpeculative bool, callback func([]byte, error)) {
@@ -191,17 +192,10 @@ func (r *resolverCluster) Sync(member schema.MemberID, payload []byte, isSpecula
 		delete(r.syncing, member)
 		callback(replyPayload, err)
 	}
-	r.callMember(member, getMaxDeclinedSyncDials(isSpeculative), done, func(ctx context.Context, connection *connection) (err error) {
+	r.callMember(member, isSpeculative, done, func(ctx context.Context, connection *connection) (err error) {
 		replyPayload, err = connection.sync(ctx, payload)
 		return err
 	})
-}
-
-func getMaxDeclinedSyncDials(isSpeculative bool) int {
-	if isSpeculative {
-		return maxDeclinedSyncDials
-	}
-	return 0
 }
 
 // sync returns the payload of the reply to a protocol.Sync.
@@ -214,7 +208,7 @@ func (c *connection) sync(ctx context.Context, payload []byte) ([]byte, error) {
 }
 
 // callMember runs work off the loop with a connection to a member, and then done on the loop.
-func (r *resolverCluster) callMember(id schema.MemberID, maxDeclinedDials int, done func(error), work func(context.Context, *connection) error) {
+func (r *resolverCluster) callMember(id schema.MemberID, isOptional bool, done func(error), work func(context.Context, *connection) error) {
 	err := errNotMember
 	r.loop.Go(sched.Urgent, func() {
 		member := r.Chain().Latest().ByID(id)
@@ -224,12 +218,20 @@ func (r *resolverCluster) callMember(id schema.MemberID, maxDeclinedDials int, d
 		ctx, cancel := context.WithTimeout(r.client.lifetime, syncTimeout)
 		defer cancel()
 		replica := r.client.replicas.findMember(member)
-		connection, startedAt := replica.getConnection(maxDeclinedDials), time.Now()
-		if err = work(ctx, connection); errors.Is(err, errNoResponse) && connection.hasReceivedSince(startedAt) {
-			return // The replica is slow, and a penalty would move the client's other calls too.
+		var connection *connection
+		connection, err = replica.connectWithinBudget(isOptional, r.client.replicas.spendDial)
+		if err != nil {
+			return
 		}
-		if err != nil && getRefusal(err) == nil && !errors.Is(err, errBusy) {
-			replica.penalize(penaltyUnavailable)
+		startedAt := time.Now()
+		err = work(ctx, connection)
+		// A penalty for a replica that is only slow would move the client's other calls too.
+		isSlow := errors.Is(err, calling.ErrNoResponse) && connection.hasReceivedSince(startedAt)
+		if err == nil || isSlow || getRefusal(err) != nil {
+			return
+		}
+		r.client.replicas.reportFailure(replica, err)
+		if !errors.Is(err, calling.ErrDialDeclined) {
 			r.client.rediscoverMembers()
 		}
 	}, func() { done(err) })

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -164,12 +165,11 @@ func (c *Client) ensureChain(ctx context.Context) error {
 	return c.fetchChain(ctx, nil)
 }
 
-// rediscoverMembers asks the configured addresses that no known member has for the epoch chain.
+// rediscoverMembers asks one of the configured addresses that no known member has for the epoch chain.
 // The resolver calls only members, so it needs this after all of their addresses have changed.
 func (c *Client) rediscoverMembers() {
-	for _, r := range c.replicas.list() {
-		if r.getMember() == nil {
-			r.connect() // authenticating an unknown key extends the chain
-		}
+	unknown := slices.DeleteFunc(c.replicas.rankReplicas(), func(r *replica) bool { return r.getMember() != nil })
+	if len(unknown) > 0 {
+		unknown[c.discoveryCount.Add(1)%uint64(len(unknown))].connect() // authenticating an unknown key extends the chain
 	}
 }

@@ -120,6 +120,7 @@ func (c *Client) applyRecovery(record *schema.RecoveryRecord) error {
 	if loss.containsHead(previousHead) {
 		c.config.Logger.Warn("the admins have recovered the log; replacing what it may have lost", "recovered_size", record.Tree.Size, "seen_size", previousHead.Size)
 	}
+	c.trust.notifyChainChange()
 	c.trust.save()
 	c.revocations.markLost(loss)
 	c.identities.replaceLost(loss, areRequestsVoid)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -19,6 +20,8 @@ type relayClient struct {
 	loop  *sched.Loop
 	// isSyncing is set while the relay owes a reply to a sync. Another would only queue behind it.
 	isSyncing bool
+	// budget is separate from that of the replicas, so that a dead relay cannot delay the fallback to them.
+	budget calling.Budget
 }
 
 func (c *Client) newRelayClients(loop *sched.Loop) (clients []names.RelayClient) {
@@ -44,7 +47,11 @@ func (r *relayClient) Sync(payload []byte, isSpeculative bool, callback func([]b
 	r.loop.Go(sched.Urgent, func() {
 		ctx, cancel := context.WithTimeout(r.relay.client.lifetime, syncTimeout)
 		defer cancel()
-		replyPayload, err = r.relay.getConnection(getMaxDeclinedSyncDials(isSpeculative)).sync(ctx, payload)
+		var connection *connection
+		connection, err = r.relay.connectWithinBudget(isSpeculative, func(*replica, bool) bool { return r.budget.SpendDial(r.loop.Now()) })
+		if err == nil {
+			replyPayload, err = connection.sync(ctx, payload)
+		}
 	}, func() {
 		r.isSyncing = false
 		callback(replyPayload, err)
@@ -91,7 +98,7 @@ func (u *Upstream) CheckKeys(keys []schema.PublicKey, done func(denied []schema.
 				keys = reply.Denied
 				return nil
 			})
-			check.rotation = rotation
+			check.FirstRank = rotation
 			if callErr := check.run(ctx); callErr != nil {
 				if rotation == 0 {
 					err = callErr

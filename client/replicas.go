@@ -1,64 +1,39 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/base/quorum"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
 
-// A replica that fails is ranked last for one of these periods, doubled for each further failure.
-const (
-	penaltyUnavailable = time.Second      // unreachable, silent or refusing for the moment
-	penaltyOutdone     = 30 * time.Second // another replica served what this one delayed or refused
-	maxPenalty         = 10 * time.Minute // also the penalty for an invalid reply
-)
-
-// A failed dial is repeated no sooner than after a backoff within these bounds. A refused TCP
-// connection costs a replica nothing, and a restarted one should be found soon. A handshake that is
-// refused or times out indicates overload, which further handshakes would add to.
-const (
-	minRedialDelay         = 50 * time.Millisecond
-	maxRedialDelay         = time.Second
-	minOverloadRedialDelay = time.Second
-	maxOverloadRedialDelay = 16 * time.Second
-)
-
-// A replica that declines a speculative dial gets the next one after busyRedialDelay, doubled each
-// time. Anyone can exhaust its quota, so a caller tolerates only so many recent ones, and then makes
-// an ordinary dial. A resolver tolerates more, because it ceases to be speculative near its deadline.
-const (
-	busyRedialDelay      = 1500 * time.Millisecond
-	maxDeclinedCallDials = 2
-	maxDeclinedSyncDials = 5
-	declinedDialExpiry   = 10 * time.Second
-)
-
-// A replicaSet holds a replica for each address of the latest epoch and of the configuration.
+// A replicaSet holds a replica for each address of the latest epoch and of the configuration, and
+// runs the calling policy for them on a loop.
 type replicaSet struct {
 	client *Client
+	loop   *sched.Loop
+	// loopLifetime ends once the loop has run its last callback.
+	loopLifetime context.Context
 
-	mutex sync.Mutex
-	// replicas was built for chain. Neither it nor the order of its elements is modified.
+	// Only the loop uses these. Replicas was built for chain.
+	caller   *calling.Caller[*replica]
 	replicas []*replica
 	chain    *verify.Chain
 }
 
-// A replica is one address, with the client's connection to it and its record of failures.
+// A replica is one address, with the client's connection to it.
 type replica struct {
 	client  *Client
 	address string
-	// randomRank spreads the clients evenly over replicas that are otherwise equal.
-	randomRank uint32
 	// isRelay is set for a relay's address, which is in no replicaSet and is not authenticated.
 	isRelay bool
 	// recoveriesEpochCount is the length of the chain when the replica last listed all its recoveries, or 0.
@@ -66,55 +41,49 @@ type replica struct {
 
 	mutex sync.Mutex
 	// member is the latest epoch's member with this address, or nil.
-	member           *schema.Member
-	connection       *connection
-	dialFailureCount int
-	// overloadCount counts the latest consecutive dial failures that indicate overload.
-	overloadCount int
-	redialAt      time.Time
-	// declinedCount counts the latest consecutive speculative dials that were declined, and
-	// busyUntil delays the next.
-	declinedCount int
-	busyUntil     time.Time
-	failureCount  int
-	penaltyEnd    time.Time
-	probe         *exchange
+	member     *schema.Member
+	connection *connection
 }
 
-// rank returns the replicas, most preferred first: those without a penalty, then members before
-// other addresses, then those in the client's datacenter. The first is the home replica.
-func (s *replicaSet) rank() []*replica {
-	type rankedReplica struct {
-		*replica
-		penalty  time.Duration
-		distance int
-	}
-	now := time.Now()
-	replicas := s.list()
-	ranked := make([]rankedReplica, len(replicas))
-	for i, r := range replicas {
-		r.mutex.Lock()
-		ranked[i] = rankedReplica{replica: r, penalty: max(0, r.penaltyEnd.Sub(now))}
-		if r.member == nil {
-			ranked[i].distance = 2
-		} else if r.member.Datacenter != s.client.config.Datacenter {
-			ranked[i].distance = 1
-		}
-		r.mutex.Unlock()
-	}
-	slices.SortFunc(ranked, func(a, b rankedReplica) int {
-		return cmp.Or(cmp.Compare(a.penalty, b.penalty), cmp.Compare(a.distance, b.distance), cmp.Compare(a.randomRank, b.randomRank))
+func startReplicaSet(c *Client) *replicaSet {
+	loopLifetime, markStopped := context.WithCancel(context.Background())
+	s := &replicaSet{client: c, loop: sched.NewLoop(), loopLifetime: loopLifetime}
+	s.caller = calling.New(calling.Config[*replica]{
+		Scheduler: s.loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		GetConnectionState: (*replica).getConnectionState,
+		Disconnect:         func(r *replica) { r.getLastConnection().closeIfIdle(0) },
+	}, nil, 0)
+	c.runInBackground(func() {
+		defer markStopped()
+		s.loop.Run(c.lifetime)
 	})
-	result := make([]*replica, len(ranked))
-	for i := range ranked {
-		result[i] = ranked[i].replica
-	}
-	return result
+	return s
+}
+
+func (s *replicaSet) startCall(call *calling.Call[*replica]) {
+	s.loop.Post(func() {
+		s.updateReplicas()
+		s.caller.Start(call)
+	})
+}
+
+// runOnLoop returns once callback has run or, after Close, never will.
+func (s *replicaSet) runOnLoop(callback func()) {
+	_ = s.loop.Call(s.loopLifetime, func() {
+		s.updateReplicas()
+		callback()
+	})
+}
+
+// rankReplicas returns the replicas, most preferred first, or none after Close.
+func (s *replicaSet) rankReplicas() (ranked []*replica) {
+	s.runOnLoop(func() { ranked = s.caller.RankReplicas() })
+	return ranked
 }
 
 // findMember returns the most preferred replica that is known to be member.
 func (s *replicaSet) findMember(member *schema.Member) *replica {
-	for _, r := range s.rank() {
+	for _, r := range s.rankReplicas() {
 		if known := r.getMember(); known != nil && known.ID == member.ID {
 			return r
 		}
@@ -123,39 +92,49 @@ func (s *replicaSet) findMember(member *schema.Member) *replica {
 	return &replica{client: s.client, address: member.Address}
 }
 
-// list returns the replicas for the latest chain. A replica that stays keeps its connection and record.
-func (s *replicaSet) list() []*replica {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// updateReplicas follows the latest chain, on the loop. A replica that stays keeps its connection.
+func (s *replicaSet) updateReplicas() {
 	chain := s.client.Chain()
 	if s.replicas != nil && chain == s.chain {
-		return s.replicas
+		return
 	}
-	var replicas []*replica
-	add := func(address string, member *schema.Member) {
+	previous, maxFaulty := s.replicas, quorum.MaxFaulty(len(s.client.config.Replicas))
+	s.replicas, s.chain = nil, chain
+	var destinations []calling.Replica[*replica]
+	addReplica := func(address string, member *schema.Member) {
 		hasAddress := func(r *replica) bool { return r.address == address }
-		if slices.ContainsFunc(replicas, hasAddress) {
+		if slices.ContainsFunc(s.replicas, hasAddress) {
 			return
 		}
-		r := &replica{client: s.client, address: address, randomRank: rand.Uint32()}
-		if i := slices.IndexFunc(s.replicas, hasAddress); i >= 0 {
-			r = s.replicas[i]
+		r := &replica{client: s.client, address: address}
+		if i := slices.IndexFunc(previous, hasAddress); i >= 0 {
+			r = previous[i]
 		}
 		r.mutex.Lock()
 		r.member = member
 		r.mutex.Unlock()
-		replicas = append(replicas, r)
+		s.replicas, destinations = append(s.replicas, r), append(destinations, calling.DescribeReplica(r, member, s.client.config.Datacenter))
 	}
 	if chain != nil {
+		maxFaulty = chain.Latest().MaxFaulty()
 		for _, member := range chain.Latest().Members {
-			add(member.Address, &member)
+			addReplica(member.Address, &member)
 		}
 	}
 	for _, address := range s.client.config.Replicas {
-		add(address, nil)
+		addReplica(address, nil)
 	}
-	s.replicas, s.chain = replicas, chain
-	return replicas
+	s.caller.SetReplicas(destinations, maxFaulty)
+}
+
+// spendDial reports whether the budget allows a dial of r outside a call.
+func (s *replicaSet) spendDial(r *replica, isOptional bool) (isAllowed bool) {
+	s.runOnLoop(func() { isAllowed = s.caller.SpendDial(r, isOptional) })
+	return isAllowed
+}
+
+func (s *replicaSet) reportFailure(r *replica, err error) {
+	s.loop.Post(func() { s.caller.ReportFailure(r, err) })
 }
 
 // getMember returns the member that has this address or has authenticated at it, or nil.
@@ -175,93 +154,46 @@ func (r *replica) getName() string {
 	return r.address
 }
 
-// connect returns a connection without waiting for it. While a redial is delayed, that is the
-// failed connection, on which every exchange fails with the dial's error.
-func (r *replica) connect() *connection { return r.getConnection(0) }
-
-// getConnection is connect if maxDeclinedDials is 0. Any other caller still waits for another
-// replica, and its exchanges may fail with errBusy.
-func (r *replica) getConnection(maxDeclinedDials int) *connection {
+// getLastConnection returns the latest connection, which may have failed, or nil.
+func (r *replica) getLastConnection() *connection {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := time.Now()
-	if r.connection != nil && (r.connection.isUsable() || now.Before(r.redialAt) || maxDeclinedDials > 0 && now.Before(r.busyUntil)) {
-		return r.connection
-	}
-	if now.Sub(r.busyUntil) > declinedDialExpiry {
-		r.declinedCount = 0
-	}
-	r.connection = openConnection(r, r.declinedCount < maxDeclinedDials)
 	return r.connection
 }
 
-func (r *replica) getBusyUntil() time.Time {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.busyUntil
-}
-
-// recordDial sets the delay before the next dial.
-func (r *replica) recordDial(err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if err == nil {
-		r.dialFailureCount, r.overloadCount, r.declinedCount, r.busyUntil = 0, 0, 0, time.Time{}
-		return
-	}
-	if errors.Is(err, errBusy) {
-		r.declinedCount++
-		r.busyUntil = time.Now().Add(computeBackoff(busyRedialDelay, maxOverloadRedialDelay, r.declinedCount))
-		return
-	}
-	if errors.Is(err, transport.ErrHandshakeRefused) || errors.Is(err, context.DeadlineExceeded) {
-		r.overloadCount++
-		r.redialAt = time.Now().Add(computeBackoff(minOverloadRedialDelay, maxOverloadRedialDelay, r.overloadCount))
-		return
-	}
-	r.dialFailureCount, r.overloadCount = r.dialFailureCount+1, 0
-	r.redialAt = time.Now().Add(computeBackoff(minRedialDelay, maxRedialDelay, r.dialFailureCount))
-}
-
-// penalize ranks the replica last for a period. Failures during a penalty do not double it, since
-// one fault fails many concurrent calls.
-func (r *replica) penalize(period time.Duration) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	now := time.Now()
-	if now.After(r.penaltyEnd) {
-		r.failureCount++
-	}
-	if end := now.Add(computeBackoff(period, min(maxPenalty, 64*period), r.failureCount)); end.After(r.penaltyEnd) {
-		r.penaltyEnd = end
+func (r *replica) getConnectionState() calling.ConnectionState {
+	switch last := r.getLastConnection(); {
+	case last == nil || !last.isUsable():
+		return calling.Disconnected
+	case last.getPeer() == nil:
+		return calling.Connecting
+	default:
+		return calling.Connected
 	}
 }
 
-// recordSuccess resets the doubling of penalties, but does not end one that is running.
-func (r *replica) recordSuccess() {
+// getConnection returns a connection without waiting for it. If it has to dial, a loaded replica may
+// decline an optional one. It spends no budget, so a caller that retries must.
+func (r *replica) getConnection(isOptional bool) *connection {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.failureCount = 0
+	if r.connection == nil || !r.connection.isUsable() {
+		r.connection = openConnection(r, isOptional)
+	}
+	return r.connection
 }
 
-// requestEstimate returns a GetEstimate exchange that wakes wakeup. Concurrent calls share one,
-// and a reply is reused for an eighth of the wait that it estimates unless it predates notBefore.
-func (r *replica) requestEstimate(notBefore time.Time, wakeup chan<- struct{}) *exchange {
-	connection := r.getConnection(maxDeclinedCallDials)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if probe := r.probe; probe != nil && probe.connection == connection {
-		state := probe.subscribe(wakeup)
-		reply, _ := state.reply.(*protocol.EstimateReply)
-		if !state.isDone() && time.Since(probe.startedAt) < probeTimeout {
-			return probe
-		}
-		if reply != nil && probe.startedAt.After(notBefore) && time.Since(state.doneAt) < min(reply.EstimatedWait, maxCheckInterval)/8 {
-			return probe
-		}
-		probe.cancel()
+// connect returns a connection for a single call to this replica.
+func (r *replica) connect() *connection { return r.getConnection(false) }
+
+// connectWithinBudget dials only if spendDial allows it. Otherwise it returns the failure of the last
+// connection, or names.ErrBusy.
+func (r *replica) connectWithinBudget(isOptional bool, spendDial func(*replica, bool) bool) (*connection, error) {
+	if r.getConnectionState() != calling.Disconnected || spendDial(r, isOptional) {
+		return r.getConnection(isOptional), nil
 	}
-	r.client.counters.probes.Add(1)
-	r.probe = connection.start(&protocol.GetEstimate{}, wakeup)
-	return r.probe
+	if last := r.getLastConnection(); last != nil && last.getError() != nil && !errors.Is(last.getError(), errConnectionIdle) {
+		return nil, last.getError()
+	}
+	return nil, names.ErrBusy
 }

@@ -8,13 +8,18 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
 
-// maxSigningAttempts bounds how often Execute signs one operation.
-const maxSigningAttempts = 5
+const (
+	// maxSigningAttempts bounds how often Execute signs one operation.
+	maxSigningAttempts = 5
+	// maxRequestsInFlight fills the five replicas that still work when two of seven have failed.
+	maxRequestsInFlight = 5 * calling.MaxAttemptsPerReplica
+)
 
 // A commitCheck verifies the reply that claims to commit request.
 type commitCheck func(chain *verify.Chain, request *schema.Request, reply *protocol.Committed) error
@@ -38,12 +43,12 @@ func (c *Client) Prepare(ctx context.Context, operation schema.Operation, validi
 // The error is a *RejectedError, an *OutcomeUnknownError, or an *UnavailableError if the request
 // was not sent to any replica.
 func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.Receipt, error) {
-	rank, err := c.requestSlots.acquire(ctx)
+	release, err := c.acquireRequestSlot(ctx)
 	if err != nil {
-		return nil, c.newUnavailableError(err, nil, 0)
+		return nil, err
 	}
-	defer c.requestSlots.release(rank)
-	return c.submit(ctx, rank, request, checkCommit)
+	defer release()
+	return c.submit(ctx, request, checkCommit)
 }
 
 // Execute signs a request for operation with the keys of author and approvers, and commits it. If
@@ -64,18 +69,18 @@ func checkCommit(chain *verify.Chain, request *schema.Request, reply *protocol.C
 // execute is Execute with a head that may come from one replica. That is enough for an idempotent
 // operation, and for one on an instance, whose latest request the log always remembers.
 func (c *Client) execute(ctx context.Context, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Receipt, error) {
-	rank, err := c.requestSlots.acquire(ctx)
+	release, err := c.acquireRequestSlot(ctx)
 	if err != nil {
-		return nil, c.newUnavailableError(err, nil, 0)
+		return nil, err
 	}
-	defer c.requestSlots.release(rank)
+	defer release()
 	head, err := c.getRecentHead(ctx)
 	for attempt := 1; err == nil; attempt++ {
 		request, signErr := c.signRequest(head, operation, c.config.Validity, signers)
 		if signErr != nil {
 			return nil, signErr
 		}
-		receipt, submitErr := c.submit(ctx, rank, request, check)
+		receipt, submitErr := c.submit(ctx, request, check)
 		// With either code an honest member has found that this request can no longer commit.
 		isObsolete := IsRejected(submitErr, schema.Superseded) || IsRejected(submitErr, schema.Expired)
 		if !isObsolete || attempt == maxSigningAttempts {
@@ -106,8 +111,16 @@ func (c *Client) signRequest(head *schema.Head, operation schema.Operation, vali
 	return request, nil
 }
 
-// submit starts at the replica with the given rank.
-func (c *Client) submit(ctx context.Context, rank int, request *schema.Request, check commitCheck) (*schema.Receipt, error) {
+func (c *Client) acquireRequestSlot(ctx context.Context) (release func(), err error) {
+	select {
+	case c.requestSlots <- struct{}{}:
+		return func() { <-c.requestSlots }, nil
+	case <-ctx.Done():
+		return nil, c.newUnavailableError(context.Cause(ctx), nil, 0)
+	}
+}
+
+func (c *Client) submit(ctx context.Context, request *schema.Request, check commitCheck) (*schema.Receipt, error) {
 	encoded, err := encodeRequest(request)
 	if err != nil {
 		return nil, err
@@ -122,7 +135,7 @@ func (c *Client) submit(ctx context.Context, rank int, request *schema.Request, 
 		receipt = &reply.Receipt
 		return check(c.Chain(), request, reply)
 	})
-	call.rotation = rank
+	call.IsRedundant = true
 	if err := call.run(ctx); err != nil {
 		if _, isUnavailable := errors.AsType[*UnavailableError](err); isUnavailable && call.wasSent {
 			return nil, &OutcomeUnknownError{Request: request, Cause: err}

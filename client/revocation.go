@@ -83,7 +83,7 @@ func getAnnouncedIndex(answer Answer) int64 {
 
 // fetchRevocationList gets a CRL with an index of at least minIndex, as a patch to the one that the
 // client holds, and returns the newer of the two.
-func (c *Client) fetchRevocationList(ctx context.Context, minIndex int64, rotation int) (*RevocationList, error) {
+func (c *Client) fetchRevocationList(ctx context.Context, minIndex int64, firstRank int) (*RevocationList, error) {
 	query := protocol.RevocationListQuery{MinIndex: minIndex}
 	base, _, _ := c.revocations.getState()
 	if base != nil {
@@ -103,7 +103,7 @@ func (c *Client) fetchRevocationList(ctx context.Context, minIndex int64, rotati
 		}
 		return err
 	})
-	call.rotation, call.minHedgeDelay = rotation, revocationHedgeDelay
+	call.FirstRank, call.MinTimeout = firstRank, revocationHedgeDelay
 	err := call.run(ctx)
 	if err != nil {
 		return nil, err
@@ -155,9 +155,12 @@ func (c *Client) pollRevocationListIndex(ctx context.Context) (index int64, err 
 
 // getMemberRevocationList asks member for its latest CRL until it replies or ctx ends.
 func (c *Client) getMemberRevocationList(ctx context.Context, member *schema.Member) (*RevocationList, error) {
-	for failureCount := 1; ; failureCount++ {
-		connection := c.replicas.findMember(member).connect()
-		reply, err := roundTrip[*protocol.Committed](ctx, connection, &protocol.GetRevocationList{})
+	var err error
+	for connection := c.replicas.findMember(member).connect(); ; {
+		var reply *protocol.Committed
+		if err == nil {
+			reply, err = roundTrip[*protocol.Committed](ctx, connection, &protocol.GetRevocationList{})
+		}
 		if err == nil && connection.getPeer().ID != member.ID {
 			err = errors.New("another member answers at its address")
 		}
@@ -165,9 +168,10 @@ func (c *Client) getMemberRevocationList(ctx context.Context, member *schema.Mem
 			return c.verifyRevocationList(reply.Signed, reply.Receipt)
 		}
 		select {
-		case <-time.After(computeBackoff(minRetryDelay, maxRetryDelay, failureCount)):
+		case <-time.After(addJitter(pollGracePeriod)):
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%s: %w", member.Name, err)
 		}
+		connection, err = c.replicas.findMember(member).connectWithinBudget(false, c.replicas.spendDial)
 	}
 }

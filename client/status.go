@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -34,7 +35,7 @@ func (c *Client) GetStatus(ctx context.Context) ([]MemberStatus, error) {
 		return nil, err
 	}
 	c.pollMembers(ctx)
-	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errNoResponse)
+	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, calling.ErrNoResponse)
 	defer cancel()
 	members := c.Chain().Latest().Members
 	statuses := make([]MemberStatus, len(members))

@@ -26,6 +26,8 @@ const headSaveInterval = 10 * time.Minute
 // Only an admin recovery shrinks them.
 type trustStore struct {
 	config *Config
+	// notifyChainChange is called after chain has changed.
+	notifyChainChange func()
 
 	mutex sync.Mutex
 	chain *verify.Chain
@@ -55,7 +57,7 @@ func (s *storedTrust) Wire(c *wire.Codec) {
 }
 
 func newTrustStore(config *Config) (*trustStore, error) {
-	t := &trustStore{config: config}
+	t := &trustStore{config: config, notifyChainChange: func() {}}
 	// The replicas can supply all that the file holds, so an unusable file is only reported.
 	if err := t.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Warn("ignoring the state file", "file", config.StateFile, "error", err)
@@ -100,6 +102,7 @@ func (t *trustStore) observeChain(chain *verify.Chain) {
 	}
 	t.mutex.Unlock()
 	if isLonger {
+		t.notifyChainChange()
 		t.save()
 	}
 }

@@ -95,6 +95,7 @@ func TestSlowLeadersAreReplacedInBoundedTime(t *testing.T) {
 			} else {
 				s.delayMessages(getDelay)
 			}
+			s.workload.Avoid(s.liars...) // A leader that gets a request directly has one message delay to spare.
 			s.workload.Interval = 20 * time.Millisecond
 			s.require(s.RunUntil(5*time.Second, "an honest member leads", func() bool { return s.getLeader() == s.honest[0].Name }))
 			s.require(s.RunFor(time.Second))

@@ -70,12 +70,12 @@ type replica struct {
 // A Call is one message from a client.
 type Call struct {
 	Message protocol.Message
+	// IsOptional marks a Submit that arrived as a protocol.Hedge.
+	IsOptional bool
 	// Reply sends a message to the client. It may be called later, from any goroutine.
 	Reply func(protocol.Message)
 	// Serve handles the call honestly, and passes the answers to reply.
 	Serve func(reply func(protocol.Message))
-	// ServeAs is Serve for another message.
-	ServeAs func(message protocol.Message, reply func(protocol.Message))
 }
 
 // A Fault handles every call to a replica, on the loop.
@@ -230,16 +230,19 @@ func (c *Cluster) handleFrame(id schema.MemberID, conn *transport.Conn, session 
 		c.t.Errorf("replica %d received a malformed frame: %v", id, err)
 		return
 	}
+	r := c.replicas[id]
+	r.callCounts[reflect.TypeOf(frame.Message)]++
+	hedge, isOptional := frame.Message.(*protocol.Hedge)
+	if isOptional {
+		frame.Message = (*protocol.Submit)(hedge)
+	}
 	call := Call{
-		Message: frame.Message,
+		Message: frame.Message, IsOptional: isOptional,
 		Reply: func(message protocol.Message) {
 			_ = conn.Send(wire.Marshal(&protocol.Frame{CallID: frame.CallID, Message: message})) // The client may have left.
 		},
-		Serve:   func(reply func(protocol.Message)) { c.serveCall(id, session, frame.Message, reply) },
-		ServeAs: func(message protocol.Message, reply func(protocol.Message)) { c.serveCall(id, session, message, reply) },
+		Serve: func(reply func(protocol.Message)) { c.serveCall(id, session, frame.Message, reply) },
 	}
-	r := c.replicas[id]
-	r.callCounts[reflect.TypeOf(frame.Message)]++
 	if r.fault != nil {
 		r.fault(call)
 	} else {

@@ -14,9 +14,6 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// idleEstimate is the wait that an honest replica estimates.
-const idleEstimate = 10 * time.Millisecond
-
 // Refuse returns the reply that refuses a call.
 func Refuse(code schema.RefusalCode, reason string) protocol.Message {
 	return &protocol.Refused{Refusal: *schema.Refuse(code, "%s", reason)}
@@ -35,13 +32,9 @@ func (c *Cluster) serveCall(id schema.MemberID, session *names.Session, message 
 		reply(&protocol.StatusReply{JSON: fmt.Appendf(nil, `{"name":"r%d","size":%d}`, id, c.log.Head.Size)})
 	case *protocol.GetRecoveries:
 		reply(&protocol.RecoveriesReply{})
-	case *protocol.GetEstimate:
-		reply(&protocol.EstimateReply{EstimatedWait: idleEstimate})
 	case *protocol.Submit:
-		reply(&protocol.Accepted{EstimatedWait: idleEstimate})
+		reply(&protocol.Accepted{})
 		reply(c.submit(call.Request))
-	case *protocol.Hedge:
-		reply(Refuse(schema.Overloaded, "the mock takes no hedges"))
 	case *protocol.GetReceipt:
 		if call.Index >= c.log.Head.Size {
 			reply(Refuse(schema.NotFound, "index is beyond the head"))

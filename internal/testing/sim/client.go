@@ -3,152 +3,197 @@ package sim
 import (
 	"crypto/ed25519"
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
 
 const (
 	callTimeout     = time.Second
-	retryDelay      = 50 * time.Millisecond
-	avoidDuration   = 10 * time.Second
 	requestValidity = 10 * time.Minute
 )
 
-var errTimeout = errors.New("call timed out")
+var (
+	errTimeout          = errors.New("call timed out")
+	errConnectionFailed = errors.New("connection was refused or reset")
+)
 
-// A Client is a host. It verifies replies with the production code, and knows only the genesis.
+// A Client is a host. It calls replicas with the production policy, verifies their replies with the
+// production code, and knows only the genesis.
 type Client struct {
 	Key ed25519.PrivateKey
 
-	cluster  *Cluster
-	chain    *verify.Chain
-	head     *schema.Head
-	sequence uint64
-	sessions map[*process]*liar.Session
-	// avoidUntil holds, by name, the replicas that have timed out or given an invalid reply.
-	avoidUntil map[string]time.Duration
-	// preferred replicas are its resolver's first choice, and get the next preferredCount requests.
-	preferred      []*Replica
-	preferredCount int
-	calls          map[uint64]func(protocol.Message, error)
-	lastCall       uint64
+	cluster    *Cluster
+	datacenter string
+	chain      *verify.Chain
+	head       *schema.Head
+	headSeenAt time.Duration
+	sequence   uint64
+	// caller identifies a replica by its address.
+	caller      *calling.Caller[string]
+	connections map[*Replica]*clientConnection
+	// preferred replicas are the first choice of its calls and its resolver, and avoided ones the last.
+	preferred, avoided []*Replica
 }
 
 // NewClient returns a client with a new key, which is not enrolled.
-func (c *Cluster) NewClient() *Client {
+func (c *Cluster) NewClient() *Client { return c.NewClientIn("") }
+
+// NewClientIn is NewClient for a host that prefers the replicas of datacenter.
+func (c *Cluster) NewClientIn(datacenter string) *Client {
 	chain, err := verify.NewChain(c.Genesis, c.Genesis.Hash())
 	c.require(err)
-	return &Client{
-		Key: c.GenerateKey(), cluster: c, chain: chain,
-		sessions: map[*process]*liar.Session{}, avoidUntil: map[string]time.Duration{}, calls: map[uint64]func(protocol.Message, error){},
-	}
+	client := &Client{Key: c.GenerateKey(), cluster: c, datacenter: datacenter, chain: chain, connections: map[*Replica]*clientConnection{}}
+	client.caller = calling.New(calling.Config[string]{
+		Scheduler: c.clock, Random: c.Random, GetConnectionState: client.getConnectionState, Disconnect: client.closeIdleConnections,
+	}, nil, 0)
+	client.updateReplicas()
+	return client
 }
 
-// Call sends message to a replica, and calls done once with the final reply, a *schema.Refusal or
-// a timeout.
-func (c *Client) Call(to *Replica, message protocol.Message, done func(protocol.Message, error)) {
-	c.lastCall++
-	id, network := c.lastCall, &c.cluster.Network
-	c.calls[id] = done
-	p, timeout := to.process, callTimeout
-	if p == nil {
-		timeout = network.drawDelay() // the connection is refused
-	} else {
-		p.After(network.drawDelay(), func() { c.getSession(p).Handle(c.reencode(protocol.Frame{CallID: id, Message: message})) })
-	}
-	c.cluster.After(timeout, func() {
-		if p != nil && c.calls[id] != nil {
-			c.avoid(to)
+// updateReplicas gives the policy the members of the latest epoch.
+func (c *Client) updateReplicas() {
+	var replicas []calling.Replica[string]
+	for _, member := range c.chain.Latest().Members {
+		replica := calling.DescribeReplica(member.Address, &member, c.datacenter)
+		switch isMember := func(r *Replica) bool { return r.Name == member.Name }; {
+		case slices.ContainsFunc(c.avoided, isMember):
+			replica.Distance = calling.Fallback
+		case slices.ContainsFunc(c.preferred, isMember):
+			replica.Distance, replica.Site = calling.Local, member.Name
 		}
-		c.finishCall(id, nil, errTimeout)
-	})
-}
-
-func (c *Client) getSession(p *process) *liar.Session {
-	if c.sessions[p] == nil {
-		maps.DeleteFunc(c.sessions, func(old *process, _ *liar.Session) bool { return !old.isRunning() })
-		c.sessions[p] = p.inbox.NewSession(schema.PublicKeyOf(c.Key), func(frame protocol.Frame) {
-			frame = c.reencode(frame)
-			c.cluster.After(c.cluster.Network.drawDelay(), func() {
-				switch reply := frame.Message.(type) {
-				case *protocol.Accepted:
-				case *protocol.Refused:
-					c.finishCall(frame.CallID, nil, &reply.Refusal)
-				default:
-					c.finishCall(frame.CallID, reply, nil)
-				}
-			})
-		})
+		replicas = append(replicas, replica)
 	}
-	return c.sessions[p]
+	c.caller.SetReplicas(replicas, c.chain.Latest().MaxFaulty())
 }
 
-// reencode passes a frame through its encoding, so that the two ends share no memory.
-func (c *Client) reencode(frame protocol.Frame) (decoded protocol.Frame) {
-	c.cluster.require(wire.Unmarshal(wire.Marshal(&frame), &decoded))
-	return decoded
+// Call sends message to one replica, outside the policy, and calls done once with the final reply, a
+// *schema.Refusal or another error.
+func (c *Client) Call(to *Replica, message protocol.Message, done func(protocol.Message, error)) {
+	connection := c.getConnection(to)
+	id := connection.startExchange(message, exchange{done: done})
+	c.cluster.After(callTimeout, func() { connection.finishExchange(id, nil, errTimeout) })
 }
 
-func (c *Client) finishCall(id uint64, reply protocol.Message, err error) {
-	if done := c.calls[id]; done != nil {
-		delete(c.calls, id)
-		done(reply, err)
+// callAnyReplica runs call with message. Accept verifies a reply, and done follows its success.
+func (c *Client) callAnyReplica(call *calling.Call[string], message protocol.Message, accept func(protocol.Message) error, done func()) {
+	call.Send = func(attempt *calling.Attempt[string]) (cancel func()) {
+		to, sent, isCancelled := c.findMachine(attempt.Replica), message, false
+		if submit, isSubmit := message.(*protocol.Submit); isSubmit && attempt.IsOptional {
+			sent = (*protocol.Hedge)(submit)
+		}
+		finishAttempt := func(reply protocol.Message, err error) {
+			if isCancelled {
+				return
+			}
+			if err == nil {
+				err = calling.ClassifyVerification(accept(reply))
+			}
+			attempt.Finish(c.findMemberID(attempt.Replica), err)
+			if err == nil {
+				done()
+			}
+		}
+		connection := c.getConnection(to)
+		id := connection.startExchange(sent, exchange{attempt.Acknowledge, func(reply protocol.Message, err error) {
+			if committed, isCommitted := reply.(*protocol.Committed); isCommitted && c.lacksEpochOf(&committed.Receipt.Head) {
+				c.refresh(to, func(error) { finishAttempt(reply, nil) })
+			} else {
+				finishAttempt(reply, err)
+			}
+		}})
+		return func() {
+			isCancelled = true
+			connection.cancelExchange(id)
+		}
 	}
+	c.caller.Start(call)
+}
+
+func (c *Client) lacksEpochOf(head *schema.Head) bool {
+	_, err := c.chain.MembershipAfter(head)
+	return err != nil
+}
+
+func (c *Client) findMemberID(address string) schema.MemberID {
+	for _, member := range c.chain.Latest().Members {
+		if member.Address == address {
+			return member.ID
+		}
+	}
+	return 0
 }
 
 // findReplica returns the machine of a member of the client's latest epoch, or any machine.
 func (c *Client) findReplica(id schema.MemberID) *Replica {
 	if member := c.chain.Latest().ByID(id); member != nil {
-		// Twins share an address.
-		machines := slices.DeleteFunc(slices.Clone(c.cluster.Replicas), func(r *Replica) bool { return r.Address != member.Address })
-		if len(machines) > 0 {
-			return machines[c.cluster.Random.IntN(len(machines))]
-		}
+		return c.findMachine(member.Address)
 	}
-	return c.cluster.Replicas[c.cluster.Random.IntN(len(c.cluster.Replicas))]
+	return c.findMachine("")
 }
 
-func (c *Client) avoid(replica *Replica) {
-	c.avoidUntil[replica.Name] = c.cluster.Now() + avoidDuration
-}
-
-// drawReplica avoids at most f members. If more have failed, the cause is not theirs.
-func (c *Client) drawReplica() *Replica {
-	latest := c.chain.Latest()
-	members := slices.DeleteFunc(slices.Clone(latest.Members), func(m schema.Member) bool { return c.cluster.Now() < c.avoidUntil[m.Name] })
-	if len(members) < latest.Quorum() {
-		members = latest.Members
+// findMachine returns a machine with address, which twins share, or any machine if none has it.
+func (c *Client) findMachine(address string) *Replica {
+	machines := slices.DeleteFunc(slices.Clone(c.cluster.Replicas), func(r *Replica) bool { return r.Address != address })
+	if len(machines) == 0 {
+		machines = c.cluster.Replicas
 	}
-	return c.findReplica(members[c.cluster.Random.IntN(len(members))].ID)
+	return machines[c.cluster.Random.IntN(len(machines))]
 }
 
 // refresh extends the chain and the head from one replica.
 func (c *Client) refresh(from *Replica, done func(error)) {
 	c.Call(from, &protocol.GetChain{Epoch: c.chain.Epoch()}, func(message protocol.Message, err error) {
-		if reply, isChain := message.(*protocol.ChainReply); isChain {
-			var extended *verify.Chain
-			if extended, err = c.chain.Extend(reply.Links); err == nil {
-				if c.chain = extended; reply.Head != nil && c.chain.VerifyHead(reply.Head) == nil {
-					c.acceptHead(reply.Head)
-				}
-			}
+		if err == nil {
+			err = c.acceptChain(message)
 		}
 		done(err)
 	})
 }
 
+func (c *Client) acceptChain(message protocol.Message) error {
+	reply, isChain := message.(*protocol.ChainReply)
+	if !isChain {
+		return fmt.Errorf("reply is a %T, expected a %T", message, reply)
+	}
+	extended, err := c.chain.Extend(reply.Links)
+	if err != nil {
+		return err
+	}
+	if extended.Epoch() > c.chain.Epoch() {
+		c.chain = extended
+		c.updateReplicas()
+	}
+	if reply.Head != nil && c.chain.VerifyHead(reply.Head) == nil {
+		c.acceptHead(reply.Head)
+	}
+	return nil
+}
+
 func (c *Client) acceptHead(head *schema.Head) {
 	c.cluster.checker.checkHead(head)
-	if c.head == nil || head.Size > c.head.Size {
-		c.head = head
+	if c.head == nil || head.Size >= c.head.Size {
+		c.head, c.headSeenAt = head, c.cluster.Now()
 	}
+}
+
+// fetchHead calls done once the client has a head of more than size entries.
+func (c *Client) fetchHead(size int64, done func()) {
+	call := &calling.Call[string]{Reject: func(refusals []calling.Failure[string]) {
+		c.cluster.violate("GetChain was rejected: %w", refusals[0].Err)
+	}}
+	c.callAnyReplica(call, &protocol.GetChain{Epoch: c.chain.Epoch()}, func(reply protocol.Message) error {
+		err := c.acceptChain(reply)
+		if err == nil && (c.head == nil || c.head.Size <= size) {
+			return schema.Refuse(schema.Unavailable, "expected a head of more than %d entries", size)
+		}
+		return err
+	}, done)
 }
 
 // A Submission is a request that its client retries until it commits or is rejected.
@@ -161,9 +206,6 @@ type Submission struct {
 	operation schema.Operation
 	signers   []ed25519.PrivateKey
 	request   *schema.Request
-	// refusedBy lists, by code, the members that have refused request. Only f+1 with one code end it.
-	refusedBy map[schema.RefusalCode][]string
-	isSent    bool
 	done      func(*Submission)
 }
 
@@ -173,60 +215,47 @@ func (s *Submission) HasEnded() bool { return s.Committed != nil || s.Refusal !=
 // Submit has signers, the author first, sign operation. Done may be nil.
 func (c *Client) Submit(operation schema.Operation, signers []ed25519.PrivateKey, done func(*Submission)) *Submission {
 	s := &Submission{client: c, operation: operation, signers: signers, done: done}
-	s.sign()
+	if c.head == nil || c.cluster.Now()-c.headSeenAt >= requestValidity/4 {
+		c.fetchHead(0, s.signAndSubmit)
+	} else {
+		s.signAndSubmit()
+	}
 	return s
 }
 
-func (s *Submission) sign() {
-	c, genesis := s.client, s.client.chain.GenesisHash()
-	c.refresh(c.drawReplica(), func(error) {
-		if c.head == nil {
-			c.cluster.After(retryDelay, s.sign)
-			return
-		}
-		c.sequence = schema.NextSequence(c.sequence, c.head.Size)
-		request, err := schema.NewRequest(genesis, s.signers[0], c.sequence, c.head.Seal.Age+requestValidity, s.operation)
-		if c.cluster.require(err) {
-			for _, approver := range s.signers[1:] {
-				request.Approve(genesis, approver)
-			}
-			s.request, s.refusedBy = request, map[schema.RefusalCode][]string{}
-			s.send()
-		}
-	})
-}
-
-func (s *Submission) send() {
-	c, to := s.client, s.client.drawReplica()
-	if !s.isSent && c.preferredCount > 0 {
-		c.preferredCount--
-		to = c.preferred[c.preferredCount%len(c.preferred)]
+func (s *Submission) signAndSubmit() {
+	c, genesis, size := s.client, s.client.chain.GenesisHash(), s.client.head.Size
+	c.sequence = schema.NextSequence(c.sequence, size)
+	request, err := schema.NewRequest(genesis, s.signers[0], c.sequence, c.head.Seal.Age+requestValidity, s.operation)
+	if !c.cluster.require(err) {
+		return
 	}
-	s.isSent = true
-	c.Call(to, &protocol.Submit{Request: s.request.Marshal()}, func(message protocol.Message, err error) {
-		if reply, isCommitted := message.(*protocol.Committed); isCommitted {
-			if err = s.verify(reply); err == nil {
-				c.acceptHead(&reply.Receipt.Head)
-				s.end(reply, nil)
-				return
-			}
-		}
-		var refusal *schema.Refusal
-		if errors.As(err, &refusal) && !refusal.Code.Temporary() && !slices.Contains(s.refusedBy[refusal.Code], to.Name) {
-			s.refusedBy[refusal.Code] = append(s.refusedBy[refusal.Code], to.Name)
-		}
-		switch {
-		case refusal == nil || len(s.refusedBy[refusal.Code]) <= c.chain.Latest().MaxFaulty():
-			c.refresh(to, func(error) { c.cluster.After(retryDelay, s.send) })
-		case refusal.Code == schema.Superseded || refusal.Code == schema.Expired:
-			s.sign()
-		default:
+	for _, approver := range s.signers[1:] {
+		request.Approve(genesis, approver)
+	}
+	s.request = request
+	call := &calling.Call[string]{IsRedundant: true, Reject: func(refusals []calling.Failure[string]) {
+		refusal, _ := errors.AsType[*schema.Refusal](refusals[0].Err)
+		if refusal.Code == schema.Superseded || refusal.Code == schema.Expired {
+			c.fetchHead(size, s.signAndSubmit)
+		} else {
 			s.end(nil, refusal)
 		}
+	}}
+	var committed *protocol.Committed
+	c.callAnyReplica(call, &protocol.Submit{Request: request.Marshal()}, func(reply protocol.Message) error {
+		committed, _ = reply.(*protocol.Committed)
+		return s.verify(committed)
+	}, func() {
+		c.acceptHead(&committed.Receipt.Head)
+		s.end(committed, nil)
 	})
 }
 
 func (s *Submission) verify(reply *protocol.Committed) error {
+	if reply == nil {
+		return errors.New("reply is not a Committed")
+	}
 	if _, isIssue := s.operation.(*schema.Issue); isIssue {
 		_, err := s.client.chain.VerifyCertificate(reply.Signed, &reply.Receipt, s.request)
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/schema"
 )
 
 func bootForFuzzing(f *testing.F, observe func(*Cluster)) (*Cluster, *Workload) {
@@ -54,11 +55,12 @@ func FuzzReplicaInput(f *testing.F) {
 	}
 	faultTarget := cluster.Replicas[6]
 	cluster.Replicas[1].IsFaulty = true
+	session := faultTarget.Node.NewSession(schema.PublicKeyOf(workload.Key), workload.getConnection(faultTarget).sendReply)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		faultTarget.Node.Receive(2, input)
 		var call protocol.Frame
 		if wire.Unmarshal(input, &call) == nil {
-			workload.getSession(faultTarget.process).Handle(call)
+			session.Handle(call)
 		}
 		require(t, cluster.RunFor(2*time.Millisecond))
 	})

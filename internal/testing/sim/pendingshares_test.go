@@ -14,6 +14,7 @@ func TestMemberThatLostItsPendingSharesIsImpaired(t *testing.T) {
 	cluster, workload := bootClusterAtStateVersion(t, 1)
 	restored, late := cluster.Replicas[5], cluster.Replicas[6]
 	restoreBackup := createBackup(restored)
+	cluster.Replicas[4].Pause(200 * time.Millisecond) // so that no one batch holds all the encryption keys
 	require(t, workload.Administer(&schema.RefreshShares{}))
 	require(t, cluster.RunUntil(5*time.Second, late.Name+" has posted its encryption keys", func() bool {
 		return restored.Node.CommittedView().Ceremony() != nil && !slices.Contains(restored.Node.Status().CeremonyWaitingFor, late.Name)

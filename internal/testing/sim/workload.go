@@ -97,17 +97,16 @@ func (w *Workload) issuePeriodically() {
 	w.cluster.After(max(w.Interval, time.Millisecond), w.issuePeriodically)
 }
 
-// Prefer has the resolver rank replicas first, and sends the next few requests to them first.
+// Prefer makes replicas the first choice for requests and syncs.
 func (w *Workload) Prefer(replicas ...*Replica) {
-	w.preferred, w.preferredCount = replicas, 4*len(replicas)
+	w.preferred, w.avoided = replicas, nil
+	w.updateReplicas()
 }
 
 // Avoid undoes Prefer, and uses replicas only if the others fail.
 func (w *Workload) Avoid(replicas ...*Replica) {
-	w.preferred, w.preferredCount = slices.DeleteFunc(slices.Clone(w.cluster.Replicas), func(r *Replica) bool { return slices.Contains(replicas, r) }), 0
-	for _, replica := range replicas {
-		w.avoid(replica)
-	}
+	w.preferred, w.avoided = slices.DeleteFunc(slices.Clone(w.cluster.Replicas), func(r *Replica) bool { return slices.Contains(replicas, r) }), replicas
+	w.updateReplicas()
 }
 
 // Flood asks one replica for count certificates, and ignores the replies.

@@ -1,0 +1,185 @@
+package calling
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// A replica is abandoned if it has delivered nothing for slownessFactor times as long as another
+	// took to serve the same call.
+	slownessFactor = 2
+	// A declined attempt becomes a required one once its call has waited elsewhere for overdueFactor times
+	// the RetryAfter. A replica's RetryAfter is a quarter of its wait, so that is four times the wait.
+	overdueFactor = 16
+)
+
+// Errors for Attempt.Finish.
+var (
+	// ErrInvalidReply marks a reply that only a faulty replica sends.
+	ErrInvalidReply = errors.New("invalid reply")
+	// ErrDialDeclined marks an optional dial that a loaded replica has refused before the handshake.
+	ErrDialDeclined = errors.New("declined an optional connection")
+)
+
+// Errors from Call.Cancel.
+var (
+	ErrNoResponse = errors.New("no response")
+	ErrNoResult   = errors.New("accepted the request and did not commit it in time")
+)
+
+// ClassifyVerification returns the error for Attempt.Finish, given that of a reply's verification: nil
+// and a refusal stay as they are, and any other error is an ErrInvalidReply.
+func ClassifyVerification(err error) error {
+	if err == nil || getRefusal(err) != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrInvalidReply, err)
+}
+
+// An Attempt is one transmission of a call to one replica. Its methods do nothing once it has ended.
+type Attempt[K comparable] struct {
+	Replica K
+	// IsOptional lets the replica decline the attempt, and its dial, under load.
+	IsOptional bool
+
+	call                     *Call[K]
+	replica                  *replicaState[K]
+	cancel                   func()
+	startedAt                time.Duration
+	isAcknowledged, hasEnded bool
+}
+
+func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
+	caller, now := c.caller, c.caller.getNow()
+	caller.budget.spend(now, caller.getCost(r, c.isRetry()))
+	if caller.needsDial(r) && c.isFannedOut() {
+		caller.closeSurplusConnection()
+	}
+	if !r.isSilent || caller.needsDial(r) {
+		r.isSilent, r.silentSince = true, now
+	}
+	attempt := &Attempt[K]{Replica: r.Key, IsOptional: isOptional, call: c, replica: r, startedAt: now}
+	c.attempts, r.attempts = append(c.attempts, attempt), append(r.attempts, attempt)
+	c.startedCount++
+	r.unacknowledgedCount++
+	attempt.cancel = c.Send(attempt)
+	c.scheduleHedge()
+}
+
+// Acknowledge records that the replica has queued the call.
+func (a *Attempt[K]) Acknowledge() {
+	if a.hasEnded || a.isAcknowledged {
+		return
+	}
+	caller, r := a.call.caller, a.replica
+	if !r.hasOpenWindow() {
+		r.window *= 2
+	}
+	a.isAcknowledged = true
+	r.unacknowledgedCount--
+	r.isSilent, r.isSuspect, r.roundTrip = false, false, caller.getNow()-a.startedAt
+	caller.scheduleDispatch(caller.getNow())
+}
+
+// Finish ends the attempt. A nil err is a verified result, and ends the call. Otherwise err wraps a
+// *schema.Refusal, ErrInvalidReply or ErrDialDeclined, or is a failure of the connection. Member is the
+// current member that has authenticated at the replica, or 0.
+func (a *Attempt[K]) Finish(member schema.MemberID, err error) {
+	if a.hasEnded {
+		return
+	}
+	isAnswered := err == nil || isPermanentRefusal(err)
+	if isAnswered {
+		a.Acknowledge()
+	}
+	a.replica.isSilent = false
+	a.removeAttempt()
+	if err == nil {
+		a.recordResult()
+		return
+	}
+	if !isAnswered {
+		a.call.caller.recordFailure(a.replica, err, a.IsOptional)
+	}
+	a.call.recordFailure(a, member, err)
+	if a.isDeclinedBy(err) && a.isCallOverdue(err) {
+		a.call.startAttempt(a.replica, false)
+	}
+	a.call.requeueIfNeeded()
+}
+
+// isDeclinedBy reports whether err is the load signal.
+func (a *Attempt[K]) isDeclinedBy(err error) bool {
+	refusal := getRefusal(err)
+	return errors.Is(err, ErrDialDeclined) || a.IsOptional && refusal != nil && refusal.Code == schema.Overloaded
+}
+
+// isCallOverdue reports whether the declining replica, loaded as it is, would have done far better than
+// every pending attempt has. So a lasting load does not leave a call with a replica that discards it.
+func (a *Attempt[K]) isCallOverdue(decline error) bool {
+	now, refusal := a.call.caller.getNow(), getRefusal(decline)
+	return len(a.call.attempts) > 0 && !slices.ContainsFunc(a.call.attempts, func(pending *Attempt[K]) bool {
+		expectedDelay := now - a.startedAt
+		if refusal == nil {
+			expectedDelay += maxRetryDelay
+		} else if pending.isAcknowledged {
+			expectedDelay += refusal.RetryAfter
+		}
+		return now-pending.startedAt <= overdueFactor*expectedDelay
+	})
+}
+
+// recordResult ends the call, and penalizes the replicas that the result proves slow or wrong.
+func (a *Attempt[K]) recordResult() {
+	call, caller, r, now := a.call, a.call.caller, a.replica, a.call.caller.getNow()
+	r.err, r.penaltyEnd, r.penaltyCount = nil, 0, 0
+	if call.IsRedundant {
+		r.resultAt = now
+	}
+	others := slices.Clone(call.attempts)
+	call.endCall()
+	for _, other := range others {
+		switch {
+		case other.getStallDuration() <= slownessFactor*(now-a.startedAt):
+		case call.IsRedundant:
+			caller.abandonReplica(other.replica, ErrNoResult)
+		default:
+			caller.penalizeReplica(other.replica, ErrNoResponse, faultPenalty)
+		}
+	}
+	for _, failure := range call.failures {
+		if failure.replica != r && isPermanentRefusal(failure.err) {
+			caller.penalizeReplica(failure.replica, failure.err, faultPenalty)
+		}
+	}
+}
+
+// getStallDuration returns how long the replica has owed this host a response or a result. A correct
+// one takes turns among hosts, so its results continue in any backlog.
+func (a *Attempt[K]) getStallDuration() time.Duration {
+	now, r := a.call.caller.getNow(), a.replica
+	if r.isSilent && !a.isAcknowledged && !a.IsOptional {
+		return now - r.silentSince
+	}
+	return now - max(a.startedAt, r.resultAt)
+}
+
+func (a *Attempt[K]) cancelAttempt() {
+	a.removeAttempt()
+	a.cancel()
+}
+
+func (a *Attempt[K]) removeAttempt() {
+	isThis := func(other *Attempt[K]) bool { return other == a }
+	a.call.attempts, a.replica.attempts = slices.DeleteFunc(a.call.attempts, isThis), slices.DeleteFunc(a.replica.attempts, isThis)
+	a.hasEnded = true
+	if !a.isAcknowledged {
+		a.replica.unacknowledgedCount--
+	}
+	a.call.caller.scheduleDispatch(a.call.caller.getNow())
+}

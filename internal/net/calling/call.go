@@ -1,0 +1,240 @@
+package calling
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// A call that is not redundant is hedged after timeoutRoundTrips round trips, and at least minTimeout.
+const (
+	timeoutRoundTrips = 4
+	minTimeout        = 100 * time.Millisecond
+)
+
+// A Call obtains one valid result from any replica.
+type Call[K comparable] struct {
+	// Send starts attempt, with a dial if it needs one, and returns the function that withdraws it. The
+	// attempt's methods must not be called before Send has returned.
+	Send func(attempt *Attempt[K]) (cancel func())
+	// Reject ends the call with the permanent refusals, all of one code, of f+1 members.
+	Reject func(refusals []Failure[K])
+	// IsRedundant sends the call to f+1 replicas at once. They must acknowledge or decline it promptly.
+	IsRedundant bool
+	// MinTimeout is the least time between the attempts of a call that is not redundant.
+	MinTimeout time.Duration
+	// FirstRank makes the call start at a replica other than the primary.
+	FirstRank int
+
+	caller    *Caller[K]
+	element   *list.Element
+	startedAt time.Duration
+	hasEnded  bool
+	// isQueued is set while the call is in the Caller's failedCalls.
+	isQueued bool
+	// attempts holds the pending ones of startedCount.
+	attempts     []*Attempt[K]
+	startedCount int
+	failures     []*callFailure[K]
+	// timerID identifies the only hedge timer that is in force.
+	timerID int
+}
+
+// A Failure is the latest reason why one replica has not served a call.
+type Failure[K comparable] struct {
+	Replica K
+	Err     error
+}
+
+type callFailure[K comparable] struct {
+	replica *replicaState[K]
+	// member was a current one in the Caller's generation.
+	member     schema.MemberID
+	generation int
+	err        error
+	count      int
+	retryAt    time.Duration
+}
+
+// Cancel ends the call, and returns what each replica did last.
+func (c *Call[K]) Cancel() (failures []Failure[K]) {
+	for _, r := range c.caller.replicas {
+		if err := c.describeReplica(r); err != nil {
+			failures = append(failures, Failure[K]{r.Key, err})
+		}
+	}
+	c.endCall()
+	return failures
+}
+
+// describeReplica includes the failures of concurrent calls, since one attempt tests a replica for all.
+func (c *Call[K]) describeReplica(r *replicaState[K]) error {
+	now, attempt, failure := c.caller.getNow(), c.findAttempt(r), c.findFailure(r)
+	switch {
+	case r.isSilent && attempt != nil && now-r.silentSince > c.caller.getTimeout():
+		return ErrNoResponse
+	case attempt != nil && attempt.isAcknowledged:
+		return ErrNoResult
+	case failure != nil:
+		return failure.err
+	case r.isSuspect && r.penaltyEnd > c.startedAt:
+		return r.err
+	default:
+		return nil
+	}
+}
+
+func (c *Call[K]) endCall() {
+	c.hasEnded = true
+	for len(c.attempts) > 0 {
+		c.attempts[0].cancelAttempt()
+	}
+	if c.element != nil {
+		c.caller.redundantCalls.Remove(c.element)
+	}
+	c.Send, c.Reject = nil, nil // A pending timer must not keep the message alive.
+}
+
+func (c *Call[K]) isRetry() bool { return c.startedCount > 0 }
+
+// isFannedOut reports whether any f+1 replicas suffice. After a permanent refusal they may not, since a
+// rejection needs f+1 that respond.
+func (c *Call[K]) isFannedOut() bool { return c.IsRedundant && c.countPermanentRefusals() == 0 }
+
+func (c *Call[K]) countPermanentRefusals() (count int) {
+	for _, failure := range c.failures {
+		if isPermanentRefusal(failure.err) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *Call[K]) findAttempt(r *replicaState[K]) *Attempt[K] {
+	for _, attempt := range c.attempts {
+		if attempt.replica == r {
+			return attempt
+		}
+	}
+	return nil
+}
+
+func (c *Call[K]) findFailure(r *replicaState[K]) *callFailure[K] {
+	for _, failure := range c.failures {
+		if failure.replica == r {
+			return failure
+		}
+	}
+	return nil
+}
+
+// isEligible reports whether the call has no attempt at r, and need not wait after a refusal there.
+func (c *Call[K]) isEligible(r *replicaState[K]) bool {
+	failure := c.findFailure(r)
+	return c.findAttempt(r) == nil && (failure == nil || c.caller.awaitTime(failure.retryAt))
+}
+
+// orderCandidates starts ranked at FirstRank, and puts first the replicas that have failed the call
+// least often. Among those that have failed any call since its start, retries take turns.
+func (c *Call[K]) orderCandidates(ranked []*replicaState[K]) []*replicaState[K] {
+	first := c.FirstRank % len(ranked)
+	candidates := slices.Concat(ranked[first:], ranked[:first])
+	countFailures := func(r *replicaState[K]) int {
+		if failure := c.findFailure(r); failure != nil {
+			return failure.count
+		}
+		return 0
+	}
+	slices.SortStableFunc(candidates, func(a, b *replicaState[K]) int {
+		return cmp.Or(countFailures(a)-countFailures(b), cmp.Compare(max(a.failedAt, c.startedAt), max(b.failedAt, c.startedAt)))
+	})
+	return candidates
+}
+
+// needsRequiredAttempt reports whether every pending attempt, if there is any, may still be declined.
+func (c *Call[K]) needsRequiredAttempt() bool {
+	return !c.hasEnded && !slices.ContainsFunc(c.attempts, func(a *Attempt[K]) bool { return !a.IsOptional || a.isAcknowledged })
+}
+
+func (c *Call[K]) requeueIfNeeded() {
+	if !c.isQueued && c.needsRequiredAttempt() {
+		c.caller.failedCalls, c.isQueued = append(c.caller.failedCalls, c), true
+	}
+}
+
+// getTimeout follows the fastest replica, so that a slow liar does not lengthen it.
+func (c *Caller[K]) getTimeout() time.Duration {
+	var roundTrip time.Duration
+	for _, r := range c.replicas {
+		if r.roundTrip > 0 && (roundTrip == 0 || r.roundTrip < roundTrip) {
+			roundTrip = r.roundTrip
+		}
+	}
+	return min(max(timeoutRoundTrips*roundTrip, minTimeout), maxRetryDelay)
+}
+
+// scheduleHedge restarts the timer for a further attempt. A fanned-out call has one only for more than
+// f faults, as when the host is partitioned from all its f+1 replicas.
+func (c *Call[K]) scheduleHedge() {
+	c.timerID++
+	caller, timerID, timeout := c.caller, c.timerID, stallTimeout
+	switch {
+	case len(c.attempts) == 0 || c.isFannedOut() && len(c.attempts) <= caller.maxFaulty:
+		return
+	case !c.isFannedOut():
+		timeout = max(c.MinTimeout, caller.computeBackoff(caller.getTimeout(), len(c.attempts)))
+	}
+	caller.config.Scheduler.After(timeout, func() {
+		if c.timerID == timerID && len(c.attempts) > 0 {
+			c.startHedge()
+		}
+	})
+}
+
+// startHedge goes beyond the first f+1 replicas only if none of those has declined.
+func (c *Call[K]) startHedge() {
+	candidates := c.orderCandidates(c.caller.rankReplicas())
+	if len(c.attempts)+c.countPermanentRefusals() <= c.caller.maxFaulty {
+		candidates = candidates[:min(len(candidates), c.caller.maxFaulty+1)]
+	}
+	if r := c.caller.chooseReplica(c, candidates, true); r != nil {
+		c.startAttempt(r, true)
+	} else {
+		c.scheduleHedge()
+	}
+}
+
+// recordFailure ends the call if f+1 members have now given the same permanent refusal.
+func (c *Call[K]) recordFailure(attempt *Attempt[K], member schema.MemberID, err error) {
+	failure := c.findFailure(attempt.replica)
+	if failure == nil {
+		failure = &callFailure[K]{replica: attempt.replica}
+		c.failures = append(c.failures, failure)
+	}
+	failure.member, failure.generation, failure.err = member, c.caller.generation, err
+	if !attempt.isDeclinedBy(err) {
+		failure.count++
+	}
+	if !isPermanentRefusal(err) {
+		return
+	}
+	failure.retryAt = c.caller.getNow() + c.caller.computeBackoff(minRetryDelay, failure.count)
+	var refusals []Failure[K]
+	var members []schema.MemberID
+	for _, other := range c.failures {
+		isFurtherMember := other.member != 0 && other.generation == c.caller.generation && !slices.Contains(members, other.member)
+		if isFurtherMember && isPermanentRefusal(other.err) && getRefusal(other.err).Code == getRefusal(err).Code {
+			refusals, members = append(refusals, Failure[K]{other.replica.Key, other.err}), append(members, other.member)
+		}
+	}
+	if len(refusals) <= c.caller.maxFaulty {
+		c.scheduleHedge()
+		return
+	}
+	reject := c.Reject
+	c.endCall()
+	reject(refusals)
+}

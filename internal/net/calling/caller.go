@@ -1,0 +1,242 @@
+// Package calling decides which replicas get a call, and when it is repeated.
+//
+// A call has a required attempt at the most preferred replica, and optional attempts at up to f
+// more: at once if the call is redundant, and otherwise after a timeout. A loaded replica declines an
+// optional attempt, and the RetryAfter of that refusal is the only load signal. The package does no
+// I/O and runs on a sched.Scheduler, so the client and the simulator share it.
+// See journal/calling-policy.md.
+//
+// Invariants: every dial, and every further attempt at a replica that has failed or declined, spends
+// one Budget. No replica's word demotes another. Fewer than f+1 members cannot end a call, except with
+// a valid result.
+package calling
+
+import (
+	"cmp"
+	"container/list"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+)
+
+// Config configures a Caller. K identifies a replica.
+type Config[K comparable] struct {
+	Scheduler sched.Scheduler
+	Random    *rand.Rand
+	// GetConnectionState is required. An attempt at a Disconnected replica counts as a dial.
+	GetConnectionState func(K) ConnectionState
+	// Disconnect is required. It closes a connection that another replaces, unless it is in use.
+	Disconnect func(K)
+}
+
+// A ConnectionState is that of the connection to one replica.
+type ConnectionState uint8
+
+// The connection states.
+const (
+	Disconnected ConnectionState = iota
+	Connecting
+	Connected
+)
+
+// A Caller runs one host's calls. Use it, its Calls and its Attempts only on the scheduler's loop.
+type Caller[K comparable] struct {
+	config    Config[K]
+	replicas  []*replicaState[K]
+	maxFaulty int
+	// generation counts the calls of SetReplicas.
+	generation int
+	budget     Budget
+	// nextReplacementAt is the earliest time for a redundant call to dial beyond f+1 connections.
+	nextReplacementAt time.Duration
+
+	// newCalls and failedCalls await a required attempt. They may hold calls that no longer do.
+	newCalls, failedCalls []*Call[K]
+	// redundantCalls holds each running redundant *Call[K], oldest first.
+	redundantCalls list.List
+	// dispatchAt is the time of the earliest pending dispatch, if isDispatchPending.
+	dispatchAt        time.Duration
+	isDispatchPending bool
+}
+
+// New returns a Caller for replicas, of which maxFaulty may lie.
+func New[K comparable](config Config[K], replicas []Replica[K], maxFaulty int) *Caller[K] {
+	c := &Caller[K]{config: config}
+	c.SetReplicas(replicas, maxFaulty)
+	return c
+}
+
+// Start runs call until an attempt succeeds, f+1 members reject it, or it is cancelled.
+func (c *Caller[K]) Start(call *Call[K]) {
+	call.caller, call.startedAt = c, c.getNow()
+	if call.IsRedundant {
+		call.element = c.redundantCalls.PushBack(call)
+	}
+	c.newCalls = append(c.newCalls, call)
+	c.scheduleDispatch(c.getNow())
+}
+
+// SpendDial reports whether work that is not a Call may dial a replica now, and if so spends the budget.
+func (c *Caller[K]) SpendDial(key K, isOptional bool) bool {
+	r, now := c.findReplica(key), c.getNow()
+	if r != nil && isOptional && now < r.optionalRetryAt || now < c.budget.getAvailableAt(now, dialCost, isOptional) {
+		return false
+	}
+	c.budget.spend(now, dialCost)
+	c.closeSurplusConnection()
+	return true
+}
+
+func (c *Caller[K]) getNow() time.Duration { return c.config.Scheduler.Now() }
+
+// addJitter lengthens duration by up to half.
+func (c *Caller[K]) addJitter(duration time.Duration) time.Duration {
+	return duration + time.Duration(c.config.Random.Int64N(int64(duration/2)+1))
+}
+
+func (c *Caller[K]) scheduleDispatch(at time.Duration) {
+	if c.isDispatchPending && c.dispatchAt <= at {
+		return
+	}
+	c.dispatchAt, c.isDispatchPending = at, true
+	c.config.Scheduler.After(at-c.getNow(), func() {
+		if c.isDispatchPending && c.dispatchAt == at {
+			c.isDispatchPending = false
+			c.dispatchAttempts()
+		}
+	})
+}
+
+// awaitTime reports whether at has been reached, and otherwise schedules a dispatch for then.
+func (c *Caller[K]) awaitTime(at time.Duration) bool {
+	isReached := at <= c.getNow()
+	if !isReached {
+		c.scheduleDispatch(at)
+	}
+	return isReached
+}
+
+// dispatchAttempts starts every attempt that is due, required ones first.
+func (c *Caller[K]) dispatchAttempts() {
+	if len(c.newCalls)+len(c.failedCalls)+c.redundantCalls.Len() == 0 {
+		return
+	}
+	ranked := c.rankReplicas()
+	c.failedCalls = c.startRequiredAttempts(c.failedCalls, ranked)
+	c.newCalls = c.startRequiredAttempts(c.newCalls, ranked)
+	if c.redundantCalls.Len() == 0 {
+		return
+	}
+	ranked = slices.DeleteFunc(ranked, c.exceedsConnectionLimit)
+	ranked = ranked[:min(len(ranked), c.maxFaulty+1)]
+	// They take turns, so that a liar with a short RetryAfter cannot use up the budget.
+	slices.SortStableFunc(ranked, func(a, b *replicaState[K]) int { return cmp.Compare(a.optionalRetryAt, b.optionalRetryAt) })
+	for _, r := range ranked {
+		c.startOptionalAttempts(r)
+	}
+}
+
+// startRequiredAttempts serves queue in order, and returns the part that must wait.
+func (c *Caller[K]) startRequiredAttempts(queue []*Call[K], ranked []*replicaState[K]) []*Call[K] {
+	for index, call := range queue {
+		if call.needsRequiredAttempt() {
+			r := c.chooseReplica(call, call.orderCandidates(ranked), false)
+			if r == nil || !r.hasOpenWindow() {
+				return queue[index:]
+			}
+			call.startAttempt(r, false)
+		}
+		queue[index], call.isQueued = nil, false
+	}
+	return nil
+}
+
+// startOptionalAttempts offers r the redundant calls that have fewer than f+1 attempts.
+func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
+	hasCapacity := func() bool { return r.hasOpenWindow() && !r.isFull() && c.isReady(r, true) }
+	isOpen := hasCapacity()
+	for element := c.redundantCalls.Front(); element != nil && isOpen; element = element.Next() {
+		call, _ := element.Value.(*Call[K])
+		if len(call.attempts) > 0 && len(call.attempts) <= c.maxFaulty && call.isEligible(r) {
+			call.startAttempt(r, true)
+			isOpen = hasCapacity()
+		}
+	}
+}
+
+// chooseReplica returns the first of candidates that can take an attempt of call now, or nil.
+func (c *Caller[K]) chooseReplica(call *Call[K], candidates []*replicaState[K], isOptional bool) *replicaState[K] {
+	if call.IsRedundant && call.isRetry() && c.isClusterBackingOff() {
+		return nil
+	}
+	for _, r := range candidates {
+		if r.isFull() || call.isFannedOut() && c.exceedsConnectionLimit(r) || !call.isEligible(r) {
+			continue
+		}
+		// A call's first attempt on an open connection is no amplification, and another call's failure must not delay it.
+		if !call.isRetry() && !c.needsDial(r) || c.isReady(r, isOptional) {
+			return r
+		}
+	}
+	return nil
+}
+
+// isClusterBackingOff reports whether f+1 replicas await their retry time. One of them is correct, so
+// attempts at the others would only add load.
+func (c *Caller[K]) isClusterBackingOff() bool {
+	return c.countReplicas(func(r *replicaState[K]) bool { return !c.awaitTime(r.retryAt) }) > c.maxFaulty
+}
+
+// isReady reports whether r's retry time has passed and the budget covers an attempt there.
+func (c *Caller[K]) isReady(r *replicaState[K], isOptional bool) bool {
+	readyAt := max(r.retryAt, c.budget.getAvailableAt(c.getNow(), c.getCost(r, true), isOptional))
+	if isOptional {
+		readyAt = max(readyAt, r.optionalRetryAt)
+	}
+	return c.awaitTime(readyAt)
+}
+
+func (c *Caller[K]) getCost(r *replicaState[K], isRetry bool) time.Duration {
+	switch {
+	case c.needsDial(r):
+		return dialCost
+	case isRetry && r.isSuspect:
+		return retryCost
+	default:
+		return 0
+	}
+}
+
+func (c *Caller[K]) needsDial(r *replicaState[K]) bool {
+	return c.config.GetConnectionState(r.Key) == Disconnected
+}
+
+func (c *Caller[K]) isConnected(r *replicaState[K]) bool {
+	return c.config.GetConnectionState(r.Key) == Connected
+}
+
+func (c *Caller[K]) hasEnoughConnections() bool {
+	return c.countReplicas(func(r *replicaState[K]) bool { return c.isConnected(r) && !r.isFull() }) > c.maxFaulty
+}
+
+// exceedsConnectionLimit reports whether a dial of r would replace one of f+1 connections too soon after
+// the last replacement. One of those replicas is correct, so the cause is probably the whole cluster's.
+func (c *Caller[K]) exceedsConnectionLimit(r *replicaState[K]) bool {
+	return c.getNow() < c.nextReplacementAt && c.needsDial(r) && c.hasEnoughConnections() && !c.awaitTime(c.nextReplacementAt)
+}
+
+// closeSurplusConnection precedes a dial. With f+1 connections it closes the least preferred idle one.
+func (c *Caller[K]) closeSurplusConnection() {
+	if !c.hasEnoughConnections() {
+		return
+	}
+	c.nextReplacementAt = c.getNow() + c.addJitter(faultPenalty)
+	for _, r := range slices.Backward(c.rankReplicas()) {
+		if c.isConnected(r) && len(r.attempts) == 0 {
+			c.config.Disconnect(r.Key)
+			return
+		}
+	}
+}

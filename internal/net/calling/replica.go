@@ -1,0 +1,226 @@
+package calling
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// MaxAttemptsPerReplica bounds the pending attempts at one replica. Further calls go to the next,
+	// since an entry replica has twice the work of the other signers. See journal/busy-clients.md.
+	MaxAttemptsPerReplica = 512
+	// initialWindow is the number of attempts that a replica gets before it has responded to any.
+	initialWindow = 4
+
+	// A replica gets no retry for the RetryAfter of its refusal, within these bounds.
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+	// stallTimeout separates the optional dials of a replica that declines them, and the attempts of a
+	// redundant call beyond f+1.
+	stallTimeout = 5 * time.Second
+
+	// A replica is ranked last for failurePenalty after a failure that a correct one may have, and for
+	// faultPenalty after any other. Consecutive penalties double up to maxDoublings times.
+	failurePenalty = time.Second
+	faultPenalty   = 30 * time.Second
+	maxDoublings   = 5
+)
+
+// A Distance is a replica's class of preference.
+type Distance uint8
+
+// The distances, most preferred first.
+const (
+	Local Distance = iota
+	Remote
+	// Fallback replicas are used only when too few others work.
+	Fallback
+)
+
+// A Replica is a destination for calls.
+type Replica[K comparable] struct {
+	Key      K
+	Site     string
+	Distance Distance
+}
+
+// DescribeReplica returns the Replica for member, as seen from datacenter. A nil member is a Fallback.
+func DescribeReplica[K comparable](key K, member *schema.Member, datacenter string) Replica[K] {
+	switch {
+	case member == nil:
+		return Replica[K]{Key: key, Distance: Fallback}
+	case member.Datacenter == datacenter:
+		return Replica[K]{Key: key, Site: member.Datacenter, Distance: Local}
+	default:
+		return Replica[K]{Key: key, Site: member.Datacenter, Distance: Remote}
+	}
+}
+
+type replicaState[K comparable] struct {
+	Replica[K]
+	// randomRank spreads the hosts evenly over replicas that are otherwise equal.
+	randomRank uint64
+
+	attempts []*Attempt[K]
+	// window bounds unacknowledgedCount. It grows as in TCP's slow start, and a failure resets it to 1,
+	// so that one attempt tests a replica for all the calls.
+	window, unacknowledgedCount int
+	// silentSince is the start of the first attempt after the last response, if isSilent.
+	silentSince time.Duration
+	isSilent    bool
+	// roundTrip is that of the last acknowledgement, and resultAt the time of the last redundant call's result.
+	roundTrip, resultAt time.Duration
+
+	// isSuspect is set from a failed or declined attempt until the next acknowledgement.
+	isSuspect bool
+	// retryAt delays every retry, and optionalRetryAt the optional attempts.
+	retryAt, optionalRetryAt time.Duration
+	// err is the failure at failedAt. A result clears it, and the penalty.
+	err                  error
+	failedAt, penaltyEnd time.Duration
+	penaltyCount         int
+}
+
+// SetReplicas replaces the replicas. One that stays keeps its record, and the budget covers a dial of
+// each new one. Earlier refusals no longer count toward a rejection, since their members may have left.
+func (c *Caller[K]) SetReplicas(replicas []Replica[K], maxFaulty int) {
+	states, addedCount := make([]*replicaState[K], len(replicas)), 0
+	for i, replica := range replicas {
+		states[i] = c.findReplica(replica.Key)
+		if states[i] == nil {
+			states[i] = &replicaState[K]{randomRank: c.config.Random.Uint64(), window: initialWindow}
+			addedCount++
+		}
+		states[i].Replica = replica
+	}
+	c.replicas, c.maxFaulty = states, maxFaulty
+	c.generation++
+	c.budget = Budget{balance: max(c.budget.getBalance(c.getNow()), time.Duration(addedCount)*dialCost), updatedAt: c.getNow()}
+	c.scheduleDispatch(c.getNow())
+}
+
+// RankReplicas returns the replicas, most preferred first. The first is the host's primary replica,
+// and the first f+1 are in different sites where possible.
+func (c *Caller[K]) RankReplicas() []K {
+	keys := make([]K, len(c.replicas))
+	for i, r := range c.rankReplicas() {
+		keys[i] = r.Key
+	}
+	return keys
+}
+
+func (c *Caller[K]) rankReplicas() []*replicaState[K] {
+	now, ranked := c.getNow(), slices.Clone(c.replicas)
+	// Penalized replicas come last, in the order of their failures.
+	getFailureOrder := func(r *replicaState[K]) time.Duration {
+		if now < r.penaltyEnd {
+			return r.failedAt
+		}
+		return -1
+	}
+	slices.SortFunc(ranked, func(a, b *replicaState[K]) int {
+		return cmp.Or(cmp.Compare(getFailureOrder(a), getFailureOrder(b)), cmp.Compare(a.Distance, b.Distance), cmp.Compare(a.randomRank, b.randomRank))
+	})
+	for rank := 1; rank <= c.maxFaulty && rank < len(ranked); rank++ {
+		offset := slices.IndexFunc(ranked[rank:], func(r *replicaState[K]) bool {
+			isSiteUsed := slices.ContainsFunc(ranked[:rank], func(other *replicaState[K]) bool { return other.Site == r.Site })
+			return !isSiteUsed && now >= r.penaltyEnd && r.Distance != Fallback
+		})
+		for ; offset > 0; offset-- {
+			ranked[rank+offset], ranked[rank+offset-1] = ranked[rank+offset-1], ranked[rank+offset]
+		}
+	}
+	return ranked
+}
+
+func (c *Caller[K]) findReplica(key K) *replicaState[K] {
+	for _, r := range c.replicas {
+		if r.Key == key {
+			return r
+		}
+	}
+	return nil
+}
+
+func (c *Caller[K]) countReplicas(isCounted func(*replicaState[K]) bool) (count int) {
+	for _, r := range c.replicas {
+		if isCounted(r) {
+			count++
+		}
+	}
+	return count
+}
+
+// ReportFailure records that work which is not a Call has failed at a replica. Err is as for Attempt.Finish.
+func (c *Caller[K]) ReportFailure(key K, err error) {
+	if r := c.findReplica(key); r != nil {
+		c.recordFailure(r, err, false)
+		c.scheduleDispatch(c.getNow())
+	}
+}
+
+// recordFailure takes any error but a permanent refusal, which says nothing against the replica.
+func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional bool) {
+	now, refusal, delay := c.getNow(), getRefusal(err), minRetryDelay
+	if refusal != nil {
+		delay = min(max(refusal.RetryAfter, minRetryDelay), maxRetryDelay)
+	}
+	r.isSuspect, r.window = true, 1
+	switch {
+	case errors.Is(err, ErrDialDeclined):
+		r.optionalRetryAt = now + c.addJitter(stallTimeout)
+	case errors.Is(err, ErrInvalidReply):
+		c.abandonReplica(r, err)
+	case refusal != nil && isOptional:
+		r.optionalRetryAt = now + c.addJitter(delay)
+	default:
+		if r.err == nil { // One failure does not justify a handshake.
+			c.nextReplacementAt = max(c.nextReplacementAt, now+maxRetryDelay)
+		}
+		r.retryAt = now + c.addJitter(delay)
+		c.penalizeReplica(r, err, failurePenalty)
+	}
+}
+
+// penalizeReplica ranks r last. Failures during a penalty do not double it, since one fault fails many attempts.
+func (c *Caller[K]) penalizeReplica(r *replicaState[K], err error, penalty time.Duration) {
+	now := c.getNow()
+	if now >= r.penaltyEnd {
+		r.penaltyCount++
+	}
+	r.err, r.failedAt = err, now
+	r.penaltyEnd = max(r.penaltyEnd, now+c.computeBackoff(penalty, r.penaltyCount))
+}
+
+// abandonReplica penalizes r as faulty, and moves its calls to other replicas.
+func (c *Caller[K]) abandonReplica(r *replicaState[K], err error) {
+	c.penalizeReplica(r, err, faultPenalty)
+	r.isSuspect, r.window = true, 1
+	for _, attempt := range slices.Clone(r.attempts) {
+		attempt.cancelAttempt()
+		attempt.call.requeueIfNeeded()
+	}
+}
+
+// computeBackoff returns initial, doubled for each of count after the first, with jitter.
+func (c *Caller[K]) computeBackoff(initial time.Duration, count int) time.Duration {
+	return c.addJitter(initial << min(count-1, maxDoublings))
+}
+
+func (r *replicaState[K]) isFull() bool { return len(r.attempts) >= MaxAttemptsPerReplica }
+
+func (r *replicaState[K]) hasOpenWindow() bool { return r.unacknowledgedCount < r.window }
+
+func getRefusal(err error) *schema.Refusal {
+	refusal, _ := errors.AsType[*schema.Refusal](err)
+	return refusal
+}
+
+func isPermanentRefusal(err error) bool {
+	refusal := getRefusal(err)
+	return refusal != nil && !refusal.Code.Temporary()
+}
