@@ -20,7 +20,14 @@ A prototype gave each change's own gain in simulated p99: 2,312 to 137 ms for ve
 **Prepare in order.** The state takes a step back of more than twice the skew bound for a clock correction. One member that
 validates two slots in order never accepts such a step, and any two quorums share a correct member. As a voting rule it also
 protects state version 1. A budget of age against the monotonic clock was not built: it would refuse a correct leader's
-batches after a clock correction. [What a view change can still gain](leaders-across-epochs.md) is not closed.
+batches after a clock correction.
+
+That first held only within a view: two faulty leaders could [interleave hidden certificates](leaders-across-epochs.md), for
+8 minutes where I had guessed one. Refusing times far above a member's earlier votes would deadlock after an outage, and a debt of age in
+the state would not cover version 1. Instead a view change reserves its sender's highest voted slot, and the new view fills up to it with
+null batches. A faulty member can so add 32 null batches to a view change. A reservation is a certificate without endorsements,
+so existing WALs keep their format. My first version also reserved after an admin recovery, and the simulator forked: a null batch
+replaced one that only logs held. The epoch of a recovery therefore has no reservations.
 
 **Verify before the vote**, which reverses [an earlier choice](validity-at-execution.md). Only the checks that need no state
 moved, so no dispute arises. The leader must check first, or a backup could have it replaced. Each sender has its own queue.
@@ -62,9 +69,11 @@ two replacements affect over 1% of the requests. "Before" already prepares in or
 | 160,000 at once: seconds | 19.6, 19.0, 19.7 | 29.4, 20.0, 23.9 |
 | 80,000 at once: seconds | 7.9, 9.7, 6.2, 5.5, 4.4 | 12.1, 13.0, 5.6, 5.1, 5.7 |
 | The same: seconds of user time, hosts included | 107, 106, 109, 105, 98 | 113, 114, 110, 108, 108 |
+| Six more pairs: seconds | 7.2, 9.8, 9.8, 5.7, 5.1, 10.8 | 6.6, 8.5, 10.9, 5.9, 5.8, 5.7 |
+| The same: seconds of user time | 145, 139, 132, 119, 118, 128 | 140, 144, 134, 130, 112, 120 |
 
-Only the builds of the last two rows differ in nothing else. A burst takes 5% more processor time. Its duration varied more with the
-machine's other work than with the build, but was longer in six pairs of eight, and needs measuring on idle machines.
+Only the builds of the last four rows differ in nothing else. A burst takes 2% more processor time. Its duration varied more with the
+machine's other work than with the build. It was longer in nine pairs of 14, and needs measuring on idle machines.
 No burst changed the view, nor did enrolling 6,000 hosts, 5,000 requests a second, or WAL writes delayed by 10 to 50 ms.
 
 The tuning constants of the monitor, the watches and the waste limits went from 25 to 22, those of relaying and verification included.

@@ -8,7 +8,7 @@ Preparing in order bounds log age within a view. A new view, however, takes each
 Two faulty leaders in a row can each collect certificates that no correct member has seen, and the third view then
 interleaves them: three batches that rise to +30 s, then an older one at −30 s, which resets the batch time.
 By calculation, not by a test, that is at most 60 s per four slots, or 8 minutes for the 32 slots of a view change.
-Once is harmless, so the pair must not be able to repeat it.
+Once is harmless, so the pair must not be able to repeat it. [Reserved slots](leader-monitor.md) have since removed the gain.
 
 ## A boundary reinstated its proposer
 

@@ -84,7 +84,8 @@ type ViewChange struct {
 	Vote Vote
 	// Proof proves the checkpoint at Vote.Slot. It is empty for the epoch's starting checkpoint.
 	Proof []byte
-	// Prepared holds the latest prepared certificates above the checkpoint, in slot order.
+	// Prepared holds the latest prepared certificates above the checkpoint, in slot order. It may end
+	// with a reservation: the sender's prepare vote in its highest slot, without endorsements.
 	Prepared []Certificate
 }
 

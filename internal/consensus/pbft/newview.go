@@ -15,15 +15,19 @@ type plan struct {
 	prepared []*Certificate
 }
 
-// computePlan takes view changes that have passed verifyViewChange.
+// computePlan takes view changes that have passed verifyViewChange. They include that of a correct
+// signer of every earlier certificate, so fresh proposals get higher slots than all of those. Proposals
+// are therefore validated in slot order across views too.
 func computePlan(viewChanges []ViewChange) plan {
 	var p plan
+	var lastSlot uint64
 	for i := range viewChanges {
+		lastSlot = max(lastSlot, viewChanges[i].getLastSlot())
 		if viewChange := &viewChanges[i]; i == 0 || viewChange.Vote.Slot > p.checkpoint.Slot {
 			p.checkpoint = Checkpoint{viewChange.Vote.Slot, viewChange.Proof}
 		}
 	}
-	for offset := range uint64(SlotCapacity) {
+	for offset := range lastSlot - p.checkpoint.Slot {
 		var highest *Certificate
 		for i := range viewChanges {
 			prepared := viewChanges[i].findPrepared(p.checkpoint.Slot + 1 + offset)
@@ -32,9 +36,6 @@ func computePlan(viewChanges []ViewChange) plan {
 			}
 		}
 		p.prepared = append(p.prepared, highest)
-	}
-	for len(p.prepared) > 0 && p.prepared[len(p.prepared)-1] == nil {
-		p.prepared = p.prepared[:len(p.prepared)-1]
 	}
 	return p
 }

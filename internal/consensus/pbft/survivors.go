@@ -11,18 +11,25 @@ import (
 // remembers a prepared batch, so only all the others together are sure to carry it over.
 func (c *Core) RequireSurvivors(survivors []schema.MemberID) { c.survivors = survivors }
 
+// isRecovering reports whether a slot without a certificate may have been decided. Such a slot must not
+// be reserved, so that a member that has executed its batch can propose it again.
+func (c *Core) isRecovering() bool { return c.config.HasLostVotes || len(c.survivors) > 0 }
+
 // selectViewChanges returns a quorum of viewChanges, which are of distinct members, with those of all
 // survivors. It returns nil if there is none.
 func (c *Core) selectViewChanges(viewChanges []ViewChange) []ViewChange {
 	var required, others []ViewChange
 	for _, viewChange := range viewChanges {
+		if len(c.survivors) > 0 && len(viewChange.listCertificates()) < len(viewChange.Prepared) {
+			continue // it reserves a slot; see isRecovering
+		}
 		if slices.Contains(c.survivors, viewChange.Vote.Member) {
 			required = append(required, viewChange)
 		} else {
 			others = append(others, viewChange)
 		}
 	}
-	if len(viewChanges) < c.quorumSize || len(required) < min(len(c.survivors), c.quorumSize) {
+	if len(required)+len(others) < c.quorumSize || len(required) < min(len(c.survivors), c.quorumSize) {
 		return nil
 	}
 	return append(required, others...)[:c.quorumSize]

@@ -144,7 +144,7 @@ func (s *transcript) describeMessage(message Message) string {
 		return "commit-certificate" + s.describeSlot(message.Statement)
 	case *ViewChange:
 		text := fmt.Sprintf("view-change(view %d, checkpoint %d", message.Vote.View, message.Vote.Slot)
-		for _, prepared := range message.Prepared {
+		for _, prepared := range message.listCertificates() {
 			text += ", prepared" + s.describeSlot(prepared.Statement)
 		}
 		return text + ")"

@@ -32,8 +32,24 @@ func (v *viewState) findCollected(member schema.MemberID) *ViewChange {
 	return nil
 }
 
+// listCertificates returns Prepared without its reservation.
+func (v *ViewChange) listCertificates() []Certificate {
+	if last := len(v.Prepared) - 1; last >= 0 && len(v.Prepared[last].Endorsements) == 0 {
+		return v.Prepared[:last]
+	}
+	return v.Prepared
+}
+
+// getLastSlot returns the highest slot in which the sender claims to have voted.
+func (v *ViewChange) getLastSlot() uint64 {
+	if len(v.Prepared) == 0 {
+		return v.Vote.Slot
+	}
+	return v.Prepared[len(v.Prepared)-1].Slot
+}
+
 func (v *ViewChange) findPrepared(slot uint64) *Certificate {
-	for i := range v.Prepared {
+	for i := range v.listCertificates() {
 		if v.Prepared[i].Slot == slot {
 			return &v.Prepared[i]
 		}
@@ -70,11 +86,15 @@ func (c *Core) handleComplaints(complaints *Certificate) error {
 func (c *Core) startViewChange(complaints *Certificate) {
 	c.broadcastMessage(complaints)
 	viewChange := &ViewChange{Proof: c.checkpoint.Proof}
+	var reservation []Certificate
 	for _, s := range c.slots {
 		if s.prepared != nil {
-			viewChange.Prepared = append(viewChange.Prepared, *s.prepared)
+			viewChange.Prepared, reservation = append(viewChange.Prepared, *s.prepared), nil
+		} else if s.ownPrepare != nil && !c.isRecovering() {
+			reservation = []Certificate{{Statement: s.ownPrepare.Statement}}
 		}
 	}
+	viewChange.Prepared = append(viewChange.Prepared, reservation...)
 	c.enterView(viewState{number: complaints.View + 1, complaints: complaints, viewChange: viewChange})
 	viewChange.Vote = *c.signVote(PhaseViewChange, c.checkpoint.Slot, viewChange.HashBody())
 	c.lastViewChange = viewChange.Vote
@@ -117,7 +137,7 @@ func (c *Core) handleViewChange(sender *peer, viewChange *ViewChange) error {
 	if err := c.verifyViewChange(viewChange, vote.View); err != nil {
 		return err
 	}
-	for i := range viewChange.Prepared {
+	for i := range viewChange.listCertificates() {
 		if err := c.verifyCertificate(&viewChange.Prepared[i], PhasePrepare); err != nil {
 			return err
 		}
@@ -152,7 +172,7 @@ func (c *Core) verifyViewChange(viewChange *ViewChange, view uint64) error {
 
 func (c *Core) collectViewChange(viewChange *ViewChange) {
 	c.view.collected = append(c.view.collected, viewChange)
-	for _, prepared := range viewChange.Prepared {
+	for _, prepared := range viewChange.listCertificates() {
 		c.getSlot(prepared.Slot) // allocates the slot, so that advanceSlots requests its payload
 	}
 	c.advanceSlots()
@@ -161,7 +181,7 @@ func (c *Core) collectViewChange(viewChange *ViewChange) {
 
 // holdsPayloads reports whether this member can serve every payload that viewChange may carry over.
 func (c *Core) holdsPayloads(viewChange *ViewChange) bool {
-	return !slices.ContainsFunc(viewChange.Prepared, func(prepared Certificate) bool {
+	return !slices.ContainsFunc(viewChange.listCertificates(), func(prepared Certificate) bool {
 		s := c.getSlot(prepared.Slot)
 		return s != nil && !s.hasPayload(prepared.Digest)
 	})

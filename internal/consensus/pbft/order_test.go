@@ -1,0 +1,65 @@
+package pbft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// Only the leader gets the prepare votes for slots 1 to 3, so it alone may hold their certificates.
+// If view 1 reused those slots, a later view could place the old proposals behind the new ones.
+func TestFreshProposalsFollowEveryPossibleCertificate(t *testing.T) {
+	c := startCluster(t, 7)
+	c.checkpointsEnabled = false
+	c.isDropped = func(_, to *node, message Message) bool {
+		_, isVote := message.(*Vote)
+		return isVote && to.config.Self != 1
+	}
+	for _, payload := range []string{"a", "b", "c"} {
+		c.propose(c.getNode(1), payload)
+	}
+	c.runFor(50 * time.Millisecond)
+	for _, n := range c.nodes {
+		c.crashNode(n, 0)
+	}
+	for _, n := range c.nodes[1:] {
+		c.startNode(n)
+	}
+	leader := c.getNode(2)
+	if !c.runUntil(time.Second, leader.core.CanPropose) {
+		t.Fatal(c.describeNodes())
+	}
+	c.isDropped = nil
+	c.propose(leader, "fresh")
+	if !c.runUntil(time.Second, func() bool { return c.hasExecuted(4) }) || c.checker.decided[4] != HashPayload([]byte("fresh")) {
+		t.Errorf("expected the fresh proposal in slot 4:\n%s", c.describeNodes())
+	}
+}
+
+func TestReservationReplacesNoCertificate(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	digest, forgedDigest := HashPayload([]byte("a")), HashPayload([]byte("forged"))
+	p := computePlan([]ViewChange{
+		c.makeViewChange(1, 5, Checkpoint{}, *c.makeCertificate(Statement{PhasePrepare, testEpoch, 0, 1, digest}, 1, 2, 3)),
+		c.makeViewChange(2, 5, Checkpoint{}, *c.makeCertificate(Statement{PhasePrepare, testEpoch, 4, 1, forgedDigest})),
+		c.makeViewChange(3, 5, Checkpoint{}, *c.makeCertificate(Statement{PhasePrepare, testEpoch, 4, 2, forgedDigest})),
+	})
+	if p.getLastSlot() != 2 || p.getDigest(1) != digest || p.getDigest(2) != nullDigest {
+		t.Errorf("plan is %+v, expected the certified payload and a null batch", p)
+	}
+}
+
+func TestNewViewWithAReservationIsRefusedDuringARecovery(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	reservation := *c.makeCertificate(Statement{PhasePrepare, testEpoch, 0, 1, nullDigest})
+	newView := c.makeNewView(2, 1, c.makeViewChange(3, 1, Checkpoint{}, reservation))
+	for expectedView, survivors := range [][]schema.MemberID{{1}, nil} {
+		core, _ := New(c.getNode(4).config, nil)
+		core.RequireSurvivors(survivors)
+		err := core.Step(2, EncodeMessage(testEpoch, newView))
+		if core.View() != uint64(expectedView) {
+			t.Errorf("with survivors %v the view is %d and the error is %v, expected view %d", survivors, core.View(), err, expectedView)
+		}
+	}
+}
