@@ -125,6 +125,9 @@ linters:
             - github.com/lomafreight/septet/internal/replica
             - github.com/lomafreight/septet/schema
             - github.com/lomafreight/septet/verify
+        components:
+          files: ["**/internal/replica/*/*.go", "!**/internal/replica/node/**", "!**/internal/replica/statuspage/**"]
+          deny: [{pkg: github.com/lomafreight/septet/internal/replica/node, desc: a component declares its inputs in its Config}]
     errcheck:
       exclude-functions:
         - (*crypto/tls.Conn).SetDeadline

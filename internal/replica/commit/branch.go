@@ -36,13 +36,14 @@ type BranchConfig struct {
 // recovery has dropped. Such a replica can never catch up.
 type BranchCheck struct {
 	BranchConfig
-	// served and received hold the peers whose FetchPrefix and Prefix were handled since the last fetchPrefix.
+	// served and received hold the peers whose FetchPrefix and Prefix were handled since the last call of FetchPrefix.
 	served, received []schema.MemberID
 }
 
 // Init must precede all other calls.
 func (b *BranchCheck) Init(config BranchConfig) { b.BranchConfig = config }
 
+// StopOnDroppedBranch stops a replica whose log contradicts the head of committedSize.
 func (b *BranchCheck) StopOnDroppedBranch(committedSize int64) {
 	b.StopOnError(fmt.Errorf("the log of %d entries is on a branch that an admin recovery has dropped: it contradicts the committed head of size %d; "+
 		"move the data directory aside to rejoin as a learner, and keep it, since it holds the dropped entries", b.Executor.GetSize(), committedSize))
@@ -67,6 +68,7 @@ func (b *BranchCheck) isInDoubt() bool {
 	return b.Executor.GetSize() < b.Committer.GetTargetSize() && b.MayHaveDropped(b.Executor.GetView().Seal().Epoch, b.Executor.GetTree())
 }
 
+// FetchPrefix asks the peers for their root at the local size, if the log may be on a dropped branch.
 func (b *BranchCheck) FetchPrefix() {
 	b.served, b.received = b.served[:0], b.received[:0]
 	if b.isInDoubt() {
@@ -74,6 +76,7 @@ func (b *BranchCheck) FetchPrefix() {
 	}
 }
 
+// ServePrefix answers each peer at most once between two calls of FetchPrefix.
 func (b *BranchCheck) ServePrefix(to *peers.Peer, request *peermsg.FetchPrefix) {
 	head := b.Committer.GetHead()
 	if request.Size >= ledger.GetHeadSize(head) || slices.Contains(b.served, to.ID) {
@@ -87,6 +90,7 @@ func (b *BranchCheck) ServePrefix(to *peers.Peer, request *peermsg.FetchPrefix) 
 	}
 }
 
+// ReceivePrefix stops the replica if reply proves that its log is no prefix of a committed head.
 func (b *BranchCheck) ReceivePrefix(from *peers.Peer, reply *peermsg.Prefix) error {
 	if own := b.Executor.GetTree(); !b.isInDoubt() || reply.Tree.Size != own.Size || reply.Tree == own || slices.Contains(b.received, from.ID) {
 		return nil

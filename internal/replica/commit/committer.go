@@ -98,8 +98,10 @@ func (c *Committer) Start() {
 	c.LearnHead(ledger.GetLastBoundary(c.GetChain()))
 }
 
+// GetSize returns the size of the committed head, or 0.
 func (c *Committer) GetSize() int64 { return ledger.GetHeadSize(c.head) }
 
+// GetTargetSize returns the size of the target, or 0.
 func (c *Committer) GetTargetSize() int64 { return ledger.GetHeadSize(c.target) }
 
 func (c *Committer) appendPending(batches []*ledger.Batch) {
@@ -151,6 +153,7 @@ func (c *Committer) RepeatCosignature() {
 	c.stalledSize = c.Executor.GetSize()
 }
 
+// ReceiveCosign counts an untrusted cosignature, or keeps it until its batch is executed.
 func (c *Committer) ReceiveCosign(from *peers.Peer, cosign *peermsg.Cosign) {
 	if cosign.Size > c.Executor.GetSize() {
 		early := append(c.early[from.ID], *cosign)
@@ -174,6 +177,7 @@ func (c *Committer) rememberCosignature(head *schema.Head, cosignature schema.Co
 	}
 }
 
+// ListNewestCosigned returns the result of GetNewestCosigned for each peer that has one.
 func (c *Committer) ListNewestCosigned() (heads []schema.Head) {
 	for _, member := range c.Peers.List() {
 		if head := c.newestCosigned[member.ID]; head != nil {

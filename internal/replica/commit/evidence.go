@@ -112,6 +112,7 @@ func (e *EvidenceStore) Scrub() error {
 	return nil
 }
 
+// ServeFile sends the requested file, if it is stored and fits a reply.
 func (e *EvidenceStore) ServeFile(to *peers.Peer, request *peermsg.FetchEvidence) {
 	if data := e.contents[request.File]; data != nil && len(data) <= peermsg.MaxFetchBytes {
 		e.EnqueueReply(to.ID, func() peermsg.Message { return &peermsg.Evidence{Data: data} })
@@ -134,6 +135,7 @@ func (e *EvidenceStore) ReceiveFile(from *peers.Peer, reply *peermsg.Evidence) {
 	})
 }
 
+// SaveEquivocation stores proof if it verifies.
 func (e *EvidenceStore) SaveEquivocation(proof *pbft.Equivocation) {
 	e.saveIfValid(&evidence.Equivocation{Equivocation: *proof})
 }

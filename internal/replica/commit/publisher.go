@@ -58,6 +58,7 @@ func (p *Publisher) Init(config PublisherConfig, stored *ledger.Stored) {
 // GetHead returns the largest head with an origin signature, or nil.
 func (p *Publisher) GetHead() *schema.Head { return p.head }
 
+// ObserveCommit raises the size up to which the log may be served.
 func (p *Publisher) ObserveCommit(head *schema.Head) { p.size.Store(max(head.Size, p.size.Load())) }
 
 // GetCommittedSize is safe for concurrent use.

@@ -72,7 +72,7 @@ func (i *Intake) IsBusy() bool {
 	return i.hasBacklog() || i.EstimateWait() >= protocol.MinReportedWait
 }
 
-// isLoadLight reports whether few requests are unanswered here or in proposals. Unlike isBusy, it
+// isLoadLight reports whether few requests are unanswered here or in proposals. Unlike IsBusy, it
 // does not take a short stall for load.
 func (i *Intake) isLoadLight() bool {
 	return i.countLoad()+i.Executor.CountProposed() < lightLoadRequests
@@ -84,6 +84,7 @@ func (i *Intake) EstimateWait() time.Duration {
 	return max(i.EstimateOwnWait(), i.Peers.GetCommonWait())
 }
 
+// EstimateOwnWait considers this replica's backlog alone.
 func (i *Intake) EstimateOwnWait() time.Duration {
 	return i.estimator.estimateWait(i.Scheduler.Now(), i.countLoad())
 }

@@ -121,7 +121,7 @@ func (i *Intake) CountUnanswered() int { return len(i.submissions) }
 type submission struct {
 	ordering.Request
 	waiters []waiter
-	// admitted is set once request.Verified is valid.
+	// admitted is set once Verified is valid.
 	admitted            bool
 	arrivedAt, deadline time.Duration
 	// queue is the one in which its tickets wait, or nil.

@@ -63,6 +63,7 @@ func (i *Intake) moveToWindow(s *submission) {
 	}
 }
 
+// ObserveProposal stops resending the requests of batch, and starts their signatures if the load allows.
 func (i *Intake) ObserveProposal(batch *ordering.Batch) {
 	var positions []int
 	for position, digest := range batch.Digests {

@@ -219,6 +219,7 @@ func (c *Consensus) SetCheckpoint(head *schema.Head) {
 	}
 }
 
+// Receive passes a peer's message to the core, or keeps it if it is for the next epoch.
 func (c *Consensus) Receive(from schema.MemberID, payload []byte) error {
 	epoch, _ := pbft.PeekEpoch(payload)
 	if c.core != nil && epoch == c.epoch {
@@ -244,6 +245,7 @@ func (c *Consensus) Receive(from schema.MemberID, payload []byte) error {
 	return nil
 }
 
+// Tick drives the timers of the core.
 func (c *Consensus) Tick() {
 	if c.core != nil {
 		c.core.Tick(c.Scheduler.Now())
@@ -251,6 +253,7 @@ func (c *Consensus) Tick() {
 	}
 }
 
+// ReportPeerDown tells the core that the connection to id is lost.
 func (c *Consensus) ReportPeerDown(id schema.MemberID) {
 	if c.core != nil {
 		c.core.ReportPeerDown(id)
@@ -346,6 +349,7 @@ func (c *Consensus) GetRecords() [][]byte {
 	return c.core.CompactRecords()
 }
 
+// GetNewestVote returns the latest vote of member, as evidence of a rollback, or nil.
 func (c *Consensus) GetNewestVote(member schema.MemberID) []byte {
 	if c.core == nil {
 		return nil

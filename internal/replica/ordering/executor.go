@@ -112,8 +112,10 @@ func (e *Executor) CountBatches() uint64 { return e.batchCount }
 // GetCommitDurations returns the times from the arrival of proposals to their committed heads.
 func (e *Executor) GetCommitDurations() histogram.Histogram { return e.commitDurations }
 
+// GetView returns the state at the end of the durable log. It is safe for concurrent use.
 func (e *Executor) GetView() *state.View { return e.view.Load() }
 
+// GetSlot returns the last executed slot.
 func (e *Executor) GetSlot() uint64 { return e.GetView().Seal().Slot }
 
 // GetSharingID returns 0 before the first key generation.
@@ -124,6 +126,7 @@ func (e *Executor) GetSharingID() uint64 {
 	return 0
 }
 
+// IsLogged reports whether the verified request r has an entry in the durable log.
 func (e *Executor) IsLogged(r *Request) bool {
 	_, isLogged := e.GetView().FindRequest(&r.Verified)
 	return isLogged

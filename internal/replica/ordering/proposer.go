@@ -134,6 +134,7 @@ func (p *Proposer) ObserveView() {
 	p.Intake.ForwardAgain()
 }
 
+// GetLeaderName returns "" while there is no leader.
 func (p *Proposer) GetLeaderName() string {
 	if leader := p.GetChain().Latest().ByID(p.term.leader); leader != nil {
 		return leader.Name
@@ -169,6 +170,7 @@ func (p *Proposer) addToPool(sender schema.MemberID, r *Request, isUrgent bool) 
 	return isAdded
 }
 
+// RequestProposal schedules a proposal if this replica leads and has pooled requests.
 func (p *Proposer) RequestProposal() {
 	if p.term.leader == p.Peers.GetSelf() && p.pool.Len() > 0 {
 		p.attempt.Request(p.Scheduler, p.proposeBatch)
@@ -225,6 +227,7 @@ func (p *Proposer) ObserveCommit(seal *schema.Seal) {
 	}
 }
 
+// Tick monitors the leader, and proposes a batch or a heartbeat that is due.
 func (p *Proposer) Tick() {
 	p.monitorLeader()
 	if p.term.leader != 0 {

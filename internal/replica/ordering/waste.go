@@ -49,6 +49,7 @@ func (p *Proposer) receiveRequests(from schema.MemberID, encodings [][]byte, acc
 	})
 }
 
+// ReportInvalidRequest counts a fault of sender, and complains if sender leads.
 func (p *Proposer) ReportInvalidRequest(sender schema.MemberID) {
 	p.Peers.ReportFault(sender, errInvalidRequest)
 	p.ReportLeaderFault(sender, "it sends invalid requests")

@@ -31,10 +31,12 @@ type watchedRequest struct {
 	slot uint64
 }
 
+// IsResendDue reports whether the leader's deadline has passed since sentAt.
 func (p *Proposer) IsResendDue(sentAt time.Duration) bool {
 	return p.Scheduler.Now()-sentAt > p.monitor.GetDeadline()
 }
 
+// ReceiveWatch verifies, forwards and times another member's requests.
 func (p *Proposer) ReceiveWatch(from schema.MemberID, message *peermsg.Watch) {
 	if p.Consensus.core != nil {
 		p.receiveRequests(from, message.Requests, func(r *Request) bool { return p.watchRequest(from, r) })

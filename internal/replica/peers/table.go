@@ -174,6 +174,7 @@ func (t *Table) listAddresses(member schema.Member) []string {
 	return addresses
 }
 
+// Find returns the peer with id, or nil.
 func (t *Table) Find(id schema.MemberID) *Peer {
 	for _, candidate := range t.list {
 		if candidate.ID == id {
@@ -183,10 +184,12 @@ func (t *Table) Find(id schema.MemberID) *Peer {
 	return nil
 }
 
+// Send sends message on the control lane.
 func (t *Table) Send(to schema.MemberID, message peermsg.Message) {
 	t.SendOn(transport.LaneControl, to, message)
 }
 
+// SendOn sends message on lane.
 func (t *Table) SendOn(lane transport.Lane, to schema.MemberID, message peermsg.Message) {
 	if !t.IsStopped() {
 		t.Network.Send(to, lane, peermsg.Messages.Marshal(message))
@@ -198,6 +201,7 @@ func (t *Table) SendEncoded(to schema.MemberID, payload []byte) {
 	t.Network.Send(to, transport.LaneBulk, payload)
 }
 
+// Broadcast sends message to all peers on the control lane.
 func (t *Table) Broadcast(message peermsg.Message) {
 	payload := peermsg.Messages.Marshal(message)
 	for _, recipient := range t.list {
@@ -251,12 +255,15 @@ func (t *Table) ListResponsiveMembers() (members []*Peer) {
 	return members
 }
 
+// IsResponsive reports whether p has announced itself within SilenceTimeout, and not disconnected since.
 func (t *Table) IsResponsive(p *Peer) bool { return t.Scheduler.Now() < p.silentAt }
 
+// IsVoter reports whether p is a responsive member that says that it votes.
 func (t *Table) IsVoter(p *Peer) bool {
 	return t.IsResponsive(p) && p.Announced.Voting && t.GetChain().Latest().ByID(p.ID) != nil
 }
 
+// GetImpairments returns what p, which may be nil, announces and what its channel shows.
 func (t *Table) GetImpairments(p *Peer) health.Impairments {
 	if p == nil || !t.IsResponsive(p) {
 		return health.Unreachable
@@ -264,6 +271,7 @@ func (t *Table) GetImpairments(p *Peer) health.Impairments {
 	return p.Announced.Impairments&health.All | health.Unconfirmed.If(p.Channel != protocol.ChannelNormal)
 }
 
+// ListUnheardPeers returns the names of the peers that are not voters.
 func (t *Table) ListUnheardPeers() (unheard []string) {
 	for _, other := range t.list {
 		if !t.IsVoter(other) {
@@ -273,6 +281,7 @@ func (t *Table) ListUnheardPeers() (unheard []string) {
 	return unheard
 }
 
+// ListClockOffsets returns how far each voter's wall clock is ahead of the local one.
 func (t *Table) ListClockOffsets() (offsets []time.Duration) {
 	for _, other := range t.list {
 		if t.IsVoter(other) {

@@ -105,8 +105,10 @@ func (r *Renewer) CountRenewals() uint64 { return r.renewalCount }
 // NeedsNewCeremony reports whether only a new ceremony can give this member shares.
 func (r *Renewer) NeedsNewCeremony() bool { return r.needsNewCeremony }
 
+// RequestRun schedules RunDueTasks.
 func (r *Renewer) RequestRun() { r.running.Request(r.Scheduler, r.RunDueTasks) }
 
+// RunDueTasks follows the key ceremony, and submits the most urgent request that is due.
 func (r *Renewer) RunDueTasks() {
 	r.advanceCeremony()
 	r.Signer.Reconcile()

@@ -174,6 +174,7 @@ func (s *Signer) deriveTBS(index int64, encoded []byte) (tbs []byte, isControl b
 	return tbs, isControl, err
 }
 
+// Sign calls done for each target, with its threshold signature or an error.
 func (s *Signer) Sign(targets []issuer.Target, urgent bool, timeout time.Duration, done func(issuer.Target, schema.Signature, error)) {
 	if s.issuer != nil {
 		s.issuer.Sign(targets, urgent, timeout, done)
@@ -205,6 +206,7 @@ func (s *Signer) SignHead(head *schema.Head, timeout time.Duration, done func(*s
 	})
 }
 
+// Receive passes a peer's message to the issuer.
 func (s *Signer) Receive(from schema.MemberID, payload []byte) error {
 	if s.issuer == nil {
 		return nil
@@ -219,12 +221,14 @@ func (s *Signer) BuildReserve() {
 	}
 }
 
+// ObserveAppend resumes the signatures that wait for the log to grow.
 func (s *Signer) ObserveAppend() {
 	if s.issuer != nil {
 		s.issuer.Advance()
 	}
 }
 
+// SetPeerConnected tells the issuer whether member can be asked for shares.
 func (s *Signer) SetPeerConnected(member schema.MemberID, connected bool) {
 	if s.issuer != nil {
 		s.issuer.SetPeerConnected(member, connected)

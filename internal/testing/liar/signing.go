@@ -12,12 +12,12 @@ import (
 	"github.com/lomafreight/septet/internal/crypto/frost"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
 
-func (l *Liar) corruptCosignature(_ *packet, cosign *node.Cosign) bool {
+func (l *Liar) corruptCosignature(_ *packet, cosign *peermsg.Cosign) bool {
 	return l.runOneOf(
 		func() { l.flipBit(cosign.Signature[:]) },
 		func() { cosign.Size = math.MaxInt64 },

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/issuer"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/sim"
 	"github.com/lomafreight/septet/schema"
 )
@@ -27,8 +27,8 @@ func watchShares(s *scenario) {
 	requests, usedNonces := map[session]*issuer.SignRequest{}, map[nonceID]bool{}
 	s.Network.Intercept = func(from, to *sim.Replica, payload []byte) [][]byte {
 		var message issuer.Message
-		if outer, _ := node.Messages.Unmarshal(bytes.Clone(payload)); outer != nil {
-			if signing, isSigning := outer.(*node.Signing); isSigning {
+		if outer, _ := peermsg.Messages.Unmarshal(bytes.Clone(payload)); outer != nil {
+			if signing, isSigning := outer.(*peermsg.Signing); isSigning {
 				message, _ = issuer.Messages.Unmarshal(signing.Payload)
 			}
 		}
@@ -103,9 +103,9 @@ func TestBadDealersAreExcludedAndReplaced(t *testing.T) {
 	// A resharing takes the first five dealings, so two slow honest members let the liars' in.
 	s.Network.Intercept = func(from, _ *sim.Replica, payload []byte) [][]byte {
 		ceremony := from.Node.CommittedView().Ceremony()
-		message, _ := node.Messages.Unmarshal(payload)
+		message, _ := peermsg.Messages.Unmarshal(payload)
 		switch message.(type) {
-		case *node.Forward, *node.Watch:
+		case *peermsg.Forward, *peermsg.Watch:
 			if len(payload) > 600 && slices.Contains(s.honest[3:], from) && ceremony != nil && len(ceremony.Excluded()) == 0 {
 				return nil
 			}

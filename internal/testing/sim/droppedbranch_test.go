@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -74,9 +74,9 @@ func TestRecoveryWithoutSharesErasesNoSigningKey(t *testing.T) {
 
 	cluster.Network.Intercept = func(_, _ *Replica, payload []byte) [][]byte {
 		message, _ := decodePayload(payload)
-		if announce, isAnnounce := message.(*node.Announce); isAnnounce {
+		if announce, isAnnounce := message.(*peermsg.Announce); isAnnounce {
 			announce.ExecutedSharingID++ // the liar accepts the recovery too
-			payload = node.Messages.Marshal(announce)
+			payload = peermsg.Messages.Marshal(announce)
 		}
 		return [][]byte{payload}
 	}

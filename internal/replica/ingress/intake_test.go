@@ -1,0 +1,129 @@
+package ingress
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/ordering"
+	"github.com/lomafreight/septet/internal/replica/signing"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/internal/testing/envtest"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A fixture is an Intake, and replaces its proposer and committer.
+type fixture struct {
+	*envtest.Replica
+	intake        Intake
+	head          *schema.Head
+	quorumRefusal *schema.Refusal
+	forwarded     []*ordering.Request
+	// replies omits each protocol.Accepted.
+	replies []protocol.Message
+}
+
+func (f *fixture) GetHead() *schema.Head        { return f.head }
+func (*fixture) IsResendDue(time.Duration) bool { return false }
+
+func (f *fixture) ForwardRequests(requests []*ordering.Request, _ bool) {
+	f.forwarded = append(f.forwarded, requests...)
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{Replica: envtest.NewReplica(t)}
+	executor, signer := new(ordering.Executor), new(signing.Signer)
+	executor.Init(ordering.ExecutorConfig{Env: f.Env}, f.Stored)
+	signer.Init(signing.Config{Env: f.Env})
+	checkQuorum := func() *schema.Refusal { return f.quorumRefusal }
+	f.intake.Init(Config{
+		Env: f.Env, Peers: &f.Peers, Proposer: f, Executor: executor, Committer: f, Signer: signer,
+		CheckQuorum: checkQuorum, CheckServing: checkQuorum,
+	})
+	return f
+}
+
+// submitRequest makes call 1 of a new, anonymous Client.
+func (f *fixture) submitRequest(encoded []byte) *Client {
+	client := f.intake.NewClient(schema.PublicKey{})
+	refusal := client.Submit(1, encoded, func(reply protocol.Message) {
+		if _, isAccepted := reply.(*protocol.Accepted); !isAccepted {
+			f.replies = append(f.replies, reply)
+		}
+	})
+	if refusal != nil {
+		f.RequireNoError(refusal)
+	}
+	return client
+}
+
+func (f *fixture) requireEmptyBacklog(t *testing.T) {
+	t.Helper()
+	if count, charge := f.intake.CountUnanswered(), f.intake.backlog.GetTotal(); count != 0 || charge != 0 || f.intake.windowRequests != 0 {
+		t.Errorf("backlog has %d requests, charge %d and window %d, expected 0", count, charge, f.intake.windowRequests)
+	}
+}
+
+func TestDuplicatesAreForwardedOnceAndAnsweredOnlyAfterTheCommit(t *testing.T) {
+	f := newFixture(t)
+	request := f.Source.SignEnroll("host")
+	f.submitRequest(request.Marshal())
+	f.submitRequest(request.Marshal())
+	f.Clock.RunFor(time.Millisecond)
+	if len(f.forwarded) != 1 {
+		t.Fatalf("%d requests were forwarded, expected 1", len(f.forwarded))
+	}
+	batches, err := f.Ledger.Execute([]ledger.Decision{{Proposer: 1, Time: f.Source.Time, Requests: []state.VerifiedRequest{f.forwarded[0].Verified}}})
+	f.RequireNoError(err)
+	f.intake.ObserveExecution(batches[0], []schema.Hash{f.forwarded[0].Digest})
+	f.Clock.RunFor(time.Second)
+	if len(f.replies) != 0 {
+		t.Fatalf("replies before the commit are %v, expected none", f.replies)
+	}
+
+	f.Source.Execute(request)
+	f.head = f.Source.Publish()
+	f.intake.ObserveCommit(f.head)
+	f.Clock.RunFor(time.Millisecond)
+	if len(f.replies) != 2 {
+		t.Fatalf("%d calls were answered, expected 2", len(f.replies))
+	}
+	for _, reply := range f.replies {
+		if committed, isCommitted := reply.(*protocol.Committed); !isCommitted || committed.Receipt.Index != f.Stored.Head.Size {
+			t.Errorf("reply is %v, expected a receipt for index %d", reply, f.Stored.Head.Size)
+		}
+	}
+	f.requireEmptyBacklog(t)
+}
+
+func TestMalformedAndCancelledRequestsAreNotForwarded(t *testing.T) {
+	f := newFixture(t)
+	f.submitRequest([]byte("malformed"))
+	f.submitRequest(f.Source.SignEnroll("cancelled").Marshal()).Cancel(1)
+	f.submitRequest(f.Source.SignEnroll("closed").Marshal()).Close()
+	f.Clock.RunFor(time.Millisecond)
+	if len(f.forwarded) != 0 || len(f.replies) != 1 {
+		t.Errorf("%d requests were forwarded and %d answered, expected 0 and 1", len(f.forwarded), len(f.replies))
+	}
+	f.requireEmptyBacklog(t)
+}
+
+func TestWindowBoundsForwardingAndQuorumLossRefusesTheBacklog(t *testing.T) {
+	const requestCount = maxUnexecuted + 10
+	f := newFixture(t)
+	for index := range requestCount {
+		f.submitRequest(f.Source.SignEnroll(fmt.Sprint("host-", index)).Marshal())
+	}
+	f.Clock.RunFor(time.Millisecond)
+	if len(f.forwarded) == 0 || len(f.forwarded) > maxUnexecuted || len(f.replies) != 0 {
+		t.Fatalf("%d requests were forwarded and %d answered, expected 1 to %d and 0", len(f.forwarded), len(f.replies), maxUnexecuted)
+	}
+	f.quorumRefusal = schema.Refuse(schema.Unavailable, "no quorum")
+	f.intake.ReviewSubmissions()
+	if len(f.replies) != requestCount || f.intake.GetCounters().RefusedCount != requestCount {
+		t.Errorf("%d calls were answered, expected %d refusals", len(f.replies), requestCount)
+	}
+	f.requireEmptyBacklog(t)
+}
