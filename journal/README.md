@@ -9,6 +9,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [A deterministic PBFT core, and serial numbers for durability](pbft-core-and-durability.md)
 - [View changes: who complains, and who holds the payload](pbft-view-change.md)
 - [One event loop per replica, with work moved off it](one-event-loop.md)
+- [Splitting the node into components](replica-components.md)
 - [Request signatures are checked at execution, not before the prepare vote](validity-at-execution.md)
 - [One leader monitor, signatures before the vote, and relayed proposals](leader-monitor.md)
 - [The backlog waits at the entry replicas](backlog-placement.md)
