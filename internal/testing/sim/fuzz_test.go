@@ -10,6 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/node"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -41,12 +42,12 @@ func FuzzReplicaInput(f *testing.F) {
 		}
 	})
 	cluster.Network.Intercept = nil
-	for _, message := range []node.Message{
-		&node.FetchEntries{Goal: 9}, &node.Entries{}, &node.FetchSnapshot{}, &node.SnapshotPart{Head: workload.head},
-		&node.FetchTiles{Tiles: []node.Tile{{}}}, &node.Tiles{Tiles: []node.Tile{{}}}, &node.HeadUpdate{Head: workload.head},
-		&node.FetchStoredSnapshot{}, &node.FetchEvidence{File: "r1.fork"}, &node.Evidence{},
+	for _, message := range []peermsg.Message{
+		&peermsg.FetchEntries{Goal: 9}, &peermsg.Entries{}, &peermsg.FetchSnapshot{}, &peermsg.SnapshotPart{Head: workload.head},
+		&peermsg.FetchTiles{Tiles: []peermsg.Tile{{}}}, &peermsg.Tiles{Tiles: []peermsg.Tile{{}}}, &peermsg.HeadUpdate{Head: workload.head},
+		&peermsg.FetchStoredSnapshot{}, &peermsg.FetchEvidence{File: "r1.fork"}, &peermsg.Evidence{},
 	} {
-		f.Add(node.Messages.Marshal(message))
+		f.Add(peermsg.Messages.Marshal(message))
 	}
 	for _, call := range []protocol.Message{
 		&protocol.GetChain{}, &protocol.GetReceipt{}, &protocol.GetConsistency{OldSize: 2, NewSize: 9}, &protocol.Recover{}, &protocol.Sync{}, &protocol.Submit{}, &protocol.Hedge{},
