@@ -93,8 +93,8 @@ type Submit struct {
 // Wire implements wire.Message.
 func (m *Submit) Wire(c *wire.Codec) { c.Bytes(&m.Request, schema.MaxRequestLength) }
 
-// Hedge is a Submit of a request that is pending at another replica. It is refused as Overloaded
-// unless the replica is nearly idle, and it waits for a Cancel if the request is already ordered.
+// Hedge is an optional Submit, of a request that another replica gets too. A loaded replica refuses it
+// as Overloaded, with a quarter of its own queue's wait as the RetryAfter.
 type Hedge Submit
 
 // Wire implements wire.Message.
@@ -109,15 +109,15 @@ func (*Cancel) Wire(*wire.Codec) {}
 
 // Accepted says that a Submit is queued.
 type Accepted struct {
+	// EstimatedWait is for clients of the first release.
 	EstimatedWait time.Duration
 }
 
 // Wire implements wire.Message.
 func (m *Accepted) Wire(c *wire.Codec) { schema.WireDuration(c, &m.EstimatedWait) }
 
-// GetEstimate asks how long a Submit would wait now. A client asks before it hedges, so that a
-// cluster that is busy everywhere gets no duplicates. It needs no enrolment, and is refused as
-// Unavailable whenever a Submit would be.
+// GetEstimate asks how long a Submit would wait now. Only clients of the first release do. It needs
+// no enrolment, and is refused as Unavailable whenever a Submit would be.
 type GetEstimate struct{}
 
 // Wire implements wire.Message.
@@ -126,39 +126,12 @@ func (*GetEstimate) Wire(*wire.Codec) {}
 // EstimateReply answers GetEstimate.
 type EstimateReply struct {
 	EstimatedWait time.Duration
-	// Backlogs holds the reports of up to f other members. They spare the client of a busy cluster
-	// a connection to each.
-	Backlogs []BacklogReport
 }
 
-// Wire implements wire.Message.
+// Wire implements wire.Message. It ends with an empty list, in which the first release had other members' estimates.
 func (m *EstimateReply) Wire(c *wire.Codec) {
 	schema.WireDuration(c, &m.EstimatedWait)
-	wire.List(c, &m.Backlogs, schema.MaxMembers)
-}
-
-// MinReportedWait is the estimate from which a cluster counts as busy, and a member signs a BacklogReport.
-const MinReportedWait = 500 * time.Millisecond
-
-// A BacklogReport is a member's signed estimate, at the time when its committed head had Size.
-type BacklogReport struct {
-	Member    schema.MemberID
-	Size      int64
-	Wait      time.Duration
-	Signature schema.Signature
-}
-
-// Wire implements wire.Message.
-func (r *BacklogReport) Wire(c *wire.Codec) {
-	r.Member.Wire(c)
-	wire.Int64(c, &r.Size)
-	schema.WireDuration(c, &r.Wait)
-	r.Signature.Wire(c)
-}
-
-// SignedMessage returns what the member signs.
-func (r *BacklogReport) SignedMessage(genesis schema.Hash) []byte {
-	return schema.SignedMessage("backlog", genesis, wire.Marshal(&BacklogReport{Member: r.Member, Size: r.Size, Wait: r.Wait}))
+	wire.List(c, new([]schema.MemberID), schema.MaxMembers)
 }
 
 // Committed answers Submit, GetReceipt and GetRevocationList.

@@ -2,8 +2,6 @@ package ingress
 
 import (
 	"time"
-
-	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
 // Until it has been measured, the drain rate is assumed low: a client hedges when an estimate is
@@ -13,6 +11,9 @@ const (
 	minDrainRate     = 10.0
 	estimateMargin   = 1.5
 )
+
+// minBusyWait is the estimate from which background work yields to requests.
+const minBusyWait = 500 * time.Millisecond
 
 // A waitEstimator predicts how long a request that arrives now will wait.
 type waitEstimator struct {
@@ -69,16 +70,10 @@ func (i *Intake) hasBacklog() bool { return i.queue.Len() > i.queue.CountWastefu
 // IsBusy reports whether background work would delay requests: here, or at the peers for which this
 // replica signs. A backlog ends with a full window, about two seconds after its queue is empty.
 func (i *Intake) IsBusy() bool {
-	return i.hasBacklog() || i.EstimateWait() >= protocol.MinReportedWait
+	return i.hasBacklog() || i.EstimateWait() >= minBusyWait
 }
 
-// isLoadLight reports whether few requests are unanswered here or in proposals. Unlike IsBusy, it
-// does not take a short stall for load.
-func (i *Intake) isLoadLight() bool {
-	return i.countLoad()+i.Executor.CountProposed() < lightLoadRequests
-}
-
-// EstimateWait is what clients are told. All replicas share the signing, so in a busy cluster one
+// EstimateWait is what clients of the first release are told. All replicas share the signing, so in a busy cluster one
 // with a short queue has no capacity to spare, and must not attract hedges.
 func (i *Intake) EstimateWait() time.Duration {
 	return max(i.EstimateOwnWait(), i.Peers.GetCommonWait())

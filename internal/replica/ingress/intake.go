@@ -25,8 +25,6 @@ const (
 	// maxDeadline, so that nothing starves. A new instance is due after newInstanceDeadline.
 	maxDeadline         = time.Minute
 	newInstanceDeadline = 10 * time.Second
-	// lightLoadRequests is what one replica collects in a second of stall at a few hundred requests a second.
-	lightLoadRequests = 128
 )
 
 // Config holds the inputs of an Intake.
@@ -41,12 +39,9 @@ type Config struct {
 		IsResendDue(sentAt time.Duration) bool
 	}
 	Executor interface {
-		CountProposed() (count int)
 		GetSlot() uint64
 		GetView() *state.View
-		IsEncodingLogged(encoded []byte) bool
 		IsLogged(r *ordering.Request) bool
-		IsProposed(digest schema.Hash) bool
 		PredictFirstIndex(slot uint64) (index int64, predictable bool)
 	}
 	Committer interface{ GetHead() *schema.Head }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/replica/peers"
@@ -13,10 +12,6 @@ func (n *Node) buildAnnounce() *peermsg.Announce {
 	announce.FirstIndex, announce.Backfill = n.ledger.Log.FirstIndex(), n.syncer.GetBackfillStatus()
 	announce.UnheardPeers, announce.WallTime = n.peers.ListUnheardPeers(), schema.TimestampOf(n.scheduler.WallTime())
 	announce.ExecutedSharingID = n.executor.GetSharingID()
-	if wait := n.intake.EstimateWait(); announce.Voting && wait >= protocol.MinReportedWait {
-		announce.Backlog = &protocol.BacklogReport{Member: n.peers.GetSelf(), Size: announce.Size, Wait: wait}
-		announce.Backlog.Signature = schema.Sign(n.keys.Signing, announce.Backlog.SignedMessage(n.chain.GenesisHash()))
-	}
 	return announce
 }
 

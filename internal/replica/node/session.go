@@ -79,6 +79,8 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 	switch call := call.(type) {
 	case *protocol.Submit:
 		return s.client.Submit(id, call.Request, reply)
+	case *protocol.Hedge:
+		return s.client.Hedge(id, call.Request, reply)
 	case *protocol.Cancel:
 		s.client.Cancel(id)
 		return nil
@@ -87,7 +89,7 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 	case *protocol.GetEstimate:
 		refusal := n.checkServing()
 		if refusal == nil {
-			reply(&protocol.EstimateReply{EstimatedWait: n.intake.EstimateWait(), Backlogs: n.peers.ListBacklogs()})
+			reply(&protocol.EstimateReply{EstimatedWait: n.intake.EstimateWait()})
 		}
 		return refusal
 	}
@@ -95,8 +97,6 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return protocol.RefuseFor(time.Second, schema.Overloaded, "more than %d queries per second on one connection", queryRate)
 	}
 	switch call := call.(type) {
-	case *protocol.Hedge:
-		return s.client.Hedge(id, call.Request, reply)
 	case *protocol.GetChain:
 		reply(n.BuildChainReply(call))
 	case *protocol.GetStatus:

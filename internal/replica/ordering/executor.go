@@ -132,16 +132,6 @@ func (e *Executor) IsLogged(r *Request) bool {
 	return isLogged
 }
 
-// IsEncodingLogged is IsLogged for a request that has not been verified.
-func (e *Executor) IsEncodingLogged(encoded []byte) bool {
-	parsed, err := schema.ParseRequest(encoded)
-	if err != nil {
-		return false
-	}
-	_, found := e.GetView().FindRequest(&state.VerifiedRequest{Request: parsed, ID: parsed.ID(e.GetChain().GenesisHash())})
-	return found
-}
-
 // findVerified returns the request with digest if it is known to pass the stateless checks, or nil.
 func (e *Executor) findVerified(digest schema.Hash) *Request {
 	if own := e.FindAdmitted(digest); own != nil {
@@ -220,19 +210,6 @@ func (e *Executor) findDecided(slot uint64) *Batch {
 
 // IsNextSlotDecided reports whether execution can continue without fetching entries.
 func (e *Executor) IsNextSlotDecided() bool { return e.findDecided(e.GetSlot()+1) != nil }
-
-// IsProposed reports whether a batch that awaits execution holds the request with digest.
-func (e *Executor) IsProposed(digest schema.Hash) bool {
-	return slices.ContainsFunc(e.prepared, func(b *Batch) bool { return slices.Contains(b.Digests, digest) })
-}
-
-// CountProposed returns the number of requests in the batches that await execution.
-func (e *Executor) CountProposed() (count int) {
-	for _, batch := range e.prepared {
-		count += len(batch.Digests)
-	}
-	return count
-}
 
 // ObserveCommit records how long the proposals up to slot took to commit.
 func (e *Executor) ObserveCommit(slot uint64) {

@@ -91,8 +91,6 @@ type Announce struct {
 	Backfill *protocol.BackfillStatus
 	// Wait is the estimate for the sender's own backlog.
 	Wait time.Duration
-	// Backlog is for clients. It is nil unless the cluster is busy.
-	Backlog *protocol.BacklogReport
 }
 
 // Wire implements wire.Message.
@@ -107,7 +105,6 @@ func (m *Announce) Wire(c *wire.Codec) {
 	wire.Int64(c, &m.FirstIndex)
 	wire.Optional(c, &m.Backfill)
 	schema.WireDuration(c, &m.Wait)
-	wire.Optional(c, &m.Backlog)
 }
 
 // HeadUpdate carries a committed head, if there is one, and the links that the recipient lacks.

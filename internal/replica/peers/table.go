@@ -224,18 +224,6 @@ func (t *Table) BroadcastAnnounce(announce *peermsg.Announce) {
 	t.StoreAddresses()
 }
 
-// ListBacklogs returns the reports of f peers, unverified. They rotate with the committed size, so
-// that a liar's spoils only some replies.
-func (t *Table) ListBacklogs() (reports []protocol.BacklogReport) {
-	for offset := range t.list {
-		other := t.list[(offset+int(t.Committer.GetSize()))%len(t.list)]
-		if t.IsVoter(other) && other.Announced.Backlog != nil && len(reports) < t.GetChain().Latest().MaxFaulty() {
-			reports = append(reports, *other.Announced.Backlog)
-		}
-	}
-	return reports
-}
-
 // RecordAnnounce makes from responsive for SilenceTimeout.
 func (t *Table) RecordAnnounce(from *Peer, announce *peermsg.Announce) {
 	from.Announced, from.silentAt = *announce, t.Scheduler.Now()+SilenceTimeout

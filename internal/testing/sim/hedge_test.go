@@ -9,7 +9,7 @@ import (
 )
 
 // sendHedge sends request on a new session. The replies do not include Accepted.
-func sendHedge(replica *Replica, workload *Workload, request *schema.Request) (cancel func(), replies *[]protocol.Message) {
+func sendHedge(replica *Replica, workload *Workload, request *schema.Request) (replies *[]protocol.Message) {
 	replies = new([]protocol.Message)
 	session := replica.Node.NewSession(schema.PublicKeyOf(workload.Key), func(frame protocol.Frame) {
 		if _, isAccepted := frame.Message.(*protocol.Accepted); !isAccepted {
@@ -17,10 +17,10 @@ func sendHedge(replica *Replica, workload *Workload, request *schema.Request) (c
 		}
 	})
 	session.Handle(protocol.Frame{CallID: 1, Message: &protocol.Hedge{Request: request.Marshal()}})
-	return func() { session.Handle(protocol.Frame{CallID: 1, Message: &protocol.Cancel{}}) }, replies
+	return replies
 }
 
-func TestHedgeIsServedOnlyIfItIsNeededAndTheLoadIsLight(t *testing.T) {
+func TestHedgeIsServedOnlyIfTheReplicasOwnQueueIsShort(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	first, second := cluster.Replicas[3], cluster.Replicas[5]
 	head := workload.head
@@ -38,29 +38,24 @@ func TestHedgeIsServedOnlyIfItIsNeededAndTheLoadIsLight(t *testing.T) {
 		require(t, err)
 	}
 
-	_, firstReplies := sendHedge(first, workload, request)
-	_, secondReplies := sendHedge(second, workload, request)
+	firstReplies := sendHedge(first, workload, request)
+	secondReplies := sendHedge(second, workload, request)
 	expectCertificate(firstReplies)
 	expectCertificate(secondReplies)
 
 	// The request is now logged.
-	cancel, cancelledReplies := sendHedge(cluster.Replicas[6], workload, request)
-	if count := cluster.Replicas[6].Node.Status().QueuedRequests; count > 1 {
-		t.Errorf("%d requests are queued, expected at most the workload's one", count)
-	}
-	cancel()
-	_, replies := sendHedge(cluster.Replicas[2], workload, request)
-	if expectCertificate(replies); len(*cancelledReplies) > 0 {
-		t.Errorf("a cancelled hedge got the reply %v", (*cancelledReplies)[0])
-	}
+	replies := sendHedge(cluster.Replicas[2], workload, request)
+	expectCertificate(replies)
 
 	workload.Flood(first, 200)
 	require(t, cluster.RunUntil(time.Second, "the backlog has arrived", func() bool { return first.Node.Status().QueuedRequests >= 128 }))
-	_, replies = sendHedge(first, workload, request)
+	replies = sendHedge(first, workload, request)
 	if len(*replies) != 1 {
 		t.Fatalf("a busy replica sent %d replies at once, expected a refusal", len(*replies))
 	}
-	if refused, isRefused := (*replies)[0].(*protocol.Refused); !isRefused || refused.Code != schema.Overloaded {
-		t.Errorf("reply is %v, expected a refusal as overloaded", (*replies)[0])
+	if refused, isRefused := (*replies)[0].(*protocol.Refused); !isRefused || refused.Code != schema.Overloaded || refused.RetryAfter == 0 {
+		t.Errorf("reply is %v, expected a refusal as overloaded with a RetryAfter", (*replies)[0])
 	}
+	require(t, cluster.RunFor(3*cluster.Network.MaxDelay)) // the backlog is now in proposals, which the leader controls
+	expectCertificate(sendHedge(second, workload, request))
 }
