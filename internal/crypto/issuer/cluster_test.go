@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/workcount"
 	"github.com/lomafreight/septet/internal/testing/frosttest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -49,15 +50,31 @@ type testNode struct {
 	availableBelow int64
 	jobDuration    time.Duration
 	busyUntil      time.Duration
+	// isWorkTimed makes a job take the time of its curve operations instead. They are counted for the
+	// whole process, so the test must not be parallel.
+	isWorkTimed bool
+}
+
+func getCurveTime() time.Duration {
+	return time.Microsecond * time.Duration(12*workcount.Get(workcount.BaseMultiplication)+
+		30*workcount.Get(workcount.MultiscalarProduct)+9*workcount.Get(workcount.MultiscalarTerm))
 }
 
 func (n *testNode) Go(class sched.Class, work, done func()) {
-	var delay time.Duration
-	if class == sched.Bulk {
-		n.busyUntil = max(n.busyUntil, n.Now()) + n.jobDuration
-		delay = n.busyUntil - n.Now()
+	duration := n.jobDuration
+	if class == sched.Urgent {
+		duration = 0
 	}
-	n.After(delay, func() { n.Virtual.Go(class, work, done) })
+	if n.isWorkTimed {
+		before := getCurveTime()
+		work()
+		duration, work = getCurveTime()-before, func() {}
+	}
+	n.busyUntil = max(n.busyUntil, n.Now()) + duration
+	if class == sched.Bulk {
+		duration = n.busyUntil - n.Now()
+	}
+	n.After(duration, func() { n.Virtual.Go(class, work, done) })
 }
 
 func buildMessage(target Target) []byte {

@@ -20,15 +20,15 @@ type coordinatorLane struct {
 	batches     []*batch // oldest first
 	earlyJobs   []earlyJob
 
-	poolSize     int
-	hedgeTimeout time.Duration // as of the latest dispatch
+	poolSize, reserveSize int
+	hedgeTimeout          time.Duration // as of the latest dispatch
 	// hedgeCredit grows by one for each signature and each hedgeCreditInterval up to creditedUntil,
 	// and shrinks by hedgeCost for each hedged target. It keeps hedges from multiplying the work of a
 	// cluster that is slow because it is overloaded.
 	hedgeCredit   int
 	creditedUntil time.Duration
 
-	dispatchScheduled, tickScheduled bool
+	dispatchScheduled, tickScheduled, isReserveScheduled bool
 }
 
 // A batch is tasks that are signed together, in as many sessions as it takes.
@@ -40,6 +40,8 @@ type batch struct {
 }
 
 func isFinished(pending *task) bool { return pending.finished }
+
+func (l *coordinatorLane) isBusy() bool { return l.waiterCount >= busyTargetCount }
 
 func (l *coordinatorLane) getMaxHedgeCredit() int { return 2 * l.window * hedgeCost }
 
@@ -122,7 +124,7 @@ func (l *coordinatorLane) dispatch() {
 // first: there are few, and many receipts wait for each.
 func (l *coordinatorLane) startBatch(now time.Duration) int {
 	count := min(len(l.ready[Head])+len(l.ready[Certificate]), l.window, MaxBatchSize)
-	if l.waiterCount < busyTargetCount {
+	if !l.isBusy() {
 		count = min(count, smallBatchSize)
 	}
 	if count == 0 {

@@ -18,7 +18,7 @@ const earlyTimeout = time.Second
 // which costs twice as much as checking the coordinator's.
 func (i *Issuer) SignEarly(targets []Target) {
 	lane := i.coordinator.lanes[bulkLane]
-	if len(lane.members) == 0 || len(targets) > smallBatchSize || lane.waiterCount >= busyTargetCount {
+	if len(lane.members) == 0 || len(targets) > smallBatchSize || lane.isBusy() {
 		return
 	}
 	now := i.config.Scheduler.Now()

@@ -62,25 +62,3 @@ func TestWrongPredictionDelaysNoAvailableTarget(t *testing.T) {
 		})
 	}
 }
-
-func TestReserveCoversAStormWithoutNewNonces(t *testing.T) {
-	const signatureCount = 4000
-	c := newTestCluster(t, 1)
-	for range 60 {
-		c.nodes[1].BuildReserve(signatureCount)
-		c.clock.RunFor(100 * time.Millisecond)
-	}
-	for _, member := range c.nodes[1].coordinator.lanes[bulkLane].members {
-		if count, expected := member.pool.count, signatureCount*5/7; count > expected || count < expected-MaxCommitmentCount {
-			t.Errorf("the reserve of member %d is %d, expected about %d", member.id, count, expected)
-		}
-	}
-	c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
-		if _, isRequest := message.(*CommitmentRequest); isRequest {
-			t.Error("the coordinator asked for commitments although it has a reserve")
-		}
-		return 0
-	}
-	c.signTargets(1, false, c.createTargets(500)...)
-	c.waitForSignatures()
-}

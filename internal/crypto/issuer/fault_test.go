@@ -264,7 +264,7 @@ func TestFloodIsBounded(t *testing.T) {
 		request.Targets[0].Index = 1 << 40 // never available
 		_ = f.deliver(request)
 	}
-	if quota := int((time.Second+duration)/limits.itemInterval) + MaxCommitmentCount; len(f.commitments) > quota {
+	if quota := int((time.Second+duration)/limits.nonceCost) + MaxCommitmentCount; len(f.commitments) > quota {
 		t.Errorf("signer generated %d nonces, expected at most %d", len(f.commitments), quota)
 	}
 	lane, _ := f.nodes[2].signer.getLane(1, true)

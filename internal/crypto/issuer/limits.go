@@ -20,6 +20,8 @@ const (
 	cacheSize = 1 << 15
 	// maxCoordinators bounds the peers for which a signer keeps state under one sharing.
 	maxCoordinators = 128
+	// quotaBurst is how much of its quota at a signer a coordinator may spend at once.
+	quotaBurst = time.Second
 
 	// tickInterval is how often a coordinator with pending targets checks its timeouts.
 	tickInterval = 5 * time.Millisecond
@@ -56,9 +58,9 @@ type laneLimits struct {
 	// maxJobs bounds the concurrent nonce jobs at a signer, and its concurrent signing jobs, each of
 	// which counts once per smallBatchSize targets.
 	maxJobs int
-	// itemInterval limits a signer to one share or nonce per interval, after a burst of one second's
-	// worth. The bulk lane needs none, because the worker pool serves all coordinators in turn.
-	itemInterval time.Duration
+	// nonceCost and shareCost are what a signer charges to the coordinator's quota, which time refills.
+	// In the bulk lane a share refunds its nonce, so the quota bounds only the nonces that stay unused.
+	nonceCost, shareCost time.Duration
 }
 
 const (
@@ -68,8 +70,14 @@ const (
 )
 
 var limitsByLane = [laneCount]laneLimits{
-	bulkLane:   {class: sched.Bulk, maxWaiters: 1 << 18, window: 1024, minPoolSize: 8, maxPoolSize: 2048, maxReserve: 16384, maxNonceBlocks: 1024, maxJobs: 6},
-	urgentLane: {class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64, maxReserve: 64, maxNonceBlocks: 128, maxJobs: 1, itemInterval: time.Millisecond},
+	bulkLane: {
+		class: sched.Bulk, maxWaiters: 1 << 18, window: 1024, minPoolSize: 8, maxPoolSize: 2048, maxReserve: 1 << 15,
+		maxNonceBlocks: 1024, maxJobs: 6, nonceCost: 400 * time.Microsecond, shareCost: -400 * time.Microsecond,
+	},
+	urgentLane: {
+		class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64, maxReserve: 64,
+		maxNonceBlocks: 128, maxJobs: 1, nonceCost: time.Millisecond, shareCost: time.Millisecond,
+	},
 }
 
 func selectLane(urgent bool) int {

@@ -143,7 +143,7 @@ func (l *coordinatorLane) computeHedgeTimeout(now time.Duration) time.Duration {
 	}
 	slices.Sort(latencies)
 	expected := max(ownLatency, latencies[min(int(l.sharing.group.Threshold), len(latencies))-1])
-	if l.waiterCount >= busyTargetCount {
+	if l.isBusy() {
 		expected *= busyHedgeFactor
 	}
 	return 2*expected + hedgeMargin

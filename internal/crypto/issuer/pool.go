@@ -78,19 +78,6 @@ func (l *coordinatorLane) refillPools(now time.Duration) {
 	}
 }
 
-// BuildReserve collects a few more commitments toward what signatureCount signatures would use,
-// unless the Issuer is busy. Nonces are a quarter of the cost of a signature, and a reserve takes
-// them out of the next storm. Call it periodically.
-func (i *Issuer) BuildReserve(signatureCount int) {
-	l := i.coordinator.lanes[bulkLane]
-	for _, member := range l.members {
-		reserve := min(signatureCount*int(l.sharing.group.Threshold)/len(l.members), l.maxReserve)
-		if l.waiterCount < busyTargetCount && member.pool.requestedCount == 0 && member.pool.count+MaxCommitmentCount <= reserve {
-			l.requestCommitments(i.config.Scheduler.Now(), member, MaxCommitmentCount, false)
-		}
-	}
-}
-
 // requestCommitments asks member for count more. If timed, the response measures the round trip.
 func (l *coordinatorLane) requestCommitments(now time.Duration, member *peerLane, count int, timed bool) {
 	if member.pool.requestedCount == 0 {

@@ -162,7 +162,7 @@ func (s *signer) advanceLane(lane *signerLane) {
 }
 
 func (s *signer) startJobs(lane *signerLane) {
-	for !lane.closed && len(lane.runnable) > 0 && lane.signingJobs < lane.maxJobs && s.spendQuota(lane, len(lane.runnable[0].request.Targets)) {
+	for !lane.closed && len(lane.runnable) > 0 && lane.signingJobs < lane.maxJobs && s.spendQuota(lane, len(lane.runnable[0].request.Targets), lane.shareCost) {
 		job := lane.runnable[0]
 		lane.runnable = slices.Delete(lane.runnable, 0, 1)
 		lane.queuedTargets -= len(job.request.Targets)
@@ -170,7 +170,7 @@ func (s *signer) startJobs(lane *signerLane) {
 	}
 	for !lane.closed && lane.owedNonces > 0 && lane.nonceJobs < lane.maxJobs {
 		count := min(lane.owedNonces, MaxCommitmentCount)
-		if !s.spendQuota(lane, count) {
+		if !s.spendQuota(lane, count, lane.nonceCost) {
 			return
 		}
 		lane.owedNonces -= count
@@ -179,11 +179,11 @@ func (s *signer) startJobs(lane *signerLane) {
 }
 
 // spendQuota reports whether the lane may process itemCount items now. If not, it arranges a retry.
-func (s *signer) spendQuota(lane *signerLane, itemCount int) bool {
+func (s *signer) spendQuota(lane *signerLane, itemCount int, itemCost time.Duration) bool {
 	now := s.config.Scheduler.Now()
-	delay := lane.quotaSpentUntil - now - time.Second
-	if delay <= 0 {
-		lane.quotaSpentUntil = max(lane.quotaSpentUntil, now) + time.Duration(itemCount)*lane.itemInterval
+	delay := lane.quotaSpentUntil - now - quotaBurst
+	if delay <= 0 || itemCost < 0 || lane.coordinator == s.config.Self {
+		lane.quotaSpentUntil = max(lane.quotaSpentUntil, now) + time.Duration(itemCount)*itemCost
 		return true
 	}
 	if !lane.throttled {
