@@ -153,6 +153,9 @@ func (v *View) RevocationList() *LoggedRevocationList { return v.cluster.Revocat
 // RevocationListTBS returns the TBSCertList of RevocationList, or nil without one.
 func (v *View) RevocationListTBS() []byte { return v.revocationListTBS }
 
+// CountHosts returns the number of host records.
+func (v *View) CountHosts() int { return v.records.Subtree(kindHost.prefix()).Len() }
+
 // CountEndpoints returns the number of endpoints of instances and replicas.
 func (v *View) CountEndpoints() int {
 	count := v.names.Len()

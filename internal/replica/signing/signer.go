@@ -21,8 +21,10 @@ import (
 const (
 	// Timeout bounds one threshold signature, the wait behind others included.
 	Timeout = 30 * time.Second
-	// minReserveFleetSize is the number of endpoints below which a storm is too short to prepare for.
+	// minReserveFleetSize is the number of instances below which a storm is too short to prepare for.
 	minReserveFleetSize = 20_000
+	// instancesPerHost is that of a dense host. It predicts the first storm of a fleet that has only enrolled.
+	instancesPerHost = 160
 )
 
 var (
@@ -214,11 +216,17 @@ func (s *Signer) Receive(from schema.MemberID, payload []byte) error {
 	return s.issuer.Receive(from, payload)
 }
 
-// BuildReserve prepares, while the replica is idle, for its share of a renewal of the whole fleet.
+// BuildReserve prepares, while the replica is idle, for its share of a storm of the whole fleet.
 func (s *Signer) BuildReserve() {
-	if view := s.Committer.GetView(); s.issuer != nil && !s.IsBusy() && view.Names().Len() >= minReserveFleetSize {
-		s.issuer.BuildReserve(view.Names().Len() / len(view.Membership().Members))
+	if s.issuer == nil {
+		return
 	}
+	view := s.Committer.GetView()
+	fleetSize := max(view.Names().Len(), view.CountHosts()*instancesPerHost)
+	if fleetSize < minReserveFleetSize || s.IsBusy() {
+		fleetSize = 0
+	}
+	s.issuer.BuildReserve(fleetSize)
 }
 
 // ObserveAppend resumes the signatures that wait for the log to grow.
