@@ -83,18 +83,12 @@ func (p *RelayProof) DeriveNonce(nonce schema.Hash) (schema.Hash, error) {
 // committed before nonce was created. A quorum of the members in force after head must attest a
 // size of at most head's: any larger head would share an honest cosigner with them.
 func (c *Chain) VerifyFreshness(head *schema.Head, nonce schema.Hash, proof *FreshnessProof) error {
-	membership, err := c.MembershipAfter(head)
+	membership, err := c.findAttesters(head)
 	if err != nil {
 		return err
 	}
-	if membership.Epoch != c.Epoch() {
-		return fmt.Errorf("head of size %d precedes the end of epoch %d", head.Size, membership.Epoch)
-	}
 	if err := checkInclusion(proof.Nonces, proof.NonceIndex, nonce[:], proof.NonceProof); err != nil {
 		return fmt.Errorf("nonce: %w", err)
-	}
-	if len(proof.Attestations) < membership.Quorum() {
-		return fmt.Errorf("%d attestations, expected at least %d", len(proof.Attestations), membership.Quorum())
 	}
 	// The resolvers of one round get the same attestations, and several may share this Chain.
 	input, err := wire.Encode(&FreshnessProof{Nonces: proof.Nonces, Attestations: proof.Attestations})
@@ -103,21 +97,34 @@ func (c *Chain) VerifyFreshness(head *schema.Head, nonce schema.Hash, proof *Fre
 	}
 	input = append(binary.BigEndian.AppendUint64(input, uint64(head.Size)), c.epochs[membership.Epoch].digest[:]...)
 	return c.signatures.check(sha256.Sum256(schema.SignedMessage("attestation", c.genesisHash, input)), func() error {
-		return c.verifyAttestations(head, membership, proof)
+		return CheckAttestations(c.genesisHash, membership, proof.Nonces.Root, head.Size, proof.Attestations)
 	})
 }
 
-func (c *Chain) verifyAttestations(head *schema.Head, membership *schema.Membership, proof *FreshnessProof) error {
+// findAttesters returns the membership in force after head, which must be the latest.
+func (c *Chain) findAttesters(head *schema.Head) (*schema.Membership, error) {
+	membership, err := c.MembershipAfter(head)
+	if err == nil && membership.Epoch != c.Epoch() {
+		return nil, fmt.Errorf("head of size %d precedes the end of epoch %d", head.Size, membership.Epoch)
+	}
+	return membership, err
+}
+
+// CheckAttestations checks that a quorum of membership attests at most size for the nonces under nonceRoot.
+func CheckAttestations(genesis schema.Hash, membership *schema.Membership, nonceRoot tlog.Hash, size int64, attestations []Attestation) error {
+	if len(attestations) < membership.Quorum() {
+		return fmt.Errorf("%d attestations, expected at least %d", len(attestations), membership.Quorum())
+	}
 	var previous schema.MemberID
-	for _, attestation := range proof.Attestations {
+	for _, attestation := range attestations {
 		switch member := membership.ByID(attestation.Member); {
 		case attestation.Member <= previous:
 			return fmt.Errorf("attester with ID %d follows ID %d, expected ascending IDs", attestation.Member, previous)
 		case member == nil:
 			return fmt.Errorf("attester with ID %d is not a member of epoch %d", attestation.Member, membership.Epoch)
-		case attestation.Size > head.Size:
-			return fmt.Errorf("%s attests size %d, expected at most the head's %d", member.Name, attestation.Size, head.Size)
-		case !attestation.IsSignedBy(member.SigningKey, c.genesisHash, proof.Nonces.Root):
+		case attestation.Size > size:
+			return fmt.Errorf("%s attests size %d, expected at most the head's %d", member.Name, attestation.Size, size)
+		case !attestation.IsSignedBy(member.SigningKey, genesis, nonceRoot):
 			return fmt.Errorf("attestation of %s is invalid under its key of epoch %d", member.Name, membership.Epoch)
 		}
 		previous = attestation.Member

@@ -134,7 +134,8 @@ func (r *Resolver) countMaxAdditions(base *view) int {
 // replica that will probably send a self-contained proof, and leaves out the names that are not in use.
 func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 	base := t.base
-	t.request = SyncRequest{Nonce: t.nonce, IsRelayTier: t.isForRelay, HeldID: base.selectionID, SyncOptions: SyncOptions{IsCompact: true}}
+	t.request = SyncRequest{Nonce: t.nonce, IsRelayTier: t.isForRelay, HeldID: base.selectionID}
+	t.request.SyncOptions = SyncOptions{IsCompact: true, AcceptsDigest: !t.mirror, LacksPaths: base.lacksPaths}
 	if base.head != nil {
 		t.request.Size, t.request.LogRoot, t.request.NameRoot = base.head.Size, base.head.Root, base.head.Seal.NameRoot
 	} else if t.mirror {
@@ -150,7 +151,7 @@ func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 	if len(t.request.Add)+len(t.request.Remove) > 0 {
 		t.selectionID = r.random.Uint64()
 	}
-	t.request.NextID, t.selection = t.selectionID, base.partial.Selection().Update(t.request.Add, t.request.Remove)
+	t.request.NextID, t.selection = t.selectionID, base.selection.Update(t.request.Add, t.request.Remove)
 	return &t
 }
 
@@ -200,7 +201,7 @@ func (r *Resolver) encodeRequest(e *exchange, isFirstAttempt, withSelection bool
 	request := t.request
 	request.IsRelayTier = request.IsRelayTier || r.canYieldToRelays(e)
 	if withSelection {
-		held := e.base.partial.Selection()
+		held := e.base.selection
 		request.Held = &HeldSelection{held.Sample(), held.Selectors()}
 	}
 	return t, wire.Marshal(&request)

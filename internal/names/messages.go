@@ -6,6 +6,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names/changes"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
@@ -18,8 +19,8 @@ const (
 	MaxSelectors = 4096
 	// MaxChanges bounds the selectors that one sync adds, and those that it removes.
 	MaxChanges = 256
-	// MaxDeltaLength leaves room in a reply for the head and the proofs.
-	MaxDeltaLength = protocol.MaxReplyLength - 64<<10
+	// MaxDeltaLength leaves room in a reply for the head, the proofs and the signed changes.
+	MaxDeltaLength = protocol.MaxReplyLength - 64<<10 - changes.MaxLength
 )
 
 // A SyncRequest is the payload of a protocol.Sync. It describes what the resolver holds and what
@@ -49,10 +50,15 @@ type SyncRequest struct {
 type SyncOptions struct {
 	// IsCompact asks for a header that needs ExpandHeader, and for a delta in nametrie.CompactFormat.
 	IsCompact bool
+	// AcceptsDigest allows a reply with SignedChanges. LacksPaths is set after one, until a self-contained delta:
+	// the resolver then holds its endpoints without the trie nodes on which any other delta builds.
+	AcceptsDigest, LacksPaths bool
 }
 
 func codeSyncOptions(c *wire.Codec, o *SyncOptions) {
 	c.Bool(&o.IsCompact)
+	c.Bool(&o.AcceptsDigest)
+	c.Bool(&o.LacksPaths)
 }
 
 // Wire implements the canonical encoding.
@@ -93,11 +99,35 @@ type SyncReply struct {
 	Freshness *verify.FreshnessProof
 	// Relayed is present if Freshness is for the root of a relay's nonce tree.
 	Relayed *verify.RelayProof
-	// Delta is the input of trie.CheckDelta for the head's name root.
+	// Delta is the input of trie.CheckDelta for the head's name root. It covers only the added selectors
+	// if there are SignedChanges, or if the resolver lacks paths and its name root stays.
 	Delta []byte
 	// RefreshInterval asks for the time from this nonce to the next, to shed load and to
 	// meet a cohort. It is one replica's word, and the resolver bounds it.
 	RefreshInterval time.Duration
+	ReplyOptions
+}
+
+// ReplyOptions extend the reply to a request that has SyncOptions.
+type ReplyOptions struct {
+	// Signed replaces Freshness, and the part of Delta for the selectors that the resolver keeps.
+	Signed *SignedChanges
+}
+
+func codeReplyOptions(c *wire.Codec, o *ReplyOptions) {
+	wire.Optional(c, &o.Signed)
+}
+
+// SignedChanges is the input of changes.Decode, and the proof that a quorum has signed its digest.
+type SignedChanges struct {
+	Changes []byte
+	Proof   verify.DigestProof
+}
+
+// Wire implements the canonical encoding.
+func (s *SignedChanges) Wire(c *wire.Codec) {
+	c.Bytes(&s.Changes, changes.MaxLength)
+	s.Proof.Wire(c)
 }
 
 // Wire implements the canonical encoding.
@@ -109,6 +139,7 @@ func (r *SyncReply) Wire(c *wire.Codec) {
 	wire.Optional(c, &r.Relayed)
 	c.Bytes(&r.Delta, MaxDeltaLength)
 	schema.WireDuration(c, &r.RefreshInterval)
+	wire.Extension(c, &r.ReplyOptions, codeReplyOptions)
 }
 
 // GetRefreshInterval returns RefreshInterval up to its maximum, or the default in place of one that is too short.
@@ -117,17 +148,4 @@ func (r *SyncReply) GetRefreshInterval() time.Duration {
 		return RefreshInterval
 	}
 	return min(r.RefreshInterval, maxRefreshInterval)
-}
-
-// A PeerMessage passes between replicas. Without an Attestation it asks for one.
-type PeerMessage struct {
-	NonceRoot   tlog.Hash
-	Attestation *verify.Attestation
-}
-
-// Wire implements the canonical encoding.
-func (m *PeerMessage) Wire(c *wire.Codec) {
-	c.Version(schema.FormatVersion)
-	c.Fixed(m.NonceRoot[:])
-	wire.Optional(c, &m.Attestation)
 }

@@ -47,9 +47,9 @@ func listProofRanges(oldSize, newSize int64) (ranges []leafRange) {
 	return append(ranges, node)
 }
 
-// addProof takes a verified proof, and drops the hashes that no proof has held for versionRetention.
+// addProof takes a verified proof, and drops the hashes that no proof has held for retention.
 func (c proofCache) addProof(older schema.Tree, newSize int64, proof schema.Proof, now time.Duration) {
-	maps.DeleteFunc(c, func(_ leafRange, cached cachedHash) bool { return now-cached.addedAt > versionRetention })
+	maps.DeleteFunc(c, func(_ leafRange, cached cachedHash) bool { return now-cached.addedAt > retention })
 	ranges := listProofRanges(older.Size, newSize)
 	node, hash := ranges[len(ranges)-1], older.Root
 	if node.start > 0 {

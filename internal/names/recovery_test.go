@@ -18,10 +18,6 @@ func TestResolverDoesNotAdoptAHeadThatARecoveryHasDropped(t *testing.T) {
 			dropped := f.Log.Fork()
 			f.Replicas[0].Lagging = true
 			f.Replicas[0].Server.SetHead(dropped.Commit(), f.Trie)
-			if hasHead {
-				proof := dropped.ProveConsistency(f.Log.Head.Size, dropped.Head.Size)
-				f.Replicas[0].AlterReply = func(reply *names.SyncReply) { reply.Consistency = proof }
-			}
 			f.Commit(makeRemoval("web", "i0"))
 			f.Log.RotateKey(2)
 			f.PublishHead()

@@ -99,7 +99,7 @@ func (r *Relay) scheduleRound() {
 // unpredictable and the mirror's own deadline valid.
 func (r *Relay) startRound(ownNonce schema.Hash) schema.Hash {
 	r.server.stats.Rounds++
-	r.open, r.waiting = newRound(r.waiting, ownNonce[:]), nil
+	r.open, r.waiting = newRound(r.waiting, ownNonce), nil
 	r.nextStartAt = r.server.config.Scheduler.Now() + relayRoundInterval
 	return schema.Hash(r.open.nonces.getRoot())
 }
@@ -114,7 +114,6 @@ func (r *Relay) completeRound(verified *update) {
 		r.proofs.addProof(previous.Tree, size, verified.consistency, r.server.config.Scheduler.Now())
 	}
 	r.server.SetHead(verified.view.head, nameTrie)
-	r.server.retainVersion()
 	nonces := r.open.nonces
 	for index, pending := range r.open.syncs {
 		pending.freshness = verified.freshness

@@ -44,25 +44,39 @@ type roundState struct {
 	cohorts    map[time.Duration][]*pendingSync
 	open       []*round
 	peerLimits map[schema.MemberID]*rateLimit
+	// digests holds the open digest rounds by nonce root. After one has failed, only resolvers that lack paths
+	// wait for another, until one succeeds or until digestsStalledUntil.
+	digests             map[tlog.Hash]*digestRound
+	digestsStalledUntil time.Duration
+	// lastSelectionID starts from the wall clock, so that a restarted replica reuses none that its peers hold.
+	lastSelectionID uint64
 }
 
 // A round has the members attest to one tree of nonces.
 type round struct {
 	// syncs[i] has the nonce at index i.
 	syncs     []*pendingSync
-	nonces    nonceTree
+	leaves    []schema.Hash
+	nonces    merkleTree
 	responses map[schema.MemberID]*response
+	// attestations is set once there is a quorum.
+	attestations []verify.Attestation
 }
 
 // newRound returns the round whose tree holds the nonces of syncs and then lastLeaf.
-func newRound(syncs []*pendingSync, lastLeaf []byte) *round {
+func newRound(syncs []*pendingSync, lastLeaf schema.Hash) *round {
 	// Syncs from one head are then adjacent in a worker's batch.
 	slices.SortStableFunc(syncs, func(a, b *pendingSync) int { return cmp.Compare(b.oldSize, a.oldSize) })
-	leaves := make([]tlog.Hash, 0, len(syncs)+1)
+	leaves := make([]schema.Hash, 0, len(syncs)+1)
 	for _, pending := range syncs {
-		leaves = append(leaves, tlog.RecordHash(pending.nonce[:]))
+		leaves = append(leaves, *pending.nonce)
 	}
-	return &round{syncs: syncs, nonces: buildNonceTree(append(leaves, tlog.RecordHash(lastLeaf))), responses: map[schema.MemberID]*response{}}
+	leaves = append(leaves, lastLeaf)
+	return &round{syncs: syncs, leaves: leaves, nonces: buildMerkleTree(leaves), responses: map[schema.MemberID]*response{}}
+}
+
+func (r *round) proveFreshness(index int) *verify.FreshnessProof {
+	return &verify.FreshnessProof{Nonces: r.nonces.getTree(), NonceIndex: int64(index), NonceProof: r.nonces.proveLeaf(index), Attestations: r.attestations}
 }
 
 // A response is a member's first attestation in a round. Its signature is checked only when it
@@ -80,10 +94,20 @@ func (s *Server) Receive(from schema.MemberID, payload []byte) error {
 	if err := wire.Unmarshal(payload, &message); err != nil {
 		return err
 	}
-	if message.Attestation == nil {
+	switch {
+	case message.Attestation != nil:
+		return s.receiveAttestation(from, &message)
+	case message.DigestRequest != nil:
+		return s.receiveDigestRequest(from, &message)
+	case message.DigestResponse != nil:
+		s.receiveDigestResponse(from, &message)
+	default:
 		s.answerPeer(from, message.NonceRoot)
-		return nil
 	}
+	return nil
+}
+
+func (s *Server) receiveAttestation(from schema.MemberID, message *PeerMessage) error {
 	if message.Attestation.Member != from {
 		return fmt.Errorf("attestation names member %d, expected its sender %d", message.Attestation.Member, from)
 	}
@@ -108,7 +132,7 @@ func (s *Server) answerPeer(peer schema.MemberID, nonceRoot tlog.Hash) {
 	}
 	limit.addCost(now, attestationCost)
 	if own := s.signAttestation(nonceRoot); own != nil {
-		s.config.Send(peer, wire.Marshal(&PeerMessage{nonceRoot, &own.Attestation}))
+		s.config.Send(peer, wire.Marshal(&PeerMessage{NonceRoot: nonceRoot, Attestation: &own.Attestation}))
 	}
 }
 
@@ -163,8 +187,14 @@ func (s *Server) startRound() {
 	}
 	s.stats.Rounds++
 	s.rounds.nextStartAt = s.config.Scheduler.Now() + roundInterval
+	size := min(len(syncs), maxRoundSize-1)
+	for _, pending := range syncs[size:] {
+		s.awaitRound(pending)
+	}
 	// The round's number gives a retry of the same nonces another root.
-	started := newRound(syncs, binary.BigEndian.AppendUint64(nil, s.stats.Rounds))
+	var number schema.Hash
+	binary.BigEndian.PutUint64(number[:], s.stats.Rounds)
+	started := newRound(syncs[:size], number)
 	s.rounds.open = append(s.rounds.open, started)
 
 	request := wire.Marshal(&PeerMessage{NonceRoot: started.nonces.getRoot()})
@@ -211,17 +241,15 @@ func (s *Server) retryRound(stalled *round) {
 // completeRounds answers the syncs of every round in which a quorum attests at most the head's size.
 func (s *Server) completeRounds() {
 	for _, open := range slices.Clone(s.rounds.open) {
-		attestations := s.collectQuorum(open)
-		if attestations == nil {
+		open.attestations = s.collectQuorum(open)
+		if open.attestations == nil {
 			continue
 		}
 		s.rounds.open = slices.DeleteFunc(s.rounds.open, func(other *round) bool { return other == open })
-		nonces := open.nonces.getTree()
+		s.startDigestRound(open)
 		for index, pending := range open.syncs {
 			if !pending.settled {
-				pending.freshness = &verify.FreshnessProof{
-					Nonces: nonces, NonceIndex: int64(index), NonceProof: open.nonces.proveLeaf(index), Attestations: attestations,
-				}
+				pending.freshness = open.proveFreshness(index)
 				s.queueReply(pending)
 			}
 		}
@@ -261,40 +289,4 @@ func (s *Server) listCovered(open *round, membership *schema.Membership) (covere
 		}
 	}
 	return covered
-}
-
-// A nonceTree holds every level of an RFC 6962 tree, from the leaf hashes to the root.
-type nonceTree [][]tlog.Hash
-
-func buildNonceTree(level []tlog.Hash) nonceTree {
-	tree := nonceTree{level}
-	for len(level) > 1 {
-		parents := make([]tlog.Hash, 0, (len(level)+1)/2)
-		for pair := range slices.Chunk(level, 2) {
-			if len(pair) == 2 {
-				parents = append(parents, tlog.NodeHash(pair[0], pair[1]))
-			} else {
-				parents = append(parents, pair[0])
-			}
-		}
-		tree, level = append(tree, parents), parents
-	}
-	return tree
-}
-
-func (t nonceTree) getRoot() tlog.Hash { return t[len(t)-1][0] }
-
-func (t nonceTree) getTree() schema.Tree {
-	return schema.Tree{Size: int64(len(t[0])), Root: t.getRoot()}
-}
-
-func (t nonceTree) proveLeaf(index int) schema.Proof {
-	proof := make(schema.Proof, 0, len(t))
-	for _, level := range t {
-		if sibling := index ^ 1; sibling < len(level) {
-			proof = append(proof, level[sibling])
-		}
-		index /= 2
-	}
-	return proof
 }

@@ -3,7 +3,6 @@ package names
 import (
 	"crypto/ed25519"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -26,8 +25,6 @@ const (
 	maxWorkers    = 2
 	maxBatchSize  = 64
 	maxCohortSize = 1024
-	// versionRetention is how long a served version of the trie remains a base for deltas.
-	versionRetention = MaxStaleness + time.Second
 	// targetDeltaRate is the rate of delta bytes, per second, above which resolvers are asked to
 	// sync less often.
 	targetDeltaRate = 12_000_000
@@ -79,10 +76,8 @@ type Server struct {
 	scheduleSync func(*pendingSync)
 
 	head     *schema.Head
-	nameTrie trie.Trie
-	// versions holds the recently served versions of the trie by root. Sessions hold none, so an
-	// idle session retains no trie nodes.
-	versions map[schema.Hash]servedVersion
+	versions *versionStore
+	signer   *digestSigner
 
 	rounds       roundState
 	advanceLimit rateLimit
@@ -98,19 +93,16 @@ type Server struct {
 
 // A replyWorker holds the memory that one batch of replies after another uses.
 type replyWorker struct {
-	diff  trie.Diff
-	delta []byte
+	// diff is between the tries of versions.
+	diff     trie.Diff
+	versions [2]trie.Trie
+	delta    []byte
 }
 
 // A serverLoad is what a worker needs to choose the resolvers' intervals.
 type serverLoad struct {
 	sessionCount int
 	isCongested  bool
-}
-
-type servedVersion struct {
-	nameTrie trie.Trie
-	servedAt time.Duration
 }
 
 // A pendingSync is an accepted request that has no reply yet.
@@ -123,7 +115,11 @@ type pendingSync struct {
 	oldSize  int64
 	oldRoot  tlog.Hash
 	// base has an empty trie if the resolver's version is no longer retained.
-	base trie.Version
+	base     trie.Version
+	baseRoot schema.Hash
+	// kept is the base's selection without the removed selectors, and added those that the sync adds.
+	kept  trie.Selection
+	added []trie.Selector
 	// isRefresh is set if the sync has a nonce and a base, and neither a lookup of a new name nor a
 	// relay's round waits for it.
 	isRefresh bool
@@ -139,6 +135,7 @@ type pendingSync struct {
 	head      *schema.Head // nil if the resolver stays at its own
 	next      trie.Version
 	freshness *verify.FreshnessProof
+	signed    *SignedChanges
 	// Only a Relay sets relayed and consistency.
 	relayed     *verify.RelayProof
 	consistency schema.Proof
@@ -150,13 +147,14 @@ type pendingSync struct {
 
 // NewServer returns a Server that refuses syncs until the first SetHead. It attests at once.
 func NewServer(config ServerConfig) *Server {
-	s := &Server{config: config, versions: map[schema.Hash]servedVersion{}}
+	s := &Server{config: config, versions: newVersionStore(config.Scheduler)}
+	s.signer = newDigestSigner(&s.config, s.versions)
 	s.scheduleSync = s.scheduleAtReplica
 	for range maxWorkers {
 		s.idleWorkers = append(s.idleWorkers, new(replyWorker))
 	}
 	s.rounds.peerLimits, s.rounds.cohorts = map[schema.MemberID]*rateLimit{}, map[time.Duration][]*pendingSync{}
-	sched.Every(config.Scheduler, time.Second, s.expireVersions)
+	s.rounds.digests, s.rounds.lastSelectionID = map[tlog.Hash]*digestRound{}, uint64(config.Scheduler.WallTime().UnixNano())
 	return s
 }
 
@@ -166,24 +164,16 @@ func (s *Server) SetHead(head *schema.Head, nameTrie trie.Trie) {
 	if s.head != nil && head.Size < s.head.Size {
 		return
 	}
-	s.head, s.nameTrie = head, nameTrie
+	s.head = head
+	s.versions.setCurrent(nameTrie)
 	s.completeRounds()
 }
 
+// AddVersion takes the name trie of each executed batch, since another replica may serve a head that this one skips.
+func (s *Server) AddVersion(nameTrie trie.Trie) { s.versions.addVersion(nameTrie) }
+
 // Stats returns the counters.
 func (s *Server) Stats() ServerStats { return s.stats }
-
-func (s *Server) findVersion(root schema.Hash) trie.Trie {
-	if root == s.nameTrie.Root() {
-		return s.nameTrie
-	}
-	return s.versions[root].nameTrie
-}
-
-func (s *Server) expireVersions() {
-	now := s.config.Scheduler.Now()
-	maps.DeleteFunc(s.versions, func(_ schema.Hash, version servedVersion) bool { return now-version.servedAt > versionRetention })
-}
 
 func (s *Server) scheduleAtReplica(pending *pendingSync) {
 	switch refusal := s.reserveForRelays(pending); {
@@ -206,17 +196,21 @@ func (s *Server) settleAtHead(pending *pendingSync) bool {
 		s.refuseSync(pending, schema.Refuse(schema.Unavailable, "replica's head has size %d, expected at least the resolver's %d", s.head.Size, pending.oldSize))
 		return false
 	}
-	pending.settled, pending.head, pending.next.Trie = true, s.head, s.nameTrie
+	pending.settled, pending.head, pending.next.Trie = true, s.head, s.versions.current
 	return true
 }
 
 // queueReply queues a reply under the newest head. The caller then calls startWorkers.
 func (s *Server) queueReply(pending *pendingSync) {
-	switch {
-	case !s.settleAtHead(pending):
-	case pending.isFromRelay:
+	if s.settleAtHead(pending) {
+		s.queueSettled(pending)
+	}
+}
+
+func (s *Server) queueSettled(pending *pendingSync) {
+	if pending.isFromRelay {
 		s.readyForRelays = append(s.readyForRelays, pending)
-	default:
+	} else {
 		s.ready = append(s.ready, pending)
 	}
 }
@@ -231,7 +225,7 @@ func (s *Server) queueReplyAtBase(pending *pendingSync) {
 // which the resolver's deadline covers. The delta then holds only the added names.
 func (s *Server) queueMiss(pending *pendingSync) {
 	now := s.config.Scheduler.Now()
-	if pending.base.Trie.Len() > 0 && (pending.session.hasLargeDeltas || s.advanceLimit.getDebt(now) > advanceBurst) {
+	if pending.base.Trie.Len() > 0 && (pending.LacksPaths || pending.session.hasLargeDeltas || s.advanceLimit.getDebt(now) > advanceBurst) {
 		s.queueReplyAtBase(pending)
 		return
 	}
@@ -244,15 +238,7 @@ func (s *Server) refuseSync(pending *pendingSync, refusal *schema.Refusal) {
 	s.finishSync(pending)
 }
 
-// retainVersion keeps the newest version as a base for deltas.
-func (s *Server) retainVersion() {
-	s.versions[s.nameTrie.Root()] = servedVersion{s.nameTrie, s.config.Scheduler.Now()}
-}
-
 func (s *Server) startWorkers() {
-	if len(s.ready)+len(s.readyForRelays) > 0 {
-		s.retainVersion()
-	}
 	for len(s.ready)+len(s.readyForRelays) > 0 && len(s.idleWorkers) > 0 {
 		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.isSheddingLoad()}
 		s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
@@ -298,14 +284,11 @@ func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, load se
 	workcount.Add(workcount.SyncReply, len(batch))
 	headers := map[headerKey]SyncReply{}
 	defer worker.release()
-	for index, pending := range batch {
-		if index == 0 || !pending.hasVersionsOf(batch[index-1]) {
-			worker.diff.Reset(pending.base.Trie, pending.next.Trie)
-		}
+	for _, pending := range batch {
 		reply, err := s.buildHeader(headers, pending, membership)
-		reply.Freshness, reply.Relayed = pending.freshness, pending.relayed
+		reply.Freshness, reply.Relayed, reply.Signed = pending.freshness, pending.relayed, pending.signed
 		if err == nil {
-			worker.delta, err = worker.diff.AppendDelta(worker.delta[:0], pending.getFormat(), pending.base.Selection, pending.next.Selection, MaxDeltaLength)
+			err = worker.buildDelta(pending)
 		}
 		switch {
 		case errors.Is(err, trie.ErrDeltaTooLarge):
@@ -316,8 +299,12 @@ func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, load se
 			const headAndProofLength = 3 << 10
 			interval := RefreshInterval
 			if pending.base.Trie.Len() > 0 {
-				interval = computeRefreshInterval(len(worker.delta), load.sessionCount)
-				pending.isExpensive = len(worker.delta) > minLargeDeltaLength || interval > RefreshInterval
+				length := len(worker.delta)
+				if reply.Signed != nil {
+					length = len(reply.Signed.Changes)
+				}
+				interval = computeRefreshInterval(length, load.sessionCount)
+				pending.isExpensive = length > minLargeDeltaLength || interval > RefreshInterval
 			}
 			reply.RefreshInterval = min(interval+pending.phaseShift, maxRefreshInterval)
 			if load.isCongested {
@@ -364,9 +351,31 @@ func (o SyncOptions) getFormat() trie.Format {
 	return trie.Format{}
 }
 
+// buildDelta sets w.delta to the Delta of a settled sync's reply.
+func (w *replyWorker) buildDelta(pending *pendingSync) (err error) {
+	base, next := pending.base, pending.next
+	w.delta = w.delta[:0]
+	switch isOnlyAdded := pending.signed != nil || pending.LacksPaths && pending.baseRoot == next.Trie.Root(); {
+	case isOnlyAdded && len(pending.added) == 0:
+		return nil
+	case isOnlyAdded:
+		base, next.Selection = trie.Version{}, trie.NewSelection(next.Selection.Sample()).Update(pending.added, nil)
+	case pending.LacksPaths:
+		base = trie.Version{}
+	}
+	if versions := [2]trie.Trie{base.Trie, next.Trie}; versions != w.versions {
+		w.versions = versions
+		w.diff.Reset(base.Trie, next.Trie)
+	}
+	w.delta, err = w.diff.AppendDelta(w.delta, pending.getFormat(), base.Selection, next.Selection, MaxDeltaLength)
+	return err
+}
+
 // release drops the references to tries, and a buffer that only a mirror needs.
 func (w *replyWorker) release() {
-	if w.diff.Reset(trie.Trie{}, trie.Trie{}); cap(w.delta) > 1<<20 {
+	w.versions = [2]trie.Trie{}
+	w.diff.Reset(trie.Trie{}, trie.Trie{})
+	if cap(w.delta) > 1<<20 {
 		w.delta = nil
 	}
 }
@@ -385,5 +394,5 @@ func (s *Server) finishSync(pending *pendingSync) {
 	}
 	pending.session.finishSync(pending)
 	// A round may refer to the sync until it expires.
-	pending.base, pending.next, pending.payload = trie.Version{}, trie.Version{}, nil
+	pending.base, pending.next, pending.signed, pending.payload = trie.Version{}, trie.Version{}, nil, nil
 }

@@ -22,8 +22,11 @@ type syncResult struct {
 }
 
 func (f *fixture) startSync(session *names.Session, nonce *schema.Hash) *syncResult {
+	return f.sendSync(session, &names.SyncRequest{Nonce: nonce, Held: new(names.HeldSelection)})
+}
+
+func (f *fixture) sendSync(session *names.Session, request *names.SyncRequest) *syncResult {
 	result := new(syncResult)
-	request := &names.SyncRequest{Nonce: nonce, Held: new(names.HeldSelection)}
 	session.HandleSync(wire.Marshal(request), func(payload []byte, refusal *schema.Refusal) {
 		if result.done {
 			f.Error("sync got two replies")
@@ -113,6 +116,10 @@ func FuzzServerInput(f *testing.F) {
 	selectors := []trie.Selector{{Prefix: nametrie.ServicePrefix("web"), Sampled: true}, {}}
 	f.Add(wire.Marshal(&names.SyncRequest{Nonce: new(schema.Hash), Size: 1, Held: &names.HeldSelection{Selectors: selectors}, Add: selectors}))
 	f.Add(wire.Marshal(&names.PeerMessage{Attestation: &verify.Attestation{Member: 2}}))
+	f.Add(wire.Marshal(&names.PeerMessage{DigestRequest: &names.DigestRequest{
+		Nonces: make([]schema.Hash, 1), Bases: make([]schema.Hash, 1),
+		Definitions: []names.Definition{{ID: 1, Sample: trie.Sample{ByRank: true}, Add: selectors[:1]}}, Queries: []names.DigestQuery{{SelectionID: 1}},
+	}}))
 	cluster := newFixture(nil, names.ResolverConfig{})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		server, replyCount := cluster.Replicas[0].Server, 0
@@ -140,5 +147,6 @@ func FuzzSyncReply(f *testing.F) {
 			}
 		}
 		cluster.requireCurrent("web")
+		cluster.requireChanges(1)
 	})
 }

@@ -47,6 +47,10 @@ type Session struct {
 	hasLargeDeltas bool
 	// informedUntil is the time until which the resolver remembers that this server sheds load.
 	informedUntil time.Duration
+	// shared is the selection of the last digest. A session is in one digest round at a time.
+	shared          *sharedSelection
+	isInDigestRound bool
+	digestLimit     rateLimit
 }
 
 type storedSelection struct {
@@ -109,7 +113,8 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 		return nil, refusal
 	}
 	s.limit.addCost(now, selectorCost*time.Duration(len(held.Selectors())))
-	next := held.Update(request.Add, request.Remove)
+	kept := held.Update(nil, request.Remove)
+	next := kept.Update(request.Add, nil)
 	if count := len(next.Selectors()); count > MaxSelectors {
 		return nil, schema.Refuse(schema.Malformed, "selection has %d selectors, expected at most %d", count, MaxSelectors)
 	}
@@ -118,7 +123,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	} else {
 		s.storeSelections(storedSelection{request.NextID, next}, storedSelection{request.HeldID, held})
 	}
-	base := server.findVersion(request.NameRoot)
+	base, _ := server.versions.findVersion(request.NameRoot, retention)
 	isMirror := len(next.Selectors()) > 0 && next.Selectors()[0] == trie.Selector{}
 	return &pendingSync{
 		SyncOptions:  request.SyncOptions,
@@ -132,6 +137,9 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 		oldSize:      request.Size,
 		oldRoot:      request.LogRoot,
 		base:         trie.Version{Trie: base, Selection: held},
+		baseRoot:     request.NameRoot,
+		kept:         kept,
+		added:        request.Add,
 		next:         trie.Version{Selection: next},
 	}, nil
 }

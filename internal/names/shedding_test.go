@@ -27,9 +27,9 @@ func TestRefreshesShareRoundsAndWaitBriefly(t *testing.T) {
 		head := f.resolver.Status().Head
 		f.Commit(namestest.MakeEndpoints("web", 4)...)
 		f.clock.RunUntil(time.Second, func() bool { return f.resolver.Status().Head != head })
-		// The reply follows 4 one-way delays and the wait for the cohort.
-		if age := names.MaxStaleness - 100*time.Millisecond - f.resolver.Status().TTL; age > 6*oneWayDelay {
-			t.Fatalf("a refresh took %v, expected at most %v", age, 6*oneWayDelay)
+		// The reply follows 6 one-way delays and the wait for the cohort.
+		if age := names.MaxStaleness - 100*time.Millisecond - f.resolver.Status().TTL; age > 8*oneWayDelay {
+			t.Fatalf("a refresh took %v, expected at most %v", age, 8*oneWayDelay)
 		}
 	}
 	if after := f.Replicas[0].Server.Stats(); after.Rounds-before.Rounds > 81 || after.Syncs-before.Syncs < 50*9 {

@@ -76,12 +76,12 @@ var mutants = []mutant{
 	},
 	{
 		"freshness from four attestations", "verify/freshness.go",
-		"len(proof.Attestations) < membership.Quorum()", "len(proof.Attestations) < membership.Quorum()-1",
+		"len(attestations) < membership.Quorum()", "len(attestations) < membership.Quorum()-1",
 		"verify", ".",
 	},
 	{
 		"freshness ignores the attested size", "verify/freshness.go",
-		"case attestation.Size > head.Size:", "case false:",
+		"case attestation.Size > size:", "case false:",
 		"verify", ".",
 	},
 	{
@@ -90,7 +90,7 @@ var mutants = []mutant{
 		"internal/testing/sim", "Attest",
 	},
 	{
-		"resolver answers for 8 s", "internal/names/view.go",
+		"resolver answers for 8 s", "internal/names/transition.go",
 		"t.startedAt+MaxStaleness-driftMargin", "t.startedAt+MaxStaleness*8/5-driftMargin",
 		"internal/names", ".",
 	},

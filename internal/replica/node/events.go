@@ -30,6 +30,9 @@ func (n *Node) handleExecuted(batch *ordering.Batch, executed *ledger.Batch) {
 func (n *Node) handleAppended(batches []*ledger.Batch) {
 	n.proposer.ObserveExecution(n.executor.GetSlot())
 	n.signer.RecordRevocationLists(batches)
+	for _, batch := range batches {
+		n.names.AddVersion(batch.View.Names())
+	}
 	n.committer.AddBatches(batches)
 	n.signer.ObserveAppend()
 }

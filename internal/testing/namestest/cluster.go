@@ -32,6 +32,8 @@ type Cluster struct {
 	Delay time.Duration
 	// DropPeerMessage, if set, decides the loss of each message between replicas.
 	DropPeerMessage func() bool
+	// PeerMessageLength counts the bytes of all messages between replicas.
+	PeerMessageLength int
 
 	// logMutex orders the servers' workers with appends to Log.
 	logMutex    sync.RWMutex
@@ -47,6 +49,8 @@ type Faults struct {
 	AlterReply   func(*names.SyncReply)
 	// ReplyDelay is added to the delay of the server's replies to syncs.
 	ReplyDelay time.Duration
+	// WithholdsDigests makes the server answer with Merkle proofs.
+	WithholdsDigests bool
 	// IsCongested is what the server's network reports.
 	IsCongested bool
 }
@@ -61,6 +65,8 @@ type Replica struct {
 	// Key is nil for a replica that cannot attest. CosignedSize is the size that it attests.
 	Key          ed25519.PrivateKey
 	CosignedSize int64
+	// AlterPeerMessage, if set, modifies what the replica sends to its peers.
+	AlterPeerMessage func(*names.PeerMessage)
 	// AheadHints counts the calls of OnPeerAhead.
 	AheadHints int
 
@@ -94,12 +100,13 @@ func NewCluster(scheduler sched.Scheduler, delay time.Duration) *Cluster {
 }
 
 func (c *Cluster) sendToPeer(from schema.MemberID, to *Replica, payload []byte) {
+	c.PeerMessageLength += len(payload)
 	if c.DropPeerMessage != nil && c.DropPeerMessage() {
 		return
 	}
 	c.Scheduler.After(c.Delay, func() {
 		if !to.Down {
-			if err := to.Server.Receive(from, payload); err != nil {
+			if err := to.Server.Receive(from, alterMessage(payload, c.Replicas[from-1].AlterPeerMessage)); err != nil {
 				panic(err)
 			}
 		}
@@ -232,6 +239,9 @@ func (c *Client) deliverSync(faults *Faults, payload []byte, reply func([]byte, 
 	scheduler.After(c.cluster.Delay, func() {
 		if faults.Down {
 			return
+		}
+		if faults.WithholdsDigests {
+			payload = alterMessage(payload, func(request *names.SyncRequest) { request.AcceptsDigest = false })
 		}
 		getSession().HandleSync(alterMessage(payload, faults.AlterRequest), func(payload []byte, refusal *schema.Refusal) {
 			scheduler.After(c.cluster.Delay+faults.ReplyDelay, func() {

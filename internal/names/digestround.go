@@ -1,0 +1,247 @@
+package names
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names/changes"
+	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// Merkle paths are most of a delta, because any change in the fleet alters hashes near the root. So once a
+// round is attested, every member computes its resolvers' changed endpoints and signs their digests, and the
+// replies need no paths. See journal/signed-digests.md.
+const (
+	// maxDefinedSelectors bounds the definitions of one round, and maxRepairedSelectors those that one member
+	// gets again in a round because it lacks them.
+	maxDefinedSelectors  = 1 << 16
+	maxRepairedSelectors = 1 << 13
+)
+
+// A digestRound collects the signatures of the results of an attested round.
+type digestRound struct {
+	*round
+	head     *schema.Head
+	nameTrie trie.Trie
+	epoch    uint64
+	deadline time.Duration
+	request  *DigestRequest
+	// entries[i] belongs to request.Queries[i].
+	entries []digestEntry
+	// own is the replica's own job, once that has signed.
+	own *digestJob
+	// signatures holds each member's first one, and isValid the results of the checks so far.
+	signatures map[schema.MemberID]schema.Signature
+	isValid    map[schema.MemberID]bool
+	isRepaired map[schema.MemberID]bool
+}
+
+type digestEntry struct {
+	pending    *pendingSync
+	nonceIndex int
+	selection  *sharedSelection
+	// definition has the ID 0 if the members have selection already.
+	definition Definition
+}
+
+// canUseDigest reports whether the members can be expected to sign the result of a sync. A session gets
+// about as many digests as a resolver needs, since each is work for every member.
+func (s *Server) canUseDigest(pending *pendingSync) bool {
+	now := s.config.Scheduler.Now()
+	_, isBaseShared := s.versions.findVersion(pending.baseRoot, sharedRetention)
+	return pending.AcceptsDigest && pending.oldSize > 0 && pending.oldSize <= s.head.Size && isBaseShared &&
+		!pending.session.isInDigestRound && pending.session.digestLimit.getDebt(now) < sessionBurst && changes.IsSupported(pending.kept) &&
+		(pending.LacksPaths || now >= s.rounds.digestsStalledUntil)
+}
+
+// planDigests returns the syncs of an attested round that get digests. Small definitions go first, so that
+// large ones cannot displace them.
+func (s *Server) planDigests(attested *round) (entries []digestEntry) {
+	now := s.config.Scheduler.Now()
+	for index, pending := range attested.syncs {
+		if pending.settled || !s.canUseDigest(pending) {
+			continue
+		}
+		entry, session := digestEntry{pending: pending, nonceIndex: index}, pending.session
+		if session.digestLimit.getDebt(now) < -sharedRetention {
+			session.shared = nil
+		}
+		session.digestLimit.addCost(now, RefreshInterval/4)
+		entry.selection, session.isInDigestRound = session.shared, true
+		if session.shared == nil || !session.shared.Equal(pending.kept) {
+			s.rounds.lastSelectionID++
+			entry.selection = &sharedSelection{pending.kept, s.rounds.lastSelectionID}
+			entry.definition = entry.selection.makeDefinition(session.shared)
+		}
+		entries = append(entries, entry)
+	}
+	slices.SortStableFunc(entries, func(a, b digestEntry) int {
+		return cmp.Compare(a.definition.countSelectors(), b.definition.countSelectors())
+	})
+	selectorCount := 0
+	for _, entry := range entries {
+		selectorCount += entry.definition.countSelectors()
+		entry.pending.session.isInDigestRound = selectorCount <= maxDefinedSelectors
+	}
+	return slices.DeleteFunc(entries, func(entry digestEntry) bool { return !entry.pending.session.isInDigestRound })
+}
+
+// startDigestRound settles the syncs of an attested round that get digests.
+func (s *Server) startDigestRound(attested *round) {
+	if _, key := s.config.Attest(); key == nil {
+		return
+	}
+	entries := s.planDigests(attested)
+	if len(entries) == 0 {
+		return
+	}
+	request := &DigestRequest{Size: s.head.Size, NameRoot: s.head.Seal.NameRoot, Attestations: attested.attestations, Nonces: attested.leaves}
+	for _, entry := range entries {
+		pending := entry.pending
+		pending.settled, pending.session.shared = true, entry.selection
+		if entry.definition.ID != 0 {
+			request.Definitions = append(request.Definitions, entry.definition)
+		}
+		if !slices.Contains(request.Bases, pending.baseRoot) {
+			request.Bases = append(request.Bases, pending.baseRoot)
+		}
+		request.Queries = append(request.Queries, DigestQuery{uint16(entry.nonceIndex), uint16(slices.Index(request.Bases, pending.baseRoot)), entry.selection.id})
+	}
+	started := &digestRound{
+		round: attested, head: s.head, nameTrie: s.versions.current, epoch: s.config.Membership().Epoch,
+		deadline: s.config.Scheduler.Now() + quorumTimeout, request: request, entries: entries,
+		signatures: map[schema.MemberID]schema.Signature{}, isValid: map[schema.MemberID]bool{}, isRepaired: map[schema.MemberID]bool{},
+	}
+	s.rounds.digests[attested.nonces.getRoot()] = started
+	s.requestSignatures(started)
+}
+
+// requestSignatures asks the members that have not signed, again and again until the round ends.
+func (s *Server) requestSignatures(r *digestRound) {
+	nonceRoot, membership := r.nonces.getRoot(), s.config.Membership()
+	switch {
+	case s.rounds.digests[nonceRoot] != r:
+	case membership.Epoch != r.epoch:
+		delete(s.rounds.digests, nonceRoot)
+		for _, entry := range r.entries {
+			entry.pending.settled, entry.pending.session.isInDigestRound = false, false
+			s.awaitRound(entry.pending)
+		}
+	case s.config.Scheduler.Now() >= r.deadline:
+		s.rounds.digestsStalledUntil = r.deadline + 2*retention
+		s.finishDigestRound(r, nil)
+	default:
+		payload := wire.Marshal(&PeerMessage{NonceRoot: nonceRoot, DigestRequest: r.request})
+		for _, member := range membership.Members {
+			if _, hasSigned := r.signatures[member.ID]; !hasSigned {
+				s.sendDigestRequest(r, member.ID, r.request, payload)
+			}
+		}
+		clear(r.isRepaired)
+		s.config.Scheduler.After(roundRetryInterval, func() { s.requestSignatures(r) })
+	}
+}
+
+func (s *Server) sendDigestRequest(r *digestRound, to schema.MemberID, request *DigestRequest, payload []byte) {
+	if to != s.config.Self() {
+		s.config.Send(to, payload)
+		return
+	}
+	s.signer.queueRequest(to, r.nonces.getRoot(), request, func(job *digestJob) {
+		if job.digests != nil && job.membership.Epoch == r.epoch {
+			r.own = job
+		}
+		if job.response != nil {
+			s.receiveDigestResponse(to, &PeerMessage{NonceRoot: job.nonceRoot, DigestResponse: job.response})
+		}
+	})
+}
+
+func (s *Server) receiveDigestRequest(from schema.MemberID, message *PeerMessage) error {
+	err := message.DigestRequest.validate()
+	if err == nil {
+		s.signer.queueRequest(from, message.NonceRoot, message.DigestRequest, func(job *digestJob) {
+			if job.response != nil {
+				s.config.Send(from, wire.Marshal(&PeerMessage{NonceRoot: job.nonceRoot, DigestResponse: job.response}))
+			}
+		})
+	}
+	return err
+}
+
+func (s *Server) receiveDigestResponse(from schema.MemberID, message *PeerMessage) {
+	r, response := s.rounds.digests[message.NonceRoot], message.DigestResponse
+	if r == nil {
+		return
+	}
+	switch _, hasSigned := r.signatures[from]; {
+	case hasSigned:
+	case len(response.MissingIDs) == 0:
+		r.signatures[from] = response.Signature
+		if signatures := r.collectQuorum(); signatures != nil {
+			s.rounds.digestsStalledUntil = 0
+			s.finishDigestRound(r, signatures)
+		}
+	case !r.isRepaired[from]:
+		r.isRepaired[from] = true
+		request := r.defineSelections(response.MissingIDs)
+		s.sendDigestRequest(r, from, request, wire.Marshal(&PeerMessage{NonceRoot: message.NonceRoot, DigestRequest: request}))
+	}
+}
+
+// defineSelections returns the round's request for a member that lacks missingIDs, which are in the order of the queries.
+func (r *digestRound) defineSelections(missingIDs []uint64) *DigestRequest {
+	request, selectorCount := *r.request, 0
+	request.Definitions = nil
+	for _, entry := range r.entries {
+		if len(missingIDs) > 0 && entry.selection.id == missingIDs[0] && selectorCount < maxRepairedSelectors {
+			request.Definitions, missingIDs = append(request.Definitions, entry.selection.makeDefinition(nil)), missingIDs[1:]
+			selectorCount += len(entry.selection.Selectors())
+		}
+	}
+	return &request
+}
+
+// collectQuorum returns a quorum of signatures of the replica's own digests, or nil.
+func (r *digestRound) collectQuorum() (signatures []schema.Cosignature) {
+	if r.own == nil || len(r.signatures) < r.own.membership.Quorum() {
+		return nil
+	}
+	for _, member := range r.own.membership.Members {
+		signature, hasSigned := r.signatures[member.ID]
+		if _, isChecked := r.isValid[member.ID]; hasSigned && !isChecked {
+			r.isValid[member.ID] = ed25519.Verify(member.SigningKey[:], r.own.getMessage(), signature[:])
+		}
+		if r.isValid[member.ID] {
+			signatures = append(signatures, schema.Cosignature{Member: member.ID, Signature: signature})
+		}
+		if len(signatures) == r.own.membership.Quorum() {
+			return signatures
+		}
+	}
+	return nil
+}
+
+// finishDigestRound answers the round's syncs. Without signatures it answers them with Merkle proofs.
+func (s *Server) finishDigestRound(r *digestRound, signatures []schema.Cosignature) {
+	delete(s.rounds.digests, r.nonces.getRoot())
+	for index, entry := range r.entries {
+		pending := entry.pending
+		pending.head, pending.next.Trie, pending.session.isInDigestRound = r.head, r.nameTrie, false
+		if signatures != nil && r.own.changes[index] != nil {
+			digests := r.own.digests
+			pending.signed = &SignedChanges{r.own.changes[index], verify.DigestProof{
+				Digests: digests.getTree(), Index: int64(index), Proof: digests.proveLeaf(index), Signatures: signatures,
+			}}
+		} else {
+			pending.freshness = r.proveFreshness(entry.nonceIndex)
+		}
+		s.queueSettled(pending)
+	}
+	s.startWorkers()
+}

@@ -1,0 +1,276 @@
+package names
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names/changes"
+	"github.com/lomafreight/septet/internal/state/nametrie"
+	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// A transition is the change of view that one sync asks for. It is immutable.
+type transition struct {
+	base *view
+	// nonce is nil if the sync only changes the selection. startedAt is when it was created.
+	nonce     *schema.Hash
+	startedAt time.Duration
+	mirror    bool
+	// isForRelay is set in the mirror of a Relay, which needs no records and nests the freshness proof.
+	isForRelay bool
+
+	added       []Query
+	evicted     map[*Record]bool
+	selection   trie.Selection
+	selectionID uint64
+	request     SyncRequest
+}
+
+// An update is a verified view that is ready to be published.
+type update struct {
+	view *view
+	// retired and created are the records that only the old and only the new view holds.
+	retired, created []*Record
+	refreshInterval  time.Duration
+	// isServerCongested is the server's own claim.
+	isServerCongested bool
+	// A Relay passes on the reply's proofs.
+	freshness   *verify.FreshnessProof
+	consistency schema.Proof
+}
+
+// verifyReply checks an untrusted reply and returns the view that it proves. It runs off the loop.
+func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, error) {
+	var reply SyncReply
+	if err := wire.Unmarshal(payload, &reply); err != nil {
+		return nil, err
+	}
+	next := *t.base
+	var err error
+	next.head, err = t.verifyHead(chain, &reply) // a larger head inherits the deadline
+	if err != nil {
+		return nil, err
+	}
+	next.selection, next.selectionID = t.selection, t.selectionID
+	if t.nonce != nil {
+		next.deadline, next.refreshError = t.startedAt+MaxStaleness-driftMargin, nil
+	}
+	result := &update{
+		view: &next, freshness: reply.Freshness, consistency: reply.Consistency,
+		refreshInterval: reply.GetRefreshInterval(), isServerCongested: reply.RefreshInterval >= congestedRefreshInterval,
+	}
+	if reply.Signed != nil {
+		err = t.applySignedChanges(chain, &reply, result)
+	} else {
+		err = t.applyProofs(chain, &reply, result)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// verifyHead returns the head under which the reply stands.
+func (t *transition) verifyHead(chain *verify.Chain, reply *SyncReply) (*schema.Head, error) {
+	old, head := t.base.head, reply.Head
+	switch {
+	case head == nil && old == nil:
+		return nil, errors.New("reply to the first sync has no head")
+	case head == nil:
+		return old, nil
+	}
+	err := reply.ExpandHeader(old)
+	if err != nil {
+		return nil, err
+	}
+	if err := chain.VerifyHead(head); err != nil {
+		return nil, err
+	}
+	// An admin recovery may have dropped such a head, and no later head would then extend it.
+	if epoch := head.Seal.Epoch; epoch < chain.Epoch() && head.Tree != chain.LinksFrom(epoch)[0].Boundary.Tree {
+		return nil, fmt.Errorf("head of size %d precedes the end of epoch %d", head.Size, epoch)
+	}
+	if old != nil {
+		err = verify.CheckConsistency(old.Tree, head.Tree, reply.Consistency)
+	}
+	return head, err
+}
+
+// applyProofs verifies a reply whose freshness and names rest on attestations and Merkle proofs.
+func (t *transition) applyProofs(chain *verify.Chain, reply *SyncReply, u *update) (err error) {
+	next := u.view
+	if t.nonce != nil {
+		if err := t.verifyFreshness(chain, next.head, reply); err != nil {
+			return err
+		}
+	}
+	rootChanged := t.base.head == nil || next.head.Seal.NameRoot != t.base.head.Seal.NameRoot
+	if t.base.lacksPaths && !rootChanged {
+		return t.applyWithoutPaths(reply.Delta, nil, u)
+	}
+	next.lacksPaths = false
+	next.partial, err = nametrie.CompactFormat.CheckDelta(t.base.partial, reply.Delta, next.head.Seal.NameRoot, t.selection)
+	if err == nil && !t.isForRelay && (rootChanged || t.selectionID != t.base.selectionID) {
+		t.rebuildRecords(u, func(record *Record) *Record {
+			if !rootChanged {
+				return record
+			}
+			return next.buildRecord(record.query, record.selector, next.records[record.query])
+		})
+	}
+	return err
+}
+
+// applySignedChanges verifies a reply whose freshness and kept names rest on a quorum's signatures of a digest.
+func (t *transition) applySignedChanges(chain *verify.Chain, reply *SyncReply, u *update) error {
+	if !t.request.AcceptsDigest || t.nonce == nil || t.base.head == nil {
+		return errors.New("reply has signed changes, expected a Merkle proof")
+	}
+	kept := t.base.selection.Update(nil, t.request.Remove)
+	digest := verify.ComputeDigest(*t.nonce, hashSelection(kept), t.base.head.Seal.NameRoot, reply.Signed.Changes)
+	if err := chain.VerifyDigest(u.view.head, digest, &reply.Signed.Proof); err != nil {
+		return err
+	}
+	findRecord := func(index int) *Record {
+		return t.base.subscribed[slices.IndexFunc(t.base.subscribed, func(r *Record) bool { return r.selector == kept.Selectors()[index] })]
+	}
+	results, err := changes.Decode(reply.Signed.Changes, len(kept.Selectors()), func(index int) (string, []schema.Endpoint) {
+		record := findRecord(index)
+		return record.query.Service, record.Endpoints
+	})
+	if err != nil {
+		return err
+	}
+	changed := make(map[trie.Selector]changes.Result, len(results))
+	for _, result := range results {
+		changed[kept.Selectors()[result.Index]] = result
+	}
+	return t.applyWithoutPaths(reply.Delta, changed, u)
+}
+
+// applyWithoutPaths takes the verified changes of the kept names, and the proof of the added ones.
+func (t *transition) applyWithoutPaths(delta []byte, changed map[trie.Selector]changes.Result, u *update) (err error) {
+	next := u.view
+	if len(t.request.Add) > 0 {
+		added := trie.NewSelection(t.selection.Sample()).Update(t.request.Add, nil)
+		next.partial, err = nametrie.CompactFormat.CheckDelta(trie.Partial{}, delta, next.head.Seal.NameRoot, added)
+	}
+	if err == nil && (len(changed) > 0 || t.selectionID != t.base.selectionID) {
+		t.rebuildRecords(u, func(record *Record) *Record {
+			if result, found := changed[record.selector]; found {
+				return record.applyResult(result)
+			}
+			return record
+		})
+	}
+	next.partial, next.lacksPaths = trie.Partial{}, true
+	return err
+}
+
+// applyResult returns the successor of r.
+func (r *Record) applyResult(result changes.Result) *Record {
+	next := &Record{Endpoints: result.Endpoints, Complete: result.IsComplete, query: r.query, selector: r.selector, isFromChanges: true}
+	if r.query.Instance != "" {
+		next.Endpoints = slices.DeleteFunc(next.Endpoints, func(e schema.Endpoint) bool { return e.Instance != r.query.Instance })
+	}
+	next.usedAt.Store(r.usedAt.Load())
+	return next
+}
+
+func (t *transition) verifyFreshness(chain *verify.Chain, head *schema.Head, reply *SyncReply) (err error) {
+	nonce := *t.nonce
+	switch {
+	case reply.Freshness == nil:
+		return errors.New("reply to a nonce has no freshness proof")
+	case reply.Relayed == nil:
+	case t.isForRelay:
+		return errors.New("freshness proof for a relay is already nested")
+	default:
+		if nonce, err = reply.Relayed.DeriveNonce(nonce); err != nil {
+			return err
+		}
+	}
+	return chain.VerifyFreshness(head, nonce, reply.Freshness)
+}
+
+// rebuildRecords brings the records of a view in line with its selection. GetSuccessor returns the new
+// Record of a kept name. The view's trie must cover the added ones.
+func (t *transition) rebuildRecords(u *update, getSuccessor func(*Record) *Record) {
+	next := u.view
+	next.records = maps.Clone(t.base.records)
+	next.subscribed = make([]*Record, 0, len(t.base.subscribed)+len(t.added))
+	for _, record := range t.base.subscribed {
+		// A mirror keeps the sampled Record of a service whether or not it is subscribed.
+		if t.evicted[record] && (!t.mirror || !record.selector.Sampled || len(record.Endpoints) == 0) {
+			u.replaceRecord(record.query, nil)
+		}
+	}
+	if t.mirror {
+		next.derived = new(sync.Map)
+		u.mirrorServices(t.base.partial)
+	}
+	for _, record := range t.base.subscribed {
+		if !t.evicted[record] {
+			successor := getSuccessor(record)
+			if successor != record {
+				u.replaceRecord(record.query, successor)
+			}
+			next.subscribed = append(next.subscribed, successor)
+		}
+	}
+	for _, query := range t.added {
+		record := u.refreshRecord(query, query.getSelector())
+		record.usedAt.Store(int64(t.startedAt))
+		next.subscribed = append(next.subscribed, record)
+	}
+}
+
+// mirrorServices updates the sampled Record of each service that has changed since base.
+func (u *update) mirrorServices(base trie.Partial) {
+	before, _, _ := base.Select(trie.Selector{})
+	after, _, _ := u.view.partial.Select(trie.Selector{})
+	for _, versions := range [][2]trie.Trie{{after, before}, {before, after}} {
+		var lastService trie.Prefix
+		for key, value := range versions[0].ChangedSince(versions[1]) {
+			var endpoint schema.Endpoint
+			if service := trie.NewPrefix(key, nametrie.ServiceBits); service != lastService && wire.Unmarshal(value, &endpoint) == nil {
+				lastService = service
+				if query := (Query{Service: endpoint.Service}); after.Subtree(service).Len() == 0 {
+					u.replaceRecord(query, nil)
+				} else {
+					u.refreshRecord(query, query.getSelector())
+				}
+			}
+		}
+	}
+}
+
+func (u *update) refreshRecord(query Query, selector trie.Selector) *Record {
+	record := u.view.buildRecord(query, selector, u.view.records[query])
+	u.replaceRecord(query, record)
+	return record
+}
+
+// replaceRecord caches record for query, or nothing if record is nil.
+func (u *update) replaceRecord(query Query, record *Record) {
+	previous := u.view.records[query]
+	if previous == record {
+		return
+	}
+	if previous != nil {
+		u.retired = append(u.retired, previous)
+	}
+	if record == nil {
+		delete(u.view.records, query)
+		return
+	}
+	u.view.records[query] = record
+	u.created = append(u.created, record)
+}
