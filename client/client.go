@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -13,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -118,15 +118,15 @@ func New(config Config) (*Client, error) {
 func (c *Config) validate() error {
 	switch {
 	case c.GenesisHash == schema.Hash{}:
-		return errors.New("GenesisHash is not set")
+		return invalid.Errorf("GenesisHash is not set")
 	case c.Chain == nil && len(c.Replicas) == 0:
-		return errors.New("neither Replicas nor Chain is set")
+		return invalid.Errorf("neither Replicas nor Chain is set")
 	case c.Chain != nil && c.Chain.GenesisHash() != c.GenesisHash:
-		return fmt.Errorf("genesis hash of Chain is %s, expected %s", c.Chain.GenesisHash(), c.GenesisHash)
+		return invalid.Errorf("genesis hash of Chain is %s, expected %s", c.Chain.GenesisHash(), c.GenesisHash)
 	case c.HostKey != nil && len(c.HostKey) != ed25519.PrivateKeySize:
-		return fmt.Errorf("HostKey has %d bytes, expected %d", len(c.HostKey), ed25519.PrivateKeySize)
+		return invalid.Errorf("HostKey has %d bytes, expected %d", len(c.HostKey), ed25519.PrivateKeySize)
 	case c.Validity < time.Second || c.Validity > schema.MaxValidity:
-		return fmt.Errorf("request validity is %v, expected 1s to %v", c.Validity, schema.MaxValidity)
+		return invalid.Errorf("request validity is %v, expected 1s to %v", c.Validity, schema.MaxValidity)
 	}
 	for _, address := range c.Replicas {
 		if err := schema.ValidateMemberAddress(address); err != nil {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -33,7 +34,7 @@ func (c *Client) Dial(ctx context.Context, service string) (net.Conn, error) {
 // or without a port. The port that the instance has registered replaces any other.
 func (c *Client) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	if !strings.HasPrefix(network, "tcp") {
-		return nil, fmt.Errorf("network is %q, expected tcp", network)
+		return nil, invalid.Errorf("network is %q, expected tcp", network)
 	}
 	if host, _, err := net.SplitHostPort(address); err == nil {
 		address = host

@@ -11,7 +11,8 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 )
 
-var errEndpointUnsettled = errors.New("the identity's own request may not resolve yet")
+// ErrEndpointUnsettled reports a CheckEndpoint too soon after a change of address.
+var ErrEndpointUnsettled = errors.New("the identity's own request may not resolve yet")
 
 // An EndpointConflictError reports that somebody else has changed the endpoint of an Identity: an
 // operator, or another process with the same host key and instance name.
@@ -33,11 +34,11 @@ func (i *Identity) CheckEndpoint(ctx context.Context) error {
 		return nil
 	}
 	if !expected.isSettled {
-		return errEndpointUnsettled
+		return ErrEndpointUnsettled
 	}
 	ctx, cancel := i.client.bindContext(ctx)
 	defer cancel()
-	resolver, err := i.client.StartResolver(ctx)
+	resolver, err := i.client.startResolver(ctx)
 	if err != nil {
 		return err
 	}
@@ -51,7 +52,7 @@ func (i *Identity) CheckEndpoint(ctx context.Context) error {
 	}
 	switch {
 	case i.getRegistration() != expected:
-		return errEndpointUnsettled
+		return ErrEndpointUnsettled
 	case resolved != expected.address:
 		return &EndpointConflictError{Expected: expected.address, Resolved: resolved}
 	default:

@@ -15,6 +15,12 @@ var (
 	ErrNoQuorum = errors.New("no quorum")
 	// ErrClosed is the cause of a call that Close has ended.
 	ErrClosed = errors.New("client is closed")
+	// ErrInvalid matches an argument, a configuration or a TLS peer's certificate that no retry can make valid.
+	ErrInvalid = schema.ErrInvalid
+	// ErrRevoked matches a TLS handshake in which either certificate is revoked.
+	ErrRevoked = errors.New("revoked")
+	// ErrNoCredential matches a TLS handshake of an Identity before its first certificate.
+	ErrNoCredential = errors.New("no certificate yet")
 	// ErrNoHostKey is returned by calls that need Config.HostKey.
 	ErrNoHostKey = errors.New("client has no host key")
 )
@@ -51,12 +57,15 @@ type UnavailableError struct {
 	FailedCount, MemberCount, Quorum int
 }
 
-// A ReplicaError is one replica's failure to serve a call.
+// A ReplicaError is one replica's failure to serve a call. A call to one named member returns a *ReplicaError.
 type ReplicaError struct {
 	// Replica is a member's name, or an address that no member has.
 	Replica string
 	Err     error
 }
+
+func (e *ReplicaError) Error() string { return e.Err.Error() }
+func (e *ReplicaError) Unwrap() error { return e.Err }
 
 func (e *UnavailableError) Error() string {
 	var text strings.Builder

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/schema"
 )
 
 // Register sets the endpoint of an instance to an IP:port and extends its lease. Its errors are Submit's.
 func (c *Client) Register(ctx context.Context, name schema.InstanceName, address string) (*schema.Receipt, error) {
 	if address == "" {
-		return nil, errors.New("address is empty, expected IP:port")
+		return nil, invalid.Errorf("address is empty, expected IP:port")
 	}
 	if err := validateEndpoint(name, address); err != nil {
 		return nil, err
@@ -36,7 +37,7 @@ func (c *Client) Enroll(ctx context.Context, token *Token, host string) (*schema
 		return nil, ErrNoHostKey
 	}
 	if token.GenesisHash != c.config.GenesisHash {
-		return nil, fmt.Errorf("token is for genesis %s, expected %s", token.GenesisHash, c.config.GenesisHash)
+		return nil, invalid.Errorf("token is for genesis %s, expected %s", token.GenesisHash, c.config.GenesisHash)
 	}
 	if err := errors.Join(schema.ValidateLabel("host name", host), schema.ValidateLabel("datacenter", c.config.Datacenter)); err != nil {
 		return nil, err
@@ -56,7 +57,7 @@ func (c *Client) RotateHostKey(ctx context.Context, newKey ed25519.PrivateKey) (
 		return nil, ErrNoHostKey
 	}
 	if len(newKey) != ed25519.PrivateKeySize {
-		return nil, fmt.Errorf("new key has %d bytes, expected %d", len(newKey), ed25519.PrivateKeySize)
+		return nil, invalid.Errorf("new key has %d bytes, expected %d", len(newKey), ed25519.PrivateKeySize)
 	}
 	receipt, err := c.Execute(ctx, &schema.RotateHostKey{NewKey: schema.PublicKeyOf(newKey)}, oldKey, newKey)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/workqueue"
 	"github.com/lomafreight/septet/schema"
 )
@@ -137,7 +138,7 @@ func (i *Identity) Err() error {
 // the CRL. It returns early if the cluster rejects the request, although the Identity keeps trying.
 func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
 	if i.config.DiscardCredential {
-		return nil, errors.New("WaitForCredential is not available with IdentityConfig.DiscardCredential")
+		return nil, invalid.Errorf("WaitForCredential is not available with IdentityConfig.DiscardCredential")
 	}
 	for {
 		i.mutex.Lock()

@@ -9,9 +9,8 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
-	"errors"
-	"fmt"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/crypto/pkcs10"
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -50,7 +49,7 @@ func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate,
 	operation := &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address}
 	certificate.Receipt, err = c.executeAsHost(ctx, operation, func(chain *verify.Chain, signed *schema.Request, reply *protocol.Committed) (err error) {
 		if reply.Receipt.Head.OriginSignature == nil {
-			return errors.New("receipt lacks the origin signature")
+			return invalid.Errorf("receipt lacks the origin signature")
 		}
 		certificate.Root = chain.Root()
 		certificate.Leaf, err = chain.VerifyCertificate(reply.Signed, &reply.Receipt, signed)
@@ -65,19 +64,19 @@ func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate,
 func (r *IssueRequest) encodePublicKey() ([]byte, error) {
 	publicKey := r.PublicKey
 	if (publicKey == nil) == (r.CSR == nil) {
-		return nil, errors.New("an IssueRequest needs exactly one of PublicKey and CSR")
+		return nil, invalid.Errorf("an IssueRequest needs exactly one of PublicKey and CSR")
 	}
 	if r.CSR != nil {
 		if err := pkcs10.CheckSignature(r.CSR); err != nil {
-			return nil, fmt.Errorf("CSR does not prove possession of its key: %w", err)
+			return nil, invalid.Errorf("CSR does not prove possession of its key: %w", err)
 		}
 		publicKey = r.CSR.PublicKey
 	}
 	der, err := x509.MarshalPKIXPublicKey(publicKey)
 	if err != nil {
-		return nil, fmt.Errorf("encode public key: %w", err)
+		return nil, invalid.Errorf("encode public key: %w", err)
 	}
-	return der, pki.CheckPublicKeyInfo(der)
+	return der, invalid.MarkError(pki.CheckPublicKeyInfo(der))
 }
 
 // GenerateKey returns a leaf key of type p256, p384, rsa2048, rsa4096 or ed25519. The empty type is p256.
@@ -94,7 +93,7 @@ func GenerateKey(keyType string) (crypto.Signer, error) {
 	case "ed25519":
 		return GenerateSigningKey(), nil
 	default:
-		return nil, fmt.Errorf("key type is %q, expected p256, p384, rsa2048, rsa4096 or ed25519", keyType)
+		return nil, invalid.Errorf("key type is %q, expected p256, p384, rsa2048, rsa4096 or ed25519", keyType)
 	}
 }
 

@@ -24,6 +24,8 @@ var (
 	ErrNotFresh = names.ErrNotFresh
 	// ErrNotCached reports that ResolveCached has no answer yet.
 	ErrNotCached = names.ErrNotCached
+	// ErrOverloaded reports too many concurrent lookups of uncached names, or too many watches.
+	ErrOverloaded = names.ErrOverloaded
 	// ErrInvalidName reports a name that cannot be registered.
 	ErrInvalidName = names.ErrInvalidName
 )
@@ -71,7 +73,7 @@ func (c *Client) Resolve(ctx context.Context, query Query) (Answer, error) {
 	}
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
-	resolver, err := c.StartResolver(ctx)
+	resolver, err := c.startResolver(ctx)
 	if err != nil {
 		return Answer{}, err
 	}
@@ -95,7 +97,7 @@ func (c *Client) ResolveCached(query Query) (Answer, error) {
 func (c *Client) Watch(ctx context.Context, query Query, callback func(Answer, error)) error {
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
-	resolver, err := c.StartResolver(ctx)
+	resolver, err := c.startResolver(ctx)
 	if err != nil {
 		return err
 	}
@@ -109,9 +111,14 @@ func convertAnswer(answer names.Answer) Answer {
 	return Answer{Endpoints: answer.Endpoints, Complete: answer.Complete, Head: answer.Head, TTL: answer.TTL, Stale: answer.Stale}
 }
 
-// StartResolver starts the resolver, as the first lookup would, and returns it for Septet's own DNS
-// server. It contacts a replica only if the client has no epoch chain.
-func (c *Client) StartResolver(ctx context.Context) (*names.Blocking, error) {
+// StartResolver starts the resolver, as the first lookup would. It contacts a replica only if the
+// client has no epoch chain.
+func (c *Client) StartResolver(ctx context.Context) error {
+	_, err := c.startResolver(ctx)
+	return err
+}
+
+func (c *Client) startResolver(ctx context.Context) (*names.Blocking, error) {
 	if c.getHostKey() == nil {
 		return nil, ErrNoHostKey
 	}
@@ -141,7 +148,7 @@ func (c *Client) StartResolver(ctx context.Context) (*names.Blocking, error) {
 // startMirror starts the resolver before the first lookup needs it.
 func (c *Client) startMirror() {
 	for failureCount := 1; ; failureCount++ {
-		_, err := c.StartResolver(c.lifetime)
+		_, err := c.startResolver(c.lifetime)
 		if err == nil {
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
@@ -100,7 +101,7 @@ func TestResolveOnceLeavesOnlyUsedNamesCached(t *testing.T) {
 	}
 	_, err := c.Lookup(ctx, "used")
 	expectNoError(t, err)
-	resolver, err := c.StartResolver(ctx)
+	resolver, err := clienthook.StartResolver(ctx, c)
 	expectNoError(t, err)
 	expectedCount := resolver.Status().CachedNames
 	for _, service := range []string{"used", "unused"} {

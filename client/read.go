@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -42,11 +42,11 @@ func (c *Client) GetHead(ctx context.Context) (*schema.Head, error) {
 // GetReceipt returns the entry at index with its verified receipt.
 func (c *Client) GetReceipt(ctx context.Context, index int64) (receipt *schema.Receipt, entry schema.Entry, err error) {
 	if index < 0 {
-		return nil, nil, fmt.Errorf("index is %d, expected a non-negative value", index)
+		return nil, nil, invalid.Errorf("index is %d, expected a non-negative value", index)
 	}
 	err = newCall(c, &protocol.GetReceipt{Index: index}, func(reply *protocol.Committed) (err error) {
 		if receipt = &reply.Receipt; receipt.Index != index {
-			return fmt.Errorf("receipt has index %d, expected %d", receipt.Index, index)
+			return invalid.Errorf("receipt has index %d, expected %d", receipt.Index, index)
 		}
 		entry, err = c.Chain().VerifyReceipt(receipt)
 		return err

@@ -3,9 +3,9 @@ package client
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -41,18 +41,21 @@ func (c *Client) OfferHead(ctx context.Context, memberName string, head *schema.
 	}
 	member := c.Chain().Latest().ByName(memberName)
 	if member == nil {
-		return nil, fmt.Errorf("epoch %d has no member named %q", c.Chain().Epoch(), memberName)
+		return nil, invalid.Errorf("epoch %d has no member named %q", c.Chain().Epoch(), memberName)
 	}
 	connection := c.replicas.findMember(member).connect()
 	reply, err := roundTrip[*protocol.ChainReply](ctx, connection, &protocol.OfferHead{Head: *head})
-	if err != nil || reply.Head == nil {
-		return nil, err
+	if err != nil {
+		return nil, &ReplicaError{memberName, err}
+	}
+	if reply.Head == nil {
+		return nil, nil
 	}
 	if connection.lacksEpochOf(reply.Head) {
 		_ = connection.syncChain(ctx) // If this fails, so does the verification.
 	}
 	if err := c.Chain().VerifyHead(reply.Head); err != nil {
-		return nil, err
+		return nil, &ReplicaError{memberName, err}
 	}
 	return reply.Head, nil
 }
@@ -197,6 +200,6 @@ func (i *Identity) replaceLost(loss logLoss, areRequestsVoid bool) {
 }
 
 // WatchRecoveries calls callback on the loop after each admin recovery that the client verifies.
-func (u *Upstream) WatchRecoveries(callback func(isDropped func(*schema.Head) bool)) {
+func (u *upstream) WatchRecoveries(callback func(isDropped func(*schema.Head) bool)) {
 	u.client.trust.notifyRelay.Store(new(func(loss logLoss) { u.loop.Post(func() { callback(loss.containsHead) }) }))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -58,25 +59,23 @@ func (r *relayClient) Sync(payload []byte, isSpeculative bool, callback func([]b
 	})
 }
 
-// An Upstream is the access of Septet's own relay to the replicas. It implements names.Upstream. Call
-// its methods on the loop, where their callbacks run too.
-type Upstream struct {
+// An upstream implements clienthook.Upstream.
+type upstream struct {
 	*resolverCluster
 }
 
-// NewUpstream returns an Upstream for loop. It contacts a replica only if the client has no epoch chain.
-func (c *Client) NewUpstream(ctx context.Context, loop *sched.Loop) (*Upstream, error) {
+func (c *Client) newUpstream(ctx context.Context, loop *sched.Loop) (clienthook.Upstream, error) {
 	if c.getHostKey() == nil {
 		return nil, ErrNoHostKey
 	}
 	if err := c.ensureChain(ctx); err != nil {
 		return nil, err
 	}
-	return &Upstream{c.newResolverCluster(loop)}, nil
+	return &upstream{c.newResolverCluster(loop)}, nil
 }
 
 // FetchConsistency implements names.Upstream.
-func (u *Upstream) FetchConsistency(older, newer schema.Tree, done func(schema.Proof, error)) {
+func (u *upstream) FetchConsistency(older, newer schema.Tree, done func(schema.Proof, error)) {
 	var proof schema.Proof
 	var err error
 	u.loop.Go(sched.Urgent, func() {
@@ -88,7 +87,7 @@ func (u *Upstream) FetchConsistency(older, newer schema.Tree, done func(schema.P
 
 // CheckKeys finds which of at most protocol.MaxKeysPerCheck keys may not read names. One replica's word
 // admits a key, since that replica could disclose the names itself. A denial is put to up to f more.
-func (u *Upstream) CheckKeys(keys []schema.PublicKey, done func(denied []schema.PublicKey, err error)) {
+func (u *upstream) CheckKeys(keys []schema.PublicKey, done func(denied []schema.PublicKey, err error)) {
 	var err error
 	u.loop.Go(sched.Urgent, func() {
 		ctx, cancel := context.WithTimeout(u.client.lifetime, upstreamTimeout)

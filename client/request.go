@@ -4,9 +4,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -28,7 +28,7 @@ type commitCheck func(chain *verify.Chain, request *schema.Request, reply *proto
 // validity of log age. Further admins approve it offline with Request.Approve; Submit commits it.
 func (c *Client) Prepare(ctx context.Context, operation schema.Operation, validity time.Duration, author ed25519.PrivateKey) (*schema.Request, error) {
 	if validity <= 0 || validity > schema.MaxAdminValidity {
-		return nil, fmt.Errorf("validity is %v, expected a positive duration of at most %v", validity, schema.MaxAdminValidity)
+		return nil, invalid.Errorf("validity is %v, expected a positive duration of at most %v", validity, schema.MaxAdminValidity)
 	}
 	head, err := c.GetHead(ctx)
 	if err != nil {
@@ -94,7 +94,7 @@ func (c *Client) execute(ctx context.Context, operation schema.Operation, signer
 func (c *Client) signRequest(head *schema.Head, operation schema.Operation, validity time.Duration, signers []ed25519.PrivateKey) (*schema.Request, error) {
 	for _, key := range signers {
 		if len(key) != ed25519.PrivateKeySize {
-			return nil, fmt.Errorf("signing key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
+			return nil, invalid.Errorf("signing key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
 		}
 	}
 	c.mutex.Lock()
@@ -149,10 +149,10 @@ func (c *Client) submit(ctx context.Context, request *schema.Request, check comm
 func encodeRequest(request *schema.Request) ([]byte, error) {
 	encoded, err := wire.Encode(request)
 	if err == nil && len(encoded) > schema.MaxRequestLength {
-		err = fmt.Errorf("%d bytes exceed the maximum of %d", len(encoded), schema.MaxRequestLength)
+		err = invalid.Errorf("%d bytes exceed the maximum of %d", len(encoded), schema.MaxRequestLength)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("encode request: %w", err)
+		return nil, invalid.Errorf("encode request: %w", err)
 	}
 	return encoded, nil
 }

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
-	"errors"
+	"fmt"
 	"sync"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
 
 const (
@@ -53,11 +55,11 @@ func (c *Client) RevocationList() (list *RevocationList, isCurrent bool) {
 func (c *Client) RestoreRevocationList(list *x509.RevocationList) error {
 	chain := c.Chain()
 	if chain == nil || chain.Root() == nil {
-		return errors.New("client has no root certificate")
+		return fmt.Errorf("%w: the client has no root certificate", verify.ErrUnknownEpoch)
 	}
 	err := list.CheckSignatureFrom(chain.Root())
 	if err != nil {
-		return err
+		return invalid.MarkError(err)
 	}
 	t, restored := c.revocations, &RevocationList{RevocationList: list}
 	t.mutex.Lock()

@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -17,6 +19,17 @@ const statusTimeout = 2 * time.Second
 
 // Status is what one replica says about itself. Only its sender is verified.
 type Status = protocol.Status
+
+// The types in a Status.
+type (
+	Phase            = protocol.Phase
+	Channel          = protocol.Channel
+	ConnectionCounts = protocol.ConnectionCounts
+	PeerStatus       = protocol.PeerStatus
+	BackfillStatus   = protocol.BackfillStatus
+	EvidenceStatus   = protocol.EvidenceStatus
+	Impairments      = health.Impairments
+)
 
 // A MemberStatus holds either a member's Status or the reason why there is none.
 type MemberStatus struct {
@@ -52,7 +65,7 @@ func (c *Client) GetStatus(ctx context.Context) ([]MemberStatus, error) {
 }
 
 // Recover hands an admin-approved recovery to the named member and returns its status. It makes
-// one attempt, and a refusal is returned as a *schema.Refusal.
+// one attempt, and the *ReplicaError of a refusal wraps a *schema.Refusal.
 func (c *Client) Recover(ctx context.Context, memberName string, recovery *schema.Recovery) (*Status, error) {
 	chain, err := c.GetChain(ctx)
 	if err != nil {
@@ -60,9 +73,13 @@ func (c *Client) Recover(ctx context.Context, memberName string, recovery *schem
 	}
 	member := chain.Latest().ByName(memberName)
 	if member == nil {
-		return nil, fmt.Errorf("epoch %d has no member named %q", chain.Epoch(), memberName)
+		return nil, invalid.Errorf("epoch %d has no member named %q", chain.Epoch(), memberName)
 	}
-	return c.callForStatus(ctx, member, &protocol.Recover{Recovery: *recovery})
+	status, err := c.callForStatus(ctx, member, &protocol.Recover{Recovery: *recovery})
+	if err != nil {
+		return nil, &ReplicaError{memberName, err}
+	}
+	return status, nil
 }
 
 func (c *Client) callForStatus(ctx context.Context, member *schema.Member, message protocol.Message) (*Status, error) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -65,7 +66,7 @@ func ParseInstanceName(certificate *x509.Certificate) (schema.InstanceName, erro
 			return schema.InstanceName{Service: service, Instance: instance}, nil
 		}
 	}
-	return schema.InstanceName{}, fmt.Errorf("certificate for %q is not a service certificate", certificate.DNSNames)
+	return schema.InstanceName{}, invalid.Errorf("certificate for %q is not a service certificate", certificate.DNSNames)
 }
 
 func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
@@ -74,7 +75,7 @@ func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
 		return nil, err
 	}
 	if list, _, _ := i.client.revocations.getState(); list.IsRevoked(credential.Leaf) {
-		return nil, errors.Join(fmt.Errorf("certificate %d of %s is revoked", credential.Leaf.SerialNumber, i.config.Name), i.Err())
+		return nil, errors.Join(fmt.Errorf("certificate %d of %s is %w", credential.Leaf.SerialNumber, i.config.Name, ErrRevoked), i.Err())
 	}
 	return &tls.Certificate{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}, nil
 }
@@ -83,7 +84,7 @@ func (i *Identity) requireCredential() (*Credential, error) {
 	if credential := i.Credential(); credential != nil {
 		return credential, nil
 	}
-	return nil, errors.Join(fmt.Errorf("%s has no certificate yet", i.config.Name), i.Err())
+	return nil, errors.Join(fmt.Errorf("%s has %w", i.config.Name, ErrNoCredential), i.Err())
 }
 
 // newPeerVerifier returns a tls.Config.VerifyConnection, which also runs for a resumed session.
@@ -94,22 +95,22 @@ func (i *Identity) newPeerVerifier(usage x509.ExtKeyUsage, allowedServices []str
 			return err
 		}
 		if len(state.PeerCertificates) == 0 {
-			return errors.New("peer presented no certificate")
+			return invalid.Errorf("peer presented no certificate")
 		}
 		peer, roots := state.PeerCertificates[0], x509.NewCertPool()
 		roots.AddCert(credential.Root)
 		if _, err := peer.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
-			return fmt.Errorf("verify peer certificate: %w", err)
+			return invalid.Errorf("verify peer certificate: %w", err)
 		}
 		name, err := ParseInstanceName(peer)
 		if err != nil {
 			return err
 		}
 		if list, _, _ := i.client.revocations.getState(); list.IsRevoked(peer) {
-			return fmt.Errorf("certificate %d of %s is revoked", peer.SerialNumber, name)
+			return fmt.Errorf("certificate %d of %s is %w", peer.SerialNumber, name, ErrRevoked)
 		}
 		if !slices.ContainsFunc(allowedServices, func(pattern string) bool { return matchesService(pattern, name.Service) }) {
-			return fmt.Errorf("peer is service %q, expected one of %q", name.Service, allowedServices)
+			return invalid.Errorf("peer is service %q, expected one of %q", name.Service, allowedServices)
 		}
 		return nil
 	}

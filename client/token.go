@@ -6,11 +6,10 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
-	"fmt"
 	"strings"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -73,7 +72,7 @@ func (t *tokenBody) Wire(c *wire.Codec) {
 func (t *Token) Encode() (string, error) {
 	body, err := wire.Encode((*tokenBody)(t))
 	if err != nil {
-		return "", fmt.Errorf("encode token: %w", err)
+		return "", invalid.Errorf("encode token: %w", err)
 	}
 	return tokenPrefix + base64.RawURLEncoding.EncodeToString(append(body, computeTokenChecksum(body)...)), nil
 }
@@ -85,20 +84,20 @@ func (t *Token) String() string { return "join token " + schema.PublicKeyOf(t.Ke
 // never quote the text.
 func ParseToken(text string) (*Token, error) {
 	if len(text) > maxTokenLength {
-		return nil, fmt.Errorf("token has %d characters, expected at most %d", len(text), maxTokenLength)
+		return nil, invalid.Errorf("token has %d characters, expected at most %d", len(text), maxTokenLength)
 	}
 	encoded, hasPrefix := strings.CutPrefix(strings.Join(strings.Fields(strings.TrimPrefix(text, "\ufeff")), ""), tokenPrefix)
 	if !hasPrefix {
-		return nil, fmt.Errorf("token does not start with %q", tokenPrefix)
+		return nil, invalid.Errorf("token does not start with %q", tokenPrefix)
 	}
 	data, err := base64.RawURLEncoding.DecodeString(encoded)
 	bodyLength := len(data) - tokenChecksumLength
 	if err != nil || bodyLength < 0 || !bytes.Equal(data[bodyLength:], computeTokenChecksum(data[:bodyLength])) {
-		return nil, errors.New("token is truncated or altered: its checksum does not match")
+		return nil, invalid.Errorf("token is truncated or altered: its checksum does not match")
 	}
 	token := new(Token)
 	if err := wire.Unmarshal(data[:bodyLength], (*tokenBody)(token)); err != nil {
-		return nil, err
+		return nil, invalid.MarkError(err)
 	}
 	return token, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -67,7 +68,7 @@ func newTrustStore(config *Config) (*trustStore, error) {
 	}
 	if config.Head != nil {
 		if config.Chain == nil {
-			return nil, errors.New("a Head needs a Chain")
+			return nil, invalid.Errorf("a Head needs a Chain")
 		}
 		if err := t.chain.VerifyHead(config.Head); err != nil {
 			return nil, err

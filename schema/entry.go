@@ -3,6 +3,7 @@ package schema
 import (
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
 )
 
@@ -12,7 +13,7 @@ const MaxEntryLength = 65535
 // An Entry is a leaf of the log: a *Genesis, *Seal, *CertificateEntry, *ChangeEntry, *RootEntry
 // or *RevocationListEntry. Its encoding is the format version, a type tag and the fields.
 type Entry interface {
-	wire.Message
+	Wire(*Codec)
 	isEntry()
 }
 
@@ -32,7 +33,7 @@ func (*RevocationListEntry) isEntry() {}
 
 type versionedEntry struct{ entry Entry }
 
-func (v *versionedEntry) Wire(c *wire.Codec) {
+func (v *versionedEntry) Wire(c *Codec) {
 	c.Version(FormatVersion)
 	entries.Code(c, &v.entry)
 }
@@ -44,7 +45,7 @@ func MarshalEntry(entry Entry) []byte { return wire.Marshal(&versionedEntry{entr
 func ParseEntry(data []byte) (Entry, error) {
 	var decoded versionedEntry
 	if err := wire.Unmarshal(data, &decoded); err != nil {
-		return nil, err
+		return nil, invalid.MarkError(err)
 	}
 	return decoded.entry, nil
 }
@@ -83,7 +84,7 @@ type Seal struct {
 }
 
 // Wire implements the canonical encoding.
-func (s *Seal) Wire(c *wire.Codec) {
+func (s *Seal) Wire(c *Codec) {
 	wire.Uint16(c, &s.StateVersion)
 	wire.Uint64(c, &s.Epoch)
 	wire.Uint64(c, &s.Slot)
@@ -105,7 +106,7 @@ type Issuance struct {
 }
 
 // Wire implements the canonical encoding.
-func (i *Issuance) Wire(c *wire.Codec) {
+func (i *Issuance) Wire(c *Codec) {
 	i.NotBefore.Wire(c)
 	i.NotAfter.Wire(c)
 	i.TBSHash.Wire(c)
@@ -119,7 +120,7 @@ type CertificateEntry struct {
 }
 
 // Wire implements the canonical encoding.
-func (e *CertificateEntry) Wire(c *wire.Codec) {
+func (e *CertificateEntry) Wire(c *Codec) {
 	e.Request.Wire(c)
 	e.Issuance.Wire(c)
 }
@@ -130,7 +131,7 @@ type ChangeEntry struct {
 }
 
 // Wire implements the canonical encoding.
-func (e *ChangeEntry) Wire(c *wire.Codec) { e.Request.Wire(c) }
+func (e *ChangeEntry) Wire(c *Codec) { e.Request.Wire(c) }
 
 // A RootEntry logs the root certificate, when the first sharing activates.
 type RootEntry struct {
@@ -139,7 +140,7 @@ type RootEntry struct {
 }
 
 // Wire implements the canonical encoding.
-func (e *RootEntry) Wire(c *wire.Codec) {
+func (e *RootEntry) Wire(c *Codec) {
 	e.CAKey.Wire(c)
 	e.Issuance.Wire(c)
 }
@@ -151,4 +152,4 @@ type RevocationListEntry struct {
 }
 
 // Wire implements the canonical encoding.
-func (e *RevocationListEntry) Wire(c *wire.Codec) { e.Issuance.Wire(c) }
+func (e *RevocationListEntry) Wire(c *Codec) { e.Issuance.Wire(c) }

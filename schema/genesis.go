@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
 )
 
@@ -23,10 +24,10 @@ func TimestampOf(t time.Time) Timestamp { return Timestamp(max(0, t.UnixMilli())
 func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t)).UTC() }
 
 // Wire implements the canonical encoding.
-func (t *Timestamp) Wire(c *wire.Codec) { wire.Int64(c, t) }
+func (t *Timestamp) Wire(c *Codec) { wire.Int64(c, t) }
 
 // WireDuration codes a duration as whole milliseconds.
-func WireDuration(c *wire.Codec, duration *time.Duration) {
+func WireDuration(c *Codec, duration *time.Duration) {
 	milliseconds := duration.Milliseconds()
 	wire.Int64(c, &milliseconds)
 	if c.Decoding() {
@@ -43,7 +44,7 @@ type Admins struct {
 }
 
 // Wire implements the canonical encoding.
-func (a *Admins) Wire(c *wire.Codec) {
+func (a *Admins) Wire(c *Codec) {
 	wire.Uint8(c, &a.Threshold)
 	wire.List(c, &a.Keys, MaxAdmins)
 }
@@ -51,14 +52,14 @@ func (a *Admins) Wire(c *wire.Codec) {
 // Validate checks the threshold and that the keys are valid and distinct.
 func (a *Admins) Validate() error {
 	if len(a.Keys) > MaxAdmins || a.Threshold == 0 || int(a.Threshold) > len(a.Keys) {
-		return fmt.Errorf("admin threshold is %d of %d keys, expected 1 ≤ threshold ≤ keys ≤ %d", a.Threshold, len(a.Keys), MaxAdmins)
+		return invalid.Errorf("admin threshold is %d of %d keys, expected 1 ≤ threshold ≤ keys ≤ %d", a.Threshold, len(a.Keys), MaxAdmins)
 	}
 	for i, key := range a.Keys {
 		if err := key.Validate(); err != nil {
 			return fmt.Errorf("admin %w", err)
 		}
 		if slices.Contains(a.Keys[:i], key) {
-			return fmt.Errorf("admin key %s is listed twice", key)
+			return invalid.Errorf("admin key %s is listed twice", key)
 		}
 	}
 	return nil
@@ -108,7 +109,7 @@ func DefaultParameters(certificateLifetime time.Duration) Parameters {
 }
 
 // Wire implements the canonical encoding.
-func (p *Parameters) Wire(c *wire.Codec) {
+func (p *Parameters) Wire(c *Codec) {
 	wire.Uint16(c, &p.StateVersion)
 	WireDuration(c, &p.CertificateLifetime)
 	WireDuration(c, &p.MaxClockSkew)
@@ -122,7 +123,7 @@ func (p *Parameters) Validate() error {
 	const shortest, year = 10 * time.Second, 365 * 24 * time.Hour
 	checkRange := func(name string, value, minimum, maximum time.Duration) error {
 		if value < minimum || value > maximum {
-			return fmt.Errorf("%s is %v, expected %v to %v", name, value, minimum, maximum)
+			return invalid.Errorf("%s is %v, expected %v to %v", name, value, minimum, maximum)
 		}
 		return nil
 	}
@@ -155,7 +156,7 @@ type Genesis struct {
 }
 
 // Wire implements the canonical encoding.
-func (g *Genesis) Wire(c *wire.Codec) {
+func (g *Genesis) Wire(c *Codec) {
 	c.Version(FormatVersion)
 	c.String(&g.Domain, MaxDomainLength)
 	g.Time.Wire(c)
@@ -167,7 +168,7 @@ func (g *Genesis) Wire(c *wire.Codec) {
 // Validate checks every field.
 func (g *Genesis) Validate() error {
 	if version := g.Parameters.StateVersion; version < 1 || version > LatestStateVersion {
-		return fmt.Errorf("genesis has state version %d, expected 1 to %d", version, LatestStateVersion)
+		return invalid.Errorf("genesis has state version %d, expected 1 to %d", version, LatestStateVersion)
 	}
 	return errors.Join(ValidateDomain(g.Domain), g.Membership().Validate(), g.Admins.Validate(), g.Parameters.Validate())
 }
@@ -193,7 +194,7 @@ type Approval struct {
 }
 
 // Wire implements the canonical encoding.
-func (a *Approval) Wire(c *wire.Codec) {
+func (a *Approval) Wire(c *Codec) {
 	a.Key.Wire(c)
 	a.Signature.Wire(c)
 }
@@ -205,7 +206,7 @@ type SignedGenesis struct {
 }
 
 // Wire implements the canonical encoding.
-func (s *SignedGenesis) Wire(c *wire.Codec) {
+func (s *SignedGenesis) Wire(c *Codec) {
 	s.Genesis.Wire(c)
 	wire.List(c, &s.Approvals, MaxAdmins)
 }

@@ -16,7 +16,7 @@ type Tree struct {
 }
 
 // Wire implements the canonical encoding.
-func (t *Tree) Wire(c *wire.Codec) {
+func (t *Tree) Wire(c *Codec) {
 	wire.Int64(c, &t.Size)
 	c.Fixed(t.Root[:])
 }
@@ -41,7 +41,7 @@ type Cosignature struct {
 }
 
 // Wire implements the canonical encoding.
-func (s *Cosignature) Wire(c *wire.Codec) {
+func (s *Cosignature) Wire(c *Codec) {
 	s.Member.Wire(c)
 	s.Signature.Wire(c)
 }
@@ -60,7 +60,7 @@ type Head struct {
 }
 
 // Wire implements the canonical encoding.
-func (h *Head) Wire(c *wire.Codec) {
+func (h *Head) Wire(c *Codec) {
 	c.Version(FormatVersion)
 	h.Tree.Wire(c)
 	h.Seal.Wire(c)
@@ -76,7 +76,7 @@ type EpochLink struct {
 }
 
 // Wire implements the canonical encoding.
-func (l *EpochLink) Wire(c *wire.Codec) {
+func (l *EpochLink) Wire(c *Codec) {
 	l.Boundary.Wire(c)
 	l.Next.Wire(c)
 }
@@ -90,7 +90,7 @@ type Receipt struct {
 }
 
 // Wire implements the canonical encoding.
-func (r *Receipt) Wire(c *wire.Codec) {
+func (r *Receipt) Wire(c *Codec) {
 	c.Version(FormatVersion)
 	wire.Int64(c, &r.Index)
 	c.Bytes(&r.Entry, MaxEntryLength)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/quorum"
 	"github.com/lomafreight/septet/internal/base/wire"
 )
@@ -27,7 +28,7 @@ type Member struct {
 }
 
 // Wire implements the canonical encoding.
-func (m *Member) Wire(c *wire.Codec) {
+func (m *Member) Wire(c *Codec) {
 	m.ID.Wire(c)
 	c.String(&m.Name, MaxLabelLength)
 	m.SigningKey.Wire(c)
@@ -56,7 +57,7 @@ type Authority struct {
 }
 
 // Wire implements the canonical encoding.
-func (a *Authority) Wire(c *wire.Codec) {
+func (a *Authority) Wire(c *Codec) {
 	c.Bytes(&a.RootCertificate, MaxCertificateLength)
 	a.LogKey.Wire(c)
 }
@@ -71,7 +72,7 @@ type Membership struct {
 }
 
 // Wire implements the canonical encoding.
-func (m *Membership) Wire(c *wire.Codec) {
+func (m *Membership) Wire(c *Codec) {
 	c.Version(FormatVersion)
 	wire.Uint64(c, &m.Epoch)
 	wire.List(c, &m.Members, MaxMembers)
@@ -117,7 +118,7 @@ func (m *Membership) find(matches func(*Member) bool) *Member {
 // a name, key or address.
 func (m *Membership) Validate() error {
 	if count := len(m.Members); count < MinMembers || count > MaxMembers {
-		return fmt.Errorf("membership has %d members, expected %d to %d", count, MinMembers, MaxMembers)
+		return invalid.Errorf("membership has %d members, expected %d to %d", count, MinMembers, MaxMembers)
 	}
 	var previousID MemberID
 	for i, member := range m.Members {
@@ -125,17 +126,17 @@ func (m *Membership) Validate() error {
 			return err
 		}
 		if member.ID <= previousID {
-			return fmt.Errorf("member %s has ID %d, expected more than %d", member.Name, member.ID, previousID)
+			return invalid.Errorf("member %s has ID %d, expected more than %d", member.Name, member.ID, previousID)
 		}
 		previousID = member.ID
 		for _, other := range m.Members[:i] {
 			switch {
 			case other.Name == member.Name:
-				return fmt.Errorf("two members are named %s", member.Name)
+				return invalid.Errorf("two members are named %s", member.Name)
 			case other.SigningKey == member.SigningKey:
-				return fmt.Errorf("members %s and %s have the same signing key", other.Name, member.Name)
+				return invalid.Errorf("members %s and %s have the same signing key", other.Name, member.Name)
 			case other.Address == member.Address:
-				return fmt.Errorf("members %s and %s have the same address %s", other.Name, member.Name, member.Address)
+				return invalid.Errorf("members %s and %s have the same address %s", other.Name, member.Name, member.Address)
 			}
 		}
 	}

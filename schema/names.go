@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/base/invalid"
 )
 
 // Limits on names and addresses, in bytes.
@@ -30,7 +30,7 @@ type InstanceName struct {
 func (n InstanceName) String() string { return n.Service + "/" + n.Instance }
 
 // Wire implements the canonical encoding.
-func (n *InstanceName) Wire(c *wire.Codec) {
+func (n *InstanceName) Wire(c *Codec) {
 	c.String(&n.Service, MaxLabelLength+len(ReplicaSuffix))
 	c.String(&n.Instance, MaxLabelLength)
 }
@@ -52,7 +52,7 @@ type Endpoint struct {
 }
 
 // Wire implements the canonical encoding.
-func (e *Endpoint) Wire(c *wire.Codec) {
+func (e *Endpoint) Wire(c *Codec) {
 	c.Version(FormatVersion)
 	e.InstanceName.Wire(c)
 	c.String(&e.Address, MaxAddressLength)
@@ -83,13 +83,13 @@ func SplitDNSName(domain, name string) InstanceName {
 // ValidateLabel reports whether label is a lower-case DNS label. Kind names it in the error.
 func ValidateLabel(kind, label string) error {
 	if len(label) == 0 || len(label) > MaxLabelLength {
-		return fmt.Errorf("%s has %d characters, expected 1 to %d", kind, len(label), MaxLabelLength)
+		return invalid.Errorf("%s has %d characters, expected 1 to %d", kind, len(label), MaxLabelLength)
 	}
 	for i := range len(label) {
 		c := label[i]
 		innerHyphen := c == '-' && i > 0 && i < len(label)-1
 		if (c < 'a' || c > 'z') && (c < '0' || c > '9') && !innerHyphen {
-			return fmt.Errorf("%s %q is not a DNS label: expected a-z, 0-9 and inner hyphens", kind, label)
+			return invalid.Errorf("%s %q is not a DNS label: expected a-z, 0-9 and inner hyphens", kind, label)
 		}
 	}
 	return nil
@@ -98,10 +98,10 @@ func ValidateLabel(kind, label string) error {
 // ValidateDomain reports whether domain is a lower-case DNS name without a trailing dot.
 func ValidateDomain(domain string) error {
 	if len(domain) > MaxDomainLength {
-		return fmt.Errorf("domain has %d characters, expected at most %d", len(domain), MaxDomainLength)
+		return invalid.Errorf("domain has %d characters, expected at most %d", len(domain), MaxDomainLength)
 	}
 	if net.ParseIP(domain) != nil {
-		return fmt.Errorf("domain %q is an IP address, expected a DNS name", domain)
+		return invalid.Errorf("domain %q is an IP address, expected a DNS name", domain)
 	}
 	for label := range strings.SplitSeq(domain, ".") {
 		if err := ValidateLabel("domain label", label); err != nil {
@@ -115,10 +115,10 @@ func ValidateDomain(domain string) error {
 func ParseServiceAddress(address string) (netip.AddrPort, error) {
 	parsed, err := netip.ParseAddrPort(address)
 	if err != nil || parsed.Port() == 0 || parsed.Addr().Zone() != "" || parsed.Addr().Is4In6() {
-		return parsed, fmt.Errorf("address %q is not IP:port with a port from 1 to 65535", address)
+		return parsed, invalid.Errorf("address %q is not IP:port with a port from 1 to 65535", address)
 	}
 	if parsed.String() != address {
-		return parsed, fmt.Errorf("address %q is not canonical, expected %q", address, parsed)
+		return parsed, invalid.Errorf("address %q is not canonical, expected %q", address, parsed)
 	}
 	return parsed, nil
 }
@@ -127,10 +127,10 @@ func ParseServiceAddress(address string) (netip.AddrPort, error) {
 func ValidateMemberAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
-		return fmt.Errorf("address %q is not host:port", address)
+		return invalid.Errorf("address %q is not host:port", address)
 	}
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
-		return fmt.Errorf("address %q has port %q, expected 1 to 65535", address, port)
+		return invalid.Errorf("address %q has port %q, expected 1 to 65535", address, port)
 	}
 	if ip, err := netip.ParseAddr(host); err == nil && ip.Zone() == "" {
 		return nil

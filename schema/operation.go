@@ -4,7 +4,7 @@ import "github.com/lomafreight/septet/internal/base/wire"
 
 // An Operation is the change that a Request asks for.
 type Operation interface {
-	wire.Message
+	Wire(*Codec)
 	// Priority returns the class in which the operation is queued, batched and signed.
 	Priority() Priority
 }

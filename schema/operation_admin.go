@@ -14,7 +14,7 @@ type SetOperator struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *SetOperator) Wire(c *wire.Codec) {
+func (o *SetOperator) Wire(c *Codec) {
 	c.String(&o.Operator, MaxLabelLength)
 	o.Key.Wire(c)
 	wire.Strings(c, &o.Services, MaxGrantRules, MaxLabelLength+1)
@@ -27,7 +27,7 @@ type SetAdmins struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *SetAdmins) Wire(c *wire.Codec) { o.Admins.Wire(c) }
+func (o *SetAdmins) Wire(c *Codec) { o.Admins.Wire(c) }
 
 // SetParameters replaces the parameters.
 type SetParameters struct {
@@ -36,7 +36,7 @@ type SetParameters struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *SetParameters) Wire(c *wire.Codec) { o.Parameters.Wire(c) }
+func (o *SetParameters) Wire(c *Codec) { o.Parameters.Wire(c) }
 
 // ChangeMembership starts a change that activates together with its sharing of the threshold
 // keys. It supersedes a pending change; with both lists empty it cancels one.
@@ -49,7 +49,7 @@ type ChangeMembership struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *ChangeMembership) Wire(c *wire.Codec) {
+func (o *ChangeMembership) Wire(c *Codec) {
 	wire.Strings(c, &o.Remove, MaxMembers, MaxLabelLength)
 	wire.List(c, &o.Add, MaxMembers)
 }
@@ -62,7 +62,7 @@ type SetMemberAddress struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *SetMemberAddress) Wire(c *wire.Codec) {
+func (o *SetMemberAddress) Wire(c *Codec) {
 	c.String(&o.Member, MaxLabelLength)
 	c.String(&o.Address, MaxAddressLength)
 }
@@ -71,7 +71,7 @@ func (o *SetMemberAddress) Wire(c *wire.Codec) {
 type RefreshShares struct{ controlPriority }
 
 // Wire implements the canonical encoding.
-func (*RefreshShares) Wire(*wire.Codec) {}
+func (*RefreshShares) Wire(*Codec) {}
 
 // RequireRotation makes a member's signing key due for rotation ahead of the schedule.
 type RequireRotation struct {
@@ -80,4 +80,4 @@ type RequireRotation struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *RequireRotation) Wire(c *wire.Codec) { c.String(&o.Member, MaxLabelLength) }
+func (o *RequireRotation) Wire(c *Codec) { c.String(&o.Member, MaxLabelLength) }

@@ -1,7 +1,5 @@
 package schema
 
-import "github.com/lomafreight/septet/internal/base/wire"
-
 // MaxPublicKeyInfoLength bounds a leaf key's DER SubjectPublicKeyInfo. It admits RSA-8192.
 const MaxPublicKeyInfoLength = 1100
 
@@ -16,7 +14,7 @@ type Issue struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *Issue) Wire(c *wire.Codec) {
+func (o *Issue) Wire(c *Codec) {
 	o.Name.Wire(c)
 	c.String(&o.Address, MaxAddressLength)
 	c.Bytes(&o.PublicKeyInfo, MaxPublicKeyInfoLength)
@@ -30,7 +28,7 @@ type Register struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *Register) Wire(c *wire.Codec) {
+func (o *Register) Wire(c *Codec) {
 	o.Name.Wire(c)
 	c.String(&o.Address, MaxAddressLength)
 }
@@ -42,7 +40,7 @@ type Deregister struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *Deregister) Wire(c *wire.Codec) { o.Name.Wire(c) }
+func (o *Deregister) Wire(c *Codec) { o.Name.Wire(c) }
 
 // Enroll adds a host to a join token's group. The token signs it and HostKey approves it.
 type Enroll struct {
@@ -53,7 +51,7 @@ type Enroll struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *Enroll) Wire(c *wire.Codec) {
+func (o *Enroll) Wire(c *Codec) {
 	c.String(&o.Host, MaxLabelLength)
 	c.String(&o.Datacenter, MaxLabelLength)
 	o.HostKey.Wire(c)
@@ -66,4 +64,4 @@ type RotateHostKey struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *RotateHostKey) Wire(c *wire.Codec) { o.NewKey.Wire(c) }
+func (o *RotateHostKey) Wire(c *Codec) { o.NewKey.Wire(c) }

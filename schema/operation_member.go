@@ -17,7 +17,7 @@ type RenewTransport struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *RenewTransport) Wire(c *wire.Codec) {
+func (o *RenewTransport) Wire(c *Codec) {
 	c.String(&o.Member, MaxLabelLength)
 	o.TransportKey.Wire(c)
 	wire.Uint16(c, &o.MaxStateVersion)
@@ -30,7 +30,7 @@ type RotateSigningKey struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *RotateSigningKey) Wire(c *wire.Codec) { o.NewKey.Wire(c) }
+func (o *RotateSigningKey) Wire(c *Codec) { o.NewKey.Wire(c) }
 
 // KeyCeremony posts one step of a key generation or resharing. Members of a pending membership
 // may sign it too.
@@ -40,7 +40,7 @@ type KeyCeremony struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *KeyCeremony) Wire(c *wire.Codec) { c.Bytes(&o.Payload, MaxCeremonyPayloadLength) }
+func (o *KeyCeremony) Wire(c *Codec) { c.Bytes(&o.Payload, MaxCeremonyPayloadLength) }
 
 // PublishAuthority completes the logged root certificate with its threshold signature, puts the
 // Authority in the membership and so ends the epoch. The first one to commit wins.
@@ -50,7 +50,7 @@ type PublishAuthority struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *PublishAuthority) Wire(c *wire.Codec) { o.RootSignature.Wire(c) }
+func (o *PublishAuthority) Wire(c *Codec) { o.RootSignature.Wire(c) }
 
 // RequestResharing starts a key ceremony for a member that lacks its shares. It needs state version 2.
 type RequestResharing struct {
@@ -60,4 +60,4 @@ type RequestResharing struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *RequestResharing) Wire(c *wire.Codec) { wire.Uint64(c, &o.LastCeremony) }
+func (o *RequestResharing) Wire(c *Codec) { wire.Uint64(c, &o.LastCeremony) }

@@ -25,7 +25,7 @@ type Grant struct {
 }
 
 // Wire implements the canonical encoding.
-func (g *Grant) Wire(c *wire.Codec) {
+func (g *Grant) Wire(c *Codec) {
 	wire.Strings(c, &g.Services, MaxGrantRules, MaxLabelLength+1)
 	wire.Strings(c, &g.Networks, MaxGrantRules, MaxLabelLength)
 	wire.Uint32(c, &g.MaxInstances)
@@ -40,7 +40,7 @@ type SetGroup struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *SetGroup) Wire(c *wire.Codec) {
+func (o *SetGroup) Wire(c *Codec) {
 	c.String(&o.Group, MaxLabelLength)
 	o.Grant.Wire(c)
 }
@@ -52,7 +52,7 @@ type DeleteGroup struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *DeleteGroup) Wire(c *wire.Codec) { c.String(&o.Group, MaxLabelLength) }
+func (o *DeleteGroup) Wire(c *Codec) { c.String(&o.Group, MaxLabelLength) }
 
 // CreateToken logs the public half of a join token.
 type CreateToken struct {
@@ -65,7 +65,7 @@ type CreateToken struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *CreateToken) Wire(c *wire.Codec) {
+func (o *CreateToken) Wire(c *Codec) {
 	o.TokenKey.Wire(c)
 	c.String(&o.Group, MaxLabelLength)
 	WireDuration(c, &o.Lifetime)
@@ -79,7 +79,7 @@ type RevokeToken struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *RevokeToken) Wire(c *wire.Codec) { o.TokenKey.Wire(c) }
+func (o *RevokeToken) Wire(c *Codec) { o.TokenKey.Wire(c) }
 
 // RevokeCertificate revokes the certificate at a log index, removes its instance's endpoint and
 // blocks the instance's renewal.
@@ -92,7 +92,7 @@ type RevokeCertificate struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *RevokeCertificate) Wire(c *wire.Codec) {
+func (o *RevokeCertificate) Wire(c *Codec) {
 	o.Name.Wire(c)
 	wire.Int64(c, &o.Index)
 	c.Bool(&o.KeepInstance)
@@ -105,7 +105,7 @@ type RevokeInstance struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *RevokeInstance) Wire(c *wire.Codec) { o.Name.Wire(c) }
+func (o *RevokeInstance) Wire(c *Codec) { o.Name.Wire(c) }
 
 // RevokeHost retires a host's key, revokes its certificates and removes its endpoints.
 type RevokeHost struct {
@@ -114,4 +114,4 @@ type RevokeHost struct {
 }
 
 // Wire implements the canonical encoding.
-func (o *RevokeHost) Wire(c *wire.Codec) { c.String(&o.Host, MaxLabelLength) }
+func (o *RevokeHost) Wire(c *Codec) { c.String(&o.Host, MaxLabelLength) }

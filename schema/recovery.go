@@ -38,7 +38,7 @@ type RecoveryTerms struct {
 }
 
 // Wire implements the canonical encoding.
-func (t *RecoveryTerms) Wire(c *wire.Codec) {
+func (t *RecoveryTerms) Wire(c *Codec) {
 	wire.Uint64(c, &t.Epoch)
 	t.Time.Wire(c)
 	wire.Strings(c, &t.Survivors, MaxMembers, MaxLabelLength)
@@ -47,7 +47,7 @@ func (t *RecoveryTerms) Wire(c *wire.Codec) {
 }
 
 // Wire implements the canonical encoding.
-func (r *Recovery) Wire(c *wire.Codec) {
+func (r *Recovery) Wire(c *Codec) {
 	version := uint8(FormatVersion)
 	if r.Terms != nil {
 		version = recoveryTermsVersion
@@ -86,7 +86,7 @@ type RecoveryRecord struct {
 }
 
 // Wire implements the canonical encoding.
-func (r *RecoveryRecord) Wire(c *wire.Codec) {
+func (r *RecoveryRecord) Wire(c *Codec) {
 	r.Recovery.Wire(c)
 	if r.Terms == nil {
 		c.Fail(errors.New("recovery of a record has no terms"))

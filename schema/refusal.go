@@ -67,7 +67,7 @@ func (r *Refusal) Error() string {
 }
 
 // Wire implements the canonical encoding.
-func (r *Refusal) Wire(c *wire.Codec) {
+func (r *Refusal) Wire(c *Codec) {
 	wire.Uint8(c, &r.Code)
 	c.String(&r.Reason, maxReasonLength)
 	WireDuration(c, &r.RetryAfter)

@@ -3,9 +3,9 @@ package schema
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"fmt"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
 )
 
@@ -50,7 +50,7 @@ type Request struct {
 // requestBody is the signed part of a Request.
 type requestBody Request
 
-func (r *requestBody) Wire(c *wire.Codec) {
+func (r *requestBody) Wire(c *Codec) {
 	c.Version(FormatVersion)
 	r.Author.Wire(c)
 	wire.Uint64(c, &r.Sequence)
@@ -59,7 +59,7 @@ func (r *requestBody) Wire(c *wire.Codec) {
 }
 
 // Wire implements the canonical encoding.
-func (r *Request) Wire(c *wire.Codec) {
+func (r *Request) Wire(c *Codec) {
 	(*requestBody)(r).Wire(c)
 	r.Signature.Wire(c)
 	wire.List(c, &r.Approvals, MaxAdmins)
@@ -69,7 +69,7 @@ func (r *Request) Wire(c *wire.Codec) {
 func NewRequest(genesis Hash, author ed25519.PrivateKey, sequence uint64, expiry time.Duration, operation Operation) (*Request, error) {
 	request := &Request{Author: PublicKeyOf(author), Sequence: sequence, Expiry: expiry.Truncate(time.Millisecond), Operation: operation}
 	if _, err := wire.Encode(request); err != nil {
-		return nil, fmt.Errorf("encode %T: %w", operation, err)
+		return nil, invalid.Errorf("encode %T: %w", operation, err)
 	}
 	request.Signature = Sign(author, RequestMessage(genesis, request.ID(genesis)))
 	return request, nil
@@ -78,11 +78,11 @@ func NewRequest(genesis Hash, author ed25519.PrivateKey, sequence uint64, expiry
 // ParseRequest decodes a request. It checks neither signatures nor authorization.
 func ParseRequest(data []byte) (*Request, error) {
 	if len(data) > MaxRequestLength {
-		return nil, fmt.Errorf("request has %d bytes, expected at most %d", len(data), MaxRequestLength)
+		return nil, invalid.Errorf("request has %d bytes, expected at most %d", len(data), MaxRequestLength)
 	}
 	request := new(Request)
 	if err := wire.Unmarshal(data, request); err != nil {
-		return nil, err
+		return nil, invalid.MarkError(err)
 	}
 	return request, nil
 }

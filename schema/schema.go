@@ -10,12 +10,19 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
 )
+
+// ErrInvalid matches, with errors.Is, every error of this package.
+var ErrInvalid = invalid.Err
+
+// A Codec is the argument of the Wire methods, which define the encodings. Only Septet creates one:
+// use the Marshal methods and Parse functions.
+type Codec = wire.Codec
 
 // FormatVersion is the version byte that leads each stored or signed structure.
 const FormatVersion = 1
@@ -58,20 +65,20 @@ func PublicKeyOf(key ed25519.PrivateKey) PublicKey {
 }
 
 // Wire implements the canonical encoding.
-func (h *Hash) Wire(c *wire.Codec) { c.Fixed(h[:]) }
+func (h *Hash) Wire(c *Codec) { c.Fixed(h[:]) }
 
 // Wire implements the canonical encoding.
-func (k *PublicKey) Wire(c *wire.Codec) { c.Fixed(k[:]) }
+func (k *PublicKey) Wire(c *Codec) { c.Fixed(k[:]) }
 
 // Wire implements the canonical encoding.
-func (s *Signature) Wire(c *wire.Codec) { c.Fixed(s[:]) }
+func (s *Signature) Wire(c *Codec) { c.Fixed(s[:]) }
 
 // Wire implements the canonical encoding.
-func (id *MemberID) Wire(c *wire.Codec) { wire.Uint16(c, id) }
+func (id *MemberID) Wire(c *Codec) { wire.Uint16(c, id) }
 
 // Wire implements the canonical encoding.
-func (p *Proof) Wire(c *wire.Codec) {
-	wire.Slice(c, (*[]tlog.Hash)(p), maxProofLength, func(c *wire.Codec, hash *tlog.Hash) { c.Fixed(hash[:]) })
+func (p *Proof) Wire(c *Codec) {
+	wire.Slice(c, (*[]tlog.Hash)(p), maxProofLength, func(c *Codec, hash *tlog.Hash) { c.Fixed(hash[:]) })
 }
 
 func (h Hash) String() string      { return hex.EncodeToString(h[:]) }
@@ -91,10 +98,10 @@ func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex("public 
 
 func decodeHex(kind string, output, text []byte) error {
 	if len(text) != hex.EncodedLen(len(output)) {
-		return fmt.Errorf("%s has %d characters, expected %d hexadecimal digits", kind, len(text), hex.EncodedLen(len(output)))
+		return invalid.Errorf("%s has %d characters, expected %d hexadecimal digits", kind, len(text), hex.EncodedLen(len(output)))
 	}
 	if _, err := hex.Decode(output, text); err != nil {
-		return fmt.Errorf("%s: %w", kind, err)
+		return invalid.Errorf("%s: %w", kind, err)
 	}
 	return nil
 }

@@ -7,9 +7,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 )
+
+// ErrInvalid matches, with errors.Is, every error of this package except ErrUnknownEpoch.
+var ErrInvalid = schema.ErrInvalid
 
 // ErrUnknownEpoch reports that a check needs an epoch after the chain's latest. It is not evidence
 // of a fault: extend the chain and repeat the check.
@@ -46,7 +50,7 @@ func NewChain(genesis *schema.Genesis, expectedHash schema.Hash) (*Chain, error)
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
 	if hash := genesis.Hash(); hash != expectedHash {
-		return nil, fmt.Errorf("genesis hash is %s, expected %s", hash, expectedHash)
+		return nil, invalid.Errorf("genesis hash is %s, expected %s", hash, expectedHash)
 	}
 	membership := genesis.Membership()
 	return &Chain{
@@ -110,12 +114,12 @@ func (c *Chain) appendLink(link schema.EpochLink) error {
 	seal := &link.Boundary.Seal
 	if seal.Epoch < c.Epoch() {
 		if known := &c.links[seal.Epoch].Boundary; link.Boundary.Tree != known.Tree {
-			return fmt.Errorf("tree of size %d differs from the known boundary of size %d", link.Boundary.Size, known.Size)
+			return invalid.Errorf("tree of size %d differs from the known boundary of size %d", link.Boundary.Size, known.Size)
 		}
 		return nil
 	}
 	if link.Next.Epoch != seal.Epoch+1 {
-		return fmt.Errorf("next membership has epoch %d, expected %d", link.Next.Epoch, seal.Epoch+1)
+		return invalid.Errorf("next membership has epoch %d, expected %d", link.Next.Epoch, seal.Epoch+1)
 	}
 	// The boundary that publishes the Authority may already be signed by its log key.
 	if err := c.verifyHead(&link.Boundary, link.Next.Authority); err != nil {
@@ -129,7 +133,7 @@ func (c *Chain) appendLink(link schema.EpochLink) error {
 	}
 	digest := link.Next.Digest(c.genesisHash)
 	if digest != seal.MembershipDigest {
-		return fmt.Errorf("next membership has digest %s, expected the seal's %s", digest, seal.MembershipDigest)
+		return invalid.Errorf("next membership has digest %s, expected the seal's %s", digest, seal.MembershipDigest)
 	}
 	c.links = append(c.links, link)
 	c.epochs = append(c.epochs, epoch{&link.Next, digest})
@@ -140,11 +144,11 @@ func (c *Chain) appendLink(link schema.EpochLink) error {
 func (c *Chain) adoptAuthority(next *schema.Authority) (err error) {
 	if current := c.Latest().Authority; current != nil {
 		if next == nil || next.LogKey != current.LogKey || !bytes.Equal(next.RootCertificate, current.RootCertificate) {
-			return errors.New("next membership changes the published root certificate or log key")
+			return invalid.Errorf("next membership changes the published root certificate or log key")
 		}
 	} else if next != nil {
 		if c.root, err = x509.ParseCertificate(next.RootCertificate); err != nil {
-			return fmt.Errorf("parse root certificate: %w", err)
+			return invalid.Errorf("parse root certificate: %w", err)
 		}
 	}
 	return nil
@@ -169,7 +173,7 @@ func (c *Chain) Marshal() []byte { return wire.Marshal(&storedChain{*c.genesis, 
 func ParseChain(data []byte, expectedHash schema.Hash) (*Chain, error) {
 	var stored storedChain
 	if err := wire.Unmarshal(data, &stored); err != nil {
-		return nil, err
+		return nil, invalid.MarkError(err)
 	}
 	chain, err := NewChain(&stored.genesis, expectedHash)
 	if err != nil {

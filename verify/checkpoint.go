@@ -14,6 +14,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -86,7 +87,7 @@ func (c *Chain) FormatCheckpoint(head *schema.Head) ([]byte, error) {
 	for _, cosignature := range head.Cosignatures {
 		member := membership.ByID(cosignature.Member)
 		if member == nil {
-			return nil, fmt.Errorf("cosigner with ID %d is not a member of epoch %d", cosignature.Member, membership.Epoch)
+			return nil, invalid.Errorf("cosigner with ID %d is not a member of epoch %d", cosignature.Member, membership.Epoch)
 		}
 		timestamp := binary.BigEndian.AppendUint64(nil, head.Seal.CosignatureTime())
 		signed.Sigs = append(signed.Sigs, c.getMemberNoteKey(member).wrapSignature(append(timestamp, cosignature.Signature[:]...)))
@@ -118,7 +119,7 @@ func ParseCheckpoint(text []byte) (*Checkpoint, error) {
 
 func parseCheckpoint(lines []line) (*Checkpoint, error) {
 	if len(lines) < 4 {
-		return nil, errors.New("checkpoint is truncated: expected an origin, a size, a root hash and signatures")
+		return nil, invalid.Errorf("checkpoint is truncated: expected an origin, a size, a root hash and signatures")
 	}
 	size, sizeErr := lines[1].parseNumber("tree size", lines[1].text)
 	root, rootErr := lines[2].parseHash()
@@ -159,7 +160,7 @@ func (p *Checkpoint) findSignature(key noteKey) []byte {
 // seal's epoch. The caller verifies the result.
 func (c *Chain) AssembleHead(checkpoint *Checkpoint, seal *schema.Seal, sealProof schema.Proof) (*schema.Head, error) {
 	if checkpoint.Origin != c.origin {
-		return nil, fmt.Errorf("checkpoint has origin %q, expected %q", checkpoint.Origin, c.origin)
+		return nil, invalid.Errorf("checkpoint has origin %q, expected %q", checkpoint.Origin, c.origin)
 	}
 	membership, err := c.Membership(seal.Epoch)
 	if err != nil {
@@ -170,7 +171,7 @@ func (c *Chain) AssembleHead(checkpoint *Checkpoint, seal *schema.Seal, sealProo
 		if signature := checkpoint.findSignature(logKey); len(signature) == ed25519.SignatureSize {
 			head.OriginSignature = new(schema.Signature(signature))
 		} else if signature != nil {
-			return nil, fmt.Errorf("origin signature has %d bytes, expected %d", len(signature), ed25519.SignatureSize)
+			return nil, invalid.Errorf("origin signature has %d bytes, expected %d", len(signature), ed25519.SignatureSize)
 		}
 	}
 	for _, member := range membership.Members {
@@ -179,7 +180,7 @@ func (c *Chain) AssembleHead(checkpoint *Checkpoint, seal *schema.Seal, sealProo
 			continue
 		}
 		if len(signature) != timestampLength+ed25519.SignatureSize || binary.BigEndian.Uint64(signature) != seal.CosignatureTime() {
-			return nil, fmt.Errorf("cosignature of %s is not a cosignature/v1 with the seal's time %d", member.Name, seal.CosignatureTime())
+			return nil, invalid.Errorf("cosignature of %s is not a cosignature/v1 with the seal's time %d", member.Name, seal.CosignatureTime())
 		}
 		head.Cosignatures = append(head.Cosignatures, schema.Cosignature{Member: member.ID, Signature: schema.Signature(signature[timestampLength:])})
 	}
@@ -224,7 +225,7 @@ type line struct {
 
 func splitLines(text []byte) ([]line, error) {
 	if len(text) > MaxTextLength {
-		return nil, fmt.Errorf("text has %d bytes, expected at most %d", len(text), MaxTextLength)
+		return nil, invalid.Errorf("text has %d bytes, expected at most %d", len(text), MaxTextLength)
 	}
 	var lines []line
 	for i, raw := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
@@ -234,7 +235,7 @@ func splitLines(text []byte) ([]line, error) {
 }
 
 func (l line) newError(format string, arguments ...any) error {
-	return fmt.Errorf("line %d: %s", l.number, fmt.Sprintf(format, arguments...))
+	return invalid.Errorf("line %d: %s", l.number, fmt.Sprintf(format, arguments...))
 }
 
 func (l line) parseNumber(name, digits string) (int64, error) {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 )
@@ -24,7 +25,7 @@ type DigestProof struct {
 }
 
 // Wire implements the canonical encoding.
-func (p *DigestProof) Wire(c *wire.Codec) {
+func (p *DigestProof) Wire(c *schema.Codec) {
 	p.Digests.Wire(c)
 	wire.Int64(c, &p.Index)
 	p.Proof.Wire(c)
@@ -58,12 +59,12 @@ func (c *Chain) VerifyDigest(head *schema.Head, digest schema.Hash, proof *Diges
 		return fmt.Errorf("digest: %w", err)
 	}
 	if len(proof.Signatures) < membership.Quorum() {
-		return fmt.Errorf("%d signatures of the digests, expected at least %d", len(proof.Signatures), membership.Quorum())
+		return invalid.Errorf("%d signatures of the digests, expected at least %d", len(proof.Signatures), membership.Quorum())
 	}
 	message := DigestMessage(c.genesisHash, membership.Epoch, head.Size, head.Seal.NameRoot, proof.Digests.Root)
 	input, err := wire.Encode(&DigestProof{Signatures: proof.Signatures})
 	if err != nil {
-		return err
+		return invalid.MarkError(err)
 	}
 	input = append(append(input, c.epochs[membership.Epoch].digest[:]...), message...)
 	return c.signatures.check(sha256.Sum256(schema.SignedMessage("digests", c.genesisHash, input)), func() error {
@@ -76,11 +77,11 @@ func verifyDigestSignatures(membership *schema.Membership, message []byte, signa
 	for _, signature := range signatures {
 		switch member := membership.ByID(signature.Member); {
 		case signature.Member <= previous:
-			return fmt.Errorf("signer with ID %d follows ID %d, expected ascending IDs", signature.Member, previous)
+			return invalid.Errorf("signer with ID %d follows ID %d, expected ascending IDs", signature.Member, previous)
 		case member == nil:
-			return fmt.Errorf("signer with ID %d is not a member of epoch %d", signature.Member, membership.Epoch)
+			return invalid.Errorf("signer with ID %d is not a member of epoch %d", signature.Member, membership.Epoch)
 		case !isValidSignature(member.SigningKey, message, signature.Signature):
-			return fmt.Errorf("digest signature of %s is invalid under its key of epoch %d", member.Name, membership.Epoch)
+			return invalid.Errorf("digest signature of %s is invalid under its key of epoch %d", member.Name, membership.Epoch)
 		}
 		previous = signature.Member
 	}

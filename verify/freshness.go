@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 )
@@ -21,7 +22,7 @@ type Attestation struct {
 }
 
 // Wire implements the canonical encoding.
-func (a *Attestation) Wire(c *wire.Codec) {
+func (a *Attestation) Wire(c *schema.Codec) {
 	a.Member.Wire(c)
 	wire.Int64(c, &a.Size)
 	a.Signature.Wire(c)
@@ -48,7 +49,7 @@ type FreshnessProof struct {
 }
 
 // Wire implements the canonical encoding.
-func (p *FreshnessProof) Wire(c *wire.Codec) {
+func (p *FreshnessProof) Wire(c *schema.Codec) {
 	p.Nonces.Wire(c)
 	wire.Int64(c, &p.NonceIndex)
 	p.NonceProof.Wire(c)
@@ -65,7 +66,7 @@ type RelayProof struct {
 }
 
 // Wire implements the canonical encoding.
-func (p *RelayProof) Wire(c *wire.Codec) {
+func (p *RelayProof) Wire(c *schema.Codec) {
 	p.Nonces.Wire(c)
 	wire.Int64(c, &p.NonceIndex)
 	p.NonceProof.Wire(c)
@@ -93,7 +94,7 @@ func (c *Chain) VerifyFreshness(head *schema.Head, nonce schema.Hash, proof *Fre
 	// The resolvers of one round get the same attestations, and several may share this Chain.
 	input, err := wire.Encode(&FreshnessProof{Nonces: proof.Nonces, Attestations: proof.Attestations})
 	if err != nil {
-		return err
+		return invalid.MarkError(err)
 	}
 	input = append(binary.BigEndian.AppendUint64(input, uint64(head.Size)), c.epochs[membership.Epoch].digest[:]...)
 	return c.signatures.check(sha256.Sum256(schema.SignedMessage("attestation", c.genesisHash, input)), func() error {
@@ -105,7 +106,7 @@ func (c *Chain) VerifyFreshness(head *schema.Head, nonce schema.Hash, proof *Fre
 func (c *Chain) findAttesters(head *schema.Head) (*schema.Membership, error) {
 	membership, err := c.MembershipAfter(head)
 	if err == nil && membership.Epoch != c.Epoch() {
-		return nil, fmt.Errorf("head of size %d precedes the end of epoch %d", head.Size, membership.Epoch)
+		return nil, invalid.Errorf("head of size %d precedes the end of epoch %d", head.Size, membership.Epoch)
 	}
 	return membership, err
 }
@@ -113,19 +114,19 @@ func (c *Chain) findAttesters(head *schema.Head) (*schema.Membership, error) {
 // CheckAttestations checks that a quorum of membership attests at most size for the nonces under nonceRoot.
 func CheckAttestations(genesis schema.Hash, membership *schema.Membership, nonceRoot tlog.Hash, size int64, attestations []Attestation) error {
 	if len(attestations) < membership.Quorum() {
-		return fmt.Errorf("%d attestations, expected at least %d", len(attestations), membership.Quorum())
+		return invalid.Errorf("%d attestations, expected at least %d", len(attestations), membership.Quorum())
 	}
 	var previous schema.MemberID
 	for _, attestation := range attestations {
 		switch member := membership.ByID(attestation.Member); {
 		case attestation.Member <= previous:
-			return fmt.Errorf("attester with ID %d follows ID %d, expected ascending IDs", attestation.Member, previous)
+			return invalid.Errorf("attester with ID %d follows ID %d, expected ascending IDs", attestation.Member, previous)
 		case member == nil:
-			return fmt.Errorf("attester with ID %d is not a member of epoch %d", attestation.Member, membership.Epoch)
+			return invalid.Errorf("attester with ID %d is not a member of epoch %d", attestation.Member, membership.Epoch)
 		case attestation.Size > size:
-			return fmt.Errorf("%s attests size %d, expected at most the head's %d", member.Name, attestation.Size, size)
+			return invalid.Errorf("%s attests size %d, expected at most the head's %d", member.Name, attestation.Size, size)
 		case !attestation.IsSignedBy(member.SigningKey, genesis, nonceRoot):
-			return fmt.Errorf("attestation of %s is invalid under its key of epoch %d", member.Name, membership.Epoch)
+			return invalid.Errorf("attestation of %s is invalid under its key of epoch %d", member.Name, membership.Epoch)
 		}
 		previous = attestation.Member
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -26,15 +27,15 @@ func CheckApprovals(admins *schema.Admins, message []byte, approvals []schema.Ap
 	signers := make([]schema.PublicKey, len(approvals))
 	for i, approval := range approvals {
 		if !slices.Contains(admins.Keys, approval.Key) {
-			return fmt.Errorf("approval by key %s, which is not an admin key", approval.Key)
+			return invalid.Errorf("approval by key %s, which is not an admin key", approval.Key)
 		}
 		if !isValidSignature(approval.Key, message, approval.Signature) {
-			return fmt.Errorf("approval by admin key %s has an invalid signature", approval.Key)
+			return invalid.Errorf("approval by admin key %s has an invalid signature", approval.Key)
 		}
 		signers[i] = approval.Key
 	}
 	if count := admins.CountSigners(signers); count < int(admins.Threshold) {
-		return fmt.Errorf("%d admins have approved, expected at least %d", count, admins.Threshold)
+		return invalid.Errorf("%d admins have approved, expected at least %d", count, admins.Threshold)
 	}
 	return nil
 }

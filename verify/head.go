@@ -2,11 +2,11 @@ package verify
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 )
@@ -47,10 +47,10 @@ func (c *Chain) VerifyCosignature(tree schema.Tree, seal *schema.Seal, cosignatu
 	}
 	member := membership.ByID(cosignature.Member)
 	if member == nil {
-		return fmt.Errorf("cosigner with ID %d is not a member of epoch %d", cosignature.Member, seal.Epoch)
+		return invalid.Errorf("cosigner with ID %d is not a member of epoch %d", cosignature.Member, seal.Epoch)
 	}
 	if !isValidSignature(member.SigningKey, tree.CosignatureMessage(c.origin, seal.CosignatureTime()), cosignature.Signature) {
-		return fmt.Errorf("cosignature of %s is invalid under its key of epoch %d", member.Name, seal.Epoch)
+		return invalid.Errorf("cosignature of %s is invalid under its key of epoch %d", member.Name, seal.Epoch)
 	}
 	return nil
 }
@@ -60,11 +60,11 @@ func (c *Chain) VerifyCosignature(tree schema.Tree, seal *schema.Seal, cosignatu
 func CheckConsistency(older, newer schema.Tree, proof schema.Proof) error {
 	switch {
 	case older.Size > newer.Size:
-		return fmt.Errorf("older tree has size %d, expected at most %d", older.Size, newer.Size)
+		return invalid.Errorf("older tree has size %d, expected at most %d", older.Size, newer.Size)
 	case older.Size == 0 && len(proof) == 0:
 		return nil
 	case newer.Size > maxTreeSize || tlog.CheckTree(tlog.TreeProof(proof), newer.Size, newer.Root, older.Size, older.Root) != nil:
-		return fmt.Errorf("proof does not show that the tree of size %d is a prefix of the tree of size %d", older.Size, newer.Size)
+		return invalid.Errorf("proof does not show that the tree of size %d is a prefix of the tree of size %d", older.Size, newer.Size)
 	}
 	return nil
 }
@@ -74,7 +74,7 @@ const maxTreeSize = 1 << 62
 
 func checkInclusion(tree schema.Tree, index int64, entry []byte, proof schema.Proof) error {
 	if tree.Size > maxTreeSize || tlog.CheckRecord(tlog.RecordProof(proof), tree.Size, tree.Root, index, tlog.RecordHash(entry)) != nil {
-		return fmt.Errorf("proof does not show the entry at index %d of the tree of size %d", index, tree.Size)
+		return invalid.Errorf("proof does not show the entry at index %d of the tree of size %d", index, tree.Size)
 	}
 	return nil
 }
@@ -90,7 +90,7 @@ func (c *Chain) verifyHead(head *schema.Head, authority *schema.Authority) error
 	// The cache key covers every input of the cached function.
 	input, err := wire.Encode(head)
 	if err != nil {
-		return err
+		return invalid.MarkError(err)
 	}
 	input = append(input, c.epochs[head.Seal.Epoch].digest[:]...)
 	if authority != nil {
@@ -112,7 +112,7 @@ func (c *Chain) checkEpochRange(head *schema.Head) error {
 	epoch := head.Seal.Epoch
 	if epoch > 0 {
 		if start := c.links[epoch-1].Boundary.Size; head.Size <= start {
-			return fmt.Errorf("epoch %d starts after size %d", epoch, start)
+			return invalid.Errorf("epoch %d starts after size %d", epoch, start)
 		}
 	}
 	if epoch == c.Epoch() {
@@ -120,19 +120,19 @@ func (c *Chain) checkEpochRange(head *schema.Head) error {
 	}
 	end := c.links[epoch].Boundary.Tree
 	if head.Tree != end && (head.Size >= end.Size || c.IsBoundary(&head.Seal)) {
-		return fmt.Errorf("epoch %d ends with another tree, of size %d", epoch, end.Size)
+		return invalid.Errorf("epoch %d ends with another tree, of size %d", epoch, end.Size)
 	}
 	return nil
 }
 
 func (c *Chain) verifyCosignatures(head *schema.Head, membership *schema.Membership) error {
 	if len(head.Cosignatures) < membership.Quorum() {
-		return fmt.Errorf("%d cosignatures, expected at least %d", len(head.Cosignatures), membership.Quorum())
+		return invalid.Errorf("%d cosignatures, expected at least %d", len(head.Cosignatures), membership.Quorum())
 	}
 	var previous schema.MemberID
 	for _, cosignature := range head.Cosignatures {
 		if cosignature.Member <= previous {
-			return fmt.Errorf("cosigner with ID %d follows ID %d, expected ascending IDs", cosignature.Member, previous)
+			return invalid.Errorf("cosigner with ID %d follows ID %d, expected ascending IDs", cosignature.Member, previous)
 		}
 		previous = cosignature.Member
 		if err := c.VerifyCosignature(head.Tree, &head.Seal, cosignature); err != nil {
@@ -149,7 +149,7 @@ func (c *Chain) verifyOriginSignature(head *schema.Head, authority *schema.Autho
 	case authority == nil:
 		return fmt.Errorf("%w: the origin signature needs a log key, which no known epoch has", ErrUnknownEpoch)
 	case !isValidSignature(authority.LogKey, head.NoteText(c.origin), *head.OriginSignature):
-		return errors.New("origin signature is invalid")
+		return invalid.Errorf("origin signature is invalid")
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"fmt"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -50,10 +51,10 @@ func (c *Chain) VerifyCertificate(der []byte, receipt *schema.Receipt, expected 
 	}
 	certificate, err := x509.ParseCertificate(der)
 	if err != nil {
-		return nil, fmt.Errorf("parse certificate: %w", err)
+		return nil, invalid.Errorf("parse certificate: %w", err)
 	}
 	if issue, ok := entry.Request.Operation.(*schema.Issue); ok && !bytes.Equal(issue.PublicKeyInfo, certificate.RawSubjectPublicKeyInfo) {
-		return nil, fmt.Errorf("certificate has another public key than the request in entry %d", receipt.Index)
+		return nil, invalid.Errorf("certificate has another public key than the request in entry %d", receipt.Index)
 	}
 	if err := c.checkIssuance(&entry.Issuance, certificate.RawTBSCertificate, certificate.Signature); err != nil {
 		return nil, fmt.Errorf("certificate of entry %d: %w", receipt.Index, err)
@@ -70,10 +71,10 @@ func (c *Chain) VerifyRevocationList(der []byte, receipt *schema.Receipt) (*x509
 	}
 	list, err := x509.ParseRevocationList(der)
 	if err != nil {
-		return nil, fmt.Errorf("parse revocation list: %w", err)
+		return nil, invalid.Errorf("parse revocation list: %w", err)
 	}
 	if len(list.Raw) != len(der) {
-		return nil, fmt.Errorf("revocation list has %d trailing bytes", len(der)-len(list.Raw))
+		return nil, invalid.Errorf("revocation list has %d trailing bytes", len(der)-len(list.Raw))
 	}
 	if err := c.checkIssuance(&entry.Issuance, list.RawTBSRevocationList, list.Signature); err != nil {
 		return nil, fmt.Errorf("revocation list of entry %d: %w", receipt.Index, err)
@@ -88,7 +89,7 @@ func verifyEntryOfType[E schema.Entry](c *Chain, receipt *schema.Receipt) (typed
 	}
 	typed, ok := entry.(E)
 	if !ok {
-		return typed, fmt.Errorf("entry %d is a %T, expected a %T", receipt.Index, entry, typed)
+		return typed, invalid.Errorf("entry %d is a %T, expected a %T", receipt.Index, entry, typed)
 	}
 	return typed, nil
 }
@@ -97,7 +98,7 @@ func verifyEntryOfType[E schema.Entry](c *Chain, receipt *schema.Receipt) (typed
 func (c *Chain) checkRequest(index int64, entry schema.Entry, expected *schema.Request) error {
 	expectedID := expected.ID(c.genesisHash)
 	if request := schema.RequestOf(entry); request == nil || request.ID(c.genesisHash) != expectedID {
-		return fmt.Errorf("entry %d does not hold request %s", index, expectedID)
+		return invalid.Errorf("entry %d does not hold request %s", index, expectedID)
 	}
 	return nil
 }
@@ -105,13 +106,13 @@ func (c *Chain) checkRequest(index int64, entry schema.Entry, expected *schema.R
 // checkIssuance checks that tbs is what issuance logs and that the root signed it.
 func (c *Chain) checkIssuance(issuance *schema.Issuance, tbs, signature []byte) error {
 	if hash := schema.Hash(sha256.Sum256(tbs)); hash != issuance.TBSHash {
-		return fmt.Errorf("signed content has hash %s, expected %s", hash, issuance.TBSHash)
+		return invalid.Errorf("signed content has hash %s, expected %s", hash, issuance.TBSHash)
 	}
 	if c.root == nil {
 		return fmt.Errorf("%w: no known epoch has a root certificate", ErrUnknownEpoch)
 	}
 	if err := c.root.CheckSignature(x509.PureEd25519, tbs, signature); err != nil {
-		return fmt.Errorf("check the root's signature: %w", err)
+		return invalid.Errorf("check the root's signature: %w", err)
 	}
 	return nil
 }

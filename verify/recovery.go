@@ -1,10 +1,10 @@
 package verify
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -48,7 +48,7 @@ func (c *Chain) ApplyRecovery(record *schema.RecoveryRecord) (*Chain, error) {
 
 func (c *Chain) applyRecovery(record *schema.RecoveryRecord) (*Chain, error) {
 	if record.Terms == nil || record.Link == nil || record.Link.Boundary.Seal.Epoch != record.Terms.Epoch {
-		return nil, errors.New("record lacks the link that ends its epoch")
+		return nil, invalid.Errorf("record lacks the link that ends its epoch")
 	}
 	membership, err := c.Membership(record.Terms.Epoch)
 	if err != nil {
@@ -75,7 +75,7 @@ func (c *Chain) applyRecovery(record *schema.RecoveryRecord) (*Chain, error) {
 
 func (c *Chain) checkEndorsements(record *schema.RecoveryRecord, membership *schema.Membership) error {
 	if count := len(c.ListEndorsements(record, membership)); count <= membership.MaxFaulty() {
-		return fmt.Errorf("%d members of epoch %d endorse it, expected more than %d", count, membership.Epoch, membership.MaxFaulty())
+		return invalid.Errorf("%d members of epoch %d endorse it, expected more than %d", count, membership.Epoch, membership.MaxFaulty())
 	}
 	return nil
 }

@@ -3,11 +3,11 @@ package verify
 import (
 	"encoding/base64"
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/transparency-dev/formats/proof"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 )
@@ -33,7 +33,7 @@ func (c *Chain) FormatReceipt(receipt *schema.Receipt) ([]byte, error) {
 	}
 	extra, err := wire.Encode((*proofExtra)(receipt))
 	if err != nil {
-		return nil, err
+		return nil, invalid.MarkError(err)
 	}
 	encoded := proof.TLogProof{Index: uint64(receipt.Index), Checkpoint: checkpoint, ExtraData: extra}
 	for _, hash := range receipt.Proof {
@@ -50,10 +50,10 @@ func (c *Chain) ParseReceipt(text []byte) (*schema.Receipt, error) {
 		return nil, err
 	}
 	if len(lines) == 0 || lines[0].text != tlogProofHeader {
-		return nil, fmt.Errorf("receipt does not start with the line %q", tlogProofHeader)
+		return nil, invalid.Errorf("receipt does not start with the line %q", tlogProofHeader)
 	}
 	if len(lines) < 3 {
-		return nil, errors.New("receipt is truncated: expected an extra line and an index line")
+		return nil, invalid.Errorf("receipt is truncated: expected an extra line and an index line")
 	}
 	receipt := new(schema.Receipt)
 	if err := errors.Join(parseExtraLine(lines[1], receipt), parseIndexLine(lines[2], receipt)); err != nil {

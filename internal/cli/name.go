@@ -88,7 +88,7 @@ func newNameLookupCommand() *cobra.Command {
 		Example: "  septet name lookup billing\n  septet name lookup r1.replica --allow-stale",
 		Args:    cobra.ExactArgs(1),
 	}, loadReaderKey, func(ctx context.Context, s *session, arguments []string) error {
-		if _, err := s.StartResolver(ctx); err != nil {
+		if err := s.StartResolver(ctx); err != nil {
 			return err
 		}
 		query.Service, query.Instance = parseLookupName(arguments[0], query.Instance, s.Chain().Genesis().Domain)

@@ -1,0 +1,29 @@
+// Package clienthook gives the agent and the relay the parts of a *client.Client that are not public.
+//
+// Invariant: only the initialization of package client sets the variables.
+package clienthook
+
+import (
+	"context"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/schema"
+)
+
+// Each function takes a *client.Client, and contacts a replica only if that has no epoch chain.
+var (
+	// StartResolver starts the client's resolver and returns it.
+	StartResolver func(ctx context.Context, client any) (*names.Blocking, error)
+	// NewUpstream returns an Upstream for loop.
+	NewUpstream func(ctx context.Context, client any, loop *sched.Loop) (Upstream, error)
+)
+
+// An Upstream is a relay's access to the replicas. Call its methods on the loop, where their callbacks run too.
+type Upstream interface {
+	names.Upstream
+	// CheckKeys finds which of at most protocol.MaxKeysPerCheck keys may not read names.
+	CheckKeys(keys []schema.PublicKey, done func(denied []schema.PublicKey, err error))
+	// WatchRecoveries calls callback after each admin recovery that the client verifies.
+	WatchRecoveries(callback func(isDropped func(*schema.Head) bool))
+}
