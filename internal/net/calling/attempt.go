@@ -10,12 +10,15 @@ import (
 )
 
 const (
-	// A replica is abandoned if it has delivered nothing for slownessFactor times as long as another
-	// took to serve the same call.
+	// A replica is abandoned if it has held a call slownessFactor times as long as another took to serve
+	// it, and at its rate would need slownessFactor times as long again for the host's other calls.
 	slownessFactor = 2
 	// A declined attempt becomes a required one once its call has waited elsewhere for overdueFactor times
 	// the RetryAfter. A replica's RetryAfter is a quarter of its wait, so that is four times the wait.
 	overdueFactor = 16
+	// A correct replica takes turns among hosts, so the first result of n calls is overdue n times
+	// sooner, up to maxTurnsPerWait: a turn may cover many calls.
+	maxTurnsPerWait = 8
 )
 
 // Errors for Attempt.Finish.
@@ -51,6 +54,7 @@ type Attempt[K comparable] struct {
 	replica                  *replicaState[K]
 	cancel                   func()
 	startedAt                time.Duration
+	earlierResultCount       int
 	isAcknowledged, hasEnded bool
 }
 
@@ -63,10 +67,13 @@ func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 	if !r.isSilent || caller.needsDial(r) {
 		r.isSilent, r.silentSince = true, now
 	}
-	attempt := &Attempt[K]{Replica: r.Key, IsOptional: isOptional, call: c, replica: r, startedAt: now}
+	attempt := &Attempt[K]{Replica: r.Key, IsOptional: isOptional, call: c, replica: r, startedAt: now, earlierResultCount: r.resultCount}
 	c.attempts, r.attempts = append(c.attempts, attempt), append(r.attempts, attempt)
 	c.startedCount++
 	r.unacknowledgedCount++
+	if c.IsRedundant {
+		r.redundantCount++
+	}
 	attempt.cancel = c.Send(attempt)
 	c.scheduleHedge()
 }
@@ -125,12 +132,15 @@ func (a *Attempt[K]) isCallOverdue(decline error) bool {
 	now, refusal := a.call.caller.getNow(), getRefusal(decline)
 	return len(a.call.attempts) > 0 && !slices.ContainsFunc(a.call.attempts, func(pending *Attempt[K]) bool {
 		expectedDelay := now - a.startedAt
-		if refusal == nil {
+		switch {
+		case refusal == nil:
 			expectedDelay += maxRetryDelay
-		} else if pending.isAcknowledged {
+		case pending.countLaterResults() > 0:
 			expectedDelay += refusal.RetryAfter
+		case pending.isAcknowledged:
+			expectedDelay += refusal.RetryAfter / time.Duration(min(len(pending.replica.attempts), maxTurnsPerWait))
 		}
-		return now-pending.startedAt <= overdueFactor*expectedDelay
+		return (now-pending.startedAt)/overdueFactor <= expectedDelay
 	})
 }
 
@@ -139,16 +149,14 @@ func (a *Attempt[K]) recordResult() {
 	call, caller, r, now := a.call, a.call.caller, a.replica, a.call.caller.getNow()
 	r.err, r.penaltyEnd, r.penaltyCount = nil, 0, 0
 	if call.IsRedundant {
-		r.resultAt = now
+		r.resultCount++
 	}
-	others := slices.Clone(call.attempts)
+	slower := slices.DeleteFunc(slices.Clone(call.attempts), func(other *Attempt[K]) bool { return !other.isSlowerThan(now - a.startedAt) })
 	call.endCall()
-	for _, other := range others {
-		switch {
-		case other.getStallDuration() <= slownessFactor*(now-a.startedAt):
-		case call.IsRedundant:
+	for _, other := range slower {
+		if call.IsRedundant {
 			caller.abandonReplica(other.replica, ErrNoResult)
-		default:
+		} else {
 			caller.penalizeReplica(other.replica, ErrNoResponse, faultPenalty)
 		}
 	}
@@ -159,14 +167,16 @@ func (a *Attempt[K]) recordResult() {
 	}
 }
 
-// getStallDuration returns how long the replica has owed this host a response or a result. A correct
-// one takes turns among hosts, so its results continue in any backlog.
-func (a *Attempt[K]) getStallDuration() time.Duration {
-	now, r := a.call.caller.getNow(), a.replica
+// countLaterResults returns how many other calls the replica has served since the attempt started.
+func (a *Attempt[K]) countLaterResults() int { return a.replica.resultCount - a.earlierResultCount }
+
+// isSlowerThan reports whether a pending attempt shows a fault, given that another took latency.
+func (a *Attempt[K]) isSlowerThan(latency time.Duration) bool {
+	r, waitingSince := a.replica, a.startedAt
 	if r.isSilent && !a.isAcknowledged && !a.IsOptional {
-		return now - r.silentSince
+		waitingSince = r.silentSince
 	}
-	return now - max(a.startedAt, r.resultAt)
+	return a.call.caller.getNow()-waitingSince > slownessFactor*latency && slownessFactor*a.countLaterResults() < len(r.attempts)
 }
 
 func (a *Attempt[K]) cancelAttempt() {
@@ -178,6 +188,9 @@ func (a *Attempt[K]) removeAttempt() {
 	isThis := func(other *Attempt[K]) bool { return other == a }
 	a.call.attempts, a.replica.attempts = slices.DeleteFunc(a.call.attempts, isThis), slices.DeleteFunc(a.replica.attempts, isThis)
 	a.hasEnded = true
+	if a.call.IsRedundant {
+		a.replica.redundantCount--
+	}
 	if !a.isAcknowledged {
 		a.replica.unacknowledgedCount--
 	}

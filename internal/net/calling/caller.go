@@ -156,8 +156,13 @@ func (c *Caller[K]) startRequiredAttempts(queue []*Call[K], ranked []*replicaSta
 // startOptionalAttempts offers r the redundant calls that have fewer than f+1 attempts.
 func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
 	hasCapacity := func() bool { return r.hasOpenWindow() && !r.isFull() && c.isReady(r, true) }
-	isOpen := hasCapacity()
-	for element := c.redundantCalls.Front(); element != nil && isOpen; element = element.Next() {
+	isOpen := r.redundantCount < c.redundantCalls.Len() && hasCapacity()
+	// The oldest call exposes a replica that discards some calls, and the newest one that is slow.
+	element, getNext := c.redundantCalls.Front(), (*list.Element).Next
+	if r.declineCount%2 == 1 {
+		element, getNext = c.redundantCalls.Back(), (*list.Element).Prev
+	}
+	for ; element != nil && isOpen; element = getNext(element) {
 		call, _ := element.Value.(*Call[K])
 		if len(call.attempts) > 0 && len(call.attempts) <= c.maxFaulty && call.isEligible(r) {
 			call.startAttempt(r, true)

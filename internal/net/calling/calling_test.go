@@ -44,6 +44,7 @@ func TestLoadedClusterGetsEachRequestOnce(t *testing.T) {
 	for _, wait := range []time.Duration{10 * time.Second, 10 * time.Minute} {
 		f := newFixture(t)
 		setBehaviour(f.replicas, serveUnderLoad(wait))
+		f.replicas[0].behaviour = serveEvery(wait / 160)
 		f.startRequests(160)
 		f.requireResults(160, wait+10*roundTrip)
 		sum := f.sumCounts()
@@ -111,6 +112,28 @@ func TestHostLeavesDiscardingReplicasOnceAnotherHasCapacity(t *testing.T) {
 	f.expectEqual("attempt count at the faulty replicas", len(f.replicas[0].pending)+len(f.replicas[1].pending), 0)
 }
 
+func TestBusyHostLeavesADiscardingReplicaBeforeTheOthersHaveDrained(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, func(f *fixture, a *attempt) {
+		if a.IsOptional {
+			serveUnderLoad(8*time.Second)(f, a)
+		} else {
+			serveAfter(time.Second)(f, a)
+		}
+	})
+	f.replicas[0].behaviour = discardAttempt
+	f.startRequests(160)
+	f.requireResults(160, 8*time.Second)
+}
+
+func TestHostLeavesAReplicaThatDeliversFewResults(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, serveUnderLoad(time.Second))
+	f.replicas[0].behaviour = serveEvery(200 * time.Millisecond)
+	f.startRequests(160)
+	f.requireResults(160, 7*time.Second)
+}
+
 func TestHostStaysWithAReplicaThatDeliversResults(t *testing.T) {
 	f := newFixture(t)
 	setBehaviour(f.replicas, serveUnderLoad(4*time.Second))
@@ -119,7 +142,7 @@ func TestHostStaysWithAReplicaThatDeliversResults(t *testing.T) {
 	f.RunFor(2 * roundTrip)
 	f.replicas[0].behaviour = serveEvery(commitLatency)
 	f.startRequests(100)
-	f.RunFor(time.Second)
+	f.RunFor(2 * time.Second)
 	f.replicas[1].behaviour = func(f *fixture, a *attempt) {
 		a.Replica.behaviour = serveUnderLoad(time.Minute)
 		serveAfter(commitLatency)(f, a)

@@ -72,11 +72,14 @@ type replicaState[K comparable] struct {
 	// silentSince is the start of the first attempt after the last response, if isSilent.
 	silentSince time.Duration
 	isSilent    bool
-	// roundTrip is that of the last acknowledgement, and resultAt the time of the last redundant call's result.
-	roundTrip, resultAt time.Duration
+	// roundTrip is that of the last acknowledgement.
+	roundTrip time.Duration
+	// These count the pending attempts and the results of redundant calls.
+	redundantCount, resultCount int
 
 	// isSuspect is set from a failed or declined attempt until the next acknowledgement.
-	isSuspect bool
+	isSuspect    bool
+	declineCount int
 	// retryAt delays every retry, and optionalRetryAt the optional attempts.
 	retryAt, optionalRetryAt time.Duration
 	// err is the failure at failedAt. A result clears it, and the penalty.
@@ -176,6 +179,7 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional bool
 	case errors.Is(err, ErrInvalidReply):
 		c.abandonReplica(r, err)
 	case refusal != nil && isOptional:
+		r.declineCount++
 		r.optionalRetryAt = now + c.addJitter(delay)
 	default:
 		if r.err == nil { // One failure does not justify a handshake.
