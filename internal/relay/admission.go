@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
@@ -17,13 +18,15 @@ const (
 	// Checks start at least checkInterval apart, plus keyInterval for each key: 5,000 keys a second.
 	checkInterval = 20 * time.Millisecond
 	keyInterval   = 200 * time.Microsecond
-	// maxQueuedPermits bounds the connections that await a check. Each holds at most one call.
+	// maxQueuedPermits bounds one source's connections that await a check, and twice as many may wait in all.
+	// Each holds at most one call.
 	maxQueuedPermits = 4096
 )
 
 // A permit is what a relay knows about the key of one connection.
 type permit struct {
 	key                        schema.PublicKey
+	source                     string
 	admittedUntil, deniedUntil time.Duration
 	isQueued                   bool
 	// waiting, unless nil, is the one call that awaits the check.
@@ -35,9 +38,10 @@ type checkFunc func(keys []schema.PublicKey, done func(denied []schema.PublicKey
 
 // admission asks the replicas which keys may read names, one batch at a time. It runs on the loop.
 type admission struct {
-	scheduler sched.Scheduler
-	checkKeys checkFunc
-	queue     []*permit
+	scheduler   sched.Scheduler
+	checkKeys   checkFunc
+	queue       fairshare.Queue[*permit]
+	queueShares fairshare.Budget[string]
 	// isChecking is set from the scheduling of a batch to its result.
 	isChecking  bool
 	nextCheckAt time.Duration
@@ -61,7 +65,7 @@ func (a *admission) admit(p *permit, done func(*schema.Refusal)) {
 	case p.waiting == nil && a.enqueue(p):
 		p.waiting = done
 	default:
-		done(schema.Refuse(schema.Overloaded, "relay awaits the check of %d keys, and holds one call for each", len(a.queue)))
+		done(schema.Refuse(schema.Overloaded, "relay awaits the check of %d keys, and holds one call for each", a.queue.Len()))
 	}
 }
 
@@ -71,26 +75,28 @@ func refuseKey(key schema.PublicKey) *schema.Refusal {
 
 // enqueue reports whether a check of the permit is pending.
 func (a *admission) enqueue(p *permit) bool {
-	if !p.isQueued && len(a.queue) < maxQueuedPermits {
-		p.isQueued, a.queue = true, append(a.queue, p)
+	if !p.isQueued && a.queueShares.Reserve(p.source, 1, 2*maxQueuedPermits) {
+		p.isQueued = true
+		a.queue.Push(fairshare.PriorityConnection, p.source, p)
 		a.scheduleCheck()
 	}
 	return p.isQueued
 }
 
 func (a *admission) scheduleCheck() {
-	if !a.isChecking && len(a.queue) > 0 {
+	if !a.isChecking && a.queue.Len() > 0 {
 		a.isChecking = true
 		a.scheduler.After(a.nextCheckAt-a.scheduler.Now(), a.startCheck)
 	}
 }
 
 func (a *admission) startCheck() {
-	batch := slices.Clone(a.queue[:min(len(a.queue), protocol.MaxKeysPerCheck)])
-	a.queue = slices.Delete(a.queue, 0, len(batch))
+	batch := make([]*permit, min(a.queue.Len(), protocol.MaxKeysPerCheck))
 	keys := make([]schema.PublicKey, len(batch))
-	for index, p := range batch {
-		keys[index] = p.key
+	for index := range batch {
+		p, _ := a.queue.Pop()
+		a.queueShares.Release(p.source, 1)
+		batch[index], keys[index] = p, p.key
 	}
 	startedAt := a.scheduler.Now()
 	a.nextCheckAt = startedAt + checkInterval + keyInterval*time.Duration(len(batch))

@@ -88,3 +88,16 @@ func TestAdmissionBoundsItsQueue(t *testing.T) {
 		t.Errorf("%d checks give %v, expected full batches, %d admissions and 10 refusals", f.checkCount, countByCode, maxQueuedPermits)
 	}
 }
+
+func TestOneSourceCannotDelayAnotherSourcesCheck(t *testing.T) {
+	f := newFixture(t)
+	for index := range 3 * maxQueuedPermits {
+		f.admit(&permit{key: schema.PublicKey{1, byte(index), byte(index >> 8)}, source: "flooding"}, func(*schema.Refusal) {})
+	}
+	checkCounts := map[schema.RefusalCode]int{}
+	f.admit(&permit{key: schema.PublicKey{2}, source: "other"}, func(refusal *schema.Refusal) { checkCounts[getCode(refusal)] = f.checkCount })
+	f.clock.RunFor(2 * time.Second)
+	if checkCounts[0] != 1 {
+		t.Errorf("check counts by refusal code are %v, expected an admission by the first check", checkCounts)
+	}
+}

@@ -3,7 +3,8 @@
 //
 // Invariants: it signs nothing that a resolver relies on, so it can delay an answer and cannot change
 // one. It serves names only to a key that a replica has admitted within admissionLifetime. It stores
-// nothing but the epoch chain, and the callbacks that its clients have on the loop are bounded.
+// nothing but the epoch chain, and source addresses take turns on its loop, its link and its key checks.
+// A relay cannot tell which keys belong to one host, so a further key gains nothing.
 package relay
 
 import (
@@ -24,12 +25,8 @@ import (
 	"github.com/lomafreight/septet/internal/net/transport"
 )
 
-const (
-	// firstContactTimeout is how often a relay without an epoch chain logs why it has none.
-	firstContactTimeout = 10 * time.Second
-	// maxPostedCalls bounds the callbacks that all clients together have on the loop.
-	maxPostedCalls = 512
-)
+// firstContactTimeout is how often a relay without an epoch chain logs why it has none.
+const firstContactTimeout = 10 * time.Second
 
 // Config configures Run. Every field but StatusListen is required.
 type Config struct {
@@ -57,8 +54,6 @@ type service struct {
 	names     *names.Relay
 	admission *admission
 	server    *transport.Server
-	// postedCalls is a semaphore of maxPostedCalls.
-	postedCalls chan struct{}
 }
 
 // Run runs a relay until ctx is done. It fails only for a local cause, such as a port in use.
@@ -90,7 +85,7 @@ func (p *process) serveNames(ctx context.Context, listener net.Listener) (err er
 	if upstream == nil {
 		return nil
 	}
-	s := &service{process: p, ctx: ctx, admission: newAdmission(p.loop, upstream.CheckKeys), postedCalls: make(chan struct{}, maxPostedCalls)}
+	s := &service{process: p, ctx: ctx, admission: newAdmission(p.loop, upstream.CheckKeys)}
 	if s.names, err = names.NewRelay(p.loop, upstream, rand.Reader, func() bool { return s.server.IsCongested() }); err != nil {
 		return err
 	}
@@ -124,16 +119,4 @@ func (p *process) awaitUpstream(ctx context.Context) (upstream *client.Upstream)
 		cancel()
 	}
 	return upstream
-}
-
-// post queues callback on the loop, and blocks while maxPostedCalls are queued.
-func (s *service) post(callback func()) {
-	select {
-	case s.postedCalls <- struct{}{}:
-		s.loop.Post(func() {
-			callback()
-			<-s.postedCalls
-		})
-	case <-s.ctx.Done():
-	}
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"golang.org/x/time/rate"
 
+	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -13,7 +14,7 @@ import (
 // One connection may ask for the epoch chain chainBurst times at once, and chainRate times a second.
 const chainRate, chainBurst = 10, 100
 
-// A session is one client's connection. Only its reader goroutine uses chainCalls, and only the loop
+// A session is one client's connection. Only handleFrame uses chainCalls, and only the loop
 // the fields after it.
 type session struct {
 	service    *service
@@ -21,18 +22,23 @@ type session struct {
 	chainCalls *rate.Limiter
 
 	permit permit
-	names  *names.Session
+	// names is nil until the key is admitted.
+	names    *names.Session
+	isClosed bool
 }
 
 func (s *service) acceptClient(conn *transport.Conn) transport.Handlers {
-	client := &session{service: s, conn: conn, chainCalls: rate.NewLimiter(chainRate, chainBurst), permit: permit{key: conn.PeerKey()}}
-	s.post(func() { client.names = s.names.NewSession() })
-	return transport.Handlers{OnFrame: client.handleFrame, OnClose: func(error) { s.post(client.close) }}
+	client := &session{service: s, conn: conn, chainCalls: rate.NewLimiter(chainRate, chainBurst), permit: permit{key: conn.PeerKey(), source: conn.GetAccount()}}
+	return transport.Handlers{OnFrame: client.handleFrame, OnClose: func(error) {
+		s.loop.PostForClient(fairshare.PriorityConnection, conn.GetAccount(), client.close)
+	}}
 }
 
 func (s *session) close() {
-	s.permit.waiting = nil
-	s.names.Close()
+	s.isClosed, s.permit.waiting = true, nil
+	if s.names != nil {
+		s.names.Close()
+	}
 }
 
 func (s *session) handleFrame(payload []byte) {
@@ -43,7 +49,12 @@ func (s *session) handleFrame(payload []byte) {
 	}
 	switch call := frame.Message.(type) {
 	case *protocol.Sync:
-		s.service.post(func() { s.handleSync(frame.CallID, call) })
+		length := len(payload)
+		s.conn.RetainFrame(length)
+		s.service.loop.PostForClient(names.GetSyncPriority(call.Payload), s.conn.GetAccount(), func() {
+			s.handleSync(frame.CallID, call)
+			s.conn.ReleaseFrame(length)
+		})
 	case *protocol.GetChain:
 		s.handleGetChain(frame.CallID, call)
 	default:
@@ -52,17 +63,24 @@ func (s *session) handleFrame(payload []byte) {
 }
 
 func (s *session) handleSync(callID uint64, call *protocol.Sync) {
+	if s.isClosed {
+		return
+	}
 	s.service.admission.admit(&s.permit, func(refusal *schema.Refusal) {
 		if refusal != nil {
 			s.sendRefusal(callID, refusal)
 			return
 		}
+		if s.names == nil {
+			s.names = s.service.names.NewSession()
+			s.conn.EnableSampling(string(s.permit.key[:]))
+		}
+		priority := names.GetSyncPriority(call.Payload)
 		s.names.HandleSync(call.Payload, func(payload []byte, refusal *schema.Refusal) {
 			if refusal != nil {
 				s.sendRefusal(callID, refusal)
 			} else {
-				s.conn.EnableSampling()
-				s.sendReply(callID, &protocol.SyncReply{Payload: payload})
+				s.sendReply(callID, &protocol.SyncReply{Payload: payload}, priority)
 			}
 		})
 	})
@@ -80,14 +98,14 @@ func (s *session) handleGetChain(callID uint64, call *protocol.GetChain) {
 	if call.WithGenesis {
 		reply.Genesis = chain.Genesis()
 	}
-	s.sendReply(callID, reply)
+	s.sendReply(callID, reply, fairshare.PriorityQuery)
 }
 
 func (s *session) sendRefusal(callID uint64, refusal *schema.Refusal) {
-	s.sendReply(callID, &protocol.Refused{Refusal: *refusal})
+	s.sendReply(callID, &protocol.Refused{Refusal: *refusal}, fairshare.PriorityQuery)
 }
 
-func (s *session) sendReply(callID uint64, reply protocol.Message) {
+func (s *session) sendReply(callID uint64, reply protocol.Message, priority fairshare.Priority) {
 	// A failed Send closes the connection, which the client notices.
-	_ = s.conn.Send(wire.Marshal(&protocol.Frame{CallID: callID, Message: reply}))
+	_ = s.conn.SendWithPriority(wire.Marshal(&protocol.Frame{CallID: callID, Message: reply}), priority)
 }

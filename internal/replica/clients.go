@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"sync/atomic"
-
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/replica/ingress"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -14,74 +14,102 @@ import (
 type clientConnection struct {
 	network *network
 	conn    *transport.Conn
-	share   atomic.Pointer[clientShare]
 
 	// These belong to the loop.
-	session      Session
-	isEnrolled   bool
-	releaseShare func()
+	session              Session
+	share                *clientShare
+	releaseShare         func()
+	isEnrolled, isClosed bool
+	// syncPriority is that of the last sync, and so of its reply.
+	syncPriority fairshare.Priority
 }
 
 func (n *network) acceptClient(conn *transport.Conn) transport.Handlers {
-	c, opened := &clientConnection{network: n, conn: conn, releaseShare: func() {}}, make(chan struct{})
-	n.post(n.clientGate, func() {
-		c.joinShare(shareKey{source: fairshare.GetSource(conn.RemoteAddr())})
+	c := &clientConnection{network: n, conn: conn, releaseShare: func() {}}
+	resumeReads := conn.PauseReads()
+	n.loop.PostForClient(fairshare.PriorityConnection, conn.GetAccount(), func() {
 		c.updateShare()
 		c.session = n.inbox.NewSession(conn.PeerKey(), c.sendReply)
-		close(opened)
+		resumeReads()
 	})
-	select {
-	case <-opened:
-		return transport.Handlers{OnFrame: c.receiveCall, OnClose: func(error) { n.post(n.clientGate, c.closeSession) }}
-	case <-n.ctx.Done():
-		return transport.Handlers{}
-	}
+	return transport.Handlers{OnFrame: c.receiveCall, OnClose: func(error) {
+		n.loop.PostForClient(fairshare.PriorityConnection, conn.GetAccount(), c.closeSession)
+	}}
 }
 
-func (c *clientConnection) joinShare(key shareKey) {
-	c.releaseShare()
-	share, release := c.network.clientShares.Acquire(key, newClientShare)
-	c.share.Store(share)
-	c.releaseShare = release
-}
-
-// updateShare runs for each call, since a host enrols on an open connection.
+// updateShare runs for each call, since a host enrols on an open connection. Until then the account is the
+// source address, because anyone can create keys.
 func (c *clientConnection) updateShare() {
-	if !c.isEnrolled && c.network.node.CommittedView().MayReadNames(c.conn.PeerKey()) {
-		c.isEnrolled = true
-		c.joinShare(shareKey{key: c.conn.PeerKey()})
+	if c.isEnrolled {
+		return
+	}
+	view := c.network.node.CommittedView()
+	c.isEnrolled = view.MayReadNames(c.conn.PeerKey())
+	if c.isEnrolled {
+		c.conn.SetAccount(string(ingress.GetAccount(view, c.conn.PeerKey())))
+	}
+	if c.isEnrolled || c.share == nil {
+		c.releaseShare()
+		account := c.conn.GetAccount()
+		c.share, c.releaseShare = c.network.clientShares.Acquire(account, func() *clientShare { return newClientShare(c.network.loop, account) })
 	}
 }
 
 func (c *clientConnection) receiveCall(payload []byte) {
-	share := c.share.Load()
-	share.runInTurn(c.network.ctx, func() {
-		var call protocol.Frame
-		err := wire.Unmarshal(payload, &call)
-		if err != nil {
-			c.sendReply(protocol.Frame{CallID: call.CallID, Message: &protocol.Refused{Refusal: *schema.Refuse(schema.Malformed, "%v", err)}})
-			return
-		}
-		leaveGate := share.enterGate(c.network.ctx, call.Message)
-		c.network.post(c.network.clientGate, func() {
-			defer leaveGate()
-			c.updateShare()
-			c.session.Handle(call)
+	var call protocol.Frame
+	err := wire.Unmarshal(payload, &call)
+	length := len(payload)
+	c.conn.RetainFrame(length)
+	c.network.loop.PostForClient(getCallPriority(call.Message), c.conn.GetAccount(), func() {
+		c.share.runCall(func() {
+			c.handleCall(call, err)
+			c.conn.ReleaseFrame(length)
 		})
 	})
 }
 
-func (c *clientConnection) sendReply(frame protocol.Frame) {
-	switch frame.Message.(type) {
-	case *protocol.SyncReply: // only an enrolled key gets one
-		c.conn.EnableSampling()
-	case *protocol.Refused:
-		c.share.Load().chargeRefusal()
+func getCallPriority(call protocol.Message) fairshare.Priority {
+	switch call := call.(type) {
+	case *protocol.Sync:
+		return names.GetSyncPriority(call.Payload)
+	case *protocol.Submit, *protocol.Hedge, *protocol.Cancel:
+		return fairshare.PriorityRequest
+	default:
+		return fairshare.PriorityQuery
 	}
-	_ = c.conn.Send(encodeReply(frame)) // a failure closes the connection, which the client notices
+}
+
+func (c *clientConnection) handleCall(call protocol.Frame, decodeErr error) {
+	if c.isClosed {
+		return
+	}
+	if decodeErr != nil {
+		c.sendReply(protocol.Frame{CallID: call.CallID, Message: &protocol.Refused{Refusal: *schema.Refuse(schema.Malformed, "%v", decodeErr)}})
+		return
+	}
+	if _, isSync := call.Message.(*protocol.Sync); isSync {
+		c.syncPriority = getCallPriority(call.Message)
+	}
+	c.updateShare()
+	c.session.Handle(call)
+}
+
+func (c *clientConnection) sendReply(frame protocol.Frame) {
+	priority := fairshare.PriorityQuery
+	switch frame.Message.(type) {
+	case *protocol.SyncReply:
+		priority = c.syncPriority
+		c.conn.EnableSampling(c.share.account) // only an enrolled key gets one
+	case *protocol.Committed:
+		priority = fairshare.PriorityRequest
+	case *protocol.Refused:
+		c.share.chargeRefusal()
+	}
+	_ = c.conn.SendWithPriority(encodeReply(frame), priority) // a failure closes the connection, which the client notices
 }
 
 func (c *clientConnection) closeSession() {
+	c.isClosed = true
 	c.session.Close()
 	c.releaseShare()
 }

@@ -1,81 +1,71 @@
 package replica
 
 import (
-	"context"
-	"net/netip"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/internal/base/fairshare"
+	"github.com/lomafreight/septet/internal/base/sched"
 )
 
 // A share may have refusalBurst calls refused at once, and refusalRate per second. Beyond that its
-// connections are not read, for at most maxReadPause after the last refusal.
+// calls wait, for at most maxCallPause after the last refusal.
 const (
 	refusalRate, refusalBurst = 1000, 10_000
-	maxReadPause              = time.Second
+	maxCallPause              = time.Second
 )
 
-// queryGateSize bounds one share's callbacks on the loop, other than submissions and cancellations. A query can
-// cost much more than those.
-const queryGateSize = 8
-
-// A shareKey is an enrolled key or, since anyone can create other keys, a source address.
-type shareKey struct {
-	key    schema.PublicKey
-	source netip.Prefix
-}
-
-// A clientShare is the part of the loop that the connections with one shareKey have together.
+// A clientShare paces the calls of one account by its refusals. Fair turns on the loop do not bound those,
+// since a signature is checked elsewhere. It runs on the loop.
 type clientShare struct {
-	// turn lets one of them wait for the loop at a time, so that more connections gain nothing.
-	turn      sync.Mutex
-	queryGate gate
-	refusals  *rate.Limiter
+	loop     *sched.Loop
+	account  string
+	refusals *rate.Limiter
+	// delayedCalls is bounded by the frames that the account's connections may retain.
+	delayedCalls []func()
 }
 
-func newClientShare() *clientShare {
-	return &clientShare{queryGate: make(gate, queryGateSize), refusals: rate.NewLimiter(refusalRate, refusalBurst)}
+func newClientShare(loop *sched.Loop, account string) *clientShare {
+	return &clientShare{loop: loop, account: account, refusals: rate.NewLimiter(refusalRate, refusalBurst)}
 }
 
-// chargeRefusal never blocks.
 func (s *clientShare) chargeRefusal() {
-	if s.getReadPause() < maxReadPause {
+	if s.getCallPause() < maxCallPause {
 		s.refusals.Reserve()
 	}
 }
 
-// getReadPause returns the time until the share is within its rate of refusals, or 0.
-func (s *clientShare) getReadPause() time.Duration {
+// getCallPause returns the time until the share is within its rate of refusals, or 0.
+func (s *clientShare) getCallPause() time.Duration {
 	return max(0, time.Duration(-s.refusals.Tokens()/refusalRate*float64(time.Second)))
 }
 
-// runInTurn runs deliver once the share may make another call.
-func (s *clientShare) runInTurn(ctx context.Context, deliver func()) {
-	s.turn.Lock()
-	defer s.turn.Unlock()
-	if pause := s.getReadPause(); pause > 0 {
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+// runCall runs handle after the account's earlier calls, and once it is within its rate of refusals.
+func (s *clientShare) runCall(handle func()) {
+	if len(s.delayedCalls) == 0 && s.getCallPause() == 0 {
+		handle()
+		return
 	}
-	deliver()
+	s.delayedCalls = append(s.delayedCalls, handle)
+	if len(s.delayedCalls) == 1 {
+		s.scheduleDelayedCall()
+	}
 }
 
-// enterGate blocks while call would exceed queryGateSize. Call leave once the loop has handled it.
-func (s *clientShare) enterGate(ctx context.Context, call protocol.Message) (leave func()) {
-	switch call.(type) {
-	case *protocol.Submit, *protocol.Cancel:
-		return func() {}
+func (s *clientShare) scheduleDelayedCall() {
+	post := func() { s.loop.PostForClient(fairshare.PriorityRequest, s.account, s.runDelayedCall) }
+	if pause := s.getCallPause(); pause > 0 {
+		time.AfterFunc(pause, post)
+	} else {
+		post()
 	}
-	select {
-	case s.queryGate <- struct{}{}:
-		return func() { <-s.queryGate }
-	case <-ctx.Done():
-		return func() {}
+}
+
+func (s *clientShare) runDelayedCall() {
+	s.delayedCalls[0]()
+	s.delayedCalls[0], s.delayedCalls = nil, s.delayedCalls[1:]
+	if len(s.delayedCalls) > 0 {
+		s.scheduleDelayedCall()
 	}
 }

@@ -5,18 +5,24 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/base/sched"
 )
 
 func TestRefusalsPaceTheirShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		share := newClientShare()
+		loop := sched.NewLoop()
+		go loop.Run(t.Context())
+		share := newClientShare(loop, "host")
 		requireDuration := func(description string, callCount int, deliver func(), expected time.Duration) {
 			t.Helper()
-			start := time.Now()
-			for range callCount {
-				share.runInTurn(t.Context(), deliver)
-			}
+			start, finished := time.Now(), make(chan struct{})
+			loop.Post(func() {
+				for range callCount {
+					share.runCall(deliver)
+				}
+				share.runCall(func() { close(finished) })
+			})
+			<-finished
 			if elapsed := time.Since(start).Round(10 * time.Millisecond); elapsed != expected {
 				t.Errorf("%s took %v, expected %v", description, elapsed, expected)
 			}
@@ -26,24 +32,6 @@ func TestRefusalsPaceTheirShare(t *testing.T) {
 		for range 160_000 {
 			share.chargeRefusal()
 		}
-		requireDuration("calls after the refusal of a whole backlog", refusalBurst, func() {}, maxReadPause)
-	})
-}
-
-func TestQueriesOfOneShareAreBoundedOnTheLoop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		share, entered := newClientShare(), make(chan func(), 2*queryGateSize)
-		for range cap(entered) {
-			go func() { entered <- share.enterGate(t.Context(), &protocol.GetStatus{}) }()
-		}
-		for range 2 {
-			synctest.Wait()
-			if len(entered) != queryGateSize {
-				t.Fatalf("%d queries are on the loop, expected %d", len(entered), queryGateSize)
-			}
-			share.enterGate(t.Context(), &protocol.Submit{})()
-			leave := <-entered
-			leave()
-		}
+		requireDuration("calls after the refusal of a whole backlog", refusalBurst, func() {}, maxCallPause)
 	})
 }

@@ -2,7 +2,7 @@
 // HTTP listeners.
 //
 // Invariant: every connection has a bounded number of callbacks on the loop, so a flooding peer
-// or client delays the others by a bounded amount and uses bounded memory.
+// or client uses bounded memory. Clients' callbacks run between the others, in short time slices.
 package replica
 
 import (

@@ -5,7 +5,12 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/lomafreight/septet/internal/base/fairshare"
 )
+
+// clientTimeSlice is how long the loop starts clients' callbacks before it returns to the others.
+const clientTimeSlice = 500 * time.Microsecond
 
 // A Loop is the production Scheduler.
 type Loop struct {
@@ -14,6 +19,7 @@ type Loop struct {
 
 	mutex       sync.Mutex
 	callbacks   []func()
+	clientCalls fairshare.Queue[func()]
 	bulkJobs    []func()
 	idleWorkers int
 	stopped     bool
@@ -41,6 +47,7 @@ func (l *Loop) Run(ctx context.Context) {
 			}
 		}
 		clear(running)
+		l.runClientCalls(ctx)
 	}
 	l.mutex.Lock()
 	l.stopped, l.callbacks, l.bulkJobs = true, nil, nil
@@ -56,6 +63,39 @@ func (l *Loop) Post(callback func()) {
 		l.callbacks = append(l.callbacks, callback)
 	}
 	l.mutex.Unlock()
+	l.requestWakeup()
+}
+
+// PostForClient is Post for the work of a client's account. However many of these callbacks wait, they
+// delay one from Post by at most clientTimeSlice and one callback.
+func (l *Loop) PostForClient(priority fairshare.Priority, account string, callback func()) {
+	l.mutex.Lock()
+	if !l.stopped {
+		l.clientCalls.Push(priority, account, callback)
+	}
+	l.mutex.Unlock()
+	l.requestWakeup()
+}
+
+func (l *Loop) runClientCalls(ctx context.Context) {
+	l.mutex.Lock()
+	for remaining := clientTimeSlice; remaining > 0 && l.clientCalls.Len() > 0 && ctx.Err() == nil; {
+		callback, priority := l.clientCalls.Pop()
+		l.mutex.Unlock()
+		start := time.Now()
+		callback()
+		elapsed := time.Since(start)
+		l.mutex.Lock()
+		l.clientCalls.Charge(priority, int64(elapsed))
+		remaining -= elapsed
+	}
+	if l.clientCalls.Len() > 0 {
+		l.requestWakeup()
+	}
+	l.mutex.Unlock()
+}
+
+func (l *Loop) requestWakeup() {
 	select {
 	case l.wakeup <- struct{}{}:
 	default:

@@ -40,8 +40,9 @@ type inboundHandshake struct {
 	cancel context.CancelFunc
 	// release returns the admission slot that the connection holds.
 	release func()
-	// peer is nil for a client.
-	peer *peerConn
+	// The ClientHello sets one of peer and client.
+	peer   *peerConn
+	client *Conn
 }
 
 func (s *Server) startHandshake(socket *socket) {
@@ -58,8 +59,8 @@ func (s *Server) startHandshake(socket *socket) {
 	})
 }
 
-// run completes the handshake and starts the connection's goroutine. That is a new one, because
-// the handshake has grown this goroutine's stack.
+// run completes the handshake and starts the connection. A peer gets a new goroutine, because
+// the handshake has grown this one's stack.
 func (h *inboundHandshake) run(ctx context.Context) error {
 	s := h.server
 	conn := tls.Server(h.socket, &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, GetConfigForClient: h.selectConfig})
@@ -69,7 +70,8 @@ func (h *inboundHandshake) run(ctx context.Context) error {
 		return err
 	}
 	if h.peer == nil {
-		return s.startClient(newConn(h.socket, conn, &replicaEnd), h.release)
+		h.client.tls, h.client.peerKey, h.client.releaseSlot = conn, getPeerKey(conn), h.release
+		return s.startClient(h.client)
 	}
 	h.release()
 	h.peer.tls = conn
@@ -84,12 +86,13 @@ func (h *inboundHandshake) run(ctx context.Context) error {
 func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	s := h.server
 	h.release()
+	source := fairshare.GetSource(h.socket.RemoteAddr()).String()
 	isOffered := func(alpn string) bool { return slices.Contains(hello.SupportedProtos, alpn) }
 	switch {
 	case isOffered(alpnNormal), isOffered(alpnRecovery):
-		handshakes, cpu := &s.admission.unticketedPeers, &s.admission.clientCPU
+		handshakes, cpu := &s.admission.unticketedPeers, s.admission.clientCPU
 		if dialer := s.getRemote(s.trust.Load().verifyTicket(s.config.Genesis, hello.SupportedProtos)); dialer != nil {
-			handshakes, cpu = &dialer.inboundHandshakes, &s.admission.peerCPU
+			handshakes, cpu = &dialer.inboundHandshakes, s.admission.peerCPU
 		}
 		h.release = handshakes.Add(h.socket.RemoteAddr(), maxPeerHandshakes, h.cancel)
 		h.socket.setTimeout(s.config.timeouts.peerHandshake)
@@ -98,7 +101,7 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 		if err != nil {
 			return nil, err
 		}
-		return config, cpu.acquire(hello.Context(), h.socket)
+		return config, cpu.acquireWorker(hello.Context(), source, h.socket)
 	case isOffered(alpnClient) && s.config.AcceptClient != nil:
 		switch {
 		case !isOffered(alpnSpeculative):
@@ -108,57 +111,41 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 			h.socket.reset() // the common case in a storm, and four packets fewer than an alert
 			return nil, ErrRateLimited
 		}
-		release := s.admission.clients.TryAdd(h.socket.RemoteAddr(), s.admission.maxClients, func() {
-			h.cancel()
-			h.socket.abort()
-		})
+		client := &Conn{server: s, socket: h.socket, source: source, account: source, cancelHandshake: h.cancel, isReaderBusy: true}
+		release := s.admission.clients.TryAdd(h.socket.RemoteAddr(), s.admission.maxClients, client.evict)
 		if release == nil {
 			return nil, fmt.Errorf("replica has its maximum of %d client connections", s.admission.maxClients)
 		}
-		h.release = release
-		return s.trust.Load().clientConfig, s.admission.clientCPU.acquire(hello.Context(), h.socket)
+		h.client, h.release = client, release
+		return s.trust.Load().clientConfig, s.admission.clientCPU.acquireWorker(hello.Context(), source, h.socket)
 	default:
 		return nil, fmt.Errorf("none of the %d offered ALPN protocols is served", len(hello.SupportedProtos))
 	}
 }
 
-// Handlers receive the events of one client connection, on its reader goroutine. Either may be nil.
-type Handlers struct {
-	// OnFrame receives a newly allocated payload. Blocking applies backpressure to the client.
-	OnFrame func(payload []byte)
-	// OnClose runs once, after the last OnFrame. The error is io.EOF if the client closed the
-	// connection between frames, and net.ErrClosed if the replica did.
-	OnClose func(err error)
-}
-
-func (s *Server) startClient(conn *Conn, releaseSlot func()) error {
-	conn.budget = &sourceBudget{&s.budget, fairshare.GetSource(conn.RemoteAddr())}
-	conn.output, conn.frameTimeout = &s.admission.output, s.config.timeouts.clientFrame
+// startClient moves an authenticated client's socket to the poller.
+func (s *Server) startClient(conn *Conn) error {
+	err := conn.attachPoller()
+	if err != nil {
+		return err
+	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil {
+		s.mutex.Unlock()
 		return net.ErrClosed
 	}
 	s.clients[conn] = struct{}{}
 	s.counters.ClientsOpened++
-	s.goroutines.Go(func() { s.serveClient(conn, releaseSlot) })
+	s.goroutines.Add(1) // until removeClient
+	s.mutex.Unlock()
+	conn.startReader(s.config.AcceptClient(conn))
 	return nil
 }
 
-func (s *Server) serveClient(conn *Conn, releaseSlot func()) {
-	handlers := s.config.AcceptClient(conn)
-	payload, err := conn.receive()
-	for ; err == nil; payload, err = conn.receive() {
-		if handlers.OnFrame != nil {
-			handlers.OnFrame(payload)
-		}
-	}
-	if handlers.OnClose != nil {
-		handlers.OnClose(err)
-	}
-	conn.writer.Wait()
-	releaseSlot()
+func (s *Server) removeClient(conn *Conn) {
+	conn.releaseSlot()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.clients, conn)
+	s.goroutines.Done()
 }

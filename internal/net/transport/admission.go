@@ -1,15 +1,10 @@
 package transport
 
 import (
-	"context"
-	"fmt"
 	"math"
-	"net/netip"
 	"runtime"
-	"sync/atomic"
 	"syscall"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
@@ -44,9 +39,10 @@ type admission struct {
 	maxClients int
 	// unidentifiedReserve is the capacity of unidentified while every client slot is in use.
 	unidentifiedReserve int
-	peerCPU, clientCPU  cpuLimiter
-	speculative         *rate.Limiter
-	output              congestionMeter
+	// peerCPU runs the handshakes of peers, and clientCPU the handshakes and reads of clients.
+	peerCPU, clientCPU *workerPool
+	speculative        *rate.Limiter
+	output             congestionMeter
 }
 
 func newAdmission(maxClients int) *admission {
@@ -59,8 +55,8 @@ func newAdmission(maxClients int) *admission {
 	return &admission{
 		unidentifiedReserve: max(minUnidentifiedReserve, maxClients/clientsPerUnidentified),
 		maxClients:          maxClients,
-		peerCPU:             cpuLimiter{slots: make(chan struct{}, cpuCount)},
-		clientCPU:           cpuLimiter{slots: make(chan struct{}, cpuCount)},
+		peerCPU:             newWorkerPool(cpuCount),
+		clientCPU:           newWorkerPool(cpuCount),
 		speculative:         rate.NewLimiter(speculativeRate, speculativeBurst),
 	}
 }
@@ -73,40 +69,10 @@ func (a *admission) addUnidentified(s *socket, evict func()) (remove func()) {
 // isSaturated reports a delay. Resolvers take it as proof that this replica is as slow as their own,
 // so neither many clients nor a high rate of output is enough.
 func (a *admission) isSaturated() bool {
-	return a.clientCPU.waitingCount.Load() > maxSpeculativeQueueLength || a.output.isCongested()
+	return a.clientCPU.countAccounts(fairshare.PriorityConnection) > maxSpeculativeQueueLength || a.output.isCongested()
 }
 
 // allowSpeculative leaves the last quarter of the client slots to clients that have no other replica.
 func (a *admission) allowSpeculative() bool {
 	return a.clients.Len() < a.maxClients-a.maxClients/4 && a.speculative.Allow()
-}
-
-// A cpuLimiter bounds the handshakes that compute at one time. Without it, thousands of runnable
-// handshakes would queue ahead of the replica's other goroutines.
-type cpuLimiter struct {
-	slots chan struct{}
-	// turns lets one handshake of each source wait for a slot, and waitingCount counts those.
-	turns        fairshare.Registry[netip.Prefix, *semaphore.Weighted]
-	waitingCount atomic.Int64
-}
-
-// acquire takes a slot until the next write to s. That write sends the server's handshake flight,
-// so a slot is never held while waiting for the network.
-func (l *cpuLimiter) acquire(ctx context.Context, s *socket) error {
-	turn, release := l.turns.Acquire(fairshare.GetSource(s.RemoteAddr()), func() *semaphore.Weighted { return semaphore.NewWeighted(1) })
-	defer release()
-	err := turn.Acquire(ctx, 1)
-	if err != nil {
-		return fmt.Errorf("wait for earlier handshakes of the same source: %w", err)
-	}
-	defer turn.Release(1)
-	l.waitingCount.Add(1)
-	defer l.waitingCount.Add(-1)
-	select {
-	case l.slots <- struct{}{}:
-		s.beforeWrite = func() { <-l.slots }
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("wait for a handshake slot: %w", ctx.Err())
-	}
 }

@@ -226,7 +226,7 @@ func TestStalledHandshakesHoldNoCPUSlot(t *testing.T) {
 	t.Parallel()
 	n, _ := newEchoNode(t)
 	startNodes(n)
-	for range cap(n.admission.clientCPU.slots) + 1 {
+	for range n.admission.clientCPU.maxWorkerCount + 1 {
 		requireNoError(t, tls.Client(&muteConn{Conn: n.dialWithoutTLS()}, newTLSConfig(alpnClient, nil, checkOptionalCertificate)).Handshake())
 	}
 	requireEcho(t, n.dialAsClient(nil), []byte{1})

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/lomafreight/septet/schema"
 )
 
 // A server cannot know its network's capacity, so it measures whether its clients receive what it
@@ -18,7 +16,7 @@ const (
 	samplesPerPeriod = 100
 	// The samples of the last period count, and at least the last minSampleCount.
 	minSampleCount = 32
-	// A sample is late if TCP has not delivered it after maxDeliveryDelay, which allows for a delayed ACK.
+	// A sample is late if TCP has not delivered it maxDeliveryDelay after it was queued, which allows for a delayed ACK.
 	maxDeliveryDelay = 400 * time.Millisecond
 	// A late sample makes the server congested for congestionDuration if most that count are late.
 	congestionDuration = 2 * time.Second
@@ -29,7 +27,7 @@ type congestionMeter struct {
 	mutex     sync.Mutex
 	periodEnd time.Time
 	// writtenKeys holds the keys of this period, and previousKeyCount counts those of the last.
-	writtenKeys      map[schema.PublicKey]bool
+	writtenKeys      map[string]bool
 	previousKeyCount int
 	// samples holds at most one per key, oldest first, so no 16 keys can make the server congested.
 	samples        []deliverySample
@@ -37,36 +35,39 @@ type congestionMeter struct {
 }
 
 type deliverySample struct {
-	key     schema.PublicKey
+	key     string
 	takenAt time.Time
 	isLate  bool
 }
 
-// EnableSampling lets the connection count toward Server.IsCongested. Call it only for an enrolled key,
-// since anyone can create others.
-func (c *Conn) EnableSampling() { c.isSampled.Store(true) }
+// EnableSampling lets the connection count toward Server.IsCongested. The connections with one key count once
+// together, so key must name an enrolled host: anyone can create other identities.
+func (c *Conn) EnableSampling(key string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.samplingKey = key
+}
 
-// recordWrite takes a completed write to c. It does nothing on a nil meter.
-func (m *congestionMeter) recordWrite(c *Conn) {
-	if m == nil || !c.isSampled.Load() || !m.isSampleDue(c.peerKey) {
+// recordWrite takes a write to socket that has waited for queueDelay. It ignores an empty key.
+func (m *congestionMeter) recordWrite(key string, socket controller, queueDelay time.Duration) {
+	if key == "" || !m.isSampleDue(key) {
 		return
 	}
-	s := c.socket
-	if deliveredCount, queuedCount, ok := readDelivery(s.Conn); ok {
-		time.AfterFunc(maxDeliveryDelay, func() {
-			if laterCount, _, ok := readDelivery(s.Conn); ok {
-				m.recordSample(c.peerKey, laterCount < deliveredCount+queuedCount)
+	if before, ok := readTCPState(socket); ok {
+		time.AfterFunc(maxDeliveryDelay-queueDelay, func() {
+			if after, ok := readTCPState(socket); ok {
+				m.recordSample(key, queueDelay > maxDeliveryDelay || after.deliveredCount < before.deliveredCount+before.queuedCount)
 			}
 		})
 	}
 }
 
-func (m *congestionMeter) isSampleDue(key schema.PublicKey) bool {
+func (m *congestionMeter) isSampleDue(key string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if now := time.Now(); !now.Before(m.periodEnd) {
 		m.periodEnd, m.previousKeyCount = now.Add(samplePeriod), len(m.writtenKeys)
-		m.writtenKeys = make(map[schema.PublicKey]bool, m.previousKeyCount)
+		m.writtenKeys = make(map[string]bool, m.previousKeyCount)
 	}
 	if m.writtenKeys[key] {
 		return false
@@ -75,7 +76,7 @@ func (m *congestionMeter) isSampleDue(key schema.PublicKey) bool {
 	return rand.N(max(m.previousKeyCount, len(m.writtenKeys))) < samplesPerPeriod
 }
 
-func (m *congestionMeter) recordSample(key schema.PublicKey, isLate bool) {
+func (m *congestionMeter) recordSample(key string, isLate bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.samples = slices.DeleteFunc(m.samples, func(sample deliverySample) bool { return sample.key == key })

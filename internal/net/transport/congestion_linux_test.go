@@ -15,7 +15,7 @@ func TestOnlyUndeliveredOutputIsCongestion(t *testing.T) {
 	sendReply := func(key ed25519.PrivateKey, isEnrolled bool) *ReplicaConn {
 		conn, accepted := n.dialAsClient(key), <-service.accepted
 		if isEnrolled {
-			accepted.EnableSampling()
+			accepted.EnableSampling(accepted.PeerKey().String())
 		}
 		requireNoError(t, accepted.Send(reply))
 		time.Sleep(20 * time.Millisecond)

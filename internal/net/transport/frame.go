@@ -81,6 +81,8 @@ func writeFrames(writer io.Writer, payloads ...[]byte) error {
 type frameQueue struct {
 	payloads  [][]byte
 	byteCount int
+	// offset counts the bytes of the first frame that takeBytes has returned.
+	offset int
 }
 
 // push appends payload unless the queue would exceed maxByteCount.
@@ -98,6 +100,24 @@ func (q *frameQueue) takeAll() frameQueue {
 	taken := *q
 	*q = frameQueue{}
 	return taken
+}
+
+// takeBytes moves the next bytes of the frames' encoding to buffer, and returns their count.
+func (q *frameQueue) takeBytes(buffer []byte) (length int) {
+	for len(q.payloads) > 0 && len(buffer)-length >= frameHeaderLength {
+		payload := q.payloads[0]
+		if q.offset == 0 {
+			binary.BigEndian.PutUint32(buffer[length:], uint32(len(payload)))
+			length, q.offset = length+frameHeaderLength, frameHeaderLength
+		}
+		count := copy(buffer[length:], payload[q.offset-frameHeaderLength:])
+		length, q.offset = length+count, q.offset+count
+		if q.offset == frameHeaderLength+len(payload) {
+			q.payloads[0] = nil
+			*q = frameQueue{payloads: q.payloads[1:], byteCount: q.byteCount - len(payload) - queueEntryOverhead}
+		}
+	}
+	return length
 }
 
 // A signal wakes one goroutine. Notifications that it has not yet received are merged.

@@ -2,7 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
-	"encoding/binary"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,8 +19,10 @@ func TestUnauthenticatedHandshakesDoNotBlockAPeer(t *testing.T) {
 	acceptor.directory.Certificate, member.directory.Certificate = nil, nil
 	startNodes(acceptor, member)
 	waitForChannels(acceptor, member, protocol.ChannelRecovery)
-	for range cap(acceptor.admission.clientCPU.slots) {
-		acceptor.admission.clientCPU.slots <- struct{}{}
+	for range acceptor.admission.clientCPU.maxWorkerCount {
+		holder := new(socket)
+		requireNoError(t, acceptor.admission.clientCPU.acquireWorker(t.Context(), "", holder))
+		defer holder.runBeforeWrite()
 	}
 	trust, genesis := member.trust.Load(), member.config.Genesis
 	invalidTickets := []string{"none", alpnTicketPrefix + "00", trust.createTicket(genesis, 3), trust.createTicket(schema.Hash{2}, acceptor.entry.ID)}
@@ -69,8 +71,7 @@ func TestOnlyAMajorityOfClientsIsCongestion(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var meter congestionMeter
 			recordWrite := func(index int, isLate bool) {
-				var key schema.PublicKey
-				binary.BigEndian.PutUint32(key[:], uint32(index))
+				key := strconv.Itoa(index)
 				if meter.isSampleDue(key) {
 					meter.recordSample(key, isLate)
 				}

@@ -33,6 +33,8 @@ type remote struct {
 	links  [laneCount]*link
 
 	inboundHandshakes fairshare.Connections
+	// Only Server.controlPacer uses baseRoundTrip.
+	baseRoundTrip roundTripMinimum
 
 	reportMutex sync.Mutex
 	reported    protocol.Channel

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"reflect"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,18 +89,25 @@ type Counters struct {
 	// Messages and payload bytes between peers. A dropped message was never written.
 	MessagesSent, MessagesReceived, MessagesDropped int64
 	BytesSent, BytesReceived                        int64
+	// LinkDelay is the queueing delay to the peers, and ReplyRateLimit the bytes per second that it leaves to clients.
+	LinkDelay      time.Duration
+	ReplyRateLimit float64
 }
 
 // A Server is a replica's end of all its connections. Its methods are safe for concurrent use.
 type Server struct {
-	config     Config
-	listener   net.Listener
-	admission  *admission
-	budget     byteBudget
-	ctx        context.Context // ends with Close
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	trust      atomic.Pointer[trustStore]
+	config    Config
+	listener  net.Listener
+	admission *admission
+	budget    byteBudget
+	poller    *poller
+	// clientWriters encrypt and write all replies, at the rate that pacer allows.
+	clientWriters *workerPool
+	pacer         *pacer
+	ctx           context.Context // ends with Close
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	trust         atomic.Pointer[trustStore]
 
 	messagesSent, messagesReceived, messagesDropped atomic.Int64
 	bytesSent, bytesReceived, handshakesFailed      atomic.Int64
@@ -112,24 +120,31 @@ type Server struct {
 }
 
 // Serve accepts connections on listener and connects to the peers in directory, until Close.
-// Unless it returns an error, the Server owns listener.
+// Unless it returns an error, the Server owns listener, whose connections must implement syscall.Conn.
 func Serve(listener net.Listener, config Config, directory Directory) (*Server, error) {
 	config.timeouts = cmp.Or(config.timeouts, defaultTimeouts)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
 		config.Now = time.Now
 	}
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
 	s := &Server{
 		config: config, listener: listener, admission: newAdmission(cmp.Or(config.MaxClients, DefaultMaxClients)),
 		remotes: map[schema.MemberID]*remote{}, peerConns: map[*peerConn]struct{}{}, clients: map[*Conn]struct{}{},
+		poller: poller, clientWriters: newWorkerPool(max(1, runtime.GOMAXPROCS(0)/4)), pacer: newPacer(),
 	}
 	s.budget.capacity = sharedClientByteCount
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.Update(directory); err != nil {
 		s.cancel()
+		poller.close()
 		return nil, err
 	}
 	s.goroutines.Go(s.acceptConnections)
+	s.goroutines.Go(s.controlPacer)
 	return s, nil
 }
 
@@ -204,6 +219,7 @@ func (s *Server) GetCounters() Counters {
 	counters.MessagesSent, counters.BytesSent = s.messagesSent.Load(), s.bytesSent.Load()
 	counters.MessagesReceived, counters.BytesReceived = s.messagesReceived.Load(), s.bytesReceived.Load()
 	counters.MessagesDropped = s.messagesDropped.Load()
+	counters.LinkDelay, counters.ReplyRateLimit = s.pacer.getState()
 	return counters
 }
 
@@ -217,6 +233,7 @@ func (s *Server) Close() error {
 	s.mutex.Unlock()
 	err := s.listener.Close()
 	s.goroutines.Wait()
+	s.poller.close()
 	if errors.Is(err, net.ErrClosed) {
 		return nil
 	}

@@ -82,6 +82,12 @@ func getLeaf(state tls.ConnectionState) *x509.Certificate {
 	return state.PeerCertificates[0]
 }
 
+// getPeerKey returns the zero key for an anonymous client.
+func getPeerKey(conn *tls.Conn) schema.PublicKey {
+	key, _ := getCertificateKey(getLeaf(conn.ConnectionState()))
+	return key
+}
+
 func getCertificateKey(leaf *x509.Certificate) (schema.PublicKey, error) {
 	if leaf == nil {
 		return schema.PublicKey{}, errors.New("no certificate was presented")

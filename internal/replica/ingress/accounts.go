@@ -23,8 +23,8 @@ const (
 	minUnenrolledCharge = 4096
 )
 
-// getAccount returns the account of a key that the log knows. A host keeps it when it rotates its key.
-func getAccount(view *state.View, key schema.PublicKey) admission.Account {
+// GetAccount returns the account of a key that the log knows. A host keeps it when it rotates its key.
+func GetAccount(view *state.View, key schema.PublicKey) admission.Account {
 	if name, isHost := view.FindHost(key); isHost {
 		return admission.Account("host " + name)
 	}
@@ -63,7 +63,7 @@ func (i *Intake) chargeAuthor(s *submission) *schema.Refusal {
 		if _, isLogged := view.FindRequest(&s.Verified); isLogged {
 			return nil
 		}
-		account := "unenrolled keys of " + getAccount(view, s.Verified.Author)
+		account := "unenrolled keys of " + GetAccount(view, s.Verified.Author)
 		refusal := i.reserveBacklog(account, s.Encoded)
 		if refusal != nil {
 			return refusal

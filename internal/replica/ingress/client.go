@@ -40,7 +40,7 @@ func (c *Client) GetAccount() admission.Account {
 		return unenrolledAccount
 	}
 	if c.account == "" {
-		c.account = getAccount(view, c.key)
+		c.account = GetAccount(view, c.key)
 	}
 	return c.account
 }

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lomafreight/septet/internal/base/fairshare"
+	"github.com/lomafreight/septet/internal/net/protocol"
+)
+
+// The client reads only after it has sent everything, so the server's writes block and resume.
+func TestFramesOfAnyLengthAndPriorityArriveInOrder(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, 1, newAuthority(t))
+	var receivedCount atomic.Int64
+	n.config.AcceptClient = func(conn *Conn) Handlers {
+		return Handlers{OnFrame: func(payload []byte) {
+			_ = conn.SendWithPriority(payload, fairshare.Priority(len(payload)%4)) // the client reports a failure
+			receivedCount.Add(1)
+		}}
+	}
+	startNodes(n)
+	conn, source := n.dialAsClient(nil), rand.NewChaCha8([32]byte{})
+	payloads := make([][]byte, 1500)
+	for index := range payloads {
+		payloads[index] = make([]byte, source.Uint64()%protocol.MaxCallLength>>(index%18))
+		_, _ = source.Read(payloads[index]) // never fails
+		requireNoError(t, conn.Send(payloads[index]))
+	}
+	waitUntil(t, "the server has received every frame", func() bool { return receivedCount.Load() == int64(len(payloads)) })
+	for index, expected := range payloads {
+		reply, err := conn.Receive()
+		if err != nil || !bytes.Equal(reply, expected) {
+			t.Fatalf("reply %d has %d bytes and error %v, expected the %d bytes sent", index, len(reply), err, len(expected))
+		}
+	}
+}
+
+func TestRetainedFramesPauseOnlyTheirConnection(t *testing.T) {
+	t.Parallel()
+	const frameCount, frameLength = 20, maxRetainedByteCount / 2
+	n, retained := newNode(t, 1, newAuthority(t)), make(chan *Conn, frameCount)
+	n.config.AcceptClient = func(conn *Conn) Handlers {
+		return Handlers{OnFrame: func(payload []byte) {
+			if len(payload) == frameLength {
+				conn.RetainFrame(frameLength)
+				retained <- conn
+			}
+			_ = conn.Send(payload) // the client reports a failure
+		}}
+	}
+	startNodes(n)
+	flooding, other := n.dialAsClient(nil), n.dialAsClient(nil)
+	for range frameCount {
+		requireNoError(t, flooding.Send(make([]byte, frameLength)))
+	}
+	for range frameCount - 1 {
+		waitUntil(t, "two frames are retained", func() bool { return len(retained) >= 2 })
+		requireEcho(t, other, []byte{1})
+		if len(retained) != 2 {
+			t.Fatalf("%d frames are retained, expected 2", len(retained))
+		}
+		(<-retained).ReleaseFrame(frameLength)
+	}
+}
+
+func TestRefreshOvertakesTheReceiptsOfOtherConnections(t *testing.T) {
+	t.Parallel()
+	n, service := newEchoNode(t)
+	startNodes(n)
+	n.clientWriters.maxWorkerCount = 0 // the test runs the jobs
+	var conns []*Conn
+	for range 3 {
+		n.dialAsClient(nil)
+		conns = append(conns, <-service.accepted)
+		requireNoError(t, conns[len(conns)-1].SendWithPriority([]byte{1}, fairshare.PriorityRequest))
+	}
+	requireNoError(t, conns[2].SendWithPriority([]byte{2}, fairshare.PriorityRefresh))
+	runFirst, _ := n.clientWriters.jobs.Pop()
+	runFirst()
+	if index := slices.IndexFunc(conns, func(conn *Conn) bool { return conn.writer.phase == writerIdle }); index != 2 {
+		t.Errorf("connection %d was written first, expected 2", index)
+	}
+	n.clientWriters.runJobs()
+}
