@@ -36,6 +36,9 @@ resolvers' caches. Then it starts timing: each instance gets a certificate and a
 loop. Each host has its own key and connection. Every certificate, receipt and answer is verified.
 If at most a tenth of the hosts look up names, they do so from a second process, on connections of their own.
 
+With --restart-datacenter, every instance runs before timing starts. Then that datacenter's hosts
+restart rack by rack at --rate, with no connections or cached names, while all hosts look up names.
+
 A hostile host has one behaviour, and its requests are not part of the latencies:
   bad-signatures  1,024 requests a second with a bad signature
   bursts          the whole quota of 6,000 valid requests at once, each minute
@@ -46,6 +49,10 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 		Example: `  septet-fleet storm --instances 160000 --hosts 1000 --lookups-per-second 200000 --json
   septet-fleet storm --instances 8100 --hosts 1000 --rate 270 --timeline
   septet-fleet storm --instances 8100 --hosts 1000 --rate 270 --hostile-hosts 10
+
+  # Restart 50 racks of one datacenter of a running fleet.
+  septet-fleet storm --instances 160000 --hosts 40000 --resolvers 40000 --lookups-per-second 200000 \
+      --restart-datacenter east --racks 50 --rate 270
 
   # Renew the instances of an earlier run.
   septet-fleet storm --instances 160000 --hosts 1000 --run-id ID --renew
@@ -99,12 +106,18 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 	flags.Float64Var(&options.LookupRate, "lookups-per-second", 0, "rate of Zipf lookups while requests are outstanding")
 	flags.IntVar(&options.ResolverCount, "resolvers", 64, "largest number of hosts that look up names; each costs this process an agent's work")
 	flags.IntVar(&options.ServicesPerResolver, "services-per-resolver", 100, "number of services that each of those hosts depends on")
+	flags.IntVar(&options.OverflowingHostCount, "overflowing-hosts", 0, "number of those hosts that instead use 8,192 services, twice their cache, 100 times a second")
+	flags.DurationVar(&options.MinDuration, "min-duration", 0, "least time for which lookups run")
+	flags.StringVar(&options.Restart.Datacenter, "restart-datacenter", "", "start the fleet before timing, and then restart the hosts of this `datacenter`")
+	flags.IntVar(&options.Restart.RackSize, "rack-size", 40, "number of hosts that restart at once")
+	flags.IntVar(&options.Restart.RackCount, "racks", 0, "number of racks that restart (default: all)")
+	flags.IntVar(&options.Restart.MovedPercent, "moved-percent", 50, "percentage of the restarted instances that get a new address")
 	flags.StringSliceVar(&options.Relays, "relays", nil, "`addresses` of the relays that the resolvers use, separated by commas")
 	flags.IntVar(&options.Hostile.HostCount, "hostile-hosts", 0, "number of further hosts, with the default quota, that misbehave while timing")
 	flags.StringSliceVar(&options.Hostile.Behaviours, "hostile-behaviours", fleet.ListHostileBehaviours(), "`names` of the behaviours that those hosts get in turn")
 	flags.StringVar(&options.RunID, "run-id", "", "label that is part of every name (default: random)")
 	flags.BoolVar(&options.Renew, "renew", false, "renew the instances of the run with the same ID and counts, on new connections")
-	flags.BoolVar(&options.ColdStart, "cold-start", false, "start timing with no connections and no cached names, as after a datacenter restart")
+	flags.BoolVar(&options.ColdStart, "cold-start", false, "start timing with no connections and no cached names on any host")
 	flags.IntVar(&options.ShardCount, "shards", 1, "number of processes that share the storm")
 	flags.IntVar(&options.ShardIndex, "shard", 0, "index of this process among the shards, from 0")
 	flags.StringVar(&profileFile, "cpu-profile", "", "`file` for a CPU profile of the generator")

@@ -175,7 +175,7 @@ func (h *hostLoad) renewInstances(ctx context.Context) error {
 func (h *hostLoad) renewInstance(ctx context.Context, request plannedRequest, key crypto.PublicKey) {
 	ctx, cancel := context.WithDeadline(ctx, h.origin.Add(request.scheduled+hostRequestTimeout))
 	defer cancel()
-	_, err := h.plan.issueCertificate(ctx, h.client, request.instance, key)
+	_, err := h.plan.issueCertificate(ctx, h.client, request.instance, getAddress(request.instance), key)
 	times := [2]int64{request.scheduled.Microseconds(), (h.getTime() - request.scheduled).Microseconds()}
 	if err == nil {
 		h.recorder.update(func(entry *hostEntry) { entry.Requests = append(entry.Requests, times) })

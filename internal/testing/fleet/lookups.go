@@ -22,6 +22,9 @@ const (
 	lookupsPerWorker = 5000
 	// keepWarmInterval is well below the 30 s after which a resolver evicts an unused absent name.
 	keepWarmInterval = 8 * time.Second
+	// An overflowing host uses twice the services that its cache holds, uniformly, at overflowingLookupRate a second.
+	overflowingServiceCount = 2 * names.MaxSelectors
+	overflowingLookupRate   = 100
 )
 
 // A lookupLoad makes a storm's lookups, and checks their answers against its registrations.
@@ -41,12 +44,19 @@ type localLookups struct {
 	stopWarming context.CancelFunc
 	stop        chan struct{}
 	running     sync.WaitGroup
+	// hosts excludes the overflowing ones.
+	hosts      []*resolvingHost
+	changes    *changeObserver
+	start      time.Time
+	addTraffic func(*Report)
 }
 
 // A resolvingHost is a host with the services that it depends on, most used first.
 type resolvingHost struct {
 	*host
 	dependencies []dependency
+	// hasRequests is set if its connections carry requests while timing.
+	hasRequests bool
 }
 
 type dependency struct {
@@ -58,38 +68,66 @@ type dependency struct {
 // For a cold start, a host's first lookup starts its resolver.
 func (s *storm) prepareLocalLookups(ctx context.Context) (*localLookups, error) {
 	resolverCount := min(s.ResolverCount, s.HostCount)
-	var hosts []*resolvingHost
-	for _, h := range s.hosts {
-		if s.LookupRate > 0 && h.number < resolverCount {
-			hosts = append(hosts, &resolvingHost{host: h, dependencies: s.plan.drawDependencies(h.number, s.ServicesPerResolver)})
-		}
-	}
+	hosts, overflowingHosts := s.listResolvingHosts()
 	warmCtx, stopWarming := context.WithCancel(ctx)
-	if len(hosts) > 0 && !s.ColdStart {
-		fmt.Fprintf(s.Progress, "starting %d resolvers\n", len(hosts))
-		go s.keepCachesWarm(warmCtx, hosts)
-		if err := runConcurrently(ctx, len(hosts), setupConcurrency, func(ctx context.Context, i int) error { return s.fillCache(ctx, hosts[i]) }); err != nil {
+	changes := s.newChangeObserver(hosts)
+	if all := slices.Concat(hosts, overflowingHosts); len(all) > 0 && !s.ColdStart {
+		fmt.Fprintf(s.Progress, "starting %d resolvers\n", len(all))
+		go s.keepCachesWarm(warmCtx, all)
+		if err := runConcurrently(ctx, len(all), setupConcurrency, func(ctx context.Context, i int) error { return s.fillCache(ctx, all[i]) }); err != nil {
 			stopWarming()
 			return nil, fmt.Errorf("start a resolver: %w", err)
 		}
+		changes.startWatches(ctx)
 	}
-	l := &localLookups{registry: newRegistry(s.plan, s.getDatacenter), stopWarming: stopWarming}
+	l := &localLookups{registry: newRegistry(s.plan, s.getDatacenter), stopWarming: stopWarming, hosts: hosts, changes: changes}
+	if s.Restart.isEnabled() {
+		l.mayMove = s.mayMove
+	}
+	for _, confirmed := range s.running {
+		l.confirm(confirmed)
+	}
 	ratePerHost := s.LookupRate / float64(resolverCount)
 	l.workers = make([]*lookupWorker, min(len(hosts), int(math.Ceil(ratePerHost*float64(len(hosts))/lookupsPerWorker))))
 	for i := range l.workers {
-		l.workers[i] = &lookupWorker{registry: l.registry, report: newReport(s.RunID), results: make(chan *lookupResult, maxWaitingLookups)}
+		l.workers[i] = newLookupWorker(l.registry)
 	}
 	for i, h := range hosts {
-		worker := l.workers[i%len(l.workers)]
-		worker.report.Resolvers++
-		worker.hosts, worker.rate = append(worker.hosts, h), worker.rate+ratePerHost
+		l.workers[i%len(l.workers)].addHost(h, ratePerHost)
+	}
+	for _, h := range overflowingHosts {
+		worker := newLookupWorker(l.registry)
+		worker.isOverflowing = true
+		worker.addHost(h, overflowingLookupRate)
+		l.workers = append(l.workers, worker)
 	}
 	return l, nil
 }
 
+func (s *storm) listResolvingHosts() (ordinary, overflowing []*resolvingHost) {
+	hasRequests := make(map[*host]bool)
+	for _, position := range s.positions {
+		hasRequests[s.getHost(s.plan.order[position])] = true
+	}
+	for _, h := range s.hosts {
+		switch {
+		case h.number < s.OverflowingHostCount:
+			added := &resolvingHost{host: h}
+			for _, service := range s.plan.newRandom("overflow/" + strconv.Itoa(h.number)).Perm(len(s.plan.serviceNames))[:overflowingServiceCount] {
+				added.dependencies = append(added.dependencies, dependency{service: service})
+			}
+			overflowing = append(overflowing, added)
+		case s.LookupRate > 0 && h.number < s.ResolverCount:
+			ordinary = append(ordinary, &resolvingHost{h, s.plan.drawDependencies(h.number, s.ServicesPerResolver), hasRequests[h]})
+		}
+	}
+	return ordinary, overflowing
+}
+
 func (l *localLookups) begin(ctx context.Context, start time.Time) {
 	l.stopWarming()
-	l.stop = make(chan struct{})
+	l.stop, l.start, l.addTraffic = make(chan struct{}), start, measureTraffic(l.hosts)
+	l.changes.startWatches(ctx)
 	for _, worker := range l.workers {
 		worker.start = start
 		l.running.Go(func() { worker.run(ctx, l.stop) })
@@ -98,8 +136,10 @@ func (l *localLookups) begin(ctx context.Context, start time.Time) {
 
 func (l *localLookups) finish() (*Report, error) {
 	close(l.stop)
-	l.running.Wait()
 	report := newReport(l.plan.runID)
+	l.addTraffic(report)
+	l.changes.reportDelays(report, l.registry, l.start)
+	l.running.Wait()
 	for _, worker := range l.workers {
 		report.add(worker.report)
 	}
@@ -126,7 +166,7 @@ func (p *plan) drawDependencies(host, count int) []dependency {
 func (s *storm) fillCache(ctx context.Context, h *resolvingHost) error {
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
-	return runConcurrently(ctx, len(h.dependencies), names.MaxChanges, func(ctx context.Context, i int) error {
+	return runConcurrently(ctx, min(len(h.dependencies), names.MaxSelectors), names.MaxChanges, func(ctx context.Context, i int) error {
 		// A lookup would not do: an absence that the resolver can already prove is not cached.
 		watchCtx, stopWatch := context.WithCancel(ctx)
 		defer stopWatch()

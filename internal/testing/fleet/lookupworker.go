@@ -23,6 +23,8 @@ var errTooManyWaiting = fmt.Errorf("more than %d lookups are waiting", maxWaitin
 // A lookup is one use of a dependency. Its times are relative to the start.
 type lookup struct {
 	host *host
+	// client is the one that the host ran at the start.
+	client *client.Client
 	*dependency
 	scheduled, started time.Duration
 	// minSize is the size of the smallest head that is fresh at the lookup's start.
@@ -44,15 +46,29 @@ type lookupWorker struct {
 	hosts    []*resolvingHost
 	rate     float64
 	report   *Report
+	// isOverflowing is set for the worker of an overflowing host.
+	isOverflowing bool
 	// results has room for all waitingCount lookups that wait on goroutines of their own.
 	results      chan *lookupResult
 	waitingCount int
 }
 
+func newLookupWorker(r *registry) *lookupWorker {
+	return &lookupWorker{registry: r, report: newReport(r.plan.runID), results: make(chan *lookupResult, maxWaitingLookups)}
+}
+
+func (w *lookupWorker) addHost(h *resolvingHost, rate float64) {
+	w.report.Resolvers++
+	w.hosts, w.rate = append(w.hosts, h), w.rate+rate
+}
+
 // run makes the lookups that are scheduled before stop is closed, and waits for their answers.
 func (w *lookupWorker) run(ctx context.Context, stop <-chan struct{}) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	popularity := rand.NewZipf(random, popularityExponent, 1, uint64(len(w.hosts[0].dependencies)-1))
+	drawDependency := rand.NewZipf(random, popularityExponent, 1, uint64(len(w.hosts[0].dependencies)-1)).Uint64
+	if w.isOverflowing {
+		drawDependency = func() uint64 { return random.Uint64N(overflowingServiceCount) }
+	}
 	end := time.Duration(math.MaxInt64)
 	for scheduled, count := time.Duration(0), 0; scheduled < end && ctx.Err() == nil; scheduled += lookupTick {
 		time.Sleep(time.Until(w.start.Add(scheduled)))
@@ -65,7 +81,7 @@ func (w *lookupWorker) run(ctx context.Context, stop <-chan struct{}) {
 		w.collectResults(len(w.results))
 		for ; float64(count) < w.rate*(scheduled+lookupTick).Seconds(); count++ {
 			h := w.hosts[count%len(w.hosts)]
-			w.lookUp(ctx, lookup{host: h.host, dependency: &h.dependencies[popularity.Uint64()], scheduled: scheduled, minSize: minSize})
+			w.lookUp(ctx, lookup{host: h.host, client: h.getClient(), dependency: &h.dependencies[drawDependency()], scheduled: scheduled, minSize: minSize})
 		}
 	}
 	w.collectResults(w.waitingCount)
@@ -75,7 +91,7 @@ func (w *lookupWorker) run(ctx context.Context, stop <-chan struct{}) {
 // not delay the others.
 func (w *lookupWorker) lookUp(ctx context.Context, l lookup) {
 	l.started = time.Since(w.start)
-	answer, err := l.host.ResolveCached(client.Query{Service: w.registry.plan.serviceNames[l.service]})
+	answer, err := l.client.ResolveCached(client.Query{Service: w.registry.plan.serviceNames[l.service]})
 	if errors.Is(err, client.ErrNotCached) {
 		if w.waitingCount < maxWaitingLookups {
 			w.waitingCount++
@@ -90,7 +106,7 @@ func (w *lookupWorker) lookUp(ctx context.Context, l lookup) {
 func (w *lookupWorker) lookUpAndWait(ctx context.Context, l lookup) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	answer, err := l.host.Lookup(ctx, w.registry.plan.serviceNames[l.service])
+	answer, err := l.client.Lookup(ctx, w.registry.plan.serviceNames[l.service])
 	w.results <- &lookupResult{l, answer, err, time.Since(w.start)}
 }
 
@@ -102,11 +118,27 @@ func (w *lookupWorker) collectResults(count int) {
 	}
 }
 
+// selectHostCounts returns the counts of the kind of host that has made l.
+func (w *lookupWorker) selectHostCounts(l *lookup) *LookupCounts {
+	switch {
+	case w.isOverflowing:
+		return &w.report.Overflowing
+	case l.client == l.host.successor:
+		return &w.report.Restarted
+	default:
+		return &w.report.StayedUp
+	}
+}
+
 func (w *lookupWorker) recordResult(l *lookup, answer *client.Answer, err error, ended time.Duration) {
+	if err != nil && l.client != l.host.getClient() {
+		return // the restart has ended the caller too
+	}
 	report, second := w.report, w.report.getSecond(ended)
 	report.LookupSeconds = max(report.LookupSeconds, ended.Seconds())
 	if err != nil {
 		report.LookupsRefused++
+		w.selectHostCounts(l).Refused++
 		second.LookupsRefused++
 	} else if err = w.registry.checkAnswer(l.service, answer, l.minSize, &l.checked); err != nil {
 		if report.LookupsWrong++; report.LookupsWrong == 1 {
@@ -114,6 +146,7 @@ func (w *lookupWorker) recordResult(l *lookup, answer *client.Answer, err error,
 		}
 	} else {
 		report.Lookups++
+		w.selectHostCounts(l).Correct++
 		second.Lookups++
 		report.Histograms.Lookup.Record(ended - l.scheduled)
 		report.Histograms.LookupCall.Record(ended - l.started)

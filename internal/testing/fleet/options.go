@@ -42,17 +42,23 @@ type Options struct {
 	ResolverCount int
 	// ServicesPerResolver is the number of services that each of those hosts depends on.
 	ServicesPerResolver int
+	// OverflowingHostCount of those hosts use more names than their caches hold, in addition to LookupRate.
+	OverflowingHostCount int
+	// MinDuration is the least time for which lookups run. They do not end before the shard's requests.
+	MinDuration time.Duration
 	// ResolverCommand, unless empty, is a program and its arguments that call RunResolvers.
 	ResolverCommand []string
 
 	// Hostile hosts misbehave while timing. They are further hosts, which shard 0 runs.
 	Hostile HostileOptions
 
+	Restart RestartOptions
+
 	// RunID is part of every name. If empty, it is random.
 	RunID string
 	// Renew renews the instances of an earlier run with the same RunID and counts.
 	Renew bool
-	// ColdStart starts timing with no connections and no cached names, as after a datacenter restart.
+	// ColdStart starts timing with no connections and no cached names on any host.
 	ColdStart bool
 	// This process runs the hosts whose number is ShardIndex modulo ShardCount.
 	ShardIndex, ShardCount int
@@ -83,6 +89,14 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--resolvers is %d, expected at least 1", o.ResolverCount)
 	case o.ServicesPerResolver < 1 || o.ServicesPerResolver > names.MaxSelectors:
 		return fmt.Errorf("--services-per-resolver is %d, expected 1 to %d", o.ServicesPerResolver, names.MaxSelectors)
+	case o.OverflowingHostCount < 0 || o.OverflowingHostCount > min(o.ResolverCount, o.HostCount):
+		return fmt.Errorf("--overflowing-hosts is %d, expected 0 to %d", o.OverflowingHostCount, min(o.ResolverCount, o.HostCount))
+	case o.OverflowingHostCount > 0 && o.InstanceCount < overflowingServiceCount*meanServiceSize:
+		return fmt.Errorf("--instances is %d, expected at least %d with --overflowing-hosts", o.InstanceCount, overflowingServiceCount*meanServiceSize)
+	case o.Restart.isEnabled() && (o.Renew || o.ColdStart):
+		return errors.New("--restart-datacenter excludes --renew and --cold-start")
+	case o.Restart.isEnabled() && o.Rate == 0 && o.MinDuration <= 0:
+		return errors.New("--restart-datacenter needs --rate or --min-duration, which tell the other datacenters how long to look up names")
 	case o.ShardCount < 1 || o.ShardCount > min(o.HostCount, o.InstanceCount):
 		return fmt.Errorf("--shards is %d, expected 1 to %d", o.ShardCount, min(o.HostCount, o.InstanceCount))
 	case o.ShardIndex < 0 || o.ShardIndex >= o.ShardCount:
@@ -92,7 +106,7 @@ func (o *Options) validate() error {
 	case len(o.RunID) > maxRunIDLength:
 		return fmt.Errorf("--run-id has %d characters, expected at most %d", len(o.RunID), maxRunIDLength)
 	case o.RunID != "":
-		return errors.Join(schema.ValidateLabel("--run-id", o.RunID), o.Hostile.validate())
+		return errors.Join(schema.ValidateLabel("--run-id", o.RunID), o.Hostile.validate(), o.Restart.validate())
 	}
-	return o.Hostile.validate()
+	return errors.Join(o.Hostile.validate(), o.Restart.validate())
 }

@@ -25,6 +25,8 @@ const (
 	endpointNetwork = "198.18.0.0/15"
 	addressCount    = 1 << 17
 	firstPort       = 1024
+	// firstInstanceSuffix is the least number with five digits in base 36.
+	firstInstanceSuffix = 36 * 36 * 36 * 36
 )
 
 // A plan assigns instances to services and hosts. Instances are numbered service by service.
@@ -79,13 +81,21 @@ func (p *plan) newRandom(purpose string) *rand.Rand {
 // getPrefix returns the start of every service, host and group name of the run.
 func (p *plan) getPrefix() string { return "storm-" + p.runID + "-" }
 
+// getName returns an instance ID of 16 characters, like the suffix of a Kubernetes pod's name.
 func (p *plan) getName(instance int) schema.InstanceName {
-	return schema.InstanceName{Service: p.serviceNames[p.instances[instance].service], Instance: "i" + strconv.Itoa(instance)}
+	id := strconv.AppendUint(make([]byte, 0, 16), hashInstance(instance)|1<<39, 16)
+	id = strconv.AppendInt(append(id, '-'), int64(firstInstanceSuffix+instance), 36)
+	return schema.InstanceName{Service: p.serviceNames[p.instances[instance].service], Instance: string(id)}
 }
+
+// hashInstance returns a multiplicative hash of 40 bits.
+func hashInstance(instance int) uint64 { return uint64(instance) * 0x9e3779b97f4a7c15 >> 24 }
 
 // findInstance is the inverse of getName.
 func (p *plan) findInstance(name schema.InstanceName) (int, bool) {
-	instance, err := strconv.Atoi(strings.TrimPrefix(name.Instance, "i"))
+	_, suffix, _ := strings.Cut(name.Instance, "-")
+	number, err := strconv.ParseInt(suffix, 36, 32)
+	instance := int(number) - firstInstanceSuffix
 	return instance, err == nil && instance >= 0 && instance < len(p.instances) && p.getName(instance) == name
 }
 
@@ -95,6 +105,9 @@ func getAddress(instance int) string {
 	ip := netip.AddrFrom4([4]byte{198, byte(18 + offset>>16), byte(offset >> 8), byte(offset)})
 	return netip.AddrPortFrom(ip, uint16(firstPort+instance/addressCount)).String()
 }
+
+// getMovedAddress returns a second address that no other instance has.
+func (p *plan) getMovedAddress(instance int) string { return getAddress(len(p.instances) + instance) }
 
 // getAddressOffset returns, for the IP address of getAddress(instance), instance modulo addressCount.
 func getAddressOffset(ip [4]byte) (offset int, ok bool) {

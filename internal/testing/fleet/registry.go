@@ -18,6 +18,8 @@ type registry struct {
 	plan *plan
 	// getDatacenter returns "" for an instance of another shard.
 	getDatacenter func(instance int) string
+	// mayMove, unless nil, reports whether an instance may have its moved address.
+	mayMove func(instance int) bool
 	// registrations holds nil for an instance until its receipt is verified.
 	registrations []atomic.Pointer[confirmation]
 	// confirmedCounts holds the number of registrations of each service.
@@ -30,20 +32,22 @@ type registry struct {
 	sizes []observedSize
 }
 
-// A confirmation is a registration whose receipt was verified at Elapsed.
+// A confirmation is a registration whose receipt was verified at Elapsed, which is 0 before timing.
 type confirmation struct {
 	Instance        int
 	Index, HeadSize int64
 	Elapsed         time.Duration
 	// LeaseEnd is a log age until which the endpoint's lease certainly lasts.
 	LeaseEnd time.Duration
+	// IsMoved is set if the registration has replaced the address.
+	IsMoved bool
 }
 
 func newConfirmation(instance int, certificate *client.Certificate, elapsed time.Duration) confirmation {
 	head, leaf := &certificate.Receipt.Head, certificate.Leaf
 	// The lease is as long as the certificate, and the log ages no faster than the seals' time.
 	remaining := leaf.NotAfter.Sub(head.Seal.Time.Time()) - leaf.NotAfter.Sub(leaf.NotBefore)/4
-	return confirmation{instance, certificate.Receipt.Index, head.Size, elapsed, head.Seal.Age + remaining}
+	return confirmation{Instance: instance, Index: certificate.Receipt.Index, HeadSize: head.Size, Elapsed: elapsed, LeaseEnd: head.Seal.Age + remaining}
 }
 
 type observedSize struct {
@@ -101,7 +105,8 @@ func (r *registry) checkAnswer(service int, answer *client.Answer, minSize int64
 	}
 	checked := checkedAnswer{answer.Endpoints, answer.Complete, r.confirmedCounts[service].Load(), math.MaxInt64}
 	isSameSlice := len(last.endpoints) == len(answer.Endpoints) && (len(last.endpoints) == 0 || &last.endpoints[0] == &answer.Endpoints[0])
-	if isSameSlice && last.complete == answer.Complete && answer.Head.Size <= last.maxSize && (!answer.Complete || last.confirmedCount == checked.confirmedCount) {
+	hasSameRegistrations := last.confirmedCount == checked.confirmedCount || (!answer.Complete && r.mayMove == nil)
+	if isSameSlice && last.complete == answer.Complete && answer.Head.Size <= last.maxSize && hasSameRegistrations {
 		return nil
 	}
 	present := make(map[int]bool, len(answer.Endpoints))
@@ -111,6 +116,15 @@ func (r *registry) checkAnswer(service int, answer *client.Answer, minSize int64
 			return fmt.Errorf("answer for %s has the endpoint %+v, which was not registered or is repeated", r.plan.serviceNames[service], endpoint)
 		}
 		present[instance] = true
+		if registered := r.registrations[instance].Load(); registered != nil && registered.IsMoved {
+			precedesMove := answer.Head.Size <= registered.Index
+			if precedesMove != (endpoint.Address == getAddress(instance)) {
+				return fmt.Errorf("answer under a head of size %d has the endpoint %+v, whose address entry %d replaced", answer.Head.Size, endpoint, registered.Index)
+			}
+			if precedesMove {
+				checked.maxSize = min(checked.maxSize, registered.Index)
+			}
+		}
 	}
 	if !answer.Complete && len(present) == 0 {
 		return fmt.Errorf("answer for %s is an empty subset", r.plan.serviceNames[service])
@@ -131,5 +145,7 @@ func (r *registry) checkAnswer(service int, answer *client.Answer, minSize int64
 
 func (r *registry) isAsPlanned(instance int, endpoint *schema.Endpoint) bool {
 	datacenter := r.getDatacenter(instance)
-	return endpoint.Address == getAddress(instance) && (datacenter == "" || endpoint.Datacenter == datacenter)
+	isPlannedAddress := endpoint.Address == getAddress(instance) ||
+		(r.mayMove != nil && r.mayMove(instance) && endpoint.Address == r.plan.getMovedAddress(instance))
+	return isPlannedAddress && (datacenter == "" || endpoint.Datacenter == datacenter)
 }

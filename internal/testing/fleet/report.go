@@ -43,6 +43,23 @@ type Report struct {
 	// LookupCallP99 excludes the generator's delay between a lookup's scheduled and actual start.
 	LookupCallP99 float64 `json:"lookup_call_p99_ms"`
 
+	// These partition the lookups. A host counts as StayedUp until it restarts while timing.
+	StayedUp    LookupCounts `json:"stayed_up,omitzero"`
+	Restarted   LookupCounts `json:"restarted,omitzero"`
+	Overflowing LookupCounts `json:"overflowing,omitzero"`
+
+	// A change's delay lasts from its receipt to the first fresh answer that has it on one other host.
+	// ChangesUnseen of the ChangesObserved had none within names.MaxStaleness of the end.
+	ChangesObserved int64   `json:"changes_observed"`
+	ChangesUnseen   int64   `json:"changes_unseen"`
+	ChangeP50       float64 `json:"change_p50_ms"`
+	ChangeP99       float64 `json:"change_p99_ms"`
+
+	// HostTraffic covers the hosts that look up names and do not overflow, and SyncTraffic those of
+	// them that make no request.
+	HostTraffic Traffic `json:"host_traffic,omitzero"`
+	SyncTraffic Traffic `json:"sync_traffic,omitzero"`
+
 	Hostile HostileCounts `json:"hostile,omitzero"`
 
 	// Stats is the sum over all hosts while timing.
@@ -54,6 +71,21 @@ type Report struct {
 
 	Timeline   []Second    `json:"timeline,omitempty"`
 	Histograms *Histograms `json:"histograms,omitempty"`
+}
+
+// LookupCounts count the lookups of one kind of host.
+type LookupCounts struct {
+	Correct int64 `json:"correct"`
+	Refused int64 `json:"refused"`
+}
+
+func (c *LookupCounts) add(other LookupCounts) {
+	c.Correct += other.Correct
+	c.Refused += other.Refused
+}
+
+func (c *LookupCounts) String() string {
+	return fmt.Sprintf("%d of %d", c.Refused, c.Correct+c.Refused)
 }
 
 // A Second holds the operations that ended in one second after the start.
@@ -70,6 +102,7 @@ type Histograms struct {
 	Request    Histogram `json:"request"`
 	Lookup     Histogram `json:"lookup"`
 	LookupCall Histogram `json:"lookup_call"`
+	Change     Histogram `json:"change"`
 }
 
 // An outcome is the result of one request. Its times are relative to the start.
@@ -148,6 +181,13 @@ func (r *Report) add(other *Report) {
 	r.LookupsWrong += other.LookupsWrong
 	r.Resolvers += other.Resolvers
 	r.LookupSeconds = max(r.LookupSeconds, other.LookupSeconds)
+	r.StayedUp.add(other.StayedUp)
+	r.Restarted.add(other.Restarted)
+	r.Overflowing.add(other.Overflowing)
+	r.ChangesObserved += other.ChangesObserved
+	r.ChangesUnseen += other.ChangesUnseen
+	r.HostTraffic.add(other.HostTraffic)
+	r.SyncTraffic.add(other.SyncTraffic)
 	r.Hostile.add(other.Hostile)
 	addStats(&r.Stats, other.Stats, 1)
 	r.CPUSeconds += other.CPUSeconds
@@ -165,6 +205,7 @@ func (r *Report) add(other *Report) {
 	r.Histograms.Request.Merge(&other.Histograms.Request)
 	r.Histograms.Lookup.Merge(&other.Histograms.Lookup)
 	r.Histograms.LookupCall.Merge(&other.Histograms.LookupCall)
+	r.Histograms.Change.Merge(&other.Histograms.Change)
 	r.computeFigures()
 }
 
@@ -178,6 +219,7 @@ func (r *Report) computeFigures() {
 	r.P50, r.P99, r.P999 = min(r.Max, compute(requests, 0.5)), min(r.Max, compute(requests, 0.99)), min(r.Max, compute(requests, 0.999))
 	r.LookupP50, r.LookupP99, r.LookupP999 = compute(lookups, 0.5), compute(lookups, 0.99), compute(lookups, 0.999)
 	r.LookupCallP99 = compute(&r.Histograms.LookupCall, 0.99)
+	r.ChangeP50, r.ChangeP99 = compute(&r.Histograms.Change, 0.5), compute(&r.Histograms.Change, 0.99)
 }
 
 // Err returns an error if a request failed or a lookup got a wrong answer.
@@ -198,6 +240,18 @@ func (r *Report) WriteText(w io.Writer) {
 	if r.Lookups+r.LookupsRefused+r.LookupsWrong > 0 {
 		fmt.Fprintf(w, "lookups on %d hosts: %d correct (%.0f/s), %d refused, %d wrong; p50 %.3f ms, p99 %.3f ms (%.4f ms in the call)\n",
 			r.Resolvers, r.Lookups, r.LookupsPerSecond, r.LookupsRefused, r.LookupsWrong, r.LookupP50, r.LookupP99, r.LookupCallP99)
+	}
+	if r.Restarted != (LookupCounts{}) || r.Overflowing != (LookupCounts{}) {
+		fmt.Fprintf(w, "refused: %v on hosts that stayed up, %v on restarted hosts, %v on overflowing hosts\n", &r.StayedUp, &r.Restarted, &r.Overflowing)
+	}
+	if r.ChangesObserved > 0 {
+		fmt.Fprintf(w, "a change on another host: p50 %.0f ms, p99 %.0f ms; %d of %d not seen\n", r.ChangeP50, r.ChangeP99, r.ChangesUnseen, r.ChangesObserved)
+	}
+	if r.HostTraffic.HostSeconds > 0 {
+		fmt.Fprintln(w, "traffic of a resolving host:", &r.HostTraffic)
+	}
+	if r.SyncTraffic.HostSeconds > 0 {
+		fmt.Fprintln(w, "traffic of one that only syncs:", &r.SyncTraffic)
 	}
 	if r.Hostile.Sent > 0 {
 		fmt.Fprintln(w, "hostile hosts:", &r.Hostile)

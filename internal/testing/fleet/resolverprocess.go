@@ -32,7 +32,7 @@ type resolverProcess struct {
 }
 
 func (s *storm) needsResolverProcess() bool {
-	return len(s.ResolverCommand) > 0 && s.LookupRate > 0 && s.ResolverCount*minHostsPerResolver <= s.HostCount
+	return len(s.ResolverCommand) > 0 && s.LookupRate > 0 && !s.Restart.isEnabled() && s.ResolverCount*minHostsPerResolver <= s.HostCount
 }
 
 // startResolverProcess returns when the child's caches are full.
@@ -86,12 +86,13 @@ func RunResolvers(ctx context.Context, dialer transport.Dialer, stdin io.Reader,
 	if err := input.Decode(&options); err != nil {
 		return fmt.Errorf("read the options: %w", err)
 	}
-	options.Renew = true // the hosts are enrolled
 	s := newStorm(options)
+	s.Renew = true // the hosts are enrolled
 	defer s.closeHosts()
 	if err := s.setUpHosts(ctx); err != nil {
 		return err
 	}
+	s.Renew = options.Renew
 	lookups, err := s.prepareLocalLookups(ctx)
 	if err != nil {
 		return err

@@ -31,13 +31,6 @@ const (
 	spareDescriptors = 64
 )
 
-// A host is one simulated machine.
-type host struct {
-	*client.Client
-	number     int
-	datacenter string
-}
-
 func (s *storm) setUp(ctx context.Context) error {
 	if err := checkDescriptorLimit((s.HostCount + s.ShardCount - 1) / s.ShardCount); err != nil {
 		return err
@@ -45,11 +38,14 @@ func (s *storm) setUp(ctx context.Context) error {
 	if err := s.generateLeafKeys(ctx); err != nil {
 		return err
 	}
-	if err := s.setUpHosts(ctx); err != nil || s.ShardIndex > 0 {
+	err := s.setUpHosts(ctx)
+	if err == nil && s.Restart.isEnabled() {
+		err = s.prepareRestart(ctx)
+	}
+	if err != nil || s.ShardIndex > 0 {
 		return err
 	}
 	// The group is new in each run, so that a renewal's hostile hosts start with a full quota.
-	var err error
 	s.hostileHosts, err = EnrollHostileHosts(ctx, s.getAdminConfig(), s.AdminKeys, "hostile-"+drawRunID(), s.Hostile)
 	return err
 }
@@ -75,7 +71,8 @@ func (s *storm) setUpHosts(ctx context.Context) error {
 		if h.datacenter == "" {
 			h.datacenter = members[number/s.ShardCount%len(members)].Datacenter
 		}
-		if err := s.startClient(h, admin); err != nil {
+		h.Client, err = s.newClient(h, admin)
+		if err != nil {
 			return err
 		}
 		s.hosts = append(s.hosts, h)
@@ -95,20 +92,20 @@ func (s *storm) setUpHosts(ctx context.Context) error {
 			return nil
 		}
 		s.hosts[i].Close()
-		return s.startClient(s.hosts[i], s.hosts[i].Client)
+		restarted, err := s.newClient(s.hosts[i], s.hosts[i].Client)
+		if err == nil {
+			s.hosts[i].Client = restarted
+		}
+		return err
 	})
 }
 
-// startClient gives h a new client, which starts with the chain and the head of informed.
-func (s *storm) startClient(h *host, informed *client.Client) error {
-	started, err := client.New(client.Config{
+// newClient returns a client for h, which starts with the chain and the head of informed.
+func (s *storm) newClient(h *host, informed *client.Client) (*client.Client, error) {
+	return client.New(client.Config{
 		GenesisHash: s.GenesisHash, Replicas: s.Replicas, Relays: s.Relays, Chain: informed.Chain(), Head: informed.Head(),
-		HostKey: s.deriveHostKey(h.number), Datacenter: h.datacenter, DialContext: s.Dialer,
+		HostKey: s.deriveHostKey(h.number), Datacenter: h.datacenter, DialContext: h.newCountingDialer(s.Dialer),
 	})
-	if err == nil {
-		h.Client = started
-	}
-	return err
 }
 
 // createToken creates the shard's group and a token for it. For a renewal it only fetches the head.

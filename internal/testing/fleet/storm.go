@@ -26,11 +26,13 @@ const launchBatchSize = 64
 type storm struct {
 	Options
 	plan *plan
-	// positions holds the indexes in plan.order of this shard's instances.
+	// positions holds the indexes in plan.order of this shard's timed requests.
 	positions []int
-	hosts     []*host
-	leafKeys  []crypto.PublicKey
-	start     time.Time
+	// running holds the registrations that precede timing.
+	running  []confirmation
+	hosts    []*host
+	leafKeys []crypto.PublicKey
+	start    time.Time
 
 	hostileHosts HostileHosts
 }
@@ -97,6 +99,7 @@ func (s *storm) run(ctx context.Context, lookups lookupLoad) (*Report, error) {
 	}
 	stopHostileHosts := s.hostileHosts.Start(ctx, addresses)
 	outcomes := s.issueAll(ctx, lookups)
+	sleepUntil(ctx, s.start.Add(s.MinDuration))
 	report, err := lookups.finish()
 	hostileCounts, hostileErr := stopHostileHosts()
 	if err := errors.Join(err, hostileErr); err != nil {
@@ -120,7 +123,9 @@ func (s *storm) measureUsage() func(*Report) {
 
 func (s *storm) sumStats() (sum client.Stats) {
 	for _, h := range s.hosts {
-		addStats(&sum, h.Stats(), 1)
+		for _, hostClient := range h.listClients() {
+			addStats(&sum, hostClient.Stats(), 1)
+		}
 	}
 	return sum
 }
@@ -132,6 +137,9 @@ func (s *storm) findHostIndex(instance int) int {
 	}
 	return -1
 }
+
+// getHost returns the host of one of this shard's instances.
+func (s *storm) getHost(instance int) *host { return s.hosts[s.findHostIndex(instance)] }
 
 // getDatacenter returns the datacenter of an instance, or "" if another shard chooses it.
 func (s *storm) getDatacenter(instance int) string {
@@ -156,6 +164,14 @@ func (s *storm) waitForStart(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// computeStartTime returns the scheduled start of the request that follows requestCount others.
+func (s *storm) computeStartTime(requestCount int) time.Duration {
+	if s.Rate == 0 {
+		return 0
+	}
+	return time.Duration(float64(requestCount) / s.Rate * float64(time.Second))
+}
+
 // issueAll starts each request at its scheduled time, whatever has become of the earlier ones.
 func (s *storm) issueAll(ctx context.Context, lookups lookupLoad) []outcome {
 	outcomes := make([]outcome, len(s.positions))
@@ -168,21 +184,27 @@ func (s *storm) issueAll(ctx context.Context, lookups lookupLoad) []outcome {
 	}
 	var requests sync.WaitGroup
 	for i, position := range s.positions {
-		result := &outcomes[i]
+		result, instance := &outcomes[i], s.plan.order[position]
+		hostIndex := s.findHostIndex(instance)
+		h := s.hosts[hostIndex]
+		result.scheduled = s.computeStartTime(position)
+		if h.successor != nil {
+			result.scheduled = h.restartTime
+		}
 		if s.Rate > 0 {
-			result.scheduled = time.Duration(float64(position) / s.Rate * float64(time.Second))
 			sleepUntil(ctx, s.start.Add(result.scheduled))
 		} else if i%launchBatchSize == 0 {
 			runtime.Gosched()
 		}
 		requests.Go(func() {
-			instance := s.plan.order[position]
-			hostIndex := s.findHostIndex(instance)
+			h.restartOnce()
 			ctx, cancel := context.WithDeadline(hostContexts[hostIndex], s.start.Add(result.scheduled+s.Timeout))
 			defer cancel()
-			certificate, err := s.plan.issueCertificate(ctx, s.hosts[hostIndex].Client, instance, s.leafKeys[i%len(s.leafKeys)])
+			certificate, err := s.plan.issueCertificate(ctx, h.getClient(), instance, s.getRequestedAddress(instance), s.leafKeys[i%len(s.leafKeys)])
 			if result.ended, result.err = time.Since(s.start), err; err == nil {
-				lookups.confirm(newConfirmation(instance, certificate, result.ended))
+				confirmed := newConfirmation(instance, certificate, result.ended)
+				confirmed.IsMoved = s.isMoved(instance)
+				lookups.confirm(confirmed)
 			}
 		})
 	}
@@ -191,8 +213,8 @@ func (s *storm) issueAll(ctx context.Context, lookups lookupLoad) []outcome {
 }
 
 // issueCertificate relies on the client for the certificate's signature and receipt, and checks its name.
-func (p *plan) issueCertificate(ctx context.Context, cluster *client.Client, instance int, key crypto.PublicKey) (*client.Certificate, error) {
-	request := client.IssueRequest{Name: p.getName(instance), PublicKey: key, Address: getAddress(instance)}
+func (p *plan) issueCertificate(ctx context.Context, cluster *client.Client, instance int, address string, key crypto.PublicKey) (*client.Certificate, error) {
+	request := client.IssueRequest{Name: p.getName(instance), PublicKey: key, Address: address}
 	certificate, err := cluster.Issue(ctx, request)
 	if err != nil {
 		return nil, err
@@ -205,7 +227,9 @@ func (p *plan) issueCertificate(ctx context.Context, cluster *client.Client, ins
 
 func (s *storm) closeHosts() {
 	for _, h := range s.hosts {
-		h.Close()
+		for _, hostClient := range h.listClients() {
+			hostClient.Close()
+		}
 	}
 }
 
