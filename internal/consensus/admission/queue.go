@@ -136,6 +136,9 @@ func (q *Queue[T]) ListQueued() []T {
 // Account returns the account under which the Ticket was pushed.
 func (t *Ticket[T]) Account() Account { return t.owner.account }
 
+// CountAccountTickets returns how many Tickets of the same account are queued or in flight.
+func (t *Ticket[T]) CountAccountTickets() int { return len(t.owner.queued) + t.owner.inFlightCount }
+
 // Release removes the Ticket from its Queue, and must be called once. IsUseful says whether the work
 // on a value in flight had a result, and is ignored for a queued one.
 func (t *Ticket[T]) Release(isUseful bool) {

@@ -161,10 +161,10 @@ func (c *testCluster) transmit(from, to schema.MemberID, payload []byte) {
 }
 
 // signTargets expects a signature that crypto/ed25519 accepts for each target, and records its latency.
-func (c *testCluster) signTargets(coordinator schema.MemberID, urgent bool, targets ...Target) {
+func (c *testCluster) signTargets(coordinator schema.MemberID, lane Lane, targets ...Target) {
 	start := c.clock.Now()
 	c.pending += len(targets)
-	c.nodes[coordinator].Sign(targets, urgent, time.Minute, func(target Target, signature schema.Signature, err error) {
+	c.nodes[coordinator].Sign(targets, lane, time.Minute, func(target Target, signature schema.Signature, err error) {
 		key := c.sharings[1].CAGroup.PublicKey
 		if target.Kind == Head {
 			key = c.sharings[1].LogGroup.PublicKey
@@ -192,7 +192,7 @@ func (c *testCluster) createTargets(count int) []Target {
 // runLoad signs count targets, one per interval, and waits for all.
 func (c *testCluster) runLoad(coordinator schema.MemberID, count int, interval time.Duration) {
 	for range count {
-		c.signTargets(coordinator, false, c.createTargets(1)...)
+		c.signTargets(coordinator, BulkLane, c.createTargets(1)...)
 		c.clock.RunFor(interval)
 	}
 	c.waitForSignatures()

@@ -14,14 +14,14 @@ type coordinator struct {
 	cache    boundedMap[Target, schema.Signature]
 	peers    map[schema.MemberID]*peer
 	sessions map[uint64]*session // those that await a response
-	lanes    [laneCount]*coordinatorLane
+	lanes    [LaneCount]*coordinatorLane
 }
 
 // A task is a target that at least one call awaits.
 type task struct {
 	target   Target
 	waiters  []*call
-	inLane   [laneCount]bool
+	lane     Lane // the greatest in which it was queued
 	finished bool
 }
 
@@ -42,17 +42,17 @@ func newCoordinator(issuer *Issuer) *coordinator {
 		sessions: map[uint64]*session{},
 	}
 	for i := range c.lanes {
-		c.lanes[i] = &coordinatorLane{coordinator: c, laneLimits: &limitsByLane[i], urgent: i == urgentLane}
+		c.lanes[i] = &coordinatorLane{coordinator: c, laneLimits: &limitsByLane[i], laneID: Lane(i)}
 	}
 	return c
 }
 
 // Sign obtains a signature for each target and calls done exactly once for each, on the loop and
 // possibly before Sign returns. A target need not be available yet. Concurrent and recent calls for
-// a target share one signature. Only control operations may be urgent. After timeout, done gets ErrTimeout.
-func (i *Issuer) Sign(targets []Target, urgent bool, timeout time.Duration, done func(Target, schema.Signature, error)) {
+// a target share one signature. After timeout, done gets ErrTimeout.
+func (i *Issuer) Sign(targets []Target, lane Lane, timeout time.Duration, done func(Target, schema.Signature, error)) {
 	c := i.coordinator
-	call := &call{lane: c.lanes[selectLane(urgent)], done: done}
+	call := &call{lane: c.selectLane(lane, len(targets)), done: done}
 	for _, target := range targets {
 		if signature, found := c.cache.get(target); found {
 			i.stats.CacheHits++
@@ -77,7 +77,8 @@ func (c *coordinator) addWaiter(target Target, call *call) error {
 		return ErrOverloaded
 	}
 	pending := c.tasks[target]
-	if pending == nil {
+	isNew := pending == nil
+	if isNew {
 		pending = &task{target: target}
 		c.tasks[target] = pending
 	}
@@ -85,8 +86,8 @@ func (c *coordinator) addWaiter(target Target, call *call) error {
 	call.tasks = append(call.tasks, pending)
 	call.pendingCount++
 	lane.waiterCount++
-	if index := selectLane(lane.urgent); !pending.inLane[index] {
-		pending.inLane[index] = true
+	if isNew || lane.laneID > pending.lane {
+		pending.lane = lane.laneID
 		lane.enqueueTask(pending)
 	}
 	return nil
@@ -167,6 +168,7 @@ func (c *coordinator) switchSharing() {
 				continue
 			}
 			state := &peerLane{peer: c.getPeer(member.ID)}
+			state.latency.halfLife, state.penalty.halfLife, state.lateness.halfLife = estimateHalfLife, estimateHalfLife, latenessHalfLife
 			if index := slices.IndexFunc(previous, func(p *peerLane) bool { return p.id == member.ID }); index >= 0 {
 				state = previous[index]
 				state.pool.reset()

@@ -11,7 +11,7 @@ import (
 type coordinatorLane struct {
 	*coordinator
 	*laneLimits
-	urgent  bool
+	laneID  Lane
 	members []*peerLane // of the active sharing, in ascending order
 
 	waiterCount int
@@ -21,7 +21,9 @@ type coordinatorLane struct {
 	earlyJobs   []earlyJob
 
 	poolSize, reserveSize int
-	hedgeTimeout          time.Duration // as of the latest dispatch
+	// quota mirrors that of a signer that is in every session.
+	quota                           quota
+	hedgeTimeout, earlyHedgeTimeout time.Duration // as of the latest dispatch
 	// hedgeCredit grows by one for each signature and each hedgeCreditInterval up to creditedUntil,
 	// and shrinks by hedgeCost for each hedged target. It keeps hedges from multiplying the work of a
 	// cluster that is slow because it is overloaded.
@@ -91,7 +93,7 @@ func (l *coordinatorLane) dispatch() {
 		return
 	}
 	now := l.config.Scheduler.Now()
-	l.hedgeTimeout = l.computeHedgeTimeout(now)
+	l.hedgeTimeout, l.earlyHedgeTimeout = l.computeHedgeTimeouts(now)
 	l.addHedgeCredit(int(now/hedgeCreditInterval - l.creditedUntil/hedgeCreditInterval))
 	l.creditedUntil = now
 	l.expireSessions(now)
@@ -115,7 +117,8 @@ func (l *coordinatorLane) dispatch() {
 	}
 
 	l.refillPools(now)
-	if l.waiterCount > 0 {
+	// A task can outlive its waiters in this lane, if a call in a lesser lane shares it.
+	if l.waiterCount+targetCount+len(l.ready[Head])+len(l.ready[Certificate]) > 0 {
 		l.dispatchAfter(tickInterval, &l.tickScheduled)
 	}
 }
@@ -153,11 +156,20 @@ func (l *coordinatorLane) startBatch(now time.Duration) int {
 	return len(b.tasks)
 }
 
+// getHedgeTimeout returns the age at which s is overdue. The shorter timeout of an early session is often
+// a false alarm on a slow disk, so it may spend only half of the credit.
+func (l *coordinatorLane) getHedgeTimeout(s *session) time.Duration {
+	if s.isEarly && l.hedgeCredit > l.getMaxHedgeCredit()/2 {
+		return l.earlyHedgeTimeout
+	}
+	return l.hedgeTimeout
+}
+
 // retryBatch starts another session for b if all its sessions have failed or are overdue.
 func (l *coordinatorLane) retryBatch(now time.Duration, b *batch) {
 	b.sessions = slices.DeleteFunc(b.sessions, func(s *session) bool { return s.failed })
 	for _, s := range b.sessions {
-		if s.unansweredCount == 0 || s.prepared == nil || now-s.startedAt < l.hedgeTimeout {
+		if s.unansweredCount == 0 || s.prepared == nil || now-s.startedAt < l.getHedgeTimeout(s) {
 			return
 		}
 	}
@@ -170,17 +182,23 @@ func (l *coordinatorLane) retryBatch(now time.Duration, b *batch) {
 	if excessCount > 0 && now-b.lastAttemptAt < min(tickInterval<<min(excessCount, 8), maxRetryDelay) {
 		return
 	}
-	signers := l.selectSigners(now, len(b.tasks), func(member *peerLane) bool {
+	isOverdue := func(member *peerLane) bool {
 		return slices.ContainsFunc(member.unanswered, func(s *session) bool {
 			age := now - s.startedAt
-			return s.batch == b && age >= l.hedgeTimeout && age < lossFactor*l.hedgeTimeout
+			return s.batch == b && age >= l.getHedgeTimeout(s) && age < lossFactor*l.hedgeTimeout
 		})
-	})
+	}
+	signers := l.selectSigners(now, len(b.tasks), isOverdue)
 	if signers == nil {
 		return
 	}
 	if isHedge {
 		l.hedgeCredit -= hedgeCost * len(b.tasks)
+	}
+	for _, member := range l.members {
+		if !l.isBusy() && isOverdue(member) {
+			member.lateness.record(now, member.lateness.get(now)+l.hedgeTimeout)
+		}
 	}
 	l.stats.Retries++
 	l.startSession(now, b, signers)

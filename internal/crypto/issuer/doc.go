@@ -3,7 +3,7 @@
 // A coordinator keeps a pool of nonce commitments from each signer, so a batch of signatures takes
 // one round trip: a session. If a session is slow or fails, the coordinator starts another among
 // the members that owe it no response for that batch, as in ROAST, and the first to finish wins.
-// Urgent and bulk work travel in separate lanes, each with its own nonces, queues and limits.
+// Urgent, interactive and bulk work travel in separate lanes, each with its own nonces, queues and limits.
 //
 // Invariants:
 //   - A signer signs only bytes that its own host derived for an available target.

@@ -15,20 +15,22 @@ const earlyTimeout = time.Second
 // still sign only what their own hosts derive, so a wrong prediction costs nonces and nothing else.
 //
 // It does nothing under load, because each signer must then compute the group commitments itself,
-// which costs twice as much as checking the coordinator's.
+// which costs three times as much as checking the coordinator's.
 func (i *Issuer) SignEarly(targets []Target) {
-	lane := i.coordinator.lanes[bulkLane]
+	lane := i.coordinator.selectLane(InteractiveLane, len(targets))
 	if len(lane.members) == 0 || len(targets) > smallBatchSize || lane.isBusy() {
 		return
 	}
 	now := i.config.Scheduler.Now()
 	signers := lane.selectSigners(now, len(targets), func(*peerLane) bool { return false })
 	if signers == nil {
+		lane.growPools(len(targets))
+		lane.scheduleDispatch()
 		return
 	}
 	queued := lane.unavailable
 	lane.unavailable = nil
-	i.Sign(targets, false, earlyTimeout, func(Target, schema.Signature, error) {})
+	i.Sign(targets, lane.laneID, earlyTimeout, func(Target, schema.Signature, error) {})
 	early := &batch{tasks: lane.unavailable}
 	if lane.unavailable = queued; len(early.tasks) > 0 {
 		lane.batches = append(lane.batches, early)
@@ -52,7 +54,7 @@ func (l *coordinatorLane) startEarlyJobs() {
 		unavailable := l.listUnavailable(s.tasks)
 		switch {
 		case len(unavailable) == 0 && !s.failed:
-			s.startedAt = l.config.Scheduler.Now()
+			s.startedAt, s.awaitsTargets = l.config.Scheduler.Now(), false
 			l.runOwnJob(s, early.job)
 		case len(unavailable) == len(s.tasks) && !s.failed && !slices.ContainsFunc(s.tasks, isFinished):
 			l.earlyJobs = append(l.earlyJobs, early)

@@ -31,7 +31,7 @@ func TestEarlyRequestSavesOneDelayAndReleasesNoShareBeforeItsTarget(t *testing.T
 
 	c.latencies = nil
 	c.setAvailable(targets[1].Index + 1)
-	c.signTargets(1, false, targets...)
+	c.signTargets(1, BulkLane, targets...)
 	c.waitForSignatures()
 	if latency := c.getLatency(100); latency != oneWayDelay {
 		t.Errorf("signing took %v of virtual time, expected one delay of %v", latency, oneWayDelay)
@@ -50,7 +50,7 @@ func TestWrongPredictionDelaysNoAvailableTarget(t *testing.T) {
 
 			c.latencies = nil
 			c.setAvailable(rejectedIndex + 1)
-			c.signTargets(1, false, target)
+			c.signTargets(1, BulkLane, target)
 			c.waitForSignatures()
 			if latency := c.getLatency(100); latency > 3*oneWayDelay {
 				t.Errorf("signing took %v of virtual time, expected one round trip", latency)

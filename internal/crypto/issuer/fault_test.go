@@ -114,8 +114,8 @@ func TestSigningSurvivesLossAndRestarts(t *testing.T) {
 		c := newTestCluster(t, seed)
 		c.intercept = c.dropAndDelay
 		for range 10 {
-			c.signTargets(1, false, c.createTargets(3)...)
-			c.signTargets(2, true, Target{Head, firstControlIndex + c.nextIndex})
+			c.signTargets(1, BulkLane, c.createTargets(3)...)
+			c.signTargets(2, UrgentLane, Target{Head, firstControlIndex + c.nextIndex})
 			c.clock.RunFor(30 * time.Millisecond)
 			c.startNode(allMembers[2+c.random.IntN(5)])
 		}
@@ -133,7 +133,7 @@ func TestOverloadDoesNotMultiplyWork(t *testing.T) {
 		c.nodes[id].jobDuration = time.Duration(15+c.random.IntN(15)) * time.Millisecond
 	}
 	for _, id := range allMembers {
-		c.signTargets(id, false, c.createTargets(128)...)
+		c.signTargets(id, BulkLane, c.createTargets(128)...)
 	}
 	c.waitForSignatures()
 	var shareCount uint64
@@ -154,7 +154,7 @@ type faultyCoordinator struct {
 	responses   []*SignResponse
 }
 
-func newFaultyCoordinator(t testing.TB, urgent bool) *faultyCoordinator {
+func newFaultyCoordinator(t testing.TB, lane Lane) *faultyCoordinator {
 	f := &faultyCoordinator{testCluster: newTestCluster(t, 0)}
 	f.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
 		switch message := message.(type) {
@@ -168,7 +168,7 @@ func newFaultyCoordinator(t testing.TB, urgent bool) *faultyCoordinator {
 		}
 		return dropMessage
 	}
-	_ = f.deliver(&CommitmentRequest{1, urgent, 4})
+	_ = f.deliver(&CommitmentRequest{1, lane, 4})
 	return f
 }
 
@@ -180,10 +180,10 @@ func (f *faultyCoordinator) deliver(message Message) error {
 
 // buildRequest names one nonce per target, for all five signers. A signer cannot check the sums, so
 // they are those of arbitrary commitments.
-func (f *faultyCoordinator) buildRequest(urgent bool, nonces ...NonceRange) *SignRequest {
+func (f *faultyCoordinator) buildRequest(lane Lane, nonces ...NonceRange) *SignRequest {
 	f.nextIndex = max(f.nextIndex, firstControlIndex)
 	request := &SignRequest{
-		Sharing: 1, Urgent: urgent, Signers: slices.Clone(allMembers[:5]), Targets: f.createTargets(len(nonces)),
+		Sharing: 1, Lane: lane, Signers: slices.Clone(allMembers[:5]), Targets: f.createTargets(len(nonces)),
 		NonceRanges: slices.Repeat([][]NonceRange{slices.Clone(nonces)}, 5),
 	}
 	sharing := f.nodes[1].sharing
@@ -196,15 +196,15 @@ func (f *faultyCoordinator) buildRequest(urgent bool, nonces ...NonceRange) *Sig
 }
 
 func TestNonceSignsOnce(t *testing.T) {
-	f := newFaultyCoordinator(t, false)
+	f := newFaultyCoordinator(t, BulkLane)
 	first, second, third := f.nonces[0], f.nonces[1], f.nonces[2]
-	_ = f.deliver(f.buildRequest(false, first))
-	_ = f.deliver(f.buildRequest(false, first))
-	_ = f.deliver(f.buildRequest(false, second, second))
-	_ = f.deliver(f.buildRequest(true, third))                                // another lane
-	_ = f.nodes[2].Receive(3, Messages.Marshal(f.buildRequest(false, third))) // another coordinator
+	_ = f.deliver(f.buildRequest(BulkLane, first))
+	_ = f.deliver(f.buildRequest(BulkLane, first))
+	_ = f.deliver(f.buildRequest(BulkLane, second, second))
+	_ = f.deliver(f.buildRequest(UrgentLane, third))                             // another lane
+	_ = f.nodes[2].Receive(3, Messages.Marshal(f.buildRequest(BulkLane, third))) // another coordinator
 	f.setSharing(2, f.sharings[2])
-	_ = f.deliver(f.buildRequest(false, third))
+	_ = f.deliver(f.buildRequest(BulkLane, third))
 	var refusals []Refusal
 	for _, response := range f.responses {
 		refusals = append(refusals, response.Refusal)
@@ -236,8 +236,8 @@ func TestSignerRejectsInvalidRequests(t *testing.T) {
 		"other sharing":          func(r *SignRequest) { r.Sharing = 2 },
 		"no targets":             func(r *SignRequest) { r.Targets, r.NonceRanges[1], r.CommitmentSums = nil, nil, nil },
 	} {
-		f := newFaultyCoordinator(t, true)
-		request := f.buildRequest(true, f.nonces[0])
+		f := newFaultyCoordinator(t, UrgentLane)
+		request := f.buildRequest(UrgentLane, f.nonces[0])
 		corrupt(request)
 		if err := f.deliver(request); f.nodes[2].Stats().Shares != 0 || err == nil && len(f.responses) == 0 {
 			t.Errorf("%s: expected an error or a refusal, and no share", name)
@@ -246,41 +246,41 @@ func TestSignerRejectsInvalidRequests(t *testing.T) {
 }
 
 func TestSignerRefusesUrgentServiceTarget(t *testing.T) {
-	f := newFaultyCoordinator(t, true)
+	f := newFaultyCoordinator(t, UrgentLane)
 	f.nodes[2].config.LoadMessage = func(target Target) ([]byte, bool, error) { return buildMessage(target), false, nil }
-	_ = f.deliver(f.buildRequest(true, f.nonces[0]))
+	_ = f.deliver(f.buildRequest(UrgentLane, f.nonces[0]))
 	if len(f.responses) != 1 || f.responses[0].Refusal != Unsignable {
 		t.Errorf("responses are %v, expected one refusal", f.responses)
 	}
 }
 
 func TestFloodIsBounded(t *testing.T) {
-	f := newFaultyCoordinator(t, true)
-	limits := limitsByLane[urgentLane]
+	f := newFaultyCoordinator(t, UrgentLane)
+	limits := limitsByLane[UrgentLane]
 	const duration = 500 * time.Millisecond
 	for end := f.clock.Now() + duration; f.clock.Now() < end; {
-		_ = f.deliver(&CommitmentRequest{1, true, 65535})
-		request := f.buildRequest(true, f.nonces[len(f.nonces)-1])
+		_ = f.deliver(&CommitmentRequest{1, UrgentLane, 65535})
+		request := f.buildRequest(UrgentLane, f.nonces[len(f.nonces)-1])
 		request.Targets[0].Index = 1 << 40 // never available
 		_ = f.deliver(request)
 	}
 	if quota := int((time.Second+duration)/limits.nonceCost) + MaxCommitmentCount; len(f.commitments) > quota {
 		t.Errorf("signer generated %d nonces, expected at most %d", len(f.commitments), quota)
 	}
-	lane, _ := f.nodes[2].signer.getLane(1, true)
+	lane, _ := f.nodes[2].signer.getLane(1, UrgentLane)
 	if count := len(lane.nonces.blocks); count > 4*limits.maxPoolSize || lane.queuedTargets > 2*limits.window {
 		t.Errorf("signer holds %d nonce blocks and %d targets", count, lane.queuedTargets)
 	}
 	f.intercept = nil
-	f.signTargets(3, true, Target{Head, firstControlIndex})
+	f.signTargets(3, UrgentLane, Target{Head, firstControlIndex})
 	f.waitForSignatures()
 }
 
 func FuzzReceive(f *testing.F) {
-	c := newFaultyCoordinator(f, false)
-	f.Add(Messages.Marshal(c.buildRequest(false, c.nonces[:2]...)))
-	f.Add(Messages.Marshal(&CommitmentRequest{1, true, 1}))
-	f.Add(Messages.Marshal(&CommitmentResponse{1, false, 0, c.commitments}))
+	c := newFaultyCoordinator(f, BulkLane)
+	f.Add(Messages.Marshal(c.buildRequest(BulkLane, c.nonces[:2]...)))
+	f.Add(Messages.Marshal(&CommitmentRequest{1, UrgentLane, 1}))
+	f.Add(Messages.Marshal(&CommitmentResponse{1, BulkLane, 0, c.commitments}))
 	f.Add(Messages.Marshal(&SignResponse{Refusal: QueueFull}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if message, err := Messages.Unmarshal(payload); err == nil && !slices.Equal(Messages.Marshal(message), payload) {
@@ -301,7 +301,7 @@ func TestThreeSilentMembersStopSigningUntilOneReturns(t *testing.T) {
 		}
 		return 0
 	}
-	c.signTargets(1, false, c.createTargets(40)...)
+	c.signTargets(1, BulkLane, c.createTargets(40)...)
 	c.clock.RunFor(20 * time.Second)
 	if c.pending != 40 {
 		t.Fatalf("four members signed %d targets", 40-c.pending)

@@ -144,12 +144,12 @@ func (i *Issuer) handleMessage(from schema.MemberID, message Message) error {
 }
 
 // sendMessage sends message to a member. The two roles of this replica exchange commitments the same way.
-func (i *Issuer) sendMessage(to schema.MemberID, urgent bool, message Message) {
+func (i *Issuer) sendMessage(to schema.MemberID, lane Lane, message Message) {
 	if to == i.config.Self {
 		i.config.Scheduler.After(0, func() { _ = i.handleMessage(to, message) }) // its own messages are valid
 		return
 	}
-	i.config.Send(to, urgent, Messages.Marshal(message))
+	i.config.Send(to, lane == UrgentLane, Messages.Marshal(message))
 }
 
 func (i *Issuer) reportCulprit(member schema.MemberID, err error) {

@@ -35,7 +35,7 @@ func TestOnlyABusyCoordinatorMakesLargeBatches(t *testing.T) {
 			}
 			return 0
 		}
-		c.signTargets(1, false, c.createTargets(targetCount)...)
+		c.signTargets(1, BulkLane, c.createTargets(targetCount)...)
 		c.waitForSignatures()
 		if largestSize != expectedSize {
 			t.Errorf("largest batch for %d targets has %d, expected %d", targetCount, largestSize, expectedSize)
@@ -46,10 +46,10 @@ func TestOnlyABusyCoordinatorMakesLargeBatches(t *testing.T) {
 func TestCallsShareOneSignature(t *testing.T) {
 	c := newTestCluster(t, 0)
 	target := Target{Certificate, 5}
-	c.signTargets(1, false, target, target)
-	c.signTargets(1, false, target)
+	c.signTargets(1, BulkLane, target, target)
+	c.signTargets(1, BulkLane, target)
 	c.waitForSignatures()
-	c.signTargets(1, false, target)
+	c.signTargets(1, BulkLane, target)
 	if stats := c.nodes[1].Stats(); c.pending != 0 || stats.Signatures != 1 || stats.Sessions != 1 || stats.CacheHits != 1 {
 		t.Errorf("stats are %+v, expected one session, one signature and one cache hit", stats)
 	}
@@ -60,7 +60,7 @@ func TestNoShareBeforeTargetIsAvailable(t *testing.T) {
 	for _, id := range allMembers {
 		c.nodes[id].availableBelow = 0
 	}
-	c.signTargets(1, false, Target{Certificate, 5})
+	c.signTargets(1, BulkLane, Target{Certificate, 5})
 	for _, id := range allMembers {
 		c.clock.RunFor(50 * time.Millisecond)
 		if shares := c.nodes[id].Stats().Shares; shares != 0 || id <= 5 && c.pending == 0 {
@@ -78,8 +78,8 @@ func TestFailuresAreReportedOnce(t *testing.T) {
 	record := func(target Target, _ schema.Signature, err error) { results[target] = append(results[target], err) }
 	valid, rejected, unavailable := Target{Head, 1}, Target{Head, rejectedIndex}, Target{Head, 1 << 40}
 	invalid, notControl := Target{Head, -1}, Target{Head, 2}
-	c.nodes[1].Sign([]Target{valid, rejected, unavailable, invalid}, false, time.Second, record)
-	c.nodes[1].Sign([]Target{notControl}, true, time.Second, record)
+	c.nodes[1].Sign([]Target{valid, rejected, unavailable, invalid}, BulkLane, time.Second, record)
+	c.nodes[1].Sign([]Target{notControl}, UrgentLane, time.Second, record)
 	c.clock.RunFor(2 * time.Second)
 	for target, expected := range map[Target]error{valid: nil, rejected: errRejected, unavailable: ErrTimeout} {
 		if errs := results[target]; len(errs) != 1 || !errors.Is(errs[0], expected) {
@@ -100,8 +100,8 @@ func TestTimeoutOfOneCallSparesAnother(t *testing.T) {
 	c := newTestCluster(t, 0)
 	target := Target{Certificate, 1}
 	var result error
-	c.nodes[1].Sign([]Target{target}, false, time.Millisecond, func(_ Target, _ schema.Signature, err error) { result = err })
-	c.signTargets(1, false, target)
+	c.nodes[1].Sign([]Target{target}, BulkLane, time.Millisecond, func(_ Target, _ schema.Signature, err error) { result = err })
+	c.signTargets(1, BulkLane, target)
 	c.waitForSignatures()
 	if !errors.Is(result, ErrTimeout) {
 		t.Errorf("result is %v, expected ErrTimeout", result)
@@ -111,7 +111,7 @@ func TestTimeoutOfOneCallSparesAnother(t *testing.T) {
 func TestSignRefusesPastItsLimit(t *testing.T) {
 	c := newTestCluster(t, 0)
 	refusedCount := 0
-	c.nodes[1].Sign(c.createTargets(limitsByLane[urgentLane].maxWaiters+3), true, time.Second, func(_ Target, _ schema.Signature, err error) {
+	c.nodes[1].Sign(c.createTargets(limitsByLane[UrgentLane].maxWaiters+3), UrgentLane, time.Second, func(_ Target, _ schema.Signature, err error) {
 		if errors.Is(err, ErrOverloaded) {
 			refusedCount++
 		}
@@ -127,10 +127,10 @@ func TestUrgentTargetOvertakesBacklog(t *testing.T) {
 		c.nodes[id].jobDuration = 50 * time.Millisecond
 	}
 	control := Target{Certificate, firstControlIndex}
-	c.signTargets(1, false, append(c.createTargets(200), control)...)
+	c.signTargets(1, BulkLane, append(c.createTargets(200), control)...)
 	c.clock.RunFor(5 * time.Millisecond)
 	signed := false
-	c.nodes[1].Sign([]Target{control}, true, time.Second, func(_ Target, _ schema.Signature, err error) { signed = err == nil })
+	c.nodes[1].Sign([]Target{control}, UrgentLane, time.Second, func(_ Target, _ schema.Signature, err error) { signed = err == nil })
 	if !c.clock.RunUntil(2*oneWayDelay, func() bool { return signed }) {
 		t.Error("urgent target is not signed after one round trip")
 	}

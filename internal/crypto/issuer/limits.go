@@ -3,7 +3,6 @@ package issuer
 import (
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/crypto/frost"
 )
 
@@ -44,45 +43,3 @@ const (
 	// slow signer costs more than the signatures between trials earn, it pays for 12 targets a second.
 	hedgeCreditInterval = 10 * time.Millisecond
 )
-
-// laneLimits are the bounds of one lane between one coordinator and one signer.
-type laneLimits struct {
-	class       sched.Class
-	maxWaiters  int // calls to Sign, counted per target, that await a result
-	window      int // targets that a coordinator has in sessions; a signer queues twice as many
-	minPoolSize int // commitments that a coordinator holds before any demand
-	maxPoolSize int // commitments that demand makes it hold
-	maxReserve  int // commitments that it may collect while idle
-	// maxNonceBlocks, a power of two, covers a full pool at a signer, and the requests in transit.
-	maxNonceBlocks int
-	// maxJobs bounds the concurrent nonce jobs at a signer, and its concurrent signing jobs, each of
-	// which counts once per smallBatchSize targets.
-	maxJobs int
-	// nonceCost and shareCost are what a signer charges to the coordinator's quota, which time refills.
-	// In the bulk lane a share refunds its nonce, so the quota bounds only the nonces that stay unused.
-	nonceCost, shareCost time.Duration
-}
-
-const (
-	bulkLane = iota
-	urgentLane
-	laneCount
-)
-
-var limitsByLane = [laneCount]laneLimits{
-	bulkLane: {
-		class: sched.Bulk, maxWaiters: 1 << 18, window: 1024, minPoolSize: 8, maxPoolSize: 2048, maxReserve: 1 << 15,
-		maxNonceBlocks: 1024, maxJobs: 6, nonceCost: 400 * time.Microsecond, shareCost: -400 * time.Microsecond,
-	},
-	urgentLane: {
-		class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64, maxReserve: 64,
-		maxNonceBlocks: 128, maxJobs: 1, nonceCost: time.Millisecond, shareCost: time.Millisecond,
-	},
-}
-
-func selectLane(urgent bool) int {
-	if urgent {
-		return urgentLane
-	}
-	return bulkLane
-}

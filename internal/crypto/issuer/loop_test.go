@@ -44,7 +44,7 @@ func TestConcurrentSigningWithResharing(t *testing.T) {
 		loops[id].Post(func() {
 			setSharing(first[id])
 			for index := range int64(targetCount) {
-				issuers[id].Sign([]Target{{Certificate, firstControlIndex + index}}, index%8 == 0, time.Minute, func(target Target, signature schema.Signature, err error) {
+				issuers[id].Sign([]Target{{Certificate, firstControlIndex + index}}, Lane(index)%LaneCount, time.Minute, func(target Target, signature schema.Signature, err error) {
 					if err != nil || !ed25519.Verify(key[:], buildMessage(target), signature[:]) {
 						t.Errorf("target %v: no valid signature, error %v", target, err)
 					}
@@ -73,7 +73,7 @@ func BenchmarkCluster(b *testing.B) {
 	for _, id := range allMembers {
 		targets := c.createTargets(b.N/len(allMembers) + 1)
 		c.pending += len(targets)
-		c.nodes[id].Sign(targets, false, time.Minute, func(_ Target, _ schema.Signature, err error) {
+		c.nodes[id].Sign(targets, BulkLane, time.Minute, func(_ Target, _ schema.Signature, err error) {
 			if c.pending--; err != nil {
 				b.Error(err)
 			}

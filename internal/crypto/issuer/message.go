@@ -25,14 +25,14 @@ var Messages = wire.NewUnion(map[uint8]Message{
 // A CommitmentRequest asks a signer for Count more commitments.
 type CommitmentRequest struct {
 	Sharing uint64
-	Urgent  bool
+	Lane    Lane
 	Count   uint16
 }
 
 // A CommitmentResponse carries some of the commitments that a coordinator requested.
 type CommitmentResponse struct {
 	Sharing     uint64
-	Urgent      bool
+	Lane        Lane
 	BlockID     uint64 // of the nonce block that Commitments belong to, in order
 	Commitments []frost.Commitment
 }
@@ -40,7 +40,7 @@ type CommitmentResponse struct {
 // A SignRequest starts a session. All its signers receive the same bytes.
 type SignRequest struct {
 	Sharing uint64
-	Urgent  bool
+	Lane    Lane
 	Session uint64
 	Signers []schema.MemberID // ascending
 	Targets []Target
@@ -97,14 +97,14 @@ func (t *Target) check() error {
 // Wire implements the canonical encoding.
 func (m *CommitmentRequest) Wire(c *wire.Codec) {
 	wire.Uint64(c, &m.Sharing)
-	c.Bool(&m.Urgent)
+	m.Lane.Wire(c)
 	wire.Uint16(c, &m.Count)
 }
 
 // Wire implements the canonical encoding.
 func (m *CommitmentResponse) Wire(c *wire.Codec) {
 	wire.Uint64(c, &m.Sharing)
-	c.Bool(&m.Urgent)
+	m.Lane.Wire(c)
 	wire.Uint64(c, &m.BlockID)
 	wire.List(c, &m.Commitments, MaxCommitmentCount)
 }
@@ -112,7 +112,7 @@ func (m *CommitmentResponse) Wire(c *wire.Codec) {
 // Wire implements the canonical encoding.
 func (m *SignRequest) Wire(c *wire.Codec) {
 	wire.Uint64(c, &m.Sharing)
-	c.Bool(&m.Urgent)
+	m.Lane.Wire(c)
 	wire.Uint64(c, &m.Session)
 	wire.List(c, &m.Signers, frost.MaxMembers)
 	wire.List(c, &m.Targets, MaxBatchSize)

@@ -13,6 +13,8 @@ const (
 	// estimateHalfLife is how fast an estimate decays without samples. The decay rotates signer
 	// sets among equal members and gives a slow member another trial, later the slower it was.
 	estimateHalfLife = 2 * time.Second
+	// latenessHalfLife is longer, because at a light load a trial gains nothing.
+	latenessHalfLife = time.Minute
 	// refusalPenalty is the latency that a refusal counts as when signers are ranked.
 	refusalPenalty = 500 * time.Millisecond
 	// penaltyResetInterval is how often a reconnection, which may be a restart, clears the estimates.
@@ -43,6 +45,9 @@ type peerLane struct {
 
 	latency peakEstimate // of responses with shares
 	penalty peakEstimate // for refusals and timeouts, which say nothing about how long shares take
+	// lateness is the sum of the timeouts that the member has caused at a light load. A liar is chosen
+	// only while its sum is below that of a correct member, which bounds the requests that it can delay.
+	lateness peakEstimate
 
 	unanswered        []*session // oldest first
 	unansweredTargets int
@@ -55,26 +60,28 @@ func (p *peer) recordRoundTrip(sample time.Duration) {
 }
 
 // A peakEstimate rises at once to a larger sample, follows smaller ones gradually, and decays.
-type peakEstimate struct{ value, sampledAt time.Duration }
+type peakEstimate struct{ halfLife, value, sampledAt time.Duration }
 
 // get applies the decay in integer arithmetic, linearly within each half-life.
 func (e *peakEstimate) get(now time.Duration) time.Duration {
 	age := now - e.sampledAt
-	value := e.value >> (age / estimateHalfLife)
-	return value - time.Duration(int64(value)*int64(age%estimateHalfLife)/int64(2*estimateHalfLife))
+	value := e.value >> (age / e.halfLife)
+	return value - value*(age%e.halfLife<<16/e.halfLife)>>17
 }
 
 func (e *peakEstimate) record(now, sample time.Duration) {
 	sample = min(sample, sessionTimeout)
-	*e = peakEstimate{max(sample, (3*e.get(now)+sample)/4), now}
+	e.value, e.sampledAt = max(sample, (3*e.get(now)+sample)/4), now
 }
 
 // estimateLatency returns the recent response time, or the age of an unanswered session if greater.
 func (p *peerLane) estimateLatency(now time.Duration) time.Duration {
-	if len(p.unanswered) == 0 {
-		return p.latency.get(now)
+	for _, s := range p.unanswered {
+		if !s.awaitsTargets {
+			return max(p.latency.get(now), now-s.startedAt)
+		}
 	}
-	return max(p.latency.get(now), now-p.unanswered[0].startedAt)
+	return p.latency.get(now)
 }
 
 // estimateCost ranks the member for a session of targetCount targets. Lower is better.
@@ -106,7 +113,11 @@ func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEx
 			// The coordinator computes the group commitment anyway, so its own share is almost free.
 			candidates = append(candidates, candidate{member, math.MinInt64})
 		case !isExcluded(member):
-			candidates = append(candidates, candidate{member, member.estimateCost(now, l.hedgeTimeout, targetCount)})
+			cost := member.estimateCost(now, l.hedgeTimeout, targetCount)
+			if !l.isBusy() { // a backlog needs every member's processors
+				cost += member.lateness.get(now)
+			}
+			candidates = append(candidates, candidate{member, cost})
 		}
 	}
 	threshold := int(l.sharing.group.Threshold)
@@ -125,28 +136,32 @@ func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEx
 	return signers
 }
 
-// computeHedgeTimeout derives the timeout from the slowest member of the fastest signer set. The
-// correct members form a set, so faulty members cannot raise it, whereas overload does.
-func (l *coordinatorLane) computeHedgeTimeout(now time.Duration) time.Duration {
+// computeHedgeTimeouts derives the timeouts from the slowest member of the fastest signer set. The
+// correct members form a set, so faulty members cannot raise them. Overload raises timeout. An early
+// session should take half a round trip, and its timeout is a whole one.
+func (l *coordinatorLane) computeHedgeTimeouts(now time.Duration) (timeout, earlyHedgeTimeout time.Duration) {
 	var ownLatency time.Duration
-	latencies := make([]time.Duration, len(l.members))
+	latencies, roundTrips := make([]time.Duration, len(l.members)), make([]time.Duration, len(l.members))
 	for i, member := range l.members {
 		if member.id == l.config.Self {
 			ownLatency = member.latency.get(now)
 			continue
 		}
-		latencies[i] = max(member.latency.get(now), cmp.Or(member.minRoundTrip, unknownRoundTrip))
+		roundTrips[i] = cmp.Or(member.minRoundTrip, unknownRoundTrip)
+		latencies[i] = max(member.latency.get(now), roundTrips[i])
 		// Silence suggests overload if the member has a backlog, and otherwise a lost message.
 		if member.unansweredTargets >= smallBatchSize {
 			latencies[i] = max(latencies[i], member.estimateLatency(now))
 		}
 	}
 	slices.Sort(latencies)
-	expected := max(ownLatency, latencies[min(int(l.sharing.group.Threshold), len(latencies))-1])
+	slices.Sort(roundTrips)
+	slowestIndex := min(int(l.sharing.group.Threshold), len(latencies)) - 1
+	expected := max(ownLatency, latencies[slowestIndex])
 	if l.isBusy() {
 		expected *= busyHedgeFactor
 	}
-	return 2*expected + hedgeMargin
+	return 2*expected + hedgeMargin, max(roundTrips[slowestIndex], hedgeMargin)
 }
 
 // SetPeerConnected is a hint that the channel to member has come up or gone down. Members are
@@ -172,7 +187,7 @@ func (i *Issuer) SetPeerConnected(member schema.MemberID, connected bool) {
 		case reconnected: // it may have restarted
 			state.pool.reset()
 			if clearsPenalty {
-				state.latency, state.penalty = peakEstimate{}, peakEstimate{}
+				state.latency.value, state.penalty.value = 0, 0
 			}
 		case connected: // a request may have preceded the first connection
 			state.pool.requestedCount = 0

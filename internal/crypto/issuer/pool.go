@@ -61,10 +61,15 @@ func (p *commitmentPool) measureShortage(now time.Duration, count int) time.Dura
 	return now - p.shortSince
 }
 
-// refillPools requests commitments for each pool that has lost a quarter of its size. A refill takes
-// about as long as a session, so the size is a multiple of the most targets that were ever pending.
+// growPools sizes the pools for targetCount pending targets. A refill takes about as long as a session,
+// so the size is a multiple of the most targets that were ever pending.
+func (l *coordinatorLane) growPools(targetCount int) {
+	l.poolSize = min(max(l.poolSize, 4*targetCount), l.maxPoolSize)
+}
+
+// refillPools requests commitments for each pool that has lost a quarter of its size.
 func (l *coordinatorLane) refillPools(now time.Duration) {
-	l.poolSize = min(max(l.poolSize, 4*l.waiterCount), l.maxPoolSize)
+	l.growPools(l.waiterCount)
 	for _, member := range l.members {
 		pool := &member.pool
 		presumedLost := pool.requestedCount > 0 && now-pool.progressAt > lossFactor*l.hedgeTimeout
@@ -84,11 +89,11 @@ func (l *coordinatorLane) requestCommitments(now time.Duration, member *peerLane
 		member.pool.progressAt, member.pool.timed = now, timed
 	}
 	member.pool.requestedCount += count
-	l.sendMessage(member.id, l.urgent, &CommitmentRequest{l.sharing.id, l.urgent, uint16(count)})
+	l.sendMessage(member.id, l.laneID, &CommitmentRequest{l.sharing.id, l.laneID, uint16(count)})
 }
 
 func (c *coordinator) handleCommitmentResponse(from schema.MemberID, response *CommitmentResponse) error {
-	lane := c.lanes[selectLane(response.Urgent)]
+	lane := c.lanes[response.Lane]
 	member := lane.findMember(from)
 	if member == nil || response.Sharing != c.sharing.id {
 		return nil // sent under another sharing

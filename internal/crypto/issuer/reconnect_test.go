@@ -17,7 +17,7 @@ func TestReconnectingSignerCannotExhaustTheHedgeCredit(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t, 0)
 			coordinator := c.nodes[1]
-			coordinator.coordinator.lanes[bulkLane].hedgeCredit = 8 * hedgeCost
+			coordinator.coordinator.lanes[BulkLane].hedgeCredit = 8 * hedgeCost
 			var delayed [][]byte
 			c.intercept = func(from, _ schema.MemberID, message Message) time.Duration {
 				if _, isResponse := message.(*SignResponse); !isResponse || from != faulty {
@@ -27,7 +27,7 @@ func TestReconnectingSignerCannotExhaustTheHedgeCredit(t *testing.T) {
 				return dropMessage
 			}
 			for range requestCount {
-				c.signTargets(1, false, c.createTargets(2)...)
+				c.signTargets(1, BulkLane, c.createTargets(2)...)
 				c.clock.RunFor(400 * time.Millisecond)
 				c.clock.RunUntil(sessionTimeout-time.Second, func() bool { return c.pending == 0 })
 				for _, payload := range delayed {

@@ -10,7 +10,7 @@ const reserveInterval = 30 * time.Millisecond
 // signatureCount signatures. Nonces are half of the cost of a signature, and a reserve takes them out
 // of the storm. Call it periodically, with 0 while other work has priority.
 func (i *Issuer) BuildReserve(signatureCount int) {
-	l := i.coordinator.lanes[bulkLane]
+	l := i.coordinator.lanes[BulkLane]
 	if len(l.members) == 0 {
 		return
 	}

@@ -14,7 +14,7 @@ func TestReserveCoversAStormWithTwoMembersDead(t *testing.T) {
 	c.intercept = c.dropAndDelay
 	c.nodes[1].BuildReserve(signatureCount)
 	c.clock.RunFor(10 * time.Second)
-	lane := c.nodes[1].coordinator.lanes[bulkLane]
+	lane := c.nodes[1].coordinator.lanes[BulkLane]
 	for _, member := range lane.members {
 		if count := member.pool.count; count > reserveSize || count < reserveSize-MaxCommitmentCount {
 			t.Errorf("the reserve of member %d is %d, expected about %d", member.id, count, reserveSize)
@@ -32,7 +32,7 @@ func TestReserveCoversAStormWithTwoMembersDead(t *testing.T) {
 		return 0
 	}
 	// Below maxPoolSize, a busy coordinator refills.
-	c.signTargets(1, false, c.createTargets(reserveSize-lane.maxPoolSize)...)
+	c.signTargets(1, BulkLane, c.createTargets(reserveSize-lane.maxPoolSize)...)
 	c.waitForSignatures()
 }
 
@@ -60,10 +60,10 @@ func TestReserveDelaysNoSignatureAndCanBePaused(t *testing.T) {
 func TestNonceQuotaBoundsOnlyUnusedNonces(t *testing.T) {
 	t.Parallel()
 	const duration = 200 * time.Millisecond
-	quota := int((quotaBurst+duration)/limitsByLane[bulkLane].nonceCost) + MaxCommitmentCount
-	f := newFaultyCoordinator(t, false)
+	quota := int((quotaBurst+duration)/limitsByLane[BulkLane].nonceCost) + MaxCommitmentCount
+	f := newFaultyCoordinator(t, BulkLane)
 	for range 10 {
-		_ = f.nodes[2].Receive(1, Messages.Marshal(&CommitmentRequest{1, false, 65535}))
+		_ = f.nodes[2].Receive(1, Messages.Marshal(&CommitmentRequest{1, BulkLane, 65535}))
 		f.clock.RunFor(duration / 10)
 	}
 	if len(f.commitments) > quota {
@@ -71,7 +71,7 @@ func TestNonceQuotaBoundsOnlyUnusedNonces(t *testing.T) {
 	}
 
 	c := newTestCluster(t, 0)
-	c.nodes[1].Sign(c.createTargets(2*quota), false, duration, func(target Target, _ schema.Signature, err error) {
+	c.nodes[1].Sign(c.createTargets(2*quota), BulkLane, duration, func(target Target, _ schema.Signature, err error) {
 		if err != nil {
 			t.Fatalf("target %v of a correct coordinator: %v", target, err)
 		}

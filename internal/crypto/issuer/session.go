@@ -20,7 +20,8 @@ type session struct {
 	tasks     []*task
 	startedAt time.Duration // and again when the request is sent
 	failed    bool
-	isEarly   bool // the request was sent before its targets were available
+	// isEarly says that the request preceded its targets, and awaitsTargets that they are still unavailable.
+	isEarly, awaitsTargets bool
 
 	// These have one element per signer.
 	signers         []*peerLane
@@ -35,6 +36,7 @@ type session struct {
 // startSession consumes a commitment of each signer for each task of b.
 func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*peerLane) {
 	l.stats.Sessions++
+	l.quota.chargeCost(now, time.Duration(len(b.tasks))*(l.nonceCost+l.shareCost))
 	l.sharing.lastSession++
 	s := &session{
 		id: l.sharing.lastSession, lane: l, batch: b, tasks: slices.Clone(b.tasks), startedAt: now,
@@ -42,7 +44,7 @@ func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*p
 	}
 	b.sessions, b.lastAttemptAt = append(b.sessions, s), now
 	b.attemptCount++
-	request := &SignRequest{Sharing: l.sharing.id, Urgent: l.urgent, Session: s.id}
+	request := &SignRequest{Sharing: l.sharing.id, Lane: l.laneID, Session: s.id}
 	for _, pending := range s.tasks {
 		request.Targets = append(request.Targets, pending.target)
 	}
@@ -67,6 +69,7 @@ func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*p
 	}
 	s.isEarly = len(l.listUnavailable(s.tasks)) > 0
 	if s.isEarly {
+		s.awaitsTargets = true
 		l.earlyJobs = append(l.earlyJobs, earlyJob{s, job})
 		job.sumCommitments()
 		l.sendRequest(s, request)
@@ -85,7 +88,7 @@ func (l *coordinatorLane) sendRequest(s *session, request *SignRequest) {
 		case s.failed:
 			l.removeUnanswered(s, member)
 		default:
-			l.config.Send(member.id, l.urgent, payload)
+			l.config.Send(member.id, l.laneID == UrgentLane, payload)
 		}
 	}
 }
@@ -100,7 +103,7 @@ func (l *coordinatorLane) prepareOwnJob(s *session, request *SignRequest) *signi
 	job := &signingJob{request: request, commitments: s.commitments, signers: signers, keys: l.sharing.keys}
 	position := slices.Index(request.Signers, l.config.Self)
 	if position >= 0 {
-		if ownLane, err := l.signer.getLane(l.config.Self, l.urgent); err == nil {
+		if ownLane, err := l.signer.getLane(l.config.Self, l.laneID); err == nil {
 			job.nonces = ownLane.nonces.takeNonces(request.NonceRanges[position])
 		}
 		if job.nonces == nil {

@@ -129,7 +129,7 @@ func (j *signingJob) run(config *Config) (rejected []*targetError, err error) {
 	hasLongMessage := false
 	for i, target := range j.request.Targets {
 		message, isControl, err := config.LoadMessage(target)
-		if err == nil && j.request.Urgent && !isControl {
+		if err == nil && j.request.Lane == UrgentLane && !isControl {
 			err = errors.New("only a control operation may be urgent")
 		}
 		if len(message) > maxShortMessageLength {

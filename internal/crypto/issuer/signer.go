@@ -20,7 +20,7 @@ type signer struct {
 type signerLane struct {
 	*laneLimits
 	coordinator schema.MemberID
-	urgent      bool
+	laneID      Lane
 	closed      bool // the sharing has ended
 
 	nonces     nonceStore
@@ -32,7 +32,7 @@ type signerLane struct {
 	queuedTargets         int
 
 	signingJobs, nonceJobs int
-	quotaSpentUntil        time.Duration
+	quota                  quota
 	throttled              bool // a timer will call startJobs
 }
 
@@ -41,16 +41,16 @@ type queuedJob struct {
 	deadline time.Duration // after which the coordinator has abandoned the session
 }
 
-func (s *signer) getLane(coordinator schema.MemberID, urgent bool) (*signerLane, error) {
+func (s *signer) getLane(coordinator schema.MemberID, requested Lane) (*signerLane, error) {
 	for _, lane := range s.lanes {
-		if lane.coordinator == coordinator && lane.urgent == urgent {
+		if lane.coordinator == coordinator && lane.laneID == requested {
 			return lane, nil
 		}
 	}
-	if len(s.lanes) >= maxCoordinators*laneCount {
+	if len(s.lanes) >= maxCoordinators*int(LaneCount) {
 		return nil, fmt.Errorf("more than %d coordinators", maxCoordinators)
 	}
-	lane := &signerLane{laneLimits: &limitsByLane[selectLane(urgent)], coordinator: coordinator, urgent: urgent}
+	lane := &signerLane{laneLimits: &limitsByLane[requested], coordinator: coordinator, laneID: requested}
 	if s.sharing != nil {
 		firstBlockID := s.sharing.firstID + uint64(len(s.lanes))<<48 // no two lanes use the same ID
 		lane.nonces = nonceStore{make([]frost.NonceBlock, lane.maxNonceBlocks), firstBlockID}
@@ -80,7 +80,7 @@ func (s *signer) holdsShares(sharing uint64) bool {
 }
 
 func (s *signer) handleCommitmentRequest(from schema.MemberID, request *CommitmentRequest) error {
-	lane, err := s.getLane(from, request.Urgent)
+	lane, err := s.getLane(from, request.Lane)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (s *signer) handleCommitmentRequest(from schema.MemberID, request *Commitme
 }
 
 func (s *signer) handleSignRequest(from schema.MemberID, request *SignRequest) error {
-	lane, err := s.getLane(from, request.Urgent)
+	lane, err := s.getLane(from, request.Lane)
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (s *signer) handleSignRequest(from schema.MemberID, request *SignRequest) e
 
 func (s *signer) refuseJob(lane *signerLane, job *signingJob, refusal Refusal) {
 	job.eraseSecrets()
-	s.sendMessage(lane.coordinator, lane.urgent, &SignResponse{Session: job.request.Session, Refusal: refusal})
+	s.sendMessage(lane.coordinator, lane.laneID, &SignResponse{Session: job.request.Session, Refusal: refusal})
 }
 
 func (s *signer) advance() {
@@ -181,9 +181,9 @@ func (s *signer) startJobs(lane *signerLane) {
 // spendQuota reports whether the lane may process itemCount items now. If not, it arranges a retry.
 func (s *signer) spendQuota(lane *signerLane, itemCount int, itemCost time.Duration) bool {
 	now := s.config.Scheduler.Now()
-	delay := lane.quotaSpentUntil - now - quotaBurst
+	delay := lane.quota.getDebt(now) - quotaBurst
 	if delay <= 0 || itemCost < 0 || lane.coordinator == s.config.Self {
-		lane.quotaSpentUntil = max(lane.quotaSpentUntil, now) + time.Duration(itemCount)*itemCost
+		lane.quota.chargeCost(now, time.Duration(itemCount)*itemCost)
 		return true
 	}
 	if !lane.throttled {
@@ -211,7 +211,7 @@ func (s *signer) startSigningJob(lane *signerLane, job *signingJob) {
 			s.refuseJob(lane, job, Unsignable)
 		} else {
 			s.stats.Shares += uint64(len(job.shares))
-			s.sendMessage(lane.coordinator, lane.urgent, &SignResponse{Session: job.request.Session, Shares: job.shares})
+			s.sendMessage(lane.coordinator, lane.laneID, &SignResponse{Session: job.request.Session, Shares: job.shares})
 		}
 		s.startJobs(lane)
 	})
@@ -238,7 +238,7 @@ func (s *signer) startNonceJob(lane *signerLane, count int) {
 			return
 		}
 		blockID := lane.nonces.addBlock(&block)
-		s.sendMessage(lane.coordinator, lane.urgent, &CommitmentResponse{s.sharing.id, lane.urgent, blockID, commitments})
+		s.sendMessage(lane.coordinator, lane.laneID, &CommitmentResponse{s.sharing.id, lane.laneID, blockID, commitments})
 		s.startJobs(lane)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
@@ -26,7 +27,7 @@ type PublisherConfig struct {
 	}
 	Committer *Committer
 	Signer    interface {
-		SignHead(head *schema.Head, timeout time.Duration, done func(*schema.Head, error))
+		SignHead(head *schema.Head, lane issuer.Lane, timeout time.Duration, done func(*schema.Head, error))
 	}
 	// HasQuorum reports whether a quorum of voters is responsive.
 	HasQuorum func() bool
@@ -117,5 +118,5 @@ func (p *Publisher) PublishHead(done func()) {
 		done()
 		return
 	}
-	p.Signer.SignHead(p.Committer.GetHead(), publishTimeout, func(*schema.Head, error) { done() })
+	p.Signer.SignHead(p.Committer.GetHead(), issuer.BulkLane, publishTimeout, func(*schema.Head, error) { done() })
 }

@@ -10,6 +10,10 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+// maxInteractiveRequests is the number of unanswered requests up to which an account's signatures
+// overtake the backlogs of other accounts.
+const maxInteractiveRequests = 8
+
 // The completion is the entry replica's path from a request's entry to its answer. A committed
 // head, its origin signature and the certificate's signature are obtained in parallel.
 type completion struct {
@@ -41,6 +45,27 @@ func (s *submission) isCertificate() bool {
 // needsOrigin reports whether the receipt is for stock tlog-proof verifiers too.
 func (s *submission) needsOrigin() bool { return s.isCertificate() && !s.IsControl() }
 
+func (s *submission) selectLane() issuer.Lane {
+	switch {
+	case s.IsControl():
+		return issuer.UrgentLane
+	case len(s.tickets) > 0 && s.tickets[0].CountAccountTickets() <= maxInteractiveRequests:
+		return issuer.InteractiveLane
+	default:
+		return issuer.BulkLane
+	}
+}
+
+// selectHeadLane returns the greatest lane of the submissions that need an origin signature, if any does.
+func selectHeadLane(submissions []*submission) (lane issuer.Lane, isNeeded bool) {
+	for _, s := range submissions {
+		if s.needsOrigin() {
+			lane, isNeeded = max(lane, s.selectLane()), true
+		}
+	}
+	return lane, isNeeded
+}
+
 func (c *completion) addExecuted(s *submission, index int64) {
 	s.executed, s.index = true, index
 	if s.isCertificate() && index < c.Ledger.Log.FirstIndex() {
@@ -61,9 +86,9 @@ func (c *completion) flushWithHead(expectedSize int64) {
 	if len(added) == 0 {
 		return
 	}
-	var control, service []issuer.Target
-	if expectedSize != 0 && slices.ContainsFunc(added, (*submission).needsOrigin) {
-		service = append(service, issuer.Target{Kind: issuer.Head, Index: expectedSize})
+	var targetsByLane [issuer.LaneCount][]issuer.Target
+	if lane, isNeeded := selectHeadLane(added); isNeeded && expectedSize != 0 {
+		targetsByLane[lane] = []issuer.Target{{Kind: issuer.Head, Index: expectedSize}}
 	}
 	byIndex := map[int64][]*submission{}
 	for _, s := range added {
@@ -71,11 +96,8 @@ func (c *completion) flushWithHead(expectedSize int64) {
 			continue
 		}
 		byIndex[s.index] = append(byIndex[s.index], s)
-		if target := (issuer.Target{Kind: issuer.Certificate, Index: s.index}); s.IsControl() {
-			control = append(control, target)
-		} else {
-			service = append(service, target)
-		}
+		lane := s.selectLane()
+		targetsByLane[lane] = append(targetsByLane[lane], issuer.Target{Kind: issuer.Certificate, Index: s.index})
 	}
 	observeSignature := func(target issuer.Target, signature schema.Signature, err error) {
 		if target.Kind == issuer.Certificate {
@@ -86,8 +108,9 @@ func (c *completion) flushWithHead(expectedSize int64) {
 			delete(byIndex, target.Index)
 		}
 	}
-	c.Signer.Sign(control, true, signing.Timeout, observeSignature)
-	c.Signer.Sign(service, false, signing.Timeout, observeSignature)
+	for lane, targets := range slices.Backward(targetsByLane[:]) {
+		c.Signer.Sign(targets, issuer.Lane(lane), signing.Timeout, observeSignature)
+	}
 
 	c.awaitingHead = append(c.awaitingHead, added...)
 	if c.Committer.GetHead() != nil {
@@ -110,8 +133,8 @@ func (c *completion) observeCommit(head *schema.Head) {
 		}
 		return true
 	})
-	if len(needOrigin) > 0 {
-		c.Signer.SignHead(head, signing.Timeout, func(signed *schema.Head, err error) {
+	if lane, isNeeded := selectHeadLane(needOrigin); isNeeded {
+		c.Signer.SignHead(head, lane, signing.Timeout, func(signed *schema.Head, err error) {
 			for _, s := range needOrigin {
 				s.head = signed
 				c.replyIfComplete(s, err)

@@ -47,9 +47,9 @@ type Config struct {
 	Committer interface{ GetHead() *schema.Head }
 	Signer    interface {
 		BuildReply(index int64, head *schema.Head, signature *schema.Signature) protocol.Message
-		Sign(targets []issuer.Target, urgent bool, timeout time.Duration, done func(issuer.Target, schema.Signature, error))
+		Sign(targets []issuer.Target, lane issuer.Lane, timeout time.Duration, done func(issuer.Target, schema.Signature, error))
 		SignEarly(targets []issuer.Target)
-		SignHead(head *schema.Head, timeout time.Duration, done func(*schema.Head, error))
+		SignHead(head *schema.Head, lane issuer.Lane, timeout time.Duration, done func(*schema.Head, error))
 	}
 	// CheckQuorum returns a refusal unless control requests can be ordered.
 	CheckQuorum func() *schema.Refusal

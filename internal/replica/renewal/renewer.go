@@ -53,7 +53,7 @@ type Config struct {
 	Signer    interface {
 		GetMemberID() schema.MemberID
 		Reconcile()
-		Sign(targets []issuer.Target, urgent bool, timeout time.Duration, done func(issuer.Target, schema.Signature, error))
+		Sign(targets []issuer.Target, lane issuer.Lane, timeout time.Duration, done func(issuer.Target, schema.Signature, error))
 	}
 	// IsStarted reports whether the replica has heard from a quorum and caught up.
 	IsStarted func() bool
@@ -179,7 +179,7 @@ func (r *Renewer) publishAuthority() bool {
 	}
 	if !r.signingRoot {
 		r.signingRoot = true
-		r.Signer.Sign([]issuer.Target{{Kind: issuer.Certificate, Index: root.Index}}, true, signing.Timeout, func(_ issuer.Target, signature schema.Signature, err error) {
+		r.Signer.Sign([]issuer.Target{{Kind: issuer.Certificate, Index: root.Index}}, issuer.UrgentLane, signing.Timeout, func(_ issuer.Target, signature schema.Signature, err error) {
 			r.signingRoot = false
 			if err == nil {
 				r.rootSignature = &signature

@@ -27,7 +27,7 @@ func (*fixture) GetMemberID() schema.MemberID { return 1 }
 func (*fixture) Reconcile()                   {}
 func (f *fixture) GetSharingID() uint64       { return f.GetView().Sharing().ID }
 
-func (*fixture) Sign([]issuer.Target, bool, time.Duration, func(issuer.Target, schema.Signature, error)) {
+func (*fixture) Sign([]issuer.Target, issuer.Lane, time.Duration, func(issuer.Target, schema.Signature, error)) {
 }
 
 func (f *fixture) SubmitOwn(encoded []byte, reply func(protocol.Message)) {

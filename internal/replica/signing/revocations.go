@@ -108,7 +108,7 @@ func (r *RevocationCache) SignCommitted() {
 	}
 	r.isSigning = true
 	target := issuer.Target{Kind: issuer.Certificate, Index: logged.Index}
-	r.Signer.Sign([]issuer.Target{target}, false, Timeout, func(_ issuer.Target, signature schema.Signature, err error) {
+	r.Signer.Sign([]issuer.Target{target}, issuer.BulkLane, Timeout, func(_ issuer.Target, signature schema.Signature, err error) {
 		if err != nil {
 			r.finishSigning(0, RefuseLogged(logged.Index, err))
 			return

@@ -177,9 +177,9 @@ func (s *Signer) deriveTBS(index int64, encoded []byte) (tbs []byte, isControl b
 }
 
 // Sign calls done for each target, with its threshold signature or an error.
-func (s *Signer) Sign(targets []issuer.Target, urgent bool, timeout time.Duration, done func(issuer.Target, schema.Signature, error)) {
+func (s *Signer) Sign(targets []issuer.Target, lane issuer.Lane, timeout time.Duration, done func(issuer.Target, schema.Signature, error)) {
 	if s.issuer != nil {
-		s.issuer.Sign(targets, urgent, timeout, done)
+		s.issuer.Sign(targets, lane, timeout, done)
 		return
 	}
 	for _, target := range targets {
@@ -195,8 +195,8 @@ func (s *Signer) SignEarly(targets []issuer.Target) {
 }
 
 // SignHead calls done with a copy of a committed head that has its origin signature.
-func (s *Signer) SignHead(head *schema.Head, timeout time.Duration, done func(*schema.Head, error)) {
-	s.Sign([]issuer.Target{{Kind: issuer.Head, Index: head.Size}}, false, timeout, func(_ issuer.Target, signature schema.Signature, err error) {
+func (s *Signer) SignHead(head *schema.Head, lane issuer.Lane, timeout time.Duration, done func(*schema.Head, error)) {
+	s.Sign([]issuer.Target{{Kind: issuer.Head, Index: head.Size}}, lane, timeout, func(_ issuer.Target, signature schema.Signature, err error) {
 		if err != nil {
 			done(nil, err)
 			return

@@ -45,7 +45,7 @@ func (l *Liar) floodPeers() bool {
 		}
 	}
 	if sharing := view.Sharing(); sharing != nil {
-		request := &issuer.CommitmentRequest{Sharing: sharing.ID, Count: 2 * floodRoundCount, Urgent: l.random.IntN(2) == 0}
+		request := &issuer.CommitmentRequest{Sharing: sharing.ID, Count: 2 * floodRoundCount, Lane: issuer.Lane(l.random.IntN(int(issuer.LaneCount)))}
 		l.broadcast(&peermsg.Signing{Payload: issuer.Messages.Marshal(request)})
 	}
 	return true

@@ -1,0 +1,117 @@
+package issuer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// runEarlyLoad signs sessionCount pairs of targets, 40 a second. Each is predicted three delays before it is available.
+func (c *testCluster) runEarlyLoad(sessionCount int) {
+	c.setAvailable(c.nextIndex + 1)
+	for range sessionCount {
+		targets := c.createTargets(2)
+		c.nodes[1].SignEarly(targets)
+		c.clock.After(3*oneWayDelay, func() {
+			c.setAvailable(targets[1].Index + 1)
+			c.signTargets(1, InteractiveLane, targets...)
+		})
+		c.clock.RunFor(time.Duration(c.random.ExpFloat64() * float64(25*time.Millisecond)))
+	}
+	c.clock.RunFor(3 * oneWayDelay)
+	c.waitForSignatures()
+}
+
+func TestTwoLateSignersAddAtMostTwoDelaysAtP99(t *testing.T) {
+	faulty := []schema.MemberID{2, 4}
+	for _, delay := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, dropMessage} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 0)
+			c.intercept = func(from, _ schema.MemberID, message Message) time.Duration {
+				if _, isResponse := message.(*SignResponse); isResponse && slices.Contains(faulty, from) && c.random.IntN(4) == 0 {
+					return delay
+				}
+				return 0
+			}
+			c.runEarlyLoad(800)
+			if p99, maximum := c.getLatency(99), c.getLatency(100); p99 > 3*oneWayDelay || maximum > 11*oneWayDelay {
+				t.Errorf("p99 is %v and the maximum %v, expected at most 3 and 11 delays of %v", p99, maximum, oneWayDelay)
+			}
+		})
+	}
+}
+
+func TestEarlySessionIsHedgedAfterOneRoundTrip(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
+		if _, isResponse := message.(*SignResponse); isResponse {
+			c.intercept = nil
+			return dropMessage
+		}
+		return 0
+	}
+	c.runEarlyLoad(1)
+	if latency, expected := c.getLatency(100), 4*oneWayDelay+tickInterval; latency > expected {
+		t.Errorf("latency is %v, expected at most %v", latency, expected)
+	}
+}
+
+func TestInteractiveTargetsOvertakeEveryBacklog(t *testing.T) {
+	c := newTestCluster(t, 0)
+	for _, id := range allMembers {
+		c.nodes[id].jobDuration = 50 * time.Millisecond
+	}
+	for _, id := range allMembers[:3] {
+		c.nodes[id].Sign(c.createTargets(2000), BulkLane, time.Minute, func(Target, schema.Signature, error) {})
+	}
+	for range 20 {
+		c.clock.RunFor(25 * time.Millisecond)
+		c.signTargets(1, InteractiveLane, c.createTargets(2)...)
+		c.signTargets(7, InteractiveLane, c.createTargets(2)...) // only its signers have a backlog
+	}
+	c.signTargets(1, InteractiveLane, Target{Head, 2000}) // is also in the backlog
+	c.waitForSignatures()
+	if latency := c.getLatency(100); latency > 4*oneWayDelay || c.getLatency(90) > 2*oneWayDelay {
+		t.Errorf("p90 is %v and the maximum %v, expected at most one and two round trips", c.getLatency(90), latency)
+	}
+}
+
+func TestInteractiveOverflowMovesToTheBulkLane(t *testing.T) {
+	t.Parallel()
+	const duration, interval, callSize = 1500 * time.Millisecond, 10 * time.Millisecond, 24
+	c, interactiveCount := newTestCluster(t, 0), 0
+	c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
+		if request, isRequest := message.(*SignRequest); isRequest && request.Lane == InteractiveLane {
+			interactiveCount += len(request.Targets)
+		}
+		return 0
+	}
+	c.nodes[1].SetPeerConnected(6, false)
+	c.nodes[1].SetPeerConnected(7, false)
+	signerLane, _ := c.nodes[2].signer.getLane(1, InteractiveLane)
+	for range duration / interval {
+		c.signTargets(1, InteractiveLane, c.createTargets(callSize)...)
+		if c.clock.RunUntil(interval, func() bool { return signerLane.throttled }) {
+			t.Fatal("a signer throttles a correct coordinator")
+		}
+	}
+	c.waitForSignatures()
+	if quota := int(duration / (signerLane.nonceCost + signerLane.shareCost)); interactiveCount/4 < quota {
+		t.Errorf("%d targets were interactive, expected at least %d", interactiveCount/4, quota)
+	}
+}
+
+func TestTaskOutlivesTheCallThatChoseItsLane(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.intercept = func(_, _ schema.MemberID, _ Message) time.Duration { return dropMessage }
+	targets := c.createTargets(1)
+	c.nodes[1].Sign(targets, InteractiveLane, time.Millisecond, func(Target, schema.Signature, error) {})
+	c.signTargets(1, BulkLane, targets...)
+	c.clock.RunFor(100 * time.Millisecond)
+	c.intercept = nil
+	c.waitForSignatures()
+}

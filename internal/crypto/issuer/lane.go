@@ -1,0 +1,83 @@
+package issuer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
+)
+
+// A Lane is a class of work with its own nonces, queues and limits. A greater one has priority.
+type Lane uint8
+
+const (
+	// BulkLane is for backlogs.
+	BulkLane Lane = iota
+	// InteractiveLane is for hosts with few requests. What exceeds its limits moves to BulkLane.
+	InteractiveLane
+	// UrgentLane is for control operations only.
+	UrgentLane
+	// LaneCount is the number of lanes.
+	LaneCount
+)
+
+// Wire implements the canonical encoding.
+func (l *Lane) Wire(c *wire.Codec) {
+	wire.Uint8(c, l)
+	if *l >= LaneCount {
+		c.Fail(fmt.Errorf("lane is %d, expected less than %d", *l, LaneCount))
+	}
+}
+
+// laneLimits are the bounds of one lane between one coordinator and one signer.
+type laneLimits struct {
+	class       sched.Class
+	maxWaiters  int // calls to Sign, counted per target, that await a result
+	window      int // targets that a coordinator has in sessions; a signer queues twice as many
+	minPoolSize int // commitments that a coordinator holds before any demand
+	maxPoolSize int // commitments that demand makes it hold
+	maxReserve  int // commitments that it may collect while idle
+	// maxNonceBlocks, a power of two, covers a full pool at a signer, and the requests in transit.
+	maxNonceBlocks int
+	// maxJobs bounds the concurrent nonce jobs at a signer, and its concurrent signing jobs, each of
+	// which counts once per smallBatchSize targets.
+	maxJobs int
+	// nonceCost and shareCost are what a signer charges to the coordinator's quota, which time refills.
+	// In the bulk lane a share refunds its nonce, so the quota bounds only the nonces that stay unused.
+	nonceCost, shareCost time.Duration
+}
+
+var limitsByLane = [LaneCount]laneLimits{
+	BulkLane: {
+		class: sched.Bulk, maxWaiters: 1 << 18, window: 1024, minPoolSize: 8, maxPoolSize: 2048, maxReserve: 1 << 15,
+		maxNonceBlocks: 1024, maxJobs: 6, nonceCost: 400 * time.Microsecond, shareCost: -400 * time.Microsecond,
+	},
+	InteractiveLane: {
+		class: sched.Urgent, maxWaiters: busyTargetCount - 1, window: busyTargetCount, minPoolSize: 8, maxPoolSize: 128, maxReserve: 128,
+		maxNonceBlocks: 256, maxJobs: 2, nonceCost: 400 * time.Microsecond, shareCost: 400 * time.Microsecond,
+	},
+	UrgentLane: {
+		class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64, maxReserve: 64,
+		maxNonceBlocks: 128, maxJobs: 1, nonceCost: time.Millisecond, shareCost: time.Millisecond,
+	},
+}
+
+// A quota is a token bucket that time refills, with a burst of quotaBurst.
+type quota struct{ spentUntil time.Duration }
+
+// getDebt returns the time after which the bucket is full again.
+func (q *quota) getDebt(now time.Duration) time.Duration { return max(q.spentUntil-now, 0) }
+
+func (q *quota) chargeCost(now, cost time.Duration) { q.spentUntil = now + q.getDebt(now) + cost }
+
+// selectLane returns the requested lane, unless targetCount more targets would overload the interactive one.
+// It leaves half of the quota to hedges and refills, so that signers never throttle a correct coordinator.
+func (c *coordinator) selectLane(requested Lane, targetCount int) *coordinatorLane {
+	l := c.lanes[requested]
+	isFull := targetCount > smallBatchSize || l.waiterCount+targetCount > l.maxWaiters || l.quota.getDebt(c.config.Scheduler.Now()) > quotaBurst/2
+	if requested == InteractiveLane && isFull {
+		return c.lanes[BulkLane]
+	}
+	return l
+}
