@@ -21,20 +21,22 @@ func (i *Issuer) BuildReserve(signatureCount int) {
 	}
 }
 
-// extendReserve requests one block for each pool that is below reserveSize, and repeats until none is.
+// extendReserve requests one block for each pool that is below reserveSize. It repeats only while no
+// target is pending, so that under load the reserve grows by one block per call of BuildReserve.
 func (l *coordinatorLane) extendReserve() {
-	l.isReserveScheduled = false
+	isIncomplete := false
 	for _, member := range l.members {
 		if l.isBusy() || member.disconnected || member.pool.count+MaxCommitmentCount > l.reserveSize {
 			continue
 		}
-		l.isReserveScheduled = true
+		isIncomplete = true
 		if member.pool.requestedCount == 0 {
 			l.requestCommitments(l.config.Scheduler.Now(), member, MaxCommitmentCount, false)
 		}
-	}
-	if l.isReserveScheduled {
 		l.scheduleDispatch() // which notices a lost request
+	}
+	l.isReserveScheduled = isIncomplete && len(l.tasks) == 0
+	if l.isReserveScheduled {
 		l.config.Scheduler.After(reserveInterval, l.extendReserve)
 	}
 }

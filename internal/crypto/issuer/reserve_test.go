@@ -57,6 +57,18 @@ func TestReserveDelaysNoSignatureAndCanBePaused(t *testing.T) {
 	}
 }
 
+func TestReserveGrowsByOneBlockWhileATargetIsPending(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.setAvailable(0)
+	c.signTargets(1, InteractiveLane, c.createTargets(1)...)
+	c.nodes[1].BuildReserve(160_000)
+	c.clock.RunFor(time.Second)
+	lane := c.nodes[1].coordinator.lanes[BulkLane]
+	if count, expected := lane.members[1].pool.count, lane.minPoolSize+MaxCommitmentCount; count != expected {
+		t.Errorf("pool holds %d commitments, expected %d", count, expected)
+	}
+}
+
 func TestNonceQuotaBoundsOnlyUnusedNonces(t *testing.T) {
 	t.Parallel()
 	const duration = 200 * time.Millisecond
