@@ -27,6 +27,7 @@ var (
 // production code, and knows only the genesis.
 type Client struct {
 	Key ed25519.PrivateKey
+	Machine
 
 	cluster    *Cluster
 	datacenter string

@@ -15,6 +15,9 @@ import (
 // handshakeFlightCount is the number of one-way delays before a client's first frame leaves: TCP's and TLS's.
 const handshakeFlightCount = 4
 
+// cutConnectionTimeout is how long a client takes to close a connection across a cut link.
+const cutConnectionTimeout = 5 * time.Second
+
 // A clientConnection is an ordered stream between a Client and one process.
 type clientConnection struct {
 	client  *Client
@@ -27,6 +30,10 @@ type clientConnection struct {
 	exchanges                 map[uint64]exchange
 	lastID                    uint64
 	isClosed                  bool
+	// isCut is set once a frame is lost. No later one arrives, in either direction.
+	isCut bool
+	// receivedCalls await the end of the handshake.
+	receivedCalls [][]byte
 }
 
 // An exchange holds the callbacks of one message. Acknowledge may be nil.
@@ -67,7 +74,9 @@ func (c *Client) closeIdleConnections(address string) {
 	}
 }
 
-func (c *clientConnection) drawDelay() time.Duration { return c.client.cluster.Network.drawDelay() }
+func (c *clientConnection) drawDelay() time.Duration {
+	return c.client.cluster.Network.drawDelayBetween(&c.client.Machine, &c.replica.Machine)
+}
 
 // watchProcess closes the connection soon after the process has ended.
 func (c *clientConnection) watchProcess() {
@@ -81,6 +90,9 @@ func (c *clientConnection) watchProcess() {
 }
 
 func (c *clientConnection) closeConnection() {
+	if c.isClosed {
+		return
+	}
 	c.isClosed = true
 	delete(c.client.connections, c.replica)
 	if c.session != nil {
@@ -116,20 +128,55 @@ func (c *clientConnection) sendCall(frame protocol.Frame) {
 	if c.process == nil {
 		return
 	}
-	now := c.process.Now()
-	c.callArrival = max(c.callArrival, now+c.drawDelay())
-	c.process.After(c.callArrival-now, func() {
-		if c.session == nil {
-			c.session = c.process.inbox.NewSession(schema.PublicKeyOf(c.client.Key), c.sendReply)
+	encoded := wire.Marshal(&frame)
+	if !c.transmitFrame(&c.client.Machine, &c.replica.Machine, len(encoded), &c.callArrival) {
+		return
+	}
+	c.process.After(c.callArrival-c.process.Now(), func() {
+		c.receivedCalls = append(c.receivedCalls, encoded)
+		if c.session != nil {
+			c.handleCalls()
+		} else if len(c.receivedCalls) == 1 {
+			c.process.runHandshake(c.openSession)
 		}
-		c.session.Handle(c.reencodeFrame(frame))
 	})
 }
 
+func (c *clientConnection) openSession() {
+	c.session = c.process.inbox.NewSession(schema.PublicKeyOf(c.client.Key), c.sendReply)
+	c.handleCalls()
+}
+
+func (c *clientConnection) handleCalls() {
+	for _, encoded := range c.receivedCalls {
+		c.process.chargeMessage(len(encoded))
+		c.session.Handle(c.decodeFrame(encoded))
+	}
+	c.receivedCalls = nil
+}
+
+// transmitFrame advances arrival to that of a frame of byteCount bytes, and reports whether it is delivered.
+func (c *clientConnection) transmitFrame(from, to *Machine, byteCount int, arrival *time.Duration) bool {
+	cluster := c.client.cluster
+	if c.isCut {
+		return false
+	}
+	delay, isDelivered := cluster.Network.transmit(from, to, byteCount)
+	*arrival, c.isCut = max(*arrival, cluster.Now()+delay), !isDelivered
+	if c.isCut {
+		cluster.After(cutConnectionTimeout, c.closeConnection)
+	}
+	return isDelivered
+}
+
 func (c *clientConnection) sendReply(frame protocol.Frame) {
-	now := c.process.Now()
-	frame, c.replyArrival = c.reencodeFrame(frame), max(c.replyArrival, now+c.drawDelay())
-	c.client.cluster.After(c.replyArrival-now, func() {
+	encoded := wire.Marshal(&frame)
+	c.process.chargeMessage(len(encoded))
+	if !c.transmitFrame(&c.replica.Machine, &c.client.Machine, len(encoded), &c.replyArrival) {
+		return
+	}
+	frame = c.decodeFrame(encoded)
+	c.client.cluster.After(c.replyArrival-c.process.Now(), func() {
 		switch reply := frame.Message.(type) {
 		case *protocol.Accepted:
 			if acknowledge := c.exchanges[frame.CallID].acknowledge; acknowledge != nil {
@@ -143,8 +190,7 @@ func (c *clientConnection) sendReply(frame protocol.Frame) {
 	})
 }
 
-// reencodeFrame passes a frame through its encoding, so that the two ends share no memory.
-func (c *clientConnection) reencodeFrame(frame protocol.Frame) (decoded protocol.Frame) {
-	c.client.cluster.require(wire.Unmarshal(wire.Marshal(&frame), &decoded))
+func (c *clientConnection) decodeFrame(encoded []byte) (decoded protocol.Frame) {
+	c.client.cluster.require(wire.Unmarshal(encoded, &decoded))
 	return decoded
 }

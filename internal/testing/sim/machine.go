@@ -39,10 +39,14 @@ func (n *Network) transmit(from, to *Machine, byteCount int) (delay time.Duratio
 		from.idleAt = max(from.idleAt, now) + time.Duration(length*int64(time.Second)/from.BytesPerSecond)
 		delay = from.idleAt - now
 	}
-	if from.Site != to.Site {
-		delay += n.SiteDelay
+	return delay + n.drawDelayBetween(from, to), true
+}
+
+func (n *Network) drawDelayBetween(from, to *Machine) time.Duration {
+	if from.Site == to.Site {
+		return n.drawDelay()
 	}
-	return delay + n.drawDelay(), true
+	return n.drawDelay() + n.SiteDelay
 }
 
 // IsCongested implements node.Network.

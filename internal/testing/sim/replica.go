@@ -53,10 +53,16 @@ func (c *Cluster) AddReplica() *Replica {
 	r := &Replica{cluster: c, Keys: memdisk.New(c.Random.Uint64()), Data: memdisk.New(c.Random.Uint64())}
 	key, err := node.Init(r.Keys, r.Data, c.entropy)
 	c.require(err)
-	r.Member = schema.Member{Name: fmt.Sprint("r", number), SigningKey: key, Datacenter: fmt.Sprint("dc", number%3), Address: fmt.Sprintf("r%d.test:7000", number)}
+	r.Member = schema.Member{Name: fmt.Sprint("r", number), SigningKey: key, Datacenter: getDatacenterName(number % 3), Address: fmt.Sprintf("r%d.test:7000", number)}
+	if number <= len(c.options.Sites) {
+		r.Site = c.options.Sites[number-1]
+		r.Datacenter = getDatacenterName(r.Site)
+	}
 	c.Replicas = append(c.Replicas, r)
 	return r
 }
+
+func getDatacenterName(site int) string { return fmt.Sprint("dc", site) }
 
 // Start starts a stopped replica. It has a hint for the address of every machine.
 func (r *Replica) Start() {

@@ -24,6 +24,8 @@ type Options struct {
 	Seed uint64
 	// Parameters default to those of six-hour certificates.
 	Parameters schema.Parameters
+	// Sites, if not nil, holds the site of each of the seven replicas, which is then also its datacenter.
+	Sites []int
 	// Log receives the replicas' logs, stamped with virtual time. It may be nil.
 	Log io.Writer
 }
