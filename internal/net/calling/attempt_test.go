@@ -1,0 +1,193 @@
+package calling_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/schema"
+)
+
+func newConnectedFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	for _, r := range f.replicas {
+		r.state = calling.Connected
+	}
+	return f
+}
+
+func TestOnlyAFailedVerificationIsAnInvalidReply(t *testing.T) {
+	for err, expected := range map[error]bool{nil: false, schema.Refuse(schema.Conflict, "other tree"): false, errors.New("bad signature"): true} {
+		if isInvalid := errors.Is(calling.ClassifyVerification(err), calling.ErrInvalidReply); isInvalid != expected {
+			t.Errorf("error %v is an invalid reply: %v, expected %v", err, isInvalid, expected)
+		}
+	}
+}
+
+func TestRefusalThatNoOtherReplicaContradictsIsNoFault(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, refuseWith(schema.Conflict, 0))
+	f.startRequests(1)
+	f.RunFor(2 * roundTrip)
+	f.expectEqual("rank after a rejection", f.getRank(f.replicas[0]), 0)
+
+	setBehaviour(f.replicas[1:], discardAttempt)
+	f.startRequests(1)
+	f.RunFor(2 * roundTrip)
+	f.replicas[0].behaviour = serveAfter(0)
+	f.requireResults(1, time.Second)
+	f.expectEqual("rank after the refuser's own result", f.getRank(f.replicas[0]), 0)
+}
+
+func TestFailedRequiredAttemptIsNotRepeatedBesideAnAcknowledgedOne(t *testing.T) {
+	f := newConnectedFixture(t)
+	setBehaviour(f.replicas, discardAttempt)
+	f.replicas[0].behaviour = func(f *fixture, a *attempt) { f.After(roundTrip, func() { f.finishAttempt(a, errConnectionRefused) }) }
+	f.startRequests(1)
+	f.RunFor(4 * time.Second) // the penalty ends meanwhile
+	f.expectEqual("required attempt count", f.sumCounts().requiredCount, 1)
+	f.expectEqual("optional attempt count", f.sumCounts().optionalCount, 3)
+}
+
+func TestDeclinesBeforeThePrimaryRespondsCauseNoDuplicate(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, serveUnderLoad(time.Minute))
+	f.replicas[0].behaviour = func(f *fixture, a *attempt) { f.After(time.Second, func() { f.finishAttempt(a, nil) }) }
+	f.startRequests(1)
+	f.requireResults(1, 2*time.Second)
+	f.expectEqual("required attempt count", f.sumCounts().requiredCount, 1)
+}
+
+func TestRefusedOverdueAttemptWaitsForRetryAfter(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, refuseWith(schema.Overloaded, time.Second))
+	f.replicas[0].behaviour = ignoreAttempt
+	f.startRequests(1)
+	f.RunFor(4 * time.Second)
+	f.expectBetween("required attempt count at one replica", f.replicas[1].requiredCount, 1, 4)
+}
+
+func TestReplicaThatAlwaysLosesTheRaceKeepsItsRankAndWindow(t *testing.T) {
+	f := newFixture(t)
+	f.replicas[0].behaviour = serveAfter(2 * commitLatency)
+	f.replicas[1].behaviour = func(f *fixture, a *attempt) { f.After(2*commitLatency, a.Acknowledge) }
+	for range 10 {
+		f.startRequests(1)
+		f.RunFor(time.Second)
+	}
+	f.expectEqual("rank of the slower primary", f.getRank(f.replicas[0]), 0)
+	f.expectEqual("rank of the distant replica", f.getRank(f.replicas[1]), 1)
+	f.startRequests(20)
+	f.RunFor(commitLatency)
+	f.expectEqual("unacknowledged attempt count", len(f.replicas[1].pending), 4)
+}
+
+func TestSilenceIsTimedFromTheLatestDial(t *testing.T) {
+	f := newFixture(t)
+	f.replicas[0].behaviour = ignoreAttempt
+	for range 2 {
+		f.replicas[0].state = calling.Disconnected
+		f.startRequests(1)
+		f.RunFor(time.Second)
+	}
+	f.expectEqual("rank", f.getRank(f.replicas[0]), 0)
+}
+
+func TestCancelOmitsSilenceAndFailuresThatAreOver(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.replicas[1].behaviour = ignoreAttempt
+	f.startRequests(1)
+	f.RunFor(time.Second)
+	f.replicas[6].behaviour = discardAttempt
+	f.caller.ReportFailure(f.replicas[6], errConnectionRefused)
+	f.startCall(&calling.Call[*replica]{FirstRank: 6})
+	f.RunFor(2 * roundTrip)
+	f.expectEqual("failure count", len(f.startRequests(1).Cancel()), 0)
+}
+
+func TestNewRequestIsSentWhileRetriesWait(t *testing.T) {
+	f := newConnectedFixture(t)
+	setBehaviour(f.replicas, refuseWith(schema.Overloaded, time.Hour))
+	f.startRequests(1)
+	f.RunFor(time.Second)
+	setBehaviour(f.replicas, serveAfter(0))
+	f.startRequests(1)
+	f.requireResults(1, roundTrip)
+}
+
+func TestQueuedRequestHasNoOptionalAttempt(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, discardAttempt)
+	f.replicas[0].behaviour = ignoreAttempt
+	f.startRequests(20)
+	f.RunFor(time.Second)
+	f.expectEqual("optional attempt count", f.sumCounts().optionalCount, 8)
+}
+
+func TestReplicaThatAcceptsEveryOptionalAttemptGetsABoundedNumber(t *testing.T) {
+	f := newConnectedFixture(t)
+	setBehaviour(f.replicas, serveUnderLoad(time.Minute))
+	f.replicas[2].behaviour = discardAttempt
+	f.startRequests(2 * calling.MaxAttemptsPerReplica)
+	f.RunFor(time.Second)
+	f.expectEqual("pending attempt count", len(f.replicas[2].pending), calling.MaxAttemptsPerReplica)
+}
+
+func TestReadDialsBeyondThreeReplicasThatRefuse(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas[:6], refuseWith(schema.Unavailable, 0))
+	f.startRead()
+	f.requireResults(1, 7*roundTrip+commitLatency)
+	f.expectEqual("hedge count, since each attempt restarts the timer", f.sumCounts().optionalCount, 0)
+}
+
+func TestRetryRestartsTheHedgeTimer(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, ignoreAttempt)
+	f.replicas[0].behaviour = func(f *fixture, a *attempt) { f.After(time.Second, func() { f.finishAttempt(a, errConnectionRefused) }) }
+	f.startCall(&calling.Call[*replica]{MinTimeout: 2 * time.Second})
+	f.RunFor(3 * time.Second)
+	f.expectEqual("hedge count", f.sumCounts().optionalCount, 0)
+}
+
+func TestSlowReplicaDoesNotLengthenTheTimeout(t *testing.T) {
+	for slowRank := range 2 {
+		f := newFixture(t)
+		f.replicas[slowRank].behaviour = func(f *fixture, a *attempt) { f.After(time.Second, func() { f.finishAttempt(a, nil) }) }
+		for rank := range 2 {
+			f.startCall(&calling.Call[*replica]{FirstRank: rank, MinTimeout: time.Minute})
+		}
+		f.requireResults(2, 2*time.Second)
+		f.startCall(&calling.Call[*replica]{FirstRank: slowRank})
+		f.requireResults(3, 250*time.Millisecond)
+	}
+}
+
+func TestReplacementClosesOnlyAnIdleConnection(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, discardAttempt)
+	f.startRequests(1)
+	f.RunFor(6 * time.Second)
+	f.expectEqual("connection count", f.countConnections(), 4)
+}
+
+func TestCallerAcceptsFewAndUnknownReplicas(t *testing.T) {
+	f := newFixture(t)
+	f.caller.SetReplicas([]calling.Replica[*replica]{{Key: f.replicas[0]}}, 2)
+	f.caller.ReportFailure(f.replicas[1], errConnectionRefused)
+	if !f.caller.SpendDial(f.replicas[1], true) {
+		t.Error("expected the budget to allow the dial of a removed replica")
+	}
+	f.startRequests(1)
+	f.requireResults(1, time.Second)
+}
+
+func TestDeadReplicaIsReplacedAmongTheFirstThree(t *testing.T) {
+	f := newFixture(t)
+	f.replicas[1].dialErr = errConnectionRefused
+	f.startRequests(1)
+	f.requireResults(1, time.Second)
+	f.expectEqual("rank", f.getRank(f.replicas[1]), 6)
+	f.expectEqual("connection count", f.countConnections(), 3)
+}
