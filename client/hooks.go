@@ -16,13 +16,3 @@ func init() {
 		return client.(*Client).newUpstream(ctx, loop)
 	}
 }
-
-// Upstream is the access of Septet's own relay to the replicas.
-type Upstream = upstream
-
-// NewUpstream returns an Upstream for loop.
-func (c *Client) NewUpstream(ctx context.Context, loop *sched.Loop) (*Upstream, error) {
-	created, err := c.newUpstream(ctx, loop)
-	concrete, _ := created.(*upstream)
-	return concrete, err
-}

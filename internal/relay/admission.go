@@ -33,7 +33,7 @@ type permit struct {
 	waiting func(*schema.Refusal)
 }
 
-// checkFunc is client.Upstream.CheckKeys.
+// checkFunc is clienthook.Upstream.CheckKeys.
 type checkFunc func(keys []schema.PublicKey, done func(denied []schema.PublicKey, err error))
 
 // admission asks the replicas which keys may read names, one batch at a time. It runs on the loop.

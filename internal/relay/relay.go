@@ -21,6 +21,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/transport"
 )
@@ -107,11 +108,11 @@ func (p *process) serveNames(ctx context.Context, listener net.Listener) (err er
 }
 
 // awaitUpstream returns nil only once ctx is done.
-func (p *process) awaitUpstream(ctx context.Context) (upstream *client.Upstream) {
+func (p *process) awaitUpstream(ctx context.Context) (upstream clienthook.Upstream) {
 	for ctx.Err() == nil && upstream == nil {
 		attempt, cancel := context.WithTimeout(ctx, firstContactTimeout)
 		var err error
-		if upstream, err = p.client.NewUpstream(attempt, p.loop); err != nil {
+		if upstream, err = clienthook.NewUpstream(attempt, p.client, p.loop); err != nil {
 			if <-attempt.Done(); ctx.Err() == nil {
 				p.config.Logger.Warn("cannot fetch the epoch chain", "error", err)
 			}

@@ -145,7 +145,9 @@ func TestReadDialsBeyondThreeReplicasThatRefuse(t *testing.T) {
 func TestRetryRestartsTheHedgeTimer(t *testing.T) {
 	f := newFixture(t)
 	setBehaviour(f.replicas, ignoreAttempt)
-	f.replicas[0].behaviour = func(f *fixture, a *attempt) { f.After(time.Second, func() { f.finishAttempt(a, errConnectionRefused) }) }
+	f.replicas[0].behaviour = func(f *fixture, a *attempt) {
+		f.After(time.Second, func() { f.finishAttempt(a, errConnectionRefused) })
+	}
 	f.startCall(&calling.Call[*replica]{MinTimeout: 2 * time.Second})
 	f.RunFor(3 * time.Second)
 	f.expectEqual("hedge count", f.sumCounts().optionalCount, 0)
