@@ -12,6 +12,9 @@ import (
 // MaxGrantRules bounds the service patterns and the networks of a grant or an operator's scope.
 const MaxGrantRules = 255
 
+// RelayGrant, as an element of Grant.Services, lets the group's hosts be relays. No pattern implies it.
+const RelayGrant = "_relay"
+
 // A Grant bounds what each host of a group may do.
 type Grant struct {
 	// Services holds service names and prefix patterns such as "billing-*" and "*".

@@ -112,7 +112,7 @@ func NormalizeServicePatterns(patterns []string) ([]string, error) {
 		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
 			example = prefix + "a"
 		}
-		if schema.ValidateLabel("service name", example) != nil {
+		if pattern != schema.RelayGrant && schema.ValidateLabel("service name", example) != nil {
 			return nil, fmt.Errorf("service pattern %q is neither a DNS label nor a prefix followed by \"*\"", pattern)
 		}
 		normalized = append(normalized, pattern)

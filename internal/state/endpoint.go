@@ -50,6 +50,7 @@ func (t *transaction) setAddress(target *instance, address string) {
 	after := before.replaceAddress(target.Address, address)
 	t.indexes.updateFamilies(service, before, after)
 	target.Address = address
+	t.updateRelayRecord(target)
 	switch {
 	case t.cluster.Parameters.StateVersion == 1 || before.isListedAsDualStack() == after.isListedAsDualStack():
 	case after.isListedAsDualStack():

@@ -42,6 +42,9 @@ func loadGroup(records recordSource, name string) (*group, bool) {
 }
 
 func (t *transaction) storeGroup(name string, record *group) {
+	if previous, _ := loadGroup(t.records, name); previous.hasRelayGrant() && !record.hasRelayGrant() {
+		t.releaseRelays(name)
+	}
 	t.storeRecord(kindGroup.nameKey(name), record)
 	delete(t.indexes.grants, name)
 }
@@ -56,7 +59,7 @@ func (t *transaction) planSetGroup(request *VerifiedRequest, scope scope, o *sch
 		}
 	}
 	return func() { t.storeGroup(o.Group, next) }, cmp.Or(scope.checkPatterns(o.Grant.Services...), scope.checkPatterns(current.Services...),
-		checkSequence(request, current.Sequence, "group", o.Group), t.checkTakeover(o.Group, current, next))
+		checkSequence(request, current.Sequence, "group", o.Group), t.checkTakeover(o.Group, current, next), t.checkRelayGrant(next))
 }
 
 // checkTakeover keeps an author who means to create a group from granting its services to the hosts of

@@ -138,7 +138,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 		return nil, refusal
 	}
 	changesEndpoint := address != "" && address != target.Address
-	refusal = cmp.Or(checkNoApprovals(request), grant.checkService(target.Name.Service), grant.checkAddress(address),
+	refusal = cmp.Or(checkNoApprovals(request), grant.checkName(host, target.Name), grant.checkAddress(address),
 		t.checkInstance(request, target, host, changesEndpoint))
 	if refusal == nil && target.Host == "" && host.InstanceCount >= grant.MaxInstances {
 		refusal = schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", host.Name, host.InstanceCount, host.Group, grant.MaxInstances)
@@ -175,7 +175,7 @@ func (t *transaction) planDeregister(request *VerifiedRequest, target *instance)
 		return nil, refusal
 	}
 	if target.Host != host.Name { // a host may withdraw its own endpoint after losing the grant
-		refusal = grant.checkService(target.Name.Service)
+		refusal = grant.checkName(host, target.Name)
 	}
 	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkInstance(request, target, host, target.Address != ""), t.chargeHost(host, grant))
 	if refusal != nil {

@@ -26,6 +26,7 @@ const (
 	kindCertificatePage
 	kindRequest
 	kindRevocation
+	kindRelay
 )
 
 // newRecord returns an empty record of a kind, or nil for an unknown kind.
@@ -53,6 +54,8 @@ func newRecord(kind recordKind) wire.Message {
 		return new(committedRequest)
 	case kindRevocation:
 		return new(revocation)
+	case kindRelay:
+		return new(schema.InstanceName)
 	default:
 		return nil
 	}

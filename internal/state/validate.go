@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -22,11 +24,11 @@ func validateOperation(operation schema.Operation) error {
 		if o.Address == "" {
 			return o.Name.Validate()
 		}
-		return validateEndpoint(o.Name, o.Address)
+		return cmp.Or(o.Name.Validate(), validateAddress(o.Address))
 	case *schema.Register:
-		return validateEndpoint(o.Name, o.Address)
+		return cmp.Or(validateEndpointName(o.Name), validateAddress(o.Address))
 	case *schema.Deregister:
-		return o.Name.Validate()
+		return validateEndpointName(o.Name)
 	case *schema.Enroll:
 		return cmp.Or(schema.ValidateLabel("host name", o.Host), schema.ValidateLabel("datacenter", o.Datacenter))
 	case *schema.SetGroup:
@@ -76,9 +78,17 @@ func validateNewKey(operation schema.Operation) error {
 	return nil
 }
 
-func validateEndpoint(name schema.InstanceName, address string) error {
+// validateEndpointName also accepts the name of a relay, which has no certificate.
+func validateEndpointName(name schema.InstanceName) error {
+	if nametrie.IsRelayService(name.Service) {
+		return schema.ValidateLabel("host name", name.Instance)
+	}
+	return name.Validate()
+}
+
+func validateAddress(address string) error {
 	_, err := schema.ParseServiceAddress(address)
-	return cmp.Or(name.Validate(), err)
+	return err
 }
 
 func validateToken(token *schema.CreateToken) error {
@@ -119,7 +129,7 @@ func ValidateGrant(grant *schema.Grant) error {
 			return fmt.Errorf("network %q is not canonical, expected %q", network, prefix.Masked())
 		}
 	}
-	return ValidatePatterns(grant.Services)
+	return ValidatePatterns(slices.DeleteFunc(slices.Clone(grant.Services), func(service string) bool { return service == schema.RelayGrant }))
 }
 
 // ValidatePatterns returns an error unless each pattern is a service name or a prefix with "*".

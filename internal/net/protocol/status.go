@@ -85,6 +85,8 @@ type Status struct {
 	Parameters  schema.Parameters `json:"parameters"`
 	Admins      schema.Admins     `json:"admins"`
 	Evidence    []EvidenceStatus  `json:"evidence,omitempty"`
+	// RelayName is the name that the caller may register, if it is a host that is granted to be a relay.
+	RelayName schema.InstanceName `json:"relay_name,omitzero"`
 }
 
 // IsReady reports whether the replica admits requests and counts toward the margin.

@@ -186,7 +186,9 @@ func (s *Session) checkKeys(keys []schema.PublicKey, reply func(protocol.Message
 }
 
 func (s *Session) replyWithStatus(reply func(protocol.Message)) *schema.Refusal {
-	encoded, err := json.Marshal(s.node.Status())
+	status := s.node.Status()
+	status.RelayName, _ = s.node.executor.GetView().FindRelay(s.key)
+	encoded, err := json.Marshal(status)
 	if err != nil {
 		return schema.Refuse(schema.Unavailable, "encode status: %v", err)
 	}

@@ -1,7 +1,7 @@
 // Package nametrie defines the leaves of the name trie, which the state machine writes and resolvers read.
 //
 // Invariants: every value is an encoded schema.Endpoint, and a service is one subtree. A reserved
-// service's name is not a valid label, so no host can register it and no DNS question maps to it.
+// service's name is not a valid label, so no pattern grants it and no DNS question maps to it.
 package nametrie
 
 import (
