@@ -4,17 +4,20 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
 // simulateLink writes as fast as p allows into a FIFO link of capacity bytes per second, whose delay the pacer
 // learns one pacingInterval late. It returns the used fraction of the link and its longest queue.
 func simulateLink(p *pacer, capacity float64, duration time.Duration) (utilization float64, maxDelay time.Duration) {
 	start, idleAt, reportedDelay, byteCount := time.Now(), time.Now(), time.Duration(0), 0
+	adjustedAt := start
 	for time.Since(start) < duration {
 		delay := max(0, time.Until(idleAt))
-		if time.Since(p.adjustedAt) >= pacingInterval {
+		if time.Since(adjustedAt) >= pacingInterval {
 			p.adjustRate(reportedDelay)
-			reportedDelay = delay
+			reportedDelay, adjustedAt = delay, time.Now()
 		}
 		const bufferDuration = 100 * time.Millisecond
 		idleAt = time.Now().Add(min(delay, bufferDuration) + time.Duration(coalesceLength/capacity*float64(time.Second)))
@@ -47,7 +50,9 @@ func TestDelayOfAnotherCauseLeavesTheMinimumRate(t *testing.T) {
 			for range 100 {
 				p.paceBytes(test.byteCount)
 				time.Sleep(time.Millisecond)
-				p.adjustRate(time.Second)
+				if p.endInterval() {
+					p.adjustRate(time.Second)
+				}
 			}
 			if p.rate != test.expectedRate {
 				t.Errorf("rate after writes of %d bytes is %v, expected %v", test.byteCount, p.rate, test.expectedRate)
@@ -64,14 +69,31 @@ func TestTwoPeersCanNeitherFakeNorHideALinkDelay(t *testing.T) {
 	}
 }
 
-func TestLongerRouteCeasesToCountAsAQueue(t *testing.T) {
+func TestDelayIgnoresClockOffsetsOutliersAndOldRoutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var minimum roundTripMinimum
-		for _, step := range []struct{ roundTrip, expectedExcess time.Duration }{{20, 0}, {50, 30}, {50, 0}, {10, 0}} {
-			if excess := minimum.measureExcess(step.roundTrip); excess != step.expectedExcess {
-				t.Errorf("excess of %v is %v, expected %v", step.roundTrip, excess, step.expectedExcess)
+		var estimator delayEstimator
+		const period = baseDelayPeriod + time.Second
+		for index, step := range []struct{ pause, delay, expected time.Duration }{
+			{0, 20, 0}, {0, 90, 0}, {0, 20, 0}, {0, 50, 0}, {0, 50, 30}, {period, 50, 30}, {period, 50, 0}, {0, 10, 0},
+		} {
+			time.Sleep(step.pause)
+			estimator.recordReport(transitTime(step.delay - time.Hour))
+			if delay := estimator.getDelay(); delay != step.expected {
+				t.Errorf("queueing delay after report %d is %v, expected %v", index, delay, step.expected)
 			}
-			time.Sleep(baseRoundTripPeriod + time.Second)
 		}
+	})
+}
+
+func TestPeersReportTransitTimesToEachOther(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	startNodes(a, b)
+	waitForChannels(a, b, protocol.ChannelNormal)
+	estimator := &a.getRemote(b.entry.ID).links[LaneControl].current.Load().delay
+	waitUntil(t, "a transit time is reported", func() bool {
+		estimator.mutex.Lock()
+		defer estimator.mutex.Unlock()
+		return estimator.reports[0] > 0 && time.Duration(estimator.reports[0]) < testTimeout // both have one clock
 	})
 }

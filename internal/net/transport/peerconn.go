@@ -38,6 +38,9 @@ type peerConn struct {
 	ownTransportKey schema.PublicKey
 	// announcedKey is the transport key in the acceptor's latest announcement.
 	announcedKey atomic.Pointer[schema.PublicKey]
+	// Only the outbound control connection uses delay and unsentReport.
+	delay        delayEstimator
+	unsentReport atomic.Pointer[transitTime]
 
 	ctx        context.Context // ends with the connection; nil until register
 	cancel     context.CancelCauseFunc
@@ -49,11 +52,13 @@ type peerConn struct {
 type announcement struct {
 	genesis      schema.Hash
 	transportKey schema.PublicKey
+	probe        delayProbe
 }
 
 func (a *announcement) Wire(c *wire.Codec) {
 	a.genesis.Wire(c)
 	a.transportKey.Wire(c)
+	a.probe.Wire(c)
 }
 
 type greeting struct {
@@ -155,8 +160,10 @@ func (c *peerConn) sendHeartbeats() {
 	for {
 		trust := s.trust.Load()
 		var heartbeat []byte
-		if c.inbound {
-			heartbeat = wire.Marshal(&announcement{s.config.Genesis, trust.getValidTransportKey(s.config.Now())})
+		var announcementDue signal
+		if remote := s.getRemote(c.identity.id); c.inbound && remote != nil {
+			heartbeat = wire.Marshal(&announcement{s.config.Genesis, trust.getValidTransportKey(s.config.Now()), remote.createProbe()})
+			announcementDue = remote.announcementDue
 		}
 		if c.writeFrames(heartbeat) != nil {
 			return // the reader decides when the connection has ended
@@ -164,6 +171,7 @@ func (c *peerConn) sendHeartbeats() {
 		select {
 		case <-ticker.C:
 		case <-trust.superseded:
+		case <-announcementDue:
 		case <-c.ctx.Done():
 			return
 		}
@@ -224,6 +232,9 @@ func (c *peerConn) readAnnouncement() error {
 		return err
 	}
 	c.announcedKey.Store(&a.transportKey)
+	if remote := c.server.getRemote(c.identity.id); remote != nil {
+		remote.receiveProbe(a.probe)
+	}
 	return nil
 }
 

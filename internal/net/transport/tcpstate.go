@@ -1,7 +1,5 @@
 package transport
 
-import "time"
-
 // A controller runs a function with a socket's descriptor unless it is closed, as a syscall.RawConn does.
 type controller interface {
 	Control(use func(descriptor uintptr)) error
@@ -11,6 +9,4 @@ type controller interface {
 type tcpState struct {
 	// The other end has acknowledged deliveredCount of the written bytes, and not yet queuedCount.
 	deliveredCount, queuedCount uint64
-	// roundTrip is smoothed over about eight acknowledgements.
-	roundTrip time.Duration
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"errors"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,7 +14,7 @@ func readTCPState(socket controller) (state tcpState, ok bool) {
 		queueLength, queueErr := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ)
 		ok = errors.Join(infoErr, queueErr) == nil && info.Bytes_acked > 0
 		if ok {
-			state = tcpState{info.Bytes_acked, uint64(queueLength), time.Duration(info.Rtt) * time.Microsecond}
+			state = tcpState{info.Bytes_acked, uint64(queueLength)}
 		}
 	})
 	return state, ok && err == nil
