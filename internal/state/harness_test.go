@@ -191,9 +191,11 @@ func (h *harness) replayInStages(before *View) {
 	h.Helper()
 	if h.replayer == nil || h.replayer.machine.view.seal != before.seal || before.seal.Slot%20 == 0 {
 		machine := &Machine{view: before, indexes: newIndexes()}
+		var chunk provenChunk
 		for key, value := range before.records.All() {
-			machine.indexes.addRecord(key, value)
+			h.requireNoError(chunk.decodeLeaf(partRecords, key, value))
 		}
+		machine.indexes.addRecords(chunk.records)
 		h.replayer = machine.NewReplayer()
 	}
 	group := h.replayer.Execute(before.PrepareReplay(before.logSize, [][][]byte{h.last.Entries}, SkipSignatures))

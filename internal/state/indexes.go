@@ -91,12 +91,20 @@ func (x *indexes) addAuthor(key schema.PublicKey, record *host) {
 	}
 }
 
-// addRecord indexes a record of a restored state.
-func (x *indexes) addRecord(key trie.Key, value []byte) {
-	x.addTimer(loadDeadline(key, value), key)
-	if recordKind(key[0]) == kindInstance {
-		if record := decodeRecord[instance](value); record.Host != "" {
-			x.addOwnership(record.Host, key)
+// A restoredRecord is a decoded record that expires.
+type restoredRecord struct {
+	key    trie.Key
+	record expiringRecord
+}
+
+type expiringRecord interface{ getDeadline() time.Duration }
+
+// addRecords indexes records of a restored state.
+func (x *indexes) addRecords(records []restoredRecord) {
+	for _, restored := range records {
+		x.addTimer(restored.record.getDeadline(), restored.key)
+		if record, isInstance := restored.record.(*instance); isInstance && record.Host != "" {
+			x.addOwnership(record.Host, restored.key)
 			x.setFamilies(record.Name.Service, x.families[record.Name.Service].replaceAddress("", record.Address))
 		}
 	}

@@ -30,6 +30,10 @@ func getRecordPart(key *trie.Key) int {
 // takes the groups in order, and may have a goroutine of its own. The Machine takes no other call
 // until all groups are finished, and none at all after an error. See journal/audit-replay-pipeline.md.
 type Replayer struct {
+	// FirstViewSize saves the hashing of the batches that end before it: Finish neither checks their
+	// roots nor accepts them. The roots of the next batch cover their effects.
+	FirstViewSize int64
+
 	machine *Machine
 
 	// executed is the state after the last Execute, without tries. It is nil after an error.
@@ -129,7 +133,7 @@ func (r *Replayer) UpdatePart(part int, group *ReplayGroup) {
 	for i := range group.steps {
 		step := &group.steps[i]
 		end := step.updateEnds[part]
-		if end > prefetchEnd && end-position < prefetchCount {
+		if step.view.logSize >= r.FirstViewSize && end > prefetchEnd && end-position < prefetchCount {
 			keys := make([]trie.Key, 0, prefetchCount)
 			prefetchEnd = min(position+prefetchCount, len(updates))
 			for _, update := range updates[position:prefetchEnd] {
@@ -144,7 +148,9 @@ func (r *Replayer) UpdatePart(part int, group *ReplayGroup) {
 				editor.Delete(update.key)
 			}
 		}
-		step.parts[part] = editor.Commit()
+		if step.view.logSize >= r.FirstViewSize {
+			step.parts[part] = editor.Commit()
+		}
 	}
 }
 
@@ -154,6 +160,9 @@ func (r *Replayer) UpdatePart(part int, group *ReplayGroup) {
 func (r *Replayer) Finish(group *ReplayGroup, accept func(*SealedBatch, *View) error) (invalid *SealedBatch, err error) {
 	for i := range group.steps {
 		step := &group.steps[i]
+		if step.view.logSize < r.FirstViewSize {
+			continue
+		}
 		view := *step.view // Execute may still be reading the original
 		view.records, view.names = trie.Join(step.parts[partHosts], step.parts[partInstances]), step.parts[partEndpoints]
 		if err := checkRoots(&view); err != nil {

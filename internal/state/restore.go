@@ -1,9 +1,12 @@
 package state
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"runtime"
 
+	"github.com/lomafreight/septet/internal/base/pipeline"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
@@ -17,7 +20,7 @@ type Restorer struct {
 	seal    schema.Seal
 	logSize int64
 	cursor  SnapshotCursor
-	parts   [partCount]*trie.Editor
+	parts   [partCount]trie.Trie
 	indexes *indexes
 }
 
@@ -34,8 +37,7 @@ func NewRestorer(genesis *schema.Genesis, seal schema.Seal, logSize int64) (*Res
 	if logSize < 2 || seal.Time > maxBatchTime {
 		return nil, fmt.Errorf("no seal has log size %d and time %d ms", logSize, seal.Time)
 	}
-	parts := [partCount]*trie.Editor{trie.Trie{}.Edit(), trie.Trie{}.Edit()}
-	return &Restorer{origin: origin, seal: seal, logSize: logSize, parts: parts, indexes: newIndexes()}, nil
+	return &Restorer{origin: origin, seal: seal, logSize: logSize, indexes: newIndexes()}, nil
 }
 
 // Cursor returns the position of the next chunk.
@@ -53,48 +55,101 @@ func (r *Restorer) FindParameters() (parameters schema.Parameters, found bool) {
 // AddChunk verifies and adds the chunk at Cursor. After an error the Restorer is unchanged, and
 // the caller can ask another source for the same chunk.
 func (r *Restorer) AddChunk(encoded []byte) error {
-	var chunk snapshotChunk
-	if err := wire.Unmarshal(encoded, &chunk); err != nil {
+	chunk, err := parseChunk(encoded, r.cursor)
+	if err != nil {
 		return err
 	}
-	if r.IsComplete() || chunk.cursor != r.cursor {
-		return fmt.Errorf("snapshot chunk starts at key %x of part %d, expected key %x of part %d",
-			chunk.cursor.first, chunk.cursor.part, r.cursor.first, r.cursor.part)
+	proven, err := r.proveChunk(chunk)
+	if err == nil {
+		r.appendChunk(proven)
 	}
-	subtrees, err := r.checkChunk(&chunk)
-	if err != nil {
-		return fmt.Errorf("snapshot chunk at key %x of part %d: %w", r.cursor.first, r.cursor.part, err)
-	}
-	for _, subtree := range subtrees {
-		for key, value := range subtree.All() {
-			r.parts[r.cursor.part].Set(key, value)
-			if r.cursor.part == partRecords {
-				r.indexes.addRecord(key, value)
+	return err
+}
+
+// AddRemainingChunks is AddChunk until IsComplete, with the verification on all cores. It makes no call
+// of readChunk after the last chunk.
+func (r *Restorer) AddRemainingChunks(readChunk func() ([]byte, error)) error {
+	cursor := r.cursor
+	chunks := func(yield func(*snapshotChunk, error) bool) {
+		for !cursor.IsEnd() {
+			var chunk *snapshotChunk
+			encoded, err := readChunk()
+			if err == nil {
+				chunk, err = parseChunk(encoded, cursor)
 			}
+			if !yield(chunk, err) || err != nil {
+				return
+			}
+			cursor = chunk.getNextCursor()
 		}
 	}
-	r.parts[r.cursor.part].Commit() // spreads the hashing over the chunks
-	r.cursor = chunk.getNextCursor()
+	proveChunk := func(_ context.Context, chunk *snapshotChunk) (*provenChunk, error) { return r.proveChunk(chunk) }
+	for proven, err := range pipeline.MapOrdered(context.Background(), 2*runtime.GOMAXPROCS(0), chunks, proveChunk) {
+		if err != nil {
+			return err
+		}
+		r.appendChunk(proven)
+	}
 	return nil
 }
 
-// checkChunk returns the proven leaves of chunk.
-func (r *Restorer) checkChunk(chunk *snapshotChunk) ([]trie.Trie, error) {
-	root := [partCount]schema.Hash{r.seal.StateRoot, r.seal.NameRoot}[r.cursor.part]
+func parseChunk(encoded []byte, expected SnapshotCursor) (*snapshotChunk, error) {
+	chunk := new(snapshotChunk)
+	if err := wire.Unmarshal(encoded, chunk); err != nil {
+		return nil, err
+	}
+	if expected.IsEnd() || chunk.cursor != expected {
+		return nil, fmt.Errorf("snapshot chunk starts at key %x of part %d, expected key %x of part %d",
+			chunk.cursor.first, chunk.cursor.part, expected.first, expected.part)
+	}
+	return chunk, nil
+}
+
+// A provenChunk holds the subtrees of a chunk in key order, and those of its records that the indexes need.
+type provenChunk struct {
+	subtrees   []trie.Trie
+	records    []restoredRecord
+	nextCursor SnapshotCursor
+}
+
+func (r *Restorer) appendChunk(proven *provenChunk) {
+	part := &r.parts[r.cursor.part]
+	for _, subtree := range proven.subtrees {
+		*part = part.Append(subtree)
+	}
+	r.indexes.addRecords(proven.records)
+	r.cursor = proven.nextCursor
+}
+
+// proveChunk reads only the seal, so it may run concurrently with any method.
+func (r *Restorer) proveChunk(chunk *snapshotChunk) (*provenChunk, error) {
+	proven, err := checkChunk(chunk, [partCount]schema.Hash{r.seal.StateRoot, r.seal.NameRoot}[chunk.cursor.part])
+	if err != nil {
+		return nil, fmt.Errorf("snapshot chunk at key %x of part %d: %w", chunk.cursor.first, chunk.cursor.part, err)
+	}
+	return proven, nil
+}
+
+// checkChunk also checks the structure and the encoding of what root covers, which keeps an auditor
+// from crashing on a state that a colluding quorum has sealed.
+func checkChunk(chunk *snapshotChunk, root schema.Hash) (*provenChunk, error) {
 	selection := chunk.makeSelection()
 	partial, err := trie.CheckDelta(trie.Partial{}, chunk.proof, root, selection)
 	if err != nil {
 		return nil, err
 	}
-	var subtrees []trie.Trie
+	proven := &provenChunk{nextCursor: chunk.getNextCursor()}
 	content, expectedLast := 0, makeMaxKey()
 	for _, selector := range selection.Selectors() {
-		subtree, _, proven := partial.Select(selector)
-		if !proven {
+		subtree, _, isProven := partial.Select(selector)
+		if !isProven {
 			return nil, fmt.Errorf("prefix %v is not proven", selector.Prefix)
 		}
+		if err := subtree.CheckStructure(); err != nil {
+			return nil, err
+		}
 		for key, value := range subtree.All() {
-			if err := checkLeaf(r.cursor.part, key, value); err != nil {
+			if err := proven.decodeLeaf(chunk.cursor.part, key, value); err != nil {
 				return nil, fmt.Errorf("key %x: %w", key, err)
 			}
 			isFull := content >= minChunkContent
@@ -103,22 +158,24 @@ func (r *Restorer) checkChunk(chunk *snapshotChunk) ([]trie.Trie, error) {
 				expectedLast = key
 			}
 		}
-		subtrees = append(subtrees, subtree)
+		proven.subtrees = append(proven.subtrees, subtree)
 	}
 	if chunk.last != expectedLast {
 		return nil, fmt.Errorf("chunk ends at key %x after %d bytes, expected the first leaf that reaches %d, or the end of the trie", chunk.last, content, minChunkContent)
 	}
-	return subtrees, nil
+	return proven, nil
 }
 
-// checkLeaf keeps an auditor from crashing on a state that a colluding quorum has sealed.
-func checkLeaf(part uint8, key trie.Key, value []byte) error {
+func (p *provenChunk) decodeLeaf(part uint8, key trie.Key, value []byte) error {
 	if part == partNames {
 		return wire.Unmarshal(value, new(schema.Endpoint))
 	}
 	record := newRecord(recordKind(key[0]))
 	if record == nil {
 		return fmt.Errorf("record kind %d is unknown", key[0])
+	}
+	if expiring, expires := record.(expiringRecord); expires {
+		p.records = append(p.records, restoredRecord{key, expiring})
 	}
 	return wire.Unmarshal(value, record)
 }
@@ -128,7 +185,7 @@ func (r *Restorer) Finish() (*Machine, error) {
 	if !r.IsComplete() {
 		return nil, errors.New("snapshot is incomplete")
 	}
-	view := &View{origin: r.origin, seal: r.seal, logSize: r.logSize, records: r.parts[partRecords].Commit(), names: r.parts[partNames].Commit()}
+	view := &View{origin: r.origin, seal: r.seal, logSize: r.logSize, records: r.parts[partRecords], names: r.parts[partNames]}
 	if view.records.Root() != r.seal.StateRoot || view.names.Root() != r.seal.NameRoot {
 		return nil, errors.New("snapshot does not have the roots of its seal")
 	}

@@ -111,9 +111,9 @@ func FuzzSnapshotChunk(f *testing.F) {
 	initial := h.newRestorer()
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		restorer := *initial
-		restorer.parts[partRecords], restorer.indexes = trie.Trie{}.Edit(), newIndexes()
+		restorer.indexes = newIndexes()
 		if restorer.AddChunk(chunk) == nil {
-			requireEqual(t, "root after an accepted chunk", restorer.parts[partRecords].Commit().Root(), h.getView().Seal().StateRoot)
+			requireEqual(t, "root after an accepted chunk", restorer.parts[partRecords].Root(), h.getView().Seal().StateRoot)
 		}
 	})
 }

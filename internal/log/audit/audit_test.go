@@ -17,6 +17,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/log/evidence"
 	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/testing/audittest"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify/verifytest"
@@ -340,10 +341,10 @@ func TestInvalidEntryIsProven(t *testing.T) {
 func TestWrongRootInALaterGroupIsProven(t *testing.T) {
 	t.Parallel()
 	f, config := newFixture(t), Config{Directory: t.TempDir()}
-	f.issue("web", minGroupLength)
+	f.issue("web", state.MinRunLength)
 	validSize := f.GetHead().Size
 	editEntry(t, &f.Execute(f.signIssue("web"))[1], func(s *schema.Seal) { s.StateRoot[0] ^= 1 })
-	f.issue("web", minGroupLength)
+	f.issue("web", state.MinRunLength)
 	f.expectProof(f.runAudit(config), evidence.KindInvalidEntry, "StateRoot")
 	if result, err := Search(t.Context(), config.Directory, Query{Limit: 1}); err != nil || result.LogSize != validSize {
 		t.Fatalf("search gives %+v, %v, expected the %d valid entries only", result, err, validSize)

@@ -125,7 +125,14 @@ func (l *Ledger) Replay(entries [][]byte, proof schema.Proof, goal schema.Tree) 
 		return nil, fmt.Errorf("%w: the last entry is not a seal", ErrUnproven)
 	}
 	var batches []*Batch
-	err = l.replay(entries, func(view *state.View) { batches = appendRecent(batches, &Batch{View: view}) })
+	bundles := func(yield func([][]byte, error) bool) {
+		for bundle := range slices.Chunk(entries, logstore.TileWidth) {
+			if !yield(bundle, nil) {
+				return
+			}
+		}
+	}
+	err = l.replayBundles(bundles, 0, func(view *state.View) { batches = appendRecent(batches, &Batch{View: view}) })
 	if err != nil {
 		return nil, err
 	}
@@ -208,20 +215,6 @@ func (l *Ledger) ReadReceipt(index int64, head *schema.Head) (*schema.Receipt, e
 		return nil, err
 	}
 	return &schema.Receipt{Index: index, Entry: entry, Proof: proof, Head: *head}, nil
-}
-
-// replay runs whole batches that are already trusted, so their signatures are not checked again.
-func (l *Ledger) replay(entries [][]byte, observe func(*state.View)) error {
-	for len(entries) > 0 {
-		length := slices.IndexFunc(entries, schema.IsSeal) + 1
-		result, err := l.machine.Replay(entries[:length], state.SkipSignatures)
-		if err != nil {
-			return fmt.Errorf("replay committed entries: %w", err)
-		}
-		observe(result.View)
-		entries = entries[length:]
-	}
-	return nil
 }
 
 func (l *Ledger) append(entries [][]byte, batches []*Batch) error {

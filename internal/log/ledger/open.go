@@ -33,7 +33,7 @@ type Stored struct {
 	Head, Published *schema.Head
 	// Cosigned is that of Heads.
 	Cosigned []schema.Head
-	// Batches holds the last batches and that of Head, in order. It is never empty.
+	// Batches holds the batch of Head and the last ones after it, in order. It is never empty.
 	Batches     []*Batch
 	GenesisView *state.View
 	// SnapshotSeal and SnapshotSize describe the state from which replay started.
@@ -140,37 +140,6 @@ func (l *Ledger) load(genesis *schema.Genesis) (*Stored, error) {
 	view := l.machine.View()
 	_, err = l.ListSnapshotNeeds(stored.Chain, view.Seal().Age, view.Parameters().Retention) // finds the replay start
 	return stored, err
-}
-
-var errUnsealed = errors.New("the log ends inside a batch")
-
-func (l *Ledger) replayStored(stored *Stored) error {
-	const chunkEntries, chunkBytes = 1 << 16, 16 << 20
-	var recent []*Batch
-	var headBatch *Batch
-	observe := func(view *state.View) {
-		recent = appendRecent(recent, &Batch{View: view})
-		if stored.Head != nil && view.LogSize() == stored.Head.Size {
-			headBatch = recent[len(recent)-1]
-		}
-	}
-	observe(l.machine.View())
-	for next := l.machine.View().LogSize(); next < l.Log.Size(); next = l.machine.View().LogSize() {
-		entries, err := l.Log.ReadEntries(next, min(next+chunkEntries, l.Log.Size()), chunkBytes)
-		if err != nil {
-			return err
-		}
-		if entries = trimToSeal(entries); len(entries) == 0 {
-			return errUnsealed
-		}
-		if err := l.replay(entries, observe); err != nil {
-			return err
-		}
-	}
-	if stored.Batches = recent; headBatch != nil && !slices.Contains(recent, headBatch) {
-		stored.Batches = slices.Insert(recent, 0, headBatch)
-	}
-	return l.addTrees(stored.Batches)
 }
 
 // SaveChain durably replaces the stored epoch chain.

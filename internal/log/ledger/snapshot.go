@@ -38,8 +38,8 @@ func WriteSnapshot(output io.Writer, head *schema.Head, view *state.View) error 
 // ReadSnapshot verifies an untrusted snapshot against chain, and returns its head and state.
 func ReadSnapshot(input io.Reader, chain *verify.Chain) (*schema.Head, *state.Machine, error) {
 	head, restorer, err := startRestore(input, chain)
-	for err == nil && !restorer.IsComplete() {
-		err = restoreChunk(input, restorer)
+	if err == nil {
+		err = restorer.AddRemainingChunks(func() ([]byte, error) { return readRecord(input) })
 	}
 	if err != nil {
 		return nil, nil, err

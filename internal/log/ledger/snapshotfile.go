@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -147,23 +147,31 @@ func (l *Ledger) ReadSnapshotChunk(size int64, cursor state.SnapshotCursor, skip
 
 var errChecksum = errors.New("checksum does not match")
 
-// openSnapshot verifies the file's checksum, and records whether the file is damaged.
+// openSnapshot verifies the file's checksum.
 func (l *Ledger) openSnapshot(name snapshotName) (*SnapshotFile, error) {
 	file, err := l.snapshots.Open(name.String())
 	if err != nil {
 		return nil, err
 	}
+	content, err := l.checkSnapshotFile(name, file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &SnapshotFile{content, file}, nil
+}
+
+// checkSnapshotFile is verifyChecksum, and records whether the file is damaged.
+func (l *Ledger) checkSnapshotFile(name snapshotName, file disk.File) (*io.SectionReader, error) {
 	content, err := verifyChecksum(file)
 	if err == nil {
 		l.damagedSnapshots.Delete(name)
-		return &SnapshotFile{content, file}, nil
-	}
-	if errors.Is(err, errChecksum) || errors.Is(err, syscall.EIO) {
-		if _, isKnown := l.damagedSnapshots.Swap(name, nil); !isKnown {
+	} else if errors.Is(err, errChecksum) || errors.Is(err, syscall.EIO) {
+		_, isKnown := l.damagedSnapshots.Swap(name, nil)
+		if !isKnown {
 			l.ReportDamage(snapshotsName+"/"+name.String(), err)
 		}
 	}
-	return nil, errors.Join(err, file.Close())
+	return content, err
 }
 
 // verifyChecksum returns the content of a file that ends with the SHA-256 of that content.
@@ -184,16 +192,18 @@ func verifyChecksum(file disk.File) (*io.SectionReader, error) {
 	return io.NewSectionReader(file, 0, length), err
 }
 
-// readSnapshot verifies a stored snapshot against its name, the chain and the log.
+// readSnapshot verifies a stored snapshot against its name, the chain and the log, in one pass. The
+// head proves the content, so the checksum serves only to tell damage from other failures.
 func (l *Ledger) readSnapshot(name snapshotName, chain *verify.Chain) (*schema.Head, *state.Machine, error) {
-	file, err := l.openSnapshot(name)
+	file, err := l.snapshots.Open(name.String())
 	if err != nil {
 		return nil, nil, err
 	}
 	defer file.Close()
-	head, machine, err := ReadSnapshot(bufio.NewReader(file), chain)
+	head, machine, err := ReadSnapshot(io.NewSectionReader(file, 0, math.MaxInt64), chain)
 	if err != nil {
-		return nil, nil, err
+		_, checksumErr := l.checkSnapshotFile(name, file)
+		return nil, nil, cmp.Or(checksumErr, err)
 	}
 	return head, machine, l.checkSnapshotHead(name, head)
 }

@@ -1,4 +1,8 @@
-package audit
+// Package pipeline runs the stages of a computation over a sequence concurrently.
+//
+// Invariants: outputs are in the order of the inputs, whatever the scheduling, and no goroutine
+// outlives the iteration.
+package pipeline
 
 import (
 	"context"
@@ -6,9 +10,9 @@ import (
 	"sync"
 )
 
-// mapOrdered yields transform of each input, in order. It runs up to depth calls concurrently, ahead
+// MapOrdered yields transform of each input, in order. It runs up to depth calls concurrently, ahead
 // of the consumer, and stops after the first error. All calls have returned when it ends.
-func mapOrdered[In, Out any](ctx context.Context, depth int, inputs iter.Seq2[In, error], transform func(context.Context, In) (Out, error)) iter.Seq2[Out, error] {
+func MapOrdered[In, Out any](ctx context.Context, depth int, inputs iter.Seq2[In, error], transform func(context.Context, In) (Out, error)) iter.Seq2[Out, error] {
 	type result struct {
 		output Out
 		err    error
@@ -48,8 +52,8 @@ func mapOrdered[In, Out any](ctx context.Context, depth int, inputs iter.Seq2[In
 	}
 }
 
-// mapSequential is mapOrdered for a transform whose calls must not overlap.
-func mapSequential[In, Out any](ctx context.Context, depth int, inputs iter.Seq2[In, error], transform func(In) Out) iter.Seq2[Out, error] {
+// MapSequential is MapOrdered for a transform whose calls must not overlap.
+func MapSequential[In, Out any](ctx context.Context, depth int, inputs iter.Seq2[In, error], transform func(In) Out) iter.Seq2[Out, error] {
 	outputs := func(yield func(Out, error) bool) {
 		for input, err := range inputs {
 			var output Out
@@ -61,5 +65,5 @@ func mapSequential[In, Out any](ctx context.Context, depth int, inputs iter.Seq2
 			}
 		}
 	}
-	return mapOrdered(ctx, depth, outputs, func(_ context.Context, output Out) (Out, error) { return output, nil })
+	return MapOrdered(ctx, depth, outputs, func(_ context.Context, output Out) (Out, error) { return output, nil })
 }
