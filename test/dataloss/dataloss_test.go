@@ -127,7 +127,7 @@ func TestReplicaRejoinsThroughASnapshotDespiteLyingSources(t *testing.T) {
 		})
 	}
 	// The target chooses its sources, so it loses its data until it has tried each liar.
-	for lossCount := 1; cluster.CountLogLines(faultTarget, `snapshot" source=r1`) == 0 || cluster.CountLogLines(faultTarget, `snapshot" source=r2`) == 0; lossCount++ {
+	for lossCount := 1; cluster.CountLogLines(faultTarget, `source_ids="[1 2`) == 0; lossCount++ {
 		if lossCount > 10 {
 			t.Fatalf("the liars were not both sources in %d transfers", lossCount-1)
 		}

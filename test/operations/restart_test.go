@@ -62,7 +62,7 @@ func TestSafeToStopRefusesWithoutMargin(t *testing.T) {
 // A process that exits closes its connections, which ends its view. Time here is simulated.
 func TestStoppedLeaderCostsNoTimeout(t *testing.T) {
 	t.Parallel()
-	const leaderTimeout = 500 * time.Millisecond
+	const leaderTimeout = 100 * time.Millisecond // less than the leader monitor takes
 	measureFailover := func(stop func(*sim.Replica)) time.Duration {
 		cluster := sim.New(sim.Options{Seed: 1})
 		_, err := cluster.Boot(200 * time.Millisecond)

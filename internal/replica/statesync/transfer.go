@@ -134,7 +134,7 @@ func (s *snapshotDownloader) continueDownload() {
 			s.abandonDownload()
 			return
 		}
-		s.Logger.Info("fetching a snapshot", "size", d.snapshot.head.Size)
+		s.Logger.Info("fetching a snapshot", "size", d.snapshot.head.Size, "source_ids", slices.Sorted(slices.Values(d.asked)))
 		d.sources, d.deadline = map[schema.MemberID]*chunkSource{}, s.Scheduler.Now()+s.stallTimeout
 	}
 	s.verifyNextChunk(d)
