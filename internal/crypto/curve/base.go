@@ -1,7 +1,6 @@
 package curve
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 	"math/bits"
 	"sync"
@@ -52,15 +51,16 @@ func (c *coordinateColumn) store(index int, element *fp.Elt) {
 	}
 }
 
-// load sets element to the one entry whose mask is all ones. It reads every entry.
+// load sets element to the one entry whose mask is all ones. It reads every entry, four per
+// iteration after the first.
 func (c *coordinateColumn) load(element *fp.Elt, masks *[rowLength]uint64) {
-	var w0, w1, w2, w3 uint64
-	for i := range c {
-		entry, mask := &c[i], masks[i]
-		w0 |= entry[0] & mask
-		w1 |= entry[1] & mask
-		w2 |= entry[2] & mask
-		w3 |= entry[3] & mask
+	w0, w1, w2, w3 := c[0][0]&masks[0], c[0][1]&masks[0], c[0][2]&masks[0], c[0][3]&masks[0]
+	for i := 1; i <= rowLength-4; i += 4 {
+		e, m0, m1, m2, m3 := c[i:i+4], masks[i], masks[i+1], masks[i+2], masks[i+3]
+		w0 |= e[0][0]&m0 | e[1][0]&m1 | e[2][0]&m2 | e[3][0]&m3
+		w1 |= e[0][1]&m0 | e[1][1]&m1 | e[2][1]&m2 | e[3][1]&m3
+		w2 |= e[0][2]&m0 | e[1][2]&m1 | e[2][2]&m2 | e[3][2]&m3
+		w3 |= e[0][3]&m0 | e[1][3]&m1 | e[2][3]&m2 | e[3][3]&m3
 	}
 	binary.LittleEndian.PutUint64(element[0:], w0)
 	binary.LittleEndian.PutUint64(element[8:], w1)
@@ -82,7 +82,7 @@ func (p *Point) MultiplyBase(scalar *edwards25519.Scalar) *Point {
 		signMask := digit >> (bits.UintSize - 1)
 		magnitude, isNegative := (digit^signMask)-signMask, uint(signMask&1)
 		for j := range masks {
-			masks[j] = -uint64(subtle.ConstantTimeEq(int32(j), int32(magnitude)))
+			masks[j] = uint64((int64(j^magnitude) - 1) >> 63) // all ones only if j equals magnitude
 		}
 		table[i].yPlusX.load(&entry.yPlusX, &masks)
 		table[i].yMinusX.load(&entry.yMinusX, &masks)
