@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lomafreight/septet/schema"
@@ -75,10 +76,13 @@ func (p *Pool) Add(sender schema.MemberID, digest schema.Hash, request []byte, i
 func (p *Pool) Len() int { return len(p.entries) - len(p.proposed) }
 
 // TakeBatch removes requests within the limits, one from each sender in turn. Urgent requests go
-// first, and fill at most half of the batch. Call AssignSlot next.
+// first, and fill at most half of the batch. The others are grouped by sender, so that a proposal can
+// refer to them as ranges. Call AssignSlot next.
 func (p *Pool) TakeBatch(maxRequests, maxBytes int) [][]byte {
 	taken, usedBytes := p.urgent.takeEntries(nil, maxRequests/2, maxBytes/2)
+	urgentCount := len(taken)
 	taken, _ = p.normal.takeEntries(taken, maxRequests, maxBytes-usedBytes)
+	slices.SortStableFunc(taken[urgentCount:], func(a, b *poolEntry) int { return cmp.Compare(a.windows[0].sender, b.windows[0].sender) })
 	p.proposed = append(p.proposed, taken...)
 	requests := make([][]byte, len(taken))
 	for i, entry := range taken {

@@ -36,7 +36,7 @@ func TestPoolServesSendersInTurnAndUrgentRequestsFirst(t *testing.T) {
 	addRequest(&pool, 2, "b", false)
 	addRequest(&pool, 3, "u", true)
 	addRequest(&pool, 4, "u", true)
-	expectBatch(t, &pool, 5, 100, "u-b--")
+	expectBatch(t, &pool, 5, 100, "u---b")
 	expectBatch(t, &pool, 100, 7, "-------")
 }
 
@@ -64,7 +64,8 @@ func TestPoolDoesNotDelayARequestBehindAnotherSendersCopy(t *testing.T) {
 	addBacklog(&pool, 1, 5)
 	addRequest(&pool, 1, "b", false)
 	addRequest(&pool, 2, "b", false)
-	expectBatch(t, &pool, 100, 100, "-b----")
+	expectBatch(t, &pool, 2, 100, "-b")
+	expectBatch(t, &pool, 100, 100, "----")
 }
 
 func TestPoolCountsProposedRequestsAgainstTheirSender(t *testing.T) {

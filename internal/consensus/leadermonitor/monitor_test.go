@@ -76,6 +76,10 @@ func TestComplaints(t *testing.T) {
 				m.ObserveDecision(m.Now, 0)
 			}
 		}},
+		{"bundles take another round trip", false, func(m *member) {
+			m.MaySendBundles = true
+			m.runRequests(100, 110*millisecond, 0)
+		}},
 		{"own backlog", false, func(m *member) {
 			m.QueueLength = 512
 			m.runRequests(100, 200*millisecond, 0)

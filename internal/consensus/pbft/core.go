@@ -240,7 +240,7 @@ func (c *Core) makeStatement(phase Phase, slot uint64, digest schema.Hash) State
 }
 
 func (c *Core) sendMessage(to *peer, message Message) {
-	c.ready.Messages = append(c.ready.Messages, Outbound{to.ID, EncodeMessage(c.config.Epoch, message)})
+	c.ready.Messages = append(c.ready.Messages, Outbound{to.ID, message, EncodeMessage(c.config.Epoch, message)})
 }
 
 func (c *Core) broadcastMessage(message Message) {
@@ -257,6 +257,6 @@ func (c *Core) multicastMessage(message Message, isRecipient func(*peer) bool) {
 		if data == nil {
 			data = EncodeMessage(c.config.Epoch, message)
 		}
-		c.ready.Messages = append(c.ready.Messages, Outbound{p.ID, data})
+		c.ready.Messages = append(c.ready.Messages, Outbound{p.ID, message, data})
 	}
 }

@@ -62,6 +62,18 @@ func (c *Core) prunePayloads(s *slot) {
 	s.payloads = slices.DeleteFunc(s.payloads, func(p payload) bool { return !slices.Contains(retained, p.digest) })
 }
 
+// AwaitsProposal reports whether sender leads the current view, and a Proposal from it with statement
+// would be its first for the slot or supply the missing payload.
+func (c *Core) AwaitsProposal(sender schema.MemberID, statement Statement) bool {
+	s, leader := c.getSlot(statement.Slot), c.getLeader(c.view.number)
+	if s == nil || sender != leader.ID || c.clock < leader.mutedUntil || statement != c.makeStatement(PhasePrepare, s.number, statement.Digest) {
+		return false
+	}
+	stored := &s.prepares[leader.index]
+	isFirst := stored.state == ballotAbsent || stored.View < statement.View
+	return isFirst || !s.hasPayload(statement.Digest) && stored.Statement == statement && slices.Contains(c.listNeededDigests(s), statement.Digest)
+}
+
 // offerPayload stores a peer's data if s needs it.
 func (c *Core) offerPayload(s *slot, digest schema.Hash, data []byte) error {
 	if s.hasPayload(digest) || !slices.Contains(c.listNeededDigests(s), digest) {

@@ -23,10 +23,11 @@ type Ready struct {
 	Equivocations []Equivocation
 }
 
-// An Outbound is an encoded message for one other member.
+// An Outbound is a message for one other member, with its encoding.
 type Outbound struct {
-	To   schema.MemberID
-	Data []byte
+	To      schema.MemberID
+	Message Message
+	Data    []byte
 }
 
 // A Batch is a payload at a slot. The null batch has an empty Payload.

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lomafreight/septet/schema"
 )
 
 // Members 1 and 2 send members 6 and 7 nothing but status messages.
@@ -64,6 +66,25 @@ func TestSlotBehindAGapIsNotPrepared(t *testing.T) {
 		}
 		if count := len(core.TakeReady().Accepted); count != step.expectedCount {
 			t.Errorf("the proposal for slot %d prepared %d slots, expected %d", step.slot, count, step.expectedCount)
+		}
+	}
+}
+
+func TestCoreAwaitsOneProposalPerSlotFromTheLeader(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	core, _ := New(c.getNode(4).config, nil)
+	payload := []byte("batch")
+	statement := Statement{PhasePrepare, testEpoch, 0, 1, HashPayload(payload)}
+	rival, vote := Statement{PhasePrepare, testEpoch, 0, 1, schema.Hash{1}}, c.signAs(1, statement)
+	if !core.AwaitsProposal(1, statement) || core.AwaitsProposal(2, statement) || core.AwaitsProposal(1, Statement{PhasePrepare, testEpoch, 4, 1, vote.Digest}) {
+		t.Error("expected the core to await a proposal only from member 1, in view 0")
+	}
+	for _, message := range []Message{&vote, &Proposal{vote, payload}} {
+		if err := core.Step(2, EncodeMessage(testEpoch, message)); err != nil {
+			t.Fatal(err)
+		}
+		if isMissing := message == &vote; core.AwaitsProposal(1, statement) != isMissing || core.AwaitsProposal(1, rival) {
+			t.Errorf("after a relayed %T, expected the core to await only a missing payload", message)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/replica/peers"
@@ -36,6 +37,12 @@ func (n *Node) dispatchMessage(from *peers.Peer, message peermsg.Message) error 
 		n.committer.ReceiveCosign(from, message)
 	case *peermsg.Forward:
 		n.proposer.ReceiveForward(from.ID, message)
+	case *peermsg.Bundle:
+		n.bundles.ReceiveBundle(from.ID, message)
+	case *peermsg.BundleStored:
+		n.bundles.ReceiveAcknowledgement(from.ID, message.Digest)
+	case *peermsg.CompactProposal:
+		return n.consensus.ReceiveCompact(from.ID, message)
 	case *peermsg.Watch:
 		n.proposer.ReceiveWatch(from.ID, message)
 	case *peermsg.Consensus:
@@ -64,6 +71,11 @@ func (n *Node) dispatchMessage(from *peers.Peer, message peermsg.Message) error 
 		return n.syncer.Receive(from.ID, message)
 	}
 	return nil
+}
+
+// ExpandProposal returns the consensus message that compact stands for on this replica.
+func (n *Node) ExpandProposal(compact *peermsg.CompactProposal) pbft.Message {
+	return n.bundles.ExpandProposal(compact)
 }
 
 // SetChannel reports a change of the connection to a peer.

@@ -17,6 +17,7 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/replica/commit"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/ingress"
@@ -80,6 +81,7 @@ type Node struct {
 
 	peers       peers.Table
 	intake      ingress.Intake
+	bundles     bundle.Exchange
 	proposer    ordering.Proposer
 	consensus   ordering.Consensus
 	executor    ordering.Executor

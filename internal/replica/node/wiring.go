@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/replica/commit"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/ingress"
@@ -58,11 +59,12 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 		Env: shared, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		CheckQuorum: n.checkQuorum, CheckServing: n.checkServing,
 	})
+	n.bundles.Init(bundle.Config{Env: shared, Peers: &n.peers, GetRoundTrip: n.consensus.GetQuorumRoundTrip, OnProposable: n.proposer.ReceiveBundle})
 	n.proposer.Init(ordering.ProposerConfig{
-		Env: shared, Peers: &n.peers, Intake: &n.intake, Consensus: &n.consensus, Executor: &n.executor, Committer: &n.committer,
+		Env: shared, Peers: &n.peers, Intake: &n.intake, Bundles: &n.bundles, Consensus: &n.consensus, Executor: &n.executor, Committer: &n.committer,
 	})
 	n.consensus.Init(ordering.ConsensusConfig{
-		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer,
+		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Bundles: &n.bundles, Executor: &n.executor, Committer: &n.committer,
 		IsRecovering: n.adminRecovery.isRecovering, MayVote: n.mayVote,
 		KeyDirectory: n.config.KeyDirectory, ListSurvivors: n.adminRecovery.listSurvivors,
 		OnCoreStarted: n.committer.CosignPending, OnAccepted: n.intake.ObserveProposal, OnEquivocation: n.evidence.SaveEquivocation,

@@ -11,6 +11,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
@@ -40,6 +41,7 @@ type ConsensusConfig struct {
 		ReportLeaderFault(member schema.MemberID, reason string)
 		RequestProposal()
 	}
+	Bundles   *bundle.Exchange
 	Executor  *Executor
 	Committer interface {
 		FindPendingSlot(slot uint64) (start int64, head *schema.Head)
@@ -268,7 +270,7 @@ func (c *Consensus) handleReady() {
 	}
 	ready := c.core.TakeReady()
 	for _, message := range ready.Messages {
-		c.Peers.Send(message.To, &peermsg.Consensus{Payload: message.Data})
+		c.Peers.Send(message.To, c.wrapOutbound(message))
 	}
 	if len(ready.Records) > 0 {
 		c.unwritten, c.unwrittenSerial = append(c.unwritten, ready.Records...), ready.Serial
@@ -385,6 +387,14 @@ func (c *Consensus) GetRoundTrip(member schema.MemberID) (roundTrip time.Duratio
 		roundTrip, _ = c.core.RoundTripTime(member)
 	}
 	return roundTrip
+}
+
+// GetQuorumRoundTrip returns the measured time within which a quorum answers, or zero.
+func (c *Consensus) GetQuorumRoundTrip() time.Duration {
+	if c.core == nil {
+		return 0
+	}
+	return c.core.QuorumRoundTripTime()
 }
 
 // ScrubViewMark restores the stored view mark from memory, unless a write may be replacing it.

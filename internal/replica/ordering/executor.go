@@ -140,12 +140,19 @@ func (e *Executor) findVerified(digest schema.Hash) *Request {
 	return e.cache.findRequest(digest)
 }
 
-// prepareBatch returns the batch for a proposal. If it is new, it starts to verify it in the queue of sender.
-func (e *Executor) prepareBatch(proposal pbft.Batch, sender schema.MemberID) *Batch {
+func (e *Executor) findPrepared(slot uint64, digest schema.Hash) *Batch {
 	for _, batch := range e.prepared {
-		if batch.Slot == proposal.Slot && batch.digest == proposal.Digest {
+		if batch.Slot == slot && batch.digest == digest {
 			return batch
 		}
+	}
+	return nil
+}
+
+// prepareBatch returns the batch for a proposal. If it is new, it starts to verify it in the queue of sender.
+func (e *Executor) prepareBatch(proposal pbft.Batch, sender schema.MemberID) *Batch {
+	if batch := e.findPrepared(proposal.Slot, proposal.Digest); batch != nil {
+		return batch
 	}
 	e.commitTimer.start(proposal.Slot, e.Scheduler.Now())
 	parsed, err := state.ParseBatch(proposal.Payload)

@@ -9,6 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/consensus/leadermonitor"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
@@ -40,6 +41,7 @@ type ProposerConfig struct {
 		FindOldestUndecided() time.Duration
 		ForwardAgain()
 	}
+	Bundles   *bundle.Exchange
 	Consensus *Consensus
 	Executor  *Executor
 	Committer interface {
@@ -146,6 +148,8 @@ func (p *Proposer) GetLeaderName() string {
 func (p *Proposer) ForwardRequests(requests []*Request, isUrgent bool) {
 	switch {
 	case p.term.leader == 0 || len(requests) == 0:
+	case !isUrgent && len(requests) >= bundle.MinRequests:
+		p.Bundles.BroadcastRequests(p.term.leader, ListEncodings(requests))
 	case p.term.leader == p.Peers.GetSelf():
 		for _, r := range requests {
 			p.addToPool(p.Peers.GetSelf(), r, isUrgent)
@@ -159,7 +163,12 @@ func (p *Proposer) ForwardRequests(requests []*Request, isUrgent bool) {
 
 // ReceiveForward pools requests even if this replica does not lead yet: the sender may be ahead.
 func (p *Proposer) ReceiveForward(from schema.MemberID, forward *peermsg.Forward) {
-	p.receiveRequests(from, forward.Requests, func(r *Request) bool { return p.addToPool(from, r, forward.Urgent) })
+	p.receiveRequests(from, schema.Hash{}, forward.Requests, func(r *Request) bool { return p.addToPool(from, r, forward.Urgent) })
+}
+
+// ReceiveBundle is ReceiveForward for the requests of the bundle with digest.
+func (p *Proposer) ReceiveBundle(from schema.MemberID, digest schema.Hash, requests [][]byte) {
+	p.receiveRequests(from, digest, requests, func(r *Request) bool { return p.addToPool(from, r, false) })
 }
 
 // addToPool reports whether the pool has taken a verified request.

@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -10,6 +11,8 @@ type Request struct {
 	Encoded  []byte
 	Digest   schema.Hash
 	Verified state.VerifiedRequest
+	// location is set on the leader, if a bundle holds the request.
+	location bundle.Location
 }
 
 // IsControl reports whether the verified request has control priority.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -13,21 +14,25 @@ import (
 var errInvalidRequest = errors.New("a forwarded or proposed request is malformed or has an invalid signature")
 
 // receiveRequests verifies what a peer forwards or has watched, and passes it to accept. The peer is
-// charged for each request that cost a check and that accept then had no use for.
-func (p *Proposer) receiveRequests(from schema.MemberID, encodings [][]byte, accept func(*Request) bool) {
+// charged for each request that cost a check and that accept then had no use for. BundleDigest
+// is zero unless encodings are a bundle.
+func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Hash, encodings [][]byte, accept func(*Request) bool) {
 	if !p.Executor.verifier.hasCapacity(from) {
 		return
 	}
 	var unverified []*Request
-	for _, encoded := range encodings {
+	for index, encoded := range encodings {
 		if !p.waste.Admit(p.Scheduler.Now(), from, len(encoded)) {
 			continue
 		}
-		digest := sha256.Sum256(encoded)
+		digest, location := sha256.Sum256(encoded), bundle.Location{Bundle: bundleDigest, Index: uint16(index)}
 		if known := p.Executor.findVerified(digest); known != nil {
+			if bundleDigest != (schema.Hash{}) {
+				known.location = location
+			}
 			accept(known)
 		} else {
-			unverified = append(unverified, &Request{Encoded: slices.Clone(encoded), Digest: digest})
+			unverified = append(unverified, &Request{Encoded: slices.Clone(encoded), Digest: digest, location: location})
 		}
 	}
 	if len(unverified) == 0 {

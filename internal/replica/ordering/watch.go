@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/consensus/leadermonitor"
+	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
@@ -39,7 +40,7 @@ func (p *Proposer) IsResendDue(sentAt time.Duration) bool {
 // ReceiveWatch verifies, forwards and times another member's requests.
 func (p *Proposer) ReceiveWatch(from schema.MemberID, message *peermsg.Watch) {
 	if p.Consensus.core != nil {
-		p.receiveRequests(from, message.Requests, func(r *Request) bool { return p.watchRequest(from, r) })
+		p.receiveRequests(from, schema.Hash{}, message.Requests, func(r *Request) bool { return p.watchRequest(from, r) })
 	}
 }
 
@@ -129,6 +130,7 @@ func (p *Proposer) monitorLeader() {
 	conditions := leadermonitor.Conditions{
 		Now:             now,
 		WaitingSince:    p.findOldestArrival(),
+		RoundTrip:       p.Consensus.GetQuorumRoundTrip(),
 		WriteDuration:   p.Consensus.getWriteDuration(),
 		CommittedSlot:   p.Committer.GetView().Seal().Slot,
 		QueueLength:     p.Intake.CountForwardable(),
@@ -136,9 +138,7 @@ func (p *Proposer) monitorLeader() {
 		MaxFaulty:       p.GetChain().Latest().MaxFaulty(),
 		IsCatchingUp:    p.Executor.GetSize() < p.Committer.GetTargetSize() && !p.Executor.IsNextSlotDecided(),
 	}
-	if core != nil {
-		conditions.RoundTrip = core.QuorumRoundTripTime()
-	}
+	conditions.MaySendBundles = conditions.QueueLength >= bundle.MinRequests
 	if core == nil || core.IsIsolated() {
 		p.monitor.RestartTimers(now)
 	}

@@ -24,7 +24,7 @@ type Message wire.Message
 // Messages is the codec of all messages between replicas.
 var Messages = wire.NewUnion(map[uint8]Message{
 	1: &Hello{}, 2: &HelloReply{}, 3: &Announce{}, 4: &HeadUpdate{}, 5: &Cosign{},
-	6: &Forward{}, 7: &Watch{},
+	6: &Forward{}, 7: &Watch{}, 50: &Bundle{}, 51: &BundleStored{}, 52: &CompactProposal{},
 	8: &Consensus{}, 9: &Signing{}, 10: &Freshness{},
 	11: &FetchEntries{}, 12: &Entries{}, 13: &FetchSnapshot{}, 14: &SnapshotPart{}, 15: &FetchTiles{}, 16: &Tiles{},
 	17: &Published{}, 18: &Fragment{}, 19: &FetchStoredSnapshot{}, 20: &FetchEvidence{}, 21: &Evidence{},

@@ -13,6 +13,8 @@ func getRequests(p *packet) *[][]byte {
 	switch message := p.message.(type) {
 	case *peermsg.Forward:
 		return &message.Requests
+	case *peermsg.Bundle:
+		return &message.Requests
 	case *peermsg.Watch:
 		return &message.Requests
 	}

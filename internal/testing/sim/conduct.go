@@ -43,6 +43,8 @@ func (k *checker) checkMessage(sender *process, payload []byte) {
 		case *pbft.ViewChange:
 			k.checkVote(sender, &inner.Vote)
 		}
+	case *peermsg.CompactProposal:
+		k.checkVote(sender, &message.Vote)
 	case *peermsg.Cosign:
 		k.checkVoter(sender, "cosignature")
 		if size := sender.node.Log().Size(); message.Size > size {

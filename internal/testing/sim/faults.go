@@ -113,8 +113,12 @@ func (r *randomRun) restrictStateSync(tileDelay time.Duration) {
 }
 
 // decodePayload returns a payload's message and the consensus message inside. Either may be nil.
+// A compact proposal holds a pbft.Proposal without its payload.
 func decodePayload(payload []byte) (peermsg.Message, pbft.Message) {
 	message, _ := peermsg.Messages.Unmarshal(payload)
+	if compact, isCompact := message.(*peermsg.CompactProposal); isCompact {
+		return message, &pbft.Proposal{Vote: compact.Vote}
+	}
 	if consensus, isConsensus := message.(*peermsg.Consensus); isConsensus {
 		if envelope, err := pbft.DecodeMessage(consensus.Payload); err == nil {
 			return message, envelope.Message

@@ -46,6 +46,7 @@ func FuzzReplicaInput(f *testing.F) {
 		&peermsg.FetchEntries{Goal: 9}, &peermsg.Entries{}, &peermsg.FetchSnapshot{}, &peermsg.SnapshotPart{Head: workload.head},
 		&peermsg.FetchTiles{Tiles: []peermsg.Tile{{}}}, &peermsg.Tiles{Tiles: []peermsg.Tile{{}}}, &peermsg.HeadUpdate{Head: workload.head},
 		&peermsg.FetchStoredSnapshot{}, &peermsg.FetchEvidence{File: "r1.fork"}, &peermsg.Evidence{},
+		&peermsg.Bundle{Requests: [][]byte{{1}}}, &peermsg.BundleStored{}, &peermsg.CompactProposal{Segments: []peermsg.Segment{{Count: 1}}},
 	} {
 		f.Add(peermsg.Messages.Marshal(message))
 	}

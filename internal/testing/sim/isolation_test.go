@@ -170,7 +170,7 @@ func TestOverdueServiceRequestsDoNotDelayTheTransportRenewal(t *testing.T) {
 	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
 		message, _ := decodePayload(payload)
 		watch, isWatch := message.(*peermsg.Watch)
-		switch isForward := isType[*peermsg.Forward](message); {
+		switch isForward := isType[*peermsg.Forward](message) || isType[*peermsg.Bundle](message); {
 		case to != leader || !isForward && (!isWatch || from != member):
 			return [][]byte{payload}
 		case isWatch && slices.ContainsFunc(watch.Requests, isTransportRenewal):

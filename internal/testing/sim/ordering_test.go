@@ -160,7 +160,7 @@ func TestLeaderThatStopsReadingIsReplacedOnceUnderABacklog(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	leader := findLeader(t, cluster)
 	dropMessages(cluster, func(to *Replica, outer peermsg.Message, _ pbft.Message) bool {
-		return to == leader && (isType[*peermsg.Forward](outer) || isType[*peermsg.Watch](outer))
+		return to == leader && (isType[*peermsg.Forward](outer) || isType[*peermsg.Bundle](outer) || isType[*peermsg.Watch](outer))
 	})
 	for _, entry := range cluster.Replicas[2:4] {
 		workload.FloodRegistrations(entry, 1200) // more than a window

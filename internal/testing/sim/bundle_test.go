@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+)
+
+const burstRequestsPerEntry = 150
+
+// burstTraffic is what the replicas sent during runBurst.
+type burstTraffic struct{ proposalBytes, bundleBytes, fetchCount int }
+
+// runBurst has three entry replicas in three sites order a backlog each, while r1 leads and isDropped
+// selects the messages to lose. It requires that all requests commit in view 0.
+func runBurst(t *testing.T, cluster *Cluster, workload *Workload, isDropped func(from, to *Replica, message peermsg.Message) bool) (traffic burstTraffic) {
+	t.Helper()
+	require(t, workload.Drain(5*time.Second))
+	for i, replica := range cluster.Replicas {
+		replica.Site = max(0, (i-1)/2)
+	}
+	require(t, cluster.RunFor(3*time.Second)) // the round trips are measured
+	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
+		switch outer, inner := decodePayload(payload); {
+		case isDropped(from, to, outer):
+			return nil
+		case isType[*pbft.Proposal](inner) && from == cluster.Replicas[0]:
+			traffic.proposalBytes += len(payload)
+		case isType[*peermsg.Bundle](outer):
+			traffic.bundleBytes += len(payload)
+		case isType[*pbft.PayloadRequest](inner):
+			traffic.fetchCount++
+		}
+		return [][]byte{payload}
+	}
+	expectedSize := len(cluster.Entries()) + 3*burstRequestsPerEntry
+	for _, index := range []int{0, 3, 6} {
+		workload.FloodRegistrations(cluster.Replicas[index], burstRequestsPerEntry)
+	}
+	require(t, cluster.RunUntil(10*time.Second, "the backlog has committed", func() bool {
+		return len(cluster.Entries()) > expectedSize && !slices.ContainsFunc(cluster.Replicas, func(r *Replica) bool { return r.Node.Status().QueuedRequests > 0 })
+	}))
+	if view := cluster.Replicas[1].Node.Status().View; view != 0 {
+		t.Errorf("the view is %d, expected 0", view)
+	}
+	return traffic
+}
+
+func TestLeaderSendsNoBundledRequestAgain(t *testing.T) {
+	for _, siteDelay := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond} {
+		t.Run(siteDelay.String(), func(t *testing.T) {
+			cluster, workload := bootCluster(t)
+			cluster.Network.SiteDelay = siteDelay
+			traffic := runBurst(t, cluster, workload, func(_, _ *Replica, _ peermsg.Message) bool { return false })
+			if traffic.proposalBytes > traffic.bundleBytes/4 || traffic.fetchCount > 0 {
+				t.Errorf("traffic is %+v, expected proposals of at most a quarter of the bundles, and no fetch", traffic)
+			}
+		})
+	}
+}
+
+func TestPartlyDeliveredBundlesCauseNoFetchAndNoViewChange(t *testing.T) {
+	for name, isDropped := range map[string]func(from, to *Replica, message peermsg.Message) bool{
+		"only the leader gets them": func(_, to *Replica, message peermsg.Message) bool {
+			return isType[*peermsg.Bundle](message) && to.Name != "r1"
+		},
+		"only a quorum gets them": func(_, to *Replica, message peermsg.Message) bool {
+			return isType[*peermsg.Bundle](message) && (to.Name == "r2" || to.Name == "r5")
+		},
+		"the leader gets none of two members": func(_, to *Replica, message peermsg.Message) bool {
+			return isType[*peermsg.Bundle](message) && to.Name == "r1"
+		},
+		"two members acknowledge none": func(from, _ *Replica, message peermsg.Message) bool {
+			return isType[*peermsg.BundleStored](message) && (from.Name == "r2" || from.Name == "r3")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootCluster(t)
+			cluster.Network.SiteDelay = 10 * time.Millisecond
+			if traffic := runBurst(t, cluster, workload, isDropped); traffic.fetchCount > 0 || traffic.bundleBytes == 0 {
+				t.Errorf("traffic is %+v, expected bundles and no fetch", traffic)
+			}
+		})
+	}
+}
+
+// Three members acknowledge each bundle and lose it, as in a restart. The quorum needs one of them.
+func TestMemberThatHasLostABundleFetchesTheBatch(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	traffic := runBurst(t, cluster, workload, func(_, to *Replica, message peermsg.Message) bool {
+		bundle, isBundle := message.(*peermsg.Bundle)
+		if !isBundle || !slices.Contains([]string{"r2", "r3", "r5"}, to.Name) {
+			return false
+		}
+		acknowledgement := peermsg.Messages.Marshal(&peermsg.BundleStored{Digest: bundle.HashRequests()})
+		cluster.After(0, func() { cluster.Replicas[0].Node.Receive(to.process.directory.Self, acknowledgement) })
+		return true
+	})
+	if traffic.fetchCount == 0 {
+		t.Error("no batch was fetched")
+	}
+}
