@@ -30,7 +30,7 @@ type IdentityConfig struct {
 	// and is ignored if it is for another name or key.
 	Stored *Credential
 	// OnIssue is called with each new credential. The identity's next request waits for it, and so
-	// do the client's other identities once 256 calls are running.
+	// do the client's other identities once 256 or more calls are running.
 	OnIssue func(*Credential)
 	// DiscardCredential gives each credential only to OnIssue, which saves about 6 KB. It is for a
 	// program that stores the credentials of many instances itself. Credential then returns nil, and

@@ -24,9 +24,10 @@ const (
 	// A failed update is repeated after a backoff within these bounds.
 	minUpdateDelay = 500 * time.Millisecond
 	maxUpdateDelay = 30 * time.Second
-	// maxConcurrentUpdates bounds the identities of one Client that are making a request. A queued
-	// identity holds no key and no stack, and its timeout has not started.
-	maxConcurrentUpdates = 256
+	// One in identitiesPerUpdate of a Client's identities may be making a request, and at least
+	// minConcurrentUpdates. A queued identity holds no key and no stack, and its timeout has not started.
+	minConcurrentUpdates = 256
+	identitiesPerUpdate  = 16
 )
 
 // An identitySet runs the updates of a client's identities. Each has a timer for its next update,
@@ -43,7 +44,7 @@ type identitySet struct {
 func (s *identitySet) add(i *Identity) {
 	s.startOnce.Do(func() {
 		s.mutex.Lock()
-		s.queue, s.members = workqueue.New(maxConcurrentUpdates), map[*Identity]struct{}{}
+		s.queue, s.members = workqueue.New(minConcurrentUpdates), map[*Identity]struct{}{}
 		s.mutex.Unlock()
 		s.client.runInBackground(s.scanUntilClosed)
 	})
@@ -51,6 +52,7 @@ func (s *identitySet) add(i *Identity) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.members[i] = struct{}{}
+	s.queue.RaiseLimit(min(len(s.members)/identitiesPerUpdate, maxRequestsInFlight))
 	i.task.Schedule()
 }
 
@@ -95,6 +97,7 @@ func (i *Identity) update() {
 	if i.client.lifetime.Err() != nil {
 		return
 	}
+	start := time.Now()
 	isIdle, err := i.sendUrgentRequest(computeBackoff(updateTimeout, DefaultValidity, i.failureCount+1))
 	if errors.Is(err, context.Canceled) || errors.Is(err, ErrClosed) {
 		i.task.Schedule()
@@ -109,7 +112,7 @@ func (i *Identity) update() {
 			i.task.Schedule()
 		default:
 			i.err, i.failureCount = err, i.failureCount+1
-			i.task.ScheduleAfter(computeBackoff(minUpdateDelay, i.getMaxUpdateDelay(), i.failureCount))
+			i.task.ScheduleAfter(i.computeRetryDelay(time.Since(start)))
 		}
 	})
 	if err != nil {
@@ -117,13 +120,15 @@ func (i *Identity) update() {
 	}
 }
 
-// getMaxUpdateDelay leaves a certificate with a short lifetime several attempts before it expires.
-// The caller holds the mutex.
-func (i *Identity) getMaxUpdateDelay() time.Duration {
-	if i.lifetime == 0 {
-		return maxUpdateDelay
+// computeRetryDelay counts the backoff from the start of the failed update, so a request is pending
+// whenever an outage ends. A certificate with a short lifetime gets several attempts before it
+// expires. The caller holds the mutex.
+func (i *Identity) computeRetryDelay(updateDuration time.Duration) time.Duration {
+	maxDelay := maxUpdateDelay
+	if i.lifetime > 0 {
+		maxDelay = min(maxDelay, i.lifetime/10)
 	}
-	return min(maxUpdateDelay, i.lifetime/10)
+	return max(0, computeBackoff(minUpdateDelay, maxDelay, i.failureCount)-updateDuration)
 }
 
 // sendUrgentRequest makes the one request that is most urgent, or reports that none is needed.

@@ -32,3 +32,11 @@ func TestCohortSpreadsOutWithEachRenewal(t *testing.T) {
 		t.Errorf("the most renewals in ten minutes are %v by generation, expected at most 2000 falling to 1000", peaks)
 	}
 }
+
+func TestUpdateThatTimedOutIsRepeatedAtOnce(t *testing.T) {
+	identity := &Identity{failureCount: 20}
+	afterTimeout, afterRejection := identity.computeRetryDelay(2*maxUpdateDelay), identity.computeRetryDelay(time.Millisecond)
+	if afterTimeout != 0 || afterRejection < maxUpdateDelay/3 {
+		t.Errorf("the delay is %v after a timeout and %v after a rejection, expected 0 and a backoff", afterTimeout, afterRejection)
+	}
+}

@@ -13,14 +13,12 @@ import (
 
 // A Queue is safe for concurrent use, and so are its tasks.
 type Queue struct {
-	maxWorkerCount int
-
 	// mutex also guards the fields of every task.
-	mutex       sync.Mutex
-	runEnded    sync.Cond
-	pending     []*Task
-	workerCount int
-	isClosed    bool
+	mutex                       sync.Mutex
+	runEnded                    sync.Cond
+	pending                     []*Task
+	workerCount, maxWorkerCount int
+	isClosed                    bool
 }
 
 // New returns a Queue that runs at most maxWorkerCount tasks at once.
@@ -28,6 +26,13 @@ func New(maxWorkerCount int) *Queue {
 	q := &Queue{maxWorkerCount: maxWorkerCount}
 	q.runEnded.L = &q.mutex
 	return q
+}
+
+// RaiseLimit lets at least maxWorkerCount tasks run at once. Each later call of Schedule can add a worker.
+func (q *Queue) RaiseLimit(maxWorkerCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.maxWorkerCount = max(q.maxWorkerCount, maxWorkerCount)
 }
 
 // Close waits for the running tasks. No task starts afterwards.
