@@ -21,7 +21,7 @@ const (
 	// A failed delivery is repeated after a backoff within these bounds.
 	minDeliveryDelay = 500 * time.Millisecond
 	maxDeliveryDelay = 30 * time.Second
-	// revocationListTimeout bounds how long the first delivery waits for a CRL, so that a workload
+	// revocationListTimeout bounds how long the first delivery waits for a valid CRL, so that a workload
 	// that needs one normally finds it together with its first certificate.
 	revocationListTimeout = 2 * time.Second
 	// expiredCertificateDelay bounds how long a stored certificate that has expired waits for its
@@ -39,15 +39,15 @@ type delivery struct {
 	task     *workqueue.Task
 
 	// Only task uses the remaining fields.
-	writtenCertificate                  certificateSummary
-	writtenList                         *client.RevocationList
-	isReloadPending                     bool
-	firstCertificateTime, nextWriteTime time.Time
-	retryDelay                          time.Duration
+	writtenCertificate                     certificateSummary
+	writtenList                            *client.RevocationList
+	isReloadPending                        bool
+	startTime, listDeadline, nextWriteTime time.Time
+	retryDelay                             time.Duration
 }
 
 func newDelivery(ctx context.Context, i *instance) *delivery {
-	d := &delivery{instance: i, store: i.agent.directories.newFileStore(i.service.Files), retryDelay: minDeliveryDelay}
+	d := &delivery{instance: i, store: i.agent.directories.newFileStore(i.service.Files), startTime: time.Now(), retryDelay: minDeliveryDelay}
 	queue := i.agent.deliveries
 	if len(i.service.Files.ReloadCommand) > 0 {
 		queue = i.agent.commandDeliveries
@@ -61,22 +61,34 @@ func (d *delivery) deliverWhenDue(ctx context.Context) {
 	if current.certificate == (certificateSummary{}) || (d.isWritten(current) && !d.isReloadPending) {
 		return
 	}
-	if d.firstCertificateTime.IsZero() {
-		d.firstCertificateTime = time.Now()
-	}
-	switch elapsed := time.Since(d.firstCertificateTime); {
-	case (current.revocationList == nil || current.revocationList.Receipt == nil) && elapsed < revocationListTimeout:
-		d.task.ScheduleAfter(revocationListTimeout - elapsed)
-	case d.instance.renewalCount.Load() == 0 && time.Now().After(current.certificate.notAfter) && elapsed < expiredCertificateDelay:
-		d.task.ScheduleAfter(expiredCertificateDelay - elapsed)
-	case !d.isWritten(current) && time.Now().Before(d.nextWriteTime):
-		d.task.ScheduleAfter(time.Until(d.nextWriteTime))
+	switch delay := d.computeDelay(current, time.Now()); {
+	case delay > 0:
+		d.task.ScheduleAfter(delay)
 	case d.deliverSnapshot(ctx, current):
 		lifetime := current.certificate.notAfter.Sub(current.certificate.notBefore)
 		d.retryDelay, d.nextWriteTime = minDeliveryDelay, time.Now().Add(min(minGenerationLifetime, lifetime/10))
 	default:
 		d.task.ScheduleAfter(d.retryDelay/2 + rand.N(d.retryDelay/2))
 		d.retryDelay = min(2*d.retryDelay, maxDeliveryDelay)
+	}
+}
+
+// computeDelay returns how long current should wait for a newer snapshot or for the readers of the last.
+func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
+	successorDelay := d.startTime.Add(expiredCertificateDelay).Sub(now)
+	if successorDelay > 0 && d.instance.renewalCount.Load() == 0 && now.After(current.certificate.notAfter) {
+		return successorDelay
+	}
+	if d.listDeadline.IsZero() {
+		d.listDeadline = now.Add(revocationListTimeout)
+	}
+	switch list := current.revocationList; {
+	case (list == nil || list.Receipt == nil || now.After(list.NextUpdate)) && now.Before(d.listDeadline):
+		return d.listDeadline.Sub(now)
+	case !d.isWritten(current) && now.Before(d.nextWriteTime):
+		return d.nextWriteTime.Sub(now)
+	default:
+		return 0
 	}
 }
 

@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"context"
+	"crypto/x509"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent/credentials"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A messageHandler is a slog.Handler that takes only each record's message.
+type messageHandler func(message string)
+
+func (h messageHandler) Enabled(context.Context, slog.Level) bool { return true }
+func (h messageHandler) WithAttrs([]slog.Attr) slog.Handler       { return h }
+func (h messageHandler) WithGroup(string) slog.Handler            { return h }
+
+func (h messageHandler) Handle(_ context.Context, record slog.Record) error {
+	h(record.Message)
+	return nil
+}
+
+// The warning about a damaged certificate blocks a start, as a read from a slow disk would.
+func TestBlockedStartsDelayNoLaterInstance(t *testing.T) {
+	t.Parallel()
+	const blockedCount, instanceCount = 20, 2 * maxConcurrentStarts
+	c, host := newTestClient(t, mockcluster.Start(t, time.Hour), client.GenerateSigningKey()), new(config.Host)
+	_, err := c.GetHead(t.Context())
+	requireNoError(t, err)
+	for index := range instanceCount {
+		files := &config.Files{Directory: t.TempDir()}
+		host.Services = append(host.Services, config.Service{Name: "web", Instance: "w" + strconv.Itoa(index), KeyType: "p256", Files: files})
+		if index < blockedCount {
+			requireNoError(t, os.WriteFile(filepath.Join(files.Directory, credentials.CertificateFile), []byte("damaged"), 0o644))
+		}
+	}
+	blocked, unblockStarts := context.WithCancel(t.Context())
+	defer unblockStarts()
+	var waitingCount atomic.Int64
+	getStatus := runWithStatusListener(t, newAgent(host, c, slog.New(messageHandler(func(message string) {
+		if message == "ignoring the stored credential" {
+			waitingCount.Add(1)
+			<-blocked.Done()
+		}
+	}))))
+	waitUntil(t, "all starts with a damaged certificate are blocked", func() bool { return waitingCount.Load() == blockedCount })
+	for _, service := range host.Services[blockedCount:] {
+		waitForFiles(t, c, service.Files.Directory, 0)
+	}
+	unblockStarts()
+	waitUntil(t, "the agent is ready", func() bool { return getStatus().Ready })
+	for index, status := range getStatus().Instances {
+		if expected := host.Services[index].InstanceName(); status.InstanceName != expected {
+			t.Errorf("instance %d is %s, expected %s", index, status.InstanceName, expected)
+		}
+	}
+}
+
+// Written with the old CRL, the files would keep it for minGenerationLifetime, and be synced twice.
+func TestFirstCertificateAfterAnOutageWaitsForTheNewRevocationList(t *testing.T) {
+	start := time.Now()
+	issuedAt := start.Add(10 * time.Second)
+	makeList := func(nextUpdate time.Time, receipt *schema.Receipt) *client.RevocationList {
+		return &client.RevocationList{RevocationList: &x509.RevocationList{NextUpdate: nextUpdate}, Receipt: receipt}
+	}
+	for name, test := range map[string]struct {
+		list          *client.RevocationList
+		expectedDelay time.Duration
+	}{
+		"stored":  {makeList(start.Add(time.Hour), nil), revocationListTimeout},
+		"expired": {makeList(start, new(schema.Receipt)), revocationListTimeout},
+		"new":     {makeList(start.Add(time.Hour), new(schema.Receipt)), 0},
+	} {
+		d := &delivery{instance: new(instance), startTime: start}
+		if delay := d.computeDelay(snapshot{certificate: certificateSummary{index: 1, notAfter: start.Add(-time.Hour)}}, start); delay != expiredCertificateDelay {
+			t.Errorf("the expired certificate has a delay of %v, expected %v", delay, expiredCertificateDelay)
+		}
+		d.instance.renewalCount.Add(1)
+		renewed := snapshot{certificate: certificateSummary{index: 2, notAfter: start.Add(time.Hour)}, revocationList: test.list}
+		first, second := d.computeDelay(renewed, issuedAt), d.computeDelay(renewed, issuedAt.Add(revocationListTimeout))
+		if first != test.expectedDelay || second != 0 {
+			t.Errorf("%s CRL: the delays are %v and %v, expected %v and 0", name, first, second, test.expectedDelay)
+		}
+	}
+}
