@@ -14,6 +14,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -149,7 +150,10 @@ func (b *benchmark) writeDNSFiles(cluster *devcluster.Cluster, directory string)
 	for range queryFileLength {
 		queries = fmt.Appendf(queries, "%s A\n", schema.ServiceDNSName(devcluster.Domain, getServiceName(int(zipf.Uint64()))))
 	}
-	agentPath, _, err := writeAgentConfig(cluster, nil, true)
+	agentPath, _, err := writeAgentConfig(cluster, func(host *config.Host) error {
+		host.Services, host.Agent.MirrorNames = nil, true
+		return nil
+	})
 	writeFile := func(name string, contents []byte) string {
 		path := filepath.Join(directory, name)
 		err = errors.Join(err, os.WriteFile(path, contents, 0o600))

@@ -21,11 +21,13 @@ import (
 )
 
 const (
-	// maxHostSize is the most instances that a real host has. Above it the command line is not
-	// timed, and the agent writes no files and is not timed with RSA, whose keys would take hours.
+	// maxHostSize is the most instances that a real host has. Above it only the client and the agent
+	// are timed, and the agent writes no files and is not timed with RSA, whose keys would take hours.
 	maxHostSize = 1000
 	// maxKeyCount bounds the leaf keys that the client's instances share.
 	maxKeyCount = 16
+	// concurrentProgramCount commands or ACME clients run at once.
+	concurrentProgramCount = 8
 )
 
 // A workload is a number of new instances of one host, four to a service.
@@ -33,6 +35,7 @@ type workload struct {
 	cluster       *devcluster.Cluster
 	id, keyType   string
 	instanceCount int
+	acmeAddress   string
 }
 
 func (w workload) getName(index int) schema.InstanceName {
@@ -70,20 +73,20 @@ func (b *benchmark) timeInstanceCount(ctx context.Context, directory string, ins
 	defer cluster.Close()
 	for name := range strings.SplitSeq(b.interfaces, ",") {
 		for keyType := range strings.SplitSeq(b.keyTypes, ",") {
-			w := workload{cluster: cluster, id: "w" + strings.ToLower(rand.Text()[:6]), keyType: keyType, instanceCount: instanceCount}
+			w := workload{cluster: cluster, id: "w" + strings.ToLower(rand.Text()[:6]), keyType: keyType, instanceCount: instanceCount, acmeAddress: b.getPeerAddress(0)}
 			row := fmt.Sprintf("%s, %d", name, instanceCount)
 			var seconds, peakKilobytes float64
-			switch {
-			case instanceCount > maxHostSize && (name == "cli" || name == "agent" && strings.HasPrefix(keyType, "rsa")):
+			switch served, isServed := agentInterfaces[name]; {
+			case instanceCount > maxHostSize && name != "client" && (name != "agent" || strings.HasPrefix(keyType, "rsa")):
 				continue
 			case name == "cli":
 				seconds, err = w.timeCommandLine(ctx)
 			case name == "client":
 				seconds, err = w.timeClient(ctx)
-			case name == "agent":
-				seconds, peakKilobytes, err = w.timeAgent(ctx)
+			case isServed:
+				seconds, peakKilobytes, err = w.timeAgent(ctx, served)
 			default:
-				err = errors.New("expected the interface cli, client or agent")
+				err = errors.New("expected the interface cli, client, agent, workload-api or acme")
 			}
 			if err != nil {
 				return fmt.Errorf("%s, %s: %w", row, keyType, err)
@@ -97,10 +100,10 @@ func (b *benchmark) timeInstanceCount(ctx context.Context, directory string, ins
 	return nil
 }
 
-// timeCommandLine runs `septet cert issue` for each instance, eight at a time. That includes key
-// generation and synced files.
+// timeCommandLine runs `septet cert issue` for each instance. That includes key generation
+// and synced files.
 func (w workload) timeCommandLine(ctx context.Context) (float64, error) {
-	return drainBacklog(ctx, w.instanceCount, 8, func(ctx context.Context, _, index int) error {
+	return drainBacklog(ctx, w.instanceCount, concurrentProgramCount, func(ctx context.Context, _, index int) error {
 		name := w.getName(index)
 		_, err := w.cluster.Run(ctx, "cert", "issue", name.Service, "--instance", name.Instance, "--key-type", w.keyType,
 			"--out", w.getOutputDirectory(index), "--timeout", "1m")
@@ -132,17 +135,18 @@ func (w workload) timeClient(ctx context.Context) (float64, error) {
 	return time.Since(start).Seconds(), err
 }
 
-// timeAgent times a new agent until it is ready. That includes key generation and synced files.
-func (w workload) timeAgent(ctx context.Context) (seconds, peakKilobytes float64, err error) {
+// timeAgent times a new agent until every workload has its certificate. That includes key generation
+// and synced files.
+func (w workload) timeAgent(ctx context.Context, served agentInterface) (seconds, peakKilobytes float64, err error) {
 	services := make([]config.Service, w.instanceCount)
 	for index := range services {
 		name := w.getName(index)
 		services[index] = config.Service{Name: name.Service, Instance: name.Instance, Address: getInstanceIP(index) + ":443", KeyType: w.keyType}
-		if w.instanceCount <= maxHostSize {
-			services[index].Files = &config.Files{Directory: w.getOutputDirectory(index)}
-		}
 	}
-	path, host, err := writeAgentConfig(w.cluster, services, false)
+	path, host, err := writeAgentConfig(w.cluster, func(host *config.Host) error {
+		host.Services = services
+		return served.configureHost(w, host)
+	})
 	if err != nil {
 		return 0, 0, err
 	}
@@ -157,6 +161,11 @@ func (w workload) timeAgent(ctx context.Context) (seconds, peakKilobytes float64
 		return err
 	}); err != nil {
 		return 0, 0, err
+	}
+	if served.fetchCertificates != nil {
+		if err := served.fetchCertificates(w, ctx, host); err != nil {
+			return 0, 0, err
+		}
 	}
 	seconds = time.Since(start).Seconds()
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", agent.PID()))

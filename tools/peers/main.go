@@ -45,8 +45,8 @@ func main() {
 	flag.IntVar(&b.stepCACount, "step-ca-instances", 160_000, "storm: number of requests to step-ca")
 	flag.IntVar(&b.serviceCount, "services", 40_000, "dns: number of services, each with four addresses")
 	flag.DurationVar(&b.dnsDuration, "dns-duration", 3*time.Second, "dns: duration of a round")
-	flag.StringVar(&b.interfaces, "interfaces", "cli,client,agent", "interfaces: those to time")
-	flag.StringVar(&b.instanceCounts, "instance-counts", "1,100,160000", "interfaces: numbers of instances")
+	flag.StringVar(&b.interfaces, "interfaces", "cli,client,agent,workload-api,acme", "interfaces: those to time")
+	flag.StringVar(&b.instanceCounts, "instance-counts", "1,100,1000,160000", "interfaces: numbers of instances")
 	flag.StringVar(&b.keyTypes, "key-types", "p256,p384,ed25519,rsa2048,rsa4096", "interfaces: leaf key types")
 	flag.Parse()
 

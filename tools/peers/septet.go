@@ -86,13 +86,15 @@ func (b *benchmark) startCluster(ctx context.Context, directory string) (*devclu
 	return cluster, nil
 }
 
-// writeAgentConfig writes a configuration of the cluster's host with only these services.
-func writeAgentConfig(cluster *devcluster.Cluster, services []config.Service, mirrorNames bool) (string, *config.Host, error) {
+// writeAgentConfig writes a configuration of the cluster's host, as editHost has changed it.
+func writeAgentConfig(cluster *devcluster.Cluster, editHost func(*config.Host) error) (string, *config.Host, error) {
 	host, err := config.LoadHost(cluster.HostConfigPath())
 	if err != nil {
 		return "", nil, err
 	}
-	host.Services, host.Agent.MirrorNames = services, mirrorNames
+	if err := editHost(host); err != nil {
+		return "", nil, err
+	}
 	encoded, err := host.Encode()
 	if err != nil {
 		return "", nil, err
