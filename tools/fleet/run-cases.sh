@@ -4,6 +4,7 @@
 # It expects the programs in bin/, and the output of create-setup.sh in setup/.
 # Columns of CASE_FILE: name, setup seconds, load seconds, faulty replicas, fault, seconds before the fault, storm flags.
 # A fault is kill, pause, cpu-contention or a list of behaviours. With the prefix flap: it is on for 1 s in every 3 s.
+# The fault restart is a kill and a start 2 s later. With restart-one-empty, the last faulty replica also loses its data.
 # With RELAY_COUNT set, the last machines run relays, and RELAYS must list the addresses of those in this site.
 set -u
 # shellcheck source-path=SCRIPTDIR source=common.sh
@@ -16,6 +17,13 @@ ulimit -n 1000000 2>/dev/null
 inject_fault() {
 	case $1 in
 	kill) kill -KILL "$pid" ;;
+	restart*)
+		kill -KILL "$pid"; wait "$pid" 2>/dev/null
+		[[ $1 == restart-one-empty && $faulty == *$replica ]] && rm -rf "$data/replica/data"
+		sleep 2
+		"${command[@]}" --config "$data/replica/replica.toml" >>"$data/replica.log" 2>&1 &
+		pid=$!
+		;;
 	pause) kill -STOP "$pid" ;;
 	cpu-contention) for _ in {1..32}; do timeout $((end - EPOCHSECONDS - 3)) sha256sum /dev/zero & done ;;
 	flap:*) while ((EPOCHSECONDS < end - 5)); do inject_fault "${1#flap:}"; sleep 1; kill -CONT "$pid"; : >"$data/behaviour"; sleep 2; done ;;
@@ -26,7 +34,7 @@ inject_fault() {
 run_replica() {
 	local replica=r$((index + 1)) command=(septet replica run)
 	rm -rf "$data/replica"; cp -a "setup/$replica" "$data/replica"; : >"$data/behaviour"
-	if [[ $faulty == *$replica* && ! ${fault#flap:} =~ ^(kill|pause|cpu-contention)$ ]]; then
+	if [[ $faulty == *$replica* && ! ${fault#flap:} =~ ^(kill|pause|restart.*|cpu-contention)$ ]]; then
 		command=(septet-fleet liar --behaviour-file "$data/behaviour" --accomplice "$(tr , '\n' <<<"$faulty" | grep -v "$replica")")
 	fi
 	"${command[@]}" --config "$data/replica/replica.toml" >"$data/replica.log" 2>&1 &
