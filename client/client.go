@@ -72,8 +72,6 @@ type Client struct {
 	// resolverMutex serializes the start of resolver.
 	resolverMutex sync.Mutex
 	resolver      atomic.Pointer[names.Blocking]
-	// discoveryCount counts the dials of rediscoverMembers.
-	discoveryCount atomic.Uint64
 	// requestSlots is the semaphore of the requests in flight.
 	requestSlots chan struct{}
 

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
@@ -35,6 +34,7 @@ const (
 
 var (
 	errNotMember      = errors.New("replica's key is not that of a current member")
+	errDialBudget     = errors.New("budget for dials is spent")
 	errConnectionIdle = errors.New("connection was closed while idle")
 )
 
@@ -229,10 +229,7 @@ func (c *connection) dial() (*transport.ReplicaConn, error) {
 		return socket, nil
 	case c.isSpeculative && errors.Is(err, transport.ErrHandshakeRefused):
 		c.client.counters.declinedDials.Add(1)
-		if errors.Is(err, transport.ErrRateLimited) {
-			return nil, fmt.Errorf("%w: %w", calling.ErrDialDeclined, names.ErrBusy)
-		}
-		return nil, fmt.Errorf("%w: %w", calling.ErrDialDeclined, names.ErrSaturated)
+		return nil, calling.ErrDialDeclined
 	default:
 		return nil, fmt.Errorf("unreachable: %w", err)
 	}

@@ -4,19 +4,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/net/calling"
-	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
-	"github.com/lomafreight/septet/verify"
 )
-
-// syncTimeout bounds one sync. The resolver hedges a slow one much earlier.
-const syncTimeout = 10 * time.Second
 
 // Errors of a lookup. Test for them with errors.Is.
 var (
@@ -130,15 +122,18 @@ func (c *Client) startResolver(ctx context.Context) (*names.Blocking, error) {
 	if resolver := c.resolver.Load(); resolver != nil {
 		return resolver, nil
 	}
-	loop := sched.NewLoop()
-	resolver, err := names.NewResolver(names.ResolverConfig{
-		Scheduler: loop, Cluster: c.newResolverCluster(loop), Relays: c.newRelayClients(loop), Random: rand.Reader,
+	loop := c.replicas.loop
+	config := names.ResolverConfig{
+		Scheduler: loop, Cluster: c.replicas.newResolverCluster(), Relays: c.newRelayTier(), Random: rand.Reader,
 		Continuous: c.config.KeepNamesFresh, Mirror: c.config.MirrorNames,
-	})
+	}
+	var resolver *names.Resolver
+	err := ErrClosed
+	c.replicas.runOnLoop(func() { resolver, err = names.NewResolver(config) })
 	if err != nil {
 		return nil, err
 	}
-	if !c.runInBackground(func() { loop.Run(c.lifetime); resolver.Close() }) {
+	if !c.runInBackground(func() { <-c.replicas.loopLifetime.Done(); resolver.Close() }) {
 		return nil, ErrClosed
 	}
 	c.resolver.Store(names.NewBlocking(resolver, loop.Post))
@@ -158,88 +153,4 @@ func (c *Client) startMirror() {
 			return
 		}
 	}
-}
-
-// resolverCluster implements names.Cluster on the client's connections.
-type resolverCluster struct {
-	client *Client
-	loop   *sched.Loop
-	// syncing holds the members that owe a reply to a sync. Another would only queue behind it.
-	syncing map[schema.MemberID]bool
-}
-
-func (c *Client) newResolverCluster(loop *sched.Loop) *resolverCluster {
-	return &resolverCluster{c, loop, map[schema.MemberID]bool{}}
-}
-
-func (r *resolverCluster) Chain() *verify.Chain { return r.client.Chain() }
-
-func (r *resolverCluster) RankMembers() []schema.MemberID {
-	var ids []schema.MemberID
-	for _, replica := range r.client.replicas.rankReplicas() {
-		if member := replica.getMember(); member != nil && !slices.Contains(ids, member.ID) {
-			ids = append(ids, member.ID)
-		}
-	}
-	return ids
-}
-
-func (r *resolverCluster) ExtendChain(member schema.MemberID, done func(error)) {
-	r.callMember(member, false, done, func(ctx context.Context, connection *connection) error { return connection.syncChain(ctx) })
-}
-
-func (r *resolverCluster) Sync(member schema.MemberID, payload []byte, isSpeculative bool, callback func([]byte, error)) {
-	if r.syncing[member] {
-		r.loop.Post(func() { callback(nil, names.ErrSaturated) })
-		return
-	}
-	r.syncing[member] = true
-	var replyPayload []byte
-	done := func(err error) {
-		delete(r.syncing, member)
-		callback(replyPayload, err)
-	}
-	r.callMember(member, isSpeculative, done, func(ctx context.Context, connection *connection) (err error) {
-		replyPayload, err = connection.sync(ctx, payload)
-		return err
-	})
-}
-
-// sync returns the payload of the reply to a protocol.Sync.
-func (c *connection) sync(ctx context.Context, payload []byte) ([]byte, error) {
-	reply, err := roundTrip[*protocol.SyncReply](ctx, c, &protocol.Sync{Payload: payload})
-	if err != nil {
-		return nil, err
-	}
-	return reply.Payload, nil
-}
-
-// callMember runs work off the loop with a connection to a member, and then done on the loop.
-func (r *resolverCluster) callMember(id schema.MemberID, isOptional bool, done func(error), work func(context.Context, *connection) error) {
-	err := errNotMember
-	r.loop.Go(sched.Urgent, func() {
-		member := r.Chain().Latest().ByID(id)
-		if member == nil {
-			return
-		}
-		ctx, cancel := context.WithTimeout(r.client.lifetime, syncTimeout)
-		defer cancel()
-		replica := r.client.replicas.findMember(member)
-		var connection *connection
-		connection, err = replica.connectWithinBudget(isOptional, r.client.replicas.spendDial)
-		if err != nil {
-			return
-		}
-		startedAt := time.Now()
-		err = work(ctx, connection)
-		// A penalty for a replica that is only slow would move the client's other calls too.
-		isSlow := errors.Is(err, calling.ErrNoResponse) && connection.hasReceivedSince(startedAt)
-		if err == nil || isSlow || getRefusal(err) != nil {
-			return
-		}
-		r.client.replicas.reportFailure(replica, err)
-		if !errors.Is(err, calling.ErrDialDeclined) {
-			r.client.rediscoverMembers()
-		}
-	}, func() { done(err) })
 }

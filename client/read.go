@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
@@ -163,13 +162,4 @@ func (c *Client) ensureChain(ctx context.Context) error {
 		return nil
 	}
 	return c.fetchChain(ctx, nil)
-}
-
-// rediscoverMembers asks one of the configured addresses that no known member has for the epoch chain.
-// The resolver calls only members, so it needs this after all of their addresses have changed.
-func (c *Client) rediscoverMembers() {
-	unknown := slices.DeleteFunc(c.replicas.rankReplicas(), func(r *replica) bool { return r.getMember() != nil })
-	if len(unknown) > 0 {
-		unknown[c.discoveryCount.Add(1)%uint64(len(unknown))].connect() // authenticating an unknown key extends the chain
-	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/quorum"
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -45,14 +44,22 @@ type replica struct {
 	connection *connection
 }
 
-func startReplicaSet(c *Client) *replicaSet {
-	loopLifetime, markStopped := context.WithCancel(context.Background())
-	s := &replicaSet{client: c, loop: sched.NewLoop(), loopLifetime: loopLifetime}
-	s.caller = calling.New(calling.Config[*replica]{
-		Scheduler: s.loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+func newCaller(loop *sched.Loop, replicas []calling.Replica[*replica], maxFaulty int) *calling.Caller[*replica] {
+	return calling.New(calling.Config[*replica]{
+		Scheduler: loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		GetConnectionState: (*replica).getConnectionState,
 		Disconnect:         func(r *replica) { r.getLastConnection().closeIfIdle(0) },
-	}, nil, 0)
+	}, replicas, maxFaulty)
+}
+
+func newReplicaSet(c *Client, loop *sched.Loop) *replicaSet {
+	return &replicaSet{client: c, loop: loop, caller: newCaller(loop, nil, 0)}
+}
+
+func startReplicaSet(c *Client) *replicaSet {
+	s := newReplicaSet(c, sched.NewLoop())
+	loopLifetime, markStopped := context.WithCancel(context.Background())
+	s.loopLifetime = loopLifetime
 	c.runInBackground(func() {
 		defer markStopped()
 		s.loop.Run(c.lifetime)
@@ -133,10 +140,6 @@ func (s *replicaSet) spendDial(r *replica, isOptional bool) (isAllowed bool) {
 	return isAllowed
 }
 
-func (s *replicaSet) reportFailure(r *replica, err error) {
-	s.loop.Post(func() { s.caller.ReportFailure(r, err) })
-}
-
 // getMember returns the member that has this address or has authenticated at it, or nil.
 func (r *replica) getMember() *schema.Member {
 	r.mutex.Lock()
@@ -187,7 +190,7 @@ func (r *replica) getConnection(isOptional bool) *connection {
 func (r *replica) connect() *connection { return r.getConnection(false) }
 
 // connectWithinBudget dials only if spendDial allows it. Otherwise it returns the failure of the last
-// connection, or names.ErrBusy.
+// connection, or errDialBudget.
 func (r *replica) connectWithinBudget(isOptional bool, spendDial func(*replica, bool) bool) (*connection, error) {
 	if r.getConnectionState() != calling.Disconnected || spendDial(r, isOptional) {
 		return r.getConnection(isOptional), nil
@@ -195,5 +198,5 @@ func (r *replica) connectWithinBudget(isOptional bool, spendDial func(*replica, 
 	if last := r.getLastConnection(); last != nil && last.getError() != nil && !errors.Is(last.getError(), errConnectionIdle) {
 		return nil, last.getError()
 	}
-	return nil, names.ErrBusy
+	return nil, errDialBudget
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/lomafreight/septet/internal/state/trie"
 )
 
 const (
@@ -13,7 +15,58 @@ const (
 	absentIdleTimeout  = 30 * time.Second
 	// maxCachedEndpoints bounds the endpoints of unwatched names, at about 450 bytes each.
 	maxCachedEndpoints = 50_000
+	// Every cached name lengthens every delta, so under overload names stay only for overloadedIdleTimeout.
+	overloadedIdleTimeout = maxRefreshInterval
+	// A mirror needs one selector beside those of its names.
+	maxCachedNames, maxMissWindow = MaxSelectors - 1, MaxChanges - 1
 )
+
+// cacheLimits keep a resolver's syncs short enough to stay fresh.
+type cacheLimits struct {
+	// isOverloaded is set if the last refresh said so, or was both slow and large.
+	isOverloaded bool
+	// missWindow bounds the names that one sync adds.
+	missWindow int
+}
+
+// updateCacheLimits takes the reply to e and its latency.
+func (l *cacheLimits) updateCacheLimits(e *exchange, reply *update, latency time.Duration) {
+	if e.nonce != nil {
+		l.isOverloaded = reply.isOverloaded || latency > maxRefreshInterval/2 && reply.replyLength > minLargeDeltaLength/2
+	}
+	if latency <= RefreshInterval {
+		l.missWindow = min(max(l.missWindow+1, 2*len(e.added)), maxMissWindow)
+	} else {
+		l.missWindow = min(max(int(time.Duration(len(e.added))*maxRefreshInterval/latency), 1), maxMissWindow)
+	}
+}
+
+// planTransition completes t with its evictions and its request. A reduced one keeps only the names in use.
+func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
+	base, idleTimeout := t.base, presentIdleTimeout
+	if isReduced {
+		idleTimeout = overloadedIdleTimeout
+	}
+	t.request = SyncRequest{Nonce: t.nonce, IsRelayTier: t.isForRelay, HeldID: base.selectionID}
+	t.request.SyncOptions = SyncOptions{IsCompact: true, AcceptsDigest: !t.mirror, LacksPaths: base.lacksPaths, IsReduced: isReduced}
+	if base.head != nil {
+		t.request.Size, t.request.LogRoot, t.request.NameRoot = base.head.Size, base.head.Root, base.head.Seal.NameRoot
+	} else if t.mirror {
+		t.request.Add = append(t.request.Add, trie.Selector{})
+	}
+	for _, query := range t.added {
+		t.request.Add = append(t.request.Add, query.getSelector())
+	}
+	t.evicted, t.selectionID = map[*Record]bool{}, base.selectionID
+	for _, record := range r.chooseEvictions(base, len(t.added), idleTimeout) {
+		t.request.Remove, t.evicted[record] = append(t.request.Remove, record.selector), true
+	}
+	if len(t.request.Add)+len(t.request.Remove) > 0 {
+		t.selectionID = r.random.Uint64()
+	}
+	t.request.NextID, t.selection = t.selectionID, base.selection.Update(t.request.Add, t.request.Remove)
+	return &t
+}
 
 func (r *Record) getExpiry(maxIdleTime time.Duration) time.Duration {
 	if len(r.Endpoints) == 0 {
@@ -33,7 +86,6 @@ func (r *Resolver) listMisses(v *view, maxCount int) (misses []Query) {
 	for _, watch := range r.watches {
 		addMiss(watch.query)
 	}
-	maxCount = min(maxCount, r.countFreeSlots(v))
 	for _, waiter := range r.waiters {
 		addMiss(waiter.query)
 	}
@@ -42,7 +94,7 @@ func (r *Resolver) listMisses(v *view, maxCount int) (misses []Query) {
 
 // chooseEvictions returns at most MaxChanges unwatched records: those that are idle, and then as
 // many as the limits require if addedCount names are added.
-func (r *Resolver) chooseEvictions(v *view, addedCount int, limits cacheLimits) []*Record {
+func (r *Resolver) chooseEvictions(v *view, addedCount int, idleTimeout time.Duration) []*Record {
 	needed, now := map[Query]bool{}, r.config.Scheduler.Now()
 	for _, watch := range r.watches {
 		needed[watch.query.normalize()] = true
@@ -59,13 +111,13 @@ func (r *Resolver) chooseEvictions(v *view, addedCount int, limits cacheLimits) 
 	candidates, endpointCount, anyIdle := make([]candidate, 0, len(v.subscribed)), 0, false
 	for _, record := range v.subscribed {
 		if !needed[record.query] {
-			expiry := record.getExpiry(limits.idleTime)
+			expiry := record.getExpiry(idleTimeout)
 			candidates = append(candidates, candidate{record, expiry})
 			endpointCount += len(record.Endpoints)
 			anyIdle = anyIdle || expiry <= now
 		}
 	}
-	excess := len(v.subscribed) + addedCount - limits.nameCount
+	excess := len(v.subscribed) + addedCount - maxCachedNames
 	if !anyIdle && excess <= 0 && endpointCount <= maxCachedEndpoints {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -38,13 +39,8 @@ func TestTwoFaultyReplicasCannotFakeCongestion(t *testing.T) {
 		for _, silentCount := range []int{0, 1, 2} {
 			t.Run(fmt.Sprintf("delay=%v/silent=%d", maxDelay, silentCount), func(t *testing.T) {
 				f := newFixture(t, names.ResolverConfig{})
-				_, base := f.NewResolver(names.ResolverConfig{})
-				resolver, err := names.NewResolver(names.ResolverConfig{
-					Scheduler: f.clock, Cluster: &delayingClient{Client: base, fixture: f, maxDelay: maxDelay}, Random: rand.NewChaCha8([32]byte{}),
-				})
-				if err != nil {
-					t.Fatal(err)
-				}
+				resolver := f.resolver
+				f.client.Tier = names.NewTier(&delayingClient{Client: f.client, fixture: f, maxDelay: maxDelay})
 				for service := range serviceCount {
 					f.Commit(namestest.MakeEndpoints(fmt.Sprint("s", service), 2)...)
 				}
@@ -80,7 +76,7 @@ func (c *erraticClient) Sync(member schema.MemberID, payload []byte, isSpeculati
 	clock, delay := c.fixture.clock, c.delays[member]
 	switch draw := c.random.IntN(20); {
 	case member > 2 && isSpeculative && !c.isConnected[member]:
-		clock.After(oneWayDelay, func() { reply(nil, names.ErrBusy) })
+		clock.After(oneWayDelay, func() { reply(nil, calling.ErrDialDeclined) })
 		return
 	case member > 2:
 		c.isConnected[member] = true
@@ -109,6 +105,7 @@ func TestTwoErraticReplicasAndExhaustedQuotasCauseNoRefusal(t *testing.T) {
 		f := newFixture(t, names.ResolverConfig{})
 		_, base := f.NewResolver(names.ResolverConfig{})
 		client := &erraticClient{base, f, rand.New(rand.NewPCG(uint64(seed), 1)), map[schema.MemberID]time.Duration{}, map[schema.MemberID]bool{}}
+		base.Tier = names.NewTier(client)
 		resolver, err := names.NewResolver(names.ResolverConfig{Scheduler: f.clock, Cluster: client, Random: rand.NewChaCha8([32]byte{seed})})
 		if err != nil {
 			t.Fatal(err)

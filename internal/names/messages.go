@@ -28,8 +28,7 @@ const (
 type SyncRequest struct {
 	// Nonce asks for a freshness proof. A request without one is served without a quorum.
 	Nonce *schema.Hash
-	// IsRelayTier marks the sync of a relay, which selects the whole trie, and that of a resolver without
-	// a mirror that still waits for a relay. A replica serves the first before others, and the second last.
+	// IsRelayTier marks the sync of a relay, if it selects the whole trie. A replica serves it before others.
 	IsRelayTier bool
 	// Size, LogRoot and NameRoot are those of the resolver's head, or zero. A relay needs LogRoot to
 	// verify the consistency proof that it fetches.
@@ -53,12 +52,17 @@ type SyncOptions struct {
 	// AcceptsDigest allows a reply with SignedChanges. LacksPaths is set after one, until a self-contained delta:
 	// the resolver then holds its endpoints without the trie nodes on which any other delta builds.
 	AcceptsDigest, LacksPaths bool
+	// IsOptional marks a hedge, which a loaded server declines. IsReduced says that the resolver keeps only
+	// the names in use, so that the server need not ask for that.
+	IsOptional, IsReduced bool
 }
 
 func codeSyncOptions(c *wire.Codec, o *SyncOptions) {
 	c.Bool(&o.IsCompact)
 	c.Bool(&o.AcceptsDigest)
 	c.Bool(&o.LacksPaths)
+	c.Bool(&o.IsOptional)
+	c.Bool(&o.IsReduced)
 }
 
 // Wire implements the canonical encoding.
@@ -112,10 +116,13 @@ type SyncReply struct {
 type ReplyOptions struct {
 	// Signed replaces Freshness, and the part of Delta for the selectors that the resolver keeps.
 	Signed *SignedChanges
+	// IsOverloaded asks the resolver to keep only the names in use. It refuses no lookup, so one server's word is enough.
+	IsOverloaded bool
 }
 
 func codeReplyOptions(c *wire.Codec, o *ReplyOptions) {
 	wire.Optional(c, &o.Signed)
+	c.Bool(&o.IsOverloaded)
 }
 
 // SignedChanges is the input of changes.Decode, and the proof that a quorum has signed its digest.

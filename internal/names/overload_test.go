@@ -1,7 +1,6 @@
 package names_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -36,6 +36,7 @@ func TestOverloadBoundsAttemptsAndRecovers(t *testing.T) {
 		for i := range byte(20) {
 			_, base := f.NewResolver(names.ResolverConfig{})
 			client := &slowClient{base, f, &delay, map[schema.MemberID]int{}}
+			base.Tier = names.NewTier(client)
 			resolver, err := names.NewResolver(names.ResolverConfig{Scheduler: f.clock, Cluster: client, Random: rand.NewChaCha8([32]byte{i, 1}), Continuous: true})
 			if err != nil {
 				t.Fatal(err)
@@ -64,7 +65,7 @@ func TestOverloadBoundsAttemptsAndRecovers(t *testing.T) {
 	}
 }
 
-// A decliningClient fails every speculative sync with ErrBusy.
+// A decliningClient declines every optional sync.
 type decliningClient struct {
 	*namestest.Client
 	fixture       *fixture
@@ -77,7 +78,7 @@ func (c *decliningClient) Sync(member schema.MemberID, payload []byte, isSpecula
 		return
 	}
 	c.declinedCount++
-	c.fixture.clock.After(oneWayDelay, func() { reply(nil, names.ErrBusy) })
+	c.fixture.clock.After(oneWayDelay, func() { reply(nil, calling.ErrDialDeclined) })
 }
 
 func TestDeclinedHedgesDoNotMissTheDeadline(t *testing.T) {
@@ -85,6 +86,7 @@ func TestDeclinedHedgesDoNotMissTheDeadline(t *testing.T) {
 		f := newFixture(t, names.ResolverConfig{})
 		_, base := f.NewResolver(names.ResolverConfig{})
 		client := &decliningClient{Client: base, fixture: f}
+		base.Tier = names.NewTier(client)
 		resolver, err := names.NewResolver(names.ResolverConfig{Scheduler: f.clock, Cluster: client, Random: rand.NewChaCha8([32]byte{seed}), Continuous: true})
 		if err != nil {
 			t.Fatal(err)
@@ -144,11 +146,7 @@ func (c *narrowbandClient) Sync(member schema.MemberID, payload []byte, isSpecul
 func TestCongestionShedsNamesAndKeepsTheBusiestFresh(t *testing.T) {
 	const serviceCount = 40
 	f, byteDelay := newFixture(t, names.ResolverConfig{}), time.Duration(0)
-	_, base := f.NewResolver(names.ResolverConfig{})
-	var err error
-	if f.resolver, err = names.NewResolver(names.ResolverConfig{Scheduler: f.clock, Cluster: &narrowbandClient{base, f, &byteDelay}, Random: rand.NewChaCha8([32]byte{})}); err != nil {
-		t.Fatal(err)
-	}
+	f.client.Tier = names.NewTier(&narrowbandClient{f.client, f, &byteDelay})
 	var endpoints []schema.Endpoint
 	for service := range serviceCount {
 		endpoints = append(endpoints, namestest.MakeEndpoints(fmt.Sprint("s", service), 5)...)
@@ -161,7 +159,7 @@ func TestCongestionShedsNamesAndKeepsTheBusiestFresh(t *testing.T) {
 		f.Commit(endpoints...)
 		lookupCount++
 		f.resolver.Resolve(names.Query{Service: fmt.Sprint("s", lookupCount%serviceCount)}, func(_ names.Answer, err error) {
-			if errors.Is(err, names.ErrOverloaded) {
+			if err != nil {
 				refusalCount++
 			}
 		})
@@ -171,8 +169,8 @@ func TestCongestionShedsNamesAndKeepsTheBusiestFresh(t *testing.T) {
 	for ; byteDelay < 500*time.Microsecond; byteDelay += 10 * time.Microsecond {
 		f.requireNoRefusal(names.Query{Service: "web", All: true}, time.Second)
 	}
-	if refusalCount == 0 {
-		t.Error("no lookup of an uncached name was refused during the congestion")
+	if cached := f.resolver.Status().CachedNames; cached >= serviceCount {
+		t.Errorf("%d names are cached during the congestion, expected fewer than %d", cached, serviceCount)
 	}
 	byteDelay = 0
 	f.clock.RunFor(15 * time.Second)

@@ -151,7 +151,7 @@ func (r *Relay) queueReply(pending *pendingSync) {
 	}
 	switch {
 	case !needsProof || pending.consistency != nil:
-		server.ready = append(server.ready, pending)
+		server.queueSettled(pending)
 	case r.fetches[trees] != nil:
 		r.fetches[trees] = append(r.fetches[trees], pending)
 	case r.fetchLimit.getDebt(now) > fetchBurst:
@@ -172,7 +172,7 @@ func (r *Relay) finishFetch(trees [2]schema.Tree, proof schema.Proof, err error)
 	}
 	for _, pending := range syncs {
 		pending.consistency = proof
+		r.server.queueSettled(pending)
 	}
-	r.server.ready = append(r.server.ready, syncs...)
 	r.server.startWorkers()
 }

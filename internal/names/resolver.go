@@ -31,39 +31,24 @@ const (
 	driftMargin = 100 * time.Millisecond
 	// maxWaiters bounds the lookups that await a sync, and waiterTimeout their wait behind others.
 	maxWaiters    = 4096
-	waiterTimeout = 2*exchangeTimeout + time.Second
+	waiterTimeout = 2*replyTimeout + time.Second
 	// maxWatches leaves half of the selectors for lookups.
 	maxWatches = MaxSelectors / 2
 )
 
-// A Cluster is a Resolver's access to the replicas. The Resolver calls it on the loop. Each
-// callback must run on the loop, at most once, and not before the method has returned.
+// A Cluster is a Resolver's access to the replicas.
 type Cluster interface {
+	Tier
 	// Chain returns the latest verified epoch chain.
 	Chain() *verify.Chain
-	// ExtendChain asks member for the epochs after Chain's, and calls done once Chain has them.
-	ExtendChain(member schema.MemberID, done func(error))
-	// RankMembers returns the members of the latest epoch, most preferred first. The order should
-	// be stable for one client and differ between clients, since it balances the replicas' load.
-	RankMembers() []schema.MemberID
-	// Sync sends a protocol.Sync to member. The error of a refused call wraps its *schema.Refusal.
-	// A speculative call is one that the resolver can do without for now. It may fail with ErrBusy,
-	// and so may any call that shares its connection or follows an unanswered one to the same member.
-	Sync(member schema.MemberID, payload []byte, isSpeculative bool, reply func(payload []byte, err error))
 }
-
-// ErrBusy is the error of a call that has not been sent, to spare a busy member, and may be repeated.
-var ErrBusy = errors.New("replica is busy")
-
-// ErrSaturated is an ErrBusy that shows overload. A plain one may be only a quota, which anyone can exhaust.
-var ErrSaturated = fmt.Errorf("%w: it is saturated", ErrBusy)
 
 // A ResolverConfig configures a Resolver. Scheduler, Cluster and Random are required.
 type ResolverConfig struct {
 	Scheduler sched.Scheduler
 	Cluster   Cluster
-	// Relays, if any, are asked before the replicas.
-	Relays []RelayClient
+	// Relays, if not nil, are asked before the replicas.
+	Relays Tier
 	// Random seeds the nonces, which must be unpredictable. It is read once.
 	Random io.Reader
 	// Continuous keeps the head fresh while no name is cached. Otherwise such a Resolver is silent.
@@ -92,12 +77,12 @@ type Resolver struct {
 	timerSet   bool
 	refreshAt  time.Duration
 	nextSyncAt time.Duration
-	server     serverChoice
-	backoff    hedgeBackoff
-	congestion congestion
-	// timeoutCount counts the exchanges that have timed out in silence since the last valid reply.
-	timeoutCount int
-	relays       relayChoice
+	// sessionServer answered the last sync, so its session has the selection.
+	sessionServer any
+	// correctLatency is the least that a correct replica needed for the last sync. A hedge with less time is futile.
+	correctLatency time.Duration
+	cacheLimits
+	relays relayChoice
 	// downstream is the Relay whose mirror this Resolver is, or nil.
 	downstream *Relay
 }
@@ -115,7 +100,7 @@ func NewResolver(config ResolverConfig) (*Resolver, error) {
 	if _, err := io.ReadFull(config.Random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read the resolver's seed: %w", err)
 	}
-	r := &Resolver{config: config, random: rand.NewChaCha8(seed)}
+	r := &Resolver{config: config, random: rand.NewChaCha8(seed), cacheLimits: cacheLimits{missWindow: maxMissWindow}}
 	sample := trie.Sample{Path: r.generateHash(), MaxLeaves: nametrie.SampleSize, ByRank: true}
 	r.view.Store(&view{selection: trie.NewSelection(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}})
 	r.scheduleExchange()
@@ -137,8 +122,6 @@ func (r *Resolver) Resolve(query Query, done func(Answer, error)) {
 		done(answer, err)
 	case r.closed:
 		done(Answer{}, ErrClosed)
-	case r.isShed(query):
-		done(Answer{}, errCongested)
 	case len(r.waiters) >= maxWaiters:
 		done(Answer{}, ErrOverloaded)
 	default:
@@ -149,6 +132,9 @@ func (r *Resolver) Resolve(query Query, done func(Answer, error)) {
 
 // Close stops syncing and ends every pending Resolve and watch with ErrClosed.
 func (r *Resolver) Close() {
+	if r.exchange != nil {
+		r.exchange.cancelCalls()
+	}
 	waiters, watches := r.waiters, r.watches
 	r.closed, r.exchange, r.waiters, r.watches = true, nil, nil, nil
 	for _, waiter := range waiters {
@@ -190,8 +176,6 @@ func (r *Resolver) answerWaiters(syncError error) {
 			waiter.done(Answer{}, ErrClosed)
 		case syncError != nil:
 			waiter.done(Answer{}, syncError)
-		case r.isShed(waiter.query):
-			waiter.done(Answer{}, errCongested)
 		case now > waiter.deadline && r.view.Load().getTTL(now) > 0:
 			waiter.done(Answer{}, ErrOverloaded)
 		default:

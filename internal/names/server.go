@@ -2,16 +2,12 @@ package names
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"slices"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/base/workcount"
-	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -25,9 +21,6 @@ const (
 	maxWorkers    = 2
 	maxBatchSize  = 64
 	maxCohortSize = 1024
-	// targetDeltaRate is the rate of delta bytes, per second, above which resolvers are asked to
-	// sync less often.
-	targetDeltaRate = 12_000_000
 	// A sync that only adds names normally moves its resolver to the newest head as well. A replica
 	// does that 1,000 times a second, and serves further ones from the resolver's own version.
 	advanceCost, advanceBurst = time.Millisecond, 250 * time.Millisecond
@@ -81,7 +74,7 @@ type Server struct {
 
 	rounds       roundState
 	advanceLimit rateLimit
-	shedding     loadShedding
+	reproofLimit rateLimit
 	sessionCount int // of the open sessions that have synced
 	pendingCount int
 	// ready and readyForRelays hold the settled syncs that await a worker.
@@ -89,20 +82,6 @@ type Server struct {
 	// isRelayBatch says from which of the two the last batch came.
 	isRelayBatch bool
 	idleWorkers  []*replyWorker
-}
-
-// A replyWorker holds the memory that one batch of replies after another uses.
-type replyWorker struct {
-	// diff is between the tries of versions.
-	diff     trie.Diff
-	versions [2]trie.Trie
-	delta    []byte
-}
-
-// A serverLoad is what a worker needs to choose the resolvers' intervals.
-type serverLoad struct {
-	sessionCount int
-	isCongested  bool
 }
 
 // A pendingSync is an accepted request that has no reply yet.
@@ -125,8 +104,8 @@ type pendingSync struct {
 	isRefresh bool
 	// isNewSession is set if the request spells out its selection, as a hedge does, which is late already.
 	isNewSession bool
-	// isFromRelay and isFallback are the two meanings of SyncRequest.IsRelayTier. Any enrolled host can claim either.
-	isFromRelay, isFallback bool
+	// isFromRelay is a claim that any enrolled host can make.
+	isFromRelay bool
 	// phaseShift is added to the resolver's interval, so that its next refresh arrives cohortLead before a cohort's round.
 	phaseShift time.Duration
 
@@ -176,9 +155,7 @@ func (s *Server) AddVersion(nameTrie trie.Trie) { s.versions.addVersion(nameTrie
 func (s *Server) Stats() ServerStats { return s.stats }
 
 func (s *Server) scheduleAtReplica(pending *pendingSync) {
-	switch refusal := s.reserveForRelays(pending); {
-	case refusal != nil:
-		s.refuseSync(pending, refusal)
+	switch {
 	case pending.nonce == nil:
 		s.queueMiss(pending)
 		s.startWorkers()
@@ -208,9 +185,13 @@ func (s *Server) queueReply(pending *pendingSync) {
 }
 
 func (s *Server) queueSettled(pending *pendingSync) {
-	if pending.isFromRelay {
+	refusal := s.limitReproof(pending)
+	switch {
+	case refusal != nil:
+		s.refuseSync(pending, refusal)
+	case pending.isFromRelay:
 		s.readyForRelays = append(s.readyForRelays, pending)
-	} else {
+	default:
 		s.ready = append(s.ready, pending)
 	}
 }
@@ -240,7 +221,7 @@ func (s *Server) refuseSync(pending *pendingSync, refusal *schema.Refusal) {
 
 func (s *Server) startWorkers() {
 	for len(s.ready)+len(s.readyForRelays) > 0 && len(s.idleWorkers) > 0 {
-		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.isSheddingLoad()}
+		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.config.IsCongested()}
 		s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
 		membership := s.config.Membership()
 		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, load, membership) }, func() {
@@ -278,120 +259,8 @@ func (p *pendingSync) hasVersionsOf(other *pendingSync) bool {
 	return p.base.Trie == other.base.Trie && p.next.Trie == other.next.Trie
 }
 
-// buildReplies runs off the loop. Resolvers that share a round mostly shared their previous one,
-// so a batch needs few distinct consistency proofs.
-func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, load serverLoad, membership *schema.Membership) {
-	workcount.Add(workcount.SyncReply, len(batch))
-	headers := map[headerKey]SyncReply{}
-	defer worker.release()
-	for _, pending := range batch {
-		reply, err := s.buildHeader(headers, pending, membership)
-		reply.Freshness, reply.Relayed, reply.Signed = pending.freshness, pending.relayed, pending.signed
-		if err == nil {
-			err = worker.buildDelta(pending)
-		}
-		switch {
-		case errors.Is(err, trie.ErrDeltaTooLarge):
-			pending.refusal = schema.Refuse(schema.Conflict, "selected names exceed the reply limit of %d bytes", MaxDeltaLength)
-		case err != nil:
-			pending.refusal = schema.Refuse(schema.Unavailable, "prove consistency: %v", err)
-		default:
-			const headAndProofLength = 3 << 10
-			interval := RefreshInterval
-			if pending.base.Trie.Len() > 0 {
-				length := len(worker.delta)
-				if reply.Signed != nil {
-					length = len(reply.Signed.Changes)
-				}
-				interval = computeRefreshInterval(length, load.sessionCount)
-				pending.isExpensive = length > minLargeDeltaLength || interval > RefreshInterval
-			}
-			reply.RefreshInterval = min(interval+pending.phaseShift, maxRefreshInterval)
-			if load.isCongested {
-				reply.RefreshInterval = congestedRefreshInterval
-			}
-			reply.Delta = worker.delta
-			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(reply.Delta)), &reply)
-		}
-	}
-}
-
-type headerKey struct {
-	oldSize, newSize int64
-	isCompact        bool
-}
-
-// buildHeader returns a reply with only Head and Consistency.
-func (s *Server) buildHeader(cache map[headerKey]SyncReply, pending *pendingSync, membership *schema.Membership) (header SyncReply, err error) {
-	if pending.head == nil || pending.oldSize == pending.head.Size {
-		return header, nil
-	}
-	key := headerKey{pending.oldSize, pending.head.Size, pending.IsCompact}
-	if cached, found := cache[key]; found {
-		return cached, nil
-	}
-	header.Head, header.Consistency = pending.head, pending.consistency
-	if key.oldSize > 0 && header.Consistency == nil {
-		header.Consistency, err = s.config.ProveConsistency(key.oldSize, key.newSize)
-	}
-	if err != nil {
-		return header, err
-	}
-	if key.oldSize > 0 && key.isCompact {
-		header.Head, header.Consistency = compactHeader(key.oldSize, header.Head, header.Consistency, membership)
-	}
-	cache[key] = header
-	return header, nil
-}
-
-func (o SyncOptions) getFormat() trie.Format {
-	if o.IsCompact {
-		return nametrie.CompactFormat
-	}
-	return trie.Format{}
-}
-
-// buildDelta sets w.delta to the Delta of a settled sync's reply.
-func (w *replyWorker) buildDelta(pending *pendingSync) (err error) {
-	base, next := pending.base, pending.next
-	w.delta = w.delta[:0]
-	switch isOnlyAdded := pending.signed != nil || pending.LacksPaths && pending.baseRoot == next.Trie.Root(); {
-	case isOnlyAdded && len(pending.added) == 0:
-		return nil
-	case isOnlyAdded:
-		base, next.Selection = trie.Version{}, trie.NewSelection(next.Selection.Sample()).Update(pending.added, nil)
-	case pending.LacksPaths:
-		base = trie.Version{}
-	}
-	if versions := [2]trie.Trie{base.Trie, next.Trie}; versions != w.versions {
-		w.versions = versions
-		w.diff.Reset(base.Trie, next.Trie)
-	}
-	w.delta, err = w.diff.AppendDelta(w.delta, pending.getFormat(), base.Selection, next.Selection, MaxDeltaLength)
-	return err
-}
-
-// release drops the references to tries, and a buffer that only a mirror needs.
-func (w *replyWorker) release() {
-	w.versions = [2]trie.Trie{}
-	w.diff.Reset(trie.Trie{}, trie.Trie{})
-	if cap(w.delta) > 1<<20 {
-		w.delta = nil
-	}
-}
-
-// computeRefreshInterval returns the interval at which sessionCount deltas of deltaLength bytes make
-// targetDeltaRate. A delta grows far less than in proportion to its interval, since changes share
-// paths. The result has few possible values, so that a cohort has few base versions.
-func computeRefreshInterval(deltaLength, sessionCount int) time.Duration {
-	interval := time.Second / targetDeltaRate * time.Duration(deltaLength*sessionCount)
-	return min(max(interval.Round(4*cohortInterval), RefreshInterval), maxRefreshInterval)
-}
-
 func (s *Server) finishSync(pending *pendingSync) {
-	if s.pendingCount--; pending.nonce != nil && pending.base.Trie.Len() > 0 {
-		s.recordDelta(len(pending.payload))
-	}
+	s.pendingCount--
 	pending.session.finishSync(pending)
 	// A round may refer to the sync until it expires.
 	pending.base, pending.next, pending.signed, pending.payload = trie.Version{}, trie.Version{}, nil, nil

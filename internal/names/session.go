@@ -45,8 +45,6 @@ type Session struct {
 	counted, closed bool
 	// hasLargeDeltas is set if the last sync with a nonce was expensive.
 	hasLargeDeltas bool
-	// informedUntil is the time until which the resolver remembers that this server sheds load.
-	informedUntil time.Duration
 	// shared is the selection of the last digest. A session is in one digest round at a time.
 	shared          *sharedSelection
 	isInDigestRound bool
@@ -105,12 +103,12 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	if server.head == nil {
 		return nil, schema.Refuse(schema.Unavailable, "replica has no committed head")
 	}
+	if refusal := server.declineOptional(&request); refusal != nil {
+		return nil, refusal
+	}
 	held, found := s.findSelection(&request)
 	if !found {
 		return nil, schema.Refuse(schema.NotFound, "connection has no selection with ID %d", request.HeldID)
-	}
-	if refusal := s.requestEviction(&request, len(held.Selectors())); refusal != nil {
-		return nil, refusal
 	}
 	s.limit.addCost(now, selectorCost*time.Duration(len(held.Selectors())))
 	kept := held.Update(nil, request.Remove)
@@ -128,7 +126,6 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	return &pendingSync{
 		SyncOptions:  request.SyncOptions,
 		isFromRelay:  request.IsRelayTier && isMirror,
-		isFallback:   request.IsRelayTier && !isMirror,
 		isRefresh:    request.Nonce != nil && len(request.Add) == 0 && base.Len() > 0 && (!request.IsRelayTier || !isMirror),
 		isNewSession: request.Held != nil,
 		session:      s,

@@ -39,8 +39,9 @@ type update struct {
 	// retired and created are the records that only the old and only the new view holds.
 	retired, created []*Record
 	refreshInterval  time.Duration
-	// isServerCongested is the server's own claim.
-	isServerCongested bool
+	// isOverloaded is the server's own claim.
+	isOverloaded bool
+	replyLength  int
 	// A Relay passes on the reply's proofs.
 	freshness   *verify.FreshnessProof
 	consistency schema.Proof
@@ -64,7 +65,7 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 	}
 	result := &update{
 		view: &next, freshness: reply.Freshness, consistency: reply.Consistency,
-		refreshInterval: reply.GetRefreshInterval(), isServerCongested: reply.RefreshInterval >= congestedRefreshInterval,
+		refreshInterval: reply.GetRefreshInterval(), isOverloaded: reply.IsOverloaded, replyLength: len(payload),
 	}
 	if reply.Signed != nil {
 		err = t.applySignedChanges(chain, &reply, result)

@@ -70,7 +70,9 @@ func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 	attempt := &Attempt[K]{Replica: r.Key, IsOptional: isOptional, call: c, replica: r, startedAt: now, earlierResultCount: r.resultCount}
 	c.attempts, r.attempts = append(c.attempts, attempt), append(r.attempts, attempt)
 	c.startedCount++
-	r.unacknowledgedCount++
+	if !c.isUrgent() {
+		r.unacknowledgedCount++
+	}
 	if c.IsRedundant {
 		r.redundantCount++
 	}
@@ -87,8 +89,8 @@ func (a *Attempt[K]) Acknowledge() {
 	if !r.hasOpenWindow() {
 		r.window *= 2
 	}
+	a.leaveWindow()
 	a.isAcknowledged = true
-	r.unacknowledgedCount--
 	r.isSilent, r.isSuspect, r.roundTrip = false, false, caller.getNow()-a.startedAt
 	caller.scheduleDispatch(caller.getNow())
 }
@@ -179,6 +181,12 @@ func (a *Attempt[K]) isSlowerThan(latency time.Duration) bool {
 	return a.call.caller.getNow()-waitingSince > slownessFactor*latency && slownessFactor*a.countLaterResults() < len(r.attempts)
 }
 
+func (a *Attempt[K]) leaveWindow() {
+	if !a.isAcknowledged && !a.call.isUrgent() {
+		a.replica.unacknowledgedCount--
+	}
+}
+
 func (a *Attempt[K]) cancelAttempt() {
 	a.removeAttempt()
 	a.cancel()
@@ -191,8 +199,6 @@ func (a *Attempt[K]) removeAttempt() {
 	if a.call.IsRedundant {
 		a.replica.redundantCount--
 	}
-	if !a.isAcknowledged {
-		a.replica.unacknowledgedCount--
-	}
+	a.leaveWindow()
 	a.call.caller.scheduleDispatch(a.call.caller.getNow())
 }

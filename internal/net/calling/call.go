@@ -26,6 +26,11 @@ type Call[K comparable] struct {
 	IsRedundant bool
 	// MinTimeout is the least time between the attempts of a call that is not redundant.
 	MinTimeout time.Duration
+	// HedgeInterval, if set, makes the call urgent, as one with a deadline is. It neither waits for other calls nor
+	// delays them. It is hedged at this fixed interval up to MaxAttempts pending attempts, and hedges from
+	// RequiredAt on are required, so that no claim of load keeps it at a faulty replica.
+	HedgeInterval, RequiredAt time.Duration
+	MaxAttempts               int
 	// FirstRank makes the call start at a replica other than the primary.
 	FirstRank int
 
@@ -98,6 +103,8 @@ func (c *Call[K]) endCall() {
 	c.Send, c.Reject = nil, nil // A pending timer must not keep the message alive.
 }
 
+func (c *Call[K]) isUrgent() bool { return c.HedgeInterval > 0 }
+
 func (c *Call[K]) isRetry() bool { return c.startedCount > 0 }
 
 // isFannedOut reports whether any f+1 replicas suffice. After a permanent refusal they may not, since a
@@ -161,7 +168,8 @@ func (c *Call[K]) needsRequiredAttempt() bool {
 
 func (c *Call[K]) requeueIfNeeded() {
 	if !c.isQueued && c.needsRequiredAttempt() {
-		c.caller.failedCalls, c.isQueued = append(c.caller.failedCalls, c), true
+		c.isQueued = true
+		c.caller.queueCall(&c.caller.failedCalls, c)
 	}
 }
 
@@ -184,6 +192,8 @@ func (c *Call[K]) scheduleHedge() {
 	switch {
 	case len(c.attempts) == 0 || c.isFannedOut() && len(c.attempts) <= caller.maxFaulty:
 		return
+	case c.isUrgent():
+		timeout = c.HedgeInterval
 	case !c.isFannedOut():
 		timeout = max(c.MinTimeout, caller.computeBackoff(caller.getTimeout(), len(c.attempts)))
 	}
@@ -200,8 +210,12 @@ func (c *Call[K]) startHedge() {
 	if len(c.attempts)+c.countPermanentRefusals() <= c.caller.maxFaulty {
 		candidates = candidates[:min(len(candidates), c.caller.maxFaulty+1)]
 	}
-	if r := c.caller.chooseReplica(c, candidates, true); r != nil {
-		c.startAttempt(r, true)
+	if c.isUrgent() && len(c.attempts) >= c.MaxAttempts {
+		candidates = nil
+	}
+	isOptional := !c.isUrgent() || c.caller.getNow() < c.RequiredAt
+	if r := c.caller.chooseReplica(c, candidates, isOptional); r != nil {
+		c.startAttempt(r, isOptional)
 	} else {
 		c.scheduleHedge()
 	}

@@ -52,8 +52,8 @@ type Caller[K comparable] struct {
 	// nextReplacementAt is the earliest time for a redundant call to dial beyond f+1 connections.
 	nextReplacementAt time.Duration
 
-	// newCalls and failedCalls await a required attempt. They may hold calls that no longer do.
-	newCalls, failedCalls []*Call[K]
+	// These calls await a required attempt. They may hold calls that no longer do.
+	urgentCalls, failedCalls, newCalls []*Call[K]
 	// redundantCalls holds each running redundant *Call[K], oldest first.
 	redundantCalls list.List
 	// dispatchAt is the time of the earliest pending dispatch, if isDispatchPending.
@@ -74,8 +74,15 @@ func (c *Caller[K]) Start(call *Call[K]) {
 	if call.IsRedundant {
 		call.element = c.redundantCalls.PushBack(call)
 	}
-	c.newCalls = append(c.newCalls, call)
+	c.queueCall(&c.newCalls, call)
 	c.scheduleDispatch(c.getNow())
+}
+
+func (c *Caller[K]) queueCall(queue *[]*Call[K], call *Call[K]) {
+	if call.isUrgent() {
+		queue = &c.urgentCalls
+	}
+	*queue = append(*queue, call)
 }
 
 // SpendDial reports whether work that is not a Call may dial a replica now, and if so spends the budget.
@@ -120,10 +127,11 @@ func (c *Caller[K]) awaitTime(at time.Duration) bool {
 
 // dispatchAttempts starts every attempt that is due, required ones first.
 func (c *Caller[K]) dispatchAttempts() {
-	if len(c.newCalls)+len(c.failedCalls)+c.redundantCalls.Len() == 0 {
+	if len(c.urgentCalls)+len(c.newCalls)+len(c.failedCalls)+c.redundantCalls.Len() == 0 {
 		return
 	}
 	ranked := c.rankReplicas()
+	c.urgentCalls = c.startRequiredAttempts(c.urgentCalls, ranked)
 	c.failedCalls = c.startRequiredAttempts(c.failedCalls, ranked)
 	c.newCalls = c.startRequiredAttempts(c.newCalls, ranked)
 	if c.redundantCalls.Len() == 0 {
@@ -143,7 +151,7 @@ func (c *Caller[K]) startRequiredAttempts(queue []*Call[K], ranked []*replicaSta
 	for index, call := range queue {
 		if call.needsRequiredAttempt() {
 			r := c.chooseReplica(call, call.orderCandidates(ranked), false)
-			if r == nil || !r.hasOpenWindow() {
+			if r == nil || !r.hasOpenWindow() && !call.isUrgent() {
 				return queue[index:]
 			}
 			call.startAttempt(r, false)
@@ -177,7 +185,7 @@ func (c *Caller[K]) chooseReplica(call *Call[K], candidates []*replicaState[K], 
 		return nil
 	}
 	for _, r := range candidates {
-		if r.isFull() || call.isFannedOut() && c.exceedsConnectionLimit(r) || !call.isEligible(r) {
+		if r.isFull() && !call.isUrgent() || call.isFannedOut() && c.exceedsConnectionLimit(r) || !call.isEligible(r) {
 			continue
 		}
 		// A call's first attempt on an open connection is no amplification, and another call's failure must not delay it.

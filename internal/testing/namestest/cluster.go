@@ -14,6 +14,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
@@ -32,6 +33,8 @@ type Cluster struct {
 	Delay time.Duration
 	// DropPeerMessage, if set, decides the loss of each message between replicas.
 	DropPeerMessage func() bool
+	// IsLinkCut, if set, discards the messages from one replica to another.
+	IsLinkCut func(from, to schema.MemberID) bool
 	// PeerMessageLength counts the bytes of all messages between replicas.
 	PeerMessageLength int
 
@@ -101,7 +104,7 @@ func NewCluster(scheduler sched.Scheduler, delay time.Duration) *Cluster {
 
 func (c *Cluster) sendToPeer(from schema.MemberID, to *Replica, payload []byte) {
 	c.PeerMessageLength += len(payload)
-	if c.DropPeerMessage != nil && c.DropPeerMessage() {
+	if c.DropPeerMessage != nil && c.DropPeerMessage() || c.IsLinkCut != nil && c.IsLinkCut(from, to.ID) {
 		return
 	}
 	c.Scheduler.After(c.Delay, func() {
@@ -155,8 +158,10 @@ func MakeEndpoints(service string, count int) []schema.Endpoint {
 	return endpoints
 }
 
-// A Client implements names.Cluster. It prefers the members in order of ID.
+// A Client implements names.Cluster. It prefers the members in order of ID. A test may replace Tier
+// with that of a names.Transport that wraps the Client.
 type Client struct {
+	names.Tier
 	// SyncCount counts requests to replicas, and the lengths are the bytes of all requests and replies.
 	SyncCount, RequestLength, ReplyLength int
 	// FetchCount counts the consistency proofs that a relay has fetched.
@@ -164,7 +169,10 @@ type Client struct {
 	// IsPartitioned discards the requests to replicas.
 	IsPartitioned bool
 
-	cluster  *Cluster
+	cluster *Cluster
+	caller  *calling.Caller[schema.MemberID]
+	// usedAt holds the time of the last sync to each member.
+	usedAt   map[schema.MemberID]time.Duration
 	chain    *verify.Chain
 	sessions map[schema.MemberID]*names.Session
 }
@@ -175,14 +183,32 @@ func (c *Cluster) newRandom() *rand.ChaCha8 {
 
 func (c *Cluster) newClient() *Client {
 	c.clientCount++
-	return &Client{cluster: c, chain: c.Log.Chain, sessions: map[schema.MemberID]*names.Session{}}
+	client := &Client{cluster: c, chain: c.Log.Chain, sessions: map[schema.MemberID]*names.Session{}, usedAt: map[schema.MemberID]time.Duration{}}
+	var replicas []calling.Replica[schema.MemberID]
+	for _, member := range client.chain.Latest().Members {
+		replicas = append(replicas, calling.Replica[schema.MemberID]{Key: member.ID, Distance: calling.Fallback + calling.Distance(member.ID)})
+	}
+	client.caller = calling.New(calling.Config[schema.MemberID]{
+		Scheduler: c.Scheduler, Random: rand.New(c.newRandom()),
+		GetConnectionState: client.getConnectionState, Disconnect: func(member schema.MemberID) { delete(client.usedAt, member) },
+	}, replicas, client.chain.Latest().MaxFaulty())
+	client.Tier = names.NewTier(client)
+	return client
+}
+
+// getConnectionState closes an idle connection as soon as package client does, so that dials spend the budget.
+func (c *Client) getConnectionState(member schema.MemberID) calling.ConnectionState {
+	if usedAt, found := c.usedAt[member]; found && c.cluster.Scheduler.Now()-usedAt < 3*time.Second {
+		return calling.Connected
+	}
+	return calling.Disconnected
 }
 
 // NewResolver returns a Resolver that uses relays, and its Client. Config needs only its options.
 func (c *Cluster) NewResolver(config names.ResolverConfig, relays ...*Relay) (*names.Resolver, *Client) {
 	client := c.newClient()
-	for _, relay := range relays {
-		config.Relays = append(config.Relays, &relayClient{client, relay, relay.NewSession()})
+	if len(relays) > 0 {
+		config.Relays = names.NewTier(newRelayTransport(client, relays))
 	}
 	config.Scheduler, config.Cluster, config.Random = c.Scheduler, client, c.newRandom()
 	resolver, err := names.NewResolver(config)
@@ -203,7 +229,7 @@ func (c *Client) Reconnect() {
 // Chain implements names.Cluster.
 func (c *Client) Chain() *verify.Chain { return c.chain }
 
-// ExtendChain implements names.Cluster.
+// ExtendChain implements names.Transport.
 func (c *Client) ExtendChain(_ schema.MemberID, done func(error)) {
 	c.cluster.Scheduler.After(2*c.cluster.Delay, func() {
 		c.chain = c.cluster.Log.Chain
@@ -211,21 +237,25 @@ func (c *Client) ExtendChain(_ schema.MemberID, done func(error)) {
 	})
 }
 
-// RankMembers implements names.Cluster.
-func (c *Client) RankMembers() (ids []schema.MemberID) {
-	for _, member := range c.chain.Latest().Members {
-		ids = append(ids, member.ID)
-	}
-	return ids
-}
+// GetCaller implements names.Transport.
+func (c *Client) GetCaller() *calling.Caller[schema.MemberID] { return c.caller }
 
-// Sync implements names.Cluster.
+// GetMember implements names.Transport.
+func (c *Client) GetMember(id schema.MemberID) *schema.Member { return c.chain.Latest().ByID(id) }
+
+// Sync implements names.Transport.
 func (c *Client) Sync(member schema.MemberID, payload []byte, _ bool, reply func([]byte, error)) {
-	if c.SyncCount++; c.IsPartitioned {
+	c.SyncCount++
+	c.usedAt[member] = c.cluster.Scheduler.Now() + 7*time.Second // A connection awaits a reply for 10 s.
+	if c.IsPartitioned {
 		return
 	}
 	replica := c.cluster.Replicas[member-1]
-	c.deliverSync(&replica.Faults, payload, reply, func() *names.Session {
+	receiveReply := func(payload []byte, err error) {
+		c.usedAt[member] = c.cluster.Scheduler.Now()
+		reply(payload, err)
+	}
+	c.deliverSync(&replica.Faults, payload, receiveReply, func() *names.Session {
 		if c.sessions[member] == nil {
 			c.sessions[member] = replica.Server.NewSession()
 		}

@@ -1,7 +1,10 @@
 package namestest
 
 import (
+	"math/rand/v2"
+
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -33,16 +36,32 @@ func (c *Client) FetchConsistency(older, newer schema.Tree, done func(schema.Pro
 	})
 }
 
-// A relayClient implements names.RelayClient.
-type relayClient struct {
-	client  *Client
-	relay   *Relay
-	session *names.Session
+// A relayTransport implements names.Transport.
+type relayTransport struct {
+	client   *Client
+	caller   *calling.Caller[*Relay]
+	sessions map[*Relay]*names.Session
 }
 
-func (r *relayClient) ExtendChain(done func(error)) {
+func newRelayTransport(client *Client, relays []*Relay) *relayTransport {
+	r := &relayTransport{client: client, sessions: map[*Relay]*names.Session{}}
+	var servers []calling.Replica[*Relay]
+	for _, relay := range relays {
+		servers, r.sessions[relay] = append(servers, calling.Replica[*Relay]{Key: relay}), relay.NewSession()
+	}
+	r.caller = calling.New(calling.Config[*Relay]{
+		Scheduler: client.cluster.Scheduler, Random: rand.New(client.cluster.newRandom()),
+		GetConnectionState: func(*Relay) calling.ConnectionState { return calling.Connected }, Disconnect: func(*Relay) {},
+	}, servers, names.MaxRelayAttempts-1)
+	return r
+}
+
+func (r *relayTransport) GetCaller() *calling.Caller[*Relay] { return r.caller }
+func (r *relayTransport) GetMember(*Relay) *schema.Member    { return nil }
+
+func (r *relayTransport) ExtendChain(relay *Relay, done func(error)) {
 	r.client.cluster.Scheduler.After(2*r.client.cluster.Delay, func() {
-		extended, err := r.client.chain.Extend(r.relay.Upstream.chain.LinksFrom(0))
+		extended, err := r.client.chain.Extend(relay.Upstream.chain.LinksFrom(0))
 		if err == nil {
 			r.client.chain = extended
 		}
@@ -50,6 +69,6 @@ func (r *relayClient) ExtendChain(done func(error)) {
 	})
 }
 
-func (r *relayClient) Sync(payload []byte, _ bool, reply func([]byte, error)) {
-	r.client.deliverSync(&r.relay.Faults, payload, reply, func() *names.Session { return r.session })
+func (r *relayTransport) Sync(relay *Relay, payload []byte, _ bool, reply func([]byte, error)) {
+	r.client.deliverSync(&relay.Faults, payload, reply, func() *names.Session { return r.sessions[relay] })
 }

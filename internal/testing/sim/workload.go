@@ -10,6 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -78,7 +79,7 @@ func (c *Cluster) StartWorkload(interval time.Duration) (*Workload, error) {
 		err = w.Commit(&schema.Enroll{Host: w.getHostName(), Datacenter: "dc0", HostKey: schema.PublicKeyOf(w.Key)}, token, w.Key)
 	}
 	if err == nil {
-		w.resolver, err = names.NewResolver(names.ResolverConfig{Scheduler: c.clock, Cluster: resolverAccess{w.Client}, Random: c.entropy, Continuous: true})
+		w.resolver, err = names.NewResolver(names.ResolverConfig{Scheduler: c.clock, Cluster: newResolverAccess(w.Client), Random: c.entropy, Continuous: true})
 	}
 	if err != nil {
 		return nil, err
@@ -217,30 +218,30 @@ func (w *Workload) drain(timeout time.Duration, listReplicas func() []*Replica) 
 	return err
 }
 
-// A resolverAccess implements names.Cluster.
-type resolverAccess struct{ *Client }
+// A resolverAccess implements names.Cluster and names.Transport.
+type resolverAccess struct {
+	names.Tier
+	*Client
+}
+
+func newResolverAccess(client *Client) resolverAccess {
+	return resolverAccess{names.NewTier(resolverAccess{Client: client}), client}
+}
 
 func (a resolverAccess) Chain() *verify.Chain { return a.chain }
 
-func (a resolverAccess) ExtendChain(member schema.MemberID, done func(error)) {
-	a.refresh(a.findReplica(member), done)
+func (a resolverAccess) GetCaller() *calling.Caller[string] { return a.caller }
+
+func (a resolverAccess) GetMember(address string) *schema.Member {
+	return a.chain.Latest().ByID(a.findMemberID(address))
 }
 
-func (a resolverAccess) RankMembers() (ranked []schema.MemberID) {
-	members := a.chain.Latest().Members
-	for i := range members {
-		member := members[(i+int(a.Key[0]))%len(members)]
-		if slices.ContainsFunc(a.preferred, func(r *Replica) bool { return r.Name == member.Name }) {
-			ranked = slices.Insert(ranked, 0, member.ID)
-		} else {
-			ranked = append(ranked, member.ID)
-		}
-	}
-	return ranked
+func (a resolverAccess) ExtendChain(address string, done func(error)) {
+	a.refresh(a.findMachine(address), done)
 }
 
-func (a resolverAccess) Sync(member schema.MemberID, payload []byte, _ bool, reply func([]byte, error)) {
-	a.Call(a.findReplica(member), &protocol.Sync{Payload: payload}, func(message protocol.Message, err error) {
+func (a resolverAccess) Sync(address string, payload []byte, _ bool, reply func([]byte, error)) {
+	a.Call(a.findMachine(address), &protocol.Sync{Payload: payload}, func(message protocol.Message, err error) {
 		if synced, isSync := message.(*protocol.SyncReply); isSync {
 			reply(synced.Payload, nil)
 		} else {

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// syncTimeout bounds one sync. The resolver hedges a slow one much earlier.
+const syncTimeout = 10 * time.Second
+
+// A resolverCluster implements names.Cluster on the loop of a replicaSet.
+type resolverCluster struct {
+	names.Tier
+	*replicaSet
+}
+
+func (s *replicaSet) newResolverCluster() *resolverCluster {
+	return &resolverCluster{names.NewTier(&syncTransport{s.loop, func() *calling.Caller[*replica] {
+		s.updateReplicas()
+		return s.caller
+	}}), s}
+}
+
+func (r *resolverCluster) Chain() *verify.Chain { return r.client.Chain() }
+
+// newRelayTier returns nil if no relay is configured. The relays have their own budget, so that dead
+// ones cannot delay the fallback to the replicas.
+func (c *Client) newRelayTier() names.Tier {
+	if len(c.config.Relays) == 0 {
+		return nil
+	}
+	var relays []calling.Replica[*replica]
+	for _, address := range c.config.Relays {
+		relays = append(relays, calling.Replica[*replica]{Key: &replica{client: c, address: address, isRelay: true}})
+	}
+	return names.NewTier(&syncTransport{c.replicas.loop, sync.OnceValue(func() *calling.Caller[*replica] {
+		return newCaller(c.replicas.loop, relays, names.MaxRelayAttempts-1)
+	})})
+}
+
+// A syncTransport implements names.Transport on the client's connections.
+type syncTransport struct {
+	loop      *sched.Loop
+	getCaller func() *calling.Caller[*replica]
+}
+
+func (t *syncTransport) GetCaller() *calling.Caller[*replica] { return t.getCaller() }
+
+func (t *syncTransport) GetMember(server *replica) *schema.Member { return server.getMember() }
+
+func (t *syncTransport) ExtendChain(server *replica, done func(error)) {
+	var err error
+	t.loop.Go(sched.Urgent, func() { err = server.connect().syncChain(server.client.lifetime) }, func() { done(err) })
+}
+
+func (t *syncTransport) Sync(server *replica, payload []byte, isOptional bool, callback func([]byte, error)) {
+	connection := server.getConnection(isOptional)
+	var reply *protocol.SyncReply
+	var err error
+	t.loop.Go(sched.Urgent, func() {
+		ctx, cancel := context.WithTimeout(server.client.lifetime, syncTimeout)
+		defer cancel()
+		reply, err = roundTrip[*protocol.SyncReply](ctx, connection, &protocol.Sync{Payload: payload})
+	}, func() {
+		if err != nil {
+			callback(nil, err)
+		} else {
+			callback(reply.Payload, nil)
+		}
+	})
+}

@@ -1,0 +1,80 @@
+package names
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// A server cannot shorten a reply. Under load it has its resolvers sync less often, and then keep fewer
+// names. See journal/resolver-load.md.
+const (
+	// targetDeltaRate is the rate of delta bytes, per second, above which resolvers are asked to sync less
+	// often. Above maxDeltaRate at the longest interval, they are told of overload.
+	targetDeltaRate = 12_000_000
+	maxDeltaRate    = 80_000_000
+	// reproofCost is charged for each held name that a reply proves again, which limits those to about 5 MB/s.
+	reproofCost = 200 * time.Microsecond
+)
+
+// A serverLoad is what a worker needs to pace the resolvers.
+type serverLoad struct {
+	sessionCount int
+	isCongested  bool
+}
+
+// computePace returns the interval at which replies with deltaLength bytes of changes to every session make
+// targetDeltaRate. It has few possible values, so that a cohort has few base versions. Eviction causes
+// misses, so only a resolver with a large delta is overloaded.
+func (l serverLoad) computePace(deltaLength int) (interval time.Duration, isOverloaded bool) {
+	totalLength := time.Duration(deltaLength * l.sessionCount)
+	if l.isCongested || time.Second/maxDeltaRate*totalLength > maxRefreshInterval {
+		return maxRefreshInterval, deltaLength > minLargeDeltaLength
+	}
+	interval = time.Second / targetDeltaRate * totalLength
+	return min(max(interval.Round(4*cohortInterval), RefreshInterval), maxRefreshInterval), false
+}
+
+// setPace sets the reply's interval and load.
+func (l serverLoad) setPace(pending *pendingSync, reply *SyncReply) {
+	deltaLength := len(reply.Delta)
+	if reply.Signed != nil {
+		deltaLength = len(reply.Signed.Changes)
+	} else if pending.nonce == nil || pending.isSelfContained() { // It says nothing about the next one.
+		deltaLength = 0
+	}
+	interval, isOverloaded := l.computePace(deltaLength)
+	pending.isExpensive = deltaLength > minLargeDeltaLength || interval > RefreshInterval
+	reply.RefreshInterval = min(interval+pending.phaseShift, maxRefreshInterval)
+	if pending.IsCompact {
+		reply.IsOverloaded = isOverloaded
+	} else if isOverloaded {
+		reply.RefreshInterval = MaxStaleness // A resolver of the first release takes this for overload.
+	}
+}
+
+// declineOptional refuses a hedge while the server's network is congested.
+func (s *Server) declineOptional(request *SyncRequest) *schema.Refusal {
+	if !request.IsOptional || !s.config.IsCongested() {
+		return nil
+	}
+	refusal := schema.Refuse(schema.Overloaded, "server is congested, and declines an optional sync")
+	refusal.RetryAfter = maxRefreshInterval
+	return refusal
+}
+
+// limitReproof refuses a settled sync whose held names must all be proven again, if many resolvers need that
+// at once. The resolver then evicts its idle names and asks again. RetryAfter tells this from a lost session.
+func (s *Server) limitReproof(pending *pendingSync) *schema.Refusal {
+	now, count := s.config.Scheduler.Now(), len(pending.kept.Selectors())
+	if count == 0 || !pending.IsCompact || pending.IsReduced || !pending.isSelfContained() {
+		return nil
+	}
+	if s.reproofLimit.getDebt(now) < sessionBurst && !s.config.IsCongested() {
+		s.reproofLimit.addCost(now, reproofCost*time.Duration(count))
+		return nil
+	}
+	refusal := schema.Refuse(schema.NotFound, "server has no delta: evict the idle ones of %d names and send the selection again", count)
+	refusal.RetryAfter = time.Millisecond
+	return refusal
+}

@@ -1,0 +1,193 @@
+package names_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/testing/namestest"
+	"github.com/lomafreight/septet/schema"
+)
+
+func TestRefreshesShareRoundsAndWaitBriefly(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	for range 50 {
+		f.NewResolver(names.ResolverConfig{Continuous: true})
+		f.clock.RunFor(17 * time.Millisecond)
+	}
+	f.requireCurrent("web")
+	f.clock.RunFor(3 * time.Second)
+	before := f.Replicas[0].Server.Stats()
+	for range 10 {
+		head := f.resolver.Status().Head
+		f.Commit(namestest.MakeEndpoints("web", 4)...)
+		f.clock.RunUntil(time.Second, func() bool { return f.resolver.Status().Head != head })
+		// The reply follows 6 one-way delays and the wait for the cohort.
+		if age := names.MaxStaleness - 100*time.Millisecond - f.resolver.Status().TTL; age > 8*oneWayDelay {
+			t.Fatalf("a refresh took %v, expected at most %v", age, 8*oneWayDelay)
+		}
+	}
+	if after := f.Replicas[0].Server.Stats(); after.Rounds-before.Rounds > 81 || after.Syncs-before.Syncs < 50*9 {
+		t.Errorf("%d syncs took %d rounds in 8 s, expected at least 450 in 10 rounds a second", after.Syncs-before.Syncs, after.Rounds-before.Rounds)
+	}
+}
+
+// cacheServices creates and caches count services of 30 endpoints, and returns the function that changes them all.
+func (f *fixture) cacheServices(count int) (changeAll func()) {
+	var endpoints []schema.Endpoint
+	for service := range count {
+		endpoints = append(endpoints, namestest.MakeEndpoints(fmt.Sprint("s", service), 30)...)
+	}
+	changeAll = func() {
+		for index := range endpoints {
+			endpoints[index].Address = fmt.Sprintf("10.0.0.1:%d", f.Log.Head.Size)
+		}
+		f.Commit(endpoints...)
+	}
+	changeAll()
+	f.clock.RunFor(2 * time.Second)
+	for service := range count {
+		f.requireCurrent(fmt.Sprint("s", service))
+	}
+	f.requireCurrent("web")
+	return changeAll
+}
+
+func TestCongestedServerHasIdleNamesEvictedOnlyIfTheyCostMoreThanMisses(t *testing.T) {
+	const serviceCount = 30
+	for relayCount := range 2 {
+		f, relays := newRelayFixture(t, relayCount)
+		server := &f.Replicas[0].Faults
+		if relayCount > 0 {
+			server = &relays[0].Faults
+		}
+		requireCached := func(duration time.Duration, expected int) {
+			t.Helper()
+			f.requireNoRefusal(allWebQuery, duration)
+			if actual := f.resolver.Status().CachedNames; actual != expected {
+				t.Fatalf("%d relays: %d names are cached, expected %d", relayCount, actual, expected)
+			}
+		}
+		changeAll := f.cacheServices(serviceCount)
+		server.IsCongested = true
+		requireCached(10*time.Second, serviceCount+1)
+		changeAll()
+		requireCached(4200*time.Millisecond, 1)
+		server.IsCongested = false
+		f.cacheServices(serviceCount)()
+		requireCached(10*time.Second, serviceCount+1)
+	}
+}
+
+func TestLateOrMovedResolverNeedsNoLargerReply(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	f.cacheServices(30)
+	sched.Every(f.clock, 70*time.Millisecond, func() { f.Commit(namestest.MakeEndpoints(fmt.Sprint("other", f.Log.Head.Size), 20)...) })
+	f.clock.RunFor(2 * time.Second)
+	for _, replica := range f.Replicas {
+		replica.AlterReply = func(reply *names.SyncReply) {
+			if length := len(wire.Marshal(reply)); length > 1500 {
+				t.Errorf("member %d sends %d bytes at %v, expected at most 1,500", replica.ID, length, f.clock.Now())
+			}
+		}
+	}
+	f.setDown(true, 1, 2)
+	f.requireNoRefusal(allWebQuery, names.MaxStaleness)
+	for _, delay := range []time.Duration{7 * time.Second, 0} {
+		for _, replica := range f.Replicas {
+			replica.ReplyDelay = delay
+		}
+		f.clock.RunFor(10 * time.Second)
+	}
+	if status := f.resolver.Status(); status.TTL == 0 || status.CachedNames != 31 {
+		t.Errorf("status is %+v, expected 31 fresh names", status)
+	}
+}
+
+func TestFleetWithoutBaseVersionsHasOnlyNamesInUseProvenAgain(t *testing.T) {
+	const resolverCount, serviceCount = 40, 250
+	f := newFixture(t, names.ResolverConfig{})
+	var resolvers []*names.Resolver
+	for range resolverCount {
+		resolver, _ := f.NewResolver(names.ResolverConfig{})
+		for service := range serviceCount {
+			resolver.Resolve(names.Query{Service: fmt.Sprint("s", service)}, func(names.Answer, error) {})
+		}
+		_, _ = resolver.Watch(webQuery, func(names.Answer, error) {})
+		resolvers = append(resolvers, resolver)
+	}
+	f.clock.RunFor(3 * time.Second)
+	f.Commit(namestest.MakeEndpoints("web", 4)...)
+	f.Replicas[0].AlterRequest = func(request *names.SyncRequest) { request.NameRoot[0]++ }
+	f.clock.RunFor(names.RefreshInterval)
+	fullCount := 0
+	for _, resolver := range resolvers {
+		if answer, err := resolver.Lookup(webQuery); err != nil || len(answer.Endpoints) != 4 {
+			t.Fatalf("answer is %+v with error %v, expected 4 endpoints", answer.Record, err)
+		}
+		fullCount += resolver.Status().CachedNames / serviceCount
+	}
+	if fullCount != 20 {
+		t.Errorf("%d resolvers have kept their idle names, expected the 20 that the burst of 5,000 names allows", fullCount)
+	}
+}
+
+func TestCongestedReplicasServeNoHedgeOfASlowSync(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	f.requireCurrent("web")
+	for _, replica := range f.Replicas {
+		replica.IsCongested, replica.ReplyDelay = true, 1300*time.Millisecond
+	}
+	f.requireNoRefusal(allWebQuery, time.Minute)
+	if served := f.Replicas[1].Server.Stats().Syncs + f.Replicas[2].Server.Stats().Syncs; served > 0 || f.client.SyncCount > 75 {
+		t.Errorf("resolver sent %d syncs and %d hedges were served, expected at most the usual 75, and 0", f.client.SyncCount, served)
+	}
+	f.setDown(true, 1, 2)
+	f.Replicas[2].ReplyDelay = 0
+	f.requireChanges(2)
+}
+
+func TestDeadRelayCausesNoRefusalAtCongestedReplicas(t *testing.T) {
+	f, relays := newRelayFixture(t, 1)
+	for _, replica := range f.Replicas {
+		replica.IsCongested = true
+	}
+	f.requireCurrent("web")
+	f.requireNoRefusal(allWebQuery, 2*time.Second)
+	relays[0].Down = true
+	f.setDown(true, 1, 2)
+	f.requireChanges(10)
+}
+
+func TestHostWithMoreNamesThanItsCacheHolds(t *testing.T) {
+	t.Parallel()
+	const serviceCount = names.MaxSelectors * 3 / 2
+	f := newFixture(t, names.ResolverConfig{})
+	var endpoints []schema.Endpoint
+	for service := range serviceCount {
+		endpoints = append(endpoints, namestest.MakeEndpoints(fmt.Sprint("s", service), 1)...)
+	}
+	f.Commit(endpoints...)
+	f.requireCurrent("web")
+	f.requireChanges(1)
+	answerCount := 0
+	for index, endpoint := range slices.Concat(endpoints, endpoints) {
+		f.resolver.Resolve(names.Query{Service: endpoint.Service}, func(answer names.Answer, err error) {
+			if err == nil && slices.Equal(answer.Endpoints, []schema.Endpoint{endpoint}) {
+				answerCount++
+			}
+		})
+		if index%200 == 0 {
+			f.Commit(namestest.MakeEndpoints(fmt.Sprint("other", index), 1)...)
+			f.requireNoRefusal(allWebQuery, 100*time.Millisecond)
+		}
+	}
+	f.clock.RunFor(time.Second)
+	if answerCount != 2*serviceCount || f.client.ReplyLength > 500*answerCount {
+		t.Errorf("%d correct answers took %d bytes, expected %d at 500 bytes each at most", answerCount, f.client.ReplyLength, 2*serviceCount)
+	}
+}

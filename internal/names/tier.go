@@ -1,0 +1,86 @@
+package names
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A Transport reaches the servers of one tier, each identified by a K. A Resolver calls it on the loop.
+// Each callback must run on the loop, at most once, and not before the method has returned.
+type Transport[K comparable] interface {
+	// GetCaller returns the policy that chooses among the servers. It runs on the Resolver's loop.
+	GetCaller() *calling.Caller[K]
+	// GetMember returns the current member that server is known to be, or nil.
+	GetMember(server K) *schema.Member
+	// ExtendChain asks server for the epochs after the host's, and calls done once the host has them.
+	ExtendChain(server K, done func(error))
+	// Sync sends a protocol.Sync. A loaded server may decline the dial for an optional one. The error is
+	// as for calling.Attempt.Finish.
+	Sync(server K, payload []byte, isOptional bool, reply func(payload []byte, err error))
+}
+
+// A Tier is the replicas, or a host's relays.
+type Tier interface {
+	startCall(call syncCall) (cancel func())
+}
+
+// NewTier returns the Tier of the servers that transport reaches.
+func NewTier[K comparable](transport Transport[K]) Tier { return tier[K]{transport} }
+
+// A syncCall is a calling.Call at any Tier.
+type syncCall struct {
+	hedgeInterval, requiredAt time.Duration
+	maxAttempts               int
+	send                      func(*attempt)
+	reject                    func()
+}
+
+// An attempt is a calling.Attempt with the Transport's methods for its server.
+type attempt struct {
+	server any
+	// member is nil for a relay.
+	member               *schema.Member
+	isOptional, hasEnded bool
+	isAtRelay            bool
+	// startedAt is the time of the latest request.
+	startedAt         time.Duration
+	sync              func(payload []byte, reply func([]byte, error))
+	extendChain       func(done func(error))
+	reportLateFailure func(error)
+	finish            func(error)
+}
+
+type tier[K comparable] struct{ Transport[K] }
+
+func (t tier[K]) startCall(call syncCall) (cancel func()) {
+	started := &calling.Call[K]{
+		HedgeInterval: call.hedgeInterval, RequiredAt: call.requiredAt, MaxAttempts: call.maxAttempts,
+		Reject: func([]calling.Failure[K]) { call.reject() },
+		Send: func(chosen *calling.Attempt[K]) func() {
+			a := t.bindAttempt(chosen)
+			call.send(a)
+			return func() { a.hasEnded = true }
+		},
+	}
+	t.GetCaller().Start(started)
+	return func() { started.Cancel() }
+}
+
+func (t tier[K]) bindAttempt(chosen *calling.Attempt[K]) *attempt {
+	server := chosen.Replica
+	return &attempt{
+		server: server, member: t.GetMember(server), isOptional: chosen.IsOptional,
+		sync:              func(payload []byte, reply func([]byte, error)) { t.Sync(server, payload, chosen.IsOptional, reply) },
+		extendChain:       func(done func(error)) { t.ExtendChain(server, done) },
+		reportLateFailure: func(err error) { t.GetCaller().ReportFailure(server, err) },
+		finish: func(err error) {
+			var id schema.MemberID
+			if member := t.GetMember(server); member != nil {
+				id = member.ID
+			}
+			chosen.Finish(id, err)
+		},
+	}
+}
