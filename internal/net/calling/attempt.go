@@ -112,11 +112,13 @@ func (a *Attempt[K]) Finish(member schema.MemberID, err error) {
 		a.recordResult()
 		return
 	}
+	// Only the first decline of a run may cause a duplicate, so duplicates cannot overdraw the budget.
+	isFirstDecline := a.isDeclinedBy(err) && a.startedAt >= a.replica.optionalRetryAt
 	if !isAnswered {
 		a.call.caller.recordFailure(a.replica, err, a.IsOptional)
 	}
 	a.call.recordFailure(a, member, err)
-	if a.isDeclinedBy(err) && a.isCallOverdue(err) {
+	if isFirstDecline && a.isCallOverdue(err) {
 		a.call.startAttempt(a.replica, false)
 	}
 	a.call.requeueIfNeeded()
@@ -151,7 +153,7 @@ func (a *Attempt[K]) recordResult() {
 	call, caller, r, now := a.call, a.call.caller, a.replica, a.call.caller.getNow()
 	r.err, r.penaltyEnd, r.penaltyCount = nil, 0, 0
 	if call.IsRedundant {
-		r.resultCount++
+		r.resultCount, r.resultAt = r.resultCount+1, now
 	}
 	slower := slices.DeleteFunc(slices.Clone(call.attempts), func(other *Attempt[K]) bool { return !other.isSlowerThan(now - a.startedAt) })
 	call.endCall()
@@ -172,13 +174,23 @@ func (a *Attempt[K]) recordResult() {
 // countLaterResults returns how many other calls the replica has served since the attempt started.
 func (a *Attempt[K]) countLaterResults() int { return a.replica.resultCount - a.earlierResultCount }
 
+// hasAdequateRate reports whether the replica's results since the attempt started are enough for the calls that it holds.
+func (a *Attempt[K]) hasAdequateRate() bool {
+	return slownessFactor*a.countLaterResults() >= len(a.replica.attempts)
+}
+
+// isInDrainingBacklog reports whether the replica has an adequate rate and a recent result.
+func (a *Attempt[K]) isInDrainingBacklog() bool {
+	return a.hasAdequateRate() && !a.call.caller.awaitTime(a.replica.resultAt+maxRetryDelay)
+}
+
 // isSlowerThan reports whether a pending attempt shows a fault, given that another took latency.
 func (a *Attempt[K]) isSlowerThan(latency time.Duration) bool {
 	r, waitingSince := a.replica, a.startedAt
 	if r.isSilent && !a.isAcknowledged && !a.IsOptional {
 		waitingSince = r.silentSince
 	}
-	return a.call.caller.getNow()-waitingSince > slownessFactor*latency && slownessFactor*a.countLaterResults() < len(r.attempts)
+	return a.call.caller.getNow()-waitingSince > slownessFactor*latency && !a.hasAdequateRate()
 }
 
 func (a *Attempt[K]) leaveWindow() {

@@ -80,7 +80,7 @@ func TestReplicaThatAlwaysLosesTheRaceKeepsItsRankAndWindow(t *testing.T) {
 	f.expectEqual("rank of the distant replica", f.getRank(f.replicas[1]), 1)
 	f.startRequests(20)
 	f.RunFor(commitLatency)
-	f.expectEqual("unacknowledged attempt count", len(f.replicas[1].pending), 4)
+	f.expectEqual("unacknowledged attempt count", len(f.replicas[1].pending), 2)
 }
 
 func TestSilenceIsTimedFromTheLatestDial(t *testing.T) {
@@ -122,7 +122,7 @@ func TestQueuedRequestHasNoOptionalAttempt(t *testing.T) {
 	f.replicas[0].behaviour = ignoreAttempt
 	f.startRequests(20)
 	f.RunFor(time.Second)
-	f.expectEqual("optional attempt count", f.sumCounts().optionalCount, 8)
+	f.expectEqual("optional attempt count", f.sumCounts().optionalCount, 4)
 }
 
 func TestReplicaThatAcceptsEveryOptionalAttemptGetsABoundedNumber(t *testing.T) {
@@ -192,4 +192,48 @@ func TestDeadReplicaIsReplacedAmongTheFirstThree(t *testing.T) {
 	f.requireResults(1, time.Second)
 	f.expectEqual("rank", f.getRank(f.replicas[1]), 6)
 	f.expectEqual("connection count", f.countConnections(), 3)
+}
+
+func TestRunOfDeclinesCausesOneDuplicate(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, serveUnderLoad(time.Hour))
+	f.startRequests(160)
+	f.RunFor(10 * time.Second)
+	acceptedCount := 0
+	f.replicas[1].behaviour = func(f *fixture, a *attempt) {
+		acceptedCount++
+		if acceptedCount > 64 && a.IsOptional {
+			refuseWith(schema.Overloaded, time.Second)(f, a)
+		} else {
+			a.Acknowledge()
+		}
+	}
+	f.RunUntil(time.Minute, func() bool { return f.replicas[1].requiredCount > 0 })
+	f.RunFor(time.Second / 2)
+	f.expectEqual("duplicate count", f.replicas[1].requiredCount, 1)
+}
+
+func TestBacklogThatDrainsIsNotCopiedToAnIdleReplica(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, serveUnderLoad(8*time.Second))
+	f.replicas[0].behaviour = serveEvery(commitLatency)
+	f.startRequests(160)
+	f.RunFor(4 * time.Second)
+	setBehaviour(f.replicas[1:], serveAfter(time.Second))
+	f.requireResults(160, 5*time.Second)
+	f.expectEqual("required attempt count", f.sumCounts().requiredCount, 160)
+	f.expectBetween("optional attempt count", f.sumCounts().optionalCount, 2, 10)
+}
+
+func TestCallThatADrainedBacklogLeavesBehindIsHedged(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, serveUnderLoad(time.Second))
+	f.replicas[0].behaviour = func(_ *fixture, a *attempt) {
+		a.Acknowledge()
+		a.Replica.behaviour = serveAfter(0)
+	}
+	f.startRequests(2)
+	f.requireResults(1, time.Second)
+	setBehaviour(f.replicas, serveAfter(0))
+	f.requireResults(2, 2*time.Second+roundTrip)
 }

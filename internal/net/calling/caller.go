@@ -161,21 +161,30 @@ func (c *Caller[K]) startRequiredAttempts(queue []*Call[K], ranked []*replicaSta
 	return nil
 }
 
-// startOptionalAttempts offers r the redundant calls that have fewer than f+1 attempts.
+// startOptionalAttempts offers r the redundant calls that have fewer than f+1 attempts, newest first.
+// Of a backlog that another replica is draining, r gets only one call in each stallTimeout.
 func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
-	hasCapacity := func() bool { return r.hasOpenWindow() && !r.isFull() && c.isReady(r, true) }
-	isOpen := r.redundantCount < c.redundantCalls.Len() && hasCapacity()
-	// The oldest call exposes a replica that discards some calls, and the newest one that is slow.
-	element, getNext := c.redundantCalls.Front(), (*list.Element).Next
-	if r.declineCount%2 == 1 {
-		element, getNext = c.redundantCalls.Back(), (*list.Element).Prev
+	hasCapacity := func() bool {
+		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenWindow() && !r.isFull() && c.isReady(r, true)
 	}
-	for ; element != nil && isOpen; element = getNext(element) {
-		call, _ := element.Value.(*Call[K])
+	offerCall := func(call *Call[K]) {
 		if len(call.attempts) > 0 && len(call.attempts) <= c.maxFaulty && call.isEligible(r) {
 			call.startAttempt(r, true)
-			isOpen = hasCapacity()
 		}
+	}
+	if hasCapacity() && c.awaitTime(r.nextSampleAt) {
+		// The oldest call exposes a replica that discards some calls, and the newest one that is slow.
+		ends := [2]*list.Element{c.redundantCalls.Front(), c.redundantCalls.Back()}
+		offerCall(ends[r.sampleCount%2].Value.(*Call[K]))
+		r.sampleCount++
+		r.nextSampleAt = c.getNow() + c.addJitter(stallTimeout)
+	}
+	for element := c.redundantCalls.Back(); element != nil && hasCapacity(); element = element.Prev() {
+		call := element.Value.(*Call[K])
+		if slices.ContainsFunc(call.attempts, (*Attempt[K]).isInDrainingBacklog) {
+			return
+		}
+		offerCall(call)
 	}
 }
 
@@ -237,7 +246,7 @@ func (c *Caller[K]) hasEnoughConnections() bool {
 // exceedsConnectionLimit reports whether a dial of r would replace one of f+1 connections too soon after
 // the last replacement. One of those replicas is correct, so the cause is probably the whole cluster's.
 func (c *Caller[K]) exceedsConnectionLimit(r *replicaState[K]) bool {
-	return c.getNow() < c.nextReplacementAt && c.needsDial(r) && c.hasEnoughConnections() && !c.awaitTime(c.nextReplacementAt)
+	return c.needsDial(r) && c.hasEnoughConnections() && !c.awaitTime(c.nextReplacementAt)
 }
 
 // closeSurplusConnection precedes a dial. With f+1 connections it closes the least preferred idle one.

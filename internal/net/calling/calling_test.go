@@ -49,7 +49,7 @@ func TestLoadedClusterGetsEachRequestOnce(t *testing.T) {
 		f.requireResults(160, wait+10*roundTrip)
 		sum := f.sumCounts()
 		f.expectEqual("required attempt count", sum.requiredCount, 160)
-		f.expectBetween("declined attempt count", sum.optionalCount, 8, 8+int(wait/time.Second))
+		f.expectBetween("declined attempt count", sum.optionalCount, 4, 4+int(wait/time.Second))
 		f.expectEqual("dial count", sum.dialCount, 3)
 	}
 }

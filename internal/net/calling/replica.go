@@ -14,7 +14,7 @@ const (
 	// since an entry replica has twice the work of the other signers. See journal/busy-clients.md.
 	MaxAttemptsPerReplica = 512
 	// initialWindow is the number of attempts that a replica gets before it has responded to any.
-	initialWindow = 4
+	initialWindow = 2
 
 	// A replica gets no retry for the RetryAfter of its refusal, within these bounds.
 	minRetryDelay = 50 * time.Millisecond
@@ -76,10 +76,13 @@ type replicaState[K comparable] struct {
 	roundTrip time.Duration
 	// These count the pending attempts and the results of redundant calls.
 	redundantCount, resultCount int
+	resultAt                    time.Duration
+	// nextSampleAt is when the replica next gets an optional attempt from a draining backlog.
+	nextSampleAt time.Duration
+	sampleCount  int
 
 	// isSuspect is set from a failed or declined attempt until the next acknowledgement.
-	isSuspect    bool
-	declineCount int
+	isSuspect bool
 	// retryAt delays every retry, and optionalRetryAt the optional attempts.
 	retryAt, optionalRetryAt time.Duration
 	// err is the failure at failedAt. A result clears it, and the penalty.
@@ -179,7 +182,6 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional bool
 	case errors.Is(err, ErrInvalidReply):
 		c.abandonReplica(r, err)
 	case refusal != nil && isOptional:
-		r.declineCount++
 		r.optionalRetryAt = now + c.addJitter(delay)
 	default:
 		if r.err == nil { // One failure does not justify a handshake.
