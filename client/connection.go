@@ -62,8 +62,8 @@ type connection struct {
 	lastID  uint64
 	pending map[uint64]*exchange
 	held    []heldFrame
-	// startedAt is the time of the last exchange's start, and receivedAt that of the last frame.
-	startedAt, receivedAt time.Time
+	// startedAt is the time of the last exchange's start.
+	startedAt time.Time
 	// unansweredSince is the time of the first message since the last frame, or zero.
 	unansweredSince time.Time
 }
@@ -100,13 +100,6 @@ func (c *connection) isUsable() bool {
 		return false
 	}
 	return c.ctx.Err() == nil && slices.Equal(c.hostKey, c.client.getHostKey())
-}
-
-// hasReceivedSince reports whether the connection is open and has received a frame after start.
-func (c *connection) hasReceivedSince(start time.Time) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.err == nil && c.receivedAt.After(start)
 }
 
 // startExchange sends message, or holds it until the connection is ready. The end of the exchange
@@ -280,7 +273,7 @@ func (c *connection) handleFrame(payload []byte) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.receivedAt, c.unansweredSince = time.Now(), time.Time{}
+	c.unansweredSince = time.Time{}
 	e := c.pending[frame.CallID]
 	if e == nil {
 		return nil // the exchange was cancelled

@@ -38,7 +38,7 @@ func TestRenewalKeepsAWithdrawnEndpointWithdrawn(t *testing.T) {
 	c := newClient(t, cluster)
 	identity := startIdentity(ctx, t, c, client.IdentityConfig{Name: webInstance, Address: "192.0.2.1:80"})
 	first := identity.Credential()
-	if count := countEndpoints(ctx, t, c); count != 1 {
+	if count := countEndpoints(ctx, t, newClient(t, cluster)); count != 1 { // c may have synced before the request
 		t.Fatalf("service has %d endpoints, expected 1", count)
 	}
 	expectNoError(t, identity.SetAddress(""))

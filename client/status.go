@@ -20,7 +20,7 @@ const statusTimeout = 2 * time.Second
 // Status is what one replica says about itself. Only its sender is verified.
 type Status = protocol.Status
 
-// The types in a Status.
+// Phase and the following types are those of the fields of a Status.
 type (
 	Phase            = protocol.Phase
 	Channel          = protocol.Channel

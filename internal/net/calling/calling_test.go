@@ -191,7 +191,8 @@ func TestPenaltyDependsOnTheFailure(t *testing.T) {
 			for _, r := range f.replicas {
 				r.state = calling.Connected
 			}
-			for _, factor := range []time.Duration{1, 2, 4, 0, 1} { // 0 is a result, which resets the doubling
+			for _, factor := range []int{1, 2, 4, 0, 1} { // 0 is a result, which resets the doubling
+				penalty := time.Duration(factor) * testCase.penalty
 				primary.behaviour = testCase.fault
 				if factor == 0 {
 					primary.behaviour = serveAfter(0)
@@ -200,9 +201,9 @@ func TestPenaltyDependsOnTheFailure(t *testing.T) {
 					f.startRequests(2)
 					f.RunFor(2*roundTrip + commitLatency)
 				}
-				f.RunFor(max(0, factor*testCase.penalty-250*time.Millisecond))
-				f.expectEqual("rank during the penalty", f.getRank(primary), 6*int(min(factor, 1)))
-				f.RunFor(factor*testCase.penalty/2 + 250*time.Millisecond)
+				f.RunFor(max(0, penalty-250*time.Millisecond))
+				f.expectEqual("rank during the penalty", f.getRank(primary), 6*min(factor, 1))
+				f.RunFor(penalty/2 + 250*time.Millisecond)
 				f.expectEqual("rank after the penalty", f.getRank(primary), 0)
 			}
 		})

@@ -130,14 +130,6 @@ func (c *Client) findMemberID(address string) schema.MemberID {
 	return 0
 }
 
-// findReplica returns the machine of a member of the client's latest epoch, or any machine.
-func (c *Client) findReplica(id schema.MemberID) *Replica {
-	if member := c.chain.Latest().ByID(id); member != nil {
-		return c.findMachine(member.Address)
-	}
-	return c.findMachine("")
-}
-
 // findMachine returns a machine with address, which twins share, or any machine if none has it.
 func (c *Client) findMachine(address string) *Replica {
 	machines := slices.DeleteFunc(slices.Clone(c.cluster.Replicas), func(r *Replica) bool { return r.Address != address })
