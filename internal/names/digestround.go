@@ -21,6 +21,8 @@ const (
 	// gets again in a round because it lacks them.
 	maxDefinedSelectors  = 1 << 16
 	maxRepairedSelectors = 1 << 13
+	// digestTimeout is long, since proofs are the worst answer to members that are only overloaded.
+	digestTimeout = 2 * quorumTimeout
 )
 
 // A digestRound collects the signatures of the results of an attested round.
@@ -114,15 +116,15 @@ func (s *Server) startDigestRound(attested *round) {
 	}
 	started := &digestRound{
 		round: attested, head: s.head, nameTrie: s.versions.current, epoch: s.config.Membership().Epoch,
-		deadline: s.config.Scheduler.Now() + quorumTimeout, request: request, entries: entries,
+		deadline: s.config.Scheduler.Now() + digestTimeout, request: request, entries: entries,
 		signatures: map[schema.MemberID]schema.Signature{}, isValid: map[schema.MemberID]bool{}, isRepaired: map[schema.MemberID]bool{},
 	}
 	s.rounds.digests[attested.nonces.getRoot()] = started
-	s.requestSignatures(started)
+	s.requestSignatures(started, roundRetryInterval)
 }
 
-// requestSignatures asks the members that have not signed, again and again until the round ends.
-func (s *Server) requestSignatures(r *digestRound) {
+// requestSignatures asks the members that have not signed, and again after retryDelay, until the round ends.
+func (s *Server) requestSignatures(r *digestRound, retryDelay time.Duration) {
 	nonceRoot, membership := r.nonces.getRoot(), s.config.Membership()
 	switch {
 	case s.rounds.digests[nonceRoot] != r:
@@ -143,7 +145,7 @@ func (s *Server) requestSignatures(r *digestRound) {
 			}
 		}
 		clear(r.isRepaired)
-		s.config.Scheduler.After(roundRetryInterval, func() { s.requestSignatures(r) })
+		s.config.Scheduler.After(min(retryDelay, r.deadline-s.config.Scheduler.Now()), func() { s.requestSignatures(r, retryDelay*3/2) })
 	}
 }
 

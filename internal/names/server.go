@@ -161,6 +161,8 @@ func (s *Server) scheduleAtReplica(pending *pendingSync) {
 		s.startWorkers()
 	case pending.isRefresh && (!pending.isNewSession || pending.session.hasLargeDeltas):
 		s.awaitCohortRound(pending)
+	case pending.AcceptsDigest && pending.oldSize > 0 && len(s.rounds.cohorts) > 0: // Each digest round is work for every member.
+		s.awaitCohortRound(pending)
 	default:
 		pending.phaseShift = -s.config.Scheduler.Now()%cohortInterval - cohortLead
 		s.awaitRound(pending)

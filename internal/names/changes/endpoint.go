@@ -1,29 +1,28 @@
 package changes
 
 import (
+	"bytes"
 	"net/netip"
 
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 )
 
 // appendEndpoint appends the instance, the address and the datacenter of a leaf. The address is a binary
 // IP address and port, or else an empty string and then the text.
 func appendEndpoint(output, value []byte) []byte {
-	var endpoint schema.Endpoint
-	if err := wire.Unmarshal(value, &endpoint); err != nil {
-		panic(err) // The state machine has encoded the leaf.
-	}
-	output = appendString(output, endpoint.Instance)
+	// Every member does this for every resolver, and wire.Unmarshal would be most of the cost.
+	leaf := decoder{input: value[1:]}
+	_, instance, text, datacenter := leaf.readString(), leaf.readString(), leaf.readString(), leaf.readString()
+	output = appendString(output, instance)
 	var buffer [64]byte
-	address, err := netip.ParseAddrPort(endpoint.Address)
-	if err == nil && string(address.AppendTo(buffer[:0])) == endpoint.Address {
+	address, err := netip.ParseAddrPort(string(text))
+	if err == nil && bytes.Equal(address.AppendTo(buffer[:0]), text) {
 		packed, _ := address.AppendBinary(buffer[:0])
 		output = appendString(output, packed)
 	} else {
-		output = appendString(append(output, 0), endpoint.Address)
+		output = appendString(append(output, 0), text)
 	}
-	return appendString(output, endpoint.Datacenter)
+	return appendString(output, datacenter)
 }
 
 func appendString[T string | []byte](output []byte, value T) []byte {
