@@ -15,7 +15,7 @@ import (
 
 const (
 	// After replyTimeout without a valid reply, the lookups that need it are refused. A repeat would only
-	// join the same queues, so the sync goes on until exchangeTimeout, unless a replica has no quorum.
+	// join the same queues, so the sync goes on until exchangeTimeout, unless a replica has failed it.
 	replyTimeout    = 3 * time.Second
 	exchangeTimeout = 3 * replyTimeout
 	// These bound the time between the attempts of a sync.
@@ -38,7 +38,8 @@ type exchange struct {
 	hasTriedRelays, hasTriedReplicas bool
 	relayFailureCount                int
 	// attempts holds those at replicas, in order.
-	attempts []*attempt
+	attempts    []*attempt
+	hasTimedOut bool
 	// cause is a replica's last refusal, or else its last other failure.
 	cause error
 }
@@ -129,11 +130,13 @@ func (r *Resolver) hasStaleWaiter() bool {
 
 func (r *Resolver) handleTimeout(e *exchange) {
 	err := fmt.Errorf("no valid reply from the replicas within %v", replyTimeout)
-	if refusal := getRefusal(e.cause); e.nonce == nil || r.hasStaleWaiter() || refusal != nil && refusal.Code == schema.Unavailable {
+	isOnlySlow := len(e.attempts) > 0 && !e.attempts[0].hasEnded && getRefusal(e.cause) == nil
+	if !isOnlySlow || e.nonce == nil || r.hasStaleWaiter() {
 		r.failExchange(e, err)
 		return
 	}
 	r.afterInExchange(exchangeTimeout-replyTimeout, func(e *exchange) { r.failExchange(e, err) })
+	e.hasTimedOut = true
 	r.setRefreshError(e.describeFailure(err))
 	r.answerWaiters(nil)
 	r.notifyWatches()

@@ -122,6 +122,8 @@ func (r *Resolver) Resolve(query Query, done func(Answer, error)) {
 		done(answer, err)
 	case r.closed:
 		done(Answer{}, ErrClosed)
+	case r.exchange != nil && r.exchange.hasTimedOut && errors.Is(err, ErrNotFresh):
+		done(Answer{}, err)
 	case len(r.waiters) >= maxWaiters:
 		done(Answer{}, ErrOverloaded)
 	default:

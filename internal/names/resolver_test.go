@@ -75,6 +75,21 @@ func TestRefusesWithoutQuorumAndRecovers(t *testing.T) {
 	f.requireCurrent("db")
 }
 
+func TestLookupsAreRefusedWithinThreeSecondsWhileEveryReplicaIsSilent(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	f.requireCurrent("web")
+	f.client.IsPartitioned = true
+	f.clock.RunFor(names.MaxStaleness)
+	for range 20 {
+		startedAt := f.clock.Now()
+		_, err := f.resolve(allWebQuery)
+		if elapsed := f.clock.Now() - startedAt; !errors.Is(err, names.ErrNotFresh) || elapsed > 3300*time.Millisecond {
+			t.Fatalf("error is %v after %v, expected ErrNotFresh within 3 s of the next sync", err, elapsed)
+		}
+		f.clock.RunFor(700 * time.Millisecond)
+	}
+}
+
 func TestStaleReadNeedsOneReplica(t *testing.T) {
 	f := newFixture(t, names.ResolverConfig{})
 	f.setDown(true, 1, 3, 4, 5, 6, 7)
