@@ -40,7 +40,7 @@ func newLiarCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "liar --config FILE",
 		Short:   "Run a replica that lies",
-		Long:    help,
+		Long:    help + "\n" + liar.DescribeRules(),
 		Example: "  septet-fleet liar --config r1/replica.toml --behaviour equivocate,bad-shares --accomplice r2",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -32,7 +32,7 @@ var behaviours = map[string]*behaviour{
 	},
 	"flood":            {summary: "send peers invalid messages and the valid messages that cost them most", onTick: (*Liar).floodPeers},
 	"invalid-requests": {summary: "forward full windows of badly signed requests to the leader", onTick: (*Liar).forwardInvalidRequests},
-	"invalid-batches":  {summary: "fill each proposal with badly signed requests", onSend: (*Liar).proposeInvalidRequests},
+	"invalid-batches":  {summary: "fill each proposal with badly signed requests", onSend: forBatch((*Liar).addInvalidRequests)},
 
 	"equivocate": {
 		summary: "propose two batches for one slot, and vote for both",

@@ -75,18 +75,8 @@ func (l *Liar) forwardInvalidRequests() bool {
 	return true
 }
 
-func (l *Liar) proposeInvalidRequests(p *packet) bool {
-	switch message := p.message.(type) {
-	case *pbft.Proposal:
-		p.message = l.rewriteBatch(message, func(batch *state.Batch) {
-			if len(message.Payload) < state.MaxBatchLength/2 {
-				batch.Requests = append(batch.Requests, l.getInvalidRequests()...)
-			}
-		})
-		return true
-	case *pbft.Vote:
-		// The node's votes for its own batches would be evidence.
-		return l.Node.Status().Leader == l.config.Name && p.drop()
+func (l *Liar) addInvalidRequests(batch *state.Batch, length int) {
+	if length < state.MaxBatchLength/2 {
+		batch.Requests = append(batch.Requests, l.getInvalidRequests()...)
 	}
-	return false
 }

@@ -27,7 +27,7 @@ const tickInterval = 100 * time.Millisecond
 
 // A Plan says how to lie.
 type Plan struct {
-	// Behaviours are names from ListBehaviours. They apply in order.
+	// Behaviours are names from ListBehaviours, or rules as DescribeRules defines them. They apply in order.
 	Behaviours []string
 	// Accomplices names the other liars. Liars that name each other favour the same honest
 	// members and vote for both sides of each other's equivocations.
@@ -39,14 +39,10 @@ type Plan struct {
 	HasMalformedRequests bool
 }
 
-// Validate checks that every behaviour exists.
+// Validate checks that every behaviour exists and has valid options.
 func (p Plan) Validate() error {
-	for _, name := range p.Behaviours {
-		if behaviours[name] == nil {
-			return fmt.Errorf("behaviour %q is unknown, expected one of %v", name, ListBehaviours())
-		}
-	}
-	return nil
+	_, err := parseRules(p.Behaviours)
+	return err
 }
 
 // A Liar is one lying replica. Call it on the node's loop.
@@ -60,8 +56,11 @@ type Liar struct {
 	directory transport.Directory
 	clock     shiftedClock
 	plan      Plan
+	rules     []*rule
 	lieCounts map[string]int
 	memory    memory
+	// loggedRequest is the first request that duplicate-requests has seen proposed.
+	loggedRequest []byte
 }
 
 // Open is node.Open for a replica that is honest until SetPlan.
@@ -82,10 +81,12 @@ func Open(config node.Config) (_ *Liar, err error) {
 
 // SetPlan replaces the plan. The zero Plan makes the replica honest.
 func (l *Liar) SetPlan(plan Plan) error {
-	if err := plan.Validate(); err != nil {
+	rules, err := parseRules(plan.Behaviours)
+	if err != nil {
 		return err
 	}
-	if l.plan = plan; !slices.Contains(plan.Behaviours, "skew-time") {
+	l.plan, l.rules = plan, rules
+	if !slices.Contains(plan.Behaviours, "skew-time") {
 		l.clock.offset.Store(int64(plan.ClockOffset))
 	}
 	return nil
@@ -94,11 +95,14 @@ func (l *Liar) SetPlan(plan Plan) error {
 // GetLieCounts returns how often each behaviour has deviated from the protocol.
 func (l *Liar) GetLieCounts() map[string]int { return maps.Clone(l.lieCounts) }
 
-// applyPlan calls apply for each behaviour, and counts those for which it reports a lie.
-func (l *Liar) applyPlan(apply func(*behaviour) bool) {
-	for _, name := range l.plan.Behaviours {
-		if apply(behaviours[name]) {
-			l.lieCounts[name]++
+// applyPlan calls apply for each active behaviour, and counts those for which it reports a lie.
+func (l *Liar) applyPlan(apply func(*behaviour) bool) { l.applyPlanToPeer(0, apply) }
+
+// applyPlanToPeer is applyPlan without the behaviours that have other victims than peer.
+func (l *Liar) applyPlanToPeer(peer schema.MemberID, apply func(*behaviour) bool) {
+	for _, r := range l.rules {
+		if r.isActive(l, peer) && apply(r.behaviour) {
+			l.lieCounts[r.text]++
 		}
 	}
 }

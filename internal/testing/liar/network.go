@@ -86,7 +86,7 @@ func (l *Liar) Receive(from schema.MemberID, payload []byte) {
 // filterPacket passes payload through one hook of each behaviour, and delivers what remains.
 func (l *Liar) filterPacket(peer schema.MemberID, payload []byte, getHook func(*behaviour) packetHook, deliver func([]byte)) {
 	var p *packet
-	l.applyPlan(func(b *behaviour) bool {
+	l.applyPlanToPeer(peer, func(b *behaviour) bool {
 		hook := getHook(b)
 		if hook != nil && p == nil {
 			p = decodePacket(peer, payload)

@@ -1,0 +1,78 @@
+package liar
+
+import (
+	"slices"
+
+	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/state"
+)
+
+// paddingLength exceeds the payloads that backups relay.
+const paddingLength = 9 << 10
+
+// auxiliaryBehaviours do little alone, and worsen delays. ListBehaviours omits them.
+var auxiliaryBehaviours = map[string]*behaviour{
+	"favour-accomplices": {
+		summary: "complain about every correct leader, and about no liar",
+		onSend:  forMessage((*Liar).complainSelectively), onReceive: forMessage((*Liar).hideComplaint),
+	},
+	"duplicate-requests": {summary: "answer each proposal with a logged request", onReceive: forMessage((*Liar).forwardDuplicate)},
+	"pad-batches":        {summary: "repeat a request in each proposal, until backups relay only its digest", onSend: (*Liar).padProposal},
+}
+
+func (l *Liar) isLedByLiar() bool {
+	leader := l.Node.Status().Leader
+	return leader == l.config.Name || slices.Contains(l.plan.Accomplices, leader)
+}
+
+func (l *Liar) complainSelectively(p *packet, status *pbft.Status) bool {
+	return l.hideComplaint(p, status) || l.complain(p, status)
+}
+
+func (l *Liar) hideComplaint(_ *packet, status *pbft.Status) bool {
+	if !l.isLedByLiar() {
+		return false
+	}
+	status.Complaint = nil
+	return true
+}
+
+// forwardDuplicate shifts the log indexes that signers predict from a proposal.
+func (l *Liar) forwardDuplicate(p *packet, proposal *pbft.Proposal) bool {
+	batch, err := state.ParseBatch(proposal.Payload)
+	if err != nil || len(batch.Requests) == 0 || p.peer != proposal.Vote.Member {
+		return false
+	}
+	if l.loggedRequest == nil {
+		l.loggedRequest = batch.Requests[0]
+	}
+	l.send(p.peer, &peermsg.Forward{Requests: [][]byte{l.loggedRequest}})
+	return true
+}
+
+func (l *Liar) padProposal(p *packet) bool {
+	proposal, isProposal := p.message.(*pbft.Proposal)
+	return (!isProposal || proposal.Vote.Member == l.directory.Self) && forBatch(padBatch)(l, p)
+}
+
+func padBatch(_ *Liar, batch *state.Batch, length int) {
+	if len(batch.Requests) > 0 && length < paddingLength {
+		batch.Requests = append(batch.Requests, slices.Repeat(batch.Requests[:1], (paddingLength-length)/len(batch.Requests[0]))...)
+	}
+}
+
+// forBatch returns a hook that modifies the batch of each proposal, whose encoding has length bytes.
+func forBatch(modify func(l *Liar, batch *state.Batch, length int)) packetHook {
+	return func(l *Liar, p *packet) bool {
+		switch message := p.message.(type) {
+		case *pbft.Proposal:
+			p.message = l.rewriteBatch(message, func(batch *state.Batch) { modify(l, batch, len(message.Payload)) })
+			return true
+		case *pbft.Vote:
+			// The node's votes for its own batches would be evidence.
+			return l.Node.Status().Leader == l.config.Name && p.drop()
+		}
+		return false
+	}
+}
