@@ -10,6 +10,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -20,6 +21,9 @@ const (
 	stormMaxDelay       = 1500 * time.Microsecond
 	stormCoreCount      = 2.5
 	stormBytesPerSecond = 40e6
+	// Hosts beyond maxKeyCount share their keys. A larger fleet would have the replicas compute a reserve of
+	// nonces, which takes longer than a short Storm.
+	maxKeyCount = 99
 	// warmUpDuration fills the commitment pools, and is not measured.
 	warmUpDuration = 500 * time.Millisecond
 	// A fault with the prefix "flap:" is active for flapDuration in every flapPeriod.
@@ -67,9 +71,14 @@ func (s Storm) Run() (*StormResult, error) {
 	if err := c.WaitUntilServing(time.Minute, c.Replicas...); err != nil {
 		return nil, err
 	}
-	hosts, err := c.enrollHosts(s.HostCount+len(s.HostileBehaviours), slices.Max(s.Sites)+1)
+	keyCount := min(s.HostCount, maxKeyCount)
+	enrolled, err := c.enrollHosts(keyCount+len(s.HostileBehaviours), slices.Max(s.Sites)+1)
 	if err != nil {
 		return nil, err
+	}
+	hosts := make([]*Client, s.HostCount)
+	for i := range hosts {
+		hosts[i] = enrolled[i%keyCount].cloneHost()
 	}
 	c.CoreCount = stormCoreCount
 	for _, replica := range c.Replicas {
@@ -78,10 +87,10 @@ func (s Storm) Run() (*StormResult, error) {
 	c.After(warmUpDuration+s.FaultDelay, func() {
 		s.injectFault(c)
 		for i, behaviour := range s.HostileBehaviours {
-			hosts[s.HostCount+i].startFlooding(behaviour)
+			enrolled[keyCount+i].startFlooding(behaviour)
 		}
 	})
-	return s.measureRequests(c, hosts[:s.HostCount])
+	return s.measureRequests(c, hosts)
 }
 
 // enrollHosts returns count hosts with the default quotas, which take turns among the sites.
@@ -104,6 +113,16 @@ func (c *Cluster) enrollHosts(count, siteCount int) ([]*Client, error) {
 		host.submitValid(enrolment, []ed25519.PrivateKey{token, host.Key}, func() { enrolledCount++ })
 	}
 	return hosts, c.RunUntil(time.Minute, "every host is enrolled", func() bool { return enrolledCount == count })
+}
+
+// cloneHost returns a client with the key, site and head of c, and f+1 connections of its own.
+func (c *Client) cloneHost() *Client {
+	clone := c.cluster.NewClientIn(c.datacenter)
+	clone.Key, clone.Site, clone.chain, clone.head, clone.headSeenAt = c.Key, c.Site, c.chain, c.head, c.headSeenAt
+	for _, address := range clone.caller.RankReplicas()[:c.chain.Latest().MaxFaulty()+1] {
+		clone.Call(clone.findMachine(address), &protocol.GetChain{Epoch: c.chain.Epoch()}, func(protocol.Message, error) {})
+	}
+	return clone
 }
 
 // submitValid is Submit for an operation whose rejection is a violation.

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Builds the sweep command at $1 with a memoized crypto/ed25519. Seven replicas in one process verify
+# Builds the sweep command, or the command $2 beside it, at $1 with a memoized crypto/ed25519. Seven replicas in one process verify
 # every signature up to seven times, and this build does so at most once. Results are the same, so
 # any failure also reproduces without it.
 set -euo pipefail
-output=$(realpath "${1:?usage: build.sh OUTPUT}")
+output=$(realpath "${1:?usage: build.sh OUTPUT [COMMAND]}")
 cd "$(dirname "$0")"
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
@@ -49,4 +49,4 @@ func Verify(publicKey PublicKey, message, signature []byte) bool {
 }
 GO
 printf '{"Replace": {"%s": "%s"}}' "$original" "$directory/ed25519.go" >"$directory/overlay.json"
-CGO_ENABLED=0 go build -overlay "$directory/overlay.json" -o "$output" .
+CGO_ENABLED=0 go build -overlay "$directory/overlay.json" -o "$output" "../${2:-sweep}"
