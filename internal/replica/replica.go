@@ -12,8 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"runtime/debug"
 	"sync"
 
 	"github.com/lomafreight/septet/internal/base/disk"
@@ -37,10 +35,6 @@ func Init(keyDirectory, dataDirectory string) (schema.PublicKey, error) {
 	}
 	return node.Init(keys, data, rand.Reader)
 }
-
-// gcPercent trades memory for processor time: the state is millions of small nodes, and at the
-// default of 100 the collector takes a quarter of a storm. See journal/storm-tuning.md.
-const gcPercent = 200
 
 // A process is one running replica.
 type process struct {
@@ -88,9 +82,6 @@ func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.S
 	if err := verify.CheckGenesis(genesis); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	keys := disk.Directory(settings.KeyDirectory)
 	data, err := disk.MakeDirectory(settings.DataDirectory)
 	if err != nil {
@@ -114,6 +105,7 @@ func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.S
 	p := &process{logger: logger, loop: sched.NewLoop(), readerGate: make(gate, 1)}
 	p.ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
+	go tuneCollector(p.ctx)
 	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash(), options.Dialer)
 	p.node, p.inbox, err = options.Open(node.Config{
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
