@@ -38,8 +38,9 @@ type Queue[T any] struct {
 	orders    [orderCount]fairshare.Heap[*accountRank[T]]
 	nextOrder int
 	// eventCount numbers the arrivals and the turns.
-	eventCount                                uint64
-	queuedCount, wastefulCount, inFlightCount int
+	eventCount                                 uint64
+	queuedCount, throttledCount, inFlightCount int
+	interactive                                recentAccounts
 }
 
 // A Ticket is one value of a Queue: queued until Pop returns it, and then in flight until Release.
@@ -61,7 +62,9 @@ type accountQueue[T any] struct {
 	queued               fairshare.Heap[*Ticket[T]]
 	inFlightCount, limit int
 	lastTurn             uint64
-	ranks                [orderCount]accountRank[T]
+	// isBulk is set once the account has had more than initialAccountLimit tickets.
+	isBulk bool
+	ranks  [orderCount]accountRank[T]
 }
 
 // The two orders of the accounts.
@@ -80,8 +83,9 @@ type accountRank[T any] struct {
 // Len returns the number of queued values.
 func (q *Queue[T]) Len() int { return q.queuedCount }
 
-// CountWasteful returns how many queued values belong to accounts whose recent values were mostly wasted.
-func (q *Queue[T]) CountWasteful() int { return q.wastefulCount }
+// CountThrottled returns how many queued values belong to accounts whose recent values were mostly wasted,
+// or that yield to interactive accounts.
+func (q *Queue[T]) CountThrottled() int { return q.throttledCount }
 
 // Push queues a value.
 func (q *Queue[T]) Push(value T, account Account, priority schema.Priority, deadline time.Duration) *Ticket[T] {
@@ -99,6 +103,7 @@ func (q *Queue[T]) Push(value T, account Account, priority schema.Priority, dead
 	}
 	ticket := &Ticket[T]{Value: value, owner: owner, priority: priority, deadline: deadline, arrival: q.eventCount}
 	owner.applyChange(func() { heap.Push(&owner.queued, ticket) })
+	owner.isBulk = owner.isBulk || ticket.CountAccountTickets() > initialAccountLimit
 	return ticket
 }
 
@@ -148,13 +153,16 @@ func (t *Ticket[T]) Release(isUseful bool) {
 		case !t.isInFlight:
 			heap.Remove(&owner.queued, t.heapIndex)
 		case isUseful:
-			owner.inFlightCount, owner.limit = owner.inFlightCount-1, min(owner.limit+1, maxAccountLimit)
+			owner.inFlightCount, owner.limit = owner.inFlightCount-1, min(owner.limit+1, owner.getMaxLimit())
 		default:
 			owner.inFlightCount, owner.limit = owner.inFlightCount-1, max(owner.limit-1, minAccountLimit)
 		}
 	})
 	if len(owner.queued)+owner.inFlightCount == 0 {
 		delete(owner.queue.accounts, owner.account)
+		if !owner.isBulk {
+			owner.queue.interactive.addAccount(owner.account)
+		}
 	}
 }
 
@@ -183,7 +191,7 @@ func (a *accountQueue[T]) addToCounts(sign int) {
 	a.queue.queuedCount += sign * len(a.queued)
 	a.queue.inFlightCount += sign * a.inFlightCount
 	if a.limit < initialAccountLimit {
-		a.queue.wastefulCount += sign * len(a.queued)
+		a.queue.throttledCount += sign * len(a.queued)
 	}
 }
 

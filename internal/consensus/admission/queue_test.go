@@ -43,7 +43,7 @@ func TestQueueReturnsEveryValueOnceInPriorityOrder(t *testing.T) {
 	for _, ticket := range queued {
 		ticket.Release(false)
 	}
-	if len(queue.accounts) != 0 || queue.CountWasteful() != 0 || queue.inFlightCount != 0 {
+	if len(queue.accounts) != 0 || queue.CountThrottled() != 0 || queue.inFlightCount != 0 {
 		t.Errorf("queue without tickets is %+v, expected no accounts and zero counts", queue)
 	}
 }

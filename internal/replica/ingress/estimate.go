@@ -60,12 +60,12 @@ func (e *waitEstimator) estimateWait(now time.Duration, backlog int) time.Durati
 }
 
 // countLoad returns the number of unanswered requests. Like hasBacklog, it omits those that wait behind
-// their own account's waste, since they delay nobody else.
+// their own account's limit, since they delay nobody else.
 func (i *Intake) countLoad() int {
-	return max(0, len(i.submissions)-i.unverified.CountWasteful()-i.controlQueue.CountWasteful()-i.queue.CountWasteful())
+	return max(0, len(i.submissions)-i.unverified.CountThrottled()-i.controlQueue.CountThrottled()-i.queue.CountThrottled())
 }
 
-func (i *Intake) hasBacklog() bool { return i.queue.Len() > i.queue.CountWasteful() }
+func (i *Intake) hasBacklog() bool { return i.queue.Len() > i.queue.CountThrottled() }
 
 // IsBusy reports whether background work would delay requests: here, or at the peers for which this
 // replica signs. A backlog ends with a full window, about two seconds after its queue is empty.

@@ -306,6 +306,8 @@ func (i *Intake) finishSubmission(s *submission, reply protocol.Message) {
 
 // ReviewSubmissions ends the requests that were replayed, have become invalid or lack a quorum.
 func (i *Intake) ReviewSubmissions() {
+	i.unverified.TrackInteractiveAccounts(i.Scheduler.Now())
+	i.queue.TrackInteractiveAccounts(i.Scheduler.Now())
 	i.estimator.sampleDrainRate(i.Scheduler.Now(), i.hasBacklog())
 	for _, s := range i.control {
 		// Members do not time a request that has become invalid, so it would never be executed.

@@ -1,0 +1,45 @@
+package admission
+
+import (
+	"maps"
+	"time"
+)
+
+// A few accounts with long backlogs would fill every stage behind a Queue, where others cannot overtake them.
+// So while interactive accounts outnumber them, their limit is bulkAccountLimit. An account is interactive
+// if it has finished without exceeding initialAccountLimit tickets. See journal/client-priority.md.
+const (
+	bulkAccountLimit = initialAccountLimit - 1
+	// interactiveLifetime is how long a finished account counts.
+	interactiveLifetime = 2 * time.Second
+)
+
+// recentAccounts is a set whose elements expire. The zero value ignores additions.
+type recentAccounts struct {
+	now     time.Duration
+	addedAt map[Account]time.Duration
+}
+
+func (r *recentAccounts) addAccount(account Account) {
+	if r.addedAt != nil {
+		r.addedAt[account] = r.now
+	}
+}
+
+// TrackInteractiveAccounts must be called a few times a second. A Queue counts none before the first call.
+func (q *Queue[T]) TrackInteractiveAccounts(now time.Duration) {
+	recent := &q.interactive
+	if recent.addedAt == nil {
+		recent.addedAt = map[Account]time.Duration{}
+	}
+	recent.now = now
+	maps.DeleteFunc(recent.addedAt, func(_ Account, addedAt time.Duration) bool { return now-addedAt > interactiveLifetime })
+}
+
+// getMaxLimit returns the value up to which a useful ticket raises the account's limit.
+func (a *accountQueue[T]) getMaxLimit() int {
+	if a.isBulk && len(a.queue.interactive.addedAt) > len(a.queue.orders[byTurn]) {
+		return bulkAccountLimit
+	}
+	return maxAccountLimit
+}

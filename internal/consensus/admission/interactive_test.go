@@ -1,0 +1,49 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+func TestBulkAccountsAreThrottledOnlyWhileOutnumbered(t *testing.T) {
+	const bulkCount = 10
+	var queue Queue[bool]
+	var now time.Duration
+	// runRounds returns the number of bulk values that were in flight in the last round of four seconds.
+	runRounds := func(interactiveCount int) (inFlightCount int) {
+		for range 20 {
+			now += 200 * time.Millisecond
+			queue.TrackInteractiveAccounts(now)
+			for index := 0; queue.Len() < 2*WindowRequests; index++ {
+				queue.Push(true, Account(fmt.Sprint("bulk ", index%bulkCount)), schema.PriorityService, now)
+			}
+			for index := range interactiveCount {
+				queue.Push(false, Account(fmt.Sprint("interactive ", index)), schema.PriorityService, now)
+			}
+			var inFlight []*Ticket[bool]
+			for range WindowRequests {
+				ticket := queue.Pop()
+				if ticket != nil {
+					inFlight = append(inFlight, ticket)
+				}
+			}
+			for _, ticket := range inFlight {
+				ticket.Release(true)
+			}
+			inFlightCount = len(inFlight) - interactiveCount
+		}
+		return inFlightCount
+	}
+	for _, interactiveCount := range []int{0, bulkCount, 3 * bulkCount, 0} {
+		count := runRounds(interactiveCount)
+		if interactiveCount > bulkCount && (count > spareCapacity || queue.CountThrottled() != queue.Len()) {
+			t.Errorf("%d bulk values are in flight and %d of %d throttled, expected at most %d and all", count, queue.CountThrottled(), queue.Len(), spareCapacity)
+		}
+		if interactiveCount <= bulkCount && count+interactiveCount != WindowRequests {
+			t.Errorf("%d bulk values are in flight beside %d interactive accounts, expected a full window", count, interactiveCount)
+		}
+	}
+}
