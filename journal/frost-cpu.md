@@ -70,7 +70,7 @@ implementation of a validity rule on which replicas with different processors mu
 
 ## Not done
 
-The last two were built later: see [curve-arithmetic.md](curve-arithmetic.md).
+All three were built later: see [frost3.md](frost3.md) and [curve-arithmetic.md](curve-arithmetic.md).
 
 - **FROST2 and FROST3** use one binding factor for all signers. I measured only the multiscalar
   product of that shape: 34 instead of 88 µs alone, and 13 instead of 45 µs in a batch check. That
