@@ -66,6 +66,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [What one request costs the state machine](state-execution-cost.md)
 - [Executing a storm of first issuances](state-storm-cost.md)
 - [When a client sends a request to a second replica](client-hedging.md)
+- [One calling policy, with one budget](calling-policy.md)
 - [The tail at 270 requests a second, with two liars](latency-under-faults.md)
 - [When a client signs a request again](client-signing-again.md)
 - [Spreading one client's requests over the replicas](busy-clients.md)

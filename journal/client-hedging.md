@@ -1,5 +1,7 @@
 # When a client sends a request to a second replica
 
+[calling-policy.md](calling-policy.md) has replaced this design.
+
 ## Problem
 
 Two of seven replicas may be dead, silent or lying about their queue, and p99 should stay under

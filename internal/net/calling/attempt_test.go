@@ -237,3 +237,17 @@ func TestCallThatADrainedBacklogLeavesBehindIsHedged(t *testing.T) {
 	setBehaviour(f.replicas, serveAfter(0))
 	f.requireResults(2, 2*time.Second+roundTrip)
 }
+
+func TestSteadyResultsDoNotHideOneDiscardedCall(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, serveUnderLoad(time.Second))
+	f.replicas[0].behaviour = discardAttempt
+	f.startRequests(1)
+	f.RunFor(2 * roundTrip)
+	f.replicas[0].behaviour = serveAfter(0)
+	for range 200 {
+		f.startRequests(1)
+		f.RunFor(100 * time.Millisecond)
+	}
+	f.expectEqual("result count", f.resultCount, 201)
+}
