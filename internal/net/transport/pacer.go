@@ -25,6 +25,8 @@ type pacer struct {
 	// rate is in bytes per second, and the bytes so far have left at that rate by idleAt.
 	rate   float64
 	idleAt time.Time
+	// peerRate is the smoothed rate of the messages to peers.
+	peerRate float64
 	// linkDelay is that of the last interval. In this one, byteCount bytes were written, and wasLimiting
 	// says whether any had to wait.
 	linkDelay   time.Duration
@@ -53,17 +55,21 @@ func (p *pacer) adjustRate(linkDelay time.Duration) {
 	case linkDelay <= targetLinkDelay && p.wasLimiting:
 		p.rate *= rateIncrease
 	case linkDelay > targetLinkDelay && linkDelay >= p.linkDelay:
-		p.rate = max(minReplyRate, p.rate*rateDecrease)
+		p.rate *= rateDecrease
 	}
+	// If messages to peers fill the link, starving the clients drains no queue, and makes them retry.
+	p.rate = max(p.rate, minReplyRate, p.peerRate)
 	p.linkDelay, p.wasLimiting = linkDelay, false
 }
 
-// endInterval reports whether the replies of the last pacingInterval were enough to need an adjustment.
-func (p *pacer) endInterval() (isActive bool) {
+// endInterval takes the bytes sent to peers in the last pacingInterval, and reports whether its replies were
+// enough to need an adjustment.
+func (p *pacer) endInterval(peerByteCount int64) (isActive bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isActive = p.wasLimiting || float64(p.byteCount) > minReplyRate*pacingInterval.Seconds()
 	p.byteCount = 0
+	p.peerRate += (float64(peerByteCount)/pacingInterval.Seconds() - p.peerRate) / 8
 	if !isActive {
 		p.linkDelay = 0
 	}
@@ -78,8 +84,9 @@ func (p *pacer) getState() (linkDelay time.Duration, rate float64) {
 
 func (s *Server) controlPacer() {
 	for s.ctx.Err() == nil {
+		initialByteCount := s.bytesSent.Load()
 		sleep(s.ctx, pacingInterval)
-		if s.pacer.endInterval() {
+		if s.pacer.endInterval(s.bytesSent.Load() - initialByteCount) {
 			s.pacer.adjustRate(s.measureLinkDelay())
 		}
 	}

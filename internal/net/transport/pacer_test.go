@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,17 +45,18 @@ func TestDelayOfAnotherCauseLeavesTheMinimumRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPacer()
 		for _, test := range []struct {
-			byteCount    int
-			expectedRate float64
-		}{{1000, initialReplyRate}, {10 << 20, minReplyRate}} {
-			for range 100 {
+			byteCount     int
+			peerByteCount int64
+			expectedRate  float64
+		}{{1000, 0, initialReplyRate}, {10 << 20, 0, minReplyRate}, {10 << 20, 500_000, 20e6}} {
+			for range 200 {
 				p.paceBytes(test.byteCount)
 				time.Sleep(time.Millisecond)
-				if p.endInterval() {
+				if p.endInterval(test.peerByteCount) {
 					p.adjustRate(time.Second)
 				}
 			}
-			if p.rate != test.expectedRate {
+			if math.Round(p.rate) != test.expectedRate {
 				t.Errorf("rate after writes of %d bytes is %v, expected %v", test.byteCount, p.rate, test.expectedRate)
 			}
 		}
