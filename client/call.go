@@ -16,7 +16,8 @@ import (
 // A call obtains one valid reply from any replica. Package calling chooses the replicas on the
 // client's loop, and the caller's goroutine verifies their replies.
 type call struct {
-	calling.Call[*replica]
+	// Call is a separate allocation, since its timers outlive it and must not retain the reply.
+	*calling.Call[*replica]
 	client  *Client
 	message protocol.Message
 	// accept verifies a reply. A *schema.Refusal counts as the replica's refusal, and any other
@@ -32,7 +33,7 @@ type call struct {
 }
 
 func newCall[R protocol.Message](c *Client, message protocol.Message, accept func(R) error) *call {
-	return &call{client: c, message: message, wakeup: make(chan struct{}, 1), accept: func(message protocol.Message) error {
+	return &call{Call: new(calling.Call[*replica]), client: c, message: message, wakeup: make(chan struct{}, 1), accept: func(message protocol.Message) error {
 		reply, err := castReply[R](message)
 		if err != nil {
 			return err
@@ -46,7 +47,7 @@ func (c *call) run(ctx context.Context) error {
 	rejections := make(chan *RejectedError, 1)
 	c.Send = c.sendAttempt
 	c.Reject = func(refusals []calling.Failure[*replica]) { rejections <- newRejectedError(refusals) }
-	c.client.replicas.startCall(&c.Call)
+	c.client.replicas.startCall(c.Call)
 	for {
 		select {
 		case <-c.wakeup:
