@@ -222,7 +222,10 @@ func (c *connection) dial() (*transport.ReplicaConn, error) {
 		return socket, nil
 	case c.isSpeculative && errors.Is(err, transport.ErrHandshakeRefused):
 		c.client.counters.declinedDials.Add(1)
-		return nil, calling.ErrDialDeclined
+		if errors.Is(err, transport.ErrRateLimited) {
+			return nil, calling.ErrDialDeclined
+		}
+		return nil, calling.ErrSaturated
 	default:
 		return nil, fmt.Errorf("unreachable: %w", err)
 	}

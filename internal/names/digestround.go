@@ -17,10 +17,11 @@ import (
 // round is attested, every member computes its resolvers' changed endpoints and signs their digests, and the
 // replies need no paths. See journal/signed-digests.md.
 const (
-	// maxDefinedSelectors bounds the definitions of one round, and maxRepairedSelectors those that one member
-	// gets again in a round because it lacks them.
-	maxDefinedSelectors  = 1 << 16
-	maxRepairedSelectors = 1 << 13
+	// maxDefinedSelectors bounds the definitions of one round, at about 300 kB.
+	maxDefinedSelectors = 1 << 14
+	// A member that lacks selections is charged repairCost for each selector and query that it gets again,
+	// which limits those to about 1 MB/s.
+	repairCost = 20 * time.Microsecond
 	// digestTimeout is long, since proofs are the worst answer to members that are only overloaded.
 	digestTimeout = 2 * quorumTimeout
 )
@@ -40,7 +41,6 @@ type digestRound struct {
 	// signatures holds each member's first one, and isValid the results of the checks so far.
 	signatures map[schema.MemberID]schema.Signature
 	isValid    map[schema.MemberID]bool
-	isRepaired map[schema.MemberID]bool
 }
 
 type digestEntry struct {
@@ -117,7 +117,7 @@ func (s *Server) startDigestRound(attested *round) {
 	started := &digestRound{
 		round: attested, head: s.head, nameTrie: s.versions.current, epoch: s.config.Membership().Epoch,
 		deadline: s.config.Scheduler.Now() + digestTimeout, request: request, entries: entries,
-		signatures: map[schema.MemberID]schema.Signature{}, isValid: map[schema.MemberID]bool{}, isRepaired: map[schema.MemberID]bool{},
+		signatures: map[schema.MemberID]schema.Signature{}, isValid: map[schema.MemberID]bool{},
 	}
 	s.rounds.digests[attested.nonces.getRoot()] = started
 	s.requestSignatures(started, roundRetryInterval)
@@ -144,7 +144,9 @@ func (s *Server) requestSignatures(r *digestRound, retryDelay time.Duration) {
 				s.sendDigestRequest(r, member.ID, r.request, payload)
 			}
 		}
-		clear(r.isRepaired)
+		// A member that is only slow has the definitions, and any other asks for them.
+		r.request = new(*r.request)
+		r.request.Definitions = nil
 		s.config.Scheduler.After(min(retryDelay, r.deadline-s.config.Scheduler.Now()), func() { s.requestSignatures(r, retryDelay*3/2) })
 	}
 }
@@ -189,24 +191,25 @@ func (s *Server) receiveDigestResponse(from schema.MemberID, message *PeerMessag
 			s.rounds.digestsStalledUntil = 0
 			s.finishDigestRound(r, signatures)
 		}
-	case !r.isRepaired[from]:
-		r.isRepaired[from] = true
-		request := r.defineSelections(response.MissingIDs)
-		s.sendDigestRequest(r, from, request, wire.Marshal(&PeerMessage{NonceRoot: message.NonceRoot, DigestRequest: request}))
+	default:
+		s.repairSelections(r, from, response.MissingIDs)
 	}
 }
 
-// defineSelections returns the round's request for a member that lacks missingIDs, which are in the order of the queries.
-func (r *digestRound) defineSelections(missingIDs []uint64) *DigestRequest {
-	request, selectorCount := *r.request, 0
-	request.Definitions = nil
+// repairSelections repeats the round's request to a member that lacks missingIDs, which are in the order of the queries.
+func (s *Server) repairSelections(r *digestRound, member schema.MemberID, missingIDs []uint64) {
+	request, limit, now := *r.request, s.rounds.repairLimits[member], s.config.Scheduler.Now()
 	for _, entry := range r.entries {
-		if len(missingIDs) > 0 && entry.selection.id == missingIDs[0] && selectorCount < maxRepairedSelectors {
+		if len(missingIDs) > 0 && entry.selection.id == missingIDs[0] && limit.getDebt(now) < roundRetryInterval {
 			request.Definitions, missingIDs = append(request.Definitions, entry.selection.makeDefinition(nil)), missingIDs[1:]
-			selectorCount += len(entry.selection.Selectors())
+			limit.addCost(now, repairCost*time.Duration(len(entry.selection.Selectors())))
 		}
 	}
-	return &request
+	if len(request.Definitions) > 0 {
+		limit.addCost(now, attestationCost+repairCost*time.Duration(len(request.Queries)))
+		s.rounds.repairLimits[member] = limit
+		s.sendDigestRequest(r, member, &request, wire.Marshal(&PeerMessage{NonceRoot: r.nonces.getRoot(), DigestRequest: &request}))
+	}
 }
 
 // collectQuorum returns a quorum of signatures of the replica's own digests, or nil.
@@ -232,6 +235,7 @@ func (r *digestRound) collectQuorum() (signatures []schema.Cosignature) {
 // finishDigestRound answers the round's syncs. Without signatures it answers them with Merkle proofs.
 func (s *Server) finishDigestRound(r *digestRound, signatures []schema.Cosignature) {
 	delete(s.rounds.digests, r.nonces.getRoot())
+	s.recordRoundDuration(r.round)
 	for index, entry := range r.entries {
 		pending := entry.pending
 		pending.head, pending.next.Trie, pending.session.isInDigestRound = r.head, r.nameTrie, false

@@ -13,9 +13,31 @@ const (
 	// often. Above maxDeltaRate at the longest interval, they are told of overload.
 	targetDeltaRate = 12_000_000
 	maxDeltaRate    = 80_000_000
+	// minBusySessionCount is the number of resolvers from which their syncs can be why a round is slow.
+	minBusySessionCount = 1000
 	// reproofCost is charged for each held name that a reply proves again, which limits those to about 5 MB/s.
 	reproofCost = 200 * time.Microsecond
 )
+
+// isCongested reports whether the server's link or the members' processors are behind.
+func (s *Server) isCongested() bool {
+	return s.config.IsCongested() || s.config.Scheduler.Now() < s.rounds.slowUntil
+}
+
+func (s *Server) recordRoundDuration(r *round) {
+	now := s.config.Scheduler.Now()
+	if now-r.startedAt >= roundRetryInterval && s.sessionCount >= minBusySessionCount {
+		s.rounds.slowUntil = now + MaxStaleness
+	}
+}
+
+// getQuorumTimeout is longer under congestion, since a refusal sends the resolver to another replica.
+func (s *Server) getQuorumTimeout() time.Duration {
+	if s.isCongested() {
+		return replyTimeout - quorumTimeout/2
+	}
+	return quorumTimeout
+}
 
 // A serverLoad is what a worker needs to pace the resolvers.
 type serverLoad struct {
@@ -53,9 +75,9 @@ func (l serverLoad) setPace(pending *pendingSync, reply *SyncReply) {
 	}
 }
 
-// declineOptional refuses a hedge while the server's network is congested.
+// declineOptional refuses a hedge while the server is congested.
 func (s *Server) declineOptional(request *SyncRequest) *schema.Refusal {
-	if !request.IsOptional || !s.config.IsCongested() {
+	if !request.IsOptional || !s.isCongested() {
 		return nil
 	}
 	refusal := schema.Refuse(schema.Overloaded, "server is congested, and declines an optional sync")
@@ -70,7 +92,7 @@ func (s *Server) limitReproof(pending *pendingSync) *schema.Refusal {
 	if count == 0 || !pending.IsCompact || pending.IsReduced || !pending.isSelfContained() {
 		return nil
 	}
-	if s.reproofLimit.getDebt(now) < sessionBurst && !s.config.IsCongested() {
+	if s.reproofLimit.getDebt(now) < sessionBurst && !s.isCongested() {
 		s.reproofLimit.addCost(now, reproofCost*time.Duration(count))
 		return nil
 	}

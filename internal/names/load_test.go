@@ -191,3 +191,19 @@ func TestHostWithMoreNamesThanItsCacheHolds(t *testing.T) {
 		t.Errorf("%d correct answers took %d bytes, expected %d at 500 bytes each at most", answerCount, f.client.ReplyLength, 2*serviceCount)
 	}
 }
+
+func TestSlowRoundsHaveManyResolversSyncLessOften(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	f.requireCurrent("web")
+	for range 1000 {
+		f.startSync(f.Replicas[0].Server.NewSession(), nil)
+	}
+	for _, step := range []struct{ delay, expected time.Duration }{{60 * time.Millisecond, 2 * time.Second}, {oneWayDelay, names.RefreshInterval}} {
+		var interval time.Duration
+		f.Delay, f.Replicas[0].AlterReply = step.delay, func(reply *names.SyncReply) { interval = reply.RefreshInterval }
+		f.requireNoRefusal(allWebQuery, 2*names.MaxStaleness)
+		if interval.Round(400*time.Millisecond) != step.expected {
+			t.Errorf("interval is %v at a delay of %v, expected about %v", interval, step.delay, step.expected)
+		}
+	}
+}

@@ -48,6 +48,9 @@ type roundState struct {
 	// wait for another, until one succeeds or until digestsStalledUntil.
 	digests             map[tlog.Hash]*digestRound
 	digestsStalledUntil time.Duration
+	repairLimits        map[schema.MemberID]rateLimit
+	// slowUntil is when the last slow round ceases to count as load.
+	slowUntil time.Duration
 	// lastSelectionID starts from the wall clock, so that a restarted replica reuses none that its peers hold.
 	lastSelectionID uint64
 }
@@ -59,6 +62,7 @@ type round struct {
 	leaves    []schema.Hash
 	nonces    merkleTree
 	responses map[schema.MemberID]*response
+	startedAt time.Duration
 	// attestations is set once there is a quorum.
 	attestations []verify.Attestation
 }
@@ -173,7 +177,7 @@ func (s *Server) awaitCohortRound(pending *pendingSync) {
 	}
 	s.config.Scheduler.After(startAt-now, func() {
 		for _, pending := range s.rounds.cohorts[startAt] {
-			pending.deadline = s.config.Scheduler.Now() + quorumTimeout
+			pending.deadline = s.config.Scheduler.Now() + s.getQuorumTimeout()
 			s.awaitRound(pending)
 		}
 		delete(s.rounds.cohorts, startAt)
@@ -195,6 +199,7 @@ func (s *Server) startRound() {
 	var number schema.Hash
 	binary.BigEndian.PutUint64(number[:], s.stats.Rounds)
 	started := newRound(syncs[:size], number)
+	started.startedAt = s.config.Scheduler.Now()
 	s.rounds.open = append(s.rounds.open, started)
 
 	request := wire.Marshal(&PeerMessage{NonceRoot: started.nonces.getRoot()})
@@ -215,6 +220,7 @@ func (s *Server) retryRound(stalled *round) {
 	if !slices.Contains(s.rounds.open, stalled) {
 		return
 	}
+	s.recordRoundDuration(stalled)
 	membership := s.config.Membership()
 	for _, member := range membership.Members {
 		if response := stalled.responses[member.ID]; response != nil && response.Size > s.head.Size && member.ID != s.config.Self() {
@@ -222,7 +228,7 @@ func (s *Server) retryRound(stalled *round) {
 		}
 	}
 	refusal := schema.Refuse(schema.Unavailable, "no quorum: %d members attested the head of size %d within %v, expected %d",
-		len(s.listCovered(stalled, membership)), s.head.Size, quorumTimeout, membership.Quorum())
+		len(s.listCovered(stalled, membership)), s.head.Size, s.getQuorumTimeout(), membership.Quorum())
 	now := s.config.Scheduler.Now()
 	for _, pending := range stalled.syncs {
 		switch {
@@ -233,7 +239,7 @@ func (s *Server) retryRound(stalled *round) {
 			s.awaitRound(pending)
 		}
 	}
-	s.config.Scheduler.After(quorumTimeout-roundRetryInterval, func() {
+	s.config.Scheduler.After(s.getQuorumTimeout()-roundRetryInterval, func() {
 		s.rounds.open = slices.DeleteFunc(s.rounds.open, func(open *round) bool { return open == stalled })
 	})
 }

@@ -133,6 +133,7 @@ func NewServer(config ServerConfig) *Server {
 		s.idleWorkers = append(s.idleWorkers, new(replyWorker))
 	}
 	s.rounds.peerLimits, s.rounds.cohorts = map[schema.MemberID]*rateLimit{}, map[time.Duration][]*pendingSync{}
+	s.rounds.repairLimits = map[schema.MemberID]rateLimit{}
 	s.rounds.digests, s.rounds.lastSelectionID = map[tlog.Hash]*digestRound{}, uint64(config.Scheduler.WallTime().UnixNano())
 	return s
 }
@@ -223,7 +224,7 @@ func (s *Server) refuseSync(pending *pendingSync, refusal *schema.Refusal) {
 
 func (s *Server) startWorkers() {
 	for len(s.ready)+len(s.readyForRelays) > 0 && len(s.idleWorkers) > 0 {
-		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.config.IsCongested()}
+		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.isCongested()}
 		s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
 		membership := s.config.Membership()
 		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, load, membership) }, func() {

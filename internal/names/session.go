@@ -130,7 +130,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 		isNewSession: request.Held != nil,
 		session:      s,
 		nonce:        request.Nonce,
-		deadline:     now + quorumTimeout,
+		deadline:     now + server.getQuorumTimeout(),
 		oldSize:      request.Size,
 		oldRoot:      request.LogRoot,
 		base:         trie.Version{Trie: base, Selection: held},

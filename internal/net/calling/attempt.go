@@ -27,6 +27,8 @@ var (
 	ErrInvalidReply = errors.New("invalid reply")
 	// ErrDialDeclined marks an optional dial that a loaded replica has refused before the handshake.
 	ErrDialDeclined = errors.New("declined an optional connection")
+	// ErrSaturated is an ErrDialDeclined that shows a delay. A plain one may be only a quota, which anyone can exhaust.
+	ErrSaturated = fmt.Errorf("%w: it is saturated", ErrDialDeclined)
 )
 
 // Errors from Call.Cancel.

@@ -28,7 +28,7 @@ type Call[K comparable] struct {
 	MinTimeout time.Duration
 	// HedgeInterval, if set, makes the call urgent, as one with a deadline is. It neither waits for other calls nor
 	// delays them. It is hedged at this fixed interval up to MaxAttempts pending attempts, and hedges from
-	// RequiredAt on are required, so that no claim of load keeps it at a faulty replica.
+	// RequiredAt on are required, unless the cluster is saturated.
 	HedgeInterval, RequiredAt time.Duration
 	MaxAttempts               int
 	// FirstRank makes the call start at a replica other than the primary.
@@ -213,7 +213,7 @@ func (c *Call[K]) startHedge() {
 	if c.isUrgent() && len(c.attempts) >= c.MaxAttempts {
 		candidates = nil
 	}
-	isOptional := !c.isUrgent() || c.caller.getNow() < c.RequiredAt
+	isOptional := !c.isUrgent() || c.caller.getNow() < c.RequiredAt || c.caller.isClusterSaturated()
 	if r := c.caller.chooseReplica(c, candidates, isOptional); r != nil {
 		c.startAttempt(r, isOptional)
 	} else {

@@ -197,12 +197,23 @@ func (c *Caller[K]) chooseReplica(call *Call[K], candidates []*replicaState[K], 
 		if r.isFull() && !call.isUrgent() || call.isFannedOut() && c.exceedsConnectionLimit(r) || !call.isEligible(r) {
 			continue
 		}
+		if call.isUrgent() && !isOptional && c.needsDial(r) && c.isClusterSaturated() {
+			continue
+		}
 		// A call's first attempt on an open connection is no amplification, and another call's failure must not delay it.
 		if !call.isRetry() && !c.needsDial(r) || c.isReady(r, isOptional) {
 			return r
 		}
 	}
 	return nil
+}
+
+// isClusterSaturated reports whether f+1 replicas are connected or saturated, and at least one is each. A correct
+// replica can then be reached without a handshake, or has no capacity for one.
+func (c *Caller[K]) isClusterSaturated() bool {
+	saturatedCount := c.countReplicas(func(r *replicaState[K]) bool { return !c.isConnected(r) && c.getNow() < r.saturatedUntil })
+	connectedCount := c.countReplicas(c.isConnected)
+	return saturatedCount > 0 && connectedCount > 0 && saturatedCount+connectedCount > c.maxFaulty
 }
 
 // isClusterBackingOff reports whether f+1 replicas await their retry time. One of them is correct, so

@@ -85,6 +85,8 @@ type replicaState[K comparable] struct {
 	isSuspect bool
 	// retryAt delays every retry, and optionalRetryAt the optional attempts.
 	retryAt, optionalRetryAt time.Duration
+	// saturatedUntil outlasts the next optional dial after an ErrSaturated.
+	saturatedUntil time.Duration
 	// err is the failure at failedAt. A result clears it, and the penalty.
 	err                  error
 	failedAt, penaltyEnd time.Duration
@@ -179,6 +181,9 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional bool
 	switch {
 	case errors.Is(err, ErrDialDeclined):
 		r.optionalRetryAt = now + c.addJitter(stallTimeout)
+		if errors.Is(err, ErrSaturated) {
+			r.saturatedUntil = r.optionalRetryAt + stallTimeout
+		}
 	case errors.Is(err, ErrInvalidReply):
 		c.abandonReplica(r, err)
 	case refusal != nil && isOptional:

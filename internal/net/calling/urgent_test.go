@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/schema"
 )
 
 func (f *fixture) startUrgentCall() {
@@ -47,4 +48,27 @@ func TestUrgentCallHasAtMostMaxAttempts(t *testing.T) {
 	f.startUrgentCall()
 	f.RunFor(time.Minute)
 	f.expectEqual("dial count", f.sumCounts().dialCount, 3)
+}
+
+func TestUrgentCallsMakeNoHandshakeInASaturatedCluster(t *testing.T) {
+	for _, primary := range []behaviour{ignoreAttempt, refuseWith(schema.Unavailable, 0)} {
+		f := newFixture(t)
+		f.replicas[0].behaviour = ignoreAttempt
+		setDialError(f.replicas, calling.ErrSaturated)
+		for range 3 {
+			f.startUrgentCall()
+			f.RunFor(3 * time.Second)
+			f.replicas[0].behaviour = primary
+		}
+		f.expectEqual("connection count", f.countConnections(), 1)
+	}
+}
+
+func TestOneClaimOfSaturationDoesNotHoldAnUrgentCall(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas[:2], ignoreAttempt)
+	setDialError(f.replicas, calling.ErrDialDeclined)
+	f.replicas[1].dialErr = calling.ErrSaturated
+	f.startUrgentCall()
+	f.requireResults(1, 3100*time.Millisecond)
 }
