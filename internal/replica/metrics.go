@@ -79,8 +79,6 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	counter("snapshots_installed", "Snapshots fetched from peers.", r.Stats.SnapshotsInstalled)
 
 	gauge("client_connections", "Open client connections.", float64(r.Transport.ClientsOpen))
-	gauge("link_delay_seconds", "Median queueing delay of the round trips to the peers.", r.Transport.LinkDelay.Seconds())
-	gauge("reply_rate_limit_bytes", "Bytes per second that the link delay allows for replies to clients.", r.Transport.ReplyRateLimit)
 	gauge("recovery_connections", "Open connections on the recovery channel.", float64(r.Transport.RecoveryOpen))
 	counter("recovery_connections_opened", "Connections opened on the recovery channel.", uint64(r.Transport.RecoveryOpened))
 	counter("peer_sent_bytes", "Payload bytes sent to peers.", uint64(r.Transport.BytesSent))

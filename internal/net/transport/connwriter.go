@@ -69,11 +69,7 @@ func (c *Conn) SendWithPriority(payload []byte, priority fairshare.Priority) err
 // scheduleWriteLocked may queue a second job, of a higher priority. The later one then finds no work.
 func (c *Conn) scheduleWriteLocked() {
 	c.writer.phase, c.writer.queuedAt = writerQueued, time.Now()
-	c.server.clientWriters.pushJob(c.writer.priority, c.account, func() int64 {
-		length := c.writeRecord()
-		c.server.pacer.paceBytes(length)
-		return int64(length)
-	})
+	c.server.clientWriters.pushJob(c.writer.priority, c.account, func() int64 { return int64(c.writeRecord()) })
 }
 
 func (c *Conn) resumeWriterLocked() {

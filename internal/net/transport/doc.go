@@ -9,9 +9,8 @@
 // Between peers, messages flow from the end that dialed: each replica keeps one outbound connection
 // per peer and lane, and only heartbeats flow back on it.
 //
-// A client's connection has no goroutine at the server. A poller of its own reports its socket, a few
-// workers read and write in the order of a fairshare.Queue, and a pacer keeps the replies from
-// queueing in the network. See journal/client-priority.md.
+// A client's connection has no goroutine at the server. A poller of its own reports its socket, and a few
+// workers read and write in the order of a fairshare.Queue. See journal/client-priority.md.
 //
 // Invariants: no session is resumed; no normal connection outlives either certificate; no peer
 // connection survives an Update that retires the peer's key; sending never blocks; every queue,

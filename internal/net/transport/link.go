@@ -33,9 +33,6 @@ type remote struct {
 	links  [laneCount]*link
 
 	inboundHandshakes fairshare.Connections
-	// announcementDue wakes one inbound connection, and isProbeDue sets its delayProbe.needsPromptReport.
-	announcementDue signal
-	isProbeDue      atomic.Bool
 
 	reportMutex sync.Mutex
 	reported    protocol.Channel
@@ -43,7 +40,7 @@ type remote struct {
 
 func (s *Server) startRemote(id schema.MemberID) *remote {
 	ctx, stop := context.WithCancel(s.ctx)
-	r := &remote{server: s, id: id, stop: stop, announcementDue: newSignal(), reported: protocol.ChannelDown}
+	r := &remote{server: s, id: id, stop: stop, reported: protocol.ChannelDown}
 	for lane := range laneCount {
 		r.links[lane] = &link{remote: r, lane: lane, wake: newSignal(), queued: newSignal()}
 	}

@@ -38,9 +38,6 @@ type peerConn struct {
 	ownTransportKey schema.PublicKey
 	// announcedKey is the transport key in the acceptor's latest announcement.
 	announcedKey atomic.Pointer[schema.PublicKey]
-	// Only the outbound control connection uses delay and unsentReport.
-	delay        delayEstimator
-	unsentReport atomic.Pointer[transitTime]
 
 	ctx        context.Context // ends with the connection; nil until register
 	cancel     context.CancelCauseFunc
@@ -52,13 +49,11 @@ type peerConn struct {
 type announcement struct {
 	genesis      schema.Hash
 	transportKey schema.PublicKey
-	probe        delayProbe
 }
 
 func (a *announcement) Wire(c *wire.Codec) {
 	a.genesis.Wire(c)
 	a.transportKey.Wire(c)
-	a.probe.Wire(c)
 }
 
 type greeting struct {
@@ -160,10 +155,8 @@ func (c *peerConn) sendHeartbeats() {
 	for {
 		trust := s.trust.Load()
 		var heartbeat []byte
-		var announcementDue signal
-		if remote := s.getRemote(c.identity.id); c.inbound && remote != nil {
-			heartbeat = wire.Marshal(&announcement{s.config.Genesis, trust.getValidTransportKey(s.config.Now()), remote.createProbe()})
-			announcementDue = remote.announcementDue
+		if c.inbound {
+			heartbeat = wire.Marshal(&announcement{s.config.Genesis, trust.getValidTransportKey(s.config.Now())})
 		}
 		if c.writeFrames(heartbeat) != nil {
 			return // the reader decides when the connection has ended
@@ -171,7 +164,6 @@ func (c *peerConn) sendHeartbeats() {
 		select {
 		case <-ticker.C:
 		case <-trust.superseded:
-		case <-announcementDue:
 		case <-c.ctx.Done():
 			return
 		}
@@ -232,9 +224,6 @@ func (c *peerConn) readAnnouncement() error {
 		return err
 	}
 	c.announcedKey.Store(&a.transportKey)
-	if remote := c.server.getRemote(c.identity.id); remote != nil {
-		remote.receiveProbe(a.probe)
-	}
 	return nil
 }
 

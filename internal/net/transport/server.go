@@ -89,9 +89,6 @@ type Counters struct {
 	// Messages and payload bytes between peers. A dropped message was never written.
 	MessagesSent, MessagesReceived, MessagesDropped int64
 	BytesSent, BytesReceived                        int64
-	// LinkDelay is the queueing delay to the peers, and ReplyRateLimit the bytes per second that it leaves to clients.
-	LinkDelay      time.Duration
-	ReplyRateLimit float64
 }
 
 // A Server is a replica's end of all its connections. Its methods are safe for concurrent use.
@@ -101,9 +98,8 @@ type Server struct {
 	admission *admission
 	budget    byteBudget
 	poller    *poller
-	// clientWriters encrypt and write all replies, at the rate that pacer allows.
+	// clientWriters encrypt and write all replies.
 	clientWriters *workerPool
-	pacer         *pacer
 	ctx           context.Context // ends with Close
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
@@ -134,7 +130,7 @@ func Serve(listener net.Listener, config Config, directory Directory) (*Server, 
 	s := &Server{
 		config: config, listener: listener, admission: newAdmission(cmp.Or(config.MaxClients, DefaultMaxClients)),
 		remotes: map[schema.MemberID]*remote{}, peerConns: map[*peerConn]struct{}{}, clients: map[*Conn]struct{}{},
-		poller: poller, clientWriters: newWorkerPool(max(1, runtime.GOMAXPROCS(0)/4)), pacer: newPacer(),
+		poller: poller, clientWriters: newWorkerPool(max(1, runtime.GOMAXPROCS(0)/4)),
 	}
 	s.budget.capacity = sharedClientByteCount
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -144,7 +140,6 @@ func Serve(listener net.Listener, config Config, directory Directory) (*Server, 
 		return nil, err
 	}
 	s.goroutines.Go(s.acceptConnections)
-	s.goroutines.Go(s.controlPacer)
 	return s, nil
 }
 
@@ -219,7 +214,6 @@ func (s *Server) GetCounters() Counters {
 	counters.MessagesSent, counters.BytesSent = s.messagesSent.Load(), s.bytesSent.Load()
 	counters.MessagesReceived, counters.BytesReceived = s.messagesReceived.Load(), s.bytesReceived.Load()
 	counters.MessagesDropped = s.messagesDropped.Load()
-	counters.LinkDelay, counters.ReplyRateLimit = s.pacer.getState()
 	return counters
 }
 
