@@ -14,7 +14,7 @@ const (
 	minGCPercent, maxGCPercent = 75, 200
 	// heapTarget is the size in bytes at which that trade ends. Unlike a memory limit, it cannot make the
 	// collector run continuously.
-	heapTarget     = 850_000_000
+	heapTarget     = 800_000_000
 	tuningInterval = 250 * time.Millisecond
 )
 
