@@ -17,6 +17,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [A peer that floods](flooding-peers.md)
 - [Each host pays for its own waste](host-isolation.md)
 - [Sharing connections before a key is proved](connection-isolation.md)
+- [Replicas before clients](client-priority.md)
 - [Evidence files](evidence-format.md)
 - [Keeping the published checkpoint current without a quorum](checkpoint-publication.md)
 
