@@ -33,6 +33,8 @@ type processor struct {
 	busyWorkerCount     int
 	// runnableCount counts the threads that compete for the cores.
 	runnableCount int
+	// idleAt is when the cores together will have done all work so far.
+	idleAt time.Duration
 	// chargedCost is the running total of the work that package workcount does not see.
 	chargedCost time.Duration
 	// usedTime is the processor time of all threads.
@@ -53,12 +55,15 @@ func (p *process) measureCost(work func()) time.Duration {
 	return sumOperationCosts() + p.chargedCost - before
 }
 
-// occupyThread calls done once a thread has had cost of processor time. Runnable threads share the cores equally.
+// occupyThread calls done once a thread has had cost of processor time. Runnable threads share the cores
+// equally, until the others have finished.
 func (p *process) occupyThread(cost time.Duration, done func()) {
 	c := p.replica.cluster
 	p.runnableCount++
 	p.usedTime += cost
-	p.scheduleEvent(time.Duration(float64(cost)*max(1, float64(p.runnableCount)/c.CoreCount)), func() {
+	share := time.Duration(float64(cost) / c.CoreCount)
+	p.idleAt = max(p.idleAt, p.Now()) + share
+	p.scheduleEvent(max(cost, min(share*time.Duration(p.runnableCount), p.idleAt-p.Now())), func() {
 		p.runnableCount--
 		done()
 	})

@@ -80,6 +80,10 @@ func (s Storm) Run() (*StormResult, error) {
 	for i := range hosts {
 		hosts[i] = enrolled[i%keyCount].cloneHost()
 	}
+	// Charging all handshakes at once would lengthen the leader's deadline for seconds.
+	if err := c.RunFor((handshakeFlightCount + 2) * (stormSiteDelay + stormMaxDelay)); err != nil {
+		return nil, err
+	}
 	c.CoreCount = stormCoreCount
 	for _, replica := range c.Replicas {
 		replica.BytesPerSecond, replica.SentByteCount = stormBytesPerSecond, 0
