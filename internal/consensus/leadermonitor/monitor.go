@@ -76,8 +76,8 @@ type Monitor struct {
 	// lateness is the used fraction of the budget.
 	lateness float64
 
-	viewChangeCount int
-	backoffDecayAt  time.Duration
+	viewChangeCount, maxFaulty int
+	backoffDecayAt             time.Duration
 
 	complaintReason string
 	complaintEnd    time.Duration
@@ -91,7 +91,7 @@ type decision struct {
 // Tick updates the deadline and the lateness. Call it every TickInterval, also during a view change.
 func (m *Monitor) Tick(c Conditions) {
 	elapsed := c.Now - m.now
-	m.now = c.Now
+	m.now, m.maxFaulty = c.Now, c.MaxFaulty
 	if elapsed > maxStepDuration {
 		m.RestartTimers(c.Now)
 		elapsed = 0
@@ -154,15 +154,19 @@ func (m *Monitor) ObserveDecision(now time.Duration, slot uint64) {
 // RestartTimers times every waiting request from now, because no leader could have decided it earlier.
 func (m *Monitor) RestartTimers(now time.Duration) { m.restartedAt = now }
 
-// EnterView gives the leader of view a full budget. View 0 starts an epoch, which discards the slots
-// that were decided behind its boundary.
+// EnterView starts to time the leader of view. The first f leaders in quick succession may collude, so they
+// share one budget, and each later one gets its own. View 0 starts an epoch, which discards the slots that
+// were decided behind its boundary.
 func (m *Monitor) EnterView(now time.Duration, view uint64) {
 	m.RestartTimers(now)
-	m.lateness, m.complaintEnd = 0, 0
+	m.complaintEnd = 0
 	if view == 0 {
 		m.uncommitted = nil
 	} else {
 		m.viewChangeCount, m.backoffDecayAt = m.viewChangeCount+1, now+backoffDecayTime
+	}
+	if view == 0 || m.viewChangeCount >= m.maxFaulty {
+		m.lateness = 0
 	}
 }
 

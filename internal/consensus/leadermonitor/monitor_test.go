@@ -118,9 +118,25 @@ func TestComplaints(t *testing.T) {
 			m.IsCatchingUp = true
 			m.runRequest(time.Second)
 		}},
-		{"a new leader inherits no lateness", false, func(m *member) {
+		{"a new leader gets a whole deadline", false, func(m *member) {
 			m.runRequest(160 * millisecond)
 			m.EnterView(m.Now, 1)
+			m.runFor(80*millisecond, func(time.Duration) {})
+		}},
+		{"f successive leaders share one budget", true, func(m *member) {
+			m.runRequest(160 * millisecond)
+			m.EnterView(m.Now, 1)
+			m.runFor(90*millisecond, func(time.Duration) {})
+		}},
+		{"leader f+1 inherits no lateness", false, func(m *member) {
+			m.runRequest(160 * millisecond)
+			m.EnterView(m.Now, 1)
+			m.EnterView(m.Now, 2)
+			m.runFor(160*millisecond, func(time.Duration) {})
+		}},
+		{"an epoch inherits no lateness", false, func(m *member) {
+			m.runRequest(160 * millisecond)
+			m.EnterView(m.Now, 0)
 			m.runFor(160*millisecond, func(time.Duration) {})
 		}},
 		{"a discarded slot excuses no later stall", true, func(m *member) {
