@@ -27,8 +27,8 @@ type Config struct {
 	GenesisHash schema.Hash
 	// Replicas holds host:port addresses for the first contact. They need not be trustworthy.
 	Replicas []string
-	// Relays holds the host:port addresses of relays, through which lookups go while one of them
-	// works. They need not be trustworthy either. Every other call goes to the replicas.
+	// Relays holds host:port addresses to use instead of the relays that the log lists for Datacenter.
+	// Lookups go through relays while one works, and every other call to the replicas. They need not be trustworthy.
 	Relays []string
 	// HostKey signs Issue, Register and Deregister, and authenticates lookups and other reads. A
 	// client that only administers the cluster sets an admin or operator key here, or none.
@@ -67,6 +67,7 @@ type Client struct {
 	config      Config
 	trust       *trustStore
 	replicas    *replicaSet
+	relays      *relaySet
 	revocations *revocationTracker
 	identities  *identitySet
 	// resolverMutex serializes the start of resolver.
@@ -103,7 +104,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, trust: trust, hostKey: config.HostKey, requestSlots: make(chan struct{}, maxRequestsInFlight)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.replicas = startReplicaSet(c)
+	c.replicas, c.relays = startReplicaSet(c), newRelaySet(c)
 	trust.notifyChainChange = func() { c.replicas.loop.Post(c.replicas.updateReplicas) }
 	c.identities = &identitySet{client: c}
 	c.revocations = &revocationTracker{client: c, changed: make(chan struct{})}

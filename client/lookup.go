@@ -124,12 +124,17 @@ func (c *Client) startResolver(ctx context.Context) (*names.Blocking, error) {
 	}
 	loop := c.replicas.loop
 	config := names.ResolverConfig{
-		Scheduler: loop, Cluster: c.replicas.newResolverCluster(), Relays: c.newRelayTier(), Random: rand.Reader,
+		Scheduler: loop, Cluster: c.replicas.newResolverCluster(), Random: rand.Reader,
 		Continuous: c.config.KeepNamesFresh, Mirror: c.config.MirrorNames,
 	}
 	var resolver *names.Resolver
 	err := ErrClosed
-	c.replicas.runOnLoop(func() { resolver, err = names.NewResolver(config) })
+	c.replicas.runOnLoop(func() {
+		resolver, err = names.NewResolver(config)
+		if err == nil {
+			err = c.relays.attachResolver(resolver, schema.PublicKeyOf(c.getHostKey()))
+		}
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -30,21 +29,6 @@ func (s *replicaSet) newResolverCluster() *resolverCluster {
 }
 
 func (r *resolverCluster) Chain() *verify.Chain { return r.client.Chain() }
-
-// newRelayTier returns nil if no relay is configured. The relays have their own budget, so that dead
-// ones cannot delay the fallback to the replicas.
-func (c *Client) newRelayTier() names.Tier {
-	if len(c.config.Relays) == 0 {
-		return nil
-	}
-	var relays []calling.Replica[*replica]
-	for _, address := range c.config.Relays {
-		relays = append(relays, calling.Replica[*replica]{Key: &replica{client: c, address: address, isRelay: true}})
-	}
-	return names.NewTier(&syncTransport{c.replicas.loop, sync.OnceValue(func() *calling.Caller[*replica] {
-		return newCaller(c.replicas.loop, relays, names.MaxRelayAttempts-1)
-	})})
-}
 
 // A syncTransport implements names.Transport on the client's connections.
 type syncTransport struct {

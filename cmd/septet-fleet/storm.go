@@ -112,7 +112,7 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 	flags.IntVar(&options.Restart.RackSize, "rack-size", 40, "number of hosts that restart at once")
 	flags.IntVar(&options.Restart.RackCount, "racks", 0, "number of racks that restart (default: all)")
 	flags.IntVar(&options.Restart.MovedPercent, "moved-percent", 50, "percentage of the restarted instances that get a new address")
-	flags.StringSliceVar(&options.Relays, "relays", nil, "`addresses` of the relays that the resolvers use, separated by commas")
+	flags.StringSliceVar(&options.Relays, "relays", nil, "`addresses` of the relays that the resolvers use, separated by commas (default: those in the log)")
 	flags.IntVar(&options.Hostile.HostCount, "hostile-hosts", 0, "number of further hosts, with the default quota, that misbehave while timing")
 	flags.StringSliceVar(&options.Hostile.Behaviours, "hostile-behaviours", fleet.ListHostileBehaviours(), "`names` of the behaviours that those hosts get in turn")
 	flags.StringVar(&options.RunID, "run-id", "", "label that is part of every name (default: random)")

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/internal/relay"
+	"github.com/lomafreight/septet/schema"
 )
 
 func newRelayCommand() *cobra.Command {
@@ -13,8 +14,9 @@ func newRelayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "relay --listen ADDRESS",
 		Short: "Serve names to other hosts' resolvers, in place of the replicas",
-		Long: "A relay runs on an enrolled host and mirrors every name. Hosts that list it under relays sync\n" +
-			"through it and verify every reply, so it need not be trusted. SIGINT and SIGTERM stop it.",
+		Long: "A relay runs on an enrolled host and mirrors every name. If the host's group is granted the service\n" +
+			"_relay, it registers itself, and the hosts of its datacenter sync through it. They verify every\n" +
+			"reply, so it need not be trusted. SIGINT and SIGTERM withdraw and stop it.",
 		Example: "  septet relay --listen :7750",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -32,6 +34,10 @@ func newRelayCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&settings.Listen, "listen", "", "`address` on which to serve resolvers")
 	command.Flags().StringVar(&settings.StatusListen, "status-listen", "127.0.0.1:7751", "`address` of the health endpoints and metrics, or empty for none")
+	command.Flags().Func("advertise", "`IP:port` at which hosts reach the relay (default: that of --listen, or the IP that reaches the replicas)", func(text string) (err error) {
+		settings.Advertise, err = schema.ParseServiceAddress(text)
+		return err
+	})
 	requireFlags(command, "listen")
 	logging.register(command)
 	return command

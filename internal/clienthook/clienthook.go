@@ -17,6 +17,8 @@ var (
 	StartResolver func(ctx context.Context, client any) (*names.Blocking, error)
 	// NewUpstream returns an Upstream for loop.
 	NewUpstream func(ctx context.Context, client any, loop *sched.Loop) (Upstream, error)
+	// CopyRelays gives a new client the relays that source has discovered, as a shared state file would.
+	CopyRelays func(client, source any)
 )
 
 // An Upstream is a relay's access to the replicas. Call its methods on the loop, where their callbacks run too.

@@ -30,7 +30,7 @@ type Host struct {
 	GenesisHash schema.Hash `toml:"genesis_hash"`
 	// Replicas holds addresses for the first contact. Later ones come from the epoch chain.
 	Replicas []string `toml:"replicas"`
-	// Relays holds the addresses of the relays through which names are synced, if any.
+	// Relays holds the addresses of the relays through which names are synced. If empty, the log lists them.
 	Relays []string `toml:"relays,omitempty"`
 	// HostKeyFile is empty on a machine that only administers the cluster.
 	HostKeyFile string `toml:"host_key,omitempty"`

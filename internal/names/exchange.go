@@ -50,7 +50,7 @@ func (r *Resolver) scheduleExchange() {
 		return
 	}
 	current := r.view.Load()
-	if !r.config.Continuous && !r.config.Mirror && len(current.subscribed)+len(r.waiters)+len(r.watches) == 0 {
+	if !r.config.Continuous && !r.config.Mirror && r.isIdle(current) {
 		r.setRefreshError(nil) // no sync will clear it
 		return
 	}

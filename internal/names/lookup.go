@@ -46,7 +46,7 @@ func (q Query) normalize() Query {
 
 // Validate returns an error that wraps ErrInvalidName unless the name could be registered.
 func (q Query) Validate() error {
-	if key := q.normalize(); key == RevocationListQuery || key == DualStackQuery {
+	if key := q.normalize(); key == RevocationListQuery || key == DualStackQuery || key.All && nametrie.IsRelayService(key.Service) {
 		return nil
 	}
 	err := schema.ValidateLabel("service name", strings.TrimSuffix(q.Service, schema.ReplicaSuffix))

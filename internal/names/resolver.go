@@ -83,6 +83,8 @@ type Resolver struct {
 	correctLatency time.Duration
 	cacheLimits
 	relays relayChoice
+	// relayQuery is that of DiscoverRelays, or zero.
+	relayQuery Query
 	// downstream is the Relay whose mirror this Resolver is, or nil.
 	downstream *Relay
 }

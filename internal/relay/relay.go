@@ -8,12 +8,14 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -24,25 +26,29 @@ import (
 	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/schema"
 )
 
 // firstContactTimeout is how often a relay without an epoch chain logs why it has none.
 const firstContactTimeout = 10 * time.Second
 
-// Config configures Run. Every field but StatusListen is required.
+// Config configures Run. Every field but Advertise and StatusListen is required.
 type Config struct {
 	// Client is that of an enrolled host.
 	Client client.Config
 	// Listen serves resolvers, and StatusListen the health endpoints and the metrics over HTTP.
 	Listen, StatusListen string
-	Logger               *slog.Logger
+	// Advertise is the address that a granted relay registers. The default is that of the listener.
+	Advertise netip.AddrPort
+	Logger    *slog.Logger
 }
 
 // A process is one running relay.
 type process struct {
-	config Config
-	client *client.Client
-	loop   *sched.Loop
+	config       Config
+	client       *client.Client
+	loop         *sched.Loop
+	registration *registration
 	// service is nil until a replica or the state file has supplied the epoch chain.
 	service atomic.Pointer[service]
 }
@@ -72,13 +78,32 @@ func Run(ctx context.Context, config Config) error {
 	defer listener.Close()
 
 	p := &process{config: config, client: cluster, loop: sched.NewLoop()}
+	p.registration = &registration{
+		client: cluster, hostKey: config.Client.HostKey, logger: config.Logger, findAddress: p.findAddress,
+		advertised: cmp.Or(config.Advertise, netip.MustParseAddrPort(listener.Addr().String())),
+	}
 	config.Logger.Info("relay started", "listen", config.Listen, "status", config.StatusListen)
 	defer config.Logger.Info("relay stopped")
 	group, ctx := errgroup.WithContext(ctx)
-	context.AfterFunc(ctx, cluster.Close) // ends the upstream calls that the loop waits for
+	// The relay serves until it has withdrawn its endpoint.
+	servingCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(servingCtx, cluster.Close) // ends the upstream calls that the loop waits for
+	group.Go(func() error {
+		defer stopServing()
+		p.registration.maintainEndpoint(ctx)
+		return nil
+	})
 	group.Go(func() error { return p.serveStatus(ctx) })
-	group.Go(func() error { return p.serveNames(ctx, listener) })
+	group.Go(func() error { return p.serveNames(servingCtx, listener) })
 	return group.Wait()
+}
+
+func (p *process) findAddress(name schema.InstanceName) (string, error) {
+	s := p.service.Load()
+	if s == nil {
+		return "", names.ErrNotFresh
+	}
+	return s.names.FindAddress(name)
 }
 
 func (p *process) serveNames(ctx context.Context, listener net.Listener) (err error) {

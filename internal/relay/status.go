@@ -68,6 +68,11 @@ func (p *process) Collect(metrics chan<- prometheus.Metric) {
 		ready = 1
 	}
 	emit("ready", "Whether a quorum has confirmed the mirror's head in the last 5 seconds.", prometheus.GaugeValue, ready)
+	registered := 0.0
+	if p.registration.isListed.Load() {
+		registered = 1
+	}
+	emit("registered", "Whether the log lists this relay for its datacenter's hosts.", prometheus.GaugeValue, registered)
 	s := p.service.Load()
 	if s == nil {
 		return

@@ -10,9 +10,9 @@ import (
 
 func (c *cluster) getHostConfigPath(name string) string { return c.Path(name, "septet.toml") }
 
-func (c *cluster) enrollHost(ctx context.Context, name, datacenter string) error {
+func (c *cluster) enrollHost(ctx context.Context, name, group, datacenter string) error {
 	tokenPath := c.Path(name + ".token")
-	if _, err := c.runCommand(ctx, "token", "create", devcluster.HostGroup, "--out", tokenPath, commandTimeout); err != nil {
+	if _, err := c.runCommand(ctx, "token", "create", group, "--out", tokenPath, commandTimeout); err != nil {
 		return err
 	}
 	_, err := c.runCommand(ctx, "host", "join", "--config", c.getHostConfigPath(name), "--token", tokenPath, "--name", name, "--datacenter", datacenter, commandTimeout)
@@ -33,7 +33,7 @@ func (c *cluster) startHostProcess(name, executable string, arguments ...string)
 // startRecorder enrols a host in the datacenter of the recorder's index, and records with its key.
 func (c *cluster) startRecorder(ctx context.Context, index int, options Options) error {
 	name := recorderNames[index]
-	if err := c.enrollHost(ctx, name, c.Genesis.Members[2*index].Datacenter); err != nil {
+	if err := c.enrollHost(ctx, name, devcluster.HostGroup, c.Genesis.Members[2*index].Datacenter); err != nil {
 		return err
 	}
 	flags := []string{"--writes-per-second", fmt.Sprint(options.WriteRate / float64(len(recorderNames))), "--heads-per-second=1"}

@@ -4,49 +4,60 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync/atomic"
 
 	"github.com/lomafreight/septet/client/hostconfig"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/schema"
 )
 
 const (
 	// relayName is the host of the relay, and relayClientName the recorder that looks up names through it.
 	relayName, relayClientName = "relay", "relay-client"
+	// The two have a datacenter of their own, so that the other recorders sync with the replicas.
+	relayGroup, relayDatacenter = "relays", "edge"
 
 	relayProxyPortOffset, relayPortOffset, relayStatusPortOffset = 90, 91, 92
 )
 
-// startRelayClient starts the relay behind its proxy, and a recorder that only reads.
+// startRelayClient starts the relay behind its proxy, and a recorder that discovers it and only reads.
 func (c *cluster) startRelayClient(ctx context.Context, seed uint64) error {
-	datacenter := c.Genesis.Members[0].Datacenter
-	if err := errors.Join(c.enrollHost(ctx, relayName, datacenter), c.enrollHost(ctx, relayClientName, datacenter), c.startRelay()); err != nil {
-		return err
-	}
-	path := c.getHostConfigPath(relayClientName)
-	clientConfig, configErr := hostconfig.Load(path)
-	text, textErr := os.ReadFile(path)
-	err := errors.Join(configErr, textErr)
+	err := errors.Join(c.setRelayGrant(ctx, schema.RelayGrant),
+		c.enrollHost(ctx, relayName, relayGroup, relayDatacenter), c.enrollHost(ctx, relayClientName, devcluster.HostGroup, relayDatacenter))
 	if err != nil {
 		return err
 	}
-	if c.relayProxy, err = startRelayProxy(c.Address(relayProxyPortOffset), c.Address(relayPortOffset), clientConfig); err != nil {
+	clientConfig, err := hostconfig.Load(c.getHostConfigPath(relayClientName))
+	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path, fmt.Appendf(nil, "relays = [%q]\n%s", c.Address(relayProxyPortOffset), text), 0o644); err != nil {
+	c.relayProxy, err = startRelayProxy(c.Address(relayProxyPortOffset), c.Address(relayPortOffset), clientConfig)
+	err = errors.Join(err, c.startRelay())
+	if err != nil {
 		return err
 	}
 	return c.startRecorderProcess(relayClientName, seed, "--writes-per-second=0", "--heads-per-second=0")
 }
 
-func (c *cluster) startRelay() error {
-	return c.startHostProcess(relayName, c.Executable, "relay", "--listen", c.Address(relayPortOffset), "--status-listen", c.Address(relayStatusPortOffset))
+func (c *cluster) setRelayGrant(ctx context.Context, service string) error {
+	_, err := c.runCommand(ctx, "group", "set", relayGroup, "--service", service, "--network=127.0.0.0/8", commandTimeout)
+	return err
 }
 
-// runRelayFaults kills, pauses and corrupts the relay, each while its client uses it.
+func (c *cluster) startRelay() error {
+	return c.startHostProcess(relayName, c.Executable, "relay", "--listen", c.Address(relayPortOffset),
+		"--advertise", c.Address(relayProxyPortOffset), "--status-listen", c.Address(relayStatusPortOffset))
+}
+
+// runRelayFaults kills, pauses and corrupts the relay and then removes its grant, each while its client uses it.
 func (e *episode) runRelayFaults(ctx context.Context) error {
 	injectors := []func() error{e.injectRelayCrash, func() error { return e.injectPause(relayName) }, func() error { return e.injectRelayCorruption(ctx) }}
-	for _, index := range e.random.Perm(len(injectors)) {
+	order := append(e.random.Perm(len(injectors)), len(injectors))
+	injectors = append(injectors, func() error {
+		e.addFault(func() error { return e.setRelayGrant(ctx, schema.RelayGrant) }, "%s loses its grant", relayName)
+		return e.setRelayGrant(ctx, "*")
+	})
+	for _, index := range order {
 		if err := waitForIncrease(ctx, &e.relayProxy.replyCount); err != nil {
 			return err
 		}
@@ -54,7 +65,7 @@ func (e *episode) runRelayFaults(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return waitForIncrease(ctx, &e.relayProxy.replyCount)
 }
 
 func (e *episode) injectRelayCrash() error {

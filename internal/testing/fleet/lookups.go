@@ -167,21 +167,25 @@ func (s *storm) fillCache(ctx context.Context, h *resolvingHost) error {
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
 	return runConcurrently(ctx, min(len(h.dependencies), names.MaxSelectors), names.MaxChanges, func(ctx context.Context, i int) error {
-		// A lookup would not do: an absence that the resolver can already prove is not cached.
-		watchCtx, stopWatch := context.WithCancel(ctx)
-		defer stopWatch()
-		isCached := false
-		err := h.Watch(watchCtx, client.Query{Service: s.plan.serviceNames[h.dependencies[i].service]}, func(_ client.Answer, err error) {
-			if err == nil {
-				isCached = true
-				stopWatch()
-			}
-		})
-		if isCached {
-			return nil
-		}
-		return err
+		return cacheName(ctx, h.Client, client.Query{Service: s.plan.serviceNames[h.dependencies[i].service]})
 	})
+}
+
+// cacheName uses a watch, which outlasts refusals and also caches an absence that the resolver can already prove.
+func cacheName(ctx context.Context, reader *client.Client, query client.Query) error {
+	ctx, stopWatch := context.WithCancel(ctx)
+	defer stopWatch()
+	isCached := false
+	err := reader.Watch(ctx, query, func(_ client.Answer, err error) {
+		if err == nil {
+			isCached = true
+			stopWatch()
+		}
+	})
+	if isCached {
+		return nil
+	}
+	return err
 }
 
 // keepCachesWarm uses every cached dependency periodically until ctx ends. The services are absent

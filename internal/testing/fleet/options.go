@@ -23,7 +23,7 @@ const (
 type Options struct {
 	GenesisHash schema.Hash
 	Replicas    []string
-	// Relays, if any, serve the resolvers.
+	// Relays, if any, serve the resolvers instead of those that the log lists.
 	Relays []string
 	// AdminKeys create the hosts' group and token. The host keys are derived from the first.
 	AdminKeys []ed25519.PrivateKey

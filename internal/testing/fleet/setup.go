@@ -17,6 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/clienthook"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -91,6 +93,13 @@ func (s *storm) setUpHosts(ctx context.Context) error {
 		if !s.ColdStart {
 			return nil
 		}
+		if s.LookupRate > 0 && s.hosts[i].number < s.ResolverCount {
+			// A host has discovered its relays before it restarts.
+			err := cacheName(ctx, s.hosts[i].Client, client.Query{Service: nametrie.GetRelayService(s.hosts[i].datacenter), All: true})
+			if err != nil {
+				return fmt.Errorf("look up the relays of host %s: %w", name, err)
+			}
+		}
 		s.hosts[i].Close()
 		restarted, err := s.newClient(s.hosts[i], s.hosts[i].Client)
 		if err == nil {
@@ -100,12 +109,16 @@ func (s *storm) setUpHosts(ctx context.Context) error {
 	})
 }
 
-// newClient returns a client for h, which starts with the chain and the head of informed.
+// newClient returns a client for h, which starts with the chain, the head and the relays of informed.
 func (s *storm) newClient(h *host, informed *client.Client) (*client.Client, error) {
-	return client.New(client.Config{
+	created, err := client.New(client.Config{
 		GenesisHash: s.GenesisHash, Replicas: s.Replicas, Relays: s.Relays, Chain: informed.Chain(), Head: informed.Head(),
 		HostKey: s.deriveHostKey(h.number), Datacenter: h.datacenter, DialContext: h.newCountingDialer(s.Dialer),
 	})
+	if err == nil {
+		clienthook.CopyRelays(created, informed)
+	}
+	return created, err
 }
 
 // createToken creates the shard's group and a token for it. For a renewal it only fetches the head.

@@ -26,6 +26,9 @@ const (
 	tagDeregister        = 3
 	tagEnroll            = 4
 	tagRotateHostKey     = 5
+	tagSetGroup          = 16
+	tagDeleteGroup       = 17
+	tagCreateToken       = 18
 	tagRevokeCertificate = 20
 	tagRevokeInstance    = 21
 	tagRevokeHost        = 22
@@ -149,10 +152,10 @@ type request struct {
 	approvals                      []approval
 	tag                            uint64
 	name                           instanceName
-	// subject is a host or a member.
+	// subject is a host, a group or a member.
 	subject, address, datacenter string
 	parameters                   parameters
-	removed                      []string
+	removed, services            []string
 	added                        []member
 }
 
@@ -183,7 +186,7 @@ func (d *decoder) readOperation(r *request) {
 		r.key = d.readKey()
 	case tagRevokeCertificate:
 		r.name, _ = d.readInstanceName(), d.readInt64()
-	case tagRevokeHost, 17, 38: // DeleteGroup, RequireRotation
+	case tagRevokeHost, tagDeleteGroup, 38: // RequireRotation
 		r.subject = d.readLabel()
 	case tagSetParameters:
 		r.parameters = d.readParameters()
@@ -191,10 +194,10 @@ func (d *decoder) readOperation(r *request) {
 		r.removed, r.added = readList(d, 16, (*decoder).readLabel), readList(d, 16, (*decoder).readMember)
 	case tagSetMemberAddress:
 		r.subject, r.address = d.readLabel(), d.readString(255)
-	case 16: // SetGroup
-		_, _, _, _ = d.readLabel(), readList(d, 255, readPattern), readList(d, 255, (*decoder).readLabel), d.readFixed(4+4)
-	case 18: // CreateToken
-		_, _, _ = d.readKey(), d.readLabel(), d.readFixed(8+4)
+	case tagSetGroup:
+		r.subject, r.services, _, _ = d.readLabel(), readList(d, 255, readPattern), readList(d, 255, (*decoder).readLabel), d.readFixed(4+4)
+	case tagCreateToken:
+		r.key, r.subject, _ = d.readKey(), d.readLabel(), d.readFixed(8+4)
 	case 32: // SetOperator
 		_, _, _ = d.readLabel(), d.readKey(), readList(d, 255, readPattern)
 	case 33: // SetAdmins

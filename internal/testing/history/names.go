@@ -19,7 +19,10 @@ const maxExactInstanceCount = 1024
 // sampleSize is the number of endpoints above which a service of both address families is listed.
 const sampleSize = 48
 
-type host struct{ name, datacenter string }
+// relayGrant is the element of a grant that makes its hosts relays.
+const relayGrant = "_relay"
+
+type host struct{ name, datacenter, group string }
 
 type lease struct {
 	holder *host
@@ -37,13 +40,14 @@ type nameModel struct {
 	// revocationListIndex is 0 until a CRL is logged under state version 2 or later.
 	revocationListIndex int64
 	hosts               map[publicKey]*host
+	tokenGroups         map[publicKey]string
 	// leases holds every instance that the log has named, by service and instance.
 	leases        map[string]map[string]*lease
 	instanceCount int
 }
 
 func newNameModel(initial parameters) *nameModel {
-	return &nameModel{parameters: initial, hosts: map[publicKey]*host{}, leases: map[string]map[string]*lease{}}
+	return &nameModel{parameters: initial, hosts: map[publicKey]*host{}, tokenGroups: map[publicKey]string{}, leases: map[string]map[string]*lease{}}
 }
 
 func (m *nameModel) isExact() bool { return m.instanceCount <= maxExactInstanceCount }
@@ -81,7 +85,13 @@ func (m *nameModel) applySlot(requests []*request, revocationListIndex, age int6
 		case tagDeregister, tagRevokeCertificate, tagRevokeInstance:
 			m.getLease(r.name).address = ""
 		case tagEnroll:
-			m.hosts[r.key] = &host{r.subject, r.datacenter}
+			m.hosts[r.key] = &host{r.subject, r.datacenter, m.tokenGroups[r.author]}
+		case tagCreateToken:
+			m.tokenGroups[r.key] = r.subject
+		case tagSetGroup, tagDeleteGroup:
+			if !slices.Contains(r.services, relayGrant) {
+				m.removeRelays(r.subject)
+			}
 		case tagRotateHostKey:
 			m.hosts[r.key] = m.hosts[r.author]
 		case tagRevokeHost:
@@ -100,6 +110,17 @@ func (m *nameModel) applySlot(requests []*request, revocationListIndex, age int6
 		m.revocationListIndex = max(m.revocationListIndex, revocationListIndex)
 	}
 	m.age = age
+}
+
+func (m *nameModel) removeRelays(group string) {
+	for _, h := range m.hosts {
+		if h == nil || h.group != group {
+			continue
+		}
+		if l := m.leases[relayGrant+"."+h.datacenter][h.name]; l != nil {
+			l.address = ""
+		}
+	}
 }
 
 // verifyAnswer compares a lookup under the current seal with the model.

@@ -47,6 +47,8 @@ type Cluster struct {
 type Faults struct {
 	// Down discards every message to the server.
 	Down bool
+	// RefusesConnections fails every sync at once.
+	RefusesConnections bool
 	// AlterRequest and AlterReply, if set, modify what the server receives and sends.
 	AlterRequest func(*names.SyncRequest)
 	AlterReply   func(*names.SyncReply)
@@ -268,6 +270,10 @@ func (c *Client) deliverSync(faults *Faults, payload []byte, reply func([]byte, 
 	c.RequestLength += len(payload)
 	scheduler.After(c.cluster.Delay, func() {
 		if faults.Down {
+			return
+		}
+		if faults.RefusesConnections {
+			scheduler.After(c.cluster.Delay, func() { reply(nil, errors.New("connection refused")) })
 			return
 		}
 		if faults.WithholdsDigests {

@@ -1,0 +1,31 @@
+package namestest
+
+import (
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/schema"
+)
+
+// NewDiscoveringResolver returns a Resolver that uses the relays of datacenter, which it reaches by their addresses.
+func (c *Cluster) NewDiscoveringResolver(datacenter string, hostKey schema.PublicKey, byAddress map[string]*Relay) (*names.Resolver, *Client) {
+	resolver, client := c.NewResolver(names.ResolverConfig{})
+	transport := newRelayTransport(client, nil)
+	for _, relay := range byAddress {
+		transport.sessions[relay] = relay.NewSession()
+	}
+	err := resolver.DiscoverRelays(datacenter, hostKey, func(addresses []string) names.Tier {
+		var relays []calling.Replica[*Relay]
+		for index, address := range addresses {
+			relays = append(relays, names.DescribeRankedRelay(byAddress[address], index))
+		}
+		transport.caller.SetReplicas(relays, names.MaxRelayAttempts-1)
+		if len(relays) == 0 {
+			return nil
+		}
+		return names.NewTier(transport)
+	})
+	if err != nil {
+		panic(err)
+	}
+	return resolver, client
+}
