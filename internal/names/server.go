@@ -79,6 +79,8 @@ type Server struct {
 	pendingCount int
 	// ready and readyForRelays hold the settled syncs that await a worker.
 	ready, readyForRelays []*pendingSync
+	// syncingRelays holds the hosts of the syncs that have a relay's priority.
+	syncingRelays map[string]bool
 	// isRelayBatch says from which of the two the last batch came.
 	isRelayBatch bool
 	idleWorkers  []*replyWorker
@@ -104,8 +106,9 @@ type pendingSync struct {
 	isRefresh bool
 	// isNewSession is set if the request spells out its selection, as a hedge does, which is late already.
 	isNewSession bool
-	// isFromRelay is a claim that any enrolled host can make.
-	isFromRelay bool
+	// claimsRelay is what the request says. relayHost is set only while the sync has a relay's priority.
+	claimsRelay bool
+	relayHost   string
 	// phaseShift is added to the resolver's interval, so that its next refresh arrives cohortLead before a cohort's round.
 	phaseShift time.Duration
 
@@ -126,7 +129,7 @@ type pendingSync struct {
 
 // NewServer returns a Server that refuses syncs until the first SetHead. It attests at once.
 func NewServer(config ServerConfig) *Server {
-	s := &Server{config: config, versions: newVersionStore(config.Scheduler)}
+	s := &Server{config: config, versions: newVersionStore(config.Scheduler), syncingRelays: map[string]bool{}}
 	s.signer = newDigestSigner(&s.config, s.versions)
 	s.scheduleSync = s.scheduleAtReplica
 	for range maxWorkers {
@@ -192,7 +195,7 @@ func (s *Server) queueSettled(pending *pendingSync) {
 	switch {
 	case refusal != nil:
 		s.refuseSync(pending, refusal)
-	case pending.isFromRelay:
+	case pending.hasRelayPriority():
 		s.readyForRelays = append(s.readyForRelays, pending)
 	default:
 		s.ready = append(s.ready, pending)
@@ -238,7 +241,7 @@ func (s *Server) startWorkers() {
 }
 
 // takeBatch alternates between relays and other syncs while both wait, so that a relay waits for at most one
-// batch and hosts that claim to be relays cannot starve the others.
+// batch and relays cannot starve the others.
 func (s *Server) takeBatch() []*pendingSync {
 	if s.isRelayBatch = len(s.readyForRelays) > 0 && (!s.isRelayBatch || len(s.ready) == 0); s.isRelayBatch {
 		return takeBatchFrom(&s.readyForRelays)

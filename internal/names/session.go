@@ -36,6 +36,9 @@ func (l *rateLimit) addCost(now, cost time.Duration)         { l.fullAt = max(l.
 // A Session is the state of one client connection: the selection that its resolver holds, so that
 // a sync need not repeat it.
 type Session struct {
+	// GetRelayHost, unless nil, returns the name of the connection's host if that is granted to be a relay, or "".
+	GetRelayHost func() string
+
 	server *Server
 	// stored holds the selections before and after the last request, whose reply may be lost.
 	stored       []storedSelection
@@ -85,6 +88,7 @@ func (s *Session) HandleSync(payload []byte, reply func(payload []byte, refusal 
 	pending.callback = reply
 	s.pendingCount++
 	server.pendingCount++
+	server.acquireRelayPriority(pending)
 	server.scheduleSync(pending)
 }
 
@@ -125,7 +129,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	isMirror := len(next.Selectors()) > 0 && next.Selectors()[0] == trie.Selector{}
 	return &pendingSync{
 		SyncOptions:  request.SyncOptions,
-		isFromRelay:  request.IsRelayTier && isMirror,
+		claimsRelay:  request.IsRelayTier && isMirror,
 		isRefresh:    request.Nonce != nil && len(request.Add) == 0 && base.Len() > 0 && (!request.IsRelayTier || !isMirror),
 		isNewSession: request.Held != nil,
 		session:      s,
@@ -171,6 +175,7 @@ func (s *Session) storeSelections(selections ...storedSelection) {
 
 func (s *Session) finishSync(pending *pendingSync) {
 	s.pendingCount--
+	s.server.releaseRelayPriority(pending)
 	stats, length := &s.server.stats, len(pending.payload)
 	if pending.refusal == nil {
 		if stats.Syncs++; pending.nonce != nil {

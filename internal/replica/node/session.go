@@ -165,6 +165,10 @@ func (s *Session) syncNames(payload []byte, reply func(protocol.Message)) *schem
 	}
 	if s.names == nil {
 		s.names = s.node.names.NewSession()
+		s.names.GetRelayHost = func() string {
+			name, _ := s.node.executor.GetView().FindRelay(s.key)
+			return name.Instance
+		}
 	}
 	s.names.HandleSync(payload, func(payload []byte, refusal *schema.Refusal) {
 		if refusal != nil {

@@ -1,0 +1,35 @@
+package names_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/schema"
+)
+
+func TestOnlyAGrantedRelayHasPriorityAndForOneSyncAtATime(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	server := f.Replicas[0].Server
+	request := wire.Marshal(&names.SyncRequest{IsRelayTier: true, Held: &names.HeldSelection{Selectors: make([]trie.Selector, 1)}})
+	const floodCount = 500
+	for _, floodingHost := range []string{"", "corrupt", ""} {
+		var replies []string
+		for _, host := range append(slices.Repeat([]string{floodingHost}, floodCount), "correct") {
+			session := server.NewSession()
+			session.GetRelayHost = func() string { return host }
+			session.HandleSync(request, func(_ []byte, refusal *schema.Refusal) {
+				if refusal == nil {
+					replies = append(replies, host)
+				}
+			})
+		}
+		f.clock.RunFor(time.Second)
+		if index := slices.Index(replies, "correct"); index < 0 || index > floodCount/2 {
+			t.Errorf("the correct relay got reply %d of %d, expected it to pass those to host %q", index, len(replies), floodingHost)
+		}
+	}
+}
