@@ -83,6 +83,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [40,000 hosts, each with one connection](sparse-hosts.md)
 - [Syncs on a congested network: measure delivery, evict idle names, relays first](sync-congestion.md)
 - [Untrusted relays for names](relay-tier.md)
+- [Relays in the log: grant, discovery and priority](relay-discovery.md)
 - [DNS: one response builder, and a cache of its output](dns-fast-path.md)
 - [DNS: segmentation offload was built, measured and removed](dns-segmentation-offload.md)
 
@@ -129,6 +130,7 @@ choice. Entries record what was true when they were written. Current figures are
 
 - [Draining 160,000 requests: what each change gained](storm-tuning.md)
 - [Keeping the load generator out of its own measurements](storm-generator.md)
+- [A storm that restarts one datacenter](restart-storm.md)
 - [Comparing with peers, and the agent's memory](peer-benchmarks.md)
 - [Running one scenario on 1,000 machines](fleet-run-tooling.md)
 - [Running the fleet](fleet-run.md)

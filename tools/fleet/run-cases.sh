@@ -5,7 +5,7 @@
 # Columns of CASE_FILE: name, setup seconds, load seconds, faulty replicas, fault, seconds before the fault, storm flags.
 # A fault is kill, pause, cpu-contention or a list of behaviours. With the prefix flap: it is on for 1 s in every 3 s.
 # The fault restart is a kill and a start 2 s later. With restart-one-empty, the last faulty replica also loses its data.
-# With RELAY_COUNT set, the last machines run relays, and RELAYS must list the addresses of those in this site.
+# With RELAY_COUNT set, the last machines run relays, which the hosts of their site discover.
 set -u
 # shellcheck source-path=SCRIPTDIR source=common.sh
 . "$(dirname "$0")/common.sh"
@@ -54,7 +54,7 @@ wait_for_quorum() { until septet status --require-quorum >/dev/null 2>&1 || ((EP
 run_relay() {
 	local directory=$data/relay
 	rm -rf "$directory"; mkdir "$directory"; wait_for_quorum
-	printf '[[group]]\nname = "relay-%s"\nservices = ["relay"]\nnetworks = ["10.0.0.0/8"]\n' "$index" >"$directory/groups.toml"
+	printf '[[group]]\nname = "relay-%s"\nservices = ["_relay"]\nnetworks = ["10.0.0.0/8"]\n' "$index" >"$directory/groups.toml"
 	septet apply "$directory/groups.toml"
 	septet token create "relay-$index" --uses 1 --out "$directory/token"
 	septet host join --config "$directory/septet.toml" --token "$directory/token" --name "relay-$index" --datacenter "$site"
@@ -65,7 +65,7 @@ run_load() {
 	wait_for_quorum
 	# shellcheck disable=SC2086 # flags is a list of words.
 	timeout $((end - EPOCHSECONDS - 1)) septet-fleet storm --json --run-id x --shards $shard_count --shard $((index - 7)) --datacenter "$site" \
-		--start-at $((start + setup_seconds)) ${RELAYS:+--relays "$RELAYS"} $flags >"$output/$name.json" 2>"$output/$name.err"
+		--start-at $((start + setup_seconds)) $flags >"$output/$name.json" 2>"$output/$name.err"
 }
 
 while read -r name setup_seconds load_seconds faulty fault fault_delay flags; do
