@@ -32,13 +32,13 @@ var instanceMetrics = []instanceMetric{
 // handleMetrics derives the agent's metrics from the Status, so that they cannot disagree with the
 // readiness endpoint. A registry holds all its series in memory, so each instanceMetric has its own.
 // See journal/agent-memory.md.
-func (a *agent) handleMetrics(response http.ResponseWriter, request *http.Request) {
+func (a *agent) handleMetrics(response http.ResponseWriter, _ *http.Request) {
 	status := a.getStatus()
 	registries := []*prometheus.Registry{a.registry, newRegistry(status.collectMetrics)}
 	for _, metric := range instanceMetrics {
 		registries = append(registries, newRegistry(func(metrics chan<- prometheus.Metric) { metric.collectSeries(metrics, a.instances, &status) }))
 	}
-	format := expfmt.Negotiate(request.Header)
+	format := expfmt.NewFormat(expfmt.TypeTextPlain)
 	response.Header().Set("Content-Type", string(format))
 	encoder := expfmt.NewEncoder(response, format)
 	for _, registry := range registries {
