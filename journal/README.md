@@ -104,6 +104,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [The agent lends its privileges to no workload](agent-privileges.md)
 - [An agent checks its own endpoints](endpoint-conflicts.md)
 - [The tail of a cold restart](cold-restart-tail.md)
+- [The time of a restart](restart-time.md)
 - [The agent's memory per instance](agent-memory.md)
 - [Workload API callers are identified by user and group](workload-api-callers.md)
 - [ACME in the agent, without challenges](acme-in-the-agent.md)

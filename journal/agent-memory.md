@@ -23,7 +23,8 @@ with its seven replicas, on a machine with a load average of 50 to 110.
 - **The first backpressure did not work.** An identity passed through the writers' semaphore before it went on.
   That admits as many credentials as it writes, so the queue never shrank: a heap profile held about 1,000.
 - **Each blocked fsync is a thread.** 48 writes of five files made 205 threads.
-- **A registry holds every series during a scrape,** which added 8 to 13 MB after a restart. The agent now writes its own series.
+- **A registry holds every series during a scrape,** which added 8 to 13 MB after a restart. Each family now has a registry of its own,
+  and five scrapes did not raise the peak in four runs.
 - **Not built: an encoded credential in memory, with a weak pointer to the parsed one.** By my estimate it needs
   2.7 KB per instance, which is 11 MB before the collector's headroom. The files already hold it, so a new CRL
   reads them back, and damaged files cause a renewal.
@@ -45,3 +46,9 @@ signature checks on the shared cores.
 
 Without files, 4,000 instances peaked at 41 MB, and 160,000 at 290 MB, or 323 MB after three scrapes. Instances
 with a health check still have a goroutine, so that slow probes do not delay each other.
+
+## A timer that retained every certificate
+
+With the shared calling policy the peak rose to 60 to 110 MB, and a heap profile again held certificates that were already written.
+A call's 5 s timer pointed into a struct that was embedded beside the reply. With a separate allocation the peak is 58, 50, 52 and 56 MB,
+of which 21 MB is now the executable. That is still above the goal.
