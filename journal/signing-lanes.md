@@ -17,7 +17,9 @@ delay nearly all responses. With noise, one other response in 500 is also up to 
 | Latency half-life of 30 s | 10 / 10 | **40** / 50 | not recorded | not recorded |
 | **Sum of the timeouts that each member caused**, half-life 1 min | 10 / 10 | 10 / 42 | 10 / 10 | 10 / 42 |
 
-Both new rows hedge an early session after one round trip, with at most half of the hedge credit. That cut the slowest request from 134 to 44 ms.
+Both new rows hedge an early session after one round trip, with at most half of the hedge credit. Without noise that cut the slowest
+request from 134 to 44 ms. It has a price that virtual time hid: on separate machines with heavy steal time, a healthy coordinator at 270 requests
+a second repeated 5 to 18% of its sessions, against 0.2% or less in an earlier run. A longer timeout was not compared there.
 
 The long half-life was my first choice, and fails with noise: one slow response of a correct member ranks it behind a liar, and nothing
 samples it again. With a sum, a liar is chosen only until it has cost as much as a correct member. It still gets that much,
@@ -41,6 +43,9 @@ Five correct coordinators sign 10,000 targets each, with one worker per member a
 | Refuse; invalid shares | 2.80; 2.90 |
 
 Two dead members cost 1.33 times, and the worst liars 0.26 s more, for signing about one window again. The bulk policy was left as it was.
+On separate machines with heavy steal time, one burst with two killed and one with two discarding were both unfinished after 30 s, so the
+comparison is not confirmed there.
+
 A faulty coordinator could order nonces without limit; beyond those that it uses, it now gets 2,500 a second.
 
 ## Hosts with few requests
@@ -50,4 +55,4 @@ would limit a storm. So accounts with at most eight unanswered requests use a th
 quota of 1,250 targets a second per coordinator (6ffc406). Behind backlogs its p90 is one round trip.
 
 That alone did not help the hosts: on separate machines their p99 was still 516 ms (one run). I had taken signing for the only queue,
-but the bursts also fill the window of requests that await execution. The lane needs a limit there as well.
+but the bursts also fill the window of requests that await execution. With a limit there too, and other changes, one run gave 149 ms.
