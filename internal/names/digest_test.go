@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/state/nametrie"
@@ -220,5 +221,31 @@ func TestReleasedResolverGetsFullProofs(t *testing.T) {
 			t.Fatalf("reply has the options %+v and the error %v, expected neither", reply.ReplyOptions, err)
 		}
 		head, f.Replicas[0].IsCongested = reply.Head, true
+	}
+}
+
+func TestOnlyAReplicaWithManySessionsUsesDigests(t *testing.T) {
+	f := &fixture{T: t, clock: new(sched.Virtual)}
+	f.Cluster = namestest.NewCluster(f.clock, oneWayDelay, func(config *names.ServerConfig) { config.MinDigestSessions = 4 })
+	f.resolver, f.client = f.NewResolver(names.ResolverConfig{})
+	f.Commit(namestest.MakeEndpoints("web", 1)...)
+	counts := f.startDigests()
+	for _, step := range []struct {
+		sessionCount int
+		isSigned     bool
+	}{{3, false}, {4, true}, {2, true}, {1, false}} {
+		var others []*names.Session
+		for range step.sessionCount - 1 {
+			others = append(others, f.Replicas[0].Server.NewSession())
+			f.startSync(others[len(others)-1], nil)
+		}
+		*counts = replyCounts{}
+		f.requireChanges(1)
+		if (counts.signed > counts.proven) != step.isSigned {
+			t.Errorf("replies are %+v with %d sessions, expected signed ones: %t", *counts, step.sessionCount, step.isSigned)
+		}
+		for _, session := range others {
+			session.Close()
+		}
 	}
 }

@@ -56,7 +56,8 @@ type digestEntry struct {
 func (s *Server) canUseDigest(pending *pendingSync) bool {
 	now := s.config.Scheduler.Now()
 	_, isBaseShared := s.versions.findVersion(pending.baseRoot, sharedRetention)
-	return pending.AcceptsDigest && pending.oldSize > 0 && pending.oldSize <= s.head.Size && isBaseShared &&
+	isWorthwhile := s.sessionCount >= s.config.MinDigestSessions || pending.LacksPaths && 2*s.sessionCount >= s.config.MinDigestSessions
+	return isWorthwhile && pending.AcceptsDigest && pending.oldSize > 0 && pending.oldSize <= s.head.Size && isBaseShared &&
 		!pending.session.isInDigestRound && pending.session.digestLimit.getDebt(now) < sessionBurst && changes.IsSupported(pending.kept) &&
 		(pending.LacksPaths || now >= s.rounds.digestsStalledUntil)
 }

@@ -158,7 +158,8 @@ func (j *digestJob) computeDigests(selections *selectionTable) bool {
 		if encoders[query.BaseIndex] == nil {
 			encoders[query.BaseIndex] = changes.NewEncoder(j.bases[query.BaseIndex], j.next, &j.cost)
 		}
-		entry, fits := selections.entries[query.SelectionID], false
+		entry := selections.entries[query.SelectionID]
+		var fits bool
 		buffer, fits = encoders[query.BaseIndex].AppendChanges(buffer[:0], entry.selection)
 		if fits {
 			j.changes[index] = append([]byte{}, buffer...)

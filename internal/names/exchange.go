@@ -114,6 +114,9 @@ func (r *Resolver) callReplicas(e *exchange) {
 	if e.nonce != nil && (e.base.head != nil || e.mirror) { // Otherwise a lookup waits, and a hedge is small.
 		call.hedgeInterval = min(max(timeLeft/time.Duration(2*membership.MaxFaulty()+1), minHedgeInterval), maxHedgeInterval)
 	}
+	if e.base.head != nil && e.base.getTTL(e.startedAt) == 0 { // A late fleet must not cost more than a prompt one.
+		call.requiredAt += exchangeTimeout
+	}
 	if r.hasStaleWaiter() {
 		call.maxAttempts = len(membership.Members)
 	} else if r.correctLatency > timeLeft {

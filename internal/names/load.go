@@ -13,8 +13,8 @@ const (
 	// often. Above maxDeltaRate at the longest interval, they are told of overload.
 	targetDeltaRate = 12_000_000
 	maxDeltaRate    = 80_000_000
-	// minBusySessionCount is the number of resolvers from which their syncs can be why a round is slow.
-	minBusySessionCount = 1000
+	// MinBusySessionCount is the number of resolvers from which their syncs can be why a round is slow.
+	MinBusySessionCount = 1000
 	// reproofCost is charged for each held name that a reply proves again, which limits those to about 5 MB/s.
 	reproofCost = 200 * time.Microsecond
 )
@@ -26,7 +26,7 @@ func (s *Server) isCongested() bool {
 
 func (s *Server) recordRoundDuration(r *round) {
 	now := s.config.Scheduler.Now()
-	if now-r.startedAt >= roundRetryInterval && s.sessionCount >= minBusySessionCount {
+	if now-r.startedAt >= roundRetryInterval && s.sessionCount >= MinBusySessionCount {
 		s.rounds.slowUntil = now + MaxStaleness
 	}
 }
@@ -49,11 +49,11 @@ type serverLoad struct {
 // targetDeltaRate. It has few possible values, so that a cohort has few base versions. Eviction causes
 // misses, so only a resolver with a large delta is overloaded.
 func (l serverLoad) computePace(deltaLength int) (interval time.Duration, isOverloaded bool) {
-	totalLength := time.Duration(deltaLength * l.sessionCount)
-	if l.isCongested || time.Second/maxDeltaRate*totalLength > maxRefreshInterval {
+	totalLength := deltaLength * l.sessionCount
+	if l.isCongested || time.Second/maxDeltaRate*time.Duration(totalLength) > maxRefreshInterval {
 		return maxRefreshInterval, deltaLength > minLargeDeltaLength
 	}
-	interval = time.Second / targetDeltaRate * totalLength
+	interval = time.Second / targetDeltaRate * time.Duration(totalLength)
 	return min(max(interval.Round(4*cohortInterval), RefreshInterval), maxRefreshInterval), false
 }
 

@@ -179,3 +179,16 @@ func TestCongestionShedsNamesAndKeepsTheBusiestFresh(t *testing.T) {
 		t.Errorf("%d refusals and %d cached names after the congestion, expected 0 and at least %d", refusalCount, f.resolver.Status().CachedNames, serviceCount)
 	}
 }
+
+func TestStaleResolverRequiresNoHedge(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{Continuous: true})
+	f.client.Tier = names.NewTier(&decliningClient{Client: f.client, fixture: f})
+	f.clock.RunFor(time.Second)
+	for _, replica := range f.Replicas {
+		replica.ReplyDelay = 6 * time.Second
+	}
+	f.clock.RunFor(time.Minute)
+	if count := f.Replicas[1].Server.Stats().Syncs; count != 1 {
+		t.Errorf("the second replica has served %d hedges, expected only the one before the deadline", count)
+	}
+}

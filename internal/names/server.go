@@ -52,6 +52,9 @@ type ServerConfig struct {
 	OnPeerAhead func(peer schema.MemberID, size int64)
 	// IsCongested reports whether replies are queueing in the network.
 	IsCongested func() bool
+	// MinDigestSessions is the number of sessions from which the Server uses signed digests, until half as many
+	// remain. Fewer resolvers share too little of the members' work, and their proofs fit the link.
+	MinDigestSessions int
 }
 
 // ServerStats counts a Server's work since its start, except for StoredSelectors, a gauge.

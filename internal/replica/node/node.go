@@ -65,6 +65,8 @@ type Config struct {
 	// OnFailure is called once, on the loop, when the Node has stopped for good. It then answers only
 	// calls for its status and for what is already signed.
 	OnFailure func(error)
+	// MinDigestSessions is that of names.ServerConfig.
+	MinDigestSessions int
 }
 
 // A Node is one replica. Unless a method says otherwise, call it on the loop.
@@ -203,6 +205,8 @@ func (n *Node) stopOnError(err error) bool {
 
 func (n *Node) newNameServer() *names.Server {
 	return names.NewServer(names.ServerConfig{
+		MinDigestSessions: n.config.MinDigestSessions,
+
 		Scheduler:  n.scheduler,
 		Genesis:    n.chain.GenesisHash(),
 		Self:       func() schema.MemberID { return n.peers.GetSelf() },

@@ -78,12 +78,12 @@ type Replica struct {
 	membership *schema.Membership
 }
 
-// NewCluster returns a Cluster with an empty name trie.
-func NewCluster(scheduler sched.Scheduler, delay time.Duration) *Cluster {
+// NewCluster returns a Cluster with an empty name trie. Each edit may change a server's configuration.
+func NewCluster(scheduler sched.Scheduler, delay time.Duration, edits ...func(*names.ServerConfig)) *Cluster {
 	c := &Cluster{Scheduler: scheduler, Log: verifytest.NewLog(7), Delay: delay}
 	for _, member := range c.Log.Chain.Latest().Members {
 		replica := &Replica{ID: member.ID}
-		replica.Server = names.NewServer(names.ServerConfig{
+		config := names.ServerConfig{
 			Scheduler:  scheduler,
 			Genesis:    c.Log.Chain.GenesisHash(),
 			Self:       func() schema.MemberID { return replica.ID },
@@ -97,7 +97,11 @@ func NewCluster(scheduler sched.Scheduler, delay time.Duration) *Cluster {
 			Send:        func(to schema.MemberID, payload []byte) { c.sendToPeer(replica.ID, c.Replicas[to-1], payload) },
 			OnPeerAhead: func(schema.MemberID, int64) { replica.AheadHints++ },
 			IsCongested: func() bool { return replica.IsCongested },
-		})
+		}
+		for _, edit := range edits {
+			edit(&config)
+		}
+		replica.Server = names.NewServer(config)
 		c.Replicas = append(c.Replicas, replica)
 	}
 	c.PublishHead()
