@@ -66,7 +66,8 @@ type peakEstimate struct{ halfLife, value, sampledAt time.Duration }
 func (e *peakEstimate) get(now time.Duration) time.Duration {
 	age := now - e.sampledAt
 	value := e.value >> (age / e.halfLife)
-	return value - value*(age%e.halfLife<<16/e.halfLife)>>17
+	fraction := int64(age % e.halfLife << 16 / e.halfLife) // in 65,536ths
+	return value - time.Duration(int64(value)*fraction>>17)
 }
 
 func (e *peakEstimate) record(now, sample time.Duration) {
