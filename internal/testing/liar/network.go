@@ -50,6 +50,22 @@ func decodePacket(peer schema.MemberID, payload []byte) *packet {
 	return p
 }
 
+// expandProposal shows behaviours a compact proposal as a whole one. It stays compact unless they replace it.
+func (l *Liar) expandProposal(p *packet) {
+	if p == nil {
+		return
+	}
+	if compact, isCompact := p.message.(*peermsg.CompactProposal); isCompact {
+		expanded := l.Node.ExpandProposal(compact)
+		p.message, p.wrap = expanded, func(m wire.Message) peermsg.Message {
+			if m == expanded {
+				return compact
+			}
+			return wrapConsensus(compact.Vote.Epoch, m)
+		}
+	}
+}
+
 func (p *packet) encode() []byte { return peermsg.Messages.Marshal(p.wrap(p.message)) }
 
 // drop returns true, so that a hook can return its result.
@@ -90,6 +106,7 @@ func (l *Liar) filterPacket(peer schema.MemberID, payload []byte, getHook func(*
 		hook := getHook(b)
 		if hook != nil && p == nil {
 			p = decodePacket(peer, payload)
+			l.expandProposal(p)
 		}
 		return hook != nil && p != nil && !p.isDropped && hook(l, p)
 	})
