@@ -25,18 +25,26 @@ const (
 	spareCapacity = 32
 )
 
+// A turn serves up to maxRunLength values of one account, because adjacent requests of a host share its
+// term in a signature check, its record in the state, and a write. An account with at most maxSparseTickets
+// is sparse, and waits for no such run. See journal/host-runs.md.
+const maxRunLength, maxSparseTickets = 32, 8
+
 // An Account names whoever is charged for a request.
 type Account string
 
 // A Queue shares a stage of the request path among accounts. One account's values leave by priority,
-// then by deadline. Pop alternates between the most urgent value and the account whose turn it is, so
-// that neither a host with many urgent requests nor many hosts with few can starve the others.
+// then by deadline. Turns go to the account with the most urgent value, the next sparse one and the next
+// of all, so that neither a host with many urgent requests nor many hosts with few can starve the others.
 // The zero value is empty.
 type Queue[T any] struct {
 	accounts map[Account]*accountQueue[T]
 	// orders hold the accounts that have queued values.
 	orders    [orderCount]fairshare.Heap[*accountRank[T]]
 	nextOrder int
+	// runOwner, unless nil, has had runLength values in the current turn.
+	runOwner  *accountQueue[T]
+	runLength int
 	// eventCount numbers the arrivals and the turns.
 	eventCount                                 uint64
 	queuedCount, throttledCount, inFlightCount int
@@ -67,9 +75,10 @@ type accountQueue[T any] struct {
 	ranks  [orderCount]accountRank[T]
 }
 
-// The two orders of the accounts.
+// The orders of the accounts.
 const (
 	byUrgency = iota
+	bySparseness
 	byTurn
 	orderCount
 )
@@ -112,11 +121,16 @@ func (q *Queue[T]) Pop() *Ticket[T] {
 	if q.queuedCount == 0 {
 		return nil
 	}
-	owner := q.orders[q.nextOrder][0].accountQueue
-	if owner.isAtLimit() && q.inFlightCount >= spareCapacity {
-		return nil
+	if !q.mayContinueRun() {
+		owner := q.orders[q.nextOrder][0].accountQueue
+		if owner.isAtLimit() && q.inFlightCount >= spareCapacity {
+			return nil
+		}
+		q.nextOrder = (q.nextOrder + 1) % orderCount
+		q.runOwner, q.runLength = owner, 0
 	}
-	q.nextOrder = (q.nextOrder + 1) % orderCount
+	q.runLength++
+	owner := q.runOwner
 	q.eventCount++
 	ticket := owner.queued[0]
 	owner.applyChange(func() {
@@ -125,6 +139,15 @@ func (q *Queue[T]) Pop() *Ticket[T] {
 		owner.inFlightCount++
 	})
 	return ticket
+}
+
+func (q *Queue[T]) mayContinueRun() bool {
+	owner := q.runOwner
+	if owner == nil || q.runLength == maxRunLength || len(owner.queued) == 0 || owner.isAtLimit() {
+		return false
+	}
+	// Since owner is below its limit, so is the first account of each order.
+	return !q.orders[bySparseness][0].isSparse() && owner.queued[0].priority == q.orders[byUrgency][0].queued[0].priority
 }
 
 // ListQueued returns the queued values, in a deterministic order.
@@ -168,6 +191,8 @@ func (t *Ticket[T]) Release(isUseful bool) {
 
 func (a *accountQueue[T]) isAtLimit() bool { return a.inFlightCount >= a.limit }
 
+func (a *accountQueue[T]) isSparse() bool { return len(a.queued)+a.inFlightCount <= maxSparseTickets }
+
 // applyChange keeps the Queue's orders and counts consistent with a change to the account.
 func (a *accountQueue[T]) applyChange(change func()) {
 	wasOrdered := len(a.queued) > 0
@@ -209,6 +234,8 @@ func (r *accountRank[T]) IsBefore(other *accountRank[T]) bool {
 		return other.isAtLimit()
 	case r.order == byUrgency:
 		return r.queued[0].IsBefore(other.queued[0])
+	case r.order == bySparseness && r.isSparse() != other.isSparse():
+		return r.isSparse()
 	default:
 		return r.lastTurn < other.lastTurn
 	}
