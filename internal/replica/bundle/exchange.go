@@ -25,8 +25,8 @@ const (
 	maxStoredBytes, minStoredBytes = 8 << 20, 4 << 10
 	// maxAcknowledgements is the most that a correct member can have outstanding.
 	maxAcknowledgements = schema.MaxMembers * maxStoredBytes / minStoredBytes
-	// acknowledgementMargin covers the members that are slower than a quorum.
-	acknowledgementMargin = 5 * time.Millisecond
+	// acknowledgementMargin covers jitter, and the members that are slower than a quorum.
+	acknowledgementMargin = 10 * time.Millisecond
 	sliceHeaderBytes      = 24
 )
 

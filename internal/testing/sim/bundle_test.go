@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -11,8 +12,9 @@ import (
 
 const burstRequestsPerEntry = 150
 
-// burstTraffic is what the replicas sent during runBurst.
-type burstTraffic struct{ proposalBytes, bundleBytes, fetchCount int }
+// burstTraffic is what the replicas sent during runBurst. RepeatedCount counts the requests that a
+// member got in a bundle and again in a proposal.
+type burstTraffic struct{ bundledCount, repeatedCount, fetchCount int }
 
 // runBurst has three entry replicas in three sites order a backlog each, while r1 leads and isDropped
 // selects the messages to lose. It requires that all requests commit in view 0.
@@ -23,14 +25,19 @@ func runBurst(t *testing.T, cluster *Cluster, workload *Workload, isDropped func
 		replica.Site = max(0, (i-1)/2)
 	}
 	require(t, cluster.RunFor(3*time.Second)) // the round trips are measured
+	bundled := map[*Replica][][]byte{}
 	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
 		switch outer, inner := decodePayload(payload); {
 		case isDropped(from, to, outer):
 			return nil
 		case isType[*pbft.Proposal](inner) && from == cluster.Replicas[0]:
-			traffic.proposalBytes += len(payload)
+			for _, request := range bundled[to] {
+				traffic.repeatedCount += bytes.Count(payload, request)
+			}
 		case isType[*peermsg.Bundle](outer):
-			traffic.bundleBytes += len(payload)
+			bundle, _ := outer.(*peermsg.Bundle)
+			bundled[to] = append(bundled[to], bundle.Requests...)
+			traffic.bundledCount += len(bundle.Requests)
 		case isType[*pbft.PayloadRequest](inner):
 			traffic.fetchCount++
 		}
@@ -55,8 +62,8 @@ func TestLeaderSendsNoBundledRequestAgain(t *testing.T) {
 			cluster, workload := bootCluster(t)
 			cluster.Network.SiteDelay = siteDelay
 			traffic := runBurst(t, cluster, workload, func(_, _ *Replica, _ peermsg.Message) bool { return false })
-			if traffic.proposalBytes > traffic.bundleBytes/4 || traffic.fetchCount > 0 {
-				t.Errorf("traffic is %+v, expected proposals of at most a quarter of the bundles, and no fetch", traffic)
+			if traffic.bundledCount < 6*3*burstRequestsPerEntry/2 || traffic.repeatedCount > 0 || traffic.fetchCount > 0 {
+				t.Errorf("traffic is %+v, expected at least half of the requests in bundles, none repeated and no fetch", traffic)
 			}
 		})
 	}
@@ -80,7 +87,7 @@ func TestPartlyDeliveredBundlesCauseNoFetchAndNoViewChange(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster, workload := bootCluster(t)
 			cluster.Network.SiteDelay = 10 * time.Millisecond
-			if traffic := runBurst(t, cluster, workload, isDropped); traffic.fetchCount > 0 || traffic.bundleBytes == 0 {
+			if traffic := runBurst(t, cluster, workload, isDropped); traffic.fetchCount > 0 || traffic.bundledCount == 0 {
 				t.Errorf("traffic is %+v, expected bundles and no fetch", traffic)
 			}
 		})
