@@ -86,3 +86,22 @@ func TestRefreshOvertakesTheReceiptsOfOtherConnections(t *testing.T) {
 	}
 	n.clientWriters.runJobs()
 }
+
+func TestWrittenRepliesReleaseTheSharedBudget(t *testing.T) {
+	t.Parallel()
+	const capacity, replyLength = 1 << 20, 64 << 10
+	n, _ := newEchoNode(t)
+	startNodes(n)
+	n.budget.mutex.Lock()
+	n.budget.capacity = capacity
+	n.budget.mutex.Unlock()
+	conn := n.dialAsClient(nil)
+	for range 2 * capacity / replyLength {
+		requireEcho(t, conn, make([]byte, replyLength))
+	}
+	n.budget.mutex.Lock()
+	defer n.budget.mutex.Unlock()
+	if total := n.budget.shares.GetTotal(); total != 0 {
+		t.Errorf("%d bytes are charged after the last reply, expected 0", total)
+	}
+}

@@ -110,7 +110,10 @@ func (c *Conn) startWriteTurn(buffer []byte) (length int, isStarted bool) {
 	if c.polled.countUnsentBytes() > 0 {
 		return 0, true
 	}
-	return c.writer.queue.takeBytes(buffer), true
+	queuedByteCount := c.writer.queue.byteCount
+	length = c.writer.queue.takeBytes(buffer)
+	c.server.budget.resize(c.source, queuedByteCount, c.writer.queue.byteCount)
+	return length, true
 }
 
 func (c *Conn) finishWriteTurn(err error) {
