@@ -10,10 +10,11 @@ import (
 	"github.com/lomafreight/septet/internal/testing/sim"
 )
 
-// A shortened run has shortFaultDelay before the fault, and two phases of phaseDuration after it. The
-// first phase counts once, and the other two parts are weighted to stand for the omitted time.
+// A shortened run has shortFaultDelay before the fault, and two phases of phaseDuration after it. Its
+// first healthyDuration, whose requests end before the fault, and its last phase are weighted to stand for the omitted time.
 const (
 	shortFaultDelay  = 500 * time.Millisecond
+	healthyDuration  = 300 * time.Millisecond
 	phaseDuration    = 2 * time.Second
 	timelineInterval = 200 * time.Millisecond
 )
@@ -33,11 +34,12 @@ func (m measurement) String() string {
 func measureStorm(storm sim.Storm, isShortened bool) (measurement, error) {
 	getWeight := func(sim.Sample) float64 { return 1 }
 	if isShortened {
-		healthyWeight, steadyWeight := float64(storm.FaultDelay)/float64(shortFaultDelay), float64(storm.Duration-storm.FaultDelay)/float64(phaseDuration)-1
+		healthyWeight := max(0, 1+float64(storm.FaultDelay-shortFaultDelay)/float64(healthyDuration))
+		steadyWeight := float64(storm.Duration-storm.FaultDelay)/float64(phaseDuration) - 1
 		storm.FaultDelay, storm.Duration = shortFaultDelay, shortFaultDelay+2*phaseDuration
 		getWeight = func(sample sim.Sample) float64 {
 			switch {
-			case sample.Start < shortFaultDelay:
+			case sample.Start < healthyDuration:
 				return healthyWeight
 			case sample.Start < shortFaultDelay+phaseDuration:
 				return 1
