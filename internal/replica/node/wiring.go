@@ -109,7 +109,7 @@ func (n *Node) wireStorage(shared env.Env, stored *ledger.Stored) error {
 		Env: shared, Peers: &n.peers, GetProgress: n.getProgress, AppendFetched: n.appendFetched,
 		GetCommitted: func() (*schema.Head, *state.View) { return n.committer.GetHead(), n.committer.GetView() },
 		IsBusy:       n.intake.IsBusy, OnScrubPass: n.diskMaintenance.scrubSmallFiles,
-		IsCongested: func() bool { return n.config.Network.IsCongested() }, // Open needs no Network
+		HasWaitingClients: func() bool { return n.intake.CountForwardable() > 0 || n.config.Network.IsCongested() },
 	}, stored)
 	n.diskMaintenance = diskMaintenance{
 		Env: shared, keys: n.keys, isBusy: n.intake.IsBusy, executor: &n.executor, consensus: &n.consensus,

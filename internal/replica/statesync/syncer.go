@@ -27,8 +27,8 @@ type Config struct {
 	AppendFetched func(job func() ([]*ledger.Batch, error), done func(hasAppended bool))
 	// GetCommitted returns the committed head, which is nil before the first, and its state.
 	GetCommitted func() (*schema.Head, *state.View)
-	// IsBusy and IsCongested report whether clients' requests and replies are queued.
-	IsBusy, IsCongested func() bool
+	// IsBusy reports a backlog of requests, and HasWaitingClients any unanswered request or queued replies.
+	IsBusy, HasWaitingClients func() bool
 	// OnScrubPass is called after the last snapshot of each scrub pass.
 	OnScrubPass func()
 }

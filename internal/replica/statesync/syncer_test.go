@@ -27,7 +27,7 @@ func newFixture(t *testing.T) *fixture {
 		source.Announced.Size = f.target.Size
 	}
 	f.syncer.Init(statesync.Config{
-		Env: f.Env, Peers: &f.Peers, IsBusy: func() bool { return false }, IsCongested: func() bool { return false },
+		Env: f.Env, Peers: &f.Peers, IsBusy: func() bool { return false }, HasWaitingClients: func() bool { return false },
 		GetProgress: func() statesync.Progress {
 			return statesync.Progress{Size: f.Ledger.Log.Size(), Target: f.target, MayAppend: f.mayAppend}
 		},

@@ -13,13 +13,13 @@ import (
 )
 
 const (
-	// A peer may fetch for servingBurst at full speed, and then at servingRate, or at busyServingRate
-	// while clients' requests or replies are queued. Six sources at servingRate fill a link of 1 Gbit/s.
+	// A peer may fetch at servingRate, or at busyServingRate while any client waits. Six sources at servingRate
+	// fill a link of 1 Gbit/s. Bytes have no burst, or two peers could fill the source's link.
 	servingRate     = 32 << 20 // bytes per second
 	busyServingRate = 8 << 20
-	servingBurst    = 4 * time.Second
-	// servingTimeFactor limits the work for one peer to a quarter of a core, however short the replies.
+	// servingTimeFactor limits the work for one peer to a quarter of a core after servingBurst, however short the replies.
 	servingTimeFactor = 4
+	servingBurst      = 4 * time.Second
 	// maxQueuedFetches covers one fetch from each component of a peer.
 	maxQueuedFetches = 5
 
@@ -42,8 +42,8 @@ type syncServer struct {
 type syncClient struct {
 	// queue has a function for each unanswered fetch, which builds its reply off the loop.
 	queue []func() peermsg.Message
-	// servedUntil is when what the peer has fetched would end at the serving rate.
-	servedUntil, nextStoredOffer time.Duration
+	// The peer has used its share of the link until sentUntil, and of the processor until servedUntil.
+	sentUntil, servedUntil, nextStoredOffer time.Duration
 }
 
 // An offer holds states for one peer. Every source offers its own committed head, and the peer fetches
@@ -86,8 +86,7 @@ func (s *syncServer) sendNextReply(to schema.MemberID, client *syncClient) {
 		reply = peermsg.Messages.Marshal(buildReply())
 		workTime = s.Scheduler.Now() - start
 	}, func() {
-		s.chargeClient(client, len(reply), workTime)
-		s.Scheduler.After(client.servedUntil-s.Scheduler.Now()-servingBurst, func() {
+		s.Scheduler.After(s.chargeClient(client, len(reply), workTime), func() {
 			for _, payload := range peermsg.SplitReply(reply) {
 				s.Peers.SendEncoded(to, payload)
 			}
@@ -99,12 +98,17 @@ func (s *syncServer) sendNextReply(to schema.MemberID, client *syncClient) {
 	})
 }
 
-func (s *syncServer) chargeClient(client *syncClient, byteCount int, workTime time.Duration) {
+// chargeClient returns the delay until a reply of byteCount bytes may be sent.
+func (s *syncServer) chargeClient(client *syncClient, byteCount int, workTime time.Duration) time.Duration {
 	rate := time.Duration(servingRate)
-	if s.IsBusy() || s.IsCongested() {
+	if s.IsBusy() || s.HasWaitingClients() {
 		rate = busyServingRate
 	}
-	client.servedUntil = max(client.servedUntil, s.Scheduler.Now()) + max(time.Duration(byteCount)*time.Second/rate, min(servingTimeFactor*workTime, servingBurst))
+	now := s.Scheduler.Now()
+	client.servedUntil = max(client.servedUntil, now) + min(servingTimeFactor*workTime, servingBurst)
+	sendAt := max(now, client.sentUntil, client.servedUntil-servingBurst)
+	client.sentUntil = sendAt + time.Duration(byteCount)*time.Second/rate
+	return sendAt - now
 }
 
 func (s *syncServer) serveEntries(to schema.MemberID, request *peermsg.FetchEntries) {

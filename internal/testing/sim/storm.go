@@ -150,7 +150,7 @@ func (c *Client) buildStormIssue(service string, instance int) *schema.Issue {
 func (s Storm) measureRequests(c *Cluster, hosts []*Client) (*StormResult, error) {
 	var result StormResult
 	origin, rate := c.Now()+warmUpDuration, time.Duration(s.RequestsPerSecond)
-	pendingCount := int((warmUpDuration + s.Duration) * rate / time.Second)
+	pendingCount := int((warmUpDuration + s.Duration).Milliseconds()) * s.RequestsPerSecond / 1000
 	for number := range pendingCount {
 		host, start := hosts[c.Random.IntN(len(hosts))], time.Duration(number)*time.Second/rate-warmUpDuration
 		c.After(warmUpDuration+start, func() {

@@ -5,23 +5,37 @@ import (
 	"time"
 )
 
-// With a budget of lateness for each leader, the slowest request takes over 550 ms.
-func TestTwoStallingLeadersShareOneBudget(t *testing.T) {
+// runStorm runs storm at 270 requests a second in three sites, and requires that none takes over maxLatency.
+func runStorm(t *testing.T, storm Storm, maxLatency time.Duration) *StormResult {
+	t.Helper()
 	skipIfShortened(t)
-	const maxLatency = 500 * time.Millisecond
-	result, err := Storm{
-		Seed: *seedFlag, Sites: []int{0, 0, 0, 1, 1, 2, 2}, HostCount: 300, RequestsPerSecond: 270, Duration: time.Second,
-		Fault: "favour-accomplices,discard-requests,drop=proposals+votes+shares", FaultyReplicas: []string{"r1", "r2"}, FaultDelay: 200 * time.Millisecond,
-	}.Run()
+	storm.Seed, storm.Sites, storm.HostCount, storm.RequestsPerSecond = *seedFlag, []int{0, 0, 0, 1, 1, 2, 2}, 300, 270
+	result, err := storm.Run()
 	require(t, err)
-	if result.ViewChangeCount != 2 || len(result.Samples) != 270 || result.CoreCount == 0 {
-		t.Errorf("%d view changes, %d samples and %v cores, expected 2, 270 and some", result.ViewChangeCount, len(result.Samples), result.CoreCount)
-	}
 	var slowest time.Duration
 	for _, sample := range result.Samples {
 		slowest = max(slowest, sample.Latency)
 	}
 	if slowest > maxLatency {
 		t.Errorf("the slowest request took %v, expected at most %v", slowest, maxLatency)
+	}
+	return result
+}
+
+// With a budget of lateness for each leader, the slowest request takes over 550 ms.
+func TestTwoStallingLeadersShareOneBudget(t *testing.T) {
+	result := runStorm(t, Storm{
+		Duration: time.Second, FaultyReplicas: []string{"r1", "r2"}, FaultDelay: 200 * time.Millisecond,
+		Fault: "favour-accomplices,discard-requests,drop=proposals+votes+shares",
+	}, 500*time.Millisecond)
+	if result.ViewChangeCount != 2 || len(result.Samples) != 270 || result.CoreCount == 0 {
+		t.Errorf("%d view changes, %d samples and %v cores, expected 2, 270 and some", result.ViewChangeCount, len(result.Samples), result.CoreCount)
+	}
+}
+
+func TestTwoPeersCannotFillALinkWithFetches(t *testing.T) {
+	result := runStorm(t, Storm{Duration: 2500 * time.Millisecond, Fault: "flood,drop=shares", FaultyReplicas: []string{"r3", "r7"}, FaultDelay: 1500 * time.Millisecond}, 250*time.Millisecond)
+	if result.ViewChangeCount != 0 {
+		t.Errorf("%d view changes, expected none", result.ViewChangeCount)
 	}
 }
