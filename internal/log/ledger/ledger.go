@@ -89,7 +89,7 @@ func (l *Ledger) HoldsRetainedLog() bool {
 }
 
 // HasReplayStart reports whether the stored entries start at the genesis, or at or before a snapshot
-// that an auditor accepts in place of the pruned ones.
+// that precedes every retained entry.
 func (l *Ledger) HasReplayStart() bool { return l.Log.FirstIndex() <= l.replayStartSize.Load() }
 
 // Execute runs decisions as the next slots, with one fsync. It stops after one that ends the

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -144,10 +145,11 @@ func (l *Ledger) SaveFetchedSnapshot(head *schema.Head, view *state.View) error 
 	return l.removeSnapshots(damaged[:1])
 }
 
-// isReplayStart reports whether an auditor accepts a snapshot in place of pruned entries. It must
-// be older than the current retention, or than the one in its own state if that was since raised.
+// isReplayStart reports whether a snapshot precedes every retained entry. That holds for the one behind
+// which the log was pruned, under whatever retention. Any other must be older than the current
+// retention, or than the one in its own state if that was since raised.
 func (l *Ledger) isReplayStart(name snapshotName, chain *verify.Chain, age, retention time.Duration) bool {
-	if name.age <= age-retention {
+	if name.size-l.Log.FirstIndex() <= logstore.TileWidth || name.age <= age-retention {
 		return true
 	}
 	if name != l.oldestName {

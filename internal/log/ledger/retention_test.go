@@ -90,3 +90,22 @@ func TestLedgerThatMissedPeriodsNeedsASnapshotToPruneBehind(t *testing.T) {
 		t.Errorf("the needs are %v at 2 retentions, expected an expired snapshot", needs)
 	}
 }
+
+// The snapshot is younger than both the current retention and the one in its own state.
+func TestReplayStartOutlastsATemporarilyShortRetention(t *testing.T) {
+	t.Parallel()
+	const shortRetention = 24 * time.Hour
+	f := newFixture(t)
+	committed := f.enrollHosts(300)
+	f.replayUntil(committed)
+	f.saveSnapshot(committed)
+	age, now := committed.head.Seal.Age+shortRetention, committed.head.Seal.Time.Time().Add(shortRetention)
+	f.requireError(f.ledger.Prune(f.source.GetChain(), age, now, shortRetention), nil)
+	f.requireFirstBundleOf(committed.head.Size)
+	if needs := f.listPastNeeds(age, retention); len(needs) > 0 {
+		t.Errorf("the needs are %v, expected none", needs)
+	}
+	f.requireRetainedLog(true, "after the retention is raised again")
+	f.restartLedger()
+	f.requireRetainedLog(true, "after a restart")
+}
