@@ -78,3 +78,7 @@ The p99 rises by 6 to 18 ms when seven replicas share three cores. A repair does
 - Evidence files were never verified after they were written. Some of their bytes do not affect the proof: my first test flipped one
   of those, and start-up rightly kept the file.
 - The write-ahead log is still verified only at start. Damage there costs one key rotation, and compaction rewrites the file every 32 MiB.
+- Lowering the retention, pruning and raising it again left every member with `lacks_log` for up to the longer retention: the oldest
+  snapshot was too young by both the current value and its own. Recording each past retention would need new state. A replica prunes only
+  what it or a correct peer found expired, so a snapshot in the first stored bundle now counts as a replay start at any age.
+- Pruning ran only after a snapshot was saved, so a shorter retention freed nothing on a disk with no room for one. It now also runs before.

@@ -51,7 +51,14 @@ func (m *snapshotMaintenance) maintainSnapshots() {
 	case m.isRunning || head == nil:
 	case m.isSnapshotDue(head, view.Parameters().Retention):
 		m.isRequired, m.savedSeal, m.savedSize = false, head.Seal, head.Size
-		m.saveAndPrune(func() error { return m.Ledger.SaveSnapshot(head, view) }, nil)
+		prune := m.preparePrune()
+		m.saveAndPrune(func() error {
+			err := prune() // the snapshot may need the space that a shorter retention frees
+			if err != nil {
+				return err
+			}
+			return m.Ledger.SaveSnapshot(head, view)
+		}, nil)
 	case m.IsBusy() || m.Scheduler.Now() < m.nextScrub:
 		m.runJob(func() error { return nil }, nil) // a read may have found damage
 	default:
@@ -108,14 +115,22 @@ func (m *snapshotMaintenance) repairSnapshots() {
 	})
 }
 
-func (m *snapshotMaintenance) saveAndPrune(save func() error, done func()) {
+// preparePrune returns work for runJob that prunes by the committed state.
+func (m *snapshotMaintenance) preparePrune() func() error {
 	_, view := m.GetCommitted()
 	chain := m.GetChain()
+	return func() error {
+		return m.Ledger.Prune(chain, view.Seal().Age, m.Scheduler.WallTime(), view.Parameters().Retention)
+	}
+}
+
+func (m *snapshotMaintenance) saveAndPrune(save func() error, done func()) {
+	prune := m.preparePrune()
 	m.runJob(func() error {
 		if err := save(); err != nil {
 			return err
 		}
-		return m.Ledger.Prune(chain, view.Seal().Age, m.Scheduler.WallTime(), view.Parameters().Retention)
+		return prune()
 	}, done)
 }
 
