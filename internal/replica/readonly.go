@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -24,15 +25,20 @@ func (p *process) handleFailure(err error, keys, data disk.FS) {
 	}
 	p.background.Go(func() {
 		p.logger.Error("serving only reads until the disk has free space", "error", err)
-		for {
-			select {
-			case <-p.ctx.Done():
-				return
-			case <-time.After(spaceProbeInterval):
-			}
-			if disk.ProbeWrite(keys, 1) == nil && disk.ProbeWrite(data, minFreeSpace) == nil {
-				p.stop(errSpaceFreed)
-			}
-		}
+		p.stop(waitForSpace(p.ctx, keys, data))
 	})
+}
+
+// waitForSpace returns errSpaceFreed once both directories accept writes, or nil once ctx is done.
+func waitForSpace(ctx context.Context, keys, data disk.FS) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(spaceProbeInterval):
+		}
+		if disk.ProbeWrite(keys, 1) == nil && disk.ProbeWrite(data, minFreeSpace) == nil {
+			return errSpaceFreed
+		}
+	}
 }

@@ -115,6 +115,13 @@ func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.S
 		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: func(err error) { p.handleFailure(err, keys, data) },
 		CountRecoveryConnections: p.network.countRecoveryConnections,
 	})
+	if disk.IsFull(err) {
+		for _, listener := range listeners {
+			_ = listener.Close() // so that dialers are refused at once
+		}
+		logger.Error("cannot start until the disk has free space", "error", err)
+		return waitForSpace(ctx, keys, data)
+	}
 	if err != nil {
 		return err
 	}
