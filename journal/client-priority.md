@@ -39,6 +39,9 @@ The collector's fixed 200% tripled every buffer. It now falls toward 75% as the 
 850 MB, bursts from 1,000 hosts peaked at 1,004 to 1,042 MB, so it is 800 MB, which was not measured. Two collapsed runs
 with 40,000 hosts reached 1,128 and 1,370 MB.
 
+The new writer at first returned the shared buffer budget only when a connection was aborted, which was all that the tests
+checked. Each queue above 8 KiB leaked its excess, until the server closed every connection with a long frame.
+
 ## Pacing the link by delay: built and removed
 
 As in LEDBAT, the rate of all replies fell by 15% every 25 ms while the median queueing delay to the peers exceeded
