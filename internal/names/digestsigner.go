@@ -44,6 +44,7 @@ type digestJob struct {
 	nonceRoot tlog.Hash
 	request   *DigestRequest
 	done      func(*digestJob)
+	isOwn     bool
 
 	genesis    schema.Hash
 	membership *schema.Membership
@@ -56,7 +57,7 @@ type digestJob struct {
 	// response is nil if the member has nothing to say. The other results are set if it has signed.
 	response *DigestResponse
 	digests  merkleTree
-	// changes[i] belongs to query i, and is nil if it exceeds changes.MaxLength.
+	// changes[i] belongs to query i of an own request, and is nil if it exceeds changes.MaxLength.
 	changes [][]byte
 }
 
@@ -82,7 +83,7 @@ func (s *digestSigner) queueRequest(from schema.MemberID, nonceRoot tlog.Hash, r
 	if isQueued || len(r.queue) >= maxQueuedRequests || r.limit.getDebt(s.config.Scheduler.Now()) > quorumTimeout {
 		return
 	}
-	r.queue = append(r.queue, &digestJob{nonceRoot: nonceRoot, request: request, done: done})
+	r.queue = append(r.queue, &digestJob{nonceRoot: nonceRoot, request: request, done: done, isOwn: from == s.config.Self()})
 	if len(r.queue) == 1 {
 		s.startJob(r)
 	}
@@ -162,8 +163,10 @@ func (j *digestJob) computeDigests(selections *selectionTable) bool {
 		var fits bool
 		buffer, fits = encoders[query.BaseIndex].AppendChanges(buffer[:0], entry.selection)
 		if fits {
-			j.changes[index] = append([]byte{}, buffer...)
 			digests[index] = verify.ComputeDigest(request.Nonces[query.NonceIndex], entry.hash, request.Bases[query.BaseIndex], buffer)
+		}
+		if fits && j.isOwn {
+			j.changes[index] = append([]byte{}, buffer...)
 		}
 	}
 	j.digests = buildMerkleTree(digests)

@@ -114,6 +114,10 @@ func (r *Resolver) callReplicas(e *exchange) {
 	if e.nonce != nil && (e.base.head != nil || e.mirror) { // Otherwise a lookup waits, and a hedge is small.
 		call.hedgeInterval = min(max(timeLeft/time.Duration(2*membership.MaxFaulty()+1), minHedgeInterval), maxHedgeInterval)
 	}
+	if r.isPaced { // Under load a slow reply is usual, so all hedges share the second half.
+		call.firstHedgeDelay, call.hedgeInterval = timeLeft/2, max(timeLeft/time.Duration(4*membership.MaxFaulty()+4), minHedgeInterval)
+		call.requiredAt += time.Duration(membership.MaxFaulty())*call.hedgeInterval - minHedgeInterval/2
+	}
 	if e.base.head != nil && e.base.getTTL(e.startedAt) == 0 { // A late fleet must not cost more than a prompt one.
 		call.requiredAt += exchangeTimeout
 	}
@@ -232,6 +236,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	r.publishView(verified)
 	if e.nonce != nil {
 		r.refreshAt = e.startedAt + verified.refreshInterval
+		r.isPaced = !winner.isAtRelay && verified.refreshInterval > RefreshInterval+2*cohortInterval
 		r.config.Scheduler.After(verified.view.deadline-now, r.notifyWatches)
 	}
 	if r.downstream != nil {

@@ -27,7 +27,7 @@ func (s *Server) isCongested() bool {
 func (s *Server) recordRoundDuration(r *round) {
 	now := s.config.Scheduler.Now()
 	if now-r.startedAt >= roundRetryInterval && s.sessionCount >= MinBusySessionCount {
-		s.rounds.slowUntil = now + MaxStaleness
+		s.rounds.slowUntil = now + 3*MaxStaleness
 	}
 }
 

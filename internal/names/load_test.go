@@ -201,9 +201,20 @@ func TestSlowRoundsHaveManyResolversSyncLessOften(t *testing.T) {
 	for _, step := range []struct{ delay, expected time.Duration }{{60 * time.Millisecond, 2 * time.Second}, {oneWayDelay, names.RefreshInterval}} {
 		var interval time.Duration
 		f.Delay, f.Replicas[0].AlterReply = step.delay, func(reply *names.SyncReply) { interval = reply.RefreshInterval }
-		f.requireNoRefusal(allWebQuery, 2*names.MaxStaleness)
+		f.requireNoRefusal(allWebQuery, 4*names.MaxStaleness)
 		if interval.Round(400*time.Millisecond) != step.expected {
 			t.Errorf("interval is %v at a delay of %v, expected about %v", interval, step.delay, step.expected)
 		}
+	}
+}
+
+func TestPacedResolverDoesNotHedgeAnOrdinaryDelay(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	f.Replicas[0].IsCongested = true
+	f.requireCurrent("web")
+	f.Replicas[0].ReplyDelay = time.Second
+	f.requireNoRefusal(allWebQuery, 20*time.Second)
+	if stats := f.Replicas[1].Server.Stats(); stats.Syncs > 0 {
+		t.Errorf("the second replica has served %d hedges, expected 0", stats.Syncs)
 	}
 }

@@ -31,10 +31,10 @@ func NewTier[K comparable](transport Transport[K]) Tier { return tier[K]{transpo
 
 // A syncCall is a calling.Call at any Tier.
 type syncCall struct {
-	hedgeInterval, requiredAt time.Duration
-	maxAttempts               int
-	send                      func(*attempt)
-	reject                    func()
+	firstHedgeDelay, hedgeInterval, requiredAt time.Duration
+	maxAttempts                                int
+	send                                       func(*attempt)
+	reject                                     func()
 }
 
 // An attempt is a calling.Attempt with the Transport's methods for its server.
@@ -56,7 +56,7 @@ type tier[K comparable] struct{ Transport[K] }
 
 func (t tier[K]) startCall(call syncCall) (cancel func()) {
 	started := &calling.Call[K]{
-		HedgeInterval: call.hedgeInterval, RequiredAt: call.requiredAt, MaxAttempts: call.maxAttempts,
+		MinTimeout: call.firstHedgeDelay, HedgeInterval: call.hedgeInterval, RequiredAt: call.requiredAt, MaxAttempts: call.maxAttempts,
 		Reject: func([]calling.Failure[K]) { call.reject() },
 		Send: func(chosen *calling.Attempt[K]) func() {
 			a := t.bindAttempt(chosen)

@@ -47,6 +47,8 @@ type prefixChanges struct {
 	runs      []trie.CommonRun
 	// unsampled is the encoding for a resolver that holds and needs every leaf, once one has asked.
 	unsampled []byte
+	// endpoints holds the encoded leaves of the next trie by rank, once a sample has needed them.
+	endpoints map[int][]byte
 }
 
 // NewEncoder returns an Encoder that adds an estimate of its processor time to *cost.
@@ -85,6 +87,9 @@ func (e *Encoder) appendSelector(output []byte, index int, selector *trie.Select
 			p.unsampled, _ = p.appendEdits(nil, held, needed)
 		}
 		return append(binary.AppendUvarint(output, uint64(index)), p.unsampled...)
+	}
+	if p.endpoints == nil {
+		p.endpoints = map[int][]byte{}
 	}
 	extended, copiedCount := p.appendEdits(binary.AppendUvarint(output, uint64(index)), held, needed)
 	if wasComplete == isComplete && copiedCount == held.countLeaves() && copiedCount == needed.countLeaves() {
@@ -125,7 +130,7 @@ func (p *prefixChanges) appendEdits(output []byte, held, needed rankSet) (_ []by
 			count = min(count, ranks.End-rank)
 			output = binary.AppendUvarint(output, uint64(count))
 			if count == 0 {
-				output = appendEndpoint(output, p.next.GetByRank(rank))
+				output = p.appendLeaf(output, rank)
 			} else {
 				output = binary.AppendUvarint(output, uint64(index))
 			}
@@ -133,6 +138,18 @@ func (p *prefixChanges) appendEdits(output []byte, held, needed rankSet) (_ []by
 		}
 	}
 	return output, copiedCount
+}
+
+func (p *prefixChanges) appendLeaf(output []byte, rank int) []byte {
+	if encoded, found := p.endpoints[rank]; found {
+		return append(output, encoded...)
+	}
+	start := len(output)
+	output = appendEndpoint(output, p.next.GetByRank(rank))
+	if p.endpoints != nil {
+		p.endpoints[rank] = slices.Clone(output[start:])
+	}
+	return output
 }
 
 // findHeld returns the index among the held leaves of the next trie's leaf at rank, and the number of leaves

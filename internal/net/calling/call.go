@@ -24,7 +24,8 @@ type Call[K comparable] struct {
 	Reject func(refusals []Failure[K])
 	// IsRedundant sends the call to f+1 replicas at once. They must acknowledge or decline it promptly.
 	IsRedundant bool
-	// MinTimeout is the least time between the attempts of a call that is not redundant.
+	// MinTimeout is the least time between the attempts of a call that is not redundant, or before
+	// an urgent call's first hedge.
 	MinTimeout time.Duration
 	// HedgeInterval, if set, makes the call urgent, as one with a deadline is. It neither waits for other calls nor
 	// delays them. It is hedged at this fixed interval up to MaxAttempts pending attempts, and hedges from
@@ -193,7 +194,7 @@ func (c *Call[K]) scheduleHedge() {
 	case len(c.attempts) == 0 || c.isFannedOut() && len(c.attempts) <= caller.maxFaulty:
 		return
 	case c.isUrgent():
-		timeout = c.HedgeInterval
+		timeout = max(c.HedgeInterval, c.startedAt+c.MinTimeout-caller.getNow())
 	case !c.isFannedOut():
 		timeout = max(c.MinTimeout, caller.computeBackoff(caller.getTimeout(), len(c.attempts)))
 	}
