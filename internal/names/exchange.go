@@ -114,7 +114,7 @@ func (r *Resolver) callReplicas(e *exchange) {
 	if e.nonce != nil && (e.base.head != nil || e.mirror) { // Otherwise a lookup waits, and a hedge is small.
 		call.hedgeInterval = min(max(timeLeft/time.Duration(2*membership.MaxFaulty()+1), minHedgeInterval), maxHedgeInterval)
 	}
-	if r.isPaced { // Under load a slow reply is usual, so all hedges share the second half.
+	if r.isPaced && !e.hasTriedRelays { // Under load a slow reply is usual, so all hedges share the second half.
 		call.firstHedgeDelay, call.hedgeInterval = timeLeft/2, max(timeLeft/time.Duration(4*membership.MaxFaulty()+4), minHedgeInterval)
 		call.requiredAt += time.Duration(membership.MaxFaulty())*call.hedgeInterval - minHedgeInterval/2
 	}
@@ -235,14 +235,25 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	r.updateCacheLimits(e, verified, now-winner.startedAt)
 	r.publishView(verified)
 	if e.nonce != nil {
-		r.refreshAt = e.startedAt + verified.refreshInterval
-		r.isPaced = !winner.isAtRelay && verified.refreshInterval > RefreshInterval+2*cohortInterval
+		r.scheduleRefresh(e, verified.refreshInterval)
 		r.config.Scheduler.After(verified.view.deadline-now, r.notifyWatches)
 	}
 	if r.downstream != nil {
 		r.downstream.completeRound(verified)
 	}
 	r.finishExchange(nil)
+}
+
+// scheduleRefresh shortens the first long interval at random. A fleet's syncs would otherwise stay within
+// one RefreshInterval of every long one.
+func (r *Resolver) scheduleRefresh(e *exchange, interval time.Duration) {
+	const step = 2 * cohortInterval
+	wasPaced := r.isPaced
+	r.isPaced = interval > RefreshInterval+step
+	if r.isPaced && !wasPaced && e.base.head != nil {
+		interval -= step * time.Duration(r.random.Uint64()%uint64((interval-RefreshInterval/2)/step))
+	}
+	r.refreshAt = e.startedAt + interval
 }
 
 func (r *Resolver) failExchange(e *exchange, summary error) {

@@ -41,17 +41,20 @@ func (s *Server) getQuorumTimeout() time.Duration {
 
 // A serverLoad is what a worker needs to pace the resolvers.
 type serverLoad struct {
-	sessionCount int
-	isCongested  bool
+	sessionCount                 int
+	isCongested, isLinkCongested bool
 }
 
 // computePace returns the interval at which replies with deltaLength bytes of changes to every session make
-// targetDeltaRate. It has few possible values, so that a cohort has few base versions. Eviction causes
-// misses, so only a resolver with a large delta is overloaded.
+// targetDeltaRate. It has few possible values, so that a cohort has few base versions. Eviction saves bytes
+// and costs processor time in misses, so only a large delta on a full link is overload.
 func (l serverLoad) computePace(deltaLength int) (interval time.Duration, isOverloaded bool) {
 	totalLength := deltaLength * l.sessionCount
-	if l.isCongested || time.Second/maxDeltaRate*time.Duration(totalLength) > maxRefreshInterval {
+	if l.isLinkCongested || time.Second/maxDeltaRate*time.Duration(totalLength) > maxRefreshInterval {
 		return maxRefreshInterval, deltaLength > minLargeDeltaLength
+	}
+	if l.isCongested {
+		return maxRefreshInterval, false
 	}
 	interval = time.Second / targetDeltaRate * time.Duration(totalLength)
 	return min(max(interval.Round(4*cohortInterval), RefreshInterval), maxRefreshInterval), false

@@ -218,3 +218,22 @@ func TestPacedResolverDoesNotHedgeAnOrdinaryDelay(t *testing.T) {
 		t.Errorf("the second replica has served %d hedges, expected 0", stats.Syncs)
 	}
 }
+
+func TestLongIntervalsSpreadTheSyncs(t *testing.T) {
+	const resolverCount = 200
+	f := newFixture(t, names.ResolverConfig{})
+	for range resolverCount {
+		f.NewResolver(names.ResolverConfig{Continuous: true})
+		f.clock.RunFor(names.RefreshInterval / resolverCount)
+	}
+	f.clock.RunFor(time.Second)
+	f.Replicas[0].IsCongested = true
+	f.clock.RunFor(3 * time.Second)
+	for range 10 {
+		before := f.Replicas[0].Server.Stats().Syncs
+		f.clock.RunFor(400 * time.Millisecond)
+		if count := f.Replicas[0].Server.Stats().Syncs - before; count > resolverCount/3 {
+			t.Fatalf("%d of %d resolvers sync within a fifth of their interval, expected at most a third", count, resolverCount)
+		}
+	}
+}

@@ -81,7 +81,7 @@ type Resolver struct {
 	sessionServer any
 	// correctLatency is the least that a correct replica needed for the last sync. A hedge with less time is futile.
 	correctLatency time.Duration
-	// isPaced is set if a replica has lengthened the last interval.
+	// isPaced is set if the server has lengthened the last interval.
 	isPaced bool
 	cacheLimits
 	relays relayChoice

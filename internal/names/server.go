@@ -230,7 +230,7 @@ func (s *Server) refuseSync(pending *pendingSync, refusal *schema.Refusal) {
 
 func (s *Server) startWorkers() {
 	for len(s.ready)+len(s.readyForRelays) > 0 && len(s.idleWorkers) > 0 {
-		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.isCongested()}
+		batch, worker, load := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1], serverLoad{s.sessionCount, s.isCongested(), s.config.IsCongested()}
 		s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
 		membership := s.config.Membership()
 		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, load, membership) }, func() {
