@@ -179,13 +179,13 @@ func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch
 		return fmt.Errorf("batch differs from the one that this member has executed in slot %d", proposal.Slot)
 	}
 	// A batch that is proposed again after a recovery keeps its proposer and its time.
-	isRecovering := c.IsRecovering()
-	if batch.proposer != leader && !isRecovering {
+	mayBeReproposal := executed != nil || c.mayBeExecutedElsewhere(batch)
+	if batch.proposer != leader && !mayBeReproposal {
 		return fmt.Errorf("batch names proposer %d, expected %d", batch.proposer, leader)
 	}
 	maxSkew := c.Executor.GetView().Parameters().MaxClockSkew
 	skew := batch.time.Time().Sub(c.Scheduler.WallTime())
-	if !isRecovering {
+	if !mayBeReproposal {
 		skew = skew.Abs()
 	}
 	if skew > maxSkew {
@@ -367,10 +367,14 @@ func (c *Consensus) getWriteDuration() time.Duration {
 	return c.Scheduler.Now() - c.writeStartedAt
 }
 
-// ObserveExecution records the term that has decided an epoch's boundary.
+// ObserveExecution records the term that has decided an epoch's boundary, and resumes a reproposal
+// that waits for this slot.
 func (c *Consensus) ObserveExecution(batch *Batch, executed *ledger.Batch) {
 	if executed.View.EndsEpoch() {
 		c.boundaryTerm = batch.term
+	}
+	if c.IsRecovering() {
+		c.RetryProposals()
 	}
 }
 

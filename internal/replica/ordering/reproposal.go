@@ -25,6 +25,14 @@ func (c *Consensus) buildReproposal(slot uint64) ([]byte, error) {
 	return readBatchPayload(c.Ledger.Log, start, head)
 }
 
+// mayBeExecutedElsewhere reports whether another member may have executed batch before an admin recovery.
+// No clock can confirm its time, so it must directly follow this member's log and not be dated before
+// that. A step back would count as a clock correction, and the next step forward would add to log age.
+func (c *Consensus) mayBeExecutedElsewhere(batch *Batch) bool {
+	previous := c.Executor.GetView().Seal()
+	return c.IsRecovering() && batch.Slot == previous.Slot+1 && batch.time >= previous.Time
+}
+
 // readBatchPayload returns a payload whose execution derives the entries from start to the seal of head.
 func readBatchPayload(log *logstore.Store, start int64, head *schema.Head) ([]byte, error) {
 	entries, err := log.ReadEntries(start, head.Size, math.MaxInt)
