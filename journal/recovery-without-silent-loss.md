@@ -76,12 +76,25 @@ A second reading reproduced five more.
 | Dropped links stopped an empty replica. | It replaces the links, unless its log goes beyond the recovered tree. | |
 | An empty replica that reached only an abandoned member fetched its dropped entries. | A learner too fetches only after it has heard from a quorum. | |
 
+## Past times in the recovered epoch
+
+Accepting any past time was thought to let a leader only stop the log's time. But the state takes a large step back for a clock
+correction, so alternating old and current times added 10 min 20 s of log age in 64 slots, in a unit test of one backup.
+
+| Option | Result |
+|---|---|
+| Accept a past time only for a batch that the backup has executed | Not built. Three holders are no quorum, and they prepare nothing else, so the cluster would halt. |
+| Remember the latest time that the backup has voted for | Not built. It must survive restarts, and exclude proposals that a view change has dropped. |
+| Accept a past time only in the slot after the backup's log, and not before that log's time | Chosen. It needs no new state. Backups that lack the old batches decide them one at a time. |
+
 ## Limits
 
 - An abandoned member or a liar that presents the dropped branch before the epoch has ended can stall or stop replicas.
 - A batch that no WAL holds is dropped if a quorum lacks it, or if a survivor's certificates decide its slot otherwise.
   Its holders stop, and must be emptied. Only the last 256 uncommitted batches of a log can be proposed again.
-- Until the first rotation ends the recovered epoch, a faulty leader can keep the log's time from advancing.
+- Until the first rotation ends the recovered epoch, a faulty leader can keep the log's time from advancing, or count the outage
+  as log age, by two heartbeat intervals per executed slot until it is replaced.
+- A batch that corrected the clock backwards, and that only logs hold, can be proposed again only if a quorum holds it.
 - A lost certificate stays valid until it expires. It cannot be revoked, and its serial number is used again.
 - A recovery cannot go back before a share refresh, because the earlier shares are erased. The members refuse it.
 - `septet evidence verify` knows no recoveries. Two heads of the two branches still verify as a fork.

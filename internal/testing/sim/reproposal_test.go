@@ -16,11 +16,12 @@ import (
 // Three members execute batches that only they and two others have prepared. All five lose their WALs.
 func TestRecoveryKeepsBatchesThatOnlyLogsHold(t *testing.T) {
 	for name, test := range map[string]struct {
-		firstHolder int
-		outage      time.Duration
+		firstHolder, batchCount int
+		outage                  time.Duration
 	}{
-		"the next leader holds them":                   {0, 0},
-		"the next leader lacks them, and they are old": {2, longOutage},
+		"the next leader holds them":                   {0, 3, 0},
+		"the next leader lacks them, and they are old": {2, 3, longOutage},
+		"they are old and nearly fill the pipeline":    {2, 14, longOutage},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newCluster(t)
@@ -33,7 +34,7 @@ func TestRecoveryKeepsBatchesThatOnlyLogsHold(t *testing.T) {
 				return !slices.Contains(holders, to) && isCommitMessage(inner)
 			})
 			crashAll(survivors...)
-			for range 3 {
+			for range test.batchCount {
 				workload.FloodRegistrations(lost[0], 2)
 				require(t, cluster.RunFor(30*time.Millisecond))
 			}
