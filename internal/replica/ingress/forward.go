@@ -90,5 +90,5 @@ func (i *Intake) FindOldestUndecided() time.Duration {
 	return oldest
 }
 
-// CountForwardable returns how many of the unanswered requests can be at the leader at one time.
-func (i *Intake) CountForwardable() int { return min(i.countLoad(), maxUnexecuted) }
+// CountForwardable returns how many of the unanswered requests can be at the leader at one time, with an equal share.
+func (i *Intake) CountForwardable() int { return min(i.countLoad(), minUnexecuted) }

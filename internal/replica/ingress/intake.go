@@ -14,6 +14,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/replica/peers"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -33,6 +34,7 @@ type Config struct {
 	Peers interface {
 		Broadcast(message peermsg.Message)
 		GetCommonWait() time.Duration
+		ListResponsiveMembers() []*peers.Peer
 	}
 	Proposer interface {
 		ForwardRequests(requests []*ordering.Request, isUrgent bool)

@@ -111,14 +111,14 @@ func TestMalformedAndCancelledRequestsAreNotForwarded(t *testing.T) {
 }
 
 func TestWindowBoundsForwardingAndQuorumLossRefusesTheBacklog(t *testing.T) {
-	const requestCount = maxUnexecuted + 10
+	const requestCount = minUnexecuted + 10
 	f := newFixture(t)
 	for index := range requestCount {
 		f.submitRequest(f.Source.SignEnroll(fmt.Sprint("host-", index)).Marshal())
 	}
 	f.Clock.RunFor(time.Millisecond)
-	if len(f.forwarded) == 0 || len(f.forwarded) > maxUnexecuted || len(f.replies) != 0 {
-		t.Fatalf("%d requests were forwarded and %d answered, expected 1 to %d and 0", len(f.forwarded), len(f.replies), maxUnexecuted)
+	if len(f.forwarded) == 0 || len(f.forwarded) > minUnexecuted || len(f.replies) != 0 {
+		t.Fatalf("%d requests were forwarded and %d answered, expected 1 to %d and 0", len(f.forwarded), len(f.replies), minUnexecuted)
 	}
 	f.quorumRefusal = schema.Refuse(schema.Unavailable, "no quorum")
 	f.intake.ReviewSubmissions()

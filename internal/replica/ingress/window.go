@@ -13,13 +13,9 @@ import (
 )
 
 // The window is the part of the intake's backlog that has been forwarded to the leader and not yet answered.
-const (
-	// maxUnexecuted is the part of the window that may await execution. Slots execute in order, so
-	// a control operation cannot overtake it as it overtakes the part that awaits signatures.
-	maxUnexecuted = 512
-	// maxControlInFlight leaves part of the watch quota for the replica's own requests.
-	maxControlInFlight = peermsg.MaxWatchedPerPeer / 2
-)
+
+// maxControlInFlight leaves part of the watch quota for the replica's own requests.
+const maxControlInFlight = peermsg.MaxWatchedPerPeer / 2
 
 // fillWindow fills the windows from the queues.
 func (i *Intake) fillWindow() {
@@ -30,7 +26,7 @@ func (i *Intake) fillWindow() {
 		}
 		i.moveToWindow(s)
 	}
-	first := len(i.forwarded)
+	first, maxUnexecuted := len(i.forwarded), i.computeMaxUnexecuted(i.countLoad())
 	for i.windowRequests < i.windowLimit.Get() && i.windowBytes < admission.WindowBytes && len(i.forwarded) < maxUnexecuted {
 		s := popSubmission(&i.queue)
 		if s == nil {

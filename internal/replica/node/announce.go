@@ -11,7 +11,7 @@ func (n *Node) buildAnnounce() *peermsg.Announce {
 	announce := &peermsg.Announce{Epoch: n.chain.Epoch(), Size: n.committer.GetSize(), Voting: n.mayVote(), Impairments: n.getImpairments(), Wait: n.intake.EstimateOwnWait()}
 	announce.FirstIndex, announce.Backfill = n.ledger.Log.FirstIndex(), n.syncer.GetBackfillStatus()
 	announce.UnheardPeers, announce.WallTime = n.peers.ListUnheardPeers(), schema.TimestampOf(n.scheduler.WallTime())
-	announce.ExecutedSharingID = n.executor.GetSharingID()
+	announce.ExecutedSharingID, announce.Load = n.executor.GetSharingID(), int64(n.intake.CountUnanswered())
 	return announce
 }
 

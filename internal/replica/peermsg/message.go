@@ -91,6 +91,8 @@ type Announce struct {
 	Backfill *protocol.BackfillStatus
 	// Wait is the estimate for the sender's own backlog.
 	Wait time.Duration
+	// Load is the number of requests in that backlog.
+	Load int64
 }
 
 // Wire implements wire.Message.
@@ -105,6 +107,7 @@ func (m *Announce) Wire(c *wire.Codec) {
 	wire.Int64(c, &m.FirstIndex)
 	wire.Optional(c, &m.Backfill)
 	schema.WireDuration(c, &m.Wait)
+	wire.Int64(c, &m.Load)
 }
 
 // HeadUpdate carries a committed head, if there is one, and the links that the recipient lacks.
