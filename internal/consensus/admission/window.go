@@ -4,7 +4,7 @@ import "time"
 
 const (
 	minWindowRequests     = 16
-	initialWindowRequests = 128
+	initialWindowRequests = 256
 	// targetLatency is the time in the window above which it shrinks, and severeLatency that above
 	// which signing sessions time out. The latency can overshoot to twice the target.
 	targetLatency = 1800 * time.Millisecond

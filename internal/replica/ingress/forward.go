@@ -90,5 +90,8 @@ func (i *Intake) FindOldestUndecided() time.Duration {
 	return oldest
 }
 
-// CountForwardable returns how many of the unanswered requests can be at the leader at one time, with an equal share.
-func (i *Intake) CountForwardable() int { return min(i.countLoad(), minUnexecuted) }
+// maxCountedLoad bounds what a backlog adds to the deadline of the leader monitor.
+const maxCountedLoad = 512
+
+// CountForwardable returns the number of unanswered requests, up to maxCountedLoad.
+func (i *Intake) CountForwardable() int { return min(i.countLoad(), maxCountedLoad) }

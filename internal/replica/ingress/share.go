@@ -2,7 +2,7 @@ package ingress
 
 // minUnexecuted is each member's equal share of the requests that may await execution. Slots execute in
 // order, so a control operation cannot overtake those as it overtakes the ones that await signatures.
-const minUnexecuted = 512
+const minUnexecuted = 1024
 
 // computeMaxUnexecuted returns this replica's share of all members' minUnexecuted, in proportion to its
 // backlog, so that unequal backlogs end together. A peer counts as at most as loaded as this replica,
