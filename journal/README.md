@@ -12,6 +12,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Splitting the node into components](replica-components.md)
 - [Request signatures are checked at execution, not before the prepare vote](validity-at-execution.md)
 - [One leader monitor, signatures before the vote, and relayed proposals](leader-monitor.md)
+- [A search for the worst two liars](worst-case-search.md)
 - [The backlog waits at the entry replicas](backlog-placement.md)
 - [The entry window adapts to the cluster's speed](adaptive-window.md)
 - [A peer that floods](flooding-peers.md)
@@ -118,6 +119,7 @@ choice. Entries record what was true when they were written. Current figures are
 
 - [How much the consensus tests can see](pbft-verification.md)
 - [Random whole-cluster simulation](random-simulation.md)
+- [Bandwidth and processor limits on one machine](resource-limits-in-tests.md)
 - [An operator and invariants in the simulator](simulated-operator.md)
 - [Lying replicas as a wrapper](lying-replicas.md)
 - [Seeded bugs](seeded-bugs.md)

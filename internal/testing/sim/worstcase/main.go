@@ -23,6 +23,7 @@ import (
 var (
 	seed            = flag.Uint64("seed", 1, "`seed` of the search and of each run")
 	sites           = flag.String("sites", "aaabbcc", "site of each replica, as `letters`; the first replica leads")
+	metricName      = flag.String("metric", "p99", "`figure` to maximize: p99, or any for whichever of p99, p99.9 and the stall is furthest over its target")
 	generationCount = flag.Int("generations", 10, "`number` of generations")
 	generationSize  = flag.Int("size", 24, "`number` of adversaries in a generation; the first has three times as many")
 	hasHostileHosts = flag.Bool("hostile-hosts", false, "add ten hostile hosts to each adversary")
@@ -44,6 +45,8 @@ func main() {
 		err = fmt.Errorf("-sites is %q, expected seven of the letters a to c", *sites)
 	case min(*generationCount, *generationSize, *workerCount) < 1:
 		err = fmt.Errorf("-generations, -size and -workers are %d, %d and %d, expected positive numbers", *generationCount, *generationSize, *workerCount)
+	case metrics[*metricName] == nil:
+		err = fmt.Errorf("-metric is %q, expected p99 or any", *metricName)
 	case *caseLine != "":
 		err = runCase()
 	case *casePath != "":
@@ -90,9 +93,9 @@ func runCaseFile() error {
 
 func runSearch() error {
 	g := generator{rand.New(rand.NewPCG(*seed, 0)), *hasHostileHosts}
-	worst, err := searchAdversaries(g, *generationCount, *generationSize, newProcessPool(true, os.Stderr))
+	worst, err := searchAdversaries(g, *generationCount, *generationSize, newProcessPool(true, os.Stderr), metrics[*metricName])
 	if err == nil && !*isShortened {
-		err = rankCandidates(worst, newProcessPool(false, os.Stderr))
+		err = rankCandidates(worst, newProcessPool(false, os.Stderr), metrics[*metricName])
 	}
 	if err != nil {
 		return err

@@ -30,16 +30,22 @@ type candidate struct {
 	ancestor int
 }
 
-// getScore returns the largest ratio of a figure to its target.
-func (m measurement) getScore() float64 {
-	return max(float64(m.P99)/float64(targetP99), float64(m.P999)/float64(targetP999), float64(m.Stall)/float64(targetStall))
+// A metric is what a search maximizes.
+type metric func(measurement) float64
+
+var metrics = map[string]metric{
+	"p99": func(m measurement) float64 { return float64(m.P99) },
+	// The largest ratio of a figure to its target.
+	"any": func(m measurement) float64 {
+		return max(float64(m.P99)/float64(targetP99), float64(m.P999)/float64(targetP999), float64(m.Stall)/float64(targetStall))
+	},
 }
 
 // A measureFunc returns the measurement of each line of a case file.
 type measureFunc func(lines []string) ([]measurement, error)
 
 // searchAdversaries is an evolutionary search. It returns the worst adversaries, worst first.
-func searchAdversaries(g generator, generationCount, generationSize int, measure measureFunc) (survivors []candidate, _ error) {
+func searchAdversaries(g generator, generationCount, generationSize int, measure measureFunc, getScore metric) (survivors []candidate, _ error) {
 	isTried := map[string]bool{}
 	for generation := range generationCount {
 		var children []candidate
@@ -54,16 +60,16 @@ func searchAdversaries(g generator, generationCount, generationSize int, measure
 				isTried[line], children = true, append(children, child)
 			}
 		}
-		if err := rankCandidates(children, measure); err != nil {
+		if err := rankCandidates(children, measure, getScore); err != nil {
 			return nil, err
 		}
-		survivors = selectSurvivors(append(survivors, children...))
+		survivors = selectSurvivors(append(survivors, children...), getScore)
 	}
 	return survivors, nil
 }
 
 // rankCandidates measures candidates and sorts them, worst first.
-func rankCandidates(candidates []candidate, measure measureFunc) error {
+func rankCandidates(candidates []candidate, measure measureFunc, getScore metric) error {
 	lines := make([]string, len(candidates))
 	for i, c := range candidates {
 		lines[i] = formatCase("", c.adversary)
@@ -75,14 +81,16 @@ func rankCandidates(candidates []candidate, measure measureFunc) error {
 	for i := range candidates {
 		candidates[i].measurement = measurements[i]
 	}
-	slices.SortStableFunc(candidates, compareCandidates)
+	sortCandidates(candidates, getScore)
 	return nil
 }
 
-func compareCandidates(a, b candidate) int { return cmp.Compare(b.getScore(), a.getScore()) }
+func sortCandidates(candidates []candidate, getScore metric) {
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(getScore(b.measurement), getScore(a.measurement)) })
+}
 
-func selectSurvivors(candidates []candidate) []candidate {
-	slices.SortStableFunc(candidates, compareCandidates)
+func selectSurvivors(candidates []candidate, getScore metric) []candidate {
+	sortCandidates(candidates, getScore)
 	relativeCounts := map[int]int{}
 	candidates = slices.DeleteFunc(candidates, func(c candidate) bool {
 		relativeCounts[c.ancestor]++

@@ -29,7 +29,7 @@ func TestSearchIsSeededAndFindsACombination(t *testing.T) {
 		return results, nil
 	}
 	search := func(generationCount int) []candidate {
-		worst, err := searchAdversaries(generator{rand.New(rand.NewPCG(1, 0)), true}, generationCount, 24, measure)
+		worst, err := searchAdversaries(generator{rand.New(rand.NewPCG(1, 0)), true}, generationCount, 24, measure, metrics["p99"])
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,0 +1,53 @@
+# A search for the worst two liars
+
+## Problem
+
+Latency under faults was measured for a list of behaviours that somebody had thought of, and each new one was worse.
+
+## Method
+
+An evolutionary search combines up to six rules, each a drop, a delay or a named behaviour with victims and a duty cycle.
+A run of 40 s costs about ten times one of 4.5 s, so the search weights a short run and only its ten results run in full.
+Times are in ms, simulated, one seed each, unless they say otherwise.
+
+Three early results were faults of the measurement:
+
+- 3,000 handshakes at the start of a run lengthened every deadline for seconds: a stall of 849 became 416 without them.
+- [The processor model](resource-limits-in-tests.md) gave ten hostile hosts a p99 of 526 to 832. Corrected, it gives 82 to 87.
+- Requests in flight at the fault had the weight of the healthy part. One estimated p99 was 310, and its full run gave 91.
+
+## Two leaders in a row
+
+Each had its own budget of lateness, and stalled for two deadlines. The longest stall of three pairs:
+
+| Monitor | A | B | C |
+|---|---|---|---|
+| A budget for each leader | 475 | 456 | 500 |
+| **The first f leaders share one** | 303 | 358 | 336 |
+| Also, a queue that grows without a decision does not extend the deadline | 379 | 297 | 334 |
+
+The last gains nothing overall, and would endanger a correct leader at the start of a burst, so it was dropped.
+The price of sharing: a correct successor of a stalled leader starts with no budget, and one late request replaces it.
+
+## Fetches fill the links
+
+With `flood`, two backups drew 32 MB/s of state sync from each correct replica, on links of 40 MB/s. A peer had 4 s at any
+speed and then 32 MiB/s, because 270 requests a second did not count as busy. The worst full run had a p99 of 5,648.
+Now bytes have no burst, and any waiting client selects 8 MiB/s. One pair's estimate fell from 2,620 to 113.
+
+The simulator's unbounded queue overstates this fault, since TCP shares a link. On separate machines, one run of 20 s each:
+
+| | p99 with `flood` | Without it, in the same job | Replica memory with `flood`, MB |
+|---|---|---|---|
+| Before | 199 | 107 | 880 |
+| After | 220 | 140 | 329 |
+
+So there the change shows no clear gain in latency, and the flood's remaining cost is not explained.
+Catch-up under load now gets 48 MiB/s from six sources; its duration was not measured again.
+
+## Open
+
+- The final search with `-metric any -generations 4 -size 18` found a stall of 364 and a p99.9 of 443, against targets of 300 and 400.
+  An earlier one found a p99.9 of 471. All are two stalling leaders. A smaller budget would shorten them, and was not tried:
+  it needs measuring on noisy machines.
+- Ten hosts that each send their whole quota at once gave an estimated p99 of 161.
