@@ -31,7 +31,8 @@ func WireDuration(c *Codec, duration *time.Duration) {
 	milliseconds := duration.Milliseconds()
 	wire.Int64(c, &milliseconds)
 	if c.Decoding() {
-		if *duration = time.Duration(milliseconds) * time.Millisecond; duration.Milliseconds() != milliseconds {
+		*duration = time.Duration(milliseconds) * time.Millisecond
+		if duration.Milliseconds() != milliseconds {
 			c.Fail(fmt.Errorf("duration of %d ms overflows", milliseconds))
 		}
 	}

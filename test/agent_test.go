@@ -142,7 +142,8 @@ func TestAgentRenewsAndOutlastsExpiry(t *testing.T) {
 		generation := credentials.ResolveGeneration(cluster.Path("hello"))
 		pair, err := tls.LoadX509KeyPair(filepath.Join(generation, "cert.pem"), filepath.Join(generation, "key.pem"))
 		harness.Check(t, err)
-		if serials[pair.Leaf.SerialNumber.String()] = true; len(serials) < 3 {
+		serials[pair.Leaf.SerialNumber.String()] = true
+		if len(serials) < 3 {
 			return fmt.Errorf("saw %d certificates", len(serials))
 		}
 		return nil

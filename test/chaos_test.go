@@ -33,7 +33,8 @@ func TestChaosRunKeepsEveryPromise(t *testing.T) {
 
 	// The same records violate the promises if the whole run is declared an outage.
 	result = harness.Run(t, fleet, append([]string{"check", "--outage=1,9999999999"}, records...)...)
-	if harness.Check(t, result.Match(exitFailure)); !strings.HasSuffix(result.Stdout, "FAIL [no-quorum progress]\n") {
+	harness.Check(t, result.Match(exitFailure))
+	if !strings.HasSuffix(result.Stdout, "FAIL [no-quorum progress]\n") {
 		t.Errorf("output does not end with the violated promises:\n%s", result.Stdout)
 	}
 }

@@ -23,8 +23,8 @@ type cachedResult struct {
 	err  error
 }
 
-// check returns the result of verify, which must depend only on what key is the hash of.
-func (c *signatureCache) check(key schema.Hash, verify func() error) error {
+// verifyOnce returns the result of verify, which must depend only on what key is the hash of.
+func (c *signatureCache) verifyOnce(key schema.Hash, verify func() error) error {
 	slot := &c.slots[(int(key[0])<<8|int(key[1]))%cacheSlotCount]
 	result := slot.Load()
 	if result == nil || result.key != key {

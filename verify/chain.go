@@ -147,7 +147,8 @@ func (c *Chain) adoptAuthority(next *schema.Authority) (err error) {
 			return invalid.Errorf("next membership changes the published root certificate or log key")
 		}
 	} else if next != nil {
-		if c.root, err = x509.ParseCertificate(next.RootCertificate); err != nil {
+		c.root, err = x509.ParseCertificate(next.RootCertificate)
+		if err != nil {
 			return invalid.Errorf("parse root certificate: %w", err)
 		}
 	}

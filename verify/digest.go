@@ -67,7 +67,7 @@ func (c *Chain) VerifyDigest(head *schema.Head, digest schema.Hash, proof *Diges
 		return invalid.MarkError(err)
 	}
 	input = append(append(input, c.epochs[membership.Epoch].digest[:]...), message...)
-	return c.signatures.check(sha256.Sum256(schema.SignedMessage("digests", c.genesisHash, input)), func() error {
+	return c.signatures.verifyOnce(sha256.Sum256(schema.SignedMessage("digests", c.genesisHash, input)), func() error {
 		return verifyDigestSignatures(membership, message, proof.Signatures)
 	})
 }

@@ -97,7 +97,7 @@ func (c *Chain) VerifyFreshness(head *schema.Head, nonce schema.Hash, proof *Fre
 		return invalid.MarkError(err)
 	}
 	input = append(binary.BigEndian.AppendUint64(input, uint64(head.Size)), c.epochs[membership.Epoch].digest[:]...)
-	return c.signatures.check(sha256.Sum256(schema.SignedMessage("attestation", c.genesisHash, input)), func() error {
+	return c.signatures.verifyOnce(sha256.Sum256(schema.SignedMessage("attestation", c.genesisHash, input)), func() error {
 		return CheckAttestations(c.genesisHash, membership, proof.Nonces.Root, head.Size, proof.Attestations)
 	})
 }

@@ -42,7 +42,8 @@ func TestVerifyFreshnessNeedsAQuorumThatTheHeadCovers(t *testing.T) {
 		},
 	} {
 		proof := buildProof(head.Size)
-		if edit(proof); log.Chain.VerifyFreshness(head, nonce, proof) == nil {
+		edit(proof)
+		if log.Chain.VerifyFreshness(head, nonce, proof) == nil {
 			t.Errorf("a proof with %s was accepted", name)
 		}
 	}

@@ -96,7 +96,7 @@ func (c *Chain) verifyHead(head *schema.Head, authority *schema.Authority) error
 	if authority != nil {
 		input = append(input, authority.LogKey[:]...)
 	}
-	return c.signatures.check(sha256.Sum256(input), func() error {
+	return c.signatures.verifyOnce(sha256.Sum256(input), func() error {
 		if err := checkInclusion(head.Tree, head.Size-1, schema.MarshalEntry(&head.Seal), head.SealProof); err != nil {
 			return fmt.Errorf("seal: %w", err)
 		}

@@ -26,7 +26,8 @@ The exit status is 1 if a promise was violated. The directory is then kept.`,
 		Example: "  septet-fleet chaos --seed 1 --duration 3m\n  septet-fleet chaos --seed 2 --scenario liars,cold-restart --dir run2",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Executable, err = os.Executable(); err != nil {
+			options.Executable, err = os.Executable()
+			if err != nil {
 				return err
 			}
 			isTemporary := options.Directory == ""

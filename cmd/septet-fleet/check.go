@@ -35,7 +35,8 @@ RFC 3339 or Unix seconds. The exit status is 1 if a promise was violated or a re
 				return fmt.Errorf("clock tolerance is %v, expected at least 0", options.ClockTolerance)
 			}
 			if logURL != "" {
-				if options.Log, err = history.FetchLog(command.Context(), logURL); err != nil {
+				options.Log, err = history.FetchLog(command.Context(), logURL)
+				if err != nil {
 					return err
 				}
 			}
@@ -80,7 +81,8 @@ func checkRecordFiles(output io.Writer, paths []string, options history.Options)
 	if err != nil {
 		return err
 	}
-	if report.WriteText(output); len(report.ListViolated()) > 0 {
+	report.WriteText(output)
+	if len(report.ListViolated()) > 0 {
 		return errViolation
 	}
 	return nil

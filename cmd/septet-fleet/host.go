@@ -50,7 +50,8 @@ services command with the same counts. The summarize command reads the records o
 			if err != nil {
 				return err
 			}
-			if options.Schedule, err = schedule.SelectPhases(firstPhase, lastPhase); err != nil {
+			options.Schedule, err = schedule.SelectPhases(firstPhase, lastPhase)
+			if err != nil {
 				return err
 			}
 			host, err := config.LoadHost(configPath)
@@ -58,7 +59,8 @@ services command with the same counts. The summarize command reads the records o
 				return err
 			}
 			options.Agent = host.Agent
-			if options.Client, err = hostconfig.Load(configPath); err != nil {
+			options.Client, err = hostconfig.Load(configPath)
+			if err != nil {
 				return err
 			}
 			output, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)

@@ -102,7 +102,8 @@ func (o *liarOptions) readPlan() (liar.Plan, error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return plan, err
 	}
-	if text, err = os.ReadFile(o.clockOffsetPath); err == nil {
+	text, err = os.ReadFile(o.clockOffsetPath)
+	if err == nil {
 		plan.ClockOffset, err = time.ParseDuration(strings.TrimSpace(string(text)))
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return plan, nil

@@ -34,7 +34,8 @@ and 10.0.0.0/8. SIGINT and SIGTERM end it cleanly, and a record that is cut off 
 				workload.Seed = rand.Uint64()
 			}
 			clientConfig, err := hostconfig.Load(configPath)
-			if err = errors.Join(err, workload.Validate()); err != nil {
+			err = errors.Join(err, workload.Validate())
+			if err != nil {
 				return err
 			}
 			output, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)

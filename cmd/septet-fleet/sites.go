@@ -26,7 +26,8 @@ run in a new network namespace, and need Linux with unshare, ip and tc in PATH.`
 		Example: `  septet-fleet sites -- --instances 8100 --rate 270 --hosts 1000
   septet-fleet sites --fault false-estimates,bad-shares --faulty r1,r4 -- --instances 8100 --rate 270 --hosts 1000`,
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if options.Executable, err = os.Executable(); err != nil {
+			options.Executable, err = os.Executable()
+			if err != nil {
 				return err
 			}
 			if options.Directory == "" {

@@ -143,7 +143,8 @@ func newResolversCommand() *cobra.Command {
 }
 
 func loadConfiguration(path string, options *fleet.Options) error {
-	if path = cmp.Or(path, os.Getenv(config.HostEnvironmentVariable)); path == "" {
+	path = cmp.Or(path, os.Getenv(config.HostEnvironmentVariable))
+	if path == "" {
 		return fmt.Errorf("no configuration: pass --config or set %s", config.HostEnvironmentVariable)
 	}
 	host, err := config.LoadHost(path)

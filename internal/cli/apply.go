@@ -46,7 +46,8 @@ func newApplyCommand() *cobra.Command {
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "validate FILE and print its changes, without keys or network")
 	runInSession := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if operations, err = config.LoadPolicy(arguments[0]); err != nil {
+		operations, err = config.LoadPolicy(arguments[0])
+		if err != nil {
 			return invalidInput(err)
 		}
 		if dryRun {

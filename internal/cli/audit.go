@@ -103,7 +103,8 @@ func auditOnce(command *cobra.Command, auditor *audit.Auditor) error {
 	if err != nil {
 		return err
 	}
-	if printEvent(command, summary); summary.AlertCount > 0 {
+	printEvent(command, summary)
+	if summary.AlertCount > 0 {
 		return &exitError{exitAlert, fmt.Errorf("certificates issued for watched services: %d", summary.AlertCount)}
 	}
 	return nil

@@ -43,18 +43,21 @@ func newCertIssueCommand() *cobra.Command {
 		var request client.IssueRequest
 		var credential client.Credential
 		var err error
-		if request.Name, err = parseInstanceName(arguments[0], instance); err != nil {
+		request.Name, err = parseInstanceName(arguments[0], instance)
+		if err != nil {
 			return err
 		}
 		if address != "" {
-			if request.Address, err = config.NormalizeServiceAddress(address); err != nil {
+			request.Address, err = config.NormalizeServiceAddress(address)
+			if err != nil {
 				return invalidInput(err)
 			}
 		}
 		if csrPath != "" {
 			request.CSR, err = loadCSR(csrPath)
 		} else if keyType, err = config.NormalizeKeyType(keyType); err == nil {
-			if credential.Key, err = client.GenerateKey(keyType); err == nil {
+			credential.Key, err = client.GenerateKey(keyType)
+			if err == nil {
 				request.PublicKey = credential.Key.Public()
 			}
 		}
@@ -155,7 +158,8 @@ func writeCredential(directory string, credential *client.Credential, chain *ver
 // epoch chain is absent or too short.
 func loadWithChain[T any](ctx context.Context, s *session, path string, load func(string, *verify.Chain) (T, error)) (result T, err error) {
 	if chain := s.Chain(); chain != nil {
-		if result, err = load(path, chain); !errors.Is(err, verify.ErrUnknownEpoch) {
+		result, err = load(path, chain)
+		if !errors.Is(err, verify.ErrUnknownEpoch) {
 			return result, err
 		}
 	}

@@ -36,7 +36,8 @@ func newConfigCreateCommand() *cobra.Command {
 				if _, err := config.LoadPrivateKey(*keyPath); err != nil {
 					return invalidInput(err)
 				}
-				if *keyPath, err = filepath.Abs(*keyPath); err != nil {
+				*keyPath, err = filepath.Abs(*keyPath)
+				if err != nil {
 					return err
 				}
 			}

@@ -25,7 +25,8 @@ func newDevCommand() *cobra.Command {
 		Example: "  septet dev\n  septet dev --dir /tmp/septet --base-port 9000 --cert-lifetime 30s",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Executable, err = os.Executable(); err != nil {
+			options.Executable, err = os.Executable()
+			if err != nil {
 				return err
 			}
 			if err := options.Validate(); err != nil {

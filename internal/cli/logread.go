@@ -109,7 +109,8 @@ func newLogConsistencyCommand() *cobra.Command {
 		}
 		trees := [2]schema.Tree{1: tree.Head.Tree}
 		for i, argument := range arguments {
-			if trees[i], err = resolveTree(ctx, tree, argument); err != nil {
+			trees[i], err = resolveTree(ctx, tree, argument)
+			if err != nil {
 				return err
 			}
 		}
@@ -213,7 +214,8 @@ func makeTimeParser(target *time.Time) func(string) error {
 			return nil
 		}
 		for _, layout := range []string{time.RFC3339, time.DateOnly} {
-			if *target, err = time.Parse(layout, text); err == nil {
+			*target, err = time.Parse(layout, text)
+			if err == nil {
 				return nil
 			}
 		}

@@ -76,7 +76,8 @@ func buildMembershipChange(removedNames, addedPaths []string) (schema.Operation,
 	}
 	change := &schema.ChangeMembership{Add: added}
 	for _, name := range removedNames {
-		if name, err = parseLabel("member name", name); err != nil {
+		name, err = parseLabel("member name", name)
+		if err != nil {
 			return nil, err
 		}
 		change.Remove = append(change.Remove, name)

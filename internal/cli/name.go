@@ -32,7 +32,8 @@ func newNameRegisterCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if address, err = config.NormalizeServiceAddress(address); err != nil {
+		address, err = config.NormalizeServiceAddress(address)
+		if err != nil {
 			return invalidInput(err)
 		}
 		receipt, err := s.Register(ctx, name, address)

@@ -81,15 +81,18 @@ func initReplica(directory string, settings *config.Replica, member *schema.Memb
 	}
 	// Loading validates the flags and resolves the paths exactly as `replica run` will.
 	resolved, err := config.LoadReplica(settingsPath)
-	if err = invalidInput(err); err == nil {
-		if member.SigningKey, err = replica.Init(resolved.KeyDirectory, resolved.DataDirectory); err != nil {
+	err = invalidInput(err)
+	if err == nil {
+		member.SigningKey, err = replica.Init(resolved.KeyDirectory, resolved.DataDirectory)
+		if err != nil {
 			err = fmt.Errorf("initialize %s and %s: %w", resolved.KeyDirectory, resolved.DataDirectory, err)
 		}
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(settingsPath))
 	}
-	if encoded, err = config.EncodeMember(*member); err != nil {
+	encoded, err = config.EncodeMember(*member)
+	if err != nil {
 		return err
 	}
 	return replaceFile(memberPath, encoded, publicMode)
@@ -138,7 +141,8 @@ func lockPIDFile(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+	err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
 		err = errors.New("the replica is already running")
 	}
 	if err == nil {

@@ -15,7 +15,7 @@ import (
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 )
 
-const surveyInterval = 250 * time.Millisecond
+const observationInterval = 250 * time.Millisecond
 
 func newSafeToStopCommand() *cobra.Command {
 	var spareCount uint8
@@ -85,21 +85,22 @@ func openAnonymousClient(command *cobra.Command) (cluster *client.Client, member
 }
 
 // waitUntilSafeToStop returns the first positive verdict, or the last one before timeout. The
-// timeout never interrupts a survey, which would make healthy members look unreachable.
+// timeout never interrupts an observation, which would make healthy members look unreachable.
 func waitUntilSafeToStop(ctx context.Context, cluster *client.Client, stopping []string, spareCount int, timeout time.Duration) (*doctor.StopVerdict, error) {
-	for deadline := time.Now().Add(timeout); ; time.Sleep(surveyInterval) {
-		surveyContext, cancel := context.WithTimeout(ctx, max(defaultTimeout, time.Until(deadline)))
-		survey, err := doctor.TakeSurvey(surveyContext, cluster)
+	for deadline := time.Now().Add(timeout); ; time.Sleep(observationInterval) {
+		observationContext, cancel := context.WithTimeout(ctx, max(defaultTimeout, time.Until(deadline)))
+		observation, err := doctor.ObserveCluster(observationContext, cluster)
 		cancel()
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		err = errors.Join(err, ctx.Err())
+		if err != nil {
 			return nil, err
 		}
 		for _, name := range stopping {
-			if survey.Membership.ByName(name) == nil {
-				return nil, &exitError{exitNotFound, fmt.Errorf("epoch %d has no member named %q", survey.Membership.Epoch, name)}
+			if observation.Membership.ByName(name) == nil {
+				return nil, &exitError{exitNotFound, fmt.Errorf("epoch %d has no member named %q", observation.Membership.Epoch, name)}
 			}
 		}
-		if verdict := survey.CheckStop(stopping, spareCount); verdict.Safe || time.Now().After(deadline) {
+		if verdict := observation.CheckStop(stopping, spareCount); verdict.Safe || time.Now().After(deadline) {
 			return &verdict, nil
 		}
 	}

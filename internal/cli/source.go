@@ -30,7 +30,8 @@ func newSourceCommand(command *cobra.Command, run func(command *cobra.Command, s
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(sources) == 0 {
-			if sources = strings.Fields(os.Getenv(logURLsVariable)); len(sources) == 0 {
+			sources = strings.Fields(os.Getenv(logURLsVariable))
+			if len(sources) == 0 {
 				return invalidInputf("give --log or set $%s to a replica's log listener or a mirror", logURLsVariable)
 			}
 		}

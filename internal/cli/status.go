@@ -82,7 +82,7 @@ func (s *session) summarizeStatus(members []client.MemberStatus) *clusterStatus 
 	if head := s.Head(); head != nil {
 		status.Size = head.Size
 	}
-	assessment := (&doctor.Survey{Membership: chain.Latest(), Members: members}).Assess()
+	assessment := (&doctor.Observation{Membership: chain.Latest(), Members: members}).Assess()
 	for index, member := range members {
 		replica := replicaStatus{Member: member.Member, Status: member.Status, Impairments: assessment.Members[index].Impairments}
 		if member.Err != nil {

@@ -113,7 +113,8 @@ func (a *admission) startCheck() {
 				p.admittedUntil = startedAt + admissionLifetime
 			}
 			done := p.waiting
-			if p.isQueued, p.waiting = false, nil; done != nil {
+			p.isQueued, p.waiting = false, nil
+			if done != nil {
 				done(refusal)
 			}
 		}

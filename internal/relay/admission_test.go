@@ -24,7 +24,8 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, clock: new(sched.Virtual)}
 	f.admission = newAdmission(f.clock, func(keys []schema.PublicKey, done func([]schema.PublicKey, error)) {
-		if f.checkCount++; len(keys) > protocol.MaxKeysPerCheck {
+		f.checkCount++
+		if len(keys) > protocol.MaxKeysPerCheck {
 			t.Errorf("check has %d keys, expected at most %d", len(keys), protocol.MaxKeysPerCheck)
 		}
 		f.clock.After(10*time.Millisecond, func() { done(f.denied, f.err) })
@@ -37,7 +38,8 @@ func (f *fixture) requireCode(p *permit, expected schema.RefusalCode) {
 	f.Helper()
 	var codes []schema.RefusalCode
 	f.admit(p, func(refusal *schema.Refusal) { codes = append(codes, getCode(refusal)) })
-	if f.clock.RunFor(time.Second); !slices.Equal(codes, []schema.RefusalCode{expected}) {
+	f.clock.RunFor(time.Second)
+	if !slices.Equal(codes, []schema.RefusalCode{expected}) {
 		f.Fatalf("admit at %v gives %v, expected %v once", f.clock.Now(), codes, expected)
 	}
 }

@@ -112,7 +112,8 @@ func (p *process) serveNames(ctx context.Context, listener net.Listener) (err er
 		return nil
 	}
 	s := &service{process: p, ctx: ctx, admission: newAdmission(p.loop, upstream.CheckKeys)}
-	if s.names, err = names.NewRelay(p.loop, upstream, rand.Reader, func() bool { return s.server.IsCongested() }); err != nil {
+	s.names, err = names.NewRelay(p.loop, upstream, rand.Reader, func() bool { return s.server.IsCongested() })
+	if err != nil {
 		return err
 	}
 	upstream.WatchRecoveries(s.names.DropHead)
@@ -137,8 +138,10 @@ func (p *process) awaitUpstream(ctx context.Context) (upstream clienthook.Upstre
 	for ctx.Err() == nil && upstream == nil {
 		attempt, cancel := context.WithTimeout(ctx, firstContactTimeout)
 		var err error
-		if upstream, err = clienthook.NewUpstream(attempt, p.client, p.loop); err != nil {
-			if <-attempt.Done(); ctx.Err() == nil {
+		upstream, err = clienthook.NewUpstream(attempt, p.client, p.loop)
+		if err != nil {
+			<-attempt.Done()
+			if ctx.Err() == nil {
 				p.config.Logger.Warn("cannot fetch the epoch chain", "error", err)
 			}
 		}

@@ -97,7 +97,8 @@ func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.S
 	}
 	var listeners [3]net.Listener
 	for i, address := range []string{settings.Listen, settings.LogListen, settings.StatusListen} {
-		if listeners[i], err = new(net.ListenConfig).Listen(ctx, "tcp", address); err != nil {
+		listeners[i], err = new(net.ListenConfig).Listen(ctx, "tcp", address)
+		if err != nil {
 			return err
 		}
 		defer listeners[i].Close()
@@ -136,7 +137,8 @@ func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.S
 	if ctx.Err() == nil {
 		err = errors.Join(context.Cause(p.ctx), err)
 	}
-	if err = errors.Join(err, p.node.Close()); err == nil {
+	err = errors.Join(err, p.node.Close())
+	if err == nil {
 		logger.Info("replica stopped")
 	}
 	return err

@@ -272,7 +272,7 @@ func (h *harness) runCeremony(silent ...string) {
 			if h.secrets[member.ID] == nil {
 				h.secrets[member.ID] = new(dkg.Secrets)
 			}
-			step, err := dkg.Advance(member.ID, h.secrets[member.ID], view.Sharing(), view.Ceremony(), h.random)
+			step, err := dkg.ComputeStep(member.ID, h.secrets[member.ID], view.Sharing(), view.Ceremony(), h.random)
 			h.requireNoError(err)
 			if step.Persist != nil {
 				h.secrets[member.ID] = step.Persist

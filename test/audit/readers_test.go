@@ -68,7 +68,8 @@ func TestPythonVerifierChecksReceipts(t *testing.T) {
 	for _, number := range []int{1, 3, firstSignature - 2, firstSignature, firstSignature + 1} {
 		line := []byte(lines[number])
 		offset := len(line) - 20
-		if line[offset] = 'A'; string(line) == lines[number] {
+		line[offset] = 'A'
+		if string(line) == lines[number] {
 			line[offset] = 'B'
 		}
 		verify(strings.Replace(receipt, lines[number], string(line), 1)).Expect(1, "not verified")

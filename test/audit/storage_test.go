@@ -41,7 +41,8 @@ func TestRetentionPrunesBodiesAndKeepsProofs(t *testing.T) {
 			run("audit", "--once", "--dir", auditPath).Expect(0, "entries 0 to")
 			run("log", "mirror", fullMirror).Expect(0, "entries 0 to")
 			next, err := strconv.ParseInt(strings.TrimSpace(fetchBody(t, cluster.LogURL(1)+"/first-index")), 10, 64)
-			if harness.Check(t, err); next == firstIndex {
+			harness.Check(t, err)
+			if next == firstIndex {
 				return fmt.Errorf("the first index is still %d", next)
 			}
 			firstIndex = next

@@ -130,7 +130,8 @@ func (c *Cluster) WaitForStatus(description string, condition func(Status) bool)
 	c.t.Helper()
 	WaitUntil(c.t, description, func() error {
 		result := c.RunSeptet("status", "--json")
-		if status = (Status{}); json.Unmarshal([]byte(result.Stdout), &status) == nil && condition(status) {
+		status = (Status{})
+		if json.Unmarshal([]byte(result.Stdout), &status) == nil && condition(status) {
 			return nil
 		}
 		return errors.New(c.RunSeptet("status").Stdout + result.Stderr)

@@ -40,7 +40,8 @@ var (
 // Main runs the tests of a package and removes the programs that they built. Call it from TestMain.
 func Main(m *testing.M) {
 	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "septet-test-bin"); err != nil {
+	binaryDirectory, err = os.MkdirTemp("", "septet-test-bin")
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}

@@ -37,7 +37,8 @@ func (c *Cluster) ReadLog(replicaNumber int, minSize int64) (tree tlog.Tree, ent
 		Check(c.t, err)
 		checkpoint, err := torchwood.ParseCheckpoint(opened.Text)
 		Check(c.t, err)
-		if tree = checkpoint.Tree; tree.N < minSize {
+		tree = checkpoint.Tree
+		if tree.N < minSize {
 			return fmt.Errorf("checkpoint has size %d, expected at least %d", tree.N, minSize)
 		}
 		return nil

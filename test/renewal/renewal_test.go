@@ -29,7 +29,8 @@ func countRecoveryConnections(t *testing.T, cluster *scenario.Cluster) map[int]i
 	for _, number := range scenario.AllReplicas {
 		status, err := cluster.GetReplicaStatus(number)
 		harness.Check(t, err)
-		if counts[number] = status.Recovery.Opened; counts[number] == 0 {
+		counts[number] = status.Recovery.Opened
+		if counts[number] == 0 {
 			t.Fatalf("%s counts no recovery connection, although every start opens one", status.Name)
 		}
 	}

@@ -149,7 +149,8 @@ func (c *Cluster) WaitForReplica(number int, description string, condition func(
 		if c.t.Failed() {
 			c.t.FailNow()
 		}
-		if status, err = c.GetReplicaStatus(number); err == nil && !condition(status) {
+		status, err = c.GetReplicaStatus(number)
+		if err == nil && !condition(status) {
 			encoded, _ := json.Marshal(status)
 			err = errors.New(string(encoded))
 		}

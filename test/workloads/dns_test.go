@@ -61,7 +61,8 @@ func (c dnsClient) expectAddresses(t *testing.T, name string, expected ...string
 func runWithEachDNSClient(t *testing.T, name string, test func(*testing.T, dnsClient)) {
 	for _, c := range dnsClients {
 		t.Run(name+"/"+c.name, func(t *testing.T) {
-			if harness.RequirePrograms(t, c.program); c.server == coreDNSAddress {
+			harness.RequirePrograms(t, c.program)
+			if c.server == coreDNSAddress {
 				harness.RequirePrograms(t, "coredns")
 				corefile := getManualBlock(t, "coredns", "127.0.0.1:7753", resolverAddress)
 				harness.StartProcess(t, t.TempDir()+"/coredns.log", "coredns", "-conf", harness.WriteFile(t, t.TempDir()+"/Corefile", corefile))
@@ -138,7 +139,8 @@ func TestNames(t *testing.T) {
 		}
 	})
 	runWithEachDNSClient(t, "NineInstances", func(t *testing.T, c dnsClient) {
-		if c.expectAddresses(t, "nine.svc", nine...); c.program == "getent" {
+		c.expectAddresses(t, "nine.svc", nine...)
+		if c.program == "getent" {
 			return
 		}
 		if recordCount := c.lookupServiceTargets(t, "nine.svc"); recordCount != len(nine) {

@@ -32,7 +32,8 @@ func waitForAddresses(t *testing.T, name string, expected ...string) {
 		if failure, ok := errors.AsType[*net.DNSError](err); ok && failure.IsNotFound {
 			err = nil
 		}
-		if slices.Sort(addresses); err == nil && !slices.Equal(addresses, expected) {
+		slices.Sort(addresses)
+		if err == nil && !slices.Equal(addresses, expected) {
 			err = fmt.Errorf("it resolves to %q", addresses)
 		}
 		return err

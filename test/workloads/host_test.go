@@ -142,7 +142,8 @@ type serialSet map[int64]bool
 
 // addCertificate adds certificate, and returns an error unless that makes expectedCount or more.
 func (s serialSet) addCertificate(certificate *x509.Certificate, expectedCount int) error {
-	if s[certificate.SerialNumber.Int64()] = true; len(s) < expectedCount {
+	s[certificate.SerialNumber.Int64()] = true
+	if len(s) < expectedCount {
 		return fmt.Errorf("saw %d certificates, expected %d", len(s), expectedCount)
 	}
 	return nil

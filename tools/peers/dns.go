@@ -90,7 +90,8 @@ func (b *benchmark) compareDNS(ctx context.Context) error {
 	}
 	for i, server := range servers {
 		core := coreSet{serverCores[i%len(serverCores)]}
-		if server.process, err = core.startServer(filepath.Join(directory, server.name+".log"), server.command...); err != nil {
+		server.process, err = core.startServer(filepath.Join(directory, server.name+".log"), server.command...)
+		if err != nil {
 			return err
 		}
 		defer stopServer(server.process)

@@ -59,7 +59,8 @@ func postJSON(ctx context.Context, client *http.Client, url string, input, outpu
 	if err != nil {
 		return err
 	}
-	if body, err = sendRequest(ctx, client, http.MethodPost, url, body); err != nil {
+	body, err = sendRequest(ctx, client, http.MethodPost, url, body)
+	if err != nil {
 		return err
 	}
 	return json.Unmarshal(body, output)
@@ -76,7 +77,8 @@ func sendRequest(ctx context.Context, client *http.Client, method, url string, b
 		return nil, err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err == nil && response.StatusCode >= http.StatusMultipleChoices {
+	body, err = io.ReadAll(response.Body)
+	if err == nil && response.StatusCode >= http.StatusMultipleChoices {
 		err = fmt.Errorf("%s: %s: %.300s", url, response.Status, body)
 	}
 	return body, err

@@ -72,10 +72,12 @@ func (b *benchmark) runParts(ctx context.Context, names []string) (err error) {
 	if min(b.roundCount, b.hostCount, b.stormCount, b.stepCACount, b.serviceCount, b.getLatencyCount()) < 1 {
 		return fmt.Errorf("-rounds, every count and -rate times -duration must be at least 1")
 	}
-	if b.cores, err = readCoreLayout(); err != nil {
+	b.cores, err = readCoreLayout()
+	if err != nil {
 		return err
 	}
-	if b.directory, err = os.MkdirTemp(b.directory, "septet-peers"); err != nil {
+	b.directory, err = os.MkdirTemp(b.directory, "septet-peers")
+	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(b.directory)

@@ -110,10 +110,12 @@ func writeStepCAConfig(directory, address string) (*stepCA, error) {
 		return nil, err
 	}
 	ca := &stepCA{url: "https://" + address, root: root}
-	if ca.intermediate, _, err = createAuthority(directory, "intermediate", root, rootKey); err != nil {
+	ca.intermediate, _, err = createAuthority(directory, "intermediate", root, rootKey)
+	if err != nil {
 		return nil, err
 	}
-	if ca.provisionerKey, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
+	ca.provisionerKey, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
 		return nil, err
 	}
 	point, err := ca.provisionerKey.PublicKey.Bytes()

@@ -66,7 +66,8 @@ func (t *table) getNumbers(column string) []float64 {
 	for i, cell := range t.getStrings(column) {
 		number, err := strconv.ParseFloat(cell, 64)
 		if isValid := err == nil && number >= 0 && number < 1e15; !isValid {
-			if number = math.NaN(); cell != "" {
+			number = math.NaN()
+			if cell != "" {
 				t.err = errors.Join(t.err, fmt.Errorf("row %d: %s is %q, expected a number from 0 to 1e15", i+2, column, cell))
 			}
 		}

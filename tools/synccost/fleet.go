@@ -38,10 +38,12 @@ func formatService(rank uint64) string { return fmt.Sprintf("storm-synccost-%d",
 
 func openFleet(ctx context.Context, directory string) (f *fleet, err error) {
 	f = &fleet{hostKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-	if f.host, err = config.LoadHost(filepath.Join(directory, "host", "septet.toml")); err != nil {
+	f.host, err = config.LoadHost(filepath.Join(directory, "host", "septet.toml"))
+	if err != nil {
 		return nil, err
 	}
-	if f.client, err = client.New(client.Config{GenesisHash: f.host.GenesisHash, Replicas: f.host.Replicas, HostKey: f.hostKey, Datacenter: "dc2"}); err != nil {
+	f.client, err = client.New(client.Config{GenesisHash: f.host.GenesisHash, Replicas: f.host.Replicas, HostKey: f.hostKey, Datacenter: "dc2"})
+	if err != nil {
 		return nil, err
 	}
 	var totalWeight, weight float64
@@ -62,7 +64,8 @@ func openFleet(ctx context.Context, directory string) (f *fleet, err error) {
 func (f *fleet) registerAll(ctx context.Context) (err error) {
 	admins := make([]ed25519.PrivateKey, len(f.host.AdminKeyFiles))
 	for i, file := range f.host.AdminKeyFiles {
-		if admins[i], err = config.LoadPrivateKey(file); err != nil {
+		admins[i], err = config.LoadPrivateKey(file)
+		if err != nil {
 			return err
 		}
 	}

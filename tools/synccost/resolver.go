@@ -56,7 +56,8 @@ func (f *fleet) runResolver(ctx context.Context, address string, index uint64) e
 		if index%verifierStride == 0 {
 			chain := f.client.Chain()
 			partial, err = trie.CheckDelta(partial, reply.Delta, head.Seal.NameRoot, selection)
-			if err = errors.Join(err, chain.VerifyHead(head), chain.VerifyFreshness(head, *request.Nonce, reply.Freshness)); err != nil {
+			err = errors.Join(err, chain.VerifyHead(head), chain.VerifyFreshness(head, *request.Nonce, reply.Freshness))
+			if err != nil {
 				return err
 			}
 		}

@@ -67,10 +67,12 @@ func WriteStream(directory FS, name string, mode fs.FileMode, write func(io.Writ
 	if err != nil {
 		return err
 	}
-	if err = write(io.NewOffsetWriter(file, 0)); err == nil {
+	err = write(io.NewOffsetWriter(file, 0))
+	if err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
+	err = errors.Join(err, file.Close())
+	if err == nil {
 		err = directory.Rename(temporaryName, name)
 	}
 	if err != nil {

@@ -104,7 +104,8 @@ func (s salt) parseFrame(data []byte, offset int) (records [][]byte, nextOffset 
 			return nil, offset
 		}
 		var record []byte
-		if record, payload, ok = cutPrefix(payload[4:], binary.BigEndian.Uint32(payload)); !ok {
+		record, payload, ok = cutPrefix(payload[4:], binary.BigEndian.Uint32(payload))
+		if !ok {
 			return nil, offset
 		}
 		records = append(records, record)

@@ -83,7 +83,8 @@ func TestTruncationAtEveryByte(t *testing.T) {
 				t.Fatalf("length %d: Open returned %d records and %v, expected %d records", length, len(records), err, len(expected))
 			}
 			requireNoError(t, log.Append([]byte("next")))
-			if _, _, records, err = Open(simulated, testName); err != nil || len(records) != len(expected)+1 {
+			_, _, records, err = Open(simulated, testName)
+			if err != nil || len(records) != len(expected)+1 {
 				t.Fatalf("length %d: second Open returned %d records and %v", length, len(records), err)
 			}
 		}

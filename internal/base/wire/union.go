@@ -28,7 +28,8 @@ func (u *Union[T]) Code(c *Codec, value *T) {
 	Uint8(c, &tag)
 	if c.decoding {
 		var variant reflect.Type
-		if variant, known = u.types[tag]; known {
+		variant, known = u.types[tag]
+		if known {
 			*value, _ = reflect.TypeAssert[T](reflect.New(variant))
 		}
 	}

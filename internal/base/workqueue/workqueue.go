@@ -64,7 +64,8 @@ func (t *Task) Schedule() {
 	if t.isScheduled || t.isClosed || q.isClosed {
 		return
 	}
-	if t.isScheduled = true; t.isRunning {
+	t.isScheduled = true
+	if t.isRunning {
 		return
 	}
 	q.pending = append(q.pending, t)
@@ -91,7 +92,8 @@ func (t *Task) ScheduleAfter(delay time.Duration) {
 func (t *Task) Close() {
 	t.queue.mutex.Lock()
 	defer t.queue.mutex.Unlock()
-	if t.isClosed = true; t.timer != nil {
+	t.isClosed = true
+	if t.timer != nil {
 		t.timer.Stop()
 	}
 	for t.isRunning {
@@ -112,7 +114,8 @@ func (q *Queue) runWorker() {
 		q.mutex.Unlock()
 		t.run()
 		q.mutex.Lock()
-		if t.isRunning = false; t.isScheduled && !q.isClosed {
+		t.isRunning = false
+		if t.isScheduled && !q.isClosed {
 			q.pending = append(q.pending, t)
 		}
 		q.runEnded.Broadcast()

@@ -67,7 +67,8 @@ type Cluster struct {
 
 // Open creates the cluster's directory, or opens an existing one, and locks it. It starts nothing.
 func Open(ctx context.Context, options Options) (_ *Cluster, err error) {
-	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+	options.Directory, err = filepath.Abs(options.Directory)
+	if err != nil {
 		return nil, err
 	}
 	directory, err := disk.MakeDirectory(options.Directory)
@@ -75,7 +76,8 @@ func Open(ctx context.Context, options Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	c := &Cluster{Options: options, replicas: map[int]*Process{}}
-	if c.lock, err = directory.Lock(); err != nil {
+	c.lock, err = directory.Lock()
+	if err != nil {
 		return nil, err
 	}
 	if err := c.prepareDirectory(ctx); err != nil {

@@ -24,8 +24,8 @@ const (
 	stragglerTimeout = 5 * time.Second
 )
 
-// poll repeats check until it returns no pending cause. A fatal error ends it at once.
-func (c *Cluster) poll(ctx context.Context, check func() (pending, fatal error)) error {
+// waitUntil repeats check until it returns no pending cause. A fatal error ends it at once.
+func (c *Cluster) waitUntil(ctx context.Context, check func() (pending, fatal error)) error {
 	var lastPending error
 	reports := time.NewTicker(delayReportInterval)
 	defer reports.Stop()
@@ -53,7 +53,7 @@ func (c *Cluster) poll(ctx context.Context, check func() (pending, fatal error))
 // other members that are running. It fails at once if too many members have exited.
 func (c *Cluster) WaitUntilServing(ctx context.Context) error {
 	var quorumTime time.Time
-	return c.poll(ctx, func() (pending, fatal error) {
+	return c.waitUntil(ctx, func() (pending, fatal error) {
 		statuses, membership, err := c.getStatuses(ctx)
 		if err != nil {
 			return err, nil
@@ -94,7 +94,8 @@ func (c *Cluster) getStatuses(ctx context.Context) ([]client.MemberStatus, *sche
 		return nil, nil, err
 	}
 	settings := clientconfig.Build(host, nil)
-	if settings.Chain, err = verify.NewChain(c.Genesis, host.GenesisHash); err != nil {
+	settings.Chain, err = verify.NewChain(c.Genesis, host.GenesisHash)
+	if err != nil {
 		return nil, nil, err
 	}
 	observer, err := client.New(settings)
@@ -108,7 +109,7 @@ func (c *Cluster) getStatuses(ctx context.Context) ([]client.MemberStatus, *sche
 
 // WaitUntilAgentReady waits until the agent's readiness endpoint succeeds and the example resolves.
 func (c *Cluster) WaitUntilAgentReady(ctx context.Context) error {
-	return c.poll(ctx, func() (pending, fatal error) {
+	return c.waitUntil(ctx, func() (pending, fatal error) {
 		if process := c.Agent(); !process.Running() {
 			return nil, fmt.Errorf("agent: %w", process.describeExit())
 		}

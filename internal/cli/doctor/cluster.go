@@ -12,23 +12,23 @@ import (
 )
 
 // checkCluster runs the checks that every machine shares. It returns nil if no replica answers.
-func (r *Report) checkCluster(ctx context.Context, cluster *client.Client) *Survey {
-	survey, err := TakeSurvey(ctx, cluster)
+func (r *Report) checkCluster(ctx context.Context, cluster *client.Client) *Observation {
+	observation, err := ObserveCluster(ctx, cluster)
 	if err != nil {
 		r.beginCheck("reachability")
 		r.fail(err.Error(), "Start the replicas, open their TLS port to this machine, and compare the genesis hash with the admins'. The other cluster checks did not run.")
 		return nil
 	}
-	r.checkReachability(survey)
-	r.checkMembers(survey)
-	if survey.countAnswers() > 0 {
-		r.checkClocks(survey)
+	r.checkReachability(observation)
+	r.checkMembers(observation)
+	if observation.countAnswers() > 0 {
+		r.checkClocks(observation)
 	}
-	r.checkPlacement(survey.Membership)
-	return survey
+	r.checkPlacement(observation.Membership)
+	return observation
 }
 
-func (r *Report) checkReachability(s *Survey) {
+func (r *Report) checkReachability(s *Observation) {
 	defer r.beginCheck("reachability")("all %d members answer, and reach each other", len(s.Members))
 	for _, member := range s.Members {
 		name, address := member.Member.Name, member.Member.Address
@@ -48,7 +48,7 @@ func (r *Report) checkReachability(s *Survey) {
 	}
 }
 
-func (r *Report) checkMembers(s *Survey) {
+func (r *Report) checkMembers(s *Observation) {
 	servingCount, quorum := len(s.listReporters("", isServing)), s.Membership.Quorum()
 	assessment := s.Assess()
 	margin := assessment.Margin()
@@ -88,7 +88,7 @@ func (r *Report) checkMembers(s *Survey) {
 
 // checkClocks compares each clock with the members' median, which a minority cannot move outside
 // the honest range. The limit is half of max_clock_skew, since two clocks may err in opposite directions.
-func (r *Report) checkClocks(s *Survey) {
+func (r *Report) checkClocks(s *Observation) {
 	var offsets, uncertainties, maxSkews []time.Duration
 	var names []string
 	for _, member := range s.Members {

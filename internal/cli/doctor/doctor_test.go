@@ -17,28 +17,28 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// newSurvey returns the survey of a healthy cluster with one member, r1 and so on, per site.
-func newSurvey(sites string) *Survey {
-	survey, now := &Survey{Membership: new(schema.Membership)}, time.Now()
+// newObservation returns the observation of a healthy cluster with one member, r1 and so on, per site.
+func newObservation(sites string) *Observation {
+	observation, now := &Observation{Membership: new(schema.Membership)}, time.Now()
 	for index, site := range sites {
-		survey.Membership.Members = append(survey.Membership.Members, schema.Member{Name: fmt.Sprint("r", index+1), Datacenter: string(site)})
+		observation.Membership.Members = append(observation.Membership.Members, schema.Member{Name: fmt.Sprint("r", index+1), Datacenter: string(site)})
 	}
-	for _, member := range survey.Membership.Members {
+	for _, member := range observation.Membership.Members {
 		status := &client.Status{Phase: protocol.PhaseServing, WallTime: now, Parameters: schema.DefaultParameters(time.Hour)}
-		for _, peer := range survey.Membership.Members {
+		for _, peer := range observation.Membership.Members {
 			if peer != member {
 				status.Peers = append(status.Peers, protocol.PeerStatus{Name: peer.Name, Channel: protocol.ChannelNormal, Voting: true})
 			}
 		}
-		survey.Members = append(survey.Members, client.MemberStatus{Member: member, Status: status, SentAt: now})
+		observation.Members = append(observation.Members, client.MemberStatus{Member: member, Status: status, SentAt: now})
 	}
-	return survey
+	return observation
 }
 
-func (s *Survey) getStatus(number int) *client.Status { return s.Members[number-1].Status }
+func (s *Observation) getStatus(number int) *client.Status { return s.Members[number-1].Status }
 
 // disconnect makes each of the reporters say that the subject is down.
-func (s *Survey) disconnect(subject int, reporters ...int) {
+func (s *Observation) disconnect(subject int, reporters ...int) {
 	for _, reporter := range reporters {
 		peers := s.getStatus(reporter).Peers
 		peer := &peers[slices.IndexFunc(peers, func(peer protocol.PeerStatus) bool { return peer.Name == fmt.Sprint("r", subject) })]
@@ -46,43 +46,43 @@ func (s *Survey) disconnect(subject int, reporters ...int) {
 	}
 }
 
-func (s *Survey) cutLink(first, second int) {
+func (s *Observation) cutLink(first, second int) {
 	s.disconnect(first, second)
 	s.disconnect(second, first)
 }
 
 func TestCheckStopTrustsNoSingleMember(t *testing.T) {
 	for name, test := range map[string]struct {
-		modify     func(*Survey)
+		modify     func(*Observation)
 		spareCount int
 		expected   bool
 	}{
-		"healthy":                              {func(*Survey) {}, 1, true},
-		"more spares than the cluster has":     {func(*Survey) {}, 9, true},
-		"the member that stops is down":        {func(s *Survey) { s.Members[0].Status = nil }, 1, true},
-		"two liars deny another's vote":        {func(s *Survey) { s.disconnect(2, 6, 7) }, 1, true},
-		"one is down, although all hear it":    {func(s *Survey) { s.Members[1].Status = nil }, 1, false},
-		"one is down and no spare is required": {func(s *Survey) { s.Members[1].Status = nil }, 0, true},
-		"only two vouch for an isolated one":   {func(s *Survey) { s.disconnect(2, 1, 3, 4, 5) }, 1, false},
-		"one is behind the verified head":      {func(s *Survey) { s.getStatus(2).Impairments = health.Lagging }, 1, false},
-		"two others do not hear each other":    {func(s *Survey) { s.cutLink(2, 3) }, 1, false},
-		"the member that stops lacks a link":   {func(s *Survey) { s.cutLink(1, 3) }, 1, true},
-		"one lacks shares":                     {func(s *Survey) { s.getStatus(2).Impairments = health.LacksShares }, 1, false},
-		"one is a learner":                     {func(s *Survey) { s.getStatus(2).Phase = protocol.PhaseLearner }, 1, false},
-		"one has no quorum":                    {func(s *Survey) { s.getStatus(2).WaitingFor = "a quorum" }, 1, false},
-		"one repeats its testimony": {func(s *Survey) {
+		"healthy":                              {func(*Observation) {}, 1, true},
+		"more spares than the cluster has":     {func(*Observation) {}, 9, true},
+		"the member that stops is down":        {func(s *Observation) { s.Members[0].Status = nil }, 1, true},
+		"two liars deny another's vote":        {func(s *Observation) { s.disconnect(2, 6, 7) }, 1, true},
+		"one is down, although all hear it":    {func(s *Observation) { s.Members[1].Status = nil }, 1, false},
+		"one is down and no spare is required": {func(s *Observation) { s.Members[1].Status = nil }, 0, true},
+		"only two vouch for an isolated one":   {func(s *Observation) { s.disconnect(2, 1, 3, 4, 5) }, 1, false},
+		"one is behind the verified head":      {func(s *Observation) { s.getStatus(2).Impairments = health.Lagging }, 1, false},
+		"two others do not hear each other":    {func(s *Observation) { s.cutLink(2, 3) }, 1, false},
+		"the member that stops lacks a link":   {func(s *Observation) { s.cutLink(1, 3) }, 1, true},
+		"one lacks shares":                     {func(s *Observation) { s.getStatus(2).Impairments = health.LacksShares }, 1, false},
+		"one is a learner":                     {func(s *Observation) { s.getStatus(2).Phase = protocol.PhaseLearner }, 1, false},
+		"one has no quorum":                    {func(s *Observation) { s.getStatus(2).WaitingFor = "a quorum" }, 1, false},
+		"one repeats its testimony": {func(s *Observation) {
 			s.disconnect(2, 1, 3, 4, 5, 6)
 			s.getStatus(7).Peers = slices.Repeat(s.getStatus(7).Peers, 5)
 			s.getStatus(2).Peers = append(s.getStatus(2).Peers, s.getStatus(7).Peers...)
 		}, 1, false},
 	} {
-		survey := newSurvey("aabbccd")
-		test.modify(survey)
-		if verdict := survey.CheckStop([]string{"r1"}, test.spareCount); verdict.Safe != test.expected {
+		observation := newObservation("aabbccd")
+		test.modify(observation)
+		if verdict := observation.CheckStop([]string{"r1"}, test.spareCount); verdict.Safe != test.expected {
 			t.Errorf("%s: verdict is %+v, expected safe = %v", name, verdict, test.expected)
 		}
 	}
-	if verdict := newSurvey("abcd").CheckStop([]string{"r1"}, 1); !verdict.Safe {
+	if verdict := newObservation("abcd").CheckStop([]string{"r1"}, 1); !verdict.Safe {
 		t.Errorf("verdict for four healthy members is %+v, expected safe", verdict)
 	}
 }
@@ -100,18 +100,18 @@ func requireFindings(t *testing.T, check func(*Report), expected ...string) {
 }
 
 func TestClocksAreComparedWithTheMedian(t *testing.T) {
-	survey := newSurvey("aabbccd")
+	observation := newObservation("aabbccd")
 	shift := func(number int, offset time.Duration) {
-		survey.getStatus(number).WallTime = survey.getStatus(number).WallTime.Add(offset)
+		observation.getStatus(number).WallTime = observation.getStatus(number).WallTime.Add(offset)
 	}
-	check := func(r *Report) { r.checkClocks(survey) }
-	survey.Members[0].RoundTrip = time.Minute
+	check := func(r *Report) { r.checkClocks(observation) }
+	observation.Members[0].RoundTrip = time.Minute
 	requireFindings(t, check, "ok")
 	shift(2, 20*time.Second)
-	survey.getStatus(3).WallTime, survey.getStatus(3).Parameters.MaxClockSkew = time.Time{}, math.MaxInt64
+	observation.getStatus(3).WallTime, observation.getStatus(3).Parameters.MaxClockSkew = time.Time{}, math.MaxInt64
 	requireFindings(t, check, "warning the clock of r2 is 20s ahead", "failure the clock of r3")
 
-	survey = newSurvey("aabbccd")
+	observation = newObservation("aabbccd")
 	for number := 1; number <= 7; number++ {
 		shift(number, time.Hour)
 	}
@@ -119,38 +119,38 @@ func TestClocksAreComparedWithTheMedian(t *testing.T) {
 }
 
 func TestReachabilityLocatesTheFault(t *testing.T) {
-	survey := newSurvey("aabbccd")
-	survey.disconnect(2, 3, 4, 5, 6)
-	survey.disconnect(3, 7)
+	observation := newObservation("aabbccd")
+	observation.disconnect(2, 3, 4, 5, 6)
+	observation.disconnect(3, 7)
 	for index := range 2 {
-		survey.Members[index].Status, survey.Members[index].Err = nil, errors.New("timeout")
+		observation.Members[index].Status, observation.Members[index].Err = nil, errors.New("timeout")
 	}
-	requireFindings(t, func(r *Report) { r.checkReachability(survey) },
+	requireFindings(t, func(r *Report) { r.checkReachability(observation) },
 		"warning r1 does not answer this machine, although", "warning r2 does not answer: timeout", "warning r3 answers, but has no connection according to r7")
 }
 
 func TestCeremonyThatWaitsForADeadMemberIsReported(t *testing.T) {
-	survey := newSurvey("aabbccd")
-	survey.Members[6].Status = nil
+	observation := newObservation("aabbccd")
+	observation.Members[6].Status = nil
 	for number := 1; number <= 3; number++ {
-		survey.getStatus(number).CeremonyWaitingFor = []string{"r7"}
+		observation.getStatus(number).CeremonyWaitingFor = []string{"r7"}
 	}
-	survey.getStatus(4).CeremonyWaitingFor = []string{"r1"}
-	requireFindings(t, func(r *Report) { r.checkMembers(survey) }, "warning 6 of 7 members answer", "warning a key ceremony waits for r7")
+	observation.getStatus(4).CeremonyWaitingFor = []string{"r1"}
+	requireFindings(t, func(r *Report) { r.checkMembers(observation) }, "warning 6 of 7 members answer", "warning a key ceremony waits for r7")
 }
 
 func TestImpairedMembersAreReported(t *testing.T) {
-	survey := newSurvey("aabbccd")
-	check := func(r *Report) { r.checkMembers(survey) }
-	survey.getStatus(1).Impairments, survey.getStatus(1).ImpairmentCauses = health.CannotRestart, []string{"data/wal was deleted"}
+	observation := newObservation("aabbccd")
+	check := func(r *Report) { r.checkMembers(observation) }
+	observation.getStatus(1).Impairments, observation.getStatus(1).ImpairmentCauses = health.CannotRestart, []string{"data/wal was deleted"}
 	requireFindings(t, check, "warning 7 of 7 members answer, 6 are healthy, and the quorum is 5, so 1 more", "warning r1 would lose data in a restart; data/wal was deleted")
-	survey.getStatus(2).Impairments, survey.getStatus(3).Impairments = health.LacksShares, health.LacksLog
+	observation.getStatus(2).Impairments, observation.getStatus(3).Impairments = health.LacksShares, health.LacksLog
 	requireFindings(t, check, "failure 7 of 7 members answer, 4 are healthy, and the quorum is 5, so none", "warning r1", "warning r2 holds no shares", "warning r3 lacks")
 }
 
 func TestPlacement(t *testing.T) {
-	requireFindings(t, func(r *Report) { r.checkPlacement(newSurvey("aabbccd").Membership) }, "ok")
-	requireFindings(t, func(r *Report) { r.checkPlacement(newSurvey("aaabbcc").Membership) }, "warning loss of a leaves 4 members")
+	requireFindings(t, func(r *Report) { r.checkPlacement(newObservation("aabbccd").Membership) }, "ok")
+	requireFindings(t, func(r *Report) { r.checkPlacement(newObservation("aaabbcc").Membership) }, "warning loss of a leaves 4 members")
 }
 
 func TestFileChecks(t *testing.T) {

@@ -43,8 +43,8 @@ func CheckHost(ctx context.Context, path string, host *config.Host) *Report {
 	if chain, err := cluster.GetChain(ctx); err == nil {
 		end("the replicas prove that they serve %s, with hash %s", chain.Genesis().Domain, host.GenesisHash)
 	}
-	if survey := r.checkCluster(ctx, cluster); survey != nil && hostKey != nil && len(survey.listReporters("", isServing)) > survey.Membership.MaxFaulty() {
-		r.checkEnrolment(ctx, cluster, survey.Size-1)
+	if observation := r.checkCluster(ctx, cluster); observation != nil && hostKey != nil && len(observation.listReporters("", isServing)) > observation.Membership.MaxFaulty() {
+		r.checkEnrolment(ctx, cluster, observation.Size-1)
 	}
 	return r
 }

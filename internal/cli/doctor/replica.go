@@ -102,25 +102,25 @@ func (r *Report) checkReplicaDisks(settings *config.Replica) {
 	}
 }
 
-// checkIdentity compares the keys and the settings with the membership. Survey may be nil.
-func (r *Report) checkIdentity(settings *config.Replica, survey *Survey) {
+// checkIdentity compares the keys and the settings with the membership. Observation may be nil.
+func (r *Report) checkIdentity(settings *config.Replica, observation *Observation) {
 	end := r.beginCheck("identity")
 	keys, err := keystore.Open(disk.Directory(settings.KeyDirectory), nil)
 	if err != nil {
 		r.fail(err.Error(), "Run `septet doctor` as the user that runs the replica. If the keys are lost, see runbooks/replace-member.md.")
 		return
 	}
-	if survey == nil || survey.countAnswers() == 0 {
+	if observation == nil || observation.countAnswers() == 0 {
 		end("the keys are readable; no member answered with the current membership")
 		return
 	}
-	member := survey.Membership.ByKey(schema.PublicKeyOf(keys.Signing))
+	member := observation.Membership.ByKey(schema.PublicKeyOf(keys.Signing))
 	if member == nil && keys.Next != nil {
-		member = survey.Membership.ByKey(schema.PublicKeyOf(keys.Next))
+		member = observation.Membership.ByKey(schema.PublicKeyOf(keys.Next))
 	}
 	switch {
 	case member == nil:
-		r.warn(fmt.Sprintf("no member of epoch %d has this replica's signing key %s", survey.Membership.Epoch, schema.PublicKeyOf(keys.Signing)),
+		r.warn(fmt.Sprintf("no member of epoch %d has this replica's signing key %s", observation.Membership.Epoch, schema.PublicKeyOf(keys.Signing)),
 			"Unless a pending change adds it, send member.toml of a new replica to the admins; see runbooks/replace-member.md.")
 	case member.Name != settings.Name:
 		r.fail(fmt.Sprintf("name is %q, but the signing key is that of member %s", settings.Name, member.Name), "Correct name or key_directory.")
@@ -128,7 +128,7 @@ func (r *Report) checkIdentity(settings *config.Replica, survey *Survey) {
 		r.warn(fmt.Sprintf("listen is %q, but peers connect to %s", settings.Listen, member.Address),
 			"Unless a proxy forwards that address, correct listen or run `septet member set-address`.")
 	}
-	end("the signing key is that of member %s in epoch %d", settings.Name, survey.Membership.Epoch)
+	end("the signing key is that of member %s in epoch %d", settings.Name, observation.Membership.Epoch)
 }
 
 func getPort(address string) string {

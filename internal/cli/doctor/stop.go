@@ -17,7 +17,7 @@ type StopVerdict struct {
 // stopping. A member can lie to everyone about its own health, so only a spare makes the verdict
 // independent of each single member. SpareCount is capped so that one member of a healthy cluster
 // may always stop, provided that it tolerates a fault.
-func (s *Survey) CheckStop(stopping []string, spareCount int) StopVerdict {
+func (s *Observation) CheckStop(stopping []string, spareCount int) StopVerdict {
 	quorum := s.Membership.Quorum()
 	verdict := StopVerdict{
 		Healthy: []string{}, Problems: []string{}, Quorum: quorum,

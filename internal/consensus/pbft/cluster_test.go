@@ -227,13 +227,15 @@ func (c *cluster) startNode(n *node) {
 		return
 	}
 	var err error
-	if n.core, err = New(n.config, n.wal); err != nil {
+	n.core, err = New(n.config, n.wal)
+	if err != nil {
 		c.t.Fatalf("member %d: %v", n.config.Self, err)
 	}
 	n.bootCount++
 	n.bootedAt, n.lastDecision, n.isSyncing, n.isPaused = c.now, n.config.StartSlot, false, false
 	n.durableCount = len(n.wal)
-	if n.durableSerial, err = ReadHighWaterMark(n.wal); err != nil {
+	n.durableSerial, err = ReadHighWaterMark(n.wal)
+	if err != nil {
 		c.t.Fatal(err)
 	}
 	c.checker.checkNoRollback(n)

@@ -230,7 +230,8 @@ func (c *Core) isLostView(view uint64) bool {
 
 // mutePeer also complains if p is the leader, whose proposals are then ignored.
 func (c *Core) mutePeer(p *peer) {
-	if p.mutedUntil = c.clock + c.config.StatusInterval; p == c.getLeader(c.view.number) {
+	p.mutedUntil = c.clock + c.config.StatusInterval
+	if p == c.getLeader(c.view.number) {
 		c.Complain()
 	}
 }

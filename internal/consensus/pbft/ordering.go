@@ -234,7 +234,8 @@ func (c *Core) decideSlot(s *slot) {
 	// Every quorum has a member among the first n-quorum+1.
 	for i := 0; s.decision == nil && i <= len(c.peers)-c.quorumSize; i++ {
 		if s.commits[i].isCountable() {
-			if s.decision = c.assembleCertificate(s.commits[i].Statement, s.commits); s.decision != nil {
+			s.decision = c.assembleCertificate(s.commits[i].Statement, s.commits)
+			if s.decision != nil {
 				s.updatedAt = c.clock
 				// A member that has not prepared may need the commit votes of faulty members.
 				c.sendToUnprepared(s, s.decision.Statement, s.decision)

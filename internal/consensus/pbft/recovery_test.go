@@ -53,7 +53,8 @@ func TestLeaderFailureStall(t *testing.T) {
 			c.requireProgress(5*time.Second, 1)
 			c.runUntil(5*time.Second, func() bool { return c.getNode(7).core.View() == test.expectedView })
 			c.requireProgress(5*time.Second, 1)
-			if t.Logf("stall: %v", c.now-start); c.now-start > test.limit {
+			t.Logf("stall: %v", c.now-start)
+			if c.now-start > test.limit {
 				t.Errorf("stall is %v, expected at most %v", c.now-start, test.limit)
 			}
 			c.requireProgress(30*time.Second, 100)

@@ -99,7 +99,8 @@ func (s *simulation) injectFault() {
 	case 1:
 		side := s.random.Uint64()
 		for index := range s.blocked {
-			if s.blocked[index] = side; side>>index&1 == 1 {
+			s.blocked[index] = side
+			if side>>index&1 == 1 {
 				s.blocked[index] = ^side
 			}
 		}

@@ -88,7 +88,8 @@ func (c *Core) learnCheckpoint(checkpoint Checkpoint) error {
 	provenSlot := c.config.StartSlot
 	if len(checkpoint.Proof) > 0 {
 		var err error
-		if provenSlot, err = c.config.VerifyCheckpoint(checkpoint.Proof); err != nil {
+		provenSlot, err = c.config.VerifyCheckpoint(checkpoint.Proof)
+		if err != nil {
 			return fmt.Errorf("checkpoint proof: %w", err)
 		}
 	}

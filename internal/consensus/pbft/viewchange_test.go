@@ -31,7 +31,8 @@ func TestLateProposalCompletesAViewChange(t *testing.T) {
 	if next.View() != 1 || next.IsActive() {
 		t.Fatalf("expected member 2 to wait for a payload in view 1:\n%s", c.describeNodes())
 	}
-	if c.deliverMessage(1, delayed, 2); !next.IsActive() {
+	c.deliverMessage(1, delayed, 2)
+	if !next.IsActive() {
 		t.Errorf("member 2 holds every payload and has not started its view:\n%s", c.describeNodes())
 	}
 }

@@ -29,7 +29,8 @@ func TestOwnVoteIsHeldUntilDurable(t *testing.T) {
 	}
 	slow.isDiskBlocked = false
 	c.syncWAL(slow)
-	if c.runFor(20 * time.Millisecond); !c.hasExecuted(1) {
+	c.runFor(20 * time.Millisecond)
+	if !c.hasExecuted(1) {
 		t.Fatal(c.describeNodes())
 	}
 }

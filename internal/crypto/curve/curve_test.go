@@ -138,7 +138,8 @@ func listBoundaryElements() (elements []fp.Elt) {
 	for _, exponent := range []uint{0, 64, 128, 192, 255, 256} {
 		for _, offset := range []int64{-39, -38, -37, -20, -19, -18, -2, -1, 0, 1, 18, 19} {
 			value := new(big.Int).Lsh(big.NewInt(1), exponent)
-			if value.Add(value, big.NewInt(offset)); value.Sign() >= 0 && value.BitLen() <= 256 {
+			value.Add(value, big.NewInt(offset))
+			if value.Sign() >= 0 && value.BitLen() <= 256 {
 				var element fp.Elt
 				slices.Reverse(value.FillBytes(element[:]))
 				elements = append(elements, element)
@@ -166,7 +167,8 @@ func TestFieldCarriesMatchBigIntegers(t *testing.T) {
 			x, y := convert(a), convert(b)
 			sum, difference := new(big.Int).Add(x, y), new(big.Int).Sub(x, y)
 			for i, expected := range []*big.Int{sum, difference, sum, difference, new(big.Int).Mul(x, y), new(big.Int).Mul(x, x), new(big.Int).Neg(x)} {
-				if fp.Modp(&actual[i]); convert(actual[i]).Cmp(expected.Mod(expected, convert(fp.P()))) != 0 {
+				fp.Modp(&actual[i])
+				if convert(actual[i]).Cmp(expected.Mod(expected, convert(fp.P()))) != 0 {
 					t.Errorf("operation %d on %v and %v gives %v, expected %#x", i, a, b, actual[i], expected)
 				}
 			}

@@ -35,7 +35,8 @@ func (p *Point) SetAffine(a *Affine) error {
 	fp.Sqr(&right, &t)
 	fp.Mul(&right, &right, &curveD)
 	fp.Add(&right, &right, &one)
-	if fp.Sub(&left, &left, &right); !fp.IsZero(&left) {
+	fp.Sub(&left, &left, &right)
+	if !fp.IsZero(&left) {
 		return errNotOnCurve
 	}
 	*p = Point{x, y, one, t}
@@ -56,7 +57,8 @@ func (p *Point) SetBytes(encoding [32]byte) error {
 	if !fp.InvSqrt(&x, &numerator, &denominator) {
 		return errNotOnCurve
 	}
-	if fp.Modp(&x); x[0]&1 != sign {
+	fp.Modp(&x)
+	if x[0]&1 != sign {
 		fp.Neg(&x, &x)
 	}
 	p.x, p.y, p.z = x, y, one

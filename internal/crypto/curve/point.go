@@ -102,7 +102,8 @@ func (a *addend) setPoint(p *Point) *addend {
 
 // setPublicPoint is like setPoint, and scales the addend if p is normalized.
 func (a *addend) setPublicPoint(p *Point) *addend {
-	if a.setPoint(p); p.z == one {
+	a.setPoint(p)
+	if p.z == one {
 		for _, coordinate := range [...]*fp.Elt{&a.yPlusX, &a.yMinusX, &a.t2D} {
 			fp.Mul(coordinate, coordinate, &oneHalf)
 		}

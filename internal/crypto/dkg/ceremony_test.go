@@ -252,7 +252,7 @@ func FuzzApply(f *testing.F) {
 			t.Fatal("a refused payload changed the ceremony")
 		}
 		ceremony.Complete()
-		_, _ = Advance(1, secrets, ceremony.Previous, &ceremony, rand.NewChaCha8([32]byte{}))
+		_, _ = ComputeStep(1, secrets, ceremony.Previous, &ceremony, rand.NewChaCha8([32]byte{}))
 	})
 }
 

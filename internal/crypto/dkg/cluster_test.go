@@ -64,7 +64,7 @@ func (c *cluster) loadSecrets(id schema.MemberID) *Secrets {
 // advanceMember persists the member's step and returns its payload.
 func (c *cluster) advanceMember(id schema.MemberID) []byte {
 	c.Helper()
-	step, err := Advance(id, c.loadSecrets(id), c.active, c.ceremony, c.random)
+	step, err := ComputeStep(id, c.loadSecrets(id), c.active, c.ceremony, c.random)
 	c.requireNoError(err)
 	if step.Persist != nil {
 		c.stored[id] = wire.Marshal(step.Persist)

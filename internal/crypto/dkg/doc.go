@@ -9,7 +9,7 @@
 //  3. Every recipient acknowledges those dealings, or complains by revealing its key for one
 //     dealer. A complaint that proves an invalid share excludes the dealer and returns to step 2.
 //
-// Advance is the secret side: it derives a member's next payload from the public state.
+// ComputeStep is the secret side: it derives a member's next payload from the public state.
 //
 // Invariants: a ceremony is a pure function of the payloads that it accepted; it completes only
 // when every recipient has acknowledged a durable share of the same dealings; a resharing keeps

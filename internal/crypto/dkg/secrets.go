@@ -13,7 +13,7 @@ import (
 )
 
 // Secrets are everything that a member keeps in its key directory for the threshold keys. The
-// zero value is that of a new member. Advance never modifies Secrets; it returns new ones.
+// zero value is that of a new member. ComputeStep never modifies Secrets; it returns new ones.
 type Secrets struct {
 	active     *Shares
 	pending    *pendingSecrets
@@ -47,7 +47,7 @@ func (p *pendingSecrets) Wire(c *wire.Codec) {
 }
 
 // GetShares returns the member's shares of sharing, or nil if it holds none or sharing is nil.
-// The shares of a completed ceremony are available even before Advance has activated them.
+// The shares of a completed ceremony are available even before ComputeStep has activated them.
 func (s *Secrets) GetShares(sharing *Sharing) *Shares {
 	switch {
 	case sharing == nil:
@@ -67,8 +67,8 @@ func (s *Secrets) HasErasedShares(sharingID uint64) bool {
 }
 
 // DiscardDroppedCeremony returns a copy of s without the seed of ceremony steps that an admin recovery has
-// dropped from the log, or nil if s has none. Advance would wait for the log to reach those steps. LastID and
-// ceremony, which may be nil, must come from a state that is no older than any that Advance has seen.
+// dropped from the log, or nil if s has none. ComputeStep would wait for the log to reach those steps. LastID and
+// ceremony, which may be nil, must come from a state that is no older than any that ComputeStep has seen.
 func (s *Secrets) DiscardDroppedCeremony(lastID uint64, ceremony *Ceremony) *Secrets {
 	if s.pending != nil && (s.pending.ceremonyID > lastID || ceremony != nil && s.isAheadOf(ceremony)) {
 		kept := *s
@@ -79,7 +79,7 @@ func (s *Secrets) DiscardDroppedCeremony(lastID uint64, ceremony *Ceremony) *Sec
 }
 
 // NeedsNewCeremony reports whether member self can obtain shares only from a ceremony that has not
-// started, as after a restore of its key directory. Active and ceremony are as for Advance.
+// started, as after a restore of its key directory. Active and ceremony are as for ComputeStep.
 func (s *Secrets) NeedsNewCeremony(self schema.MemberID, active *Sharing, ceremony *Ceremony) bool {
 	if ceremony == nil {
 		return active != nil && active.CheckShares(s.GetShares(active)) != nil
@@ -122,19 +122,19 @@ type Step struct {
 	// Persist replaces the member's Secrets. It must be durable, and the old Secrets erased,
 	// before Payload is submitted.
 	Persist *Secrets
-	// Payload is for a schema.KeyCeremony request. Advance returns the same bytes until the
+	// Payload is for a schema.KeyCeremony request. ComputeStep returns the same bytes until the
 	// ceremony has accepted them or no longer needs them.
 	Payload []byte
 }
 
-// Advance returns the next step of member self. The active sharing and the pending ceremony, either
+// ComputeStep returns the next step of member self. The active sharing and the pending ceremony, either
 // of which may be nil, must come from one state of the log. That state should be committed, because
 // activation erases the previous shares. It may be older than the state of an earlier call, as
 // after the loss of a data directory.
 //
-// Advance is idempotent: call it after every change of sharing or ceremony and after every start.
+// ComputeStep is idempotent: call it after every change of sharing or ceremony and after every start.
 // An error means that the member cannot contribute to the ceremony; Step.Persist is still valid.
-func Advance(self schema.MemberID, secrets *Secrets, active *Sharing, ceremony *Ceremony, random io.Reader) (Step, error) {
+func ComputeStep(self schema.MemberID, secrets *Secrets, active *Sharing, ceremony *Ceremony, random io.Reader) (Step, error) {
 	next := *secrets
 	next.activateSharing(active)
 	var step Step

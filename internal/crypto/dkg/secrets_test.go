@@ -16,7 +16,7 @@ func TestAdvanceIsIdempotentAtEveryStep(t *testing.T) {
 	c.startCeremony(sevenMembers)
 	for _, id := range slices.Concat(sevenMembers, sevenMembers[:5], sevenMembers) {
 		first := c.advanceMember(id)
-		second, err := Advance(id, c.loadSecrets(id), c.active, c.ceremony, c.random)
+		second, err := ComputeStep(id, c.loadSecrets(id), c.active, c.ceremony, c.random)
 		if err != nil || second.Persist != nil || !bytes.Equal(first, second.Payload) {
 			t.Fatalf("second step of member %d differs from the first (error %v)", id, err)
 		}
@@ -57,7 +57,7 @@ func TestReplayOfEarlierStatesKeepsSecrets(t *testing.T) {
 			c.runRound(id)
 		}
 		for i, earlier := range history {
-			if step, err := Advance(2, c.loadSecrets(2), earlier.active, earlier.ceremony, c.random); err != nil || step.Persist != nil {
+			if step, err := ComputeStep(2, c.loadSecrets(2), earlier.active, earlier.ceremony, c.random); err != nil || step.Persist != nil {
 				t.Fatalf("state %d of %d changes the secrets (error %v)", i, len(history), err)
 			}
 		}
@@ -86,9 +86,9 @@ func TestMissingSecretsAreReported(t *testing.T) {
 	c.postKeys()
 	requireError := func(expectedText string) {
 		t.Helper()
-		step, err := Advance(7, &Secrets{}, c.active, c.ceremony, c.random)
+		step, err := ComputeStep(7, &Secrets{}, c.active, c.ceremony, c.random)
 		if err == nil || !strings.Contains(err.Error(), expectedText) || step.Payload != nil {
-			t.Fatalf("Advance returned %v, expected no payload and an error with %q", err, expectedText)
+			t.Fatalf("ComputeStep returned %v, expected no payload and an error with %q", err, expectedText)
 		}
 	}
 	requireError("no valid shares of sharing 1")

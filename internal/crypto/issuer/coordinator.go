@@ -99,7 +99,8 @@ func (c *coordinator) expireCall(expired *call) {
 		if index < 0 {
 			continue
 		}
-		if pending.waiters = slices.Delete(pending.waiters, index, index+1); len(pending.waiters) == 0 {
+		pending.waiters = slices.Delete(pending.waiters, index, index+1)
+		if len(pending.waiters) == 0 {
 			c.finishTask(pending, schema.Signature{}, ErrTimeout)
 		}
 		c.notifyWaiter(expired, pending.target, schema.Signature{}, ErrTimeout)
@@ -130,7 +131,8 @@ func (c *coordinator) notifyWaiter(waiter *call, target Target, signature schema
 	}
 	waiter.lane.waiterCount--
 	done := waiter.done
-	if waiter.pendingCount--; waiter.pendingCount == 0 {
+	waiter.pendingCount--
+	if waiter.pendingCount == 0 {
 		waiter.tasks, waiter.done = nil, nil // the timer keeps the call reachable
 	}
 	done(target, signature, err)

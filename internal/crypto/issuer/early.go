@@ -32,7 +32,8 @@ func (i *Issuer) SignEarly(targets []Target) {
 	lane.unavailable = nil
 	i.Sign(targets, lane.laneID, earlyTimeout, func(Target, schema.Signature, error) {})
 	early := &batch{tasks: lane.unavailable}
-	if lane.unavailable = queued; len(early.tasks) > 0 {
+	lane.unavailable = queued
+	if len(early.tasks) > 0 {
 		lane.batches = append(lane.batches, early)
 		lane.startSession(now, early, signers)
 	}

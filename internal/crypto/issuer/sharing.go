@@ -48,7 +48,8 @@ func newActiveSharing(config Config, sharing Sharing) (*activeSharing, error) {
 	shares := [kindCount]*frost.SecretShare{Certificate: sharing.CAShare, Head: sharing.LogShare}
 	for kind, group := range [kindCount]*frost.Group{Certificate: ca, Head: log} {
 		var err error
-		if active.keys[kind], err = frost.NewKey(group); err != nil {
+		active.keys[kind], err = frost.NewKey(group)
+		if err != nil {
 			return nil, err
 		}
 		if !active.hasShares {

@@ -112,7 +112,8 @@ func (s *signer) handleSignRequest(from schema.MemberID, request *SignRequest) e
 		s.refuseJob(lane, &job.signingJob, UnknownNonce)
 		return nil
 	}
-	if job.signers, err = s.sharing.getSignerSet(request.Signers); err != nil {
+	job.signers, err = s.sharing.getSignerSet(request.Signers)
+	if err != nil {
 		job.eraseSecrets()
 		return err
 	}

@@ -83,13 +83,16 @@ type Auditor struct {
 // Open creates or resumes the state in config.Directory, and locks it.
 func Open(config Config) (_ *Auditor, err error) {
 	a := &Auditor{Config: config, hostNames: map[schema.PublicKey]string{}, isCatchingUp: true}
-	if a.directory, err = disk.MakeDirectory(config.Directory); err != nil {
+	a.directory, err = disk.MakeDirectory(config.Directory)
+	if err != nil {
 		return nil, err
 	}
-	if a.lock, err = a.directory.Lock(); err != nil {
+	a.lock, err = a.directory.Lock()
+	if err != nil {
 		return nil, err
 	}
-	if err = a.load(); err == nil {
+	err = a.load()
+	if err == nil {
 		a.index, err = openIndexWriter(a.directory, a.getSize())
 	}
 	if err != nil {

@@ -29,7 +29,7 @@ const (
 	retryTimeout = 10 * time.Second
 )
 
-func check(t testing.TB, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -92,9 +92,9 @@ func (f *fixture) advanceAge(duration time.Duration) {
 // writeCheckpoint returns a file with the checkpoint of head.
 func (f *fixture) writeCheckpoint(head *schema.Head) string {
 	text, err := f.GetChain().FormatCheckpoint(head)
-	check(f.t, err)
+	requireNoError(f.t, err)
 	path := filepath.Join(f.t.TempDir(), "checkpoint")
-	check(f.t, os.WriteFile(path, text, 0o600))
+	requireNoError(f.t, os.WriteFile(path, text, 0o600))
 	return path
 }
 
@@ -117,7 +117,7 @@ func (f *fixture) runAuditWithTimeout(timeout time.Duration, config Config, sour
 	}
 	var err error
 	config.Client, err = logclient.New(f.GenesisHash(), sources, timeout)
-	check(f.t, err)
+	requireNoError(f.t, err)
 	defer config.Client.Close()
 	config.SkipMembers = true
 	return runPass(f.t, config)
@@ -127,9 +127,9 @@ func runPass(t *testing.T, config Config) (o outcome) {
 	t.Helper()
 	config.OnEvent = func(event Event) { o.events = append(o.events, event) }
 	auditor, err := Open(config)
-	check(t, err)
+	requireNoError(t, err)
 	o.summary, o.err = auditor.RunPass(t.Context())
-	check(t, auditor.Close())
+	requireNoError(t, auditor.Close())
 	return o
 }
 
@@ -144,7 +144,7 @@ func selectEvents[E Event](o outcome) (events []E) {
 
 func (f *fixture) expectSuccess(o outcome, firstIndex int64) {
 	f.t.Helper()
-	check(f.t, o.err)
+	requireNoError(f.t, o.err)
 	if o.summary.Tree != f.GetHead().Tree || o.summary.FirstIndex != firstIndex {
 		f.t.Fatalf("summary is %v, expected entries %d to %d", o.summary, firstIndex, f.GetHead().Size-1)
 	}
@@ -165,9 +165,9 @@ func (f *fixture) expectProof(o outcome, kind evidence.Kind, fragment string) []
 		f.t.Fatalf("error is %v with the events %v, expected one misbehaviour", o.err, o.events)
 	}
 	data, err := os.ReadFile(reports[0].Path)
-	check(f.t, err)
+	requireNoError(f.t, err)
 	finding, err := evidence.Verify(data, f.GenesisHash())
-	check(f.t, err)
+	requireNoError(f.t, err)
 	if finding.Kind != kind || len(finding.Culprits) != 5 || !strings.Contains(finding.Summary, fragment) {
 		f.t.Fatalf("finding is %+v, expected %s by 5 members with %q", finding, kind, fragment)
 	}
@@ -193,7 +193,8 @@ func TestAuditResumesAndFollowsEpochs(t *testing.T) {
 	if o.summary.ReplayedCount != f.GetHead().Size-previousSize || o.summary.Epoch != 71 || len(o.summary.Consistent) != 2 || len(alerts) != 2 || alerts[0].Host != "h1" {
 		t.Fatalf("summary is %v with the events %v, expected only the new entries and 2 alerts", o.summary, o.events)
 	}
-	if o = f.runAudit(config); o.summary.ReplayedCount != 0 || len(o.events) != 0 {
+	o = f.runAudit(config)
+	if o.summary.ReplayedCount != 0 || len(o.events) != 0 {
 		t.Fatalf("summary is %v with the events %v, expected nothing new", o.summary, o.events)
 	}
 	f.expectSuccess(f.runAudit(Config{Directory: t.TempDir()}), 0)
@@ -282,7 +283,7 @@ func TestHeadOfAMinorityDoesNotFailTheAudit(t *testing.T) {
 
 func editEntry[E schema.Entry](t *testing.T, encoded *[]byte, edit func(E)) {
 	entry, err := schema.ParseEntry(*encoded)
-	check(t, err)
+	requireNoError(t, err)
 	edit(entry.(E))
 	*encoded = schema.MarshalEntry(entry)
 }
@@ -294,7 +295,7 @@ func TestInvalidEntryIsProven(t *testing.T) {
 		"is not the key of an enrolled host": func(f *fixture, entries [][]byte) {
 			editEntry(f.t, &entries[0], func(e certificate) {
 				request, err := schema.NewRequest(f.GenesisHash(), verifytest.DeriveKey("stranger"), e.Request.Sequence, e.Request.Expiry, e.Request.Operation)
-				check(f.t, err)
+				requireNoError(f.t, err)
 				e.Request = *request
 			})
 		},
@@ -308,7 +309,7 @@ func TestInvalidEntryIsProven(t *testing.T) {
 			editEntry(f.t, &entries[0], func(e certificate) {
 				e.NotAfter += 1000
 				tbs, err := f.Machine.View().Profile().EncodeCertificateTBS(f.GetHead().Size, e)
-				check(f.t, err)
+				requireNoError(f.t, err)
 				e.TBSHash = sha256.Sum256(tbs)
 			})
 		},
@@ -355,12 +356,12 @@ func TestValidBatchIsNoEvidence(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	image, err := f.Machine.View().BuildImage()
-	check(t, err)
+	requireNoError(t, err)
 	entries := f.Execute(f.signIssue("web"), f.signIssue("web"))
 	valid := evidence.InvalidBatch{Head: *f.Publish(), State: &image, Entries: entries}
 	for index := image.LogSize - 1; index < valid.Head.Size; index++ {
 		proof, err := f.Store.ProveInclusion(index, valid.Head.Size)
-		check(t, err)
+		requireNoError(t, err)
 		valid.Proofs = append(valid.Proofs, proof)
 	}
 	for name, edit := range map[string]func(*evidence.InvalidBatch){
@@ -373,7 +374,7 @@ func TestValidBatchIsNoEvidence(t *testing.T) {
 		"partial state": func(p *evidence.InvalidBatch) { p.State.Chunks = p.State.Chunks[:1] },
 	} {
 		proof := new(evidence.InvalidBatch)
-		check(t, wire.Unmarshal(wire.Marshal(&valid), proof))
+		requireNoError(t, wire.Unmarshal(wire.Marshal(&valid), proof))
 		edit(proof)
 		if finding, err := proof.Verify(f.GetChain()); err == nil {
 			t.Errorf("%s: finding is %+v, expected an error", name, finding)
@@ -385,7 +386,7 @@ func TestWithheldTileIsNeverASuccess(t *testing.T) {
 	t.Parallel()
 	honest := newFixture(t)
 	otherBundle, err := honest.Store.ReadTile(logclient.GetTile(-1, 0, 256))
-	check(t, err)
+	requireNoError(t, err)
 	for name, answer := range map[string]func(http.ResponseWriter){
 		"Absent":      func(w http.ResponseWriter) { w.WriteHeader(http.StatusNotFound) },
 		"Unavailable": func(w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) },
@@ -417,7 +418,7 @@ func TestPruningMustRespectTheRetention(t *testing.T) {
 	f.expectSuccess(f.runAudit(current), 0)
 	f.SaveSnapshot()
 	snapshotSize := f.GetHead().Size
-	check(t, f.Store.Prune(snapshotSize))
+	requireNoError(t, f.Store.Prune(snapshotSize))
 	f.issue("web", 1)
 	f.expectIncomplete(f.runAuditWithTimeout(retryTimeout, late), "but the retention is 1h")
 
@@ -437,7 +438,7 @@ func TestPruningUnderAShortenedRetentionNeedsTheOperator(t *testing.T) {
 	f.issue("web", 600)
 	f.SaveSnapshot()
 	snapshotSize := f.GetHead().Size
-	check(t, f.Store.Prune(snapshotSize))
+	requireNoError(t, f.Store.Prune(snapshotSize))
 	f.issue("web", 300)
 	parameters := *f.Machine.View().Parameters()
 	parameters.Retention, parameters.CertificateLifetime = testRetention/2, testRetention/2
@@ -455,19 +456,19 @@ func TestDamagedStateIsRefused(t *testing.T) {
 	f.expectSuccess(f.runAudit(config), 0)
 	var err error
 	config.Client, err = logclient.New(f.GenesisHash(), []string{f.url}, time.Second)
-	check(t, err)
+	requireNoError(t, err)
 	for _, name := range []string{stateName, filepath.Join(indexName, formatSegmentName(0))} {
 		path := filepath.Join(config.Directory, name)
 		original, err := os.ReadFile(path)
-		check(t, err)
+		requireNoError(t, err)
 		for _, offset := range []int{0, 5, len(original) / 2, len(original) - 1} {
 			damaged := slices.Clone(original)
 			damaged[offset] ^= 1
-			check(t, os.WriteFile(path, damaged, 0o600))
+			requireNoError(t, os.WriteFile(path, damaged, 0o600))
 			if _, err := Open(config); err == nil {
 				t.Fatalf("Open accepts %s with a flipped bit at offset %d", name, offset)
 			}
 		}
-		check(t, os.WriteFile(path, original, 0o600))
+		requireNoError(t, os.WriteFile(path, original, 0o600))
 	}
 }

@@ -43,7 +43,8 @@ func (a *Auditor) reportProof(chain *verify.Chain, proof evidence.Proof) error {
 
 func (a *Auditor) reportFinding(finding *evidence.Finding, name string) error {
 	path := filepath.Join(a.Directory, evidenceName, name)
-	if a.OnEvent(&Misbehaviour{*finding, path}); finding.Kind == evidence.KindFalseCosignature {
+	a.OnEvent(&Misbehaviour{*finding, path})
+	if finding.Kind == evidence.KindFalseCosignature {
 		return nil
 	}
 	return fmt.Errorf("%w: check %s with `septet evidence verify`", ErrMisbehaviour, path)

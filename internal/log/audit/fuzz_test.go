@@ -31,12 +31,12 @@ func expectNoAccusation(t *testing.T, log *audittest.Log, config Config) {
 func FuzzStateFile(f *testing.F) {
 	log := newFuzzLog(f)
 	auditor, err := Open(Config{Client: log.NewClient(log.NewHandler()), Directory: f.TempDir(), OnEvent: func(Event) {}})
-	check(f, err)
+	requireNoError(f, err)
 	_, err = auditor.RunPass(f.Context())
-	check(f, errors.Join(err, auditor.Close()))
+	requireNoError(f, errors.Join(err, auditor.Close()))
 	for range 2 {
 		data, err := auditor.encodeState()
-		check(f, err)
+		requireNoError(f, err)
 		f.Add(data[:len(data)-sha256.Size])
 		auditor.unconfirmed, auditor.pendingAlertCount = []schema.Head{*log.GetHead()}, 1
 	}
@@ -44,10 +44,10 @@ func FuzzStateFile(f *testing.F) {
 	log.Publish()
 	f.Fuzz(func(t *testing.T, content []byte) {
 		config, checksum := Config{Client: log.NewClient(log.NewHandler()), Directory: t.TempDir()}, sha256.Sum256(content)
-		check(t, os.WriteFile(filepath.Join(config.Directory, stateName), slices.Concat(content, checksum[:]), 0o600))
+		requireNoError(t, os.WriteFile(filepath.Join(config.Directory, stateName), slices.Concat(content, checksum[:]), 0o600))
 		auditor, err := Open(config)
 		if err == nil {
-			check(t, auditor.Close())
+			requireNoError(t, auditor.Close())
 			expectNoAccusation(t, log, config)
 		}
 	})
@@ -56,11 +56,11 @@ func FuzzStateFile(f *testing.F) {
 func FuzzHeadFile(f *testing.F) {
 	log := newFuzzLog(f)
 	text, err := log.GetChain().FormatCheckpoint(log.GetHead())
-	check(f, err)
+	requireNoError(f, err)
 	f.Add(text)
 	f.Fuzz(func(t *testing.T, text []byte) {
 		path := filepath.Join(t.TempDir(), "checkpoint")
-		check(t, os.WriteFile(path, text, 0o600))
+		requireNoError(t, os.WriteFile(path, text, 0o600))
 		expectNoAccusation(t, log, Config{Client: log.NewClient(log.NewHandler()), Directory: t.TempDir(), HeadPaths: []string{path}})
 	})
 }

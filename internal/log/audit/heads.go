@@ -29,9 +29,9 @@ type witness struct {
 	isInternal bool
 }
 
-// collectHeads returns the survey of the log, and every head that must be a prefix of its tree.
-func (a *Auditor) collectHeads(ctx context.Context, files []headFile) (*logclient.Survey, []witness, error) {
-	survey, err := a.Client.RunSurvey(ctx, logclient.SurveyOptions{Known: a.chain, SkipMembers: a.SkipMembers, GetMinSize: func(chain *verify.Chain) (size int64) {
+// collectHeads returns the end of the log, and every head that must be a prefix of its tree.
+func (a *Auditor) collectHeads(ctx context.Context, files []headFile) (*logclient.LogEnd, []witness, error) {
+	logEnd, err := a.Client.FindLogEnd(ctx, logclient.LogEndOptions{Known: a.chain, SkipMembers: a.SkipMembers, GetMinSize: func(chain *verify.Chain) (size int64) {
 		for _, witness := range a.listWitnesses(chain, nil, files) {
 			if witness.head.Size > size && evidence.ExceedsFaultBound(chain, witness.head) {
 				size = witness.head.Size
@@ -42,7 +42,7 @@ func (a *Auditor) collectHeads(ctx context.Context, files []headFile) (*logclien
 	if err != nil {
 		return nil, nil, err
 	}
-	return survey, a.listWitnesses(survey.Tree.Chain, survey.Claims, files), nil
+	return logEnd, a.listWitnesses(logEnd.Tree.Chain, logEnd.Claims, files), nil
 }
 
 func (a *Auditor) listWitnesses(chain *verify.Chain, claims []logclient.Claim, files []headFile) (witnesses []witness) {
@@ -166,11 +166,13 @@ func (a *Auditor) compareHead(ctx context.Context, tree *logclient.Tree, witness
 // findConflict returns nil if head, which is not larger than tree, is a prefix of it.
 func findConflict(ctx context.Context, tree *logclient.Tree, head *schema.Head) (_ *evidence.Conflict, err error) {
 	conflict := &evidence.Conflict{Committed: *tree.Head, Other: *head}
-	if conflict.PrefixRoot, err = tree.GetRoot(ctx, head.Size); err != nil || conflict.PrefixRoot == head.Root {
+	conflict.PrefixRoot, err = tree.GetRoot(ctx, head.Size)
+	if err != nil || conflict.PrefixRoot == head.Root {
 		return nil, err
 	}
 	if head.Size > 0 {
-		if conflict.PrefixProof, err = tree.ProveConsistency(ctx, head.Size, tree.Head.Size); err != nil {
+		conflict.PrefixProof, err = tree.ProveConsistency(ctx, head.Size, tree.Head.Size)
+		if err != nil {
 			return nil, err
 		}
 	}

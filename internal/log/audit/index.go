@@ -115,7 +115,7 @@ func openIndexWriter(stateDirectory disk.Directory, logSize int64) (*indexWriter
 
 // add takes records in the order of their indexes.
 func (w *indexWriter) add(record *Record) error {
-	if err := w.advance(record.Index); err != nil {
+	if err := w.seekSegment(record.Index); err != nil {
 		return err
 	}
 	offset := w.records.add(record)
@@ -130,8 +130,8 @@ func (w *indexWriter) add(record *Record) error {
 	return nil
 }
 
-// advance moves to the segment of index, once all earlier entries have been added.
-func (w *indexWriter) advance(index int64) error {
+// seekSegment moves to the segment of index, once all earlier entries have been added.
+func (w *indexWriter) seekSegment(index int64) error {
 	if number := index / segmentLength; number != w.number {
 		if err := w.writeSegment((w.number + 1) * segmentLength); err != nil {
 			return err
@@ -146,7 +146,7 @@ func (w *indexWriter) advance(index int64) error {
 
 // flush makes the records of the first logSize entries durable.
 func (w *indexWriter) flush(logSize int64) error {
-	if err := w.advance(logSize); err != nil {
+	if err := w.seekSegment(logSize); err != nil {
 		return err
 	}
 	return w.writeSegment(logSize)
@@ -164,7 +164,8 @@ func (w *indexWriter) writeSegment(logSize int64) error {
 		workers.Go(func() {
 			var data []byte
 			for i := worker; i < bucketCount; i += workerCount {
-				if data = w.records.appendRecords(data[:0], w.buckets[i]); len(data) > 0 {
+				data = w.records.appendRecords(data[:0], w.buckets[i])
+				if len(data) > 0 {
 					frames[i] = encoder.EncodeAll(data, nil)
 				}
 			}
@@ -205,7 +206,8 @@ func openSegment(stateDirectory string, number int64) (*segment, error) {
 		return nil, err
 	}
 	s, encoded := &segment{File: file}, make([]byte, headerLength+crc32.Size)
-	if _, err = io.ReadFull(file, encoded); err == nil {
+	_, err = io.ReadFull(file, encoded)
+	if err == nil {
 		err = wire.Unmarshal(encoded[:headerLength], &s.segmentHeader)
 	}
 	if err == nil && (crc32.ChecksumIEEE(encoded[:headerLength]) != binary.BigEndian.Uint32(encoded[headerLength:]) || !slices.IsSorted(s.ends[:])) {
@@ -232,7 +234,8 @@ func (s *segment) scanBucket(bucket int, substring []byte, visit func(*Record)) 
 		}
 		end := 2 + int(binary.BigEndian.Uint16(data))
 		if bytes.Contains(data[2:end], substring) {
-			if err = wire.Unmarshal(data[2:end], &record); err == nil {
+			err = wire.Unmarshal(data[2:end], &record)
+			if err == nil {
 				visit(&record)
 			}
 		}

@@ -32,7 +32,8 @@ type Record struct {
 func (r *Record) Wire(c *wire.Codec) {
 	wire.Int64(c, &r.Index)
 	timestamp := schema.TimestampOf(r.Time)
-	if timestamp.Wire(c); c.Decoding() {
+	timestamp.Wire(c)
+	if c.Decoding() {
 		r.Time = timestamp.Time().UTC()
 	}
 	for _, field := range []*string{&r.Operation, &r.Service, &r.Instance, &r.Host, &r.Address} {

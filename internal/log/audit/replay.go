@@ -58,7 +58,8 @@ func (a *Auditor) replay(ctx context.Context, tree *logclient.Tree, summary *Sum
 			a.OnEvent(&Progress{a.getSize(), tree.Head.Size, int64(float64(a.getSize()-reportedSize) / elapsed.Seconds())})
 			reportedAt, reportedSize, err = time.Now(), a.getSize(), a.saveIfDue()
 		}
-		if a.failure = err; err != nil {
+		a.failure = err
+		if err != nil {
 			cancel() // ends the fetches, for which the loop waits
 			return err
 		}

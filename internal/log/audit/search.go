@@ -51,7 +51,8 @@ func Search(ctx context.Context, directory string, query Query) (*SearchResult, 
 		if err := errors.Join(query.searchSegment(directory, number, result), ctx.Err()); err != nil {
 			return nil, err
 		}
-		if result.IsTruncated = len(result.Records) > query.Limit; result.IsTruncated {
+		result.IsTruncated = len(result.Records) > query.Limit
+		if result.IsTruncated {
 			result.Records = result.Records[:query.Limit]
 			break
 		}

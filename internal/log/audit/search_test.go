@@ -19,23 +19,23 @@ func TestSearchEqualsAScan(t *testing.T) {
 	var size int64
 	for range 6 {
 		writer, err := openIndexWriter(directory, size)
-		check(t, err)
+		requireNoError(t, err)
 		for range 500 {
 			size += random.Int64N(3000)
 			record := Record{
 				Index: size, Time: time.UnixMilli(size).UTC(), Operation: []string{OperationIssue, "Register"}[random.IntN(2)],
 				Service: fmt.Sprint("s", random.IntN(20)), Instance: fmt.Sprint("i", random.IntN(3)), Host: fmt.Sprint("h", random.IntN(20)),
 			}
-			check(t, writer.add(&record))
+			requireNoError(t, writer.add(&record))
 			records, size = append(records, record), size+1
 		}
-		check(t, writer.flush(size))
+		requireNoError(t, writer.flush(size))
 		records = records[:len(records)-20]
 		size = records[len(records)-1].Index + 1
 	}
 	writer, err := openIndexWriter(directory, size)
-	check(t, err)
-	check(t, writer.flush(size))
+	requireNoError(t, err)
+	requireNoError(t, writer.flush(size))
 	slices.Reverse(records)
 	for _, query := range []Query{
 		{Service: "s1"}, {Service: "s1*", AllOperations: true}, {Host: "h3"}, {Host: "h3", Service: "s4"}, {Instance: "i2"}, {Service: "absent"},
@@ -44,7 +44,7 @@ func TestSearchEqualsAScan(t *testing.T) {
 		expected := slices.DeleteFunc(slices.Clone(records), func(record Record) bool { return !query.matches(&record) })
 		for _, query.Limit = range []int{3, len(records)} {
 			result, err := Search(t.Context(), string(directory), query)
-			check(t, err)
+			requireNoError(t, err)
 			if !slices.Equal(result.Records, expected[:min(len(expected), query.Limit)]) || result.IsTruncated != (len(expected) > query.Limit) || result.LogSize != size {
 				t.Errorf("%+v gives %d records of %d entries, expected the first of %d of %d", query, len(result.Records), result.LogSize, len(expected), size)
 			}
@@ -55,15 +55,15 @@ func TestSearchEqualsAScan(t *testing.T) {
 func FuzzSegment(f *testing.F) {
 	directory := f.TempDir()
 	writer, err := openIndexWriter(disk.Directory(directory), 0)
-	check(f, err)
-	check(f, writer.add(&Record{Operation: OperationIssue, Service: "web", Host: "h1"}))
-	check(f, writer.flush(1))
+	requireNoError(f, err)
+	requireNoError(f, writer.add(&Record{Operation: OperationIssue, Service: "web", Host: "h1"}))
+	requireNoError(f, writer.flush(1))
 	path := filepath.Join(directory, indexName, formatSegmentName(0))
 	valid, err := os.ReadFile(path)
-	check(f, err)
+	requireNoError(f, err)
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		check(t, os.WriteFile(path, data, 0o600))
+		requireNoError(t, os.WriteFile(path, data, 0o600))
 		_, _ = Search(t.Context(), directory, Query{Service: "web", Limit: 1})
 		_, _ = openIndexWriter(disk.Directory(directory), 1)
 	})

@@ -28,7 +28,7 @@ func runSimulatedAudit(t *testing.T, config Config) (o outcome) {
 	// The channels of the shared codecs must not belong to a bubble.
 	encoder, encoderErr := getEncoder()
 	_, decoderErr := getDecoder()
-	check(t, errors.Join(encoderErr, decoderErr))
+	requireNoError(t, errors.Join(encoderErr, decoderErr))
 	encoder.EncodeAll([]byte{0}, nil)
 	synctest.Test(t, func(t *testing.T) { o = runPass(t, config) })
 	return o
@@ -117,7 +117,7 @@ func TestForkWithRotatedKeysFailsTheAudit(t *testing.T) {
 			if !test.hasOriginSignature {
 				head.OriginSignature = nil
 			}
-			check(t, fork.GetChain().VerifyHead(&head))
+			requireNoError(t, fork.GetChain().VerifyHead(&head))
 			o := f.runAudit(Config{Directory: t.TempDir(), HeadPaths: []string{fork.writeCheckpoint(&head)}})
 			if !errors.Is(o.err, test.expected) {
 				t.Errorf("error is %v, expected %v", o.err, test.expected)
@@ -136,12 +136,12 @@ func TestTruncatedHeadFileIsIncomplete(t *testing.T) {
 	f := newFixture(t)
 	path := f.writeCheckpoint(f.GetHead())
 	text, err := os.ReadFile(path)
-	check(t, err)
-	check(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(text), "\n", "\r\n")), 0o600))
-	check(t, os.WriteFile(path+".txt", []byte("not a head"), 0o600))
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(text), "\n", "\r\n")), 0o600))
+	requireNoError(t, os.WriteFile(path+".txt", []byte("not a head"), 0o600))
 	config := Config{Directory: t.TempDir(), HeadPaths: []string{filepath.Dir(path)}}
 	f.expectSuccess(f.runAudit(config), 0)
-	check(t, os.Truncate(path, int64(len(f.GetChain().Origin())+20)))
+	requireNoError(t, os.Truncate(path, int64(len(f.GetChain().Origin())+20)))
 	f.expectIncomplete(f.runAudit(config), "truncated")
 }
 
@@ -160,7 +160,7 @@ func TestForgedRetentionDoesNotHideAnInvalidEntry(t *testing.T) {
 	f.Execute(forged...)
 	f.issue("web", 300) // completes the bundle of the forged entries
 	f.SaveSnapshot()
-	check(t, f.Store.Prune(f.GetHead().Size))
+	requireNoError(t, f.Store.Prune(f.GetHead().Size))
 	f.advanceAge(parameters.Retention)
 	for _, config := range []Config{resumed, {Directory: t.TempDir()}} {
 		for range 2 {

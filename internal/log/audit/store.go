@@ -70,7 +70,8 @@ func (a *Auditor) save() error {
 	var encoder sync.WaitGroup
 	encoder.Go(func() { data, encodeErr = a.encodeState() })
 	err := a.index.flush(a.getSize())
-	if encoder.Wait(); err != nil {
+	encoder.Wait()
+	if err != nil {
 		return fmt.Errorf("save the search index: %w", err)
 	}
 	if encodeErr != nil {
@@ -126,7 +127,8 @@ func (a *Auditor) decodeState(data []byte) (err error) {
 	if err := wire.Unmarshal(data[:length], &saved); err != nil {
 		return err
 	}
-	if a.chain, err = verify.ParseChain(saved.chain, a.Client.GenesisHash()); err != nil {
+	a.chain, err = verify.ParseChain(saved.chain, a.Client.GenesisHash())
+	if err != nil {
 		return err
 	}
 	a.head, a.unconfirmed, a.firstIndex = &saved.head, saved.unconfirmed, saved.firstIndex
@@ -135,7 +137,8 @@ func (a *Auditor) decodeState(data []byte) (err error) {
 		if saved.image.LogSize > saved.head.Size {
 			return fmt.Errorf("state has size %d, expected at most the head's %d", saved.image.LogSize, saved.head.Size)
 		}
-		if a.machine, err = saved.image.Restore(a.chain.Genesis()); err != nil {
+		a.machine, err = saved.image.Restore(a.chain.Genesis())
+		if err != nil {
 			return err
 		}
 		a.view = a.machine.View()

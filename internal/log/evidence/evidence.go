@@ -61,7 +61,8 @@ type file struct {
 
 func (f *file) Wire(c *wire.Codec) {
 	header := []byte(magic)
-	if c.Fixed(header); string(header) != magic {
+	c.Fixed(header)
+	if string(header) != magic {
 		c.Fail(fmt.Errorf("file does not start with %q", magic))
 	}
 	c.Version(formatVersion)

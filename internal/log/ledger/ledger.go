@@ -233,7 +233,8 @@ func (l *Ledger) addTrees(batches []*Batch) error {
 			return err
 		}
 		batch.Tree = fromTlog(tree)
-		if batch.SealProof, err = l.Log.ProveInclusion(size-1, size); err != nil {
+		batch.SealProof, err = l.Log.ProveInclusion(size-1, size)
+		if err != nil {
 			return err
 		}
 	}

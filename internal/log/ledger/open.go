@@ -94,7 +94,8 @@ func CheckGenesisBinding(directory disk.FS, hash schema.Hash) (isBound bool, err
 		return false, err
 	}
 	lines := strings.Fields(string(content))
-	if isBound = len(lines) == 2 && lines[0] == lines[1]; isBound && lines[0] != hash.String() {
+	isBound = len(lines) == 2 && lines[0] == lines[1]
+	if isBound && lines[0] != hash.String() {
 		return true, fmt.Errorf("the data directory belongs to genesis %q, expected the configured %s", lines[0], hash)
 	}
 	return isBound, nil
@@ -105,13 +106,15 @@ func (l *Ledger) load(genesis *schema.Genesis) (*Stored, error) {
 	if err != nil {
 		return nil, err
 	}
-	if l.machine = machine; l.Log.Size() == 0 {
+	l.machine = machine
+	if l.Log.Size() == 0 {
 		if err := l.append(first.Entries, nil); err != nil {
 			return nil, err
 		}
 	}
 	stored := &Stored{GenesisView: first.View}
-	if stored.Chain, err = verify.NewChain(genesis, genesis.Hash()); err != nil {
+	stored.Chain, err = verify.NewChain(genesis, genesis.Hash())
+	if err != nil {
 		return nil, err
 	}
 	for _, file := range []struct {

@@ -66,7 +66,8 @@ func (l *Ledger) ScrubSnapshot() (length int64, isComplete bool) {
 			_ = file.Close() // nothing was written
 		}
 	}
-	if isComplete = index < 0 || index == len(names)-1; isComplete {
+	isComplete = index < 0 || index == len(names)-1
+	if isComplete {
 		l.scrubbedSize = 0
 	}
 	return length, isComplete

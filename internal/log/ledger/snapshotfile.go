@@ -264,7 +264,8 @@ func (l *Ledger) loadNewestSnapshot(stored *Stored) error {
 			err = errors.Join(err, fmt.Errorf("%v: %w", name, readErr))
 			continue
 		}
-		if l.machine = machine; stored.Head == nil || stored.Head.Size < head.Size {
+		l.machine = machine
+		if stored.Head == nil || stored.Head.Size < head.Size {
 			stored.Head = head
 		}
 		break

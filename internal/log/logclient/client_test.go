@@ -19,7 +19,7 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-func check(t *testing.T, err error) {
+func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -29,7 +29,7 @@ func check(t *testing.T, err error) {
 func openLatest(t *testing.T, h *audittest.History, sources ...http.Handler) *logclient.Tree {
 	t.Helper()
 	tree, _, err := h.Whole.NewClient(sources...).OpenLatest(t.Context(), nil, 0)
-	check(t, err)
+	requireNoError(t, err)
 	return tree
 }
 
@@ -62,7 +62,7 @@ func TestClient(t *testing.T) {
 		"LaggingSourceIsAwaited":              testLaggingSourceIsAwaited,
 		"EachSourceSuppliesOneSnapshot":       testEachSourceSuppliesOneSnapshot,
 		"CheckpointHasTheOriginSignature":     testCheckpointHasTheOriginSignature,
-		"SurveyToleratesTwoFalseAttestations": testSurveyToleratesTwoFalseAttestations,
+		"LogEndToleratesTwoFalseAttestations": testLogEndToleratesTwoFalseAttestations,
 	} {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, history) }) })
 	}
@@ -94,7 +94,7 @@ func testSlowSourceIsAvoided(t *testing.T, h *audittest.History) {
 	tree, startedAt := openLatest(t, h, slow, h.Whole.NewHandler()), time.Now()
 	for number := range int64(5) {
 		_, err := tree.ReadBundle(t.Context(), number)
-		check(t, err)
+		requireNoError(t, err)
 	}
 	if elapsed := time.Since(startedAt); elapsed > audittest.Timeout {
 		t.Errorf("five bundles take %v of simulated time, expected at most one slow response", elapsed)
@@ -113,9 +113,9 @@ func testLaggingSourceIsAwaited(t *testing.T, h *audittest.History) {
 	}
 	tree := openLatest(t, h, withholdFor(time.Hour), withholdFor(time.Second))
 	receipt, err := tree.ReadReceipt(t.Context(), tree.Head.Size-2)
-	check(t, err)
+	requireNoError(t, err)
 	_, err = tree.Chain.VerifyReceipt(receipt)
-	check(t, err)
+	requireNoError(t, err)
 }
 
 func testEachSourceSuppliesOneSnapshot(t *testing.T, h *audittest.History) {
@@ -124,7 +124,7 @@ func testEachSourceSuppliesOneSnapshot(t *testing.T, h *audittest.History) {
 	tree, firstIndex := openLatest(t, h, h.Pruned.NewHandler(), liar), int64(1)
 	for _, expected := range []int64{offered.Head.Size, h.SnapshotSize} {
 		head, _, err := tree.ReadSnapshot(t.Context(), firstIndex)
-		check(t, err)
+		requireNoError(t, err)
 		if head.Size != expected {
 			t.Errorf("the snapshot for first index %d has size %d, expected %d", firstIndex, head.Size, expected)
 		}
@@ -138,9 +138,9 @@ func testCheckpointHasTheOriginSignature(t *testing.T, h *audittest.History) {
 	stripped.Head.OriginSignature = nil
 	client := h.Whole.NewClient(stripped.NewStaleSource(h.Whole.NewHandler()), older.NewStaleSource(h.Whole.NewHandler()))
 	tree, err := client.OpenCheckpoint(t.Context(), nil, older.Head.Size)
-	check(t, err)
+	requireNoError(t, err)
 	receipt, err := tree.ReadReceipt(t.Context(), 1)
-	check(t, err)
+	requireNoError(t, err)
 	_, err = tree.Chain.VerifyReceipt(receipt)
 	if err != nil || !tree.Chain.HasOriginSignature(&receipt.Head) {
 		t.Errorf("receipt has the error %v and the origin signature %v, expected a valid one", err, receipt.Head.OriginSignature)
@@ -151,10 +151,10 @@ func testCheckpointHasTheOriginSignature(t *testing.T, h *audittest.History) {
 	}
 }
 
-func testSurveyToleratesTwoFalseAttestations(t *testing.T, h *audittest.History) {
+func testLogEndToleratesTwoFalseAttestations(t *testing.T, h *audittest.History) {
 	dial := h.Whole.NewMemberDialer(7)
 	r7, err := dial(t.Context(), h.Whole.GetChain().Latest().Members[6])
-	check(t, err)
+	requireNoError(t, err)
 	for name, lie := range map[string]func(own logclient.Caller, call protocol.Message) (protocol.Message, error){
 		"old nonce": func(own logclient.Caller, _ protocol.Message) (protocol.Message, error) {
 			return own(&protocol.GetAttestation{})
@@ -173,10 +173,10 @@ func testSurveyToleratesTwoFalseAttestations(t *testing.T, h *audittest.History)
 					return own(call)
 				}, err
 			}
-			survey, err := client.RunSurvey(t.Context(), logclient.SurveyOptions{GetMinSize: func(*verify.Chain) int64 { return 0 }})
-			check(t, err)
-			if !errors.Is(survey.FreshnessErr, expected) {
-				t.Errorf("%s by %d members: FreshnessErr is %v, expected %v", name, liarCount, survey.FreshnessErr, expected)
+			logEnd, err := client.FindLogEnd(t.Context(), logclient.LogEndOptions{GetMinSize: func(*verify.Chain) int64 { return 0 }})
+			requireNoError(t, err)
+			if !errors.Is(logEnd.FreshnessErr, expected) {
+				t.Errorf("%s by %d members: FreshnessErr is %v, expected %v", name, liarCount, logEnd.FreshnessErr, expected)
 			}
 		}
 	}

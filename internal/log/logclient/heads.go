@@ -78,11 +78,13 @@ func (c *Client) followChain(chain *verify.Chain, fetchPage pageFetcher) (*verif
 			return nil, nil, temporaryError{errors.New("it has no committed head yet")}
 		}
 		if chain == nil {
-			if chain, err = verify.NewChain(page.Genesis, c.genesisHash); err != nil {
+			chain, err = verify.NewChain(page.Genesis, c.genesisHash)
+			if err != nil {
 				return nil, nil, err
 			}
 		}
-		if chain, err = chain.Extend(page.Links); err != nil {
+		chain, err = chain.Extend(page.Links)
+		if err != nil {
 			return nil, nil, err
 		}
 		// The second condition ends the loop for a party that repeats a page.

@@ -98,7 +98,8 @@ func (t *Tree) openPrefix(ctx context.Context, head *schema.Head) (*Tree, error)
 func (c *Client) fetchTile(ctx context.Context, source string, tile tlog.Tile) ([]byte, error) {
 	data, err := c.read(ctx, source, tiles.FormatPath(tile), logstore.MaxBundleLength)
 	if full := (tlog.Tile{H: tile.H, L: tile.L, N: tile.N, W: logstore.TileWidth}); errors.Is(err, fs.ErrNotExist) && tile != full {
-		if data, err = c.read(ctx, source, tiles.FormatPath(full), logstore.MaxBundleLength); err == nil {
+		data, err = c.read(ctx, source, tiles.FormatPath(full), logstore.MaxBundleLength)
+		if err == nil {
 			return truncateTile(tile, data, full.W)
 		}
 	}
@@ -230,7 +231,8 @@ func (t *Tree) newHashReader(ctx context.Context) tlog.HashReaderFunc {
 	return func(storedIndexes []int64) (hashes []tlog.Hash, err error) {
 		hashes = make([]tlog.Hash, len(storedIndexes))
 		for i, storedIndex := range storedIndexes {
-			if hashes[i], err = t.readHash(ctx, storedIndex); err != nil {
+			hashes[i], err = t.readHash(ctx, storedIndex)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -39,7 +39,8 @@ func testEveryFault(t *testing.T, initial *memdisk.Disk, maxFirstIndex int64, st
 				store := openStore(t, simulated)
 				simulated.FailAt(skipCount, fault)
 				confirmedSize, attemptedSize, err := runSteps(store, steps)
-				if hasFailed = err != nil; hasFailed && appendUntil(store, store.Size()+1) == nil {
+				hasFailed = err != nil
+				if hasFailed && appendUntil(store, store.Size()+1) == nil {
 					t.Fatalf("skipCount %d: Append succeeded after %v", skipCount, err)
 				}
 				// Without a crash the process restarts on the same page cache, and the power fails later.

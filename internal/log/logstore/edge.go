@@ -63,7 +63,8 @@ func (e *edge) verify(tree tlog.Tree) (*window, error) {
 			lastHashAbove = *nodes.getNode(0, tile.W-1)
 		}
 	}
-	if w.updateRoot(); w.tree != tree {
+	w.updateRoot()
+	if w.tree != tree {
 		return nil, fmt.Errorf("root is %v, expected %v", w.tree.Hash, tree.Hash)
 	}
 	tile := findEdgeTile(BundleLevel, tree.N)

@@ -121,7 +121,8 @@ func (s *Store) replayJournals(firstNumber uint64, current *window) error {
 	}
 	lastNumber := slices.Max(append(numbers, firstNumber))
 	for s.journalNumber = firstNumber; ; s.journalNumber++ {
-		if s.journal, err = replayJournal(s.directory, s.journalNumber, current); err != nil || s.journalNumber == lastNumber {
+		s.journal, err = replayJournal(s.directory, s.journalNumber, current)
+		if err != nil || s.journalNumber == lastNumber {
 			return err
 		}
 		if err := s.journal.Close(); err != nil {

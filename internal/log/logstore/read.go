@@ -68,7 +68,8 @@ func (s *Store) ReadEntries(start, end int64, maxBytes int) ([][]byte, error) {
 			return nil, err
 		}
 		for _, entry := range entries {
-			if maxBytes -= len(entry); maxBytes < 0 && len(result) > 0 {
+			maxBytes -= len(entry)
+			if maxBytes < 0 && len(result) > 0 {
 				return result, nil
 			}
 			result = append(result, entry)

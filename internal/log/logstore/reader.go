@@ -44,7 +44,8 @@ func (r *reader) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 	hashes := make([]tlog.Hash, len(indexes))
 	for i, index := range indexes {
 		var err error
-		if hashes[i], err = r.readNode(tlog.SplitStoredHashIndex(index)); err != nil {
+		hashes[i], err = r.readNode(tlog.SplitStoredHashIndex(index))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -158,7 +159,8 @@ func (r *reader) readTile(tile tlog.Tile) ([]byte, error) {
 	nodes := r.window.levels[tile.L].getTile(tile.N)
 	if nodes == nil {
 		var err error
-		if nodes, err = r.loadWholeTile(makeFullTile(tile.L, tile.N)); err != nil {
+		nodes, err = r.loadWholeTile(makeFullTile(tile.L, tile.N))
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -160,7 +160,8 @@ func hashFullTile(tile tlog.Tile, data []byte) (*hashTile, error) {
 // from memory and returns true; the next call starts a new pass, as does the first after Open.
 func (s *Store) Scrub(tileCount int) (completed bool, err error) {
 	for range tileCount {
-		if completed, err = s.scrubNextTile(); completed || err != nil {
+		completed, err = s.scrubNextTile()
+		if completed || err != nil {
 			break
 		}
 	}

@@ -79,7 +79,8 @@ func Open(directory disk.FS) (*Store, error) {
 		return nil, fmt.Errorf("open log: %w", err)
 	}
 	s.window.Store(current)
-	if s.files, err = openTileFiles(directory); err != nil {
+	s.files, err = openTileFiles(directory)
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open log: %w", err), s.journal.Close())
 	}
 	return s, nil

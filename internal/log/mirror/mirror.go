@@ -78,10 +78,10 @@ func Sync(ctx context.Context, client *logclient.Client, options Options) (*Resu
 	}
 	// The checkpoint is read first, so that the head covers it. It is optional for a backup.
 	checkpoints := client.FetchCheckpoints(ctx)
-	var survey *logclient.Survey
+	var survey *logclient.LogEnd
 	// A source that prunes during the copy has a later head, which justifies that.
 	client.Retry(ctx, func() bool {
-		survey, err = client.RunSurvey(ctx, logclient.SurveyOptions{
+		survey, err = client.FindLogEnd(ctx, logclient.LogEndOptions{
 			Known: m.previous.Chain, SkipMembers: m.SkipMembers, GetMinSize: func(*verify.Chain) int64 { return m.getPreviousSize() },
 		})
 		if err == nil {
@@ -132,7 +132,8 @@ func (m *mirror) loadPrevious(ctx context.Context) error {
 	if _, err := os.Stat(m.getPath(logclient.FormatPagePath(0))); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if m.previous = local.FetchClaims(ctx, nil)[0]; m.previous.Err != nil {
+	m.previous = local.FetchClaims(ctx, nil)[0]
+	if m.previous.Err != nil {
 		return fmt.Errorf("%s is not a mirror of this log; if its chain directory is damaged, remove that: %w", m.Directory, m.previous.Err)
 	}
 	m.previousFirstIndex, err = logclient.ParseFirstIndex(m.readFile(logclient.FirstIndexPath))
@@ -200,7 +201,8 @@ func (m *mirror) writeFile(path string, data []byte) error {
 func makeDirectory(path string) error {
 	err := os.Mkdir(path, 0o755)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = makeDirectory(filepath.Dir(path)); err == nil {
+		err = makeDirectory(filepath.Dir(path))
+		if err == nil {
 			err = os.Mkdir(path, 0o755)
 		}
 	}

@@ -47,7 +47,8 @@ func Restore(ctx context.Context, client *logclient.Client, dataDirectory string
 	} else if len(names) > 0 {
 		return nil, fmt.Errorf("%w: %s holds %s", ErrNotEmpty, directory, names[0])
 	}
-	if err = copyLedger(ctx, tree, directory, logger); err == nil {
+	err = copyLedger(ctx, tree, directory, logger)
+	if err == nil {
 		err = saveLatestSnapshot(tree, directory, logger)
 	}
 	if err != nil {

@@ -23,9 +23,9 @@ func TestRestoreOmitsLinksBeyondTheHead(t *testing.T) {
 
 	data, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	_, err := Restore(t.Context(), f.NewClient(version.NewStaleSource(f.NewHandler())), data, logger)
-	check(t, err)
+	requireNoError(t, err)
 	opened, stored, err := ledger.Open(disk.Directory(data), f.GetChain().Genesis(), logger)
-	check(t, err)
+	requireNoError(t, err)
 	defer opened.Close()
 	if stored.Head.Tree != version.Head.Tree || stored.Chain.Epoch() != expectedEpoch {
 		t.Errorf("restored size %d and epoch %d, expected %d and %d", stored.Head.Size, stored.Chain.Epoch(), version.Head.Size, expectedEpoch)

@@ -29,7 +29,7 @@ func (f *fixture) syncSimulated(client *logclient.Client) (result *Result, err e
 func (f *fixture) expectLatestCheckpoint() {
 	f.t.Helper()
 	expected, err := f.GetChain().FormatCheckpoint(f.GetHead())
-	check(f.t, err)
+	requireNoError(f.t, err)
 	text, err := os.ReadFile(filepath.Join(f.path, logclient.CheckpointPath))
 	if string(text) != string(expected) {
 		f.t.Errorf("checkpoint is %q, %v, expected %q", text, err, expected)
@@ -78,7 +78,7 @@ func TestLyingSourceDoesNotDefeatTheNext(t *testing.T) {
 		}
 	})
 	_, err := f.syncSimulated(f.NewClient(liar, f.NewHandler()))
-	check(t, err)
+	requireNoError(t, err)
 	f.expectRestorable(f.GetHead(), 0)
 	f.expectLatestCheckpoint()
 }
@@ -113,7 +113,7 @@ func TestUnchangedSnapshotIsNotDownloaded(t *testing.T) {
 			f.SaveSnapshot()
 		}
 		_, err := f.syncSimulated(client)
-		check(t, err)
+		requireNoError(t, err)
 		length, snapshotLength := servedLength.Swap(0), int64(len(f.GetVersion().Snapshot))
 		if isNew && length < snapshotLength || !isNew && length > snapshotLength/10 {
 			t.Errorf("Sync downloads %d of the snapshot's %d bytes; the snapshot is new: %v", length, snapshotLength, isNew)

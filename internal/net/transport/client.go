@@ -27,7 +27,8 @@ type recordWriter struct{ conn *tls.Conn }
 func (w recordWriter) Write(data []byte) (writtenCount int, err error) {
 	for record := range slices.Chunk(data, maxCallRecordLength) {
 		count, err := w.conn.Write(record)
-		if writtenCount += count; err != nil {
+		writtenCount += count
+		if err != nil {
 			return writtenCount, err
 		}
 	}

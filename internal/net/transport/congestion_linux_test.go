@@ -24,12 +24,14 @@ func TestOnlyUndeliveredOutputIsCongestion(t *testing.T) {
 	stalledKey := generateKey()
 	for i := range 12 {
 		sendReply(stalledKey, true)
-		if sendReply(generateKey(), false); i%3 == 0 {
+		sendReply(generateKey(), false)
+		if i%3 == 0 {
 			_, err := sendReply(generateKey(), true).Receive()
 			requireNoError(t, err)
 		}
 	}
-	if time.Sleep(maxDeliveryDelay); n.IsCongested() {
+	time.Sleep(maxDeliveryDelay)
+	if n.IsCongested() {
 		t.Fatal("server is congested, although only one enrolled key has not received its replies")
 	}
 	waitUntil(t, "clients that do not read make the server congested", func() bool {

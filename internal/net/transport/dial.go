@@ -45,7 +45,8 @@ func (d Dialer) dial(ctx context.Context, address string, hostKey ed25519.Privat
 	}
 	socket := &socket{Conn: tcp}
 	config := newTLSConfig(alpnClient, nil, checkOptionalCertificate)
-	if config.NextProtos = alpns; hostKey != nil {
+	config.NextProtos = alpns
+	if hostKey != nil {
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return createSelfSignedCertificate(hostKey)
 		}

@@ -58,7 +58,8 @@ type trustStore struct {
 func newTrustStore(directory Directory) (*trustStore, error) {
 	t := &trustStore{Directory: directory, roots: x509.NewCertPool(), superseded: make(chan struct{})}
 	var err error
-	if t.signingCertificate, err = createSelfSignedCertificate(directory.SigningKey); err != nil {
+	t.signingCertificate, err = createSelfSignedCertificate(directory.SigningKey)
+	if err != nil {
 		return nil, fmt.Errorf("signing key: %w", err)
 	}
 	t.clientConfig = newTLSConfig(alpnClient, t.signingCertificate, checkOptionalCertificate)

@@ -252,7 +252,8 @@ func (l *link) dialAddress(ctx context.Context, address string, recovery bool) (
 	conn.tls = tls.Client(conn.socket, config)
 	conn.socket.setTimeout(s.config.timeouts.peerHandshake)
 	defer context.AfterFunc(ctx, conn.socket.abort)()
-	if err = conn.readAnnouncement(); err == nil { // the first read runs the TLS handshake
+	err = conn.readAnnouncement()
+	if err == nil { // the first read runs the TLS handshake
 		err = conn.writeFrames(wire.Marshal(&greeting{s.config.Genesis, l.lane}))
 	}
 	if err == nil {

@@ -304,7 +304,8 @@ func TestInvalidDirectoryChangesNothing(t *testing.T) {
 	} {
 		directory := a.directory
 		directory.Peers = nil
-		if invalidate(&directory); a.Update(directory) == nil {
+		invalidate(&directory)
+		if a.Update(directory) == nil {
 			t.Errorf("an invalid %s was accepted", name)
 		}
 	}

@@ -75,7 +75,8 @@ func (c *peerConn) createTLSConfig(recovery bool) (*tls.Config, error) {
 	s, trust := c.server, c.server.trust.Load()
 	alpn, certificate := alpnRecovery, trust.signingCertificate
 	if !recovery {
-		if alpn, certificate = alpnNormal, trust.getValidCertificate(s.config.Now()); certificate == nil {
+		alpn, certificate = alpnNormal, trust.getValidCertificate(s.config.Now())
+		if certificate == nil {
 			return nil, errNoCertificate
 		}
 		c.ownTransportKey = schema.PublicKeyOf(trust.TransportKey)

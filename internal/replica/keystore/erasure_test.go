@@ -41,7 +41,7 @@ func runCeremony(t *testing.T, stores []*Store, id uint64, active *dkg.Sharing, 
 			active, ceremony = completed, nil
 		}
 		for index, store := range stores {
-			step, err := dkg.Advance(schema.MemberID(index+1), &store.Threshold, active, ceremony, seeds)
+			step, err := dkg.ComputeStep(schema.MemberID(index+1), &store.Threshold, active, ceremony, seeds)
 			requireNoError(t, err)
 			if step.Persist != nil {
 				requireNoError(t, store.SetThreshold(step.Persist))

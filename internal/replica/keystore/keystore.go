@@ -163,7 +163,8 @@ func (s *Store) PrepareRotation() (err error) {
 		return nil
 	}
 	keys := s.Keys
-	if keys.Next, err = GenerateKey(s.random); err != nil {
+	keys.Next, err = GenerateKey(s.random)
+	if err != nil {
 		return err
 	}
 	if s.Learner != nil {
@@ -229,7 +230,8 @@ func splitChecksum(data []byte) (encoded []byte, isIntact bool) {
 	isIntact = hasValidChecksum()
 	for bit := 0; !isIntact && len(data) <= maxSearchLength && bit < 8*len(data); bit++ {
 		data[bit/8] ^= 1 << (bit % 8)
-		if isIntact = hasValidChecksum(); !isIntact {
+		isIntact = hasValidChecksum()
+		if !isIntact {
 			data[bit/8] ^= 1 << (bit % 8)
 		}
 	}

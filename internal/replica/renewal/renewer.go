@@ -196,7 +196,7 @@ func (r *Renewer) advanceCeremony() {
 	if r.Signer.GetMemberID() == 0 || !r.IsStarted() && r.Peers.IsMember() || sharing == r.sharing && ceremony == r.ceremony {
 		return
 	}
-	step, err := dkg.Advance(r.Signer.GetMemberID(), &r.Keys.Threshold, sharing, ceremony, r.Random)
+	step, err := dkg.ComputeStep(r.Signer.GetMemberID(), &r.Keys.Threshold, sharing, ceremony, r.Random)
 	if err != nil {
 		r.Logger.Warn("cannot take part in the key ceremony", "error", err)
 	}

@@ -81,7 +81,8 @@ func plot(samples []sample, title, scope string, minimumRange float64, formatVal
 	for i, s := range allSeries {
 		for j := 1; j < len(samples); j++ {
 			value := s.getValue(&samples[j-1], &samples[j])
-			if values[i] = append(values[i], value); value > maximum {
+			values[i] = append(values[i], value)
+			if value > maximum {
 				maximum = roundUp(value)
 			}
 		}
@@ -99,7 +100,8 @@ func plot(samples []sample, title, scope string, minimumRange float64, formatVal
 				continue
 			}
 			fmt.Fprintf(&path, "%c%.1f %.1fH%.1f", command, getX(j), chartHeight*(1-value/maximum), getX(j+1))
-			if command = 'L'; getAge(j+1) <= maxLegendAge {
+			command = 'L'
+			if getAge(j+1) <= maxLegendAge {
 				latest = formatValue(value)
 			}
 		}

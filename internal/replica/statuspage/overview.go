@@ -88,7 +88,8 @@ func (o *overview) buildMemberRow(member schema.Member) memberRow {
 		row.State = label{"voting", levelHealthy}
 	}
 	if peer.Size > 0 {
-		if row.Head = formatCount(peer.Size); !row.IsVoting {
+		row.Head = formatCount(peer.Size)
+		if !row.IsVoting {
 			row.Head += " when last heard"
 		}
 	}

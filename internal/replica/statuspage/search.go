@@ -154,11 +154,13 @@ func (s *search) scanLog(log Log, name schema.InstanceName) {
 		}
 		for offset, encoded := range slices.Backward(entries) {
 			s.ScannedCount++
-			if scannedBytes += len(encoded); schema.IsSeal(encoded) {
+			scannedBytes += len(encoded)
+			if schema.IsSeal(encoded) {
 				continue
 			}
 			if entry, err := parseEntryView(start+int64(offset), encoded); err == nil && entry.isAbout(name) {
-				if s.Entries = append(s.Entries, entry); len(s.Entries) == maxEntryRows {
+				s.Entries = append(s.Entries, entry)
+				if len(s.Entries) == maxEntryRows {
 					return
 				}
 			}

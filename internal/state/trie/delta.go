@@ -192,7 +192,8 @@ type deltaDecoder struct {
 
 // decodeNode returns the next node, which lies in the prefix known, or nil after an error.
 func (d *deltaDecoder) decodeNode(c cursor, known Prefix, base baseNode) *node {
-	if d.nodeCount++; d.nodeCount > maxDeltaNodes {
+	d.nodeCount++
+	if d.nodeCount > maxDeltaNodes {
 		d.fail(fmt.Errorf("more than %d nodes", maxDeltaNodes))
 	}
 	switch tag := d.readByte(); {
@@ -254,7 +255,8 @@ func (d *deltaDecoder) decodeChildren(n *node, c cursor, base baseNode) *node {
 	for side := range n.children {
 		childPrefix := Prefix{n.key, n.depth + 1}
 		childPrefix.key[n.depth/8] |= byte(side) << (7 - n.depth%8)
-		if n.children[side] = d.decodeNode(cursors[side], childPrefix, bases[side]); d.err != nil {
+		n.children[side] = d.decodeNode(cursors[side], childPrefix, bases[side])
+		if d.err != nil {
 			return nil
 		}
 		if !n.children[side].isComplete() {

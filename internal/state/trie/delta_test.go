@@ -94,7 +94,8 @@ func testDeltaFollowsTrieAndSelection(t *testing.T, sample Sample) {
 				base = Version{} // the prover has lost the base
 			}
 			var err error
-			if partial, err = CheckDelta(partial, mustProve(t, base, next), next.Trie.Root(), next.Selection); err != nil {
+			partial, err = CheckDelta(partial, mustProve(t, base, next), next.Trie.Root(), next.Selection)
+			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 			for _, selector := range slices.Concat(next.Selection.Selectors(), add) {
@@ -135,7 +136,8 @@ func newDeltaFixture(t testing.TB, sample Sample) deltaFixture {
 	f.base = advance(NewSelection(sample).Update([]Selector{{Sampled: true}}, nil), 500)
 	f.next = advance(f.base.Selection, 30)
 	var err error
-	if f.partial, err = CheckDelta(Partial{}, mustProve(t, Version{}, f.base), f.base.Trie.Root(), f.base.Selection); err != nil {
+	f.partial, err = CheckDelta(Partial{}, mustProve(t, Version{}, f.base), f.base.Trie.Root(), f.base.Selection)
+	if err != nil {
 		t.Fatal(err)
 	}
 	return f

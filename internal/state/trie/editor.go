@@ -61,7 +61,8 @@ func (e *Editor) Commit() Trie {
 		e.root, _ = mergeUpdates(e.root, updates, false)
 		e.firstBytes = [4]uint64{}
 		// Reusing the map saves growing it, but clearing it takes time in proportion to its largest size.
-		if e.maxUpdateCount = max(e.maxUpdateCount, len(updates)); e.maxUpdateCount > walkCount+16*len(updates) {
+		e.maxUpdateCount = max(e.maxUpdateCount, len(updates))
+		if e.maxUpdateCount > walkCount+16*len(updates) {
 			e.updates, e.maxUpdateCount = nil, 0
 		}
 		clear(e.updates)

@@ -47,7 +47,8 @@ func checkLeaves(t *testing.T, leaves iter.Seq2[Key, []byte], model map[Key][]by
 	expected := slices.DeleteFunc(slices.SortedFunc(maps.Keys(model), compareKeys), func(key Key) bool { return !include(key) })
 	var actual []Key
 	for key, value := range leaves {
-		if actual = append(actual, key); !bytes.Equal(value, model[key]) {
+		actual = append(actual, key)
+		if !bytes.Equal(value, model[key]) {
 			t.Fatalf("key %x has value %x, expected %x", key, value, model[key])
 		}
 	}
@@ -120,7 +121,8 @@ func BenchmarkUpdate(b *testing.B) {
 	}
 	editor.Commit()
 	for i := 1; b.Loop(); i++ {
-		if setLeaf(random.IntN(leafCount)); i%batchSize == 0 {
+		setLeaf(random.IntN(leafCount))
+		if i%batchSize == 0 {
 			editor.Commit()
 		}
 	}

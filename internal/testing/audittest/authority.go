@@ -33,7 +33,7 @@ func (l *Log) publishAuthority() {
 	for l.Machine.View().Sharing() == nil {
 		var requests []*schema.Request
 		for _, member := range members {
-			step := must(dkg.Advance(member.ID, secrets[member.ID], nil, l.Machine.View().Ceremony(), random))
+			step := must(dkg.ComputeStep(member.ID, secrets[member.ID], nil, l.Machine.View().Ceremony(), random))
 			if step.Persist != nil {
 				secrets[member.ID] = step.Persist
 			}

@@ -172,7 +172,8 @@ func (l *Log) Publish() *schema.Head {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.head, l.unstored = head, nil; l.chain.IsBoundary(seal) {
+	l.head, l.unstored = head, nil
+	if l.chain.IsBoundary(seal) {
 		l.chain = must(l.chain.Extend([]schema.EpochLink{{Boundary: *head, Next: *l.Machine.View().Membership()}}))
 	}
 	return head

@@ -179,7 +179,8 @@ func (c *cluster) identifyNode(connection net.Conn) (string, error) {
 // startReplica starts a stopped replica, as the production program unless canLie is set.
 func (c *cluster) startReplica(name string, canLie bool) (err error) {
 	number := devcluster.ReplicaNumber(name)
-	if c.canLie[name] = canLie; !canLie {
+	c.canLie[name] = canLie
+	if !canLie {
 		_, err = c.StartReplica(number)
 		return err
 	}
@@ -253,14 +254,16 @@ func (c *cluster) waitUntilHealthy(ctx context.Context, names []string) (leader 
 			return err
 		}
 		if receipt == nil {
-			if receipt, err = c.observer.Register(ctx, probeName, "10.0.0.1:1"); err != nil {
+			receipt, err = c.observer.Register(ctx, probeName, "10.0.0.1:1")
+			if err != nil {
 				return err
 			}
 		}
 		members, err := c.observer.GetStatus(ctx)
 		for _, member := range members {
 			if slices.Contains(names, member.Member.Name) {
-				if err = errors.Join(err, checkStatus(member, receipt.Head.Size, names)); err == nil {
+				err = errors.Join(err, checkStatus(member, receipt.Head.Size, names))
+				if err == nil {
 					leader = member.Status.Leader
 				}
 			}

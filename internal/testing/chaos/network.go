@@ -63,7 +63,8 @@ func (n *network) runTunnel(inbound net.Conn, node, address string) {
 	}
 	t := &tunnel{[2]string{source, node}, [2]net.Conn{inbound, outbound}}
 	n.update(func() {
-		if n.tunnels[t] = true; n.isClosed {
+		n.tunnels[t] = true
+		if n.isClosed {
 			n.closeTunnel(t)
 		}
 	})

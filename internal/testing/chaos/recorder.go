@@ -218,7 +218,8 @@ func (r *recorder) issueCertificate(ctx context.Context, name schema.InstanceNam
 	if err != nil {
 		return nil, err
 	}
-	if event.PublicKeyInfo, err = x509.MarshalPKIXPublicKey(key.Public()); err != nil {
+	event.PublicKeyInfo, err = x509.MarshalPKIXPublicKey(key.Public())
+	if err != nil {
 		return nil, err
 	}
 	certificate, err := r.client.Issue(ctx, client.IssueRequest{Name: name, PublicKey: key.Public(), Address: event.Address})

@@ -81,7 +81,8 @@ func (e *episode) loseDataAndRecover(ctx context.Context, abandoned []string) (k
 	for _, name := range learners {
 		err = errors.Join(err, e.emptyDataDirectory(name))
 	}
-	if err = errors.Join(err, e.repairFaults(0)); err != nil {
+	err = errors.Join(err, e.repairFaults(0))
+	if err != nil {
 		return 0, err
 	}
 	participants := slices.DeleteFunc(slices.Clone(replicaNames), isAbandoned)
@@ -139,7 +140,8 @@ func (e *episode) signRecovery(ctx context.Context, receipt *schema.Receipt, aba
 	}
 	var output []byte
 	for _, command := range [][]string{arguments, {"request", "sign", requestPath, "--admin-key", e.AdminKeyPath(2)}, {"request", "show", requestPath}} {
-		if output, err = e.runCommand(ctx, command...); err != nil {
+		output, err = e.runCommand(ctx, command...)
+		if err != nil {
 			return "", 0, err
 		}
 	}

@@ -60,13 +60,15 @@ func Run(ctx context.Context, options Options) (recordPaths []string, err error)
 			return nil, fmt.Errorf("scenario is %q, expected one of %s", name, strings.Join(ListScenarios(), ", "))
 		}
 	}
-	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+	options.Directory, err = filepath.Abs(options.Directory)
+	if err != nil {
 		return nil, err
 	}
 	r := &runner{options: options}
 	startCtx, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
 	defer cancel()
-	if r.cluster, err = startCluster(startCtx, options); err != nil {
+	r.cluster, err = startCluster(startCtx, options)
+	if err != nil {
 		return nil, fmt.Errorf("start the cluster: %w", err)
 	}
 	defer r.close()
@@ -145,7 +147,8 @@ func (r *runner) runScenarios(ctx context.Context) error {
 		r.printProgress("%s, with leader %s", pending[0], leader)
 		e := newEpisode(r, rand.New(rand.NewPCG(random.Uint64(), 0)), leader)
 		err = scenarios[slices.Index(ListScenarios(), pending[0])].run(e, ctx)
-		if err = errors.Join(err, e.repairFaults(0)); err != nil {
+		err = errors.Join(err, e.repairFaults(0))
+		if err != nil {
 			return err
 		}
 	}

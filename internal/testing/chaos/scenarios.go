@@ -93,7 +93,8 @@ func (e *episode) runDegraded(ctx context.Context, disrupt func() error) (err er
 		inject := drawElement(e.random, e.injectLies, e.injectLies, e.injectWrongClock, e.injectCrash, e.injectDiskLoss)
 		err = errors.Join(err, inject(name))
 	}
-	if err = errors.Join(err, e.changeKeys(ctx), e.sleepUpTo(ctx, maxChurnTime)); err != nil {
+	err = errors.Join(err, e.changeKeys(ctx), e.sleepUpTo(ctx, maxChurnTime))
+	if err != nil {
 		return err
 	}
 	defer e.appendInterval(&history.Event{Kind: history.KindDegraded, Start: history.Now(), Text: "disruption and recovery"})

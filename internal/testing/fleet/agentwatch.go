@@ -29,7 +29,8 @@ func (h *hostLoad) watchAgent(ctx context.Context) error {
 			}
 		}
 		h.recorder.update(func(entry *hostEntry) { entry.Certificates += validCount - recordedCount })
-		if recordedCount = validCount; validCount == len(status.Instances) {
+		recordedCount = validCount
+		if validCount == len(status.Instances) {
 			h.recorder.update(func(entry *hostEntry) { entry.Ready = h.getTime().Microseconds() })
 			break
 		}

@@ -41,7 +41,8 @@ func (h *hostLoad) queryAgent(ctx context.Context) (err error) {
 		}
 		d.queries = append(d.queries, query)
 	}
-	if d.connection, err = new(net.Dialer).DialContext(ctx, "udp", h.Agent.DNSListen); err != nil {
+	d.connection, err = new(net.Dialer).DialContext(ctx, "udp", h.Agent.DNSListen)
+	if err != nil {
 		return err
 	}
 	var receiver sync.WaitGroup

@@ -51,7 +51,8 @@ func TestHistogramQuantilesSurviveJSONAndMerging(t *testing.T) {
 	slices.Sort(durations)
 	var merged Histogram
 	encoded, err := json.Marshal(&halves[0])
-	if err = errors.Join(err, json.Unmarshal(encoded, &merged)); err != nil {
+	err = errors.Join(err, json.Unmarshal(encoded, &merged))
+	if err != nil {
 		t.Fatal(err)
 	}
 	merged.Merge(&halves[1])

@@ -52,7 +52,8 @@ func (h *Histogram) ComputeQuantile(quantile float64) time.Duration {
 	}
 	remaining := max(1, int64(math.Ceil(quantile*float64(total))))
 	for bucket, count := range h.counts {
-		if remaining -= count; remaining <= 0 {
+		remaining -= count
+		if remaining <= 0 {
 			return computeUpperBound(bucket)
 		}
 	}

@@ -41,7 +41,8 @@ func TestHostsTogetherMakeEveryScheduledRequest(t *testing.T) {
 	steadyTimes, burstInstances, count := make(map[time.Duration]bool), make(map[int]bool), 0
 	for host := range p.hostCount {
 		for _, request := range schedule.listRequests(p, host) {
-			if count++; request.scheduled == schedule[1].start {
+			count++
+			if request.scheduled == schedule[1].start {
 				burstInstances[request.instance] = true
 			} else {
 				steadyTimes[request.scheduled] = true
@@ -85,7 +86,8 @@ func TestDNSAnswersAreCheckedAgainstThePlan(t *testing.T) {
 		{[]int{first + 2}, false, false},
 	} {
 		offsets, err := query.parseResponse(encodeResponse(t, query, dnsmessage.RCodeSuccess, test.instances...), nil)
-		if err = errors.Join(err, p.checkOffsets(0, offsets, test.isComplete)); (err == nil) != test.isCorrect {
+		err = errors.Join(err, p.checkOffsets(0, offsets, test.isComplete))
+		if (err == nil) != test.isCorrect {
 			t.Errorf("%+v gives the error %v", test, err)
 		}
 	}

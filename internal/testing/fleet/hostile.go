@@ -164,7 +164,8 @@ func (hosts HostileHosts) Start(ctx context.Context, addresses []string) (stop f
 }
 
 func (h *hostileHost) run(ctx context.Context, addresses []string) (_ HostileCounts, err error) {
-	if h.client, err = client.New(h.config); err != nil {
+	h.client, err = client.New(h.config)
+	if err != nil {
 		return HostileCounts{}, err
 	}
 	defer h.client.Close()

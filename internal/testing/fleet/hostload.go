@@ -91,11 +91,13 @@ func RunHost(ctx context.Context, options HostOptions, output io.Writer) error {
 	h := &hostLoad{HostOptions: options, origin: time.Now().Add(time.Until(options.StartTime) - options.Schedule[0].start)}
 	h.recorder = newHostRecorder(output, hostHeader{hostRecordVersion, h.HostIndex, h.HostCount, h.getTime().Microseconds()})
 	var err error
-	if h.plan, err = h.buildPlan(); err != nil {
+	h.plan, err = h.buildPlan()
+	if err != nil {
 		return err
 	}
 	h.Client.StateFile = "" // The agent owns that file.
-	if h.client, err = client.New(h.Client); err != nil {
+	h.client, err = client.New(h.Client)
+	if err != nil {
 		return err
 	}
 	defer h.client.Close()

@@ -90,7 +90,8 @@ func (r *hostRecorder) update(change func(*hostEntry)) {
 // recordError keeps the first maxErrorSamples errors of each kind.
 func (r *hostRecorder) recordError(kind string, err error) {
 	r.update(func(entry *hostEntry) {
-		if r.errorCounts[kind]++; r.errorCounts[kind] <= maxErrorSamples {
+		r.errorCounts[kind]++
+		if r.errorCounts[kind] <= maxErrorSamples {
 			entry.Errors = append(entry.Errors, fmt.Sprintf("%s: %.300s", kind, err))
 		}
 	})

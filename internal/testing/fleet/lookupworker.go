@@ -141,7 +141,8 @@ func (w *lookupWorker) recordResult(l *lookup, answer *client.Answer, err error,
 		w.selectHostCounts(l).Refused++
 		second.LookupsRefused++
 	} else if err = w.registry.checkAnswer(l.service, answer, l.minSize, &l.checked); err != nil {
-		if report.LookupsWrong++; report.LookupsWrong == 1 {
+		report.LookupsWrong++
+		if report.LookupsWrong == 1 {
 			report.LookupErrors = nil // so that refusals cannot hide a wrong answer
 		}
 	} else {

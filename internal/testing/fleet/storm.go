@@ -201,7 +201,8 @@ func (s *storm) issueAll(ctx context.Context, lookups lookupLoad) []outcome {
 			ctx, cancel := context.WithDeadline(hostContexts[hostIndex], s.start.Add(result.scheduled+s.Timeout))
 			defer cancel()
 			certificate, err := s.plan.issueCertificate(ctx, h.getClient(), instance, s.getRequestedAddress(instance), s.leafKeys[i%len(s.leafKeys)])
-			if result.ended, result.err = time.Since(s.start), err; err == nil {
+			result.ended, result.err = time.Since(s.start), err
+			if err == nil {
 				confirmed := newConfirmation(instance, certificate, result.ended)
 				confirmed.IsMoved = s.isMoved(instance)
 				lookups.confirm(confirmed)

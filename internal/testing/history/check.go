@@ -172,7 +172,8 @@ func (c *checker) recordResult(promise Promise, source *observation, err error) 
 	if err == nil {
 		return true
 	}
-	if result.ViolationCount++; result.ViolationCount <= maxExampleCount {
+	result.ViolationCount++
+	if result.ViolationCount <= maxExampleCount {
 		result.Examples = append(result.Examples, c.describeViolation(source, err))
 	}
 	return false

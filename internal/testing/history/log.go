@@ -38,7 +38,8 @@ func (s storedHashes) getTree(size int64) tlog.Tree {
 // checkLog compares every head and receipt with the final log, and replays that log.
 func (c *checker) checkLog() {
 	log := c.Log
-	if c.report.HasLog = log != nil; !c.report.HasLog {
+	c.report.HasLog = log != nil
+	if !c.report.HasLog {
 		return
 	}
 	// No verified head authenticates the later entries.

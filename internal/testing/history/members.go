@@ -48,7 +48,8 @@ func (m *memberModel) applySlot(size int64, requests []*request, s seal) error {
 		expected := m.applyRequests(previous, requests)
 		if !remains {
 			for _, added := range m.pendingChange.added {
-				if added.id = actual.id; added.name == actual.name {
+				added.id = actual.id
+				if added.name == actual.name {
 					expected = added
 				}
 			}

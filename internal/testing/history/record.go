@@ -167,7 +167,8 @@ func ReadRecord(input io.Reader) (*Record, error) {
 		}
 		record.Events = append(record.Events, event)
 	}
-	if record.Truncated = errors.Is(lines.Err(), io.ErrUnexpectedEOF); record.Truncated {
+	record.Truncated = errors.Is(lines.Err(), io.ErrUnexpectedEOF)
+	if record.Truncated {
 		return record, nil
 	}
 	return record, lines.Err()

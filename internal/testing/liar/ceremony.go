@@ -123,6 +123,6 @@ func (l *Liar) forgeDealing() []byte {
 	if wire.Unmarshal(encoded, swapped) != nil {
 		return nil
 	}
-	step, _ := dkg.Advance(l.directory.Self, &keys.Threshold, view.Sharing(), swapped, l.config.Random) // an error leaves Payload nil
+	step, _ := dkg.ComputeStep(l.directory.Self, &keys.Threshold, view.Sharing(), swapped, l.config.Random) // an error leaves Payload nil
 	return step.Payload
 }

@@ -179,7 +179,8 @@ func (l *Liar) alterViewChange(viewChange *pbft.ViewChange) {
 			viewChange.Prepared = []pbft.Certificate{*l.forgeCertificate(statement, l.getMembership().Quorum())}
 		},
 	)
-	if vote.Digest = viewChange.HashBody(); vote.Member == l.directory.Self {
+	vote.Digest = viewChange.HashBody()
+	if vote.Member == l.directory.Self {
 		*vote = *l.signVote(*vote)
 	}
 }

@@ -41,7 +41,8 @@ func appendBounded[T any](list []T, element T) []T {
 }
 
 func (m *memory) observeHead(l *Liar) {
-	if m.lastHead = l.Node.BuildChainReply(&protocol.GetChain{Epoch: l.Node.Chain().Epoch()}).Head; m.firstHead == nil {
+	m.lastHead = l.Node.BuildChainReply(&protocol.GetChain{Epoch: l.Node.Chain().Epoch()}).Head
+	if m.firstHead == nil {
 		m.firstHead = m.lastHead
 	}
 }

@@ -72,7 +72,8 @@ func Open(config node.Config) (_ *Liar, err error) {
 	l := &Liar{config: config, genesis: config.Genesis.Hash(), random: rand.New(rand.NewChaCha8(seed)), lieCounts: map[string]int{}}
 	l.clock.Scheduler = config.Scheduler
 	config.Scheduler, config.Network = &l.clock, lyingNetwork{config.Network, l}
-	if l.Node, err = node.Open(config); err != nil {
+	l.Node, err = node.Open(config)
+	if err != nil {
 		return nil, err
 	}
 	sched.Every(l.config.Scheduler, tickInterval, l.tick)

@@ -105,7 +105,8 @@ func TestRenewalPassesCensoringLeadersUnderABacklog(t *testing.T) {
 		}
 		return !slices.ContainsFunc(s.Replicas, func(r *sim.Replica) bool { return r.Node.Stats().Renewals < 2 })
 	}))
-	if t.Logf("the renewals took %v", s.Now()-start); s.Now()-start > 2*maxRenewalLatency {
+	t.Logf("the renewals took %v", s.Now()-start)
+	if s.Now()-start > 2*maxRenewalLatency {
 		t.Errorf("expected at most %v for two leaders", 2*maxRenewalLatency)
 	}
 	if count := s.Network.RecoveryConnectionCount - recoveryConnectionCount; count > 0 {

@@ -158,7 +158,8 @@ func (s *Session) forgeReceipt(f *frame, reply *protocol.Committed) bool {
 		func() { receipt.Head = *l.forgeHead(&receipt.Head) },
 		func() { receipt.Head.Cosignatures = receipt.Head.Cosignatures[1:] },
 		func() {
-			if receipt.Proof = nil; previous != nil {
+			receipt.Proof = nil
+			if previous != nil {
 				f.Message = previous
 			}
 		},

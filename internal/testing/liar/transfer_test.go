@@ -191,7 +191,8 @@ func TestFlippedBitInEveryFileIsRepairedAndNeverServed(t *testing.T) {
 	for _, path := range faultTarget.Keys.ListPaths() {
 		s.require(errors.Join(faultTarget.Keys.FlipBit(path, 100), faultTarget.Keys.FlipBit(path, 200))) // one would be corrected
 	}
-	if faultTarget.Start(); faultTarget.Node != nil || !strings.Contains(s.Err().Error(), "must replace this member") {
+	faultTarget.Start()
+	if faultTarget.Node != nil || !strings.Contains(s.Err().Error(), "must replace this member") {
 		t.Errorf("a replica with damaged keys started, or stopped with %v", s.Err())
 	}
 }

@@ -51,7 +51,8 @@ func graftHistory(directory disk.Directory, genesisPath string, keyDirectories [
 		return err
 	}
 	head.Tree = schema.Tree{Size: tree.N, Root: tree.Hash}
-	if head.SealProof, err = log.ProveInclusion(tree.N-1, tree.N); err != nil {
+	head.SealProof, err = log.ProveInclusion(tree.N-1, tree.N)
+	if err != nil {
 		return err
 	}
 	if err := cosignHead(head, stored.Chain, keyDirectories); err != nil {

@@ -52,7 +52,8 @@ func (b *benchmark) measureOpen() (err error) {
 		return err
 	}
 	start := time.Now()
-	if b.store, err = logstore.Open(b.directory); err != nil {
+	b.store, err = logstore.Open(b.directory)
+	if err != nil {
 		return err
 	}
 	b.tree = b.store.Tree()
@@ -174,7 +175,8 @@ func (b *benchmark) measureWarm() error {
 
 // measureRecent appends first, since Open loads only the right edge.
 func (b *benchmark) measureRecent() (err error) {
-	if b.tree, err = b.store.Append(newWorkload(b.tree.N).appendBatch(nil, recentCount)); err != nil {
+	b.tree, err = b.store.Append(newWorkload(b.tree.N).appendBatch(nil, recentCount))
+	if err != nil {
 		return err
 	}
 	err = errors.Join(

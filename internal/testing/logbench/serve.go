@@ -45,7 +45,8 @@ func downloadURL(client *http.Client, url string) error {
 	if err != nil {
 		return err
 	}
-	if _, err = io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK {
+	_, err = io.Copy(io.Discard, response.Body)
+	if response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("GET %s: %s", url, response.Status)
 	}
 	return errors.Join(err, response.Body.Close())

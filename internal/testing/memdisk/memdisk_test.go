@@ -40,7 +40,8 @@ func TestCrashReachesEveryOutcomeDeterministically(t *testing.T) {
 			t.Fatalf("Sync of a file from before the crash returned %v", err)
 		}
 		name = d.ListPaths()[0]
-		if content, err = d.ReadFile(name); err != nil {
+		content, err = d.ReadFile(name)
+		if err != nil {
 			t.Fatal(err)
 		}
 		return content, name

@@ -285,7 +285,8 @@ func (c *Client) deliverSync(faults *Faults, payload []byte, reply func([]byte, 
 		}
 		getSession().HandleSync(alterMessage(payload, faults.AlterRequest), func(payload []byte, refusal *schema.Refusal) {
 			scheduler.After(c.cluster.Delay+faults.ReplyDelay, func() {
-				if c.ReplyLength += len(payload); refusal != nil {
+				c.ReplyLength += len(payload)
+				if refusal != nil {
 					reply(nil, errors.Join(refusal))
 				} else {
 					reply(alterMessage(payload, faults.AlterReply), nil)

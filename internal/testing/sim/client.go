@@ -257,7 +257,8 @@ func (s *Submission) verify(reply *protocol.Committed) error {
 }
 
 func (s *Submission) end(committed *protocol.Committed, refusal *schema.Refusal) {
-	if s.Committed, s.Refusal = committed, refusal; s.done != nil {
+	s.Committed, s.Refusal = committed, refusal
+	if s.done != nil {
 		s.done(s)
 	}
 }

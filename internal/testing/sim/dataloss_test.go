@@ -46,7 +46,8 @@ func TestRolledBackDataDirectoryRejoins(t *testing.T) {
 			keys, data := faultTarget.Keys.Clone(), faultTarget.Data.Clone()
 			requireProgress(t, workload, time.Second)
 			faultTarget.Crash()
-			if faultTarget.Data = data; withKeys {
+			faultTarget.Data = data
+			if withKeys {
 				faultTarget.Keys = keys
 			}
 			requireRejoin(t, workload, faultTarget)

@@ -193,7 +193,8 @@ func (r *randomRun) crashAfterSigning() {
 	faultTarget, skipCount := drawElement(r, r.Replicas), r.Random.IntN(20)
 	r.Network.Intercept = func(from, _ *Replica, payload []byte) [][]byte {
 		if outer, inner := decodePayload(payload); from == faultTarget && isSignedMessage(outer, inner) {
-			if skipCount--; skipCount == -1 {
+			skipCount--
+			if skipCount == -1 {
 				r.After(0, func() { r.crashAndRestart(faultTarget) })
 			}
 		}
@@ -337,7 +338,8 @@ func (r *randomRun) refreshShares() {
 }
 
 func (r *randomRun) replaceMember() {
-	if r.replacedCount++; r.replacedCount > 2 {
+	r.replacedCount++
+	if r.replacedCount > 2 {
 		return
 	}
 	r.submitReplacement(drawElement(r, append(r.listMembers(), r.listUnhealthy()...)))

@@ -114,7 +114,7 @@ func TestConnectionsOfOneHostShareOneBacklogLimit(t *testing.T) {
 	}
 }
 
-func TestGuestsDoNotTakeEveryLogRead(t *testing.T) {
+func TestUnenrolledKeysDoNotTakeEveryLogRead(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	readOnNewConnection := func(key schema.PublicKey) (isRefused bool) {
 		session := cluster.Replicas[0].Node.NewSession(key, func(frame protocol.Frame) { isRefused = isType[*protocol.Refused](frame.Message) })
@@ -125,7 +125,7 @@ func TestGuestsDoNotTakeEveryLogRead(t *testing.T) {
 		readOnNewConnection(schema.PublicKey{})
 	}
 	if !readOnNewConnection(schema.PublicKey{}) || readOnNewConnection(schema.PublicKeyOf(workload.Key)) {
-		t.Error("expected a refusal for another guest, and none for a host")
+		t.Error("expected a refusal for another unenrolled key, and none for a host")
 	}
 }
 

@@ -9,19 +9,19 @@ import (
 	"github.com/lomafreight/septet/internal/cli/doctor"
 )
 
-// takeSurvey returns what `septet status` would collect now.
-func (r *randomRun) takeSurvey() *doctor.Survey {
-	survey := &doctor.Survey{Membership: r.getLatestMembership(), Size: r.checker.getCommittedSize(r.Now())}
+// observeCluster returns what `septet status` would collect now.
+func (r *randomRun) observeCluster() *doctor.Observation {
+	observation := &doctor.Observation{Membership: r.getLatestMembership(), Size: r.checker.getCommittedSize(r.Now())}
 	for _, member := range r.listMembers() {
-		report := client.MemberStatus{Member: *survey.Membership.ByName(member.Name), Err: errTimeout}
+		report := client.MemberStatus{Member: *observation.Membership.ByName(member.Name), Err: errTimeout}
 		// After a pause, a process needs handshakeInterval to notice closed connections.
 		if member.Node != nil && r.Now() > member.process.pausedUntil+handshakeInterval {
 			status := member.Node.Status()
 			report.Status, report.Err = &status, nil
 		}
-		survey.Members = append(survey.Members, report)
+		observation.Members = append(observation.Members, report)
 	}
-	return survey
+	return observation
 }
 
 // waitForFullMargin returns after timeout, or as soon as status allows f failures, which is when a
@@ -29,22 +29,22 @@ func (r *randomRun) takeSurvey() *doctor.Survey {
 func (r *randomRun) waitForFullMargin(timeout time.Duration) error {
 	deadline := r.Now() + timeout
 	return r.RunUntil(timeout, "the margin is full", func() bool {
-		return r.Now() >= deadline || r.takeSurvey().Assess().Margin() >= quorum.MaxFaulty(memberCount)
+		return r.Now() >= deadline || r.observeCluster().Assess().Margin() >= quorum.MaxFaulty(memberCount)
 	})
 }
 
 // assessMembers returns the largest margin that `septet status` or an honest member reports, less one
 // for each faulty member, and the honest members that count as healthy.
 func (r *randomRun) assessMembers() (margin int, healthy []*Replica) {
-	survey, faultyCount := r.takeSurvey(), 0
-	assessment := survey.Assess()
+	observation, faultyCount := r.observeCluster(), 0
+	assessment := observation.Assess()
 	margin = assessment.Margin()
 	for i, member := range r.listMembers() {
 		if member.IsFaulty {
 			faultyCount++
-		} else if status := survey.Members[i].Status; assessment.Members[i].Impairments == 0 {
+		} else if status := observation.Members[i].Status; assessment.Members[i].Impairments == 0 {
 			healthy = append(healthy, member)
-			if member.Node.Chain().Epoch() == survey.Membership.Epoch {
+			if member.Node.Chain().Epoch() == observation.Membership.Epoch {
 				margin = max(margin, status.Margin)
 			}
 		}

@@ -54,12 +54,12 @@ func (o *operator) pollStatus() {
 	if len(o.steps) == 0 {
 		o.planSteps()
 	}
-	step, survey := o.steps[0], r.takeSurvey()
-	if survey.Membership.ByName(step.member.Name) == nil {
+	step, observation := o.steps[0], r.observeCluster()
+	if observation.Membership.ByName(step.member.Name) == nil {
 		o.steps[0].member = drawElement(r, r.listMembers())
 		return
 	}
-	if !survey.CheckStop([]string{step.member.Name}, o.spareCount).Safe {
+	if !observation.CheckStop([]string{step.member.Name}, o.spareCount).Safe {
 		return
 	}
 	// Status cannot show every faulty member, and no promise holds with more than f.
@@ -67,7 +67,7 @@ func (o *operator) pollStatus() {
 		return
 	}
 	// The runbooks wait for a ceremony, but `safe-to-stop` does not, and a liar can stall one.
-	if status := drawElement(r, survey.Members).Status; (status == nil || len(status.CeremonyWaitingFor) > 0) && !r.drawChance(150) {
+	if status := drawElement(r, observation.Members).Status; (status == nil || len(status.CeremonyWaitingFor) > 0) && !r.drawChance(150) {
 		return
 	}
 	r.checkHealthyLogs()

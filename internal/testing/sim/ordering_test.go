@@ -127,7 +127,8 @@ func TestPowerLossRightAfterEachSignatureIsNoRollback(t *testing.T) {
 		remaining := skipCount
 		cluster.Network.Intercept = func(from, _ *Replica, payload []byte) [][]byte {
 			if from == faultTarget && isSignedMessage(decodePayload(payload)) {
-				if remaining--; remaining == -1 {
+				remaining--
+				if remaining == -1 {
 					cluster.After(0, faultTarget.Crash)
 				}
 			}

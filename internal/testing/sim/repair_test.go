@@ -66,7 +66,8 @@ func newRepairScenario(t *testing.T, isTargetEarlier bool) *repairScenario {
 			workload.FloodRegistrations(s.Replicas[2], 1)
 			require(t, s.RunFor(50*time.Millisecond))
 		}
-		if s.runToPhase(startPhase + 500*time.Millisecond); period == 0 {
+		s.runToPhase(startPhase + 500*time.Millisecond)
+		if period == 0 {
 			workload.FloodRegistrations(s.Replicas[2], logstore.TileWidth)
 		}
 		require(t, s.RunFor(time.Millisecond))
@@ -252,7 +253,8 @@ func (s *repairScenario) checkPowerLossAtEveryWrite() {
 		require(t, s.RunUntil(5*time.Second, "the target fails or has repaired its snapshot", func() bool {
 			return faultTarget.Node == nil || faultTarget.Node.Stats().SnapshotsRepaired > 0
 		}))
-		if s.Network.Intercept = nil; faultTarget.Node != nil {
+		s.Network.Intercept = nil
+		if faultTarget.Node != nil {
 			t.Logf("%d writes", skipCount)
 			return
 		}

@@ -33,7 +33,8 @@ func bootPruningCluster(t *testing.T) (*Cluster, *Workload) {
 			workload.Issue()
 		}
 		// Registrations fill the bundle without threshold signatures.
-		if workload.FloodRegistrations(cluster.Replicas[0], 30); workload.StartedCount < 500 {
+		workload.FloodRegistrations(cluster.Replicas[0], 30)
+		if workload.StartedCount < 500 {
 			cluster.After(time.Second, issueBurst)
 		}
 	}

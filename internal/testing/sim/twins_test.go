@@ -127,7 +127,8 @@ func TestTwinsCauseNoForkAndLeaveEvidence(t *testing.T) {
 
 	// Both faulty members prepare two digests in each slot of both views. Some requests share a slot.
 	const minConflictCount = 2 * 2 * conflictingSlotCount * 2 / 3
-	if t.Logf("%d equivocations", len(s.conflicts)); len(s.conflicts) < minConflictCount {
+	t.Logf("%d equivocations", len(s.conflicts))
+	if len(s.conflicts) < minConflictCount {
 		t.Errorf("the twins equivocated %d times, expected at least %d", len(s.conflicts), minConflictCount)
 	}
 	findings := cluster.CheckEvidence()

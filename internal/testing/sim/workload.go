@@ -209,7 +209,8 @@ func (w *Workload) drain(timeout time.Duration, listReplicas func() []*Replica) 
 			}
 			if index := issued.Receipt.Index; index >= replica.Node.Log().FirstIndex() {
 				var entry []byte
-				if entry, err = replica.Node.Log().ReadEntry(index); err == nil && !slices.Equal(entry, issued.Receipt.Entry) {
+				entry, err = replica.Node.Log().ReadEntry(index)
+				if err == nil && !slices.Equal(entry, issued.Receipt.Entry) {
 					err = fmt.Errorf("%s has another entry at index %d than its receipt", replica.Name, index)
 				}
 			}

@@ -122,14 +122,16 @@ func copyWithDelay(destination io.Writer, source io.Reader, delay time.Duration)
 		buffer := make([]byte, chunkLength)
 		for {
 			length, err := source.Read(buffer)
-			if chunks <- (&chunk{slices.Clone(buffer[:length]), err, time.Now().Add(delay)}); err != nil {
+			chunks <- (&chunk{slices.Clone(buffer[:length]), err, time.Now().Add(delay)})
+			if err != nil {
 				return
 			}
 		}
 	}()
 	for {
 		next := <-chunks
-		if time.Sleep(time.Until(next.dueAt)); len(next.data) > 0 {
+		time.Sleep(time.Until(next.dueAt))
+		if len(next.data) > 0 {
 			_, _ = destination.Write(next.data) // The opposite direction's Read reports a failure.
 		}
 		if next.err != nil {

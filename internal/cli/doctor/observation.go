@@ -11,32 +11,32 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A Survey is every member's report at one time.
-type Survey struct {
+// An Observation is every member's report at one time.
+type Observation struct {
 	// Membership is verified, and Size is that of a verified head.
 	Membership *schema.Membership
 	Size       int64
 	Members    []client.MemberStatus
 }
 
-// TakeSurvey asks all members. It fails only if no replica has ever supplied the epoch chain.
-func TakeSurvey(ctx context.Context, cluster *client.Client) (*Survey, error) {
+// ObserveCluster asks all members. It fails only if no replica has ever supplied the epoch chain.
+func ObserveCluster(ctx context.Context, cluster *client.Client) (*Observation, error) {
 	members, err := cluster.GetStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
-	survey := &Survey{Membership: cluster.Chain().Latest(), Members: members}
+	observation := &Observation{Membership: cluster.Chain().Latest(), Members: members}
 	if head := cluster.Head(); head != nil {
-		survey.Size = head.Size
+		observation.Size = head.Size
 	}
-	return survey, nil
+	return observation, nil
 }
 
 // Assess returns the health of s.Members, in their order.
-func (s *Survey) Assess() health.Assessment { return s.assessWithout(nil) }
+func (s *Observation) Assess() health.Assessment { return s.assessWithout(nil) }
 
 // assessWithout counts the members in stopping as unreachable.
-func (s *Survey) assessWithout(stopping []string) health.Assessment {
+func (s *Observation) assessWithout(stopping []string) health.Assessment {
 	assessment := health.Assessment{Quorum: s.Membership.Quorum()}
 	for _, member := range s.Members {
 		name := member.Member.Name
@@ -61,7 +61,7 @@ func listUnheardPeers(status *client.Status) (names []string) {
 
 // getImpairments also requires that enough others hear the member vote to form a quorum with it.
 // That is more than f, and f liars cannot withhold it.
-func (s *Survey) getImpairments(member client.MemberStatus) health.Impairments {
+func (s *Observation) getImpairments(member client.MemberStatus) health.Impairments {
 	if member.Status == nil {
 		return health.Unreachable
 	}
@@ -85,12 +85,12 @@ func describeProblem(member client.MemberStatus, impairments health.Impairments)
 	}
 }
 
-func (s *Survey) countAnswers() int {
+func (s *Observation) countAnswers() int {
 	return len(s.listReporters("", func(*client.Status) bool { return true }))
 }
 
 // listReporters returns the members, other than the one named subject, whose status meets condition.
-func (s *Survey) listReporters(subject string, condition func(*client.Status) bool) (reporters []string) {
+func (s *Observation) listReporters(subject string, condition func(*client.Status) bool) (reporters []string) {
 	for _, member := range s.Members {
 		if member.Status != nil && member.Member.Name != subject && condition(member.Status) {
 			reporters = append(reporters, member.Member.Name)
@@ -100,7 +100,7 @@ func (s *Survey) listReporters(subject string, condition func(*client.Status) bo
 }
 
 // listPeerReporters returns the other members whose view of the named member meets condition.
-func (s *Survey) listPeerReporters(name string, condition func(protocol.PeerStatus) bool) []string {
+func (s *Observation) listPeerReporters(name string, condition func(protocol.PeerStatus) bool) []string {
 	return s.listReporters(name, func(status *client.Status) bool {
 		return slices.ContainsFunc(status.Peers, func(peer protocol.PeerStatus) bool { return peer.Name == name && condition(peer) })
 	})

@@ -16,17 +16,17 @@ import (
 // ErrNotCurrent reports a committed head after which the log may have further entries.
 var ErrNotCurrent = errors.New("no quorum of members attests that the sources serve the latest head")
 
-// A Survey is the largest tree that a source serves, and what the sources and the members say.
-type Survey struct {
+// A LogEnd is the largest tree that a source serves, and what the sources and the members say.
+type LogEnd struct {
 	Tree   *Tree
 	Claims []Claim
 	// FreshnessErr matches ErrNotCurrent unless a quorum attests that Tree has every entry that was
-	// committed when the survey began. It is nil if the members were skipped.
+	// committed when the search began. It is nil if the members were skipped.
 	FreshnessErr error
 }
 
-// SurveyOptions configure RunSurvey.
-type SurveyOptions struct {
+// LogEndOptions configure FindLogEnd.
+type LogEndOptions struct {
 	// Known, which may be nil, saves fetching the older epochs.
 	Known *verify.Chain
 	// GetMinSize returns a size that the caller knows to be committed.
@@ -34,9 +34,9 @@ type SurveyOptions struct {
 	SkipMembers bool
 }
 
-// RunSurvey finds the end of the log. It asks the sources again after the members, and waits up to
+// FindLogEnd finds the end of the log. It asks the sources again after the members, and waits up to
 // the timeout for a correct source to catch up with them.
-func (c *Client) RunSurvey(ctx context.Context, options SurveyOptions) (*Survey, error) {
+func (c *Client) FindLogEnd(ctx context.Context, options LogEndOptions) (*LogEnd, error) {
 	tree, sources, err := c.OpenLatest(ctx, options.Known, 0)
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (c *Client) RunSurvey(ctx context.Context, options SurveyOptions) (*Survey,
 		}
 		return freshnessErr == nil
 	})
-	return &Survey{tree, slices.Concat(sources, members), freshnessErr}, ctx.Err()
+	return &LogEnd{tree, slices.Concat(sources, members), freshnessErr}, ctx.Err()
 }
 
 // listAttestations returns those of members that are valid in the latest epoch of chain.
