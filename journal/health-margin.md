@@ -67,3 +67,7 @@ current members failed. The second new member then returned and activated a memb
 Counting the pending membership in the margin would report this and not prevent it. Instead, a recipient posts a ceremony
 step only while it hears a quorum of the pending membership. A liar that withholds the last acknowledgement can still choose
 the moment, and so can a failure within the 3 s in which a silent peer counts as responsive.
+
+That rule first counted every running member. Two new members whose data directories had been emptied then activated a
+membership with four voters, after one failure at a margin of 2. They could vote only after rotations, which need five.
+A member now announces that it has lost its votes, and is then not counted.

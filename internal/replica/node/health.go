@@ -65,14 +65,16 @@ const lostLogTimeout = time.Minute
 // ceremony needs each of them, so the membership activates only once they all hold the log.
 func (n *Node) mayAdvanceCeremony() bool {
 	pending := schema.Membership{Members: n.committer.GetView().PendingMembers()}
-	return pending.ByID(n.peers.GetSelf()) == nil || n.hearsQuorumOf(&pending) && (n.ledger.HoldsRetainedLog() || n.isLogLost())
+	return pending.ByID(n.peers.GetSelf()) == nil || n.hearsPendingQuorum() && (n.ledger.HoldsRetainedLog() || n.isLogLost())
 }
 
-// hearsQuorumOf keeps a late acknowledgement from activating a membership whose other members have failed since theirs.
-func (n *Node) hearsQuorumOf(membership *schema.Membership) bool {
-	count := 0
+// hearsPendingQuorum keeps a late acknowledgement from activating a membership in which too few members could vote.
+// One that has lost its data does not count, since its rotation would need a quorum of the others.
+func (n *Node) hearsPendingQuorum() bool {
+	membership, count := schema.Membership{Members: n.committer.GetView().PendingMembers()}, 0
 	for _, member := range membership.Members {
-		if other := n.peers.Find(member.ID); member.ID == n.peers.GetSelf() || other != nil && n.peers.IsResponsive(other) {
+		other := n.peers.Find(member.ID)
+		if member.ID == n.peers.GetSelf() && n.keys.MayVote() || other != nil && n.peers.IsResponsive(other) && !other.Announced.HasLostVotes {
 			count++
 		}
 	}

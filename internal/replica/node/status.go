@@ -116,6 +116,8 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 		return protocol.PhaseStarting, fmt.Sprintf("a quorum of %d members; no reply from %s", latest.Quorum(), strings.Join(n.startup.listMissing(), ", "))
 	case !n.startup.isComplete():
 		return protocol.PhaseStarting, fmt.Sprintf("catch-up from size %d to %d", n.executor.GetSize(), n.committer.GetTargetSize())
+	case !n.peers.IsMember() && !n.mayAdvanceCeremony() && !n.hearsPendingQuorum():
+		return protocol.PhaseLearner, "a quorum of the pending membership that has its data"
 	case !n.peers.IsMember() && !n.mayAdvanceCeremony():
 		return protocol.PhaseLearner, "its backfill of the retained log"
 	case !n.peers.IsMember():

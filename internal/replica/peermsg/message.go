@@ -80,6 +80,8 @@ type Announce struct {
 	Size        int64
 	Voting      bool
 	Impairments health.Impairments
+	// HasLostVotes reports that the sender cannot vote, in any membership, until its signing key has rotated.
+	HasLostVotes bool
 	// UnheardPeers names the peers that the sender does not hear vote.
 	UnheardPeers []string
 	WallTime     schema.Timestamp
@@ -101,6 +103,7 @@ func (m *Announce) Wire(c *wire.Codec) {
 	wire.Int64(c, &m.Size)
 	c.Bool(&m.Voting)
 	wire.Uint16(c, &m.Impairments)
+	c.Bool(&m.HasLostVotes)
 	wire.Strings(c, &m.UnheardPeers, 2*schema.MaxMembers, schema.MaxLabelLength)
 	m.WallTime.Wire(c)
 	wire.Uint64(c, &m.ExecutedSharingID)

@@ -50,3 +50,24 @@ func TestMembershipWithoutAQuorumDoesNotActivate(t *testing.T) {
 	failed.Start()
 	require(t, cluster.WaitUntilServing(15*time.Second, failed, late))
 }
+
+// A new member that has lost its data can rotate its key only after the activation, which must leave a quorum of voters.
+func TestMembershipWithoutAQuorumOfVotersDoesNotActivate(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, 2)
+	early, late := cluster.AddReplica(), cluster.AddReplica()
+	early.WipeData()
+	late.WipeData()
+	startAll(early, late)
+	stallCeremony(t, workload, &schema.ChangeMembership{Remove: []string{"r6", "r7"}, Add: []schema.Member{early.Member, late.Member}}, late)
+	require(t, cluster.RunUntil(5*time.Second, "the margin is 2", func() bool { return cluster.Replicas[0].Node.Status().Margin == 2 }))
+	cluster.Replicas[0].Crash()
+	late.Start()
+	require(t, cluster.RunFor(5*time.Second))
+	require(t, cluster.WaitUntilServing(5*time.Second, cluster.Replicas[1:7]...))
+	if waitingFor, expected := late.Node.Status().WaitingFor, "a quorum of the pending membership that has its data"; waitingFor != expected {
+		t.Errorf("%s waits for %q, expected %q", late.Name, waitingFor, expected)
+	}
+
+	cluster.Replicas[0].Start()
+	require(t, cluster.WaitUntilServing(15*time.Second, early, late))
+}
