@@ -90,6 +90,9 @@ correction, so alternating old and current times added 10 min 20 s of log age in
 ## Limits
 
 - An abandoned member or a liar that presents the dropped branch before the epoch has ended can stall or stop replicas.
+  So can a correct survivor that knows a head whose entries are lost: in the simulator, the learners were still catching up after 30 s.
+  Members pass that head to each other, so only a simultaneous restart discards it. Ignoring such heads once a recovery is accepted
+  was not built: they also arrive as consensus checkpoints and durable epoch links, and a survivor may hold their entries.
 - A batch that no WAL holds is dropped if a quorum lacks it, or if a survivor's certificates decide its slot otherwise.
   Its holders stop, and must be emptied. Only the last 256 uncommitted batches of a log can be proposed again.
 - Until the first rotation ends the recovered epoch, a faulty leader can keep the log's time from advancing, or count the outage
