@@ -106,6 +106,14 @@ func TestOfflineCommands(t *testing.T) {
 	if info, err := os.Stat("a.key"); err != nil || info.Mode() != secretMode {
 		t.Errorf("a.key is %v, %v, expected mode 0600", info, err)
 	}
+
+	const service = "\n[[service]]\nname = 'web'\ninstance = 'w1'\n[service.files]\ndirectory = 'tls'\nowner = 'absent-owner'\n"
+	settings, err := os.ReadFile("septet.toml")
+	err = errors.Join(err, os.WriteFile("septet.toml", append(settings, service...), 0o600))
+	if err != nil {
+		t.Fatal(err)
+	}
+	runCommandLine(t, "config check", exitInvalidInput, "absent-owner")
 }
 
 func TestLeaderNeedsAMajorityOfAllMembers(t *testing.T) {

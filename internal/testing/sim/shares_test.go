@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,6 +101,15 @@ func TestMembersRestoredFromBeforeAResharingObtainShares(t *testing.T) {
 	}
 	crashAll(cluster.Replicas[:2]...)
 	requireProgress(t, workload, 10*time.Second)
+
+	var note []byte
+	expectedSize := restored[0].Node.CommittedSize()
+	restored[0].Node.GetCheckpoint(func(published []byte) { note = published })
+	require(t, cluster.RunUntil(5*time.Second, "a checkpoint is published", func() bool { return note != nil }))
+	size, err := strconv.ParseInt(strings.Split(string(note), "\n")[1], 10, 64)
+	if err != nil || size < expectedSize || !strings.Contains(string(note), "— "+restored[0].Node.Chain().Origin()+" ") {
+		t.Errorf("checkpoint is %q, expected a size of at least %d and the log's signature", note, expectedSize)
+	}
 }
 
 func TestMemberRestoredDuringACeremonyRestartsIt(t *testing.T) {
