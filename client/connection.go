@@ -225,7 +225,9 @@ func (c *connection) dial() (*transport.ReplicaConn, error) {
 		if errors.Is(err, transport.ErrRateLimited) {
 			return nil, calling.ErrDialDeclined
 		}
-		return nil, calling.ErrSaturated
+		return nil, fmt.Errorf("%w: %w", calling.ErrDialDeclined, calling.ErrSaturated)
+	case errors.Is(err, transport.ErrHandshakeRefused):
+		return nil, fmt.Errorf("unreachable: %w: probably %w", err, calling.ErrSaturated)
 	default:
 		return nil, fmt.Errorf("unreachable: %w", err)
 	}

@@ -117,7 +117,7 @@ func (s *Server) startDigestRound(attested *round) {
 	}
 	started := &digestRound{
 		round: attested, head: s.head, nameTrie: s.versions.current, epoch: s.config.Membership().Epoch,
-		deadline: s.config.Scheduler.Now() + digestTimeout, request: request, entries: entries,
+		deadline: s.config.Scheduler.Now() + s.getDigestTimeout(), request: request, entries: entries,
 		signatures: map[schema.MemberID]schema.Signature{}, isValid: map[schema.MemberID]bool{},
 	}
 	s.rounds.digests[attested.nonces.getRoot()] = started
@@ -251,4 +251,12 @@ func (s *Server) finishDigestRound(r *digestRound, signatures []schema.Cosignatu
 		s.queueSettled(pending)
 	}
 	s.startWorkers()
+}
+
+// getDigestTimeout is short once a round has failed, so that a resolver without paths gets its proofs in time.
+func (s *Server) getDigestTimeout() time.Duration {
+	if s.config.Scheduler.Now() < s.rounds.digestsStalledUntil {
+		return digestTimeout
+	}
+	return max(digestTimeout, s.getQuorumTimeout())
 }

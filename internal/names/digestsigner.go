@@ -44,7 +44,9 @@ type digestJob struct {
 	nonceRoot tlog.Hash
 	request   *DigestRequest
 	done      func(*digestJob)
-	isOwn     bool
+	// After deadline its round has ended, or its resolvers are stale.
+	deadline time.Duration
+	isOwn    bool
 
 	genesis    schema.Hash
 	membership *schema.Membership
@@ -83,7 +85,7 @@ func (s *digestSigner) queueRequest(from schema.MemberID, nonceRoot tlog.Hash, r
 	if isQueued || len(r.queue) >= maxQueuedRequests || r.limit.getDebt(s.config.Scheduler.Now()) > quorumTimeout {
 		return
 	}
-	r.queue = append(r.queue, &digestJob{nonceRoot: nonceRoot, request: request, done: done, isOwn: from == s.config.Self()})
+	r.queue = append(r.queue, &digestJob{nonceRoot: nonceRoot, request: request, done: done, deadline: s.config.Scheduler.Now() + MaxStaleness, isOwn: from == s.config.Self()})
 	if len(r.queue) == 1 {
 		s.startJob(r)
 	}
@@ -92,7 +94,7 @@ func (s *digestSigner) queueRequest(from schema.MemberID, nonceRoot tlog.Hash, r
 func (s *digestSigner) startJob(r *requester) {
 	job, now := r.queue[0], s.config.Scheduler.Now()
 	job.genesis, job.membership = s.config.Genesis, s.config.Membership()
-	if s.loadVersions(job) {
+	if now < job.deadline && s.loadVersions(job) {
 		_, job.key = s.config.Attest()
 		job.key = slices.Clone(job.key) // A rotation erases the original.
 	}

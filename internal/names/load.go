@@ -26,15 +26,24 @@ func (s *Server) isCongested() bool {
 
 func (s *Server) recordRoundDuration(r *round) {
 	now := s.config.Scheduler.Now()
-	if now-r.startedAt >= roundRetryInterval && s.sessionCount >= MinBusySessionCount {
-		s.rounds.slowUntil = now + 3*MaxStaleness
+	if now-r.startedAt < roundRetryInterval || s.sessionCount < MinBusySessionCount {
+		return
 	}
+	s.rounds.slowUntil = now + 3*MaxStaleness
+	if now-r.startedAt < quorumTimeout || s.config.SetBacklogged == nil {
+		return
+	}
+	endsAt := now + maxRefreshInterval
+	s.backloggedUntil = endsAt
+	s.config.SetBacklogged(true)
+	s.config.Scheduler.After(maxRefreshInterval, func() { s.config.SetBacklogged(s.backloggedUntil != endsAt) })
 }
 
-// getQuorumTimeout is longer under congestion, since a refusal sends the resolver to another replica.
+// getQuorumTimeout is longer under congestion, since a refusal sends the resolver to another replica, and
+// a fallback to proofs costs more than the wait.
 func (s *Server) getQuorumTimeout() time.Duration {
 	if s.isCongested() {
-		return replyTimeout - quorumTimeout/2
+		return MaxStaleness
 	}
 	return quorumTimeout
 }

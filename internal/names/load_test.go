@@ -237,3 +237,21 @@ func TestLongIntervalsSpreadTheSyncs(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundsOfASecondReportABacklog(t *testing.T) {
+	f, isBacklogged := &fixture{T: t, clock: new(sched.Virtual)}, false
+	f.Cluster = namestest.NewCluster(f.clock, oneWayDelay, func(config *names.ServerConfig) {
+		config.SetBacklogged = func(value bool) { isBacklogged = value }
+	})
+	f.NewResolver(names.ResolverConfig{Continuous: true})
+	for range names.MinBusySessionCount {
+		f.startSync(f.Replicas[0].Server.NewSession(), nil)
+	}
+	for _, delay := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, oneWayDelay} {
+		f.Delay = delay
+		f.clock.RunFor(2 * names.MaxStaleness)
+		if isBacklogged != (4*delay > time.Second) {
+			t.Errorf("backlog is %t at a one-way delay of %v", isBacklogged, delay)
+		}
+	}
+}

@@ -55,6 +55,8 @@ type ServerConfig struct {
 	// MinDigestSessions is the number of sessions from which the Server uses signed digests, until half as many
 	// remain. Fewer resolvers share too little of the members' work, and their proofs fit the link.
 	MinDigestSessions int
+	// SetBacklogged, if not nil, is told whether rounds take so long that a hedge to this replica is futile.
+	SetBacklogged func(bool)
 }
 
 // ServerStats counts a Server's work since its start, except for StoredSelectors, a gauge.
@@ -75,11 +77,12 @@ type Server struct {
 	versions *versionStore
 	signer   *digestSigner
 
-	rounds       roundState
-	advanceLimit rateLimit
-	reproofLimit rateLimit
-	sessionCount int // of the open sessions that have synced
-	pendingCount int
+	rounds          roundState
+	advanceLimit    rateLimit
+	reproofLimit    rateLimit
+	backloggedUntil time.Duration
+	sessionCount    int // of the open sessions that have synced
+	pendingCount    int
 	// ready and readyForRelays hold the settled syncs that await a worker.
 	ready, readyForRelays []*pendingSync
 	// syncingRelays holds the hosts of the syncs that have a relay's priority.

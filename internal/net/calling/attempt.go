@@ -27,8 +27,9 @@ var (
 	ErrInvalidReply = errors.New("invalid reply")
 	// ErrDialDeclined marks an optional dial that a loaded replica has refused before the handshake.
 	ErrDialDeclined = errors.New("declined an optional connection")
-	// ErrSaturated is an ErrDialDeclined that shows a delay. A plain one may be only a quota, which anyone can exhaust.
-	ErrSaturated = fmt.Errorf("%w: it is saturated", ErrDialDeclined)
+	// ErrSaturated accompanies a failed dial that shows a delay. ErrDialDeclined alone may be only a quota,
+	// which anyone can exhaust.
+	ErrSaturated = errors.New("it is saturated")
 )
 
 // Errors from Call.Cancel.

@@ -197,7 +197,7 @@ func (c *Caller[K]) chooseReplica(call *Call[K], candidates []*replicaState[K], 
 		if r.isFull() && !call.isUrgent() || call.isFannedOut() && c.exceedsConnectionLimit(r) || !call.isEligible(r) {
 			continue
 		}
-		if call.isUrgent() && !isOptional && c.needsDial(r) && c.isClusterSaturated() {
+		if call.isUrgent() && c.needsDial(r) && c.isClusterSaturated() {
 			continue
 		}
 		// A call's first attempt on an open connection is no amplification, and another call's failure must not delay it.

@@ -85,7 +85,7 @@ type replicaState[K comparable] struct {
 	isSuspect bool
 	// retryAt delays every retry, and optionalRetryAt the optional attempts.
 	retryAt, optionalRetryAt time.Duration
-	// saturatedUntil outlasts the next optional dial after an ErrSaturated.
+	// saturatedUntil is when its last ErrSaturated ceases to count.
 	saturatedUntil time.Duration
 	// err is the failure at failedAt. A result clears it, and the penalty.
 	err                  error
@@ -178,12 +178,12 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional bool
 		delay = min(max(refusal.RetryAfter, minRetryDelay), maxRetryDelay)
 	}
 	r.isSuspect, r.window = true, 1
+	if errors.Is(err, ErrSaturated) {
+		r.saturatedUntil = now + c.addJitter(faultPenalty/2)
+	}
 	switch {
 	case errors.Is(err, ErrDialDeclined):
 		r.optionalRetryAt = now + c.addJitter(stallTimeout)
-		if errors.Is(err, ErrSaturated) {
-			r.saturatedUntil = r.optionalRetryAt + stallTimeout
-		}
 	case errors.Is(err, ErrInvalidReply):
 		c.abandonReplica(r, err)
 	case refusal != nil && isOptional:

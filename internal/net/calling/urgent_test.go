@@ -1,6 +1,7 @@
 package calling_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -54,7 +55,7 @@ func TestUrgentCallsMakeNoHandshakeInASaturatedCluster(t *testing.T) {
 	for _, primary := range []behaviour{ignoreAttempt, refuseWith(schema.Unavailable, 0)} {
 		f := newFixture(t)
 		f.replicas[0].behaviour = ignoreAttempt
-		setDialError(f.replicas, calling.ErrSaturated)
+		setDialError(f.replicas, errors.Join(calling.ErrDialDeclined, calling.ErrSaturated))
 		for range 3 {
 			f.startUrgentCall()
 			f.RunFor(3 * time.Second)
@@ -68,7 +69,7 @@ func TestOneClaimOfSaturationDoesNotHoldAnUrgentCall(t *testing.T) {
 	f := newFixture(t)
 	setBehaviour(f.replicas[:2], ignoreAttempt)
 	setDialError(f.replicas, calling.ErrDialDeclined)
-	f.replicas[1].dialErr = calling.ErrSaturated
+	f.replicas[1].dialErr = errors.Join(calling.ErrDialDeclined, calling.ErrSaturated)
 	f.startUrgentCall()
 	f.requireResults(1, 3100*time.Millisecond)
 }

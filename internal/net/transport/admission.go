@@ -3,6 +3,7 @@ package transport
 import (
 	"math"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/time/rate"
@@ -29,6 +30,7 @@ const (
 // arrived, so that no number of clients can delay a peer's handshake. Each bound is divided among
 // source addresses.
 type admission struct {
+	isBacklogged atomic.Bool
 	// unidentified holds the connections whose ClientHello has not arrived.
 	unidentified fairshare.Connections
 	// unticketedPeers holds the peer handshakes without a valid ticket, as when this replica has missed
@@ -69,10 +71,13 @@ func (a *admission) addUnidentified(s *socket, evict func()) (remove func()) {
 // isSaturated reports a delay. Resolvers take it as proof that this replica is as slow as their own,
 // so neither many clients nor a high rate of output is enough.
 func (a *admission) isSaturated() bool {
-	return a.clientCPU.countAccounts(fairshare.PriorityConnection) > maxSpeculativeQueueLength || a.output.isCongested()
+	return a.clientCPU.countAccounts(fairshare.PriorityConnection) > maxSpeculativeQueueLength || a.output.isCongested() || a.isBacklogged.Load()
 }
 
 // allowSpeculative leaves the last quarter of the client slots to clients that have no other replica.
 func (a *admission) allowSpeculative() bool {
 	return a.clients.Len() < a.maxClients-a.maxClients/4 && a.speculative.Allow()
 }
+
+// SetBacklogged says whether the Server's owner answers its clients late. The Server is saturated meanwhile.
+func (s *Server) SetBacklogged(isBacklogged bool) { s.admission.isBacklogged.Store(isBacklogged) }

@@ -65,8 +65,9 @@ type Config struct {
 	// OnFailure is called once, on the loop, when the Node has stopped for good. It then answers only
 	// calls for its status and for what is already signed.
 	OnFailure func(error)
-	// MinDigestSessions is that of names.ServerConfig.
+	// MinDigestSessions and SetBacklogged are those of names.ServerConfig.
 	MinDigestSessions int
+	SetBacklogged     func(bool)
 }
 
 // A Node is one replica. Unless a method says otherwise, call it on the loop.
@@ -205,7 +206,7 @@ func (n *Node) stopOnError(err error) bool {
 
 func (n *Node) newNameServer() *names.Server {
 	return names.NewServer(names.ServerConfig{
-		MinDigestSessions: n.config.MinDigestSessions,
+		MinDigestSessions: n.config.MinDigestSessions, SetBacklogged: n.config.SetBacklogged,
 
 		Scheduler:  n.scheduler,
 		Genesis:    n.chain.GenesisHash(),
