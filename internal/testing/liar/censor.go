@@ -52,15 +52,15 @@ func (l *Liar) isFromCensoredHost(_ schema.MemberID, request *schema.Request) bo
 	return request.Author == l.memory.censoredHost
 }
 
-// isFromCensoredDatacenter remembers a request, to ignore it also when other members forward it.
+// isFromCensoredDatacenter remembers the author, since its requests may arrive sooner through other members.
 func (l *Liar) isFromCensoredDatacenter(sender schema.MemberID, request *schema.Request) bool {
 	membership := l.getMembership()
 	self, entry := membership.ByID(l.directory.Self), membership.ByID(sender)
 	index := slices.IndexFunc(membership.Members, func(m schema.Member) bool { return self != nil && m.Datacenter != self.Datacenter })
 	if index >= 0 && entry != nil && entry.Datacenter == membership.Members[index].Datacenter {
-		l.memory.censoredRequests = appendBounded(l.memory.censoredRequests, request.Signature)
+		l.memory.censoredAuthors = appendBounded(l.memory.censoredAuthors, request.Author)
 	}
-	return slices.Contains(l.memory.censoredRequests, request.Signature)
+	return slices.Contains(l.memory.censoredAuthors, request.Author)
 }
 
 func (l *Liar) isRenewal(_ schema.MemberID, request *schema.Request) bool {

@@ -30,7 +30,7 @@ type memory struct {
 	firstVotes map[schema.MemberID]*pbft.Vote
 
 	censoredHost     schema.PublicKey
-	censoredRequests []schema.Signature
+	censoredAuthors  []schema.PublicKey
 	lastCommitted    *protocol.Committed
 	heldRequestCount int
 	invalid          [][]byte
