@@ -60,6 +60,21 @@ func TestEarlySessionIsHedgedAfterOneRoundTrip(t *testing.T) {
 	}
 }
 
+// The leader's site executes one message delay before the others.
+func TestEarlySessionAwaitsSignersThatExecuteOneDelayLater(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
+		if _, isResponse := message.(*SignResponse); isResponse {
+			return oneWayDelay + time.Duration(c.random.Int64N(int64(oneWayDelay/2)))
+		}
+		return 0
+	}
+	c.runEarlyLoad(100)
+	if retryCount := c.nodes[1].Stats().Retries; retryCount > 0 {
+		t.Errorf("%d of 100 sessions were repeated, expected none", retryCount)
+	}
+}
+
 func TestInteractiveTargetsOvertakeEveryBacklog(t *testing.T) {
 	c := newTestCluster(t, 0)
 	for _, id := range allMembers {

@@ -139,7 +139,7 @@ func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEx
 
 // computeHedgeTimeouts derives the timeouts from the slowest member of the fastest signer set. The
 // correct members form a set, so faulty members cannot raise them. Overload raises timeout. An early
-// session should take half a round trip, and its timeout is a whole one.
+// session takes half a round trip, or a whole one if its coordinator executes a message delay before the signers.
 func (l *coordinatorLane) computeHedgeTimeouts(now time.Duration) (timeout, earlyHedgeTimeout time.Duration) {
 	var ownLatency time.Duration
 	latencies, roundTrips := make([]time.Duration, len(l.members)), make([]time.Duration, len(l.members))
@@ -162,7 +162,8 @@ func (l *coordinatorLane) computeHedgeTimeouts(now time.Duration) (timeout, earl
 	if l.isBusy() {
 		expected *= busyHedgeFactor
 	}
-	return 2*expected + hedgeMargin, max(roundTrips[slowestIndex], hedgeMargin)
+	roundTrip := roundTrips[slowestIndex]
+	return 2*expected + hedgeMargin, max(min(expected+roundTrip/4, 2*roundTrip), hedgeMargin)
 }
 
 // SetPeerConnected is a hint that the channel to member has come up or gone down. Members are
