@@ -111,7 +111,7 @@ var mutants = []mutant{
 	},
 	{
 		"cosignatures are not verified", "internal/replica/commit/committer.go",
-		"c.GetChain().VerifyCosignature(pending.Tree, &pending.Seal, next)", "error(nil)",
+		"member != nil && c.verifier.Verify(member.SigningKey, c.buildMessage(pending), next.Signature)", "member != nil",
 		"internal/testing/liar", "EachBehaviour/bad-cosignatures",
 	},
 	{

@@ -124,7 +124,7 @@ func (c *testCluster) startNode(id schema.MemberID) {
 		Self: id, Scheduler: node, Random: c.entropy, LoadMessage: loadTestMessage,
 		IsAvailable:   func(target Target) bool { return target.Index < node.availableBelow },
 		ReportCulprit: func(member schema.MemberID, _ error) { c.culprits[member]++ },
-		Send: func(to schema.MemberID, _ bool, payload []byte) {
+		Send: func(to schema.MemberID, _ Delivery, payload []byte) {
 			if c.nodes[id] == node {
 				c.transmit(id, to, payload)
 			}

@@ -40,7 +40,7 @@ type Config struct {
 	Random io.Reader
 	// Send transmits payload to another member over an authenticated channel that may lose it.
 	// The payload is never modified afterwards, and may be passed to several calls.
-	Send func(to schema.MemberID, urgent bool, payload []byte)
+	Send func(to schema.MemberID, delivery Delivery, payload []byte)
 	// IsAvailable reports whether the host may sign target yet: for a certificate, that the log is
 	// executed and durable through Index; for a head, that it has durably cosigned a size ≥ Index.
 	// It must be cheap and, for each Kind, monotonic: true for an index means true for all below.
@@ -149,7 +149,7 @@ func (i *Issuer) sendMessage(to schema.MemberID, lane Lane, message Message) {
 		i.config.Scheduler.After(0, func() { _ = i.handleMessage(to, message) }) // its own messages are valid
 		return
 	}
-	i.config.Send(to, lane == UrgentLane, Messages.Marshal(message))
+	i.config.Send(to, lane.selectDelivery(false), Messages.Marshal(message))
 }
 
 func (i *Issuer) reportCulprit(member schema.MemberID, err error) {

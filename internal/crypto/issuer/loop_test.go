@@ -27,7 +27,7 @@ func TestConcurrentSigningWithResharing(t *testing.T) {
 			Self: id, Scheduler: loops[id], Random: rand.Reader, LoadMessage: loadTestMessage,
 			IsAvailable:   func(Target) bool { return true },
 			ReportCulprit: func(member schema.MemberID, err error) { t.Errorf("member %d is blamed: %v", member, err) },
-			Send: func(to schema.MemberID, _ bool, payload []byte) {
+			Send: func(to schema.MemberID, _ Delivery, payload []byte) {
 				loops[to].Post(func() {
 					if err := issuers[to].Receive(id, payload); err != nil {
 						t.Error(err)

@@ -88,7 +88,7 @@ func (l *coordinatorLane) sendRequest(s *session, request *SignRequest) {
 		case s.failed:
 			l.removeUnanswered(s, member)
 		default:
-			l.config.Send(member.id, l.laneID == UrgentLane, payload)
+			l.config.Send(member.id, l.laneID.selectDelivery(s.isEarly), payload)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/crypto/edsig"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/keystore"
@@ -23,7 +24,7 @@ type Config struct {
 	env.Env
 	Keys  *keystore.Store
 	Peers interface {
-		Broadcast(message peermsg.Message)
+		BroadcastDeferred(message peermsg.Message)
 		GetSelf() schema.MemberID
 		List() []*peers.Peer
 		ReportFault(id schema.MemberID, err error)
@@ -57,6 +58,7 @@ type Committer struct {
 	newestCosigned map[schema.MemberID]*schema.Head
 	// stalledSize is the executed size at the previous poll.
 	stalledSize int64
+	verifier    edsig.MemberVerifier
 }
 
 // A pendingHead collects cosignatures. Those in Head are verified.
@@ -134,12 +136,15 @@ func (c *Committer) CosignPending() {
 			!c.MayVote() || pending.Seal.Epoch != c.GetChain().Epoch() {
 			continue
 		}
-		message := pending.CosignatureMessage(c.GetChain().Origin(), pending.Seal.CosignatureTime())
-		pending.own = &peermsg.Cosign{Size: pending.Size, Signature: schema.Sign(c.Keys.Signing, message)}
+		pending.own = &peermsg.Cosign{Size: pending.Size, Signature: schema.Sign(c.Keys.Signing, c.buildMessage(pending))}
 		pending.Cosignatures = append(pending.Cosignatures, schema.Cosignature{Member: c.Peers.GetSelf(), Signature: pending.own.Signature})
-		c.Peers.Broadcast(pending.own)
+		c.Peers.BroadcastDeferred(pending.own) // an entry replica gets it with the shares that it also awaits
 		c.checkQuorum(pending)
 	}
+}
+
+func (c *Committer) buildMessage(pending *pendingHead) []byte {
+	return pending.CosignatureMessage(c.GetChain().Origin(), pending.Seal.CosignatureTime())
 }
 
 // RepeatCosignature repeats the latest cosignature if execution has stalled. One suffices: the pipeline is
@@ -147,7 +152,7 @@ func (c *Committer) CosignPending() {
 func (c *Committer) RepeatCosignature() {
 	if len(c.pending) > 0 && c.stalledSize == c.Executor.GetSize() {
 		if own := c.pending[len(c.pending)-1].own; own != nil {
-			c.Peers.Broadcast(own)
+			c.Peers.BroadcastDeferred(own)
 		}
 	}
 	c.stalledSize = c.Executor.GetSize()
@@ -234,10 +239,11 @@ func (c *Committer) checkQuorum(pending *pendingHead) {
 		}
 		next := pending.unverified[0]
 		pending.unverified = pending.unverified[1:]
-		if err := c.GetChain().VerifyCosignature(pending.Tree, &pending.Seal, next); err != nil {
-			c.Peers.ReportFault(next.Member, err)
-		} else {
+		member := membership.ByID(next.Member)
+		if member != nil && c.verifier.Verify(member.SigningKey, c.buildMessage(pending), next.Signature) {
 			pending.Cosignatures = append(pending.Cosignatures, next)
+		} else {
+			c.Peers.ReportFault(next.Member, fmt.Errorf("cosignature of size %d is invalid in epoch %d", pending.Size, pending.Seal.Epoch))
 		}
 	}
 	head := pending.Head

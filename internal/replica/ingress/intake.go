@@ -32,7 +32,7 @@ const (
 type Config struct {
 	env.Env
 	Peers interface {
-		Broadcast(message peermsg.Message)
+		BroadcastDeferred(message peermsg.Message)
 		GetCommonWait() time.Duration
 		ListResponsiveMembers() []*peers.Peer
 	}

@@ -35,7 +35,7 @@ func (n *Node) wireLifecycle(shared env.Env) {
 		Env: shared, Keys: n.keys, Executor: &n.executor, Committer: &n.committer,
 		MayVote: n.mayVote, IsStarted: n.startup.isComplete,
 		Network: n.config.Network, PeerHints: n.config.PeerHints, GetCredentials: n.renewer.GetCredentials,
-		OnUpdate: n.signer.Reconcile,
+		HasSlotsInFlight: n.executor.HasSlotsInFlight, OnUpdate: n.signer.Reconcile,
 	})
 	n.startup = startup{
 		Env: shared, keys: n.keys, peers: &n.peers, executor: &n.executor, consensus: &n.consensus, committer: &n.committer,

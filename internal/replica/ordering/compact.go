@@ -8,6 +8,15 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+// sendOutbound lets a relayed proposal share the write of the prepare vote that follows it.
+func (c *Consensus) sendOutbound(outbound pbft.Outbound) {
+	if proposal, isProposal := outbound.Message.(*pbft.Proposal); isProposal && proposal.Vote.Member != c.Peers.GetSelf() {
+		c.Peers.SendDeferred(outbound.To, c.wrapOutbound(outbound))
+	} else {
+		c.Peers.Send(outbound.To, c.wrapOutbound(outbound))
+	}
+}
+
 // wrapOutbound returns the peer message for one of the core's, in compact form if it has one.
 func (c *Consensus) wrapOutbound(outbound pbft.Outbound) peermsg.Message {
 	if proposal, isProposal := outbound.Message.(*pbft.Proposal); isProposal && proposal.Vote.Member == c.Peers.GetSelf() {

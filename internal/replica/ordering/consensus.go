@@ -35,6 +35,7 @@ type ConsensusConfig struct {
 		GetSelf() schema.MemberID
 		ReportFault(id schema.MemberID, err error)
 		Send(to schema.MemberID, message peermsg.Message)
+		SendDeferred(to schema.MemberID, message peermsg.Message)
 	}
 	Proposer interface {
 		ObserveView()
@@ -127,7 +128,7 @@ func (c *Consensus) Reconcile() {
 func (c *Consensus) startCore() {
 	c.epoch = c.GetChain().Epoch()
 	config := pbft.Config{
-		Genesis: c.GetChain().GenesisHash(), Epoch: c.epoch, Self: c.Peers.GetSelf(), Signer: pbft.Ed25519{Key: c.Keys.Signing},
+		Genesis: c.GetChain().GenesisHash(), Epoch: c.epoch, Self: c.Peers.GetSelf(), Signer: &voteSigner{Ed25519: pbft.Ed25519{Key: c.Keys.Signing}},
 		ValidateProposal: c.validateProposal, VerifyCheckpoint: c.verifyCheckpoint, Window: pipelineDepth,
 		HasLostVotes: c.Keys.Learner != nil, // an admin recovery lets it vote
 		LastLostView: c.viewMark.GetView(c.epoch),
@@ -270,7 +271,7 @@ func (c *Consensus) handleReady() {
 	}
 	ready := c.core.TakeReady()
 	for _, message := range ready.Messages {
-		c.Peers.Send(message.To, c.wrapOutbound(message))
+		c.sendOutbound(message)
 	}
 	if len(ready.Records) > 0 {
 		c.unwritten, c.unwrittenSerial = append(c.unwritten, ready.Records...), ready.Serial

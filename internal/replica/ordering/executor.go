@@ -21,6 +21,8 @@ const (
 	// maxPreparedBatches bounds the batches that await a decision or execution. A replica that is
 	// further behind fetches the committed entries instead.
 	maxPreparedBatches = 2 * pbft.SlotCapacity
+	// predictionPause keeps a host's steady waste from making every prediction wrong, which costs more than none.
+	predictionPause = 2 * pipelineDepth
 )
 
 // ExecutorConfig holds the inputs of an Executor.
@@ -58,6 +60,8 @@ type Executor struct {
 	commitTimer commitTimer
 	verifier    *verifier
 	cache       requestCache
+	// nextPredictableSlot is predictionPause slots after the last one with a request that added no entry.
+	nextPredictableSlot uint64
 
 	batchCount      uint64
 	commitDurations histogram.Histogram
@@ -105,6 +109,9 @@ func (e *Executor) GetTree() schema.Tree { return e.tree }
 
 // IsBusy reports whether a job owns the ledger.
 func (e *Executor) IsBusy() bool { return e.busy }
+
+// HasSlotsInFlight reports whether any proposal or decision awaits execution.
+func (e *Executor) HasSlotsInFlight() bool { return len(e.prepared) > 0 }
 
 // CountBatches returns the number of decisions that this process has executed.
 func (e *Executor) CountBatches() uint64 { return e.batchCount }
@@ -224,7 +231,7 @@ func (e *Executor) ObserveCommit(slot uint64) {
 }
 
 // PredictFirstIndex returns the log index at which slot starts, if the proposals before it are
-// known and each of their requests adds one entry.
+// known and each of their requests adds one entry. It is not predictable after recent waste.
 func (e *Executor) PredictFirstIndex(slot uint64) (index int64, predictable bool) {
 	index, count := e.tree.Size, uint64(0)
 	for _, batch := range e.prepared {
@@ -233,7 +240,7 @@ func (e *Executor) PredictFirstIndex(slot uint64) (index int64, predictable bool
 			count++
 		}
 	}
-	return index, e.GetSlot()+count+1 == slot
+	return index, e.GetSlot()+count+1 == slot && slot >= e.nextPredictableSlot
 }
 
 // executeReady executes all consecutive slots that are decided and verified, with one fsync.
@@ -259,6 +266,9 @@ func (e *Executor) executeReady() {
 	e.ModifyLedger(func() ([]*ledger.Batch, error) { return e.Ledger.Execute(decisions) }, func(executed []*ledger.Batch) {
 		for i, batch := range executed {
 			e.batchCount++
+			if slices.ContainsFunc(batch.Outcomes, isWasted) {
+				e.nextPredictableSlot = ready[i].Slot + predictionPause
+			}
 			e.OnExecuted(ready[i], batch)
 		}
 	})

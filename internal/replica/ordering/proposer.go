@@ -37,6 +37,7 @@ type ProposerConfig struct {
 		GetSelf() schema.MemberID
 		ReportFault(id schema.MemberID, err error)
 		Send(to schema.MemberID, message peermsg.Message)
+		SendDeferred(to schema.MemberID, message peermsg.Message)
 		SendOn(lane transport.Lane, to schema.MemberID, message peermsg.Message)
 	}
 	Intake interface {

@@ -60,12 +60,14 @@ func (p *Proposer) ReportInvalidRequest(sender schema.MemberID) {
 	p.ReportLeaderFault(sender, "it sends invalid requests")
 }
 
+func isWasted(outcome state.Outcome) bool { return outcome.Refusal != nil || outcome.Duplicate }
+
 // ChargeWaste charges the requests of an executed batch that added no entry to their senders, if
 // this replica proposed it, and otherwise to the leader.
 func (p *Proposer) ChargeWaste(batch *Batch, outcomes []state.Outcome) {
 	now, waste := p.Scheduler.Now(), 0
 	for i, outcome := range outcomes {
-		if outcome.Refusal == nil && !outcome.Duplicate {
+		if !isWasted(outcome) {
 			continue
 		}
 		length := len(batch.requests[i].Encoded)

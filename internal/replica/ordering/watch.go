@@ -92,10 +92,19 @@ func (p *Proposer) isExecutable(r *Request) bool {
 	return p.Executor.GetView().Check(&r.Verified) == nil && !p.Executor.IsLogged(r)
 }
 
+// forwardWatched defers its message, which is a duplicate unless the origin is faulty or cut off.
 func (p *Proposer) forwardWatched(watched *watchedRequest) {
-	if now := p.Scheduler.Now(); now >= watched.startsAt {
-		watched.sentAt = now
-		p.ForwardRequests([]*Request{watched.Request}, true)
+	now := p.Scheduler.Now()
+	if now < watched.startsAt {
+		return
+	}
+	watched.sentAt = now
+	switch p.term.leader {
+	case 0:
+	case p.Peers.GetSelf():
+		p.addToPool(p.term.leader, watched.Request, true)
+	default:
+		p.Peers.SendDeferred(p.term.leader, &peermsg.Forward{Urgent: true, Requests: [][]byte{watched.Encoded}})
 	}
 }
 

@@ -43,7 +43,9 @@ type Config struct {
 	MayVote func() bool
 	// IsStarted reports whether the replica has heard from a quorum and caught up.
 	IsStarted func() bool
-	Network   interface {
+	// HasSlotsInFlight reports whether proposals await execution, so that votes or cosignatures are due.
+	HasSlotsInFlight func() bool
+	Network          interface {
 		Send(to schema.MemberID, lane transport.Lane, payload []byte)
 		Update(directory transport.Directory)
 		FetchChain(address string, epoch uint64)
@@ -65,8 +67,9 @@ type Table struct {
 	isMember bool
 	list     []*Peer
 
-	nextChainFetch time.Duration
-	faultCount     uint64
+	nextChainFetch   time.Duration
+	faultCount       uint64
+	isFlushScheduled bool
 }
 
 // Init must precede all other calls.
@@ -97,6 +100,7 @@ type Peer struct {
 	faultCount             int
 	mutedUntil             time.Duration
 	fragments              peermsg.Reassembly
+	deferred               deferredQueue
 	// gracePeriodCount counts its changes of signing key within the last rotationGracePeriod.
 	gracePeriodCount int
 	// nextPushedEpoch is that of the first link that pushChains sends next.
@@ -191,8 +195,15 @@ func (t *Table) Send(to schema.MemberID, message peermsg.Message) {
 
 // SendOn sends message on lane.
 func (t *Table) SendOn(lane transport.Lane, to schema.MemberID, message peermsg.Message) {
+	t.sendPayload(lane, to, peermsg.Messages.Marshal(message))
+}
+
+func (t *Table) sendPayload(lane transport.Lane, to schema.MemberID, payload []byte) {
+	if recipient := t.Find(to); recipient != nil && lane == transport.LaneControl {
+		t.flushDeferred(recipient)
+	}
 	if !t.IsStopped() {
-		t.Network.Send(to, lane, peermsg.Messages.Marshal(message))
+		t.Network.Send(to, lane, payload)
 	}
 }
 
@@ -205,9 +216,7 @@ func (t *Table) SendEncoded(to schema.MemberID, payload []byte) {
 func (t *Table) Broadcast(message peermsg.Message) {
 	payload := peermsg.Messages.Marshal(message)
 	for _, recipient := range t.list {
-		if !t.IsStopped() {
-			t.Network.Send(recipient.ID, transport.LaneControl, payload)
-		}
+		t.sendPayload(transport.LaneControl, recipient.ID, payload)
 	}
 }
 
@@ -216,7 +225,7 @@ func (t *Table) BroadcastAnnounce(announce *peermsg.Announce) {
 	for _, other := range t.list {
 		other.faultCount = 0
 	}
-	t.Broadcast(announce)
+	t.BroadcastDeferred(announce)
 	if t.IsDue(&t.nextChainFetch, chainFetchInterval) {
 		t.fetchChains()
 		t.pushChains()

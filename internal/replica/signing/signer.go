@@ -40,6 +40,7 @@ type Config struct {
 		GetSelf() schema.MemberID
 		List() []*peers.Peer
 		ReportFault(id schema.MemberID, err error)
+		SendDeferred(to schema.MemberID, message peermsg.Message)
 		SendOn(lane transport.Lane, to schema.MemberID, message peermsg.Message)
 	}
 	Executor interface {
@@ -106,13 +107,7 @@ func (s *Signer) newIssuer() *issuer.Issuer {
 	origin := s.GetChain().Origin()
 	created := issuer.New(issuer.Config{
 		Self: s.Peers.GetSelf(), Scheduler: s.Scheduler, Random: s.Random,
-		Send: func(to schema.MemberID, urgent bool, payload []byte) {
-			lane := transport.LaneBulk
-			if urgent {
-				lane = transport.LaneControl
-			}
-			s.Peers.SendOn(lane, to, &peermsg.Signing{Payload: payload})
-		},
+		Send: s.sendPayload,
 		IsAvailable: func(target issuer.Target) bool {
 			size := s.Executor.GetSize()
 			return target.Index < size || target.Kind == issuer.Head && target.Index == size
@@ -124,6 +119,18 @@ func (s *Signer) newIssuer() *issuer.Issuer {
 		created.SetPeerConnected(other.ID, other.Channel != protocol.ChannelDown)
 	}
 	return created
+}
+
+func (s *Signer) sendPayload(to schema.MemberID, delivery issuer.Delivery, payload []byte) {
+	message := &peermsg.Signing{Payload: payload}
+	switch delivery {
+	case issuer.BulkDelivery:
+		s.Peers.SendOn(transport.LaneBulk, to, message)
+	case issuer.DeferredDelivery:
+		s.Peers.SendDeferred(to, message)
+	case issuer.ImmediateDelivery:
+		s.Peers.SendOn(transport.LaneControl, to, message)
+	}
 }
 
 // loadMessage derives what to sign from this replica's own durable log, so no signature exists for

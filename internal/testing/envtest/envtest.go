@@ -123,6 +123,10 @@ func (p *Peers) Send(to schema.MemberID, message peermsg.Message) {
 	p.SendEncoded(to, peermsg.Messages.Marshal(message))
 }
 
+func (p *Peers) BroadcastDeferred(message peermsg.Message) { p.Broadcast(message) }
+
+func (p *Peers) SendDeferred(to schema.MemberID, message peermsg.Message) { p.Send(to, message) }
+
 func (p *Peers) SendOn(_ transport.Lane, to schema.MemberID, message peermsg.Message) {
 	p.Send(to, message)
 }

@@ -1,0 +1,18 @@
+package ordering
+
+import (
+	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/crypto/edsig"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A voteSigner is a pbft.Ed25519 that verifies faster, with the same results.
+type voteSigner struct {
+	pbft.Ed25519
+	verifier edsig.MemberVerifier
+}
+
+// Verify implements pbft.Verifier.
+func (s *voteSigner) Verify(key schema.PublicKey, message []byte, signature schema.Signature) bool {
+	return s.verifier.Verify(key, message, signature)
+}
