@@ -24,7 +24,7 @@ type Config struct {
 	env.Env
 	Keys  *keystore.Store
 	Peers interface {
-		BroadcastDeferred(message peermsg.Message)
+		Broadcast(message peermsg.Message)
 		GetSelf() schema.MemberID
 		List() []*peers.Peer
 		ReportFault(id schema.MemberID, err error)
@@ -138,7 +138,7 @@ func (c *Committer) CosignPending() {
 		}
 		pending.own = &peermsg.Cosign{Size: pending.Size, Signature: schema.Sign(c.Keys.Signing, c.buildMessage(pending))}
 		pending.Cosignatures = append(pending.Cosignatures, schema.Cosignature{Member: c.Peers.GetSelf(), Signature: pending.own.Signature})
-		c.Peers.BroadcastDeferred(pending.own) // an entry replica gets it with the shares that it also awaits
+		c.Peers.Broadcast(pending.own)
 		c.checkQuorum(pending)
 	}
 }
@@ -152,7 +152,7 @@ func (c *Committer) buildMessage(pending *pendingHead) []byte {
 func (c *Committer) RepeatCosignature() {
 	if len(c.pending) > 0 && c.stalledSize == c.Executor.GetSize() {
 		if own := c.pending[len(c.pending)-1].own; own != nil {
-			c.Peers.BroadcastDeferred(own)
+			c.Peers.Broadcast(own)
 		}
 	}
 	c.stalledSize = c.Executor.GetSize()

@@ -21,7 +21,7 @@ const publishTimeout = 500 * time.Millisecond
 type PublisherConfig struct {
 	env.Env
 	Peers interface {
-		BroadcastDeferred(message peermsg.Message)
+		Broadcast(message peermsg.Message)
 		List() []*peers.Peer
 		ReportFault(id schema.MemberID, err error)
 	}
@@ -71,11 +71,11 @@ func (p *Publisher) ReceivePublished(from schema.MemberID, head *schema.Head) {
 }
 
 // ObserveSigned takes a committed head that has received its origin signature. The peers get it
-// too, so that their checkpoints cover its receipts if the quorum is lost.
+// before any client does, so that their checkpoints cover every receipt if the quorum is lost.
 func (p *Publisher) ObserveSigned(head *schema.Head) {
 	if head.Size > ledger.GetHeadSize(p.head) {
 		p.head = head
-		p.Peers.BroadcastDeferred(&peermsg.Published{Head: *head})
+		p.Peers.Broadcast(&peermsg.Published{Head: *head})
 	}
 }
 
