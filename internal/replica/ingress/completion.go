@@ -24,6 +24,8 @@ type completion struct {
 	awaitingHead []*submission
 	complete     []*submission
 	replying     sched.DeferredCall
+	// served holds the entries for which this replica has started an answer.
+	served indexSet
 }
 
 // The result of a submission whose entry is in the log.
@@ -68,6 +70,7 @@ func selectHeadLane(submissions []*submission) (lane issuer.Lane, isNeeded bool)
 
 func (c *completion) addExecuted(s *submission, index int64) {
 	s.executed, s.index = true, index
+	c.served.addIndex(index)
 	if s.isCertificate() && index < c.Ledger.Log.FirstIndex() {
 		// Retention is at least a certificate's lifetime. This refusal makes the author sign a new request.
 		c.finishSubmission(s, &protocol.Refused{Refusal: *schema.Refuse(schema.Expired, "the certificate at index %d has expired and is pruned", index)})

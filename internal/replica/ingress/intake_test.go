@@ -34,6 +34,12 @@ func (f *fixture) ForwardRequests(requests []*ordering.Request, _ bool) {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{Replica: envtest.NewReplica(t)}
+	f.initIntake()
+	return f
+}
+
+// initIntake starts from the last of f.Stored.Batches.
+func (f *fixture) initIntake() {
 	executor, signer := new(ordering.Executor), new(signing.Signer)
 	executor.Init(ordering.ExecutorConfig{Env: f.Env}, f.Stored)
 	signer.Init(signing.Config{Env: f.Env})
@@ -42,7 +48,6 @@ func newFixture(t *testing.T) *fixture {
 		Env: f.Env, Peers: &f.Peers, Proposer: f, Executor: executor, Committer: f, Signer: signer,
 		CheckQuorum: checkQuorum, CheckServing: checkQuorum,
 	})
-	return f
 }
 
 // submitRequest makes call 1 of a new, anonymous Client.

@@ -49,7 +49,7 @@ func (i *Intake) moveToWindow(s *submission) {
 	i.windowBytes += len(s.Encoded)
 	switch index, logged := i.Executor.GetView().FindRequest(&s.Verified); {
 	case logged:
-		s.isReplay = true
+		s.isReplay = !i.completion.isFailover(s, index)
 		i.completion.addExecuted(s, index)
 	case s.IsControl():
 		i.control = append(i.control, s)
