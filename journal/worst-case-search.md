@@ -42,12 +42,16 @@ The simulator's unbounded queue overstates this fault, since TCP shares a link. 
 | Before | 199 | 107 | 880 |
 | After | 220 | 140 | 329 |
 
-So there the change shows no clear gain in latency, and the flood's remaining cost is not explained.
+That is no clear gain in latency. Full simulated runs then showed what the estimate had missed: as the log grows, a reply
+reaches 3 MiB and holds the link for 80 ms. While clients wait, a reply now leaves in paced fragments of 128 KiB. The p99 of
+four pairs fell from 372, 293, 464 and 312 to 101, 101, 98 and 99. This was not measured on separate machines.
 Catch-up under load now gets 48 MiB/s from six sources; its duration was not measured again.
 
 ## Open
 
-- The final search with `-metric any -generations 4 -size 18` found a stall of 364 and a p99.9 of 443, against targets of 300 and 400.
+- A short run misses faults that grow with the log. The search for p99 (`-seed 2 -generations 5 -size 18`) preceded the fragments;
+  the full runs of eight of its ten results gave at most 104, those with `flood` after that change.
+- The search with `-metric any -generations 4 -size 18` found a stall of 364 and a p99.9 of 443, against targets of 300 and 400.
   An earlier one found a p99.9 of 471. All are two stalling leaders. A smaller budget would shorten them, and was not tried:
   it needs measuring on noisy machines.
 - Ten hosts that each send their whole quota at once gave an estimated p99 of 161.

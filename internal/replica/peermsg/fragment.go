@@ -9,33 +9,34 @@ import (
 )
 
 const (
-	fragmentLength = 1 << 20
+	// fragmentLength occupies a link of 1 Gbit/s for 1 ms.
+	fragmentLength = 128 << 10
 	// maxFragmentCount covers the largest edge, and so the largest bundle, with a head.
 	maxFragmentCount = logstore.MaxEdgeLength/fragmentLength + 2
 )
 
-// A Fragment is part of an encoded Tiles or SnapshotPart that exceeds the transport's limit, as
-// one with a bundle of large entries does.
+// A Fragment is part of an encoded Entries, Tiles or SnapshotPart.
 type Fragment struct {
-	Index, Count uint8
+	Index, Count uint16
 	Data         []byte
 }
 
 // Wire implements wire.Message.
 func (m *Fragment) Wire(c *wire.Codec) {
-	wire.Uint8(c, &m.Index)
-	wire.Uint8(c, &m.Count)
+	wire.Uint16(c, &m.Index)
+	wire.Uint16(c, &m.Count)
 	c.Bytes(&m.Data, fragmentLength)
 }
 
-// SplitReply returns the payloads that carry an encoded reply.
-func SplitReply(reply []byte) [][]byte {
-	if len(reply) <= maxPayloadLength {
+// SplitReply returns the payloads that carry an encoded reply. Unless isPaced, it splits only one that
+// exceeds the transport's limit.
+func SplitReply(reply []byte, isPaced bool) [][]byte {
+	if len(reply) <= fragmentLength || len(reply) <= maxPayloadLength && !isPaced {
 		return [][]byte{reply}
 	}
 	payloads := slices.Collect(slices.Chunk(reply, fragmentLength))
 	for index, data := range payloads {
-		payloads[index] = Messages.Marshal(&Fragment{Index: uint8(index), Count: uint8(len(payloads)), Data: data})
+		payloads[index] = Messages.Marshal(&Fragment{Index: uint16(index), Count: uint16(len(payloads)), Data: data})
 	}
 	return payloads
 }
@@ -65,9 +66,9 @@ func (r *Reassembly) AddFragment(fragment *Fragment) (Message, error) {
 		return nil, err
 	}
 	switch reply.(type) {
-	case *Tiles, *SnapshotPart:
+	case *Entries, *Tiles, *SnapshotPart:
 		return reply, nil
 	default:
-		return nil, fmt.Errorf("fragments hold a %T, expected tiles or a snapshot part", reply)
+		return nil, fmt.Errorf("fragments hold a %T, expected entries, tiles or a snapshot part", reply)
 	}
 }

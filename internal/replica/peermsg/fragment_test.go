@@ -35,11 +35,20 @@ func TestLargestRepliesAreReassembledAfterALostFragment(t *testing.T) {
 		&Tiles{Tiles: []Tile{{Index: 7, Data: data[:logstore.MaxBundleLength]}}},
 		&SnapshotPart{Data: data[:logstore.MaxEdgeLength]},
 	} {
-		payloads := SplitReply(Messages.Marshal(expected))
+		payloads := SplitReply(Messages.Marshal(expected), false)
 		replies, err := reassemblePayloads(t, slices.Concat(payloads[:2], payloads[3:], payloads[:1], payloads))
 		if err != nil || len(replies) != 1 || !reflect.DeepEqual(replies[0], expected) {
 			t.Errorf("%T: %d replies and error %v, expected the original once", expected, len(replies), err)
 		}
+	}
+}
+
+func TestPacedReplyIsSplitBelowTheTransportLimit(t *testing.T) {
+	encoded := Messages.Marshal(&Entries{Entries: slices.Repeat([][]byte{make([]byte, 1024)}, 1024)})
+	payloads := SplitReply(encoded, true)
+	replies, err := reassemblePayloads(t, payloads)
+	if err != nil || len(payloads) != 9 || len(replies) != 1 || !bytes.Equal(Messages.Marshal(replies[0]), encoded) {
+		t.Errorf("%d payloads give %d replies and error %v, expected 9 that give the original", len(payloads), len(replies), err)
 	}
 }
 

@@ -86,29 +86,33 @@ func (s *syncServer) sendNextReply(to schema.MemberID, client *syncClient) {
 		reply = peermsg.Messages.Marshal(buildReply())
 		workTime = s.Scheduler.Now() - start
 	}, func() {
-		s.Scheduler.After(s.chargeClient(client, len(reply), workTime), func() {
-			for _, payload := range peermsg.SplitReply(reply) {
-				s.Peers.SendEncoded(to, payload)
-			}
-			client.queue = slices.Delete(client.queue, 0, 1)
-			if len(client.queue) > 0 {
-				s.sendNextReply(to, client)
-			}
-		})
+		client.servedUntil = max(client.servedUntil, s.Scheduler.Now()) + min(servingTimeFactor*workTime, servingBurst)
+		client.sentUntil = max(client.sentUntil, client.servedUntil-servingBurst, s.Scheduler.Now())
+		s.sendPayloads(to, client, peermsg.SplitReply(reply, s.getRate() == busyServingRate))
 	})
 }
 
-// chargeClient returns the delay until a reply of byteCount bytes may be sent.
-func (s *syncServer) chargeClient(client *syncClient, byteCount int, workTime time.Duration) time.Duration {
-	rate := time.Duration(servingRate)
+// sendPayloads paces the parts of a reply, so that no vote waits on the link behind all of it.
+func (s *syncServer) sendPayloads(to schema.MemberID, client *syncClient, payloads [][]byte) {
+	s.Scheduler.After(client.sentUntil-s.Scheduler.Now(), func() {
+		s.Peers.SendEncoded(to, payloads[0])
+		client.sentUntil += time.Duration(int64(len(payloads[0])) * int64(time.Second) / s.getRate())
+		if len(payloads) > 1 {
+			s.sendPayloads(to, client, payloads[1:])
+			return
+		}
+		client.queue = slices.Delete(client.queue, 0, 1)
+		if len(client.queue) > 0 {
+			s.sendNextReply(to, client)
+		}
+	})
+}
+
+func (s *syncServer) getRate() int64 {
 	if s.IsBusy() || s.HasWaitingClients() {
-		rate = busyServingRate
+		return busyServingRate
 	}
-	now := s.Scheduler.Now()
-	client.servedUntil = max(client.servedUntil, now) + min(servingTimeFactor*workTime, servingBurst)
-	sendAt := max(now, client.sentUntil, client.servedUntil-servingBurst)
-	client.sentUntil = sendAt + time.Duration(byteCount)*time.Second/rate
-	return sendAt - now
+	return servingRate
 }
 
 func (s *syncServer) serveEntries(to schema.MemberID, request *peermsg.FetchEntries) {

@@ -59,6 +59,7 @@ type Liar struct {
 	rules     []*rule
 	lieCounts map[string]int
 	memory    memory
+	joiner    FragmentJoiner
 	// loggedRequest is the first request that duplicate-requests has seen proposed.
 	loggedRequest []byte
 }
@@ -69,7 +70,7 @@ func Open(config node.Config) (_ *Liar, err error) {
 	if _, err := config.Random.Read(seed[:]); err != nil {
 		return nil, fmt.Errorf("seed the liar: %w", err)
 	}
-	l := &Liar{config: config, genesis: config.Genesis.Hash(), random: rand.New(rand.NewChaCha8(seed)), lieCounts: map[string]int{}}
+	l := &Liar{config: config, genesis: config.Genesis.Hash(), random: rand.New(rand.NewChaCha8(seed)), lieCounts: map[string]int{}, joiner: FragmentJoiner{}}
 	l.clock.Scheduler = config.Scheduler
 	config.Scheduler, config.Network = &l.clock, lyingNetwork{config.Network, l}
 	l.Node, err = node.Open(config)

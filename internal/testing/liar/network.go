@@ -91,7 +91,36 @@ func (n lyingNetwork) Update(directory transport.Directory) {
 
 func (n lyingNetwork) Send(to schema.MemberID, lane transport.Lane, payload []byte) {
 	l := n.liar
-	l.filterPacket(to, payload, func(b *behaviour) packetHook { return b.onSend }, func(payload []byte) { n.Network.Send(to, lane, payload) })
+	if len(l.rules) > 0 {
+		payload = l.joiner.JoinFragments(to, payload)
+	}
+	if payload == nil {
+		return
+	}
+	l.filterPacket(to, payload, func(b *behaviour) packetHook { return b.onSend }, func(payload []byte) {
+		for _, part := range peermsg.SplitReply(payload, false) {
+			n.Network.Send(to, lane, part)
+		}
+	})
+}
+
+// A FragmentJoiner lets a filter of one sender's messages see whole replies.
+type FragmentJoiner map[schema.MemberID]peermsg.Reassembly
+
+// JoinFragments returns payload unless it is a fragment, and otherwise the reply that it completes, or nil.
+func (j FragmentJoiner) JoinFragments(to schema.MemberID, payload []byte) []byte {
+	message, _ := peermsg.Messages.Unmarshal(payload)
+	fragment, isFragment := message.(*peermsg.Fragment)
+	if !isFragment {
+		return payload
+	}
+	reassembly := j[to]
+	reply, _ := reassembly.AddFragment(fragment) // The recipient would drop an invalid reply too.
+	j[to] = reassembly
+	if reply == nil {
+		return nil
+	}
+	return peermsg.Messages.Marshal(reply)
 }
 
 // Receive replaces node.Node.Receive.

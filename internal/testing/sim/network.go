@@ -8,6 +8,8 @@ import (
 
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -40,6 +42,7 @@ type connections struct {
 	directory   transport.Directory
 	certificate *x509.Certificate
 	links       map[schema.MemberID]*link
+	joiner      liar.FragmentJoiner
 }
 
 // A link is the connection that a process has dialed to a peer.
@@ -79,7 +82,7 @@ func (p *process) Send(to schema.MemberID, lane transport.Lane, payload []byte) 
 	p.chargeMessage(len(payload))
 	payloads := [][]byte{payload}
 	if n.Intercept != nil {
-		payloads = n.Intercept(p.replica, l.to.replica, payload)
+		payloads = p.interceptPayload(to, payload)
 	}
 	for _, payload := range payloads {
 		if n.isLost(p.replica, l.to.replica) {
@@ -99,6 +102,21 @@ func (p *process) Send(to schema.MemberID, lane transport.Lane, payload []byte) 
 			l.to.inbox.Receive(l.fromID, payload)
 		})
 	}
+}
+
+// interceptPayload applies Network.Intercept, which sees a fragmented reply whole.
+func (p *process) interceptPayload(to schema.MemberID, payload []byte) (payloads [][]byte) {
+	if p.joiner == nil {
+		p.joiner = liar.FragmentJoiner{}
+	}
+	payload = p.joiner.JoinFragments(to, payload)
+	if payload == nil {
+		return nil
+	}
+	for _, replacement := range p.replica.cluster.Network.Intercept(p.replica, p.links[to].to.replica, payload) {
+		payloads = append(payloads, peermsg.SplitReply(replacement, false)...)
+	}
+	return payloads
 }
 
 // FetchChain implements node.Network.
