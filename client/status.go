@@ -20,15 +20,21 @@ const statusTimeout = 2 * time.Second
 // Status is what one replica says about itself. Only its sender is verified.
 type Status = protocol.Status
 
-// Phase and the following types are those of the fields of a Status.
 type (
-	Phase            = protocol.Phase
-	Channel          = protocol.Channel
+	// Phase is the stage of a replica's start.
+	Phase = protocol.Phase
+	// Channel is the kind of connection to a peer.
+	Channel = protocol.Channel
+	// ConnectionCounts counts the recovery channel's connections.
 	ConnectionCounts = protocol.ConnectionCounts
-	PeerStatus       = protocol.PeerStatus
-	BackfillStatus   = protocol.BackfillStatus
-	EvidenceStatus   = protocol.EvidenceStatus
-	Impairments      = health.Impairments
+	// PeerStatus is what a replica says about one peer.
+	PeerStatus = protocol.PeerStatus
+	// BackfillStatus is the progress of fetching the retained log.
+	BackfillStatus = protocol.BackfillStatus
+	// EvidenceStatus names one stored proof of misbehaviour.
+	EvidenceStatus = protocol.EvidenceStatus
+	// Impairments are the reasons why a member adds nothing to the margin.
+	Impairments = health.Impairments
 )
 
 // A MemberStatus holds either a member's Status or the reason why there is none.
