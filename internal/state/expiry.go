@@ -19,6 +19,10 @@ func loadDeadline(key trie.Key, value []byte) time.Duration {
 		return decodeRecord[certificatePage](value).getDeadline()
 	case kindToken:
 		return decodeRecord[token](value).getDeadline()
+	case kindHost:
+		return decodeRecord[host](value).getDeadline()
+	case kindPrincipal:
+		return decodeRecord[principal](value).getDeadline()
 	default:
 		return noDeadline
 	}

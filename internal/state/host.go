@@ -9,14 +9,21 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A host record is never deleted: a revoked one is the tombstone of its name.
+// A host may rotate its key hostRotationBurst times in a row, and then once per hostRotationInterval.
+// That bounds its retired keys, each of which stays for schema.MaxValidity.
+const (
+	hostRotationBurst    = 16
+	hostRotationInterval = 10 * time.Minute
+)
+
+// A host record is an enrolment, and a tombstone once Revoked is set.
 type host struct {
 	Name, Group, Datacenter string
 	Key                     schema.PublicKey
 	Revoked                 bool
 	InstanceCount           uint32
 	Operations              rateBucket
-	// RevocationSequence is that of the last RevokeHost for this name.
+	// RevocationSequence is the highest sequence number of a RevokeHost that is superseded.
 	RevocationSequence uint64
 	hostExtension
 
@@ -28,6 +35,9 @@ type host struct {
 type hostExtension struct {
 	SurplusCertificates rateBucket
 	GroupGeneration     int64
+	KeyRotations        rateBucket
+	// TombstoneEnd is the log age after which a revoked host is deleted, or 0.
+	TombstoneEnd time.Duration
 }
 
 func (h *host) Wire(c *wire.Codec) {
@@ -42,8 +52,12 @@ func (h *host) Wire(c *wire.Codec) {
 	wire.Extension(c, &h.hostExtension, func(c *wire.Codec, e *hostExtension) {
 		e.SurplusCertificates.Wire(c)
 		wire.Int64(c, &e.GroupGeneration)
+		e.KeyRotations.Wire(c)
+		schema.WireDuration(c, &e.TombstoneEnd)
 	})
 }
+
+func (h *host) getDeadline() time.Duration { return cmp.Or(h.TombstoneEnd, noDeadline) }
 
 func loadHost(records recordSource, name string) (*host, bool) {
 	key := kindHost.nameKey(name)
@@ -54,9 +68,35 @@ func loadHost(records recordSource, name string) (*host, bool) {
 
 func (t *transaction) storeHost(record *host) {
 	t.storeRecord(record.recordKey, record)
-	if cached := t.indexes.authors[record.Key]; cached != nil {
+	if cached := t.indexes.authors[record.Key]; cached != nil && !record.Revoked {
 		*cached = *record
 	}
+}
+
+// computeTombstoneEnd returns the log age by which every request that a host or token has signed so
+// far has expired. Under state version 1 it returns 0, which makes a tombstone permanent.
+func (t *transaction) computeTombstoneEnd() time.Duration {
+	if t.isVersion1() {
+		return 0
+	}
+	return t.seal.Age + schema.MaxValidity
+}
+
+// endEnrolment stores the tombstones of record and of its key.
+func (t *transaction) endEnrolment(record *host) {
+	if !record.Revoked { // otherwise the key's tombstone may have expired, and the key may have a new owner
+		t.retireHostKey(record)
+	}
+	record.Revoked, record.TombstoneEnd = true, t.computeTombstoneEnd()
+	t.storeHost(record)
+	t.indexes.addTimer(record.getDeadline(), record.recordKey)
+}
+
+func (t *transaction) retireHostKey(record *host) {
+	key, tombstone := kindPrincipal.hashKey(record.Key[:]), &principal{roleRetired, record.Name, t.computeTombstoneEnd()}
+	t.storeRecord(key, tombstone)
+	t.indexes.addTimer(tombstone.getDeadline(), key)
+	delete(t.indexes.authors, record.Key)
 }
 
 // loadAuthorHost returns a copy of the host that signed request, and its grant.
@@ -117,6 +157,9 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 			Name: o.Host, Group: token.Group, Datacenter: o.Datacenter, Key: o.HostKey,
 			RevocationSequence: previous.RevocationSequence, hostExtension: hostExtension{GroupGeneration: token.GroupGeneration}, recordKey: previous.recordKey,
 		}
+		if !t.isVersion1() { // a delayed revocation of an earlier host of this name may outlast its tombstone
+			record.RevocationSequence = computeMaxSequenceBefore(t.getNextIndex())
+		}
 		t.storeHost(record)
 		t.indexes.addAuthor(o.HostKey, record)
 	}, nil
@@ -148,9 +191,21 @@ func (t *transaction) planRotateHostKey(request *VerifiedRequest, o *schema.Rota
 		return nil, refusal
 	}
 	return func() {
-		t.storePrincipal(record.Key, roleRetired, record.Name)
+		t.retireHostKey(record)
 		t.storePrincipal(o.NewKey, roleHost, record.Name)
 		record.Key = o.NewKey
 		t.storeHost(record)
-	}, cmp.Or(checkKeyApproval(request, o.NewKey), t.checkUnusedKey(o.NewKey), t.chargeHost(record, grant))
+	}, cmp.Or(checkKeyApproval(request, o.NewKey), t.checkUnusedKey(o.NewKey), t.chargeHost(record, grant), t.chargeHostRotation(record))
+}
+
+// chargeHostRotation takes one rotation from the bucket in record, which only an effect stores.
+func (t *transaction) chargeHostRotation(record *host) *schema.Refusal {
+	if t.isVersion1() {
+		return nil
+	}
+	wait := record.KeyRotations.takeToken(t.seal.Age, hostRotationInterval, hostRotationBurst)
+	if wait > 0 {
+		return refuseRate(wait, "host %s exceeds its quota of %d key rotations and one more per %v", record.Name, hostRotationBurst, hostRotationInterval)
+	}
+	return nil
 }

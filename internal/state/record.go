@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -116,17 +117,22 @@ const (
 	roleMember
 )
 
-// A principal records a key, and is never deleted, so that no key is ever registered twice.
+// A principal records a key, so that it is not registered twice. Only that of a retired host key expires.
 type principal struct {
 	Role principalRole
 	// Name is that of the host, operator or member.
 	Name string
+	// TombstoneEnd is the log age after which the record is deleted, or 0 if it is permanent.
+	TombstoneEnd time.Duration
 }
 
 func (p *principal) Wire(c *wire.Codec) {
 	wire.Uint8(c, &p.Role)
 	c.String(&p.Name, schema.MaxLabelLength)
+	wire.Extension(c, &p.TombstoneEnd, schema.WireDuration)
 }
+
+func (p *principal) getDeadline() time.Duration { return cmp.Or(p.TombstoneEnd, noDeadline) }
 
 func loadPrincipal(source recordSource, key schema.PublicKey) *principal {
 	record, _ := loadRecord[principal](source, kindPrincipal.hashKey(key[:]))

@@ -185,7 +185,7 @@ func checkKeyApproval(request *VerifiedRequest, key schema.PublicKey) *schema.Re
 	return nil
 }
 
-// checkUnusedKey refuses a key that is or ever was registered, or that a pending member has.
+// checkUnusedKey refuses a key that is registered or retired, or that a pending member has.
 func (t *transaction) checkUnusedKey(key schema.PublicKey) *schema.Refusal {
 	if member := t.cluster.findPendingMember(key); member != nil {
 		return schema.Refuse(schema.Conflict, "key %s belongs to the pending member %s", key, member.Name)

@@ -75,9 +75,8 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 		}
 	}
 	return func() {
-		record.Revoked, record.RevocationSequence = true, t.computeLastSequence(request)
-		t.storeHost(record)
-		t.storePrincipal(record.Key, roleRetired, record.Name)
+		record.RevocationSequence = t.computeLastSequence(request)
+		t.endEnrolment(record)
 		for _, target := range leases {
 			t.revokeLease(target)
 		}

@@ -144,7 +144,7 @@ func (t *transaction) storeRecord(key trie.Key, record wire.Message) {
 }
 
 func (t *transaction) storePrincipal(key schema.PublicKey, role principalRole, name string) {
-	t.storeRecord(kindPrincipal.hashKey(key[:]), &principal{role, name})
+	t.storeRecord(kindPrincipal.hashKey(key[:]), &principal{Role: role, Name: name})
 	delete(t.indexes.authors, key)
 }
 
