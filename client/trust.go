@@ -104,7 +104,6 @@ func (t *trustStore) observeChain(chain *verify.Chain) {
 	t.mutex.Unlock()
 	if isLonger {
 		t.notifyChainChange()
-		t.save()
 	}
 }
 
@@ -157,7 +156,11 @@ func (t *trustStore) applyChainReply(call *protocol.GetChain, reply *protocol.Ch
 	if chain != previous { // otherwise this could undo a concurrent recovery
 		t.observeChain(chain)
 	}
-	if len(reply.Links) == protocol.MaxLinksPerReply && chain.Epoch() >= call.Epoch+protocol.MaxLinksPerReply {
+	hasMore = len(reply.Links) == protocol.MaxLinksPerReply && chain.Epoch() >= call.Epoch+protocol.MaxLinksPerReply
+	if t.isChainSaveDue(chain, hasMore) {
+		t.save()
+	}
+	if hasMore {
 		return true, nil
 	}
 	if reply.Head != nil {
@@ -167,6 +170,14 @@ func (t *trustStore) applyChainReply(call *protocol.GetChain, reply *protocol.Ch
 		t.observeHead(reply.Head)
 	}
 	return false, nil
+}
+
+// isChainSaveDue reports whether chain is unsaved and, if hasMore is set, at least twice as long as the saved one.
+// A download then writes a linear number of bytes, and an interruption loses less than half of it.
+func (t *trustStore) isChainSaveDue(chain *verify.Chain, hasMore bool) bool {
+	t.saveMutex.Lock()
+	defer t.saveMutex.Unlock()
+	return chain != t.savedChain && (!hasMore || t.savedChain == nil || chain.Epoch() >= 2*t.savedChain.Epoch())
 }
 
 func (t *trustStore) load() error {

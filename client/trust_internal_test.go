@@ -7,8 +7,36 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
+
+func TestChainDownloadWritesALinearNumberOfLinks(t *testing.T) {
+	const linkCount = 10 * protocol.MaxLinksPerReply
+	log := verifytest.NewLog(4)
+	for log.Chain.Epoch() < linkCount {
+		log.RotateKey(1)
+	}
+	trust, err := newTrustStore(&Config{GenesisHash: log.Chain.GenesisHash(), StateFile: filepath.Join(t.TempDir(), "state"), Logger: slog.Default()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var writtenLinkCount uint64
+	for hasMore := true; hasMore; {
+		call, previous := trust.newChainCall(), trust.savedChain
+		links := log.Chain.LinksFrom(call.Epoch)
+		hasMore, err = trust.applyChainReply(call, &protocol.ChainReply{Genesis: log.Chain.Genesis(), Links: links[:min(len(links), protocol.MaxLinksPerReply)]})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if trust.savedChain != previous {
+			writtenLinkCount += trust.savedChain.Epoch()
+		}
+	}
+	if savedCount := trust.savedChain.Epoch(); savedCount != linkCount || writtenLinkCount > 3*linkCount {
+		t.Errorf("%d links are saved after writing %d, expected %d after at most %d", savedCount, writtenLinkCount, linkCount, 3*linkCount)
+	}
+}
 
 // Any state file leaves a client that starts, and that trusts only what the members have signed.
 func FuzzStateFile(f *testing.F) {
