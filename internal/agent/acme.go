@@ -21,18 +21,7 @@ func (a *agent) serveACME(ctx context.Context) error {
 	if a.host.Agent.ACMEListen == "" {
 		return nil
 	}
-	settings := acme.Config{BindingKeys: map[schema.InstanceName][]byte{}, Issue: a.issueForKey, Logger: a.logger}
-	for _, i := range a.instances {
-		if i.service.ACME == nil {
-			continue
-		}
-		key, err := i.service.ACME.LoadKey()
-		if err != nil {
-			i.reportUnusableSetting("acme.key_file", err)
-			continue
-		}
-		settings.BindingKeys[i.service.InstanceName()] = key
-	}
+	settings := acme.Config{Issue: a.issueForKey, Logger: a.logger}
 	var err error
 	if settings.AccountDirectory, err = disk.MakeDirectory(filepath.Join(a.host.StateDirectory, "acme")); err != nil {
 		return err
@@ -48,19 +37,38 @@ func (a *agent) serveACME(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
-	settings.Genesis = a.client.Chain().Genesis()
+	set := a.instanceSet.Load()
+	settings.Genesis, settings.BindingKeys = a.client.Chain().Genesis(), set.bindingKeys
 	handler, err := acme.NewServer(ctx, settings)
 	if err != nil {
 		return err
 	}
-	if index := a.host.FindACMEServerInstance(); index >= 0 {
+	go a.updateBindingKeys(ctx, handler, set)
+	if set.acmeServer != nil {
 		// An ACME client has no certificate yet. Its requests are signed instead.
-		listener = tls.NewListener(listener, &tls.Config{GetCertificate: a.instances[index].identity.ServerTLSConfig().GetCertificate})
+		listener = tls.NewListener(listener, &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return a.instanceSet.Load().acmeServer.identity.ServerTLSConfig().GetCertificate(hello)
+		}})
 	}
 	if err := httpserver.Serve(ctx, listener, handler, a.logger); err != nil {
 		return fmt.Errorf("agent.acme_listen: %w", err)
 	}
 	return nil
+}
+
+// updateBindingKeys gives server the keys of each successor of set, until ctx is done.
+func (a *agent) updateBindingKeys(ctx context.Context, server *acme.Server, set *instanceSet) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-set.replaced:
+		}
+		set = a.instanceSet.Load()
+		if err := server.SetBindingKeys(set.bindingKeys); err != nil {
+			a.logger.Error("cannot serve an instance over ACME", "error", err)
+		}
+	}
 }
 
 func (a *agent) issueForKey(ctx context.Context, name schema.InstanceName, publicKey crypto.PublicKey) (*client.Certificate, error) {

@@ -27,18 +27,16 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 )
 
-// maxConcurrentStarts bounds the instances whose stored credentials are read at once. It is above
-// maxConcurrentDeliveries: on a cold cache every read waits behind the writes of the instances that
-// have started, and an instance requests no certificate until then. See journal/cold-restart-tail.md.
-const maxConcurrentStarts = 32
-
 // An agent is the state that its components share.
 type agent struct {
+	// host is the first configuration. The current services are in instanceSet.
 	host            *config.Host
 	client          *client.Client
 	logger          *slog.Logger
 	registry        *prometheus.Registry
-	instances       []*instance
+	configSource    ConfigSource
+	instanceSet     atomic.Pointer[instanceSet]
+	withdrawals     *withdrawalQueue
 	directories     directoryRegistry
 	endpoints       *endpointMonitor
 	revocationFiles revocationFiles
@@ -48,6 +46,8 @@ type agent struct {
 	resolver atomic.Pointer[names.Blocking]
 	// resolverStarted is closed when resolver is set.
 	resolverStarted chan struct{}
+	// reloadErr, unless nil, is why the latest configuration was refused.
+	reloadErr atomic.Pointer[error]
 }
 
 // A component runs until ctx is done and then returns nil. An error stops the agent.
@@ -56,7 +56,7 @@ type agent struct {
 type component func(ctx context.Context) error
 
 // Run runs the agent until ctx is done. It fails only for a local cause, such as a port in use.
-func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, logger *slog.Logger) error {
+func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, source ConfigSource, logger *slog.Logger) error {
 	stateDirectory, err := disk.MakeDirectory(host.StateDirectory)
 	if err != nil {
 		return err
@@ -74,18 +74,24 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, log
 		return err
 	}
 	defer cluster.Close()
-	return newAgent(host, cluster, logger).run(ctx)
+	a := newAgent(host, cluster, logger)
+	a.configSource = source
+	return a.run(ctx)
 }
 
 func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *agent {
-	return &agent{
+	a := &agent{
 		host: host, client: cluster, logger: logger, registry: prometheus.NewRegistry(), resolverStarted: make(chan struct{}),
 		deliveries: workqueue.New(maxConcurrentDeliveries), commandDeliveries: workqueue.New(maxConcurrentCommands), endpoints: newEndpointMonitor(),
 		revocationFiles: revocationFiles{restored: map[[sha256.Size]byte]bool{}},
+		withdrawals:     &withdrawalQueue{client: cluster, logger: logger, queue: workqueue.New(maxConcurrentWithdrawals)},
 	}
+	a.instanceSet.Store(newInstanceSet(nil))
+	return a
 }
 
 func (a *agent) run(ctx context.Context) error {
+	defer a.withdrawals.queue.Close()
 	defer a.deliveries.Close()
 	defer a.commandDeliveries.Close()
 	defer a.logger.Info("agent stopped")
@@ -98,37 +104,13 @@ func (a *agent) run(ctx context.Context) error {
 
 // startComponents starts the instances, and then runs in group every component that uses them.
 func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) error {
-	components := []component{a.serveStatus, a.serveWorkloadAPI, a.serveACME, a.monitorEndpoints}
-	if err := a.startInstances(ctx); err != nil {
+	if err := a.applyServices(ctx, a.host.Services); err != nil {
 		return err
 	}
-	for _, instance := range a.instances {
-		if instance.service.Health != nil {
-			components = append(components, instance.followHealthCheck)
-		}
-	}
-	if len(a.instances) > 0 {
-		components = append(components, a.distributeRevocationLists)
-	}
-	a.logger.Info("agent started", "instances", len(a.instances), "dns", a.host.Agent.DNSListen, "status", a.host.Agent.StatusListen)
+	a.logger.Info("agent started", "instances", len(a.host.Services), "dns", a.host.Agent.DNSListen, "status", a.host.Agent.StatusListen)
+	components := []component{a.serveStatus, a.serveWorkloadAPI, a.serveACME, a.monitorEndpoints, a.distributeRevocationLists, a.followConfigSource}
 	for _, runComponent := range components {
 		group.Go(func() error { return runComponent(ctx) })
 	}
 	return nil
-}
-
-func (a *agent) startInstances(ctx context.Context) error {
-	a.instances = make([]*instance, len(a.host.Services))
-	acmeServerIndex := a.host.FindACMEServerInstance()
-	var starts errgroup.Group
-	starts.SetLimit(maxConcurrentStarts)
-	for i := range a.host.Services {
-		starts.Go(func() (err error) {
-			if a.instances[i], err = a.startInstance(ctx, &a.host.Services[i], i == acmeServerIndex); err != nil {
-				return fmt.Errorf("instance %s: %w", a.host.Services[i].InstanceName(), err)
-			}
-			return nil
-		})
-	}
-	return starts.Wait()
 }

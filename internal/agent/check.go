@@ -37,11 +37,3 @@ func CheckServices(host *config.Host) error {
 	}
 	return errors.Join(problems...)
 }
-
-// reportUnusableSetting makes the instance unready, for a listener that has started without it.
-func (i *instance) reportUnusableSetting(key string, err error) {
-	i.getLogger().Error("cannot apply a setting; correct it and restart the agent", "key", "service."+key, "error", err)
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.settingsErr = errors.Join(i.settingsErr, fmt.Errorf("service.%s: %w", key, err))
-}

@@ -138,5 +138,8 @@ func (d *delivery) writeFiles(current snapshot) error {
 	if current.revocationList != nil {
 		files[credentials.RevocationListFile] = i.agent.revocationFiles.encodeList(current.revocationList)
 	}
+	if err := credentials.AddExtraFiles(files, i.service.Files.Extra, credential, current.revocationList); err != nil {
+		return err
+	}
 	return d.store.write(files)
 }

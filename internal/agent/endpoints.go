@@ -42,28 +42,40 @@ func newEndpointMonitor() *endpointMonitor {
 
 // monitorEndpoints is the component that checks each instance with an address in turn.
 func (a *agent) monitorEndpoints(ctx context.Context) error {
-	registered := slices.DeleteFunc(slices.Clone(a.instances), func(i *instance) bool { return i.service.Address == "" })
-	for len(registered) > 0 {
-		for batch := range slices.Chunk(registered, endpointBatchSize) {
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-time.After(a.endpoints.interval/2 + rand.N(a.endpoints.interval)):
-			}
-			var checks sync.WaitGroup
-			for _, i := range batch {
-				checks.Go(func() { a.endpoints.checkInstance(ctx, i) })
-			}
-			checks.Wait()
+	var unchecked []*instance
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(a.endpoints.interval/2 + rand.N(a.endpoints.interval)):
 		}
+		if len(unchecked) == 0 {
+			unchecked = slices.DeleteFunc(slices.Clone(a.instanceSet.Load().instances), func(i *instance) bool { return i.service.Address == "" })
+		}
+		batchSize := min(len(unchecked), endpointBatchSize)
+		var checks sync.WaitGroup
+		for _, i := range unchecked[:batchSize] {
+			checks.Go(func() { a.endpoints.checkInstance(ctx, i) })
+		}
+		checks.Wait()
+		unchecked = unchecked[batchSize:]
 	}
-	return nil
+}
+
+// forgetInstance drops the conflict of an instance that has stopped.
+func (m *endpointMonitor) forgetInstance(i *instance) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.conflicts, i)
 }
 
 func (m *endpointMonitor) checkInstance(ctx context.Context, i *instance) {
 	err := i.identity.CheckEndpoint(ctx)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if i.isStopped.Load() {
+		return
+	}
 	previous := m.conflicts[i]
 	if conflict, isConflict := errors.AsType[*client.EndpointConflictError](err); isConflict {
 		i.getLogger().Error("endpoint conflict; check for a clone of this host", "error", err)

@@ -49,6 +49,8 @@ type fileStore struct {
 	syncDirectory func(*os.File) error
 	// hasWriteFailed says that the files may look current and yet not be durable.
 	hasWriteFailed bool
+	// heldPaths has the keys of this store in registry.
+	heldPaths []string
 }
 
 func (r *directoryRegistry) newFileStore(settings *config.Files) *fileStore {
@@ -107,16 +109,31 @@ func (s *fileStore) openDirectory(onAbsent func(parent *os.Root, name string) er
 		return nil, err
 	}
 	path := filepath.Clean(root.Name())
-	holder, _ := s.registry.stores.LoadOrStore(path, s)
+	holder, wasHeld := s.registry.stores.LoadOrStore(path, s)
+	if !wasHeld {
+		s.heldPaths = append(s.heldPaths, path)
+	}
 	if holder != s {
 		err = fmt.Errorf("%s resolves to %s, which is the directory of another instance", s.settings.Directory, path)
 	} else if credentials.ChooseKeyBackupName(path) == "" {
 		err = credentials.CheckKeyReplaceable(path)
 	}
+	for _, name := range s.settings.Extra {
+		if info, statErr := root.Lstat(name); statErr == nil && info.Mode().IsRegular() {
+			err = errors.Join(err, fmt.Errorf("%s is not overwritten, since the agent did not write it; move it or use another directory", filepath.Join(path, name)))
+		}
+	}
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
 	return &credentialDirectory{root, keyMode, owner}, nil
+}
+
+// releaseDirectories lets other stores open the directories of s, which must not be used afterwards.
+func (s *fileStore) releaseDirectories() {
+	for _, path := range s.heldPaths {
+		s.registry.stores.Delete(path)
+	}
 }
 
 // A credentialDirectory is the directory of a fileStore during one write. No link in it leads outside.
@@ -147,6 +164,11 @@ func (d *credentialDirectory) replaceGeneration(files map[string][]byte, syncDir
 			return err
 		}
 	}
+	for _, name := range d.listObsoleteLinks(files) {
+		if err := d.root.Remove(name); err != nil {
+			return err
+		}
+	}
 	if err := applyToDirectory(d.root, ".", syncDirectory); err != nil {
 		return err
 	}
@@ -173,7 +195,15 @@ func (d *credentialDirectory) isCurrent(files map[string][]byte) bool {
 			return false
 		}
 	}
-	return true
+	return len(d.listObsoleteLinks(files)) == 0
+}
+
+// listObsoleteLinks returns the extra files that an earlier write has linked and that are not in files.
+func (d *credentialDirectory) listObsoleteLinks(files map[string][]byte) []string {
+	return slices.DeleteFunc(slices.Clone(config.ExtraFiles), func(name string) bool {
+		target, _ := d.root.Readlink(name)
+		return files[name] != nil || target != filepath.Join(credentials.CurrentLink, name)
+	})
 }
 
 // isUnchanged reports whether the current generation's file has content, with its mode and owner.
@@ -201,7 +231,7 @@ func selectID(configuredID, agentID int) int {
 }
 
 func (d *credentialDirectory) getMode(name string) fs.FileMode {
-	if name == credentials.KeyFile {
+	if credentials.HasPrivateKey(name) {
 		return d.keyMode
 	}
 	return 0o644

@@ -6,19 +6,30 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
+	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
 )
 
-// probeClient follows no redirect and uses no proxy, so a probe reaches only the configured URL.
-var probeClient = &http.Client{
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	Transport: &http.Transport{
-		DisableKeepAlives: true,
-		// A probe measures liveness and sends no secret, and its URL rarely matches the certificate.
-		TLSClientConfig: &tls.Config{InsecureSkipVerify: true},
-	},
+// newProbeClient returns a client that presents credential, unless that is nil. It follows no redirect
+// and uses no proxy, so a probe reaches only the configured URL.
+func newProbeClient(credential *client.Credential) *http.Client {
+	// A probe measures liveness and sends no secret, and its URL rarely matches the certificate.
+	settings := &tls.Config{InsecureSkipVerify: true}
+	if credential != nil {
+		settings.Certificates = []tls.Certificate{{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}}
+	}
+	return &http.Client{
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport:     &http.Transport{DisableKeepAlives: true, TLSClientConfig: settings},
+	}
+}
+
+// usesTLS reports whether check, which may be nil, needs the instance's credential.
+func usesTLS(check *config.HealthCheck) bool {
+	return check != nil && strings.HasPrefix(strings.ToLower(check.HTTP), "https:")
 }
 
 // runHealthCheck probes until ctx is done. It reports the first result, then each change: nil
@@ -26,13 +37,13 @@ var probeClient = &http.Client{
 //
 // A failure at start-up also waits for the threshold, so restarting the agent does not withdraw
 // an endpoint sooner than a running agent would.
-func runHealthCheck(ctx context.Context, check *config.HealthCheck, report func(error)) {
+func runHealthCheck(ctx context.Context, check *config.HealthCheck, getCredential func() *client.Credential, report func(error)) {
 	ticker := time.NewTicker(check.Interval.Duration)
 	defer ticker.Stop()
 	var failureCount uint
 	var reportedHealthy bool
 	for {
-		switch err := probeInstance(ctx, check); {
+		switch err := probeInstance(ctx, check, getCredential()); {
 		case ctx.Err() != nil:
 			return
 		case err == nil:
@@ -54,7 +65,7 @@ func runHealthCheck(ctx context.Context, check *config.HealthCheck, report func(
 	}
 }
 
-func probeInstance(ctx context.Context, check *config.HealthCheck) error {
+func probeInstance(ctx context.Context, check *config.HealthCheck, credential *client.Credential) error {
 	ctx, cancel := context.WithTimeout(ctx, check.Timeout.Duration)
 	defer cancel()
 	if check.TCP != "" {
@@ -68,7 +79,7 @@ func probeInstance(ctx context.Context, check *config.HealthCheck) error {
 	if err != nil {
 		return err
 	}
-	response, err := probeClient.Do(request)
+	response, err := newProbeClient(credential).Do(request)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
 )
 
@@ -32,7 +33,7 @@ func TestHealthCheckReportsChangesAfterTheThreshold(t *testing.T) {
 	}
 	var reports []report
 	check := &config.HealthCheck{HTTP: server.URL, Interval: config.Duration{Duration: time.Millisecond}, Timeout: config.Duration{Duration: time.Minute}, FailureThreshold: 3}
-	runHealthCheck(ctx, check, func(err error) { reports = append(reports, report{probeCount.Load(), err == nil}) })
+	runHealthCheck(ctx, check, func() *client.Credential { return nil }, func(err error) { reports = append(reports, report{probeCount.Load(), err == nil}) })
 	if expected := []report{{3, true}, {10, false}, {12, true}}; !slices.Equal(reports, expected) {
 		t.Errorf("reports are %v, expected %v", reports, expected)
 	}
@@ -41,12 +42,12 @@ func TestHealthCheckReportsChangesAfterTheThreshold(t *testing.T) {
 func TestProbeTCPAndTimeout(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
 	tcpCheck := &config.HealthCheck{TCP: server.Listener.Addr().String(), Timeout: config.Duration{Duration: time.Minute}}
-	requireNoError(t, probeInstance(t.Context(), tcpCheck))
-	if probeInstance(t.Context(), &config.HealthCheck{HTTP: server.URL, Timeout: config.Duration{Duration: 10 * time.Millisecond}}) == nil {
+	requireNoError(t, probeInstance(t.Context(), tcpCheck, nil))
+	if probeInstance(t.Context(), &config.HealthCheck{HTTP: server.URL, Timeout: config.Duration{Duration: 10 * time.Millisecond}}, nil) == nil {
 		t.Error("a server that never answers passed an HTTP check")
 	}
 	server.Close()
-	if probeInstance(t.Context(), tcpCheck) == nil {
+	if probeInstance(t.Context(), tcpCheck, nil) == nil {
 		t.Error("a closed port passed a TCP check")
 	}
 }

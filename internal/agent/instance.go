@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -42,6 +43,9 @@ type instance struct {
 	identity *client.Identity
 	// delivery is nil if the instance has no files.
 	delivery *delivery
+	// cancel ends the health check and the reload command.
+	cancel    context.CancelFunc
+	isStopped atomic.Bool
 
 	renewalCount, deliveryFailureCount atomic.Int64
 
@@ -59,14 +63,16 @@ type instance struct {
 }
 
 // startInstance starts renewal and registration, which end when the client is closed, and delivery,
-// which ends with ctx.
-func (a *agent) startInstance(ctx context.Context, service *config.Service, isACMEServer bool) (*instance, error) {
+// which ends with ctx. Predecessor, unless nil, is the stopped instance with the same name.
+func (a *agent) startInstance(ctx context.Context, service *config.Service, predecessor *instance) (*instance, error) {
 	i := &instance{agent: a, service: service}
+	ctx, i.cancel = context.WithCancel(ctx)
+	isACMEServer := i.isACMEServer()
 	settings := client.IdentityConfig{
 		Name:              service.InstanceName(),
 		GenerateKey:       func() (crypto.Signer, error) { return client.GenerateKey(service.KeyType) },
 		OnIssue:           i.acceptCredential,
-		DiscardCredential: !isACMEServer,
+		DiscardCredential: !isACMEServer && !usesTLS(service.Health),
 	}
 	if service.Health == nil {
 		settings.Address = service.Address
@@ -82,12 +88,37 @@ func (a *agent) startInstance(ctx context.Context, service *config.Service, isAC
 			i.restoreRevocationList()
 		}
 	}
+	if settings.Stored == nil && predecessor != nil {
+		credential := cmp.Or(predecessor.getSnapshot().credential, predecessor.identity.Credential())
+		if credential != nil && predecessor.service.KeyType == service.KeyType {
+			settings.Stored, i.current = credential, snapshot{certificate: summarizeCertificate(credential), credential: credential}
+		}
+	}
 	if i.identity, err = a.client.NewIdentity(settings); err != nil {
 		return nil, err
 	}
 	// This applies new owners and modes to a stored credential, and repeats a reload that a crash lost.
 	i.scheduleDelivery()
+	if service.Health != nil {
+		go i.followHealthCheck(ctx)
+	}
 	return i, nil
+}
+
+// stop leaves the files and the endpoint as they are. Once it returns, another instance can have the directory.
+func (i *instance) stop() {
+	i.isStopped.Store(true)
+	i.cancel()
+	i.identity.Close()
+	if i.delivery != nil {
+		i.delivery.task.Close()
+		i.delivery.store.releaseDirectories()
+	}
+	i.agent.endpoints.forgetInstance(i)
+}
+
+func (i *instance) isACMEServer() bool {
+	return i.service.InstanceName().String() == i.agent.host.Agent.ACMECertificate
 }
 
 func (i *instance) getLogger() *slog.Logger {
@@ -200,8 +231,8 @@ func (i *instance) scheduleDelivery() {
 	}
 }
 
-func (i *instance) followHealthCheck(ctx context.Context) error {
-	runHealthCheck(ctx, i.service.Health, func(healthErr error) {
+func (i *instance) followHealthCheck(ctx context.Context) {
+	runHealthCheck(ctx, i.service.Health, i.identity.Credential, func(healthErr error) {
 		address := i.service.Address
 		if healthErr == nil {
 			i.getLogger().Info("health check passed; registering the endpoint", "address", address)
@@ -216,5 +247,4 @@ func (i *instance) followHealthCheck(ctx context.Context) error {
 			i.getLogger().Error("cannot change the endpoint", "error", err)
 		}
 	})
-	return nil
 }

@@ -33,10 +33,11 @@ var instanceMetrics = []instanceMetric{
 // readiness endpoint. A registry holds all its series in memory, so each instanceMetric has its own.
 // See journal/agent-memory.md.
 func (a *agent) handleMetrics(response http.ResponseWriter, _ *http.Request) {
-	status := a.getStatus()
+	instances := a.instanceSet.Load().instances
+	status := a.getStatus(instances)
 	registries := []*prometheus.Registry{a.registry, newRegistry(status.collectMetrics)}
 	for _, metric := range instanceMetrics {
-		registries = append(registries, newRegistry(func(metrics chan<- prometheus.Metric) { metric.collectSeries(metrics, a.instances, &status) }))
+		registries = append(registries, newRegistry(func(metrics chan<- prometheus.Metric) { metric.collectSeries(metrics, instances, &status) }))
 	}
 	format := expfmt.NewFormat(expfmt.TypeTextPlain)
 	response.Header().Set("Content-Type", string(format))

@@ -85,8 +85,16 @@ func (i *instance) restoreRevocationList() {
 }
 
 func (a *agent) distributeRevocationLists(ctx context.Context) error {
+	// An agent without instances fetches no CRL.
+	for set := a.instanceSet.Load(); len(set.instances) == 0; set = a.instanceSet.Load() {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-set.replaced:
+		}
+	}
 	_ = a.client.WatchRevocationList(ctx, func(*client.RevocationList) { // It returns only when ctx is done.
-		for _, instance := range a.instances {
+		for _, instance := range a.instanceSet.Load().instances {
 			instance.updateSnapshot(func(*snapshot) {})
 			instance.scheduleDelivery()
 		}

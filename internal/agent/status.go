@@ -45,8 +45,8 @@ type InstanceStatus struct {
 	Problems  []string `json:"problems,omitempty"`
 }
 
-func (a *agent) getStatus() Status {
-	status := Status{Problems: []string{}, Instances: make([]InstanceStatus, 0, len(a.instances))}
+func (a *agent) getStatus(instances []*instance) Status {
+	status := Status{Problems: []string{}, Instances: make([]InstanceStatus, 0, len(instances))}
 	cause := errors.New("no replica has supplied the epoch chain")
 	if resolver := a.resolver.Load(); resolver != nil {
 		names := resolver.Status()
@@ -56,14 +56,17 @@ func (a *agent) getStatus() Status {
 	if !status.NamesFresh {
 		status.Problems = append(status.Problems, "lookups are refused: "+cause.Error())
 	}
+	if err := a.reloadErr.Load(); err != nil {
+		status.Problems = append(status.Problems, fmt.Sprintf("the new configuration was refused: %v", *err))
+	}
 	if head := a.client.Head(); head != nil {
 		status.LogSize = head.Size
 	}
 	status.RevocationList, cause = a.getRevocationListStatus()
-	if cause != nil && len(a.instances) > 0 {
+	if cause != nil && len(instances) > 0 {
 		status.Problems = append(status.Problems, cause.Error())
 	}
-	for _, instance := range a.instances {
+	for _, instance := range instances {
 		instanceStatus := instance.getStatus(time.Now())
 		status.Instances = append(status.Instances, instanceStatus)
 		for _, problem := range instanceStatus.Problems {
@@ -108,7 +111,7 @@ func (i *instance) getStatus(now time.Time) InstanceStatus {
 		}
 	}
 	if i.settingsErr != nil {
-		addProblem("%v; correct it and restart the agent", i.settingsErr)
+		addProblem("%v; correct it and reload the agent", i.settingsErr)
 	}
 	if i.deliveryErr != nil {
 		addProblem("delivery failed: %v", i.deliveryErr)
@@ -141,7 +144,7 @@ func (a *agent) serveStatus(ctx context.Context) error {
 }
 
 func (a *agent) handleReadiness(response http.ResponseWriter, _ *http.Request) {
-	status := a.getStatus()
+	status := a.getStatus(a.instanceSet.Load().instances)
 	response.Header().Set("Content-Type", "application/json")
 	if !status.Ready {
 		response.WriteHeader(http.StatusServiceUnavailable)

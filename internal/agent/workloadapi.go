@@ -14,18 +14,6 @@ func (a *agent) serveWorkloadAPI(ctx context.Context) error {
 	if a.host.Agent.WorkloadSocket == "" {
 		return nil
 	}
-	var selections []workloadapi.Instance
-	for _, i := range a.instances {
-		if i.service.Workload == nil {
-			continue
-		}
-		caller, err := lookupCaller(i.service.Workload)
-		if err != nil {
-			i.reportUnusableSetting("workload", err)
-			continue
-		}
-		selections = append(selections, workloadapi.Instance{Name: i.service.InstanceName(), UserID: caller.userID, GroupID: caller.groupID, GetState: i.getWorkloadState})
-	}
 	directory, err := (&pathResolver{onAbsent: createDirectory}).openDirectory(filepath.Dir(a.host.Agent.WorkloadSocket))
 	if err != nil {
 		return fmt.Errorf("agent.workload_socket: %w", err)
@@ -35,7 +23,10 @@ func (a *agent) serveWorkloadAPI(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("agent.workload_socket: %w", err)
 	}
-	return workloadapi.Serve(ctx, listener, selections)
+	return workloadapi.Serve(ctx, listener, func() ([]workloadapi.Instance, <-chan struct{}) {
+		set := a.instanceSet.Load()
+		return set.workloads, set.replaced
+	})
 }
 
 func lookupCaller(settings *config.Workload) (ownership, error) {

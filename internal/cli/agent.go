@@ -2,11 +2,14 @@ package cli
 
 import (
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/internal/agent"
+	"github.com/lomafreight/septet/internal/config"
 )
 
 // agentGCPercent trades collector time for memory, which every host pays. See journal/agent-memory.md.
@@ -18,11 +21,15 @@ func newAgentCommand() *cobra.Command {
 		Use:   "agent",
 		Short: "Renew this host's certificates, register its endpoints and serve DNS",
 		Long: "The agent serves each [[service]] of the host configuration. It starts without the cluster and\n" +
-			"recovers by itself after any absence. SIGINT and SIGTERM stop it, and withdraw no endpoint.",
+			"recovers by itself after any absence. SIGINT and SIGTERM stop it, and withdraw no endpoint.\n" +
+			"SIGHUP reloads the services, unless the new configuration is invalid.",
 		Example: "  septet agent --config /etc/septet/septet.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			host, err := loadHostConfig(command)
+			reloadSignals := make(chan os.Signal, 1)
+			signal.Notify(reloadSignals, syscall.SIGHUP)
+			source := agent.ConfigSource{ReloadSignals: reloadSignals, LoadHost: func() (*config.Host, error) { return loadAgentConfig(command) }}
+			host, err := source.LoadHost()
 			if err != nil {
 				return err
 			}
@@ -33,9 +40,18 @@ func newAgentCommand() *cobra.Command {
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(agentGCPercent)
 			}
-			return agent.Run(command.Context(), host, key, logging.newLogger(command))
+			return agent.Run(command.Context(), host, key, source, logging.newLogger(command))
 		},
 	}
 	logging.register(command)
 	return command
+}
+
+// loadAgentConfig returns the host configuration with the services of its service files.
+func loadAgentConfig(command *cobra.Command) (*config.Host, error) {
+	host, err := loadHostConfig(command)
+	if err != nil {
+		return nil, err
+	}
+	return host, invalidInput(host.LoadServiceFiles())
 }

@@ -65,7 +65,7 @@ func newConfigCheckCommand() *cobra.Command {
 		Example: "  septet config check --config /etc/septet/septet.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			host, err := loadHostConfig(command)
+			host, err := loadAgentConfig(command)
 			if err != nil {
 				return err
 			}

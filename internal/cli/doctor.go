@@ -54,7 +54,7 @@ func runDoctor(ctx context.Context, command *cobra.Command) (*doctor.Report, err
 		}
 		return doctor.CheckReplica(ctx, path, settings), nil
 	}
-	host, err := loadHostConfig(command)
+	host, err := loadAgentConfig(command)
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,17 @@ const HostEnvironmentVariable = "SEPTET_CONFIG"
 // KeyTypes lists the types of leaf key that Septet generates. The first is the default.
 var KeyTypes = []string{"p256", "p384", "rsa2048", "rsa4096", "ed25519"}
 
+// The names of the files that the agent writes only on request.
+const (
+	CombinedFile          = "combined.pem"
+	DERRevocationListFile = "crl.der"
+	KeyStoreFile          = "keystore.p12"
+	TrustStoreFile        = "truststore.p12"
+)
+
+// ExtraFiles lists the values of Files.Extra.
+var ExtraFiles = []string{CombinedFile, DERRevocationListFile, KeyStoreFile, TrustStoreFile}
+
 // Host is the configuration of the command line and the agent on one machine.
 type Host struct {
 	// GenesisHash is the only trust anchor.
@@ -59,6 +70,8 @@ type Agent struct {
 	ACMEListen string `toml:"acme_listen,omitempty"`
 	// ACMECertificate is the SERVICE/INSTANCE, one of Host.Services, whose certificate ACMEListen presents.
 	ACMECertificate string `toml:"acme_certificate,omitempty"`
+	// ServiceDirectory, unless empty, holds files with further services. See Host.LoadServiceFiles.
+	ServiceDirectory string `toml:"service_directory,omitempty"`
 }
 
 // A Service is one instance for which the agent keeps a certificate and an endpoint.
@@ -81,6 +94,8 @@ type Service struct {
 // Files says where an instance's credentials are written and how the workload learns of it.
 type Files struct {
 	Directory string `toml:"directory"`
+	// Extra holds the elements of ExtraFiles to write.
+	Extra []string `toml:"extra,omitempty"`
 	// Owner and Group are names or numeric IDs. If empty, they are the agent's.
 	Owner string `toml:"owner,omitempty"`
 	Group string `toml:"group,omitempty"`
@@ -138,7 +153,7 @@ func LoadHost(path string) (*Host, error) {
 	if err := resolvePaths(path, host.listPaths()...); err != nil {
 		return nil, err
 	}
-	host.checkServices(file)
+	newServiceChecker(&host.Agent).checkServices(file, host.Services)
 	host.checkWorkloadServers(file)
 	if err := file.joinErrors(); err != nil {
 		return nil, err
@@ -164,8 +179,12 @@ func (h *Host) ListSigningKeyPaths() []*string {
 }
 
 func (h *Host) listPaths() []*string {
-	paths := append(h.ListSigningKeyPaths(), &h.HostKeyFile, &h.StateDirectory, &h.Agent.WorkloadSocket)
-	for _, service := range h.Services {
+	paths := append(h.ListSigningKeyPaths(), &h.HostKeyFile, &h.StateDirectory, &h.Agent.WorkloadSocket, &h.Agent.ServiceDirectory)
+	return append(paths, listServicePaths(h.Services)...)
+}
+
+func listServicePaths(services []Service) (paths []*string) {
+	for _, service := range services {
 		if service.ACME != nil {
 			paths = append(paths, &service.ACME.KeyFile)
 		}
@@ -177,25 +196,6 @@ func (h *Host) listPaths() []*string {
 		}
 	}
 	return paths
-}
-
-func (h *Host) checkServices(file *document) {
-	names := map[schema.InstanceName]bool{}
-	directories := map[string]bool{}
-	for i := range h.Services {
-		service, key := &h.Services[i], "service."+strconv.Itoa(i)
-		service.check(file, key)
-		if names[service.InstanceName()] {
-			file.check(key, fmt.Errorf("instance %s is configured twice", service.InstanceName()))
-		}
-		names[service.InstanceName()] = true
-		if files := service.Files; files != nil && files.Directory != "" {
-			if directories[files.Directory] {
-				file.check(key+".files.directory", fmt.Errorf("directory %s is used by two instances", files.Directory))
-			}
-			directories[files.Directory] = true
-		}
-	}
 }
 
 // InstanceName returns the service name with the instance ID.
@@ -243,6 +243,12 @@ func NormalizeServiceAddress(address string) (string, error) {
 
 func (f *Files) check(file *document, key string) {
 	file.require(key+".directory", f.Directory != "")
+	for i, name := range f.Extra {
+		f.Extra[i] = NormalizeName(name)
+		if !slices.Contains(ExtraFiles, f.Extra[i]) {
+			file.check(key+".extra", fmt.Errorf("extra file is %q, expected one of %s", name, strings.Join(ExtraFiles, ", ")))
+		}
+	}
 	_, err := f.ParseKeyMode()
 	file.check(key+".key_mode", err)
 	if f.ReloadSignal != "" || f.PIDFile != "" {

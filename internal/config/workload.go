@@ -59,17 +59,18 @@ func (h *Host) checkWorkloadServers(file *document) {
 			file.check("agent.acme_listen", fmt.Errorf("acme_listen is %q, expected a loopback IP address unless acme_certificate enables TLS", agent.ACMEListen))
 		}
 	}
-	for i, service := range h.Services {
-		key := fmt.Sprintf("service.%d", i)
-		if service.Workload != nil && *service.Workload == (Workload{}) {
-			file.check(key+".workload", errors.New(`a workload needs at least one of the keys "user" and "group"`))
-		}
-		if service.Workload != nil && agent.WorkloadSocket == "" {
-			file.check(key+".workload", errors.New(`[service.workload] needs the key "workload_socket" in [agent]`))
-		}
-		if service.ACME != nil && file.require(key+".acme.key_file", service.ACME.KeyFile != "") && agent.ACMEListen == "" {
-			file.check(key+".acme", errors.New(`[service.acme] needs the key "acme_listen" in [agent]`))
-		}
+}
+
+// checkListeners checks the settings by which the listeners of agent serve s.
+func (s *Service) checkListeners(file *document, key string, agent *Agent) {
+	if s.Workload != nil && *s.Workload == (Workload{}) {
+		file.check(key+".workload", errors.New(`a workload needs at least one of the keys "user" and "group"`))
+	}
+	if s.Workload != nil && agent.WorkloadSocket == "" {
+		file.check(key+".workload", errors.New(`[service.workload] needs the key "workload_socket" in [agent]`))
+	}
+	if s.ACME != nil && file.require(key+".acme.key_file", s.ACME.KeyFile != "") && agent.ACMEListen == "" {
+		file.check(key+".acme", errors.New(`[service.acme] needs the key "acme_listen" in [agent]`))
 	}
 }
 

@@ -61,6 +61,8 @@ start_agent() {
 	systemd-run --uid billing --working-directory /home/billing sh workload
 	print_manual_block agent services >>/etc/septet/septet.toml
 	sed -i "/^\[agent\]/a workload_socket = '/run/septet/workload.sock'" /etc/septet/septet.toml
+	mkdir /etc/septet/services.d
+	sed -i "/^\[agent\]/a service_directory = 'services.d'" /etc/septet/septet.toml
 	sed -i "s/^dns_listen = .*/dns_listen = '127.0.0.1:53'/" /etc/septet/septet.toml
 	cat >>/etc/septet/septet.toml <<-END
 		[[service]]
@@ -105,6 +107,15 @@ check_workloads() {
 	wait_until cmp /home/billing/reloaded /home/billing/tls/key.pem
 }
 
+reload_agent() {
+	echo invalid >/etc/septet/services.d/added.toml
+	if systemctl reload septet-agent; then return 1; fi
+	echo 'service = [{name = "billing-client", instance = "b2", files.directory = "/srv/added"}]' >/etc/septet/services.d/added.toml
+	sed -i 's|/etc/septet/billing-client|/srv/moved|' /etc/septet/septet.toml
+	systemctl reload septet-agent
+	wait_until ls /srv/{added,moved}/cert.pem
+}
+
 stop_units() {
 	local unit
 	for unit in septet-{agent,relay,replica}; do
@@ -114,7 +125,7 @@ stop_units() {
 	done
 }
 
-for step in start_cluster join_host start_agent check_workloads stop_units; do
+for step in start_cluster join_host start_agent check_workloads reload_agent stop_units; do
 	echo "--- $step, after $SECONDS s"
 	$step
 done

@@ -9,6 +9,7 @@
 package acme
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"encoding/json"
@@ -55,13 +56,9 @@ func FormatKeyID(name schema.InstanceName) string { return name.Instance + "." +
 
 // NewServer loads the accounts. Issuances in progress are cancelled when ctx is done.
 func NewServer(ctx context.Context, config Config) (*Server, error) {
-	s := &Server{config: config, routes: http.NewServeMux(), lifetime: ctx, bindings: map[string]*binding{}}
-	for name, key := range config.BindingKeys {
-		loaded, err := loadBinding(&config, name, key)
-		if err != nil {
-			return nil, fmt.Errorf("load the ACME accounts of %s: %w", name, err)
-		}
-		s.bindings[FormatKeyID(name)] = loaded
+	s := &Server{config: config, routes: http.NewServeMux(), lifetime: ctx}
+	if err := s.SetBindingKeys(config.BindingKeys); err != nil {
+		return nil, err
 	}
 	s.routes.HandleFunc("GET /directory", serveDirectory)
 	s.routes.HandleFunc("GET /new-nonce", serveNonce)
@@ -84,6 +81,29 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 		})
 	}
 	return s, nil
+}
+
+// SetBindingKeys replaces Config.BindingKeys. An instance whose key is unchanged keeps its accounts
+// and orders. One whose accounts cannot be read is not served, and is named in the error.
+func (s *Server) SetBindingKeys(keys map[schema.InstanceName][]byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	bindings := map[string]*binding{}
+	var problems []error
+	for name, key := range keys {
+		b := s.bindings[FormatKeyID(name)]
+		if b == nil || !bytes.Equal(b.key, key) {
+			var err error
+			b, err = loadBinding(&s.config, name, key)
+			if err != nil {
+				problems = append(problems, fmt.Errorf("load the ACME accounts of %s: %w", name, err))
+				continue
+			}
+		}
+		bindings[FormatKeyID(name)] = b
+	}
+	s.bindings = bindings
+	return errors.Join(problems...)
 }
 
 // ServeHTTP implements http.Handler.

@@ -48,7 +48,18 @@ func Listen(path string) (*net.UnixListener, error) {
 // A caller is the process that opened a connection. It is the connection's remote net.Addr.
 type caller struct {
 	userID, groupID int
-	instances       []Instance
+	// hasInstance, as of the time of connecting, selects the budget of connections.
+	hasInstance bool
+}
+
+// selectInstances returns the instances as which c may act.
+func (c *caller) selectInstances(instances []Instance) (selected []Instance) {
+	for _, instance := range instances {
+		if (instance.UserID == AnyID || instance.UserID == c.userID) && (instance.GroupID == AnyID || instance.GroupID == c.groupID) {
+			selected = append(selected, instance)
+		}
+	}
+	return selected
 }
 
 func (*caller) Network() string { return "unix" }
@@ -66,7 +77,7 @@ func getCaller(ctx context.Context) *caller {
 // A callerListener identifies the caller of each connection, and closes those over its budget.
 type callerListener struct {
 	*net.UnixListener
-	instances []Instance
+	getInstances InstanceSource
 
 	mutex sync.Mutex
 	// connectionCounts is keyed by user ID, or by AnyID for the callers without an instance.
@@ -98,18 +109,15 @@ func (l *callerListener) identifyCaller(connection *net.UnixConn) (*caller, erro
 	if err := errors.Join(controlErr, err); err != nil {
 		return nil, err
 	}
-	for _, instance := range l.instances {
-		if (instance.UserID == AnyID || instance.UserID == c.userID) && (instance.GroupID == AnyID || instance.GroupID == c.groupID) {
-			c.instances = append(c.instances, instance)
-		}
-	}
+	instances, _ := l.getInstances()
+	c.hasInstance = len(c.selectInstances(instances)) > 0
 	return c, nil
 }
 
 // reserveConnection returns the idempotent function that releases the reservation, or nil.
 func (l *callerListener) reserveConnection(c *caller) (release func()) {
 	budgetID := c.userID
-	if len(c.instances) == 0 {
+	if !c.hasInstance {
 		budgetID = AnyID
 	}
 	l.mutex.Lock()

@@ -61,14 +61,17 @@ type State struct {
 	Err error
 }
 
+// An InstanceSource returns the current instances and a channel that is closed when they are replaced.
+type InstanceSource func() ([]Instance, <-chan struct{})
+
 // Serve serves instances on a listener from Listen until ctx is done. A caller's default SVID is
 // that of the first instance that selects it.
-func Serve(ctx context.Context, listener *net.UnixListener, instances []Instance) error {
+func Serve(ctx context.Context, listener *net.UnixListener, getInstances InstanceSource) error {
 	server := grpc.NewServer(grpc.MaxConcurrentStreams(maxStreamsPerConnection), grpc.MaxRecvMsgSize(maxRequestSize),
 		grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(handshakeTimeout))
-	workload.RegisterSpiffeWorkloadAPIServer(server, service{})
+	workload.RegisterSpiffeWorkloadAPIServer(server, service{getInstances: getInstances})
 	defer context.AfterFunc(ctx, server.Stop)()
-	err := server.Serve(&callerListener{UnixListener: listener, instances: instances, connectionCounts: map[int]int{}})
+	err := server.Serve(&callerListener{UnixListener: listener, getInstances: getInstances, connectionCounts: map[int]int{}})
 	if errors.Is(err, grpc.ErrServerStopped) {
 		return nil
 	}
@@ -78,37 +81,40 @@ func Serve(ctx context.Context, listener *net.UnixListener, instances []Instance
 // A service answers the JWT and WIT calls with the code Unimplemented.
 type service struct {
 	workload.UnimplementedSpiffeWorkloadAPIServer
+	getInstances InstanceSource
 }
 
-func (service) FetchX509SVID(_ *workload.X509SVIDRequest, stream grpc.ServerStreamingServer[workload.X509SVIDResponse]) error {
-	return streamResponses(stream, buildSVIDResponse)
+func (s service) FetchX509SVID(_ *workload.X509SVIDRequest, stream grpc.ServerStreamingServer[workload.X509SVIDResponse]) error {
+	return streamResponses(stream, s.getInstances, buildSVIDResponse)
 }
 
-func (service) FetchX509Bundles(_ *workload.X509BundlesRequest, stream grpc.ServerStreamingServer[workload.X509BundlesResponse]) error {
-	return streamResponses(stream, buildBundlesResponse)
+func (s service) FetchX509Bundles(_ *workload.X509BundlesRequest, stream grpc.ServerStreamingServer[workload.X509BundlesResponse]) error {
+	return streamResponses(stream, s.getInstances, buildBundlesResponse)
 }
 
 // streamResponses sends the response for the caller's instances, and again whenever it differs.
-func streamResponses[T proto.Message](stream grpc.ServerStream, buildResponse func([]Instance, []State) (T, error)) error {
+func streamResponses[T proto.Message](stream grpc.ServerStream, getInstances InstanceSource, buildResponse func([]Instance, []State) (T, error)) error {
 	ctx := stream.Context()
 	if !slices.Equal(metadata.ValueFromIncomingContext(ctx, securityHeader), []string{"true"}) {
 		return status.Errorf(codes.InvalidArgument, "the request lacks the metadata %s: true", securityHeader)
 	}
 	caller := getCaller(ctx)
-	if len(caller.instances) == 0 {
-		return status.Errorf(codes.PermissionDenied, "no service is configured for %s", caller)
-	}
 	var sent T
 	for ctx.Err() == nil {
+		instances, replaced := getInstances()
+		instances = caller.selectInstances(instances)
+		if len(instances) == 0 {
+			return status.Errorf(codes.PermissionDenied, "no service is configured for %s", caller)
+		}
 		var states []State
-		events := []reflect.SelectCase{{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(ctx.Done())}}
-		for _, instance := range caller.instances {
+		events := []reflect.SelectCase{{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(ctx.Done())}, {Dir: reflect.SelectRecv, Chan: reflect.ValueOf(replaced)}}
+		for _, instance := range instances {
 			state, changed := instance.GetState()
 			states = append(states, state)
 			events = append(events, reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(changed)})
 		}
 		expiry := startExpiryTimer(states)
-		response, err := buildResponse(caller.instances, states)
+		response, err := buildResponse(instances, states)
 		if err == nil && !proto.Equal(response, sent) {
 			sent, err = response, stream.SendMsg(response)
 		}

@@ -42,7 +42,8 @@ func makeSocketPath(t *testing.T) string {
 func startServer(t *testing.T, instances ...Instance) (path string) {
 	path = makeSocketPath(t)
 	listener, result := must(Listen(path)), make(chan error)
-	go func() { result <- Serve(t.Context(), listener, instances) }()
+	getInstances := func() ([]Instance, <-chan struct{}) { return instances, nil }
+	go func() { result <- Serve(t.Context(), listener, getInstances) }()
 	t.Cleanup(func() {
 		if err := <-result; err != nil {
 			t.Error(err)
@@ -133,7 +134,7 @@ func TestUnmappedCallersCannotDisplaceAWorkload(t *testing.T) {
 	for userID := range maxConnectionsPerUser {
 		release = l.reserveConnection(&caller{userID: userID})
 	}
-	if l.reserveConnection(&caller{userID: 1000}) != nil || l.reserveConnection(&caller{instances: []Instance{{}}}) == nil {
+	if l.reserveConnection(&caller{userID: 1000}) != nil || l.reserveConnection(&caller{hasInstance: true}) == nil {
 		t.Error("expected a full budget for unmapped callers, and none used for the workload")
 	}
 	release()

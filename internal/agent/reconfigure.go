@@ -1,0 +1,58 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"os"
+	"reflect"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/config"
+)
+
+// A ConfigSource supplies the configurations that follow the first. The zero value supplies none.
+type ConfigSource struct {
+	// LoadHost is called after each signal on ReloadSignals.
+	ReloadSignals <-chan os.Signal
+	LoadHost      func() (*config.Host, error)
+}
+
+// followConfigSource is the component that applies each new configuration entirely or not at all.
+// See journal/agent-reload.md.
+func (a *agent) followConfigSource(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-a.configSource.ReloadSignals:
+		}
+		host, err := a.configSource.LoadHost()
+		if err == nil {
+			err = a.checkReloadable(*host)
+		}
+		if err != nil {
+			a.logger.Error("cannot reload; keeping the previous configuration", "error", err)
+			a.reloadErr.Store(&err)
+			continue
+		}
+		if err := a.applyServices(ctx, host.Services); err != nil {
+			return err
+		}
+		a.reloadErr.Store(nil)
+		a.logger.Info("configuration reloaded", "instances", len(host.Services))
+	}
+}
+
+// checkReloadable skips unchanged services, so that one that is already unusable blocks no other change.
+func (a *agent) checkReloadable(host config.Host) error {
+	running := a.instanceSet.Load().indexByName()
+	changed := slices.DeleteFunc(slices.Clone(host.Services), func(service config.Service) bool {
+		return running[service.InstanceName()].hasSettings(&service)
+	})
+	host.Services = a.host.Services
+	if !reflect.DeepEqual(&host, a.host) {
+		return errors.New("a key outside [[service]] has changed, which needs a restart")
+	}
+	host.Services = changed
+	return CheckServices(&host)
+}
