@@ -162,6 +162,9 @@ func TestWorkloads(t *testing.T) {
 		"HealthChecksWithdrawAndRestore":     testHealthChecksWithdrawAndRestore,
 		"IdleConnectionsWithdrawNoEndpoint":  testIdleConnectionsWithdrawNoEndpoint,
 		"AgentRecoversAfterLongAbsence":      testAgentRecoversAfterLongAbsence,
+		"AgentReloadsServices":               testAgentReloadsServices,
+		"JavaUsesKeyAndTrustStores":          testJavaUsesKeyAndTrustStores,
+		"Servers":                            testServers,
 		"Revocation":                         testRevocation,
 	} {
 		group.Go(func() { t.Run(name, func(t *testing.T) { test(t, cluster.ForTest(t)) }) })
