@@ -108,6 +108,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [The tail of a cold restart](cold-restart-tail.md)
 - [The time of a restart](restart-time.md)
 - [The agent's memory per instance](agent-memory.md)
+- [Reloading the agent](agent-reload.md)
 - [Workload API callers are identified by user and group](workload-api-callers.md)
 - [ACME in the agent, without challenges](acme-in-the-agent.md)
 - [Reading the files that people save](configuration-errors.md)
