@@ -134,6 +134,9 @@ choice. Entries record what was true when they were written. Current figures are
 ## Measuring
 
 - [Draining 160,000 requests: what each change gained](storm-tuning.md)
+- [What bounds a burst](burst-cost.md)
+- [Requests travel in bundles, and proposals refer to them](request-bundles.md)
+- [A backlogged host is served in runs](host-runs.md)
 - [Keeping the load generator out of its own measurements](storm-generator.md)
 - [A storm that restarts one datacenter](restart-storm.md)
 - [Comparing with peers, and the agent's memory](peer-benchmarks.md)

@@ -124,7 +124,7 @@ type submission struct {
 	// queue is the one in which its tickets wait, or nil.
 	queue   *admission.Queue[*submission]
 	tickets []*admission.Ticket[*submission]
-	// isReplay says that it was in the log before it entered the window.
+	// isReplay says that it was in the log before it entered the window, and is no failover.
 	isReplay bool
 
 	timing
