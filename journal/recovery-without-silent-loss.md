@@ -87,12 +87,25 @@ correction, so alternating old and current times added 10 min 20 s of log age in
 | Remember the latest time that the backup has voted for | Not built. It must survive restarts, and exclude proposals that a view change has dropped. |
 | Accept a past time only in the slot after the backup's log, and not before that log's time | Chosen. It needs no new state. Backups that lack the old batches decide them one at a time. |
 
+## A head whose entries are lost
+
+A survivor may know a head whose five holders have all failed. In the simulator the learners were still catching up after 30 s,
+and refused every recovery. If that head ended an epoch, they fetched no entry at all.
+
+| Option | Result |
+|---|---|
+| Restart all members at once | The first remedy. It discards a head in memory, but not one in a WAL or in the epoch chain. |
+| Forget a head after a timeout | Not built. A partition would lose committed entries without the admins' signatures. |
+| Discard the heads that the recovery gives up | Chosen. Status reports the awaited head, so `septet recover` demands `--accept-loss` and signs its size. |
+
+Until the epoch ends, a member ignores a head that its log lacks, up to that size and dated before the recovery. A survivor with
+such a checkpoint has pruned its votes for the slots that are decided again, so it resets its WAL and abstains like a learner.
+A learner needs the log to know the admins, so a catch-up whose goal no peer announces falls back to a peer's committed head.
+
 ## Limits
 
 - An abandoned member or a liar that presents the dropped branch before the epoch has ended can stall or stop replicas.
-  So can a correct survivor that knows a head whose entries are lost: in the simulator, the learners were still catching up after 30 s.
-  Members pass that head to each other, so only a simultaneous restart discards it. Ignoring such heads once a recovery is accepted
-  was not built: they also arrive as consensus checkpoints and durable epoch links, and a survivor may hold their entries.
+  So can a liar that announces the size of a lost head.
 - A batch that no WAL holds is dropped if a quorum lacks it, or if a survivor's certificates decide its slot otherwise.
   Its holders stop, and must be emptied. Only the last 256 uncommitted batches of a log can be proposed again.
 - Until the first rotation ends the recovered epoch, a faulty leader can keep the log's time from advancing, or count the outage

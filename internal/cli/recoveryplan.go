@@ -11,8 +11,10 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
 
 type recoveryFlags struct {
@@ -32,7 +34,7 @@ func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*sch
 	if err != nil {
 		return nil, err
 	}
-	known, err := s.listKnownHeads(flags.receiptPaths)
+	known, err := s.listKnownHeads(statuses, flags.receiptPaths)
 	if err != nil {
 		return nil, err
 	}
@@ -113,15 +115,16 @@ func classifyMembers(statuses []client.MemberStatus, abandoned []string, members
 	return recovery, participants, nil
 }
 
-// listKnownHeads returns the heads of the receipts and the largest that this machine or a member has, by ascending size.
-func (s *session) listKnownHeads(receiptPaths []string) ([]*schema.Head, error) {
+// listKnownHeads returns the heads of the receipts, those that members wait for, and the largest that
+// this machine or a member has, by ascending size.
+func (s *session) listKnownHeads(statuses []client.MemberStatus, receiptPaths []string) ([]*schema.Head, error) {
 	ctx, cancel := s.startTimeout()
 	defer cancel()
 	head, err := s.GetHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	heads := []*schema.Head{head}
+	heads := append(listAwaitedHeads(s.Chain(), statuses), head)
 	for _, path := range receiptPaths {
 		receipt, err := loadWithChain(ctx, s, path, credentials.LoadReceipt)
 		if err != nil {
@@ -131,6 +134,21 @@ func (s *session) listKnownHeads(receiptPaths []string) ([]*schema.Head, error) 
 	}
 	slices.SortFunc(heads, func(a, b *schema.Head) int { return cmp.Compare(a.Size, b.Size) })
 	return slices.CompactFunc(heads, func(a, b *schema.Head) bool { return a.Tree == b.Tree }), nil
+}
+
+// listAwaitedHeads returns the valid heads among those whose entries the members wait for.
+func listAwaitedHeads(chain *verify.Chain, statuses []client.MemberStatus) (heads []*schema.Head) {
+	for _, member := range statuses {
+		if member.Status == nil {
+			continue
+		}
+		head := new(schema.Head)
+		err := wire.Unmarshal(member.Status.AwaitedHead, head)
+		if err == nil && chain.VerifyHead(head) == nil {
+			heads = append(heads, head)
+		}
+	}
+	return heads
 }
 
 // findLargestHeldHead offers heads to each of members, which may hold entries whose head they have not

@@ -86,6 +86,9 @@ type Config struct {
 	// VerifyCheckpoint returns the slot of a checkpoint that a quorum of this epoch has signed.
 	// Its result must depend only on proof and the epoch. Neither callback may call the Core.
 	VerifyCheckpoint func(proof []byte) (slot uint64, err error)
+	// IsCheckpointLost, unless nil, reports whether a recovery has given up the batches of a checkpoint.
+	// A member whose WAL ends with such a checkpoint discards its votes, and starts as with HasLostVotes.
+	IsCheckpointLost func(proof []byte) bool
 
 	// Window bounds the leader's proposals above its stable checkpoint. The default is 8.
 	Window int

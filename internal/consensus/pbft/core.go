@@ -96,7 +96,22 @@ func New(config Config, records [][]byte) (*Core, error) {
 	if err := c.restoreRecords(records); err != nil {
 		return nil, err
 	}
-	return c, nil
+	if !c.HasLostCheckpoint() {
+		return c, nil
+	}
+	// The checkpoint has replaced the votes for its slots, which will be decided again.
+	records = [][]byte{c.encodeRecord(&resetRecord{})}
+	reset, err := New(config, records)
+	if err != nil {
+		return nil, err
+	}
+	reset.ready.Records = records
+	return reset, nil
+}
+
+// HasLostCheckpoint reports whether Config.IsCheckpointLost holds for the stable checkpoint.
+func (c *Core) HasLostCheckpoint() bool {
+	return c.config.IsCheckpointLost != nil && len(c.checkpoint.Proof) > 0 && c.config.IsCheckpointLost(c.checkpoint.Proof)
 }
 
 // Step handles one message from an authenticated member and retains data. It ignores messages that

@@ -18,7 +18,7 @@ type record struct {
 type recordBody interface{ wire.Message }
 
 var recordUnion = wire.NewUnion(map[uint8]recordBody{
-	1: &Checkpoint{}, 2: &prepareRecord{}, 3: &commitRecord{}, 4: &viewChangeRecord{}, 5: &newViewRecord{},
+	1: &Checkpoint{}, 2: &prepareRecord{}, 3: &commitRecord{}, 4: &viewChangeRecord{}, 5: &newViewRecord{}, 6: &resetRecord{},
 })
 
 func (r *record) Wire(c *wire.Codec) {
@@ -64,6 +64,11 @@ func (r *viewChangeRecord) Wire(c *wire.Codec) {
 type newViewRecord struct {
 	NewView
 }
+
+// A resetRecord voids the earlier records of its epoch, except for their high-water mark.
+type resetRecord struct{}
+
+func (*resetRecord) Wire(*wire.Codec) {}
 
 func decodeRecords(encoded [][]byte) ([]record, error) {
 	records := make([]record, len(encoded))

@@ -16,6 +16,8 @@ type walState struct {
 	held []*Vote
 	// checkpointSlot is the checkpoint in the records so far.
 	checkpointSlot uint64
+	// wasReset reports that the records hold a resetRecord of this epoch.
+	wasReset bool
 }
 
 func (c *Core) signVote(phase Phase, slot uint64, digest schema.Hash) *Vote {
@@ -78,7 +80,11 @@ func (c *Core) isReleased(vote *Vote) bool {
 // CompactRecords returns records that can atomically replace all Records so far, durable or not.
 // They keep the high-water mark, and are also the input of New for the next epoch.
 func (c *Core) CompactRecords() [][]byte {
-	records := [][]byte{c.encodeRecord(&c.checkpoint)}
+	var records [][]byte
+	if c.wal.wasReset {
+		records = append(records, c.encodeRecord(&resetRecord{}))
+	}
+	records = append(records, c.encodeRecord(&c.checkpoint))
 	if c.view.newView != nil {
 		records = append(records, c.encodeRecord(&newViewRecord{*c.view.newView}))
 	} else if !c.view.isActive {
@@ -108,12 +114,18 @@ func (c *Core) restoreRecords(encoded [][]byte) error {
 	if err != nil {
 		return err
 	}
+	firstIndex := 0
+	for i, r := range records {
+		if _, isReset := r.Body.(*resetRecord); isReset && r.Epoch == c.config.Epoch {
+			firstIndex, c.wal.wasReset, c.config.HasLostVotes, c.isAbstaining = i+1, true, true, true
+		}
+	}
 	for i, r := range records {
 		c.wal.serial = max(c.wal.serial, r.Serial)
 		if r.Epoch > c.config.Epoch {
 			return fmt.Errorf("consensus record %d is of epoch %d, expected at most %d", i, r.Epoch, c.config.Epoch)
 		}
-		if r.Epoch < c.config.Epoch {
+		if r.Epoch < c.config.Epoch || i < firstIndex {
 			continue
 		}
 		if err := c.restoreRecord(r.Body); err != nil {

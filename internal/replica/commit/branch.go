@@ -57,7 +57,7 @@ func (b *BranchCheck) CheckExtension(extended *verify.Chain) bool {
 	if err == nil && tree.Hash != boundary.Root || head != nil && extended.VerifyHead(head) != nil {
 		b.StopOnDroppedBranch(boundary.Size)
 	} else if target != nil && extended.VerifyHead(target) != nil {
-		b.Committer.discardTarget()
+		b.Committer.DiscardTarget()
 		b.OnTargetDropped(boundary)
 	}
 	return !b.IsStopped()

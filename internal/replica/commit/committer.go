@@ -32,6 +32,8 @@ type Config struct {
 	Executor interface{ GetSize() int64 }
 	// MayVote reports whether the replica may sign votes and cosignatures.
 	MayVote func() bool
+	// IsLost reports whether an admin recovery has given up the entries of a head.
+	IsLost func(*schema.Head) bool
 	// GetCatchUpGoal returns a verified head at or below the target, or nil.
 	GetCatchUpGoal func() *schema.Head
 	// OnTarget takes each larger committed head, whether or not it is executed here.
@@ -224,8 +226,8 @@ func (c *Committer) GetNewestCosigned(member schema.MemberID) *schema.Head {
 	return c.newestCosigned[member]
 }
 
-// discardTarget forgets a target that an admin recovery has dropped.
-func (c *Committer) discardTarget() { c.target = c.head }
+// DiscardTarget forgets a target that an admin recovery has dropped.
+func (c *Committer) DiscardTarget() { c.target = c.head }
 
 // checkQuorum verifies cosignatures only once they could make a quorum, and no more than it needs.
 func (c *Committer) checkQuorum(pending *pendingHead) {
@@ -253,7 +255,13 @@ func (c *Committer) checkQuorum(pending *pendingHead) {
 
 // LearnHead takes a verified head, or nil.
 func (c *Committer) LearnHead(head *schema.Head) {
-	if ledger.GetHeadSize(head) <= c.GetTargetSize() {
+	if head == nil || c.IsLost(head) {
+		return
+	}
+	if head.Size <= c.GetTargetSize() {
+		if c.IsPending(head.Tree) { // the entries of the target may never arrive
+			c.commitIfExecuted(head)
+		}
 		return
 	}
 	c.target = head

@@ -28,14 +28,21 @@ func (n *Node) buildHeadUpdate(epoch uint64) *peermsg.HeadUpdate {
 }
 
 func (n *Node) receiveHeadUpdate(update *peermsg.HeadUpdate) error {
+	if slices.ContainsFunc(update.Links, func(link schema.EpochLink) bool { return n.adminRecovery.isLost(&link.Boundary) }) {
+		return nil
+	}
 	if err := n.extendChain(update.Links); err != nil {
 		return err
 	}
-	if update.Head == nil {
+	if update.Head == nil || n.adminRecovery.isLost(update.Head) {
 		return nil
 	}
 	if update.Head.Size <= n.committer.GetTargetSize() {
 		n.evidence.InspectHead(update.Head)
+		if update.Head.Size > n.committer.GetSize() && n.syncer.IsStalledAbove(update.Head.Size) && n.chain.VerifyHead(update.Head) == nil {
+			n.syncer.ReplaceGoal(update.Head)
+			n.committer.LearnHead(update.Head)
+		}
 		return nil
 	}
 	if err := n.chain.VerifyHead(update.Head); err != nil {

@@ -48,9 +48,9 @@ func (n *Node) handleTarget(target *schema.Head) {
 	n.syncer.ContinueCatchUp()
 }
 
-func (n *Node) handleTargetDropped(boundary *schema.Head) {
-	n.syncer.ReplaceGoal(boundary)
-	n.startup.limitRequiredSize(boundary.Size)
+func (n *Node) handleTargetDropped(goal *schema.Head) {
+	n.syncer.ReplaceGoal(goal)
+	n.startup.limitRequiredSize(ledger.GetHeadSize(goal))
 }
 
 // handleCommit makes the link of a boundary durable before any client sees its head.

@@ -124,6 +124,7 @@ func Open(config Config) (*Node, error) {
 // Start connects to the peers and continues the start path.
 func (n *Node) Start() {
 	n.names = n.newNameServer()
+	n.discardLostHeads()
 	n.adoptChain()
 	n.committer.Start()
 	n.startup.drawNonce()

@@ -31,7 +31,8 @@ type adminRecovery struct {
 	executor            *ordering.Executor
 	consensus           *ordering.Consensus
 	committer           *commit.Committer
-	isStarted           func() bool
+	hasHeardQuorum      func() bool
+	discardLostHeads    func()
 	replaceChain        func(*verify.Chain)
 	extendChain         func([]schema.EpochLink) error
 	stopOnDroppedBranch func(committedSize int64)
@@ -81,7 +82,11 @@ func (a *adminRecovery) resumeVoting(request *schema.Recovery) *schema.Refusal {
 
 // acceptRecovery checks request against the log and its admins, and stores its record.
 func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal {
-	if requiredSize := max(request.Tree.Size, a.committer.GetTargetSize()); !a.isStarted() || a.committer.GetSize() < requiredSize {
+	requiredSize, epoch := max(request.Tree.Size, a.committer.GetTargetSize()), a.GetChain().Epoch()
+	if a.isLostBy(request, a.committer.GetTarget()) {
+		requiredSize, epoch = request.Tree.Size, a.committer.GetView().Membership().Epoch
+	}
+	if !a.hasHeardQuorum() || a.Ledger.NeedsSnapshot() || a.committer.GetSize() < requiredSize {
 		return schema.Refuse(schema.Unavailable, "%s has %d entries and has not caught up with %d", a.Name, a.committer.GetSize(), requiredSize)
 	}
 	admins := a.committer.GetView().Admins()
@@ -98,10 +103,11 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 	if request.Terms == nil || a.store.Contains(request) {
 		return nil
 	}
-	if request.Terms.Epoch != a.GetChain().Epoch() {
-		return schema.Refuse(schema.Conflict, "the recovery is for epoch %d, and %s is in epoch %d", request.Terms.Epoch, a.Name, a.GetChain().Epoch())
+	if request.Terms.Epoch != epoch {
+		return schema.Refuse(schema.Conflict, "the recovery is for epoch %d, and %s is in epoch %d", request.Terms.Epoch, a.Name, epoch)
 	}
 	if !a.StopOnError(a.store.AddPending(request, admins)) {
+		a.discardLostHeads()
 		a.consensus.RequireSurvivors()
 		a.peers.Broadcast(&peermsg.Recoveries{Records: a.store.Records})
 	}

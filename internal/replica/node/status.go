@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/histogram"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/names"
@@ -89,6 +90,9 @@ func (n *Node) Status() protocol.Status {
 		status.LearnerMark = &n.keys.Learner.Mark
 	} else if n.keys.Learner != nil {
 		status.RecoveredMark = &n.keys.Learner.Mark
+	}
+	if n.syncer.IsStalledAbove(n.executor.GetSize()) {
+		status.AwaitedHead = wire.Marshal(n.committer.GetTarget())
 	}
 	for _, other := range n.peers.List() {
 		described := protocol.PeerStatus{Name: other.Name, Channel: other.Channel, Voting: n.peers.IsVoter(other), Size: other.Announced.Size}

@@ -43,8 +43,9 @@ func (n *Node) wireLifecycle(shared env.Env) {
 	}
 	n.adminRecovery = adminRecovery{
 		Env: shared, keys: n.keys, peers: &n.peers, executor: &n.executor, consensus: &n.consensus, committer: &n.committer,
-		replaceChain: func(chain *verify.Chain) { n.chain = chain },
-		isStarted:    n.startup.isComplete, extendChain: n.extendChain, stopOnDroppedBranch: n.branchCheck.StopOnDroppedBranch,
+		replaceChain:   func(chain *verify.Chain) { n.chain = chain },
+		hasHeardQuorum: n.startup.mayFetch, discardLostHeads: n.discardLostHeads,
+		extendChain: n.extendChain, stopOnDroppedBranch: n.branchCheck.StopOnDroppedBranch,
 	}
 	n.adminRecovery.openStore(n.config.DataDirectory)
 	n.renewer.Init(renewal.Config{
@@ -65,7 +66,7 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 	})
 	n.consensus.Init(ordering.ConsensusConfig{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Bundles: &n.bundles, Executor: &n.executor, Committer: &n.committer,
-		IsRecovering: n.adminRecovery.isRecovering, MayVote: n.mayVote,
+		IsRecovering: n.adminRecovery.isRecovering, IsLost: n.adminRecovery.isLost, MayVote: n.mayVote,
 		KeyDirectory: n.config.KeyDirectory, ListSurvivors: n.adminRecovery.listSurvivors,
 		OnCoreStarted: n.committer.CosignPending, OnAccepted: n.intake.ObserveProposal, OnEquivocation: n.evidence.SaveEquivocation,
 	}, votes)
@@ -79,7 +80,7 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 func (n *Node) wireCommit(shared env.Env, stored *ledger.Stored) {
 	n.committer.Init(commit.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Executor: &n.executor,
-		MayVote:        n.mayVote,
+		MayVote: n.mayVote, IsLost: n.adminRecovery.isLost,
 		GetCatchUpGoal: n.syncer.GetGoal, OnTarget: n.handleTarget, OnCommit: n.handleCommit,
 	}, stored)
 	n.publisher.Init(commit.PublisherConfig{

@@ -51,6 +51,8 @@ type ConsensusConfig struct {
 	}
 	// IsRecovering reports whether an admin recovery has resumed the current epoch.
 	IsRecovering func() bool
+	// IsLost reports whether an admin recovery has given up the entries of a head.
+	IsLost func(*schema.Head) bool
 	// MayVote reports whether the replica may sign votes and cosignatures.
 	MayVote func() bool
 	// KeyDirectory holds the view mark.
@@ -114,9 +116,7 @@ func (c *Consensus) Close() error { return c.wal.Close() }
 // Reconcile stops a core that must no longer vote, and starts one that may.
 func (c *Consensus) Reconcile() {
 	if c.core != nil && (c.epoch != c.GetChain().Epoch() || !c.MayVote()) {
-		c.handleReady()
-		c.core, c.idleRecords = nil, c.core.CompactRecords()
-		c.Proposer.ObserveView()
+		c.stopCore()
 	}
 	// The state is one epoch ahead while its boundary is executed and not committed. The core must
 	// run then too: after a restart, other members may need its votes to decide that batch again.
@@ -125,13 +125,19 @@ func (c *Consensus) Reconcile() {
 	}
 }
 
+func (c *Consensus) stopCore() {
+	c.handleReady()
+	c.core, c.idleRecords = nil, c.core.CompactRecords()
+	c.Proposer.ObserveView()
+}
+
 func (c *Consensus) startCore() {
 	c.epoch = c.GetChain().Epoch()
 	config := pbft.Config{
 		Genesis: c.GetChain().GenesisHash(), Epoch: c.epoch, Self: c.Peers.GetSelf(), Signer: &voteSigner{Ed25519: pbft.Ed25519{Key: c.Keys.Signing}},
 		ValidateProposal: c.validateProposal, VerifyCheckpoint: c.verifyCheckpoint, Window: pipelineDepth,
 		HasLostVotes: c.Keys.Learner != nil, // an admin recovery lets it vote
-		LastLostView: c.viewMark.GetView(c.epoch),
+		LastLostView: c.viewMark.GetView(c.epoch), IsCheckpointLost: c.isCheckpointLost,
 	}
 	members := c.GetChain().Latest().Members
 	if boundary := ledger.GetLastBoundary(c.GetChain()); boundary != nil {
@@ -211,7 +217,23 @@ func (c *Consensus) verifyCheckpoint(proof []byte) (uint64, error) {
 	if head.Seal.Epoch != c.epoch {
 		return 0, fmt.Errorf("checkpoint is of epoch %d, expected %d", head.Seal.Epoch, c.epoch)
 	}
+	if c.IsLost(&head) {
+		return 0, fmt.Errorf("an admin recovery has given up the checkpoint of size %d", head.Size)
+	}
 	return head.Seal.Slot, c.GetChain().VerifyHead(&head)
+}
+
+func (c *Consensus) isCheckpointLost(proof []byte) bool {
+	var head schema.Head
+	err := wire.Unmarshal(proof, &head)
+	return err == nil && c.IsLost(&head)
+}
+
+// DiscardLostCheckpoint stops a core whose checkpoint is lost. The next Reconcile starts one without it.
+func (c *Consensus) DiscardLostCheckpoint() {
+	if c.core != nil && c.core.HasLostCheckpoint() {
+		c.stopCore()
+	}
 }
 
 // SetCheckpoint makes a verified head, which may be nil, the core's stable checkpoint.

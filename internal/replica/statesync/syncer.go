@@ -95,7 +95,14 @@ func (s *Syncer) ContinueCatchUp() { s.catchUp.continueCatchUp() }
 // GetGoal returns the head against which fetched entries are proven, or nil.
 func (s *Syncer) GetGoal() *schema.Head { return s.catchUp.goal }
 
-// ReplaceGoal replaces a goal that an admin recovery has dropped.
+// IsStalledAbove reports whether the log has stopped growing toward a goal above size that no peer announces.
+func (s *Syncer) IsStalledAbove(size int64) bool {
+	goalSize := ledger.GetHeadSize(s.catchUp.goal)
+	return goalSize > size && s.config.Scheduler.Now()-s.catchUp.stalledSince >= env.MaintenanceInterval &&
+		len(s.catchUp.listSourcesWithSize(goalSize)) == 0
+}
+
+// ReplaceGoal replaces a goal that no peer serves, or that an admin recovery has dropped.
 func (s *Syncer) ReplaceGoal(goal *schema.Head) { s.catchUp.goal = goal }
 
 // ContinueFetches starts the fetches that are due, and repeats those that have timed out.

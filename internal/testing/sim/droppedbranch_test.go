@@ -2,11 +2,9 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
@@ -136,35 +134,4 @@ func TestDroppedEntriesDoNotStopAnEmptyReplica(t *testing.T) {
 	cluster.checker.commits = commits
 	startAll(slices.Concat(lost, survivors)...)
 	requireRejoin(t, workload, rejoining)
-}
-
-// The others have learned a head from the only holders of its entries, which then fail for good.
-func TestRestartDiscardsAHeadWhoseEntriesAreLost(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
-	lost, abandoned, survivors := cluster.Replicas[:3], cluster.Replicas[3:5], cluster.Replicas[5:]
-	kept := slices.Clone(cluster.Entries())
-	dropMessages(cluster, func(to *Replica, outer peermsg.Message, _ pbft.Message) bool {
-		return slices.Contains(survivors, to) && !isType[*peermsg.HeadUpdate](outer)
-	})
-	workload.FloodRegistrations(lost[0], 200)
-	require(t, cluster.RunFor(3*time.Second))
-	crashAll(slices.Concat(lost, abandoned)...)
-	cluster.Network.Intercept = nil
-	resetChecker(cluster, kept)
-	for _, replica := range lost {
-		replica.WipeData()
-		replica.cosignedSize = 0
-	}
-	startAll(lost...)
-	require(t, cluster.RunFor(3*time.Second))
-	if waitingFor := lost[0].Node.Status().WaitingFor; !strings.HasPrefix(waitingFor, "catch-up") {
-		t.Fatalf("%s waits for %q, expected the catch-up with the lost head", lost[0].Name, waitingFor)
-	}
-
-	participants := slices.Concat(lost, survivors)
-	crashAll(participants...)
-	startAll(participants...)
-	require(t, cluster.RunFor(time.Second))
-	recoverWithTerms(t, workload.Client, lost, survivors)
-	waitForMargin(t, cluster, 0)
 }

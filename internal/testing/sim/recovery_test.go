@@ -18,10 +18,16 @@ import (
 // recoverWithTerms has lost resume at the head of the first of survivors.
 func recoverWithTerms(t *testing.T, client *Client, lost, survivors []*Replica) {
 	t.Helper()
+	require(t, submitRecoveryTerms(t, client, lost, survivors, 0))
+}
+
+// submitRecoveryTerms returns the refusals of a recovery that gives up the entries below lostSize.
+func submitRecoveryTerms(t *testing.T, client *Client, lost, survivors []*Replica, lostSize int64) error {
+	t.Helper()
 	cluster, survivor := client.cluster, survivors[0]
 	call := &protocol.Recover{Recovery: schema.Recovery{
 		Tree:  survivor.Node.BuildChainReply(&protocol.GetChain{}).Head.Tree,
-		Terms: &schema.RecoveryTerms{Epoch: survivor.Node.Chain().Epoch(), Time: schema.TimestampOf(survivor.getWallTime()), Survivors: listNames(survivors)},
+		Terms: &schema.RecoveryTerms{Epoch: survivor.Node.CommittedView().Membership().Epoch, Time: schema.TimestampOf(survivor.getWallTime()), Survivors: listNames(survivors), LostSize: lostSize},
 	}}
 	for _, replica := range lost {
 		status := replica.Node.Status()
@@ -35,7 +41,7 @@ func recoverWithTerms(t *testing.T, client *Client, lost, survivors []*Replica) 
 		client.Call(replica, call, func(_ protocol.Message, err error) { errs = append(errs, err) })
 	}
 	require(t, cluster.RunUntil(2*time.Second, "the learners reply", func() bool { return len(errs) == len(lost) }))
-	require(t, errors.Join(errs...))
+	return errors.Join(errs...)
 }
 
 // Five members execute a batch, whose head a client may hold. Three of them lose their data, and the other
