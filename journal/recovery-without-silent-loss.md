@@ -111,6 +111,7 @@ A learner needs the log to know the admins, so a catch-up whose goal no peer ann
 - Until the first rotation ends the recovered epoch, a faulty leader can keep the log's time from advancing, or count the outage
   as log age, by two heartbeat intervals per executed slot until it is replaced.
 - A batch that corrected the clock backwards, and that only logs hold, can be proposed again only if a quorum holds it.
+- A recovery without terms, from the first release's command, reaches no survivor, so its view changes still reserve slots.
 - A lost certificate stays valid until it expires. It cannot be revoked, and its serial number is used again.
 - A recovery cannot go back before a share refresh, because the earlier shares are erased. The members refuse it.
 - `septet evidence verify` knows no recoveries. Two heads of the two branches still verify as a fork.

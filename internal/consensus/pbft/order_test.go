@@ -54,9 +54,13 @@ func TestNewViewWithAReservationIsRefusedDuringARecovery(t *testing.T) {
 	c := newCluster(t, 4, 1)
 	reservation := *c.makeCertificate(Statement{PhasePrepare, testEpoch, 0, 1, nullDigest})
 	newView := c.makeNewView(2, 1, c.makeViewChange(3, 1, Checkpoint{}, reservation))
-	for expectedView, survivors := range [][]schema.MemberID{{1}, nil} {
+	for _, survivors := range [][]schema.MemberID{{1}, {}, nil} { // nil means no recovery
 		core, _ := New(c.getNode(4).config, nil)
-		core.RequireSurvivors(survivors)
+		expectedView := 1
+		if survivors != nil {
+			core.RequireSurvivors(survivors)
+			expectedView = 0
+		}
 		err := core.Step(2, EncodeMessage(testEpoch, newView))
 		if core.View() != uint64(expectedView) {
 			t.Errorf("with survivors %v the view is %d and the error is %v, expected view %d", survivors, core.View(), err, expectedView)

@@ -8,19 +8,22 @@ import (
 
 // RequireSurvivors makes this member start or accept a new view only with the view change of each of
 // survivors. After more than f members have lost their votes, two quorums need not share a member that
-// remembers a prepared batch, so only all the others together are sure to carry it over.
-func (c *Core) RequireSurvivors(survivors []schema.MemberID) { c.survivors = survivors }
+// remembers a prepared batch, so only all the others together are sure to carry it over. Call it only
+// during a recovery, even one without survivors.
+func (c *Core) RequireSurvivors(survivors []schema.MemberID) {
+	c.survivors, c.hasRecovery = survivors, true
+}
 
 // isRecovering reports whether a slot without a certificate may have been decided. Such a slot must not
 // be reserved, so that a member that has executed its batch can propose it again.
-func (c *Core) isRecovering() bool { return c.config.HasLostVotes || len(c.survivors) > 0 }
+func (c *Core) isRecovering() bool { return c.config.HasLostVotes || c.hasRecovery }
 
 // selectViewChanges returns a quorum of viewChanges, which are of distinct members, with those of all
 // survivors. It returns nil if there is none.
 func (c *Core) selectViewChanges(viewChanges []ViewChange) []ViewChange {
 	var required, others []ViewChange
 	for _, viewChange := range viewChanges {
-		if len(c.survivors) > 0 && len(viewChange.listCertificates()) < len(viewChange.Prepared) {
+		if c.hasRecovery && len(viewChange.listCertificates()) < len(viewChange.Prepared) {
 			continue // it reserves a slot; see isRecovering
 		}
 		if slices.Contains(c.survivors, viewChange.Vote.Member) {

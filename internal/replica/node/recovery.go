@@ -126,14 +126,14 @@ func (a *adminRecovery) findSurvivingSharingID(terms *schema.RecoveryTerms) uint
 	return sharingID
 }
 
-func (a *adminRecovery) listSurvivors() []schema.MemberID {
-	return a.store.ListSurvivors(a.GetChain().Latest())
+func (a *adminRecovery) listSurvivors() (survivors []schema.MemberID, isPending bool) {
+	return a.store.ListSurvivors(a.GetChain().Latest()), a.store.IsPendingIn(a.GetChain().Epoch())
 }
 
 // describeAbsentSurvivors returns what a recovery waits for, or "" if every survivor votes.
 func (a *adminRecovery) describeAbsentSurvivors() string {
 	var absent []string
-	for _, id := range a.listSurvivors() {
+	for _, id := range a.store.ListSurvivors(a.GetChain().Latest()) {
 		if survivor := a.peers.Find(id); survivor != nil && !a.peers.IsVoter(survivor) {
 			absent = append(absent, survivor.Name)
 		}

@@ -58,7 +58,7 @@ type ConsensusConfig struct {
 	// KeyDirectory holds the view mark.
 	KeyDirectory disk.FS
 	// ListSurvivors returns the members whose votes a pending admin recovery requires.
-	ListSurvivors func() []schema.MemberID
+	ListSurvivors func() (survivors []schema.MemberID, isPending bool)
 	// OnCoreStarted is called when the replica starts to vote in an epoch.
 	OnCoreStarted func()
 	// OnAccepted takes each proposal that the core has accepted. It may never be decided.
@@ -403,8 +403,9 @@ func (c *Consensus) ObserveExecution(batch *Batch, executed *ledger.Batch) {
 
 // RequireSurvivors passes the result of ListSurvivors to the core.
 func (c *Consensus) RequireSurvivors() {
-	if c.core != nil {
-		c.core.RequireSurvivors(c.ListSurvivors())
+	survivors, isPending := c.ListSurvivors()
+	if c.core != nil && isPending {
+		c.core.RequireSurvivors(survivors)
 	}
 }
 
