@@ -268,8 +268,8 @@ func TestFloodIsBounded(t *testing.T) {
 		t.Errorf("signer generated %d nonces, expected at most %d", len(f.commitments), quota)
 	}
 	lane, _ := f.nodes[2].signer.getLane(1, UrgentLane)
-	if count := len(lane.nonces.blocks); count > 4*limits.maxPoolSize || lane.queuedTargets > 2*limits.window {
-		t.Errorf("signer holds %d nonce blocks and %d targets", count, lane.queuedTargets)
+	if count := len(lane.nonces.blocks); count > limits.maxNonceBlocks || lane.owedNonces > limits.maxPoolSize || lane.queuedTargets > 2*limits.window {
+		t.Errorf("signer holds %d nonce blocks and %d targets, and owes %d nonces", count, lane.queuedTargets, lane.owedNonces)
 	}
 	f.intercept = nil
 	f.signTargets(3, UrgentLane, Target{Head, firstControlIndex})

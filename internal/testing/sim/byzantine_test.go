@@ -15,7 +15,7 @@ import (
 
 func TestRandomHistories(t *testing.T) {
 	t.Parallel()
-	count := uint64(8)
+	count := uint64(12) // eight have no operator, and so have the full fault mix
 	if isShortened() {
 		count = 1
 	}
