@@ -3,6 +3,7 @@ package statesync
 import (
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/replica/env"
@@ -50,6 +51,7 @@ func (m *snapshotMaintenance) maintainSnapshots() {
 	switch {
 	case m.isRunning || head == nil:
 	case m.isSnapshotDue(head, view.Parameters().Retention):
+		isRequired := m.isRequired
 		m.isRequired, m.savedSeal, m.savedSize = false, head.Seal, head.Size
 		prune := m.preparePrune()
 		m.saveAndPrune(func() error {
@@ -57,7 +59,12 @@ func (m *snapshotMaintenance) maintainSnapshots() {
 			if err != nil {
 				return err
 			}
-			return m.Ledger.SaveSnapshot(head, view)
+			err = m.Ledger.SaveSnapshot(head, view)
+			if disk.IsFull(err) && !isRequired { // the log and an earlier snapshot still give the state
+				m.Logger.Error("skipped a snapshot for lack of disk space", "size", head.Size, "error", err)
+				return nil
+			}
+			return err
 		}, nil)
 	case m.IsBusy() || m.Scheduler.Now() < m.nextScrub:
 		m.runJob(func() error { return nil }, nil) // a read may have found damage

@@ -2,6 +2,8 @@ package statesync_test
 
 import (
 	"io/fs"
+	"log/slog"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -36,7 +38,7 @@ func (d limitedFS) Create(name string, mode fs.FileMode) (disk.File, error) {
 	return d.FS.Create(name, mode)
 }
 
-func TestShorterRetentionFreesSpaceForTheNextSnapshot(t *testing.T) {
+func newReplicaWithoutSnapshotSpace(t *testing.T) *envtest.Replica {
 	r := envtest.NewReplica(t)
 	var err error
 	r.Ledger, r.Stored, err = ledger.Open(limitedFS{FS: memdisk.New(1)}, r.GetChain().Genesis(), r.Logger)
@@ -46,6 +48,36 @@ func TestShorterRetentionFreesSpaceForTheNextSnapshot(t *testing.T) {
 		r.ReplaySource()
 		r.RequireNoError(r.Ledger.SaveSnapshot(head, r.GetView()))
 	}
+	return r
+}
+
+// maintainSnapshots requires that one run at head, the end of the log, does not stop r.
+func maintainSnapshots(r *envtest.Replica, head *schema.Head) {
+	var syncer statesync.Syncer
+	syncer.Init(statesync.Config{
+		Env: r.Env, Peers: &r.Peers, IsBusy: func() bool { return false },
+		GetCommitted: func() (*schema.Head, *state.View) { return head, r.GetView() },
+	}, r.Stored)
+	syncer.MaintainSnapshots()
+	r.Clock.RunFor(time.Second)
+	r.RequireNoError(r.Failure)
+}
+
+func TestLackOfSpaceForASnapshotDoesNotStopTheReplica(t *testing.T) {
+	r := newReplicaWithoutSnapshotSpace(t)
+	r.Stored.SnapshotSeal.Age = r.GetView().Parameters().Retention // another period, so a snapshot is due
+	var output strings.Builder
+	r.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	head := r.CommitEnrolment("third")
+	r.ReplaySource()
+	maintainSnapshots(r, head)
+	if !strings.Contains(output.String(), syscall.ENOSPC.Error()) {
+		t.Errorf("log is %q, expected a report of %v", output.String(), syscall.ENOSPC)
+	}
+}
+
+func TestShorterRetentionFreesSpaceForTheNextSnapshot(t *testing.T) {
+	r := newReplicaWithoutSnapshotSpace(t)
 	parameters := r.GetChain().Genesis().Parameters
 	parameters.Retention = parameters.CertificateLifetime
 	r.Source.Execute(r.Source.Sign("admin", &schema.SetParameters{Parameters: parameters}))
@@ -57,14 +89,7 @@ func TestShorterRetentionFreesSpaceForTheNextSnapshot(t *testing.T) {
 	head := r.Source.Publish()
 	r.ReplaySource()
 
-	var syncer statesync.Syncer
-	syncer.Init(statesync.Config{
-		Env: r.Env, Peers: &r.Peers, IsBusy: func() bool { return false },
-		GetCommitted: func() (*schema.Head, *state.View) { return head, r.GetView() },
-	}, r.Stored)
-	syncer.MaintainSnapshots()
-	r.Clock.RunFor(time.Second)
-	r.RequireNoError(r.Failure)
-	_, err = r.Ledger.FindSnapshot(ledger.AgeRange{Min: head.Seal.Age, Max: head.Seal.Age})
+	maintainSnapshots(r, head)
+	_, err := r.Ledger.FindSnapshot(ledger.AgeRange{Min: head.Seal.Age, Max: head.Seal.Age})
 	r.RequireNoError(err)
 }
