@@ -130,6 +130,12 @@ func (v *View) IsRotationDue(id schema.MemberID) bool {
 	return position >= 0 && v.cluster.Replicas[position].isRotationDue(v.seal.Age, &v.cluster.Parameters)
 }
 
+// IsRotationRequired reports whether the admins have demanded a rotation that the member has yet to make.
+func (v *View) IsRotationRequired(id schema.MemberID) bool {
+	position := v.cluster.findMember(id)
+	return position >= 0 && v.cluster.Replicas[position].RotationRequired
+}
+
 // PendingMembers returns the members that a pending change would put in force, or nil.
 func (v *View) PendingMembers() []schema.Member {
 	if v.cluster.Pending.isEmpty() {

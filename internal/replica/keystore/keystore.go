@@ -78,8 +78,9 @@ func (k *Keys) MayVote() bool { return k.Learner == nil || k.Learner.Recovered }
 type Store struct {
 	// Keys is read-only. The Store's methods replace it.
 	Keys
-	directory disk.FS
-	random    io.Reader
+	directory  disk.FS
+	random     io.Reader
+	suspectKey []byte
 }
 
 // Create generates the first signing key. It refuses a directory that already holds keys.
@@ -111,7 +112,7 @@ func Open(directory disk.FS, random io.Reader) (*Store, error) {
 		return nil, fmt.Errorf("read keys: %w", err)
 	}
 	store.Signing, store.Next = bytes.Clone(store.Signing), bytes.Clone(store.Next) // they alias data
-	return store, nil
+	return store, store.loadSuspectKey()
 }
 
 // HasKeys reports whether directory holds the file that Open reads.

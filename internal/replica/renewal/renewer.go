@@ -86,6 +86,9 @@ type Renewer struct {
 	ceremonyPayload  []byte
 	needsNewCeremony bool
 
+	// isNextKeyFresh reports that this process generated Keys.Next after the admins required a rotation.
+	isNextKeyFresh bool
+
 	sequence uint64
 	// Requests go one at a time, since a later one would supersede an earlier. A task has at most
 	// one unanswered, and is not tried again before its notBefore.
@@ -235,7 +238,13 @@ func (r *Renewer) rotateSigningKey() bool {
 	if r.Keys.Threshold.HasErasedShares(r.Executor.GetSharingID()) {
 		return false
 	}
-	isDue := r.Keys.Next != nil || r.Keys.Learner != nil || r.Committer.GetView().IsRotationDue(r.Peers.GetSelf())
+	isRequired := r.Committer.GetView().IsRotationRequired(r.Peers.GetSelf())
+	if r.Keys.Next == nil {
+		r.isNextKeyFresh = isRequired
+	} else if isRequired && !r.isNextKeyFresh && r.StopOnError(r.Keys.MarkNextSuspect()) {
+		return false
+	}
+	isDue := r.Keys.Next != nil || r.Keys.IsSigningSuspect() || r.Keys.Learner != nil || r.Committer.GetView().IsRotationDue(r.Peers.GetSelf())
 	return isDue && r.Peers.IsMember() && !r.StopOnError(r.Keys.PrepareRotation()) &&
 		r.submitOperation(taskRotation, &schema.RotateSigningKey{NewKey: schema.PublicKeyOf(r.Keys.Next)}, r.Keys.Next, nil)
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -193,4 +194,19 @@ func TestMemberMovesToAnotherAddress(t *testing.T) {
 	require(t, cluster.WaitUntilServing(5*time.Second, moved))
 	crashAll(cluster.Replicas[:2]...)
 	requireProgress(t, workload, 10*time.Second)
+}
+
+func TestRequiredRotationRetiresAKeyThatWasAlreadyPending(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	replica := cluster.Replicas[6]
+	replica.Crash()
+	keys, err := keystore.Open(replica.Keys, rand.NewChaCha8([32]byte{1}))
+	require(t, err)
+	require(t, keys.PrepareRotation())
+	require(t, workload.Administer(&schema.RequireRotation{Member: replica.Name}))
+	replica.Start()
+	require(t, cluster.RunUntil(10*time.Second, "both keys from before the command are retired", func() bool {
+		membership := cluster.Replicas[0].Node.Chain().Latest()
+		return membership.ByKey(schema.PublicKeyOf(keys.Signing)) == nil && membership.ByKey(schema.PublicKeyOf(keys.Next)) == nil
+	}))
 }
