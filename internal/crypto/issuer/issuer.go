@@ -96,6 +96,9 @@ func (i *Issuer) SetSharing(sharing Sharing) error {
 	return nil
 }
 
+// HoldsShares reports whether the Issuer has shares of the active sharing.
+func (i *Issuer) HoldsShares() bool { return i.sharing != nil && i.sharing.hasShares }
+
 // EraseShares overwrites the shares of the active sharing, under which the Issuer no longer signs.
 func (i *Issuer) EraseShares() {
 	if i.sharing != nil {

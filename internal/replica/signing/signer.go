@@ -82,6 +82,7 @@ func (s *Signer) HoldsShares() bool { return s.holdsShares }
 // Reconcile follows the member ID and the committed sharing.
 func (s *Signer) Reconcile() {
 	if s.Peers.GetSelf() != 0 && s.Peers.GetSelf() != s.self {
+		s.EraseShares()
 		s.self, s.sharingID, s.holdsShares, s.issuer = s.Peers.GetSelf(), 0, false, s.newIssuer()
 	}
 	active := s.Committer.GetView().Sharing()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/testing/envtest"
+	"github.com/lomafreight/septet/internal/testing/frosttest"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -66,4 +67,16 @@ func TestMemberWithoutSharesFollowsTheSharing(t *testing.T) {
 		t.Errorf("sharing is %d and HoldsShares is %v, expected %d and false", signer.GetSharingID(), signer.HoldsShares(), expected)
 	}
 	replica.RequireNoError(replica.Failure)
+}
+
+func TestChangeOfMemberIDErasesTheOldIssuersShares(t *testing.T) {
+	signer, replica := newSigner(t)
+	previous := signer.newIssuer()
+	group, shares := frosttest.DealSecret(replica.Random, frosttest.GenerateScalar(replica.Random), 3, []schema.MemberID{1, 2, 3, 4})
+	replica.RequireNoError(previous.SetSharing(issuer.Sharing{ID: 1, CAGroup: group, LogGroup: group, CAShare: shares[0], LogShare: shares[0]}))
+	signer.self, signer.issuer = replica.Peers.GetSelf()+1, previous
+	signer.Reconcile()
+	if previous.HoldsShares() {
+		t.Error("the issuer of the previous member ID still holds shares")
+	}
 }
