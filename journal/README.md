@@ -71,6 +71,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [When a client sends a request to a second replica](client-hedging.md)
 - [One calling policy, with one budget](calling-policy.md)
 - [The tail at 270 requests a second, with two liars](latency-under-faults.md)
+- [What redundancy costs at 270 requests a second](shared-writes.md)
 - [When a client signs a request again](client-signing-again.md)
 - [Spreading one client's requests over the replicas](busy-clients.md)
 - [Client connections: framed TLS, and what each one costs](transport-client-connections.md)
