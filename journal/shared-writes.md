@@ -40,6 +40,9 @@ What helped had removed socket writes and the wake-ups that they cause.
 | 2 | Deferral, also of published heads | 68.7 | 86.5 |
 | 2 | Also of cosignatures; 1,650 to 2,200 writes | 68.7 | 84.9 |
 | 2 | The same, with proposals 11 ms apart | 69.2 | 84.9 |
+| 3 | Tables alone | 81.8 | 115.3 |
+| 3 | Tables and deferral | 80.7 | 112.2 |
+| 3 | The same, with proposals 14 ms apart (not adopted on one run) | 75.5 | 101.2 |
 
 Deferring cosignatures and published heads landed in 5eae74e and was removed in c091ace. The first gained nothing measurable and can
 lengthen the leader's deadline. The second let a receipt leave before the checkpoint that covers it.
@@ -65,9 +68,15 @@ leader as one of the entries, less work at the second and third entry, and fewer
 | `slightly-slow`* | 18 | 111 | 156 | 181 | 145 |
 | `flap-pause`* | 18 | 75 | 331 | 491 | 403 |
 | `contention`* | 18 | 83 | 149 | 224 | 174 |
+| `slightly-slow`, series 3 | 11 | 160 | 319 | 365 | 249 |
+| `invalid`, series 3 | 11 | 141 | 451 | 550 | 463 |
+| `discard`, series 3 | 11 | 97 | 179 | 202 | 129 |
+| `everything`, series 3 | 11 | 194 | 373 | 476 | 381 |
+| `equivocate-starve`, series 3 | 11 | 123 | 255 | 315 | 183 |
 | Healthy, `--hostile-hosts 10`*, profiled | 18 | 103 | 173 | 211 | 121 |
 | Healthy, `--hostile-hosts 10` | 17 | 97 | 145 | 190 | 122 |
 
 Rows with * precede the last two changes. In a short run, one stall exceeds 1% of the requests and sets p99. In the long `killed`
 run, one survivor's fsync had a p99 of 33 to 37 ms for 18 s, and every survivor is needed. In its last 6 s the entry replicas
 measured a p99 of 82 to 90 ms.
+The high medians of the fault cases in series 3 are unexplained.
