@@ -85,11 +85,16 @@ func TestUnhealthyInstanceYieldsToItsClone(t *testing.T) {
 	defer workload.Close()
 	second := config.Duration{Duration: time.Second}
 	f := newCloneFixture(t, &config.HealthCheck{HTTP: workload.URL, Interval: second, Timeout: second, FailureThreshold: 1})
-	// The first withdrawal may still be in progress, so the clone registers until the agent reports it.
+	// The first withdrawal may still be in progress, so the clone registers again after one that is not reported.
+	// The lookup precedes the status, since the agent reports a conflict before it repeats the withdrawal.
 	waitUntil(t, "the agent reports the clone", func() bool {
-		f.registerClone(cloneAddress)
-		time.Sleep(time.Second)
-		return len(f.getStatus().Instances[0].Problems) > 0
+		answer, err := f.clone.Lookup(f.Context(), f.service.Name)
+		isReported := len(f.getStatus().Instances[0].Problems) > 0
+		if err == nil && len(answer.Endpoints) == 0 && !isReported {
+			f.registerClone(cloneAddress)
+			time.Sleep(time.Second)
+		}
+		return isReported
 	})
 	f.waitForAddress("")
 	f.registerClone("10.1.0.9:8443")
