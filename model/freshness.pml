@@ -7,8 +7,6 @@
  *
  * The resolver creates a nonce, and each member attests the largest head that it has cosigned.
  * The resolver accepts head H if a quorum of the membership in force after H attests at most H.
- * It also accepts a digest that a correct member has signed for H and that membership's epoch. The
- * member signs after the same check under its own epoch, which may be the old one.
  *
  * Property: an accepted head is at least as large as every head committed before the nonce.
  *
@@ -16,8 +14,6 @@
  *   ATTEST_COMMITTED   a member attests the largest head that it knows to be committed
  *   MEMBERSHIP_BEFORE  the resolver counts the members that cosigned H
  *   WITHOUT_NONCE      an attestation from before the nonce counts
- *   DIGEST_UNATTESTED  a member signs a digest without checking the attestations
- *   DIGEST_ANY_EPOCH   a digest's signature does not cover the signer's epoch
  */
 
 #define HEADS 4
@@ -26,7 +22,6 @@
 
 byte cosigned[4]; /* bit s is set if the member has cosigned head s */
 byte attested[4] = NO_ATTESTATION;
-byte signedDigests[2]; /* for each epoch, bit s is set if a digest for head s is signed */
 bool hasNonce;
 byte committedBeforeNonce;
 
@@ -40,23 +35,8 @@ byte committedBeforeNonce;
 
 #define hasCosigned(offset, size) ((cosigned[getFirstSigner(size) + offset] >> size) & 1)
 #define isCommitted(size) (hasCosigned(0, size) + hasCosigned(1, size) + hasCosigned(2, size) >= 2)
-#define isAttested(epoch, size) ((attested[epoch] <= size) + (attested[epoch + 1] <= size) + (attested[epoch + 2] <= size) >= 2)
-#ifdef DIGEST_ANY_EPOCH
-#define hasDigest(size) (((signedDigests[0] | signedDigests[1]) >> size) & 1)
-#else
-#define hasDigest(size) ((signedDigests[getFirstAttester(size)] >> size) & 1)
-#endif
-#define isFresh(size) (isAttested(getFirstAttester(size), size) || hasDigest(size))
-#ifdef DIGEST_UNATTESTED
-#define maySign(epoch, size) hasNonce
-#else
-#define maySign(epoch, size) (hasNonce && isAttested(epoch, size))
-#endif
-
-/* A signature only enables the resolver, so signing for every possible head is the worst case. */
-inline signDigests(epoch) {
-	signedDigests[epoch] = (maySign(epoch, 1) << 1) | (maySign(epoch, 2) << 2) | (maySign(epoch, 3) << 3) | (maySign(epoch, 4) << 4)
-}
+#define isCovered(offset, size) (attested[getFirstAttester(size) + offset] <= size)
+#define isFresh(size) (isCovered(0, size) + isCovered(1, size) + isCovered(2, size) >= 2)
 
 inline cosignHead(size) {
 	d_step {
@@ -100,7 +80,6 @@ active proctype runResolver() {
 	}
 end:
 	do
-	:: d_step { signDigests(0); signDigests(1) }
 	:: acceptHead(1)
 	:: acceptHead(2)
 	:: acceptHead(3)

@@ -48,7 +48,7 @@ func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 		idleTimeout = overloadedIdleTimeout
 	}
 	t.request = SyncRequest{Nonce: t.nonce, IsRelayTier: t.isForRelay, HeldID: base.selectionID}
-	t.request.SyncOptions = SyncOptions{IsCompact: true, AcceptsDigest: !t.mirror, LacksPaths: base.lacksPaths, IsReduced: isReduced}
+	t.request.SyncOptions = SyncOptions{IsCompact: true, IsReduced: isReduced}
 	if base.head != nil {
 		t.request.Size, t.request.LogRoot, t.request.NameRoot = base.head.Size, base.head.Root, base.head.Seal.NameRoot
 	} else if t.mirror {
@@ -64,7 +64,7 @@ func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 	if len(t.request.Add)+len(t.request.Remove) > 0 {
 		t.selectionID = r.random.Uint64()
 	}
-	t.request.NextID, t.selection = t.selectionID, base.selection.Update(t.request.Add, t.request.Remove)
+	t.request.NextID, t.selection = t.selectionID, base.partial.Selection().Update(t.request.Add, t.request.Remove)
 	return &t
 }
 

@@ -164,7 +164,8 @@ func (r *Resolver) sendRequest(e *exchange, a *attempt, t *transition, withSelec
 	request := t.request
 	request.IsOptional, a.startedAt = a.isOptional, r.config.Scheduler.Now()
 	if withSelection {
-		request.Held = &HeldSelection{t.base.selection.Sample(), t.base.selection.Selectors()}
+		held := t.base.partial.Selection()
+		request.Held = &HeldSelection{held.Sample(), held.Selectors()}
 	}
 	a.sync(wire.Marshal(&request), func(payload []byte, err error) {
 		refusal := getRefusal(err)

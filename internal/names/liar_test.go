@@ -3,7 +3,6 @@ package names_test
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"testing"
 	"time"
 
@@ -121,30 +120,13 @@ var lies = map[string]lie{
 	}),
 }
 
-// listReplicaLies returns digestLies, and lies about Merkle proofs to a resolver with and without paths.
-func listReplicaLies() map[string]lie {
-	all := maps.Clone(digestLies)
-	for name, configureLiar := range lies {
-		all[name] = func(f *fixture, liar *namestest.Faults) {
-			liar.WithholdsDigests = true
-			configureLiar(f, liar)
-		}
-		all[name+" after a digest"] = func(f *fixture, liar *namestest.Faults) {
-			f.clock.RunFor(time.Second)
-			all[name](f, liar)
-		}
-	}
-	all["replayed digest"] = lies["old head with replayed attestations"]
-	return all
-}
-
 func TestTwoLiarsCauseNoWrongAnswerOrRefusal(t *testing.T) {
-	for name, configureLiar := range listReplicaLies() {
+	for name, configureLiar := range lies {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, names.ResolverConfig{})
 			f.requireCurrent("web")
 			configureLiar(f, &f.Replicas[0].Faults)
-			f.Replicas[1].Faults = f.Replicas[0].Faults
+			f.Replicas[1].AlterRequest, f.Replicas[1].AlterReply = f.Replicas[0].AlterRequest, f.Replicas[0].AlterReply
 			f.Commit(namestest.MakeEndpoints("web", 5)...)
 			f.clock.RunFor(time.Second)
 			f.requireCurrent("web")
@@ -157,13 +139,13 @@ func TestTwoLiarsCauseNoWrongAnswerOrRefusal(t *testing.T) {
 // When every reply is altered on its way, the only correct outcome is a refusal.
 func TestResolverRefusesWhenEveryReplyLies(t *testing.T) {
 	t.Parallel()
-	for name, configureLiar := range listReplicaLies() {
+	for name, configureLiar := range lies {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, names.ResolverConfig{})
 			f.requireCurrent("web")
 			configureLiar(f, &f.Replicas[0].Faults)
 			for _, replica := range f.Replicas[1:] {
-				replica.Faults = f.Replicas[0].Faults
+				replica.AlterRequest, replica.AlterReply = f.Replicas[0].AlterRequest, f.Replicas[0].AlterReply
 			}
 			size := f.resolver.Status().Head.Size
 			f.Commit(namestest.MakeEndpoints("web", 5)...)

@@ -13,8 +13,8 @@ const (
 	// often. Above maxDeltaRate at the longest interval, they are told of overload.
 	targetDeltaRate = 12_000_000
 	maxDeltaRate    = 80_000_000
-	// MinBusySessionCount is the number of resolvers from which their syncs can be why a round is slow.
-	MinBusySessionCount = 1000
+	// minBusySessionCount is the number of resolvers from which their syncs can be why a round is slow.
+	minBusySessionCount = 1000
 	// reproofCost is charged for each held name that a reply proves again, which limits those to about 5 MB/s.
 	reproofCost = 200 * time.Microsecond
 )
@@ -26,7 +26,7 @@ func (s *Server) isCongested() bool {
 
 func (s *Server) recordRoundDuration(r *round) {
 	now := s.config.Scheduler.Now()
-	if now-r.startedAt < roundRetryInterval || s.sessionCount < MinBusySessionCount {
+	if now-r.startedAt < roundRetryInterval || s.sessionCount < minBusySessionCount {
 		return
 	}
 	s.rounds.slowUntil = now + 3*MaxStaleness
@@ -72,9 +72,7 @@ func (l serverLoad) computePace(deltaLength int) (interval time.Duration, isOver
 // setPace sets the reply's interval and load.
 func (l serverLoad) setPace(pending *pendingSync, reply *SyncReply) {
 	deltaLength := len(reply.Delta)
-	if reply.Signed != nil {
-		deltaLength = len(reply.Signed.Changes)
-	} else if pending.nonce == nil || pending.isSelfContained() { // It says nothing about the next one.
+	if pending.nonce == nil || pending.isSelfContained() { // It says nothing about the next one.
 		deltaLength = 0
 	}
 	interval, isOverloaded := l.computePace(deltaLength)
@@ -100,7 +98,7 @@ func (s *Server) declineOptional(request *SyncRequest) *schema.Refusal {
 // limitReproof refuses a settled sync whose held names must all be proven again, if many resolvers need that
 // at once. The resolver then evicts its idle names and asks again. RetryAfter tells this from a lost session.
 func (s *Server) limitReproof(pending *pendingSync) *schema.Refusal {
-	now, count := s.config.Scheduler.Now(), len(pending.kept.Selectors())
+	now, count := s.config.Scheduler.Now(), len(pending.base.Selection.Selectors())
 	if count == 0 || !pending.IsCompact || pending.IsReduced || !pending.isSelfContained() {
 		return nil
 	}

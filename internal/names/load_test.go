@@ -1,13 +1,13 @@
 package names_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
@@ -26,9 +26,9 @@ func TestRefreshesShareRoundsAndWaitBriefly(t *testing.T) {
 		head := f.resolver.Status().Head
 		f.Commit(namestest.MakeEndpoints("web", 4)...)
 		f.clock.RunUntil(time.Second, func() bool { return f.resolver.Status().Head != head })
-		// The reply follows 6 one-way delays and the wait for the cohort.
-		if age := names.MaxStaleness - 100*time.Millisecond - f.resolver.Status().TTL; age > 8*oneWayDelay {
-			t.Fatalf("a refresh took %v, expected at most %v", age, 8*oneWayDelay)
+		// The reply follows 4 one-way delays and the wait for the cohort.
+		if age := names.MaxStaleness - 100*time.Millisecond - f.resolver.Status().TTL; age > 6*oneWayDelay {
+			t.Fatalf("a refresh took %v, expected at most %v", age, 6*oneWayDelay)
 		}
 	}
 	if after := f.Replicas[0].Server.Stats(); after.Rounds-before.Rounds > 81 || after.Syncs-before.Syncs < 50*9 {
@@ -83,15 +83,15 @@ func TestCongestedServerHasIdleNamesEvictedOnlyIfTheyCostMoreThanMisses(t *testi
 	}
 }
 
-func TestLateOrMovedResolverNeedsNoLargerReply(t *testing.T) {
+func TestLateOrMovedResolverGetsOnlyChanges(t *testing.T) {
 	f := newFixture(t, names.ResolverConfig{})
 	f.cacheServices(30)
 	sched.Every(f.clock, 70*time.Millisecond, func() { f.Commit(namestest.MakeEndpoints(fmt.Sprint("other", f.Log.Head.Size), 20)...) })
 	f.clock.RunFor(2 * time.Second)
 	for _, replica := range f.Replicas {
 		replica.AlterReply = func(reply *names.SyncReply) {
-			if length := len(wire.Marshal(reply)); length > 1500 {
-				t.Errorf("member %d sends %d bytes at %v, expected at most 1,500", replica.ID, length, f.clock.Now())
+			if bytes.Contains(reply.Delta, []byte("i29")) {
+				t.Errorf("member %d sends an unchanged endpoint again at %v", replica.ID, f.clock.Now())
 			}
 		}
 	}
@@ -198,7 +198,7 @@ func TestSlowRoundsHaveManyResolversSyncLessOften(t *testing.T) {
 	for range 1000 {
 		f.startSync(f.Replicas[0].Server.NewSession(), nil)
 	}
-	for _, step := range []struct{ delay, expected time.Duration }{{60 * time.Millisecond, 2 * time.Second}, {oneWayDelay, names.RefreshInterval}} {
+	for _, step := range []struct{ delay, expected time.Duration }{{110 * time.Millisecond, 2 * time.Second}, {oneWayDelay, names.RefreshInterval}} {
 		var interval time.Duration
 		f.Delay, f.Replicas[0].AlterReply = step.delay, func(reply *names.SyncReply) { interval = reply.RefreshInterval }
 		f.requireNoRefusal(allWebQuery, 4*names.MaxStaleness)
@@ -244,13 +244,13 @@ func TestRoundsOfASecondReportABacklog(t *testing.T) {
 		config.SetBacklogged = func(value bool) { isBacklogged = value }
 	})
 	f.NewResolver(names.ResolverConfig{Continuous: true})
-	for range names.MinBusySessionCount {
+	for range 1000 {
 		f.startSync(f.Replicas[0].Server.NewSession(), nil)
 	}
-	for _, delay := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, oneWayDelay} {
+	for _, delay := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond, oneWayDelay} {
 		f.Delay = delay
 		f.clock.RunFor(2 * names.MaxStaleness)
-		if isBacklogged != (4*delay > time.Second) {
+		if isBacklogged != (2*delay > time.Second) {
 			t.Errorf("backlog is %t at a one-way delay of %v", isBacklogged, delay)
 		}
 	}

@@ -83,8 +83,6 @@ type Record struct {
 	selector trie.Selector
 	digest   schema.Hash      // of the subtree that holds Endpoints
 	sources  []endpointSource // of each of Endpoints
-	// isFromChanges is set if signed changes gave Endpoints. There is then no digest and no sources.
-	isFromChanges bool
 	// current is set while the latest view caches the Record.
 	current atomic.Bool
 	usedAt  atomic.Int64

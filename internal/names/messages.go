@@ -6,7 +6,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/names/changes"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
@@ -19,8 +18,8 @@ const (
 	MaxSelectors = 4096
 	// MaxChanges bounds the selectors that one sync adds, and those that it removes.
 	MaxChanges = 256
-	// MaxDeltaLength leaves room in a reply for the head, the proofs and the signed changes.
-	MaxDeltaLength = protocol.MaxReplyLength - 64<<10 - changes.MaxLength
+	// MaxDeltaLength leaves room in a reply for the head and the proofs.
+	MaxDeltaLength = protocol.MaxReplyLength - 64<<10
 )
 
 // A SyncRequest is the payload of a protocol.Sync. It describes what the resolver holds and what
@@ -49,9 +48,6 @@ type SyncRequest struct {
 type SyncOptions struct {
 	// IsCompact asks for a header that needs ExpandHeader, and for a delta in nametrie.CompactFormat.
 	IsCompact bool
-	// AcceptsDigest allows a reply with SignedChanges. LacksPaths is set after one, until a self-contained delta:
-	// the resolver then holds its endpoints without the trie nodes on which any other delta builds.
-	AcceptsDigest, LacksPaths bool
 	// IsOptional marks a hedge, which a loaded server declines. IsReduced says that the resolver keeps only
 	// the names in use, so that the server need not ask for that.
 	IsOptional, IsReduced bool
@@ -59,8 +55,6 @@ type SyncOptions struct {
 
 func codeSyncOptions(c *wire.Codec, o *SyncOptions) {
 	c.Bool(&o.IsCompact)
-	c.Bool(&o.AcceptsDigest)
-	c.Bool(&o.LacksPaths)
 	c.Bool(&o.IsOptional)
 	c.Bool(&o.IsReduced)
 }
@@ -103,8 +97,7 @@ type SyncReply struct {
 	Freshness *verify.FreshnessProof
 	// Relayed is present if Freshness is for the root of a relay's nonce tree.
 	Relayed *verify.RelayProof
-	// Delta is the input of trie.CheckDelta for the head's name root. It covers only the added selectors
-	// if there are SignedChanges, or if the resolver lacks paths and its name root stays.
+	// Delta is the input of trie.CheckDelta for the head's name root.
 	Delta []byte
 	// RefreshInterval asks for the time from this nonce to the next, to shed load and to
 	// meet a cohort. It is one replica's word, and the resolver bounds it.
@@ -114,27 +107,12 @@ type SyncReply struct {
 
 // ReplyOptions extend the reply to a request that has SyncOptions.
 type ReplyOptions struct {
-	// Signed replaces Freshness, and the part of Delta for the selectors that the resolver keeps.
-	Signed *SignedChanges
 	// IsOverloaded asks the resolver to keep only the names in use. It refuses no lookup, so one server's word is enough.
 	IsOverloaded bool
 }
 
 func codeReplyOptions(c *wire.Codec, o *ReplyOptions) {
-	wire.Optional(c, &o.Signed)
 	c.Bool(&o.IsOverloaded)
-}
-
-// SignedChanges is the input of changes.Decode, and the proof that a quorum has signed its digest.
-type SignedChanges struct {
-	Changes []byte
-	Proof   verify.DigestProof
-}
-
-// Wire implements the canonical encoding.
-func (s *SignedChanges) Wire(c *wire.Codec) {
-	c.Bytes(&s.Changes, changes.MaxLength)
-	s.Proof.Wire(c)
 }
 
 // Wire implements the canonical encoding.

@@ -101,7 +101,6 @@ func TestDeclinedHedgesDoNotMissTheDeadline(t *testing.T) {
 
 func TestLargeDeltasShareRoundsAndMissesKeepTheHead(t *testing.T) {
 	f := newFixture(t, names.ResolverConfig{})
-	f.Replicas[0].WithholdsDigests = true
 	query, endpoints := names.Query{Service: "large", All: true}, namestest.MakeEndpoints("large", 300)
 	sched.Every(f.clock, 100*time.Millisecond, func() {
 		for i := range endpoints {

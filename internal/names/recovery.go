@@ -29,7 +29,7 @@ func (v *view) getSyncBase() *view {
 		return v
 	}
 	base := *v
-	base.head, base.isHeadDropped, base.lacksPaths = nil, false, false
+	base.head, base.isHeadDropped = nil, false
 	return &base
 }
 

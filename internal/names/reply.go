@@ -26,7 +26,7 @@ func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, load se
 	defer worker.release()
 	for _, pending := range batch {
 		reply, err := s.buildHeader(headers, pending, membership)
-		reply.Freshness, reply.Relayed, reply.Signed = pending.freshness, pending.relayed, pending.signed
+		reply.Freshness, reply.Relayed = pending.freshness, pending.relayed
 		if err == nil {
 			err = worker.buildDelta(pending)
 		}
@@ -79,28 +79,15 @@ func (o SyncOptions) getFormat() trie.Format {
 	return trie.Format{}
 }
 
-// provesOnlyAdded reports whether the delta of a settled sync leaves out the names that the resolver keeps.
-func (p *pendingSync) provesOnlyAdded() bool {
-	return p.signed != nil || p.LacksPaths && p.baseRoot == p.next.Trie.Root()
-}
-
 // isSelfContained reports whether the delta of a settled sync proves every name without a base.
 func (p *pendingSync) isSelfContained() bool {
-	return !p.provesOnlyAdded() && (p.LacksPaths || p.base.Trie.Len() == 0)
+	return p.base.Trie.Len() == 0
 }
 
 // buildDelta sets w.delta to the Delta of a settled sync's reply.
 func (w *replyWorker) buildDelta(pending *pendingSync) (err error) {
 	base, next := pending.base, pending.next
 	w.delta = w.delta[:0]
-	switch {
-	case pending.provesOnlyAdded() && len(pending.added) == 0:
-		return nil
-	case pending.provesOnlyAdded():
-		base, next.Selection = trie.Version{}, trie.NewSelection(next.Selection.Sample()).Update(pending.added, nil)
-	case pending.LacksPaths:
-		base = trie.Version{}
-	}
 	if versions := [2]trie.Trie{base.Trie, next.Trie}; versions != w.versions {
 		w.versions = versions
 		w.diff.Reset(base.Trie, next.Trie)

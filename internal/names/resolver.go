@@ -106,7 +106,7 @@ func NewResolver(config ResolverConfig) (*Resolver, error) {
 	}
 	r := &Resolver{config: config, random: rand.NewChaCha8(seed), cacheLimits: cacheLimits{missWindow: maxMissWindow}}
 	sample := trie.Sample{Path: r.generateHash(), MaxLeaves: nametrie.SampleSize, ByRank: true}
-	r.view.Store(&view{selection: trie.NewSelection(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}})
+	r.view.Store(&view{partial: trie.NewPartial(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}})
 	r.scheduleExchange()
 	return r, nil
 }

@@ -44,22 +44,14 @@ type roundState struct {
 	cohorts    map[time.Duration][]*pendingSync
 	open       []*round
 	peerLimits map[schema.MemberID]*rateLimit
-	// digests holds the open digest rounds by nonce root. After one has failed, only resolvers that lack paths
-	// wait for another, until one succeeds or until digestsStalledUntil.
-	digests             map[tlog.Hash]*digestRound
-	digestsStalledUntil time.Duration
-	repairLimits        map[schema.MemberID]rateLimit
 	// slowUntil is when the last slow round ceases to count as load.
 	slowUntil time.Duration
-	// lastSelectionID starts from the wall clock, so that a restarted replica reuses none that its peers hold.
-	lastSelectionID uint64
 }
 
 // A round has the members attest to one tree of nonces.
 type round struct {
 	// syncs[i] has the nonce at index i.
 	syncs     []*pendingSync
-	leaves    []schema.Hash
 	nonces    merkleTree
 	responses map[schema.MemberID]*response
 	startedAt time.Duration
@@ -76,7 +68,7 @@ func newRound(syncs []*pendingSync, lastLeaf schema.Hash) *round {
 		leaves = append(leaves, *pending.nonce)
 	}
 	leaves = append(leaves, lastLeaf)
-	return &round{syncs: syncs, leaves: leaves, nonces: buildMerkleTree(leaves), responses: map[schema.MemberID]*response{}}
+	return &round{syncs: syncs, nonces: buildMerkleTree(leaves), responses: map[schema.MemberID]*response{}}
 }
 
 func (r *round) proveFreshness(index int) *verify.FreshnessProof {
@@ -98,16 +90,10 @@ func (s *Server) Receive(from schema.MemberID, payload []byte) error {
 	if err := wire.Unmarshal(payload, &message); err != nil {
 		return err
 	}
-	switch {
-	case message.Attestation != nil:
+	if message.Attestation != nil {
 		return s.receiveAttestation(from, &message)
-	case message.DigestRequest != nil:
-		return s.receiveDigestRequest(from, &message)
-	case message.DigestResponse != nil:
-		s.receiveDigestResponse(from, &message)
-	default:
-		s.answerPeer(from, message.NonceRoot)
 	}
+	s.answerPeer(from, message.NonceRoot)
 	return nil
 }
 
@@ -191,14 +177,10 @@ func (s *Server) startRound() {
 	}
 	s.stats.Rounds++
 	s.rounds.nextStartAt = s.config.Scheduler.Now() + roundInterval
-	size := min(len(syncs), maxRoundSize-1)
-	for _, pending := range syncs[size:] {
-		s.awaitRound(pending)
-	}
 	// The round's number gives a retry of the same nonces another root.
 	var number schema.Hash
 	binary.BigEndian.PutUint64(number[:], s.stats.Rounds)
-	started := newRound(syncs[:size], number)
+	started := newRound(syncs, number)
 	started.startedAt = s.config.Scheduler.Now()
 	s.rounds.open = append(s.rounds.open, started)
 
@@ -252,7 +234,7 @@ func (s *Server) completeRounds() {
 			continue
 		}
 		s.rounds.open = slices.DeleteFunc(s.rounds.open, func(other *round) bool { return other == open })
-		s.startDigestRound(open)
+		s.recordRoundDuration(open)
 		for index, pending := range open.syncs {
 			if !pending.settled {
 				pending.freshness = open.proveFreshness(index)

@@ -52,9 +52,6 @@ type ServerConfig struct {
 	OnPeerAhead func(peer schema.MemberID, size int64)
 	// IsCongested reports whether replies are queueing in the network.
 	IsCongested func() bool
-	// MinDigestSessions is the number of sessions from which the Server uses signed digests, until half as many
-	// remain. Fewer resolvers share too little of the members' work, and their proofs fit the link.
-	MinDigestSessions int
 	// SetBacklogged, if not nil, is told whether rounds take so long that a hedge to this replica is futile.
 	SetBacklogged func(bool)
 }
@@ -75,7 +72,6 @@ type Server struct {
 
 	head     *schema.Head
 	versions *versionStore
-	signer   *digestSigner
 
 	rounds          roundState
 	advanceLimit    rateLimit
@@ -102,11 +98,7 @@ type pendingSync struct {
 	oldSize  int64
 	oldRoot  tlog.Hash
 	// base has an empty trie if the resolver's version is no longer retained.
-	base     trie.Version
-	baseRoot schema.Hash
-	// kept is the base's selection without the removed selectors, and added those that the sync adds.
-	kept  trie.Selection
-	added []trie.Selector
+	base trie.Version
 	// isRefresh is set if the sync has a nonce and a base, and neither a lookup of a new name nor a
 	// relay's round waits for it.
 	isRefresh bool
@@ -123,7 +115,6 @@ type pendingSync struct {
 	head      *schema.Head // nil if the resolver stays at its own
 	next      trie.Version
 	freshness *verify.FreshnessProof
-	signed    *SignedChanges
 	// Only a Relay sets relayed and consistency.
 	relayed     *verify.RelayProof
 	consistency schema.Proof
@@ -136,14 +127,11 @@ type pendingSync struct {
 // NewServer returns a Server that refuses syncs until the first SetHead. It attests at once.
 func NewServer(config ServerConfig) *Server {
 	s := &Server{config: config, versions: newVersionStore(config.Scheduler), syncingRelays: map[string]bool{}}
-	s.signer = newDigestSigner(&s.config, s.versions)
 	s.scheduleSync = s.scheduleAtReplica
 	for range maxWorkers {
 		s.idleWorkers = append(s.idleWorkers, new(replyWorker))
 	}
 	s.rounds.peerLimits, s.rounds.cohorts = map[schema.MemberID]*rateLimit{}, map[time.Duration][]*pendingSync{}
-	s.rounds.repairLimits = map[schema.MemberID]rateLimit{}
-	s.rounds.digests, s.rounds.lastSelectionID = map[tlog.Hash]*digestRound{}, uint64(config.Scheduler.WallTime().UnixNano())
 	return s
 }
 
@@ -170,8 +158,6 @@ func (s *Server) scheduleAtReplica(pending *pendingSync) {
 		s.queueMiss(pending)
 		s.startWorkers()
 	case pending.isRefresh && (!pending.isNewSession || pending.session.hasLargeDeltas):
-		s.awaitCohortRound(pending)
-	case pending.AcceptsDigest && pending.oldSize > 0 && len(s.rounds.cohorts) > 0: // Each digest round is work for every member.
 		s.awaitCohortRound(pending)
 	default:
 		pending.phaseShift = -s.config.Scheduler.Now()%cohortInterval - cohortLead
@@ -218,7 +204,7 @@ func (s *Server) queueReplyAtBase(pending *pendingSync) {
 // which the resolver's deadline covers. The delta then holds only the added names.
 func (s *Server) queueMiss(pending *pendingSync) {
 	now := s.config.Scheduler.Now()
-	if pending.base.Trie.Len() > 0 && (pending.LacksPaths || pending.session.hasLargeDeltas || s.advanceLimit.getDebt(now) > advanceBurst) {
+	if pending.base.Trie.Len() > 0 && (pending.session.hasLargeDeltas || s.advanceLimit.getDebt(now) > advanceBurst) {
 		s.queueReplyAtBase(pending)
 		return
 	}
@@ -275,5 +261,5 @@ func (s *Server) finishSync(pending *pendingSync) {
 	s.pendingCount--
 	pending.session.finishSync(pending)
 	// A round may refer to the sync until it expires.
-	pending.base, pending.next, pending.signed, pending.payload = trie.Version{}, trie.Version{}, nil, nil
+	pending.base, pending.next, pending.payload = trie.Version{}, trie.Version{}, nil
 }

@@ -48,10 +48,6 @@ type Session struct {
 	counted, closed bool
 	// hasLargeDeltas is set if the last sync with a nonce was expensive.
 	hasLargeDeltas bool
-	// shared is the selection of the last digest. A session is in one digest round at a time.
-	shared          *sharedSelection
-	isInDigestRound bool
-	digestLimit     rateLimit
 }
 
 type storedSelection struct {
@@ -115,8 +111,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 		return nil, schema.Refuse(schema.NotFound, "connection has no selection with ID %d", request.HeldID)
 	}
 	s.limit.addCost(now, selectorCost*time.Duration(len(held.Selectors())))
-	kept := held.Update(nil, request.Remove)
-	next := kept.Update(request.Add, nil)
+	next := held.Update(request.Add, request.Remove)
 	if count := len(next.Selectors()); count > MaxSelectors {
 		return nil, schema.Refuse(schema.Malformed, "selection has %d selectors, expected at most %d", count, MaxSelectors)
 	}
@@ -125,7 +120,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	} else {
 		s.storeSelections(storedSelection{request.NextID, next}, storedSelection{request.HeldID, held})
 	}
-	base, _ := server.versions.findVersion(request.NameRoot, retention)
+	base := server.versions.findVersion(request.NameRoot)
 	isMirror := len(next.Selectors()) > 0 && next.Selectors()[0] == trie.Selector{}
 	return &pendingSync{
 		SyncOptions:  request.SyncOptions,
@@ -138,9 +133,6 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 		oldSize:      request.Size,
 		oldRoot:      request.LogRoot,
 		base:         trie.Version{Trie: base, Selection: held},
-		baseRoot:     request.NameRoot,
-		kept:         kept,
-		added:        request.Add,
 		next:         trie.Version{Selection: next},
 	}, nil
 }

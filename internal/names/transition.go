@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/names/changes"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
@@ -59,7 +57,7 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 	if err != nil {
 		return nil, err
 	}
-	next.selection, next.selectionID = t.selection, t.selectionID
+	next.selectionID = t.selectionID
 	if t.nonce != nil {
 		next.deadline, next.refreshError = t.startedAt+MaxStaleness-driftMargin, nil
 	}
@@ -67,11 +65,7 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 		view: &next, freshness: reply.Freshness, consistency: reply.Consistency,
 		refreshInterval: reply.GetRefreshInterval(), isOverloaded: reply.IsOverloaded, replyLength: len(payload),
 	}
-	if reply.Signed != nil {
-		err = t.applySignedChanges(chain, &reply, result)
-	} else {
-		err = t.applyProofs(chain, &reply, result)
-	}
+	err = t.applyProofs(chain, &reply, result)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +98,7 @@ func (t *transition) verifyHead(chain *verify.Chain, reply *SyncReply) (*schema.
 	return head, err
 }
 
-// applyProofs verifies a reply whose freshness and names rest on attestations and Merkle proofs.
+// applyProofs verifies the reply's freshness and names.
 func (t *transition) applyProofs(chain *verify.Chain, reply *SyncReply, u *update) (err error) {
 	next := u.view
 	if t.nonce != nil {
@@ -113,10 +107,6 @@ func (t *transition) applyProofs(chain *verify.Chain, reply *SyncReply, u *updat
 		}
 	}
 	rootChanged := t.base.head == nil || next.head.Seal.NameRoot != t.base.head.Seal.NameRoot
-	if t.base.lacksPaths && !rootChanged {
-		return t.applyWithoutPaths(reply.Delta, nil, u)
-	}
-	next.lacksPaths = false
 	next.partial, err = nametrie.CompactFormat.CheckDelta(t.base.partial, reply.Delta, next.head.Seal.NameRoot, t.selection)
 	if err == nil && !t.isForRelay && (rootChanged || t.selectionID != t.base.selectionID) {
 		t.rebuildRecords(u, func(record *Record) *Record {
@@ -127,62 +117,6 @@ func (t *transition) applyProofs(chain *verify.Chain, reply *SyncReply, u *updat
 		})
 	}
 	return err
-}
-
-// applySignedChanges verifies a reply whose freshness and kept names rest on a quorum's signatures of a digest.
-func (t *transition) applySignedChanges(chain *verify.Chain, reply *SyncReply, u *update) error {
-	if !t.request.AcceptsDigest || t.nonce == nil || t.base.head == nil {
-		return errors.New("reply has signed changes, expected a Merkle proof")
-	}
-	kept := t.base.selection.Update(nil, t.request.Remove)
-	digest := verify.ComputeDigest(*t.nonce, hashSelection(kept), t.base.head.Seal.NameRoot, reply.Signed.Changes)
-	if err := chain.VerifyDigest(u.view.head, digest, &reply.Signed.Proof); err != nil {
-		return err
-	}
-	findRecord := func(index int) *Record {
-		return t.base.subscribed[slices.IndexFunc(t.base.subscribed, func(r *Record) bool { return r.selector == kept.Selectors()[index] })]
-	}
-	results, err := changes.Decode(reply.Signed.Changes, len(kept.Selectors()), func(index int) (string, []schema.Endpoint) {
-		record := findRecord(index)
-		return record.query.Service, record.Endpoints
-	})
-	if err != nil {
-		return err
-	}
-	changed := make(map[trie.Selector]changes.Result, len(results))
-	for _, result := range results {
-		changed[kept.Selectors()[result.Index]] = result
-	}
-	return t.applyWithoutPaths(reply.Delta, changed, u)
-}
-
-// applyWithoutPaths takes the verified changes of the kept names, and the proof of the added ones.
-func (t *transition) applyWithoutPaths(delta []byte, changed map[trie.Selector]changes.Result, u *update) (err error) {
-	next := u.view
-	if len(t.request.Add) > 0 {
-		added := trie.NewSelection(t.selection.Sample()).Update(t.request.Add, nil)
-		next.partial, err = nametrie.CompactFormat.CheckDelta(trie.Partial{}, delta, next.head.Seal.NameRoot, added)
-	}
-	if err == nil && (len(changed) > 0 || t.selectionID != t.base.selectionID) {
-		t.rebuildRecords(u, func(record *Record) *Record {
-			if result, found := changed[record.selector]; found {
-				return record.applyResult(result)
-			}
-			return record
-		})
-	}
-	next.partial, next.lacksPaths = trie.Partial{}, true
-	return err
-}
-
-// applyResult returns the successor of r.
-func (r *Record) applyResult(result changes.Result) *Record {
-	next := &Record{Endpoints: result.Endpoints, Complete: result.IsComplete, query: r.query, selector: r.selector, isFromChanges: true}
-	if r.query.Instance != "" {
-		next.Endpoints = slices.DeleteFunc(next.Endpoints, func(e schema.Endpoint) bool { return e.Instance != r.query.Instance })
-	}
-	next.usedAt.Store(r.usedAt.Load())
-	return next
 }
 
 func (t *transition) verifyFreshness(chain *verify.Chain, head *schema.Head, reply *SyncReply) (err error) {

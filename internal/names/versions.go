@@ -9,12 +9,8 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-const (
-	// retention is how long a server keeps a superseded version of the trie, and a member an unused selection.
-	retention = 3 * MaxStaleness
-	// sharedRetention is how long a replica counts on the other members to keep them.
-	sharedRetention = retention - MaxStaleness
-)
+// retention is how long a server keeps a superseded version of the trie.
+const retention = 3 * MaxStaleness
 
 // A versionStore holds every recent version of the trie by root, so that a resolver that is late or comes
 // from another replica needs no larger reply. Sessions hold no version, so an idle one retains no trie nodes.
@@ -48,14 +44,10 @@ func (s *versionStore) setCurrent(nameTrie trie.Trie) {
 	s.current = nameTrie
 }
 
-// findVersion returns the version with root, if it has been current or was added within maxAge.
-func (s *versionStore) findVersion(root schema.Hash, maxAge time.Duration) (nameTrie trie.Trie, found bool) {
+// findVersion returns the version with root, or the empty trie.
+func (s *versionStore) findVersion(root schema.Hash) trie.Trie {
 	if root == s.current.Root() {
-		return s.current, true
+		return s.current
 	}
-	version, found := s.versions[root]
-	if !found || s.scheduler.Now()-version.storedAt > maxAge {
-		return trie.Trie{}, false
-	}
-	return version.nameTrie, true
+	return s.versions[root].nameTrie
 }

@@ -1,9 +1,7 @@
 package names
 
 import (
-	"cmp"
 	"encoding/binary"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,14 +14,11 @@ import (
 // A view is everything that a Resolver has verified. It is immutable once published.
 type view struct {
 	// head is nil before the first sync.
-	head      *schema.Head
-	selection trie.Selection
-	// partial covers selection, unless lacksPaths is set. The records then rest on signed changes, and partial is zero.
-	partial    trie.Partial
-	lacksPaths bool
+	head    *schema.Head
+	partial trie.Partial
 	// isHeadDropped is set from an admin recovery that may have dropped head until the next sync.
 	isHeadDropped bool
-	// selectionID is the name by which sessions know selection.
+	// selectionID is the name by which sessions know the selection of partial.
 	selectionID uint64
 	deadline    time.Duration
 	// refreshError wraps ErrNotFresh if the last sync with a nonce has failed.
@@ -42,9 +37,6 @@ func (v *view) getTTL(now time.Duration) time.Duration { return max(v.deadline-n
 // deriveRecord answers an uncached query from the nodes held for other queries: an absent name, one
 // instance of a cached service, or anything in a mirror. It returns nil otherwise.
 func (v *view) deriveRecord(query Query) *Record {
-	if v.lacksPaths {
-		return v.deriveInstance(query)
-	}
 	selector := query.getSelector()
 	switch leaves, _, proven := v.partial.Select(selector); {
 	case !proven || v.head == nil:
@@ -64,28 +56,12 @@ func (v *view) deriveRecord(query Query) *Record {
 	}
 }
 
-// deriveInstance answers a query of one instance from the cached Record of its service, or returns nil.
-func (v *view) deriveInstance(query Query) *Record {
-	service := cmp.Or(v.records[Query{Service: query.Service, All: true}], v.records[Query{Service: query.Service}])
-	if service == nil || query.Instance == "" {
-		return nil
-	}
-	switch index := slices.IndexFunc(service.Endpoints, func(e schema.Endpoint) bool { return e.Instance == query.Instance }); {
-	case index >= 0:
-		return &Record{Endpoints: service.Endpoints[index : index+1 : index+1], Complete: true}
-	case service.Complete:
-		return absentRecord
-	default:
-		return nil
-	}
-}
-
 // buildRecord returns the Record for a selector that the view covers. That is previous, which may
 // be nil, if its contents have not changed.
 func (v *view) buildRecord(query Query, selector trie.Selector, previous *Record) *Record {
 	leaves, prefixCount, _ := v.partial.Select(selector)
 	complete := leaves.Len() == prefixCount
-	if previous != nil && !previous.isFromChanges && previous.digest == leaves.Root() && previous.Complete == complete {
+	if previous != nil && previous.digest == leaves.Root() && previous.Complete == complete {
 		return previous
 	}
 	record := &Record{Complete: complete, query: query, selector: selector, digest: leaves.Root()}
@@ -94,9 +70,6 @@ func (v *view) buildRecord(query Query, selector trie.Selector, previous *Record
 	}
 	record.usedAt.Store(previous.usedAt.Load())
 	record.decodeEndpoints(leaves, previous)
-	if previous.isFromChanges && previous.Complete == complete && slices.Equal(previous.Endpoints, record.Endpoints) {
-		return previous
-	}
 	return record
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/schema"
@@ -110,7 +109,7 @@ func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.S
 	go tuneCollector(p.ctx)
 	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash(), options.Dialer)
 	p.node, p.inbox, err = options.Open(node.Config{
-		MinDigestSessions: names.MinBusySessionCount, SetBacklogged: p.network.setBacklogged,
+		SetBacklogged: p.network.setBacklogged,
 
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
 		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: func(err error) { p.handleFailure(err, keys, data) },

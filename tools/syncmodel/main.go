@@ -13,8 +13,6 @@ import (
 func main() {
 	var options options
 	flag.IntVar(&options.instanceIDLength, "id-length", 16, "characters in an instance ID")
-	flag.BoolVar(&options.usesProofs, "proofs", false, "answer with Merkle proofs, as a relay does")
-	flag.IntVar(&options.liarCount, "liars", 0, "members that attest, sign no digest, and claim to lack every selection")
 	flag.Parse()
 	for _, scenario := range scenarios {
 		if flag.NArg() > 0 && !slices.Contains(flag.Args(), scenario.name) {

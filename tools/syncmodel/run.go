@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
@@ -27,21 +25,19 @@ const (
 )
 
 type options struct {
-	instanceIDLength, liarCount int
-	usesProofs                  bool
+	instanceIDLength int
 }
 
 type result struct {
-	replyLength, requestLength, peerLength int
-	lookupCount, missCount, refusalCount   int
-	maxAge                                 time.Duration
+	replyLength, requestLength           int
+	lookupCount, missCount, refusalCount int
+	maxAge                               time.Duration
 }
 
 func (r result) String() string {
 	getRate := func(length int) float64 { return float64(length) / measuredCount / runDuration.Seconds() / 1000 }
-	return fmt.Sprintf("replies %.2f kB/s, requests %.2f, between replicas %.2f, %.1f%% of lookups waited, %d refused, oldest answer %v",
-		getRate(r.replyLength), getRate(r.requestLength), getRate(r.peerLength)*measuredCount/resolverCount,
-		100*float64(r.missCount)/float64(r.lookupCount), r.refusalCount, r.maxAge.Round(10*time.Millisecond))
+	return fmt.Sprintf("replies %.2f kB/s, requests %.2f kB/s, %.1f%% of lookups waited, %d refused, oldest answer %v",
+		getRate(r.replyLength), getRate(r.requestLength), 100*float64(r.missCount)/float64(r.lookupCount), r.refusalCount, r.maxAge.Round(10*time.Millisecond))
 }
 
 type run struct {
@@ -67,10 +63,7 @@ func runScenario(s scenario, options options) (result, error) {
 		initial = append(initial, f.moveInstance(index))
 	}
 	r.commitChanges(initial)
-	r.cluster.Replicas[0].WithholdsDigests = options.usesProofs
 	hosts := r.startHosts(clock, f)
-	r.injectLiars(options.liarCount)
-	r.cluster.PeerMessageLength = 0
 
 	commitCount, changeCount := 0, 0
 	sched.Every(clock, time.Second/commitsPerSecond, func() {
@@ -86,7 +79,6 @@ func runScenario(s scenario, options options) (result, error) {
 		sched.Every(clock, lookupInterval, func() { r.lookUpService(h.resolver, h.services[popularity.Uint64()]) })
 	}
 	clock.RunFor(runDuration)
-	r.peerLength = r.cluster.PeerMessageLength
 	for _, h := range hosts {
 		r.replyLength += h.client.ReplyLength
 		r.requestLength += h.client.RequestLength
@@ -109,24 +101,6 @@ func (r *run) startHosts(clock *sched.Virtual, f *fleet) (hosts []host) {
 	}
 	clock.RunFor(3 * time.Second)
 	return hosts
-}
-
-func (r *run) injectLiars(count int) {
-	selectionIDs := map[tlog.Hash][]uint64{}
-	for _, liar := range r.cluster.Replicas[1 : 1+count] { // These answer first.
-		r.cluster.Replicas[0].AlterPeerMessage = func(message *names.PeerMessage) {
-			if message.DigestRequest != nil && selectionIDs[message.NonceRoot] == nil {
-				for _, query := range message.DigestRequest.Queries {
-					selectionIDs[message.NonceRoot] = append(selectionIDs[message.NonceRoot], query.SelectionID)
-				}
-			}
-		}
-		liar.AlterPeerMessage = func(message *names.PeerMessage) {
-			if message.DigestResponse != nil {
-				message.DigestResponse = &names.DigestResponse{MissingIDs: selectionIDs[message.NonceRoot]}
-			}
-		}
-	}
 }
 
 // commitChanges logs one entry for each change.

@@ -65,9 +65,8 @@ type Config struct {
 	// OnFailure is called once, on the loop, when the Node has stopped for good. It then answers only
 	// calls for its status and for what is already signed.
 	OnFailure func(error)
-	// MinDigestSessions and SetBacklogged are those of names.ServerConfig.
-	MinDigestSessions int
-	SetBacklogged     func(bool)
+	// SetBacklogged is that of names.ServerConfig.
+	SetBacklogged func(bool)
 }
 
 // A Node is one replica. Unless a method says otherwise, call it on the loop.
@@ -207,7 +206,7 @@ func (n *Node) stopOnError(err error) bool {
 
 func (n *Node) newNameServer() *names.Server {
 	return names.NewServer(names.ServerConfig{
-		MinDigestSessions: n.config.MinDigestSessions, SetBacklogged: n.config.SetBacklogged,
+		SetBacklogged: n.config.SetBacklogged,
 
 		Scheduler:  n.scheduler,
 		Genesis:    n.chain.GenesisHash(),

@@ -45,11 +45,6 @@ func (s Selection) Sample() Sample { return s.sample }
 // Selectors returns the selectors in order. The caller must not modify them.
 func (s Selection) Selectors() []Selector { return s.selectors }
 
-// Equal reports whether the two have the same Sample and selectors.
-func (s Selection) Equal(other Selection) bool {
-	return s.sample == other.sample && cursor{selectors: s.selectors}.equals(cursor{selectors: other.selectors})
-}
-
 // Update returns the Selection without the selectors in remove and then with those in add.
 func (s Selection) Update(add, remove []Selector) Selection {
 	if len(add)+len(remove) == 0 {

@@ -60,7 +60,6 @@ var behaviours = map[string]*behaviour{
 	"no-cosignatures":  {summary: "withhold cosignatures", onSend: dropMessage[*peermsg.Cosign]},
 	"bad-cosignatures": {summary: "send invalid cosignatures, some of which ZIP-215 accepts", onSend: forMessage((*Liar).corruptCosignature)},
 	"no-attestations":  {summary: "withhold freshness attestations", onSend: forMessage(dropAttestation)},
-	"bad-digests":      {summary: "withhold or corrupt signatures of name digests, and ask for those of unattested rounds", onSend: forMessage((*Liar).corruptDigests)},
 	"bad-attestations": {summary: "attest size 0, a huge size, or with a bad signature", onSend: forMessage((*Liar).corruptAttestation)},
 	"no-shares":        {summary: "give commitments and withhold signature shares", onSend: dropMessage[*issuer.SignResponse]},
 	"bad-shares":       {summary: "send invalid signature shares and false refusals", onSend: forMessage((*Liar).corruptShares)},

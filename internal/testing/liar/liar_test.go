@@ -127,7 +127,6 @@ var expectations = map[string]expectation{
 	"censor-renewals":    {isReplaced: true, prepare: func(s *scenario) { s.ClockOffset += 4 * time.Hour }},
 	"forge-view-changes": {prepare: func(s *scenario) { s.liars[0].Pause(time.Second) }},
 	"no-attestations":    {prepare: addResolverAtHonestReplica},
-	"bad-digests":        {prepare: addResolverAtHonestReplica},
 	"bad-attestations":   {prepare: addResolverAtHonestReplica},
 	"deny-rollback":      {prepare: restartLiar},
 	"flood":              {isReplaced: true},

@@ -100,15 +100,9 @@ func (s *Session) splitHead(reply *names.SyncReply) bool {
 	return true
 }
 
-func (s *Session) forgeNames(reply *names.SyncReply) bool {
-	return reply.Signed != nil && s.liar.flipBit(reply.Signed.Changes) || s.liar.flipBit(reply.Delta)
-}
+func (s *Session) forgeNames(reply *names.SyncReply) bool { return s.liar.flipBit(reply.Delta) }
 
 func (s *Session) omitNames(reply *names.SyncReply) bool {
-	if reply.Signed != nil && len(reply.Signed.Changes) > 0 {
-		reply.Signed.Changes = nil
-		return true
-	}
 	length := len(reply.Delta)
 	return length > 0 && s.liar.runOneOf(
 		func() { reply.Delta = nil },

@@ -69,14 +69,6 @@ func (l *Liar) corruptAttestation(_ *packet, message *names.PeerMessage) bool {
 	return attestation != nil && l.runOneOf(attest(0), attest(math.MaxInt64), func() { l.flipBit(attestation.Signature[:]) })
 }
 
-func (l *Liar) corruptDigests(p *packet, message *names.PeerMessage) bool {
-	if request := message.DigestRequest; request != nil {
-		return l.runOneOf(func() { request.Size-- }, func() { request.Definitions = nil }, func() { l.flipBit(request.Nonces[0][:]) })
-	}
-	response := message.DigestResponse
-	return response != nil && l.runOneOf(func() { p.drop() }, func() { l.flipBit(response.Signature[:]) }, func() { response.MissingIDs = []uint64{1} })
-}
-
 func (l *Liar) corruptShares(_ *packet, response *issuer.SignResponse) bool {
 	if len(response.Shares) == 0 {
 		return false

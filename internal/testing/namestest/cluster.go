@@ -35,8 +35,6 @@ type Cluster struct {
 	DropPeerMessage func() bool
 	// IsLinkCut, if set, discards the messages from one replica to another.
 	IsLinkCut func(from, to schema.MemberID) bool
-	// PeerMessageLength counts the bytes of all messages between replicas.
-	PeerMessageLength int
 
 	// logMutex orders the servers' workers with appends to Log.
 	logMutex    sync.RWMutex
@@ -54,8 +52,6 @@ type Faults struct {
 	AlterReply   func(*names.SyncReply)
 	// ReplyDelay is added to the delay of the server's replies to syncs.
 	ReplyDelay time.Duration
-	// WithholdsDigests makes the server answer with Merkle proofs.
-	WithholdsDigests bool
 	// IsCongested is what the server's network reports.
 	IsCongested bool
 }
@@ -70,8 +66,6 @@ type Replica struct {
 	// Key is nil for a replica that cannot attest. CosignedSize is the size that it attests.
 	Key          ed25519.PrivateKey
 	CosignedSize int64
-	// AlterPeerMessage, if set, modifies what the replica sends to its peers.
-	AlterPeerMessage func(*names.PeerMessage)
 	// AheadHints counts the calls of OnPeerAhead.
 	AheadHints int
 
@@ -109,13 +103,12 @@ func NewCluster(scheduler sched.Scheduler, delay time.Duration, edits ...func(*n
 }
 
 func (c *Cluster) sendToPeer(from schema.MemberID, to *Replica, payload []byte) {
-	c.PeerMessageLength += len(payload)
 	if c.DropPeerMessage != nil && c.DropPeerMessage() || c.IsLinkCut != nil && c.IsLinkCut(from, to.ID) {
 		return
 	}
 	c.Scheduler.After(c.Delay, func() {
 		if !to.Down {
-			if err := to.Server.Receive(from, alterMessage(payload, c.Replicas[from-1].AlterPeerMessage)); err != nil {
+			if err := to.Server.Receive(from, payload); err != nil {
 				panic(err)
 			}
 		}
@@ -279,9 +272,6 @@ func (c *Client) deliverSync(faults *Faults, payload []byte, reply func([]byte, 
 		if faults.RefusesConnections {
 			scheduler.After(c.cluster.Delay, func() { reply(nil, errors.New("connection refused")) })
 			return
-		}
-		if faults.WithholdsDigests {
-			payload = alterMessage(payload, func(request *names.SyncRequest) { request.AcceptsDigest = false })
 		}
 		getSession().HandleSync(alterMessage(payload, faults.AlterRequest), func(payload []byte, refusal *schema.Refusal) {
 			scheduler.After(c.cluster.Delay+faults.ReplyDelay, func() {
