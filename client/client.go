@@ -86,6 +86,8 @@ type Client struct {
 	mutex    sync.Mutex
 	hostKey  ed25519.PrivateKey
 	sequence uint64
+	// hasHostCommit is set when a request by hostKey commits, and cleared by MaintainEnrolment.
+	hasHostCommit atomic.Bool
 }
 
 // New returns a Client. It reads the state file but does not connect, unless MirrorNames is set.

@@ -74,7 +74,11 @@ func (c *Client) executeAsHost(ctx context.Context, operation schema.Operation, 
 	if hostKey == nil {
 		return nil, ErrNoHostKey
 	}
-	return c.execute(ctx, operation, []ed25519.PrivateKey{hostKey}, check)
+	receipt, err := c.execute(ctx, operation, []ed25519.PrivateKey{hostKey}, check)
+	if err == nil {
+		c.hasHostCommit.Store(true)
+	}
+	return receipt, err
 }
 
 // validateEndpoint checks a name, and an address unless it is empty.

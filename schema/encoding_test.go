@@ -35,7 +35,7 @@ func makeGenesis() *Genesis {
 }
 
 var sampleOperations = []Operation{
-	&Issue{}, &Register{}, &Deregister{}, &Enroll{}, &RotateHostKey{},
+	&Issue{}, &Register{}, &Deregister{}, &Enroll{}, &RotateHostKey{}, &RenewEnrolment{},
 	&SetGroup{}, &DeleteGroup{}, &CreateToken{}, &RevokeToken{}, &RevokeCertificate{}, &RevokeInstance{}, &RevokeHost{},
 	&SetOperator{}, &SetAdmins{}, &SetParameters{}, &ChangeMembership{}, &SetMemberAddress{}, &RefreshShares{}, &RequireRotation{},
 	&RenewTransport{}, &RotateSigningKey{}, &KeyCeremony{}, &PublishAuthority{}, &RequestResharing{},
@@ -100,6 +100,9 @@ func makeSamples() (samples []namedMessage) {
 	for _, message := range []wire.Message{&SignedGenesis{}, &Membership{}, &Endpoint{}, &Head{}, &EpochLink{}, &Receipt{}, &RecoveryRecord{}, &Refusal{}} {
 		samples = append(samples, namedMessage{fmt.Sprintf("%T", message), makeFilled(message)})
 	}
+	version1Group := makeFilled(&SetGroup{})
+	version1Group.Grant.MaxAbsence = 0
+	samples = append(samples, namedMessage{"request *schema.SetGroup", &Request{Operation: version1Group}})
 	return append(samples, namedMessage{"*schema.Recovery", makeVersion1Recovery()})
 }
 

@@ -65,3 +65,9 @@ type RotateHostKey struct {
 
 // Wire implements the canonical encoding.
 func (o *RotateHostKey) Wire(c *Codec) { o.NewKey.Wire(c) }
+
+// RenewEnrolment shows that a host with no other request is not absent. It needs state version 2.
+type RenewEnrolment struct{ servicePriority }
+
+// Wire implements the canonical encoding.
+func (*RenewEnrolment) Wire(*Codec) {}

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -12,8 +13,11 @@ import (
 // MaxGrantRules bounds the service patterns and the networks of a grant or an operator's scope.
 const MaxGrantRules = 255
 
-// RelayGrant, as an element of Grant.Services, lets the group's hosts be relays. No pattern implies it.
+// RelayGrant is the element of Grant.Services that lets the group's hosts be relays. No pattern implies it.
 const RelayGrant = "_relay"
+
+// MinAbsence is the lowest Grant.MaxAbsence other than 0.
+const MinAbsence = 24 * time.Hour
 
 // A Grant bounds what each host of a group may do.
 type Grant struct {
@@ -25,14 +29,37 @@ type Grant struct {
 	MaxInstances uint32 `json:"max_instances"`
 	// OperationsPerMinute bounds one host's rate in log age. It is also the burst size.
 	OperationsPerMinute uint32 `json:"operations_per_minute"`
+	// MaxAbsence, unless 0, is the log age without a request after which a host's enrolment ends.
+	MaxAbsence time.Duration `json:"max_absence_ns,omitempty"`
 }
 
-// Wire implements the canonical encoding.
+// IsExtended reports whether the grant sets a field of state version 2.
+func (g *Grant) IsExtended() bool { return g.MaxAbsence != 0 }
+
+func (g *Grant) needsExtendedForm() bool { return g.IsExtended() || len(g.Services) == 0 }
+
+// Wire implements the canonical encoding. An empty service list, which no valid grant has, precedes the
+// extended form, which ends with the fields of state version 2.
 func (g *Grant) Wire(c *Codec) {
-	wire.Strings(c, &g.Services, MaxGrantRules, MaxLabelLength+1)
+	codeServices := func(services *[]string) { wire.Strings(c, services, MaxGrantRules, MaxLabelLength+1) }
+	firstList := &g.Services
+	if !c.Decoding() && g.needsExtendedForm() {
+		firstList = new([]string)
+	}
+	codeServices(firstList)
+	hasExtendedForm := len(*firstList) == 0
+	if hasExtendedForm {
+		codeServices(&g.Services)
+	}
 	wire.Strings(c, &g.Networks, MaxGrantRules, MaxLabelLength)
 	wire.Uint32(c, &g.MaxInstances)
 	wire.Uint32(c, &g.OperationsPerMinute)
+	if hasExtendedForm {
+		WireDuration(c, &g.MaxAbsence)
+		if !g.needsExtendedForm() {
+			c.Fail(errors.New("grant has the extended form, but sets none of its fields"))
+		}
+	}
 }
 
 // SetGroup creates a host group or replaces its grant.

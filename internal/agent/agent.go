@@ -98,6 +98,7 @@ func (a *agent) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// DNS does not wait for the stored credentials, which take seconds to verify on a large host.
 	group.Go(func() error { return a.serveNames(ctx) })
+	group.Go(func() error { return a.client.MaintainEnrolment(ctx) })
 	group.Go(func() error { return a.startComponents(ctx, group) })
 	return group.Wait()
 }

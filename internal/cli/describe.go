@@ -15,8 +15,12 @@ func describeOperation(operation schema.Operation) (string, bool) {
 	describe := func(format string, arguments ...any) (string, bool) { return fmt.Sprintf(format, arguments...), true }
 	switch o := operation.(type) {
 	case *schema.SetGroup:
-		return describe("set group %q: services %q, networks %q, %d instances and %d operations a minute per host",
-			o.Group, o.Grant.Services, o.Grant.Networks, o.Grant.MaxInstances, o.Grant.OperationsPerMinute)
+		absence := ""
+		if o.Grant.MaxAbsence != 0 {
+			absence = ", whose enrolment ends after an absence of " + o.Grant.MaxAbsence.String()
+		}
+		return describe("set group %q: services %q, networks %q, %d instances and %d operations a minute per host%s",
+			o.Group, o.Grant.Services, o.Grant.Networks, o.Grant.MaxInstances, o.Grant.OperationsPerMinute, absence)
 	case *schema.DeleteGroup:
 		return describe("delete group %q", o.Group)
 	case *schema.CreateToken:

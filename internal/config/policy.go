@@ -32,6 +32,7 @@ type policyFile struct {
 		Networks            []string `toml:"networks"`
 		MaxInstances        *uint32  `toml:"max_instances"`
 		OperationsPerMinute *uint32  `toml:"operations_per_minute"`
+		MaxAbsence          Duration `toml:"max_absence"`
 		Absent              bool     `toml:"absent"`
 	} `toml:"group"`
 }
@@ -74,6 +75,7 @@ func LoadPolicy(path string) ([]schema.Operation, error) {
 		grant := schema.Grant{
 			MaxInstances:        *cmp.Or(group.MaxInstances, new(uint32(DefaultMaxInstances))),
 			OperationsPerMinute: *cmp.Or(group.OperationsPerMinute, new(uint32(DefaultOperationsPerMinute))),
+			MaxAbsence:          group.MaxAbsence.Duration,
 		}
 		grant.Services, err = NormalizeServicePatterns(group.Services)
 		file.check(key+".services", err)

@@ -93,6 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		p.registration.maintainEndpoint(ctx)
 		return nil
 	})
+	group.Go(func() error { return cluster.MaintainEnrolment(ctx) })
 	group.Go(func() error { return p.serveStatus(ctx) })
 	group.Go(func() error { return p.serveNames(servingCtx, listener) })
 	return group.Wait()

@@ -23,6 +23,8 @@ func loadDeadline(key trie.Key, value []byte) time.Duration {
 		return decodeRecord[host](value).getDeadline()
 	case kindPrincipal:
 		return decodeRecord[principal](value).getDeadline()
+	case kindAbsenceNotice:
+		return decodeRecord[absenceNotice](value).getDeadline()
 	default:
 		return noDeadline
 	}
@@ -32,10 +34,17 @@ func loadDeadline(key trie.Key, value []byte) time.Duration {
 func (t *transaction) expireRecords() {
 	budget := baseExpiryBudget + 2*len(t.entries)
 	t.expireRequests(budget)
+	if !t.isVersion1() {
+		t.indexes.resumeDeferredTimers()
+	}
 	for budget > 0 {
 		timer, found := t.indexes.popTimerBefore(t.seal.Age)
 		if !found {
 			return
+		}
+		if t.isVersion1() && recordKind(timer.key[0]) == kindHost {
+			t.indexes.deferred = append(t.indexes.deferred, timer)
+			continue
 		}
 		value, found := t.records.Get(timer.key)
 		if !found {
@@ -51,16 +60,32 @@ func (t *transaction) expireRecords() {
 	}
 }
 
-// expireRecord turns a lease into a tombstone, and deletes any other record.
+// expireRecord deletes a record whose deadline has passed, or gives it a later deadline.
 func (t *transaction) expireRecord(key trie.Key, value []byte) {
-	if recordKind(key[0]) == kindInstance {
-		if record := decodeInstance(key, value); record.Host != "" {
-			record.storedDeadline = noDeadline // its timer has just been removed
-			t.releaseInstance(record)
-			return
-		}
+	switch recordKind(key[0]) {
+	case kindInstance:
+		t.expireInstance(decodeInstance(key, value))
+	case kindHost:
+		record := decodeRecord[host](value)
+		record.recordKey = key
+		t.expireHost(record)
+	default:
+		t.records.Delete(key)
 	}
-	t.records.Delete(key)
+}
+
+// expireInstance turns a lease into a tombstone. It deletes a tombstone, unless that blocks an enrolled host.
+func (t *transaction) expireInstance(record *instance) {
+	record.storedDeadline = noDeadline // its timer has just been removed
+	switch {
+	case record.Host != "":
+		t.releaseInstance(record)
+	case record.Revoked && t.isEnrolled(record.LastHost):
+		record.TombstoneEnd = t.seal.Age + enrolmentCheckInterval
+		t.storeInstance(record)
+	default:
+		t.records.Delete(record.key)
+	}
 }
 
 func (t *transaction) expireRequests(budget int) {

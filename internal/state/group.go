@@ -59,7 +59,14 @@ func (t *transaction) planSetGroup(request *VerifiedRequest, scope scope, o *sch
 		}
 	}
 	return func() { t.storeGroup(o.Group, next) }, cmp.Or(scope.checkPatterns(o.Grant.Services...), scope.checkPatterns(current.Services...),
-		checkSequence(request, current.Sequence, "group", o.Group), t.checkTakeover(o.Group, current, next), t.checkRelayGrant(next))
+		checkSequence(request, current.Sequence, "group", o.Group), t.checkTakeover(o.Group, current, next), t.checkRelayGrant(next), t.checkGrantVersion(&o.Grant))
+}
+
+func (t *transaction) checkGrantVersion(grant *schema.Grant) *schema.Refusal {
+	if t.isVersion1() && grant.IsExtended() {
+		return schema.Refuse(schema.Conflict, "max_absence needs state version 2, and the cluster has version 1")
+	}
+	return nil
 }
 
 // checkTakeover keeps an author who means to create a group from granting its services to the hosts of

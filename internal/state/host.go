@@ -36,8 +36,9 @@ type hostExtension struct {
 	SurplusCertificates rateBucket
 	GroupGeneration     int64
 	KeyRotations        rateBucket
-	// TombstoneEnd is the log age after which a revoked host is deleted, or 0.
-	TombstoneEnd time.Duration
+	// Deadline is the log age after which a tombstone is deleted, or an enrolment is checked for absence. It and
+	// LastRequestAge are 0 in a record of state version 1.
+	Deadline, LastRequestAge time.Duration
 }
 
 func (h *host) Wire(c *wire.Codec) {
@@ -53,11 +54,12 @@ func (h *host) Wire(c *wire.Codec) {
 		e.SurplusCertificates.Wire(c)
 		wire.Int64(c, &e.GroupGeneration)
 		e.KeyRotations.Wire(c)
-		schema.WireDuration(c, &e.TombstoneEnd)
+		schema.WireDuration(c, &e.Deadline)
+		schema.WireDuration(c, &e.LastRequestAge)
 	})
 }
 
-func (h *host) getDeadline() time.Duration { return cmp.Or(h.TombstoneEnd, noDeadline) }
+func (h *host) getDeadline() time.Duration { return h.Deadline }
 
 func loadHost(records recordSource, name string) (*host, bool) {
 	key := kindHost.nameKey(name)
@@ -84,10 +86,10 @@ func (t *transaction) computeTombstoneEnd() time.Duration {
 
 // endEnrolment stores the tombstones of record and of its key.
 func (t *transaction) endEnrolment(record *host) {
-	if !record.Revoked { // otherwise the key's tombstone may have expired, and the key may have a new owner
+	if !record.Revoked || record.Deadline == 0 { // otherwise the key's tombstone may have expired, and the key may have a new owner
 		t.retireHostKey(record)
 	}
-	record.Revoked, record.TombstoneEnd = true, t.computeTombstoneEnd()
+	record.Revoked, record.Deadline = true, t.computeTombstoneEnd()
 	t.storeHost(record)
 	t.indexes.addTimer(record.getDeadline(), record.recordKey)
 }
@@ -123,13 +125,16 @@ func (t *transaction) chargeHost(record *host, grant *parsedGrant) *schema.Refus
 	if wait := record.Operations.takeToken(t.seal.Age, time.Minute/time.Duration(rate), rate); wait > 0 {
 		return refuseRate(wait, "host %s exceeds the %d operations per minute of group %s", record.Name, rate, record.Group)
 	}
+	if !t.isVersion1() {
+		record.LastRequestAge = t.seal.Age
+	}
 	return nil
 }
 
 func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (effect, *schema.Refusal) {
 	token, found := loadToken(t.records, request.Author)
 	if !found {
-		return nil, schema.Refuse(schema.Unauthorized, "key %s is not the key of a join token", request.Author)
+		return t.planEnrollWithoutToken(request, o)
 	}
 	if refusal := checkKeyApproval(request, o.HostKey); refusal != nil {
 		return nil, refusal
@@ -138,7 +143,7 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 	tokenRefusal := cmp.Or(token.checkUsable(t.seal.Age), t.checkTokenSources(token, grant))
 	useToken := func() {
 		token.RemainingUses--
-		t.storeRecord(makeTokenKey(request.Author), token)
+		t.storeToken(request.Author, token)
 	}
 	if holder := loadPrincipal(t.records, o.HostKey); holder.Role == roleHost {
 		return t.planRepeatedEnroll(o, holder.Name, token, useToken, tokenRefusal)
@@ -159,10 +164,22 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 		}
 		if !t.isVersion1() { // a delayed revocation of an earlier host of this name may outlast its tombstone
 			record.RevocationSequence = computeMaxSequenceBefore(t.getNextIndex())
+			record.LastRequestAge, record.Deadline = t.seal.Age, t.seal.Age+enrolmentCheckInterval
 		}
+		t.indexes.addTimer(record.Deadline, record.recordKey)
 		t.storeHost(record)
 		t.indexes.addAuthor(o.HostKey, record)
 	}, nil
+}
+
+// planEnrollWithoutToken lets a host repeat its enrolment after the token has left the state.
+func (t *transaction) planEnrollWithoutToken(request *VerifiedRequest, o *schema.Enroll) (effect, *schema.Refusal) {
+	record, found := loadHost(t.records, o.Host)
+	isRepeated := found && !record.Revoked && record.Key == o.HostKey && record.Datacenter == o.Datacenter
+	if t.isVersion1() || !isRepeated || t.loadHostGrant(record).Deleted {
+		return nil, schema.Refuse(schema.Unauthorized, "key %s is not the key of a join token, or the token has ended", request.Author)
+	}
+	return func() { t.storeHost(record) }, cmp.Or(checkKeyApproval(request, o.HostKey), t.chargeHost(record, t.loadHostGrant(record)))
 }
 
 // planRepeatedEnroll gives a host that lost the first reply a new entry, without using the token. A

@@ -19,6 +19,8 @@ type indexes struct {
 	// timers has, for each record that expires, an element at or before its deadline. Extending a
 	// lease does not move it.
 	timers timerHeap
+	// deferred has the due timers of hosts, which have no effect under state version 1.
+	deferred []timer
 	// owned has the keys of the instances of each host.
 	owned map[string]*instanceList
 
@@ -115,6 +117,13 @@ func (x *indexes) addTimer(deadline time.Duration, key trie.Key) {
 		x.timers = append(x.timers, timer{deadline, key})
 		heap.Fix(&x.timers, len(x.timers)-1)
 	}
+}
+
+func (x *indexes) resumeDeferredTimers() {
+	for _, timer := range x.deferred {
+		x.addTimer(timer.deadline, timer.key)
+	}
+	x.deferred = nil
 }
 
 // popTimerBefore removes the first timer and its duplicates, if its deadline is before age.

@@ -20,7 +20,7 @@ type instance struct {
 	Host string
 	// Address is that of the endpoint, if there is one, so a renewal does not read the name trie.
 	Address string
-	// Revoked blocks every host request, and makes the tombstone permanent.
+	// Revoked blocks every host request, and keeps the tombstone while LastHost is enrolled or unknown.
 	Revoked  bool
 	Sequence uint64
 	// LeaseEnd and TombstoneEnd are in log age.
@@ -31,6 +31,8 @@ type instance struct {
 	LatestIndex   int64
 	// Certificates holds the latest certificates that may be valid. Earlier ones are in pages.
 	Certificates []issuedCertificate
+	// LastHost is, in a tombstone of state version 2, the author of the latest host request.
+	LastHost string
 
 	// key and storedDeadline, the deadline of the record as it was loaded, are not encoded.
 	key            trie.Key
@@ -48,13 +50,14 @@ func (i *instance) Wire(c *wire.Codec) {
 	c.Fixed(i.LatestRequest[:])
 	wire.Int64(c, &i.LatestIndex)
 	wire.List(c, &i.Certificates, certificatesPerPage)
+	wire.Extension(c, &i.LastHost, func(c *wire.Codec, name *string) { c.String(name, schema.MaxLabelLength) })
 }
 
 func (i *instance) getDeadline() time.Duration {
 	switch {
 	case i.Host != "":
 		return i.LeaseEnd
-	case i.Revoked:
+	case i.Revoked && i.LastHost == "":
 		return noDeadline
 	default:
 		return i.TombstoneEnd
@@ -152,7 +155,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 	}
 	return func() {
 		if target.Host == "" {
-			target.Host = host.Name
+			target.Host, target.LastHost = host.Name, ""
 			host.InstanceCount++
 			t.indexes.addOwnership(host.Name, target.key)
 		}
@@ -182,6 +185,9 @@ func (t *transaction) planDeregister(request *VerifiedRequest, target *instance)
 		return nil, refusal
 	}
 	return func() {
+		if target.Host == "" && !t.isVersion1() {
+			target.LastHost = host.Name
+		}
 		t.withdrawEndpoint(target)
 		t.recordHostRequest(request, target, host)
 	}, nil
@@ -247,6 +253,9 @@ func (t *transaction) releaseInstance(target *instance) {
 		host.InstanceCount--
 		t.storeHost(host)
 		t.indexes.removeOwnership(target.Host)
+		if !t.isVersion1() {
+			target.LastHost = target.Host
+		}
 		t.withdrawEndpoint(target)
 	}
 	target.Host, target.LeaseEnd, target.Certificates = "", 0, nil

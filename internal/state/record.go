@@ -28,6 +28,7 @@ const (
 	kindRequest
 	kindRevocation
 	kindRelay
+	kindAbsenceNotice
 )
 
 // newRecord returns an empty record of a kind, or nil for an unknown kind.
@@ -57,6 +58,8 @@ func newRecord(kind recordKind) wire.Message {
 		return new(revocation)
 	case kindRelay:
 		return new(schema.InstanceName)
+	case kindAbsenceNotice:
+		return new(absenceNotice)
 	default:
 		return nil
 	}

@@ -130,6 +130,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planEnroll(request, o)
 	case *schema.RotateHostKey:
 		return t.planRotateHostKey(request, o)
+	case *schema.RenewEnrolment:
+		return t.planRenewEnrolment(request)
 	case *schema.SetGroup, *schema.DeleteGroup, *schema.CreateToken, *schema.RevokeToken,
 		*schema.RevokeCertificate, *schema.RevokeInstance, *schema.RevokeHost:
 		return t.planOperatorRequest(request)

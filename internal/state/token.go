@@ -8,8 +8,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A token record outlives its expiry by the longest validity of a request, so that a delayed
-// CreateToken cannot revive it.
+// A token record outlives the request that created it, so that a copy of that request cannot revive it.
 type token struct {
 	Group         string
 	ExpiryAge     time.Duration
@@ -18,10 +17,11 @@ type token struct {
 	tokenExtension
 }
 
-// tokenExtension holds the fields of state version 2: the sources of the token's authority.
+// tokenExtension holds the fields of state version 2: the sources of the token's authority, and the expiry of its CreateToken.
 type tokenExtension struct {
 	GroupGeneration int64
 	Author          schema.PublicKey
+	RequestExpiry   time.Duration
 }
 
 func (k *token) Wire(c *wire.Codec) {
@@ -32,19 +32,34 @@ func (k *token) Wire(c *wire.Codec) {
 	wire.Extension(c, &k.tokenExtension, func(c *wire.Codec, e *tokenExtension) {
 		wire.Int64(c, &e.GroupGeneration)
 		e.Author.Wire(c)
+		schema.WireDuration(c, &e.RequestExpiry)
 	})
 }
 
-func (k *token) getDeadline() time.Duration { return k.ExpiryAge + schema.MaxAdminValidity }
+func (k *token) getDeadline() time.Duration {
+	if k.tokenExtension == (tokenExtension{}) {
+		return k.ExpiryAge + schema.MaxAdminValidity
+	}
+	return max(k.RequestExpiry, k.ExpiryAge+schema.MaxValidity)
+}
+
+// storeToken ends the lifetime of a token that is revoked or used up.
+func (t *transaction) storeToken(key schema.PublicKey, record *token) {
+	if !t.isVersion1() && (record.Revoked || record.RemainingUses == 0) {
+		record.ExpiryAge = min(record.ExpiryAge, t.seal.Age)
+		t.indexes.addTimer(record.getDeadline(), makeTokenKey(key))
+	}
+	t.storeRecord(makeTokenKey(key), record)
+}
 
 func (k *token) checkUsable(age time.Duration) *schema.Refusal {
 	switch {
 	case k.Revoked:
 		return schema.Refuse(schema.Unauthorized, "join token has been revoked")
-	case age > k.ExpiryAge:
-		return schema.Refuse(schema.Unauthorized, "join token expired %v ago", age-k.ExpiryAge)
 	case k.RemainingUses == 0:
 		return schema.Refuse(schema.Unauthorized, "join token has no uses left")
+	case age > k.ExpiryAge:
+		return schema.Refuse(schema.Unauthorized, "join token expired %v ago", age-k.ExpiryAge)
 	default:
 		return nil
 	}
@@ -81,7 +96,7 @@ func (t *transaction) planCreateToken(request *VerifiedRequest, scope scope, o *
 	return func() {
 		key, record := makeTokenKey(o.TokenKey), &token{Group: o.Group, ExpiryAge: t.seal.Age + o.Lifetime, RemainingUses: o.MaxUses}
 		if !t.isVersion1() {
-			record.tokenExtension = tokenExtension{group.Generation, request.Author}
+			record.tokenExtension = tokenExtension{group.Generation, request.Author, request.Expiry}
 		}
 		t.storeRecord(key, record)
 		t.indexes.addTimer(record.getDeadline(), key)
@@ -95,6 +110,6 @@ func (t *transaction) planRevokeToken(scope scope, o *schema.RevokeToken) (effec
 	}
 	return func() {
 		record.Revoked = true
-		t.storeRecord(makeTokenKey(o.TokenKey), record)
+		t.storeToken(o.TokenKey, record)
 	}, scope.checkPatterns(t.loadGrant(record.Group).Services...)
 }

@@ -122,6 +122,9 @@ func ValidateGrant(grant *schema.Grant) error {
 		return fmt.Errorf("grant allows %d instances and %d operations per minute, expected at least 1 of each",
 			grant.MaxInstances, grant.OperationsPerMinute)
 	}
+	if grant.MaxAbsence != 0 && (grant.MaxAbsence < schema.MinAbsence || grant.MaxAbsence > maxAbsenceLimit) {
+		return fmt.Errorf("max_absence is %v, expected 0 or %v to %v", grant.MaxAbsence, schema.MinAbsence, maxAbsenceLimit)
+	}
 	for _, network := range grant.Networks {
 		if prefix, err := netip.ParsePrefix(network); err != nil || prefix.Addr().Is4In6() {
 			return fmt.Errorf("network %q is not a CIDR prefix such as 10.0.0.0/8", network)

@@ -25,6 +25,7 @@ func (r *Report) checkCluster(ctx context.Context, cluster *client.Client) *Obse
 		r.checkClocks(observation)
 	}
 	r.checkPlacement(observation.Membership)
+	r.checkGroups(observation)
 	return observation
 }
 

@@ -57,7 +57,6 @@ type Auditor struct {
 	directory disk.Directory
 	lock      io.Closer
 	index     *indexWriter
-	hostNames map[schema.PublicKey]string
 
 	// chain verifies head, and view is the state after a prefix of head. All are nil at first.
 	chain *verify.Chain
@@ -82,7 +81,7 @@ type Auditor struct {
 
 // Open creates or resumes the state in config.Directory, and locks it.
 func Open(config Config) (_ *Auditor, err error) {
-	a := &Auditor{Config: config, hostNames: map[schema.PublicKey]string{}, isCatchingUp: true}
+	a := &Auditor{Config: config, isCatchingUp: true}
 	a.directory, err = disk.MakeDirectory(config.Directory)
 	if err != nil {
 		return nil, err

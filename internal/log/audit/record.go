@@ -55,11 +55,11 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 	var name schema.InstanceName
 	switch o := request.Operation.(type) {
 	case *schema.Issue:
-		name, record.Address, record.Host = o.Name, o.Address, a.getHostName(request.Author, view)
+		name, record.Address, record.Host = o.Name, o.Address, view.GetKeyOwner(request.Author)
 	case *schema.Register:
-		name, record.Address, record.Host = o.Name, o.Address, a.getHostName(request.Author, view)
+		name, record.Address, record.Host = o.Name, o.Address, view.GetKeyOwner(request.Author)
 	case *schema.Deregister:
-		name, record.Host = o.Name, a.getHostName(request.Author, view)
+		name, record.Host = o.Name, view.GetKeyOwner(request.Author)
 	case *schema.RevokeCertificate:
 		name = o.Name
 	case *schema.RevokeInstance:
@@ -67,7 +67,7 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 	case *schema.Enroll:
 		record.Host = o.Host
 	case *schema.RotateHostKey:
-		record.Host = a.getHostName(request.Author, view)
+		record.Host = view.GetKeyOwner(request.Author)
 	case *schema.RevokeHost:
 		record.Host = o.Host
 	default:
@@ -75,14 +75,4 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 	}
 	record.Service, record.Instance = name.Service, name.Instance
 	return record, true
-}
-
-// getHostName caches the owner of a key, which never changes.
-func (a *Auditor) getHostName(key schema.PublicKey, view *state.View) string {
-	name, isCached := a.hostNames[key]
-	if !isCached {
-		name = view.GetKeyOwner(key)
-		a.hostNames[key] = name
-	}
-	return name
 }

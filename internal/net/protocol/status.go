@@ -87,6 +87,8 @@ type Status struct {
 	Parameters  schema.Parameters `json:"parameters"`
 	Admins      schema.Admins     `json:"admins"`
 	Evidence    []EvidenceStatus  `json:"evidence,omitempty"`
+	// GroupsWithAbsentHosts names groups without a max_absence that have a long-absent host.
+	GroupsWithAbsentHosts []string `json:"groups_with_absent_hosts,omitempty"`
 	// RelayName is the name that the caller may register, if it is a host that is granted to be a relay.
 	RelayName schema.InstanceName `json:"relay_name,omitzero"`
 }

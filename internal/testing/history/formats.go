@@ -195,14 +195,19 @@ func (d *decoder) readOperation(r *request) {
 	case tagSetMemberAddress:
 		r.subject, r.address = d.readLabel(), d.readString(255)
 	case tagSetGroup:
-		r.subject, r.services, _, _ = d.readLabel(), readList(d, 255, readPattern), readList(d, 255, (*decoder).readLabel), d.readFixed(4+4)
+		r.subject, r.services = d.readLabel(), readList(d, 255, readPattern)
+		limitsLength := 4 + 4
+		if len(r.services) == 0 { // the extended form
+			r.services, limitsLength = readList(d, 255, readPattern), limitsLength+8
+		}
+		_, _ = readList(d, 255, (*decoder).readLabel), d.readFixed(limitsLength)
 	case tagCreateToken:
 		r.key, r.subject, _ = d.readKey(), d.readLabel(), d.readFixed(8+4)
 	case 32: // SetOperator
 		_, _, _ = d.readLabel(), d.readKey(), readList(d, 255, readPattern)
 	case 33: // SetAdmins
 		d.skipAdmins()
-	case 37: // RefreshShares
+	case 6, 37: // RenewEnrolment, RefreshShares
 	case 48: // RenewTransport
 		_, _ = d.readLabel(), d.readFixed(32+2)
 	case 50: // KeyCeremony

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// enrolmentPollInterval is the mean time between two checks for a recent commit, and the timeout of a renewal.
+	enrolmentPollInterval    = 10 * time.Minute
+	enrolmentRenewalInterval = schema.MinAbsence / 4
+)
+
+// MaintainEnrolment keeps the host from counting as absent until ctx is done, and then returns nil. It
+// logs a request only if the client has committed none as the host since its start, or for six hours.
+func (c *Client) MaintainEnrolment(ctx context.Context) error {
+	if c.getHostKey() == nil {
+		return ErrNoHostKey
+	}
+	renewWhileIdle(ctx, func() bool { return c.hasHostCommit.Swap(false) }, c.renewEnrolment)
+	return nil
+}
+
+// renewWhileIdle calls renew at each poll, unless takeCommit has returned true within enrolmentRenewalInterval.
+func renewWhileIdle(ctx context.Context, takeCommit func() bool, renew func(context.Context)) {
+	var renewAt time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(enrolmentPollInterval/2 + rand.N(enrolmentPollInterval)):
+		}
+		if takeCommit() {
+			renewAt = time.Now().Add(enrolmentRenewalInterval)
+		} else if time.Now().After(renewAt) {
+			renew(ctx)
+		}
+	}
+}
+
+func (c *Client) renewEnrolment(ctx context.Context) {
+	callCtx, cancel := context.WithTimeout(ctx, enrolmentPollInterval)
+	defer cancel()
+	head, err := c.getRecentHead(callCtx)
+	if err == nil && head.Seal.StateVersion > 1 {
+		_, err = c.executeAsHost(callCtx, &schema.RenewEnrolment{}, checkCommit)
+	}
+	if err != nil && ctx.Err() == nil {
+		c.config.Logger.Warn("cannot renew the host's enrolment", "error", err)
+	}
+}
