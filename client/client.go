@@ -64,12 +64,13 @@ type Config struct {
 // A Client is safe for concurrent use. Its calls retry until they succeed, f+1 replicas reject
 // them or their context ends, so give each context a deadline.
 type Client struct {
-	config      Config
-	trust       *trustStore
-	replicas    *replicaSet
-	relays      *relaySet
-	revocations *revocationTracker
-	identities  *identitySet
+	config        Config
+	trust         *trustStore
+	replicas      *replicaSet
+	relays        *relaySet
+	revocations   *revocationTracker
+	identities    *identitySet
+	registrations ownRegistrations
 	// resolverMutex serializes the start of resolver.
 	resolverMutex sync.Mutex
 	resolver      atomic.Pointer[names.Blocking]

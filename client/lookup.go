@@ -58,8 +58,23 @@ func (c *Client) LookupAll(ctx context.Context, service string) (Answer, error) 
 }
 
 // Resolve answers query. The first lookup of a name waits for a replica. The name then stays
-// cached and up to date until it is idle, and a lookup is a memory read.
+// cached and up to date until it is idle, and a lookup is a memory read. An empty answer is not older
+// than this client's own registration of the service.
 func (c *Client) Resolve(ctx context.Context, query Query) (Answer, error) {
+	answer, err := c.resolveQuery(ctx, query)
+	// The bound applies if an admin recovery has dropped the registration.
+	for waited := time.Duration(0); err == nil && waited < names.MaxStaleness && c.registrations.isMissingFrom(query.Service, &answer); waited += registrationPollInterval {
+		select {
+		case <-ctx.Done():
+			return Answer{}, ctx.Err()
+		case <-time.After(registrationPollInterval):
+			answer, err = c.resolveQuery(ctx, query)
+		}
+	}
+	return answer, err
+}
+
+func (c *Client) resolveQuery(ctx context.Context, query Query) (Answer, error) {
 	if answer, err := c.ResolveCached(query); !errors.Is(err, ErrNotCached) {
 		return answer, err
 	}

@@ -143,6 +143,7 @@ func (c *Client) submit(ctx context.Context, request *schema.Request, check comm
 		return nil, err
 	}
 	c.trust.observeHead(&receipt.Head)
+	c.registrations.recordCommit(request.Operation, receipt.Index)
 	return receipt, nil
 }
 
