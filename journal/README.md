@@ -85,6 +85,8 @@ choice. Entries record what was true when they were written. Current figures are
 - [The cost of 40,000 resolvers to a replica](names-sync-cost.md)
 - [40,000 hosts, each with one connection](sparse-hosts.md)
 - [Syncs on a congested network: measure delivery, evict idle names, relays first](sync-congestion.md)
+- [Signed digests in place of Merkle paths: built, and removed](signed-digests.md)
+- [Resolvers on the calling policy](resolver-load.md)
 - [Untrusted relays for names](relay-tier.md)
 - [Relays in the log: grant, discovery and priority](relay-discovery.md)
 - [DNS: one response builder, and a cache of its output](dns-fast-path.md)
