@@ -49,12 +49,15 @@ type trustStore struct {
 type storedTrust struct {
 	chain []byte
 	head  *schema.Head
+	// chainMAC, under the host key, shows that a client with that key has verified chain.
+	chainMAC schema.Hash
 }
 
 func (s *storedTrust) Wire(c *wire.Codec) {
 	c.Version(schema.FormatVersion)
 	c.Bytes(&s.chain, math.MaxInt32)
 	wire.Optional(c, &s.head)
+	wire.Extension(c, &s.chainMAC, func(c *wire.Codec, mac *schema.Hash) { mac.Wire(c) })
 }
 
 func newTrustStore(config *Config) (*trustStore, error) {
@@ -192,7 +195,7 @@ func (t *trustStore) load() error {
 	if err := wire.Unmarshal(data, &stored); err != nil {
 		return err
 	}
-	chain, err := verify.ParseChain(stored.chain, t.config.GenesisHash)
+	chain, err := verify.ParseChainWithMAC(stored.chain, t.config.GenesisHash, stored.chainMAC, t.config.HostKey)
 	if err != nil {
 		return err
 	}
@@ -218,9 +221,11 @@ func (t *trustStore) save() {
 	if chain == t.savedChain && head == t.savedHead {
 		return
 	}
+	stored := &storedTrust{head: head}
+	stored.chain, stored.chainMAC = chain.MarshalWithMAC(t.config.HostKey)
 	err := os.MkdirAll(filepath.Dir(t.config.StateFile), 0o700)
 	if err == nil {
-		err = renameio.WriteFile(t.config.StateFile, wire.Marshal(&storedTrust{chain.Marshal(), head}), 0o644)
+		err = renameio.WriteFile(t.config.StateFile, wire.Marshal(stored), 0o644)
 	}
 	if err != nil {
 		t.config.Logger.Warn("cannot write the state file", "file", t.config.StateFile, "error", err)

@@ -66,6 +66,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Which requests carry no sequence check](request-ordering-exceptions.md)
 - [Expiry uses log age and a lazy heap outside the sealed state](expiry-in-log-age.md)
 - [Tombstones of hosts and their keys last one hour](host-tombstones.md)
+- [A client verifies the epoch chain once](chain-verified-once.md)
 - [What one request costs the state machine](state-execution-cost.md)
 - [Executing a storm of first issuances](state-storm-cost.md)
 - [When a client sends a request to a second replica](client-hedging.md)

@@ -2,6 +2,8 @@ package verify
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -172,13 +174,53 @@ func (c *Chain) Marshal() []byte { return wire.Marshal(&storedChain{*c.genesis, 
 
 // ParseChain decodes a chain and verifies all of it against expectedHash.
 func ParseChain(data []byte, expectedHash schema.Hash) (*Chain, error) {
-	var stored storedChain
-	if err := wire.Unmarshal(data, &stored); err != nil {
-		return nil, invalid.MarkError(err)
-	}
-	chain, err := NewChain(&stored.genesis, expectedHash)
+	chain, links, err := decodeChain(data, expectedHash)
 	if err != nil {
 		return nil, err
 	}
-	return chain.Extend(stored.links)
+	return chain.Extend(links)
+}
+
+// MarshalWithMAC is Marshal, and also returns a MAC under secret, with which ParseChainWithMAC skips the verification.
+func (c *Chain) MarshalWithMAC(secret []byte) (data []byte, mac schema.Hash) {
+	data = c.Marshal()
+	return data, computeChainMAC(data, secret)
+}
+
+// ParseChainWithMAC is ParseChain, but does not verify the links again if MarshalWithMAC returned data and
+// mac for the same secret, and that is not empty.
+func ParseChainWithMAC(data []byte, expectedHash, mac schema.Hash, secret []byte) (*Chain, error) {
+	expectedMAC := computeChainMAC(data, secret)
+	if len(secret) == 0 || !hmac.Equal(mac[:], expectedMAC[:]) {
+		return ParseChain(data, expectedHash)
+	}
+	chain, links, err := decodeChain(data, expectedHash)
+	if err != nil {
+		return nil, err
+	}
+	for i := range links {
+		err = chain.adoptAuthority(links[i].Next.Authority)
+		if err != nil {
+			return nil, err
+		}
+		chain.links, chain.epochs = links[:i+1], append(chain.epochs, epoch{&links[i].Next, links[i].Boundary.Seal.MembershipDigest})
+	}
+	return chain, nil
+}
+
+func computeChainMAC(data, secret []byte) schema.Hash {
+	mac := hmac.New(sha256.New, secret)
+	mac.Write([]byte("septet verified epoch chain\x00"))
+	mac.Write(data)
+	return schema.Hash(mac.Sum(nil))
+}
+
+// decodeChain returns the chain of epoch 0 and the unverified links.
+func decodeChain(data []byte, expectedHash schema.Hash) (*Chain, []schema.EpochLink, error) {
+	var stored storedChain
+	if err := wire.Unmarshal(data, &stored); err != nil {
+		return nil, nil, invalid.MarkError(err)
+	}
+	chain, err := NewChain(&stored.genesis, expectedHash)
+	return chain, stored.links, err
 }
