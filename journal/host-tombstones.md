@@ -23,4 +23,22 @@ A bucket of 16 rotations that gains one per 10 minutes leaves a host at most 22 
 
 A revoked key can be enrolled again after an hour. That needs a usable token, whose holder could enrol a new key anyway.
 Keys of operators, admins and members stay: they are few, and a token names the key that created it.
-Tombstones written under state version 1 have no deadline, and stay too.
+A key that was rotated under state version 1 stays too, since its record does not say whether it was a host's.
+The auditor cached each key's owner on the assumption that it never changes. That cache is gone.
+
+## Absence
+
+| Option | Cost |
+|---|---|
+| A deadline derived from the grant | a change of the grant must visit all its hosts, in one batch |
+| A cursor that sweeps all hosts | replay keeps hosts in a hash table, which has no order |
+| **Each host is checked once a day, by the timer heap** | 40,000 record writes a day, within the expiry budget |
+
+The same check converts hosts of state version 1, whose deadline is 0, and leaves a notice for `doctor`, so that status
+scans no hosts. A revoked instance is checked daily too, and leaves once its last host has. One whose lease ended under
+version 1 names no host, and stays.
+
+My first version took a last request at age 0 for a record of version 1, which delayed hosts enrolled in the first batches by a day.
+
+Syncs are not logged, so an idle host must log something. If all 40,000 did so every six hours, that would be 160,000
+requests a day. Only hosts with no other commit do.

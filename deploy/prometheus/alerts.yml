@@ -83,6 +83,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The replica holds a proof that a member is faulty. Run `septet evidence verify`.
+      - alert: SeptetDiskFilling
+        expr: >
+          septet_replica_disk_free_bytes < 0.2 * septet_replica_disk_size_bytes
+          or (septet_replica_disk_free_bytes < 0.5 * septet_replica_disk_size_bytes
+            and predict_linear(septet_replica_disk_free_bytes[1d], 14 * 86400) < 0)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica's disk is 80% full, or will be full in two weeks. See deployment.md#sizing.
       - alert: SeptetLogCorruption
         expr: increase(septet_replica_log_corrupt_tiles_total[1h]) > 0 or increase(septet_replica_corrupt_files_total[1h]) > 0
         labels: {severity: warning}

@@ -148,3 +148,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="SeptetRevocationListAgeing", instance="r1"}', value: 1}
           - {labels: '{alertname="SeptetAgentRevocationListAgeing", instance="h1"}', value: 1}
+
+  - name: filling disks
+    interval: 1m
+    input_series:
+      - {series: 'septet_replica_disk_free_bytes{job="septet-replica", instance="r1"}', values: 19000x60}
+      - {series: 'septet_replica_disk_size_bytes{job="septet-replica", instance="r1"}', values: 100000x60}
+      - {series: 'septet_replica_disk_free_bytes{job="septet-replica", instance="r2"}', values: 45000-10x60}
+      - {series: 'septet_replica_disk_size_bytes{job="septet-replica", instance="r2"}', values: 100000x60}
+      - {series: 'septet_replica_disk_free_bytes{job="septet-replica", instance="r3"}', values: 45000x60}
+      - {series: 'septet_replica_disk_size_bytes{job="septet-replica", instance="r3"}', values: 100000x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SeptetDiskFilling", alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{instance="r1"}', value: 1}
+          - {labels: '{instance="r2"}', value: 1}

@@ -127,7 +127,7 @@ func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.S
 	}
 	p.loop.Post(p.node.Start)
 	p.serveHTTP(listeners[1], p.newLogHandler())
-	p.serveHTTP(listeners[2], p.newStatusHandler())
+	p.serveHTTP(listeners[2], p.newStatusHandler(settings.DataDirectory))
 	logger.Info("replica started", "name", settings.Name, "listen", settings.Listen, "size", p.node.Log().Size())
 
 	p.loop.Run(p.ctx)
