@@ -116,7 +116,10 @@ func (r *Renewer) RunDueTasks() {
 	r.advanceCeremony()
 	r.Signer.Reconcile()
 	now := r.Scheduler.Now()
-	if r.Peers.GetSelf() == 0 || !r.IsStarted() || r.Committer.GetView().Membership().Epoch != r.GetChain().Epoch() || now < r.busyUntil {
+	if r.Peers.GetSelf() == 0 || !r.IsStarted() || r.Committer.GetView().Membership().Epoch != r.GetChain().Epoch() {
+		return
+	}
+	if r.StopOnError(r.markSuspectKey()) || now < r.busyUntil {
 		return
 	}
 	tasks := [taskCount]func() bool{r.renewTransport, r.publishAuthority, r.postCeremonyStep, r.rotateSigningKey, r.requestResharing}
@@ -231,17 +234,23 @@ func (r *Renewer) requestResharing() bool {
 		r.submitOperation(taskResharing, &schema.RequestResharing{LastCeremony: view.LastCeremonyID()}, nil, nil)
 }
 
+// markSuspectKey marks Keys.Next if it predates a required rotation. It must run even while a request is
+// unanswered, since that request may put the key in force and so clear the requirement.
+func (r *Renewer) markSuspectKey() error {
+	isRequired := r.Committer.GetView().IsRotationRequired(r.Peers.GetSelf())
+	if r.Keys.Next == nil {
+		r.isNextKeyFresh = isRequired
+	} else if isRequired && !r.isNextKeyFresh {
+		return r.Keys.MarkNextSuspect()
+	}
+	return nil
+}
+
 // rotateSigningKey rotates on schedule, on command, and to end the life of a learner's key. It does
 // not rotate in a log whose shares this member has erased: the admins can restore a later log only
 // while the old key exists.
 func (r *Renewer) rotateSigningKey() bool {
 	if r.Keys.Threshold.HasErasedShares(r.Executor.GetSharingID()) {
-		return false
-	}
-	isRequired := r.Committer.GetView().IsRotationRequired(r.Peers.GetSelf())
-	if r.Keys.Next == nil {
-		r.isNextKeyFresh = isRequired
-	} else if isRequired && !r.isNextKeyFresh && r.StopOnError(r.Keys.MarkNextSuspect()) {
 		return false
 	}
 	isDue := r.Keys.Next != nil || r.Keys.IsSigningSuspect() || r.Keys.Learner != nil || r.Committer.GetView().IsRotationDue(r.Peers.GetSelf())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -208,5 +209,33 @@ func TestRequiredRotationRetiresAKeyThatWasAlreadyPending(t *testing.T) {
 	require(t, cluster.RunUntil(10*time.Second, "both keys from before the command are retired", func() bool {
 		membership := cluster.Replicas[0].Node.Chain().Latest()
 		return membership.ByKey(schema.PublicKeyOf(keys.Signing)) == nil && membership.ByKey(schema.PublicKeyOf(keys.Next)) == nil
+	}))
+}
+
+func TestRequiredRotationRetiresAKeyWhoseRequestWasUnanswered(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, 2)
+	replica := cluster.Replicas[6]
+	replica.Crash()
+	keys, err := keystore.Open(replica.Keys, rand.NewChaCha8([32]byte{1}))
+	require(t, err)
+	require(t, keys.PrepareRotation())
+	pendingKey, isRequested := schema.PublicKeyOf(keys.Next), false
+	cluster.Network.Intercept = func(from, _ *Replica, payload []byte) [][]byte {
+		if from == replica && bytes.Contains(payload, pendingKey[:]) {
+			message, _ := peermsg.Messages.Unmarshal(payload)
+			_, isWatch := message.(*peermsg.Watch)
+			isRequested = isRequested || isWatch
+			return nil
+		}
+		return [][]byte{payload}
+	}
+	replica.Start()
+	require(t, cluster.RunUntil(10*time.Second, "the rotation is requested", func() bool { return isRequested }))
+	require(t, workload.Administer(&schema.RequireRotation{Member: replica.Name}))
+	require(t, cluster.RunFor(500*time.Millisecond))
+	cluster.Network.Intercept = nil
+	require(t, cluster.RunUntil(10*time.Second, "both keys from before the command are retired", func() bool {
+		membership := cluster.Replicas[0].Node.Chain().Latest()
+		return membership.ByKey(schema.PublicKeyOf(keys.Signing)) == nil && membership.ByKey(pendingKey) == nil
 	}))
 }
