@@ -97,7 +97,7 @@ func TestSnapshotOfSeveralChunksPassesFaultySources(t *testing.T) {
 
 	s.Lie(s.liars)
 	s.forceSnapshot(faultTarget)
-	hasCrashed := false
+	hasCrashed, deliveredChunks := false, map[string]bool{}
 	s.Network.Intercept = func(from, _ *sim.Replica, payload []byte) [][]byte {
 		message, _ := peermsg.Messages.Unmarshal(payload)
 		part, isPart := message.(*peermsg.SnapshotPart)
@@ -107,11 +107,20 @@ func TestSnapshotOfSeveralChunksPassesFaultySources(t *testing.T) {
 			s.After(time.Second, from.Start)
 			return nil
 		}
+		if isPart && part.Head == nil && len(part.Data) > 0 {
+			deliveredChunks[string(part.Data)] = true
+		}
 		return [][]byte{payload}
 	}
 	s.requireRepair(faultTarget, 10*time.Second)
 	if !hasCrashed {
 		t.Error("no source was asked for the second chunk")
+	}
+	if len(deliveredChunks) < 3 {
+		t.Errorf("%d distinct chunks were delivered, expected at least 3", len(deliveredChunks))
+	}
+	if installed := faultTarget.Node.Stats().SnapshotsInstalled; installed != 1 {
+		t.Errorf("with a crashed source, %d snapshots were installed, expected 1", installed)
 	}
 }
 
