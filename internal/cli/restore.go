@@ -24,14 +24,15 @@ func newLogRestoreCommand() *cobra.Command {
 		Example: "  septet log restore /var/lib/septet/data --log /srv/septet-log",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, source *logclient.Client, arguments []string) error {
-		head, err := mirror.Restore(command.Context(), source, arguments[0], slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+		restored, err := mirror.Restore(command.Context(), source, arguments[0], slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 		if errors.Is(err, mirror.ErrNotEmpty) {
 			return invalidInput(err)
 		}
 		if err != nil {
 			return err
 		}
-		return printResult(command, head.Tree, fmt.Sprintf("restored %d entries with root %v to %s\n", head.Size, head.Root, arguments[0]))
+		return printResult(command, restored.Tree, fmt.Sprintf("restored %d entries of the log of size %d with root %v to %s\n",
+			restored.Size-restored.FirstIndex, restored.Size, restored.Root, arguments[0]))
 	})
 	command.PreRunE = func(command *cobra.Command, arguments []string) error {
 		return useReplicaGenesis(command, arguments[0])

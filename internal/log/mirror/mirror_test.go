@@ -77,8 +77,11 @@ func (f *fixture) sync(repair bool) (*Result, error) {
 func (f *fixture) expectRestorable(expected *schema.Head, firstIndex int64) {
 	f.t.Helper()
 	data, logger := f.t.TempDir(), slog.New(slog.DiscardHandler)
-	_, err := Restore(f.t.Context(), f.open(f.path), data, logger)
+	restored, err := Restore(f.t.Context(), f.open(f.path), data, logger)
 	requireNoError(f.t, err)
+	if restored.Tree != expected.Tree || restored.FirstIndex != firstIndex {
+		f.t.Errorf("Restore reports size %d from index %d, expected %d from %d", restored.Size, restored.FirstIndex, expected.Size, firstIndex)
+	}
 	opened, stored, err := ledger.Open(disk.Directory(data), f.GetChain().Genesis(), logger)
 	requireNoError(f.t, err)
 	defer opened.Close()

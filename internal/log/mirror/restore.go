@@ -26,9 +26,16 @@ var ErrNotEmpty = errors.New("the data directory is not empty")
 // fillTileCount is the number of tiles that Restore stores between two syncs.
 const fillTileCount = 1024
 
+// A RestoredLog describes the result of Restore.
+type RestoredLog struct {
+	schema.Tree
+	// FirstIndex is that of the first restored entry. The sources have pruned the earlier ones.
+	FirstIndex int64
+}
+
 // Restore fills an empty or absent data directory with the largest log that the client's sources
-// serve, and returns its head. It writes no write-ahead log, so the replica starts as a learner.
-func Restore(ctx context.Context, client *logclient.Client, dataDirectory string, logger *slog.Logger) (head *schema.Head, err error) {
+// serve. It writes no write-ahead log, so the replica starts as a learner.
+func Restore(ctx context.Context, client *logclient.Client, dataDirectory string, logger *slog.Logger) (restored *RestoredLog, err error) {
 	tree, _, err := client.OpenLatest(ctx, nil, 0)
 	if err != nil {
 		return nil, err
@@ -49,7 +56,7 @@ func Restore(ctx context.Context, client *logclient.Client, dataDirectory string
 	}
 	err = copyLedger(ctx, tree, directory, logger)
 	if err == nil {
-		err = saveLatestSnapshot(tree, directory, logger)
+		restored, err = saveLatestSnapshot(tree, directory, logger)
 	}
 	if err != nil {
 		names, _ := listData(directory)
@@ -58,7 +65,7 @@ func Restore(ctx context.Context, client *logclient.Client, dataDirectory string
 		}
 		return nil, err
 	}
-	return tree.Head, nil
+	return restored, nil
 }
 
 // listData returns the names in directory, except the one that a file system creates.
@@ -144,14 +151,15 @@ func fillTiles(ctx context.Context, tree *logclient.Tree, log *logstore.Store) e
 }
 
 // saveLatestSnapshot replays the restored log once, so that the replica starts without doing so.
-func saveLatestSnapshot(tree *logclient.Tree, directory disk.FS, logger *slog.Logger) (err error) {
+func saveLatestSnapshot(tree *logclient.Tree, directory disk.FS, logger *slog.Logger) (restored *RestoredLog, err error) {
 	opened, stored, err := ledger.Open(directory, tree.Chain.Genesis(), logger)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, opened.Close()) }()
 	if opened.NeedsSnapshot() {
-		return errors.New("the state cannot be rebuilt from the restored log")
+		return nil, errors.New("the state cannot be rebuilt from the restored log")
 	}
-	return opened.SaveSnapshot(tree.Head, stored.Batches[len(stored.Batches)-1].View)
+	restored = &RestoredLog{Tree: tree.Head.Tree, FirstIndex: opened.Log.FirstIndex()}
+	return restored, opened.SaveSnapshot(tree.Head, stored.Batches[len(stored.Batches)-1].View)
 }
