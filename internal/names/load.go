@@ -36,7 +36,11 @@ func (s *Server) recordRoundDuration(r *round) {
 	endsAt := now + maxRefreshInterval
 	s.backloggedUntil = endsAt
 	s.config.SetBacklogged(true)
-	s.config.Scheduler.After(maxRefreshInterval, func() { s.config.SetBacklogged(s.backloggedUntil != endsAt) })
+	s.config.Scheduler.After(maxRefreshInterval, func() {
+		if s.backloggedUntil == endsAt { // timers may run out of order
+			s.config.SetBacklogged(false)
+		}
+	})
 }
 
 // getQuorumTimeout is longer under congestion, since a refusal sends the resolver to another replica, and

@@ -238,10 +238,28 @@ func TestLongIntervalsSpreadTheSyncs(t *testing.T) {
 	}
 }
 
+// A reorderingScheduler can withhold one timer. A sched.Loop may reorder those that expire during a pause.
+type reorderingScheduler struct {
+	sched.Scheduler
+	mustWithhold     bool
+	withheldCallback func()
+}
+
+func (s *reorderingScheduler) After(delay time.Duration, callback func()) {
+	if s.mustWithhold && s.withheldCallback == nil {
+		s.withheldCallback = callback
+		return
+	}
+	s.Scheduler.After(delay, callback)
+}
+
 func TestRoundsOfASecondReportABacklog(t *testing.T) {
+	var backloggedScheduler *reorderingScheduler
 	f, isBacklogged := &fixture{T: t, clock: new(sched.Virtual)}, false
 	f.Cluster = namestest.NewCluster(f.clock, oneWayDelay, func(config *names.ServerConfig) {
-		config.SetBacklogged = func(value bool) { isBacklogged = value }
+		scheduler := &reorderingScheduler{Scheduler: config.Scheduler}
+		config.Scheduler = scheduler
+		config.SetBacklogged = func(value bool) { isBacklogged, backloggedScheduler, scheduler.mustWithhold = value, scheduler, true }
 	})
 	f.NewResolver(names.ResolverConfig{Continuous: true})
 	for range 1000 {
@@ -253,5 +271,9 @@ func TestRoundsOfASecondReportABacklog(t *testing.T) {
 		if isBacklogged != (2*delay > time.Second) {
 			t.Errorf("backlog is %t at a one-way delay of %v", isBacklogged, delay)
 		}
+	}
+	backloggedScheduler.withheldCallback()
+	if isBacklogged {
+		t.Error("the late timer of an earlier round reports a backlog again")
 	}
 }
