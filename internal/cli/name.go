@@ -96,7 +96,7 @@ func newNameLookupCommand() *cobra.Command {
 		if err := names.Query(query).Validate(); err != nil {
 			return invalidInput(err)
 		}
-		answer, err := s.Resolve(ctx, query)
+		answer, err := resolveUntilDeadline(ctx, s.Resolve, query)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -57,6 +58,9 @@ func (b *Blocking) awaitAnswer(ctx context.Context, query Query) (Answer, error)
 	})
 	select {
 	case <-ctx.Done():
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return Answer{}, fmt.Errorf("%w: %w", ErrNotFresh, ctx.Err())
+		}
 		return Answer{}, ctx.Err()
 	case received := <-results:
 		if received.err != nil || received.answer.Stale {
