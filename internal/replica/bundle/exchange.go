@@ -41,7 +41,7 @@ type Config struct {
 	// GetRoundTrip returns the time within which a quorum answers.
 	GetRoundTrip func() time.Duration
 	// OnProposable takes each bundle that names this member as its leader, once all members hold it
-	// or a round trip has passed. Its requests are not verified.
+	// or a little over a round trip has passed. Its requests are not verified.
 	OnProposable func(origin schema.MemberID, digest schema.Hash, requests [][]byte)
 }
 
@@ -88,7 +88,8 @@ func (e *Exchange) ReceiveBundle(origin schema.MemberID, bundle *peermsg.Bundle)
 		e.Peers.Send(bundle.Leader, &peermsg.BundleStored{Digest: digest})
 	case bundle.Leader == self && isStored:
 		e.pending[digest] = append(e.pending[digest], propose)
-		e.Scheduler.After(e.GetRoundTrip()+acknowledgementMargin, func() { e.releasePending(digest) })
+		// The last member answers later than a quorum does, by more on a longer path.
+		e.Scheduler.After(e.GetRoundTrip()*5/4+acknowledgementMargin, func() { e.releasePending(digest) })
 		e.ReceiveAcknowledgement(self, digest)
 	case bundle.Leader == self:
 		propose()
