@@ -17,6 +17,9 @@ and a new agent rewrote the whole file after each page of 64 links.
 
 A client with another key, or none, verifies every link as before. So does a replica, whose restart must rebuild trust from the genesis.
 
+Once the state stopped growing, the chain dominated a replica's start: `BenchmarkOpenAfterChurn` took 1.02 s after three years,
+against 0.25 s. `ParseChain` now checks the links concurrently, each against the prefix before it: 0.56 s against 0.27 s on four threads.
+
 ## Writing
 
 Appending would write each link once, but processes share the file and rely on its atomic replacement. A download now saves

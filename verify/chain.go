@@ -2,14 +2,17 @@ package verify
 
 import (
 	"bytes"
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/base/pipeline"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 )
@@ -120,6 +123,18 @@ func (c *Chain) appendLink(link schema.EpochLink) error {
 		}
 		return nil
 	}
+	if err := c.checkNextLink(&link); err != nil {
+		return err
+	}
+	return c.adoptLink(link)
+}
+
+// checkNextLink checks that link ends the latest epoch.
+func (c *Chain) checkNextLink(link *schema.EpochLink) error {
+	seal := &link.Boundary.Seal
+	if seal.Epoch < c.Epoch() {
+		return invalid.Errorf("boundary has epoch %d, expected %d", seal.Epoch, c.Epoch())
+	}
 	if link.Next.Epoch != seal.Epoch+1 {
 		return invalid.Errorf("next membership has epoch %d, expected %d", link.Next.Epoch, seal.Epoch+1)
 	}
@@ -130,29 +145,59 @@ func (c *Chain) appendLink(link schema.EpochLink) error {
 	if err := link.Next.Validate(); err != nil {
 		return err
 	}
-	if err := c.adoptAuthority(link.Next.Authority); err != nil {
+	if err := c.checkAuthority(link.Next.Authority); err != nil {
 		return err
 	}
 	digest := link.Next.Digest(c.genesisHash)
 	if digest != seal.MembershipDigest {
 		return invalid.Errorf("next membership has digest %s, expected the seal's %s", digest, seal.MembershipDigest)
 	}
-	c.links = append(c.links, link)
-	c.epochs = append(c.epochs, epoch{&link.Next, digest})
 	return nil
 }
 
-// adoptAuthority parses the root when next first publishes it, and rejects any later change.
-func (c *Chain) adoptAuthority(next *schema.Authority) (err error) {
-	if current := c.Latest().Authority; current != nil {
-		if next == nil || next.LogKey != current.LogKey || !bytes.Equal(next.RootCertificate, current.RootCertificate) {
-			return invalid.Errorf("next membership changes the published root certificate or log key")
-		}
-	} else if next != nil {
-		c.root, err = x509.ParseCertificate(next.RootCertificate)
+// adoptLink appends link, and parses the root if link publishes it.
+func (c *Chain) adoptLink(link schema.EpochLink) (err error) {
+	if c.root == nil && link.Next.Authority != nil {
+		c.root, err = x509.ParseCertificate(link.Next.Authority.RootCertificate)
 		if err != nil {
 			return invalid.Errorf("parse root certificate: %w", err)
 		}
+	}
+	c.links = append(c.links, link)
+	c.epochs = append(c.epochs, epoch{&link.Next, link.Boundary.Seal.MembershipDigest})
+	return nil
+}
+
+// appendAllLinks extends the chain of epoch 0, which the caller discards after an error. Each link is checked
+// against the prefix before it, on all cores, so the chain is valid by induction once every check has passed.
+func (c *Chain) appendAllLinks(links []schema.EpochLink) error {
+	prefixes := func(yield func(Chain, error) bool) {
+		for _, link := range links {
+			prefix := *c
+			err := c.adoptLink(link)
+			if !yield(prefix, err) || err != nil {
+				return
+			}
+		}
+	}
+	checkLink := func(_ context.Context, prefix Chain) (struct{}, error) {
+		return struct{}{}, prefix.checkNextLink(&links[prefix.Epoch()])
+	}
+	checkedCount := 0
+	for _, err := range pipeline.MapOrdered(context.Background(), 4*runtime.GOMAXPROCS(0), prefixes, checkLink) {
+		if err != nil {
+			return fmt.Errorf("link that ends epoch %d: %w", checkedCount, err)
+		}
+		checkedCount++
+	}
+	return nil
+}
+
+// checkAuthority rejects any change of a published Authority.
+func (c *Chain) checkAuthority(next *schema.Authority) error {
+	current := c.Latest().Authority
+	if current != nil && (next == nil || next.LogKey != current.LogKey || !bytes.Equal(next.RootCertificate, current.RootCertificate)) {
+		return invalid.Errorf("next membership changes the published root certificate or log key")
 	}
 	return nil
 }
@@ -178,7 +223,11 @@ func ParseChain(data []byte, expectedHash schema.Hash) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return chain.Extend(links)
+	err = chain.appendAllLinks(links)
+	if err != nil {
+		return nil, err
+	}
+	return chain, nil
 }
 
 // MarshalWithMAC is Marshal, and also returns a MAC under secret, with which ParseChainWithMAC skips the verification.
@@ -198,12 +247,11 @@ func ParseChainWithMAC(data []byte, expectedHash, mac schema.Hash, secret []byte
 	if err != nil {
 		return nil, err
 	}
-	for i := range links {
-		err = chain.adoptAuthority(links[i].Next.Authority)
+	for _, link := range links {
+		err = chain.adoptLink(link)
 		if err != nil {
 			return nil, err
 		}
-		chain.links, chain.epochs = links[:i+1], append(chain.epochs, epoch{&links[i].Next, links[i].Boundary.Seal.MembershipDigest})
 	}
 	return chain, nil
 }

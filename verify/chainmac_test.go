@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
@@ -22,6 +24,24 @@ func TestChainMACCoversOnlyTheVerifiedBytes(t *testing.T) {
 	_, err := verify.ParseChainWithMAC(data, log.Chain.GenesisHash(), mac, secret)
 	if err == nil {
 		t.Error("a chain with an altered cosignature is accepted")
+	}
+}
+
+// Later links are checked while an earlier one is still unverified.
+func TestParseChainRejectsAnInvalidLinkAtAnyIndex(t *testing.T) {
+	log := verifytest.NewLog(4)
+	for range 5 {
+		log.RotateKey(1)
+	}
+	for index, link := range log.Chain.LinksFrom(0) {
+		emptied, unsigned := link, link
+		emptied.Next.Members, unsigned.Boundary.Cosignatures = nil, nil
+		for _, altered := range []*schema.EpochLink{&emptied, &unsigned, &log.Chain.LinksFrom(0)[(index+4)%5]} {
+			_, err := verify.ParseChain(bytes.Replace(log.Chain.Marshal(), wire.Marshal(&link), wire.Marshal(altered), 1), log.Chain.GenesisHash())
+			if err == nil {
+				t.Errorf("a chain with an invalid link at index %d is accepted", index)
+			}
+		}
 	}
 }
 
