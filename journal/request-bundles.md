@@ -20,7 +20,7 @@ The chosen form is only an encoding. The recipient rebuilds the batch before the
 |---|---|
 | A bundle misses some members | They get its requests in the proposal. |
 | It misses the leader | Nobody else times it. A late request is watched, and the watchers forward it. |
-| A member acknowledges nothing | Bundles wait a round trip and 10 ms, and that member gets whole proposals. |
+| A member acknowledges nothing | Bundles wait 9/8 of a round trip and 10 ms, and that member gets whole proposals. |
 | A member has lost a bundle, as in a restart | It fetches the batch, as it does for a relayed vote. |
 | An origin floods | Beyond 8 MiB in 2 s its bundles are neither stored nor acknowledged. Nothing is evicted. |
 | A short message expands to 1 MiB | Only the leader's first proposal for a slot is expanded. |
@@ -31,7 +31,8 @@ Backups verify a request when it is proposed, not when it arrives. Otherwise one
 
 I first released a bundle at a quorum of acknowledgements. With sites of 3, 2 and 2, the leader's site and the origin's make a quorum
 one delay before the third answers, so that site got its requests again. Waiting for all, or else a round trip, is also simpler.
-A margin of 5 ms repeated up to 5% of the requests under the simulator's jitter; 10 ms repeats none in 11 runs of 12.
+A margin of 5 ms repeated up to 5% of the requests under the simulator's jitter; 10 ms still repeated some with sites 200 ms apart, so the
+margin also grows with the round trip.
 
 The threshold of 24 requests is an estimate: a bundle takes 12 messages in place of one, and a burst forwards about 60 requests at a time.
 
