@@ -195,7 +195,8 @@ func TestRejectionNeedsThreeMembers(t *testing.T) {
 
 	cluster.SetFault(refuseSubmit(schema.Superseded, "always"), allMembers...)
 	c := newInformedClient(t, cluster)
-	if _, err = issue(newContext(t, 2*time.Second), c, webInstance); err == nil || cluster.CountRequests() != 0 {
+	_, err = issue(newContext(t, 2*time.Second), c, webInstance)
+	if err == nil || cluster.CountRequests() != 0 {
 		t.Errorf("error is %v, expected one", err)
 	}
 }
@@ -235,7 +236,8 @@ func TestErrorSaysWhyThereIsNoQuorum(t *testing.T) {
 			c := newInformedClient(t, cluster)
 			cluster.SetFault(testCase.survivors, allMembers...)
 			for _, id := range allMembers[4:] {
-				if cluster.SetFault(func(mockcluster.Call) {}, id); !testCase.isPaused {
+				cluster.SetFault(func(mockcluster.Call) {}, id)
+				if !testCase.isPaused {
 					cluster.Stop(id)
 				}
 			}

@@ -116,7 +116,8 @@ func (c *connection) startExchange(message protocol.Message, attempt *calling.At
 		c.hasCarriedRequest.Store(true)
 	}
 	payload, err := wire.Encode(&protocol.Frame{CallID: e.id, Message: message})
-	if err = cmp.Or(c.err, err); err != nil {
+	err = cmp.Or(c.err, err)
+	if err != nil {
 		e.finishLocked(nil, err)
 		return e
 	}
@@ -201,7 +202,8 @@ func (c *connection) run() {
 	}
 	for err == nil {
 		var payload []byte
-		if payload, err = socket.Receive(); err == nil {
+		payload, err = socket.Receive()
+		if err == nil {
 			err = c.handleFrame(payload)
 		}
 	}

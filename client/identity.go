@@ -90,7 +90,8 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 		config.GenerateKey = func() (crypto.Signer, error) { return GenerateKey("") }
 	}
 	i := &Identity{client: c, config: config, address: config.Address, isAddressManaged: config.Address != "", isAddressPending: config.Address != ""}
-	if i.config.Stored = nil; config.Stored != nil && config.Stored.matches(config.Name) {
+	i.config.Stored = nil
+	if config.Stored != nil && config.Stored.matches(config.Name) {
 		i.setCredential(config.Stored, time.Now())
 	}
 	c.identities.add(i)
@@ -113,7 +114,8 @@ func (c *Credential) matches(name schema.InstanceName) bool {
 // Close stops renewal. The endpoint stays until its lease lapses or Client.Deregister removes it.
 func (i *Identity) Close() {
 	i.publish(func() {
-		if i.isClosed = true; i.interruptUpdate != nil {
+		i.isClosed = true
+		if i.interruptUpdate != nil {
 			i.interruptUpdate()
 		}
 	})
@@ -203,7 +205,8 @@ func (i *Identity) Renew() {
 func (i *Identity) publish(change func()) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if change(); i.changed != nil {
+	change()
+	if i.changed != nil {
 		close(i.changed)
 		i.changed = nil
 	}

@@ -125,7 +125,8 @@ func TestMutualTLSAuthorizesByNameAndHonoursRevocation(t *testing.T) {
 	conn.Close()
 	_, err = get(billing, "database")
 	expectError(t, err, `peer is service "web"`)
-	if _, err = get(startIdentity(ctx, t, c, client.IdentityConfig{Name: schema.InstanceName{Service: "billing", Instance: "a"}}), "web"); err == nil {
+	_, err = get(startIdentity(ctx, t, c, client.IdentityConfig{Name: schema.InstanceName{Service: "billing", Instance: "a"}}), "web")
+	if err == nil {
 		t.Error("the server accepted a service outside its pattern")
 	}
 	_, err = get(startIdentity(ctx, t, newClient(t, mockcluster.Start(t, time.Hour)), billingConfig), "web")

@@ -44,7 +44,8 @@ func (c *Client) GetReceipt(ctx context.Context, index int64) (receipt *schema.R
 		return nil, nil, invalid.Errorf("index is %d, expected a non-negative value", index)
 	}
 	err = newCall(c, &protocol.GetReceipt{Index: index}, func(reply *protocol.Committed) (err error) {
-		if receipt = &reply.Receipt; receipt.Index != index {
+		receipt = &reply.Receipt
+		if receipt.Index != index {
 			return invalid.Errorf("receipt has index %d, expected %d", receipt.Index, index)
 		}
 		entry, err = c.Chain().VerifyReceipt(receipt)
@@ -119,7 +120,8 @@ func (c *Client) fetchChain(ctx context.Context, check func() error) error {
 	for hasMore := true; hasMore; {
 		message := c.trust.newChainCall()
 		err := newCall(c, message, func(reply *protocol.ChainReply) (err error) {
-			if hasMore, err = c.trust.applyChainReply(message, reply); err != nil || hasMore || check == nil {
+			hasMore, err = c.trust.applyChainReply(message, reply)
+			if err != nil || hasMore || check == nil {
 				return err
 			}
 			return check()
@@ -146,7 +148,8 @@ func (c *Client) pollMembers(ctx context.Context) bool {
 		if err := <-results; err != nil {
 			continue
 		}
-		if replyCount++; replyCount == 1 {
+		replyCount++
+		if replyCount == 1 {
 			defer time.AfterFunc(pollGracePeriod, cancel).Stop()
 		}
 		if replyCount == membership.Quorum() {

@@ -138,7 +138,8 @@ func (i *Identity) sendUrgentRequest(timeout time.Duration) (isIdle bool, err er
 	list, _, _ := i.client.revocations.getState()
 	i.mutex.Lock()
 	address, isAddressPending, isRenewalDue := i.address, i.isAddressPending, i.isRenewalDue(list)
-	if isIdle = i.isClosed || (!isAddressPending && !isRenewalDue); !isIdle {
+	isIdle = i.isClosed || (!isAddressPending && !isRenewalDue)
+	if !isIdle {
 		i.interruptUpdate = cancel
 	}
 	i.mutex.Unlock()
@@ -155,7 +156,8 @@ func (i *Identity) sendUrgentRequest(timeout time.Duration) (isIdle bool, err er
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	// A change of address since the request was made has cancelled ctx.
-	if i.interruptUpdate = nil; err == nil && ctx.Err() == nil {
+	i.interruptUpdate = nil
+	if err == nil && ctx.Err() == nil {
 		i.isAddressPending, i.addressCommitTime = false, sched.BootTime()
 		i.addressPosition = getPosition(i.client.Head())
 	}

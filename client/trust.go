@@ -146,14 +146,16 @@ func (t *trustStore) applyChainReply(call *protocol.GetChain, reply *protocol.Ch
 		if reply.Genesis == nil {
 			return false, errors.New("reply lacks the genesis")
 		}
-		if chain, err = verify.NewChain(reply.Genesis, t.config.GenesisHash); err != nil {
+		chain, err = verify.NewChain(reply.Genesis, t.config.GenesisHash)
+		if err != nil {
 			return false, err
 		}
 	}
 	if chain.Epoch() < call.Epoch {
 		return true, nil // a recovery has shortened the chain since call was made
 	}
-	if chain, err = chain.Extend(reply.Links); err != nil {
+	chain, err = chain.Extend(reply.Links)
+	if err != nil {
 		return false, err
 	}
 	if chain != previous { // otherwise this could undo a concurrent recovery

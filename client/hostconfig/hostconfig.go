@@ -14,7 +14,8 @@ import (
 // Load reads the host configuration at path, or at $SEPTET_CONFIG if path is empty, and the host
 // key that it names. That key can obtain every certificate that the host is granted.
 func Load(path string) (client.Config, error) {
-	if path = cmp.Or(path, os.Getenv(config.HostEnvironmentVariable)); path == "" {
+	path = cmp.Or(path, os.Getenv(config.HostEnvironmentVariable))
+	if path == "" {
 		return client.Config{}, fmt.Errorf("no host configuration: path is empty and %s is not set", config.HostEnvironmentVariable)
 	}
 	host, err := config.LoadHost(path)

@@ -23,7 +23,8 @@ func (a *agent) serveACME(ctx context.Context) error {
 	}
 	settings := acme.Config{Issue: a.issueForKey, Logger: a.logger}
 	var err error
-	if settings.AccountDirectory, err = disk.MakeDirectory(filepath.Join(a.host.StateDirectory, "acme")); err != nil {
+	settings.AccountDirectory, err = disk.MakeDirectory(filepath.Join(a.host.StateDirectory, "acme"))
+	if err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", a.host.Agent.ACMEListen)

@@ -105,7 +105,8 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 		current = i.getSnapshot()
 	}
 	if !d.isWritten(current) {
-		if err = d.writeFiles(current); err == nil {
+		err = d.writeFiles(current)
+		if err == nil {
 			d.writtenCertificate, d.writtenList = current.certificate, current.revocationList
 			i.releaseCredential(current.credential)
 		}
@@ -113,7 +114,8 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 	if err == nil {
 		err = reloadWorkload(ctx, i.service.Files)
 	}
-	if d.isReloadPending = err != nil; err != nil && ctx.Err() == nil {
+	d.isReloadPending = err != nil
+	if err != nil && ctx.Err() == nil {
 		i.deliveryFailureCount.Add(1)
 		i.getLogger().Error("cannot deliver the files", "directory", i.service.Files.Directory, "error", err)
 	}
@@ -126,7 +128,8 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 func (d *delivery) writeFiles(current snapshot) error {
 	i, credential := d.instance, current.credential
 	if credential == nil {
-		if credential = i.loadStoredCredential(); credential == nil || credential.Receipt.Index != current.certificate.index {
+		credential = i.loadStoredCredential()
+		if credential == nil || credential.Receipt.Index != current.certificate.index {
 			i.identity.Renew()
 			return errors.New("the files no longer hold the latest credential; requesting a new one")
 		}

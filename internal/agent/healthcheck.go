@@ -47,12 +47,14 @@ func runHealthCheck(ctx context.Context, check *config.HealthCheck, getCredentia
 		case ctx.Err() != nil:
 			return
 		case err == nil:
-			if failureCount = 0; !reportedHealthy {
+			failureCount = 0
+			if !reportedHealthy {
 				reportedHealthy = true
 				report(nil)
 			}
 		default:
-			if failureCount++; failureCount == check.FailureThreshold {
+			failureCount++
+			if failureCount == check.FailureThreshold {
 				reportedHealthy = false
 				report(err)
 			}

@@ -94,7 +94,8 @@ func (a *agent) startInstance(ctx context.Context, service *config.Service, pred
 			settings.Stored, i.current = credential, snapshot{certificate: summarizeCertificate(credential), credential: credential}
 		}
 	}
-	if i.identity, err = a.client.NewIdentity(settings); err != nil {
+	i.identity, err = a.client.NewIdentity(settings)
+	if err != nil {
 		return nil, err
 	}
 	// This applies new owners and modes to a stored credential, and repeats a reload that a crash lost.
@@ -196,7 +197,8 @@ func (i *instance) releaseCredential(credential *client.Credential) {
 func (i *instance) updateSnapshot(change func(*snapshot)) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if change(&i.current); i.changed != nil {
+	change(&i.current)
+	if i.changed != nil {
 		close(i.changed)
 		i.changed = nil
 	}

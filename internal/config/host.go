@@ -203,23 +203,23 @@ func (s *Service) InstanceName() schema.InstanceName {
 	return schema.InstanceName{Service: s.Name, Instance: s.Instance}
 }
 
-func (s *Service) check(file *document, key string) {
+func (s *Service) validateFields(file *document, key string) {
 	file.checkLabel(key+".name", "service name", &s.Name)
 	file.checkLabel(key+".instance", "instance ID", &s.Instance)
 	if s.Address != "" {
 		var err error
 		s.Address, err = NormalizeServiceAddress(s.Address)
-		file.check(key+".address", err)
+		file.recordError(key+".address", err)
 	}
 	var err error
 	s.KeyType, err = NormalizeKeyType(s.KeyType)
-	file.check(key+".key_type", err)
+	file.recordError(key+".key_type", err)
 	if s.Files != nil {
-		s.Files.check(file, key+".files")
+		s.Files.validateFields(file, key+".files")
 	}
 	if s.Health != nil {
 		file.require(key+".address", s.Address != "")
-		s.Health.check(file, key+".health")
+		s.Health.validateFields(file, key+".health")
 	}
 }
 
@@ -241,20 +241,20 @@ func NormalizeServiceAddress(address string) (string, error) {
 	return address, err
 }
 
-func (f *Files) check(file *document, key string) {
+func (f *Files) validateFields(file *document, key string) {
 	file.require(key+".directory", f.Directory != "")
 	for i, name := range f.Extra {
 		f.Extra[i] = NormalizeName(name)
 		if !slices.Contains(ExtraFiles, f.Extra[i]) {
-			file.check(key+".extra", fmt.Errorf("extra file is %q, expected one of %s", name, strings.Join(ExtraFiles, ", ")))
+			file.recordError(key+".extra", fmt.Errorf("extra file is %q, expected one of %s", name, strings.Join(ExtraFiles, ", ")))
 		}
 	}
 	_, err := f.ParseKeyMode()
-	file.check(key+".key_mode", err)
+	file.recordError(key+".key_mode", err)
 	if f.ReloadSignal != "" || f.PIDFile != "" {
 		file.require(key+".pid_file", f.PIDFile != "")
 		if file.require(key+".reload_signal", f.ReloadSignal != "") && f.ParseReloadSignal() == 0 {
-			file.check(key+".reload_signal", fmt.Errorf("reload_signal is %q, expected a signal name such as \"HUP\"", f.ReloadSignal))
+			file.recordError(key+".reload_signal", fmt.Errorf("reload_signal is %q, expected a signal name such as \"HUP\"", f.ReloadSignal))
 		}
 	}
 }
@@ -273,18 +273,18 @@ func (f *Files) ParseReloadSignal() syscall.Signal {
 	return unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(f.ReloadSignal), "SIG"))
 }
 
-func (c *HealthCheck) check(file *document, key string) {
+func (c *HealthCheck) validateFields(file *document, key string) {
 	c.Interval.Duration = cmp.Or(c.Interval.Duration, 5*time.Second)
 	c.Timeout.Duration = cmp.Or(c.Timeout.Duration, 2*time.Second)
 	c.FailureThreshold = cmp.Or(c.FailureThreshold, 3)
 	switch {
 	case (c.TCP == "") == (c.HTTP == ""):
-		file.check(key, errors.New("a health check needs exactly one of the keys \"tcp\" and \"http\""))
+		file.recordError(key, errors.New("a health check needs exactly one of the keys \"tcp\" and \"http\""))
 	case c.TCP != "":
 		file.checkAddress(key+".tcp", &c.TCP)
 	default:
 		if parsed, err := url.Parse(c.HTTP); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			file.check(key+".http", fmt.Errorf("health check URL %q is not an http or https URL", c.HTTP))
+			file.recordError(key+".http", fmt.Errorf("health check URL %q is not an http or https URL", c.HTTP))
 		}
 	}
 }

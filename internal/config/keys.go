@@ -111,7 +111,8 @@ func LoadCSR(path string) (*x509.CertificateRequest, error) {
 		if len(blocks) > 1 {
 			return nil, fmt.Errorf("%s: found %d certificate requests, expected one", path, len(blocks))
 		}
-		if request, err = pkcs10.Parse(blocks[0].Bytes); err != nil {
+		request, err = pkcs10.Parse(blocks[0].Bytes)
+		if err != nil {
 			return nil, fmt.Errorf("%s: certificate request is not PKCS #10: %w", path, err)
 		}
 	}

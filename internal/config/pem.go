@@ -23,7 +23,8 @@ func ParsePEM(path, text string, blockTypes ...string) ([]*pem.Block, error) {
 			break
 		}
 		blockType := text[offset+match[2] : offset+match[3]]
-		if offset += match[1]; !slices.Contains(blockTypes, blockType) {
+		offset += match[1]
+		if !slices.Contains(blockTypes, blockType) {
 			otherTypes = append(otherTypes, blockType)
 			continue
 		}

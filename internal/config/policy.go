@@ -49,7 +49,7 @@ func LoadPolicy(path string) ([]schema.Operation, error) {
 	checkName := func(key, kind string, name *string) {
 		file.checkLabel(key+".name", kind+" name", name)
 		if seen[kind+" "+*name] {
-			file.check(key+".name", fmt.Errorf("%s %q is listed twice", kind, *name))
+			file.recordError(key+".name", fmt.Errorf("%s %q is listed twice", kind, *name))
 		}
 		seen[kind+" "+*name] = true
 	}
@@ -59,9 +59,9 @@ func LoadPolicy(path string) ([]schema.Operation, error) {
 		operation := &schema.SetOperator{Operator: operator.Name}
 		if !operator.Absent && file.require(key+".key", operator.Key != "") {
 			operation.Key, err = loadPublicKeyBeside(path, operator.Key)
-			file.check(key+".key", err)
+			file.recordError(key+".key", err)
 			operation.Services, err = NormalizeServicePatterns(operator.Services)
-			file.check(key+".services", err)
+			file.recordError(key+".services", err)
 		}
 		operations = append(operations, operation)
 	}
@@ -78,13 +78,13 @@ func LoadPolicy(path string) ([]schema.Operation, error) {
 			MaxAbsence:          group.MaxAbsence.Duration,
 		}
 		grant.Services, err = NormalizeServicePatterns(group.Services)
-		file.check(key+".services", err)
+		file.recordError(key+".services", err)
 		grant.Networks, err = NormalizeNetworks(group.Networks)
-		file.check(key+".networks", err)
+		file.recordError(key+".networks", err)
 		operations = append(operations, &schema.SetGroup{Group: group.Name, Grant: grant})
 	}
 	if len(operations) == 0 {
-		file.check("", errors.New("found no [[group]] or [[operator]] table"))
+		file.recordError("", errors.New("found no [[group]] or [[operator]] table"))
 	}
 	if err := file.joinErrors(); err != nil {
 		return nil, err

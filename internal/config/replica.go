@@ -76,7 +76,7 @@ func LoadReplica(path string) (*Replica, error) {
 	}
 	// Operators erase and restore a data directory, and either would destroy the keys.
 	if relative, err := filepath.Rel(replica.DataDirectory, replica.KeyDirectory); err == nil && replica.KeyDirectory != "" && filepath.IsLocal(relative) {
-		file.check("key_directory", fmt.Errorf("key_directory %s is within data_directory %s, expected a separate directory", replica.KeyDirectory, replica.DataDirectory))
+		file.recordError("key_directory", fmt.Errorf("key_directory %s is within data_directory %s, expected a separate directory", replica.KeyDirectory, replica.DataDirectory))
 	}
 	if err := file.joinErrors(); err != nil {
 		return nil, err
@@ -108,7 +108,7 @@ func LoadMember(path string) (schema.Member, error) {
 	file.checkLabel("datacenter", "datacenter", &member.Datacenter)
 	file.checkAddress("address", &member.Address)
 	if file.require("signing_key", member.SigningKey != schema.PublicKey{}) {
-		file.check("signing_key", member.SigningKey.Validate())
+		file.recordError("signing_key", member.SigningKey.Validate())
 	}
 	return schema.Member{Name: member.Name, SigningKey: member.SigningKey, Datacenter: member.Datacenter, Address: member.Address}, file.joinErrors()
 }

@@ -62,15 +62,15 @@ func (c *serviceChecker) loadFile(path string) ([]Service, error) {
 func (c *serviceChecker) checkServices(file *document, services []Service) {
 	for i := range services {
 		service, key := &services[i], "service."+strconv.Itoa(i)
-		service.check(file, key)
+		service.validateFields(file, key)
 		service.checkListeners(file, key, c.agent)
 		if c.names[service.InstanceName()] {
-			file.check(key, fmt.Errorf("instance %s is configured twice", service.InstanceName()))
+			file.recordError(key, fmt.Errorf("instance %s is configured twice", service.InstanceName()))
 		}
 		c.names[service.InstanceName()] = true
 		if files := service.Files; files != nil && files.Directory != "" {
 			if c.directories[files.Directory] {
-				file.check(key+".files.directory", fmt.Errorf("directory %s is used by two instances", files.Directory))
+				file.recordError(key+".files.directory", fmt.Errorf("directory %s is used by two instances", files.Directory))
 			}
 			c.directories[files.Directory] = true
 		}

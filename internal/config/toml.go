@@ -149,8 +149,8 @@ func indexLines(text string) map[string]int {
 	return lines
 }
 
-// check records err, if not nil, at the line of key or else of its nearest enclosing table.
-func (d *document) check(key string, err error) {
+// recordError records err, if not nil, at the line of key or else of its nearest enclosing table.
+func (d *document) recordError(key string, err error) {
 	if err == nil {
 		return
 	}
@@ -167,22 +167,24 @@ func (d *document) check(key string, err error) {
 // require records that key is missing unless present holds, which it returns.
 func (d *document) require(key string, present bool) bool {
 	if !present {
-		d.check(key, fmt.Errorf("key %q is required", key[strings.LastIndex(key, ".")+1:]))
+		d.recordError(key, fmt.Errorf("key %q is required", key[strings.LastIndex(key, ".")+1:]))
 	}
 	return present
 }
 
 // checkLabel normalizes and validates a required DNS label.
 func (d *document) checkLabel(key, kind string, label *string) {
-	if *label = NormalizeName(*label); d.require(key, *label != "") {
-		d.check(key, schema.ValidateLabel(kind, *label))
+	*label = NormalizeName(*label)
+	if d.require(key, *label != "") {
+		d.recordError(key, schema.ValidateLabel(kind, *label))
 	}
 }
 
 // checkAddress normalizes and validates a required host:port.
 func (d *document) checkAddress(key string, address *string) {
-	if *address = NormalizeName(*address); d.require(key, *address != "") {
-		d.check(key, schema.ValidateMemberAddress(*address))
+	*address = NormalizeName(*address)
+	if d.require(key, *address != "") {
+		d.recordError(key, schema.ValidateMemberAddress(*address))
 	}
 }
 
@@ -193,7 +195,7 @@ func (d *document) checkListenAddress(key, address string) {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
 	if err != nil {
-		d.check(key, fmt.Errorf("listen address %q is not host:port or :port", address))
+		d.recordError(key, fmt.Errorf("listen address %q is not host:port or :port", address))
 	}
 }
 

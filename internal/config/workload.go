@@ -45,18 +45,19 @@ func (a *ACME) LoadKey() ([]byte, error) {
 func (h *Host) checkWorkloadServers(file *document) {
 	agent := &h.Agent
 	if len(agent.WorkloadSocket) > maxSocketPathLength {
-		file.check("agent.workload_socket", fmt.Errorf("socket path %s has %d bytes, expected at most %d", agent.WorkloadSocket, len(agent.WorkloadSocket), maxSocketPathLength))
+		file.recordError("agent.workload_socket", fmt.Errorf("socket path %s has %d bytes, expected at most %d", agent.WorkloadSocket, len(agent.WorkloadSocket), maxSocketPathLength))
 	}
-	if agent.ACMECertificate = NormalizeName(agent.ACMECertificate); agent.ACMECertificate != "" {
+	agent.ACMECertificate = NormalizeName(agent.ACMECertificate)
+	if agent.ACMECertificate != "" {
 		file.require("agent.acme_listen", agent.ACMEListen != "")
 		if h.FindACMEServerInstance() < 0 {
-			file.check("agent.acme_certificate", fmt.Errorf("acme_certificate is %q, expected SERVICE/INSTANCE of a [[service]] in this file", agent.ACMECertificate))
+			file.recordError("agent.acme_certificate", fmt.Errorf("acme_certificate is %q, expected SERVICE/INSTANCE of a [[service]] in this file", agent.ACMECertificate))
 		}
 	}
 	if agent.ACMEListen != "" {
 		file.checkListenAddress("agent.acme_listen", agent.ACMEListen)
 		if address, _ := netip.ParseAddrPort(agent.ACMEListen); agent.ACMECertificate == "" && !address.Addr().IsLoopback() {
-			file.check("agent.acme_listen", fmt.Errorf("acme_listen is %q, expected a loopback IP address unless acme_certificate enables TLS", agent.ACMEListen))
+			file.recordError("agent.acme_listen", fmt.Errorf("acme_listen is %q, expected a loopback IP address unless acme_certificate enables TLS", agent.ACMEListen))
 		}
 	}
 }
@@ -64,13 +65,13 @@ func (h *Host) checkWorkloadServers(file *document) {
 // checkListeners checks the settings by which the listeners of agent serve s.
 func (s *Service) checkListeners(file *document, key string, agent *Agent) {
 	if s.Workload != nil && *s.Workload == (Workload{}) {
-		file.check(key+".workload", errors.New(`a workload needs at least one of the keys "user" and "group"`))
+		file.recordError(key+".workload", errors.New(`a workload needs at least one of the keys "user" and "group"`))
 	}
 	if s.Workload != nil && agent.WorkloadSocket == "" {
-		file.check(key+".workload", errors.New(`[service.workload] needs the key "workload_socket" in [agent]`))
+		file.recordError(key+".workload", errors.New(`[service.workload] needs the key "workload_socket" in [agent]`))
 	}
 	if s.ACME != nil && file.require(key+".acme.key_file", s.ACME.KeyFile != "") && agent.ACMEListen == "" {
-		file.check(key+".acme", errors.New(`[service.acme] needs the key "acme_listen" in [agent]`))
+		file.recordError(key+".acme", errors.New(`[service.acme] needs the key "acme_listen" in [agent]`))
 	}
 }
 

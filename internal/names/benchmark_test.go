@@ -103,7 +103,8 @@ func BenchmarkReplicaSync(b *testing.B) {
 						if err := wire.Unmarshal(payload, &reply); err != nil {
 							b.Fatal(refusal, err)
 						}
-						if request.Held = nil; reply.Head != nil {
+						request.Held = nil
+						if reply.Head != nil {
 							request.Size, request.NameRoot = reply.Head.Size, reply.Head.Seal.NameRoot
 						}
 						clock.After(startedAt+reply.GetRefreshInterval()-clock.Now(), startSync)

@@ -67,7 +67,8 @@ func (b *Blocking) awaitAnswer(ctx context.Context, query Query) (Answer, error)
 			return received.answer, received.err
 		}
 		// The process may have been suspended since the loop answered.
-		if received.answer.TTL -= clock.Now() - received.answeredAt; received.answer.TTL <= 0 {
+		received.answer.TTL -= clock.Now() - received.answeredAt
+		if received.answer.TTL <= 0 {
 			return b.Resolve(ctx, query)
 		}
 		return received.answer, nil

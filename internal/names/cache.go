@@ -79,7 +79,8 @@ func (r *Record) getExpiry(maxIdleTime time.Duration) time.Duration {
 func (r *Resolver) listMisses(v *view, maxCount int) (misses []Query) {
 	seen := map[Query]bool{}
 	addMiss := func(query Query) {
-		if query = query.normalize(); len(misses) < maxCount && v.records[query] == nil && !seen[query] {
+		query = query.normalize()
+		if len(misses) < maxCount && v.records[query] == nil && !seen[query] {
 			misses, seen[query] = append(misses, query), true
 		}
 	}

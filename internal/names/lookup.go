@@ -129,7 +129,8 @@ func (r *Resolver) Lookup(query Query) (Answer, error) {
 		return Answer{}, ErrNotCached
 	}
 	if record == nil {
-		if record = view.deriveRecord(query.normalize()); record == nil {
+		record = view.deriveRecord(query.normalize())
+		if record == nil {
 			return Answer{}, ErrNotCached
 		}
 	}

@@ -86,7 +86,8 @@ func (s *site) runPeak(duration time.Duration) {
 			if err != nil || !slices.Equal(answer.Endpoints, s.versions[answer.Head.Size]) {
 				s.Fatalf("host %d at %v: answer is %v with error %v", index, s.clock.Now(), answer.Record, err)
 			}
-			if h.maxLag = max(h.maxLag, s.clock.Now()-s.replacedAt[answer.Head.Size]); h.maxLag > names.MaxStaleness {
+			h.maxLag = max(h.maxLag, s.clock.Now()-s.replacedAt[answer.Head.Size])
+			if h.maxLag > names.MaxStaleness {
 				s.Fatalf("host %d is %v behind, expected at most %v", index, h.maxLag, names.MaxStaleness)
 			}
 		}

@@ -146,7 +146,8 @@ func (s *Server) signAttestation(nonceRoot tlog.Hash) *response {
 }
 
 func (s *Server) awaitRound(pending *pendingSync) {
-	if s.rounds.waiting = append(s.rounds.waiting, pending); len(s.rounds.waiting) == 1 {
+	s.rounds.waiting = append(s.rounds.waiting, pending)
+	if len(s.rounds.waiting) == 1 {
 		s.config.Scheduler.After(s.rounds.nextStartAt-s.config.Scheduler.Now(), s.startRound)
 	}
 }
@@ -158,7 +159,8 @@ func (s *Server) awaitCohortRound(pending *pendingSync) {
 	}
 	startAt := now.Truncate(interval) + interval
 	pending.phaseShift = startAt - now - cohortLead
-	if s.rounds.cohorts[startAt] = append(s.rounds.cohorts[startAt], pending); len(s.rounds.cohorts[startAt]) > 1 {
+	s.rounds.cohorts[startAt] = append(s.rounds.cohorts[startAt], pending)
+	if len(s.rounds.cohorts[startAt]) > 1 {
 		return
 	}
 	s.config.Scheduler.After(startAt-now, func() {
@@ -172,7 +174,8 @@ func (s *Server) awaitCohortRound(pending *pendingSync) {
 
 func (s *Server) startRound() {
 	syncs := slices.DeleteFunc(s.rounds.waiting, func(pending *pendingSync) bool { return pending.settled })
-	if s.rounds.waiting = nil; len(syncs) == 0 {
+	s.rounds.waiting = nil
+	if len(syncs) == 0 {
 		return
 	}
 	s.stats.Rounds++
@@ -260,7 +263,8 @@ func (s *Server) collectQuorum(open *round) []verify.Attestation {
 			response.valid = response.IsSignedBy(member.SigningKey, s.config.Genesis, open.nonces.getRoot())
 		}
 		if response.valid {
-			if attestations = append(attestations, response.Attestation); len(attestations) == membership.Quorum() {
+			attestations = append(attestations, response.Attestation)
+			if len(attestations) == membership.Quorum() {
 				return attestations
 			}
 		}

@@ -235,7 +235,8 @@ func (s *Server) startWorkers() {
 // takeBatch alternates between relays and other syncs while both wait, so that a relay waits for at most one
 // batch and relays cannot starve the others.
 func (s *Server) takeBatch() []*pendingSync {
-	if s.isRelayBatch = len(s.readyForRelays) > 0 && (!s.isRelayBatch || len(s.ready) == 0); s.isRelayBatch {
+	s.isRelayBatch = len(s.readyForRelays) > 0 && (!s.isRelayBatch || len(s.ready) == 0)
+	if s.isRelayBatch {
 		return takeBatchFrom(&s.readyForRelays)
 	}
 	return takeBatchFrom(&s.ready)

@@ -33,7 +33,8 @@ func (f *fixture) sendSync(session *names.Session, request *names.SyncRequest) *
 		if result.done {
 			f.Error("sync got two replies")
 		}
-		if result.done, result.refusal = true, refusal; refusal == nil {
+		result.done, result.refusal = true, refusal
+		if refusal == nil {
 			if err := wire.Unmarshal(payload, &result.reply); err != nil {
 				f.Error(err)
 			}
@@ -68,12 +69,14 @@ func TestLaggingServerWaitsForTheAttestedHead(t *testing.T) {
 	lagging.Lagging = true
 	f.Commit()
 	result := f.startSync(lagging.Server.NewSession(), new(schema.Hash))
-	if f.clock.RunFor(300 * time.Millisecond); result.done || lagging.AheadHints == 0 {
+	f.clock.RunFor(300 * time.Millisecond)
+	if result.done || lagging.AheadHints == 0 {
 		t.Fatalf("sync is done: %t, after %d hints; expected it to wait and the replica to be told", result.done, lagging.AheadHints)
 	}
 	lagging.Lagging = false
 	f.PublishHead()
-	if f.clock.RunFor(0); !result.done || result.reply.Head.Tree != f.Log.Head.Tree {
+	f.clock.RunFor(0)
+	if !result.done || result.reply.Head.Tree != f.Log.Head.Tree {
 		t.Fatalf("result is %+v, expected the new head at once", result)
 	}
 }
@@ -83,7 +86,8 @@ func TestServerRefusesWithoutQuorum(t *testing.T) {
 	f.setDown(true, 6, 7)
 	f.Replicas[4].Key = f.Replicas[3].Key // its attestations are invalid
 	result := f.startSync(f.Replicas[0].Server.NewSession(), new(schema.Hash))
-	if f.clock.RunFor(time.Second); result.refusal == nil || result.refusal.Code != schema.Unavailable {
+	f.clock.RunFor(time.Second)
+	if result.refusal == nil || result.refusal.Code != schema.Unavailable {
 		t.Fatalf("result is %+v, expected Unavailable within 1 s", result)
 	}
 }
@@ -125,7 +129,8 @@ func FuzzServerInput(f *testing.F) {
 		session := server.NewSession()
 		defer session.Close()
 		session.HandleSync(payload, func([]byte, *schema.Refusal) { replyCount++ })
-		if cluster.clock.RunFor(2 * time.Second); replyCount != 1 {
+		cluster.clock.RunFor(2 * time.Second)
+		if replyCount != 1 {
 			t.Fatalf("sync got %d replies, expected 1", replyCount)
 		}
 	})

@@ -128,7 +128,8 @@ func (t *transition) verifyFreshness(chain *verify.Chain, head *schema.Head, rep
 	case t.isForRelay:
 		return errors.New("freshness proof for a relay is already nested")
 	default:
-		if nonce, err = reply.Relayed.DeriveNonce(nonce); err != nil {
+		nonce, err = reply.Relayed.DeriveNonce(nonce)
+		if err != nil {
 			return err
 		}
 	}

@@ -150,7 +150,8 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 	if isIssue {
 		refusal = cmp.Or(refusal, t.chargeSurplusCertificate(host, grant, target))
 	}
-	if refusal = cmp.Or(refusal, t.chargeHost(host, grant)); refusal != nil {
+	refusal = cmp.Or(refusal, t.chargeHost(host, grant))
+	if refusal != nil {
 		return nil, refusal
 	}
 	return func() {

@@ -31,7 +31,8 @@ func (t *transaction) findAuthorMember(request *VerifiedRequest) (int, *schema.R
 
 func (t *transaction) planRenewTransport(request *VerifiedRequest, o *schema.RenewTransport) (effect, *schema.Refusal) {
 	position, refusal := t.findAuthorMember(request)
-	if refusal = cmp.Or(refusal, checkNoApprovals(request)); refusal != nil {
+	refusal = cmp.Or(refusal, checkNoApprovals(request))
+	if refusal != nil {
 		return nil, refusal
 	}
 	if name := t.cluster.Membership.Members[position].Name; name != o.Member {
@@ -64,7 +65,8 @@ func (t *transaction) recordTransportCertificate(index int64, entry *schema.Cert
 // planRotateSigningKey needs no sequence number, since it retires the key that signed it.
 func (t *transaction) planRotateSigningKey(request *VerifiedRequest, o *schema.RotateSigningKey) (effect, *schema.Refusal) {
 	position, refusal := t.findAuthorMember(request)
-	if refusal = cmp.Or(refusal, checkKeyApproval(request, o.NewKey), t.checkUnusedKey(o.NewKey)); refusal != nil {
+	refusal = cmp.Or(refusal, checkKeyApproval(request, o.NewKey), t.checkUnusedKey(o.NewKey))
+	if refusal != nil {
 		return nil, refusal
 	}
 	name, updated := t.cluster.Membership.Members[position].Name, t.cluster.Replicas[position]

@@ -63,7 +63,8 @@ func (v *View) PrepareReplay(firstIndex int64, slots [][][]byte, mode ReplayMode
 		batch.encoded, batch.entries = entries, make([]schema.Entry, 0, len(entries))
 		for position, encoded := range entries {
 			var entry schema.Entry
-			if entry, batch.err = schema.ParseEntry(encoded); batch.err != nil {
+			entry, batch.err = schema.ParseEntry(encoded)
+			if batch.err != nil {
 				break
 			}
 			if request := schema.RequestOf(entry); request != nil && len(requests)-first == position {

@@ -88,7 +88,8 @@ func (r *Replayer) Execute(batches []SealedBatch) *ReplayGroup {
 		if i >= prefetchEnd {
 			prefetchEnd = i + r.prefetchSmallBatches(batches[i:])
 		}
-		if r.executed, group.err = r.executeBatch(&batches[i]); group.err == nil {
+		r.executed, group.err = r.executeBatch(&batches[i])
+		if group.err == nil {
 			step := replayStep{view: r.executed}
 			for part, updates := range group.updates {
 				step.updateEnds[part] = len(updates)

@@ -232,12 +232,12 @@ var mutants = []mutant{
 	},
 	{
 		"an audit takes a signed head for the latest", "internal/log/audit/audit.go",
-		"compared.unresolvedErr, survey.FreshnessErr)", "compared.unresolvedErr)",
+		"compared.unresolvedErr, logEnd.FreshnessErr)", "compared.unresolvedErr)",
 		"internal/log/audit", "RandomlyLyingSources",
 	},
 	{
 		"a mirror takes a signed head for the latest", "internal/log/mirror/mirror.go",
-		"checkpoints), survey.FreshnessErr)", "checkpoints))",
+		"checkpoints), logEnd.FreshnessErr)", "checkpoints))",
 		"internal/log/mirror", "RandomlyLyingSources",
 	},
 	{

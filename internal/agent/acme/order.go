@@ -161,7 +161,8 @@ func updateAuthorization(r *request, o *order) (*response, error) {
 		return nil, err
 	}
 	if payload.Status == statusDeactivated {
-		if o.deactivatedNames[name] = true; o.status == statusReady {
+		o.deactivatedNames[name] = true
+		if o.status == statusReady {
 			o.status = statusInvalid
 		}
 	}

@@ -113,7 +113,8 @@ func (m *message) verifyEmbeddedKey() (payload, publicKeyInfo []byte, err error)
 	if m.JSONWebKey == nil {
 		return nil, nil, newMalformedProblem(`the JWS header has "kid", expected "jwk"`)
 	}
-	if publicKeyInfo, err = encodePublicKey(m.JSONWebKey.Key); err != nil {
+	publicKeyInfo, err = encodePublicKey(m.JSONWebKey.Key)
+	if err != nil {
 		return nil, nil, newProblem(http.StatusBadRequest, "badPublicKey", "%v", err)
 	}
 	payload, err = m.verifySignature(publicKeyInfo)
@@ -146,14 +147,16 @@ func (s *Server) authenticateRequest(httpRequest *http.Request, m *message) (_ *
 	// The authority in the account's URL is ignored, so accounts survive a change of the listener.
 	_, accountPath, _ := strings.Cut(m.KeyID, "/account/")
 	keyID, accountID, _ := strings.Cut(accountPath, "/")
-	if r.binding = s.bindings[keyID]; r.binding != nil {
+	r.binding = s.bindings[keyID]
+	if r.binding != nil {
 		r.account = r.binding.findAccount(func(a *account) bool { return a.ID == accountID })
 	}
 	if r.account == nil {
 		return nil, newProblem(http.StatusBadRequest, "accountDoesNotExist", "account %q does not exist; register again", m.KeyID)
 	}
 	r.publicKeyInfo = r.account.PublicKeyInfo
-	if r.payload, err = m.verifySignature(r.publicKeyInfo); err != nil {
+	r.payload, err = m.verifySignature(r.publicKeyInfo)
+	if err != nil {
 		return nil, err
 	}
 	r.binding.markAccountUsed(r.account)

@@ -81,10 +81,12 @@ func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
 		return nil, err
 	}
 	credential := new(client.Credential)
-	if credential.Receipt, err = loadReceipt(config.ReadRegularText, filepath.Join(directory, ReceiptFile), chain); err != nil {
+	credential.Receipt, err = loadReceipt(config.ReadRegularText, filepath.Join(directory, ReceiptFile), chain)
+	if err != nil {
 		return nil, err
 	}
-	if credential.Leaf, err = chain.VerifyCertificate(certificates[0].Bytes, credential.Receipt, nil); err != nil {
+	credential.Leaf, err = chain.VerifyCertificate(certificates[0].Bytes, credential.Receipt, nil)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", certificatePath, err)
 	}
 	credential.Root = chain.Root()

@@ -61,7 +61,8 @@ func (c *templateCache) add(query []byte, response *template) {
 		return
 	}
 	// Replaced templates are counted too, so those of retired records are dropped in time.
-	if c.length += len(c.key) + len(response.packet) + entryOverhead; c.length > maxCacheLength || c.templates == nil {
+	c.length += len(c.key) + len(response.packet) + entryOverhead
+	if c.length > maxCacheLength || c.templates == nil {
 		c.templates, c.length = map[string]*template{}, 0
 	}
 	c.templates[string(c.key)] = response

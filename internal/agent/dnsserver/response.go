@@ -114,7 +114,8 @@ func (b *responseBuilder) parseQuery(packet []byte) (maxLength int) {
 		}
 		b.opt = &dns.OPT{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeOPT, Class: maxUDPLength}}
 		b.opt.SetDo(opt.Do())
-		if maxLength = clampUDPLength(opt.UDPSize()); opt.Version() != 0 {
+		maxLength = clampUDPLength(opt.UDPSize())
+		if opt.Version() != 0 {
 			b.message.Rcode = dns.RcodeBadVers
 		}
 	}

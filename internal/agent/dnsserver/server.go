@@ -89,7 +89,8 @@ func Listen(address string, config Config) (*Server, error) {
 	s := &Server{config: config, missSlots: make(chan struct{}, maxPendingMisses)}
 	const maxPortAttempts = 16
 	for attempt := 1; ; attempt++ {
-		if err = s.bindSockets(local); err == nil {
+		err = s.bindSockets(local)
+		if err == nil {
 			return s, nil
 		}
 		if local.Port != 0 || attempt == maxPortAttempts {
@@ -100,10 +101,12 @@ func Listen(address string, config Config) (*Server, error) {
 
 // bindSockets binds TCP first and exclusively, so that two servers never share the UDP port.
 func (s *Server) bindSockets(local *net.TCPAddr) (err error) {
-	if s.listener, err = net.ListenTCP("tcp", local); err != nil {
+	s.listener, err = net.ListenTCP("tcp", local)
+	if err != nil {
 		return err
 	}
-	if s.sockets, err = listenUDP(s.Addr(), min(runtime.GOMAXPROCS(0), maxUDPSockets)); err != nil {
+	s.sockets, err = listenUDP(s.Addr(), min(runtime.GOMAXPROCS(0), maxUDPSockets))
+	if err != nil {
 		return errors.Join(err, s.Close())
 	}
 	return nil

@@ -30,7 +30,8 @@ func (s *Server) serveUDP(ctx context.Context, socket *net.UDPConn) error {
 		hitCount := 0
 		for i := range batch {
 			d := &batch[i]
-			if d.response = cache.render(d.response[:0], d.query); len(d.response) > 0 {
+			d.response = cache.render(d.response[:0], d.query)
+			if len(d.response) > 0 {
 				hitCount++
 			} else if !s.answerDatagram(d, &cache, s.config.Resolver.Lookup) {
 				s.startMiss(ctx, d, batches.getSender(i))

@@ -129,14 +129,16 @@ func (b *responseBuilder) listTargets(endpoints []schema.Endpoint, query names.Q
 			continue
 		}
 		next := target{port: uint16(port), preferred: b.config.Datacenter == "" || endpoint.Datacenter == b.config.Datacenter}
-		if next.ip, err = netip.ParseAddr(host); err != nil {
+		next.ip, err = netip.ParseAddr(host)
+		if err != nil {
 			next.name = host + "."
 		} else if member, isReplica := strings.CutSuffix(endpoint.Service, schema.ReplicaSuffix); isReplica {
 			next.name = schema.ReplicaDNSName(zone, member)
 		} else {
 			next.name = schema.InstanceDNSName(zone, endpoint.InstanceName)
 		}
-		if next.ip = next.ip.Unmap(); next.preferred {
+		next.ip = next.ip.Unmap()
+		if next.preferred {
 			preferred = append(preferred, next)
 		} else {
 			others = append(others, next)

@@ -182,7 +182,8 @@ func (c *testCluster) createTargets(count int) []Target {
 	targets := make([]Target, count)
 	for i := range targets {
 		c.nextIndex++
-		if targets[i].Index = c.nextIndex; c.nextIndex%8 == 0 {
+		targets[i].Index = c.nextIndex
+		if c.nextIndex%8 == 0 {
 			targets[i].Kind = Head
 		}
 	}

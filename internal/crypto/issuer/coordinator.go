@@ -69,7 +69,7 @@ func (i *Issuer) Sign(targets []Target, lane Lane, timeout time.Duration, done f
 }
 
 func (c *coordinator) addWaiter(target Target, call *call) error {
-	if err := target.check(); err != nil {
+	if err := target.validateFields(); err != nil {
 		return err
 	}
 	lane := call.lane
@@ -138,7 +138,7 @@ func (c *coordinator) notifyWaiter(waiter *call, target Target, signature schema
 	done(target, signature, err)
 }
 
-func (c *coordinator) advance() {
+func (c *coordinator) advanceLanes() {
 	for _, lane := range c.lanes {
 		lane.startEarlyJobs()
 		if waiting := lane.unavailable; len(waiting) > 0 {

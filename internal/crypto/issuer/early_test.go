@@ -11,7 +11,7 @@ import (
 func (c *testCluster) setAvailable(index int64) {
 	for _, id := range allMembers {
 		c.nodes[id].availableBelow = index
-		c.nodes[id].Advance()
+		c.nodes[id].ResumeTargets()
 	}
 }
 

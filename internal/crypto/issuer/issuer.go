@@ -118,10 +118,10 @@ func (i *Issuer) Receive(from schema.MemberID, payload []byte) error {
 	return nil
 }
 
-// Advance tells the Issuer that more targets may be available.
-func (i *Issuer) Advance() {
-	i.signer.advance()
-	i.coordinator.advance()
+// ResumeTargets tells the Issuer that more targets may be available.
+func (i *Issuer) ResumeTargets() {
+	i.signer.advanceLanes()
+	i.coordinator.advanceLanes()
 }
 
 // Stats returns the current statistics.

@@ -64,10 +64,10 @@ func TestNoShareBeforeTargetIsAvailable(t *testing.T) {
 	for _, id := range allMembers {
 		c.clock.RunFor(50 * time.Millisecond)
 		if shares := c.nodes[id].Stats().Shares; shares != 0 || id <= 5 && c.pending == 0 {
-			t.Fatalf("member %d: %d shares and %d pending targets before Advance", id, shares, c.pending)
+			t.Fatalf("member %d: %d shares and %d pending targets before ResumeTargets", id, shares, c.pending)
 		}
 		c.nodes[id].availableBelow = 6
-		c.nodes[id].Advance()
+		c.nodes[id].ResumeTargets()
 	}
 	c.waitForSignatures()
 }

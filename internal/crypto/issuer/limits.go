@@ -39,7 +39,7 @@ const (
 	sessionTimeout = 4 * time.Second
 	// hedgeCost is the number of completed signatures that pay for hedging one.
 	hedgeCost = 8
-	// hedgeCreditInterval counts as one completed signature. At a light load, where each trial of a
-	// slow signer costs more than the signatures between trials earn, it pays for 12 targets a second.
+	// hedgeCreditInterval counts as one completed signature. At a light load, where each probe of a
+	// slow signer costs more than the signatures between probes earn, it pays for 12 targets a second.
 	hedgeCreditInterval = 10 * time.Millisecond
 )

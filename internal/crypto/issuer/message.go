@@ -84,10 +84,10 @@ const (
 func (t *Target) Wire(c *wire.Codec) {
 	wire.Uint8(c, &t.Kind)
 	wire.Int64(c, &t.Index)
-	c.Fail(t.check())
+	c.Fail(t.validateFields())
 }
 
-func (t *Target) check() error {
+func (t *Target) validateFields() error {
 	if t.Kind >= kindCount || t.Index < 0 {
 		return fmt.Errorf("invalid target: kind %d, index %d", t.Kind, t.Index)
 	}

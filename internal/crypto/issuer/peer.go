@@ -11,9 +11,9 @@ import (
 
 const (
 	// estimateHalfLife is how fast an estimate decays without samples. The decay rotates signer
-	// sets among equal members and gives a slow member another trial, later the slower it was.
+	// sets among equal members and gives a slow member another probe, later the slower it was.
 	estimateHalfLife = 2 * time.Second
-	// latenessHalfLife is longer, because at a light load a trial gains nothing.
+	// latenessHalfLife is longer, because at a light load a probe gains nothing.
 	latenessHalfLife = time.Minute
 	// refusalPenalty is the latency that a refusal counts as when signers are ranked.
 	refusalPenalty = 500 * time.Millisecond

@@ -135,7 +135,8 @@ func (l *coordinatorLane) runOwnJob(s *session, job *signingJob) {
 			l.scheduleDispatch()
 			return
 		}
-		if s.prepared = job.batch; position >= 0 {
+		s.prepared = job.batch
+		if position >= 0 {
 			s.signers[position].latency.record(l.config.Scheduler.Now(), elapsed)
 			s.shares[position] = job.shares
 		}
@@ -195,7 +196,8 @@ func (l *coordinatorLane) removeUnanswered(s *session, member *peerLane) {
 	index := slices.Index(member.unanswered, s)
 	member.unanswered = slices.Delete(member.unanswered, index, index+1)
 	member.unansweredTargets -= len(s.tasks)
-	if s.unansweredCount--; s.unansweredCount == 0 {
+	s.unansweredCount--
+	if s.unansweredCount == 0 {
 		delete(l.sessions, s.id)
 	}
 }

@@ -133,7 +133,7 @@ func (s *signer) refuseJob(lane *signerLane, job *signingJob, refusal Refusal) {
 	s.sendMessage(lane.coordinator, lane.laneID, &SignResponse{Session: job.request.Session, Refusal: refusal})
 }
 
-func (s *signer) advance() {
+func (s *signer) advanceLanes() {
 	for _, lane := range s.lanes {
 		s.advanceLane(lane)
 	}

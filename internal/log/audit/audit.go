@@ -145,28 +145,28 @@ func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
 	if err != nil {
 		return err
 	}
-	survey, witnesses, err := a.collectHeads(ctx, files)
+	logEnd, witnesses, err := a.collectHeads(ctx, files)
 	if err != nil {
 		return err
 	}
-	err = a.checkRecoveries(ctx, survey.Tree, witnesses)
+	err = a.checkRecoveries(ctx, logEnd.Tree, witnesses)
 	if err != nil {
 		return err
 	}
-	compared, err := a.compareHeads(ctx, survey.Tree, witnesses)
+	compared, err := a.compareHeads(ctx, logEnd.Tree, witnesses)
 	if err != nil {
 		return err
 	}
 	if compared.extendsPrevious {
-		a.chain, a.head = survey.Tree.Chain, survey.Tree.Head
-		if err := a.replayRetained(ctx, survey.Tree, summary); err != nil {
+		a.chain, a.head = logEnd.Tree.Chain, logEnd.Tree.Head
+		if err := a.replayRetained(ctx, logEnd.Tree, summary); err != nil {
 			return err
 		}
-		if a.isCatchingUp && survey.FreshnessErr == nil {
+		if a.isCatchingUp && logEnd.FreshnessErr == nil {
 			a.isCatchingUp, a.isDirty = false, true
 		}
 	}
-	if err := errors.Join(unreadableErr, compared.unresolvedErr, survey.FreshnessErr); err != nil {
+	if err := errors.Join(unreadableErr, compared.unresolvedErr, logEnd.FreshnessErr); err != nil {
 		return fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
 	summary.Consistent = compared.consistent

@@ -78,21 +78,21 @@ func Sync(ctx context.Context, client *logclient.Client, options Options) (*Resu
 	}
 	// The checkpoint is read first, so that the head covers it. It is optional for a backup.
 	checkpoints := client.FetchCheckpoints(ctx)
-	var survey *logclient.LogEnd
+	var logEnd *logclient.LogEnd
 	// A source that prunes during the copy has a later head, which justifies that.
 	client.Retry(ctx, func() bool {
-		survey, err = client.FindLogEnd(ctx, logclient.LogEndOptions{
+		logEnd, err = client.FindLogEnd(ctx, logclient.LogEndOptions{
 			Known: m.previous.Chain, SkipMembers: m.SkipMembers, GetMinSize: func(*verify.Chain) int64 { return m.getPreviousSize() },
 		})
 		if err == nil {
-			err = m.copyTree(ctx, survey.Tree)
+			err = m.copyTree(ctx, logEnd.Tree)
 		}
 		return !logclient.IsPruned(err)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(m.writeCheckpoint(ctx, checkpoints), survey.FreshnessErr); err != nil {
+	if err := cmp.Or(m.writeCheckpoint(ctx, checkpoints), logEnd.FreshnessErr); err != nil {
 		return nil, fmt.Errorf("%s has entries %d to %d, but %w", m.Directory, m.firstIndex, m.tree.Head.Size-1, err)
 	}
 	return &Result{m.tree.Head.Tree, m.tree.Chain.Epoch(), m.firstIndex, m.getPreviousSize(), m.writtenCount.Load(), m.lostCount.Load()}, nil

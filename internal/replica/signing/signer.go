@@ -240,7 +240,7 @@ func (s *Signer) BuildReserve() {
 // ObserveAppend resumes the signatures that wait for the log to grow.
 func (s *Signer) ObserveAppend() {
 	if s.issuer != nil {
-		s.issuer.Advance()
+		s.issuer.ResumeTargets()
 	}
 }
 

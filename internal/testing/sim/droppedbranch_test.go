@@ -93,12 +93,11 @@ func TestRecoveryWithoutSharesErasesNoSigningKey(t *testing.T) {
 	waitForMargin(t, cluster, 2)
 }
 
-func TestDroppedLinksDoNotStopAnEmptyReplica(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
-	lost, rejoining, survivors := cluster.Replicas[:3], cluster.Replicas[3], cluster.Replicas[5:]
-	kept := slices.Clone(cluster.Entries())
-	crashAll(survivors...)
-	rotate(t, workload, cluster.Replicas[4])
+// requireRejoinWithDroppedChain recovers to the entries kept, then restarts rejoining without data
+// and sends it the chain of the dropped branch.
+func requireRejoinWithDroppedChain(t *testing.T, workload *Workload, kept [][]byte, lost, survivors []*Replica, rejoining *Replica) {
+	t.Helper()
+	cluster := workload.cluster
 	require(t, cluster.RunFor(3*time.Second))
 	droppedChain := rejoining.Node.BuildChainReply(&protocol.GetChain{})
 	recoverWithLoss(t, workload.Client, kept, lost, survivors)
@@ -109,6 +108,15 @@ func TestDroppedLinksDoNotStopAnEmptyReplica(t *testing.T) {
 	rejoining.Start()
 	rejoining.Node.ReceiveChain(droppedChain)
 	requireRejoin(t, workload, rejoining)
+}
+
+func TestDroppedLinksDoNotStopAnEmptyReplica(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	lost, rejoining, survivors := cluster.Replicas[:3], cluster.Replicas[3], cluster.Replicas[5:]
+	kept := slices.Clone(cluster.Entries())
+	crashAll(survivors...)
+	rotate(t, workload, cluster.Replicas[4])
+	requireRejoinWithDroppedChain(t, workload, kept, lost, survivors, rejoining)
 }
 
 // For a second, the empty replica reaches only an abandoned member, which knows nothing of the recovery.

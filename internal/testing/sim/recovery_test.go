@@ -190,16 +190,7 @@ func TestDroppedHeadDoesNotStopAnEmptyReplica(t *testing.T) {
 	workload.resolver.Close() // the checker must see no answer from the dropped branch
 	crashAll(survivors...)
 	workload.FloodRegistrations(lost[0], 200)
-	require(t, cluster.RunFor(3*time.Second))
-	droppedChain := rejoining.Node.BuildChainReply(&protocol.GetChain{})
-	recoverWithLoss(t, workload.Client, kept, lost, survivors)
-	waitForMargin(t, cluster, 0)
-
-	rejoining.WipeData()
-	rejoining.cosignedSize = 0
-	rejoining.Start()
-	rejoining.Node.ReceiveChain(droppedChain)
-	requireRejoin(t, workload, rejoining)
+	requireRejoinWithDroppedChain(t, workload, kept, lost, survivors, rejoining)
 }
 
 func TestReplicaOnADroppedBranchStopsWithTheCause(t *testing.T) {
