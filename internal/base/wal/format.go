@@ -14,7 +14,8 @@ import (
 //	frame   = magic[4] payloadLength[4] CRC(payload)[4] CRC(previous 12 bytes, offset[8])[4] payload
 //	payload = (length[4] record)*
 //
-// The first frame holds two records: the format version with the file's salt, and the header. Each later
+// The first frame holds two records: the format version, and the file's salt followed by the header. The
+// version is always one byte, so that every release tells a later format from corruption. Each later
 // frame holds one group. An empty frame marks the end: it is written after each sync and overwritten by
 // the next group. A frame is visible only once all before it are durable, so an invalid frame is corrupt
 // if a valid frame header follows it anywhere, and torn otherwise.
@@ -75,7 +76,7 @@ func (s salt) appendFrame(output []byte, offset int64, records [][]byte) []byte 
 }
 
 func (s salt) encodeFile(header []byte, records [][]byte) []byte {
-	data := fixedSalt.appendFrame(nil, 0, [][]byte{append([]byte{formatVersion}, s[:]...), header})
+	data := fixedSalt.appendFrame(nil, 0, [][]byte{{formatVersion}, append(s[:], header...)})
 	if len(records) > 0 {
 		data = s.appendFrame(data, int64(len(data)), records)
 	}
@@ -148,14 +149,18 @@ func parseFile(data []byte) (fileContent, error) {
 		return fileContent{}, ErrNoHeader
 	}
 	first, size := fixedSalt.parseFrame(data, 0)
-	if len(first) != 2 || len(first[0]) == 0 {
+	if len(first) != 2 || len(first[0]) != 1 {
 		return fileContent{}, fmt.Errorf("%w: invalid header", ErrCorrupt)
 	}
-	if version := first[0][0]; version > formatVersion {
+	version := first[0][0]
+	if version > formatVersion {
 		return fileContent{}, fmt.Errorf("format version is %d, expected at most %d", version, formatVersion)
 	}
 	content := fileContent{salt: fixedSalt, header: first[1], size: size}
-	copy(content.salt[:], first[0][1:]) // version 1 stores none
+	if version > 1 {
+		saltLength := copy(content.salt[:], first[1])
+		content.header = first[1][saltLength:]
+	}
 	for {
 		records, nextOffset := content.salt.parseFrame(data, content.size)
 		if len(records) == 0 {
