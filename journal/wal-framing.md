@@ -48,3 +48,8 @@ from 4 KiB. I expected those steps to set the append p99, and preallocated each 
 append path (b047d35). Six alternating pairs on a busy machine, p99 in ms, without → with: 2.1 → 1.5,
 2.0 → 1.5, 1.8 → 2.2, 3.9 → 13.2, 7.6 → 9.9, 2.6 → 1.2. Three were better and three worse, so
 0dfc6a0 removed it.
+
+**The salt's position.** It first followed the version in the same record. The first release takes a version record of
+any length but 1 for corruption, and replaces the file. Starting it on seven upgraded data directories erased two
+committed entries, one of them with a receipt, and left seven learners. With the salt before the header it exits with
+`format version is 2, expected 1`, and no file of the data or key directory changes.
