@@ -22,6 +22,8 @@ A bucket of 16 rotations that gains one per 10 minutes leaves a host at most 22 
 ## Cost
 
 A revoked key can be enrolled again after an hour. That needs a usable token, whose holder could enrol a new key anyway.
+That argument misses the honest holder: `host join` reuses `host.key`, so a host that joins again without deleting a stolen,
+revoked key restores the authority of every copy of it. The first release refused that key. This is not solved.
 Keys of operators, admins and members stay: they are few, and a token names the key that created it.
 A key that was rotated under state version 1 stays too, since its record does not say whether it was a host's.
 The auditor cached each key's owner on the assumption that it never changes. That cache is gone.
