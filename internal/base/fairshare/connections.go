@@ -18,7 +18,7 @@ func GetSource(address net.Addr) netip.Prefix {
 	return prefix
 }
 
-// Connections divides a number of connections among sources. It evicts the oldest of the source that has
+// Connections divides a number of connections among sources. It evicts one of the source that has
 // the most. It is safe for concurrent use, and the zero value is empty.
 type Connections struct {
 	mutex   sync.Mutex
@@ -64,15 +64,19 @@ func (c *Connections) Len() int {
 	return c.count
 }
 
-// Add registers a connection from address, after evicting another if there are maxCount. Evict must
+// Add registers a connection from address, after evicting the oldest if there are maxCount. Evict must
 // end the connection without blocking. The returned function removes it, and is idempotent.
 func (c *Connections) Add(address net.Addr, maxCount int, evict func()) (remove func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.addLocked(GetSource(address), maxCount, evict)
+	if c.isFull(maxCount) {
+		c.evictLocked(c.bySize[0].getOldest())
+	}
+	return c.addLocked(GetSource(address), evict)
 }
 
-// TryAdd is Add, but returns nil unless there is room or an eviction makes the shares more equal.
+// TryAdd is Add, but returns nil unless there is room or an eviction makes the shares more equal. It
+// evicts the newest, so that a storm of handshakes displaces no established client, which would join it.
 func (c *Connections) TryAdd(address net.Addr, maxCount int, evict func()) (remove func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -81,20 +85,25 @@ func (c *Connections) TryAdd(address net.Addr, maxCount int, evict func()) (remo
 	if share := c.sources[source]; share != nil {
 		ownCount = share.connections.Len()
 	}
-	if c.isFull(maxCount) && c.bySize[0].connections.Len() <= ownCount+1 {
-		return nil
+	if c.isFull(maxCount) {
+		largest := &c.bySize[0].connections
+		if largest.Len() <= ownCount+1 {
+			return nil
+		}
+		newest, _ := largest.Back().Value.(*connection)
+		c.evictLocked(newest)
 	}
-	return c.addLocked(source, maxCount, evict)
+	return c.addLocked(source, evict)
 }
 
 func (c *Connections) isFull(maxCount int) bool { return c.count >= max(1, maxCount) }
 
-func (c *Connections) addLocked(source netip.Prefix, maxCount int, evict func()) (remove func()) {
-	if c.isFull(maxCount) {
-		oldest := c.bySize[0].getOldest()
-		c.removeLocked(oldest)
-		oldest.evict()
-	}
+func (c *Connections) evictLocked(evicted *connection) {
+	c.removeLocked(evicted)
+	evicted.evict()
+}
+
+func (c *Connections) addLocked(source netip.Prefix, evict func()) (remove func()) {
 	share, isKnown := c.sources[source]
 	if !isKnown {
 		if c.sources == nil {

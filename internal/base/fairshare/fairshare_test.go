@@ -28,6 +28,11 @@ func TestConnectionsMatchAList(t *testing.T) {
 			expected = slices.Clone(entries)
 		} else if len(entries) == maxCount {
 			index := slices.IndexFunc(entries, func(e *entry) bool { return counts[e.source] == largestCount })
+			for later := index; later < len(entries); later++ {
+				if entries[later].source == entries[index].source {
+					index = later
+				}
+			}
 			expected = slices.Delete(expected, index, index+1)
 		}
 		added.remove = connections.TryAdd(&net.TCPAddr{IP: net.IPv4(192, 0, 2, added.source)}, maxCount, func() {
