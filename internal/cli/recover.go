@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/schema"
 )
@@ -51,14 +52,24 @@ func newRecoverCommand() *cobra.Command {
 	})
 }
 
-// recoverMember repeats the call while the member is catching up, until the timeout.
 func (s *session) recoverMember(name string, recovery *schema.Recovery) error {
-	const retryDelay = 200 * time.Millisecond
 	ctx, cancel := s.startTimeout()
 	defer cancel()
-	for {
+	return retryMemberCall(ctx, func() error {
 		_, err := s.Recover(ctx, name, recovery)
-		if refusal, isRefused := errors.AsType[*schema.Refusal](err); !isRefused || !refusal.Code.Temporary() {
+		return err
+	})
+}
+
+// retryMemberCall repeats call until the member gives a final answer or ctx ends. A learner refuses
+// while it catches up, and cannot be authenticated while it lags behind its own key rotation.
+func retryMemberCall(ctx context.Context, call func() error) error {
+	const retryDelay = 200 * time.Millisecond
+	for {
+		err := call()
+		_, isMemberError := errors.AsType[*client.ReplicaError](err)
+		refusal, isRefused := errors.AsType[*schema.Refusal](err)
+		if isRefused && !refusal.Code.Temporary() || !isRefused && !isMemberError {
 			return err
 		}
 		select {
