@@ -20,7 +20,7 @@ The chosen form is only an encoding. The recipient rebuilds the batch before the
 |---|---|
 | A bundle misses some members | They get its requests in the proposal. |
 | It misses the leader | Nobody else times it. A late request is watched, and the watchers forward it. |
-| A member acknowledges nothing | Bundles wait 9/8 of a round trip and 10 ms, and that member gets whole proposals. |
+| A member acknowledges nothing | Bundles wait 5/4 of a round trip and 10 ms, and that member gets whole proposals. |
 | A member has lost a bundle, as in a restart | It fetches the batch, as it does for a relayed vote. |
 | An origin floods | Beyond 8 MiB in 2 s its bundles are neither stored nor acknowledged. Nothing is evicted. |
 | A short message expands to 1 MiB | Only the leader's first proposal for a slot is expanded. |
