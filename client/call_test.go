@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -173,12 +174,19 @@ func TestOverloadStopsAtThreeReplicas(t *testing.T) {
 	c := newInformedClient(t, cluster)
 	_, err := c.GetStatus(t.Context()) // so that no handshake delays a refusal
 	expectNoError(t, err)
-	cluster.SetFault(func(call mockcluster.Call) {
+	// The client caps RetryAfter at 2 s, so a retry may follow the deadline if the cancellation runs late.
+	ctx := newContext(t, 2*time.Second)
+	deadline, _ := ctx.Deadline()
+	var requestCount atomic.Int32
+	cluster.SetFault(onSubmit(func(call mockcluster.Call) {
+		if !call.IsOptional && time.Now().Before(deadline) {
+			requestCount.Add(1)
+		}
 		call.Reply(&protocol.Refused{Refusal: schema.Refusal{Code: schema.Overloaded, Reason: "queue is full", RetryAfter: time.Minute}})
-	}, allMembers...)
-	_, err = issue(newContext(t, 2*time.Second), c, webInstance)
+	}), allMembers...)
+	_, err = issue(ctx, c, webInstance)
 	expectError(t, err, "overloaded: queue is full")
-	if count := cluster.CountCalls(&protocol.Submit{}); count > 3 {
+	if count := requestCount.Load(); count > 3 {
 		t.Errorf("replicas received %d requests before their retry-after, expected at most 3", count)
 	}
 }
