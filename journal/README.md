@@ -65,7 +65,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Hosts and tokens end with their group and their author](group-generations.md)
 - [Which requests carry no sequence check](request-ordering-exceptions.md)
 - [Expiry uses log age and a lazy heap outside the sealed state](expiry-in-log-age.md)
-- [Tombstones of hosts and their keys last one hour](host-tombstones.md)
+- [Tombstones of hosts last one hour, and distrusted keys stay](host-tombstones.md)
 - [A client verifies the epoch chain once](chain-verified-once.md)
 - [What one request costs the state machine](state-execution-cost.md)
 - [Executing a storm of first issuances](state-storm-cost.md)

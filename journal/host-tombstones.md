@@ -1,4 +1,4 @@
-# Tombstones of hosts and their keys last one hour
+# Tombstones of hosts last one hour, and distrusted keys stay
 
 ## Problem
 
@@ -17,15 +17,15 @@ A tombstone must outlast the requests that it blocks. The counts follow from the
 | **One hour, the validity of an Enroll or RotateHostKey** | about 210 | is blocked by the next enrolment |
 
 An enrolment supersedes each revocation whose author has not seen it, so the name needs no long tombstone.
-A bucket of 16 rotations that gains one per 10 minutes leaves a host at most 22 retired keys.
+A bucket of 16 rotations that gains one per 10 minutes lets a host retire 144 keys a day.
 
 ## Cost
 
-A revoked key can be enrolled again after an hour. That needs a usable token, whose holder could enrol a new key anyway.
-That argument misses the honest holder: `host join` reuses `host.key`, so a host that joins again without deleting a stolen,
-revoked key restores the authority of every copy of it. The first release refused that key. This is not solved.
-Keys of operators, admins and members stay: they are few, and a token names the key that created it.
-A key that was rotated under state version 1 stays too, since its record does not say whether it was a host's.
+At first every retired host key left after an hour too, since enrolling it again needs a token, whose holder could enrol a
+new key anyway. That missed the honest holder: `host join` reuses `host.key`, so a machine that joins again would restore
+the authority of a stolen copy. A thief can rotate the key first, so the same holds for rotated keys. Both kinds now stay,
+at one record each, and only the key of an absent host leaves. A fleet that revokes every departing host therefore still grows.
+Binding an enrolment to a key that is provably new would end that, and is not built.
 The auditor cached each key's owner on the assumption that it never changes. That cache is gone.
 
 ## Absence

@@ -27,8 +27,7 @@ func newHostJoinCommand() *cobra.Command {
 		Use:   "join --token FILE --datacenter NAME",
 		Short: "Enrol this machine with a join token",
 		Long: "Join creates the host configuration and a host key beside it, unless they exist, and enrols the\n" +
-			"key in the token's group. Repeating it is harmless and does not use up the token. On a revoked\n" +
-			"host, delete the key first: an hour after the revocation, it would be enrolled again.",
+			"key in the token's group. Repeating it is harmless and does not use up the token.",
 		Example: "  septet host join --token billing.token --datacenter ams",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

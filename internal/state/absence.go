@@ -86,6 +86,7 @@ func (t *transaction) checkAbsence(record *host) {
 	case record.InstanceCount > 0:
 	case maxAbsence != 0 && absence > maxAbsence:
 		t.endEnrolment(record)
+		t.expireHostKey(record)
 		return
 	case maxAbsence != 0:
 		record.Deadline = min(record.Deadline, record.LastRequestAge+maxAbsence)

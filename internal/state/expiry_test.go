@@ -16,7 +16,7 @@ func (h *harness) signHostRotation(oldKey, newKey string) *schema.Request {
 	return h.sign(oldKey, &schema.RotateHostKey{NewKey: h.deriveKey(newKey)}, newKey)
 }
 
-func TestRevokedHostAndItsRetiredKeysExpire(t *testing.T) {
+func TestRevokedHostExpiresAndItsKeysStayRetired(t *testing.T) {
 	h := newServingHarness(t)
 	hostCount, principalCount := h.countRecords(kindHost), h.countRecords(kindPrincipal)
 	withheld := h.signEnroll("token", "h3", "key-0")
@@ -32,8 +32,11 @@ func TestRevokedHostAndItsRetiredKeysExpire(t *testing.T) {
 	requireEqual(t, "principal count at the deadline", h.countRecords(kindPrincipal), principalCount+hostRotationBurst+1)
 	h.advanceAge(time.Second)
 	requireEqual(t, "host count", h.countRecords(kindHost), hostCount)
-	requireEqual(t, "principal count", h.countRecords(kindPrincipal), principalCount)
 	h.refuse(schema.Expired, "expired", withheld)
+	h.accept(h.signAsAdmins(h.makeToken("new-token", "web", 1)))
+	for _, key := range []string{"key-0", fmt.Sprint("key-", hostRotationBurst)} {
+		h.refuse(schema.Conflict, "retired", h.signEnroll("new-token", "h3", key))
+	}
 }
 
 func TestDelayedRevocationSparesALaterHostOfTheSameName(t *testing.T) {

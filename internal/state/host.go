@@ -84,21 +84,22 @@ func (t *transaction) computeTombstoneEnd() time.Duration {
 	return t.seal.Age + schema.MaxValidity
 }
 
-// endEnrolment stores the tombstones of record and of its key.
+// endEnrolment stores the tombstone of record, and retires its key for good: a host that joins again
+// presents its old key, which may have been stolen.
 func (t *transaction) endEnrolment(record *host) {
-	if !record.Revoked || record.Deadline == 0 { // otherwise the key's tombstone may have expired, and the key may have a new owner
-		t.retireHostKey(record)
+	if !record.Revoked { // otherwise the key may have expired, and have a new owner
+		t.storePrincipal(record.Key, roleRetired, record.Name)
 	}
 	record.Revoked, record.Deadline = true, t.computeTombstoneEnd()
 	t.storeHost(record)
 	t.indexes.addTimer(record.getDeadline(), record.recordKey)
 }
 
-func (t *transaction) retireHostKey(record *host) {
+// expireHostKey lets the retired key of an absent host, which nobody has distrusted, leave the state.
+func (t *transaction) expireHostKey(record *host) {
 	key, tombstone := kindPrincipal.hashKey(record.Key[:]), &principal{roleRetired, record.Name, t.computeTombstoneEnd()}
 	t.storeRecord(key, tombstone)
 	t.indexes.addTimer(tombstone.getDeadline(), key)
-	delete(t.indexes.authors, record.Key)
 }
 
 // loadAuthorHost returns a copy of the host that signed request, and its grant.
@@ -208,7 +209,7 @@ func (t *transaction) planRotateHostKey(request *VerifiedRequest, o *schema.Rota
 		return nil, refusal
 	}
 	return func() {
-		t.retireHostKey(record)
+		t.storePrincipal(record.Key, roleRetired, record.Name)
 		t.storePrincipal(o.NewKey, roleHost, record.Name)
 		record.Key = o.NewKey
 		t.storeHost(record)

@@ -77,6 +77,9 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 	return func() {
 		record.RevocationSequence = t.computeLastSequence(request)
 		t.endEnrolment(record)
+		if loadPrincipal(t.records, record.Key).Role == roleRetired { // an absent host's key would expire
+			t.storePrincipal(record.Key, roleRetired, record.Name)
+		}
 		for _, target := range leases {
 			t.revokeLease(target)
 		}
