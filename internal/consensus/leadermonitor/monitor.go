@@ -54,7 +54,7 @@ type Conditions struct {
 	CommittedSlot uint64
 	// QueueLength is the number of requests that wait at this member. The caller bounds it.
 	QueueLength int
-	// MaySendBundles says that the leader may wait up to 9/8 of a round trip, until all members hold those requests.
+	// MaySendBundles says that the leader may wait up to 5/4 of a round trip, until all members hold those requests.
 	MaySendBundles bool
 	// MaxIdleDuration is the time after a decision at which the next, if only a heartbeat, is due.
 	MaxIdleDuration time.Duration
@@ -122,7 +122,7 @@ func (m *Monitor) updateDeadline(c Conditions, elapsed time.Duration) {
 	m.slowestStep = max(m.slowestStep, min(step, maxStepDuration))
 	expected := 2*c.RoundTrip + slowStepCount*max(step, m.slowestStep) + time.Duration(c.QueueLength)*queuedRequestAllowance
 	if c.MaySendBundles {
-		expected += c.RoundTrip * 9 / 8
+		expected += c.RoundTrip * 5 / 4
 	}
 	m.deadline = max(expected+deadlineMargin, minDeadline) << max(0, m.viewChangeCount-c.MaxFaulty)
 }
