@@ -208,6 +208,8 @@ func (r *Resolver) handleReply(e *exchange, a *attempt, t *transition, payload [
 			r.failAttempt(e, a, err)
 		case err != nil:
 			r.failAttempt(e, a, calling.ClassifyVerification(err))
+		case r.config.Cluster.Chain() != chain: // An admin recovery may have dropped the head meanwhile.
+			r.handleReply(e, a, t, payload, mayExtendChain)
 		default:
 			r.completeExchange(e, a, verified)
 		}
