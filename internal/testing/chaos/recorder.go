@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -159,7 +160,7 @@ func (r *recorder) recordCall(ctx context.Context, timeout time.Duration, event 
 		_, event.Rejected = errors.AsType[*client.RejectedError](err)
 		event.Error = err.Error()
 	}
-	event.HeadID = r.recordHead(head, event.End)
+	event.HeadID = cmp.Or(r.recordHead(head, event.End), event.HeadID)
 	r.writer.Append(event)
 }
 
@@ -258,9 +259,11 @@ func (r *recorder) recordConsistencyProof(ctx context.Context, _ *rand.Rand) {
 		if err != nil {
 			return nil, err
 		}
+		// The client holds newer from now on, although the call for its proof may last until the timeout.
+		event.HeadID = r.recordHead(newer, history.Now())
 		proof, err := r.client.GetConsistencyProof(ctx, older.Tree, newer.Tree)
 		event.Data = wire.Marshal(&proof)
-		return newer, err
+		return nil, err
 	})
 }
 
