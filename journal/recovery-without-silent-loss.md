@@ -115,3 +115,10 @@ A learner needs the log to know the admins, so a catch-up whose goal no peer ann
 - A lost certificate stays valid until it expires. It cannot be revoked, and its serial number is used again.
 - A recovery cannot go back before a share refresh, because the earlier shares are erased. The members refuse it.
 - `septet evidence verify` knows no recoveries. Two heads of the two branches still verify as a fork.
+
+## A recovery that is planned while a survivor starts
+
+Chaos seed 7101 planned a recovery 50 ms after its survivors had heard from a quorum. They still reported their stored head of 1,502 entries, and
+adopted the checkpoint of 1,562 in their write-ahead logs only when they began to vote. The recovery gave up that head, so the learners refused
+every view change. A replica now commits that checkpoint at its start, if it has executed it. Having `septet recover` wait for the survivors'
+phase would have left the same gap to any other caller.

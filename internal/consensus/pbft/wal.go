@@ -107,6 +107,17 @@ func (c *Core) CompactRecords() [][]byte {
 	return records
 }
 
+// FindStoredCheckpoint returns the last checkpoint among the records of a WAL, or nil.
+func FindStoredCheckpoint(encoded [][]byte) (last *Checkpoint, err error) {
+	records, err := decodeRecords(encoded)
+	for _, r := range records {
+		if checkpoint, isCheckpoint := r.Body.(*Checkpoint); isCheckpoint {
+			last = checkpoint
+		}
+	}
+	return last, err
+}
+
 // restoreRecords replays the WAL. Replay never moves state backwards, so a record that follows a
 // compaction which already covers it is harmless.
 func (c *Core) restoreRecords(encoded [][]byte) error {

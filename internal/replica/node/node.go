@@ -126,6 +126,7 @@ func (n *Node) Start() {
 	n.discardLostHeads()
 	n.adoptChain()
 	n.committer.Start()
+	n.consensus.ReportStoredCheckpoint()
 	n.startup.drawNonce()
 	sched.Every(n.scheduler, env.TickInterval, n.runTickTasks)
 	sched.Every(n.scheduler, env.PollInterval, n.runPollTasks)

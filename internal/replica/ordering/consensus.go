@@ -229,6 +229,20 @@ func (c *Consensus) isCheckpointLost(proof []byte) bool {
 	return err == nil && c.IsLost(&head)
 }
 
+// ReportStoredCheckpoint commits the WAL's checkpoint if it is executed here. The stored head may be older,
+// and an admin recovery may ask for this member's head before its core starts.
+func (c *Consensus) ReportStoredCheckpoint() {
+	checkpoint, err := pbft.FindStoredCheckpoint(c.idleRecords)
+	head := new(schema.Head)
+	if c.StopOnError(err) || checkpoint == nil || wire.Unmarshal(checkpoint.Proof, head) != nil {
+		return
+	}
+	_, executed := c.Committer.FindPendingSlot(checkpoint.Slot)
+	if executed != nil && executed.Tree == head.Tree && c.GetChain().VerifyHead(head) == nil {
+		c.Committer.LearnHead(head)
+	}
+}
+
 // DiscardLostCheckpoint stops a core whose checkpoint is lost. The next Reconcile starts one without it.
 func (c *Consensus) DiscardLostCheckpoint() {
 	if c.core != nil && c.core.HasLostCheckpoint() {
