@@ -63,11 +63,11 @@ func (c *Client) LookupAll(ctx context.Context, service string) (Answer, error) 
 func (c *Client) Resolve(ctx context.Context, query Query) (Answer, error) {
 	answer, err := c.resolveQuery(ctx, query)
 	// The bound applies if an admin recovery has dropped the registration.
-	for waited := time.Duration(0); err == nil && waited < names.MaxStaleness && c.registrations.isMissingFrom(query.Service, &answer); waited += registrationPollInterval {
+	for waited := time.Duration(0); err == nil && waited < names.MaxStaleness && c.registrations.isMissingFrom(query.Service, &answer); waited += lookupPollInterval {
 		select {
 		case <-ctx.Done():
 			return Answer{}, ctx.Err()
-		case <-time.After(registrationPollInterval):
+		case <-time.After(lookupPollInterval):
 			answer, err = c.resolveQuery(ctx, query)
 		}
 	}

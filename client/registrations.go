@@ -7,8 +7,8 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// registrationPollInterval is how often a lookup checks for the sync that has the client's own registration.
-const registrationPollInterval = 20 * time.Millisecond
+// lookupPollInterval is how often a lookup that waits for a later sync checks for it.
+const lookupPollInterval = 20 * time.Millisecond
 
 // ownRegistrations keeps a client from finding a service absent that it has just registered. Its resolver
 // may be running already, with a fresh head from before that entry.

@@ -53,7 +53,7 @@ func (l *RevocationList) getIndex() int64 {
 // GetRevocationList returns a verified CRL that is at most 5 seconds behind the latest committed
 // revocation. Like a lookup, it fails without a quorum.
 func (c *Client) GetRevocationList(ctx context.Context) (*RevocationList, error) {
-	answer, err := c.Resolve(ctx, Query(names.RevocationListQuery))
+	answer, err := c.resolveRevocationAnnouncement(ctx)
 	if errors.Is(err, ErrNoHostKey) {
 		_, err = c.GetChain(ctx)
 	}
@@ -68,6 +68,23 @@ func (c *Client) GetRevocationList(ctx context.Context) (*RevocationList, error)
 		return nil, err
 	}
 	return c.fetchRevocationList(ctx, index, 0)
+}
+
+// resolveRevocationAnnouncement retries ErrNotFresh for up to MaxStaleness, since the resolver
+// reports it after one failed sync, which may be older than this call.
+func (c *Client) resolveRevocationAnnouncement(ctx context.Context) (Answer, error) {
+	deadline := time.Now().Add(names.MaxStaleness)
+	for {
+		answer, err := c.Resolve(ctx, Query(names.RevocationListQuery))
+		if !errors.Is(err, ErrNotFresh) || time.Now().After(deadline) {
+			return answer, err
+		}
+		select {
+		case <-ctx.Done():
+			return answer, err
+		case <-time.After(lookupPollInterval):
+		}
+	}
 }
 
 // GetStaleRevocationList returns a verified CRL without a quorum. Every certificate in it is
