@@ -73,18 +73,11 @@ func (c *Client) GetRevocationList(ctx context.Context) (*RevocationList, error)
 // resolveRevocationAnnouncement retries ErrNotFresh for up to MaxStaleness, since the resolver
 // reports it after one failed sync, which may be older than this call.
 func (c *Client) resolveRevocationAnnouncement(ctx context.Context) (Answer, error) {
-	deadline := time.Now().Add(names.MaxStaleness)
-	for {
-		answer, err := c.Resolve(ctx, Query(names.RevocationListQuery))
-		if !errors.Is(err, ErrNotFresh) || time.Now().After(deadline) {
-			return answer, err
-		}
-		select {
-		case <-ctx.Done():
-			return answer, err
-		case <-time.After(lookupPollInterval):
-		}
-	}
+	retryContext, cancel := context.WithTimeout(ctx, names.MaxStaleness)
+	defer cancel()
+	return names.RetryUntilFresh(retryContext, lookupPollInterval, func() (Answer, error) {
+		return c.Resolve(ctx, Query(names.RevocationListQuery))
+	})
 }
 
 // GetStaleRevocationList returns a verified CRL without a quorum. Every certificate in it is

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
+
+const resolvePollInterval = 100 * time.Millisecond
 
 func newNameCommand() *cobra.Command {
 	return newCommandGroup("name", "Register and look up service endpoints", newNameRegisterCommand(), newNameDeregisterCommand(), newNameLookupCommand())
@@ -96,7 +99,7 @@ func newNameLookupCommand() *cobra.Command {
 		if err := names.Query(query).Validate(); err != nil {
 			return invalidInput(err)
 		}
-		answer, err := resolveUntilDeadline(ctx, s.Resolve, query)
+		answer, err := names.RetryUntilFresh(ctx, resolvePollInterval, func() (client.Answer, error) { return s.Resolve(ctx, query) })
 		if err != nil {
 			return err
 		}
