@@ -29,7 +29,7 @@ The last column is a failing random history among the first 15 seeds, for the bu
 | a peer's head is adopted unverified | `liar.ColdRestartTrustsNoOldForgedOrHugeCheckpoint` |  |
 | cosignatures are not verified | `liar.EachBehaviour…/bad-cosignatures` |  |
 | fetched entries are not proven | `liar.EntriesAndTilesPassFaultySources` |  |
-| batch time is not checked | `liar.EachBehaviour…/forge-time` |  |
+| batch time is not checked | `ordering.BackupValidatesRequestsProposerAndTime`; `liar.EachBehaviour…/forge-time` once caught it and now passes |  |
 | a share for any log entry | `liar.EachBehaviour…/sign-unlogged` |  |
 | sequence numbers are not checked | `state.DelayedRegisterNeverUndoesDeregister` and 4 more |  |
 | a sharing activates with five acknowledgements | `dkg.CeremonyWaitsForEveryRecipient` and 7 more |  |

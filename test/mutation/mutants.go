@@ -122,7 +122,7 @@ var mutants = []mutant{
 	{
 		"batch time is not checked", "internal/replica/ordering/consensus.go",
 		"skew > maxSkew {", "skew < 0 {",
-		"internal/testing/liar", "EachBehaviour/forge-time",
+		"internal/replica/ordering", "TestBackupValidatesRequestsProposerAndTime",
 	},
 	{
 		"a share for any log entry", "internal/replica/signing/signer.go",
