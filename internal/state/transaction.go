@@ -105,6 +105,9 @@ func (t *transaction) beginSlot(proposer schema.MemberID, proposed schema.Timest
 // effect with the batch after the one that sets it.
 func (t *transaction) isVersion1() bool { return t.base.seal.StateVersion == 1 }
 
+// isBeforeVersion3 reports whether the batch runs under the rules of state version 1 or 2.
+func (t *transaction) isBeforeVersion3() bool { return t.isVersion1() || t.base.seal.StateVersion == 2 }
+
 // storeSingletons stores the cluster and ceremony records, if they have changed.
 func (t *transaction) storeSingletons() {
 	if t.cluster != t.base.cluster {

@@ -104,7 +104,7 @@ func TestRoots(t *testing.T) {
 	cluster, _ := startClusterWithOptions(t, devcluster.Options{CertificateLifetime: 20 * time.Second, StateVersion: 1})
 	h := startNginxHost(t, cluster)
 	h.runRootsBlock("rotate").Expect(exitRejected, "needs state version 2")
-	h.runAsAdmin("parameters", "set", "--state-version", "2").Expect(0)
+	h.runAsAdmin("parameters", "set", "--state-version", "3").Expect(0)
 	harness.WriteFile(t, h.getPath("rustls.js"), harness.ReadFile(t, "testdata/rustls.js"))
 	const rustlsScript = "DENO_NO_UPDATE_CHECK=1 deno run --allow-read --allow-net rustls.js rustls-tls rustls.svc." + devcluster.Domain
 	h.waitForScript(rustlsScript, 1, "NameConstraintViolation")
