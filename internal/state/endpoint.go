@@ -161,7 +161,7 @@ func (t *transaction) chargeLayoutChanges(request *VerifiedRequest) {
 
 func (t *transaction) updateDualStackList(service string, wasListed, isListed bool) {
 	switch {
-	case wasListed == isListed:
+	case wasListed == isListed, !nametrie.CanListAsDualStack(service):
 	case isListed:
 		t.storeEndpoint(nametrie.MakeDualStackEndpoint(service))
 	default:

@@ -73,6 +73,10 @@ func MakeRevocationListEndpoint(index int64) *schema.Endpoint {
 	return &schema.Endpoint{InstanceName: schema.InstanceName{Service: RevocationListService}, Address: strconv.FormatInt(index, 10)}
 }
 
+// CanListAsDualStack reports whether service fits in an instance name. Only a relay service can be longer, and
+// resolvers read all endpoints of those.
+func CanListAsDualStack(service string) bool { return len(service) <= schema.MaxLabelLength }
+
 // MakeDualStackEndpoint returns the leaf that lists service in DualStackService.
 func MakeDualStackEndpoint(service string) *schema.Endpoint {
 	return &schema.Endpoint{InstanceName: schema.InstanceName{Service: DualStackService, Instance: service}}
