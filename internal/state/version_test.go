@@ -1,8 +1,11 @@
 package state
 
 import (
+	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
 	"encoding/hex"
+	"io"
 	"os"
 	"slices"
 	"testing"
@@ -10,17 +13,38 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// The file holds a random history with refused requests, as batches with 2-byte lengths. The digest
-// is that of the entries which the first release derives from it. Neither may ever change.
+// Each file holds a random history with refused requests, as batches with 2-byte lengths. Each digest
+// is that of the entries which the release derives from the file. Neither may ever change.
 func TestVersion1RulesDeriveTheReleasedEntries(t *testing.T) {
 	h := newHarness(t, useVersion1)
 	file, err := os.ReadFile("testdata/version1-batches")
 	h.requireNoError(err)
+	requireEqual(t, "digest of the entries", h.executeRecordedBatches(file), "fc448c9e086d1eb8f6c092074f1201bf0c20c7e53b28456e8bb23fdb37bc42a1")
+}
+
+// The history starts at state version 1, and covers three weeks of log age.
+func TestVersion2RulesDeriveTheReleasedEntries(t *testing.T) {
+	h := newHarness(t, useVersion1)
+	compressed, err := os.ReadFile("testdata/version2-batches.gz")
+	h.requireNoError(err)
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	h.requireNoError(err)
+	file, err := io.ReadAll(reader)
+	h.requireNoError(err)
+	requireEqual(t, "digest of the entries", h.executeRecordedBatches(file), "f211e1ec36a73b5912add2ec2c57870067a46a2ca8b41d49b5a54602e5b2be3a")
+}
+
+// executeRecordedBatches returns the digest of the entries. A length of 0 stands for an empty batch of the
+// first member that advances the age by the maximum step.
+func (h *harness) executeRecordedBatches(file []byte) string {
 	digest := sha256.New()
 	for input, payload := cryptobyte.String(file), cryptobyte.String(nil); input.ReadUint16LengthPrefixed(&payload); {
 		batch, err := ParseBatch(payload)
 		h.requireNoError(err)
+		if view := h.getView(); payload.Empty() {
+			batch.Proposer, batch.Time = view.Membership().Members[0].ID, view.Seal().Time+toMilliseconds(view.Parameters().MaxAgeStep())
+		}
 		digest.Write(slices.Concat(h.machine.Execute(batch.Proposer, batch.Time, VerifyRequests(h.hash, batch.Requests)).Entries...))
 	}
-	requireEqual(t, "digest of the entries", hex.EncodeToString(digest.Sum(nil)), "fc448c9e086d1eb8f6c092074f1201bf0c20c7e53b28456e8bb23fdb37bc42a1")
+	return hex.EncodeToString(digest.Sum(nil))
 }

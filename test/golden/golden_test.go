@@ -40,6 +40,11 @@ func copyFiles(t *testing.T, version string) (directory string, genesis *schema.
 func TestReplicaOfVersion1Opens(t *testing.T) { checkReplica(t, "v1") }
 func TestReplicaOfVersion2Opens(t *testing.T) { checkReplica(t, "v2") }
 
+func TestFilesOfRelease17dd522Open(t *testing.T) {
+	checkReplica(t, "v2-17dd522")
+	checkMirrorAndAuditState(t, "v2-17dd522")
+}
+
 func TestMirrorAndAuditStateOfVersion1Open(t *testing.T) { checkMirrorAndAuditState(t, "v1") }
 func TestMirrorAndAuditStateOfVersion2Open(t *testing.T) { checkMirrorAndAuditState(t, "v2") }
 
