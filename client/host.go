@@ -48,7 +48,7 @@ func (c *Client) Release(ctx context.Context, name schema.InstanceName) (*schema
 
 // Enroll adds the client's host key to the token's group, under a host name and the client's
 // datacenter. Store the key durably first: repeating the call with the same key is harmless.
-// After an enrolment has ended, use a new key: the cluster refuses the old one for only a week.
+// After an enrolment has ended, use a new key: the cluster refuses the old one.
 func (c *Client) Enroll(ctx context.Context, token *Token, host string) (*schema.Receipt, error) {
 	hostKey := c.getHostKey()
 	if hostKey == nil {

@@ -70,7 +70,7 @@ func (t *transaction) expireHost(record *host) {
 		t.checkAbsence(record)
 	case record.Deadline == 0: // it was revoked under state version 1, at an unknown age
 		t.endEnrolment(record)
-	case t.isTokenUsable(record.Token):
+	case len(t.listBarredTokens(record)) > 0 || record.IsAbsent && len(t.listCertificatePages(record.recordKey)) > 0:
 		record.Deadline = t.seal.Age + enrolmentCheckInterval
 		t.storeHostWithTimer(record)
 	default:
@@ -89,7 +89,10 @@ func (t *transaction) checkAbsence(record *host) {
 	case record.InstanceCount > 0:
 	case maxAbsence != 0 && absence > maxAbsence:
 		t.endEnrolment(record)
-		record.Token = schema.PublicKey{} // nobody has distrusted the host, so its token may admit it again
+		// Nobody has distrusted the host, so its token may admit it again.
+		if record.IsAbsent = !t.isBeforeVersion3(); !record.IsAbsent {
+			record.Token = schema.PublicKey{}
+		}
 	case maxAbsence != 0:
 		record.Deadline = min(record.Deadline, record.LastRequestAge+maxAbsence)
 	case absence > ReportedAbsence:

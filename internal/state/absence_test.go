@@ -114,7 +114,7 @@ func TestRevokedHostIsRefusedWhileItsTokenIsUsable(t *testing.T) {
 	h.accept(h.signEnroll("lasting", "h3", "h3"), h.signEnroll("token", "h3", "h3"))
 	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h3"}))
 	h.skipAge(retiredKeyRetention + day)
-	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("lasting", "h3", "h3"))
+	h.refuse(schema.Conflict, "retired", h.signEnroll("lasting", "h3", "h3"))
 	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("lasting", "h3", "new-key"))
 	h.accept(h.signAsAdmins(&schema.RevokeToken{TokenKey: token.TokenKey}))
 	h.skipAge(day + time.Minute)

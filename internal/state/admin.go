@@ -47,7 +47,7 @@ func (t *transaction) planAdminRequest(request *VerifiedRequest) (effect, *schem
 	case *schema.RotateRoot, *schema.ActivateRoot, *schema.RetireRoot, *schema.SetExtraRoot, *schema.SetDistributionPoint:
 		return t.planRootRequest(request)
 	case *schema.RequireRotation:
-		return t.planRequireRotation(o)
+		return t.planRequireRotation(request, o)
 	default:
 		return nil, schema.Refuse(schema.Malformed, "operation %T is not an admin's", o)
 	}
@@ -105,6 +105,9 @@ func (t *transaction) planSetParameters(request *VerifiedRequest, o *schema.SetP
 		cluster := t.editCluster()
 		if cluster.Parameters.StateVersion == 1 && o.Parameters.StateVersion > 1 {
 			t.upgradeNames(o.Parameters.StateVersion)
+		}
+		if cluster.Parameters.StateVersion < 3 && o.Parameters.StateVersion >= 3 { // earlier versions did not record activations
+			t.supersedeMemberRequests(cluster.Replicas)
 		}
 		if o.Parameters.StateVersion > 1 && o.Parameters.CertificateLifetime < cluster.Parameters.CertificateLifetime {
 			t.editRoots().LongerLifetimeEnd = t.computeLastCertificateEnd()

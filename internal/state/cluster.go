@@ -43,6 +43,11 @@ func (s *cluster) Wire(c *wire.Codec) {
 			s.Replicas[i].Resharings.Wire(c)
 		}
 	}
+	if s.Parameters.StateVersion > 2 {
+		for i := range s.Replicas {
+			wire.Uint64(c, &s.Replicas[i].RotationSequence)
+		}
+	}
 	s.Pending.Wire(c)
 	s.LastMemberID.Wire(c)
 	wire.Optional(c, &s.Root)
@@ -107,6 +112,9 @@ type replica struct {
 	RenewalSequence, AddressSequence uint64
 	// Resharings is coded by the cluster record, from state version 2 on.
 	Resharings rateBucket
+	// RotationSequence is the highest sequence number of an author who has not seen the member's activation or the latest
+	// RequireRotation. It is coded by the cluster record, from state version 3 on, and is 0 before.
+	RotationSequence uint64
 }
 
 func (r *replica) Wire(c *wire.Codec) {

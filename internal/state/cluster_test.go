@@ -129,6 +129,8 @@ func TestSigningKeyRotation(t *testing.T) {
 	h.accept(h.signAsAdmins(&schema.RequireRotation{Member: "r1"}))
 	requireEqual(t, "rotation due", h.getView().IsRotationDue(1), true)
 	h.accept(limited)
+	requireEqual(t, "rotation due after a request that predates the demand", h.getView().IsRotationDue(1), true)
+	h.accept(h.signRotation("last", "fresh"))
 	requireEqual(t, "rotation due", h.getView().IsRotationDue(1), false)
 }
 

@@ -69,6 +69,8 @@ func (t *transaction) expireRecord(key trie.Key, value []byte) {
 		record := decodeRecord[host](value)
 		record.recordKey = key
 		t.expireHost(record)
+	case kindPrincipal, kindToken:
+		t.expireKeyRecord(key)
 	default:
 		t.records.Delete(key)
 	}

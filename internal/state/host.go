@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// retiredKeyRetention is how long a retired host key is refused. That outlasts every request that it has signed.
-	// Afterwards only its holder can keep it from a new enrolment. See journal/host-tombstones.md.
+	// retiredKeyRetention is how long a retired host key has a record. That outlasts every request that it has signed.
+	// See journal/host-tombstones.md.
 	retiredKeyRetention = 7 * 24 * time.Hour
 	// A host may rotate its key hostRotationBurst times in a row, and then once per hostRotationInterval,
 	// which bounds its retired keys.
@@ -42,12 +42,14 @@ type hostExtension struct {
 	// Deadline is the log age after which a tombstone is deleted, or an enrolment is checked for absence. It and
 	// LastRequestAge are 0 in a record of state version 1.
 	Deadline, LastRequestAge time.Duration
-	// Token is that of the latest Enroll, and cannot admit the name again after a revocation. An absence clears it.
+	// Token is that of the latest Enroll, and cannot admit the name again after a revocation. Before state
+	// version 3 an absence clears it.
 	Token schema.PublicKey
 	// IsMonitored is set if the host may hold a monitored endpoint. DownIndex is that of the entry that
 	// has marked it down, or 0 if it is up.
 	IsMonitored bool
 	DownIndex   int64
+	hostTokens
 }
 
 func (h *host) Wire(c *wire.Codec) {
@@ -68,6 +70,7 @@ func (h *host) Wire(c *wire.Codec) {
 		e.Token.Wire(c)
 		c.Bool(&e.IsMonitored)
 		wire.Int64(c, &e.DownIndex)
+		wire.Extension(c, &e.hostTokens, wireHostTokens)
 	})
 }
 
@@ -175,8 +178,9 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 	if found && !previous.Revoked {
 		return nil, schema.Refuse(schema.Conflict, "host %s is enrolled with another key: revoke it first, or use another name", o.Host)
 	}
-	if previous.Token == request.Author {
-		return nil, schema.Refuse(schema.Unauthorized, "host %s was revoked after it joined with this token: create a new token for it", o.Host)
+	barredTokens := t.listBarredTokens(previous)
+	if refusal := checkBarredTokens(barredTokens, o.Host, request.Author); refusal != nil {
+		return nil, refusal
 	}
 	return func() {
 		useToken()
@@ -188,6 +192,9 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 		if !t.isVersion1() { // a delayed revocation of an earlier host of this name may outlast its tombstone
 			record.RevocationSequence = computeMaxSequenceBefore(t.getNextIndex())
 			record.LastRequestAge, record.Deadline, record.Token = t.seal.Age, t.seal.Age+enrolmentCheckInterval, request.Author
+		}
+		if !t.isBeforeVersion3() && len(barredTokens) > 0 {
+			record.BarredTokens = &barredTokens
 		}
 		t.storeHostWithTimer(record)
 		t.cache.addAuthor(o.HostKey, record)
@@ -219,14 +226,14 @@ func (t *transaction) planRepeatedEnroll(request *VerifiedRequest, o *schema.Enr
 	grant := t.loadHostGrant(record)
 	rateRefusal := t.chargeHost(record, grant)
 	if !t.isVersion1() && (tokenRefusal == nil || !t.isTokenUsable(record.Token)) { // an ended token must not hide a usable one
-		record.Token = request.Author
+		t.replaceHostToken(record, request.Author)
 	}
 	if t.isVersion1() || record.GroupGeneration == token.GroupGeneration && !grant.Deleted {
 		return func() { t.storeHost(record) }, rateRefusal
 	}
 	return func() {
 		useToken()
-		record.GroupGeneration, record.Token = token.GroupGeneration, request.Author
+		record.GroupGeneration, record.Token, record.AdmittingToken = token.GroupGeneration, request.Author, schema.PublicKey{}
 		t.storeHost(record)
 	}, cmp.Or(tokenRefusal, rateRefusal)
 }

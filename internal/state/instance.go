@@ -97,9 +97,14 @@ func (i *issuedCertificate) Wire(c *wire.Codec) {
 // that a host has released.
 type certificatePage struct {
 	Certificates []issuedCertificate
+	// Service is that of the released instance, from state version 3 on.
+	Service string
 }
 
-func (p *certificatePage) Wire(c *wire.Codec) { wire.List(c, &p.Certificates, certificatesPerPage) }
+func (p *certificatePage) Wire(c *wire.Codec) {
+	wire.List(c, &p.Certificates, certificatesPerPage)
+	wire.Extension(c, &p.Service, func(c *wire.Codec, service *string) { c.String(service, schema.MaxLabelLength) })
+}
 
 func (p *certificatePage) getDeadline() (deadline time.Duration) {
 	for _, certificate := range p.Certificates {
@@ -261,23 +266,29 @@ func (t *transaction) addCertificate(target *instance, certificate issuedCertifi
 		if t.isVersion1() {
 			movedCount = certificatesPerPage
 		}
-		t.storeCertificatePage(target.key, target.Certificates[:movedCount])
+		t.storeCertificatePage(target.key, &certificatePage{Certificates: target.Certificates[:movedCount]})
 		target.Certificates = target.Certificates[movedCount:]
 	}
 	target.Certificates = append(target.Certificates, certificate)
 }
 
 // storeCertificatePage adds a page to the instance or host with ownerKey.
-func (t *transaction) storeCertificatePage(ownerKey trie.Key, certificates []issuedCertificate) {
-	page := &certificatePage{certificates}
-	key := trie.Key(binary.BigEndian.AppendUint64(makePagePrefix(ownerKey), uint64(certificates[0].Index)))
+func (t *transaction) storeCertificatePage(ownerKey trie.Key, page *certificatePage) {
+	key := trie.Key(binary.BigEndian.AppendUint64(makePagePrefix(ownerKey), uint64(page.Certificates[0].Index)))
 	t.storeRecord(key, page)
 	t.indexes.addTimer(page.getDeadline(), key)
 }
 
-func (t *transaction) listPagedCertificates(ownerKey trie.Key) (certificates []issuedCertificate) {
+func (t *transaction) listCertificatePages(ownerKey trie.Key) (pages []*certificatePage) {
 	for _, value := range t.records.Scan(trie.BytePrefix(makePagePrefix(ownerKey))) {
-		certificates = append(certificates, decodeRecord[certificatePage](value).Certificates...)
+		pages = append(pages, decodeRecord[certificatePage](value))
+	}
+	return pages
+}
+
+func (t *transaction) listPagedCertificates(ownerKey trie.Key) (certificates []issuedCertificate) {
+	for _, page := range t.listCertificatePages(ownerKey) {
+		certificates = append(certificates, page.Certificates...)
 	}
 	return certificates
 }

@@ -75,7 +75,9 @@ func (t *transaction) planRotateSigningKey(request *VerifiedRequest, o *schema.R
 	if wait > 0 {
 		return nil, refuseRate(wait, "member %s exceeds its quota of signing key rotations, which `septet member rotate %[1]s` refills", name)
 	}
-	updated.KeyAge, updated.RotationRequired = t.seal.Age, false
+	// A member that has not seen the requirement may have generated the key before the leak that caused it.
+	updated.KeyAge = t.seal.Age
+	updated.RotationRequired = updated.RotationRequired && !t.isBeforeVersion3() && request.Sequence <= updated.RotationSequence
 	return func() {
 		t.editMembership().Members[position].SigningKey = o.NewKey
 		t.editCluster().Replicas[position] = updated

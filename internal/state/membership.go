@@ -56,6 +56,19 @@ func (t *transaction) activatePendingChange() {
 		t.addMember(member)
 	}
 	cluster.Pending = membershipChange{}
+	if !t.isBeforeVersion3() {
+		t.supersedeMemberRequests(cluster.Replicas[len(cluster.Replicas)-len(change.Add):])
+	}
+}
+
+// supersedeMemberRequests ends every request signed so far that changes the membership or names one of replicas. A
+// request names a member only by name, so it would otherwise apply to a later member of that name.
+func (t *transaction) supersedeMemberRequests(replicas []replica) {
+	sequence := computeMaxSequenceBefore(t.getNextIndex())
+	t.editCluster().MembershipSequence = sequence
+	for i := range replicas {
+		replicas[i].AddressSequence, replicas[i].RotationSequence = sequence, sequence
+	}
 }
 
 // findPendingMember returns the member with key that the pending change adds, or nil.
@@ -167,10 +180,16 @@ func (t *transaction) planSetMemberAddress(request *VerifiedRequest, o *schema.S
 }
 
 // planRequireRotation also refills the member's rotation bucket, so that it can comply at once.
-func (t *transaction) planRequireRotation(o *schema.RequireRotation) (effect, *schema.Refusal) {
+func (t *transaction) planRequireRotation(request *VerifiedRequest, o *schema.RequireRotation) (effect, *schema.Refusal) {
 	position, refusal := t.findMemberByName(o.Member)
+	if refusal == nil && !t.isBeforeVersion3() {
+		refusal = checkSequence(request, t.cluster.Replicas[position].RotationSequence, "the rotation of member", o.Member)
+	}
 	return func() {
 		replica := &t.editCluster().Replicas[position]
 		replica.RotationRequired, replica.Rotations = true, 0
+		if !t.isBeforeVersion3() {
+			replica.RotationSequence = t.computeLastSequence(request)
+		}
 	}, refusal
 }

@@ -29,6 +29,7 @@ const (
 	kindRevocation
 	kindRelay
 	kindAbsenceNotice
+	kindRetiredKeyPage
 )
 
 // newRecord returns an empty record of a kind, or nil for an unknown kind.
@@ -60,6 +61,8 @@ func newRecord(kind recordKind) wire.Message {
 		return new(schema.InstanceName)
 	case kindAbsenceNotice:
 		return new(absenceNotice)
+	case kindRetiredKeyPage:
+		return new(retiredKeyPage)
 	default:
 		return nil
 	}
@@ -120,7 +123,7 @@ const (
 	roleMember
 )
 
-// A principal records a key, so that it is not registered twice. Only that of a retired host key expires.
+// A principal records a key, so that it is not registered twice. Only that of a retired host key expires, to a fingerprint.
 type principal struct {
 	Role principalRole
 	// Name is that of the host, operator or member.

@@ -50,7 +50,11 @@ func (t *transaction) checkOperatorRemoval(request *VerifiedRequest, target *ins
 
 func (t *transaction) releaseLease(request *VerifiedRequest, target *instance) {
 	if target.Host != "" {
-		for page := range slices.Chunk(t.listLeaseCertificates(target), certificatesPerPage) {
+		for certificates := range slices.Chunk(t.listLeaseCertificates(target), certificatesPerPage) {
+			page := &certificatePage{Certificates: certificates}
+			if !t.isBeforeVersion3() {
+				page.Service = target.Name.Service
+			}
 			t.storeCertificatePage(kindHost.nameKey(target.Host), page)
 		}
 	}

@@ -193,13 +193,17 @@ func (t *transaction) checkUnusedKey(key schema.PublicKey) *schema.Refusal {
 }
 
 func (t *transaction) checkUnregisteredKey(key schema.PublicKey) *schema.Refusal {
-	switch loadPrincipal(t.records, key).Role {
-	case 0:
-		return nil
-	case roleRetired:
+	role, tokenKey := loadPrincipal(t.records, key).Role, makeTokenKey(key)
+	_, isToken := t.records.Get(tokenKey)
+	switch {
+	case role == roleRetired || role == 0 && t.hasFingerprint(tokenKey):
 		return schema.Refuse(schema.Conflict, "key %s is retired and cannot be registered again: generate a new key", key)
-	default:
+	case role != 0:
 		return schema.Refuse(schema.Conflict, "key %s is already registered: generate a new key", key)
+	case isToken && t.appliesVersion3Refusals():
+		return schema.Refuse(schema.Conflict, "key %s is the key of a join token: generate a new key", key)
+	default:
+		return nil
 	}
 }
 

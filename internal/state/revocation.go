@@ -75,11 +75,18 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 			refusal = cmp.Or(refusal, scope.checkPatterns(target.Name.Service))
 		}
 	}
+	for _, page := range t.listCertificatePages(record.recordKey) {
+		if page.Service != "" && slices.ContainsFunc(page.Certificates, t.isRevocable) { // or have released them
+			refusal = cmp.Or(refusal, scope.checkPatterns(page.Service))
+		}
+	}
 	return func() {
 		record.RevocationSequence = t.computeLastSequence(request)
-		if !record.Revoked {
+		if !record.Revoked || record.IsAbsent {
 			t.countRevokedHost(record.Token)
+			t.countRevokedHost(record.AdmittingToken)
 		}
+		record.IsAbsent = false
 		t.endEnrolment(record)
 		t.revokeCertificates(t.listPagedCertificates(record.recordKey))
 		for _, target := range leases {
@@ -110,17 +117,22 @@ func (t *transaction) revokeCertificates(certificates []issuedCertificate) {
 	}
 }
 
+// isRevocable reports whether the CRL lacks certificate.
+func (t *transaction) isRevocable(certificate issuedCertificate) bool {
+	_, found := t.records.Get(kindRevocation.orderedKey(certificate.Index))
+	return !found
+}
+
 // revokeCertificate adds certificate to the CRL, unless it is there.
 func (t *transaction) revokeCertificate(certificate issuedCertificate) {
-	key := kindRevocation.orderedKey(certificate.Index)
-	if _, found := t.records.Get(key); found {
+	if !t.isRevocable(certificate) {
 		return
 	}
 	revocationTime := t.makeIssuance().NotBefore // no later than the CRL's thisUpdate
 	if t.isVersion1() {
 		revocationTime = truncateToSecond(t.seal.Time)
 	}
-	t.storeRecord(key, &revocation{certificate, revocationTime})
+	t.storeRecord(kindRevocation.orderedKey(certificate.Index), &revocation{certificate, revocationTime})
 	t.revocationsChanged = true
 }
 

@@ -75,6 +75,9 @@ func (t *transaction) checkTokenSources(record *token, grant *parsedGrant) *sche
 	if grant.Deleted {
 		return schema.Refuse(schema.Unauthorized, "group %s of the join token has been deleted", record.Group)
 	}
+	if record.Author == (schema.PublicKey{}) && !t.isVersion1() && t.appliesVersion3Refusals() {
+		return schema.Refuse(schema.Unauthorized, "join token was created under state version 1, which did not record its author: create a new token")
+	}
 	if record.Author != (schema.PublicKey{}) && t.loadScope(loadPrincipal(t.records, record.Author)).checkPatterns(grant.Services...) != nil {
 		return schema.Refuse(schema.Unauthorized, "key %s, which created the join token, no longer controls group %s", record.Author, record.Group)
 	}

@@ -108,6 +108,12 @@ func (t *transaction) isVersion1() bool { return t.base.seal.StateVersion == 1 }
 // isBeforeVersion3 reports whether the batch runs under the rules of state version 1 or 2.
 func (t *transaction) isBeforeVersion3() bool { return t.isVersion1() || t.base.seal.StateVersion == 2 }
 
+// appliesVersion3Refusals also holds in the dry run of an earlier version. So a correct replica admits no request
+// that such a refusal covers, and one that is logged all the same replays under the rules of its version.
+func (t *transaction) appliesVersion3Refusals() bool {
+	return !t.isBeforeVersion3() || t.indexes == nil
+}
+
 // storeSingletons stores the cluster and ceremony records, if they have changed.
 func (t *transaction) storeSingletons() {
 	if t.cluster != t.base.cluster {

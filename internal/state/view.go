@@ -135,6 +135,14 @@ func (v *View) IsRotationRequired(id schema.MemberID) bool {
 	return position >= 0 && v.cluster.Replicas[position].RotationRequired
 }
 
+// GetRotationSequence returns a number that changes with each demand for a rotation of the member, from state version 3 on.
+func (v *View) GetRotationSequence(id schema.MemberID) uint64 {
+	if position := v.cluster.findMember(id); position >= 0 {
+		return v.cluster.Replicas[position].RotationSequence
+	}
+	return 0
+}
+
 // PendingMembers returns the members that a pending change would put in force, or nil.
 func (v *View) PendingMembers() []schema.Member {
 	if v.cluster.Pending.isEmpty() {

@@ -89,8 +89,9 @@ type Renewer struct {
 	ceremonyPayload  []byte
 	needsNewCeremony bool
 
-	// isNextKeyFresh reports that this process generated Keys.Next after the admins required a rotation.
-	isNextKeyFresh bool
+	// isNextKeyFresh reports that this process generated Keys.Next after the admins required the rotation with rotationSequence.
+	isNextKeyFresh   bool
+	rotationSequence uint64
 
 	sequence uint64
 	// Requests go one at a time, since a later one would supersede an earlier. A task has at most
@@ -241,10 +242,11 @@ func (r *Renewer) requestResharing() bool {
 // markSuspectKey marks Keys.Next if it predates a required rotation. It must run even while a request is
 // unanswered, since that request may put the key in force and so clear the requirement.
 func (r *Renewer) markSuspectKey() error {
-	isRequired := r.Committer.GetView().IsRotationRequired(r.Peers.GetSelf())
+	view, self := r.Committer.GetView(), r.Peers.GetSelf()
+	isRequired, rotationSequence := view.IsRotationRequired(self), view.GetRotationSequence(self)
 	if r.Keys.Next == nil {
-		r.isNextKeyFresh = isRequired
-	} else if isRequired && !r.isNextKeyFresh {
+		r.isNextKeyFresh, r.rotationSequence = isRequired, rotationSequence
+	} else if isRequired && (!r.isNextKeyFresh || rotationSequence != r.rotationSequence) {
 		return r.Keys.MarkNextSuspect()
 	}
 	return nil

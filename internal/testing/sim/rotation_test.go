@@ -239,3 +239,39 @@ func TestRequiredRotationRetiresAKeyWhoseRequestWasUnanswered(t *testing.T) {
 		return membership.ByKey(schema.PublicKeyOf(keys.Signing)) == nil && membership.ByKey(pendingKey) == nil
 	}))
 }
+
+func TestSecondRequiredRotationRetiresTheKeyThatTheFirstLeftPending(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"the first request commits": 10 * time.Second, "the first request expires": 6 * time.Minute} {
+		t.Run(name, func(t *testing.T) { testSecondRequiredRotation(t, delay) })
+	}
+}
+
+// testSecondRequiredRotation drops a member's rotation requests until delay after the second demand.
+func testSecondRequiredRotation(t *testing.T, delay time.Duration) {
+	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	replica := cluster.Replicas[6]
+	var pendingKey schema.PublicKey
+	cluster.Network.Intercept = func(from, _ *Replica, payload []byte) [][]byte {
+		if from == replica && pendingKey == (schema.PublicKey{}) {
+			keys, err := keystore.Open(replica.Keys, rand.NewChaCha8([32]byte{1}))
+			require(t, err)
+			if keys.Next != nil {
+				pendingKey = schema.PublicKeyOf(keys.Next)
+			}
+		}
+		if from == replica && pendingKey != (schema.PublicKey{}) && bytes.Contains(payload, pendingKey[:]) {
+			return nil
+		}
+		return [][]byte{payload}
+	}
+	require(t, workload.Administer(&schema.RequireRotation{Member: replica.Name}))
+	require(t, cluster.RunUntil(10*time.Second, "the next key is pending", func() bool { return pendingKey != schema.PublicKey{} }))
+	require(t, workload.Administer(&schema.RequireRotation{Member: replica.Name}))
+	require(t, cluster.RunFor(delay))
+	epoch := cluster.Replicas[0].Node.Chain().Epoch()
+	cluster.Network.Intercept = nil
+	require(t, cluster.RunUntil(20*time.Second, "the pending key is retired", func() bool {
+		chain := cluster.Replicas[0].Node.Chain()
+		return chain.Epoch() > epoch && chain.Latest().ByKey(pendingKey) == nil
+	}))
+}

@@ -1,0 +1,142 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// createLastingTokens creates tokens of group web with the longest lifetime.
+func (h *harness) createLastingTokens(labels ...string) {
+	h.Helper()
+	for _, label := range labels {
+		token := h.makeToken(label, "web", 100)
+		token.Lifetime = MaxTokenLifetime
+		h.accept(h.signAsAdmins(token))
+	}
+}
+
+func (h *harness) revokeHost(name string) { h.accept(h.signAsAdmins(&schema.RevokeHost{Host: name})) }
+
+func TestRepeatedEnrolmentDoesNotUnbarTheAdmittingToken(t *testing.T) {
+	h := newServingHarness(t)
+	h.createLastingTokens("first", "second", "third", "unused")
+	for _, token := range []string{"first", "second", "first", "second", "third"} {
+		h.accept(h.signEnroll(token, "h3", "h3"))
+	}
+	h.revokeHost("h3")
+	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("third", "h3", "new-key"))
+	h.accept(h.signAsAdmins(&schema.RevokeToken{TokenKey: h.deriveKey("third")}))
+	h.skipAge(2 * day)
+	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("first", "h3", "new-key"))
+	h.accept(h.signEnroll("unused", "h3", "new-key"))
+}
+
+func TestTokenStaysBarredThroughLaterEnrolments(t *testing.T) {
+	h := newServingHarness(t)
+	h.createLastingTokens("first", "second", "third")
+	h.accept(h.signMaxAbsence(day), h.signEnroll("first", "h3", "key-1"))
+	h.revokeHost("h3")
+	h.accept(h.signEnroll("second", "h3", "key-2"))
+	h.revokeHost("h3")
+	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("first", "h3", "key-3"))
+	h.accept(h.signEnroll("third", "h3", "key-3"))
+	h.skipAge(3 * day)
+	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("second", "h3", "key-4"))
+	h.accept(h.signEnroll("third", "h3", "key-4"))
+}
+
+func TestBarredTokensAreBounded(t *testing.T) {
+	h := newServingHarness(t)
+	for i := range maxBarredTokens + 1 {
+		h.createLastingTokens(fmt.Sprint("token-", i))
+		h.accept(h.signEnroll(fmt.Sprint("token-", i), "h3", fmt.Sprint("key-", i)))
+		h.revokeHost("h3")
+	}
+	h.refuse(schema.Conflict, "revoke token "+h.deriveKey("token-0").String(), h.signEnroll("token", "h3", "new-key"))
+	h.accept(h.signAsAdmins(&schema.RevokeToken{TokenKey: h.deriveKey("token-0")}), h.signEnroll("token", "h3", "new-key"))
+}
+
+func TestAbsentHostCanBeRevokedWhileItsReleasedCertificatesAreValid(t *testing.T) {
+	h := newServingHarness(t, func(p *schema.Parameters) { *p = schema.DefaultParameters(5 * day) })
+	h.createLastingTokens("lasting")
+	h.accept(h.signMaxAbsence(day), h.signEnroll("lasting", "h3", "h3"))
+	index := h.accept(h.sign("h3", makeIssue("a", "")))
+	h.accept(h.sign("h3", makeRelease("a")))
+	h.skipAge(3 * day)
+	h.refuse(schema.Unauthorized, "retired", h.sign("h3", makeIssue("a", "")))
+	h.revokeHost("h3")
+	h.requireRevoked(index)
+	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("lasting", "h3", "new-key"))
+}
+
+func TestTokenOfVersion1EndsWithThatVersion(t *testing.T) {
+	h := newServingHarness(t, useVersion1)
+	parameters := schema.DefaultParameters(testLifetime)
+	useVersion2(&parameters)
+	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: parameters}))
+	h.revokeHost("h1")
+	requireEqual(t, "admission under version 2", h.getView().Check(&h.verify(h.signEnroll("token", "h1", "new-key"))[0]) == nil, false)
+	h.accept(h.signEnroll("token", "h3", "h3")) // as the released rules execute it
+	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(testLifetime)}))
+	h.refuse(schema.Unauthorized, "created under state version 1", h.signEnroll("token", "h1", "new-key"))
+	h.accept(h.signEnroll("token", "h2", "h2"))
+}
+
+func TestTokenKeyHasNoOtherRole(t *testing.T) {
+	h := newServingHarness(t)
+	key := h.deriveKey("token")
+	member := h.makeMember("r5")
+	member.SigningKey = key
+	requireRefusals := func(reason string) {
+		h.createLastingTokens(reason)
+		h.refuse(schema.Conflict, reason, h.signAsAdmins(&schema.SetOperator{Operator: "wiki", Key: key, Services: []string{"wiki"}}))
+		h.refuse(schema.Conflict, reason, h.signAsAdmins(&schema.SetAdmins{Admins: schema.Admins{Threshold: 1, Keys: []schema.PublicKey{key}}}))
+		h.refuse(schema.Conflict, reason, h.signAsAdmins(&schema.ChangeMembership{Add: []schema.Member{member}}))
+		h.refuse(schema.Conflict, reason, h.signEnroll(reason, "h3", "token"))
+		h.refuse(schema.Conflict, reason, h.signHostRotation("h1", "token"))
+		h.refuse(schema.Conflict, reason, h.signRotation("r1", "token"))
+	}
+	requireRefusals("join token")
+	h.skipAge(2 * schema.MaxValidity)
+	requireRefusals("retired")
+}
+
+func TestRetiredHostKeyIsNeverEnrolledAgain(t *testing.T) {
+	h := newServingHarness(t)
+	h.accept(h.signHostRotation("h1", "stolen"))
+	h.revokeHost("h1")
+	h.skipAge(retiredKeyRetention + time.Hour)
+	h.createLastingTokens("new-token")
+	h.refuse(schema.Conflict, "retired", h.signEnroll("new-token", "h1", "h1"))
+	h.refuse(schema.Conflict, "retired", h.signEnroll("new-token", "h1", "stolen"))
+}
+
+func TestFingerprintsOverflowIntoChildPages(t *testing.T) {
+	h := newServingHarness(t)
+	const count = 20 * fingerprintsPerPage
+	h.machine.runTransaction(func(transaction *transaction) {
+		for i := range count {
+			transaction.expireKeyRecord(kindPrincipal.nameKey(fmt.Sprint(i)))
+		}
+		for i := range 2 * count {
+			requireEqual(t, fmt.Sprint("presence of fingerprint ", i), transaction.hasFingerprint(kindToken.nameKey(fmt.Sprint(i))), i < count)
+		}
+	})
+}
+
+func TestRevokeHostKeepsReleasedCertificatesOutsideTheOperatorScope(t *testing.T) {
+	h := newServingHarness(t)
+	h.setOperator("web", "web-*")
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "payments")}))
+	index := h.accept(h.sign("h1", makePaymentsIssue()))
+	h.accept(h.sign("h1", &schema.Release{Name: makePaymentsIssue().Name}), h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*")}))
+	h.refuse(schema.Unauthorized, "service payments is outside", h.sign("web", &schema.RevokeHost{Host: "h1"}))
+	h.revokeHost("h1")
+	h.requireRevoked(index)
+	h.createLastingTokens("new-token")
+	h.accept(h.signEnroll("new-token", "h1", "new-key"))
+	h.accept(h.sign("web", &schema.RevokeHost{Host: "h1"}))
+}
