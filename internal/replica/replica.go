@@ -71,31 +71,36 @@ func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.Sign
 	if options.Open == nil {
 		options.Open = openNode
 	}
+	if err := verify.CheckGenesis(genesis); err != nil {
+		return fmt.Errorf("genesis: %w", err)
+	}
+	data := &dataDirectory{path: disk.Directory(settings.DataDirectory), keys: disk.Directory(settings.KeyDirectory), logger: logger}
+	keyLock, err := data.keys.Lock()
+	if err != nil {
+		return fmt.Errorf("lock %s: %w", data.keys, err)
+	}
+	defer keyLock.Close()
+	if err := data.open(); err != nil {
+		return err
+	}
+	defer data.close()
 	for {
-		err := runProcess(ctx, settings, genesis, logger, options)
-		if !errors.Is(err, errSpaceFreed) && !errors.Is(err, errVolumeMounted) && !errors.Is(err, node.ErrTruncationDue) {
+		err := runProcess(ctx, settings, genesis, logger, options, data)
+		if err != nil && !errors.Is(err, errSpaceFreed) && !errors.Is(err, errVolumeMounted) && !errors.Is(err, node.ErrTruncationDue) {
 			return err
+		}
+		// A clean stop switches too, since the next process cannot reach a directory that a mount hides.
+		if switchErr := data.switchToVolume(); switchErr != nil || err == nil {
+			return switchErr
 		}
 		logger.Info("starting again", "cause", err)
 	}
 }
 
-func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, options Options) (err error) {
-	if err := verify.CheckGenesis(genesis); err != nil {
-		return fmt.Errorf("genesis: %w", err)
-	}
-	keys := disk.Directory(settings.KeyDirectory)
-	dataPath, err := disk.MakeDirectory(settings.DataDirectory)
-	if err != nil {
-		return err
-	}
-	for _, directory := range []disk.Directory{keys, dataPath} {
-		lock, err := directory.Lock()
-		if err != nil {
-			return fmt.Errorf("lock %s: %w", directory, err)
-		}
-		defer lock.Close()
-	}
+func runProcess(
+	ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, options Options, directory *dataDirectory,
+) (err error) {
+	keys, data := directory.keys, directory.pinned
 	var listeners [3]net.Listener
 	for i, address := range []string{settings.Listen, settings.LogListen, settings.StatusListen} {
 		listeners[i], err = new(net.ListenConfig).Listen(ctx, "tcp", address)
@@ -108,17 +113,6 @@ func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.S
 	p := &process{logger: logger, loop: sched.NewLoop(), readerGate: make(gate, 1)}
 	p.ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
-	var data disk.FS = dataPath
-	if node.MayAwaitVolume(keys, data) {
-		// Pinning keeps this process from writing into the volume.
-		pinned, err := dataPath.Pin()
-		if err != nil {
-			return err
-		}
-		defer pinned.Close()
-		data = pinned
-		p.background.Go(func() { p.watchForVolume(pinned, dataPath) })
-	}
 	var isStormPossible atomic.Bool
 	go tuneCollector(p.ctx, isStormPossible.Load)
 	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash(), options.Dialer)
@@ -128,7 +122,7 @@ func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.S
 
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
 		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: func(err error) { p.handleFailure(err, keys, data) },
-		CountRecoveryConnections: p.network.countRecoveryConnections,
+		CountRecoveryConnections: p.network.countRecoveryConnections, GetDataDirectoryFault: directory.getFault,
 	})
 	if disk.IsFull(err) {
 		for _, listener := range listeners {
@@ -142,6 +136,7 @@ func runProcess(ctx context.Context, settings *config.Replica, genesis *schema.S
 	}
 	p.network.computeReadDelay = p.node.ComputeReadDelay
 	p.loop.Post(p.node.Start)
+	p.background.Go(func() { p.watchForVolume(directory) })
 	sched.Every(p.loop, tuningInterval, func() { isStormPossible.Store(signing.PredictStormSize(p.node.CommittedView()) > 0) })
 	p.serveHTTP(listeners[1], p.newLogHandler())
 	p.serveHTTP(listeners[2], p.newStatusHandler(settings.DataDirectory))

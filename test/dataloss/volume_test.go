@@ -45,3 +45,36 @@ func TestVolumesMountedAfterTheStartNeedNoRecovery(t *testing.T) {
 	}
 	cluster.Verify()
 }
+
+func TestVolumesMountedTogetherOverVotersKeepTheirVotes(t *testing.T) {
+	cluster := scenario.StartCluster(t, scenario.Options{})
+	late := []int{2, 4, 6}
+	for _, number := range late {
+		cluster.KillReplicas(number)
+		harness.Check(t, os.Rename(cluster.ReplicaPath(number, "data"), cluster.ReplicaPath(number, "volume")))
+		cluster.StartReplicas(number)
+		cluster.WaitUntilHealthy(scenario.AllReplicas...)
+	}
+	cluster.KillReplicas(late[0]) // it then starts as a voter
+	cluster.StartReplicas(late[0])
+	cluster.WaitUntilHealthy(scenario.AllReplicas...)
+
+	cluster.BeginOutage()
+	for _, number := range late {
+		harness.Check(t, os.Rename(cluster.ReplicaPath(number, "data"), cluster.ReplicaPath(number, "mount-point")))
+		harness.Check(t, os.Rename(cluster.ReplicaPath(number, "volume"), cluster.ReplicaPath(number, "data")))
+	}
+	for _, number := range late {
+		cluster.WaitForReplica(number, "uses its volume", func(*client.Status) bool { return cluster.CountLogLines(number, "has been mounted") == 1 })
+	}
+	cluster.EndOutage(scenario.AllReplicas...)
+	cluster.KillReplicas(late[1])
+	cluster.StartReplicas(late[1])
+	cluster.WaitUntilHealthy(scenario.AllReplicas...)
+	for _, number := range late {
+		if count := cluster.CountLogLines(number, "data was lost"); count != 1 {
+			t.Errorf("r%d has become a learner %d times, expected 1", number, count)
+		}
+	}
+	cluster.Verify()
+}

@@ -45,11 +45,16 @@ func (d Directory) Lock() (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
+	return lockHandle(handle, string(d))
+}
+
+// lockHandle closes handle if it fails.
+func lockHandle(handle *os.File, path string) (io.Closer, error) {
 	if err := syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		if errors.Is(err, syscall.EWOULDBLOCK) {
 			err = ErrLocked
 		}
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", d, err), handle.Close())
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), handle.Close())
 	}
 	return handle, nil
 }

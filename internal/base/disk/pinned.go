@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -8,7 +10,7 @@ import (
 )
 
 // A PinnedDirectory is the FS of an open directory. Unlike a Directory, it never reaches a file system
-// that is mounted at its path later. Only Sub follows a symbolic link out of the directory.
+// that is mounted at its path later. It resolves a symbolic link by path.
 type PinnedDirectory struct {
 	root *os.Root
 	// subpath is relative to root.
@@ -24,19 +26,45 @@ func (d Directory) Pin() (PinnedDirectory, error) {
 // Close also closes every subdirectory.
 func (d PinnedDirectory) Close() error { return d.root.Close() }
 
-// IsReplaced reports whether the path given to Pin now names another directory.
+// IsReplaced reports whether the path given to Pin now names another directory, or none.
 func (d PinnedDirectory) IsReplaced() bool {
 	pinned, pinnedErr := d.root.Stat(".")
 	current, currentErr := os.Stat(d.root.Name())
-	return pinnedErr == nil && currentErr == nil && !os.SameFile(pinned, current)
+	return errors.Is(currentErr, fs.ErrNotExist) || pinnedErr == nil && currentErr == nil && !os.SameFile(pinned, current)
+}
+
+// Lock is Directory.Lock.
+func (d PinnedDirectory) Lock() (io.Closer, error) {
+	handle, err := d.root.Open(d.subpath)
+	if err != nil {
+		return nil, err
+	}
+	return lockHandle(handle, d.root.Name())
+}
+
+// resolveLink returns the path of the target if name is a symbolic link, which os.Root may refuse to follow.
+func (d PinnedDirectory) resolveLink(name string) (target string, isLink bool) {
+	target, err := d.root.Readlink(d.join(name))
+	if err == nil && !filepath.IsAbs(target) {
+		target = d.root.Name() + "/" + d.subpath + "/" + target // Join would resolve ".." lexically
+	}
+	return target, err == nil
+}
+
+func (d PinnedDirectory) openEntry(name string, flags int, mode fs.FileMode) (*os.File, error) {
+	file, err := d.root.OpenFile(d.join(name), flags, mode)
+	if err != nil {
+		if target, isLink := d.resolveLink(name); isLink {
+			return os.OpenFile(target, flags, mode)
+		}
+	}
+	return file, err
 }
 
 func (d PinnedDirectory) join(name string) string { return path.Join(d.subpath, name) }
 
 // Open implements FS.
-func (d PinnedDirectory) Open(name string) (File, error) {
-	return openFile(d.root.OpenFile, d.join(name))
-}
+func (d PinnedDirectory) Open(name string) (File, error) { return openFile(d.openEntry, name) }
 
 // Create implements FS.
 func (d PinnedDirectory) Create(name string, mode fs.FileMode) (File, error) {
@@ -44,7 +72,12 @@ func (d PinnedDirectory) Create(name string, mode fs.FileMode) (File, error) {
 }
 
 // ReadFile implements FS.
-func (d PinnedDirectory) ReadFile(name string) ([]byte, error) { return d.root.ReadFile(d.join(name)) }
+func (d PinnedDirectory) ReadFile(name string) ([]byte, error) {
+	if target, isLink := d.resolveLink(name); isLink {
+		return os.ReadFile(target)
+	}
+	return d.root.ReadFile(d.join(name))
+}
 
 // Rename implements FS.
 func (d PinnedDirectory) Rename(oldName, newName string) error {
@@ -64,8 +97,8 @@ func (d PinnedDirectory) Sync() error { return syncAndClose(d.root.Open(d.subpat
 
 // Sub implements FS.
 func (d PinnedDirectory) Sub(name string) (FS, error) {
-	if _, err := d.root.Readlink(d.join(name)); err == nil { // the subdirectory is on another volume
-		target, err := filepath.EvalSymlinks(filepath.Join(d.root.Name(), d.join(name)))
+	if link, isLink := d.resolveLink(name); isLink { // the subdirectory is on another volume
+		target, err := filepath.EvalSymlinks(link)
 		return Directory(target), err
 	}
 	if err := d.root.MkdirAll(d.join(name), 0o700); err != nil {

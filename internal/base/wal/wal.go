@@ -6,6 +6,7 @@
 package wal
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,6 +34,9 @@ var (
 
 // A Log is an open write-ahead log. It is not safe for concurrent use.
 type Log struct {
+	// OnDurable, unless nil, is called by each Append and Rewrite that succeeds.
+	OnDurable func()
+
 	directory disk.FS
 	name      string
 	header    []byte
@@ -146,7 +150,7 @@ func (l *Log) Append(records ...[]byte) error {
 	if cap(l.buffer) > 2*MaxRecordLength {
 		l.buffer = nil
 	}
-	return l.recordFailure(err)
+	return l.finishWrite(err)
 }
 
 // Rewrite atomically and durably replaces all records. The header stays.
@@ -170,8 +174,18 @@ func (l *Log) Rewrite(records [][]byte) error {
 		err = l.file.Close()
 	}
 	l.file, l.size, l.allocatedSize = file, int64(len(data))-frameHeaderLength, int64(len(data))
+	return l.finishWrite(err)
+}
+
+func (l *Log) finishWrite(err error) error {
+	if err == nil && l.OnDurable != nil {
+		l.OnDurable()
+	}
 	return l.recordFailure(err)
 }
+
+// GetGeneration returns a random number that each Rewrite changes. Within one generation, Size only grows.
+func (l *Log) GetGeneration() uint64 { return binary.BigEndian.Uint64(l.salt[:]) }
 
 // Size returns the number of bytes in use, by which a caller decides when to Rewrite.
 func (l *Log) Size() int64 { return l.size }

@@ -27,6 +27,9 @@ const (
 	snapshotsName = "snapshots"
 )
 
+// ListNames returns the files and subdirectories that a Ledger keeps in its directory.
+func ListNames() []string { return []string{genesisName, logName, chainName, headsName, snapshotsName} }
+
 // Stored is what Open found and verified.
 type Stored struct {
 	Chain *verify.Chain

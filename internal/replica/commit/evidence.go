@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	evidenceDirectory  = "evidence"
+	// EvidenceDirectory is the subdirectory of the data directory that holds the proofs.
+	EvidenceDirectory  = "evidence"
 	evidenceMode       = 0o644
 	inspectionInterval = 100 * time.Millisecond
 )
@@ -56,7 +57,7 @@ type EvidenceStore struct {
 // Open verifies the evidence in dataDirectory.
 func (e *EvidenceStore) Open(config EvidenceConfig, dataDirectory disk.FS) (err error) {
 	e.EvidenceConfig = config
-	e.directory, err = dataDirectory.Sub(evidenceDirectory)
+	e.directory, err = dataDirectory.Sub(EvidenceDirectory)
 	if err != nil {
 		return fmt.Errorf("open evidence: %w", err)
 	}
@@ -71,7 +72,7 @@ func (e *EvidenceStore) Open(config EvidenceConfig, dataDirectory disk.FS) (err 
 			_, err = evidence.Verify(data, e.GetChain().GenesisHash())
 		}
 		if err != nil {
-			e.Ledger.ReportDamage(evidenceDirectory+"/"+file, err)
+			e.Ledger.ReportDamage(EvidenceDirectory+"/"+file, err)
 			e.damaged = append(e.damaged, file)
 			e.listFile(file) // damage must not end the alert
 		} else {
@@ -86,7 +87,7 @@ func (e *EvidenceStore) ListFiles() []protocol.EvidenceStatus { return e.stored 
 
 func (e *EvidenceStore) listFile(file string) {
 	member, kind, _ := strings.Cut(file, ".")
-	if status := (protocol.EvidenceStatus{Member: member, Kind: kind, File: evidenceDirectory + "/" + file}); !slices.Contains(e.stored, status) {
+	if status := (protocol.EvidenceStatus{Member: member, Kind: kind, File: EvidenceDirectory + "/" + file}); !slices.Contains(e.stored, status) {
 		e.stored = append(e.stored, status)
 	}
 }
@@ -101,7 +102,7 @@ func (e *EvidenceStore) addFile(file string, data []byte) {
 func (e *EvidenceStore) Scrub() error {
 	for _, file := range slices.Sorted(maps.Keys(e.contents)) {
 		scrubFile := func() (bool, error) { return disk.ScrubFile(e.directory, file, e.contents[file], evidenceMode) }
-		if err := e.Ledger.RunScrub(evidenceDirectory+"/"+file, scrubFile); err != nil {
+		if err := e.Ledger.RunScrub(EvidenceDirectory+"/"+file, scrubFile); err != nil {
 			return err
 		}
 	}
@@ -179,7 +180,7 @@ func (e *EvidenceStore) saveFinding(finding *evidence.Finding, encodeFile func()
 		data := encodeFile()
 		if !e.StopOnError(disk.WriteFile(e.directory, file, data, evidenceMode)) {
 			e.addFile(file, data)
-			e.Logger.Error("a member is provably faulty", "member", culprit.Name, "kind", finding.Kind, "file", evidenceDirectory+"/"+file)
+			e.Logger.Error("a member is provably faulty", "member", culprit.Name, "kind", finding.Kind, "file", EvidenceDirectory+"/"+file)
 		}
 	}
 }

@@ -15,7 +15,7 @@ const dataMarkFileName = "data-mark"
 // A DataMark describes the data directory that holds the replica's votes, so that the replica can
 // recognize it after a start without it.
 type DataMark struct {
-	// LogSize is a recent durable size of its log. A copy with a shorter log is a backup.
+	// LogSize is a durable size of its log, and the last one while it is awaited. A copy with a shorter log is a backup.
 	LogSize uint64
 	// LastDirectory is the ID of the directory that the latest start has opened.
 	LastDirectory schema.Hash

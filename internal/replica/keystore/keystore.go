@@ -74,6 +74,14 @@ func (k *Keys) Wire(c *wire.Codec) {
 // has the admins' permission to vote regardless.
 func (k *Keys) MayVote() bool { return k.Learner == nil || k.Learner.Recovered }
 
+// GetLearnerMark returns the Mark of Learner, or zero without one.
+func (k *Keys) GetLearnerMark() (mark schema.Hash) {
+	if k.Learner != nil {
+		mark = k.Learner.Mark
+	}
+	return mark
+}
+
 // A Store is an open key directory. It is not safe for concurrent use.
 type Store struct {
 	// Keys is read-only. The Store's methods replace it.

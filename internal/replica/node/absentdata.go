@@ -1,9 +1,16 @@
 package node
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wal"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/replica/commit"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/recovery"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -19,16 +26,32 @@ func getDirectoryID(walHeader []byte) (id schema.Hash) {
 	return id
 }
 
-// MayAwaitVolume reports whether a replica that opens these directories will be a learner. Open reports any error.
-func MayAwaitVolume(keyDirectory, dataDirectory disk.FS) bool {
+// HoldsVotes reports whether a replica that has opened these directories may have voted from them.
+func HoldsVotes(keyDirectory, dataDirectory disk.FS) bool {
 	keys, err := keystore.Open(keyDirectory, nil)
 	if err != nil {
-		return false
+		return HasWAL(dataDirectory)
 	}
 	defer keys.Close()
-	mark, _ := keystore.ReadDataMark(keyDirectory)
-	header, err := wal.ReadHeader(dataDirectory, walName)
-	return !keys.MayVote() || !HasWAL(dataDirectory) || err == nil && mark.FollowsOtherDirectory(getDirectoryID(header))
+	return keys.MayVote() && HasWAL(dataDirectory)
+}
+
+// CheckSameReplica fails unless the WALs of two data directories belong to one key directory.
+func CheckSameReplica(first, second disk.FS) error {
+	firstHeader, firstErr := wal.ReadHeader(first, walName)
+	secondHeader, secondErr := wal.ReadHeader(second, walName)
+	if err := errors.Join(firstErr, secondErr); err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(secondHeader, firstHeader[:min(len(firstHeader), len(schema.PublicKey{}))]) {
+		return errForeignData
+	}
+	return nil
+}
+
+// ListDataNames returns the files and subdirectories that a replica keeps in its data directory. The WAL is the first.
+func ListDataNames() []string {
+	return append([]string{walName, recovery.FileName, recovery.TruncationFileName, commit.EvidenceDirectory}, ledger.ListNames()...)
 }
 
 // HasWAL reports whether a replica has initialized or opened dataDirectory.
@@ -65,13 +88,18 @@ func (n *Node) identifyDataDirectory(id schema.Hash, mark *keystore.DataMark) (e
 		mark.LastDirectory = id
 		err = keystore.WriteDataMark(n.config.KeyDirectory, *mark)
 	}
-	switch size := n.ledger.Log.Size(); {
-	case err != nil || !mark.IsAwaitedBy(&n.keys.Keys) || id != mark.AwaitedDirectory:
-		return err
-	case uint64(size) < mark.LogSize:
-		return n.markLearner("the data directory is an old copy") // else it would be accepted once it has caught up
-	default: // The start path then checks for a rollback, as on every start.
-		n.logger.Info("the data directory is back; voting again", "size", size)
-		return n.keys.UnmarkLearner()
+	size := n.ledger.Log.Size()
+	isBack, isRolledBack := mark.IsAwaitedBy(&n.keys.Keys) && id == mark.AwaitedDirectory, uint64(size) < mark.LogSize
+	if err == nil && isRolledBack && (isBack || n.keys.MayVote()) {
+		// A learner gets a new mark too, or the copy would be accepted once it has caught up.
+		err = n.markLearner(fmt.Sprintf("the data directory is an old copy: its log has %d entries, expected at least %d", size, mark.LogSize))
 	}
+	if err == nil {
+		err = n.resetLogSizeMark(size)
+	}
+	if err != nil || !isBack || isRolledBack {
+		return err
+	}
+	n.logger.Info("the data directory is back; voting again", "size", size)
+	return n.keys.UnmarkLearner()
 }

@@ -12,7 +12,7 @@ func (n *Node) buildAnnounce() *peermsg.Announce {
 	announce.FirstIndex, announce.Backfill = n.ledger.Log.FirstIndex(), n.syncer.GetBackfillStatus()
 	announce.UnheardPeers, announce.WallTime = n.peers.ListUnheardPeers(), schema.TimestampOf(n.scheduler.WallTime())
 	announce.ExecutedSharingID, announce.Load = n.executor.GetSharingID(), int64(n.intake.CountUnanswered())
-	announce.HasLostVotes = !n.keys.MayVote()
+	announce.HasLostVotes, announce.LearnerMark = !n.keys.MayVote(), n.keys.GetLearnerMark()
 	return announce
 }
 

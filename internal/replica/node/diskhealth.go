@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"time"
@@ -22,6 +23,8 @@ type diskHealth struct {
 	logger       *slog.Logger
 	monitor      *disk.Monitor
 	keyDirectory disk.FS
+	// getDataDirectoryFault is that of Config, and is not nil.
+	getDataDirectoryFault func() error
 	// getDataMark returns what a probe writes.
 	getDataMark func() keystore.DataMark
 
@@ -38,12 +41,18 @@ type diskHealth struct {
 func newDiskHealth(config *Config, scheduler sched.Scheduler) *diskHealth {
 	monitor := disk.NewMonitor(scheduler.Now)
 	config.KeyDirectory, config.DataDirectory = monitor.Wrap(config.KeyDirectory, "keys"), monitor.Wrap(config.DataDirectory, "data")
-	return &diskHealth{scheduler: scheduler, logger: config.Logger, monitor: monitor, keyDirectory: config.KeyDirectory, nextProbe: scheduler.Now() + keyProbeInterval}
+	if config.GetDataDirectoryFault == nil {
+		config.GetDataDirectoryFault = func() error { return nil }
+	}
+	return &diskHealth{
+		scheduler: scheduler, logger: config.Logger, monitor: monitor, keyDirectory: config.KeyDirectory,
+		getDataDirectoryFault: config.GetDataDirectoryFault, nextProbe: scheduler.Now() + keyProbeInterval,
+	}
 }
 
-// checkFiles updates the findings off the loop. If the secrets were deleted it stores keys again,
-// since no peer has a copy.
-func (d *diskHealth) checkFiles(keys *keystore.Store) {
+// checkFiles updates the findings and syncs marks, off the loop. If the secrets were deleted it stores keys
+// again, since no peer has a copy.
+func (d *diskHealth) checkFiles(keys *keystore.Store, marks *sizeMarks) {
 	if d.isChecking {
 		return
 	}
@@ -60,6 +69,7 @@ func (d *diskHealth) checkFiles(keys *keystore.Store) {
 		if isProbeDue {
 			probeErr = keystore.WriteDataMark(d.keyDirectory, dataMark)
 		}
+		probeErr = cmp.Or(probeErr, marks.sync())
 	}, func() {
 		d.isChecking, d.deletedFiles, d.probeErr = false, deletedFiles, probeErr
 		if !hasKeys {
@@ -81,7 +91,7 @@ func (d *diskHealth) restoreKeys(keys *keystore.Store) {
 func (d *diskHealth) isStalled() bool { return d.monitor.MeasureStall() >= peers.SilenceTimeout }
 
 func (d *diskHealth) getImpairments() health.Impairments {
-	return health.CannotWrite.If(d.isStalled() || d.probeErr != nil) | health.CannotRestart.If(len(d.deletedFiles) > 0)
+	return health.CannotWrite.If(d.isStalled() || d.probeErr != nil) | health.CannotRestart.If(len(d.deletedFiles) > 0 || d.getDataDirectoryFault() != nil)
 }
 
 func (d *diskHealth) listCauses() (causes []string) {
@@ -90,6 +100,9 @@ func (d *diskHealth) listCauses() (causes []string) {
 	}
 	if d.probeErr != nil {
 		causes = append(causes, "the key directory is not writable: "+d.probeErr.Error())
+	}
+	if err := d.getDataDirectoryFault(); err != nil {
+		causes = append(causes, err.Error())
 	}
 	for _, path := range d.deletedFiles {
 		causes = append(causes, path+" was deleted")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/replica/commit"
@@ -51,8 +52,8 @@ func (c *diskMaintenance) maintainLog() {
 	if compress {
 		c.compressedSize = c.executor.GetSize()
 	}
-	head, published := c.committer.GetHead(), c.publisher.GetHead()
-	heads := &ledger.Heads{Committed: head, Published: published, Cosigned: c.committer.ListNewestCosigned()}
+	heads := c.collectHeads()
+	head, published := heads.Committed, heads.Published
 	saveHeads := head != nil && (head != c.savedHead || published != c.savedPublished || c.areHeadsDue)
 	c.areHeadsDue = false
 	scrub := isIdle && c.Scheduler.Now() >= c.nextScrub
@@ -74,6 +75,24 @@ func (c *diskMaintenance) maintainLog() {
 			c.nextScrub = c.Scheduler.Now() + env.ScrubPassPause
 		}
 	})
+}
+
+func (c *diskMaintenance) collectHeads() *ledger.Heads {
+	return &ledger.Heads{Committed: c.committer.GetHead(), Published: c.publisher.GetHead(), Cosigned: c.committer.ListNewestCosigned()}
+}
+
+// flushLog does what the next maintainLog would, so that a start after a clean stop serves the same checkpoint.
+func (c *diskMaintenance) flushLog() (err error) {
+	if heads := c.collectHeads(); heads.Committed != nil {
+		err = c.Ledger.SaveHeads(heads)
+	}
+	if err == nil {
+		err = c.Ledger.Log.Maintain()
+	}
+	if disk.IsFull(err) {
+		return nil // the journal holds every entry
+	}
+	return err
 }
 
 // scrubSmallFiles restores from memory the files that start-up reads whole. It runs on the loop, so

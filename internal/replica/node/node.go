@@ -53,6 +53,8 @@ type Config struct {
 	// Genesis must have passed verify.CheckGenesis.
 	Genesis                     *schema.Genesis
 	KeyDirectory, DataDirectory disk.FS
+	// GetDataDirectoryFault, unless nil, returns why a new process would not find DataDirectory, or nil. It must not block.
+	GetDataDirectoryFault func() error
 	// PeerHints maps member names to untrusted addresses.
 	PeerHints map[string]string
 
@@ -106,6 +108,7 @@ type Node struct {
 	adminRecovery   adminRecovery
 	diskMaintenance diskMaintenance
 	diskHealth      *diskHealth
+	sizeMarks       *sizeMarks
 	lag             lagDetector
 
 	headUpdates, helloReplies peers.Throttle
@@ -119,6 +122,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{config: config, logger: config.Logger}
 	n.scheduler = haltingScheduler{config.Scheduler, n}
 	n.diskHealth = newDiskHealth(&n.config, n.scheduler)
+	n.sizeMarks = newSizeMarks(n.config.KeyDirectory)
 	if err := n.openStorage(); err != nil {
 		return nil, err
 	}
@@ -141,10 +145,14 @@ func (n *Node) Start() {
 }
 
 // Close releases the files and erases the shares, after the loop and its work have stopped.
-func (n *Node) Close() error {
+func (n *Node) Close() (err error) {
+	if !n.failed {
+		err = n.diskMaintenance.flushLog()
+	}
+	_ = n.sizeMarks.sync() // an earlier mark is still true
 	n.keys.Close()
 	n.signer.EraseShares()
-	return errors.Join(n.consensus.Close(), n.ledger.Close())
+	return errors.Join(err, n.consensus.Close(), n.ledger.Close())
 }
 
 // Log returns the log, which is safe for concurrent readers.
@@ -187,7 +195,7 @@ func (n *Node) runPollTasks() {
 
 func (n *Node) runMaintenanceTasks() {
 	n.lag.recordTarget(n.committer.GetTargetSize())
-	n.diskHealth.checkFiles(n.keys)
+	n.diskHealth.checkFiles(n.keys, n.sizeMarks)
 	n.revocations.Refresh()
 	n.branchCheck.FetchPrefix()
 	n.syncer.MaintainSnapshots()

@@ -76,12 +76,16 @@ func (a *adminRecovery) holdsTree(tree schema.Tree) bool {
 
 // resumeVoting lets this learner vote.
 func (a *adminRecovery) resumeVoting(request *schema.Recovery) *schema.Refusal {
+	if request.Terms == nil {
+		return schema.Refuse(schema.Conflict, "the recovery has format version 1, which names no survivors and may drop committed entries; "+
+			"upgrade the septet command and create another recovery")
+	}
 	learner := a.keys.Learner
 	if learner == nil && a.store.Contains(request) {
 		return nil // the others have resumed, and committed this member's rotation
 	}
-	if learner == nil && len(request.Marks) == 0 && request.Terms != nil && a.store.IsPendingIn(request.Terms.Epoch) {
-		return a.acceptRecovery(request) // it supersedes a recovery whose learners have their data again
+	if learner == nil && len(request.Marks) == 0 && slices.Contains(request.Terms.Survivors, a.Name) {
+		return a.acceptRecovery(request) // it supersedes a recovery whose learners have their data again, which this member may have refused
 	}
 	if learner == nil || !slices.Contains(request.Marks, learner.Mark) {
 		return schema.Refuse(schema.NotFound, "the recovery does not name a learner mark of %s", a.Name)
@@ -95,7 +99,7 @@ func (a *adminRecovery) resumeVoting(request *schema.Recovery) *schema.Refusal {
 	return nil
 }
 
-// acceptRecovery checks request against the log and its admins, and stores its record.
+// acceptRecovery checks request, which has Terms, against the log and its admins, and stores its record.
 func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal {
 	requiredSize, epoch := max(request.Tree.Size, a.committer.GetTargetSize()), a.GetChain().Epoch()
 	if recovery.AcceptsLoss(request) && a.isLostBy(request, a.committer.GetTarget()) && !a.hasCorrectMemberAbove(max(request.Tree.Size, a.committer.GetSize())) {
@@ -112,6 +116,9 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 	if err := verify.CheckApprovals(admins, request.ApprovalMessage(a.GetChain().GenesisHash()), request.Approvals); err != nil {
 		return schema.Refuse(schema.Unauthorized, "recovery: %v", err)
 	}
+	if refusal := a.checkLearnersRemain(request); refusal != nil {
+		return refusal
+	}
 	if mustTruncate && !a.Ledger.CanTruncate(request.Tree.Size) {
 		if a.keys.Learner == nil { // A learner's snapshot may have skipped the tree. It then empties its log.
 			return schema.Refuse(schema.Unavailable, "%s lacks a tile of the recovery's tree of size %d", a.Name, request.Tree.Size)
@@ -123,7 +130,7 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 		return schema.Refuse(schema.Conflict, "a resharing after size %d has erased the key shares of %s, so the recovered cluster could not sign; "+
 			"restore a later log unless a member holds one, and recover again without --accept-loss", request.Tree.Size, a.Name)
 	}
-	if request.Terms == nil || a.store.Contains(request) {
+	if a.store.Contains(request) {
 		return nil
 	}
 	if mustTruncate {
@@ -155,12 +162,12 @@ func (a *adminRecovery) hasCorrectMemberAbove(size int64) bool {
 	return aheadCount > a.GetChain().Latest().MaxFaulty()
 }
 
-// findSurvivingSharingID returns the latest sharing that a recovery with terms, which may be nil, keeps. After
+// findSurvivingSharingID returns the latest sharing that a recovery with terms keeps. After
 // a power loss, other members may hold the batch that activated it without the head that committed that batch.
 func (a *adminRecovery) findSurvivingSharingID(terms *schema.RecoveryTerms) uint64 {
 	sharingID := a.executor.GetSharingID()
 	for _, other := range a.peers.List() {
-		if terms != nil && terms.Head == nil && !slices.Contains(terms.Abandoned, other.Name) {
+		if terms.Head == nil && !slices.Contains(terms.Abandoned, other.Name) {
 			sharingID = max(sharingID, other.Announced.ExecutedSharingID)
 		}
 	}

@@ -19,6 +19,8 @@ import (
 
 const walName = "wal"
 
+var errForeignData = errors.New("data directory belongs to another key directory")
+
 // Init creates a replica's keys and an empty WAL that is bound to them, and returns its signing
 // key. From then on a missing WAL means that data was lost.
 func Init(keyDirectory, dataDirectory disk.FS, random io.Reader) (schema.PublicKey, error) {
@@ -54,14 +56,12 @@ func (n *Node) openStorage() (err error) {
 	if err != nil {
 		n.logger.Warn("continuing without the data mark, which the next probe of the key directory replaces", "error", err)
 	}
+	dataMark.LogSize = n.readVoterLogSize(dataMark.LogSize)
 	votes.WAL, votes.Records, err = n.openWAL(&dataMark)
 	if err != nil {
 		return fmt.Errorf("open WAL: %w", err)
 	}
 	stored, err := n.openLedger()
-	if err == nil {
-		stored, err = n.applyTruncation(stored)
-	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("open log: %w", err), votes.WAL.Close())
 	}
@@ -69,6 +69,11 @@ func (n *Node) openStorage() (err error) {
 	if err != nil {
 		return errors.Join(err, votes.WAL.Close(), n.ledger.Close())
 	}
+	stored, err = n.applyTruncation(stored)
+	if err != nil {
+		return errors.Join(fmt.Errorf("truncate log: %w", err), votes.WAL.Close())
+	}
+	n.trackSizes(votes.WAL)
 	n.diskHealth.getDataMark = func() keystore.DataMark {
 		if n.keys.Learner == nil {
 			dataMark = keystore.DataMark{LogSize: uint64(n.ledger.Log.Size()), LastDirectory: dataMark.LastDirectory}
@@ -83,14 +88,19 @@ func (n *Node) openStorage() (err error) {
 // cannot hide the loss.
 func (n *Node) openWAL(dataMark *keystore.DataMark) (*wal.Log, [][]byte, error) {
 	log, header, records, err := wal.Open(n.config.DataDirectory, walName)
-	switch {
-	case errors.Is(err, wal.ErrNoHeader), errors.Is(err, wal.ErrCorrupt):
+	if err == nil {
+		if !bytes.HasPrefix(header, n.keys.Identity[:]) {
+			return nil, nil, errors.Join(errForeignData, log.Close())
+		}
+		if err = n.checkWALSize(log); err != nil {
+			records, err = nil, errors.Join(err, log.Close())
+		}
+	}
+	if errors.Is(err, wal.ErrNoHeader) || errors.Is(err, wal.ErrCorrupt) {
 		if err := n.markWALLost(err.Error(), dataMark); err != nil {
 			return nil, nil, err
 		}
 		log, err = wal.Create(n.config.DataDirectory, walName, slices.Concat(n.keys.Identity[:], n.keys.Learner.Mark[:]))
-	case err == nil && !bytes.HasPrefix(header, n.keys.Identity[:]):
-		return nil, nil, errors.Join(errors.New("data directory belongs to another key directory"), log.Close())
 	}
 	return log, records, err
 }

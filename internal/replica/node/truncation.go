@@ -20,10 +20,36 @@ var ErrTruncationDue = errors.New("an admin recovery truncates the log")
 // mustTruncate reports whether request gives up this member's entries after its tree. It is false once the
 // cluster has continued, so that nobody can replay an old request.
 func (a *adminRecovery) mustTruncate(request *schema.Recovery) bool {
-	if !recovery.IsTruncating(request) || a.store.IsSuperseded(request) || a.executor.GetView().Seal().Time > request.Terms.Time {
-		return false
+	return a.isTruncationCurrent(request) &&
+		(slices.Contains(request.Terms.Survivors, a.Name) || a.keys.Learner != nil && slices.Contains(request.Marks, a.keys.Learner.Mark))
+}
+
+// isTruncationCurrent reports whether request truncates, and neither a stored recovery nor an executed batch follows it.
+func (a *adminRecovery) isTruncationCurrent(request *schema.Recovery) bool {
+	return recovery.IsTruncating(request) && !a.store.IsSuperseded(request) && a.executor.GetView().Seal().Time <= request.Terms.Time
+}
+
+// checkLearnersRemain refuses a truncation unless each of its marks is still that of a member. The admins have
+// given up entries because those members had lost them, and one whose volume has returned may hold them.
+func (a *adminRecovery) checkLearnersRemain(request *schema.Recovery) *schema.Refusal {
+	if !a.isTruncationCurrent(request) {
+		return nil
 	}
-	return slices.Contains(request.Terms.Survivors, a.Name) || a.keys.Learner != nil && slices.Contains(request.Marks, a.keys.Learner.Mark)
+	learnerCount := 0
+	if slices.Contains(request.Marks, a.keys.GetLearnerMark()) {
+		learnerCount++
+	}
+	for _, other := range a.peers.List() {
+		// Marks are public, so a liar that the admins did not count as a learner could announce one.
+		if !slices.Contains(slices.Concat(request.Terms.Survivors, request.Terms.Abandoned), other.Name) && slices.Contains(request.Marks, other.Announced.LearnerMark) {
+			learnerCount++
+		}
+	}
+	if learnerCount >= len(request.Marks) {
+		return nil
+	}
+	return schema.Refuse(schema.Unavailable, "%s hears from %d of the recovery's %d learners; start the others, "+
+		"or create another recovery if their data has returned", a.Name, learnerCount, len(request.Marks))
 }
 
 // mayHaveResharedAfter reports whether a truncation to head may delete the activation of the executed sharing. The
@@ -63,7 +89,11 @@ func (n *Node) applyTruncation(stored *ledger.Stored) (*ledger.Stored, error) {
 		return stored, nil
 	}
 	n.logger.Warn("truncating the log by admin recovery", "size", n.ledger.Log.Size(), "new_size", record.Tree.Size)
-	err = errors.Join(n.ledger.Truncate(record.Terms.Head, stored.Chain), n.ledger.Close())
+	err = n.resetLogSizeMark(0) // the truncation may empty the log
+	if err == nil {
+		err = n.ledger.Truncate(record.Terms.Head, stored.Chain)
+	}
+	err = errors.Join(err, n.ledger.Close())
 	store, _ := recovery.Open(directory, stored.Chain) // the peers send damaged records again
 	if err == nil && !store.Contains(&record.Recovery) {
 		err = store.AddPending(&record.Recovery, &record.Admins)

@@ -82,6 +82,8 @@ type Announce struct {
 	Impairments health.Impairments
 	// HasLostVotes reports that the sender cannot vote, in any membership, until its signing key has rotated.
 	HasLostVotes bool
+	// LearnerMark is zero unless the sender has lost data since its signing key last rotated.
+	LearnerMark schema.Hash
 	// UnheardPeers names the peers that the sender does not hear vote.
 	UnheardPeers []string
 	WallTime     schema.Timestamp
@@ -104,6 +106,7 @@ func (m *Announce) Wire(c *wire.Codec) {
 	c.Bool(&m.Voting)
 	wire.Uint16(c, &m.Impairments)
 	c.Bool(&m.HasLostVotes)
+	m.LearnerMark.Wire(c)
 	wire.Strings(c, &m.UnheardPeers, 2*schema.MaxMembers, schema.MaxLabelLength)
 	m.WallTime.Wire(c)
 	wire.Uint64(c, &m.ExecutedSharingID)

@@ -10,7 +10,9 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
 	"github.com/lomafreight/septet/internal/testing/sim"
@@ -143,6 +145,8 @@ func TestPowerLossAtEveryWriteOfASnapshotInstallation(t *testing.T) {
 	s, faultTarget := newTransferScenario(t, 300)
 	s.forceSnapshot(faultTarget)
 	damaged := faultTarget.Data.Clone()
+	logSizeMark, err := faultTarget.Keys.ReadFile(keystore.LogSizeFileName)
+	s.require(err)
 	// The target is cut off from consensus, so that each attempt can start from the same disk.
 	s.Network.Intercept = func(_, to *sim.Replica, payload []byte) [][]byte {
 		message, _ := peermsg.Messages.Unmarshal(payload)
@@ -158,6 +162,7 @@ func TestPowerLossAtEveryWriteOfASnapshotInstallation(t *testing.T) {
 	for skipCount := 0; ; skipCount++ {
 		faultTarget.Crash()
 		faultTarget.Data = damaged.Clone()
+		s.require(disk.WriteFile(faultTarget.Keys, keystore.LogSizeFileName, logSizeMark, 0o600))
 		faultTarget.Data.FailAt(skipCount, memdisk.PowerLoss)
 		faultTarget.Start()
 		s.require(s.RunUntil(5*time.Second, "the target fails or has saved its snapshot", func() bool {

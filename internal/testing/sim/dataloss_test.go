@@ -165,7 +165,13 @@ func restartAsLearners(t *testing.T, cluster *Cluster, lost []*Replica) {
 // submitRecovery returns the reply of each lost replica to a recovery that approverCount admins have signed.
 func submitRecovery(t *testing.T, w *Workload, lost []*Replica, tree schema.Tree, approverCount int) (errs []error) {
 	t.Helper()
-	call := &protocol.Recover{Recovery: schema.Recovery{Tree: tree}}
+	terms := &schema.RecoveryTerms{Epoch: lost[0].Node.Status().Epoch, Time: schema.TimestampOf(lost[0].getWallTime())}
+	for _, replica := range w.cluster.Replicas {
+		if replica.Node != nil && replica.Node.Status().LearnerMark == nil {
+			terms.Survivors = append(terms.Survivors, replica.Name)
+		}
+	}
+	call := &protocol.Recover{Recovery: schema.Recovery{Tree: tree, Terms: terms}}
 	for _, replica := range lost {
 		call.Marks = append(call.Marks, *replica.Node.Status().LearnerMark)
 	}

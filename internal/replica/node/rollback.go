@@ -1,0 +1,78 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/wal"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+)
+
+// The sizeMarks record in the key directory how much the WAL and the log hold. Each is advanced after an append
+// is durable and before anything is signed for it, so a start detects a rollback without the help of a peer.
+type sizeMarks struct {
+	wal, log keystore.SizeFile
+}
+
+func newSizeMarks(keyDirectory disk.FS) *sizeMarks {
+	return &sizeMarks{
+		wal: keystore.SizeFile{Directory: keyDirectory, Name: keystore.WALSizeFileName},
+		log: keystore.SizeFile{Directory: keyDirectory, Name: keystore.LogSizeFileName},
+	}
+}
+
+func (m *sizeMarks) sync() error { return errors.Join(m.wal.Sync(), m.log.Sync()) }
+
+func (n *Node) readSizeMark(file *keystore.SizeFile) keystore.SizeMark {
+	mark, err := file.Read()
+	if err != nil {
+		n.logger.Warn("continuing without a size mark, which the next append replaces", "error", err)
+	}
+	return mark
+}
+
+// checkWALSize fails with wal.ErrCorrupt if votes lacks a group that was durable. The WAL alone cannot tell that from a torn write.
+func (n *Node) checkWALSize(votes *wal.Log) error {
+	if mark := n.readSizeMark(&n.sizeMarks.wal); mark.Generation == votes.GetGeneration() && votes.Size() < mark.Size {
+		return fmt.Errorf("%w: it has %d bytes, expected at least %d", wal.ErrCorrupt, votes.Size(), mark.Size)
+	}
+	return nil
+}
+
+// readVoterLogSize returns the size of the log from which the replica has voted, given the size in its data mark.
+func (n *Node) readVoterLogSize(markedSize uint64) uint64 {
+	// Before the first start of this release, only the data mark has a size. That of a learner precedes its loss.
+	if !n.keys.MayVote() || n.keys.Learner == nil && !disk.Exists(n.config.KeyDirectory, keystore.LogSizeFileName) {
+		return markedSize
+	}
+	return uint64(n.readSizeMark(&n.sizeMarks.log).Size) //nolint:gosec // A size is never negative.
+}
+
+// resetLogSizeMark durably sets the mark to size. Call it only while the replica is a learner, after the
+// log has passed its check, or before a signed truncation. A full disk may keep a mark that is too low.
+func (n *Node) resetLogSizeMark(size int64) error {
+	stored, err := n.sizeMarks.log.Read()
+	if err == nil && stored.Size == size && disk.Exists(n.config.KeyDirectory, keystore.LogSizeFileName) {
+		return nil
+	}
+	// After a failed write, the end of the log may not be durable.
+	if stored.Size <= size && n.ledger.Log.CheckWritable() != nil {
+		return nil
+	}
+	if err := n.sizeMarks.log.Replace(keystore.SizeMark{Size: size}); err != nil && stored.Size > size {
+		return err
+	}
+	return nil
+}
+
+// trackSizes advances the marks from now on. A learner appends no vote, so the mark of an awaited WAL stays.
+func (n *Node) trackSizes(votes *wal.Log) {
+	n.ledger.OnDurable = func(size int64) { n.sizeMarks.log.Advance(keystore.SizeMark{Size: size}) }
+	votes.OnDurable = func() {
+		n.sizeMarks.wal.Advance(keystore.SizeMark{Generation: votes.GetGeneration(), Size: votes.Size()})
+	}
+	if n.keys.MayVote() && votes.CheckWritable() == nil {
+		votes.OnDurable() // the replica sends the stored votes again
+	}
+}

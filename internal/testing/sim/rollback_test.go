@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/internal/testing/memdisk"
+)
+
+// killProcess ends the process of replica without a power loss, so its unsynced writes stay.
+func killProcess(replica *Replica) {
+	keys, data := replica.Keys.Clone(), replica.Data.Clone()
+	replica.Crash()
+	replica.Keys, replica.Data = keys, data
+}
+
+func commitOneBatch(t *testing.T, workload *Workload, replica *Replica) {
+	t.Helper()
+	size := replica.Node.CommittedSize()
+	workload.FloodRegistrations(replica, 1)
+	require(t, workload.cluster.RunUntil(5*time.Second, "a batch commits", func() bool { return replica.Node.CommittedSize() > size }))
+}
+
+// No peer proves these rollbacks, since the check precedes the first message.
+func TestStartDetectsARollbackOfOneBatch(t *testing.T) {
+	for name, damage := range map[string]func(*testing.T, *Replica, *memdisk.Disk){
+		"backup":  func(_ *testing.T, replica *Replica, backup *memdisk.Disk) { replica.Data = backup },
+		"old WAL": func(t *testing.T, replica *Replica, backup *memdisk.Disk) { copyFile(t, backup, replica.Data, "wal") },
+		"old log": func(t *testing.T, replica *Replica, backup *memdisk.Disk) {
+			copyFile(t, replica.Data, backup, "wal")
+			replica.Data = backup
+		},
+		"zeroed end of the WAL": func(t *testing.T, replica *Replica, _ *memdisk.Disk) {
+			content, err := replica.Data.ReadFile("wal")
+			require(t, err)
+			clear(content[len(bytes.TrimRight(content, "\x00"))-100:])
+			require(t, disk.WriteFile(replica.Data, "wal", content, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+			replica := cluster.Replicas[1]
+			backup := replica.Data.Clone()
+			commitOneBatch(t, workload, replica)
+			killProcess(replica)
+			damage(t, replica, backup)
+			for range 2 {
+				requireLearnerAtStart(t, replica, true)
+				replica.Crash()
+			}
+			requireRejoin(t, workload, replica)
+			replica.Crash()
+			requireLearnerAtStart(t, replica, false)
+		})
+	}
+}
+
+func copyFile(t *testing.T, from, to disk.FS, name string) {
+	t.Helper()
+	content, err := from.ReadFile(name)
+	require(t, err)
+	require(t, disk.WriteFile(to, name, content, 0o600))
+}
+
+func TestRestoreOfAllDataDirectoriesHaltsTheCluster(t *testing.T) {
+	for name, hasSizeMarks := range map[string]bool{"power loss": true, "first start after the upgrade": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+			var backups []*memdisk.Disk
+			for _, replica := range cluster.Replicas {
+				backups = append(backups, replica.Data.Clone())
+			}
+			commitOneBatch(t, workload, cluster.Replicas[0])
+			require(t, cluster.RunFor(1100*time.Millisecond))
+			if !hasSizeMarks {
+				require(t, cluster.RunFor(10*time.Second)) // a probe rewrites the data mark
+			}
+			for index, replica := range cluster.Replicas {
+				replica.Crash()
+				replica.Data = backups[index]
+				if !hasSizeMarks {
+					require(t, disk.RemoveIfExists(replica.Keys, keystore.LogSizeFileName))
+					require(t, disk.RemoveIfExists(replica.Keys, keystore.WALSizeFileName))
+				}
+			}
+			for _, replica := range cluster.Replicas {
+				requireLearnerAtStart(t, replica, true)
+			}
+		})
+	}
+}
+
+func TestRecoveryWithoutTermsIsRefused(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	lost := cluster.Replicas[:3]
+	restartAsLearners(t, cluster, lost)
+	call := buildRecoveryCall(lost, cluster.Replicas[3:], 0)
+	call.Terms = nil
+	signRecoveryCall(cluster, call)
+	for _, learner := range lost {
+		err := sendRecoveryCall(t, workload.Client, []*Replica{learner}, call)
+		if !strings.Contains(fmt.Sprint(err), "upgrade the septet command") || learner.Node.Status().LearnerMark == nil {
+			t.Errorf("%s returned %v, expected a learner that asks for an upgrade", learner.Name, err)
+		}
+	}
+}
+
+// The admins sign a loss while five volumes are absent. It is submitted and spread after two have returned.
+func TestSignedLossIsRefusedOnceAVolumeHasReturned(t *testing.T) {
+	for name, areHoldersStopped := range map[string]bool{"holders run": false, "holders stop and the others restart": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+			lost, holders, survivors := cluster.Replicas[:3], cluster.Replicas[3:5], cluster.Replicas[5:]
+			require(t, cluster.RunFor(2*time.Second))
+			crashAll(survivors...)
+			commitOneBatch(t, workload, holders[0])
+			require(t, cluster.RunFor(2*time.Second))
+			size := holders[0].Node.CommittedSize()
+			unmountVolumes(lost...)
+			mountVolumes := unmountVolumes(holders...)
+			startAll(cluster.Replicas...)
+			require(t, cluster.RunFor(2*time.Second))
+			call := buildRecoveryCall(cluster.Replicas[:5], survivors, math.MaxInt32)
+
+			mountVolumes()
+			startAll(holders...)
+			require(t, cluster.RunFor(2*time.Second))
+			if areHoldersStopped {
+				crashAll(cluster.Replicas...)
+				startAll(lost...)
+				startAll(survivors...)
+				require(t, cluster.RunFor(2*time.Second))
+			}
+			if err := submitSignedRecovery(t, workload.Client, lost, call); !strings.Contains(fmt.Sprint(err), "3 of the recovery's 5 learners") {
+				t.Errorf("the recovery returned %v, expected a refusal that counts the learners", err)
+			}
+			spreadRecovery(call, lost[0], slices.Concat(lost[1:], survivors)...)
+			require(t, cluster.RunFor(time.Second))
+			for _, replica := range cluster.Replicas {
+				if replica.Node != nil && (replica.Node.Log().Size() < size || replica.Node.BuildRecoveriesReply().IsPending) {
+					t.Fatalf("%s has %d entries, expected at least %d and no pending recovery", replica.Name, replica.Node.Log().Size(), size)
+				}
+			}
+			startAll(holders...)
+			require(t, cluster.RunFor(time.Second))
+			recoverWithTerms(t, workload.Client, lost, cluster.Replicas[3:])
+			waitForMargin(t, cluster, 2)
+		})
+	}
+}
