@@ -52,6 +52,8 @@ type Outcome struct {
 	Index int64
 	// Duplicate reports that an earlier copy of the request made the entry.
 	Duplicate bool
+	// IsCostly reports that the refusal counts towards MaxCostlyRefusals.
+	IsCostly bool
 	// EncodedCertificate is set for a new certificate entry. A replay may leave it zero.
 	EncodedCertificate
 }

@@ -70,11 +70,7 @@ func (t *transaction) planRequest(request *VerifiedRequest) (effect, Outcome) {
 	if refusal := t.checkEnvelope(request); refusal != nil {
 		return nil, Outcome{Refusal: refusal}
 	}
-	apply, refusal := t.planOperation(request, target)
-	if refusal != nil {
-		return nil, Outcome{Refusal: refusal}
-	}
-	return apply, Outcome{Index: t.getNextIndex()}
+	return t.planWithinCostLimit(request, target)
 }
 
 // checkEnvelope applies the rules that do not depend on the operation's fields.

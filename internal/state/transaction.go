@@ -39,6 +39,8 @@ type transaction struct {
 	terms schema.CertificateTerms
 	// rewrittenLeafCount counts the leaves that changes of a layout have rewritten in the current request.
 	rewrittenLeafCount int
+	// costlyRefusalCounts is by author.
+	costlyRefusalCounts map[schema.PublicKey]int
 }
 
 // A leafWriter takes the updates of a trie.

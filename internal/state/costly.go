@@ -1,0 +1,40 @@
+package state
+
+import "github.com/lomafreight/septet/schema"
+
+// MaxCostlyRefusals is how many costly requests of one member a batch examines and refuses. It refuses that
+// member's further ones unexamined. A replay sees no refused request, so no logged entry depends on the limit.
+const MaxCostlyRefusals = 8
+
+// IsCostly reports whether the refusal of a valid request can need operations on curve points. Only a
+// member's request reaches those, and one with approvals, which anybody can add, is refused before them.
+func (v *View) IsCostly(request *VerifiedRequest) bool {
+	if request.Refusal != nil || len(request.Approvals) > 0 {
+		return false
+	}
+	switch request.Operation.(type) {
+	case *schema.KeyCeremony, *schema.MarkHostsDown, *schema.PublishAuthority:
+		return v.cluster.Membership.ByKey(request.Author) != nil || v.cluster.findPendingMember(request.Author) != nil
+	default:
+		return false
+	}
+}
+
+// planWithinCostLimit is planOperation under MaxCostlyRefusals.
+func (t *transaction) planWithinCostLimit(request *VerifiedRequest, target *instance) (effect, Outcome) {
+	isCostly := t.base.IsCostly(request)
+	if isCostly && t.costlyRefusalCounts[request.Author] == MaxCostlyRefusals {
+		return nil, Outcome{Refusal: schema.Refuse(schema.Overloaded, "the batch has already refused %d requests of this member", MaxCostlyRefusals)}
+	}
+	apply, refusal := t.planOperation(request, target)
+	if refusal == nil {
+		return apply, Outcome{Index: t.getNextIndex()}
+	}
+	if isCostly {
+		if t.costlyRefusalCounts == nil {
+			t.costlyRefusalCounts = map[schema.PublicKey]int{}
+		}
+		t.costlyRefusalCounts[request.Author]++
+	}
+	return nil, Outcome{Refusal: refusal, IsCostly: isCostly}
+}

@@ -1,0 +1,34 @@
+package state
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+func TestBatchExaminesFewCostlyRefusalsOfEachMember(t *testing.T) {
+	h := newServingHarness(t)
+	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"), h.signAsAdmins(&schema.RefreshShares{}))
+	badVotes := h.collectVotes(3, "h1")
+	badVotes.Votes[2].Signature[0]++
+	for _, operation := range []schema.Operation{
+		badVotes, &schema.KeyCeremony{Payload: []byte{schema.FormatVersion}}, &schema.PublishAuthority{},
+	} {
+		var requests []*schema.Request
+		for range 3 * MaxCostlyRefusals {
+			requests = append(requests, h.sign("r2", operation), h.sign("r3", operation), h.sign("h1", operation))
+		}
+		examined := slices.DeleteFunc(h.execute(requests...), func(outcome Outcome) bool { return outcome.Refusal.Code == schema.Overloaded })
+		requireEqual(t, "number of examined requests", len(examined), 2*MaxCostlyRefusals+3*MaxCostlyRefusals)
+		costly := slices.DeleteFunc(examined, func(outcome Outcome) bool { return !outcome.IsCostly })
+		requireEqual(t, "number of costly refusals", len(costly), 2*MaxCostlyRefusals)
+	}
+
+	// Neither another member nor a relay that adds approvals can use up the limit of r1.
+	valid := h.sign("r1", h.collectVotes(3, "h1"))
+	padded := *valid
+	padded.Approve(h.hash, h.keys[h.deriveKey("r2")])
+	outcomes := h.execute(append(slices.Repeat([]*schema.Request{h.sign("r2", badVotes), &padded}, 2*MaxCostlyRefusals), valid)...)
+	requireEqual(t, "refusal of the valid request", outcomes[len(outcomes)-1].Refusal, nil)
+}
