@@ -29,7 +29,7 @@ func readReceipt(ctx context.Context, source *logclient.Client, argument string)
 		return nil, nil, &exitError{exitNotFound, fmt.Errorf("entry %d does not exist: the sources have %d entries", index, tree.Head.Size)}
 	}
 	receipt, err := tree.ReadReceipt(ctx, index)
-	if pruned, isPruned := errors.AsType[*logclient.PrunedError](err); isPruned {
+	if pruned, isPruned := errors.AsType[*logclient.PrunedError](err); isPruned && logclient.IsPrunedByAll(err) {
 		err = &exitError{exitNotFound, fmt.Errorf("entry %d is pruned: the source retains the entries from index %d on; "+
 			"its receipt still verifies, and a mirror or an auditor's `septet log search` may have it", index, pruned.FirstIndex)}
 	}

@@ -36,6 +36,10 @@ func newLogMirrorCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if result.GapErr != nil {
+			return &exitError{exitUnavailable, fmt.Errorf("%s has entries %d to %d, and a source that is down may have earlier ones; "+
+				"run again when it answers, or without it: %w", options.Directory, result.FirstIndex, result.Size-1, result.GapErr)}
+		}
 		if result.PreviousSize > 0 && result.FirstIndex > result.PreviousSize {
 			command.PrintErrf("warning: entries %d to %d were pruned before they were mirrored\n", result.PreviousSize, result.FirstIndex-1)
 		}

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/schema"
 )
@@ -102,18 +103,36 @@ func (t *transaction) storeAdmins(admins schema.Admins) {
 
 func (t *transaction) planSetParameters(request *VerifiedRequest, o *schema.SetParameters) (effect, *schema.Refusal) {
 	return func() {
-		cluster := t.editCluster()
-		if cluster.Parameters.StateVersion == 1 && o.Parameters.StateVersion > 1 {
-			t.upgradeNames(o.Parameters.StateVersion)
-		}
-		if cluster.Parameters.StateVersion < 3 && o.Parameters.StateVersion >= 3 { // earlier versions did not record activations
-			t.supersedeMemberRequests(cluster.Replicas)
-		}
-		if o.Parameters.StateVersion > 1 && o.Parameters.CertificateLifetime < cluster.Parameters.CertificateLifetime {
-			t.editRoots().LongerLifetimeEnd = t.computeLastCertificateEnd()
-		}
-		cluster.Parameters, cluster.ParametersSequence = o.Parameters, t.computeLastSequence(request)
-	}, cmp.Or(checkSequence(request, t.cluster.ParametersSequence, "the", "parameters"), t.checkStateVersion(o.Parameters.StateVersion))
+			cluster := t.editCluster()
+			if cluster.Parameters.StateVersion == 1 && o.Parameters.StateVersion > 1 {
+				t.upgradeNames(o.Parameters.StateVersion)
+			}
+			if cluster.Parameters.StateVersion < 3 && o.Parameters.StateVersion >= 3 { // earlier versions did not record activations
+				t.supersedeMemberRequests(cluster.Replicas)
+			}
+			if o.Parameters.StateVersion > 1 && o.Parameters.CertificateLifetime < cluster.Parameters.CertificateLifetime {
+				t.editRoots().LongerLifetimeEnd = t.computeLastCertificateEnd()
+			}
+			cluster.Parameters, cluster.ParametersSequence = o.Parameters, t.computeLastSequence(request)
+		}, cmp.Or(checkSequence(request, t.cluster.ParametersSequence, "the", "parameters"), t.checkStateVersion(o.Parameters.StateVersion),
+			t.checkRetention(o.Parameters.Retention))
+}
+
+// checkRetention keeps the entry of every valid certificate. The current retention covers their lifetimes, and
+// the state records only when the longer ones end.
+func (t *transaction) checkRetention(retention time.Duration) *schema.Refusal {
+	current := &t.cluster.Parameters
+	switch remaining := t.cluster.getRoots().LongerLifetimeEnd - t.seal.Age; {
+	case retention >= current.Retention || !t.appliesVersion3Refusals():
+		return nil
+	case retention < current.CertificateLifetime:
+		return schema.Refuse(schema.Conflict, "retention is %v, expected at least the lifetime %v of the valid certificates: lower the lifetime first, and the retention once they have expired",
+			retention, current.CertificateLifetime)
+	case remaining > 0:
+		return schema.Refuse(schema.Conflict, "retention cannot be lowered for another %v, until the certificates of an earlier, longer lifetime have expired", remaining)
+	default:
+		return nil
+	}
 }
 
 // checkStateVersion lets the version rise only to one that every member has reported.

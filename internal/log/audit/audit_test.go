@@ -40,9 +40,11 @@ type fixture struct {
 	count     int
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureOfVersion(t, schema.LatestStateVersion) }
+
+func newFixtureOfVersion(t *testing.T, stateVersion uint16) *fixture {
 	parameters := schema.DefaultParameters(testRetention)
-	parameters.Retention = testRetention
+	parameters.Retention, parameters.StateVersion = testRetention, stateVersion
 	f := &fixture{Log: audittest.NewLog(disk.Directory(t.TempDir()), parameters), t: t}
 	handler := f.NewHandler()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -432,7 +434,7 @@ func TestPruningMustRespectTheRetention(t *testing.T) {
 
 func TestPruningUnderAShortenedRetentionNeedsTheOperator(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, 2) // which lowers the lifetime and the retention in one step
 	f.issue("web", 600)
 	f.SaveSnapshot()
 	snapshotSize := f.GetHead().Size

@@ -151,10 +151,11 @@ func TestTruncatedHeadFileIsIncomplete(t *testing.T) {
 // and 10 s later calls those entries pruned.
 func TestForgedRetentionDoesNotHideAnInvalidEntry(t *testing.T) {
 	t.Parallel()
-	f, resumed := newFixture(t), Config{Directory: t.TempDir()}
+	// The fixture forges with the real state machine, which refuses this retention from version 3 on.
+	f, resumed := newFixtureOfVersion(t, 2), Config{Directory: t.TempDir()}
 	f.expectSuccess(f.runAudit(resumed), 0)
 	parameters := schema.DefaultParameters(10 * time.Second)
-	parameters.Retention = 10 * time.Second
+	parameters.Retention, parameters.StateVersion = 10*time.Second, 2
 	forged := []*schema.Request{f.signIssue("payments"), f.Sign("admin", &schema.SetParameters{Parameters: parameters})}
 	for _, request := range forged {
 		request.Signature = schema.Signature{}

@@ -37,6 +37,8 @@ const (
 	RecoveriesPath = "recoveries"
 	// SnapshotPath holds a snapshot after which no entry is pruned.
 	SnapshotPath = "snapshot"
+	// NextSnapshotPath holds the successor of a mirror's snapshot while the mirror changes its head.
+	NextSnapshotPath = "snapshot.next"
 )
 
 // Concurrency is the number of requests that a bulk reader keeps in flight.
@@ -67,6 +69,9 @@ func IsPruned(err error) bool {
 	_, matches := errors.AsType[*PrunedError](err)
 	return matches
 }
+
+// IsPrunedByAll is IsPruned if every source has answered. Otherwise one that is down may have the bundle.
+func IsPrunedByAll(err error) bool { return IsPruned(err) && !isTemporary(err) }
 
 // A temporaryError is a failure that a retry may not have.
 type temporaryError struct{ error }

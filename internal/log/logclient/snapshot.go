@@ -24,6 +24,8 @@ const maxSnapshotHeadLength = 8 << 10
 // A SnapshotOffer is the head of one source's snapshot. The state after it is not verified yet.
 type SnapshotOffer struct {
 	source string
+	// Path is SnapshotPath or NextSnapshotPath.
+	Path string
 	// Head is a committed prefix of the Tree that listed the offer.
 	Head *schema.Head
 }
@@ -32,28 +34,33 @@ type SnapshotOffer struct {
 // that made none. It downloads only the heads.
 func (t *Tree) ListSnapshots(ctx context.Context) (offers []SnapshotOffer, failures error) {
 	type result struct {
-		head *schema.Head
-		err  error
+		head, nextHead *schema.Head
+		err            error
 	}
 	results := mapConcurrently(t.client.sources, func(source string) result {
-		head, err := t.readSnapshotHead(ctx, source)
-		return result{head, err}
+		// In this order, a concurrent rename cannot hide the next snapshot.
+		nextHead, _ := t.readSnapshotHead(ctx, source, NextSnapshotPath)
+		head, err := t.readSnapshotHead(ctx, source, SnapshotPath)
+		return result{head, nextHead, err}
 	})
 	for i, source := range t.client.sources {
 		if err := results[i].err; err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", source, err))
 		} else {
-			offers = append(offers, SnapshotOffer{source, results[i].head})
+			offers = append(offers, SnapshotOffer{source, SnapshotPath, results[i].head})
+		}
+		if head := results[i].nextHead; head != nil {
+			offers = append(offers, SnapshotOffer{source, NextSnapshotPath, head})
 		}
 	}
 	slices.SortStableFunc(offers, func(a, b SnapshotOffer) int { return cmp.Compare(a.Head.Size, b.Head.Size) })
 	return offers, failures
 }
 
-func (t *Tree) readSnapshotHead(ctx context.Context, source string) (*schema.Head, error) {
+func (t *Tree) readSnapshotHead(ctx context.Context, source, path string) (*schema.Head, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.client.timeout)
 	defer cancel()
-	body, err := t.client.open(ctx, source, SnapshotPath, maxSnapshotHeadLength)
+	body, err := t.client.open(ctx, source, path, maxSnapshotHeadLength)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +72,10 @@ func (t *Tree) readSnapshotHead(ctx context.Context, source string) (*schema.Hea
 	if err := t.Chain.VerifyHead(head); err != nil {
 		return nil, err
 	}
-	return head, t.CheckPrefix(ctx, head.Tree)
+	if err := t.CheckPrefix(ctx, head.Tree); err != nil {
+		return nil, err
+	}
+	return head, nil
 }
 
 // LoadSnapshot downloads an offer, if replay may start from it in a log that is pruned before firstIndex.
@@ -88,7 +98,7 @@ func (t *Tree) downloadSnapshot(ctx context.Context, offer SnapshotOffer) (*stat
 	defer cancel()
 	// The usual timeout applies until the content starts.
 	timer := time.AfterFunc(t.client.timeout, cancel)
-	body, err := t.client.open(ctx, offer.source, SnapshotPath, 0)
+	body, err := t.client.open(ctx, offer.source, offer.Path, 0)
 	timer.Stop()
 	if err != nil {
 		return nil, err
@@ -102,20 +112,20 @@ func (t *Tree) downloadSnapshot(ctx context.Context, offer SnapshotOffer) (*stat
 }
 
 // ReadSnapshot returns the oldest snapshot that LoadSnapshot accepts for firstIndex. A Tree takes
-// one snapshot from each source, so a caller that finds the next entries missing calls it again,
+// one snapshot from each path of a source, so a caller that finds the next entries missing calls it again,
 // and a lying source cannot lead it through every old head.
 func (t *Tree) ReadSnapshot(ctx context.Context, firstIndex int64) (head *schema.Head, machine *state.Machine, err error) {
 	t.client.Retry(ctx, func() bool {
 		offers, failures := t.ListSnapshots(ctx)
 		for _, offer := range offers {
-			if size, isUsed := t.snapshotSizes.Load(offer.source); isUsed && size != offer.Head.Size {
+			if size, isUsed := t.snapshotSizes.Load([2]string{offer.source, offer.Path}); isUsed && size != offer.Head.Size {
 				failures = errors.Join(failures, fmt.Errorf("%s: it has replaced its snapshot of size %d", offer.source, size))
 				continue
 			}
 			machine, err = t.LoadSnapshot(ctx, offer, firstIndex)
 			if err == nil {
 				head = offer.Head
-				t.snapshotSizes.Store(offer.source, head.Size)
+				t.snapshotSizes.Store([2]string{offer.source, offer.Path}, head.Size)
 				return true
 			}
 			failures = errors.Join(failures, err)

@@ -2,7 +2,7 @@
 // serve, and restores a replica's data directory from such a copy.
 //
 // Invariants: only verified bytes are written; a file appears atomically; and the epoch chain's
-// page with the new head is written after everything that the head covers. So readers and a crash
+// page with the new head is written after everything that the head covers. A new snapshot replaces the old one only after that. So readers and a crash
 // always see a complete mirror, and a later head is never one that contradicts an earlier.
 package mirror
 
@@ -49,6 +49,8 @@ type Result struct {
 	WrittenCount int64 `json:"written_files"`
 	// LostCount counts the damaged bundles that every source has pruned.
 	LostCount int64 `json:"lost_bundles,omitempty"`
+	// GapErr is not nil if a source that did not answer may have entries before FirstIndex. Later runs ask for them again.
+	GapErr error `json:"-"`
 }
 
 type mirror struct {
@@ -59,6 +61,7 @@ type mirror struct {
 	previous                       logclient.Claim
 	previousFirstIndex, firstIndex int64
 	writtenCount, lostCount        atomic.Int64
+	gapErr                         error
 }
 
 // Sync brings the mirror up to the largest head that the client's sources serve. After an
@@ -95,7 +98,7 @@ func Sync(ctx context.Context, client *logclient.Client, options Options) (*Resu
 	if err := cmp.Or(m.writeCheckpoint(ctx, checkpoints), logEnd.FreshnessErr); err != nil {
 		return nil, fmt.Errorf("%s has entries %d to %d, but %w", m.Directory, m.firstIndex, m.tree.Head.Size-1, err)
 	}
-	return &Result{m.tree.Head.Tree, m.tree.Chain.Epoch(), m.firstIndex, m.getPreviousSize(), m.writtenCount.Load(), m.lostCount.Load()}, nil
+	return &Result{m.tree.Head.Tree, m.tree.Chain.Epoch(), m.firstIndex, m.getPreviousSize(), m.writtenCount.Load(), m.lostCount.Load(), m.gapErr}, nil
 }
 
 func (m *mirror) copyTree(ctx context.Context, tree *logclient.Tree) error {
@@ -108,7 +111,8 @@ func (m *mirror) copyTree(ctx context.Context, tree *logclient.Tree) error {
 	if err := m.copyTiles(ctx); err != nil {
 		return err
 	}
-	if err := m.copySnapshot(ctx); err != nil {
+	hasNextSnapshot, err := m.copySnapshot(ctx)
+	if err != nil {
 		return err
 	}
 	if err := m.copyRecoveries(ctx); err != nil {
@@ -117,7 +121,18 @@ func (m *mirror) copyTree(ctx context.Context, tree *logclient.Tree) error {
 	if err := m.writeFile(logclient.FirstIndexPath, fmt.Appendln(nil, m.firstIndex)); err != nil {
 		return err
 	}
-	return m.writeChain()
+	if err := m.writeChain(); err != nil {
+		return err
+	}
+	if m.gapErr == nil {
+		if err := m.removeFile(gapMarkerPath); err != nil {
+			return err
+		}
+	}
+	if hasNextSnapshot {
+		return m.promoteNextSnapshot()
+	}
+	return m.removeFile(logclient.NextSnapshotPath)
 }
 
 func (m *mirror) getPreviousSize() int64 {
@@ -141,7 +156,7 @@ func (m *mirror) loadPrevious(ctx context.Context) error {
 	}
 	m.previousFirstIndex, err = logclient.ParseFirstIndex(m.readFile(logclient.FirstIndexPath))
 	m.Repair = m.Repair || err != nil
-	return nil
+	return m.finishSnapshot(ctx, local)
 }
 
 func openDirectory(genesisHash schema.Hash, directory string) (*logclient.Client, error) {
@@ -198,6 +213,14 @@ func (m *mirror) writeFile(path string, data []byte) error {
 	}
 	m.writtenCount.Add(1)
 	return disk.WritePath(m.getPath(path), data, 0o644)
+}
+
+// removeFile accepts an absent file.
+func (m *mirror) removeFile(path string) error {
+	if err := os.Remove(m.getPath(path)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // makeDirectory is disk.MakeDirectory with a mode that lets a web server's account read.

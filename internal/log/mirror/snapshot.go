@@ -3,7 +3,9 @@ package mirror
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -15,8 +17,9 @@ import (
 )
 
 // copySnapshot stores the newest snapshot on offer that Restore accepts, if the mirror's own is
-// older. A mirror that starts at entry 0 can do without one.
-func (m *mirror) copySnapshot(ctx context.Context) error {
+// older. It goes to NextSnapshotPath, since Restore may accept it only under the new head. A mirror that starts
+// at entry 0 can do without one.
+func (m *mirror) copySnapshot(ctx context.Context) (isStored bool, err error) {
 	ownSize := m.getUsableSnapshotSize(ctx)
 	offers, _ := m.tree.ListSnapshots(ctx) // ReadSnapshot reports the failures if they matter
 	for _, offer := range slices.Backward(offers) {
@@ -25,17 +28,45 @@ func (m *mirror) copySnapshot(ctx context.Context) error {
 		}
 		machine, err := m.tree.LoadSnapshot(ctx, offer, m.firstIndex)
 		if err == nil {
-			return m.writeSnapshot(offer.Head, machine.View())
+			return true, m.writeSnapshot(offer.Head, machine.View())
 		}
 	}
 	if ownSize > 0 || m.firstIndex == 0 {
-		return nil
+		return false, nil
 	}
 	head, machine, err := m.tree.ReadSnapshot(ctx, m.firstIndex)
 	if err != nil {
+		return false, err
+	}
+	return true, m.writeSnapshot(head, machine.View())
+}
+
+// finishSnapshot promotes the snapshot of a run that was interrupted after it had written its head.
+func (m *mirror) finishSnapshot(ctx context.Context, local *logclient.Client) error {
+	if _, err := os.Stat(m.getPath(logclient.NextSnapshotPath)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	tree, _, err := local.OpenLatest(ctx, nil, 0)
+	if err != nil {
+		return ctx.Err() // a damaged mirror has no usable snapshot to preserve
+	}
+	offers, _ := tree.ListSnapshots(ctx)
+	for _, offer := range offers {
+		if offer.Path != logclient.NextSnapshotPath {
+			continue
+		}
+		if _, err := tree.LoadSnapshot(ctx, offer, m.previousFirstIndex); err == nil {
+			return m.promoteNextSnapshot()
+		}
+	}
+	return ctx.Err()
+}
+
+func (m *mirror) promoteNextSnapshot() error {
+	if err := os.Rename(m.getPath(logclient.NextSnapshotPath), m.getPath(logclient.SnapshotPath)); err != nil {
 		return err
 	}
-	return m.writeSnapshot(head, machine.View())
+	return disk.Directory(m.Directory).Sync()
 }
 
 // getUsableSnapshotSize returns 0 unless Restore accepts the mirror's snapshot. The run that stored
@@ -64,7 +95,7 @@ func (m *mirror) getUsableSnapshotSize(ctx context.Context) int64 {
 
 func (m *mirror) writeSnapshot(head *schema.Head, view *state.View) error {
 	m.writtenCount.Add(1)
-	return disk.WriteStream(disk.Directory(m.Directory), logclient.SnapshotPath, 0o644, func(output io.Writer) error {
+	return disk.WriteStream(disk.Directory(m.Directory), logclient.NextSnapshotPath, 0o644, func(output io.Writer) error {
 		return ledger.WriteSnapshot(output, head, view)
 	})
 }

@@ -17,21 +17,34 @@ import (
 	"github.com/lomafreight/septet/internal/log/tiles"
 )
 
-// damagedSuffix ends the name of a damaged bundle that could not be replaced.
-const damagedSuffix = ".damaged"
+const (
+	// damagedSuffix ends the name of a damaged bundle that could not be replaced.
+	damagedSuffix = ".damaged"
+	// gapMarkerPath exists while a source that did not answer may have bundles before the first index.
+	gapMarkerPath = "unconfirmed-gap"
+)
 
 // copyTiles copies the bundles that are new and not pruned, and all new hash tiles. It derives the
 // first index from the bundles that it gets, whatever a source says that it is.
 func (m *mirror) copyTiles(ctx context.Context) error {
 	start := m.getPreviousSize()
-	m.firstIndex = m.previousFirstIndex
+	m.firstIndex, m.gapErr = m.previousFirstIndex, nil
 	if m.Repair { // the stored first index has no checksum
 		start, m.firstIndex = 0, 0
 	}
 	for level := logstore.BundleLevel; m.tree.Head.Size>>(max(level, 0)*logstore.TileHeight) > 0; level++ {
-		if err := m.copyLevel(ctx, level, start); err != nil {
+		if err := m.copyLevel(ctx, level, start, m.tree.Head.Size); err != nil {
 			return err
 		}
+	}
+	if m.readFile(gapMarkerPath) != nil && !m.Repair && m.firstIndex == m.previousFirstIndex && m.firstIndex > 0 {
+		m.firstIndex = 0
+		if err := m.copyLevel(ctx, logstore.BundleLevel, 0, m.previousFirstIndex-1); err != nil {
+			return err
+		}
+	}
+	if m.gapErr != nil {
+		return m.writeFile(gapMarkerPath, []byte("A source that did not answer may have the entries before first-index.\n"))
 	}
 	return nil
 }
@@ -48,15 +61,15 @@ func (m *mirror) quarantineTile(tile tlog.Tile) error {
 	return err
 }
 
-// copyLevel copies the tiles of one level, newest first, down to the entry at index start. At a
+// copyLevel copies the tiles of one level, from the entry at index last down to that at start. At a
 // pruned bundle it stops and raises the first index.
-func (m *mirror) copyLevel(ctx context.Context, level int, start int64) error {
+func (m *mirror) copyLevel(ctx context.Context, level int, start, last int64) error {
 	size, shift := m.tree.Head.Size, logstore.TileHeight*(max(level, 0)+1)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(logclient.Concurrency)
 	var isPruned atomic.Bool
 	var firstIndexMutex sync.Mutex
-	for number := size >> shift; number >= start>>shift && !isPruned.Load() && groupContext.Err() == nil; number-- {
+	for number := last >> shift; number >= start>>shift && !isPruned.Load() && groupContext.Err() == nil; number-- {
 		tile := logclient.GetTile(level, number, size)
 		if tile.W == 0 {
 			continue
@@ -74,6 +87,10 @@ func (m *mirror) copyLevel(ctx context.Context, level int, start int64) error {
 			firstIndexMutex.Lock()
 			defer firstIndexMutex.Unlock()
 			m.firstIndex = max(m.firstIndex, end)
+			if !logclient.IsPrunedByAll(err) {
+				m.gapErr = err
+				return nil
+			}
 			return m.quarantineTile(tile)
 		})
 	}
