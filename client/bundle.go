@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/crypto/pki"
@@ -106,6 +107,7 @@ func (c *Client) ensureBundle(ctx context.Context, version int64) error {
 	if list, _, _ := c.revocations.getState(); list != nil && list.Receipt != nil && list.getIndex() >= version {
 		return nil
 	}
+	startedAt := time.Now()
 	results := c.revocations.bundleFetches.DoChan(strconv.FormatInt(version, 10), func() (any, error) {
 		fetchContext, cancel := context.WithTimeout(c.lifetime, defaultRevocationInterval)
 		defer cancel()
@@ -118,7 +120,7 @@ func (c *Client) ensureBundle(ctx context.Context, version int64) error {
 		}
 		return result.Err
 	case <-ctx.Done():
-		return c.newUnavailableError(context.Cause(ctx), nil, 0)
+		return c.newWaitError(context.Cause(ctx), startedAt)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -139,16 +140,35 @@ func (c *call) cancelCall(cause error) error {
 		e.cancel()
 		c.wasSent = c.wasSent || e.getState().wasSent
 	}
+	return c.client.describeFailures(cause, failures, c.startedAt)
+}
+
+// newWaitError returns the error of a call that has waited for others since startedAt, with their failures.
+func (c *Client) newWaitError(cause error, startedAt time.Time) *UnavailableError {
+	var failures []calling.Failure[*replica]
+	c.replicas.runOnLoop(func() { failures = c.replicas.caller.ListFailures(time.Since(startedAt)) })
+	return c.describeFailures(cause, failures, startedAt)
+}
+
+// addQuorumLoss makes err match ErrNoQuorum if the client's calls since startedAt have found too many members down.
+func (c *Client) addQuorumLoss(err error, startedAt time.Time) error {
+	if described := c.newWaitError(err, startedAt); described.Is(ErrNoQuorum) && !errors.Is(err, ErrNoQuorum) {
+		return fmt.Errorf("%w; %w%s", err, ErrNoQuorum, strings.TrimPrefix(described.Error(), ErrNoQuorum.Error()))
+	}
+	return err
+}
+
+func (c *Client) describeFailures(cause error, failures []calling.Failure[*replica], startedAt time.Time) *UnavailableError {
 	var replicaErrors []ReplicaError
 	failedMembers := make(map[schema.MemberID]bool)
-	for _, failure := range c.client.quorumProbe.appendFailures(failures, c.startedAt) {
+	for _, failure := range c.quorumProbe.appendFailures(failures, startedAt) {
 		replicaErrors = append(replicaErrors, ReplicaError{failure.Replica.getName(), failure.Err})
 		if member := failure.Replica.getMember(); member != nil && isOutsideQuorum(failure.Err) {
 			failedMembers[member.ID] = true
 		}
 	}
 	slices.SortFunc(replicaErrors, func(a, b ReplicaError) int { return strings.Compare(a.Replica, b.Replica) })
-	return c.client.newUnavailableError(cause, replicaErrors, len(failedMembers))
+	return c.newUnavailableError(cause, replicaErrors, len(failedMembers))
 }
 
 // isOutsideQuorum reports whether a replica's failure shows that it is not part of a working quorum.
@@ -159,7 +179,7 @@ func isOutsideQuorum(err error) bool {
 	return !errors.Is(err, calling.ErrNoResult) && !errors.Is(err, calling.ErrDialDeclined)
 }
 
-func (c *Client) newUnavailableError(cause error, failures []ReplicaError, failedCount int) error {
+func (c *Client) newUnavailableError(cause error, failures []ReplicaError, failedCount int) *UnavailableError {
 	err := &UnavailableError{Cause: cause, Replicas: failures, FailedCount: failedCount}
 	if chain := c.Chain(); chain != nil {
 		err.MemberCount, err.Quorum = len(chain.Latest().Members), chain.Latest().Quorum()

@@ -266,10 +266,11 @@ func TestErrorSaysWhyThereIsNoQuorum(t *testing.T) {
 				cluster.SetFault(testCase.liars, allMembers[:2]...)
 			}
 			_, err := issue(newContext(t, 5*time.Second), c, webInstance)
-			if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); !isUnknown || !errors.Is(err, client.ErrNoQuorum) {
-				t.Errorf("error is %v, expected an unknown outcome for lack of a quorum", err)
+			unknown, isUnknown := errors.AsType[*client.OutcomeUnknownError](err)
+			if !isUnknown || !errors.Is(err, client.ErrNoQuorum) {
+				t.Fatalf("error is %v, expected an unknown outcome for lack of a quorum", err)
 			}
-			testutil.ExpectErrorText(t, err, "unknown until log age 10m0s")
+			testutil.ExpectErrorText(t, err, fmt.Sprint("unknown until log age ", unknown.Request.Expiry.Round(time.Second)))
 		})
 	}
 }

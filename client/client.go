@@ -81,6 +81,7 @@ type Client struct {
 	// requestSlots is the semaphore of the requests in flight.
 	requestSlots  chan struct{}
 	requestSigner requestSigner
+	headCheck     headCheck
 
 	counters struct{ dials, declinedDials, submits, hedges, probes atomic.Int64 }
 

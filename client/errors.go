@@ -28,7 +28,8 @@ var (
 // A RejectedError says that f+1 members refused a call with the same code, so that at least one
 // honest member did.
 //
-// A request that is Malformed, Superseded or Expired can never commit. One with another code
+// The call has not changed the log, although an earlier call with the same request may have.
+// A request that is Malformed, Superseded or Expired can no longer commit. One with another code
 // remains valid until its expiry, and a replica may submit it again if the state changes by then.
 type RejectedError struct {
 	// Refusal is the one that most of the members gave.
@@ -102,10 +103,10 @@ func (e *UnavailableError) Unwrap() error { return e.Cause }
 
 // An OutcomeUnknownError says that a request was sent and did not get a result. It may have
 // committed, or may still commit until the log's age passes Request.Expiry. Passing Request to
-// Submit again is safe, and returns the original entry if there is one.
+// Submit again is safe, and until then returns the original entry if there is one.
 type OutcomeUnknownError struct {
 	Request *schema.Request
-	// Cause is an *UnavailableError.
+	// Cause is, or wraps, an *UnavailableError.
 	Cause error
 }
 

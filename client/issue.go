@@ -55,18 +55,20 @@ func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate,
 	}
 	certificate := new(Certificate)
 	operation := &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address, Options: options, AcceptsTerms: true}
+	var committed *schema.Request
 	certificate.Receipt, err = c.executeAsHost(ctx, operation, func(chain *verify.Chain, signed *schema.Request, reply *protocol.Committed) (err error) {
 		if reply.Receipt.Head.OriginSignature == nil {
 			return invalid.Errorf("receipt lacks the origin signature")
 		}
+		committed = signed
 		certificate.Leaf, err = chain.VerifyCertificate(reply.Signed, &reply.Receipt, signed)
 		return err
 	})
-	if err == nil {
-		err = c.attachBundle(ctx, certificate)
-	}
 	if err != nil {
 		return nil, err
+	}
+	if err := c.attachBundle(ctx, certificate); err != nil {
+		return nil, c.newOutcomeUnknownError(committed, err)
 	}
 	return certificate, nil
 }

@@ -97,16 +97,19 @@ func (c *Client) getStateChunk(ctx context.Context, message *protocol.GetStateCh
 
 // getRecentHead returns a head that is recent enough to date a request.
 func (c *Client) getRecentHead(ctx context.Context) (*schema.Head, error) {
-	if head, elapsed := c.trust.getHead(); head != nil && elapsed < c.config.Validity/4 {
-		return head, nil
-	}
-	err := c.fetchChain(ctx, func() error {
-		if c.Head() == nil {
-			return errNoHead
+	if head, elapsed := c.trust.getHead(); head == nil || elapsed >= c.config.Validity/4 {
+		err := c.fetchChain(ctx, func() error {
+			if c.Head() == nil {
+				return errNoHead
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		return nil
-	})
-	return c.Head(), err
+	}
+	c.replaceOldHead(ctx)
+	return c.Head(), nil
 }
 
 // getLargerHead returns a head of more than size entries. It polls all members, because one could

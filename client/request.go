@@ -14,12 +14,8 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-const (
-	// maxSigningAttempts bounds how often Execute signs one operation.
-	maxSigningAttempts = 5
-	// maxRequestsInFlight fills the five replicas that still work when two of seven have failed.
-	maxRequestsInFlight = 5 * calling.MaxAttemptsPerReplica
-)
+// maxRequestsInFlight fills the five replicas that still work when two of seven have failed.
+const maxRequestsInFlight = 5 * calling.MaxAttemptsPerReplica
 
 // A commitCheck verifies the reply that claims to commit request.
 type commitCheck func(chain *verify.Chain, request *schema.Request, reply *protocol.Committed) error
@@ -43,24 +39,27 @@ func (c *Client) Prepare(ctx context.Context, operation schema.Operation, validi
 }
 
 // Submit commits a signed request and returns its verified receipt. If the request has already
-// committed, the receipt is that of the original entry.
+// committed and has not expired, the receipt is that of the original entry.
 //
-// The error is a *RejectedError, an *OutcomeUnknownError, or an *UnavailableError if the request
-// was not sent to any replica.
+// The error is a *RejectedError if this call has not changed the log, an *UnavailableError if it has not
+// sent the request to any replica, and otherwise an *OutcomeUnknownError.
 func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.Receipt, error) {
 	release, err := c.acquireRequestSlot(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	return c.submit(ctx, request, checkCommit)
+	head, err := c.getRecentHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.submit(ctx, head, request, checkCommit)
 }
 
-// Execute signs a request for operation with the keys of author and approvers, and commits it. If
-// f+1 members find the request superseded or expired, it signs another. Its errors are Submit's.
+// Execute signs a request for operation with the keys of author and approvers, and commits it once. It signs
+// another only if the request is superseded or has expired, and has not committed. Its errors are Submit's.
 func (c *Client) Execute(ctx context.Context, operation schema.Operation, author ed25519.PrivateKey, approvers ...ed25519.PrivateKey) (*schema.Receipt, error) {
-	// With a head from one replica, a liar could choose an expiry so close that the log forgets
-	// the request right after its commit, and so have it signed and committed twice.
+	// Not every operation is refused as superseded, so its author must see the latest head.
 	if _, err := c.GetHead(ctx); err != nil {
 		return nil, err
 	}
@@ -71,8 +70,7 @@ func checkCommit(chain *verify.Chain, request *schema.Request, reply *protocol.C
 	return chain.VerifyCommit(&reply.Receipt, request)
 }
 
-// execute is Execute with a head that may come from one replica. That is enough for an idempotent
-// operation, and for one on an instance, whose latest request the log always remembers.
+// execute is Execute with a head that may come from one replica.
 func (c *Client) execute(ctx context.Context, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Receipt, error) {
 	release, err := c.acquireRequestSlot(ctx)
 	if err != nil {
@@ -80,22 +78,29 @@ func (c *Client) execute(ctx context.Context, operation schema.Operation, signer
 	}
 	defer release()
 	head, err := c.getRecentHead(ctx)
-	for attempt := 1; err == nil; attempt++ {
-		receipt, submitErr := c.signAndSubmit(ctx, head, adaptToStateVersion(operation, head), signers, check)
-		// With either code an honest member has found that this request can no longer commit.
-		isObsolete := IsRejected(submitErr, schema.Superseded) || IsRejected(submitErr, schema.Expired)
-		if !isObsolete || attempt == maxSigningAttempts {
-			return receipt, submitErr
-		}
-		head, err = c.getLargerHead(ctx, head.Size)
-	}
-	return nil, err
-}
-
-func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Receipt, error) {
-	request, err := c.buildRequest(head, operation, c.config.Validity, signers)
 	if err != nil {
 		return nil, err
+	}
+	request, receipt, err := c.signAndSubmit(ctx, head, operation, signers, check)
+	// With either code the request has not committed, and no longer can. Each repetition needs a larger head.
+	for IsRejected(err, schema.Superseded) || IsRejected(err, schema.Expired) {
+		sent := request
+		if head, err = c.getLargerHead(ctx, head.Size); err != nil {
+			return nil, c.newOutcomeUnknownError(sent, err)
+		}
+		request, receipt, err = c.signAndSubmit(ctx, head, operation, signers, check)
+		_, isUnavailable := errors.AsType[*UnavailableError](err)
+		if _, isUnknown := errors.AsType[*OutcomeUnknownError](err); isUnavailable && !isUnknown {
+			return nil, c.newOutcomeUnknownError(sent, err)
+		}
+	}
+	return receipt, err
+}
+
+func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Request, *schema.Receipt, error) {
+	request, err := c.buildRequest(head, adaptToStateVersion(operation, head), c.config.Validity, signers)
+	if err != nil {
+		return nil, nil, err
 	}
 	if issue, isIssue := operation.(*schema.Issue); isIssue && head.Seal.StateVersion >= 2 {
 		c.requestSigner.signIssue(c.config.GenesisHash, signers[0], request, issue.Name)
@@ -103,7 +108,8 @@ func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation
 	} else {
 		schema.SignRequests(c.config.GenesisHash, signers[0], request)
 	}
-	return c.submit(ctx, request, check)
+	receipt, err := c.submit(ctx, head, request, check)
+	return request, receipt, err
 }
 
 // buildRequest returns a request that lacks only the signature of its author, who is signers[0].
@@ -113,13 +119,13 @@ func (c *Client) buildRequest(head *schema.Head, operation schema.Operation, val
 			return nil, invalid.Errorf("signing key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
 		}
 	}
-	request := &schema.Request{Author: schema.PublicKeyOf(signers[0]), Expiry: (head.Seal.Age + validity).Truncate(time.Millisecond), Operation: operation}
+	request := &schema.Request{Author: schema.PublicKeyOf(signers[0]), Operation: operation}
 	if _, err := wire.Encode(request); err != nil {
 		return nil, invalid.Errorf("encode %T: %w", operation, err)
 	}
 	c.mutex.Lock()
 	c.discardDroppedSequence()
-	c.sequence = schema.NextSequence(c.sequence, head.Size)
+	c.sequence, request.Expiry = schema.DrawSequenceAndExpiry(c.sequence, head.Size, &head.Seal, validity)
 	request.Sequence = c.sequence
 	c.mutex.Unlock()
 	for _, key := range signers[1:] {
@@ -129,15 +135,17 @@ func (c *Client) buildRequest(head *schema.Head, operation schema.Operation, val
 }
 
 func (c *Client) acquireRequestSlot(ctx context.Context) (release func(), err error) {
+	startedAt := time.Now()
 	select {
 	case c.requestSlots <- struct{}{}:
 		return func() { <-c.requestSlots }, nil
 	case <-ctx.Done():
-		return nil, c.newUnavailableError(context.Cause(ctx), nil, 0)
+		return nil, c.newWaitError(context.Cause(ctx), startedAt)
 	}
 }
 
-func (c *Client) submit(ctx context.Context, request *schema.Request, check commitCheck) (*schema.Receipt, error) {
+// submit sends request. The client has verified head before the request could leave it.
+func (c *Client) submit(ctx context.Context, head *schema.Head, request *schema.Request, check commitCheck) (*schema.Receipt, error) {
 	encoded, err := encodeRequest(request)
 	if err != nil {
 		return nil, err
@@ -153,11 +161,14 @@ func (c *Client) submit(ctx context.Context, request *schema.Request, check comm
 		return check(c.Chain(), request, reply)
 	})
 	call.IsRedundant = true
-	if err := call.run(ctx); err != nil {
-		// Another request may have published a shared signature.
-		if _, isUnavailable := errors.AsType[*UnavailableError](err); isUnavailable && (call.wasSent || request.Path != nil) {
-			return nil, &OutcomeUnknownError{Request: request, Cause: err}
-		}
+	err = call.run(ctx)
+	switch _, isUnavailable := errors.AsType[*UnavailableError](err); {
+	case isUnavailable && (call.wasSent || request.Path != nil): // Another request may have published a shared signature.
+		err = c.newOutcomeUnknownError(request, err)
+	case IsRejected(err, schema.Expired):
+		receipt, err = c.resolveExpiry(ctx, head, request, check, err)
+	}
+	if err != nil {
 		return nil, err
 	}
 	c.trust.observeHead(&receipt.Head)

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"crypto/ed25519"
+	"math/rand/v2"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
@@ -25,6 +26,21 @@ const sequenceCounterBits = 20
 // need neither a clock nor stored state.
 func NextSequence(previous uint64, logSize int64) uint64 {
 	return max(previous+1, uint64(logSize)<<sequenceCounterBits)
+}
+
+// DrawSequenceAndExpiry returns the Sequence and the Expiry of a new request, for an author whose last sequence
+// number is previous, who has read the state of logSize entries, and whose latest head has seal.
+//
+// Both are partly random. Otherwise two processes with the same head would give the same operation the same ID,
+// and the second would get the receipt of the first. The expiry is early by up to a sixteenth of validity, and by
+// at most a minute.
+func DrawSequenceAndExpiry(previous uint64, logSize int64, seal *Seal, validity time.Duration) (sequence uint64, expiry time.Duration) {
+	sequence = NextSequence(previous, logSize)
+	// Under state version 1, only an equal sequence number keeps a withheld request from undoing a later one with the same head.
+	if sequence == NextSequence(0, logSize) && seal.StateVersion > 1 {
+		sequence += rand.Uint64N(1 << (sequenceCounterBits - 1))
+	}
+	return sequence, (seal.Age + validity - rand.N(min(max(validity, 0)/16, time.Minute)+1)).Truncate(time.Millisecond)
 }
 
 // SequenceLogSize returns the log size that the author of sequence claims to have seen.

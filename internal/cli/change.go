@@ -135,8 +135,8 @@ func (s *session) prepareRequest(ctx context.Context, operation schema.Operation
 	if err != nil {
 		return nil, err
 	}
-	sequence := schema.NextSequence(0, cmp.Or(s.readLogSize, head.Size))
-	request := &schema.Request{Sequence: sequence, Expiry: head.Seal.Age + validity.Truncate(time.Millisecond), Operation: operation}
+	request := &schema.Request{Operation: operation}
+	request.Sequence, request.Expiry = schema.DrawSequenceAndExpiry(0, cmp.Or(s.readLogSize, head.Size), &head.Seal, validity)
 	return &config.RequestFile{GenesisHash: s.host.GenesisHash, Request: request}, nil
 }
 

@@ -22,6 +22,7 @@ func (l *Log) PublishAuthority() schema.EpochLink {
 func (l *Log) AppendCertificate(request *schema.Request) (int64, []byte) {
 	index := l.Size()
 	entry := &schema.CertificateEntry{Request: *request, Issuance: l.newIssuance(l.Chain.Genesis().Parameters.CertificateLifetime)}
+	entry.Terms.BundleVersion = l.BundleVersion
 	return index, l.signAndAppend(must(l.newProfile().EncodeCertificateTBS(index, entry)), entry, &entry.Issuance)
 }
 

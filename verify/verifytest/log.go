@@ -31,6 +31,8 @@ type Log struct {
 	Time         schema.Timestamp
 	Age          time.Duration
 	NameRoot     schema.Hash
+	// BundleVersion goes into the terms of the next certificates.
+	BundleVersion int64
 
 	entries [][]byte
 	hashes  []tlog.Hash

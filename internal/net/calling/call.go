@@ -76,6 +76,19 @@ func (c *Call[K]) Cancel() (failures []Failure[K]) {
 	return failures
 }
 
+// ListFailures returns the replicas that are silent, or that have failed any call within period.
+func (c *Caller[K]) ListFailures(period time.Duration) (failures []Failure[K]) {
+	now := c.getNow()
+	for _, r := range c.replicas {
+		if r.isSilent && len(r.attempts) > 0 && now-r.silentSince > c.getTimeout() {
+			failures = append(failures, Failure[K]{r.Key, ErrNoResponse})
+		} else if r.isSuspect && r.err != nil && r.penaltyEnd > now-period {
+			failures = append(failures, Failure[K]{r.Key, r.err})
+		}
+	}
+	return failures
+}
+
 // describeReplica includes the failures of concurrent calls, since one attempt tests a replica for all.
 func (c *Call[K]) describeReplica(r *replicaState[K]) error {
 	now, attempt, failure := c.caller.getNow(), c.findAttempt(r), c.findFailure(r)

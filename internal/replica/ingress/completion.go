@@ -3,6 +3,8 @@ package ingress
 import (
 	"slices"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -72,8 +74,7 @@ func (c *completion) addExecuted(s *submission, index int64) {
 	s.executed, s.index = true, index
 	c.served.addIndex(index)
 	if s.isCertificate() && index < c.Ledger.Log.FirstIndex() {
-		// Retention is at least a certificate's lifetime. This refusal makes the author sign a new request.
-		c.finishSubmission(s, &protocol.Refused{Refusal: *schema.Refuse(schema.Expired, "the certificate at index %d has expired and is pruned", index)})
+		c.finishSubmission(s, refusePruned(index)) // Retention is at least a certificate's lifetime.
 		return
 	}
 	c.added = append(c.added, s)
@@ -163,11 +164,34 @@ func (c *completion) sendReplies() {
 	replies := make([]protocol.Message, len(complete))
 	c.Scheduler.Go(sched.Urgent, func() {
 		for i, s := range complete {
-			replies[i] = c.Signer.BuildReply(s.index, s.head, s.signature)
+			replies[i] = c.buildReply(s)
 		}
 	}, func() {
 		for i, s := range complete {
 			c.finishSubmission(s, replies[i])
 		}
 	})
+}
+
+// buildReply runs off the loop. The state can remember a request for longer than the log keeps its entry. Hashes are
+// never pruned, so the receipt of a change is then rebuilt from the request.
+func (c *completion) buildReply(s *submission) protocol.Message {
+	if s.isCertificate() || s.index >= c.Ledger.Log.FirstIndex() {
+		return c.Signer.BuildReply(s.index, s.head, s.signature)
+	}
+	proof, err := c.Ledger.Log.ProveInclusion(s.index, s.head.Size)
+	if err != nil {
+		return signing.RefuseLogged(s.index, err)
+	}
+	entry := schema.MarshalEntry(&schema.ChangeEntry{Request: *s.Verified.Request})
+	if tlog.CheckRecord(tlog.RecordProof(proof), s.head.Size, s.head.Root, s.index, tlog.RecordHash(entry)) != nil {
+		return refusePruned(s.index) // The entry has other approvals.
+	}
+	return &protocol.Committed{Receipt: schema.Receipt{Index: s.index, Entry: entry, Proof: proof, Head: *s.head}}
+}
+
+// refusePruned returns the final answer to a committed request without a receipt. Its code must not be one
+// on which the author signs the operation again.
+func refusePruned(index int64) protocol.Message {
+	return &protocol.Refused{Refusal: *schema.Refuse(schema.Conflict, "the request has already committed at index %d, and that entry is pruned", index)}
 }

@@ -62,7 +62,8 @@ func (e *waitEstimator) estimateWait(now time.Duration, backlog int) time.Durati
 // countLoad returns the number of unanswered requests. Like hasBacklog, it omits those that wait behind
 // their own account's limit, since they delay nobody else.
 func (i *Intake) countLoad() int {
-	return max(0, len(i.submissions)-i.unverified.CountThrottled()-i.controlQueue.CountThrottled()-i.queue.CountThrottled())
+	refusedCount := len(i.unconfirmed) + len(i.confirming)
+	return max(0, len(i.submissions)-refusedCount-i.unverified.CountThrottled()-i.controlQueue.CountThrottled()-i.queue.CountThrottled())
 }
 
 func (i *Intake) hasBacklog() bool { return i.queue.Len() > i.queue.CountThrottled() }

@@ -59,6 +59,9 @@ type Config struct {
 	CheckQuorum func() *schema.Refusal
 	// CheckServing returns a refusal unless service requests are admitted.
 	CheckServing func() *schema.Refusal
+	// ConfirmHead calls done, with nil once a quorum has confirmed that the Executor's view holds every
+	// entry that was committed before the call.
+	ConfirmHead func(done func(*schema.Refusal))
 	// SetBacklogged, if not nil, is told whether a Hedge would be declined.
 	SetBacklogged func(bool)
 }
@@ -90,6 +93,8 @@ type Intake struct {
 	completion completion
 	counters   Counters
 	refusalLog refusalLog
+	// These hold the refused submissions that await the next ConfirmHead, and the pending one.
+	unconfirmed, confirming []*submission
 }
 
 // Counters describe the requests for which this replica was the entry.
@@ -219,28 +224,42 @@ func (i *Intake) startAdmission() {
 // checkSubmissions verifies submissions and runs them against the state, off the loop, then queues them.
 func (i *Intake) checkSubmissions(chunk []*submission, done func()) {
 	genesis, view, sweepStart := i.GetChain().GenesisHash(), i.Executor.GetView(), i.joinSweep(i.Scheduler.Now())
-	refusals := make([]*schema.Refusal, len(chunk))
+	var refusals []*schema.Refusal
 	i.Scheduler.Go(sched.Urgent, func() {
 		encoded := make([][]byte, len(chunk))
 		for j, s := range chunk {
 			encoded[j] = s.Encoded
 		}
-		check := view.NewChecker()
 		for j, verified := range i.signatures.VerifyRequests(genesis, encoded) {
 			chunk[j].Verified = verified
-			refusals[j] = checkRequest(view, check, &verified)
-			if refusals[j] == nil {
-				chunk[j].position = sweepStart + computeSweepOffset(verified.Operation)
-				chunk[j].deadline = chunk[j].position + computeUrgency(view, verified.Operation)
-			}
 		}
+		refusals = checkAgainstView(view, chunk, sweepStart)
 	}, func() {
 		for j, s := range chunk {
-			i.admitSubmission(s, refusals[j])
+			if s.needsCurrentView(refusals[j]) {
+				s.releaseTickets(false)
+				i.unconfirmed = append(i.unconfirmed, s)
+			} else {
+				i.admitSubmission(s, refusals[j])
+			}
 		}
+		i.confirmRefusals()
 		i.fillWindow()
 		done()
 	})
+}
+
+// checkAgainstView returns the refusal of each verified submission, and sets the queue order of the others.
+func checkAgainstView(view *state.View, submissions []*submission, sweepStart time.Duration) []*schema.Refusal {
+	check, refusals := view.NewChecker(), make([]*schema.Refusal, len(submissions))
+	for j, s := range submissions {
+		refusals[j] = checkRequest(view, check, &s.Verified)
+		if refusals[j] == nil {
+			s.position = sweepStart + computeSweepOffset(s.Verified.Operation)
+			s.deadline = s.position + computeUrgency(view, s.Verified.Operation)
+		}
+	}
+	return refusals
 }
 
 // checkRequest does not judge a request by a state that is older than its author's.

@@ -46,7 +46,7 @@ func (f *fixture) initIntake() {
 	checkQuorum := func() *schema.Refusal { return f.quorumRefusal }
 	f.intake.Init(Config{
 		Env: f.Env, Peers: &f.Peers, Proposer: f, Executor: executor, Committer: f, Signer: signer,
-		CheckQuorum: checkQuorum, CheckServing: checkQuorum,
+		CheckQuorum: checkQuorum, CheckServing: checkQuorum, ConfirmHead: func(done func(*schema.Refusal)) { done(nil) },
 	})
 }
 

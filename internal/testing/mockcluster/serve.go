@@ -70,11 +70,11 @@ func (c *Cluster) submit(encoded []byte) protocol.Message {
 		return Refuse(schema.Malformed, err.Error())
 	}
 	id := request.ID(c.GenesisHash)
+	if request.Expiry < c.log.Age { // Like the state, it forgets a committed request then.
+		return Refuse(schema.Expired, "the request has expired")
+	}
 	if original, found := c.committed[id]; found {
 		return c.newCommitted(original)
-	}
-	if request.Expiry < c.log.Age {
-		return Refuse(schema.Expired, "the request has expired")
 	}
 	if !c.apply(request) {
 		return Refuse(schema.Superseded, "a later request has committed")

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -141,7 +143,7 @@ func TestEmptyReplicaJoinsAPrunedLogThroughASnapshot(t *testing.T) {
 	}
 }
 
-func TestRetryOfAPrunedCertificateIsRefusedAsExpired(t *testing.T) {
+func TestRetryOfAPrunedCertificateIsRefusedWithItsIndex(t *testing.T) {
 	cluster, workload := bootPruningCluster(t)
 	replica := cluster.Replicas[2]
 	require(t, cluster.RunUntil(time.Minute, "entries are pruned", func() bool { return replica.Node.Log().FirstIndex() > 0 }))
@@ -150,7 +152,37 @@ func TestRetryOfAPrunedCertificateIsRefusedAsExpired(t *testing.T) {
 	logged, _ := entry.(*schema.CertificateEntry)
 	workload.Call(replica, &protocol.Submit{Request: logged.Request.Marshal()}, func(_ protocol.Message, callErr error) { err = callErr })
 	require(t, cluster.RunFor(callTimeout))
-	if refusal, isRefusal := errors.AsType[*schema.Refusal](err); !isRefusal || refusal.Code != schema.Expired {
-		t.Errorf("the retry ends with %v, expected a refusal that makes the client sign again", err)
+	if refusal, isRefusal := errors.AsType[*schema.Refusal](err); !isRefusal || refusal.Code != schema.Conflict {
+		t.Errorf("the retry ends with %v, expected a final refusal on which no client signs again", err)
 	}
+	testutil.ExpectErrorText(t, err, fmt.Sprint("committed at index ", workload.Issued[0].Receipt.Index))
+}
+
+func TestRetryOfAPrunedChangeGetsItsReceipt(t *testing.T) {
+	cluster, workload := bootPruningCluster(t)
+	replica := cluster.Replicas[2]
+	require(t, cluster.RunUntil(time.Minute, "entries are pruned", func() bool { return replica.Node.Log().FirstIndex() > 0 }))
+	var request *schema.Request
+	index := slices.IndexFunc(cluster.Entries(), func(encoded []byte) bool {
+		entry, err := schema.ParseEntry(encoded)
+		require(t, err)
+		request = schema.RequestOf(entry)
+		return request != nil && len(request.Approvals) > 0
+	})
+	var reply protocol.Message
+	var err error
+	submitRequest := func() {
+		workload.Call(replica, &protocol.Submit{Request: request.Marshal()}, func(message protocol.Message, callErr error) { reply, err = message, callErr })
+		require(t, cluster.RunFor(callTimeout))
+	}
+	submitRequest()
+	committed, isCommitted := reply.(*protocol.Committed)
+	if !isCommitted || committed.Receipt.Index != int64(index) {
+		t.Fatalf("the retry ends with %v and error %v, expected a receipt for index %d", reply, err, index)
+	}
+	require(t, workload.chain.VerifyCommit(&committed.Receipt, request))
+
+	request.Approvals = nil
+	submitRequest()
+	testutil.ExpectErrorText(t, err, fmt.Sprint("conflict: the request has already committed at index ", index))
 }

@@ -1,0 +1,45 @@
+package ingress
+
+import (
+	"slices"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A client takes the refusals of f+1 members as final, and f of them may be lies. So a replica that
+// lags must not refuse a request that the latest state accepts.
+
+// needsCurrentView reports whether a client's submission has a refusal that a later state may not give.
+func (s *submission) needsCurrentView(refusal *schema.Refusal) bool {
+	if refusal == nil || s.Verified.Refusal != nil || s.waiters[0].client == nil {
+		return false
+	}
+	return refusal.Code == schema.Unauthorized || refusal.Code == schema.NotFound || refusal.Code == schema.Conflict
+}
+
+// confirmRefusals checks the unconfirmed submissions again, once a quorum has confirmed the view. All share one ConfirmHead.
+func (i *Intake) confirmRefusals() {
+	if len(i.confirming) > 0 || len(i.unconfirmed) == 0 {
+		return
+	}
+	submissions := i.unconfirmed
+	i.unconfirmed, i.confirming = nil, submissions
+	admitSubmissions := func(refusals []*schema.Refusal) {
+		i.confirming = nil
+		for j, s := range submissions {
+			i.admitSubmission(s, refusals[j])
+		}
+		i.confirmRefusals()
+		i.fillWindow()
+	}
+	i.ConfirmHead(func(refusal *schema.Refusal) {
+		if refusal != nil {
+			admitSubmissions(slices.Repeat([]*schema.Refusal{refusal}, len(submissions)))
+			return
+		}
+		view, sweepStart := i.Executor.GetView(), i.joinSweep(i.Scheduler.Now())
+		var refusals []*schema.Refusal
+		i.Scheduler.Go(sched.Urgent, func() { refusals = checkAgainstView(view, submissions, sweepStart) }, func() { admitSubmissions(refusals) })
+	})
+}
