@@ -14,13 +14,18 @@ const (
 	enrolmentRenewalInterval = schema.MinAbsence / 4
 )
 
-// MaintainEnrolment keeps the host from counting as absent until ctx is done, and then returns nil. It
-// logs a request only if the client has committed none as the host since its start, or for six hours.
+// MaintainEnrolment keeps the host from counting as absent until ctx is done, and then returns nil, or until
+// Close, and then returns ErrClosed. It logs a request only if the client has committed none as the host since its start, or for six hours.
 func (c *Client) MaintainEnrolment(ctx context.Context) error {
 	if c.getHostKey() == nil {
 		return ErrNoHostKey
 	}
-	renewWhileIdle(ctx, func() bool { return c.hasHostCommit.Swap(false) }, c.renewEnrolment)
+	boundContext, cancel := c.bindContext(ctx)
+	defer cancel()
+	renewWhileIdle(boundContext, func() bool { return c.hasHostCommit.Swap(false) }, c.renewEnrolment)
+	if ctx.Err() == nil {
+		return ErrClosed
+	}
 	return nil
 }
 

@@ -35,7 +35,8 @@ type IdentityConfig struct {
 	// and is ignored if it is for another name or key.
 	Stored *Credential
 	// OnIssue is called with each new credential. The identity's next request waits for it, and so
-	// do the client's other identities once 256 or more calls are running.
+	// do the client's other identities once 256 or more calls are running. It may call any method
+	// of the Identity and the Client; either Close waits for it for at most 2 seconds.
 	OnIssue func(*Credential)
 	// DiscardCredential gives each credential only to OnIssue, which saves about 6 KB. It is for a
 	// program that stores the credentials of many instances itself. Credential then returns nil, and
@@ -102,7 +103,8 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 	i := &Identity{client: c, config: config, address: config.Address, isAddressManaged: config.Address != "", isAddressPending: config.Address != ""}
 	i.config.Stored = nil
 	if config.Stored != nil && config.Stored.matches(config.Name) {
-		i.setCredential(config.Stored, time.Now())
+		i.setCredential(config.Stored)
+		i.trackCertificate(config.Stored, time.Now())
 		if !config.Stored.hasAliases(config.Aliases) {
 			i.renewalBootTime = 0
 		}
@@ -160,12 +162,9 @@ func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
 	if i.config.DiscardCredential {
 		return nil, invalid.Errorf("WaitForCredential is not available with IdentityConfig.DiscardCredential")
 	}
-	for {
+	for startedAt := time.Now(); ; {
 		i.mutex.Lock()
-		if i.changed == nil {
-			i.changed = make(chan struct{})
-		}
-		credential, err, isClosed, changed := i.credential, i.err, i.isClosed, i.changed
+		credential, err, isClosed, changed := i.credential, i.err, i.isClosed, i.getChangedChannel()
 		i.mutex.Unlock()
 		list, hasFetched, listChanged := i.client.revocations.getState()
 		if credential != nil && time.Now().Before(credential.Leaf.NotAfter) && !list.IsRevoked(credential.Leaf) {
@@ -184,7 +183,7 @@ func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
 		case <-i.client.lifetime.Done():
 			return nil, ErrClosed
 		case <-ctx.Done():
-			return nil, fmt.Errorf("wait for a certificate for %s: %w", i.config.Name, errors.Join(context.Cause(ctx), err))
+			return nil, fmt.Errorf("wait for a certificate for %s: %w", i.config.Name, i.client.addQuorumLoss(errors.Join(context.Cause(ctx), err), startedAt))
 		}
 	}
 }
@@ -225,7 +224,15 @@ func (i *Identity) Renew() {
 	}
 }
 
-// publish applies change and wakes the callers of WaitForCredential.
+// getChangedChannel returns a channel that the next publish closes. The caller holds the mutex.
+func (i *Identity) getChangedChannel() <-chan struct{} {
+	if i.changed == nil {
+		i.changed = make(chan struct{})
+	}
+	return i.changed
+}
+
+// publish applies change and wakes the goroutines that wait for one.
 func (i *Identity) publish(change func()) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

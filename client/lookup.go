@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
@@ -93,7 +94,7 @@ func (c *Client) resolveQuery(ctx context.Context, query Query) (Answer, error) 
 		return Answer{}, err
 	}
 	answer, err := resolver.Resolve(ctx, names.Query(query))
-	return convertAnswer(answer), err
+	return convertAnswer(answer), c.addClosure(err)
 }
 
 // ResolveCached is Resolve without waiting. It returns ErrNotCached where Resolve would wait.
@@ -116,7 +117,15 @@ func (c *Client) Watch(ctx context.Context, query Query, callback func(Answer, e
 	if err != nil {
 		return err
 	}
-	return resolver.Watch(ctx, names.Query(query), func(answer names.Answer, err error) { callback(convertAnswer(answer), err) })
+	return c.addClosure(resolver.Watch(ctx, names.Query(query), func(answer names.Answer, err error) { callback(convertAnswer(answer), err) }))
+}
+
+// addClosure makes an error of the resolver match ErrClosed if the client is closed.
+func (c *Client) addClosure(err error) error {
+	if err == nil || c.lifetime.Err() == nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrClosed, err)
 }
 
 func convertAnswer(answer names.Answer) Answer {

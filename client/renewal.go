@@ -29,6 +29,8 @@ const (
 	// minConcurrentUpdates. A queued identity holds no key and no stack, and its timeout has not started.
 	minConcurrentUpdates = 256
 	identitiesPerUpdate  = 16
+	// onIssueCloseTimeout lets an OnIssue that is storing a credential finish before Close returns.
+	onIssueCloseTimeout = 2 * time.Second
 )
 
 // An identitySet runs the updates of a client's identities. Each has a timer for its next update,
@@ -208,22 +210,55 @@ func (i *Identity) renewCertificate(ctx context.Context, address string, isUnhea
 		return err
 	}
 	i.client.revocations.observeCertificate(certificate.Leaf)
-	credential, receivedAt := &Credential{Certificate: *certificate, Key: key}, time.Now()
+	credential := &Credential{Certificate: *certificate, Key: key}
+	// This precedes OnIssue, so that a Renew or a recovery during that call applies to the new certificate.
+	i.mutex.Lock()
+	i.trackCertificate(credential, certificate.Receipt.Head.Seal.Time.Time())
+	i.addressCommitTime = sched.BootTime()
+	i.mutex.Unlock()
 	if i.config.OnIssue != nil {
-		i.config.OnIssue(credential)
+		i.callOnIssue(credential)
 	}
 	i.publish(func() {
-		i.setCredential(credential, certificate.Receipt.Head.Seal.Time.Time().Add(time.Since(receivedAt)))
+		i.setCredential(credential)
 		i.err = nil
 	})
 	return nil
 }
 
+// callOnIssue returns when OnIssue has, or onIssueCloseTimeout after the Identity or the Client is closed.
+// Either Close waits for the update, and OnIssue may be its caller.
+func (i *Identity) callOnIssue(credential *Credential) {
+	ctx, markDone := context.WithCancel(context.Background())
+	go func() {
+		defer markDone()
+		i.config.OnIssue(credential)
+	}()
+	for ctx.Err() == nil {
+		i.mutex.Lock()
+		isClosed, changed := i.isClosed, i.getChangedChannel()
+		i.mutex.Unlock()
+		if isClosed || i.client.lifetime.Err() != nil {
+			sleepUnlessDone(ctx, onIssueCloseTimeout)
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-i.client.lifetime.Done():
+		}
+	}
+}
+
 // setCredential makes credential the latest. The caller holds the mutex.
-func (i *Identity) setCredential(credential *Credential, now time.Time) {
+func (i *Identity) setCredential(credential *Credential) {
 	if !i.config.DiscardCredential {
 		i.credential = credential
 	}
+}
+
+// trackCertificate makes the next renewal depend on the certificate of credential. The caller holds the mutex.
+func (i *Identity) trackCertificate(credential *Credential, now time.Time) {
 	i.serial = credential.Leaf.SerialNumber.Int64()
 	if root := i.selectBundle(credential).FindIssuer(credential.Leaf); root != nil {
 		i.root = root.ID

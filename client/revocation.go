@@ -59,9 +59,12 @@ func (l *RevocationList) getIndex() int64 {
 // GetRevocationList returns a verified CRL that is at most 5 seconds behind the latest committed
 // revocation. Like a lookup, it fails without a quorum.
 func (c *Client) GetRevocationList(ctx context.Context) (*RevocationList, error) {
+	startedAt := time.Now()
 	answer, err := c.resolveRevocationAnnouncement(ctx)
 	if errors.Is(err, ErrNoHostKey) {
 		_, err = c.GetChain(ctx)
+	} else if errors.Is(err, ErrNotFresh) {
+		err = c.addQuorumLoss(err, startedAt)
 	}
 	if err != nil {
 		return nil, err

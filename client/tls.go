@@ -17,13 +17,17 @@ import (
 // ServerTLSConfig returns a configuration that presents the identity's latest certificate and
 // accepts a client only with a valid, unrevoked certificate for one of allowedServices. Each is a
 // service name or a prefix pattern such as "billing-*" or "*". With none, every client is refused.
+//
+// Neither this configuration nor ClientTLSConfig resumes sessions: a peer would keep seeing the certificate
+// of the first handshake, also after its revocation.
 func (i *Identity) ServerTLSConfig(allowedServices ...string) *tls.Config {
 	allowedServices = slices.Clone(allowedServices)
 	return &tls.Config{
-		MinVersion:       tls.VersionTLS12,
-		GetCertificate:   func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
-		ClientAuth:       tls.RequireAnyClientCert,
-		VerifyConnection: i.newPeerVerifier(x509.ExtKeyUsageClientAuth, allowedServices),
+		MinVersion:             tls.VersionTLS12,
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		VerifyConnection:       i.newPeerVerifier(x509.ExtKeyUsageClientAuth, allowedServices),
 	}
 }
 
@@ -31,10 +35,11 @@ func (i *Identity) ServerTLSConfig(allowedServices ...string) *tls.Config {
 // accepts a server only with a valid, unrevoked certificate for service, whatever address is dialled.
 func (i *Identity) ClientTLSConfig(service string) *tls.Config {
 	return &tls.Config{
-		MinVersion:           tls.VersionTLS12,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
-		InsecureSkipVerify:   true, // VerifyConnection checks the chain and the service name.
-		VerifyConnection:     i.newPeerVerifier(x509.ExtKeyUsageServerAuth, []string{service}),
+		MinVersion:             tls.VersionTLS12,
+		GetClientCertificate:   func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // VerifyConnection checks the chain and the service name.
+		VerifyConnection:       i.newPeerVerifier(x509.ExtKeyUsageServerAuth, []string{service}),
 	}
 }
 
@@ -87,7 +92,7 @@ func (i *Identity) requireCredential() (*Credential, error) {
 	return nil, errors.Join(fmt.Errorf("%s has %w", i.config.Name, ErrNoCredential), i.Err())
 }
 
-// newPeerVerifier returns a tls.Config.VerifyConnection, which also runs for a resumed session. It does
+// newPeerVerifier returns a tls.Config.VerifyConnection. It does
 // not trust extra roots, since no grant limits the service names in their certificates.
 func (i *Identity) newPeerVerifier(usage x509.ExtKeyUsage, allowedServices []string) func(tls.ConnectionState) error {
 	return func(state tls.ConnectionState) error {

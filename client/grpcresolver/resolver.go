@@ -6,7 +6,10 @@ package grpcresolver
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"time"
 
 	"google.golang.org/grpc/resolver"
 
@@ -16,6 +19,9 @@ import (
 
 // Scheme is the scheme of the targets that the resolver handles.
 const Scheme = "septet"
+
+// restartDelay is the mean time after which a failed watch restarts, as when the client had too many.
+const restartDelay = time.Second
 
 // NewBuilder returns the builder to pass to grpc.WithResolvers. A channel gets the endpoints that
 // Client.Lookup gives, in the order of Client.OrderEndpoints.
@@ -34,22 +40,36 @@ func (b builder) Build(target resolver.Target, channel resolver.ClientConn, _ re
 	w := &watcher{cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(w.done)
-		err := b.client.Watch(ctx, client.Query{Service: service}, func(answer client.Answer, err error) {
-			if err != nil {
-				channel.ReportError(err)
+		for {
+			err := b.watchService(ctx, service, channel)
+			if ctx.Err() != nil {
 				return
 			}
-			var state resolver.State
-			for _, endpoint := range b.client.OrderEndpoints(answer.Endpoints) {
-				state.Addresses = append(state.Addresses, resolver.Address{Addr: endpoint.Address})
-			}
-			_ = channel.UpdateState(state) // An error asks for another resolution, which the watch supplies.
-		})
-		if ctx.Err() == nil {
 			channel.ReportError(err)
+			if errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrNoHostKey) {
+				return
+			}
+			select {
+			case <-time.After(restartDelay/2 + rand.N(restartDelay)):
+			case <-ctx.Done():
+			}
 		}
 	}()
 	return w, nil
+}
+
+func (b builder) watchService(ctx context.Context, service string, channel resolver.ClientConn) error {
+	return b.client.Watch(ctx, client.Query{Service: service}, func(answer client.Answer, err error) {
+		if err != nil {
+			channel.ReportError(err)
+			return
+		}
+		var state resolver.State
+		for _, endpoint := range b.client.OrderEndpoints(answer.Endpoints) {
+			state.Addresses = append(state.Addresses, resolver.Address{Addr: endpoint.Address})
+		}
+		_ = channel.UpdateState(state) // An error asks for another resolution, which the watch supplies.
+	})
 }
 
 type watcher struct {
