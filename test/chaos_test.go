@@ -46,6 +46,15 @@ func TestChaosRunCoversRecoveriesHostileHostsAndRelays(t *testing.T) {
 	harness.Check(t, result.Match(0, "2 outages", "1 signed losses", "\nPASS\n"))
 }
 
+func TestChaosRunChecksTheOutcomesOfShortLivedClients(t *testing.T) {
+	fleet, directory := prepareChaosRun(t)
+	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=short-lived-clients", "--dir", directory)
+	harness.Check(t, result.Match(0, "\nPASS\n"))
+	if !regexp.MustCompile(`\noutcomes +[1-9]`).MatchString(result.Stdout) {
+		t.Errorf("the run has checked no outcome:\n%s", result.Stdout)
+	}
+}
+
 func TestChaosRunCoversMemberReplacementAndRootRotation(t *testing.T) {
 	fleet, directory := prepareChaosRun(t)
 	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=member-replacement,root-rotation", "--dir", directory)

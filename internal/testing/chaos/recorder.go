@@ -159,7 +159,9 @@ func (r *recorder) recordCall(ctx context.Context, timeout time.Duration, event 
 			return
 		}
 		_, event.Rejected = errors.AsType[*client.RejectedError](err)
-		event.Error = err.Error()
+		_, isUnavailable := errors.AsType[*client.UnavailableError](err)
+		_, isUnknown := errors.AsType[*client.OutcomeUnknownError](err)
+		event.Error, event.Unsent = err.Error(), isUnavailable && !isUnknown && event.Instance != ""
 	}
 	event.HeadID = cmp.Or(r.recordHead(head, event.End), event.HeadID)
 	r.writer.Append(event)
@@ -197,6 +199,11 @@ func (r *recorder) recordWrite(ctx context.Context, random *rand.Rand) {
 	if event.Kind == history.KindRegister || event.Kind == history.KindIssue && random.IntN(4) > 0 {
 		event.Address = fmt.Sprintf("10.%d.%d.%d:%d", random.IntN(256), random.IntN(256), 1+random.IntN(254), 1024+random.IntN(60000))
 	}
+	r.recordRequest(ctx, name, event)
+}
+
+// recordRequest makes the call that event describes.
+func (r *recorder) recordRequest(ctx context.Context, name schema.InstanceName, event *history.Event) {
 	r.recordCall(ctx, r.WriteTimeout, event, func(ctx context.Context) (_ *schema.Head, err error) {
 		var receipt *schema.Receipt
 		switch event.Kind {

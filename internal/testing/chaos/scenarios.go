@@ -38,6 +38,7 @@ var scenarios = []scenario{
 	{"relay-faults", (*episode).runRelayFaults},
 	{"member-replacement", (*episode).runMemberReplacement},
 	{"root-rotation", (*episode).runRootRotation},
+	{"short-lived-clients", (*episode).runShortLivedClients},
 }
 
 // ListScenarios returns the names that Options.Scenarios accepts.

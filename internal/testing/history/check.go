@@ -28,6 +28,8 @@ type observation struct {
 	head, olderHead *head
 	// loss is the signed loss that has dropped the head of the event, if any.
 	loss *observation
+	// index is that of a write's verified receipt, or 0 if it has none or a loss has dropped it.
+	index int64
 }
 
 // A sighting says that a tree was committed by the end of an observation.
@@ -100,6 +102,7 @@ func Check(records []*Record, options Options) (*Report, error) {
 	}
 	c.report.EpochCount = len(c.chain.memberships)
 	c.checkWrites()
+	c.checkOutcomes()
 	c.checkRevocationLists()
 	c.checkCheckpoints()
 	c.checkConsistencyProofs()

@@ -109,6 +109,13 @@ func recordOutage(f *fixture, addEvents func()) *Event {
 	return outage
 }
 
+// recordFailedCommit records an excused failure of a call whose request has committed.
+func recordFailedCommit(f *fixture) (event *Event) {
+	f.addInterval(KindDegraded, func() { event = f.issueCertificate("b", "10.0.0.2:1") })
+	event.Error, event.Data, event.Certificate = "no result", nil, nil
+	return event
+}
+
 func TestCheckFindsEachViolation(t *testing.T) {
 	type expected = []Promise
 	for _, test := range []struct {
@@ -160,6 +167,16 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			f.commitSlot(encode(1, tagChange, f.signRequest(30, encode(tagRetireRoot, uint32(0)))))
 			f.issueCertificate("b", "10.0.0.2:1")
 		}, expected{Issuance}, nil},
+
+		{"one receipt for two calls", func(f *fixture) { f.repeatEvent(f.issueCertificate("b", "10.0.0.2:1")) }, expected{Outcomes}, expected{Outcomes}},
+		{"two entries for one call", func(f *fixture) {
+			f.issueCertificate("b", "10.0.0.2:1")
+			f.events = f.events[:len(f.events)-1]
+			f.issueCertificate("b", "10.0.0.2:1")
+		}, expected{Outcomes}, nil},
+		{"entry of a call with an unknown outcome", func(f *fixture) { recordFailedCommit(f) }, nil, nil},
+		{"entry of a call that sent nothing", func(f *fixture) { recordFailedCommit(f).Unsent = true }, expected{Outcomes}, nil},
+		{"entry of a rejected call", func(f *fixture) { recordFailedCommit(f).Rejected = true }, expected{Outcomes, Availability}, expected{Availability}},
 
 		{"two entries at one index", forkLog, expected{StableIndex, Prefix}, expected{StableIndex, Prefix}},
 		{"entry moved to a later index", func(f *fixture) {

@@ -121,6 +121,7 @@ func (c *checker) checkWrites() {
 			c.report.LostWriteCount++
 			continue
 		}
+		o.index = r.index
 		if known, isKnown := c.receipts[r.index]; !isKnown {
 			c.receipts[r.index] = r
 		} else if !bytes.Equal(known.entry, r.entry) {

@@ -70,6 +70,8 @@ type Event struct {
 	// Error is set if the call failed, and Rejected if the client reported that failure as final.
 	Error    string `json:"error,omitempty"`
 	Rejected bool   `json:"rejected,omitempty"`
+	// Unsent is set if the client reported that the call sent no request.
+	Unsent bool `json:"unsent,omitempty"`
 
 	Service       string `json:"service,omitempty"`
 	Instance      string `json:"instance,omitempty"`

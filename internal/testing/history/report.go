@@ -16,6 +16,7 @@ const (
 	QuorumHeads  Promise = "quorum-heads"
 	Issuance     Promise = "issuance"
 	StableIndex  Promise = "stable-index"
+	Outcomes     Promise = "outcomes"
 	Prefix       Promise = "prefix"
 	Freshness    Promise = "freshness"
 	Answers      Promise = "answers"
@@ -27,7 +28,7 @@ const (
 	Progress     Promise = "progress"
 )
 
-var promises = []Promise{QuorumHeads, Issuance, StableIndex, Prefix, Freshness, Answers, Revocation, KeyChanges, NoQuorum, OutageReads, Availability, Progress}
+var promises = []Promise{QuorumHeads, Issuance, StableIndex, Outcomes, Prefix, Freshness, Answers, Revocation, KeyChanges, NoQuorum, OutageReads, Availability, Progress}
 
 // maxExampleCount bounds the violations that a Report describes for each promise.
 const maxExampleCount = 10
