@@ -138,7 +138,7 @@ func (m *EstimateReply) Wire(c *wire.Codec) {
 type Committed struct {
 	Receipt schema.Receipt
 	// Signed is the DER certificate for a Submit of an Issue, whose head then has an origin
-	// signature, or the DER CRL for GetRevocationList. Otherwise it is empty.
+	// signature, or the DER CRL for GetRevocationList. Otherwise it is empty, and may be if the certificate's root is retired.
 	Signed []byte
 	// Publication is zero unless Receipt is that of a schema.BundleEntry, for GetRevocationList.
 	Publication PublicationParts

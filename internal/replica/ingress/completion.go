@@ -9,6 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/signing"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -35,6 +36,8 @@ type result struct {
 	index     int64
 	head      *schema.Head
 	signature *schema.Signature
+	// signingErr is set if signature is invalid, and only a receipt may answer the submission.
+	signingErr error
 }
 
 func (s *submission) isCertificate() bool {
@@ -107,7 +110,12 @@ func (c *completion) flushWithHead(expectedSize int64) {
 		if target.Kind == issuer.Certificate {
 			for _, s := range byIndex[target.Index] {
 				s.signature = &signature
-				c.replyIfComplete(s, err)
+				if s.needsOrigin() {
+					s.signingErr = err
+					c.replyIfComplete(s, nil)
+				} else {
+					c.replyIfComplete(s, err)
+				}
 			}
 			delete(byIndex, target.Index)
 		}
@@ -161,10 +169,14 @@ func (c *completion) replyIfComplete(s *submission, err error) {
 func (c *completion) sendReplies() {
 	complete := c.complete
 	c.complete = nil
-	replies := make([]protocol.Message, len(complete))
+	replies, view := make([]protocol.Message, len(complete)), c.Executor.GetView()
 	c.Scheduler.Go(sched.Urgent, func() {
 		for i, s := range complete {
-			replies[i] = c.buildReply(s)
+			if s.signingErr != nil {
+				replies[i] = c.buildUnsignedReply(s, view)
+			} else {
+				replies[i] = c.buildReply(s)
+			}
 		}
 	}, func() {
 		for i, s := range complete {
@@ -188,6 +200,19 @@ func (c *completion) buildReply(s *submission) protocol.Message {
 		return refusePruned(s.index) // The entry has other approvals.
 	}
 	return &protocol.Committed{Receipt: schema.Receipt{Index: s.index, Entry: entry, Proof: proof, Head: *s.head}}
+}
+
+// buildUnsignedReply answers for a certificate whose signature has failed, off the loop. The shares of a
+// retired root are erased, so its entry gets a receipt without the certificate.
+func (c *completion) buildUnsignedReply(s *submission, view *state.View) protocol.Message {
+	reply := c.Signer.BuildReply(s.index, s.head, nil)
+	if committed, isCommitted := reply.(*protocol.Committed); isCommitted {
+		entry, _ := schema.ParseEntry(committed.Receipt.Entry) // An error leaves no certificate entry.
+		if logged, isCertificate := entry.(*schema.CertificateEntry); isCertificate && !view.IsRootTrusted(logged.Terms.Issuer.Root) {
+			return reply
+		}
+	}
+	return signing.RefuseLogged(s.index, s.signingErr)
 }
 
 // refusePruned returns the final answer to a committed request without a receipt. Its code must not be one

@@ -42,3 +42,26 @@ func TestLaggingReplicaDoesNotRejectAValidRequest(t *testing.T) {
 		t.Errorf("the current replica's refusal is %v, expected NotFound", refused)
 	}
 }
+
+func TestRetryOfACertificateOfARetiredRootGetsItsReceipt(t *testing.T) {
+	cluster, workload := bootForRotation(t)
+	require(t, cluster.RunUntil(5*time.Second, "a certificate is issued", func() bool { return len(workload.Issued) > 0 }))
+	workload.Interval = 0
+	original := workload.Issued[0].Receipt
+	startRootRotation(t, workload, "pending")
+	require(t, workload.Administer(&schema.ActivateRoot{Root: 1}))
+	require(t, workload.Administer(&schema.RetireRoot{Root: 0}))
+	replica := cluster.Replicas[2]
+	require(t, cluster.RunUntil(time.Minute, "the shares of root 0 are erased", func() bool { return !hasFirstRoot(replica.Node.CommittedView().Sharing()) }))
+	replica.Crash() // This empties its cache of signatures.
+	replica.Start()
+	require(t, cluster.WaitUntilServing(10*time.Second, replica))
+
+	entry, err := schema.ParseEntry(original.Entry)
+	require(t, err)
+	replies := sendHedge(replica, workload, schema.RequestOf(entry))
+	require(t, cluster.RunUntil(time.Minute, "the request is answered", func() bool { return len(*replies) > 0 }))
+	if committed, isCommitted := (*replies)[0].(*protocol.Committed); !isCommitted || committed.Receipt.Index != original.Index || len(committed.Signed) > 0 {
+		t.Errorf("reply is %v, expected only a receipt for index %d", (*replies)[0], original.Index)
+	}
+}
