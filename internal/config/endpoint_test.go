@@ -11,7 +11,7 @@ func TestPortsAndAliasesAreNormalizedOrRefused(t *testing.T) {
 	for settings, expected := range map[string]string{
 		address + "ports = {Peer = 2, _mongodb = 1}\naliases = ['@Wiki']": "[{mongodb 1} {peer 2}] [wiki]",
 		address + "ports = {a = 0}":                                       "1 to 65535",
-		address + "ports = {a = 1, A = 2}":                                "distinct",
+		address + "ports = {a = 1, A = 2}":                                "already defined",
 		"ports = {a = 1}":                                                 "address",
 		"aliases = ['svc']":                                               "reserved",
 		"aliases = ['wiki.example.net']":                                  "not a DNS label",

@@ -76,6 +76,7 @@ func decodeDocument(path string, target any) (*document, error) {
 	if err != nil {
 		return nil, err
 	}
+	text = lowercaseKeys(text)
 	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var all []error
@@ -93,6 +94,39 @@ func decodeDocument(path string, target any) (*document, error) {
 		return nil, fmt.Errorf("%s:%d: %w", path, findFailingLine(text, target), err)
 	}
 	return &document{path: path, lines: indexLines(text), isBlank: strings.TrimSpace(text) == ""}, nil
+}
+
+// lowercaseKeys returns text with every key and table name in lower case, up to the first syntax error.
+// The decoder matches settings without case but detects repetitions with it, so a second spelling
+// would otherwise replace the value or the tables of the first.
+func lowercaseKeys(text string) string {
+	var result strings.Builder
+	offset := 0
+	var visitNode func(node *unstable.Node)
+	visitNode = func(node *unstable.Node) {
+		switch node.Kind {
+		case unstable.KeyValue, unstable.Table, unstable.ArrayTable:
+			for keys := node.Key(); keys.Next(); {
+				key := keys.Node()
+				if lower := strings.ToLower(string(key.Data)); lower != string(key.Data) {
+					result.WriteString(text[offset:key.Raw.Offset] + strconv.Quote(lower))
+					offset = int(key.Raw.Offset + key.Raw.Length)
+				}
+			}
+			if node.Kind == unstable.KeyValue {
+				visitNode(node.Value())
+			}
+		default:
+			for children := node.Children(); children.Next(); {
+				visitNode(children.Node())
+			}
+		}
+	}
+	var parser unstable.Parser
+	for parser.Reset([]byte(text)); parser.NextExpression(); {
+		visitNode(parser.Expression())
+	}
+	return result.String() + text[offset:]
 }
 
 var typeMismatch = regexp.MustCompile(`^toml: cannot decode TOML (.+?) into (?:.* of type )?\*?(\S+)$`)
@@ -131,7 +165,7 @@ func indexLines(text string) map[string]int {
 		expression := parser.Expression()
 		var parts []string
 		for iterator := expression.Key(); iterator.Next(); {
-			parts = append(parts, strings.ToLower(string(iterator.Node().Data)))
+			parts = append(parts, string(iterator.Node().Data))
 			next := max(offset, int(iterator.Node().Raw.Offset))
 			line, offset = line+strings.Count(text[offset:next], "\n"), next
 		}
