@@ -3,17 +3,19 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -24,6 +26,9 @@ import (
 
 // headSaveInterval is the shortest time between two writes of the state file for a head alone.
 const headSaveInterval = 10 * time.Minute
+
+// stateLockTimeout bounds how long a process that was paused during its save delays that of another.
+const stateLockTimeout = time.Second
 
 // A trustStore holds the longest epoch chain and the largest head that the client has verified.
 // Only an admin recovery shrinks them.
@@ -48,6 +53,8 @@ type trustStore struct {
 	savedChain  *verify.Chain
 	savedHead   *schema.Head
 	savedBundle []byte
+	// ownFileDigest is the SHA-256 of a state file that holds nothing which the client has not seen.
+	ownFileDigest [sha256.Size]byte
 }
 
 // storedTrust is the format of the state file.
@@ -207,23 +214,19 @@ func (t *trustStore) load() error {
 	if t.config.StateFile == "" {
 		return nil
 	}
-	stored, err := t.readStateFile()
+	data, err := os.ReadFile(t.config.StateFile)
 	if err != nil {
 		return err
 	}
-	return t.adoptStoredTrust(stored)
+	t.ownFileDigest = sha256.Sum256(data)
+	return t.adoptStateFile(data)
 }
 
-func (t *trustStore) readStateFile() (*storedTrust, error) {
-	data, err := os.ReadFile(t.config.StateFile)
-	if err != nil {
-		return nil, err
-	}
+func (t *trustStore) adoptStateFile(data []byte) error {
 	stored := new(storedTrust)
-	return stored, wire.Unmarshal(data, stored)
-}
-
-func (t *trustStore) adoptStoredTrust(stored *storedTrust) error {
+	if err := wire.Unmarshal(data, stored); err != nil {
+		return err
+	}
 	chain, err := verify.ParseChainWithMAC(stored.chain, t.config.GenesisHash, stored.chainMAC, t.config.HostKey)
 	if err != nil {
 		return err
@@ -255,19 +258,7 @@ func (t *trustStore) saveChangedBundle() {
 	}
 }
 
-// hasLaterStoredBundle reports whether another process has saved a valid bundle with a version above
-// that of held. The caller holds saveMutex.
-func (t *trustStore) hasLaterStoredBundle(held *verify.Bundle) bool {
-	stored, err := t.readStateFile()
-	if err != nil || stored.bundle == nil || bytes.Equal(stored.bundle.encoded, t.savedBundle) {
-		return false
-	}
-	other := &trustStore{config: t.config}
-	err = other.adoptStoredTrust(stored)
-	return err == nil && other.bundle.Load().Version > held.Version
-}
-
-// save replaces the state file atomically, unless it is up to date. Processes may share the file.
+// save merges the held chain, head and bundle into the state file, unless it is up to date. Processes may share the file.
 func (t *trustStore) save() {
 	if t.config.StateFile == "" {
 		return
@@ -281,22 +272,63 @@ func (t *trustStore) save() {
 	if chain == t.savedChain && head == t.savedHead && bytes.Equal(bundle.Encoded, t.savedBundle) {
 		return
 	}
-	if t.hasLaterStoredBundle(bundle) {
-		t.savedChain, t.savedHead = chain, head // so that only a further change repeats the check
-		return
-	}
-	stored := &storedTrust{head: head}
-	if bundle.Receipt != nil {
-		stored.bundle = &storedBundle{bundle.Encoded, *bundle.Receipt}
-	}
-	stored.chain, stored.chainMAC = chain.MarshalWithMAC(t.config.HostKey)
+	ctx, cancel := context.WithTimeout(context.Background(), stateLockTimeout)
+	defer cancel()
 	err := os.MkdirAll(filepath.Dir(t.config.StateFile), 0o700)
 	if err == nil {
-		err = renameio.WriteFile(t.config.StateFile, wire.Marshal(stored), 0o644)
+		err = disk.UpdatePath(ctx, t.config.StateFile, 0o644, func() ([]byte, error) { return t.mergeStateFile(chain, head, bundle), nil })
 	}
 	if err != nil {
 		t.config.Logger.Warn("cannot write the state file", "file", t.config.StateFile, "error", err)
 		return
 	}
 	t.savedChain, t.savedHead, t.savedBundle = chain, head, bundle.Encoded
+}
+
+// mergeStateFile returns the state file with the later of each argument and of what another process has
+// stored, or nil to leave the file as it is. The caller holds saveMutex.
+func (t *trustStore) mergeStateFile(chain *verify.Chain, head *schema.Head, bundle *verify.Bundle) []byte {
+	other := &trustStore{config: t.config}
+	if data, err := os.ReadFile(t.config.StateFile); err == nil && sha256.Sum256(data) != t.ownFileDigest {
+		_ = other.adoptStateFile(data) // What does not verify is replaced.
+	}
+	isDropped := func(record *schema.RecoveryRecord) bool { return other.chain.IsDroppedBy(record) }
+	isMerged := other.chain != nil && !slices.ContainsFunc(t.listRecoveries(), isDropped)
+	if isMerged {
+		if !isSameBranch(chain, other.chain) {
+			return nil // The other process has applied a recovery that this one has not seen.
+		}
+		if other.chain.Epoch() > chain.Epoch() {
+			chain = other.chain
+		}
+		// The chain rejects a head or a bundle that a recovery has dropped.
+		if head != nil && chain.VerifyHead(head) != nil {
+			head = nil
+		}
+		if other.head != nil && (head == nil || other.head.Size > head.Size) && chain.VerifyHead(other.head) == nil {
+			head = other.head
+		}
+		isValid := func(bundle *verify.Bundle) bool {
+			return bundle.Receipt != nil && chain.VerifyHead(&bundle.Receipt.Head) == nil
+		}
+		if stored := other.bundle.Load(); stored != nil && isValid(stored) && (stored.Version > bundle.Version || !isValid(bundle)) {
+			bundle = stored
+		}
+	}
+	stored := &storedTrust{head: head}
+	if bundle.Receipt != nil {
+		stored.bundle = &storedBundle{bundle.Encoded, *bundle.Receipt}
+	}
+	stored.chain, stored.chainMAC = chain.MarshalWithMAC(t.config.HostKey)
+	data := wire.Marshal(stored)
+	if !isMerged {
+		t.ownFileDigest = sha256.Sum256(data)
+	}
+	return data
+}
+
+// isSameBranch reports whether one chain is a prefix of the other.
+func isSameBranch(a, b *verify.Chain) bool {
+	epoch := min(a.Epoch(), b.Epoch())
+	return epoch == 0 || a.LinksFrom(epoch - 1)[0].Boundary.Tree == b.LinksFrom(epoch - 1)[0].Boundary.Tree
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
@@ -68,4 +69,52 @@ func FuzzStateFile(f *testing.F) {
 			t.Fatalf("the client trusts an invalid chain or head: %v", err)
 		}
 	})
+}
+
+func openTrustStore(t *testing.T, log *verifytest.Log, path string) *trustStore {
+	return testutil.Must(newTrustStore(&Config{GenesisHash: log.Chain.GenesisHash(), StateFile: path, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}))
+}
+
+// commitAndSave gives trust the chain of log and a new head.
+func commitAndSave(trust *trustStore, log *verifytest.Log) {
+	trust.observeChain(log.Chain)
+	trust.observeHead(log.Commit())
+	trust.save()
+}
+
+func expectStateFile(t *testing.T, log *verifytest.Log, path string) {
+	t.Helper()
+	stored := openTrustStore(t, log, path)
+	if stored.chain.Epoch() != log.Chain.Epoch() || stored.head.Tree != log.Head.Tree {
+		t.Errorf("the state file has epoch %d and size %d, expected %d and %d", stored.chain.Epoch(), stored.head.Size, log.Chain.Epoch(), log.Head.Size)
+	}
+}
+
+func TestStaleProcessDoesNotShortenTheStateFile(t *testing.T) {
+	log, path := verifytest.NewLog(4), filepath.Join(t.TempDir(), "state")
+	stale, current, staleLog := openTrustStore(t, log, path), openTrustStore(t, log, path), log.Fork()
+	log.RotateKey(1)
+	log.RotateKey(2)
+	commitAndSave(current, log)
+	for range 2 { // The first save must not make the file its own.
+		commitAndSave(stale, staleLog)
+		expectStateFile(t, log, path)
+	}
+}
+
+func TestStateFileFollowsARecoveryThatOnlyOneProcessHasSeen(t *testing.T) {
+	log, path := verifytest.NewLog(4), filepath.Join(t.TempDir(), "state")
+	stale, current := openTrustStore(t, log, path), openTrustStore(t, log, path)
+	commitAndSave(current, log)
+	dropped := log.Fork()
+	dropped.Commit()
+	for range 3 {
+		dropped.RotateKey(1)
+	}
+	commitAndSave(stale, dropped)
+	testutil.Must(current.applyRecovery(log.Recover(1, 2, 3, 4)))
+	commitAndSave(current, log)
+	expectStateFile(t, log, path)
+	commitAndSave(stale, dropped)
+	expectStateFile(t, log, path)
 }
