@@ -21,9 +21,8 @@ about one for every two swaps in this tight loop. No writer can prevent that, so
 after the swap, the link has a visible name (`current`) for readers that poll, and the previous
 generation is kept for a reader that has already resolved it.
 
-**Choice.** The agent uses generations. `septet cert issue` renames regular files instead: nothing
-reads its directory concurrently, and people copy those files and run `stat` on them, which links
-would break.
+**Choice.** The agent uses generations. `septet cert issue` leaves regular files instead: people copy those files and
+run `stat` on them, which links would break. It [uses links only during the switch](bug-core-cert-issue-crash-mismatch.md).
 
 **What failed.** The first version used the general durable-write helper for each of the five files: ten
 syncs in sequence before the swap. With many test clusters on one disk and a 10-second lifetime, a

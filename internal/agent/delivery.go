@@ -154,5 +154,10 @@ func (d *delivery) writeFiles(current snapshot) error {
 	if err := credentials.AddExtraFiles(files, i.service.Files.Extra, credential, current.revocationList); err != nil {
 		return err
 	}
-	return d.store.write(files)
+	err = d.store.write(files)
+	for _, path := range d.store.backupPaths {
+		i.getLogger().Warn("kept a file that the agent did not write under another name", "path", path)
+	}
+	d.store.backupPaths = nil
+	return err
 }

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -23,7 +22,8 @@ import (
 )
 
 const (
-	generationPrefix = ".generation-"
+	generationPrefix  = credentials.GenerationPrefix
+	temporaryLinkName = ".link.tmp"
 	// defaultID leaves a file the user or group with which it was created.
 	defaultID = -1
 )
@@ -49,6 +49,8 @@ type fileStore struct {
 	syncDirectory func(*os.File) error
 	// hasWriteFailed says that the files may look current and yet not be durable.
 	hasWriteFailed bool
+	// backupPaths has the copies that writes have made of a user's files, until the caller reports them.
+	backupPaths []string
 	// heldPaths has the keys of this store in registry.
 	heldPaths []string
 }
@@ -68,7 +70,15 @@ func (s *fileStore) write(files map[string][]byte) error {
 		// This follows most restarts. The previous process may have ended before its sync.
 		err = applyToDirectory(directory.root, ".", s.syncDirectory)
 	} else {
-		err = directory.replaceGeneration(files, s.syncDirectory)
+		var backupPaths []string
+		backupPaths, err = directory.backUpUserFiles(files)
+		s.backupPaths = append(s.backupPaths, backupPaths...)
+		if err == nil {
+			err = directory.replaceGeneration(files, s.syncDirectory)
+		}
+	}
+	if err == nil {
+		err = directory.restrictPreviousKeys(files)
 	}
 	s.hasWriteFailed = err != nil
 	if err != nil {
@@ -115,13 +125,8 @@ func (s *fileStore) openDirectory(onAbsent func(parent *os.Root, name string) er
 	}
 	if holder != s {
 		err = fmt.Errorf("%s resolves to %s, which is the directory of another instance", s.settings.Directory, path)
-	} else if credentials.ChooseKeyBackupName(path) == "" {
-		err = credentials.CheckKeyReplaceable(path)
-	}
-	for _, name := range s.settings.Extra {
-		if info, statErr := root.Lstat(name); statErr == nil && info.Mode().IsRegular() {
-			err = errors.Join(err, fmt.Errorf("%s is not overwritten, since the agent did not write it; move it or use another directory", filepath.Join(path, name)))
-		}
+	} else {
+		err = credentials.CheckReplaceable(root, slices.Concat(credentials.IssuedFiles, []string{credentials.RevocationListFile, credentials.CurrentLink}, s.settings.Extra)...)
 	}
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
@@ -144,9 +149,6 @@ type credentialDirectory struct {
 }
 
 func (d *credentialDirectory) replaceGeneration(files map[string][]byte, syncDirectory func(*os.File) error) error {
-	if err := d.backUpUnrecordedKey(); err != nil {
-		return err
-	}
 	generation := fmt.Sprint(generationPrefix, rand.Uint32())
 	if err := d.root.Mkdir(generation, 0o700); err != nil {
 		return err
@@ -175,17 +177,41 @@ func (d *credentialDirectory) replaceGeneration(files map[string][]byte, syncDir
 	return d.removeGenerationsExcept(generation, previous)
 }
 
-// backUpUnrecordedKey makes a hard link, so that the backup keeps the key's owner and mode.
-func (d *credentialDirectory) backUpUnrecordedKey() error {
-	backupName := credentials.ChooseKeyBackupName(d.root.Name())
-	if backupName == "" {
-		return nil
-	}
-	err := d.root.Link(credentials.KeyFile, backupName)
-	if err != nil && !errors.Is(err, fs.ErrExist) { // The name has the key's digest.
+// backUpUserFiles keeps what a write of files would replace, unless Septet has written it.
+func (d *credentialDirectory) backUpUserFiles(files map[string][]byte) (backupPaths []string, err error) {
+	files = maps.Clone(files)
+	files[credentials.CurrentLink] = nil
+	return credentials.BackUpFiles(d.root, files)
+}
+
+// restrictPreviousKeys leaves no private key in a retained generation with an owner, group or mode that
+// the current one has lost. It changes no file's owner, since a workload may have put that file there.
+func (d *credentialDirectory) restrictPreviousKeys(files map[string][]byte) error {
+	currentKey, err := d.root.Stat(filepath.Join(credentials.CurrentLink, credentials.KeyFile))
+	if err != nil {
 		return err
 	}
-	return applyToDirectory(d.root, ".", (*os.File).Sync)
+	return d.forEachGeneration(func(generation string) (err error) {
+		if _, err := d.root.Readlink(generation); err == nil {
+			return nil // The agent has not created it.
+		}
+		for _, name := range []string{credentials.KeyFile, config.CombinedFile, config.KeyStoreFile} {
+			path := filepath.Join(generation, name)
+			info, statErr := d.root.Lstat(path)
+			if statErr != nil || info.Mode() == currentKey.Mode() && getOwnership(info) == getOwnership(currentKey) {
+				continue
+			}
+			// A reader of that generation still gets a matching set, unless the certificate has changed too.
+			_ = d.root.Remove(temporaryLinkName) // It exists only after a crash.
+			if d.hasContent(filepath.Join(generation, credentials.CertificateFile), files[credentials.CertificateFile]) &&
+				d.root.Link(filepath.Join(credentials.CurrentLink, name), temporaryLinkName) == nil {
+				err = errors.Join(err, d.root.Rename(temporaryLinkName, path))
+			} else {
+				err = errors.Join(err, d.root.Remove(path))
+			}
+		}
+		return err
+	})
 }
 
 // isCurrent reports whether each visible name already links to its content, with its mode and owner.
@@ -208,18 +234,29 @@ func (d *credentialDirectory) listObsoleteLinks(files map[string][]byte) []strin
 
 // isUnchanged reports whether the current generation's file has content, with its mode and owner.
 func (d *credentialDirectory) isUnchanged(name string, content []byte) bool {
-	file, err := d.root.OpenFile(filepath.Join(credentials.CurrentLink, name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	file, err := credentials.OpenRegularFile(d.root, filepath.Join(credentials.CurrentLink, name))
 	if err != nil {
 		return false
 	}
 	defer file.Close()
 	expectedOwner := ownership{selectID(d.owner.userID, os.Geteuid()), selectID(d.owner.groupID, os.Getegid())}
 	info, err := file.Stat()
-	if err != nil || info.Mode() != d.getMode(name) || info.Size() != int64(len(content)) || getOwnership(info) != expectedOwner {
+	return err == nil && info.Mode() == d.getMode(name) && getOwnership(info) == expectedOwner && info.Size() == int64(len(content)) && hasPrefix(file, content)
+}
+
+// hasContent reports whether the file at path begins with content.
+func (d *credentialDirectory) hasContent(path string, content []byte) bool {
+	file, err := credentials.OpenRegularFile(d.root, path)
+	if err != nil {
 		return false
 	}
+	defer file.Close()
+	return hasPrefix(file, content)
+}
+
+func hasPrefix(file io.Reader, content []byte) bool {
 	stored := make([]byte, len(content))
-	_, err = io.ReadFull(file, stored)
+	_, err := io.ReadFull(file, stored)
 	return err == nil && bytes.Equal(stored, content)
 }
 
@@ -266,20 +303,29 @@ func (d *credentialDirectory) replaceLink(name, target string) error {
 	if existing, _ := d.root.Readlink(name); existing == target {
 		return nil
 	}
-	const temporaryName = ".link.tmp"
-	_ = d.root.Remove(temporaryName) // It exists only after a crash.
-	if err := d.root.Symlink(target, temporaryName); err != nil {
+	_ = d.root.Remove(temporaryLinkName) // It exists only after a crash.
+	if err := d.root.Symlink(target, temporaryLinkName); err != nil {
 		return err
 	}
-	return d.root.Rename(temporaryName, name)
+	return d.root.Rename(temporaryLinkName, name)
 }
 
 func (d *credentialDirectory) removeGenerationsExcept(retained ...string) error {
+	return d.forEachGeneration(func(generation string) error {
+		if slices.Contains(retained, generation) {
+			return nil
+		}
+		return d.root.RemoveAll(generation)
+	})
+}
+
+// forEachGeneration calls apply with the name of each generation, and joins the errors.
+func (d *credentialDirectory) forEachGeneration(apply func(generation string) error) error {
 	return applyToDirectory(d.root, ".", func(directory *os.File) error {
 		names, err := directory.Readdirnames(0)
 		for _, name := range names {
-			if strings.HasPrefix(name, generationPrefix) && !slices.Contains(retained, name) {
-				err = errors.Join(err, d.root.RemoveAll(name))
+			if strings.HasPrefix(name, generationPrefix) {
+				err = errors.Join(err, apply(name))
 			}
 		}
 		return err

@@ -70,8 +70,7 @@ func TestWriteSkipsOnlyIdenticalFiles(t *testing.T) {
 
 func TestWriteReplacesRegularFilesAndRemainsOfACrash(t *testing.T) {
 	store := newTestStore(t, config.Files{KeyMode: "0440", Owner: strconv.Itoa(os.Getuid())})
-	testutil.RequireNoError(t, os.WriteFile(store.getPath(credentials.KeyFile), []byte("from cert issue"), 0o600))
-	testutil.RequireNoError(t, credentials.RecordGeneratedKey(store.settings.Directory, []byte("from cert issue")))
+	testutil.Must(credentials.WriteRegularFiles(t.Context(), store.settings.Directory, map[string][]byte{credentials.KeyFile: []byte("from cert issue")}))
 	testutil.RequireNoError(t, os.Symlink("absent", store.getPath(".link.tmp")))
 	testutil.RequireNoError(t, os.Mkdir(store.getPath(generationPrefix+"partial"), 0o700))
 	testutil.RequireNoError(t, store.write(makeGeneration(1)))

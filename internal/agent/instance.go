@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,8 @@ type instance struct {
 
 	mutex   sync.Mutex
 	current snapshot
+	// storedBundle, unless nil, is the bundle in the files, which stands until a replica supplies a CRL.
+	storedBundle *verify.Bundle
 	// changed, unless nil, is closed when current changes.
 	changed chan struct{}
 	// delivered is the certificate in the files, and deliveryErr the result of the last write and reload.
@@ -135,7 +138,7 @@ func (i *instance) getLogger() *slog.Logger {
 // findExpiredCertificate summarizes the certificate in the files if it has expired. Such a certificate
 // is replaced whether or not it verifies, so a cold restart reads one file and checks no signature.
 func (i *instance) findExpiredCertificate() (summary certificateSummary, found bool) {
-	leaf, err := credentials.ReadUnverifiedCertificate(i.service.Files.Directory)
+	leaf, err := readDirectory(i.service.Files.Directory, credentials.ReadUnverifiedCertificate)
 	if err != nil || !time.Now().After(leaf.NotAfter) {
 		return certificateSummary{}, false
 	}
@@ -149,7 +152,7 @@ func (i *instance) loadStoredCredential() *client.Credential {
 	if chain == nil {
 		return nil
 	}
-	credential, err := credentials.Load(i.service.Files.Directory, chain)
+	credential, err := readDirectory(i.service.Files.Directory, func(root *os.Root) (*client.Credential, error) { return credentials.LoadFromRoot(root, chain) })
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			i.getLogger().Warn("ignoring the stored credential", "error", err)
@@ -225,10 +228,14 @@ func (i *instance) getSnapshot() snapshot {
 func (i *instance) readSnapshot() snapshot {
 	current := i.current
 	current.revocationList, _ = i.agent.client.RevocationList()
-	if current.revocationList != nil {
-		current.bundle = current.revocationList.Bundle
-	} else {
-		current.bundle = i.agent.client.Bundle()
+	switch list := current.revocationList; {
+	case list == nil:
+		current.bundle = cmp.Or(i.storedBundle, i.agent.client.Bundle())
+	case list.Receipt == nil && i.storedBundle != nil:
+		current.revocationList = new(*list)
+		current.revocationList.Bundle, current.bundle = i.storedBundle, i.storedBundle
+	default:
+		current.bundle = list.Bundle
 	}
 	return current
 }

@@ -170,3 +170,13 @@ func applyToDirectory(root *os.Root, name string, apply func(*os.File) error) er
 	}
 	return errors.Join(apply(directory), directory.Close())
 }
+
+// readDirectory calls read with the directory at path, which it opens with a pathResolver.
+func readDirectory[T any](path string, read func(*os.Root) (T, error)) (result T, err error) {
+	root, err := new(pathResolver).openDirectory(path)
+	if err != nil {
+		return result, err
+	}
+	defer root.Close()
+	return read(root)
+}

@@ -34,8 +34,15 @@ func runReloadCommand(ctx context.Context, settings *config.Files) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, reloadTimeout)
 	defer cancel()
+	// The command starts from the descriptor, since the workload may replace the directory with a link at any time.
+	directory, err := new(pathResolver).openElement(settings.Directory, searchFlags)
+	if err != nil {
+		return fmt.Errorf("reload command %q: %w", arguments, err)
+	}
+	defer directory.Close()
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Dir, command.WaitDelay = settings.Directory, time.Second
+	command.Dir, command.WaitDelay = getDescriptorPath(directory), time.Second
+	command.Env = append(os.Environ(), "PWD="+directory.Name())
 	output, err := command.CombinedOutput()
 	// ErrWaitDelay means that the command succeeded and left a daemon that holds its output.
 	if err != nil && !errors.Is(err, exec.ErrWaitDelay) {

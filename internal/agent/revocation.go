@@ -11,19 +11,21 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
+	"github.com/lomafreight/septet/verify"
 )
 
 // maxRevocationFileSize is above the PEM of the longest two CRLs that a replica can send.
 const maxRevocationFileSize = 48 << 20
+
+// errListReplaced says that a stored list need not be decoded.
+var errListReplaced = errors.New("a replica has supplied this CRL or a later one")
 
 // The client holds the agent's only CRL. A revocationFiles converts between it and the instances'
 // files, once for each list however many instances there are.
@@ -31,6 +33,9 @@ type revocationFiles struct {
 	mutex sync.Mutex
 	// restored holds the SHA-256 of each file whose list the client has been given.
 	restored map[[sha256.Size]byte]bool
+	// decodedLists are those of the last file that was decoded, whose SHA-256 is decodedDigest.
+	decodedLists  []*x509.RevocationList
+	decodedDigest [sha256.Size]byte
 	// encoded is the PEM of encodedList.
 	encodedList *client.RevocationList
 	encoded     []byte
@@ -44,15 +49,17 @@ func (f *revocationFiles) encodeList(list *client.RevocationList) []byte {
 		f.encoded = credentials.EncodeRevocationLists(list.ListAll())
 	}
 	f.encodedList = list
+	if list.Receipt != nil {
+		f.decodedLists, f.decodedDigest = nil, [sha256.Size]byte{}
+	}
 	return f.encoded
 }
 
-// restoreList gives cluster the CRL in directory.
-func (f *revocationFiles) restoreList(cluster *client.Client, directory string) error {
-	// A FIFO must not block here, and it fails the positioned reads below.
-	file, err := os.OpenFile(filepath.Join(directory, credentials.RevocationListFile), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+// restoreList gives cluster the CRLs in root, and returns them.
+func (f *revocationFiles) restoreList(cluster *client.Client, root *os.Root) ([]*x509.RevocationList, error) {
+	file, err := credentials.OpenRegularFile(root, credentials.RevocationListFile)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	hash := sha256.New()
@@ -60,17 +67,27 @@ func (f *revocationFiles) restoreList(cluster *client.Client, directory string) 
 	digest := [sha256.Size]byte(hash.Sum(nil))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if err != nil || f.restored[digest] {
-		return err
+	if err != nil {
+		return nil, err
+	}
+	if held, _ := cluster.RevocationList(); f.restored[digest] && held != nil && held.Receipt != nil {
+		return nil, errListReplaced
+	}
+	if digest == f.decodedDigest {
+		return f.decodedLists, nil
 	}
 	content := make([]byte, length)
 	_, readErr := file.ReadAt(content, 0)
-	f.restored[sha256.Sum256(content)] = true
 	lists, parseErr := credentials.DecodeRevocationLists(content)
 	if readErr != nil || parseErr != nil {
-		return cmp.Or(readErr, parseErr)
+		return nil, cmp.Or(readErr, parseErr)
 	}
-	return cluster.RestoreRevocationList(lists...)
+	f.decodedDigest, f.decodedLists = sha256.Sum256(content), lists
+	if f.restored[f.decodedDigest] {
+		return lists, nil
+	}
+	f.restored[f.decodedDigest] = true
+	return lists, cluster.RestoreRevocationList(lists...)
 }
 
 func isSameList(a, b *client.RevocationList) bool {
@@ -78,11 +95,20 @@ func isSameList(a, b *client.RevocationList) bool {
 		slices.EqualFunc(a.ListAll(), b.ListAll(), func(a, b *x509.RevocationList) bool { return bytes.Equal(a.Signature, b.Signature) })
 }
 
-// restoreRevocationList keeps a restart from forgetting a revocation: a replica could then serve an
-// older CRL than the one in the files, or none.
+// restoreRevocationList keeps a restart from forgetting a revocation or a change of the roots: a replica
+// could then serve an older CRL than the one in the files, or none.
 func (i *instance) restoreRevocationList() {
-	err := i.agent.revocationFiles.restoreList(i.agent.client, i.service.Files.Directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	cluster := i.agent.client
+	bundle, err := readDirectory(i.service.Files.Directory, func(root *os.Root) (*verify.Bundle, error) {
+		lists, err := i.agent.revocationFiles.restoreList(cluster, root)
+		roots, rootsErr := credentials.ReadUnverifiedBundle(root)
+		if errors.Is(err, errListReplaced) || rootsErr != nil || cluster.Bundle() == nil {
+			return nil, err
+		}
+		return buildStoredBundle(cluster.Bundle(), roots, lists), err
+	})
+	i.updateSnapshot(func(*snapshot) { i.storedBundle = bundle })
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errListReplaced) {
 		i.getLogger().Warn("ignoring the stored CRL", "error", err)
 	}
 }

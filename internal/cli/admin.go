@@ -95,6 +95,7 @@ func newParametersSetCommand() *cobra.Command {
 	})
 	changes.register(command)
 	command.Flags().Uint16Var(&changes.StateVersion, "state-version", 0, "`version` of the state machine's rules, once every member supports it")
+	annotateFlags(command, refuseZeroAnnotation, "state-version")
 	return command
 }
 

@@ -5,10 +5,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"maps"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -34,8 +33,8 @@ func newCertIssueCommand() *cobra.Command {
 		Short: "Issue one certificate, with its receipt",
 		Long: "Issue writes cert.pem, key.pem (mode 0600), bundle.pem and receipt.tlog-proof to DIR, after it has\n" +
 			"verified the certificate and the receipt. With --csr it takes only the public key from the request\n" +
-			"and writes no key.pem. It replaces a certificate in DIR, but only a key.pem that it generated. It does not\n" +
-			"renew: `septet agent` does.",
+			"and writes no key.pem. It replaces no private key that it did not generate, and keeps a copy of any\n" +
+			"other file that it did not write. It does not renew: `septet agent` does.",
 		Example: "  septet cert issue billing --instance b1 --out ./b1\n" +
 			"  septet cert issue billing --instance b2 --out ./b2 --csr b2.csr --address 10.1.0.7:8443",
 		Args: cobra.ExactArgs(1),
@@ -74,7 +73,7 @@ func newCertIssueCommand() *cobra.Command {
 			return err
 		}
 		credential.Certificate = *certificate
-		if err := writeCredential(outputDirectory, &credential, s.Chain()); err != nil {
+		if err := writeCredential(s.command, outputDirectory, &credential, s.Chain()); err != nil {
 			return err
 		}
 		summary := summarizeCertificate(certificate)
@@ -116,42 +115,41 @@ func prepareOutputDirectory(command *cobra.Command, directory string, csr *x509.
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return fmt.Errorf("--out: %w", err)
 	}
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return fmt.Errorf("--out: %w", err)
+	}
+	defer root.Close()
 	if csr == nil {
-		backupPath, err := credentials.BackUpUnrecordedKey(directory)
-		if backupPath == "" {
-			return credentials.CheckKeyReplaceable(directory)
-		}
-		if err == nil {
-			command.PrintErrln("kept the previous key as", backupPath)
-		}
-		return err
+		return credentials.CheckReplaceable(root, credentials.IssuedFiles...)
 	}
 	keyPath := filepath.Join(directory, credentials.KeyFile)
-	if key, err := config.LoadSigner(keyPath); err == nil && !credentials.IsKeyPair(key, csr.PublicKey) {
+	switch key, err := config.LoadSigner(keyPath); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil: // The key may be encrypted, or readable only by its service.
+		command.PrintErrf("warning: cannot check that the key is that of --csr: %v\n", err)
+	case !credentials.IsKeyPair(key, csr.PublicKey):
 		return fmt.Errorf("%s is not the key of --csr; move it or use another directory", keyPath)
 	}
-	return nil
+	return credentials.CheckReplaceable(root, credentials.BundleFile, credentials.CertificateFile, credentials.ReceiptFile)
 }
 
-// writeCredential writes regular files, each atomically, so that they can be copied elsewhere.
-func writeCredential(directory string, credential *client.Credential, chain *verify.Chain) error {
+func writeCredential(command *cobra.Command, directory string, credential *client.Credential, chain *verify.Chain) error {
 	files, err := credentials.Encode(credential, chain)
-	if err == nil {
-		err = credentials.RecordGeneratedKey(directory, files[credentials.KeyFile])
-	}
 	if err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		mode := publicMode
-		if name == credentials.KeyFile {
-			mode = secretMode
+	ctx, cancel := context.WithTimeout(command.Context(), lockTimeout)
+	defer cancel()
+	backupPaths, err := credentials.WriteRegularFiles(ctx, directory, files)
+	for _, path := range backupPaths {
+		kind := "file"
+		if strings.HasPrefix(filepath.Base(path), credentials.KeyFile) {
+			kind = "key"
 		}
-		if err := replaceFile(filepath.Join(directory, name), files[name], mode); err != nil {
-			return err
-		}
+		command.PrintErrf("kept the previous %s as %s\n", kind, path)
 	}
-	return nil
+	return err
 }
 
 // loadWithChain verifies the files at path with load. It contacts the cluster only if the stored
@@ -184,7 +182,7 @@ func newCertRevokeCommand() *cobra.Command {
 			"  septet cert revoke billing --instance b1 --serial \"$(openssl x509 -in cert.pem -noout -serial)\"",
 		Args: cobra.ExactArgs(1),
 	}, operatorRole, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
-		if instance != "" || index != 0 {
+		if flags := s.command.Flags(); instance != "" || flags.Changed("index") || flags.Changed("serial") {
 			name, err := parseInstanceName(arguments[0], instance)
 			if err == nil && index <= 0 {
 				err = invalidInputf("--instance needs a positive --index or --serial")

@@ -19,7 +19,7 @@ import (
 )
 
 func writeSecretFile(t *testing.T, path string, content []byte) {
-	err := replaceFile(path, content, secretMode)
+	err := os.WriteFile(path, content, secretMode)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +53,7 @@ func TestVerifyNeedsTheLatestRevocationList(t *testing.T) {
 	}
 	cluster.SetFault(serveOldList, 1)
 	runCommandLine(t, "cert verify a", 0, "verified")
-	cluster.Revoke(testutil.Must(credentials.ReadUnverifiedCertificate("a")).SerialNumber.Int64())
+	cluster.Revoke(testutil.Must(credentials.ReadUnverifiedCertificate(testutil.Must(os.OpenRoot("a")))).SerialNumber.Int64())
 	runCommandLine(t, "cert verify a", exitFailure, "is revoked")
 	runCommandLine(t, "cert verify a --allow-expired", exitFailure, "is revoked")
 	runCommandLine(t, "cert verify b", 0, "verified")

@@ -67,6 +67,7 @@ func (f *parameterFlags) register(command *cobra.Command) {
 	addDurationFlag(command, &f.Retention, "retention", 0, "how long log entries are kept")
 	addDurationFlag(command, &f.KeyRotationInterval, "key-rotation-interval", 0, "how often each replica rotates its signing key")
 	addDurationFlag(command, &f.ShareRefreshInterval, "share-refresh-interval", 0, "how often the threshold keys are reshared")
+	annotateFlags(command, refuseZeroAnnotation, "cert-lifetime", "max-clock-skew", "retention", "key-rotation-interval", "share-refresh-interval")
 }
 
 // override returns base with the parameters that the user gave.
@@ -90,6 +91,7 @@ type adminSetFlags struct {
 func (f *adminSetFlags) register(command *cobra.Command) {
 	command.Flags().StringArrayVar(&f.keySources, "admin", nil, "an admin's public `key`, as a file or in hexadecimal (repeatable)")
 	command.Flags().Uint8Var(&f.threshold, "threshold", 0, "`number` of admins that must sign (default: a majority)")
+	annotateFlags(command, refuseZeroAnnotation, "threshold")
 	requireFlags(command, "admin")
 }
 

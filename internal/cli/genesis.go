@@ -56,10 +56,14 @@ func newGenesisCreateCommand() *cobra.Command {
 			if err := signed.Genesis.Validate(); err != nil {
 				return invalidInput(err)
 			}
-			if err := checkAbsent(outputPath); err != nil {
+			encoded, err := config.EncodeGenesis(signed)
+			if err != nil {
 				return err
 			}
-			return writeGenesis(command, outputPath, signed)
+			if err := createFile(outputPath, encoded, publicMode); err != nil {
+				return err
+			}
+			return printGenesis(command, signed)
 		},
 	}
 	command.Flags().StringVar(&domain, "domain", "", "DNS `name` and SPIFFE trust domain of the cluster")
@@ -80,23 +84,30 @@ func newGenesisSignCommand() *cobra.Command {
 		Example: "  septet genesis sign genesis.pem --admin-key alice.key",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			signed, err := config.LoadGenesis(arguments[0])
-			if err != nil {
-				return invalidInput(err)
-			}
 			keys, err := loadPrivateKeys(keyPaths)
 			if err != nil {
 				return err
 			}
-			for i, key := range keys {
-				publicKey := schema.PublicKeyOf(key)
-				if !slices.Contains(signed.Genesis.Admins.Keys, publicKey) {
-					return invalidInputf("%s: key %s is not an admin key of %s", keyPaths[i], publicKey, arguments[0])
+			var signed *schema.SignedGenesis
+			err = updateFile(command.Context(), arguments[0], func() (encoded []byte, err error) {
+				signed, err = config.LoadGenesis(arguments[0])
+				if err != nil {
+					return nil, invalidInput(err)
 				}
-				signed.Approvals = slices.DeleteFunc(signed.Approvals, func(approval schema.Approval) bool { return approval.Key == publicKey })
-				signed.Approvals = append(signed.Approvals, schema.Approval{Key: publicKey, Signature: schema.Sign(key, signed.Genesis.ApprovalMessage())})
+				for i, key := range keys {
+					publicKey := schema.PublicKeyOf(key)
+					if !slices.Contains(signed.Genesis.Admins.Keys, publicKey) {
+						return nil, invalidInputf("%s: key %s is not an admin key of %s", keyPaths[i], publicKey, arguments[0])
+					}
+					signed.Approvals = slices.DeleteFunc(signed.Approvals, func(approval schema.Approval) bool { return approval.Key == publicKey })
+					signed.Approvals = append(signed.Approvals, schema.Approval{Key: publicKey, Signature: schema.Sign(key, signed.Genesis.ApprovalMessage())})
+				}
+				return config.EncodeGenesis(signed)
+			})
+			if err != nil {
+				return err
 			}
-			return writeGenesis(command, arguments[0], signed)
+			return printGenesis(command, signed)
 		},
 	}
 	command.Flags().StringArrayVar(&keyPaths, "admin-key", nil, "an admin's private key `file` (repeatable)")
@@ -147,17 +158,6 @@ func loadApprovedGenesis(path string) (*schema.SignedGenesis, error) {
 		return nil, invalidInput(err)
 	}
 	return signed, invalidInput(checkGenesis(path, signed))
-}
-
-func writeGenesis(command *cobra.Command, path string, signed *schema.SignedGenesis) error {
-	encoded, err := config.EncodeGenesis(signed)
-	if err != nil {
-		return err
-	}
-	if err := replaceFile(path, encoded, publicMode); err != nil {
-		return err
-	}
-	return printGenesis(command, signed)
 }
 
 func printGenesis(command *cobra.Command, signed *schema.SignedGenesis) error {

@@ -58,6 +58,7 @@ func (t table[Row]) newCommand() *cobra.Command {
 		patterns[flag] = command.Flags().String(flag, "", "only rows whose "+flag+" matches this `pattern`, which may end with *")
 	}
 	command.Flags().StringVar(&after, "after", "", "start after the row with this `name`, as the previous page gives it")
+	annotateFlags(command, allowEmptyAnnotation, "after") // the first page
 	command.Flags().UintVar(&limit, "limit", 0, "maximum `number` of rows (0: unlimited)")
 	return command
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +22,9 @@ const (
 	publicMode fs.FileMode = 0o644
 	secretMode fs.FileMode = 0o600
 )
+
+// lockTimeout bounds the wait for another command that uses the same file.
+const lockTimeout = 30 * time.Second
 
 // addJSONFlag gives command the --json flag, which printResult obeys.
 func addJSONFlag(command *cobra.Command) {
@@ -39,30 +44,52 @@ func printResult(command *cobra.Command, result any, text string) error {
 	return errors.Join(table.Flush(), output.Flush())
 }
 
-// replaceFile atomically writes the file at path, and creates its directory.
-func replaceFile(path string, data []byte, mode fs.FileMode) error {
+// An existingFileError names a file that a command would have overwritten.
+type existingFileError string
+
+func (e existingFileError) Error() string {
+	return string(e) + " already exists and is not overwritten"
+}
+
+func (existingFileError) Is(target error) bool { return target == fs.ErrExist }
+
+// createFile atomically creates the file at path, and its directory. It fails with fs.ErrExist if the file exists.
+func createFile(path string, data []byte, mode fs.FileMode) error {
+	if err := checkAbsent(path); err != nil { // The directory may be read-only.
+		return err
+	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	return disk.WritePath(path, data, mode)
+	err := disk.CreatePath(path, data, mode)
+	if errors.Is(err, fs.ErrExist) {
+		return invalidInput(existingFileError(path))
+	}
+	return err
 }
 
-// createFile is replaceFile for a file that must not exist yet.
-func createFile(path string, data []byte, mode fs.FileMode) error {
-	if path == "" {
-		return invalidInputf("the output file name is empty")
+// updateFile is disk.UpdatePath for a public file. If path is a symbolic link, it updates the target.
+func updateFile(ctx context.Context, path string, update func() ([]byte, error)) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
 	}
-	if err := checkAbsent(path); err != nil {
-		return err
-	}
-	return replaceFile(path, data, mode)
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	return disk.UpdatePath(ctx, path, publicMode, update)
 }
 
-// checkAbsent fails if a file exists at one of paths.
+// lockFile is disk.LockPath with lockTimeout.
+func lockFile(ctx context.Context, path string, flags int) (*os.File, error) {
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	return disk.LockPath(ctx, path, flags)
+}
+
+// checkAbsent fails if a file exists at one of paths. Only createFile also excludes a concurrent command.
 func checkAbsent(paths ...string) error {
 	for _, path := range paths {
 		if _, err := os.Lstat(path); err == nil {
-			return invalidInputf("%s already exists and is not overwritten", path)
+			return invalidInput(existingFileError(path))
 		}
 	}
 	return nil

@@ -34,6 +34,7 @@ func newRelayCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&settings.Listen, "listen", "", "`address` on which to serve resolvers")
 	command.Flags().StringVar(&settings.StatusListen, "status-listen", "127.0.0.1:7751", "`address` of the health endpoints and metrics, or empty for none")
+	annotateFlags(command, allowEmptyAnnotation, "status-listen")
 	command.Flags().Func("advertise", "`IP:port` at which hosts reach the relay (default: that of --listen, or the IP that reaches the replicas)", func(text string) (err error) {
 		settings.Advertise, err = schema.ParseServiceAddress(text)
 		return err

@@ -76,6 +76,9 @@ func initReplica(directory string, settings *config.Replica, member *schema.Memb
 	if err != nil {
 		return err
 	}
+	if err := checkAbsent(settingsPath, memberPath); err != nil {
+		return err
+	}
 	if err := createFile(settingsPath, encoded, publicMode); err != nil {
 		return err
 	}
@@ -95,7 +98,7 @@ func initReplica(directory string, settings *config.Replica, member *schema.Memb
 	if err != nil {
 		return err
 	}
-	return replaceFile(memberPath, encoded, publicMode)
+	return createFile(memberPath, encoded, publicMode)
 }
 
 func newReplicaRunCommand() *cobra.Command {

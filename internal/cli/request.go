@@ -48,15 +48,22 @@ func newRequestSignCommand() *cobra.Command {
 		Example: "  septet request sign replace-r3.pem --admin-key bob.key",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			file, err := loadRequestFiles(paths)
-			if err != nil {
-				return err
-			}
 			keys, err := loadPrivateKeys(keyPaths)
 			if err != nil {
 				return err
 			}
-			return signRequestFile(command, paths[0], file, keys)
+			var file *config.RequestFile
+			err = updateFile(command.Context(), paths[0], func() (encoded []byte, err error) {
+				file, err = loadRequestFiles(paths)
+				if err != nil {
+					return nil, err
+				}
+				return signRequestFile(file, keys)
+			})
+			if err != nil {
+				return err
+			}
+			return printWrittenRequest(command, paths[0], file)
 		},
 	}
 	command.Flags().StringArrayVar(&keyPaths, "admin-key", nil, "an admin's private key `file` (repeatable)")
@@ -115,30 +122,31 @@ func loadRequestFiles(paths []string) (*config.RequestFile, error) {
 	return merged, nil
 }
 
-// createRequestFile is signRequestFile for a new file.
+// createRequestFile signs file with keys, writes it to a new file at path and prints its summary.
 func createRequestFile(command *cobra.Command, path string, file *config.RequestFile, keys []ed25519.PrivateKey) error {
-	if err := checkAbsent(path); err != nil {
-		return err
-	}
 	if _, err := wire.Encode(file); err != nil {
 		return invalidInput(err)
 	}
-	return signRequestFile(command, path, file, keys)
-}
-
-// signRequestFile signs file with keys, writes it to path and prints its summary.
-func signRequestFile(command *cobra.Command, path string, file *config.RequestFile, keys []ed25519.PrivateKey) error {
-	for _, key := range keys {
-		file.Sign(key)
-	}
-	summary := summarizeRequest(file)
-	encoded, err := file.Encode(summary.String())
+	encoded, err := signRequestFile(file, keys)
 	if err != nil {
 		return err
 	}
-	if err := replaceFile(path, encoded, publicMode); err != nil {
+	if err := createFile(path, encoded, publicMode); err != nil {
 		return err
 	}
+	return printWrittenRequest(command, path, file)
+}
+
+// signRequestFile signs file with keys and returns its encoding.
+func signRequestFile(file *config.RequestFile, keys []ed25519.PrivateKey) ([]byte, error) {
+	for _, key := range keys {
+		file.Sign(key)
+	}
+	return file.Encode(summarizeRequest(file).String())
+}
+
+func printWrittenRequest(command *cobra.Command, path string, file *config.RequestFile) error {
+	summary := summarizeRequest(file)
 	return printResult(command, summary, summary.String()+"\nwrote "+path+"; it takes effect after `septet request submit`\n")
 }
 

@@ -27,6 +27,9 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	// Cobra's own errors, about commands, flags and arguments, are those before the command starts.
 	started := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		if err := checkCommandLine(command, arguments); err != nil {
+			return err
+		}
 		if err := command.ValidateRequiredFlags(); err != nil {
 			return err
 		}

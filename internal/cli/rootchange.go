@@ -133,8 +133,9 @@ func newDistributionPointCommand() *cobra.Command {
 		Short: "Set the CRL distribution point of new certificates",
 		Long: "A certificate then names URL/ID.crl, where ID is that of its root. Each replica serves those files\n" +
 			"below /crl on its log listener. An empty URL removes the distribution point.",
-		Example: "  septet root set-crl-url http://septet.example.com/crl",
-		Args:    cobra.ExactArgs(1),
+		Example:     "  septet root set-crl-url http://septet.example.com/crl",
+		Annotations: map[string]string{allowEmptyAnnotation: "true"},
+		Args:        cobra.ExactArgs(1),
 	}, adminRole, func(arguments []string) (schema.Operation, error) {
 		operation := &schema.SetDistributionPoint{URL: strings.TrimSuffix(arguments[0], "/")}
 		return operation, state.ValidateRootOperation(operation)

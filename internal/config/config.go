@@ -28,10 +28,11 @@ func readFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return readLimited(path, file)
+	return ReadLimited(path, file)
 }
 
-func readLimited(name string, reader io.Reader) ([]byte, error) {
+// ReadLimited returns the bytes of a stream, up to the size limit of a file. Name identifies it in errors.
+func ReadLimited(name string, reader io.Reader) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(reader, maxFileSize+1))
 	if len(data) > maxFileSize {
 		return nil, fmt.Errorf("%s: file is larger than %d bytes", name, maxFileSize)
@@ -69,7 +70,7 @@ func ReadRegularText(path string) (string, error) {
 
 // ReadTextFrom is ReadText for a stream. Name identifies it in errors.
 func ReadTextFrom(name string, reader io.Reader) (string, error) {
-	data, err := readLimited(name, reader)
+	data, err := ReadLimited(name, reader)
 	return decodeText(data), err
 }
 

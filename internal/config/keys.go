@@ -21,7 +21,7 @@ func EncodePrivateKey(key crypto.PrivateKey) ([]byte, error) {
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), nil
 }
 
-// LoadSigner reads a PKCS #8 PEM private key of any type that can sign.
+// LoadSigner reads a PEM private key of any type that can sign, in PKCS #8, SEC 1 or PKCS #1.
 func LoadSigner(path string) (crypto.Signer, error) {
 	text, err := ReadText(path)
 	if err != nil {
@@ -32,13 +32,27 @@ func LoadSigner(path string) (crypto.Signer, error) {
 
 // ParseSigner is LoadSigner for the text of the file at path.
 func ParseSigner(path, text string) (crypto.Signer, error) {
-	block, err := parseSinglePEM(path, text, "PRIVATE KEY")
+	if strings.Contains(text, "Proc-Type: 4,ENCRYPTED") {
+		return nil, fmt.Errorf("%s: private key is encrypted, expected an unencrypted one", path)
+	}
+	block, err := parseSinglePEM(path, text, "PRIVATE KEY", "EC PRIVATE KEY", "RSA PRIVATE KEY")
 	if err != nil {
 		return nil, err
 	}
-	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	var key any
+	format := "PKCS #8"
+	switch block.Type {
+	case "EC PRIVATE KEY":
+		format = "SEC 1"
+		key, err = x509.ParseECPrivateKey(block.Bytes)
+	case "RSA PRIVATE KEY":
+		format = "PKCS #1"
+		key, err = x509.ParsePKCS1PrivateKey(block.Bytes)
+	default:
+		key, err = x509.ParsePKCS8PrivateKey(block.Bytes)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: private key is not PKCS #8: %w", path, err)
+		return nil, fmt.Errorf("%s: private key is not %s: %w", path, format, err)
 	}
 	signer, ok := key.(crypto.Signer)
 	if !ok {

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -33,7 +34,12 @@ const (
 	RevocationListFile = "crl.pem"
 	// CurrentLink, in a directory of the agent, links to the immutable generation that is in force.
 	CurrentLink = "current"
+	// GenerationPrefix begins the name of each generation.
+	GenerationPrefix = ".generation-"
 )
+
+// IssuedFiles are the names in the result of Encode.
+var IssuedFiles = []string{BundleFile, CertificateFile, KeyFile, ReceiptFile}
 
 const certificateBlockType, revocationListBlockType = "CERTIFICATE", "X509 CRL"
 
@@ -81,14 +87,28 @@ func ResolveGeneration(directory string) string {
 // Load reads and verifies the credential in directory. Its Key is nil if there is no KeyFile. Load
 // checks neither the validity period nor revocation. The result has no Bundle, and only CheckBundle verifies its Root.
 func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
-	directory = ResolveGeneration(directory)
+	return load(config.ReadRegularText, ResolveGeneration(directory), chain)
+}
+
+// LoadFromRoot is Load for a directory that another user may control. It follows no link out of root.
+func LoadFromRoot(root *os.Root, chain *verify.Chain) (*client.Credential, error) {
+	directory := root.Name()
+	if generation, _ := root.Readlink(CurrentLink); isOwnLink(CurrentLink, generation) {
+		if _, err := root.Stat(generation); err == nil {
+			directory = filepath.Join(directory, generation)
+		}
+	}
+	return load(newRootReader(root), directory, chain)
+}
+
+func load(readText textReader, directory string, chain *verify.Chain) (*client.Credential, error) {
 	certificatePath, bundlePath, keyPath := filepath.Join(directory, CertificateFile), filepath.Join(directory, BundleFile), filepath.Join(directory, KeyFile)
-	certificates, err := readCertificates(certificatePath)
+	certificates, err := readCertificates(readText, certificatePath)
 	if err != nil {
 		return nil, err
 	}
 	credential := new(client.Credential)
-	credential.Receipt, err = loadReceipt(config.ReadRegularText, filepath.Join(directory, ReceiptFile), chain)
+	credential.Receipt, err = loadReceipt(readText, filepath.Join(directory, ReceiptFile), chain)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +116,7 @@ func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", certificatePath, err)
 	}
-	roots, err := parseCertificates(bundlePath)
+	roots, err := parseCertificates(readText, bundlePath)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +125,7 @@ func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
 		return nil, fmt.Errorf("%s lacks the cluster's root certificate %q", bundlePath, credential.Leaf.Issuer)
 	}
 	credential.Root = roots[index]
-	switch credential.Key, err = readKey(keyPath); {
+	switch credential.Key, err = readKey(readText, keyPath); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return nil, err
@@ -118,7 +138,7 @@ func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
 // CheckBundle returns an error if the BundleFile in directory has a certificate that bundle does not list.
 func CheckBundle(directory string, bundle *verify.Bundle) error {
 	path := filepath.Join(directory, BundleFile)
-	certificates, err := parseCertificates(path)
+	certificates, err := parseCertificates(config.ReadRegularText, path)
 	for _, certificate := range certificates {
 		root := bundle.FindIssuer(certificate)
 		if (root == nil || !root.Equal(certificate)) && !slices.ContainsFunc(bundle.ListCertificates(), certificate.Equal) {
@@ -128,8 +148,13 @@ func CheckBundle(directory string, bundle *verify.Bundle) error {
 	return err
 }
 
-func parseCertificates(path string) (certificates []*x509.Certificate, err error) {
-	blocks, err := readCertificates(path)
+// ReadUnverifiedBundle parses the BundleFile in root.
+func ReadUnverifiedBundle(root *os.Root) ([]*x509.Certificate, error) {
+	return parseCertificates(newRootReader(root), filepath.Join(root.Name(), BundleFile))
+}
+
+func parseCertificates(readText textReader, path string) (certificates []*x509.Certificate, err error) {
+	blocks, err := readCertificates(readText, path)
 	for _, block := range blocks {
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
@@ -140,25 +165,25 @@ func parseCertificates(path string) (certificates []*x509.Certificate, err error
 	return certificates, err
 }
 
-// ReadUnverifiedCertificate parses the CertificateFile in directory.
-func ReadUnverifiedCertificate(directory string) (*x509.Certificate, error) {
-	blocks, err := readCertificates(filepath.Join(directory, CertificateFile))
+// ReadUnverifiedCertificate parses the CertificateFile in root.
+func ReadUnverifiedCertificate(root *os.Root) (*x509.Certificate, error) {
+	blocks, err := readCertificates(newRootReader(root), filepath.Join(root.Name(), CertificateFile))
 	if err != nil {
 		return nil, err
 	}
 	return x509.ParseCertificate(blocks[0].Bytes)
 }
 
-func readCertificates(path string) ([]*pem.Block, error) {
-	text, err := config.ReadRegularText(path)
+func readCertificates(readText textReader, path string) ([]*pem.Block, error) {
+	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}
 	return config.ParsePEM(path, text, certificateBlockType)
 }
 
-func readKey(path string) (crypto.Signer, error) {
-	text, err := config.ReadRegularText(path)
+func readKey(readText textReader, path string) (crypto.Signer, error) {
+	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +200,7 @@ func LoadReceipt(path string, chain *verify.Chain) (*schema.Receipt, error) {
 	return loadReceipt(config.ReadText, path, chain)
 }
 
-func loadReceipt(readText func(path string) (string, error), path string, chain *verify.Chain) (*schema.Receipt, error) {
+func loadReceipt(readText textReader, path string, chain *verify.Chain) (*schema.Receipt, error) {
 	text, err := readText(path)
 	if err != nil {
 		return nil, err

@@ -1,84 +1,147 @@
 package credentials
 
 import (
+	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
-	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/config"
 )
 
-// generatedKeysFile lists the SHA-256 of the KeyFile that `septet cert issue` has generated in a
-// directory, and of the one before it. Any other key may be a user's only copy.
+// generatedKeysFile lists the SHA-256 of each file that `septet cert issue` has written in a directory,
+// and of the one before it. Any other file may be a user's only copy.
 const generatedKeysFile = ".generated-keys"
 
-func formatKeyDigest(key string) string { return fmt.Sprintf("%x\n", sha256.Sum256([]byte(key))) }
+func formatDigest(text string) string { return fmt.Sprintf("%x\n", sha256.Sum256([]byte(text))) }
 
-// findGeneratedKey returns the line of generatedKeysFile that matches the KeyFile, or "".
-func findGeneratedKey(directory string) string {
-	key, keyErr := config.ReadRegularText(filepath.Join(directory, KeyFile))
-	digests, _ := config.ReadRegularText(filepath.Join(directory, generatedKeysFile))
-	if keyErr != nil || !strings.Contains(digests, formatKeyDigest(key)) {
+// readRecordedText returns the file with name if generatedKeysFile lists it, and otherwise "".
+func readRecordedText(root *os.Root, name string) string {
+	text, err := readText(root, name)
+	if err != nil || !isRecorded(root, text) {
 		return ""
 	}
-	return formatKeyDigest(key)
+	return text
 }
 
-// CheckKeyReplaceable fails if the KeyFile in directory is a regular file that Septet has not generated.
-func CheckKeyReplaceable(directory string) error {
-	keyPath := filepath.Join(directory, KeyFile)
-	if isRegularFile(keyPath) && findGeneratedKey(directory) == "" {
-		return fmt.Errorf("%s is not overwritten, since %s does not show that Septet generated it; move it or use another directory", keyPath, generatedKeysFile)
-	}
-	return nil
+func isRecorded(root *os.Root, text string) bool {
+	digests, _ := readText(root, generatedKeysFile)
+	return strings.Contains(digests, formatDigest(text))
 }
 
-// RecordGeneratedKey makes key replaceable, before it is written to directory. Key is nil if the
-// certificate is for a user's own key.
-func RecordGeneratedKey(directory string, key []byte) error {
-	digests := findGeneratedKey(directory) // in case key is never written
-	if key != nil {
-		digests += formatKeyDigest(string(key))
+// CheckReplaceable fails if BackUpFiles would refuse one of names. It changes nothing.
+func CheckReplaceable(root *os.Root, names ...string) (err error) {
+	for _, name := range names {
+		_, nameErr := chooseBackupName(root, name, nil)
+		err = errors.Join(err, nameErr)
 	}
-	return disk.WritePath(filepath.Join(directory, generatedKeysFile), []byte(digests), 0o600)
+	return err
 }
 
-// ChooseKeyBackupName returns the name under which to keep the KeyFile of a credential without
-// generatedKeysFile, which the first release wrote and which may have either origin. It returns "" for
-// any other directory.
-func ChooseKeyBackupName(directory string) string {
-	_, recordErr := os.Lstat(filepath.Join(directory, generatedKeysFile))
-	keyPath := filepath.Join(directory, KeyFile)
-	if !errors.Is(recordErr, fs.ErrNotExist) || !isRegularFile(keyPath) || !isRegularFile(filepath.Join(directory, ReceiptFile)) {
-		return ""
+// BackUpFiles is called before files, keyed by name, replace the entries of root. It keeps each entry that
+// Septet has not written under a second name, and returns those paths. It refuses a user's private key.
+func BackUpFiles(root *os.Root, files map[string][]byte) (backupPaths []string, err error) {
+	names, backupNames := slices.Sorted(maps.Keys(files)), map[string]string{}
+	for _, name := range names {
+		backupNames[name], err = chooseBackupName(root, name, files[name])
+		if err != nil {
+			return nil, err
+		}
 	}
-	key, err := config.ReadRegularText(keyPath)
-	if err != nil {
-		return ""
+	for _, name := range names {
+		if backupNames[name] == "" {
+			continue
+		}
+		// A hard link keeps the owner and the mode. A backup that exists has the same digest.
+		err := root.Link(name, backupNames[name])
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			if err := root.Rename(name, backupNames[name]); err != nil {
+				return nil, err
+			}
+		}
+		backupPaths = append(backupPaths, filepath.Join(root.Name(), backupNames[name]))
 	}
-	return fmt.Sprintf("%s.%.16s", KeyFile, formatKeyDigest(key))
+	if len(backupPaths) == 0 {
+		return nil, nil
+	}
+	return backupPaths, syncDirectory(root, ".")
 }
 
-// BackUpUnrecordedKey copies the KeyFile if ChooseKeyBackupName has a name. It returns the copy's path, or "".
-func BackUpUnrecordedKey(directory string) (string, error) {
-	backupName := ChooseKeyBackupName(directory)
-	if backupName == "" {
+// chooseBackupName returns "" if replacing name with newContent loses nothing.
+func chooseBackupName(root *os.Root, name string, newContent []byte) (string, error) {
+	info, err := root.Lstat(name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return "", nil
+	case err != nil:
+		return "", err
+	case info.Mode()&fs.ModeSymlink != 0:
+		target, err := root.Readlink(name)
+		if err != nil || isOwnLink(name, target) {
+			return "", err
+		}
+		return fmt.Sprintf("%s.%.16s", name, formatDigest(target)), nil
+	case info.IsDir() && name == CurrentLink && isRegularFile(root, filepath.Join(name, ReceiptFile)):
+		return name + "." + rand.Text(), nil // A copy of the directory has followed the link.
+	case info.IsDir():
+		return "", newOverwriteError(root, name, "it is a directory")
+	case !info.Mode().IsRegular():
 		return "", nil
 	}
-	backupPath := filepath.Join(directory, backupName)
-	key, err := os.ReadFile(filepath.Join(directory, KeyFile))
+	content, err := readFile(root, name)
 	if err != nil {
-		return backupPath, err
+		return "", newOverwriteError(root, name, err.Error())
 	}
-	return backupPath, disk.WritePath(backupPath, key, 0o600)
+	current, _ := readFile(root, filepath.Join(CurrentLink, name))
+	text, _ := config.ReadTextFrom(name, bytes.NewReader(content))
+	// A reload command may have appended the generated key to the certificate.
+	text = strings.Replace(text, readGeneratedKey(root), "", 1)
+	_, recordErr := root.Lstat(generatedKeysFile)
+	// The first release kept no record, so a key beside its receipt may have either origin.
+	isFirstReleaseKey := name == KeyFile && errors.Is(recordErr, fs.ErrNotExist) && isRegularFile(root, ReceiptFile)
+	switch {
+	case text == "" || text == string(current) || bytes.Equal(content, current) || isRecorded(root, text):
+		return "", nil
+	case slices.Contains(config.ExtraFiles, name):
+		return "", newOverwriteError(root, name, "the agent did not write it")
+	case !isFirstReleaseKey && (name == KeyFile || strings.Contains(text, "PRIVATE KEY-----")):
+		return "", newOverwriteError(root, name, generatedKeysFile+" does not show that Septet generated the private key in it")
+	case name != KeyFile && bytes.Equal(content, newContent):
+		return "", nil
+	default:
+		return fmt.Sprintf("%s.%.16s", name, formatDigest(string(content))), nil
+	}
 }
 
-func isRegularFile(path string) bool {
-	info, err := os.Lstat(path)
+// readGeneratedKey returns the KeyFile of the agent's current generation or of `septet cert issue`, or "".
+func readGeneratedKey(root *os.Root) string {
+	if target, _ := root.Readlink(KeyFile); isOwnLink(KeyFile, target) {
+		key, _ := readText(root, KeyFile)
+		return key
+	}
+	return readRecordedText(root, KeyFile)
+}
+
+// isOwnLink reports whether the agent or WriteRegularFiles links name to target.
+func isOwnLink(name, target string) bool {
+	if name == CurrentLink {
+		return strings.HasPrefix(target, GenerationPrefix) && target == filepath.Base(target)
+	}
+	return target == filepath.Join(CurrentLink, name) || target == filepath.Join(switchLink, name)
+}
+
+func newOverwriteError(root *os.Root, name, cause string) error {
+	return fmt.Errorf("%s is not overwritten, since %s; move it or use another directory", filepath.Join(root.Name(), name), cause)
+}
+
+func isRegularFile(root *os.Root, name string) bool {
+	info, err := root.Lstat(name)
 	return err == nil && info.Mode().IsRegular()
 }

@@ -1,0 +1,174 @@
+package credentials
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+)
+
+// These exist during WriteRegularFiles, and after a crash until its next call.
+const (
+	lockFile         = ".issue.lock"
+	stagingDirectory = ".issue"
+	// switchLink selects stagingDirectory's subdirectory "old" or "new".
+	switchLink    = stagingDirectory + "/current"
+	oldDirectory  = stagingDirectory + "/old"
+	newDirectory  = stagingDirectory + "/new"
+	temporaryLink = stagingDirectory + "/link"
+)
+
+// WriteRegularFiles replaces a credential in directory with files, keyed by name, and returns the result
+// of BackUpFiles. Ctx bounds the wait for another call.
+//
+// The result is regular files, which can be copied elsewhere. A crash leaves either set whole: the names
+// first become links through switchLink to the old content, one rename switches them all, and each link
+// is then replaced with its target.
+func WriteRegularFiles(ctx context.Context, directory string, files map[string][]byte) (backupPaths []string, err error) {
+	lock, err := disk.LockPath(ctx, filepath.Join(directory, lockFile), os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	defer os.Remove(lock.Name())
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	writer := &regularFileWriter{root: root, files: files}
+	for _, step := range writer.listSteps() {
+		if err := step(); err != nil {
+			return writer.backupPaths, errors.Join(err, writer.replaceLinksWithTargets())
+		}
+	}
+	return writer.backupPaths, nil
+}
+
+type regularFileWriter struct {
+	root        *os.Root
+	files       map[string][]byte
+	backupPaths []string
+	// lacksLinks is set on a file system such as FAT, where the files are renamed one by one.
+	lacksLinks bool
+}
+
+// listSteps returns the steps of a write. After each, the visible names hold one whole set.
+func (w *regularFileWriter) listSteps() []func() error {
+	steps := []func() error{w.replaceLinksWithTargets, w.stageFiles, w.recordFiles}
+	for _, name := range slices.Sorted(maps.Keys(w.files)) {
+		steps = append(steps, func() error { return w.replaceWithLink(name) })
+	}
+	return append(steps, w.switchFiles, w.replaceLinksWithTargets)
+}
+
+func (w *regularFileWriter) stageFiles() error {
+	err := errors.Join(w.root.MkdirAll(oldDirectory, 0o755), w.root.Mkdir(newDirectory, 0o755))
+	for name, content := range w.files {
+		mode := fs.FileMode(0o644)
+		if HasPrivateKey(name) {
+			mode = 0o600
+		}
+		if err == nil {
+			err = disk.WritePath(filepath.Join(w.root.Name(), newDirectory, name), content, mode)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	w.backupPaths, err = BackUpFiles(w.root, w.files)
+	if err != nil {
+		return err
+	}
+	err = w.root.Symlink(filepath.Base(oldDirectory), switchLink)
+	for name := range w.files {
+		if err == nil && isRegularFile(w.root, name) {
+			err = w.root.Link(name, filepath.Join(oldDirectory, name))
+		}
+	}
+	if w.lacksLinks = errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported); w.lacksLinks {
+		return nil
+	}
+	return errors.Join(err, syncDirectory(w.root, oldDirectory), syncDirectory(w.root, stagingDirectory))
+}
+
+// recordFiles makes the new files replaceable before they are visible. The old ones remain so.
+func (w *regularFileWriter) recordFiles() error {
+	digests := ""
+	for _, name := range IssuedFiles {
+		for _, text := range []string{readRecordedText(w.root, name), string(w.files[name])} {
+			if text != "" {
+				digests += formatDigest(text)
+			}
+		}
+	}
+	return disk.WritePath(filepath.Join(w.root.Name(), generatedKeysFile), []byte(digests), 0o600)
+}
+
+func (w *regularFileWriter) replaceWithLink(name string) error {
+	if w.lacksLinks {
+		return nil
+	}
+	return w.replaceLink(name, filepath.Join(switchLink, name))
+}
+
+func (w *regularFileWriter) switchFiles() (err error) {
+	if w.lacksLinks {
+		for name := range w.files {
+			err = errors.Join(err, w.root.Rename(filepath.Join(newDirectory, name), name))
+		}
+		return err
+	}
+	if err := syncDirectory(w.root, "."); err != nil {
+		return err
+	}
+	return w.replaceLink(switchLink, filepath.Base(newDirectory))
+}
+
+func (w *regularFileWriter) replaceLink(name, target string) error {
+	if err := w.root.Symlink(target, temporaryLink); err != nil {
+		return err
+	}
+	return w.root.Rename(temporaryLink, name)
+}
+
+// replaceLinksWithTargets removes stagingDirectory, and changes the content of no visible name.
+func (w *regularFileWriter) replaceLinksWithTargets() error {
+	switch err := syncDirectory(w.root, stagingDirectory); { // The switch is durable before any rename.
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	}
+	for _, name := range IssuedFiles {
+		target, _ := w.root.Readlink(name)
+		if target != filepath.Join(switchLink, name) {
+			continue
+		}
+		err := w.root.Rename(target, name)
+		if errors.Is(err, fs.ErrNotExist) { // The old set lacks the file.
+			err = w.root.Remove(name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := syncDirectory(w.root, "."); err != nil {
+		return err
+	}
+	return w.root.RemoveAll(stagingDirectory)
+}
+
+func syncDirectory(root *os.Root, name string) error {
+	directory, err := root.OpenFile(name, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

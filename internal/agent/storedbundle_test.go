@@ -1,0 +1,65 @@
+package agent
+
+import (
+	"crypto/x509"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent/credentials"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+	"github.com/lomafreight/septet/verify/verifytest"
+)
+
+func TestRestartKeepsTheRootsInTheFilesUntilAReplicaAnswers(t *testing.T) {
+	t.Parallel()
+	original, directory, members := t.TempDir(), t.TempDir(), []schema.MemberID{1, 2, 3, 4, 5, 6, 7}
+	cluster, first := startTestAgent(t, original)
+	root := waitForFiles(t, first, original, 0).Root
+	// The copy has a root that the restarted client, like an older state file, lacks.
+	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(original)))
+	bundlePath, laterBundle := filepath.Join(directory, credentials.BundleFile), credentials.EncodeCertificate(root, createOtherRoot())
+	testutil.RequireNoError(t, os.WriteFile(bundlePath, laterBundle, 0o644))
+	cluster.SetFault(func(call mockcluster.Call) { call.Reply(mockcluster.Refuse(schema.Unavailable, "no quorum")) }, members...)
+	c := testutil.Must(client.New(client.Config{
+		GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey(), Chain: first.Chain(), RevocationInterval: 20 * time.Millisecond,
+	}))
+	t.Cleanup(c.Close)
+	host := &config.Host{Services: []config.Service{{Name: "web", Instance: "w0", KeyType: "p256", Files: &config.Files{Directory: directory}}}}
+	getStatus := runWithStatusListener(t, newTestAgent(host, c))
+	waitUntil(t, "the stored credential is delivered", func() bool { return getStatus().Instances[0].Index != 0 })
+	if !slices.Equal(testutil.Must(os.ReadFile(bundlePath)), laterBundle) {
+		t.Error("the restart has replaced bundle.pem with a bundle that may be older")
+	}
+	cluster.SetFault(nil, members...)
+	waitUntil(t, "bundle.pem has the replicas' roots", func() bool {
+		content, _ := os.ReadFile(bundlePath)
+		return slices.Equal(content, credentials.EncodeCertificate(root))
+	})
+}
+
+func createOtherRoot() *x509.Certificate {
+	log := verifytest.NewLog(4, func(genesis *schema.Genesis) { genesis.Domain = "other.internal" })
+	log.PublishAuthority()
+	return log.Chain.Root()
+}
+
+func TestRemovedRootReturnsOnlyWithALaterBundle(t *testing.T) {
+	own, extra := &x509.Certificate{Raw: []byte("own")}, &x509.Certificate{Raw: []byte("extra")}
+	held := &verify.Bundle{Version: 10, Roots: []verify.Root{{Certificate: own, Status: schema.RootActive}}, ExtraRoots: []verify.ExtraRoot{{Certificate: extra}}}
+	roots := []*x509.Certificate{own}
+	if stored := buildStoredBundle(held, roots, []*x509.RevocationList{{Number: big.NewInt(11)}}); stored == nil || !slices.Equal(stored.ListCertificates(), roots) {
+		t.Errorf("beside a later CRL the bundle is %v, expected only the root in the file", stored)
+	}
+	if stored := buildStoredBundle(held, roots, []*x509.RevocationList{{Number: big.NewInt(9)}}); stored != nil {
+		t.Errorf("beside an earlier CRL the bundle is %v, expected that of the state file", stored)
+	}
+}

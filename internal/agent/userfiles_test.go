@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent/credentials"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+)
+
+func makeFiles(number int) map[string][]byte {
+	files := makeGeneration(number)
+	files[credentials.KeyFile] = testutil.Must(config.EncodePrivateKey(client.GenerateSigningKey()))
+	for _, name := range []string{credentials.BundleFile, credentials.ReceiptFile, credentials.RevocationListFile} {
+		files[name] = []byte(name)
+	}
+	return files
+}
+
+func TestWriteRefusesAUsersKeyUnderAnyName(t *testing.T) {
+	for name := range makeFiles(1) {
+		store, key := newTestStore(t, config.Files{}), makeFiles(1)[credentials.KeyFile]
+		testutil.RequireNoError(t, os.WriteFile(store.getPath(name), key, 0o600))
+		expectError(t, store.checkWritable(), name+" is not overwritten")
+		expectError(t, store.write(makeFiles(1)), name+" is not overwritten")
+		if content, _ := os.ReadFile(store.getPath(name)); !slices.Equal(content, key) {
+			t.Errorf("%s has lost the user's key", name)
+		}
+	}
+}
+
+func TestWriteKeepsACopyOfAUsersFilesAndLinks(t *testing.T) {
+	store := newTestStore(t, config.Files{})
+	testutil.RequireNoError(t, os.WriteFile(store.getPath(credentials.BundleFile), []byte("roots"), 0o644))
+	testutil.RequireNoError(t, os.WriteFile(store.getPath(credentials.RevocationListFile), []byte("lists"), 0o644))
+	testutil.RequireNoError(t, os.WriteFile(store.getPath("archived"), []byte("certificate"), 0o644))
+	testutil.RequireNoError(t, os.Symlink("archived", store.getPath(credentials.CertificateFile)))
+	for number := range 3 {
+		files := makeFiles(number)
+		testutil.RequireNoError(t, store.write(files))
+		// A reload command that appends the generated key to the certificate adds nothing of the user's.
+		testutil.RequireNoError(t, os.Remove(store.getPath(credentials.CertificateFile)))
+		testutil.RequireNoError(t, os.WriteFile(store.getPath(credentials.CertificateFile), slices.Concat(files[credentials.CertificateFile], files[credentials.KeyFile]), 0o600))
+	}
+	var contents []string
+	for _, path := range testutil.Must(filepath.Glob(store.getPath("*.pem.*"))) {
+		contents = append(contents, string(testutil.Must(os.ReadFile(path))))
+	}
+	if expected := []string{"roots", "certificate", "lists"}; !slices.Equal(contents, expected) {
+		t.Errorf("the backups are %q, expected %q", contents, expected)
+	}
+}
+
+func TestWriteTakesOverACopyThatFollowedLinks(t *testing.T) {
+	store, files := newTestStore(t, config.Files{}), makeFiles(1)
+	testutil.RequireNoError(t, os.Mkdir(store.getPath(credentials.CurrentLink), 0o755))
+	expectError(t, store.checkWritable(), "current is not overwritten")
+	for name, content := range files {
+		testutil.RequireNoError(t, os.WriteFile(store.getPath(name), content, 0o600))
+		testutil.RequireNoError(t, os.WriteFile(store.getPath(filepath.Join(credentials.CurrentLink, name)), content, 0o600))
+	}
+	testutil.RequireNoError(t, store.write(makeGeneration(2)))
+	expectGeneration(t, store, 2)
+}
+
+func TestNarrowerKeyModeAppliesToTheRetainedGeneration(t *testing.T) {
+	for name, number := range map[string]int{"same certificate": 1, "new certificate": 2} {
+		t.Run(name, func(t *testing.T) {
+			store, files := newTestStore(t, config.Files{KeyMode: "0644"}), makeGeneration(1)
+			files[config.CombinedFile] = files[credentials.KeyFile]
+			testutil.RequireNoError(t, store.write(files))
+			previous := credentials.ResolveGeneration(store.settings.Directory)
+			store.settings.KeyMode = "0600"
+			testutil.RequireNoError(t, store.write(makeGeneration(number)))
+			testutil.RequireNoError(t, filepath.Walk(store.settings.Directory, func(path string, info fs.FileInfo, err error) error {
+				if err == nil && info.Mode().IsRegular() && credentials.HasPrivateKey(info.Name()) && info.Mode() != 0o600 {
+					t.Errorf("%s has mode %v, expected 0600", path, info.Mode())
+				}
+				return err
+			}))
+			if key, err := os.ReadFile(filepath.Join(previous, credentials.KeyFile)); (err == nil) != (number == 1) || err == nil && !slices.Equal(key, files[credentials.KeyFile]) {
+				t.Errorf("the previous generation has the key %.10q with error %v, expected its own key or none", key, err)
+			}
+		})
+	}
+}
