@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
 	"strconv"
@@ -50,7 +52,10 @@ func newAuditCommand() *cobra.Command {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(auditGCPercent)
 		}
+		output := &errorRecorder{Writer: command.OutOrStdout()}
+		command.SetOut(output)
 		settings.Client, settings.OnEvent = source, func(event audit.Event) { printEvent(command, event) }
+		settings.GetOutputError = func() error { return output.err }
 		auditor, err := audit.Open(settings)
 		if err != nil {
 			return err
@@ -74,6 +79,18 @@ func newAuditCommand() *cobra.Command {
 	addDurationFlag(command, &interval, "interval", 10*time.Second, "pause between passes")
 	flags.Lookup("json").Usage = "print each event as one line of JSON"
 	return command
+}
+
+// An errorRecorder keeps the first error of its Writer.
+type errorRecorder struct {
+	io.Writer
+	err error
+}
+
+func (r *errorRecorder) Write(data []byte) (int, error) {
+	count, err := r.Writer.Write(data)
+	r.err = cmp.Or(r.err, err)
+	return count, err
 }
 
 func addSkipMembersFlag(command *cobra.Command, target *bool) {

@@ -49,6 +49,9 @@ type Config struct {
 	AcceptedGapEnd int64
 	// OnEvent gets an Alert, Gap, Progress, Warning, Loss or Misbehaviour. Calls do not overlap.
 	OnEvent func(Event)
+	// GetOutputError, if not nil, reports an event that OnEvent could not deliver. No state is saved after that,
+	// so the next run repeats the event.
+	GetOutputError func() error
 }
 
 // An Auditor is an open state directory. It is not safe for concurrent use.

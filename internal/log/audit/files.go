@@ -11,13 +11,14 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/base/textfile"
 	"github.com/lomafreight/septet/internal/log/evidence"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
 
-// maxHeadFiles bounds the checkpoints and receipts of one pass.
-const maxHeadFiles = 10_000
+// maxHeadFiles bounds the files of one pass, and maxHeadPaths those together with their directories.
+const maxHeadFiles, maxHeadPaths = 10_000, 30_000
 
 // originLine matches the line at which the checkpoint in a receipt starts.
 var originLine = regexp.MustCompile(`(?m)^\x{feff}?[ \t]*[a-z0-9.-]+/septet/[0-9a-f]{64}\s*$`)
@@ -32,32 +33,63 @@ var errNoCheckpoint = errors.New("it is neither a checkpoint nor a receipt")
 
 // readHeadFiles skips the files that are no heads. UnreadableErr reports those that may be one.
 func (a *Auditor) readHeadFiles() (files []headFile, unreadableErr, err error) {
+	lister := headLister{visited: map[string]bool{}}
 	for _, path := range a.HeadPaths {
-		paths := []string{path}
-		if entries, err := os.ReadDir(path); err == nil {
-			paths = nil
-			for _, entry := range entries {
-				if !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
-					paths = append(paths, filepath.Join(path, entry.Name()))
-				}
-			}
-		}
-		if len(files)+len(paths) > maxHeadFiles {
-			return nil, nil, fmt.Errorf("there are more than %d checkpoint and receipt files", maxHeadFiles)
-		}
-		for _, path := range paths {
-			text, err := ReadHeadFile(path)
-			switch {
-			case errors.Is(err, errNoCheckpoint):
-				a.OnEvent(&Warning{path, "no head: " + err.Error()})
-			case err != nil:
-				unreadableErr = fmt.Errorf("head file %s: %w", path, err)
-			default:
-				files = append(files, headFile{path, text})
-			}
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			lister.addPath(path)
+		} else {
+			lister.paths = append(lister.paths, path)
 		}
 	}
-	return files, unreadableErr, nil
+	if len(lister.paths) > maxHeadFiles || len(lister.visited) > maxHeadPaths {
+		return nil, nil, fmt.Errorf("there are more than %d checkpoint and receipt files, or more than %d paths", maxHeadFiles, maxHeadPaths)
+	}
+	for _, path := range lister.paths {
+		text, err := ReadHeadFile(path)
+		switch {
+		case errors.Is(err, errNoCheckpoint):
+			a.OnEvent(&Warning{path, "no head: " + err.Error()})
+		case err != nil:
+			lister.err = fmt.Errorf("head file %s: %w", path, err)
+		default:
+			files = append(files, headFile{path, text})
+		}
+	}
+	return files, lister.err, nil
+}
+
+// A headLister lists the regular files below directories, each once, without those whose names start with a dot.
+type headLister struct {
+	paths []string
+	// visited holds paths without symbolic links.
+	visited map[string]bool
+	err     error
+}
+
+func (l *headLister) addPath(path string) {
+	resolved, err := filepath.EvalSymlinks(path)
+	if err == nil && l.visited[resolved] || len(l.visited) > maxHeadPaths {
+		return
+	}
+	l.visited[resolved] = true
+	var info os.FileInfo
+	var entries []os.DirEntry
+	if err == nil {
+		info, err = os.Stat(path)
+	}
+	if err == nil && info.IsDir() {
+		entries, err = os.ReadDir(path)
+	} else if err == nil && info.Mode().IsRegular() {
+		l.paths = append(l.paths, path)
+	}
+	if err != nil {
+		l.err = fmt.Errorf("head file %s: %w", path, err)
+	}
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), ".") {
+			l.addPath(filepath.Join(path, entry.Name()))
+		}
+	}
 }
 
 // ReadHeadFile returns the checkpoint in a checkpoint or receipt file, without verifying it.
@@ -67,10 +99,11 @@ func ReadHeadFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, verify.MaxTextLength+1))
+	text, err := io.ReadAll(io.LimitReader(file, 2*(verify.MaxTextLength+2))) // it may be UTF-16
 	if err != nil {
 		return nil, err
 	}
+	text = []byte(textfile.Decode(text))
 	origin := originLine.FindIndex(text)
 	if origin == nil {
 		return nil, errNoCheckpoint

@@ -145,7 +145,7 @@ func (a *Auditor) compareHead(ctx context.Context, tree *logclient.Tree, witness
 		}
 		return false, nil
 	}
-	conflict, err := findConflict(ctx, tree, witness.head)
+	conflict, err := findConflict(ctx, tree, tree.Head, witness.head)
 	switch {
 	case conflict == nil:
 		return err == nil, err
@@ -154,7 +154,10 @@ func (a *Auditor) compareHead(ctx context.Context, tree *logclient.Tree, witness
 		conflict.Committed, conflict.Other = conflict.Other, conflict.Committed
 		err = a.reportProof(witness.chain, conflict)
 	case witness.isMinority || evidence.ExceedsFaultBound(tree.Chain, witness.head):
-		err = a.reportProof(tree.Chain, conflict)
+		conflict, err = findConflict(ctx, tree, selectNearestHead(ctx, tree, witness.head), witness.head)
+		if err == nil {
+			err = a.reportProof(tree.Chain, conflict)
+		}
 	}
 	if errors.Is(err, errUnproven) {
 		a.OnEvent(&Warning{witness.source, fmt.Sprintf("its head is not in the log: %v", err)})
@@ -163,15 +166,26 @@ func (a *Auditor) compareHead(ctx context.Context, tree *logclient.Tree, witness
 	return false, err
 }
 
-// findConflict returns nil if head, which is not larger than tree, is a prefix of it.
-func findConflict(ctx context.Context, tree *logclient.Tree, head *schema.Head) (_ *evidence.Conflict, err error) {
-	conflict := &evidence.Conflict{Committed: *tree.Head, Other: *head}
+// selectNearestHead returns the first committed head of tree that is as large as other. A proof names only keys that
+// signed both of its heads, and that one has the most keys in common with other.
+func selectNearestHead(ctx context.Context, tree *logclient.Tree, other *schema.Head) *schema.Head {
+	for _, link := range tree.Chain.LinksFrom(0) {
+		if link.Boundary.Size >= other.Size && tree.CheckPrefix(ctx, link.Boundary.Tree) == nil {
+			return &link.Boundary
+		}
+	}
+	return tree.Head
+}
+
+// findConflict returns nil if head is a prefix of committed, which is a prefix of tree and not smaller than head.
+func findConflict(ctx context.Context, tree *logclient.Tree, committed, head *schema.Head) (_ *evidence.Conflict, err error) {
+	conflict := &evidence.Conflict{Committed: *committed, Other: *head}
 	conflict.PrefixRoot, err = tree.GetRoot(ctx, head.Size)
 	if err != nil || conflict.PrefixRoot == head.Root {
 		return nil, err
 	}
 	if head.Size > 0 {
-		conflict.PrefixProof, err = tree.ProveConsistency(ctx, head.Size, tree.Head.Size)
+		conflict.PrefixProof, err = tree.ProveConsistency(ctx, head.Size, committed.Size)
 		if err != nil {
 			return nil, err
 		}

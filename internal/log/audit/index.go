@@ -92,10 +92,10 @@ func openIndexWriter(stateDirectory disk.Directory, logSize int64) (*indexWriter
 	if logSize == 0 {
 		return w, nil
 	}
-	file, err := openSegment(string(stateDirectory), w.number)
-	if errors.Is(err, fs.ErrNotExist) {
-		return w, nil
+	if err := checkSegments(string(stateDirectory), logSize); err != nil {
+		return nil, err
 	}
+	file, err := openSegment(string(stateDirectory), w.number)
 	if err != nil {
 		return nil, err
 	}
@@ -130,11 +130,11 @@ func (w *indexWriter) add(record *Record) error {
 
 // seekSegment moves to the segment of index, once all earlier entries have been added.
 func (w *indexWriter) seekSegment(index int64) error {
-	if number := index / segmentLength; number != w.number {
+	for w.number < index/segmentLength {
 		if err := w.writeSegment((w.number + 1) * segmentLength); err != nil {
 			return err
 		}
-		w.number, w.records = number, recordArena{}
+		w.number, w.records = w.number+1, recordArena{}
 		for i := range w.buckets {
 			w.buckets[i] = w.buckets[i][:0]
 		}
@@ -196,6 +196,34 @@ func listSegments(stateDirectory string) (numbers []int64, err error) {
 	}
 	slices.Sort(numbers)
 	return numbers, err
+}
+
+// checkSegments returns an error unless the files cover the first logSize entries. Earlier releases wrote no
+// file for a segment within a gap.
+func checkSegments(stateDirectory string, logSize int64) error {
+	precedesGap := false
+	for number := logSize / segmentLength; number >= 0; number-- {
+		file, err := openSegment(stateDirectory, number)
+		if errors.Is(err, fs.ErrNotExist) && precedesGap {
+			continue
+		}
+		if errors.Is(err, fs.ErrNotExist) { // not wrapped, since that error means that there is no index
+			return fmt.Errorf("search index %s is missing; audit into a new directory to rebuild it", filepath.Join(stateDirectory, indexName, formatSegmentName(number)))
+		}
+		if err != nil {
+			return err
+		}
+		precedesGap = false
+		if expected := min(logSize, (number+1)*segmentLength); file.logSize < expected {
+			err = file.describeDamage(fmt.Errorf("it ends at index %d, expected %d", file.logSize, expected))
+		} else if _, statErr := os.Stat(filepath.Join(stateDirectory, indexName, formatSegmentName(number-1))); number > 0 && statErr != nil {
+			err = file.scanBucket(getServiceBucket(""), []byte(operationGap), func(record *Record) { precedesGap = precedesGap || record.Operation == operationGap })
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func openSegment(stateDirectory string, number int64) (*segment, error) {

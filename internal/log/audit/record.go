@@ -20,6 +20,10 @@ const OperationIssue = "Issue"
 // operationGap is the Operation of a Record for the last of the entries that the auditor has skipped.
 const operationGap = "gap"
 
+// operationTimeShift is the Operation of a Record for a batch by which time and log age advance differently, as after
+// an outage. Its Expiry is the time of the previous seal, and its AgeSpan the step of the age.
+const operationTimeShift = "timeshift"
+
 // maxIndexedRequestLength bounds Record.Request. Only a grant with dozens of rules exceeds it.
 const maxIndexedRequestLength = 1500
 
@@ -49,8 +53,15 @@ type RecordDetails struct {
 	// the author, and is empty for the admins and for a token. Request is encoded.
 	Signer  string `json:"signer,omitempty"`
 	Request string `json:"-"`
+	LeaseDetails
+}
+
+// LeaseDetails holds the last fields of a Record.
+type LeaseDetails struct {
 	// Aliases holds those of a certificate or endpoint as a grant names them, separated by commas.
 	Aliases string `json:"aliases,omitempty"`
+	// AgeSpan is the log age for which an Issue or Register holds its lease. It is 0 in the index of earlier releases.
+	AgeSpan time.Duration `json:"-"`
 }
 
 // ParseRequest returns nil if the Record has no request.
@@ -99,12 +110,27 @@ func (r *Record) Wire(c *wire.Codec) {
 		codeTime(c, &d.Expiry)
 		c.String(&d.Signer, schema.MaxAddressLength)
 		c.String(&d.Request, maxIndexedRequestLength)
-		wire.Extension(c, &d.Aliases, func(c *wire.Codec, aliases *string) { c.String(aliases, maxAliasesLength) })
+		wire.Extension(c, &d.LeaseDetails, func(c *wire.Codec, l *LeaseDetails) {
+			c.String(&l.Aliases, maxAliasesLength)
+			wire.Extension(c, &l.AgeSpan, schema.WireDuration)
+		})
 	})
 }
 
 // GetTypeName returns the name that docs/formats.md gives an operation.
 func GetTypeName(operation schema.Operation) string { return reflect.TypeOf(operation).Elem().Name() }
+
+// getLongerLifetime returns the longer of the certificate lifetimes before and after the batch that view follows.
+func (a *Auditor) getLongerLifetime(view *state.View) time.Duration {
+	return max(a.view.Parameters().CertificateLifetime, view.Parameters().CertificateLifetime)
+}
+
+// buildTimeShift reports false if time and age have advanced alike from seal previous to seal next, whose batch starts at index.
+func buildTimeShift(index int64, previous, next schema.Seal) (Record, bool) {
+	record := Record{Index: index, Time: next.Time.Time().UTC(), Operation: operationTimeShift}
+	record.Expiry, record.AgeSpan = previous.Time.Time().UTC(), next.Age-previous.Age
+	return record, record.Time.Sub(record.Expiry) != record.AgeSpan
+}
 
 // buildRecord describes the entry at index, in the batch that view follows. It reports false for
 // an entry without a request, and for the routine steps of members and idle hosts.
@@ -121,10 +147,10 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 	}
 	switch o := request.Operation.(type) {
 	case *schema.Issue:
-		record.Address, record.Aliases = o.Address, joinAliases(o.Options)
+		record.Address, record.Aliases, record.AgeSpan = o.Address, joinAliases(o.Options), a.getLongerLifetime(view)
 	case *schema.Register:
-		record.Address, record.Aliases = o.Address, joinAliases(o.Options)
-		record.Expiry = record.Time.Add(view.Parameters().CertificateLifetime)
+		record.Address, record.Aliases, record.AgeSpan = o.Address, joinAliases(o.Options), a.getLongerLifetime(view)
+		record.Expiry = record.Time.Add(record.AgeSpan)
 	case *schema.RevokeCertificate:
 		name = o.Name
 	case *schema.RevokeInstance:

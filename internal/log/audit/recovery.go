@@ -106,7 +106,7 @@ func isOnOtherBranch(ctx context.Context, tree *logclient.Tree, head *schema.Hea
 	if head.Size > tree.Head.Size {
 		return head.Seal.Epoch < tree.Chain.Truncate(tree.Head.Size).Epoch(), nil
 	}
-	conflict, err := findConflict(ctx, tree, head)
+	conflict, err := findConflict(ctx, tree, tree.Head, head)
 	return conflict != nil, err
 }
 

@@ -91,15 +91,27 @@ func (a *Auditor) replayGenesis(ctx context.Context, tree *logclient.Tree, summa
 	return errors.New("the log has no first batch")
 }
 
+func (a *Auditor) addRecord(record *Record) error {
+	err := a.index.add(record)
+	if err != nil {
+		a.isDirty = false // the index has part of this batch, so the saved state must stay
+	}
+	return err
+}
+
 // acceptBatch indexes a valid batch and raises its alerts.
 func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summary *Summary) error {
+	if shift, isShifted := buildTimeShift(a.getSize(), a.view.Seal(), view.Seal()); isShifted {
+		if err := a.addRecord(&shift); err != nil {
+			return err
+		}
+	}
 	for i, entry := range batch.Entries() {
 		record, isIndexed := a.buildRecord(a.getSize()+int64(i), entry, view)
 		if !isIndexed {
 			continue
 		}
-		if err := a.index.add(&record); err != nil {
-			a.isDirty = false // the index has part of this batch, so the saved state must stay
+		if err := a.addRecord(&record); err != nil {
 			return err
 		}
 		if (record.Operation == OperationIssue || record.Address != "") && record.isCoveredBy(a.WatchedServices...) {

@@ -71,7 +71,7 @@ func ReportHost(ctx context.Context, directory, host string, since, until time.T
 		candidates := slices.Concat(b.Revocations, revocations[certificate.Service][certificate.Instance])
 		b.Certificates = append(b.Certificates, ReportedCertificate{certificate, findRevocation(&certificate, candidates)})
 	}
-	b.Registrations = selectRegistrations(records, since)
+	b.Registrations = selectRegistrations(records, b.listRecords(Query{Operation: operationTimeShift}), since)
 	return &b.HostReport, b.err
 }
 
@@ -153,20 +153,38 @@ func (r *Record) getRevokedIndex() int64 {
 	return 0
 }
 
+// computeLeaseEnd returns the time at which the log age ends the lease of an Issue or Register. It is zero if the index does not tell.
+func computeLeaseEnd(record *Record, timeShifts []Record) time.Time {
+	end := record.Expiry
+	if record.AgeSpan != 0 {
+		end = record.Time.Add(record.AgeSpan)
+	}
+	for _, shift := range timeShifts {
+		if remaining := end.Sub(shift.Expiry); shift.Index > record.Index && !end.IsZero() {
+			if remaining < 0 {
+				break
+			}
+			end = shift.Time.Add(max(0, remaining-shift.AgeSpan))
+		}
+	}
+	return end
+}
+
 // selectRegistrations returns those of a host's records that change an endpoint after since, and those
 // that set an endpoint whose lease lasted until then.
-func selectRegistrations(records []Record, since time.Time) (selected []Record) {
-	type endpoint struct{ registration, renewal Record }
+func selectRegistrations(records, timeShifts []Record, since time.Time) (selected []Record) {
+	// The Expiry of lease is the end of the instance's lease.
+	type endpoint struct{ registration, lease Record }
 	endpoints := map[schema.InstanceName]endpoint{}
 	addIfLasting := func(e endpoint) {
-		if e.registration.Address != "" && e.registration.Time.Before(since) && !e.renewal.hasExpiredAt(since) {
+		if e.registration.Address != "" && e.registration.Time.Before(since) && !e.lease.hasExpiredAt(since) {
 			selected = append(selected, e.registration)
 		}
 	}
 	for _, record := range records {
 		name := schema.InstanceName{Service: record.Service, Instance: record.Instance}
 		current := endpoints[name]
-		isRemoval, hasLapsed := record.Operation == "Deregister" || record.Operation == "Release", current.renewal.hasExpiredAt(record.Time)
+		isRemoval, hasLapsed := record.Operation == "Deregister" || record.Operation == "Release", current.lease.hasExpiredAt(record.Time)
 		isChange := isRemoval || record.Address != "" && (hasLapsed || record.Address != current.registration.Address || record.Aliases != current.registration.Aliases)
 		if isChange && !record.Time.Before(since) {
 			selected = append(selected, record)
@@ -177,7 +195,9 @@ func selectRegistrations(records []Record, since time.Time) (selected []Record) 
 			}
 			current.registration = record
 		}
-		current.renewal = record
+		if end := computeLeaseEnd(&record, timeShifts); end.IsZero() || end.After(current.lease.Expiry) { // a shorter lifetime shortens no lease
+			current.lease.Expiry = end
+		}
 		endpoints[name] = current
 	}
 	for _, current := range endpoints {

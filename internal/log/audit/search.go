@@ -46,6 +46,9 @@ func Search(ctx context.Context, directory string, query Query) (*SearchResult, 
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(numbers) == 0 {
 		err = fmt.Errorf("%s has no search index; run `septet audit` with it first: %w", directory, fs.ErrNotExist)
 	}
+	if err == nil {
+		err = checkSegments(directory, numbers[len(numbers)-1]*segmentLength)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +100,7 @@ func (q *Query) selectBuckets() (first, end int) {
 	switch {
 	case q.Host != "":
 		return getHostBucket(q.Host), getHostBucket(q.Host) + 1
-	case q.Operation == "enroll" || q.Operation == "createtoken" || q.Operation == operationGap:
+	case q.Operation == "enroll" || q.Operation == "createtoken" || q.Operation == operationGap || q.Operation == operationTimeShift:
 		return getServiceBucket(""), getServiceBucket("") + 1
 	case q.Service == "" || strings.HasSuffix(q.Service, "*") || strings.HasPrefix(q.Service, schema.AliasPrefix):
 		return 0, bucketsPerField
@@ -114,6 +117,9 @@ func (q *Query) matches(record *Record) bool {
 }
 
 func (q *Query) matchesOperation(operation string) bool {
+	if operation == operationTimeShift { // it is not an entry
+		return q.Operation == operation
+	}
 	if q.Operation != "" {
 		return state.CoversPattern([]string{q.Operation}, strings.ToLower(operation))
 	}

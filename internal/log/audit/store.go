@@ -56,17 +56,27 @@ func (s *savedState) Wire(c *wire.Codec) {
 	wire.Extension(c, &s.progress, codeProgress)
 }
 
+func (a *Auditor) checkOutput() error {
+	if a.GetOutputError == nil {
+		return nil
+	}
+	if err := a.GetOutputError(); err != nil {
+		return fmt.Errorf("an event could not be written, so the next run starts from the last saved state: %w", err)
+	}
+	return nil
+}
+
 func (a *Auditor) saveIfDue() error {
 	if time.Since(a.savedAt) < saveInterval {
-		return nil
+		return a.checkOutput()
 	}
 	return a.save()
 }
 
 // save writes the index first. After a crash in between, Open drops its surplus records.
 func (a *Auditor) save() error {
-	if !a.isDirty || a.head == nil {
-		return nil
+	if err := a.checkOutput(); err != nil || !a.isDirty || a.head == nil {
+		return err
 	}
 	var data []byte
 	var encodeErr error

@@ -1,0 +1,15 @@
+// Package textfile decodes text as editors and shells save it.
+package textfile
+
+import (
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Decode returns data as UTF-8 with LF line ends. A byte order mark selects UTF-16.
+func Decode(data []byte) string {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
+}

@@ -1,0 +1,24 @@
+# A missing index file was replaced with an empty one, and searches then denied logged certificates
+
+Found by an independent tester of the auditor and the mirror.
+
+## Symptom
+
+After the file was deleted, the audit passed and `log search` found nothing "in the audited entries".
+
+## Cause
+
+Neither the writer nor a search checked that the files cover the audited entries. The writer could not, since it left no file for a segment without records.
+
+## Fix
+
+The writer now leaves a file for every segment, and both check that all exist and end where they must, which also finds an old copy of one.
+An index of an earlier release lacks the segments inside a gap, so missing files are accepted directly before a segment that records a gap.
+
+## Cost
+
+A search reads the header of each file, 120 for 90 days of the fleet.
+
+## Tests
+
+`audit.MissingOrOldIndexFileIsRefused`, `audit.IndexOfAnEarlierReleaseMayLackTheSegmentsOfAGap`
