@@ -1,5 +1,5 @@
 # Alert rules for replicas and agents. They expect the jobs "septet-replica" and "septet-agent".
-# Each replica reports its own view and may lie, so the rules about the cluster use the median.
+# Each replica reports its own view and may lie, so the rules about the cluster use the median, or need three replicas.
 groups:
   - name: septet-cluster
     rules:
@@ -39,11 +39,11 @@ groups:
         annotations:
           summary: A key ceremony does not finish. See runbooks/stalled-ceremony.md.
       - alert: SeptetSlowRequests
-        expr: histogram_quantile(0.99, sum by (job, le) (rate(septet_replica_request_duration_seconds_bucket[5m]))) > 2
+        expr: count by (job) (histogram_quantile(0.99, sum by (job, instance, le) (rate(septet_replica_request_duration_seconds_bucket[5m]))) > 2) >= 3
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: Over 1% of requests take more than 2 seconds. Check the backlog on the status page.
+          summary: At three or more replicas, over 1% of requests take more than 2 seconds. Check the backlog on the status page.
 
   - name: septet-replica
     rules:

@@ -96,9 +96,20 @@ tests:
       - {series: 'up{job="septet-replica", instance="r1"}', values: 1x30}
       - {series: 'septet_replica_view_changes_total{job="septet-replica", instance="r1"}', values: 0x9 2+2x20}
       - {series: 'septet_replica_ceremony_waiting_members{job="septet-replica", instance="r1"}', values: 1x30}
-      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", le="2"}', values: 0+100x9 990+90x20}
-      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", le="5"}', values: 0+100x30}
-      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", le="+Inf"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r1", le="2"}', values: 0+100x9 990+90x20}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r1", le="5"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r1", le="+Inf"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r2", le="2"}', values: 0+100x9 990+90x20}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r2", le="5"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r2", le="+Inf"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r3", le="2"}', values: 0+100x9 990+90x20}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r3", le="5"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r3", le="+Inf"}', values: 0+100x30}
+      # Two liars report many fast requests.
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r4", le="2"}', values: 0+100000x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r4", le="+Inf"}', values: 0+100000x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r5", le="2"}', values: 0+100000x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r5", le="+Inf"}', values: 0+100000x30}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 9m
@@ -109,6 +120,24 @@ tests:
           - {labels: '{alertname="SeptetFrequentViewChanges"}', value: 1}
           - {labels: '{alertname="SeptetCeremonyStalled"}', value: 1}
           - {labels: '{alertname="SeptetSlowRequests"}', value: 1}
+
+  - name: two liars report slow requests
+    interval: 1m
+    input_series:
+      - {series: 'up{job="septet-replica", instance="r1"}', values: 1x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r1", le="2"}', values: 0x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r1", le="5"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r1", le="+Inf"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r2", le="2"}', values: 0x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r2", le="5"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r2", le="+Inf"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r3", le="2"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r3", le="5"}', values: 0+100x30}
+      - {series: 'septet_replica_request_duration_seconds_bucket{job="septet-replica", instance="r3", le="+Inf"}', values: 0+100x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
 
   - name: agents
     interval: 1m
