@@ -121,7 +121,7 @@ var mutants = []mutant{
 	},
 	{
 		"batch time is not checked", "internal/replica/ordering/consensus.go",
-		"skew > maxSkew {", "skew < 0 {",
+		"skew > maxSkew &&", "skew < 0 &&",
 		"internal/replica/ordering", "TestBackupValidatesRequestsProposerAndTime",
 	},
 	{

@@ -80,6 +80,8 @@ type Consensus struct {
 	leaderOrder []pbft.Member
 	// boundaryTerm is the term that decided the last boundary which this process executed.
 	boundaryTerm term
+	// hasRefusedTime is set if the time of a proposal has been refused since the last execution.
+	hasRefusedTime bool
 
 	wal             *wal.Log
 	unwritten       [][]byte
@@ -198,10 +200,21 @@ func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch
 	if !mayBeReproposal {
 		skew = skew.Abs()
 	}
-	if skew > maxSkew {
+	if skew > maxSkew && !c.raisesMaxClockSkew(batch, skew) {
+		c.hasRefusedTime = true
 		return fmt.Errorf("batch time differs from the local clock by %v, expected at most %v", skew, maxSkew)
 	}
 	return nil
+}
+
+// raisesMaxClockSkew reports whether batch directly follows the log, and holds a request that the state accepts and
+// that sets max_clock_skew to at least skew. Otherwise a value below the real skew would prevent its own reversal.
+func (c *Consensus) raisesMaxClockSkew(batch *Batch, skew time.Duration) bool {
+	view := c.Executor.GetView()
+	return batch.Slot == view.Seal().Slot+1 && slices.ContainsFunc(batch.requests, func(r *Request) bool {
+		change, isChange := r.Verified.Operation.(*schema.SetParameters)
+		return isChange && change.Parameters.MaxClockSkew >= skew && !c.Executor.IsLogged(r) && view.Check(&r.Verified) == nil
+	})
 }
 
 // RetryProposals lets the core prepare the proposals whose verification has ended.
@@ -408,13 +421,14 @@ func (c *Consensus) getWriteDuration() time.Duration {
 	return c.Scheduler.Now() - c.writeStartedAt
 }
 
-// ObserveExecution records the term that has decided an epoch's boundary, and resumes a reproposal
-// that waits for this slot.
+// ObserveExecution records the term that has decided an epoch's boundary, and validates the proposals
+// again whose validity may depend on this slot.
 func (c *Consensus) ObserveExecution(batch *Batch, executed *ledger.Batch) {
 	if executed.View.EndsEpoch() {
 		c.boundaryTerm = batch.term
 	}
-	if c.IsRecovering() {
+	if c.IsRecovering() || c.hasRefusedTime {
+		c.hasRefusedTime = false
 		c.RetryProposals()
 	}
 }

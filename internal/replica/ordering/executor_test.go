@@ -86,3 +86,32 @@ func TestBackupValidatesRequestsProposerAndTime(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnAcceptedRaiseOfTheMaxClockSkewAdmitsItsBatch(t *testing.T) {
+	f := newExecutorFixture(t)
+	var consensus Consensus
+	consensus.Init(ConsensusConfig{Env: f.Env, Executor: &f.executor, IsRecovering: func() bool { return false }}, StoredVotes{})
+	signRaise := func(author string, maxSkew time.Duration) []byte {
+		parameters := *f.GetView().Parameters()
+		parameters.MaxClockSkew = maxSkew
+		return f.Source.Sign(author, &schema.SetParameters{Parameters: parameters}).Marshal()
+	}
+	steps := []struct {
+		name     string
+		proposal pbft.Batch
+		isValid  bool
+	}{
+		{"sufficient raise", f.buildProposal(1, signRaise("admin", 2*time.Minute)), true},
+		{"insufficient raise", f.buildProposal(1, signRaise("admin", 40*time.Second)), false},
+		{"unauthorized raise", f.buildProposal(1, signRaise("r2", 2*time.Minute)), false},
+		{"later slot", f.buildProposal(2, signRaise("admin", 2*time.Minute)), false},
+	}
+	f.Clock.RunFor(time.Minute)
+	for _, step := range steps {
+		f.executor.prepareBatch(step.proposal, 2)
+		f.Clock.RunFor(time.Millisecond)
+		if err := consensus.validateProposal(2, step.proposal); (err == nil) != step.isValid {
+			t.Errorf("%s: error is %v, expected validity %v", step.name, err, step.isValid)
+		}
+	}
+}
