@@ -32,3 +32,17 @@ func TestBatchExaminesFewCostlyRefusalsOfEachMember(t *testing.T) {
 	outcomes := h.execute(append(slices.Repeat([]*schema.Request{h.sign("r2", badVotes), &padded}, 2*MaxCostlyRefusals), valid)...)
 	requireEqual(t, "refusal of the valid request", outcomes[len(outcomes)-1].Refusal, nil)
 }
+
+func TestRefusedRevocationReadsNoLeases(t *testing.T) {
+	h := newServingHarness(t)
+	h.accept(h.signAsAdmins(&schema.SetOperator{Operator: "team", Key: h.deriveKey("team"), Services: []string{"other"}}))
+	const leaseCount = 1000
+	h.machine.Execute(1, h.now, h.makeUnsignedIssues(0, leaseCount))
+	requests := h.verify(h.sign("team", &schema.RevokeHost{Host: "h1"}))
+	allocationCount := testing.AllocsPerRun(3, func() {
+		requireEqual(t, "refusal code", h.machine.Execute(1, h.now, requests).Outcomes[0].Refusal.Code, schema.Unauthorized)
+	})
+	if allocationCount >= leaseCount {
+		t.Errorf("the refusal makes %v allocations, expected fewer than the host's %d leases", allocationCount, leaseCount)
+	}
+}

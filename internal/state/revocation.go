@@ -68,7 +68,10 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 	if !found {
 		return nil, schema.Refuse(schema.NotFound, "host %q does not exist", o.Host)
 	}
-	refusal := scope.checkPatterns(t.loadGrant(record.Group).Services...)
+	refusal := cmp.Or(scope.checkPatterns(t.loadGrant(record.Group).Services...), checkSequence(request, record.RevocationSequence, "host", o.Host))
+	if refusal != nil { // before the leases are read, since a faulty member can repeat a refused request
+		return nil, refusal
+	}
 	leases := t.listLeases(o.Host)
 	for _, target := range leases {
 		if !t.isVersion1() { // the host may hold leases from a wider grant
@@ -93,7 +96,7 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 			t.revokeCertificates(t.listLeaseCertificates(target))
 			t.endLease(target)
 		}
-	}, cmp.Or(refusal, checkSequence(request, record.RevocationSequence, "host", o.Host))
+	}, refusal
 }
 
 // listLeases returns the instances that a host holds, in key order. A dry run has no index to find them.

@@ -88,6 +88,21 @@ func (p *Pool) TakeBatch(maxRequests, maxBytes int) [][]byte {
 	return requests
 }
 
+// TakeFirst removes and returns the first waiting request that isSelected accepts, urgent ones first, or
+// returns nil. Call TakeBatch or AssignSlot next.
+func (p *Pool) TakeFirst(isSelected func(sender schema.MemberID, digest schema.Hash) bool) []byte {
+	for _, w := range slices.Concat(p.urgent.windows, p.normal.windows) {
+		index := slices.IndexFunc(w.queue, func(entry *poolEntry) bool { return !entry.isTaken && isSelected(w.sender, entry.digest) })
+		if index >= 0 {
+			entry := w.queue[index]
+			w.queue = slices.Delete(w.queue, index, index+1)
+			entry.isTaken, entry.windows, p.proposed = true, append(entry.windows[:0], w), append(p.proposed, entry)
+			return entry.request
+		}
+	}
+	return nil
+}
+
 // AssignSlot records the slot of the last batch.
 func (p *Pool) AssignSlot(slot uint64) {
 	for i := len(p.proposed) - 1; i >= 0 && p.proposed[i].slot == 0; i-- {

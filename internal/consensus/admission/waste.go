@@ -25,19 +25,29 @@ const (
 	bytesPerUnit = 512
 )
 
+// These limits bound costly waste, which is refused requests whose examination takes operations on curve points.
+const (
+	// A sender gets one per costlyInterval, after a burst of costlyBurst. Beyond that its costly requests are ignored.
+	costlyInterval, costlyBurst = 50 * time.Millisecond, 64
+	// leaderCostlyBurst also covers, for each member, what the batches in flight examine before it is charged.
+	leaderCostlyBurst = 32 * costlyBurst
+)
+
 // MeasureCost returns the cost of a request in units of about one signature check.
 func MeasureCost(length int) int { return 1 + length/bytesPerUnit }
 
 // A WasteMeter throttles the senders of waste at the leader, and notices a leader that does not.
 // Times are those of a sched.Scheduler.
 type WasteMeter struct {
-	senders     map[schema.MemberID]*senderWaste
-	leaderWaste *rate.Limiter
+	senders      map[schema.MemberID]*senderWaste
+	leaderWaste  *rate.Limiter
+	leaderCostly allowance
 }
 
 type senderWaste struct {
 	waste, throttle *rate.Limiter
 	throttledUntil  time.Duration
+	costly          allowance
 }
 
 func toTime(now time.Duration) time.Time { return time.Unix(0, 0).Add(now) }
@@ -48,8 +58,7 @@ func (m *WasteMeter) Admit(now time.Duration, sender schema.MemberID, length int
 	return s == nil || now >= s.throttledUntil || s.throttle.AllowN(toTime(now), MeasureCost(length))
 }
 
-// ChargeSender records that a request of sender was waste.
-func (m *WasteMeter) ChargeSender(now time.Duration, sender schema.MemberID, length int) {
+func (m *WasteMeter) getSender(sender schema.MemberID) *senderWaste {
 	if m.senders == nil {
 		m.senders = map[schema.MemberID]*senderWaste{}
 	}
@@ -58,7 +67,12 @@ func (m *WasteMeter) ChargeSender(now time.Duration, sender schema.MemberID, len
 		s = &senderWaste{waste: rate.NewLimiter(wasteRate, wasteBurst), throttle: rate.NewLimiter(throttledRate, throttledBurst)}
 		m.senders[sender] = s
 	}
-	if !s.waste.AllowN(toTime(now), MeasureCost(length)) {
+	return s
+}
+
+// ChargeSender records that a request of sender was waste.
+func (m *WasteMeter) ChargeSender(now time.Duration, sender schema.MemberID, length int) {
+	if s := m.getSender(sender); !s.waste.AllowN(toTime(now), MeasureCost(length)) {
 		s.throttledUntil = now + throttleDuration
 	}
 }
@@ -72,5 +86,22 @@ func (m *WasteMeter) ChargeLeader(now time.Duration, waste, memberCount int) (is
 	return !m.leaderWaste.AllowN(toTime(now), waste)
 }
 
+// AdmitCostly reports whether to examine or propose a costly request of sender.
+func (m *WasteMeter) AdmitCostly(now time.Duration, sender schema.MemberID) bool {
+	return m.getSender(sender).costly.countUsed(now, costlyInterval) < costlyBurst
+}
+
+// ChargeCostlySender records that a costly request of sender was examined and refused.
+func (m *WasteMeter) ChargeCostlySender(now time.Duration, sender schema.MemberID) {
+	m.getSender(sender).costly.charge(now, costlyInterval, 1)
+}
+
+// ChargeCostlyLeader is ChargeLeader for count requests that were examined and refused.
+func (m *WasteMeter) ChargeCostlyLeader(now time.Duration, count, memberCount int) (isExcessive bool) {
+	interval := costlyInterval / time.Duration(memberCount)
+	m.leaderCostly.charge(now, interval, count)
+	return m.leaderCostly.countUsed(now, interval) > memberCount*leaderCostlyBurst
+}
+
 // ObserveLeaderChange starts the new leader's allowance. Senders keep their records.
-func (m *WasteMeter) ObserveLeaderChange() { m.leaderWaste = nil }
+func (m *WasteMeter) ObserveLeaderChange() { m.leaderWaste, m.leaderCostly = nil, allowance{} }

@@ -33,6 +33,50 @@ func TestCorrectLeaderNeverExceedsItsAllowance(t *testing.T) {
 	}
 }
 
+// Each batch is proposed as early as pacing allows, and is charged only after the 15 that follow it.
+func TestPacedLeaderNeverExceedsItsAllowanceOfSeals(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20 {
+		var meter SealMeter
+		var executionTimes []time.Duration
+		latency, lastProposal := time.Millisecond<<random.IntN(12), time.Duration(0)
+		for now := time.Duration(0); now < 10*time.Minute; now += 2 * time.Millisecond {
+			for ; len(executionTimes) > 0 && executionTimes[0] <= now; executionTimes = executionTimes[1:] {
+				meter.ObserveEmptySeal(now)
+				if meter.ChargeLeader(now, func() bool { return false }) {
+					t.Fatalf("with a latency of %v the leader exceeds its allowance at %v", latency, now)
+				}
+			}
+			if len(executionTimes) < 16 && (!meter.IsPaced(now) || now >= lastProposal+MaxHoldDuration) {
+				executionTimes, lastProposal = append(executionTimes, now+latency), now
+			}
+		}
+	}
+}
+
+func TestLeaderThatExceedsWhatItsSendersMayWasteIsNoticed(t *testing.T) {
+	const memberCount = 7
+	for _, isThrottled := range []bool{true, false} {
+		var meter WasteMeter
+		isExcessive := false
+		for now := time.Duration(0); now < 10*time.Minute && !isExcessive; now += 10 * time.Millisecond {
+			for sender := range schema.MemberID(memberCount) {
+				if isThrottled && !meter.AdmitCostly(now, sender) {
+					continue
+				}
+				const inFlightCount = 16 * 8 * memberCount
+				for range inFlightCount {
+					meter.ChargeCostlySender(now, sender)
+				}
+				isExcessive = meter.ChargeCostlyLeader(now, inFlightCount, memberCount) || isExcessive
+			}
+		}
+		if isExcessive == isThrottled {
+			t.Errorf("isExcessive is %v for a leader with isThrottled %v", isExcessive, isThrottled)
+		}
+	}
+}
+
 func TestLeaderThatPadsItsBatchesExceedsItsAllowance(t *testing.T) {
 	var meter WasteMeter
 	now := time.Duration(0)

@@ -91,6 +91,8 @@ type Monitor struct {
 type decision struct {
 	slot uint64
 	time time.Duration
+	// priorStep is slowestStep at time.
+	priorStep time.Duration
 }
 
 // Tick updates the deadline and the lateness. Call it every TickInterval, also during a view change.
@@ -157,7 +159,20 @@ func (m *Monitor) isLeaderLate(c Conditions) bool {
 
 // ObserveDecision notes that slot was decided at now.
 func (m *Monitor) ObserveDecision(now time.Duration, slot uint64) {
-	m.lastDecisionAt, m.uncommitted = now, append(m.uncommitted, decision{slot, now})
+	m.lastDecisionAt, m.uncommitted = now, append(m.uncommitted, decision{slot, now, m.slowestStep})
+}
+
+// DiscountExecution takes the time since the decision of slot, which has just been executed, out of the deadline.
+// It is for a slot with much waste, whose execution time the leader chooses.
+func (m *Monitor) DiscountExecution(now time.Duration, slot uint64) {
+	index := slices.IndexFunc(m.uncommitted, func(d decision) bool { return d.slot == slot })
+	if index < 0 {
+		return
+	}
+	m.slowestStep = min(m.slowestStep, m.uncommitted[index].priorStep)
+	for i := range m.uncommitted {
+		m.uncommitted[i].time, m.uncommitted[i].priorStep = now, min(m.uncommitted[i].priorStep, m.slowestStep)
+	}
 }
 
 // RestartTimers times every waiting request from start, because no leader could have decided it earlier.

@@ -214,3 +214,22 @@ func TestDeadlineBacksOffAndRecovers(t *testing.T) {
 		t.Errorf("the deadline is %v, expected %v", m.GetDeadline(), healthyDeadline)
 	}
 }
+
+func TestExecutionOfWasteExcusesNoLaterDelay(t *testing.T) {
+	for _, isWaste := range []bool{false, true} {
+		m := newMember()
+		m.ObserveDecision(m.Now, 1)
+		m.runIdle(150 * millisecond)
+		m.ObserveDecision(m.Now, 2)
+		m.runIdle(50 * millisecond)
+		if isWaste {
+			m.DiscountExecution(m.Now, 1)
+		}
+		m.runIdle(20 * millisecond)
+		m.CommittedSlot = 2
+		m.runRequest(300 * millisecond)
+		if m.hasComplained != isWaste {
+			t.Errorf("hasComplained is %v after a slow execution with isWaste %v", m.hasComplained, isWaste)
+		}
+	}
+}

@@ -37,3 +37,13 @@ func ForgeZeroShareDealing(self schema.MemberID, secrets *Secrets, c *Ceremony) 
 	}
 	return wire.Marshal(&payload{c.ID, c.dealPolynomials(self, seed, coefficients)})
 }
+
+// ForgeFalseComplaint returns the payload of a complaint about the first dealing of c, or nil if there is
+// none. It is for package liar.
+func ForgeFalseComplaint(secrets *Secrets, c *Ceremony) []byte {
+	if len(c.dealings) == 0 || secrets.pending == nil {
+		return nil
+	}
+	dealer := c.dealings[0].dealer
+	return wire.Marshal(&payload{c.ID, &complaint{dealer, *secrets.pending.deriveDecryptionKey(c, dealer)}})
+}

@@ -78,13 +78,18 @@ func (i *Intake) ObserveDecision(batch *ordering.Batch) {
 	}
 }
 
-// FindOldestUndecided returns when the oldest undecided request entered the window, or the current time.
-func (i *Intake) FindOldestUndecided() time.Duration {
+// FindOldestUndecided returns the earliest time from which an undecided request is timed, or the current time.
+// That is its grace period after it entered the window.
+func (i *Intake) FindOldestUndecided(getGracePeriod func(*ordering.Request) time.Duration) time.Duration {
 	oldest := i.Scheduler.Now()
 	for _, window := range [][]*submission{i.control, i.forwarded} {
-		index := slices.IndexFunc(window, func(s *submission) bool { return !s.isDecided && !i.Executor.IsLogged(&s.Request) })
-		if index >= 0 {
-			oldest = min(oldest, window[index].forwardedAt)
+		for _, s := range window {
+			if s.forwardedAt >= oldest {
+				break
+			}
+			if !s.isDecided && !i.Executor.IsLogged(&s.Request) {
+				oldest = min(oldest, s.forwardedAt+getGracePeriod(&s.Request))
+			}
 		}
 	}
 	return oldest

@@ -88,6 +88,10 @@ func (n *Node) ExpandProposal(compact *peermsg.CompactProposal) pbft.Message {
 	return n.bundles.ExpandProposal(compact)
 }
 
+// ProposeRequests proposes requests without the leader's admission and pacing, and reports whether it did.
+// It is for package liar.
+func (n *Node) ProposeRequests(requests [][]byte) bool { return n.proposer.ProposeRequests(requests) }
+
 // SetChannel reports a change of the connection to a peer.
 func (n *Node) SetChannel(id schema.MemberID, channel protocol.Channel) {
 	changed := n.peers.Find(id)

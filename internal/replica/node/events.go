@@ -29,7 +29,7 @@ func (n *Node) handleDecided(batch *ordering.Batch) {
 
 func (n *Node) handleExecuted(batch *ordering.Batch, executed *ledger.Batch) {
 	n.consensus.ObserveExecution(batch, executed)
-	n.proposer.ChargeWaste(batch, executed.Outcomes)
+	n.proposer.ChargeWaste(batch, executed)
 	n.intake.ObserveExecution(executed, batch.Digests)
 }
 

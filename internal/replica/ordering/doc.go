@@ -7,4 +7,5 @@
 //   - Only decided batches are executed, in slot order, and none of an epoch after its boundary.
 //   - At most one job appends to the ledger, and its batches are reported only once they are durable.
 //   - A sender's invalid request delays the verification of no other sender's.
+//   - Each member pays for the waste that it sends, and a correct leader stays within what its backups allow.
 package ordering

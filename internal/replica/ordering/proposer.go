@@ -33,7 +33,7 @@ type ProposerConfig struct {
 	}
 	Intake interface {
 		CountForwardable() int
-		FindOldestUndecided() time.Duration
+		FindOldestUndecided(getGracePeriod func(*Request) time.Duration) time.Duration
 		ForwardAgain()
 	}
 	Bundles   *bundle.Exchange
@@ -54,6 +54,7 @@ type Proposer struct {
 	pool    admission.Pool
 	monitor leadermonitor.Monitor
 	waste   admission.WasteMeter
+	seals   admission.SealMeter
 	term    term
 	// isTermActive is set once the view change has ended.
 	isTermActive bool
@@ -72,6 +73,10 @@ type Proposer struct {
 	watched, decidedWatched []*watchedRequest
 	wastePaidAt             map[schema.MemberID]time.Duration
 	isComplaining           bool
+
+	// recentSlots is in slot order. executedAt is when the log last grew.
+	recentSlots []executedSlot
+	executedAt  time.Duration
 
 	viewChangeCount, wastedCount uint64
 }
@@ -131,6 +136,7 @@ func (p *Proposer) startTerm(next term) {
 		return
 	}
 	p.waste.ObserveLeaderChange()
+	p.seals.ObserveLeaderChange()
 	p.pool.ForgetProposed(math.MaxUint64)
 	for _, watched := range p.watched {
 		watched.isProposed = false
@@ -176,6 +182,9 @@ func (p *Proposer) ReceiveBundle(from schema.MemberID, digest schema.Hash, reque
 
 // addToPool reports whether the pool has taken a verified request.
 func (p *Proposer) addToPool(sender schema.MemberID, r *Request, isUrgent bool) bool {
+	if p.Executor.GetView().IsCostly(&r.Verified) && !p.waste.AdmitCostly(p.Scheduler.Now(), sender) {
+		return false
+	}
 	// Every member forwards a watched request, and some copies arrive after it has executed.
 	isAdded := !p.Executor.IsLogged(r) && p.pool.Add(sender, r.Digest, r.Encoded, isUrgent)
 	if isAdded && p.Executor.isValidRenewal(r) {
@@ -212,7 +221,17 @@ func (p *Proposer) proposeBatch() {
 		}
 		return
 	}
-	requests := p.pool.TakeBatch(maxBatchRequests, maxBatchBytes)
+	if requests, isDue := p.takeBatch(); isDue {
+		p.ProposeRequests(requests)
+	}
+}
+
+// ProposeRequests proposes requests at once if this replica can, and reports whether it did.
+func (p *Proposer) ProposeRequests(requests [][]byte) bool {
+	core, now := p.Consensus.core, p.Scheduler.Now()
+	if core == nil || !core.CanPropose() {
+		return false
+	}
 	payload := wire.Marshal(&state.Batch{Proposer: p.Peers.GetSelf(), Time: schema.TimestampOf(p.Scheduler.WallTime()), Requests: requests})
 	slot, err := core.Propose(payload)
 	if !p.StopOnError(err) {
@@ -221,6 +240,7 @@ func (p *Proposer) proposeBatch() {
 		p.nextProposal = now + computeSpacing(p.commitLatency, core.QuorumRoundTripTime())
 		p.Consensus.handleReady()
 	}
+	return err == nil
 }
 
 // reproposeExecuted reports whether the next slot is reserved for a batch that this leader has executed.

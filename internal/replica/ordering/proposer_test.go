@@ -10,9 +10,9 @@ import (
 
 type idleIntake struct{}
 
-func (idleIntake) CountForwardable() int              { return 0 }
-func (idleIntake) FindOldestUndecided() time.Duration { return 0 }
-func (idleIntake) ForwardAgain()                      {}
+func (idleIntake) CountForwardable() int                                          { return 0 }
+func (idleIntake) FindOldestUndecided(func(*Request) time.Duration) time.Duration { return 0 }
+func (idleIntake) ForwardAgain()                                                  {}
 
 func TestWatchedRequestAcrossAViewChange(t *testing.T) {
 	f := newExecutorFixture(t)

@@ -13,6 +13,11 @@ type Request struct {
 	Verified state.VerifiedRequest
 	// location is set on the leader, if a bundle holds the request.
 	location bundle.Location
+	// isExecutable is the result of a dry run, in the state before checkedForSlot.
+	isExecutable   bool
+	checkedForSlot uint64
+	// isCharged is set while the leader holds the request and has charged its sender for it.
+	isCharged bool
 }
 
 // IsControl reports whether the verified request has control priority.

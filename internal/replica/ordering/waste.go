@@ -6,10 +6,14 @@ import (
 	"slices"
 
 	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
+
+// minDiscountedWaste is the number of refusals that take about a millisecond to execute.
+const minDiscountedWaste = 256
 
 var errInvalidRequest = errors.New("a forwarded or proposed request is malformed or has an invalid signature")
 
@@ -64,20 +68,47 @@ func isWasted(outcome state.Outcome) bool { return outcome.Refusal != nil || out
 
 // ChargeWaste charges the requests of an executed batch that added no entry to their senders, if
 // this replica proposed it, and otherwise to the leader.
-func (p *Proposer) ChargeWaste(batch *Batch, outcomes []state.Outcome) {
-	now, waste := p.Scheduler.Now(), 0
+func (p *Proposer) ChargeWaste(batch *Batch, executed *ledger.Batch) {
+	if slices.ContainsFunc(executed.Outcomes, isWasted) {
+		p.chargeWastedRequests(batch, executed.Outcomes)
+	}
+	if !slices.ContainsFunc(executed.Outcomes, func(outcome state.Outcome) bool { return !isWasted(outcome) }) {
+		p.chargeEmptySeal(batch, executed.Outcomes)
+	}
+	p.recordExecutedSlot(batch, executed.View)
+}
+
+func (p *Proposer) chargeWastedRequests(batch *Batch, outcomes []state.Outcome) {
+	now, waste, wastedCount, costlyCount := p.Scheduler.Now(), 0, 0, 0
+	digests := map[schema.Hash]bool{}
 	for i, outcome := range outcomes {
 		if !isWasted(outcome) {
 			continue
 		}
-		length := len(batch.requests[i].Encoded)
+		length, sender := len(batch.requests[i].Encoded), p.pool.FindSender(batch.Digests[i])
+		isFromPeer := sender != 0 && sender != p.Peers.GetSelf()
 		waste += admission.MeasureCost(length)
-		p.wastedCount++
-		if sender := p.pool.FindSender(batch.Digests[i]); sender != 0 && sender != p.Peers.GetSelf() {
+		wastedCount, digests[batch.Digests[i]] = wastedCount+1, true
+		if isFromPeer && !batch.requests[i].isCharged {
 			p.waste.ChargeSender(now, sender, length)
 		}
+		batch.requests[i].isCharged = false
+		if outcome.IsCostly {
+			costlyCount++
+			if isFromPeer {
+				p.waste.ChargeCostlySender(now, sender)
+			}
+		}
 	}
-	if waste > 0 && batch.proposer == p.term.leader && p.waste.ChargeLeader(now, waste, len(p.GetChain().Latest().Members)) {
+	p.wastedCount += uint64(wastedCount)
+	if wastedCount >= minDiscountedWaste && 2*wastedCount > len(outcomes) {
+		p.monitor.DiscountExecution(now, batch.Slot)
+	}
+	switch memberCount := len(p.GetChain().Latest().Members); {
+	case batch.proposer != p.term.leader:
+	case len(digests) < wastedCount: // copies of a stale request could use up its author's state.MaxCostlyRefusals
+		p.ReportLeaderFault(batch.proposer, "it repeats a request within a batch")
+	case p.waste.ChargeLeader(now, waste, memberCount) || p.waste.ChargeCostlyLeader(now, costlyCount, memberCount):
 		p.ReportLeaderFault(batch.proposer, "it proposes too many requests that add no entry")
 	}
 }

@@ -59,7 +59,7 @@ func (p *Proposer) watchRequest(origin schema.MemberID, added *Request) bool {
 			originCount++
 		}
 	}
-	if originCount >= peermsg.MaxWatchedPerPeer || !p.isExecutable(added) {
+	if originCount >= peermsg.MaxWatchedPerPeer || !p.isExecutable(origin, added, timingExpiryMargin) {
 		return false
 	}
 	watched := &watchedRequest{Request: added, origin: origin, startsAt: startsAt}
@@ -82,16 +82,13 @@ func (p *Proposer) chargeOriginOfWaste(ended *watchedRequest) {
 
 // ObserveExecution forgets the requests of the slots up to lastSlot.
 func (p *Proposer) ObserveExecution(lastSlot uint64) {
+	p.executedAt = p.Scheduler.Now()
 	p.pool.ForgetProposed(lastSlot)
+	p.RequestProposal() // a held request may have become executable
 	for len(p.decidedWatched) > 0 && p.decidedWatched[0].slot <= lastSlot {
 		p.chargeOriginOfWaste(p.decidedWatched[0])
 		p.decidedWatched = slices.Delete(p.decidedWatched, 0, 1)
 	}
-}
-
-// isExecutable reports whether the request would add an entry to the log now.
-func (p *Proposer) isExecutable(r *Request) bool {
-	return p.Executor.GetView().Check(&r.Verified) == nil && !p.Executor.IsLogged(r)
 }
 
 // forwardWatched defers its message, which is a duplicate unless the origin is faulty or cut off.
@@ -129,7 +126,7 @@ func (p *Proposer) excludeFromPool(batch *Batch) {
 // measureUnproposed returns how long the oldest watched request without a proposal has waited, or zero.
 func (p *Proposer) measureUnproposed() time.Duration {
 	for _, watched := range p.watched {
-		if !watched.isProposed && p.isExecutable(watched.Request) {
+		if !watched.isProposed && p.isTimed(watched.Request) {
 			return max(0, p.Scheduler.Now()-watched.startsAt)
 		}
 	}
@@ -152,14 +149,14 @@ func (p *Proposer) ObserveDecision(batch *Batch) {
 // whose decision this member has missed are recognized in the state.
 func (p *Proposer) findOldestArrival() time.Duration {
 	oldest := p.Scheduler.Now()
-	for len(p.watched) > 0 && !p.isExecutable(p.watched[0].Request) {
+	for len(p.watched) > 0 && !p.isTimed(p.watched[0].Request) {
 		p.chargeOriginOfWaste(p.watched[0])
 		p.watched = slices.Delete(p.watched, 0, 1)
 	}
 	if len(p.watched) > 0 {
 		oldest = min(oldest, p.watched[0].startsAt)
 	}
-	return min(oldest, p.Intake.FindOldestUndecided())
+	return min(oldest, p.Intake.FindOldestUndecided(p.getGracePeriod))
 }
 
 // monitorLeader ticks the monitor, and passes its verdict to the core.

@@ -11,7 +11,7 @@ import (
 // paddingLength exceeds the payloads that backups relay.
 const paddingLength = 9 << 10
 
-// auxiliaryBehaviours do little alone, and worsen delays or need heartbeats. ListBehaviours omits them.
+// auxiliaryBehaviours worsen delays, waste work or need heartbeats. ListBehaviours omits them.
 var auxiliaryBehaviours = map[string]*behaviour{
 	"favour-accomplices": {
 		summary: "complain about every correct leader, and about no liar",
@@ -20,6 +20,19 @@ var auxiliaryBehaviours = map[string]*behaviour{
 	"duplicate-requests": {summary: "answer each proposal with a logged request", onReceive: forMessage((*Liar).forwardDuplicate)},
 	"pad-batches":        {summary: "repeat a request in each proposal, until backups relay only its digest", onSend: (*Liar).padProposal},
 	"reserve-slots":      {summary: "claim votes in all slots, so that each new view starts with null batches", onSend: forMessage((*Liar).reserveSlots)},
+
+	"empty-batches":   {summary: "keep the pipeline full of empty batches", onTick: (*Liar).proposeEmptyBatches},
+	"refused-batches": {summary: "keep the pipeline full of batches with one refused request", onTick: (*Liar).proposeRefusedBatches},
+	"costly-batches": {
+		summary: "keep a resharing pending, and propose growing batches of one false complaint",
+		onSend:  (*Liar).withholdAcknowledgement, onTick: (*Liar).proposeCostlyBatches,
+	},
+	"forward-refused":  {summary: "forward refused requests to the leader, one at a time", onTick: (*Liar).forwardRefusedRequests},
+	"forward-expiring": {summary: "have requests watched that are valid now and expire with the next batch", onTick: (*Liar).broadcastExpiringRequests},
+	"forward-complaints": {
+		summary: "keep a resharing pending, and have false complaints forwarded and watched",
+		onSend:  (*Liar).withholdAcknowledgement, onTick: (*Liar).broadcastFalseComplaints,
+	},
 
 	"withhold-heartbeats": {summary: "send heartbeats to just enough members for a quorum", onSend: forMessage((*Liar).withholdHeartbeats)},
 	"strip-heartbeats":    {summary: "ask for attestations with heartbeats removed or altered", onSend: forMessage((*Liar).stripHeartbeats)},

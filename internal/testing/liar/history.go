@@ -39,6 +39,9 @@ type memory struct {
 	// zeroShareDealing is the result of forgeZeroShareDealing for zeroShareCeremony.
 	zeroShareCeremony *dkg.Ceremony
 	zeroShareDealing  []byte
+
+	// forgedCount makes each result of forgeRequests distinct. costlyBatchSize is that of the last costly batch.
+	forgedCount, costlyBatchSize int
 }
 
 func appendBounded[T any](list []T, element T) []T {

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
-	"github.com/lomafreight/septet/internal/replica/peermsg"
-	"github.com/lomafreight/septet/schema"
 )
 
 // advanceAge dates consecutive batches in a sawtooth. The highest time becomes valid only after the
@@ -19,13 +17,7 @@ func (l *Liar) advanceAge(p *packet, proposal *pbft.Proposal) bool {
 	offsets := [...]time.Duration{-skew + 15*time.Millisecond, -skew / 3, skew / 3, skew + 40*time.Millisecond}
 	l.clock.offset.Store(int64(l.plan.ClockOffset + offsets[proposal.Vote.Slot%uint64(len(offsets))]))
 
-	// This request adds no entry. It makes the node propose the next slot at once.
-	operation := &schema.Deregister{Name: schema.InstanceName{Service: "filler", Instance: "filler"}}
-	filler, err := schema.NewRequest(l.genesis, l.getKey(), proposal.Vote.Slot, 0, operation)
-	if err == nil {
-		payload := peermsg.Messages.Marshal(&peermsg.Forward{Requests: [][]byte{filler.Marshal()}})
-		l.config.Scheduler.After(0, func() { l.Node.Receive(p.peer, payload) })
-	}
+	l.config.Scheduler.After(0, func() { l.Node.ProposeRequests(nil) })
 	return true
 }
 
