@@ -43,8 +43,25 @@ func (p *process) newLogHandler() http.Handler {
 			return note
 		},
 	}))
-	return mux
+	return forbidCachedErrors(mux)
 }
+
+// forbidCachedErrors adds no-store to every error of handler, since a cache may keep a 404 that has no Cache-Control.
+func forbidCachedErrors(handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) { handler.ServeHTTP(uncachedErrorWriter{w}, r) }
+}
+
+type uncachedErrorWriter struct{ http.ResponseWriter }
+
+func (w uncachedErrorWriter) WriteHeader(status int) {
+	if status >= http.StatusBadRequest {
+		w.Header().Set("Cache-Control", "no-store")
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// Unwrap lets an http.ResponseController set deadlines.
+func (w uncachedErrorWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // serveChain answers /chain/N with a protocol.ChainReply that includes the genesis.
 func (p *process) serveChain(w http.ResponseWriter, r *http.Request) {
@@ -118,8 +135,9 @@ func (p *process) getCheckpoint() []byte {
 	p.loop.Post(func() { p.node.GetCheckpoint(func(note []byte) { notes <- note }) })
 	select {
 	case note := <-notes:
+		p.node.SaveServedCheckpoint()
 		return note
-	case <-time.After(loopTimeout): // a node that fails drops its pending callbacks
+	case <-time.After(loopTimeout): // the loop has stopped
 		return nil
 	}
 }

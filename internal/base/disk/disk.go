@@ -21,6 +21,8 @@ import (
 type FS interface {
 	// Open opens an existing file for reading and writing.
 	Open(name string) (File, error)
+	// OpenUncached opens an existing file whose reads bypass the page cache, which may hide damage on the device.
+	OpenUncached(name string) (Reader, error)
 	// Create creates a file with exactly the given mode. It fails with fs.ErrExist if name exists.
 	Create(name string, mode fs.FileMode) (File, error)
 	// ReadFile returns the content of a file. It needs no write permission.
@@ -38,10 +40,8 @@ type FS interface {
 
 // A File is an open file. It is safe for concurrent use. Unwritten ranges read as zeros.
 type File interface {
-	io.ReaderAt
+	Reader
 	io.WriterAt
-	io.Closer
-	Size() (int64, error)
 	Truncate(size int64) error
 	// Sync makes the content and size durable, like fdatasync.
 	Sync() error
@@ -82,10 +82,10 @@ func WriteStream(directory FS, name string, mode fs.FileMode, write func(io.Writ
 	return directory.Sync()
 }
 
-// ScrubFile replaces name with expected if its content differs or the device cannot read it. It
+// ScrubFile replaces name with expected if its content on the device differs or is unreadable. It
 // leaves an absent file absent, since only an operator removes one.
 func ScrubFile(directory FS, name string, expected []byte, mode fs.FileMode) (wasDamaged bool, err error) {
-	data, err := directory.ReadFile(name)
+	data, err := readUncached(directory, name)
 	defer clear(data) // it may be secret
 	if err == nil && bytes.Equal(data, expected) || err != nil && !errors.Is(err, syscall.EIO) {
 		return false, nil

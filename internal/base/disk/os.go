@@ -64,6 +64,11 @@ func (d Directory) join(name string) string { return filepath.Join(string(d), na
 // Open implements FS.
 func (d Directory) Open(name string) (File, error) { return openFile(os.OpenFile, d.join(name)) }
 
+// OpenUncached implements FS.
+func (d Directory) OpenUncached(name string) (Reader, error) {
+	return openUncached(os.OpenFile, d.join(name))
+}
+
 type openFunc func(path string, flags int, mode fs.FileMode) (*os.File, error)
 
 func openFile(open openFunc, path string) (File, error) {

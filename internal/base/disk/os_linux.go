@@ -3,8 +3,13 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"syscall"
 )
+
+func openDirect(open openFunc, path string) (*os.File, error) {
+	return open(path, os.O_RDONLY|syscall.O_DIRECT, 0)
+}
 
 // Sync uses fdatasync, which needs no file-system journal commit for an overwrite.
 func (f osFile) Sync() error {

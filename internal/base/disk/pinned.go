@@ -66,6 +66,11 @@ func (d PinnedDirectory) join(name string) string { return path.Join(d.subpath, 
 // Open implements FS.
 func (d PinnedDirectory) Open(name string) (File, error) { return openFile(d.openEntry, name) }
 
+// OpenUncached implements FS.
+func (d PinnedDirectory) OpenUncached(name string) (Reader, error) {
+	return openUncached(d.openEntry, name)
+}
+
 // Create implements FS.
 func (d PinnedDirectory) Create(name string, mode fs.FileMode) (File, error) {
 	return createFile(d.root.OpenFile, d.join(name), mode)

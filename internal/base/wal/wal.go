@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 )
@@ -28,7 +29,7 @@ const (
 var (
 	// ErrNoHeader reports an absent or empty file: the log was never created, or it was lost.
 	ErrNoHeader = errors.New("write-ahead log has no header")
-	// ErrCorrupt reports damage to data that was durable.
+	// ErrCorrupt reports damage to data that was durable, or a block that the device cannot read.
 	ErrCorrupt = errors.New("write-ahead log is corrupt")
 )
 
@@ -63,6 +64,9 @@ func Create(directory disk.FS, name string, header []byte) (*Log, error) {
 // On a full disk it returns a log that has failed, as CheckWritable reports. The last group may then not be durable.
 func Open(directory disk.FS, name string) (log *Log, header []byte, records [][]byte, err error) {
 	data, err := directory.ReadFile(name)
+	if errors.Is(err, syscall.EIO) {
+		return nil, nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, nil, err
 	}

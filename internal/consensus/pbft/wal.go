@@ -3,6 +3,7 @@ package pbft
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
@@ -119,6 +120,22 @@ func FindStoredCheckpoint(encoded [][]byte) (last *Checkpoint, err error) {
 	return last, err
 }
 
+// HasLaterEpoch reports whether the records of a WAL hold votes of an epoch after epoch, so that no core of epoch may start.
+func HasLaterEpoch(encoded [][]byte, epoch uint64) (bool, error) {
+	records, err := decodeRecords(encoded)
+	return slices.ContainsFunc(records[findFirstValidRecord(records, epoch):], func(r record) bool { return r.Epoch > epoch }), err
+}
+
+// findFirstValidRecord returns the index after the last reset that applies in epoch.
+func findFirstValidRecord(records []record, epoch uint64) (index int) {
+	for i, r := range records {
+		if _, isReset := r.Body.(*resetRecord); isReset && r.Epoch <= epoch {
+			index = i + 1
+		}
+	}
+	return index
+}
+
 var errLaterEpoch = errors.New("the consensus WAL is ahead of the epoch chain")
 
 // restoreRecords replays the WAL. Replay never moves state backwards, so a record that follows a
@@ -128,14 +145,10 @@ func (c *Core) restoreRecords(encoded [][]byte) error {
 	if err != nil {
 		return err
 	}
-	firstIndex := 0
-	for i, r := range records {
+	firstIndex := findFirstValidRecord(records, c.config.Epoch)
+	for _, r := range records {
 		c.wal.serial = max(c.wal.serial, r.Serial)
-		if _, isReset := r.Body.(*resetRecord); !isReset || r.Epoch > c.config.Epoch {
-			continue
-		}
-		firstIndex = i + 1
-		if r.Epoch == c.config.Epoch {
+		if _, isReset := r.Body.(*resetRecord); isReset && r.Epoch == c.config.Epoch {
 			c.wal.wasReset, c.config.HasLostVotes, c.isAbstaining = true, true, true
 		}
 	}

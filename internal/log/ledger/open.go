@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -28,7 +29,9 @@ const (
 )
 
 // ListNames returns the files and subdirectories that a Ledger keeps in its directory.
-func ListNames() []string { return []string{genesisName, logName, chainName, headsName, snapshotsName} }
+func ListNames() []string {
+	return []string{genesisName, logName, chainName, headsName, servedName, snapshotsName}
+}
 
 // Stored is what Open found and verified.
 type Stored struct {
@@ -84,7 +87,7 @@ func DiscardDamagedTail(directory disk.FS) error {
 // bindToGenesis refuses the data of another cluster, which would otherwise pass for damage and be
 // overwritten. The file holds the hash twice, so that its own damage is not taken for that.
 func bindToGenesis(directory disk.FS, hash schema.Hash) error {
-	if isBound, err := CheckGenesisBinding(directory, hash); isBound || err != nil {
+	if isBound, err := CheckGenesisBinding(directory, hash); isBound || err != nil && !errors.Is(err, syscall.EIO) {
 		return err
 	}
 	return disk.WriteFile(directory, genesisName, formatGenesisBinding(hash), 0o600)
@@ -130,6 +133,7 @@ func (l *Ledger) load(genesis *schema.Genesis) (*Stored, error) {
 	}
 	stored.Chain = waitForChain()
 	l.reportLoadError(headsName, l.loadHeads(stored))
+	l.loadServedHead(stored)
 	if GetHeadSize(stored.Head) < GetHeadSize(snapshotHead) {
 		stored.Head = snapshotHead
 	}
@@ -161,13 +165,18 @@ func (l *Ledger) reportLoadError(file string, err error) {
 	}
 }
 
-// startLoadingChain returns a function that waits for the verified stored chain. Without one, that returns initial.
+// startLoadingChain returns a function that waits for the verified part of the stored chain, which is at least initial.
 func (l *Ledger) startLoadingChain(initial *verify.Chain) func() *verify.Chain {
 	var chain *verify.Chain
 	var verification sync.WaitGroup
 	data, err := l.directory.ReadFile(chainName)
 	if err == nil {
-		verification.Go(func() { chain, err = verify.ParseChain(data, initial.GenesisHash()) })
+		verification.Go(func() {
+			chain, err = verify.ParseChain(data, initial.GenesisHash())
+			if err != nil {
+				chain = recoverChainPrefix(initial, data)
+			}
+		})
 	}
 	return sync.OnceValue(func() *verify.Chain {
 		verification.Wait()

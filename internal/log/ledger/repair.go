@@ -54,15 +54,17 @@ func (l *Ledger) ScrubChain(chain *verify.Chain) error {
 	return errors.Join(scrubFile(genesisName, formatGenesisBinding(chain.GenesisHash())), scrubFile(chainName, chain.Marshal()))
 }
 
-// ScrubSnapshot verifies the checksum of the next stored snapshot and returns its length. After the
+// ScrubSnapshot verifies the next snapshot on the device by its checksum, and returns its length. After the
 // last one it returns isComplete, and the next call starts a new pass.
 func (l *Ledger) ScrubSnapshot() (length int64, isComplete bool) {
 	names, _ := l.listSnapshots() // an error ends the pass
 	index := slices.IndexFunc(names, func(name snapshotName) bool { return name.size > l.scrubbedSize })
 	if index >= 0 {
 		l.scrubbedSize = names[index].size
-		if file, err := l.openSnapshot(names[index]); err == nil {
-			length = file.Size()
+		if file, err := l.snapshots.OpenUncached(names[index].String()); err == nil {
+			if content, err := l.checkSnapshotFile(names[index], file); err == nil {
+				length = content.Size()
+			}
 			_ = file.Close() // nothing was written
 		}
 	}

@@ -161,7 +161,7 @@ func (l *Ledger) openSnapshot(name snapshotName) (*SnapshotFile, error) {
 }
 
 // checkSnapshotFile is verifyChecksum, and records whether the file is damaged.
-func (l *Ledger) checkSnapshotFile(name snapshotName, file disk.File) (*io.SectionReader, error) {
+func (l *Ledger) checkSnapshotFile(name snapshotName, file disk.Reader) (*io.SectionReader, error) {
 	content, err := verifyChecksum(file)
 	if err == nil {
 		l.damagedSnapshots.Delete(name)
@@ -175,7 +175,7 @@ func (l *Ledger) checkSnapshotFile(name snapshotName, file disk.File) (*io.Secti
 }
 
 // verifyChecksum returns the content of a file that ends with the SHA-256 of that content.
-func verifyChecksum(file disk.File) (*io.SectionReader, error) {
+func verifyChecksum(file disk.Reader) (*io.SectionReader, error) {
 	size, err := file.Size()
 	if err != nil {
 		return nil, err

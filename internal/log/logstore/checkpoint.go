@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -42,6 +43,8 @@ func readCheckpoint(directory disk.FS) (*checkpoint, *window, error) {
 	data, err := directory.ReadFile(checkpointName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return saved, new(window), nil
+	} else if errors.Is(err, syscall.EIO) {
+		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else if err != nil {
 		return nil, nil, err
 	}

@@ -41,6 +41,7 @@ var (
 // tileFiles stores full tiles without verifying them. Reads may run at any time; the caller
 // serializes all other calls.
 type tileFiles struct {
+	directory disk.FS
 	hashFiles [levelCount]disk.File
 	segments  disk.FS
 
@@ -51,11 +52,11 @@ type tileFiles struct {
 }
 
 func openTileFiles(directory disk.FS) (*tileFiles, error) {
-	f := new(tileFiles)
+	f := &tileFiles{directory: directory}
 	var err error
 	f.segments, err = directory.Sub(segmentDirectoryName)
 	for level := 0; err == nil && level < levelCount; level++ {
-		f.hashFiles[level], err = disk.OpenOrCreate(directory, fmt.Sprintf("hashes-%d", level), 0o600)
+		f.hashFiles[level], err = disk.OpenOrCreate(directory, formatHashFileName(level), 0o600)
 	}
 	if err == nil {
 		err = directory.Sync()
@@ -88,9 +89,19 @@ func classifyReadError(err error) error {
 	}
 }
 
+func formatHashFileName(level int) string { return fmt.Sprintf("hashes-%d", level) }
+
 // readHashTile reads the stored rows of tile into nodes.
-func (f *tileFiles) readHashTile(tile tlog.Tile, nodes *hashTile) error {
-	if _, err := f.hashFiles[tile.L].ReadAt(nodes[:storedTileLength], tile.N*storedTileLength); err != nil {
+func (f *tileFiles) readHashTile(tile tlog.Tile, nodes *hashTile, isUncached bool) error {
+	var file disk.Reader = f.hashFiles[tile.L]
+	if isUncached {
+		// A deleted file is still open, and no repair would restore its name.
+		if uncached, err := f.directory.OpenUncached(formatHashFileName(tile.L)); err == nil {
+			defer uncached.Close()
+			file = uncached
+		}
+	}
+	if _, err := file.ReadAt(nodes[:storedTileLength], tile.N*storedTileLength); err != nil {
 		return classifyReadError(err)
 	}
 	if *nodes.getNode(groupHeight, 0) == (tlog.Hash{}) {
@@ -101,14 +112,13 @@ func (f *tileFiles) readHashTile(tile tlog.Tile, nodes *hashTile) error {
 
 func (f *tileFiles) writeHashTile(tile tlog.Tile, nodes *hashTile) error {
 	f.unsyncedLevels[tile.L] = true
-	_, err := f.hashFiles[tile.L].WriteAt(nodes[:storedTileLength], tile.N*storedTileLength)
-	return err
+	return disk.OverwriteDamaged(f.hashFiles[tile.L], nodes[:storedTileLength], tile.N*storedTileLength)
 }
 
 func formatSegmentName(number int64) string { return fmt.Sprintf("%07d", number) }
 
-func (f *tileFiles) readBundle(number int64) (*bundle, error) {
-	frame, err := f.loadFrame(number)
+func (f *tileFiles) readBundle(number int64, isUncached bool) (*bundle, error) {
+	frame, err := f.loadFrame(number, isUncached)
 	if err != nil {
 		return nil, classifyReadError(err)
 	}
@@ -127,8 +137,13 @@ func (f *tileFiles) readBundle(number int64) (*bundle, error) {
 	return entries, nil
 }
 
-func (f *tileFiles) loadFrame(number int64) (frame []byte, err error) {
-	segment, err := f.segments.Open(formatSegmentName(number / segmentWidth))
+func (f *tileFiles) loadFrame(number int64, isUncached bool) (frame []byte, err error) {
+	var segment disk.Reader
+	if name := formatSegmentName(number / segmentWidth); isUncached {
+		segment, err = f.segments.OpenUncached(name)
+	} else {
+		segment, err = f.segments.Open(name)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +153,7 @@ func (f *tileFiles) loadFrame(number int64) (frame []byte, err error) {
 }
 
 // readFrame returns the frame of a bundle and its offset in segment.
-func readFrame(segment disk.File, number int64) ([]byte, int64, error) {
+func readFrame(segment disk.Reader, number int64) ([]byte, int64, error) {
 	var slot [slotLength]byte
 	if _, err := segment.ReadAt(slot[:], number%segmentWidth*slotLength); err != nil {
 		return nil, 0, err
@@ -189,12 +204,11 @@ func (f *tileFiles) writeFrame(number int64, frame []byte) error {
 	if err != nil || !bytes.Equal(stored, frame) {
 		offset = max(size, segmentWidth*slotLength)
 	}
-	if _, err := f.segment.WriteAt(frame, offset); err != nil {
+	if err := disk.OverwriteDamaged(f.segment, frame, offset); err != nil {
 		return err
 	}
 	slot := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(offset)), uint32(len(frame)))
-	_, err = f.segment.WriteAt(slot, number%segmentWidth*slotLength)
-	return err
+	return disk.OverwriteDamaged(f.segment, slot, number%segmentWidth*slotLength)
 }
 
 func (f *tileFiles) selectSegment(number int64) error {

@@ -14,6 +14,8 @@ type reader struct {
 	window *window
 	// loaded holds the last two tiles read at each level: a proof follows at most two paths.
 	loaded [levelCount][2]*loadedTile
+	// scrubbed, unless zero, is the one tile that is read from the device instead of the page cache.
+	scrubbed tlog.Tile
 }
 
 // A loadedTile came from a file. Its rows from groupHeight upward are verified.
@@ -88,7 +90,7 @@ func (r *reader) loadTile(tile tlog.Tile) (*loadedTile, error) {
 	}
 	loaded, _ := tilePool.Get().(*loadedTile)
 	loaded.tile, loaded.verifiedGroups = tile, [groupCount]bool{}
-	err = r.store.files.readHashTile(tile, &loaded.nodes)
+	err = r.store.files.readHashTile(tile, &loaded.nodes, tile == r.scrubbed)
 	if err == nil && loaded.nodes.hashSubtree(TileHeight, 0) != expectedRoot {
 		err = ErrCorrupt
 	}
@@ -122,7 +124,7 @@ func (r *reader) loadWholeTile(tile tlog.Tile) (*hashTile, error) {
 // loadEntries reads a bundle from its file, and verifies and returns its entries in [start, end).
 func (r *reader) loadEntries(number int64, start, end int) ([][]byte, error) {
 	tile := makeFullTile(BundleLevel, number)
-	entries, err := r.store.files.readBundle(number)
+	entries, err := r.store.files.readBundle(number, tile == r.scrubbed)
 	if err != nil {
 		return nil, r.store.missing.recordReadError(tile, err)
 	}

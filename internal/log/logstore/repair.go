@@ -191,6 +191,7 @@ func (s *Store) scrubNextTile() (completed bool, err error) {
 func (s *Store) scrubTile(tile tlog.Tile) error {
 	r := s.newReader()
 	defer r.close()
+	r.scrubbed = tile
 	var err error
 	if tile.L == BundleLevel {
 		_, err = r.loadEntries(tile.N, 0, TileWidth)

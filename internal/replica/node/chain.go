@@ -65,6 +65,7 @@ func (n *Node) extendChain(links []schema.EpochLink) error {
 // adoptChain brings the keys and the connections in line with the durable chain. It also runs at
 // every start, which completes a rotation that a crash interrupted.
 func (n *Node) adoptChain() {
+	n.startup.observeChain(n.adminRecovery.store.IsPendingIn(n.chain.Epoch()))
 	if !n.adminRecovery.endorseLinks() {
 		return
 	}

@@ -67,6 +67,7 @@ func (n *Node) discardLostHeads() {
 		n.handleTargetDropped(n.committer.GetHead())
 	}
 	n.consensus.DiscardLostCheckpoint()
+	n.startup.observeChain(n.adminRecovery.store.IsPendingIn(n.chain.Epoch()))
 }
 
 // findLostBoundary returns the first boundary of links that is lost, or nil.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"io"
@@ -109,6 +108,7 @@ type Node struct {
 	diskMaintenance diskMaintenance
 	diskHealth      *diskHealth
 	sizeMarks       *sizeMarks
+	checkpointReads checkpointReads
 	lag             lagDetector
 
 	headUpdates, helloReplies peers.Throttle
@@ -215,6 +215,7 @@ func (n *Node) mayAttest() bool { return n.mayVote() && n.keys.Learner == nil }
 func (n *Node) stopOnError(err error) bool {
 	if err != nil && !n.failed {
 		n.failed, n.failure = true, err
+		n.answerCheckpointReads()
 		n.config.OnFailure(err)
 	}
 	return err != nil
@@ -267,18 +268,6 @@ func (h haltingScheduler) guard(callback func()) func() {
 			callback()
 		}
 	}
-}
-
-// GetCheckpoint calls done with the published checkpoint as a signed note, or with nil if there is
-// none yet. Until the first origin signature it has cosignatures only.
-func (n *Node) GetCheckpoint(done func(note []byte)) {
-	n.publisher.PublishHead(func() {
-		var note []byte
-		if head := cmp.Or(n.publisher.GetHead(), n.committer.GetHead()); head != nil {
-			note, _ = n.chain.FormatCheckpoint(head) // fails only before the authority is published
-		}
-		done(note)
-	})
 }
 
 // FindRevocationList returns the signed CRL that has name below a distribution point, or nil.

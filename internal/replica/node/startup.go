@@ -43,6 +43,8 @@ type startup struct {
 	// heard is set when step 2 is over, and requiredSize is then the goal of step 3.
 	heard        bool
 	requiredSize int64
+	// hasLaterVotes is set while the WAL holds votes of a later epoch than the chain, unless a recovery is pending.
+	hasLaterVotes bool
 }
 
 func (s *startup) drawNonce() {
@@ -51,7 +53,29 @@ func (s *startup) drawNonce() {
 }
 
 func (s *startup) isComplete() bool {
-	return s.heard && s.executor.GetSize() >= s.requiredSize && !s.Ledger.NeedsSnapshot()
+	return s.heard && s.executor.GetSize() >= s.requiredSize && !s.Ledger.NeedsSnapshot() && !s.isChainIncomplete()
+}
+
+// isChainIncomplete reports whether the chain has lost the link to an epoch in which the replica has voted. A quorum of
+// such members would otherwise resume an epoch that has ended. If a quorum votes in this one, a recovery has dropped the later one.
+func (s *startup) isChainIncomplete() bool {
+	if !s.hasLaterVotes {
+		return false
+	}
+	voterCount := 0
+	for _, other := range s.peers.ListResponsiveMembers() {
+		if other.Announced.Voting && other.Announced.Epoch == s.GetChain().Epoch() {
+			voterCount++
+		}
+	}
+	return voterCount < s.GetChain().Latest().Quorum()
+}
+
+// observeChain must follow each change of the chain, and each recovery, which drops the epochs after its own.
+func (s *startup) observeChain(isRecoveryPending bool) {
+	hasLaterVotes, err := pbft.HasLaterEpoch(s.consensus.GetRecords(), s.GetChain().Epoch())
+	s.hasLaterVotes = hasLaterVotes && !isRecoveryPending
+	s.StopOnError(err)
 }
 
 // limitRequiredSize lowers the goal of step 3 when an admin recovery has dropped it.

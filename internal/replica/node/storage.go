@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wal"
@@ -97,6 +98,9 @@ func (n *Node) openWAL(dataMark *keystore.DataMark) (*wal.Log, [][]byte, error) 
 		}
 	}
 	if errors.Is(err, wal.ErrNoHeader) || errors.Is(err, wal.ErrCorrupt) {
+		if err := n.checkDevice(err); err != nil {
+			return nil, nil, err
+		}
 		if err := n.markWALLost(err.Error(), dataMark); err != nil {
 			return nil, nil, err
 		}
@@ -110,6 +114,9 @@ func (n *Node) openLedger() (stored *ledger.Stored, err error) {
 	if !errors.Is(err, logstore.ErrCorrupt) {
 		return stored, err
 	}
+	if err := n.checkDevice(err); err != nil {
+		return nil, err
+	}
 	// The discarded tail may hold entries that this replica has cosigned.
 	if err := n.markLearner(err.Error()); err != nil {
 		return nil, err
@@ -119,6 +126,17 @@ func (n *Node) openLedger() (stored *ledger.Stored, err error) {
 	}
 	n.ledger, stored, err = ledger.Open(n.config.DataDirectory, n.config.Genesis, n.logger)
 	return stored, err
+}
+
+// checkDevice fails if damage is a read error and the data directory refuses a write too. The whole device
+// may then be offline, and return with the file intact.
+func (n *Node) checkDevice(damage error) error {
+	if errors.Is(damage, syscall.EIO) {
+		if err := disk.ProbeWrite(n.config.DataDirectory, 1); err != nil {
+			return errors.Join(damage, err)
+		}
+	}
+	return nil
 }
 
 func (n *Node) markLearner(cause string) error {

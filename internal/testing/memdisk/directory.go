@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 )
@@ -54,6 +55,15 @@ func (d directory) Open(name string) (opened disk.File, err error) {
 	return opened, err
 }
 
+// OpenUncached reads what the device would hold after a sync.
+func (d directory) OpenUncached(name string) (disk.Reader, error) {
+	opened, err := d.Open(name)
+	if uncached, isFile := opened.(*file); isFile {
+		uncached.isUncached = true
+	}
+	return opened, err
+}
+
 func (d directory) Create(name string, _ fs.FileMode) (disk.File, error) {
 	err := d.run("create", name, func(path string) error {
 		if d.disk.files[path] != nil {
@@ -72,6 +82,9 @@ func (d directory) ReadFile(name string) (content []byte, err error) {
 		node := d.disk.files[path]
 		if node == nil {
 			return fs.ErrNotExist
+		}
+		if node.isUnreadable(0, len(node.content)) {
+			return syscall.EIO
 		}
 		content = slices.Clone(node.content)
 		return nil

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/lomafreight/septet/internal/base/disk"
 )
 
 const sectorSize = 512
@@ -15,6 +17,25 @@ const sectorSize = 512
 type inode struct {
 	content, durableContent []byte
 	pendingWrites           []write
+	// badBlocks holds the offsets of the blocks that cannot be read until they are overwritten whole.
+	badBlocks []int
+}
+
+func (n *inode) isUnreadable(offset, length int) bool {
+	return slices.ContainsFunc(n.badBlocks, func(block int) bool { return block < offset+length && offset < block+int(disk.BlockLength) })
+}
+
+// readDevice fills buffer, which content has room for, as a sync would leave the device.
+func (n *inode) readDevice(buffer []byte, offset int) {
+	content := n.durableContent
+	if len(n.pendingWrites) > 0 {
+		content = slices.Clone(content)
+	}
+	for _, w := range n.pendingWrites {
+		content = w.apply(content)
+	}
+	clear(buffer)
+	copy(buffer, content[min(offset, len(content)):])
 }
 
 func newInode(content []byte) *inode {
@@ -65,16 +86,19 @@ func (n *inode) recoverFromCrash(random *rand.Rand) *inode {
 			}
 		}
 	}
-	return newInode(content)
+	recovered := newInode(content)
+	recovered.badBlocks = slices.Clone(n.badBlocks)
+	return recovered
 }
 
 // A file implements disk.File.
 type file struct {
-	directory directory
-	name      string
-	inode     *inode
-	bootCount int
-	closed    bool
+	directory  directory
+	name       string
+	inode      *inode
+	bootCount  int
+	closed     bool
+	isUncached bool
 }
 
 func (f *file) run(operationName string, offset int64, operation func(d *Disk) error) error {
@@ -93,7 +117,13 @@ func (f *file) run(operationName string, offset int64, operation func(d *Disk) e
 
 func (f *file) ReadAt(buffer []byte, offset int64) (length int, err error) {
 	err = f.run("read", offset, func(*Disk) error {
+		if f.inode.isUnreadable(int(offset), len(buffer)) {
+			return syscall.EIO
+		}
 		length = copy(buffer, f.inode.content[min(offset, int64(len(f.inode.content))):])
+		if f.isUncached {
+			f.inode.readDevice(buffer[:length], int(offset))
+		}
 		return nil
 	})
 	if err == nil && length < len(buffer) {
@@ -104,6 +134,12 @@ func (f *file) ReadAt(buffer []byte, offset int64) (length int, err error) {
 
 func (f *file) WriteAt(data []byte, offset int64) (length int, err error) {
 	err = f.run("write", offset, func(d *Disk) error {
+		f.inode.badBlocks = slices.DeleteFunc(f.inode.badBlocks, func(block int) bool {
+			return int(offset) <= block && block+int(disk.BlockLength) <= int(offset)+len(data)
+		})
+		if f.inode.isUnreadable(int(offset), len(data)) {
+			return syscall.EIO // as on Linux, which first reads the rest of the block
+		}
 		err := d.beginOperation(false)
 		if err == nil && d.fullPrefix != nil && strings.HasPrefix(f.directory.prefix+f.name, *d.fullPrefix) {
 			err = syscall.ENOSPC

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"github.com/lomafreight/septet/internal/base/disk"
 )
 
 // ErrPowerLoss is the result of every call between an injected PowerLoss and Crash, and of every
@@ -180,5 +182,26 @@ func (d *Disk) FlipBit(path string, bitIndex int) error {
 			content[bitIndex/8] ^= 1 << (bitIndex % 8)
 		}
 	}
+	return nil
+}
+
+// DamageDevice inverts the durable byte at offset in the file at path. Until a crash, only an uncached read shows that.
+func (d *Disk) DamageDevice(path string, offset int) error {
+	return d.changeInode(path, offset, func(node *inode) { node.durableContent[offset] ^= 0xff })
+}
+
+// FailBlock makes each read or partial write of the block that holds offset in the file at path fail with EIO.
+func (d *Disk) FailBlock(path string, offset int) error {
+	return d.changeInode(path, offset, func(node *inode) { node.badBlocks = append(node.badBlocks, offset-offset%int(disk.BlockLength)) })
+}
+
+func (d *Disk) changeInode(path string, offset int, change func(*inode)) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	node := d.files[path]
+	if node == nil || offset >= len(node.durableContent) {
+		return fmt.Errorf("%s has no durable byte at offset %d", path, offset)
+	}
+	change(node)
 	return nil
 }
