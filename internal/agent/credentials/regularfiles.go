@@ -15,8 +15,8 @@ import (
 
 // These exist during WriteRegularFiles, and after a crash until its next call.
 const (
-	lockFile         = ".issue.lock"
-	stagingDirectory = ".issue"
+	lockFile         = ".septet-issue.lock"
+	stagingDirectory = ".septet-issue"
 	// switchLink selects stagingDirectory's subdirectory "old" or "new".
 	switchLink    = stagingDirectory + "/current"
 	oldDirectory  = stagingDirectory + "/old"
@@ -31,7 +31,7 @@ const (
 // first become links through switchLink to the old content, one rename switches them all, and each link
 // is then replaced with its target.
 func WriteRegularFiles(ctx context.Context, directory string, files map[string][]byte) (backupPaths []string, err error) {
-	lock, err := disk.LockPath(ctx, filepath.Join(directory, lockFile), os.O_CREATE)
+	lock, err := disk.LockPath(ctx, filepath.Join(directory, lockFile), os.O_CREATE|syscall.O_NOFOLLOW)
 	if err != nil {
 		return nil, err
 	}
@@ -68,19 +68,17 @@ func (w *regularFileWriter) listSteps() []func() error {
 	return append(steps, w.switchFiles, w.replaceLinksWithTargets)
 }
 
-func (w *regularFileWriter) stageFiles() error {
-	err := errors.Join(w.root.MkdirAll(oldDirectory, 0o755), w.root.Mkdir(newDirectory, 0o755))
-	for name, content := range w.files {
-		mode := fs.FileMode(0o644)
-		if HasPrivateKey(name) {
-			mode = 0o600
+func (w *regularFileWriter) stageFiles() (err error) {
+	for _, name := range []string{stagingDirectory, oldDirectory, newDirectory} {
+		if err := w.root.Mkdir(name, 0o755); err != nil {
+			return err
 		}
-		if err == nil {
-			err = disk.WritePath(filepath.Join(w.root.Name(), newDirectory, name), content, mode)
-		}
+		_ = w.root.Chmod(name, 0o755) // Readers pass through it, whatever the umask. FAT may refuse.
 	}
-	if err != nil {
-		return err
+	for name, content := range w.files {
+		if err := w.createFile(name, content); err != nil {
+			return err
+		}
 	}
 	w.backupPaths, err = BackUpFiles(w.root, w.files)
 	if err != nil {
@@ -95,7 +93,20 @@ func (w *regularFileWriter) stageFiles() error {
 	if w.lacksLinks = errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported); w.lacksLinks {
 		return nil
 	}
-	return errors.Join(err, syncDirectory(w.root, oldDirectory), syncDirectory(w.root, stagingDirectory))
+	return errors.Join(err, syncDirectory(w.root, oldDirectory), syncDirectory(w.root, newDirectory), syncDirectory(w.root, stagingDirectory))
+}
+
+func (w *regularFileWriter) createFile(name string, content []byte) error {
+	mode := fs.FileMode(0o644)
+	if HasPrivateKey(name) {
+		mode = 0o600
+	}
+	file, err := w.root.OpenFile(filepath.Join(newDirectory, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
 }
 
 // recordFiles makes the new files replaceable before they are visible. The old ones remain so.

@@ -54,3 +54,12 @@ func TestCrashAfterAnyStepLeavesOneWholeSet(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteCreatesNoFileBehindALink(t *testing.T) {
+	directory, outside := t.TempDir(), t.TempDir()
+	testutil.RequireNoError(t, os.Symlink(filepath.Join(outside, "created"), filepath.Join(directory, lockFile)))
+	_, err := WriteRegularFiles(t.Context(), directory, makeFiles("new"))
+	if entries := testutil.Must(os.ReadDir(outside)); err == nil || len(entries) > 0 {
+		t.Errorf("the write has error %v and created %v outside, expected an error and nothing", err, entries)
+	}
+}

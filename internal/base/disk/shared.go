@@ -77,7 +77,7 @@ func UpdatePath(ctx context.Context, path string, mode fs.FileMode, update func(
 }
 
 // LockPath waits for the exclusive lock on the file at path, until ctx is done. The lock ends when the
-// result is closed, or when the holder replaces or removes the file. Flags is 0 or os.O_CREATE.
+// result is closed, or when the holder replaces or removes the file. Flags are added to those of the open, such as os.O_CREATE.
 func LockPath(ctx context.Context, path string, flags int) (*os.File, error) {
 	for {
 		file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600) // NFS locks only a file that is open for writing.
