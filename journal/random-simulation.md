@@ -67,7 +67,7 @@ Later sweeps with the new fault had no failure: 1,219 seeds from 4,200,000 at 74
 
 ## 100,000 seeds at 5b7520b
 
-Ten of about 100,000 seeds from 7,007,000 on failed, and still do.
+Ten of about 100,000 seeds from 7,007,000 on failed.
 
 | Seeds | Cause | Wrong part |
 |---|---|---|
@@ -78,7 +78,8 @@ Ten of about 100,000 seeds from 7,007,000 on failed, and still do.
 | 7090096 | A short pause inside a long one ends the pause for the checker, but not for the replica's timer. | the checker |
 
 13a370f and 3851dcc made nine of them pass, mostly by exempting those situations from the checks. They are reverted, because the checks
-became less strict. The first row needs a new member that replays instead of skipping, and the second the lower margin of the two memberships.
+became less strict. The first row was fixed by [a new member that replays instead of skipping](bug-new-member-skips-bundles.md), and the second by
+[the lower margin of the two memberships](bug-margin-ignores-pending-membership.md). After that, 480 seeds from 8,100,000 and 8,200,000 had no failure.
 
 Two of the 54 seeded bugs also pass their named test. The twins test catches "quorum of four". "One refusal starts a snapshot download" is
 probably hidden by the rule that every source gets a turn first.

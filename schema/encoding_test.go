@@ -46,7 +46,10 @@ var sampleOperations = []Operation{
 }
 
 // optionalFields have samples of their own, so that the others keep the bytes of state version 1.
-var optionalFields = []string{"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer"}
+var optionalFields = []string{
+	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
+	"ChangeMembership.AcceptsLogLoss",
+}
 
 // fillFields gives every exported field a distinct value, so a field that Wire omits or swaps shows.
 func fillFields(value reflect.Value, counter *byte) {
@@ -125,7 +128,10 @@ func makeSamplesWithRoots() (samples []namedMessage) {
 	for _, entry := range []Entry{certificate, root, list} {
 		samples = append(samples, namedMessage{fmt.Sprintf("%s%T", extendedEntryPrefix, entry), &versionedEntry{entry}})
 	}
-	return append(samples, namedMessage{"Issue that accepts terms", &Request{Operation: issue}})
+	change := makeFilled(&ChangeMembership{})
+	change.AcceptsLogLoss = true
+	return append(samples, namedMessage{"Issue that accepts terms", &Request{Operation: issue}},
+		namedMessage{"ChangeMembership that accepts a log loss", &Request{Operation: change}})
 }
 
 func makeVersion1Recovery() *Recovery {

@@ -46,10 +46,14 @@ type ChangeMembership struct {
 	Remove []string
 	// Add holds the new members with ID zero. The state machine assigns their IDs.
 	Add []Member
+	// AcceptsLogLoss lets the change activate without a part of the retained log that a quorum of members lack,
+	// although a member that does not answer may hold it.
+	AcceptsLogLoss bool
 }
 
 // Wire implements the canonical encoding.
 func (o *ChangeMembership) Wire(c *Codec) {
+	c.Marker(&o.AcceptsLogLoss, "\xff")
 	wire.Strings(c, &o.Remove, MaxMembers, MaxLabelLength)
 	wire.List(c, &o.Add, MaxMembers)
 }

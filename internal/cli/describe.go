@@ -76,5 +76,8 @@ func describeMembershipChange(change *schema.ChangeMembership) string {
 	if len(parts) == 0 {
 		return "cancel the pending membership change"
 	}
+	if change.AcceptsLogLoss {
+		parts = append(parts, "ACCEPT THE LOSS of log entries that only absent members hold")
+	}
 	return strings.Join(parts, "; ")
 }

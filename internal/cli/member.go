@@ -19,8 +19,18 @@ func newMemberCommand() *cobra.Command {
 		newMemberSetAddressCommand(), newMemberRotateCommand())
 }
 
+// newMembershipChangeCommand completes a command whose arguments parse turns into member names and member files.
+func newMembershipChangeCommand(command *cobra.Command, parse func(arguments []string) (removedNames, addedPaths []string)) *cobra.Command {
+	acceptsLogLoss := command.Flags().Bool("accept-log-loss", false,
+		"activate without a part of the log that a quorum lacks, even if an absent member may hold it")
+	return newChangeCommand(command, adminRole, func(arguments []string) (schema.Operation, error) {
+		removedNames, addedPaths := parse(arguments)
+		return buildMembershipChange(removedNames, addedPaths, *acceptsLogLoss)
+	})
+}
+
 func newMemberReplaceCommand() *cobra.Command {
-	return newChangeCommand(&cobra.Command{
+	return newMembershipChangeCommand(&cobra.Command{
 		Use:     "replace OLD_NAME MEMBER_FILE [OLD_NAME MEMBER_FILE]",
 		Short:   "Replace one or two members, dead or alive, in one change",
 		Long:    "Each MEMBER_FILE is a member.toml from `septet replica init`.\n\n" + membershipChangeHelp,
@@ -31,33 +41,32 @@ func newMemberReplaceCommand() *cobra.Command {
 			}
 			return nil
 		},
-	}, adminRole, func(arguments []string) (schema.Operation, error) {
-		var names, memberPaths []string
+	}, func(arguments []string) (names, memberPaths []string) {
 		for i := 0; i < len(arguments); i += 2 {
 			names, memberPaths = append(names, arguments[i]), append(memberPaths, arguments[i+1])
 		}
-		return buildMembershipChange(names, memberPaths)
+		return names, memberPaths
 	})
 }
 
 func newMemberAddCommand() *cobra.Command {
-	return newChangeCommand(&cobra.Command{
+	return newMembershipChangeCommand(&cobra.Command{
 		Use:     "add MEMBER_FILE...",
 		Short:   "Add members",
 		Long:    "Each MEMBER_FILE is a member.toml from `septet replica init`.\n\n" + membershipChangeHelp,
 		Example: "  septet member add r8/member.toml",
 		Args:    cobra.MinimumNArgs(1),
-	}, adminRole, func(memberPaths []string) (schema.Operation, error) { return buildMembershipChange(nil, memberPaths) })
+	}, func(memberPaths []string) ([]string, []string) { return nil, memberPaths })
 }
 
 func newMemberRemoveCommand() *cobra.Command {
-	return newChangeCommand(&cobra.Command{
+	return newMembershipChangeCommand(&cobra.Command{
 		Use:     "remove NAME...",
 		Short:   "Remove members",
 		Long:    "Fewer than seven members tolerate only one fault.\n\n" + membershipChangeHelp,
 		Example: "  septet member remove r8",
 		Args:    cobra.MinimumNArgs(1),
-	}, adminRole, func(names []string) (schema.Operation, error) { return buildMembershipChange(names, nil) })
+	}, func(names []string) ([]string, []string) { return names, nil })
 }
 
 func newMemberCancelCommand() *cobra.Command {
@@ -69,12 +78,12 @@ func newMemberCancelCommand() *cobra.Command {
 	}, adminRole, func([]string) (schema.Operation, error) { return &schema.ChangeMembership{}, nil })
 }
 
-func buildMembershipChange(removedNames, addedPaths []string) (schema.Operation, error) {
+func buildMembershipChange(removedNames, addedPaths []string, acceptsLogLoss bool) (schema.Operation, error) {
 	added, err := loadMembers(addedPaths)
 	if err != nil {
 		return nil, err
 	}
-	change := &schema.ChangeMembership{Add: added}
+	change := &schema.ChangeMembership{Add: added, AcceptsLogLoss: acceptsLogLoss}
 	for _, name := range removedNames {
 		name, err = parseLabel("member name", name)
 		if err != nil {

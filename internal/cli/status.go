@@ -35,6 +35,8 @@ type clusterStatus struct {
 	// Margin is the number of members that may be destroyed.
 	Margin   int             `json:"margin"`
 	Replicas []replicaStatus `json:"replicas"`
+
+	healthyCount int
 }
 
 // A replicaStatus holds either a member's own report or the reason why there is none.
@@ -71,7 +73,7 @@ func newStatusCommand() *cobra.Command {
 			}
 		}
 		return fmt.Errorf("%w: %d of %d members are serving and %d are healthy, expected at least %d",
-			client.ErrNoQuorum, status.ServingCount, len(members), status.Quorum+status.Margin, status.Quorum)
+			client.ErrNoQuorum, status.ServingCount, len(members), status.healthyCount, status.Quorum)
 	})
 	command.Flags().BoolVar(&requireQuorum, "require-quorum", false, "exit with 4 unless a quorum of members is serving")
 	return command
@@ -98,6 +100,7 @@ func summarizeStatus(chain *verify.Chain, head *schema.Head, members []client.Me
 		status.Replicas = append(status.Replicas, replica)
 	}
 	status.HasQuorum, status.Margin = admittingCount >= status.Quorum && assessment.CanServe(), assessment.Margin()
+	status.healthyCount = assessment.CountHealthy()
 	if status.HasQuorum {
 		status.Leader, _ = findMajority(members, func(status *client.Status) string { return status.Leader })
 	}
@@ -148,7 +151,7 @@ func (s *clusterStatus) collectBackfills() map[string]*protocol.BackfillStatus {
 			backfills[replica.Name] = replica.Status.Backfill
 		}
 		for _, peer := range replica.Status.Peers {
-			if peer.Backfill != nil && !slices.ContainsFunc(s.Replicas, func(member replicaStatus) bool { return member.Name == peer.Name }) {
+			if peer.Backfill != nil && peer.IsPending {
 				backfills[peer.Name] = peer.Backfill
 			}
 		}
@@ -157,11 +160,13 @@ func (s *clusterStatus) collectBackfills() map[string]*protocol.BackfillStatus {
 }
 
 func (s *clusterStatus) describeMargin() string {
-	switch healthyCount := s.Quorum + s.Margin; {
+	switch healthyCount := s.healthyCount; {
 	case s.ServingCount < s.Quorum:
 		return "NO QUORUM, so writes and fresh lookups are refused"
 	case !s.HasQuorum:
 		return fmt.Sprintf("only %d are healthy, and NO QUORUM can write, sign and attest", healthyCount)
+	case s.Margin < healthyCount-s.Quorum && healthyCount >= s.Quorum:
+		return fmt.Sprintf("a pending membership has a lower margin, so %d more may fail", max(s.Margin, 0))
 	case s.Margin < 0:
 		return fmt.Sprintf("only %d are healthy, so NONE may fail", healthyCount)
 	case healthyCount < s.ServingCount:

@@ -25,6 +25,11 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
+	r.Collect(metrics)
+}
+
+// Collect sends every metric of r.
+func (r *report) Collect(metrics chan<- prometheus.Metric) {
 	add := func(name, help string, kind prometheus.ValueType, value float64, labels prometheus.Labels) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), kind, value)
 	}
@@ -89,7 +94,11 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	counter("recovery_connections_opened", "Connections opened on the recovery channel.", uint64(r.Transport.RecoveryOpened))
 	counter("peer_sent_bytes", "Payload bytes sent to peers.", uint64(r.Transport.BytesSent))
 	counter("peer_dropped_messages", "Messages to peers that were never written.", uint64(r.Transport.MessagesDropped))
-	for _, peer := range r.Peers {
+	for index, peer := range r.Peers {
+		// A series must be unique. The members come first, so a successor of the same name has none until it activates.
+		if slices.ContainsFunc(r.Peers[:index], func(other protocol.PeerStatus) bool { return other.Name == peer.Name }) {
+			continue
+		}
 		labels := prometheus.Labels{"peer": peer.Name}
 		add("peer_up", "Whether there is a connection to the peer.", prometheus.GaugeValue, toFloat(peer.Channel != protocol.ChannelDown), labels)
 		add("peer_round_trip_seconds", "Smoothed round-trip time to the peer.", prometheus.GaugeValue, peer.RoundTrip.Seconds(), labels)

@@ -23,6 +23,26 @@ type ceremony struct {
 	// Pending has the members after the pending membership change as its recipients.
 	Pending *dkg.Ceremony
 	LastID  uint64
+	// Activation is zero unless a membership change has been submitted since Active activated.
+	Activation activationTerms
+}
+
+// ActivationWindow bounds the time in which all members of a pending membership must acknowledge its sharing, from
+// state version 3 on. At every version it is also the validity that a correct member gives that request.
+const ActivationWindow = 5 * time.Second
+
+// activationTerms are the conditions under which the pending membership activates.
+type activationTerms struct {
+	// RoundStart is the time of the last batch that left the ceremony without acknowledgements. Unlike the
+	// log's age, it shows the whole length of an outage. It is zero before state version 3.
+	RoundStart schema.Timestamp
+	// AcceptsLogLoss is that of the pending change. Only the members' own decisions depend on it.
+	AcceptsLogLoss bool
+}
+
+func (a *activationTerms) Wire(c *wire.Codec) {
+	a.RoundStart.Wire(c)
+	c.Bool(&a.AcceptsLogLoss)
 }
 
 func (s *ceremony) Wire(c *wire.Codec) {
@@ -30,6 +50,7 @@ func (s *ceremony) Wire(c *wire.Codec) {
 	schema.WireDuration(c, &s.ActivationAge)
 	wire.Optional(c, &s.Pending)
 	wire.Uint64(c, &s.LastID)
+	wire.Extension(c, &s.Activation, func(c *wire.Codec, terms *activationTerms) { terms.Wire(c) })
 }
 
 // Sharing returns the active sharing of the threshold keys, or nil before the first.
@@ -43,6 +64,20 @@ func (v *View) Ceremony() *dkg.Ceremony { return v.ceremony.Pending }
 
 // LastCeremonyID returns the ID of the pending key ceremony, or else of the active sharing.
 func (v *View) LastCeremonyID() uint64 { return v.ceremony.LastID }
+
+// IsConfirmingMembership reports whether acknowledgements are all that a pending membership lacks.
+func (v *View) IsConfirmingMembership() bool {
+	return !v.cluster.Pending.isEmpty() && v.ceremony.Pending.AcceptsAcknowledgements()
+}
+
+// MayActivateSoon reports whether every member of a pending membership has joined its key ceremony. Until then
+// none can have acknowledged it, so the loss of any of them keeps the change pending.
+func (v *View) MayActivateSoon() bool {
+	return !v.cluster.Pending.isEmpty() && v.ceremony.Pending.HasEncryptionKeys()
+}
+
+// AcceptsLogLoss reports whether the admins let the pending change activate without entries that an absent member may hold.
+func (v *View) AcceptsLogLoss() bool { return v.ceremony.Activation.AcceptsLogLoss }
 
 // startCeremony starts a ceremony for the members after the pending change, and drops any other.
 func (t *transaction) startCeremony() {
@@ -124,9 +159,27 @@ func (t *transaction) advanceCeremony() {
 	if t.ceremony == t.base.ceremony {
 		return
 	}
+	if !t.isBeforeVersion3() && !t.cluster.Pending.isEmpty() {
+		t.advanceRound()
+	}
 	if sharing := t.ceremony.Pending.Complete(); sharing != nil {
 		t.ceremony = &ceremony{Active: sharing, ActivationAge: t.seal.Age, LastID: t.ceremony.LastID}
 		t.activatePendingChange()
 		t.appendRootIfDue()
 	}
+}
+
+// advanceRound makes the members of a pending membership acknowledge again if they have needed more than ActivationWindow.
+// A round ends only when all have acknowledged, so an absent member causes no entries and is the only one that is waited for.
+func (t *transaction) advanceRound() {
+	updated := *t.ceremony
+	elapsed := t.seal.Time - updated.Activation.RoundStart // negative after a correction of the clocks
+	if len(updated.Pending.WaitingFor()) == 0 && (elapsed < 0 || elapsed > toMilliseconds(ActivationWindow)) {
+		updated.Pending = updated.Pending.Clone()
+		updated.Pending.ClearAcknowledgements()
+	}
+	if !updated.Pending.HasAcknowledgements() {
+		updated.Activation.RoundStart = t.seal.Time
+	}
+	t.ceremony = &updated
 }

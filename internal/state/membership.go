@@ -97,6 +97,7 @@ func (t *transaction) planChangeMembership(request *VerifiedRequest, o *schema.C
 			cluster.LastMemberID = max(cluster.LastMemberID, member.ID)
 		}
 		t.startCeremony()
+		t.ceremony.Activation = activationTerms{AcceptsLogLoss: o.AcceptsLogLoss && !change.isEmpty()}
 	}, checkMembers(change.applyTo(t.cluster.Membership.Members))
 }
 

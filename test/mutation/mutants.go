@@ -191,8 +191,8 @@ var mutants = []mutant{
 		"internal/testing/sim", "OnlyPausedSurvivorsHold",
 	},
 	{
-		"a membership activates without the log", "internal/replica/node/health.go",
-		"n.ledger.HoldsRetainedLog() || n.isLogLost()", "true",
+		"a membership activates without the log", "internal/replica/node/activation.go",
+		" && !n.awaitsBackfill() && (!view.IsConfirmingMembership() || !n.delayForAbsentPeers())", "",
 		"internal/testing/sim", "ReplacingAllMembersKeepsTheLog",
 	},
 	{

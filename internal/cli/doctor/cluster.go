@@ -81,6 +81,9 @@ func (r *Report) checkMembers(s *Observation) {
 	switch {
 	case servingCount < quorum || !assessment.CanServe():
 		r.fail(summary+", so writes and fresh lookups may be refused", "Start the missing members. `septet status` shows what each running one waits for.")
+	case assessment.IsLimitedByPending() && assessment.CountHealthy() >= quorum:
+		r.warn(fmt.Sprintf("%s, but a pending membership may activate with %d healthy members and a quorum of %d, so %d more may fail",
+			summary, assessment.Pending.CountHealthy(), assessment.Pending.Quorum, max(margin, 0)), "Start the new members, or cancel the change.")
 	case margin < 0:
 		r.fail(summary+", so none may fail", remedy)
 	case assessment.CountHealthy() < len(s.Members):

@@ -60,7 +60,8 @@ func TestCheckStopTrustsNoSingleMember(t *testing.T) {
 		"healthy":                              {func(*Observation) {}, 1, true},
 		"more spares than the cluster has":     {func(*Observation) {}, 9, true},
 		"the member that stops is down":        {func(s *Observation) { s.Members[0].Status = nil }, 1, true},
-		"two liars deny another's vote":        {func(s *Observation) { s.disconnect(2, 6, 7) }, 1, true},
+		"two liars deny another's vote":        {func(s *Observation) { s.disconnect(2, 6, 7) }, 0, true},
+		"one is not heard by two others":       {func(s *Observation) { s.disconnect(2, 6, 7) }, 1, false},
 		"one is down, although all hear it":    {func(s *Observation) { s.Members[1].Status = nil }, 1, false},
 		"one is down and no spare is required": {func(s *Observation) { s.Members[1].Status = nil }, 0, true},
 		"only two vouch for an isolated one":   {func(s *Observation) { s.disconnect(2, 1, 3, 4, 5) }, 1, false},
@@ -168,4 +169,18 @@ func TestFileChecks(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireFindings(t, func(r *Report) { r.checkProtected(directory) }, "failure "+directory+" has mode 0777")
+}
+
+func TestMarginCoversAPendingMembershipThatMoreThanFMembersReport(t *testing.T) {
+	for reporterCount, expected := range map[int]int{2: 2, 3: 1} {
+		observation := newObservation("aabbccd")
+		pending := append(slices.Clone(observation.Membership.Members[:6]), schema.Member{ID: 8, Name: "r7"}) // nobody hears it
+		for number := 1; number <= reporterCount; number++ {
+			observation.getStatus(number).PendingMembers, observation.getStatus(number).MayActivateSoon = pending, true
+		}
+		margin, verdict := observation.Assess().Margin(), observation.CheckStop([]string{"r1"}, 1)
+		if margin != expected || verdict.Safe != (expected == 2) {
+			t.Errorf("with %d reporters the margin is %d and the verdict %+v, expected the margin %d", reporterCount, margin, verdict, expected)
+		}
+	}
 }

@@ -45,7 +45,37 @@ func (s *Observation) assessWithout(stopping []string, minSize int64) health.Ass
 		assessment.Members = append(assessment.Members, health.Member{Name: name, Impairments: impairments, UnheardPeers: listUnheardPeers(member.Status)})
 	}
 	assessment.MarkDisconnected()
+	if pending := s.findActivatingMembership(); pending != nil {
+		assessment.AssessPending(s.Membership, pending, s.assessAddedMember)
+	}
 	return assessment
+}
+
+// findActivatingMembership returns the pending membership that may activate soon according to more than f members, or nil.
+func (s *Observation) findActivatingMembership() *schema.Membership {
+	for _, member := range s.Members {
+		if member.Status == nil {
+			continue
+		}
+		pending := member.Status.PendingMembers
+		reporters := s.listReporters("", func(other *client.Status) bool {
+			return other.MayActivateSoon && slices.Equal(other.PendingMembers, pending)
+		})
+		if len(reporters) > s.Membership.MaxFaulty() {
+			return &schema.Membership{Members: pending}
+		}
+	}
+	return nil
+}
+
+// assessAddedMember requires as many witnesses as getImpairments, since a replica that is not yet a member is not asked.
+func (s *Observation) assessAddedMember(added schema.Member) health.Impairments {
+	witnesses := s.listReporters("", func(status *client.Status) bool {
+		return slices.ContainsFunc(status.Peers, func(peer protocol.PeerStatus) bool {
+			return peer.IsPending && peer.Name == added.Name && peer.Impairments == 0
+		})
+	})
+	return health.Unconfirmed.If(len(witnesses) < s.Membership.Quorum()-1)
 }
 
 func listUnheardPeers(status *client.Status) (names []string) {
@@ -53,7 +83,7 @@ func listUnheardPeers(status *client.Status) (names []string) {
 		return nil
 	}
 	for _, peer := range status.Peers {
-		if !peer.Voting {
+		if !peer.Voting && !peer.IsPending {
 			names = append(names, peer.Name)
 		}
 	}
@@ -103,7 +133,9 @@ func (s *Observation) listReporters(subject string, condition func(*client.Statu
 // listPeerReporters returns the other members whose view of the named member meets condition.
 func (s *Observation) listPeerReporters(name string, condition func(protocol.PeerStatus) bool) []string {
 	return s.listReporters(name, func(status *client.Status) bool {
-		return slices.ContainsFunc(status.Peers, func(peer protocol.PeerStatus) bool { return peer.Name == name && condition(peer) })
+		return slices.ContainsFunc(status.Peers, func(peer protocol.PeerStatus) bool {
+			return peer.Name == name && !peer.IsPending && condition(peer)
+		})
 	})
 }
 

@@ -1,6 +1,11 @@
 package doctor
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/net/health"
+)
 
 // A StopVerdict says whether the other members can carry the cluster.
 type StopVerdict struct {
@@ -18,13 +23,10 @@ type StopVerdict struct {
 // independent of each single member. SpareCount is capped so that one member of a healthy cluster
 // may always stop, provided that it tolerates a fault.
 func (s *Observation) CheckStop(stopping []string, spareCount int) StopVerdict {
-	quorum := s.Membership.Quorum()
-	verdict := StopVerdict{
-		Healthy: []string{}, Problems: []string{}, Quorum: quorum,
-		RequiredCount: quorum + max(0, min(spareCount, len(s.Membership.Members)-quorum-1)),
-	}
 	// A member reports its own lag only after several seconds.
-	for index, member := range s.assessWithout(stopping, s.Size).Members {
+	assessment := s.assessWithout(stopping, s.Size)
+	verdict := StopVerdict{Healthy: []string{}, Problems: []string{}, Quorum: assessment.Quorum, RequiredCount: countRequiredMembers(&assessment, spareCount)}
+	for index, member := range assessment.Members {
 		switch {
 		case slices.Contains(stopping, member.Name):
 		case member.Impairments != 0:
@@ -34,5 +36,14 @@ func (s *Observation) CheckStop(stopping []string, spareCount int) StopVerdict {
 		}
 	}
 	verdict.Safe = len(verdict.Healthy) >= verdict.RequiredCount
+	if pending := assessment.Pending; pending != nil && pending.CountHealthy() < countRequiredMembers(pending, spareCount) {
+		verdict.Safe = false
+		verdict.Problems = append(verdict.Problems, fmt.Sprintf("a pending membership may activate with %d healthy members, and %d are required: wait for it, or cancel it",
+			pending.CountHealthy(), countRequiredMembers(pending, spareCount)))
+	}
 	return verdict
+}
+
+func countRequiredMembers(assessment *health.Assessment, spareCount int) int {
+	return assessment.Quorum + max(0, min(spareCount, len(assessment.Members)-assessment.Quorum-1))
 }

@@ -55,3 +55,17 @@ func TestIsClockWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestAccuserCostsOneMemberAndIsTheOneThatIsImpaired(t *testing.T) {
+	for _, accused := range [][]string{{"g"}, {"b", "c", "d", "e", "f", "g"}} {
+		assessment := Assessment{Quorum: 5}
+		for _, name := range "abcdefg" {
+			assessment.Members = append(assessment.Members, Member{Name: string(name)})
+		}
+		assessment.Members[0].UnheardPeers = accused
+		assessment.MarkDisconnected()
+		if margin := assessment.Margin(); margin != 1 || assessment.Members[0].Impairments != Disconnected {
+			t.Errorf("the margin is %d and the members are %v, expected 1 and that only a is disconnected", margin, assessment.Members)
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 // Impairments is a set of reasons why a member adds nothing to the margin. Its JSON is a list of names.
 type Impairments uint16
 
-// The impairments. An observer determines the first three, and a member reports the others itself.
+// The impairments. An observer determines the first three. A member reports the others itself, and Unconfirmed too.
 const (
 	Unreachable Impairments = 1 << iota
 	Unconfirmed

@@ -3,7 +3,8 @@ package health
 import "slices"
 
 // MarkDisconnected impairs the fewest healthy members so that all the others hear each other, as the
-// members of a bare quorum must. A link is down only if both ends say so, so no member can accuse another.
+// members of a bare quorum must. A link is down if either end says so, since each direction has its own
+// connections. A false accuser lowers the margin by at most one, as its silence would.
 func (a Assessment) MarkDisconnected() {
 	var healthy []*Member
 	for index := range a.Members {
@@ -11,6 +12,16 @@ func (a Assessment) MarkDisconnected() {
 			healthy = append(healthy, &a.Members[index])
 		}
 	}
+	// Of two equal choices the earlier member stays, so an accuser is impaired rather than the accused.
+	accusationCounts := map[*Member]int{}
+	for _, member := range healthy {
+		for _, other := range healthy {
+			if slices.Contains(member.UnheardPeers, other.Name) {
+				accusationCounts[member]++
+			}
+		}
+	}
+	slices.SortStableFunc(healthy, func(x, y *Member) int { return accusationCounts[x] - accusationCounts[y] })
 	connected := findLargestClique(healthy)
 	for _, member := range healthy {
 		member.Impairments = Disconnected.If(!slices.Contains(connected, member))
@@ -24,7 +35,7 @@ func findLargestClique(members []*Member) []*Member {
 	}
 	first, others := members[0], members[1:]
 	neighbours := slices.DeleteFunc(slices.Clone(others), func(other *Member) bool {
-		return slices.Contains(first.UnheardPeers, other.Name) && slices.Contains(other.UnheardPeers, first.Name)
+		return slices.Contains(first.UnheardPeers, other.Name) || slices.Contains(other.UnheardPeers, first.Name)
 	})
 	withFirst := append(findLargestClique(neighbours), first)
 	if len(neighbours) == len(others) {

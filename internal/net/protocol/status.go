@@ -78,6 +78,8 @@ type Status struct {
 	CeremonyWaitingFor []string `json:"ceremony_waiting_for,omitempty"`
 	// PendingMembers is the membership that a pending change would activate.
 	PendingMembers []schema.Member `json:"pending_members,omitempty"`
+	// MayActivateSoon reports that the margin covers PendingMembers too, since all of them have joined the key ceremony.
+	MayActivateSoon bool `json:"may_activate_soon,omitempty"`
 	// RecoveredMark replaces LearnerMark from an admin recovery until the member's key has rotated.
 	RecoveredMark *schema.Hash `json:"recovered_mark,omitempty"`
 	// HasPendingRecovery reports an admin recovery after which the log has not continued.
@@ -125,6 +127,9 @@ type ConnectionCounts struct {
 type PeerStatus struct {
 	Name    string  `json:"name"`
 	Channel Channel `json:"channel"`
+	// IsPending marks a replica that a pending change adds, whose Name may also be that of a member. Its
+	// Impairments are those that it would have after the activation.
+	IsPending bool `json:"pending,omitempty"`
 	// Voting holds while the peer is a responsive member and announces that it votes.
 	Voting      bool               `json:"voting"`
 	Impairments health.Impairments `json:"impairments"`

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/peers"
@@ -21,7 +19,8 @@ func (l *lagDetector) isLagging(committedSize int64) bool { return committedSize
 
 // getImpairments returns what this replica reports about itself, to peers and to operators.
 func (n *Node) getImpairments() health.Impairments {
-	return health.CannotVote.If(!n.mayVote()) |
+	return health.Unconfirmed.If(n.isUnheard()) |
+		health.CannotVote.If(!n.mayVote()) |
 		health.CannotAttest.If(!n.mayAttest()) |
 		health.LacksShares.If(!n.signer.HoldsShares() || n.renewer.NeedsNewCeremony()) |
 		health.LacksCertificate.If(!n.renewer.HasCertificate()) |
@@ -30,6 +29,11 @@ func (n *Node) getImpairments() health.Impairments {
 		health.LacksLog.If(!n.ledger.HoldsRetainedLog()) |
 		health.WrongClock.If(health.IsClockWrong(n.peers.ListClockOffsets(), n.committer.GetView().Parameters().MaxClockSkew)) |
 		n.diskHealth.getImpairments()
+}
+
+// isUnheard reports whether this replica votes and hears a quorum, of which too few hear it in turn.
+func (n *Node) isUnheard() bool {
+	return n.mayVote() && n.hasQuorum() && n.peers.CountVoters()-len(n.peers.ListUnreachedVoters()) < n.chain.Latest().Quorum()
 }
 
 // listImpairmentCauses returns what an operator needs in order to end an impairment.
@@ -41,7 +45,7 @@ func (n *Node) listImpairmentCauses() []string {
 	return causes
 }
 
-// assessHealth returns this replica's view of the members of the latest epoch.
+// assessHealth returns this replica's view of the members of the latest epoch, and of a pending membership.
 func (n *Node) assessHealth() health.Assessment {
 	assessment := health.Assessment{Quorum: n.chain.Latest().Quorum()}
 	for _, member := range n.chain.Latest().Members {
@@ -55,40 +59,17 @@ func (n *Node) assessHealth() health.Assessment {
 		assessment.Members = append(assessment.Members, assessed)
 	}
 	assessment.MarkDisconnected()
+	if view := n.committer.GetView(); view.MayActivateSoon() {
+		assessment.AssessPending(n.chain.Latest(), &schema.Membership{Members: view.PendingMembers()}, n.assessAddedMember)
+	}
 	return assessment
 }
 
-// lostLogTimeout is how long a backfill must fail before the missing part of the log counts as lost.
-const lostLogTimeout = time.Minute
-
-// mayAdvanceCeremony is false on a member of a pending membership that lacks the retained log. The
-// ceremony needs each of them, so the membership activates only once they all hold the log.
-func (n *Node) mayAdvanceCeremony() bool {
-	pending := schema.Membership{Members: n.committer.GetView().PendingMembers()}
-	return pending.ByID(n.peers.GetSelf()) == nil || n.hearsPendingQuorum() && (n.ledger.HoldsRetainedLog() || n.isLogLost())
-}
-
-// hearsPendingQuorum keeps a late acknowledgement from activating a membership in which too few members could vote.
-// One that has lost its data does not count, since its rotation would need a quorum of the others.
-func (n *Node) hearsPendingQuorum() bool {
-	membership, count := schema.Membership{Members: n.committer.GetView().PendingMembers()}, 0
-	for _, member := range membership.Members {
-		other := n.peers.Find(member.ID)
-		if member.ID == n.peers.GetSelf() && n.keys.MayVote() || other != nil && n.peers.IsResponsive(other) && !other.Announced.HasLostVotes {
-			count++
-		}
+// assessAddedMember returns the impairments that a member which the pending change adds would have after the activation.
+func (n *Node) assessAddedMember(member schema.Member) health.Impairments {
+	if member.ID == n.peers.GetSelf() {
+		return n.getImpairments()&^health.NonMemberImpairments | health.CannotVote.If(!n.keys.MayVote())
 	}
-	return count >= membership.Quorum()
-}
-
-// isLogLost reports whether a quorum of members lack part of the log and no peer supplies any more
-// of it. Such a cluster must still be able to replace its members.
-func (n *Node) isLogLost() bool {
-	assessment, lackingCount := n.assessHealth(), 0
-	for _, member := range assessment.Members {
-		if member.Impairments&health.LacksLog != 0 {
-			lackingCount++
-		}
-	}
-	return lackingCount >= assessment.Quorum && n.syncer.MeasureBackfillStall() >= lostLogTimeout
+	other := n.peers.Find(member.ID)
+	return n.peers.GetImpairments(other)&^health.NonMemberImpairments | health.CannotVote.If(other != nil && other.Announced.HasLostVotes)
 }

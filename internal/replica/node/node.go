@@ -111,6 +111,8 @@ type Node struct {
 	checkpointReads checkpointReads
 	lag             lagDetector
 
+	activationTimers activationTimers
+
 	headUpdates, helloReplies peers.Throttle
 	// logReads counts the clients' calls that are reading the log off the loop.
 	logReads fairshare.Budget[admission.Account]
@@ -195,6 +197,7 @@ func (n *Node) runPollTasks() {
 
 func (n *Node) runMaintenanceTasks() {
 	n.lag.recordTarget(n.committer.GetTargetSize())
+	n.recordLogSources()
 	n.diskHealth.checkFiles(n.keys, n.sizeMarks)
 	n.revocations.Refresh()
 	n.branchCheck.FetchPrefix()

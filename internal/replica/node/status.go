@@ -79,7 +79,7 @@ func (n *Node) Status() protocol.Status {
 		Name: n.config.Name, Version: program.GetVersion(), WallTime: n.scheduler.WallTime().UTC(),
 		Epoch: n.chain.Epoch(), View: n.proposer.GetViewNumber(), Leader: n.proposer.GetLeaderName(), Size: n.committer.GetSize(),
 		QueuedRequests: n.intake.CountUnanswered(), Sharing: n.signer.GetSharingID(),
-		CeremonyWaitingFor: n.listCeremonyLaggards(), PendingMembers: view.PendingMembers(),
+		CeremonyWaitingFor: n.listCeremonyLaggards(), PendingMembers: view.PendingMembers(), MayActivateSoon: view.MayActivateSoon(),
 		Parameters: *view.Parameters(), Admins: *view.Admins(), Evidence: slices.Clone(n.evidence.ListFiles()),
 		GroupsWithAbsentHosts: view.ListGroupsWithAbsentHosts(), RootRotation: view.RootRotation(), DistributionPoint: view.DistributionPoint(),
 	}
@@ -101,6 +101,9 @@ func (n *Node) Status() protocol.Status {
 	for _, other := range n.peers.List() {
 		described := protocol.PeerStatus{Name: other.Name, Channel: other.Channel, Voting: n.peers.IsVoter(other), Size: other.Announced.Size}
 		described.Impairments = n.peers.GetImpairments(other)
+		if n.chain.Latest().ByID(other.ID) == nil {
+			described.IsPending, described.Impairments = true, n.assessAddedMember(other.Member)
+		}
 		described.RoundTrip = n.consensus.GetRoundTrip(other.ID)
 		if n.peers.IsResponsive(other) {
 			described.Backfill = other.Announced.Backfill
@@ -113,6 +116,7 @@ func (n *Node) Status() protocol.Status {
 // getPhase returns the replica's position on the start path, and what it needs in order to serve.
 func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 	latest := n.chain.Latest()
+	isAdded := !n.peers.IsMember() && n.committer.GetView().PendingMembers() != nil
 	switch {
 	case n.failed:
 		return protocol.PhaseReadOnly, "free disk space, after this error: " + n.failure.Error()
@@ -124,9 +128,9 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 		return protocol.PhaseStarting, fmt.Sprintf("a quorum of %d members; no reply from %s", latest.Quorum(), strings.Join(n.startup.listMissing(), ", "))
 	case !n.startup.isComplete():
 		return protocol.PhaseStarting, fmt.Sprintf("catch-up from size %d to %d", n.executor.GetSize(), n.committer.GetTargetSize())
-	case !n.peers.IsMember() && !n.mayAdvanceCeremony() && !n.hearsPendingQuorum():
+	case isAdded && !n.hearsPendingQuorum():
 		return protocol.PhaseLearner, "a quorum of the pending membership that has its data"
-	case !n.peers.IsMember() && !n.mayAdvanceCeremony():
+	case isAdded && n.awaitsBackfill():
 		return protocol.PhaseLearner, "its backfill of the retained log"
 	case !n.peers.IsMember():
 		return protocol.PhaseLearner, "the resharing of a membership change, which waits for " + strings.Join(n.listCeremonyLaggards(), ", ")
@@ -144,6 +148,8 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 	switch {
 	case !n.hasQuorum():
 		waitingFor = n.describeQuorum()
+	case n.isUnheard():
+		waitingFor = "a quorum that hears it; its messages do not reach " + strings.Join(n.peers.ListUnreachedVoters(), ", ")
 	case n.adminRecovery.describeAbsentSurvivors() != "":
 		waitingFor = n.adminRecovery.describeAbsentSurvivors()
 	case n.committer.GetView().Sharing() == nil:
@@ -161,6 +167,12 @@ func (n *Node) listCeremonyLaggards() (laggards []string) {
 	view := n.committer.GetView()
 	if view.Ceremony() == nil {
 		return nil
+	}
+	if view.IsConfirmingMembership() {
+		// The others delay their acknowledgements for these.
+		if absent := n.listAbsentPendingPeers(); len(absent) > 0 {
+			return absent
+		}
 	}
 	members := schema.Membership{Members: slices.Concat(view.Membership().Members, view.PendingMembers())}
 	for _, id := range view.Ceremony().WaitingFor() {

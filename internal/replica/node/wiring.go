@@ -131,7 +131,7 @@ func (n *Node) getProgress() statesync.Progress {
 	return statesync.Progress{
 		Size: n.executor.GetSize(), Target: n.committer.GetTarget(),
 		MayAppend: n.startup.mayFetch() && !n.executor.IsBusy(), IsNextSlotDecided: n.executor.IsNextSlotDecided(),
-		IsLearner: n.keys.Learner != nil, RecoveredSize: n.adminRecovery.store.GetRecoveredSize(),
+		IsLearner: n.keys.Learner != nil, MustKeepLog: n.mustKeepLog(), RecoveredSize: n.adminRecovery.store.GetRecoveredSize(),
 	}
 }
 

@@ -171,8 +171,11 @@ func (t *Table) Update() {
 // case the state is behind the chain, and then the configured hint.
 func (t *Table) listAddresses(member schema.Member) []string {
 	var addresses []string
-	for _, endpoint := range nametrie.ListEndpoints(t.Committer.GetView().Names(), member.Name+schema.ReplicaSuffix) {
-		addresses = append(addresses, endpoint.Address)
+	// The name may still be that of a member which this one replaces.
+	if view := t.Committer.GetView(); view.Membership().ByID(member.ID) != nil {
+		for _, endpoint := range nametrie.ListEndpoints(view.Names(), member.Name+schema.ReplicaSuffix) {
+			addresses = append(addresses, endpoint.Address)
+		}
 	}
 	for _, address := range []string{member.Address, t.PeerHints[member.Name]} {
 		if address != "" && !slices.Contains(addresses, address) {
@@ -280,14 +283,26 @@ func (t *Table) GetImpairments(p *Peer) health.Impairments {
 	return p.Announced.Impairments&health.All | health.Unconfirmed.If(p.Channel != protocol.ChannelNormal)
 }
 
-// ListUnheardPeers returns the names of the peers that are not voters.
+// ListUnheardPeers returns the names of the other members that are not voters. It omits pending members, whose names
+// may be those of members.
 func (t *Table) ListUnheardPeers() (unheard []string) {
 	for _, other := range t.list {
-		if !t.IsVoter(other) {
+		if !t.IsVoter(other) && t.GetChain().Latest().ByID(other.ID) != nil {
 			unheard = append(unheard, other.Name)
 		}
 	}
 	return unheard
+}
+
+// ListUnreachedVoters returns the names of the voters that say that they do not hear this replica vote.
+func (t *Table) ListUnreachedVoters() (names []string) {
+	self := t.GetChain().Latest().ByID(t.self)
+	for _, other := range t.list {
+		if self != nil && t.IsVoter(other) && slices.Contains(other.Announced.UnheardPeers, self.Name) {
+			names = append(names, other.Name)
+		}
+	}
+	return names
 }
 
 // ListClockOffsets returns how far each voter's wall clock is ahead of the local one.

@@ -49,8 +49,11 @@ type Config struct {
 		SubmitOwn(encoded []byte, reply func(protocol.Message))
 	}
 	Executor  interface{ GetSharingID() uint64 }
-	Committer interface{ GetView() *state.View }
-	Signer    interface {
+	Committer interface {
+		GetView() *state.View
+		GetTarget() *schema.Head
+	}
+	Signer interface {
 		GetMemberID() schema.MemberID
 		Reconcile()
 		Sign(targets []issuer.Target, lane issuer.Lane, timeout time.Duration, done func(issuer.Target, schema.Signature, error))
@@ -204,7 +207,7 @@ func (r *Renewer) publishAuthority() bool {
 // advanceCeremony stores new shares, erases old ones and derives the next ceremony step.
 func (r *Renewer) advanceCeremony() {
 	sharing, ceremony := r.Committer.GetView().Sharing(), r.Committer.GetView().Ceremony()
-	if r.Signer.GetMemberID() == 0 || !r.IsStarted() && r.Peers.IsMember() || sharing == r.sharing && ceremony == r.ceremony {
+	if r.Signer.GetMemberID() == 0 || !r.IsStarted() && r.Peers.IsMember() || sharing == r.sharing && ceremony == r.ceremony || r.awaitsFirstHead() {
 		return
 	}
 	step, err := dkg.ComputeStep(r.Signer.GetMemberID(), &r.Keys.Threshold, sharing, ceremony, r.Random)
@@ -215,6 +218,13 @@ func (r *Renewer) advanceCeremony() {
 		r.sharing, r.ceremony, r.ceremonyPayload = sharing, ceremony, step.Payload
 		r.needsNewCeremony = r.Keys.Threshold.NeedsNewCeremony(r.Signer.GetMemberID(), sharing, ceremony)
 	}
+}
+
+// awaitsFirstHead reports whether a sharing has just activated with a membership that has signed no head yet. Until then
+// the new sharing may lack a quorum of running holders, so the old one must not be erased.
+func (r *Renewer) awaitsFirstHead() bool {
+	view := r.Committer.GetView()
+	return view.EndsEpoch() && view.SharingAge() == view.Seal().Age && r.Committer.GetTarget().Seal.Epoch == view.Seal().Epoch
 }
 
 // discardDroppedCeremony may run only after a renewal by this process has committed. Until then,
@@ -268,7 +278,11 @@ func (r *Renewer) rotateSigningKey() bool {
 func (r *Renewer) submitOperation(task int, operation schema.Operation, approver ed25519.PrivateKey, done func(*protocol.Committed)) bool {
 	genesis, view := r.GetChain().GenesisHash(), r.Committer.GetView()
 	r.sequence = schema.NextSequence(r.sequence, view.LogSize())
-	request, err := schema.NewRequest(genesis, r.Keys.Signing, r.sequence, view.Seal().Age+ownRequestValidity, operation)
+	validity := ownRequestValidity
+	if task == taskCeremony && view.IsConfirmingMembership() {
+		validity = state.ActivationWindow // it says that this member runs now
+	}
+	request, err := schema.NewRequest(genesis, r.Keys.Signing, r.sequence, view.Seal().Age+validity, operation)
 	if r.StopOnError(err) {
 		return false
 	}

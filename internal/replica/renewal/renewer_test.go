@@ -24,6 +24,7 @@ type fixture struct {
 }
 
 func (*fixture) GetMemberID() schema.MemberID { return 1 }
+func (*fixture) GetTarget() *schema.Head      { return new(schema.Head) }
 func (*fixture) Reconcile()                   {}
 func (f *fixture) GetSharingID() uint64       { return f.GetView().Sharing().ID }
 

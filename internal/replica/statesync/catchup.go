@@ -69,7 +69,7 @@ func (c *catchUp) continueCatchUp() {
 	if ledger.GetHeadSize(c.goal) <= progress.Size || !progress.MayAppend {
 		return
 	}
-	if fetched := c.downloader.takeSnapshot(); fetched != nil && fetched.head.Size > progress.Size {
+	if fetched := c.downloader.takeSnapshot(); fetched != nil && fetched.head.Size > progress.Size && !progress.forbidsSnapshot(fetched.head) {
 		c.installSnapshot(fetched)
 		return
 	}
@@ -150,10 +150,16 @@ func (c *catchUp) replayEntries(from schema.MemberID, reply *peermsg.Entries, go
 	}, func(bool) { c.Peers.ReportFault(from, proofErr) })
 }
 
+// forbidsSnapshot reports whether the snapshot at head would skip a bundle that the replica must hold.
+// A snapshot comes with the entries of its own bundle.
+func (p Progress) forbidsSnapshot(head *schema.Head) bool {
+	return p.MustKeepLog && head.Size/logstore.TileWidth > p.Size/logstore.TileWidth
+}
+
 // requestSnapshot starts to download the current state, unless that is in progress. It starts
 // again if the first sources to announce themselves have offered a state that the later ones lack.
 func (c *catchUp) requestSnapshot(progress Progress) {
-	if !c.maySkipEntries(progress) || c.downloader.isActive() && !c.downloader.isRefusedByLaterSources() {
+	if !c.maySkipEntries(progress) || progress.forbidsSnapshot(progress.Target) || c.downloader.isActive() && !c.downloader.isRefusedByLaterSources() {
 		return
 	}
 	minSize := max(progress.Size+1, c.Ledger.GetMinSnapshotSize(), progress.RecoveredSize)

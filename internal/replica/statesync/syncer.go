@@ -44,6 +44,8 @@ type Progress struct {
 	MayAppend, IsNextSlotDecided bool
 	// IsLearner is set from a loss of data until the signing key has rotated.
 	IsLearner bool
+	// MustKeepLog forbids a snapshot that would leave part of the log to the backfill.
+	MustKeepLog bool
 	// RecoveredSize is that of the boundary after the last admin recovery, or 0. A smaller head may be dropped.
 	RecoveredSize int64
 }

@@ -62,7 +62,7 @@ func (o *overview) buildMemberRow(member schema.Member) memberRow {
 		}
 	}
 	peer := protocol.PeerStatus{Channel: protocol.ChannelDown, Impairments: health.Unreachable}
-	if index := slices.IndexFunc(o.Peers, func(peer protocol.PeerStatus) bool { return peer.Name == member.Name }); index >= 0 {
+	if index := slices.IndexFunc(o.Peers, func(peer protocol.PeerStatus) bool { return peer.Name == member.Name && !peer.IsPending }); index >= 0 {
 		peer = o.Peers[index]
 	}
 	row.Impairments = peer.Impairments

@@ -174,6 +174,7 @@ func (d *decoder) readOperation(r *request) {
 	case tagSetParameters:
 		r.parameters = d.readParameters()
 	case tagChangeMembership:
+		d.input = bytes.TrimPrefix(d.input, []byte{0xff}) // accepts_log_loss
 		r.removed, r.added = readList(d, 16, (*decoder).readLabel), readList(d, 16, (*decoder).readMember)
 	case tagSetMemberAddress:
 		r.subject, r.address = d.readLabel(), d.readString(255)

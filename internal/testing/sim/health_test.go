@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/health"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
+	"github.com/lomafreight/septet/schema"
 )
 
 // waitForMargin runs the cluster until every running replica reports expected.
@@ -97,4 +99,53 @@ func TestCutLinksLowerTheMargin(t *testing.T) {
 	}
 	clear(cutLinks)
 	waitForMargin(t, cluster, 2)
+}
+
+// r3 and r4 do not hear r1 and r2, so no quorum may include a member of each pair.
+func TestOneWayCutsLowerTheMargin(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	waitForMargin(t, cluster, 2)
+	cluster.Network.IsBlocked = func(from, to *Replica) bool {
+		return slices.Contains(cluster.Replicas[:2], from) && slices.Contains(cluster.Replicas[2:4], to)
+	}
+	waitForMargin(t, cluster, 0)
+	observation := (&randomRun{Cluster: cluster}).observeCluster()
+	if margin, verdict := observation.Assess().Margin(), observation.CheckStop([]string{"r6", "r7"}, 0); margin != 0 || verdict.Safe {
+		t.Errorf("status has the margin %d and the verdict on stopping r6 and r7 is %+v, expected 0 and not safe", margin, verdict)
+	}
+	requireProgress(t, workload, 10*time.Second)
+	cluster.Network.IsBlocked = nil
+	waitForMargin(t, cluster, 2)
+}
+
+func TestReplicaThatNoPeerHearsIsNotReady(t *testing.T) {
+	cluster, _ := bootCluster(t)
+	waitForMargin(t, cluster, 2)
+	unheard := cluster.Replicas[4]
+	cluster.Network.IsBlocked = func(from, _ *Replica) bool { return from == unheard }
+	require(t, cluster.RunFor(4*time.Second))
+	if status := unheard.Node.Status(); status.IsReady() || unheard.IsServing() || status.Impairments&health.Unconfirmed == 0 {
+		t.Errorf("%s has the impairments %q and waits for %q, expected it to be unconfirmed and to admit no request", unheard.Name, status.Impairments, status.WaitingFor)
+	}
+	cluster.Network.IsBlocked = nil
+	waitForMargin(t, cluster, 2)
+}
+
+// The successor of r3 has its name, and is stuck in its backfill.
+func TestPendingNamesakeDoesNotAffectTheHealthOfAMember(t *testing.T) {
+	cluster, workload := bootWithBundles(t, 1)
+	interceptWithoutEntries(cluster, func(_, _ *Replica, message peermsg.Message) bool { return !isType[*peermsg.Tiles](message) })
+	successor := cluster.AddReplica()
+	described := successor.Member
+	described.Name = "r3"
+	successor.Start()
+	require(t, workload.Administer(&schema.ChangeMembership{Remove: []string{"r3"}, Add: []schema.Member{described}}))
+	require(t, cluster.RunFor(4*time.Second))
+	observer := cluster.Replicas[0]
+	if status, margin := observer.Node.Status(), (&randomRun{Cluster: cluster}).observeCluster().Assess().Margin(); status.Margin != 2 || margin != 2 {
+		t.Errorf("the margin is %d at %s and %d in status, expected 2", status.Margin, observer.Name, margin)
+	}
+	if addresses := observer.process.directory.Peers[6].Addresses; addresses[0] != successor.Address {
+		t.Errorf("%s dials the successor at %v, expected %s first", observer.Name, addresses, successor.Address)
+	}
 }

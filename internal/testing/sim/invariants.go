@@ -72,6 +72,14 @@ func (k *invariantChecker) checkInvariants() {
 	k.checkNewMembers()
 }
 
+// checkActivation runs as soon as observer's chain may have grown, before a new member can act on that.
+func (k *invariantChecker) checkActivation(observer *Replica) {
+	if observer.Node != nil && observer.Node.Chain().Epoch() > k.membership.Epoch || len(k.unverifiedMembers) > 0 {
+		k.cluster.checker.checkLogs()
+		k.checkInvariants()
+	}
+}
+
 func (k *invariantChecker) observeClocks() {
 	var offsets []time.Duration
 	for _, replica := range k.cluster.Replicas {

@@ -67,6 +67,7 @@ func (p *process) Update(directory transport.Directory) {
 		}
 	}
 	p.directory = directory
+	c.invariants.checkActivation(p.replica)
 }
 
 // Send implements node.Network.

@@ -34,20 +34,20 @@ func stallCeremony(t *testing.T, w *Workload, operation schema.Operation, late *
 	}
 }
 
-// The margin covers the current members, so the next membership must not take over with fewer than its quorum.
+// The current members tolerate two failures, so the next membership must not take over with fewer than its quorum.
 func TestMembershipWithoutAQuorumDoesNotActivate(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, 2)
 	failed, late := cluster.AddReplica(), cluster.AddReplica()
 	startAll(failed, late)
 	stallCeremony(t, workload, &schema.ChangeMembership{Remove: []string{"r6", "r7"}, Add: []schema.Member{failed.Member, late.Member}}, late)
 	failed.Crash()
-	waitForMargin(t, cluster, 2)
+	waitForMargin(t, cluster, 0) // that of the pending membership
 	crashAll(cluster.Replicas[:2]...)
 	late.Start()
 	require(t, cluster.RunFor(5*time.Second))
 	require(t, cluster.WaitUntilServing(5*time.Second, cluster.Replicas[2:7]...))
 
-	failed.Start()
+	startAll(failed, cluster.Replicas[0], cluster.Replicas[1])
 	require(t, cluster.WaitUntilServing(15*time.Second, failed, late))
 }
 
@@ -59,7 +59,7 @@ func TestMembershipWithoutAQuorumOfVotersDoesNotActivate(t *testing.T) {
 	late.WipeData()
 	startAll(early, late)
 	stallCeremony(t, workload, &schema.ChangeMembership{Remove: []string{"r6", "r7"}, Add: []schema.Member{early.Member, late.Member}}, late)
-	require(t, cluster.RunUntil(5*time.Second, "the margin is 2", func() bool { return cluster.Replicas[0].Node.Status().Margin == 2 }))
+	require(t, cluster.RunUntil(5*time.Second, "the margin is 0", func() bool { return cluster.Replicas[0].Node.Status().Margin == 0 }))
 	cluster.Replicas[0].Crash()
 	late.Start()
 	require(t, cluster.RunFor(5*time.Second))

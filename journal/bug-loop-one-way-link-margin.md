@@ -1,0 +1,24 @@
+# The margin ignored links that were down in one direction
+
+An independent tester of the self-hosting loop found it. The connections from r1 and r2 to r3 and r4 were dropped. The margin stayed 2,
+`safe-to-stop r6 r7 --spare 0` agreed, and stopping them halted issuance.
+
+## Cause
+
+A link counted as down only if both ends said so, so that no member could accuse another. But each direction has its own connections.
+
+## Fix
+
+Either end's word suffices. A liar lowers the margin by at most one, as its silence would, because the largest set of members that all hear
+each other can omit it. Between equal choices the accuser is marked `disconnected`.
+
+Having the sender confirm by its own channel lost: a sender cannot see that its messages are discarded while its connection stays open.
+
+## Cost
+
+Two liars that deny one member's vote now cost the spare of `safe-to-stop`. They could always do that by reporting an impairment of their own.
+That case of `doctor.TestCheckStopTrustsNoSingleMember` expected "safe" for the very reports of a one-way cut; it now expects that only without a spare.
+
+## Tests
+
+`sim.TestOneWayCutsLowerTheMargin` and `health.TestAccuserCostsOneMemberAndIsTheOneThatIsImpaired`.
