@@ -11,7 +11,6 @@ def check_old_index(cluster: Cluster) -> tuple[bool, str]:
     cluster.join_host("earlier")
     cluster.run_command("audit", "--once", "--log", LOG_ADDRESS, "--dir", "old-audit")
     cluster.upgrade_replicas()
-    cluster.raise_state_version()
     cluster.join_host("later")
     directory = "new-audit" if IS_CONTROL else "old-audit"
     cluster.run_command("audit", "--once", "--log", LOG_ADDRESS, "--dir", directory)
