@@ -232,6 +232,20 @@ func TestAliasesAndNonMembersDoNotCountAsRefusers(t *testing.T) {
 	}
 }
 
+// newRefusedClient is newInformedClient for a client whose dials of addresses are refused. Cluster.Stop
+// keeps the port open and closes each connection, as a replica does that declines it.
+func newRefusedClient(t *testing.T, cluster *mockcluster.Cluster, addresses []string) *client.Client {
+	return newClient(t, cluster, func(config *client.Config) {
+		cluster.EditLog(func(log *verifytest.Log) { config.Chain, config.Head = log.Chain, log.Head })
+		config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if slices.Contains(addresses, address) {
+				return nil, syscall.ECONNREFUSED
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+	})
+}
+
 func TestErrorSaysWhyThereIsNoQuorum(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
@@ -250,16 +264,11 @@ func TestErrorSaysWhyThereIsNoQuorum(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, cluster := startCluster(t)
-			c := newClient(t, cluster, func(config *client.Config) {
-				cluster.EditLog(func(log *verifytest.Log) { config.Chain, config.Head = log.Chain, log.Head })
-				// Cluster.Stop keeps the port open and closes each connection, as a replica does that declines it.
-				config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-					if !testCase.isPaused && slices.Contains(cluster.Addresses[4:], address) {
-						return nil, syscall.ECONNREFUSED
-					}
-					return new(net.Dialer).DialContext(ctx, network, address)
-				}
-			})
+			refusedAddresses := cluster.Addresses[4:]
+			if testCase.isPaused {
+				refusedAddresses = nil
+			}
+			c := newRefusedClient(t, cluster, refusedAddresses)
 			cluster.SetFault(testCase.survivors, allMembers...)
 			cluster.SetFault(func(mockcluster.Call) {}, allMembers[4:]...)
 			if testCase.liars != nil {

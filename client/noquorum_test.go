@@ -41,7 +41,7 @@ func TestCallsThatWaitForOthersReportALostQuorum(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cluster := startCluster(t)
-			c := newInformedClient(t, cluster)
+			c := newRefusedClient(t, cluster, cluster.Addresses[4:])
 			cluster.SetFault(refuseSubmit(schema.Unavailable, "no quorum"), allMembers...)
 			for _, id := range allMembers[4:] {
 				cluster.Stop(id)

@@ -84,6 +84,13 @@ func (c *Client) GetRevocationList(ctx context.Context) (*RevocationList, error)
 func (c *Client) resolveRevocationAnnouncement(ctx context.Context) (Answer, error) {
 	retryContext, cancel := context.WithTimeout(ctx, names.MaxStaleness)
 	defer cancel()
+	go func() { // The resolver may ask too few members to show that a quorum is lost.
+		select {
+		case <-scheduleQuorumProbe(retryContext):
+			c.quorumProbe.probeMembers(c, nil)
+		case <-retryContext.Done():
+		}
+	}()
 	return names.RetryUntilFresh(retryContext, lookupPollInterval, func() (Answer, error) {
 		return c.Resolve(ctx, Query(names.RevocationListQuery))
 	})
