@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -38,11 +37,14 @@ type activationTerms struct {
 	RoundStart schema.Timestamp
 	// AcceptsLogLoss is that of the pending change. Only the members' own decisions depend on it.
 	AcceptsLogLoss bool
+	// Resharings is the quota that the members which the change adds share. Each could stall the ceremony anyway.
+	Resharings rateBucket
 }
 
 func (a *activationTerms) Wire(c *wire.Codec) {
 	a.RoundStart.Wire(c)
 	c.Bool(&a.AcceptsLogLoss)
+	a.Resharings.Wire(c)
 }
 
 func (s *ceremony) Wire(c *wire.Codec) {
@@ -120,15 +122,26 @@ func (t *transaction) planKeyCeremony(request *VerifiedRequest, o *schema.KeyCer
 	return func() { t.ceremony = &updated }, nil
 }
 
+// AcceptsResharingRequest reports whether the state version lets a member, or else a pending member, request a resharing.
+func (v *View) AcceptsResharingRequest(isMember bool) bool {
+	version := v.cluster.Parameters.StateVersion
+	return version >= 3 || version == 2 && isMember
+}
+
 // planRequestResharing lets only a recipient replace a pending ceremony, which it could stall
 // anyway. A member therefore cannot delay its own removal.
 func (t *transaction) planRequestResharing(request *VerifiedRequest, o *schema.RequestResharing) (effect, *schema.Refusal) {
-	position, refusal := t.findAuthorMember(request)
-	refusal = cmp.Or(refusal, checkNoApprovals(request))
-	if refusal != nil {
+	member, quota, position := t.cluster.findPendingMember(request.Author), t.ceremony.Activation.Resharings, -1
+	if member == nil || t.isBeforeVersion3() {
+		var refusal *schema.Refusal
+		if position, refusal = t.findAuthorMember(request); refusal != nil {
+			return nil, refusal
+		}
+		member, quota = &t.cluster.Membership.Members[position], t.cluster.Replicas[position].Resharings
+	}
+	if refusal := checkNoApprovals(request); refusal != nil {
 		return nil, refusal
 	}
-	member, updated := t.cluster.Membership.Members[position], t.cluster.Replicas[position]
 	switch pending := t.ceremony.Pending; {
 	case t.isVersion1():
 		return nil, schema.Refuse(schema.Unauthorized, "at state version 1 only the admins start a resharing, with `septet shares refresh`")
@@ -137,13 +150,17 @@ func (t *transaction) planRequestResharing(request *VerifiedRequest, o *schema.R
 	case pending != nil && !slices.Contains(pending.Recipients, member.ID):
 		return nil, schema.Refuse(schema.Conflict, "member %s is not a recipient of the pending key ceremony %d", member.Name, pending.ID)
 	}
-	wait := updated.Resharings.takeToken(t.seal.Age, resharingRefillInterval, rejoinBurst)
+	wait := quota.takeToken(t.seal.Age, resharingRefillInterval, rejoinBurst)
 	if wait > 0 {
 		return nil, refuseRate(wait, "member %s exceeds its quota of resharings; the admins can run `septet shares refresh`", member.Name)
 	}
 	return func() {
-		t.editCluster().Replicas[position] = updated
 		t.startCeremony()
+		if position < 0 {
+			t.ceremony.Activation.Resharings = quota
+		} else {
+			t.editCluster().Replicas[position].Resharings = quota
+		}
 	}, nil
 }
 

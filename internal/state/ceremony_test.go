@@ -82,3 +82,20 @@ func TestAcceptedLogLossEndsWithItsChange(t *testing.T) {
 	h.runCeremony()
 	requireEqual(t, "AcceptsLogLoss after the activation", h.getView().AcceptsLogLoss(), false)
 }
+
+func TestPendingMemberRequestsResharingsWithinAQuota(t *testing.T) {
+	signRequest := func(h *harness) *schema.Request {
+		return h.sign("r5", &schema.RequestResharing{LastCeremony: h.getView().LastCeremonyID()})
+	}
+	h := newConfirmingHarness(t, useVersion2)
+	h.refuse(schema.Unauthorized, "not the key of a member", signRequest(h))
+
+	h = newConfirmingHarness(t)
+	for range rejoinBurst {
+		h.accept(signRequest(h))
+	}
+	h.follower = h.restoreMachine()
+	h.refuse(schema.Overloaded, "quota of resharings", signRequest(h))
+	h.runCeremony()
+	h.requireMemberIDs(1, 2, 3, 5)
+}

@@ -7,7 +7,7 @@ import (
 )
 
 // NonMemberImpairments are those that a healthy replica has until its membership activates.
-const NonMemberImpairments = Unconfirmed | CannotVote | CannotAttest | LacksShares | LacksCertificate
+const NonMemberImpairments = Unconfirmed | CannotVote | CannotAttest | LacksCertificate
 
 // AssessPending sets a.Pending. A member that current has too keeps its assessment, and assessAdded supplies the others.
 func (a *Assessment) AssessPending(current, pending *schema.Membership, assessAdded func(schema.Member) Impairments) {

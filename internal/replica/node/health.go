@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/peers"
@@ -22,7 +24,7 @@ func (n *Node) getImpairments() health.Impairments {
 	return health.Unconfirmed.If(n.isUnheard()) |
 		health.CannotVote.If(!n.mayVote()) |
 		health.CannotAttest.If(!n.mayAttest()) |
-		health.LacksShares.If(!n.signer.HoldsShares() || n.renewer.NeedsNewCeremony()) |
+		health.LacksShares.If(n.peers.IsMember() && !n.signer.HoldsShares() || n.renewer.NeedsNewCeremony()) |
 		health.LacksCertificate.If(!n.renewer.HasCertificate()) |
 		health.Lagging.If(n.lag.isLagging(n.committer.GetSize())) |
 		health.CannotWrite.If(n.failed) |
@@ -39,8 +41,8 @@ func (n *Node) isUnheard() bool {
 // listImpairmentCauses returns what an operator needs in order to end an impairment.
 func (n *Node) listImpairmentCauses() []string {
 	causes := append(n.diskHealth.listCauses(), n.renewer.ListRefusals()...)
-	if n.renewer.NeedsNewCeremony() && n.peers.IsMember() && n.committer.GetView().Parameters().StateVersion == 1 {
-		causes = append(causes, "at state version 1 it obtains shares only from `septet shares refresh`")
+	if view := n.committer.GetView(); n.renewer.NeedsNewCeremony() && n.peers.GetSelf() != 0 && !view.AcceptsResharingRequest(n.peers.IsMember()) {
+		causes = append(causes, fmt.Sprintf("at state version %d it obtains shares only from `septet shares refresh`", view.Parameters().StateVersion))
 	}
 	return causes
 }

@@ -245,7 +245,7 @@ func (r *Renewer) postCeremonyStep() bool {
 // requestResharing has the cluster replace shares that this member has lost.
 func (r *Renewer) requestResharing() bool {
 	view := r.Committer.GetView()
-	return r.needsNewCeremony && r.Peers.IsMember() && view.Parameters().StateVersion > 1 &&
+	return r.needsNewCeremony && view.AcceptsResharingRequest(r.Peers.IsMember()) &&
 		r.submitOperation(taskResharing, &schema.RequestResharing{LastCeremony: view.LastCeremonyID()}, nil, nil)
 }
 

@@ -301,3 +301,27 @@ func TestMemberThatHidesFromOnePeerCannotStallAChange(t *testing.T) {
 	require(t, s.workload.Administer(s.change))
 	require(t, s.cluster.WaitUntilServing(15*time.Second, s.added...))
 }
+
+// r8 is provisioned again from its image after it has acknowledged its shares.
+func TestNewMemberThatLostItsSeedObtainsAnotherCeremony(t *testing.T) {
+	runAtEachStateVersion(t, func(s *replacementScenario) {
+		restored, observer := s.added[0], s.cluster.Replicas[0]
+		restoreBackup := createBackup(restored)
+		s.delayAcknowledgement(s.cluster.Replicas[4])
+		restoreBackup()
+		s.runFor(2 * time.Second)
+		if s.cluster.Genesis.Parameters.StateVersion < 3 {
+			if margin, causes := observer.Node.Status().Margin, restored.Node.Status().ImpairmentCauses; margin != 1 || len(causes) == 0 {
+				s.Errorf("the margin is %d and r8 reports the causes %q, expected 1 and a remedy", margin, causes)
+			}
+			require(s.T, s.workload.Administer(&schema.RefreshShares{}))
+		} else if ceremony := observer.Node.CommittedView().Ceremony(); ceremony == nil || ceremony.ID != 3 {
+			s.Error("r8 has not replaced key ceremony 2")
+		}
+		s.requireActivation()
+		s.runFor(time.Second)
+		if impairments := restored.Node.Status().Impairments; impairments != 0 {
+			s.Errorf("r8 %v, expected a healthy member", impairments)
+		}
+	})
+}
