@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
+	"crypto/x509"
 	"fmt"
 	"time"
 
@@ -95,10 +97,20 @@ func (s *session) checkReceiptIsKept(ctx context.Context, receipt *schema.Receip
 
 // checkBundleFile asks a replica for a later bundle only if the held one lacks a certificate of the file.
 func (s *session) checkBundleFile(ctx context.Context, directory string) error {
-	if credentials.CheckBundle(directory, s.Bundle()) != nil {
+	if credentials.CheckBundle(directory, s.Bundle(), func(*x509.Certificate) bool { return false }) != nil {
 		ctx, cancel := context.WithTimeout(ctx, staleListTimeout)
 		defer cancel()
 		_, _ = s.GetStaleRevocationList(ctx) // If this fails, so does the check.
 	}
-	return credentials.CheckBundle(directory, s.Bundle())
+	return credentials.CheckBundle(directory, s.Bundle(), func(root *x509.Certificate) bool { return s.isLoggedRoot(ctx, root) })
+}
+
+// isLoggedRoot finds a root by its serial number, since a bundle keeps only the latest retired ones.
+func (s *session) isLoggedRoot(ctx context.Context, root *x509.Certificate) bool {
+	if !root.SerialNumber.IsInt64() || root.SerialNumber.Int64() >= s.Head().Size {
+		return false
+	}
+	_, entry, _ := s.GetReceipt(ctx, root.SerialNumber.Int64())
+	logged, isRoot := entry.(*schema.RootEntry)
+	return isRoot && logged.TBSHash == sha256.Sum256(root.RawTBSCertificate)
 }

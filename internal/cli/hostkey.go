@@ -143,13 +143,7 @@ func backUpHostKey(keyPath string, key ed25519.PrivateKey) error {
 
 // hasEnrolmentEnded makes a call that needs an enrolled key.
 func hasEnrolmentEnded(command *cobra.Command, host *config.Host, key ed25519.PrivateKey) (bool, error) {
-	err := runSession(command, host, key, func(ctx context.Context, s *session) error {
-		head, err := s.GetHead(ctx)
-		if err == nil {
-			_, _, err = s.GetReceipt(ctx, head.Size-1)
-		}
-		return err
-	})
+	err := runSession(command, host, key, func(ctx context.Context, s *session) error { return s.checkReaderKey(ctx) })
 	if client.IsRejected(err, schema.Unauthorized) {
 		return true, nil
 	}

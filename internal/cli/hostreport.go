@@ -33,6 +33,7 @@ func newHostReportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			warnOfPartialIndex(command, report.PartialBefore)
 			if len(report.Enrolments)+len(report.Revocations)+len(report.Certificates)+len(report.Registrations)+len(report.Gaps) == 0 {
 				return &exitError{exitNotFound, fmt.Errorf("host %s is not in the audited entries before index %d", host, report.LogSize)}
 			}

@@ -13,7 +13,6 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
@@ -29,6 +28,8 @@ type table[Row any] struct {
 	formatRow func(*Row) string
 	// filters maps the name of a flag to the values of a row, of which one must match the flag's pattern.
 	filters map[string]func(*Row) []string
+	// hasScopes is set if the values of the filter "service" are operators' scopes.
+	hasScopes bool
 }
 
 func (t table[Row]) newCommand() *cobra.Command {
@@ -42,14 +43,22 @@ func (t table[Row]) newCommand() *cobra.Command {
 			"the command started. It needs a quorum, and the key of an operator or of one admin.",
 		Example: "  " + t.example,
 		Args:    cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) (err error) {
+			for _, flag := range slices.Sorted(maps.Keys(patterns)) {
+				if *patterns[flag] != "" && err == nil {
+					*patterns[flag], err = normalizeFilter(flag, *patterns[flag])
+				}
+			}
+			return err
+		},
 	}, func(command *cobra.Command, reader *state.Reader) error {
 		rows, err := t.readRows(reader)
 		if err != nil {
 			return err
 		}
 		for flag, pattern := range patterns {
-			if pattern := config.NormalizeName(*pattern); pattern != "" {
-				rows = slices.DeleteFunc(rows, func(row Row) bool { return !matchesPattern(t.filters[flag](&row), pattern) })
+			if *pattern != "" {
+				rows = slices.DeleteFunc(rows, func(row Row) bool { return !matchesPattern(t.filters[flag](&row), *pattern, t.hasScopes) })
 			}
 		}
 		return t.printPage(command, rows, config.NormalizeName(after), limit)
@@ -61,12 +70,6 @@ func (t table[Row]) newCommand() *cobra.Command {
 	annotateFlags(command, allowEmptyAnnotation, "after") // the first page
 	command.Flags().UintVar(&limit, "limit", 0, "maximum `number` of rows (0: unlimited)")
 	return command
-}
-
-// matchesPattern also lets a value be a pattern, so that a service finds the grants that cover it.
-func matchesPattern(values []string, pattern string) bool {
-	isService := !strings.HasPrefix(pattern, schema.AliasPrefix) && pattern != schema.RelayGrant // no pattern grants those
-	return isService && state.CoversPattern(values, pattern) || slices.ContainsFunc(values, func(value string) bool { return state.CoversPattern([]string{pattern}, value) })
 }
 
 func (t table[Row]) printPage(command *cobra.Command, rows []Row, after string, limit uint) error {
@@ -136,7 +139,7 @@ func (s *session) openStateReader(ctx context.Context) (*state.Reader, error) {
 		return nil, err
 	}
 	query := client.Query{Service: s.Chain().Latest().Members[0].Name + schema.ReplicaSuffix}
-	answer, err := names.RetryUntilFresh(ctx, resolvePollInterval, func() (client.Answer, error) { return s.Resolve(ctx, query) })
+	answer, err := s.resolveUntilFresh(ctx, query)
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,7 @@ func newLogSearchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			warnOfPartialIndex(command, result.PartialBefore)
 			if len(result.Records) == 0 {
 				return errors.Join(printResult(command, result, ""), &exitError{exitNotFound, fmt.Errorf("no match in the audited entries before index %d", result.LogSize)})
 			}
@@ -90,4 +91,10 @@ func formatRecords(records []audit.Record) string {
 		fmt.Fprintf(&text, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", r.Index, r.Time.Format(audit.TimeLayout), r.Operation, r.FormatNames(), r.Instance, r.Host, r.Address, r.Signer, r.Change)
 	}
 	return text.String()
+}
+
+func warnOfPartialIndex(command *cobra.Command, end int64) {
+	if end > 0 {
+		command.PrintErrf("incomplete: before index %d an earlier release has indexed only certificates, registrations and revocations; audit into a new directory to find the rest\n", end)
+	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -109,7 +110,7 @@ func newNameLookupCommand() *cobra.Command {
 		if err := names.Query(query).Validate(); err != nil {
 			return invalidInput(err)
 		}
-		answer, err := names.RetryUntilFresh(ctx, resolvePollInterval, func() (client.Answer, error) { return resolveName(ctx, s.Client, query) })
+		answer, err := s.resolveUntilFresh(ctx, query)
 		if err != nil {
 			return err
 		}
@@ -125,6 +126,30 @@ func newNameLookupCommand() *cobra.Command {
 	command.Flags().BoolVar(&query.Withdrawn, "withdrawn", false, "print the endpoints that are unhealthy or whose host is down")
 	command.Flags().BoolVar(&query.AllowStale, "allow-stale", false, "without a quorum, print the last signed result and mark it stale")
 	return command
+}
+
+// resolveUntilFresh ends early if the members reject the session's key, which a resolver reports only as not fresh.
+func (s *session) resolveUntilFresh(ctx context.Context, query client.Query) (client.Answer, error) {
+	return names.RetryUntilFresh(ctx, resolvePollInterval, func() (client.Answer, error) {
+		answer, err := resolveName(ctx, s.Client, query)
+		if errors.Is(err, client.ErrNotFresh) {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			if keyErr := s.checkReaderKey(ctx); client.IsRejected(keyErr, schema.Unauthorized) {
+				return answer, keyErr
+			}
+		}
+		return answer, err
+	})
+}
+
+// checkReaderKey makes a call that needs an enrolled key.
+func (s *session) checkReaderKey(ctx context.Context) error {
+	head, err := s.GetHead(ctx)
+	if err == nil {
+		_, _, err = s.GetReceipt(ctx, head.Size-1)
+	}
+	return err
 }
 
 // resolveName finds a withdrawn instance by its own name, as DNS does.

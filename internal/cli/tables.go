@@ -86,15 +86,19 @@ var tokenTable = table[state.TokenListing]{
 	readRows: (*state.Reader).ListTokens,
 	getName:  func(t *state.TokenListing) string { return formatOptionalKey(t.Key) },
 	formatRow: func(t *state.TokenListing) string {
-		return joinColumns(formatOptionalKey(t.Key), t.Group, t.RemainingUses, formatSeconds(t.RemainingLifetime), t.RevokedHostCount)
+		group := t.Group
+		if t.IsSuspended {
+			group += " (outside its author's scope)"
+		}
+		return joinColumns(formatOptionalKey(t.Key), group, t.RemainingUses, formatSeconds(t.RemainingLifetime), t.RevokedHostCount)
 	},
 	filters: map[string]func(*state.TokenListing) []string{"group": func(t *state.TokenListing) []string { return []string{t.Group} }},
 }
 
 var operatorTable = table[state.OperatorListing]{
 	noun: "operators", header: "OPERATOR\tSERVICES\tPUBLIC KEY", example: "septet operator list --service billing-api",
-	readRows: (*state.Reader).ListOperators,
-	getName:  func(o *state.OperatorListing) string { return o.Name },
+	readRows: (*state.Reader).ListOperators, hasScopes: true,
+	getName: func(o *state.OperatorListing) string { return o.Name },
 	formatRow: func(o *state.OperatorListing) string {
 		return joinColumns(o.Name, strings.Join(o.Services, ","), o.Key)
 	},

@@ -14,8 +14,7 @@ import (
 	"strings"
 	"syscall"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/lomafreight/septet/internal/base/textfile"
 )
 
 // maxFileSize bounds every file that this package reads.
@@ -40,17 +39,10 @@ func ReadLimited(name string, reader io.Reader) ([]byte, error) {
 	return data, err
 }
 
-// decodeText converts data to UTF-8 as its byte order mark directs, and ends its lines with LF.
-// Invalid sequences become U+FFFD.
-func decodeText(data []byte) string {
-	text, _, _ := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
-	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
-}
-
 // ReadText returns the file at path as UTF-8 with LF line ends.
 func ReadText(path string) (string, error) {
 	data, err := readFile(path)
-	return decodeText(data), err
+	return textfile.Decode(data), err
 }
 
 // ReadRegularText is ReadText for a path that another user may control. It refuses a FIFO or a
@@ -71,7 +63,7 @@ func ReadRegularText(path string) (string, error) {
 // ReadTextFrom is ReadText for a stream. Name identifies it in errors.
 func ReadTextFrom(name string, reader io.Reader) (string, error) {
 	data, err := ReadLimited(name, reader)
-	return decodeText(data), err
+	return textfile.Decode(data), err
 }
 
 // resolvePaths makes each path that is not empty absolute, relative to the directory of file.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/base/textfile"
 	"github.com/lomafreight/septet/internal/crypto/pkcs10"
 	"github.com/lomafreight/septet/schema"
 )
@@ -118,7 +119,7 @@ func LoadCSR(path string) (*x509.CertificateRequest, error) {
 	request, err := pkcs10.Parse(data)
 	if err != nil {
 		// The file is read once, since it may be a pipe.
-		blocks, err := ParsePEM(path, decodeText(data), "CERTIFICATE REQUEST", "NEW CERTIFICATE REQUEST")
+		blocks, err := ParsePEM(path, textfile.Decode(data), "CERTIFICATE REQUEST", "NEW CERTIFICATE REQUEST")
 		if err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/base/textfile"
 	"github.com/lomafreight/septet/internal/base/wire"
 )
 
@@ -67,7 +68,7 @@ func ReadPEMOrDER(path, blockType string) ([]byte, error) {
 	if rest, err := asn1.Unmarshal(data, new([]asn1.RawValue)); err == nil && len(rest) == 0 {
 		return data, nil
 	}
-	block, err := parseSinglePEM(path, decodeText(data), blockType)
+	block, err := parseSinglePEM(path, textfile.Decode(data), blockType)
 	if err != nil {
 		return nil, err
 	}

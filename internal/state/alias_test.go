@@ -32,6 +32,7 @@ func TestAliasNeedsItsOwnGrant(t *testing.T) {
 	h.refuse(schema.Conflict, "state version 2", h.signAsAdmins(setGroup))
 	h.refuse(schema.Conflict, "state version 2", h.signAsAdmins(setOperator))
 	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(testLifetime)}))
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*")})) // adopts the group of version 1
 
 	h.accept(h.signAsAdmins(&schema.SetOperator{Operator: "other", Key: h.deriveKey("other"), Services: []string{"w*"}}))
 	h.refuse(schema.Unauthorized, "@wiki", h.sign("other", setGroup))

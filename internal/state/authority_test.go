@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -103,4 +104,42 @@ func TestRequestOfAnEarlierProcessDoesNotUndoALaterOne(t *testing.T) {
 		h.accept(later)
 		h.refuse(schema.Superseded, "instance web-shop/a", withheld)
 	}
+}
+
+func TestGroupOfVersion1IsWidenedOnlyAfterItsAdoption(t *testing.T) {
+	h := newServingHarness(t, useVersion1)
+	h.setOperator("wiki", "wiki-*")
+	h.accept(h.sign("wiki", &schema.SetGroup{Group: "payments", Grant: makeGrant("wiki-a")}))
+	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(testLifetime)}))
+	widening := &schema.SetGroup{Group: "payments", Grant: makeGrant("payments")}
+	h.refuse(schema.Conflict, "an operator may have set group payments", h.signAsAdmins(widening))
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "payments", Grant: makeGrant("wiki-a")}))
+	h.accept(h.signAsAdmins(widening))
+}
+
+func TestLongValidityDoesNotHideThatTheAuthorIsUnauthorized(t *testing.T) {
+	h := newServingHarness(t)
+	h.accept(h.signAsAdmins(&schema.SetAdmins{Admins: schema.Admins{Threshold: 2, Keys: h.genesis.Admins.Keys[1:]}}))
+	for _, author := range []string{"admin1", "stranger"} {
+		h.refuse(schema.Unauthorized, "key", h.signWithKey(h.deriveKey(author), day, &schema.RefreshShares{}))
+	}
+}
+
+func TestTokenListFollowsTheAuthorityOfItsAuthors(t *testing.T) {
+	h := newOperatorHarness(t)
+	describeTokens := func() string {
+		tokens, err := h.newReader(h.getView).ListTokens()
+		h.requireNoError(err)
+		isSuspended := map[string]bool{}
+		for _, token := range tokens {
+			isSuspended[token.Group] = token.IsSuspended
+		}
+		return fmt.Sprint(isSuspended)
+	}
+	requireEqual(t, "tokens", describeTokens(), "map[payments:false web:false]")
+	h.setOperator("wiki", "other")
+	requireEqual(t, "tokens after a narrowed scope", describeTokens(), "map[payments:true web:false]")
+	h.setOperator("wiki")
+	h.accept(h.signAsAdmins(&schema.SetAdmins{Admins: schema.Admins{Threshold: 2, Keys: h.genesis.Admins.Keys[1:]}}))
+	requireEqual(t, "tokens after the removal of their authors", describeTokens(), "map[]")
 }

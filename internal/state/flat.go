@@ -32,7 +32,7 @@ type flatRecords struct {
 // isScanned reports whether a transaction may scan the records of the kind of key.
 func isScanned(key *trie.Key) bool {
 	kind := recordKind(key[0])
-	return kind == kindCertificatePage || kind == kindRequest || kind == kindRevocation || kind == kindRelay
+	return kind == kindCertificatePage || kind == kindRequest || kind == kindRevocation || kind == kindRelay || kind == kindOperator
 }
 
 func (f *flatRecords) Get(key trie.Key) ([]byte, bool) {

@@ -86,6 +86,12 @@ func (t *transaction) checkGrantVersion(grant *schema.Grant) *schema.Refusal {
 // checkTakeover keeps an author who means to create a group from granting its services to the hosts of
 // an operator that has taken the name first.
 func (t *transaction) checkTakeover(name string, current, next *group) *schema.Refusal {
+	// State version 1 stored neither the name of a group nor who set it.
+	if len(current.Services) > 0 && current.Name == "" && !current.Deleted && !t.isVersion1() && t.appliesVersion3Refusals() &&
+		t.records.Count(kindOperator.prefix()) > 0 && scope(current.Services).checkPatterns(next.Services...) != nil {
+		return schema.Refuse(schema.Conflict, "an operator may have set group %s under state version 1, and its hosts would gain services: "+
+			"delete the group to start without them, or first set it with its present services %v to keep them", name, current.Services)
+	}
 	if current.Deleted || current.Operator == "" {
 		return nil
 	}

@@ -124,20 +124,50 @@ type TokenListing struct {
 	Author            schema.PublicKey `json:"author,omitzero"`
 	// RevokedHostCount counts the hosts that were revoked after they joined with the token.
 	RevokedHostCount uint32 `json:"revoked_hosts"`
+	// IsSuspended is set while the author's scope does not cover the group.
+	IsSuspended bool `json:"suspended,omitempty"`
 }
 
-// ListTokens returns the tokens of existing groups that have not ended.
+// ListTokens returns the tokens of existing groups that have not ended, and whose author is still an admin or operator.
 func (r *Reader) ListTokens() (tokens []TokenListing, err error) {
 	groups, err := r.readGroups()
 	if err != nil {
 		return nil, err
 	}
+	scopes, err := r.readAuthorScopes()
+	if err != nil {
+		return nil, err
+	}
 	err = scanRecords(r, kindToken.prefix(), func(_ schema.Hash, record *token, age time.Duration) {
-		if record.checkUsable(age) == nil && groups.findLive(record.Group, record.GroupGeneration) != nil {
-			tokens = append(tokens, TokenListing{record.Key, record.Group, record.RemainingUses, record.ExpiryAge - age, record.Author, record.RevokedHostCount})
+		group, scope := groups.findLive(record.Group, record.GroupGeneration), scopes[record.Author]
+		if record.checkUsable(age) == nil && group != nil && scope != nil {
+			tokens = append(tokens, TokenListing{
+				record.Key, record.Group, record.RemainingUses, record.ExpiryAge - age, record.Author, record.RevokedHostCount, scope.checkPatterns(group.Services...) != nil,
+			})
 		}
 	})
 	return tokens, err
+}
+
+// readAuthorScopes returns the scope of each admin and operator, and under state version 1 that of the unrecorded author.
+func (r *Reader) readAuthorScopes() (map[schema.PublicKey]scope, error) {
+	scopes := map[schema.PublicKey]scope{}
+	err := scanRecords(r, kindCluster.prefix(), func(_ schema.Hash, record *cluster, _ time.Duration) {
+		for _, key := range record.Admins.Keys {
+			scopes[key] = scope{"*"}
+		}
+		if record.Parameters.StateVersion == 1 {
+			scopes[schema.PublicKey{}] = scope{"*"}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return scopes, scanRecords(r, kindOperator.prefix(), func(_ schema.Hash, record *operator, _ time.Duration) {
+		if len(record.Scope) > 0 {
+			scopes[record.Key] = record.Scope
+		}
+	})
 }
 
 // A GroupListing describes a host group.

@@ -68,6 +68,12 @@ func (t *transaction) planRequest(request *VerifiedRequest) (effect, Outcome) {
 		return nil, Outcome{Index: index, Duplicate: true}
 	}
 	if refusal := t.checkEnvelope(request); refusal != nil {
+		// The longer validity of an admin's request must not hide, behind a temporary refusal, that its author is no admin.
+		if request.Expiry-t.seal.Age > schema.MaxValidity && schema.SequenceLogSize(request.Sequence) <= t.getNextIndex() {
+			if _, cause := t.planOperation(request, target); cause != nil && cause.Code == schema.Unauthorized {
+				refusal = cause
+			}
+		}
 		return nil, Outcome{Refusal: refusal}
 	}
 	return t.planWithinCostLimit(request, target)

@@ -98,6 +98,10 @@ func checkMirrorAndAuditState(t *testing.T, version string) {
 		harness.Run(t, septet, append([]string{"audit", "--once", "--skip-members", "--dir", state, "--head", receipt}, source...)...).Expect(0, expected, receipt)
 		harness.Run(t, septet, "log", "search", "billing", "--dir", state).Expect(0, "golden")
 	}
+	enrolments := harness.Run(t, septet, "log", "search", "--operation", "Enroll", "--dir", filepath.Join(directory, "audit"))
+	if isPartial := strings.Contains(enrolments.Stderr, "new directory"); isPartial != (version == "v1") {
+		t.Errorf("a search of the index of %s prints %q, expected a warning only for v1", version, enrolments.Stderr)
+	}
 	harness.Run(t, septet, append([]string{"log", "restore", t.TempDir()}, source...)...).Expect(0)
 	harness.RequirePrograms(t, "python3")
 	harness.Run(t, "python3", "-B", "../../tools/verifier/verify_receipt.py", "--genesis-hash", genesis.Hash().String(),

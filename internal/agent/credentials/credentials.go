@@ -135,13 +135,14 @@ func load(readText textReader, directory string, chain *verify.Chain) (*client.C
 	return credential, nil
 }
 
-// CheckBundle returns an error if the BundleFile in directory has a certificate that bundle does not list.
-func CheckBundle(directory string, bundle *verify.Bundle) error {
+// CheckBundle returns an error if the BundleFile in directory has a certificate that bundle does not list,
+// and that isLoggedRoot does not accept.
+func CheckBundle(directory string, bundle *verify.Bundle, isLoggedRoot func(*x509.Certificate) bool) error {
 	path := filepath.Join(directory, BundleFile)
 	certificates, err := parseCertificates(config.ReadRegularText, path)
 	for _, certificate := range certificates {
 		root := bundle.FindIssuer(certificate)
-		if (root == nil || !root.Equal(certificate)) && !slices.ContainsFunc(bundle.ListCertificates(), certificate.Equal) {
+		if (root == nil || !root.Equal(certificate)) && !slices.ContainsFunc(bundle.ListCertificates(), certificate.Equal) && !isLoggedRoot(certificate) {
 			return fmt.Errorf("%s: %q is not one of the cluster's root certificates", path, certificate.Subject)
 		}
 	}

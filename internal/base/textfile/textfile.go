@@ -8,7 +8,7 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// Decode returns data as UTF-8 with LF line ends. A byte order mark selects UTF-16.
+// Decode returns data as UTF-8 with LF line ends. A byte order mark selects UTF-16, and invalid sequences become U+FFFD.
 func Decode(data []byte) string {
 	text, _, _ := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
 	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))

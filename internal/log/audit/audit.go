@@ -74,7 +74,7 @@ type Auditor struct {
 	adminTerms []adminTerm
 	// unconfirmed holds heads of a quorum that were larger than any served tree.
 	unconfirmed []schema.Head
-	// isCatchingUp is set until a replay first reaches the latest head.
+	// isCatchingUp is set until a replay first reaches the head of the sources.
 	isCatchingUp bool
 	// pendingAlertCount counts the alerts that no Summary has reported.
 	pendingAlertCount int64
@@ -166,7 +166,7 @@ func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
 		if err := a.replayRetained(ctx, logEnd.Tree, summary); err != nil {
 			return err
 		}
-		if a.isCatchingUp && logEnd.FreshnessErr == nil {
+		if a.isCatchingUp {
 			a.isCatchingUp, a.isDirty = false, true
 		}
 	}

@@ -2,18 +2,23 @@ package audit
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/evidence"
+	"github.com/lomafreight/septet/internal/testing/audittest"
 	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 )
 
 func TestHeadDirectoryIsReadWithItsLinksAndSubdirectories(t *testing.T) {
@@ -81,12 +86,30 @@ func TestMissingOrOldIndexFileIsRefused(t *testing.T) {
 }
 
 func TestIndexOfAnEarlierReleaseMayLackTheSegmentsOfAGap(t *testing.T) {
-	directory := disk.Directory(t.TempDir())
-	writer := testutil.Must(openIndexWriter(directory, 0))
-	testutil.RequireNoError(t, errors.Join(writer.add(&Record{Index: 2*segmentLength + 5, Operation: operationGap}), writer.flush(2*segmentLength+6)))
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(string(directory), indexName, formatSegmentName(1))))
-	testutil.Must(openIndexWriter(directory, 2*segmentLength+6))
+	f, directory := newFixture(t), disk.Directory(t.TempDir())
+	const size = 2*segmentLength + 6
+	auditor := &Auditor{chain: f.GetChain(), head: f.GetHead(), firstIndex: size - 1}
+	testutil.RequireNoError(t, disk.WriteFile(directory, stateName, testutil.Must(auditor.encodeState()), 0o600))
+	testutil.RequireNoError(t, testutil.Must(openIndexWriter(directory, 0)).flush(size))
+	testutil.RequireNoError(t, os.Remove(filepath.Join(string(directory), indexName, formatSegmentName(1))))
+	testutil.Must(openIndexWriter(directory, size))
 	testutil.Must(Search(t.Context(), string(directory), Query{Limit: 1}))
+}
+
+func TestLargeRequestIsIndexedWhole(t *testing.T) {
+	t.Parallel()
+	f, config := newFixture(t), Config{Directory: t.TempDir()}
+	grant := schema.Grant{MaxInstances: 1, OperationsPerMinute: 1}
+	for i := range schema.MaxGrantRules {
+		grant.Services = append(grant.Services, fmt.Sprintf("s%062d", i))
+	}
+	f.Execute(f.Sign("admin", &schema.SetGroup{Group: "large", Grant: grant}))
+	f.Publish()
+	f.expectSuccess(f.runAudit(config), 0)
+	result := testutil.Must(Search(t.Context(), config.Directory, Query{Operation: "setgroup", Limit: 1}))
+	if request := result.Records[0].ParseRequest(); request == nil || request.Operation.(*schema.SetGroup).Group != "large" || result.PartialBefore != 0 {
+		t.Errorf("result is %+v, expected the whole request in a complete index", result)
+	}
 }
 
 func TestHostReportEndsALeaseInLogAge(t *testing.T) {
@@ -119,5 +142,35 @@ func TestForkNamesItsSignersAfterEveryKeyHasRotated(t *testing.T) {
 	f.expectProof(result, evidence.KindFork, "contradicts")
 	if culprits := selectEvents[*Misbehaviour](result)[0].Culprits; len(culprits) < 3 {
 		t.Errorf("culprits are %v, expected the at least 3 members that signed both branches", culprits)
+	}
+}
+
+func TestAuditorWhoseFirstPassWasNotAttestedAcceptsNoGap(t *testing.T) {
+	t.Parallel()
+	f, config := newFixture(t), Config{Directory: t.TempDir()}
+	unattested := config
+	unattested.Client = f.NewClient(f.NewHandler())
+	unattested.Client.DialMember = f.NewMemberDialer(4)
+	synctest.Test(t, func(t *testing.T) { f.expectIncomplete(runPass(t, unattested), "") })
+	f.issue("payments", 300)
+	f.SaveSnapshot()
+	testutil.RequireNoError(t, f.Store.Prune(f.GetHead().Size))
+	f.advanceAge(testRetention)
+	f.expectIncomplete(f.runAudit(config), "--accept-gap")
+}
+
+func TestHostReportKeepsALeaseThatOutlastsALowerLifetime(t *testing.T) {
+	t.Parallel()
+	f, config := newFixture(t), Config{Directory: t.TempDir()}
+	parameters := *f.Machine.View().Parameters()
+	parameters.CertificateLifetime, parameters.MaxClockSkew = time.Minute, time.Second
+	f.Execute(f.Sign("h1", audittest.NewIssue("payments", "p1", "10.0.0.1:443")))
+	f.Execute(f.Sign("admin", &schema.SetParameters{Parameters: parameters}))
+	f.Execute(f.Sign("h1", audittest.NewIssue("payments", "p1", "")))
+	f.Publish()
+	f.expectSuccess(f.runAudit(config), 0)
+	report := testutil.Must(ReportHost(t.Context(), config.Directory, "h1", f.Time.Time().Add(10*time.Minute), time.Time{}))
+	if !slices.ContainsFunc(report.Registrations, func(r Record) bool { return r.Service == "payments" }) {
+		t.Error("the report lacks the endpoint of payments")
 	}
 }

@@ -86,7 +86,7 @@ func (l *headLister) addPath(path string) {
 		l.err = fmt.Errorf("head file %s: %w", path, err)
 	}
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), ".") {
+		if !strings.HasPrefix(entry.Name(), ".") && entry.Name() != "lost+found" {
 			l.addPath(filepath.Join(path, entry.Name()))
 		}
 	}

@@ -70,7 +70,7 @@ type indexWriter struct {
 	number    int64
 	// records holds each encoded record once, and buckets their offsets in it.
 	records recordArena
-	buckets [bucketCount][]uint32
+	buckets [bucketCount][]int
 }
 
 // openIndexWriter returns a writer for the entries from index logSize on.
@@ -201,10 +201,11 @@ func listSegments(stateDirectory string) (numbers []int64, err error) {
 // checkSegments returns an error unless the files cover the first logSize entries. Earlier releases wrote no
 // file for a segment within a gap.
 func checkSegments(stateDirectory string, logSize int64) error {
-	precedesGap := false
-	for number := logSize / segmentLength; number >= 0; number-- {
+	getFirstIndex := sync.OnceValue(func() int64 { return readFirstIndex(stateDirectory) })
+	for number := range logSize/segmentLength + 1 {
+		end := (number + 1) * segmentLength
 		file, err := openSegment(stateDirectory, number)
-		if errors.Is(err, fs.ErrNotExist) && precedesGap {
+		if errors.Is(err, fs.ErrNotExist) && end <= getFirstIndex() {
 			continue
 		}
 		if errors.Is(err, fs.ErrNotExist) { // not wrapped, since that error means that there is no index
@@ -213,11 +214,8 @@ func checkSegments(stateDirectory string, logSize int64) error {
 		if err != nil {
 			return err
 		}
-		precedesGap = false
-		if expected := min(logSize, (number+1)*segmentLength); file.logSize < expected {
+		if expected := min(logSize, end); file.logSize < expected {
 			err = file.describeDamage(fmt.Errorf("it ends at index %d, expected %d", file.logSize, expected))
-		} else if _, statErr := os.Stat(filepath.Join(stateDirectory, indexName, formatSegmentName(number-1))); number > 0 && statErr != nil {
-			err = file.scanBucket(getServiceBucket(""), []byte(operationGap), func(record *Record) { precedesGap = precedesGap || record.Operation == operationGap })
 		}
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err

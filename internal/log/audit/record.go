@@ -24,9 +24,6 @@ const operationGap = "gap"
 // an outage. Its Expiry is the time of the previous seal, and its AgeSpan the step of the age.
 const operationTimeShift = "timeshift"
 
-// maxIndexedRequestLength bounds Record.Request. Only a grant with dozens of rules exceeds it.
-const maxIndexedRequestLength = 1500
-
 const maxAliasesLength = schema.MaxAliases * (len(","+schema.AliasPrefix) + schema.MaxLabelLength)
 
 // A Record describes one logged request.
@@ -109,7 +106,7 @@ func (r *Record) Wire(c *wire.Codec) {
 	wire.Extension(c, &r.RecordDetails, func(c *wire.Codec, d *RecordDetails) {
 		codeTime(c, &d.Expiry)
 		c.String(&d.Signer, schema.MaxAddressLength)
-		c.String(&d.Request, maxIndexedRequestLength)
+		c.String(&d.Request, schema.MaxRequestLength)
 		wire.Extension(c, &d.LeaseDetails, func(c *wire.Codec, l *LeaseDetails) {
 			c.String(&l.Aliases, maxAliasesLength)
 			wire.Extension(c, &l.AgeSpan, schema.WireDuration)
@@ -174,9 +171,6 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 			return record, true
 		}
 	}
-	record.Signer = view.GetKeyOwner(request.Author)
-	if encoded := request.Marshal(); len(encoded) <= maxIndexedRequestLength {
-		record.Request = string(encoded)
-	}
+	record.Signer, record.Request = view.GetKeyOwner(request.Author), string(request.Marshal())
 	return record, true
 }

@@ -23,6 +23,8 @@ type HostReport struct {
 	// Gaps has the last entry of each range that was pruned before the auditor read it.
 	Gaps    []Record `json:"gaps"`
 	LogSize int64    `json:"log_size"`
+	// PartialBefore is that of a SearchResult.
+	PartialBefore int64 `json:"partial_before,omitempty"`
 }
 
 // An Enrolment is an Enroll with the source of its authority.
@@ -82,7 +84,7 @@ func (b *reportBuilder) listRecords(query Query) []Record {
 		b.err = cmp.Or(b.err, err)
 		return nil
 	}
-	b.LogSize = cmp.Or(b.LogSize, result.LogSize)
+	b.LogSize, b.PartialBefore = cmp.Or(b.LogSize, result.LogSize), max(b.PartialBefore, result.PartialBefore)
 	slices.Reverse(result.Records)
 	return result.Records
 }

@@ -38,6 +38,8 @@ type SearchResult struct {
 	IsTruncated bool `json:"truncated"`
 	// LogSize is the number of entries that the auditor had reached.
 	LogSize int64 `json:"log_size"`
+	// PartialBefore is an index before which matches may be missing, since the first release indexed those entries only by service and host.
+	PartialBefore int64 `json:"partial_before,omitempty"`
 }
 
 // Search reads the index in an Auditor's directory. It takes no lock, so the Auditor may be running.
@@ -53,6 +55,12 @@ func Search(ctx context.Context, directory string, query Query) (*SearchResult, 
 		return nil, err
 	}
 	result := &SearchResult{Records: []Record{}}
+	if query.needsRecordsWithoutService() {
+		result.PartialBefore, err = findPartialEnd(directory, numbers)
+		if err != nil {
+			return nil, err
+		}
+	}
 	for _, number := range slices.Backward(numbers) {
 		if err := errors.Join(query.searchSegment(directory, number, result), ctx.Err()); err != nil {
 			return nil, err
@@ -64,6 +72,38 @@ func Search(ctx context.Context, directory string, query Query) (*SearchResult, 
 		}
 	}
 	return result, nil
+}
+
+func (q *Query) needsRecordsWithoutService() bool {
+	return q.Service == "" && q.Host == "" && q.Instance == "" && (q.AllOperations || q.Operation != "") && q.Operation != operationGap && q.Operation != operationTimeShift
+}
+
+// findPartialEnd returns the index up to which the first release has written the segments with numbers, or 0. It left the
+// bucket of the empty service empty, whose first record otherwise precedes that of every host.
+func findPartialEnd(directory string, numbers []int64) (end int64, err error) {
+	for _, number := range numbers {
+		file, err := openSegment(directory, number)
+		if err != nil {
+			return 0, err
+		}
+		firstComplete := file.logSize
+		err = file.scanBucket(getServiceBucket(""), nil, func(record *Record) {
+			if record.Service == "" {
+				firstComplete = min(firstComplete, record.Index)
+			}
+		})
+		for bucket := bucketsPerField; bucket < bucketCount && err == nil && end < firstComplete; bucket++ {
+			err = file.scanBucket(bucket, nil, func(record *Record) {
+				if record.Index < firstComplete && record.RecordDetails == (RecordDetails{}) {
+					end = firstComplete
+				}
+			})
+		}
+		if err := errors.Join(err, file.Close()); err != nil || firstComplete < file.logSize {
+			return end, err
+		}
+	}
+	return end, nil
 }
 
 func (q *Query) searchSegment(directory string, number int64, result *SearchResult) error {

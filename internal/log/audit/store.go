@@ -131,13 +131,25 @@ func (a *Auditor) load() error {
 	return nil
 }
 
-func (a *Auditor) decodeState(data []byte) (err error) {
+func parseSavedState(data []byte) (saved savedState, err error) {
 	length := max(0, len(data)-sha256.Size)
 	if checksum := sha256.Sum256(data[:length]); !bytes.Equal(checksum[:], data[length:]) {
-		return errors.New("checksum does not match")
+		return saved, errors.New("checksum does not match")
 	}
-	var saved savedState
-	if err := wire.Unmarshal(data[:length], &saved); err != nil {
+	err = wire.Unmarshal(data[:length], &saved)
+	return saved, err
+}
+
+// readFirstIndex returns the end of the latest gap, or 0 if there is none or the state is unreadable.
+func readFirstIndex(directory string) int64 {
+	data, _ := disk.Directory(directory).ReadFile(stateName)
+	saved, _ := parseSavedState(data)
+	return saved.firstIndex
+}
+
+func (a *Auditor) decodeState(data []byte) error {
+	saved, err := parseSavedState(data)
+	if err != nil {
 		return err
 	}
 	a.chain, err = verify.ParseChain(saved.chain, a.Client.GenesisHash())

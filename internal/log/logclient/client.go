@@ -39,6 +39,10 @@ const (
 	SnapshotPath = "snapshot"
 	// NextSnapshotPath holds the successor of a mirror's snapshot while the mirror changes its head.
 	NextSnapshotPath = "snapshot.next"
+	// FirstSnapshotPath holds the earliest snapshot of a mirror that does not start at entry 0.
+	FirstSnapshotPath = "snapshot.first"
+	// LastBundleSuffix follows the path of a full bundle that a mirror lacks, for the part of it that precedes a gap.
+	LastBundleSuffix = ".last"
 )
 
 // Concurrency is the number of requests that a bulk reader keeps in flight.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,7 @@ const maxSnapshotHeadLength = 8 << 10
 // A SnapshotOffer is the head of one source's snapshot. The state after it is not verified yet.
 type SnapshotOffer struct {
 	source string
-	// Path is SnapshotPath or NextSnapshotPath.
+	// Path is SnapshotPath, NextSnapshotPath or FirstSnapshotPath.
 	Path string
 	// Head is a committed prefix of the Tree that listed the offer.
 	Head *schema.Head
@@ -34,23 +35,25 @@ type SnapshotOffer struct {
 // that made none. It downloads only the heads.
 func (t *Tree) ListSnapshots(ctx context.Context) (offers []SnapshotOffer, failures error) {
 	type result struct {
-		head, nextHead *schema.Head
-		err            error
+		offers []SnapshotOffer
+		err    error
 	}
-	results := mapConcurrently(t.client.sources, func(source string) result {
-		// In this order, a concurrent rename cannot hide the next snapshot.
-		nextHead, _ := t.readSnapshotHead(ctx, source, NextSnapshotPath)
-		head, err := t.readSnapshotHead(ctx, source, SnapshotPath)
-		return result{head, nextHead, err}
+	results := mapConcurrently(t.client.sources, func(source string) (r result) {
+		// In this order, a concurrent rename cannot hide the next snapshot. Only the last path must exist.
+		for _, path := range []string{FirstSnapshotPath, NextSnapshotPath, SnapshotPath} {
+			var head *schema.Head
+			if head, r.err = t.readSnapshotHead(ctx, source, path); r.err == nil {
+				r.offers = append(r.offers, SnapshotOffer{source, path, head})
+			} else if errors.Is(r.err, context.DeadlineExceeded) {
+				break
+			}
+		}
+		return r
 	})
 	for i, source := range t.client.sources {
+		offers = append(offers, results[i].offers...)
 		if err := results[i].err; err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", source, err))
-		} else {
-			offers = append(offers, SnapshotOffer{source, SnapshotPath, results[i].head})
-		}
-		if head := results[i].nextHead; head != nil {
-			offers = append(offers, SnapshotOffer{source, NextSnapshotPath, head})
 		}
 	}
 	slices.SortStableFunc(offers, func(a, b SnapshotOffer) int { return cmp.Compare(a.Head.Size, b.Head.Size) })
@@ -114,9 +117,22 @@ func (t *Tree) downloadSnapshot(ctx context.Context, offer SnapshotOffer) (*stat
 // ReadSnapshot returns the oldest snapshot that LoadSnapshot accepts for firstIndex. A Tree takes
 // one snapshot from each path of a source, so a caller that finds the next entries missing calls it again,
 // and a lying source cannot lead it through every old head.
-func (t *Tree) ReadSnapshot(ctx context.Context, firstIndex int64) (head *schema.Head, machine *state.Machine, err error) {
+func (t *Tree) ReadSnapshot(ctx context.Context, firstIndex int64) (*schema.Head, *state.Machine, error) {
+	return t.readSnapshot(ctx, firstIndex, func([]SnapshotOffer) {})
+}
+
+// ReadRecentSnapshot is ReadSnapshot, but tries those at FirstSnapshotPath last, since they can be years old.
+func (t *Tree) ReadRecentSnapshot(ctx context.Context, firstIndex int64) (*schema.Head, *state.Machine, error) {
+	getRank := func(offer SnapshotOffer) int { return strings.Count(offer.Path, FirstSnapshotPath) }
+	return t.readSnapshot(ctx, firstIndex, func(offers []SnapshotOffer) {
+		slices.SortStableFunc(offers, func(a, b SnapshotOffer) int { return getRank(a) - getRank(b) })
+	})
+}
+
+func (t *Tree) readSnapshot(ctx context.Context, firstIndex int64, reorder func([]SnapshotOffer)) (head *schema.Head, machine *state.Machine, err error) {
 	t.client.Retry(ctx, func() bool {
 		offers, failures := t.ListSnapshots(ctx)
+		reorder(offers)
 		for _, offer := range offers {
 			if size, isUsed := t.snapshotSizes.Load([2]string{offer.source, offer.Path}); isUsed && size != offer.Head.Size {
 				failures = errors.Join(failures, fmt.Errorf("%s: it has replaced its snapshot of size %d", offer.source, size))

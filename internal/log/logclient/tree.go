@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -284,9 +285,35 @@ func (t *Tree) ReadBundle(ctx context.Context, number int64) ([][]byte, error) {
 	return logstore.SplitBundle(data, tile.W)
 }
 
+// readLastBundle returns the part of a bundle that a mirror holds before a gap, if it has the entry at index. Only that entry is verified.
+func (t *Tree) readLastBundle(ctx context.Context, index int64) [][]byte {
+	expected, err := t.readHash(ctx, tlog.StoredHashIndex(0, index))
+	if err != nil {
+		return nil
+	}
+	path := tiles.FormatPath(GetTile(logstore.BundleLevel, index/logstore.TileWidth, math.MaxInt64)) + LastBundleSuffix
+	for _, data := range mapConcurrently(t.client.sources, func(source string) []byte {
+		data, _ := t.client.read(ctx, source, path, logstore.MaxBundleLength)
+		return data
+	}) {
+		position := int(index % logstore.TileWidth)
+		for width := position + 1; width < logstore.TileWidth && len(data) > 0; width++ {
+			if entries, err := logstore.SplitBundle(data, width); err == nil && tlog.RecordHash(entries[position]) == expected {
+				return entries
+			}
+		}
+	}
+	return nil
+}
+
 // ReadReceipt returns the receipt for the entry at index, which is below the head's size.
 func (t *Tree) ReadReceipt(ctx context.Context, index int64) (*schema.Receipt, error) {
 	entries, err := t.ReadBundle(ctx, index/logstore.TileWidth)
+	if IsPruned(err) {
+		if entries = t.readLastBundle(ctx, index); entries != nil {
+			err = nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

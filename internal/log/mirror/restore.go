@@ -96,7 +96,7 @@ func copyLedger(ctx context.Context, tree *logclient.Tree, directory disk.FS, lo
 		return err
 	}
 	firstIndex := opened.Log.FirstIndex()
-	head, machine, err := tree.ReadSnapshot(ctx, firstIndex)
+	head, machine, err := tree.ReadRecentSnapshot(ctx, firstIndex)
 	switch {
 	case err == nil:
 		err = opened.SaveSnapshot(head, machine.View())

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -43,10 +44,42 @@ func (m *mirror) copyTiles(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := m.keepBundlesBeforeGap(ctx, start); err != nil {
+		return err
+	}
 	if m.gapErr != nil {
 		return m.writeFile(gapMarkerPath, []byte("A source that did not answer may have the entries before first-index.\n"))
 	}
 	return nil
+}
+
+// keepBundlesBeforeGap visits the bundles from the entry at index start to the first index, at which copyLevel has
+// stopped. It verifies the full ones, and makes the widest partial one of each other readable.
+func (m *mirror) keepBundlesBeforeGap(ctx context.Context, start int64) error {
+	for number := start / logstore.TileWidth; number < m.firstIndex/logstore.TileWidth && ctx.Err() == nil; number++ {
+		tile := logclient.GetTile(logstore.BundleLevel, number, m.tree.Head.Size)
+		path := tiles.FormatPath(tile)
+		var err error
+		if _, statErr := os.Stat(m.getPath(path)); statErr == nil {
+			switch err = m.copyTile(ctx, tile); {
+			case logclient.IsPrunedByAll(err):
+				err = m.quarantineTile(tile)
+			case logclient.IsPruned(err):
+				m.gapErr, err = err, nil
+			}
+		} else if partials, _ := os.ReadDir(m.getPath(path + ".p")); len(partials) > 0 {
+			tile.W = 0
+			for _, partial := range partials {
+				width, _ := strconv.Atoi(partial.Name())
+				tile.W = max(tile.W, width)
+			}
+			err = m.writeFile(path+logclient.LastBundleSuffix, m.readFile(tiles.FormatPath(tile)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // quarantineTile renames a damaged bundle that no source has, so that readers see a gap instead.

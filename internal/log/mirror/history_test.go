@@ -1,0 +1,61 @@
+package mirror
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+)
+
+func (f *fixture) openMirrorTree() *logclient.Tree {
+	tree, _, err := f.open(f.path).OpenLatest(f.t.Context(), nil, 0)
+	testutil.RequireNoError(f.t, err)
+	return tree
+}
+
+func TestEntriesBeforeAGapStayReadableAndAreRepaired(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.grow(2 * time.Hour)
+	first := testutil.Must(f.sync(false))
+	f.growAndPrune()
+	testutil.Must(f.sync(false))
+	if _, err := f.openMirrorTree().ReadReceipt(t.Context(), first.Size-1); err != nil {
+		t.Errorf("the last entry before the gap is unreadable: %v", err)
+	}
+	if _, err := f.openMirrorTree().ReadReceipt(t.Context(), first.Size); !logclient.IsPruned(err) {
+		t.Errorf("the first entry of the gap has error %v, expected it to be pruned", err)
+	}
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.path, "tile/entries/000"), []byte("damaged"), 0o600))
+	if result := testutil.Must(f.sync(true)); result.LostCount != 1 {
+		t.Errorf("result is %+v, expected one lost bundle", result)
+	}
+}
+
+func TestMirrorKeepsTheSnapshotBeforeItsOldestEntries(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.growAndPrune()
+	first := testutil.Must(f.sync(false))
+	earliest, _, err := f.openMirrorTree().ReadSnapshot(t.Context(), first.FirstIndex)
+	testutil.RequireNoError(t, err)
+	for range 2 {
+		f.SaveSnapshot()
+		f.grow(2 * time.Hour)
+		testutil.Must(f.sync(false))
+	}
+	f.expectRestorable(f.GetHead(), first.FirstIndex)
+	source := f.open(f.path)
+	for _, path := range []string{f.path, t.TempDir()} { // the mirror, and a mirror of it
+		if path != f.path {
+			testutil.Must(Sync(t.Context(), source, Options{Directory: path}))
+			f.path = path
+		}
+		if head, _, err := f.openMirrorTree().ReadSnapshot(t.Context(), first.FirstIndex); err != nil || head.Size != earliest.Size {
+			t.Errorf("the oldest snapshot is %v, %v, expected size %d", head, err, earliest.Size)
+		}
+	}
+}
