@@ -19,6 +19,7 @@ anything is signed. Every start compares them with the data directory, and a vot
 | Overwrite without a sync, and sync once a second | **Chosen.** It is exact for a kill, and lags by a second for a power loss. |
 
 **Mistake.** The first version ignored a failed write of a mark. That swallowed the fault of `sim.UnwritableKeyDirectoryLowersTheMargin`. The failure now lowers the margin.
+It also kept one copy of each mark, which a power loss could tear, and the check was then omitted. The sync now writes a second copy (`keystore.SyncedSizeMarkSurvivesATornAdvance`).
 
 `liar.PowerLossAtEveryWriteOfASnapshotInstallation` restores one data directory for each attempt. The replica now noticed each of those rollbacks and rotated
 its key up to the rate limit, so the test restores `log-size` too.

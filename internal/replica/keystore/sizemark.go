@@ -2,6 +2,9 @@ package keystore
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
 	"sync/atomic"
 
 	"github.com/lomafreight/septet/internal/base/disk"
@@ -29,48 +32,67 @@ func (m *SizeMark) Wire(c *wire.Codec) {
 	wire.Int64(c, &m.Size)
 }
 
-// A SizeFile stores one SizeMark in a key directory. Sync may run concurrently with the other methods.
+// A SizeFile stores a SizeMark in a key directory. Sync may run concurrently with the other methods.
+//
+// The file holds the latest mark and then the last synced one, each with a checksum, since a power loss may tear the first.
 type SizeFile struct {
 	Directory disk.FS
 	Name      string
 
-	isUnsynced atomic.Bool
-	failure    atomic.Pointer[error]
+	unsynced atomic.Pointer[SizeMark]
+	failure  atomic.Pointer[error]
 }
 
+func (m *SizeMark) encode() []byte { return appendChecksum(wire.Marshal(m)) }
+
 // Read returns the stored mark, or the zero mark if there is none.
-func (f *SizeFile) Read() (SizeMark, error) { return readMark[SizeMark](f.Directory, f.Name) }
+func (f *SizeFile) Read() (mark SizeMark, err error) {
+	data, err := f.Directory.ReadFile(f.Name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return mark, nil
+	}
+	for stored := range slices.Chunk(data, len(mark.encode())) {
+		if encoded, isIntact := splitChecksum(stored); isIntact && wire.Unmarshal(encoded, &mark) == nil {
+			return mark, nil
+		}
+	}
+	return SizeMark{}, errors.Join(fmt.Errorf("file %q in the key directory is corrupt", f.Name), err)
+}
 
 // Replace stores mark atomically and durably.
 func (f *SizeFile) Replace(mark SizeMark) error {
-	return disk.WriteFile(f.Directory, f.Name, appendChecksum(wire.Marshal(&mark)), 0o600)
+	return disk.WriteFile(f.Directory, f.Name, slices.Repeat(mark.encode(), 2), 0o600)
 }
 
 // Advance overwrites the mark without a sync, so it survives the process at once and a power loss after Sync.
 // Sync reports a failure, which need not stop the replica, since the earlier mark is still true.
 func (f *SizeFile) Advance(mark SizeMark) {
-	file, err := disk.OpenOrCreate(f.Directory, f.Name, 0o600)
-	if err == nil {
-		_, err = file.WriteAt(appendChecksum(wire.Marshal(&mark)), 0)
-		err = errors.Join(err, file.Close())
-	}
-	if err != nil {
+	if err := f.overwrite(mark.encode(), 0, false); err != nil {
 		f.failure.Store(&err)
 	}
-	f.isUnsynced.Store(true)
+	f.unsynced.Store(&mark)
 }
 
 // Sync makes the last Advance durable. It fails if one has failed since the previous call.
-func (f *SizeFile) Sync() error {
+func (f *SizeFile) Sync() (err error) {
+	if mark := f.unsynced.Swap(nil); mark != nil {
+		encoded := mark.encode()
+		err = f.overwrite(encoded, int64(len(encoded)), true)
+	}
 	if failure := f.failure.Swap(nil); failure != nil {
 		return *failure
 	}
-	if !f.isUnsynced.Swap(false) {
-		return nil
-	}
+	return err
+}
+
+func (f *SizeFile) overwrite(data []byte, offset int64, mustSync bool) error {
 	file, err := disk.OpenOrCreate(f.Directory, f.Name, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	err = disk.OverwriteDamaged(file, data, offset)
+	if err == nil && mustSync {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
 }
