@@ -205,7 +205,9 @@ func (p *Proposer) RequestProposal() {
 // it spreads the pipeline over the time that a slot takes to commit, so batches grow with load.
 func (p *Proposer) proposeBatch() {
 	core, view, now := p.Consensus.core, p.Executor.GetView(), p.Scheduler.Now()
-	if core == nil || !core.CanPropose() || p.reproposeExecuted() || view.Membership().Epoch != p.Consensus.epoch {
+	// Until the core is drained, the pool may hold the requests that a new view has carried over. The drain asks again.
+	isDrained := core != nil && p.isTermActive && p.term.view == core.View()
+	if !isDrained || !core.CanPropose() || p.reproposeExecuted() || view.Membership().Epoch != p.Consensus.epoch {
 		return
 	}
 	if p.pool.Len() == 0 && now < p.lastActivity+view.Parameters().HeartbeatInterval() {
