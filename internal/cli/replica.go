@@ -8,10 +8,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/replica"
@@ -117,43 +115,21 @@ func newReplicaRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			logger := logging.newLogger(command)
 			if settings.PIDFile != "" {
-				lock, err := lockPIDFile(settings.PIDFile)
+				release, err := holdPIDFile(func() (io.Closer, error) { return lockPIDFile(settings.PIDFile) }, logger)
 				if err != nil {
 					return err
 				}
-				defer lock.Close()
+				defer release()
 			}
-			return replica.Run(command.Context(), settings, genesis, logging.newLogger(command))
+			return replica.Run(command.Context(), settings, genesis, logger)
 		},
 	}
 	command.Flags().StringVar(&settingsPath, "config", "", "the replica's replica.toml `file`")
 	logging.register(command)
 	requireFlags(command, "config")
 	return command
-}
-
-// lockPIDFile writes the process ID to path and holds a lock on it until the result is closed, so
-// that a second start fails without overwriting the ID of the first.
-func lockPIDFile(path string) (io.Closer, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, publicMode)
-	if err != nil {
-		return nil, err
-	}
-	err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		err = errors.New("the replica is already running")
-	}
-	if err == nil {
-		line := strconv.Itoa(os.Getpid()) + "\n"
-		_, err = file.WriteString(line)
-		err = errors.Join(err, file.Truncate(int64(len(line))))
-	}
-	if err != nil {
-		file.Close()
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return file, nil
 }
 
 // loadReplicaAndGenesis reads the replica settings at path, and the approved genesis that they name.
