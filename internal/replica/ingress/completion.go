@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"slices"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -16,6 +17,9 @@ import (
 // maxInteractiveRequests is the number of unanswered requests up to which an account's signatures
 // overtake the backlogs of other accounts.
 const maxInteractiveRequests = 8
+
+// publicationTimeout bounds the wait of a submission for which awaitsPublication holds.
+const publicationTimeout = 500 * time.Millisecond
 
 // The completion is the entry replica's path from a request's entry to its answer. A committed
 // head, its origin signature and the certificate's signature are obtained in parallel.
@@ -52,6 +56,12 @@ func (s *submission) isCertificate() bool {
 // needsOrigin reports whether the receipt is for stock tlog-proof verifiers too.
 func (s *submission) needsOrigin() bool { return s.isCertificate() && !s.IsControl() }
 
+// awaitsPublication reports whether the reply waits for the peers to get a checkpoint with the entry, although
+// the receipt needs no origin signature. None can be signed once the quorum is lost.
+func (s *submission) awaitsPublication() bool {
+	return !s.isCertificate() && slices.ContainsFunc(s.waiters, func(w waiter) bool { return w.client != nil })
+}
+
 func (s *submission) selectLane() issuer.Lane {
 	switch {
 	case s.IsControl():
@@ -63,10 +73,10 @@ func (s *submission) selectLane() issuer.Lane {
 	}
 }
 
-// selectHeadLane returns the greatest lane of the submissions that need an origin signature, if any does.
+// selectHeadLane returns the greatest lane of the submissions that wait for an origin signature, if any does.
 func selectHeadLane(submissions []*submission) (lane issuer.Lane, isNeeded bool) {
 	for _, s := range submissions {
-		if s.needsOrigin() {
+		if s.needsOrigin() || s.awaitsPublication() {
 			lane, isNeeded = max(lane, s.selectLane()), true
 		}
 	}
@@ -132,13 +142,15 @@ func (c *completion) flushWithHead(expectedSize int64) {
 
 // observeCommit gives head to the submissions that it covers.
 func (c *completion) observeCommit(head *schema.Head) {
-	var needOrigin []*submission
+	var needOrigin, unpublished []*submission
 	c.awaitingHead = slices.DeleteFunc(c.awaitingHead, func(s *submission) bool {
 		switch {
 		case s.index >= head.Size:
 			return !s.inWindow
 		case s.needsOrigin():
 			needOrigin = append(needOrigin, s)
+		case s.awaitsPublication():
+			unpublished = append(unpublished, s)
 		default:
 			s.head = head
 			c.replyIfComplete(s, nil)
@@ -150,6 +162,15 @@ func (c *completion) observeCommit(head *schema.Head) {
 			for _, s := range needOrigin {
 				s.head = signed
 				c.replyIfComplete(s, err)
+			}
+		})
+	}
+	if lane, isNeeded := selectHeadLane(unpublished); isNeeded {
+		// The request has committed, so it succeeds even while too few members can sign.
+		c.Signer.SignHead(head, lane, publicationTimeout, func(*schema.Head, error) {
+			for _, s := range unpublished {
+				s.head = head
+				c.replyIfComplete(s, nil)
 			}
 		})
 	}

@@ -41,7 +41,10 @@ type RevocationCache struct {
 	// latest is nil until a publication is signed.
 	latest    *signedPublication
 	isSigning bool
-	waiters   []revocationWaiter
+	// startIndex is that of the committed publication when the replica had first caught up, which sets hasCaughtUp.
+	startIndex  int64
+	hasCaughtUp bool
+	waiters     []revocationWaiter
 }
 
 // Init must precede all other calls.
@@ -55,14 +58,28 @@ func (r *RevocationCache) GetExpiry() schema.Timestamp {
 	return r.latest.Lists[0].Entry.NotAfter
 }
 
-// FindList returns the served DER CRL whose name below a distribution point is name, or nil.
+// FindList returns the served DER CRL whose name below a distribution point is name, or nil. It returns
+// none that was replaced while the replica was down.
 func (r *RevocationCache) FindList(name string) []byte {
+	if r.recordStartIndex(); !r.hasCaughtUp || r.getSignedIndex() < r.startIndex {
+		return nil
+	}
 	for i := 0; r.latest != nil && i < len(r.latest.Lists); i++ {
 		if pki.FormatRevocationListName(r.latest.Lists[i].Entry.Issuer.Root) == name {
 			return r.latest.signedLists[i]
 		}
 	}
 	return nil
+}
+
+func (r *RevocationCache) recordStartIndex() {
+	if r.hasCaughtUp || !r.MayVote() {
+		return
+	}
+	r.hasCaughtUp = true
+	if publication := r.Committer.GetView().Publication(); publication != nil {
+		r.startIndex = publication.Index
+	}
 }
 
 type revocationWaiter struct {
@@ -116,6 +133,7 @@ func (r *RevocationCache) Refresh() {
 
 // SignCommitted has a new CRL signed before a client asks, so that it can be read without a quorum.
 func (r *RevocationCache) SignCommitted() {
+	r.recordStartIndex()
 	publication, head := r.Committer.GetView().Publication(), r.Committer.GetHead()
 	if r.isSigning || publication == nil || publication.Index <= r.getSignedIndex() || !r.HasQuorum() {
 		return
