@@ -42,7 +42,7 @@ var sampleOperations = []Operation{
 	&SetOperator{}, &SetAdmins{}, &SetParameters{}, &ChangeMembership{}, &SetMemberAddress{}, &RefreshShares{}, &RequireRotation{},
 	&RotateRoot{}, &ActivateRoot{}, &RetireRoot{}, &SetExtraRoot{}, &SetDistributionPoint{},
 	&RenewTransport{}, &RotateSigningKey{}, &KeyCeremony{}, &PublishAuthority{}, &RequestResharing{},
-	&MarkHostUp{}, &MarkHostsDown{},
+	&MarkHostUp{}, &MarkHostsDown{}, &RecordLoss{},
 }
 
 // optionalFields have samples of their own, so that the others keep the bytes of state version 1.
@@ -104,7 +104,7 @@ func makeSamples() (samples []namedMessage) {
 	for _, operation := range sampleOperations {
 		samples = append(samples, namedMessage{fmt.Sprintf("request %T", operation), &Request{Operation: makeFilled(operation)}})
 	}
-	for _, entry := range []Entry{&Genesis{}, &Seal{}, &CertificateEntry{}, &ChangeEntry{}, &RootEntry{}, &RevocationListEntry{}, &BundleEntry{}} {
+	for _, entry := range []Entry{&Genesis{}, &Seal{}, &CertificateEntry{}, &ChangeEntry{}, &RootEntry{}, &RevocationListEntry{}, &BundleEntry{}, &PaddingEntry{}} {
 		samples = append(samples, namedMessage{fmt.Sprintf("entry %T", entry), &versionedEntry{makeFilled(entry)}})
 	}
 	for _, message := range []wire.Message{&SignedGenesis{}, &Membership{}, &Endpoint{}, &Head{}, &EpochLink{}, &Receipt{}, &RecoveryRecord{}, &Refusal{}} {

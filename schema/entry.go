@@ -11,7 +11,7 @@ import (
 const MaxEntryLength = 65535
 
 // An Entry is a leaf of the log: a *Genesis, *Seal, *CertificateEntry, *ChangeEntry, *RootEntry,
-// *RevocationListEntry or *BundleEntry. Its encoding is the format version, a type tag and the fields.
+// *RevocationListEntry, *BundleEntry or *PaddingEntry. Its encoding is the format version, a type tag and the fields.
 type Entry interface {
 	Wire(*Codec)
 	isEntry()
@@ -22,6 +22,7 @@ const sealTag = 2
 // The tags are part of the log format: never renumber them.
 var entries = wire.NewUnion(map[uint8]Entry{
 	1: &Genesis{}, sealTag: &Seal{}, 3: &CertificateEntry{}, 4: &ChangeEntry{}, 5: &RootEntry{}, 6: &RevocationListEntry{}, 7: &BundleEntry{},
+	8: &PaddingEntry{},
 })
 
 func (*Genesis) isEntry()             {}
@@ -31,6 +32,7 @@ func (*ChangeEntry) isEntry()         {}
 func (*RootEntry) isEntry()           {}
 func (*RevocationListEntry) isEntry() {}
 func (*BundleEntry) isEntry()         {}
+func (*PaddingEntry) isEntry()        {}
 
 type versionedEntry struct{ entry Entry }
 
@@ -177,3 +179,9 @@ func (e *BundleEntry) Wire(c *Codec) {
 	e.BundleHash.Wire(c)
 	wire.List(c, &e.ListHashes, MaxSigningRoots)
 }
+
+// A PaddingEntry occupies an index that an admin recovery has dropped. It follows a RecordLoss.
+type PaddingEntry struct{}
+
+// Wire implements the canonical encoding.
+func (*PaddingEntry) Wire(*Codec) {}

@@ -34,7 +34,7 @@ var operations = wire.NewUnion(map[uint8]Operation{
 	36: &SetMemberAddress{}, 37: &RefreshShares{}, 38: &RequireRotation{},
 	39: &RotateRoot{}, 40: &ActivateRoot{}, 41: &RetireRoot{}, 42: &SetExtraRoot{}, 43: &SetDistributionPoint{},
 
-	48: &RenewTransport{}, 49: &RotateSigningKey{}, 50: &KeyCeremony{}, 51: &PublishAuthority{}, 52: &RequestResharing{},
+	48: &RenewTransport{}, 49: &RotateSigningKey{}, 50: &KeyCeremony{}, 51: &PublishAuthority{}, 52: &RequestResharing{}, 53: &RecordLoss{},
 	56: &MarkHostsDown{},
 })
 

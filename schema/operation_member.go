@@ -61,3 +61,13 @@ type RequestResharing struct {
 
 // Wire implements the canonical encoding.
 func (o *RequestResharing) Wire(c *Codec) { wire.Uint64(c, &o.LastCeremony) }
+
+// RecordLoss enters a recovery with a LostSize into the log. The log is then padded to that size, the serial numbers
+// of the dropped entries are revoked, and every earlier request is void. It needs state version 3.
+type RecordLoss struct {
+	controlPriority
+	Recovery Recovery
+}
+
+// Wire implements the canonical encoding.
+func (o *RecordLoss) Wire(c *Codec) { o.Recovery.Wire(c) }

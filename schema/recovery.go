@@ -33,8 +33,8 @@ type RecoveryTerms struct {
 	Survivors []string
 	// Abandoned names the members that take no part. A batch that only they hold is lost.
 	Abandoned []string
-	// LostSize, unless 0, is the size of a committed head whose entries no other member holds. Larger
-	// heads that no survivor holds are then lost too.
+	// LostSize, unless 0, is the largest size that the log is known to have had. Larger heads that no
+	// survivor holds are lost too.
 	LostSize int64
 	// Head, unless nil, is that of the Recovery's Tree. The admins then give up every later entry: the
 	// survivors and the learners truncate their logs to it.

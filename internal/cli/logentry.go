@@ -43,6 +43,8 @@ func describeEntry(genesis schema.Hash, receipt *schema.Receipt, entry schema.En
 		d.Type, d.Issuance, d.Fields = "revocation list", &e.Issuance, e.Issuer
 	case *schema.BundleEntry:
 		d.Type, d.Fields = "bundle", e
+	case *schema.PaddingEntry:
+		d.Type = "padding"
 	}
 	if request := schema.RequestOf(entry); request != nil {
 		d.Operation, d.RequestID, d.Signers, d.Fields = audit.GetTypeName(request.Operation), new(request.ID(genesis)), request.Signers(), request.Operation

@@ -66,6 +66,11 @@ func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*sch
 		}
 		recovery.Terms.LostSize = largest.Size
 	}
+	// Unless the admins give up data, more than f survivors include a holder of every committed entry.
+	mayLoseEntries := flags.acceptsLoss || len(recovery.Terms.Abandoned) > 0 || len(recovery.Terms.Survivors) <= search.maxFaulty
+	if peakSize := findPeakLogSize(statuses, search.maxFaulty); mayLoseEntries && peakSize > held.Size {
+		recovery.Terms.LostSize = max(recovery.Terms.LostSize, peakSize)
+	}
 	membership, err := s.Chain().MembershipAfter(held)
 	if err != nil {
 		return nil, err
@@ -78,6 +83,19 @@ func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*sch
 	recovery.Tree, recovery.Terms.Epoch = held.Tree, membership.Epoch
 	recovery.Terms.Time = max(findMedianTime(statuses), largest.Seal.Time) // a later head is not given up
 	return recovery, nil
+}
+
+// findPeakLogSize returns the largest size that the logs of more than maxFaulty reachable members have had. A quorum has
+// held every committed or signed entry, and a liar cannot raise the result.
+func findPeakLogSize(statuses []client.MemberStatus, maxFaulty int) int64 {
+	sizes := make([]int64, len(statuses))
+	for i, member := range statuses {
+		if member.Status != nil {
+			sizes[i] = member.Status.PeakLogSize
+		}
+	}
+	slices.Sort(sizes)
+	return sizes[len(sizes)-1-maxFaulty]
 }
 
 // findMedianTime returns the median clock of the reachable members, which are a quorum. A recovery may truncate every
@@ -287,6 +305,9 @@ func describeRecovery(recovery *schema.Recovery) string {
 	}
 	if terms.LostSize > 0 {
 		text += fmt.Sprintf("; LOSE the committed entries %d to %d", recovery.Tree.Size, terms.LostSize-1)
+		if terms.Head == nil && len(terms.Survivors) > 0 {
+			text += ", unless they are in such a batch"
+		}
 	}
 	return text
 }

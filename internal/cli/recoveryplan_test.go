@@ -115,3 +115,15 @@ func TestPendingRecoveryCanBeSupersededWithoutLearners(t *testing.T) {
 		}
 	}
 }
+
+func TestPeakLogSizeIgnoresTwoLiars(t *testing.T) {
+	for _, liarSize := range []int64{0, 1 << 40} {
+		var statuses []client.MemberStatus
+		for _, size := range []int64{liarSize, 90, liarSize, 300, 300, 300} {
+			statuses = append(statuses, client.MemberStatus{Status: &client.Status{PeakLogSize: size}})
+		}
+		if size := findPeakLogSize(append(statuses, client.MemberStatus{}), 2); size != 300 {
+			t.Errorf("the peak size is %d with liars at %d, expected 300", size, liarSize)
+		}
+	}
+}

@@ -10,7 +10,11 @@ import (
 
 // checkAdmins requires that the signers are distinct admins and reach the threshold.
 func (t *transaction) checkAdmins(request *VerifiedRequest) *schema.Refusal {
-	admins, signers := &t.cluster.Admins, request.Signers()
+	return t.cluster.checkAdminSigners(request.Signers())
+}
+
+func (s *cluster) checkAdminSigners(signers []schema.PublicKey) *schema.Refusal {
+	admins := &s.Admins
 	for i, signer := range signers {
 		if !slices.Contains(admins.Keys, signer) {
 			return schema.Refuse(schema.Unauthorized, "key %s is not the key of an admin", signer)

@@ -129,6 +129,11 @@ func (c *SignatureCache) checkCryptography(genesis schema.Hash, requests []Verif
 		for _, approval := range request.Approvals {
 			addItem(i, approval.Key, schema.RequestMessage(genesis, request.ID), approval.Signature)
 		}
+		if o, isRecordLoss := request.Operation.(*schema.RecordLoss); isRecordLoss {
+			for _, approval := range o.Recovery.Approvals {
+				addItem(i, approval.Key, o.Recovery.ApprovalMessage(genesis), approval.Signature)
+			}
+		}
 	}
 	isInvalid := make([]bool, len(items))
 	for _, itemIndex := range edsig.VerifyBatch(items) {

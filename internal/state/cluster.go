@@ -29,6 +29,9 @@ type cluster struct {
 
 	AdminsSequence, ParametersSequence, MembershipSequence, RefreshSequence uint64
 
+	// Loss is coded from state version 3 on.
+	Loss loss
+
 	// Roots is nil until its first change, and so in state version 1.
 	Roots *rootSet
 }
@@ -47,6 +50,7 @@ func (s *cluster) Wire(c *wire.Codec) {
 		for i := range s.Replicas {
 			wire.Uint64(c, &s.Replicas[i].RotationSequence)
 		}
+		s.Loss.Wire(c)
 	}
 	s.Pending.Wire(c)
 	s.LastMemberID.Wire(c)

@@ -84,6 +84,9 @@ func (t *transaction) checkEnvelope(request *VerifiedRequest) *schema.Refusal {
 	if request.Path != nil && t.isVersion1() {
 		return schema.Refuse(schema.Conflict, "a shared signature needs state version 2, and the cluster has version 1")
 	}
+	if refusal := t.checkLoss(request); refusal != nil {
+		return refusal
+	}
 	if request.Expiry < t.seal.Age {
 		return schema.Refuse(schema.Expired, "request expired at log age %v, and the age is %v", request.Expiry, t.seal.Age)
 	}
@@ -142,6 +145,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planKeyCeremony(request, o)
 	case *schema.RequestResharing:
 		return t.planRequestResharing(request, o)
+	case *schema.RecordLoss:
+		return t.planRecordLoss(request, o)
 	case *schema.PublishAuthority:
 		return t.planPublishAuthority(request, o)
 	default:

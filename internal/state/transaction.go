@@ -75,10 +75,13 @@ func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, r
 		}
 		t.executeRequest(&requests[i], &t.outcomes[i])
 	}
+	t.advanceLoss()
 	t.expireRecords()
 	t.advanceCeremony()
 	t.advanceRootRotation()
-	t.publishRevocationList()
+	if !t.cluster.Loss.IsOpen || t.revocationsChanged { // a scheduled CRL waits for an unused number
+		t.publishRevocationList()
+	}
 	t.storeSingletons()
 }
 

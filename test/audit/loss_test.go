@@ -62,13 +62,16 @@ func TestRecoveryKeepsTheNewestReceiptAndNeedsEveryMember(t *testing.T) {
 // The agent, its relay, a Go client and the command's state file have all seen entries that the mirror lacks.
 func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
 	const relayPortOffset, relayStatusPortOffset = 50, 51
-	for _, dropsEpoch := range []bool{false, true} {
-		t.Run(fmt.Sprint("dropsEpoch=", dropsEpoch), func(t *testing.T) {
+	for _, test := range []struct {
+		stateVersion uint16
+		dropsEpoch   bool
+	}{{2, false}, {2, true}, {3, false}, {3, true}} {
+		t.Run(fmt.Sprintf("stateVersion=%d,dropsEpoch=%v", test.stateVersion, test.dropsEpoch), func(t *testing.T) {
 			t.Parallel()
-			cluster, mirrorPath, auditPath := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), t.TempDir()
+			cluster, mirrorPath, auditPath := harness.StartCluster(t, devcluster.Options{StateVersion: test.stateVersion}), t.TempDir(), t.TempDir()
 			runReader(t, cluster, cluster.LogURL(1), "log", "mirror", mirrorPath).Expect(0)
 			arguments := []string{"recover", "--timeout", harness.Timeout.String()}
-			if dropsEpoch {
+			if test.dropsEpoch {
 				rotateKey(cluster, 7)
 				arguments = append(arguments, "--abandon", "r7")
 			}
@@ -121,8 +124,13 @@ func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
 				return nil
 			})
 			cluster.CheckReceipts(1, []*client.Certificate{&identity.Credential().Certificate})
-			if list, err := goClient.GetRevocationList(harness.NewContext(t)); err != nil || list.Receipt.Index >= lostList.Receipt.Index {
-				t.Errorf("GetRevocationList returned %v, expected a CRL before the dropped index %d", err, lostList.Receipt.Index)
+			list, err := goClient.GetRevocationList(harness.NewContext(t))
+			harness.Check(t, err)
+			if test.stateVersion < 3 && list.Receipt.Index >= lostList.Receipt.Index {
+				t.Errorf("the CRL has index %d, expected less than the dropped index %d", list.Receipt.Index, lostList.Receipt.Index)
+			}
+			if test.stateVersion >= 3 && (list.Receipt.Index <= lostList.Receipt.Index || !list.IsRevoked(lost.Leaf)) {
+				t.Errorf("the CRL has index %d, expected one after the dropped index %d that lists the lost certificate", list.Receipt.Index, lostList.Receipt.Index)
 			}
 			cluster.RunSeptet("cert", "verify", cluster.IssueCertificate("billing", "after")).Expect(0, "verified")
 			harness.WriteFile(t, statePath, droppedState) // as on a host that has run no command since the recovery

@@ -66,6 +66,8 @@ type Status struct {
 	Leader   string    `json:"leader"`
 	// Size is that of the replica's latest committed head.
 	Size int64 `json:"size"`
+	// PeakLogSize is the largest size that the replica's log has had, in any data directory.
+	PeakLogSize int64 `json:"peak_log_size"`
 	// CertificateExpiry is zero without a transport certificate.
 	CertificateExpiry time.Time    `json:"certificate_expiry,omitzero"`
 	Peers             []PeerStatus `json:"peers"`

@@ -74,5 +74,6 @@ func (n *Node) handleCommit(head *schema.Head, views []*state.View) {
 	n.names.SetHead(head, n.committer.GetView().Names())
 	n.revocations.SignCommitted()
 	n.intake.ObserveCommit(head)
+	n.submitRecordLoss()
 	n.renewer.RequestRun()
 }

@@ -183,6 +183,7 @@ func (n *Node) runPollTasks() {
 	n.peers.BroadcastAnnounce(n.buildAnnounce())
 	n.startup.repeatHellos()
 	n.adminRecovery.spreadRecords()
+	n.submitRecordLoss()
 	n.consensus.Reconcile()
 	n.committer.RepeatCosignature()
 	n.publisher.RefreshCheckpoint()

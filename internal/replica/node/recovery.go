@@ -47,6 +47,8 @@ type adminRecovery struct {
 	nextSend     time.Duration
 	// handled holds the peers whose Recoveries were verified since the last poll.
 	handled []schema.MemberID
+	// isRecordingLoss is set while this member's RecordLoss is unanswered.
+	isRecordingLoss bool
 }
 
 func (a *adminRecovery) openStore(dataDirectory disk.FS) {

@@ -13,12 +13,18 @@ import (
 // is durable and before anything is signed for it, so a start detects a rollback without the help of a peer.
 type sizeMarks struct {
 	wal, log keystore.SizeFile
+	// peakLog stores peakLogSize, the largest value from which the mark of the log has been lowered. It outlives a
+	// loss of the data directory, and so bounds the branch that a recovery drops.
+	peakLog     keystore.SizeFile
+	peakLogSize int64
 }
 
 func newSizeMarks(keyDirectory disk.FS) *sizeMarks {
 	return &sizeMarks{
 		wal: keystore.SizeFile{Directory: keyDirectory, Name: keystore.WALSizeFileName},
 		log: keystore.SizeFile{Directory: keyDirectory, Name: keystore.LogSizeFileName},
+
+		peakLog: keystore.SizeFile{Directory: keyDirectory, Name: keystore.PeakLogSizeFileName},
 	}
 }
 
@@ -53,6 +59,9 @@ func (n *Node) readVoterLogSize(markedSize uint64) uint64 {
 // log has passed its check, or before a signed truncation. A full disk may keep a mark that is too low.
 func (n *Node) resetLogSizeMark(size int64) error {
 	stored, err := n.sizeMarks.log.Read()
+	if err := n.raisePeakLogSize(stored.Size, size); err != nil {
+		return err
+	}
 	if err == nil && stored.Size == size && disk.Exists(n.config.KeyDirectory, keystore.LogSizeFileName) {
 		return nil
 	}
@@ -64,6 +73,17 @@ func (n *Node) resetLogSizeMark(size int64) error {
 		return err
 	}
 	return nil
+}
+
+// raisePeakLogSize keeps markedSize before the mark of the log is lowered to size.
+func (n *Node) raisePeakLogSize(markedSize, size int64) error {
+	marks := n.sizeMarks
+	marks.peakLogSize = n.readSizeMark(&marks.peakLog).Size
+	if markedSize <= max(size, marks.peakLogSize) {
+		return nil
+	}
+	marks.peakLogSize = markedSize
+	return marks.peakLog.Replace(keystore.SizeMark{Size: markedSize})
 }
 
 // trackSizes advances the marks from now on. A learner appends no vote, so the mark of an awaited WAL stays.

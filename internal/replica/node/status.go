@@ -84,6 +84,7 @@ func (n *Node) Status() protocol.Status {
 		GroupsWithAbsentHosts: view.ListGroupsWithAbsentHosts(), RootRotation: view.RootRotation(), DistributionPoint: view.DistributionPoint(),
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
+	status.PeakLogSize = max(n.sizeMarks.peakLogSize, n.ledger.Log.Size())
 	status.Backfill = n.syncer.GetBackfillStatus()
 	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
 	if n.config.CountRecoveryConnections != nil {
@@ -199,6 +200,9 @@ func (n *Node) checkQuorum() *schema.Refusal {
 func (n *Node) checkServing() *schema.Refusal {
 	if phase, waitingFor := n.getPhase(); waitingFor != "" {
 		return protocol.RefuseFor(unavailableRetryDelay, schema.Unavailable, "%s is %s and waits for %s", n.config.Name, phase, waitingFor)
+	}
+	if n.adminRecovery.findUnrecordedLoss() != nil {
+		return protocol.RefuseFor(unavailableRetryDelay, schema.Unavailable, "%s waits until the log records the loss of an admin recovery", n.config.Name)
 	}
 	return nil
 }

@@ -51,8 +51,8 @@ func (n *Node) wireLifecycle(shared env.Env) {
 	n.adminRecovery.openStore(n.config.DataDirectory)
 	n.renewer.Init(renewal.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Intake: &n.intake, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
-		IsStarted: n.startup.isComplete, MayAdvanceCeremony: n.mayAdvanceCeremony,
-		OnRenewed: n.peers.Update,
+		IsStarted: func() bool { return n.startup.isComplete() && n.adminRecovery.findUnrecordedLoss() == nil },
+		OnRenewed: n.peers.Update, MayAdvanceCeremony: n.mayAdvanceCeremony,
 	})
 }
 

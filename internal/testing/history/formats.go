@@ -18,6 +18,7 @@ const (
 	tagRoot
 	tagRevocationList
 	tagBundle
+	tagPadding
 )
 
 // maxTreeSize is the documented limit of the log.
@@ -157,7 +158,7 @@ func (d *decoder) readEntry() (e entry) {
 		e.request = d.readRequest()
 	case tagRoot:
 		e.rootKey = d.readKey()
-	case tagRevocationList:
+	case tagRevocationList, tagPadding:
 	case tagBundle:
 		_, e.listHashes = d.readHash(), readList(d, 2, (*decoder).readHash)
 	default:

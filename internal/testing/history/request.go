@@ -203,7 +203,19 @@ func (d *decoder) readOperation(r *request) {
 		d.readSignature()
 	case 52: // RequestResharing
 		d.readFixed(8)
+	case 53: // RecordLoss
+		d.skipRecovery()
 	default:
 		d.setError(fmt.Errorf("unknown operation tag %d", r.tag))
+	}
+}
+
+// skipRecovery reads a Recovery of format version 2.
+func (d *decoder) skipRecovery() {
+	_, _ = d.readFixed(1+8+32), readList(d, 16, (*decoder).readHash)
+	readList(d, 32, func(d *decoder) []byte { return d.readFixed(32 + 64) })
+	_, _, _, _ = d.readFixed(8+8), readList(d, 16, (*decoder).readLabel), readList(d, 16, (*decoder).readLabel), d.readInt64()
+	if d.readPresence() {
+		d.readHead()
 	}
 }

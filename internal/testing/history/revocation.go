@@ -14,6 +14,8 @@ type recordedCertificate struct {
 	notAfter time.Time
 	// revocation is nil if there was no attempt.
 	revocation *observation
+	// loss, unless nil, has dropped the certificate's entry. The cluster then revokes it.
+	loss *observation
 }
 
 // listCertificates returns the recorded certificates by serial number. A signed loss lets a number recur,
@@ -26,6 +28,9 @@ func (c *checker) listCertificates() map[int64]recordedCertificate {
 			continue // The call has failed, or verifyWrite reports it.
 		}
 		certificate := recordedCertificate{notAfter: leaf.NotAfter}
+		if o.Kind == KindIssue && o.loss != nil && leaf.SerialNumber.Int64() >= o.loss.KeptSize {
+			certificate.loss = o.loss
+		}
 		if o.Kind == KindRevoke {
 			certificate.revocation = o
 		}
@@ -72,7 +77,7 @@ func (c *checker) checkListedSerials(o *observation, list *x509.RevocationList, 
 	}
 	for serial, certificate := range certificates {
 		switch revocation := certificate.revocation; {
-		case revocation == nil && isListed[serial]:
+		case revocation == nil && certificate.loss == nil && isListed[serial]:
 			c.recordResult(Revocation, o, fmt.Errorf("CRL %v lists serial number %d, which no client has revoked", list.Number, serial))
 		case revocation == nil || revocation.Error != "" || revocation.loss != nil:
 		case o.Start.Sub(revocation.End) <= maxStaleness+c.ClockTolerance || certificate.notAfter.Before(list.ThisUpdate):

@@ -17,7 +17,7 @@ import (
 
 // The recovered branch uses the number of a dropped epoch again, and most keys of the two epochs are the same.
 func TestEpochAfterARecoveryIgnoresAHeadOfTheDroppedEpoch(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	cluster, workload := bootIdleCluster(t, 2) // in version 3, padding ends the recovered epoch above the dropped head
 	lost, survivors, liars := cluster.Replicas[:4], cluster.Replicas[4:5], cluster.Replicas[5:]
 	participants, survivor := cluster.Replicas[:5], survivors[0]
 	signingKeys := map[schema.PublicKey]ed25519.PrivateKey{}

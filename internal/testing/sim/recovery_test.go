@@ -52,6 +52,9 @@ func submitSignedRecovery(t *testing.T, client *Client, lost []*Replica, call *p
 	deadline := cluster.Now() + 2*time.Second
 	for {
 		err := sendRecoveryCall(t, client, lost, call)
+		if err == nil && call.Terms.LostSize > call.Tree.Size {
+			t.Cleanup(func() { checkDroppedBranchIsVoid(t, cluster, &call.Recovery) })
+		}
 		if err == nil || call.Terms.Head == nil || cluster.Now() >= deadline {
 			return err
 		}

@@ -195,6 +195,13 @@ func (f *lossFixture) requireRecoveryBesideLiar(t *testing.T) {
 		participant.process.checkedSize = math.MaxInt64 // its whole log is checked after its truncation
 	}
 	resetChecker(f.cluster, kept)
+	intercept := f.cluster.Network.Intercept
+	f.cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
+		if message, _ := decodePayload(payload); to == f.abandoned[0] && isType[*peermsg.HeadUpdate](message) {
+			return nil // the liar would exit for a head of the padded log
+		}
+		return intercept(from, to, payload)
+	}
 	require(t, submitRecoveryTerms(t, f.Client, f.lost, f.survivors, awaited.Size))
 	require(t, f.cluster.RunUntil(10*time.Second, "the recovered epoch ends", func() bool {
 		return slices.ContainsFunc(f.lost, func(r *Replica) bool { return r.Node.Chain().Epoch() > epoch })

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -128,7 +127,7 @@ func TestSignedLossIsRefusedOnceAVolumeHasReturned(t *testing.T) {
 			mountVolumes := unmountVolumes(holders...)
 			startAll(cluster.Replicas...)
 			require(t, cluster.RunFor(2*time.Second))
-			call := buildRecoveryCall(cluster.Replicas[:5], survivors, math.MaxInt32)
+			call := buildRecoveryCall(cluster.Replicas[:5], survivors, largeLostSize)
 
 			mountVolumes()
 			startAll(holders...)

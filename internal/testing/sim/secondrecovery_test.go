@@ -20,13 +20,13 @@ func (f *lossFixture) recoverAfterEmptying(t *testing.T, emptied *Replica) {
 	emptied.cosignedSize = 0
 	restartAsLearners(t, f.cluster, []*Replica{emptied})
 	require(t, f.cluster.RunFor(3*time.Second))
-	require(t, submitRecoveryTerms(t, f.Client, f.lost, f.survivors, math.MaxInt32))
+	require(t, submitRecoveryTerms(t, f.Client, f.lost, f.survivors, largeLostSize))
 	waitForMargin(t, f.cluster, 0)
 }
 
 func (f *lossFixture) requireRefusedRecovery(t *testing.T, expected string) {
 	t.Helper()
-	if err := submitRecoveryTerms(t, f.Client, f.lost, f.survivors, math.MaxInt32); !strings.Contains(fmt.Sprint(err), expected) {
+	if err := submitRecoveryTerms(t, f.Client, f.lost, f.survivors, largeLostSize); !strings.Contains(fmt.Sprint(err), expected) {
 		t.Fatalf("the recovery returned %v, expected %q\n%s", err, expected, f.cluster.Describe())
 	}
 	requireStalledRecovery(t, f.cluster, f.survivors[0])

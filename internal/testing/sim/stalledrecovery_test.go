@@ -27,7 +27,7 @@ func spreadRecovery(call *protocol.Recover, liar *Replica, recipients ...*Replic
 
 // The volumes return after the admins have signed. A survivor spreads the recovery before the next commit, and withholds its votes.
 func TestRecoveryWithoutLearnersSupersedesAnUnusedOne(t *testing.T) {
-	for name, lostSize := range map[string]int64{"lossless": 0, "truncating": math.MaxInt32} {
+	for name, lostSize := range map[string]int64{"lossless": 0, "truncating": largeLostSize} {
 		t.Run(name, func(t *testing.T) {
 			cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
 			liar, correct, survivors, late := cluster.Replicas[0], cluster.Replicas[1:], cluster.Replicas[:4], cluster.Replicas[4:]

@@ -1,0 +1,132 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// Serial numbers, CRL numbers, bundle versions and sequence numbers all derive from log indexes. After a recovery
+// with a loss, the log is therefore padded to the size of the dropped branch before it takes another request, so that
+// none of them is used twice. See journal/padding-after-a-loss.md.
+
+// MaxLostSerials bounds the serial numbers that one loss revokes. Their CRL has about 3 MB, which every consumer accepts.
+const MaxLostSerials = 1 << 17
+
+// A loss is the part of the cluster record about the latest RecordLoss.
+type loss struct {
+	// Time is that of the recovery.
+	Time schema.Timestamp
+	// The dropped branch had the indexes from KeptSize to LostSize-1.
+	KeptSize, LostSize int64
+	// IsOpen holds until those indexes are padded and revoked.
+	IsOpen bool
+}
+
+func (l *loss) Wire(c *wire.Codec) {
+	l.Time.Wire(c)
+	wire.Int64(c, &l.KeptSize)
+	wire.Int64(c, &l.LostSize)
+	c.Bool(&l.IsOpen)
+}
+
+// NeedsRecordLoss reports whether a RecordLoss for recovery, whose signatures are valid, would be accepted.
+func (v *View) NeedsRecordLoss(recovery *schema.Recovery) bool {
+	return v.cluster.checkRecovery(v.seal.StateVersion, recovery) == nil
+}
+
+// checkRecovery accepts a recovery that is not yet recorded, and the recorded one while its loss is open.
+func (s *cluster) checkRecovery(stateVersion uint16, recovery *schema.Recovery) *schema.Refusal {
+	var signers []schema.PublicKey
+	for _, approval := range recovery.Approvals {
+		signers = append(signers, approval.Key)
+	}
+	switch terms := recovery.Terms; {
+	case stateVersion < 3:
+		return schema.Refuse(schema.Conflict, "recording a loss needs state version 3, and the cluster has version %d", stateVersion)
+	case terms == nil || terms.LostSize <= recovery.Tree.Size || len(recovery.Marks) == 0:
+		return schema.Refuse(schema.Conflict, "the recovery to size %d has lost no entry", recovery.Tree.Size)
+	case terms.Time < s.Loss.Time || terms.Time == s.Loss.Time && !s.Loss.IsOpen:
+		return schema.Refuse(schema.Superseded, "the recovery to size %d, or a later one, is already recorded", recovery.Tree.Size)
+	default:
+		return s.checkAdminSigners(signers)
+	}
+}
+
+func (t *transaction) planRecordLoss(request *VerifiedRequest, o *schema.RecordLoss) (effect, *schema.Refusal) {
+	_, refusal := t.findAuthorMember(request)
+	return func() {
+		recorded, keptSize := &t.editCluster().Loss, o.Recovery.Tree.Size
+		if recorded.IsOpen {
+			keptSize = min(keptSize, recorded.KeptSize)
+		}
+		*recorded = loss{Time: o.Recovery.Terms.Time, KeptSize: keptSize, LostSize: max(recorded.LostSize, o.Recovery.Terms.LostSize), IsOpen: true}
+	}, cmp.Or(refusal, checkNoApprovals(request), t.cluster.checkRecovery(t.base.seal.StateVersion, &o.Recovery))
+}
+
+// checkLoss refuses a request that may have been made for a dropped branch, and any other while a loss is open.
+func (t *transaction) checkLoss(request *VerifiedRequest) *schema.Refusal {
+	recorded := &t.cluster.Loss
+	switch _, isRecordLoss := request.Operation.(*schema.RecordLoss); {
+	case isRecordLoss || recorded.LostSize == 0:
+		return nil
+	case recorded.IsOpen:
+		return schema.Refuse(schema.Unavailable, "the log is being padded to the %d entries that it had before an admin recovery", recorded.LostSize)
+	case schema.SequenceLogSize(request.Sequence) <= recorded.LostSize:
+		return schema.Refuse(schema.Superseded, "the request was made at log size %d, and an admin recovery has since dropped the entries %d to %d",
+			schema.SequenceLogSize(request.Sequence), recorded.KeptSize, recorded.LostSize-1)
+	default:
+		return nil
+	}
+}
+
+// advanceLoss pads the log while a loss is open. The batch that reaches its size revokes the lost serial numbers.
+func (t *transaction) advanceLoss() {
+	if !t.cluster.Loss.IsOpen {
+		return
+	}
+	for t.getNextIndex() < t.cluster.Loss.LostSize && len(t.entries) < MaxBatchRequests {
+		t.appendEntry(&schema.PaddingEntry{})
+	}
+	if t.getNextIndex() < t.cluster.Loss.LostSize {
+		return
+	}
+	recorded := &t.editCluster().Loss
+	firstIndex := max(recorded.KeptSize, recorded.LostSize-MaxLostSerials, 1)
+	isKept := t.findCertificatesFrom(firstIndex)
+	// The last lost certificate was issued before the recovery, and the log's time may still precede that.
+	lifetime := t.computeLastCertificateEnd() - t.seal.Age
+	lost := issuedCertificate{NotAfter: truncateToSecond(max(t.seal.Time, recorded.Time) + toMilliseconds(lifetime)), EndAge: t.seal.Age + lifetime}
+	for lost.Index = firstIndex; lost.Index < recorded.LostSize; lost.Index++ {
+		if !isKept[lost.Index] {
+			t.revokeCertificate(lost)
+		}
+	}
+	recorded.IsOpen, t.revocationsChanged = false, true
+}
+
+// findCertificatesFrom returns the indexes, from firstIndex on, of the instances' certificates that may be valid.
+// A view change can carry their batches over a recovery.
+func (t *transaction) findCertificatesFrom(firstIndex int64) map[int64]bool {
+	found := map[int64]bool{}
+	addCertificates := func(certificates []issuedCertificate) {
+		for _, certificate := range certificates {
+			if certificate.Index >= firstIndex {
+				found[certificate.Index] = true
+			}
+		}
+	}
+	for _, value := range t.records.Scan(kindCertificatePage.prefix()) {
+		addCertificates(decodeRecord[certificatePage](value).Certificates)
+	}
+	for _, timer := range t.indexes.timers { // A Replayer cannot scan the instances.
+		if recordKind(timer.key[0]) != kindInstance {
+			continue
+		}
+		if record, _ := loadRecord[instance](t.records, timer.key); record.getDeadline() != noDeadline {
+			addCertificates(record.Certificates)
+		}
+	}
+	return found
+}

@@ -1,0 +1,59 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// signRecovery returns a recovery that has dropped the entries from keptSize to lostSize-1.
+func (h *harness) signRecovery(keptSize, lostSize int64, admins ...string) *schema.RecordLoss {
+	recovery := schema.Recovery{Tree: schema.Tree{Size: keptSize}, Marks: []schema.Hash{{1}}, Terms: &schema.RecoveryTerms{Time: h.now, LostSize: lostSize}}
+	for _, admin := range admins {
+		key := h.deriveKey(admin)
+		recovery.Approvals = append(recovery.Approvals, schema.Approval{Key: key, Signature: schema.Sign(h.keys[key], recovery.ApprovalMessage(h.hash))})
+	}
+	return &schema.RecordLoss{Recovery: recovery}
+}
+
+func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
+	h := newServingHarness(t)
+	keptSize := h.getView().LogSize()
+	lostSize := keptSize + 2*MaxBatchRequests
+	carriedIndex := h.accept(h.sign("h1", makeIssue("carried", "")))
+	h.sequence = schema.NextSequence(0, lostSize)
+	droppedRequest := h.sign("h1", makeIssue("dropped", ""))
+	h.sequence = 0
+	listIndex, operation := h.getView().Publication().Index, h.signRecovery(keptSize, lostSize, "admin1", "admin2")
+
+	outcomes := h.execute(h.sign("r1", operation), h.sign("h1", makeIssue("early", "")))
+	if outcomes[0].Refusal != nil || outcomes[1].Refusal == nil || outcomes[1].Refusal.Code != schema.Unavailable {
+		t.Fatalf("the outcomes are %+v, expected an entry and a temporary refusal", outcomes)
+	}
+	requireEqual(t, "CRL number during the padding", h.getView().Publication().Index, listIndex)
+	requireEqual(t, "NeedsRecordLoss after a restart", h.restoreMachine().View().NeedsRecordLoss(&operation.Recovery), true)
+	h.accept(h.sign("r2", operation))
+	requireEqual(t, "CRL number", h.getView().Publication().Index, lostSize)
+	revocations := listRevocations(h.getView().records.Edit())
+	requireEqual(t, "revoked serial numbers", int64(len(revocations)), lostSize-keptSize-1)
+	requireEqual(t, "first revoked serial number", revocations[0].Index, carriedIndex+1)
+
+	h.refuse(schema.Superseded, "admin recovery has since dropped", droppedRequest)
+	h.refuse(schema.Superseded, "already recorded", h.sign("r1", operation))
+	h.accept(h.sign("h1", makeIssue("later", "")))
+}
+
+func TestRecordLossNeedsTheAdminsAMemberAndVersion3(t *testing.T) {
+	h := newServingHarness(t)
+	size := h.getView().LogSize()
+	h.refuse(schema.Unauthorized, "1 admins have signed", h.sign("r1", h.signRecovery(size, size+99, "admin1")))
+	h.refuse(schema.Unauthorized, "not the key of an admin", h.sign("r1", h.signRecovery(size, size+99, "admin1", "r1")))
+	h.refuse(schema.Unauthorized, "a member", h.sign("h1", h.signRecovery(size, size+99, "admin1", "admin2")))
+	h.refuse(schema.Conflict, "lost no entry", h.sign("r1", h.signRecovery(size, 0, "admin1", "admin2")))
+	altered := h.signRecovery(size, size+99, "admin1", "admin2")
+	altered.Recovery.Terms.LostSize++
+	h.refuse(schema.Unauthorized, "signature", h.sign("r1", altered))
+
+	h = newServingHarness(t, useVersion2)
+	h.refuse(schema.Conflict, "state version 3", h.sign("r1", h.signRecovery(size, size+99, "admin1", "admin2")))
+}

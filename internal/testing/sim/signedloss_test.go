@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"crypto/x509"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+// largeLostSize exceeds the size of every log in the tests that sign it. A recovery pads the log to that size.
+const largeLostSize = 1 << 12
+
+// checkDroppedBranchIsVoid checks the log that follows an accepted recovery with a LostSize: no batch after
+// its RecordLoss has another request at a dropped index, or one that was made for a dropped size.
+func checkDroppedBranchIsVoid(t *testing.T, cluster *Cluster, recovery *schema.Recovery) {
+	isRecorded, lostSize := false, recovery.Terms.LostSize
+	mustBeRecorded := cluster.Genesis.Parameters.StateVersion >= 3 && slices.ContainsFunc(cluster.Replicas, func(r *Replica) bool {
+		return r.Node != nil && slices.ContainsFunc(r.Node.BuildRecoveriesReply().Records, func(record schema.RecoveryRecord) bool { return record.Terms.Time == recovery.Terms.Time })
+	})
+	for index, encoded := range cluster.checker.entries {
+		entry, err := schema.ParseEntry(encoded)
+		require(t, err)
+		request := schema.RequestOf(entry)
+		if request == nil {
+			continue
+		}
+		if recordLoss, isRecordLoss := request.Operation.(*schema.RecordLoss); isRecordLoss {
+			isRecorded = isRecorded || recordLoss.Recovery.Terms.LostSize >= lostSize
+		} else if claimedSize := schema.SequenceLogSize(request.Sequence); isRecorded && min(int64(index), claimedSize) <= lostSize {
+			t.Errorf("entry %d is a %T made at size %d, expected both above the dropped size %d", index, request.Operation, claimedSize, lostSize)
+		} else if !isRecorded && int64(index) >= lostSize && mustBeRecorded {
+			t.Fatalf("entry %d is a %T, and no RecordLoss precedes it", index, request.Operation)
+		}
+	}
+}
+
+// No receipt and no head of the dropped branch remains, so only the key directories know its size.
+func TestRestoreUsesNoDroppedIndexAndRevokesTheLostCertificates(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	keptSize, restoreBackup := cluster.Replicas[0].Node.Log().Size(), createLogBackup(t, cluster.Replicas[0])
+	workload.resolver.Close() // the checker must see no answer from the dropped branch
+	for range 3 {
+		workload.Issue()
+	}
+	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
+	require(t, cluster.RunFor(3*time.Second)) // the key directories are synced before the power loss
+	droppedSize := int64(len(cluster.Entries()))
+
+	restoreBackup()
+	for _, replica := range cluster.Replicas {
+		replica.Crash() // the size outlives a restart
+		replica.Start()
+		if size := replica.Node.Status().PeakLogSize; size != droppedSize {
+			t.Fatalf("%s has a peak log size of %d, expected %d", replica.Name, size, droppedSize)
+		}
+	}
+	require(t, cluster.RunFor(time.Second))
+	call := buildRecoveryCall(cluster.Replicas, cluster.Replicas[:1], droppedSize)
+	call.Terms.Survivors = nil
+	require(t, submitSignedRecovery(t, workload.Client, cluster.Replicas, call))
+	waitForMargin(t, cluster, 2)
+
+	for index, encoded := range cluster.Entries()[keptSize:droppedSize] {
+		entry, err := schema.ParseEntry(encoded)
+		require(t, err)
+		if _, isCertificate := entry.(*schema.CertificateEntry); isCertificate {
+			t.Errorf("serial number %d is used again", keptSize+int64(index))
+		}
+	}
+	publication := cluster.Replicas[0].Node.CommittedView().Publication()
+	list, err := x509.ParseRevocationList(pki.Assemble(publication.Lists[0].TBS, schema.Signature{}))
+	require(t, err)
+	if publication.Index < droppedSize {
+		t.Errorf("the CRL has number %d, expected at least %d", publication.Index, droppedSize)
+	}
+	for _, issued := range workload.Issued {
+		isListed := slices.ContainsFunc(list.RevokedCertificateEntries, func(e x509.RevocationListEntry) bool { return e.SerialNumber.Int64() == issued.Receipt.Index })
+		if isLost := issued.Receipt.Index >= keptSize; isListed != isLost {
+			t.Errorf("certificate %d has isListed = %v, expected %v", issued.Receipt.Index, isListed, isLost)
+		}
+	}
+}

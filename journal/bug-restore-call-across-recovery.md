@@ -1,0 +1,19 @@
+# A call across a recovery with a loss never completed
+
+Found by an independent tester of restores.
+
+## Symptom
+
+`cert issue` started during the outage, and timed out with "no quorum" after the cluster had served for 71 s.
+
+## Cause
+
+Its sequence number claimed more entries than the recovered log had. Replicas refuse that as temporary, so the client sent the same bytes again.
+
+## Fix
+
+Under state version 3 [the log is padded](padding-after-a-loss.md), and the request is refused as superseded. Released clients then sign it again too.
+
+## Tests
+
+`state.RecordLossPadsTheLogAndVoidsTheDroppedBranch`
