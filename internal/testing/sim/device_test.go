@@ -87,6 +87,9 @@ func TestQuorumWithDamagedChainsWaitsForAnIntactOne(t *testing.T) {
 	if slices.ContainsFunc(damaged, (*Replica).IsServing) {
 		t.Fatalf("a member serves without its chain:\n%s", cluster.Describe())
 	}
+	if waitingFor := damaged[0].Node.Status().WaitingFor; !strings.Contains(waitingFor, "an intact epoch chain") {
+		t.Errorf("the member waits for %q, expected an intact epoch chain", waitingFor)
+	}
 	startAll(cluster.Replicas...)
 	waitForMargin(t, cluster, 2)
 	require(t, workload.Drain(10*time.Second, cluster.Replicas...))
