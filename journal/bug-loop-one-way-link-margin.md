@@ -22,3 +22,6 @@ That case of `doctor.TestCheckStopTrustsNoSingleMember` expected "safe" for the 
 ## Tests
 
 `sim.TestOneWayCutsLowerTheMargin` and `health.TestAccuserCostsOneMemberAndIsTheOneThatIsImpaired`.
+
+A quarter of the random histories now cut links one way before they destroy as many members as the margin allows. The first version waited 3.5 s after
+the cut, and one of 500 seeds failed: the delay fault had delivered older announcements past the cut. With 2 s more, 600 seeds from 8,500,000 passed.

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/quorum"
 	"github.com/lomafreight/septet/internal/cli/doctor"
+	"github.com/lomafreight/septet/internal/replica/peers"
 )
 
 // observeCluster returns what `septet status` would collect now.
@@ -64,12 +66,29 @@ func (r *randomRun) checkHealthyLogs() {
 	}
 }
 
-// checkMargin stops as many healthy members as status allows, starts no other member, and requires the
+// cutLinksOneWay drops the messages of one or two members to one or two others, until the recipients have noticed.
+func (r *randomRun) cutLinksOneWay() error {
+	members := r.listMembers()
+	r.Random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	senders, recipients := members[:1+r.Random.IntN(2)], members[2:3+r.Random.IntN(2)]
+	r.logf("cut the links from %v to %v", listNames(senders), listNames(recipients))
+	r.Network.IsBlocked = func(from, to *Replica) bool { return slices.Contains(senders, from) && slices.Contains(recipients, to) }
+	// delayMessages and pauseReplica can deliver an announcement from before the cut 2 s after it.
+	return r.RunFor(2*time.Second + peers.SilenceTimeout + time.Second/2)
+}
+
+// checkMargin stops as many healthy members as status allows, starts no other replica, and requires the
 // retained log, issuance and fresh lookups.
 func (r *randomRun) checkMargin() error {
 	if r.drawChance(2) || len(r.runbooks) > 0 {
 		err := r.waitForFullMargin(r.DrawDuration(0, 2*time.Second))
 		if err != nil {
+			return err
+		}
+	}
+	if r.drawChance(4) {
+		defer func() { r.Network.IsBlocked = nil }()
+		if err := r.cutLinksOneWay(); err != nil {
 			return err
 		}
 	}
@@ -82,12 +101,6 @@ func (r *randomRun) checkMargin() error {
 	r.logf("the margin is %d: destroy %v", margin, listNames(healthy[:margin]))
 	for _, member := range healthy[:margin] {
 		member.Crash()
-	}
-	// A pending membership may still activate, and the margin says nothing about its new members.
-	for _, replica := range r.Replicas {
-		if r.getLatestMembership().ByName(replica.Name) == nil {
-			replica.Start()
-		}
 	}
 	err := r.requireService()
 	if err != nil {
