@@ -38,10 +38,15 @@ func newCertVerifyCommand() *cobra.Command {
 		if !skipRevocation && !now.After(leaf.NotAfter) {
 			list, err = s.GetRevocationList(ctx)
 		}
+		var keptErr error
+		var caveat string
 		if list != nil {
-			if err := s.checkReceiptIsKept(ctx, credential.Receipt); err != nil {
-				return fmt.Errorf("%s: %w", arguments[0], err)
-			}
+			keptErr = s.checkReceiptIsKept(ctx, credential.Receipt)
+		} else if keptErr = s.checkReceiptAtAnyReplica(ctx, credential.Receipt); keptErr != nil && classifyError(keptErr) == exitUnavailable {
+			keptErr, caveat = nil, "no replica has confirmed that the log still has its entry\n"
+		}
+		if keptErr != nil {
+			return fmt.Errorf("%s: %w", arguments[0], keptErr)
 		}
 		if !skipRevocation && list == nil { // Any signed list can prove a revocation.
 			ctx, cancel := context.WithTimeout(ctx, staleListTimeout)
@@ -76,7 +81,7 @@ func newCertVerifyCommand() *cobra.Command {
 			certificateSummary
 			RevocationChecked bool `json:"revocation_checked"`
 		}{summarizeCertificate(&credential.Certificate), !skipRevocation && !isExpired}
-		return s.printResult(result, result.String()+"revocation\t"+verdict+"\n")
+		return s.printResult(result, result.String()+"revocation\t"+verdict+"\n"+caveat)
 	})
 	command.Flags().BoolVar(&allowExpired, "allow-expired", false, "do not check the validity period, since a receipt holds forever")
 	command.Flags().BoolVar(&skipRevocation, "skip-revocation", false, "do not check the CRL, and so need no quorum")
@@ -93,6 +98,16 @@ func (s *session) checkReceiptIsKept(ctx context.Context, receipt *schema.Receip
 		return err
 	}
 	return &exitError{exitFailure, fmt.Errorf("the receipt's head is not in the current log, as after an admin recovery with a loss; replace the certificate: %w", err)}
+}
+
+// checkReceiptAtAnyReplica is checkReceiptIsKept without a quorum. It waits at most staleListTimeout.
+func (s *session) checkReceiptAtAnyReplica(ctx context.Context, receipt *schema.Receipt) error {
+	ctx, cancel := context.WithTimeout(ctx, staleListTimeout)
+	defer cancel()
+	if _, err := s.GetHead(ctx); err != nil {
+		return &exitError{exitUnavailable, err}
+	}
+	return s.checkReceiptIsKept(ctx, receipt)
 }
 
 // checkBundleFile asks a replica for a later bundle only if the held one lacks a certificate of the file.

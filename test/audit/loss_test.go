@@ -135,6 +135,8 @@ func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
 			cluster.RunSeptet("cert", "verify", cluster.IssueCertificate("billing", "after")).Expect(0, "verified")
 			harness.WriteFile(t, statePath, droppedState) // as on a host that has run no command since the recovery
 			cluster.RunSeptet("cert", "verify", lostDirectory).Expect(exitFailure, "is not in the current log")
+			harness.WriteFile(t, statePath, droppedState)
+			cluster.RunSeptet("cert", "verify", lostDirectory, "--skip-revocation").Expect(exitFailure, "is not in the current log")
 			runReader(t, cluster, cluster.LogURL(1), "audit", "--once", "--dir", auditPath).Expect(exitMisbehaviour, "loss: an admin recovery dropped entries")
 			if names, err := os.ReadDir(filepath.Join(auditPath, "evidence")); err != nil || len(names) > 0 {
 				t.Errorf("the evidence directory has %v and error %v, expected no evidence against correct members", names, err)

@@ -73,7 +73,7 @@ func (a *Auditor) checkStoredEvidence() error {
 			return err
 		}
 	}
-	return nil
+	return a.checkStoredLoss()
 }
 
 // reportReplayError proves that entries, which follow the Auditor's view, are invalid. It returns

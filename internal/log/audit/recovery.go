@@ -2,15 +2,21 @@ package audit
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/evidence"
 	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/schema"
 )
+
+// lossName is the file of a reported Loss. It is no evidence, since it accuses nobody.
+const lossName = "loss.json"
 
 // A Loss is a head of Source that is not in the log because of an admin recovery.
 type Loss struct {
@@ -60,9 +66,9 @@ func (a *Auditor) findAdmins(record *schema.RecoveryRecord) *schema.Admins {
 // checkRecoveries reports a Loss if an admin recovery explains why a witness is not a prefix of tree. It
 // returns the witnesses that remain to be compared.
 func (a *Auditor) checkRecoveries(ctx context.Context, tree *logclient.Tree, witnesses []witness, summary *Summary) (remaining []witness, err error) {
-	fetchRecords := sync.OnceValue(func() []schema.RecoveryRecord {
-		return a.Client.WaitForRecoveries(ctx, tree.Chain, a.SkipMembers).Records
-	})
+	fetchRecords := sync.OnceValue(func() logclient.Recoveries { return a.Client.WaitForRecoveries(ctx, tree.Chain, a.SkipMembers) })
+	var largest *Loss
+	var unavailableErr error
 	for _, witness := range witnesses {
 		isContradicted, err := isOnOtherBranch(ctx, tree, witness.head)
 		if err != nil {
@@ -70,22 +76,29 @@ func (a *Auditor) checkRecoveries(ctx context.Context, tree *logclient.Tree, wit
 		}
 		var loss *evidence.Loss
 		if isContradicted {
-			loss, err = a.findLoss(ctx, tree, witness.head, fetchRecords(), summary)
+			loss, err = a.findLoss(ctx, tree, witness.head, fetchRecords().Records, summary)
 		}
 		switch {
 		case err != nil:
 			return nil, err
+		case loss == nil && isContradicted && fetchRecords().Err != nil:
+			unavailableErr = fmt.Errorf("the head of %s is not in the log, which is a fork unless an admin recovery has dropped it: %w", witness.source, fetchRecords().Err)
 		case loss == nil:
 			remaining = append(remaining, witness)
 		case witness.isMinority:
 			a.OnEvent(&Warning{witness.source, "its head is not cosigned by a quorum, and an admin recovery may have dropped it"})
 		case witness.chain != nil || witness.isInternal || evidence.ExceedsFaultBound(tree.Chain, witness.head):
-			return nil, a.reportLoss(witness.source, loss)
+			if largest == nil || loss.DroppedSize > largest.DroppedSize {
+				largest = &Loss{witness.source, *loss}
+			}
 		default: // anybody can have written it
 			remaining = append(remaining, witness)
 		}
 	}
-	return remaining, nil
+	if largest != nil {
+		return nil, a.storeLoss(largest)
+	}
+	return remaining, unavailableErr
 }
 
 // findLoss first replays tree if that tells the Auditor who the admins were.
@@ -110,7 +123,31 @@ func isOnOtherBranch(ctx context.Context, tree *logclient.Tree, head *schema.Hea
 	return conflict != nil, err
 }
 
-func (a *Auditor) reportLoss(source string, loss *evidence.Loss) error {
-	a.OnEvent(&Loss{source, *loss})
+// storeLoss reports loss, and keeps it for every later pass, which may lack the dropped head.
+func (a *Auditor) storeLoss(loss *Loss) error {
+	encoded, err := json.Marshal(loss)
+	if err == nil {
+		err = disk.WriteFile(a.directory, lossName, encoded, 0o644)
+	}
+	return errors.Join(a.reportLoss(loss), err)
+}
+
+func (a *Auditor) checkStoredLoss() error {
+	encoded, err := a.directory.ReadFile(lossName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	loss := new(Loss)
+	if err == nil {
+		err = json.Unmarshal(encoded, loss)
+	}
+	if err != nil {
+		return fmt.Errorf("stored loss %s: %w", lossName, err)
+	}
+	return a.reportLoss(loss)
+}
+
+func (a *Auditor) reportLoss(loss *Loss) error {
+	a.OnEvent(loss)
 	return fmt.Errorf("%w: it lacks committed entries; audit the recovered log in a new --dir, without the dropped heads", ErrMisbehaviour)
 }

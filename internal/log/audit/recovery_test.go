@@ -2,7 +2,9 @@ package audit
 
 import (
 	"errors"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -129,5 +131,50 @@ func TestDroppedHeadWithTwoCosignaturesAccusesNobody(t *testing.T) {
 	f.expectSuccess(o, 0)
 	if len(selectEvents[*Misbehaviour](o)) > 0 || len(selectEvents[*Warning](o)) != 1 {
 		t.Fatalf("events are %v, expected only a warning", o.events)
+	}
+}
+
+func TestLossCoversTheSignedSizeAndEveryHeadAndIsReportedAgain(t *testing.T) {
+	t.Parallel()
+	for _, signedSize := range []int64{0, 5000} {
+		f, dropped, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
+		for range 2 {
+			dropped.issue("payments", 1)
+			config.HeadPaths = append(config.HeadPaths, dropped.writeCheckpoint(dropped.GetHead()))
+		}
+		f.Time = dropped.Time + 1000
+		f.RecoverWithLostSize("admin", signedSize)
+		f.issue("web", 30)
+		for _, pass := range []string{"with the heads", "without them"} {
+			o, expected := f.runAudit(config), max(signedSize, dropped.GetHead().Size)
+			if losses := selectEvents[*Loss](o); !errors.Is(o.err, ErrMisbehaviour) || len(losses) != 1 || losses[0].DroppedSize != expected {
+				t.Errorf("the pass %s has error %v and the events %v, expected a loss up to size %d", pass, o.err, o.events, expected)
+			}
+			config.HeadPaths = nil
+		}
+	}
+}
+
+func TestUnavailableRecoveriesProveNoFork(t *testing.T) {
+	t.Parallel()
+	f, dropped := newFixture(t), newFixture(t)
+	dropped.issue("payments", 1)
+	f.recoverAfter(dropped, "admin")
+	var failureCount atomic.Int64
+	f.intercept = func(w http.ResponseWriter, r *http.Request) bool {
+		isFailing := r.URL.Path == "/recoveries" && failureCount.Add(-1) >= 0
+		if isFailing {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return isFailing
+	}
+	config := Config{Directory: t.TempDir(), SkipMembers: true, HeadPaths: []string{dropped.writeCheckpoint(dropped.GetHead())}}
+	failureCount.Store(1 << 30)
+	if o := f.runAuditWithTimeout(time.Second, config); !errors.Is(o.err, ErrIncomplete) || len(selectEvents[*Misbehaviour](o)) > 0 {
+		t.Errorf("error is %v with the events %v, expected an incomplete pass", o.err, o.events)
+	}
+	failureCount.Store(1)
+	if o := f.runAudit(config); len(selectEvents[*Loss](o)) != 1 || len(selectEvents[*Misbehaviour](o)) > 0 {
+		t.Errorf("error is %v with the events %v, expected only a loss", o.err, o.events)
 	}
 }

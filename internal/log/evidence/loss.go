@@ -9,7 +9,7 @@ import (
 
 // A Loss explains a Conflict: an admin recovery has dropped one of its heads, so correct members have cosigned both.
 type Loss struct {
-	// The dropped head has DroppedSize entries, of which the log is sure to keep KeptSize.
+	// The dropped branch had at least DroppedSize entries, of which the log is sure to keep KeptSize.
 	KeptSize    int64              `json:"kept_size"`
 	DroppedSize int64              `json:"dropped_size"`
 	Admins      []schema.PublicKey `json:"admins"`
@@ -18,7 +18,7 @@ type Loss struct {
 }
 
 func (l *Loss) String() string {
-	text := fmt.Sprintf("an admin recovery dropped entries %d to %d; signed by %v", l.KeptSize, l.DroppedSize-1, l.Admins)
+	text := fmt.Sprintf("an admin recovery dropped entries %d to at least %d; signed by %v", l.KeptSize, l.DroppedSize-1, l.Admins)
 	if !l.AreAdminsVerified {
 		text += "; unless those keys were the admins at that time, this is a fork, which `septet audit` in a new --dir proves"
 	}
@@ -34,7 +34,7 @@ func FindLoss(chain *verify.Chain, committed, other *schema.Head, records []sche
 			continue
 		}
 		admins := getAdmins(&record)
-		loss := &Loss{KeptSize: record.Tree.Size, DroppedSize: dropped.Size, AreAdminsVerified: admins != nil}
+		loss := &Loss{KeptSize: record.Tree.Size, DroppedSize: max(dropped.Size, record.Terms.LostSize), AreAdminsVerified: admins != nil}
 		for _, approval := range record.Approvals {
 			loss.Admins = append(loss.Admins, approval.Key)
 		}

@@ -25,6 +25,8 @@ type Claim struct {
 
 	// attestation is unverified, and nil for a source.
 	attestation *verify.Attestation
+	// isDropped reports that an admin recovery has dropped Head.
+	isDropped bool
 }
 
 // GetPageStart returns the first epoch of the page of the epoch chain that holds epoch's link.
@@ -94,12 +96,17 @@ func (c *Client) followChain(chain *verify.Chain, fetchPage pageFetcher) (*verif
 	}
 }
 
-// openLargest returns the Tree of the largest of claims whose right edge a source serves.
+// openLargest returns the Tree of the largest of claims whose right edge a source serves, and that no admin recovery has dropped.
 func (c *Client) openLargest(ctx context.Context, claims []Claim) (*Tree, error) {
 	var failures []error
+	c.markDroppedClaims(ctx, claims)
 	for _, claim := range slices.SortedStableFunc(slices.Values(claims), func(a, b Claim) int { return cmp.Compare(b.getSize(), a.getSize()) }) {
 		if claim.Err != nil {
 			failures = append(failures, fmt.Errorf("%w a committed head: %s: %w", ErrUnavailable, claim.Source, claim.Err))
+			continue
+		}
+		if claim.isDropped {
+			failures = append(failures, fmt.Errorf("%w a committed head: %s: an admin recovery has dropped its head", ErrUnavailable, claim.Source))
 			continue
 		}
 		tree, err := c.openTree(ctx, claim.Chain, claim.Head)
@@ -112,7 +119,7 @@ func (c *Client) openLargest(ctx context.Context, claims []Claim) (*Tree, error)
 }
 
 func (c *Claim) getSize() int64 {
-	if c.Head == nil {
+	if c.Head == nil || c.isDropped {
 		return 0
 	}
 	return c.Head.Size
@@ -120,7 +127,7 @@ func (c *Claim) getSize() int64 {
 
 // getProvenSize also counts the boundaries in the Claim's chain, which may be after its head.
 func (c *Claim) getProvenSize() int64 {
-	if c.Chain == nil || c.Chain.Epoch() == 0 {
+	if c.Chain == nil || c.Chain.Epoch() == 0 || c.isDropped {
 		return c.getSize()
 	}
 	return max(c.Head.Size, c.Chain.LinksFrom(c.Chain.Epoch() - 1)[0].Boundary.Size)

@@ -1,7 +1,12 @@
 package logclient
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -17,33 +22,67 @@ type Recoveries struct {
 	Records []schema.RecoveryRecord
 	// IsComplete reports that more than f members have answered, and so a correct one.
 	IsComplete bool
-	isPending  bool
+	// Err matches ErrUnavailable if a source has not answered, unless IsComplete is set.
+	Err error
+
+	isPending, hasSourceAnswered bool
 }
 
-// WaitForRecoveries is FetchRecoveries, and until the timeout waits for a record that is reported as pending.
+// WaitForRecoveries is FetchRecoveries, and until the timeout retries after an Err, and waits for a record that is reported as pending.
 func (c *Client) WaitForRecoveries(ctx context.Context, chain *verify.Chain, skipMembers bool) (recoveries Recoveries) {
 	c.Retry(ctx, func() bool {
 		recoveries = c.FetchRecoveries(ctx, chain, skipMembers)
-		return !recoveries.isPending
+		return !recoveries.isPending && !isTemporary(recoveries.Err)
 	})
 	return recoveries
 }
 
+// CollectRecoveries returns the latest distinct records among known and those that a copy of the log needs. It fails
+// if neither a source nor the members answer until the timeout.
+func (c *Client) CollectRecoveries(ctx context.Context, chain *verify.Chain, skipMembers bool, known []schema.RecoveryRecord) (records []schema.RecoveryRecord, err error) {
+	records = known
+	c.Retry(ctx, func() bool {
+		recoveries := c.FetchRecoveries(ctx, chain, true)
+		if recoveries.Err != nil && !skipMembers {
+			records = slices.Concat(records, recoveries.Records)
+			recoveries = c.FetchRecoveries(ctx, chain, false)
+		}
+		records, err = slices.Concat(records, recoveries.Records), recoveries.Err
+		if recoveries.hasSourceAnswered {
+			err = nil
+		}
+		return !recoveries.isPending && !isTemporary(err)
+	})
+	compareRecords := func(a, b schema.RecoveryRecord) int {
+		return cmp.Or(cmp.Compare(a.Terms.Time, b.Terms.Time), bytes.Compare(a.ApprovalMessage(c.genesisHash), b.ApprovalMessage(c.genesisHash)))
+	}
+	slices.SortStableFunc(records, compareRecords)
+	records = slices.CompactFunc(records, func(a, b schema.RecoveryRecord) bool { return compareRecords(a, b) == 0 })
+	return records[max(0, len(records)-protocol.MaxRecoveryRecords):], err
+}
+
 // FetchRecoveries asks each source once, and each member of the latest epoch of chain unless skipMembers is set.
 func (c *Client) FetchRecoveries(ctx context.Context, chain *verify.Chain, skipMembers bool) (recoveries Recoveries) {
-	var sourceReplies, memberReplies []*protocol.RecoveriesReply
+	var sourceResults []recoveriesResult
+	var replies []*protocol.RecoveriesReply
 	var group sync.WaitGroup
 	group.Go(func() {
-		sourceReplies = mapConcurrently(c.sources, func(source string) *protocol.RecoveriesReply { return c.readRecoveries(ctx, source) })
+		sourceResults = mapConcurrently(c.sources, func(source string) recoveriesResult { return c.readRecoveries(ctx, source) })
 	})
 	if !skipMembers {
-		memberReplies = mapConcurrently(chain.Latest().Members, func(member schema.Member) *protocol.RecoveriesReply { return c.callGetRecoveries(ctx, member) })
+		replies = mapConcurrently(chain.Latest().Members, func(member schema.Member) *protocol.RecoveriesReply { return c.callGetRecoveries(ctx, member) })
 	}
 	group.Wait()
-	isAbsent := func(reply *protocol.RecoveriesReply) bool { return reply == nil }
-	memberReplies = slices.DeleteFunc(memberReplies, isAbsent)
-	recoveries.IsComplete = len(memberReplies) > chain.Latest().MaxFaulty()
-	for _, reply := range slices.Concat(memberReplies, slices.DeleteFunc(sourceReplies, isAbsent)) {
+	replies = slices.DeleteFunc(replies, func(reply *protocol.RecoveriesReply) bool { return reply == nil })
+	recoveries.IsComplete = len(replies) > chain.Latest().MaxFaulty()
+	for _, result := range sourceResults {
+		if result.err == nil {
+			replies, recoveries.hasSourceAnswered = append(replies, &result.reply), true
+		} else if !recoveries.IsComplete {
+			recoveries.Err = errors.Join(recoveries.Err, result.err)
+		}
+	}
+	for _, reply := range replies {
 		recoveries.isPending = recoveries.isPending || reply.IsPending
 		for _, record := range reply.Records {
 			if _, err := chain.ApplyRecovery(&record); err == nil {
@@ -54,14 +93,21 @@ func (c *Client) FetchRecoveries(ctx context.Context, chain *verify.Chain, skipM
 	return recoveries
 }
 
-// readRecoveries returns nil for a source that gives no reply.
-func (c *Client) readRecoveries(ctx context.Context, source string) *protocol.RecoveriesReply {
-	reply := new(protocol.RecoveriesReply)
+type recoveriesResult struct {
+	reply protocol.RecoveriesReply
+	err   error
+}
+
+// readRecoveries returns an empty reply for a source without the file.
+func (c *Client) readRecoveries(ctx context.Context, source string) (result recoveriesResult) {
 	data, err := c.read(ctx, source, RecoveriesPath, protocol.MaxReplyLength)
-	if err != nil || wire.Unmarshal(data, reply) != nil {
-		return nil
+	if err == nil {
+		err = wire.Unmarshal(data, &result.reply)
 	}
-	return reply
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		result.err = fmt.Errorf("%w the records of admin recoveries: %s: %w", ErrUnavailable, source, err)
+	}
+	return result
 }
 
 // callGetRecoveries returns nil for a member that gives no reply.
@@ -74,4 +120,33 @@ func (c *Client) callGetRecoveries(ctx context.Context, member schema.Member) *p
 	}
 	reply, _ := callMember[*protocol.RecoveriesReply](caller, &protocol.GetRecoveries{})
 	return reply
+}
+
+// markDroppedClaims sets isDropped in each claim whose head is on a branch that an admin recovery has dropped. It asks for
+// records only if another claim's chain ends an epoch elsewhere. A dropped head that passes that check is the smaller one.
+func (c *Client) markDroppedClaims(ctx context.Context, claims []Claim) {
+	for i := range claims {
+		claim := &claims[i]
+		if claim.Err != nil || !slices.ContainsFunc(claims, func(other Claim) bool { return other.Err == nil && claim.contradictsChain(other.Chain) }) {
+			continue
+		}
+		claim.isDropped = slices.ContainsFunc(c.WaitForRecoveries(ctx, claim.Chain, true).Records, func(record schema.RecoveryRecord) bool {
+			return claim.Chain.IsDroppedBy(&record) || claim.exceedsBoundary(record.Link)
+		})
+	}
+}
+
+func (c *Claim) contradictsChain(other *verify.Chain) bool {
+	own := c.Chain.LinksFrom(0)
+	for epoch, link := range other.LinksFrom(0) {
+		if c.exceedsBoundary(&link) || epoch < len(own) && own[epoch].Boundary.Tree != link.Boundary.Tree {
+			return true
+		}
+	}
+	return false
+}
+
+// exceedsBoundary reports whether the head continues the epoch that link ends.
+func (c *Claim) exceedsBoundary(link *schema.EpochLink) bool {
+	return c.Head.Seal.Epoch == link.Boundary.Seal.Epoch && c.Head.Size >= link.Boundary.Size && c.Head.Tree != link.Boundary.Tree
 }

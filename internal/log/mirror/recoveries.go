@@ -1,12 +1,12 @@
 package mirror
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
@@ -18,14 +18,21 @@ func (m *mirror) copyRecoveries(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	records := slices.Concat(local.FetchRecoveries(ctx, m.tree.Chain, true).Records, m.client.FetchRecoveries(ctx, m.tree.Chain, true).Records)
-	if len(records) == 0 {
-		return nil
+	records, err := m.client.CollectRecoveries(ctx, m.tree.Chain, m.SkipMembers, local.FetchRecoveries(ctx, m.tree.Chain, true).Records)
+	if err != nil || len(records) == 0 {
+		return err
 	}
-	compareRecords := func(a, b schema.RecoveryRecord) int {
-		return cmp.Or(cmp.Compare(a.Terms.Time, b.Terms.Time), bytes.Compare(a.ApprovalMessage(local.GenesisHash()), b.ApprovalMessage(local.GenesisHash())))
+	return m.writeFile(logclient.RecoveriesPath, wire.Marshal(&protocol.RecoveriesReply{Records: records}))
+}
+
+// restoreRecoveries stores the records of the recoveries that precede the head of tree. No peer may have them.
+func restoreRecoveries(ctx context.Context, client *logclient.Client, tree *logclient.Tree, dataDirectory disk.FS) error {
+	records, err := client.CollectRecoveries(ctx, tree.Chain, true, nil)
+	records = slices.DeleteFunc(records, func(r schema.RecoveryRecord) bool {
+		return r.Link.Boundary.Size > tree.Head.Size || tree.Chain.IsDroppedBy(&r)
+	})
+	if err != nil || len(records) == 0 {
+		return err
 	}
-	slices.SortStableFunc(records, compareRecords)
-	records = slices.CompactFunc(records, func(a, b schema.RecoveryRecord) bool { return compareRecords(a, b) == 0 })
-	return m.writeFile(logclient.RecoveriesPath, wire.Marshal(&protocol.RecoveriesReply{Records: records[max(0, len(records)-protocol.MaxRecoveryRecords):]}))
+	return ledger.SaveRecoveries(dataDirectory, &ledger.RecoveryRecords{Complete: records})
 }

@@ -54,7 +54,10 @@ func Restore(ctx context.Context, client *logclient.Client, dataDirectory string
 	} else if len(names) > 0 {
 		return nil, fmt.Errorf("%w: %s holds %s", ErrNotEmpty, directory, names[0])
 	}
-	err = copyLedger(ctx, tree, directory, logger)
+	err = restoreRecoveries(ctx, client, tree, directory)
+	if err == nil {
+		err = copyLedger(ctx, tree, directory, logger)
+	}
 	if err == nil {
 		restored, err = saveLatestSnapshot(tree, directory, logger)
 	}

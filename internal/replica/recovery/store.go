@@ -12,31 +12,22 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
 
 // FileName is that of the Records in a data directory.
-const FileName = "recoveries"
+const FileName = ledger.RecoveriesFileName
 
-// Records are what a replica stores and sends to its peers. Each list is in the order of Terms.Time.
-type Records struct {
-	Complete, Pending []schema.RecoveryRecord
-}
-
-// Wire implements wire.Message.
-func (r *Records) Wire(c *wire.Codec) {
-	c.Version(1)
-	wire.List(c, &r.Complete, protocol.MaxRecoveryRecords)
-	wire.List(c, &r.Pending, protocol.MaxRecoveryRecords)
-}
+// Records are what a replica stores and sends to its peers.
+type Records = ledger.RecoveryRecords
 
 // A Store is not safe for concurrent use.
 type Store struct {
@@ -216,9 +207,4 @@ func insertRecord(records []schema.RecoveryRecord, record schema.RecoveryRecord)
 	return records[max(0, len(records)-protocol.MaxRecoveryRecords):]
 }
 
-func (s *Store) saveRecords() error {
-	if err := disk.WriteFile(s.directory, FileName, wire.Marshal(&s.Records), 0o600); err != nil {
-		return fmt.Errorf("save recoveries: %w", err)
-	}
-	return nil
-}
+func (s *Store) saveRecords() error { return ledger.SaveRecoveries(s.directory, &s.Records) }

@@ -8,10 +8,13 @@ import (
 
 // Recover has the key of admin approve a recovery to the last Publish. It ends the epoch by rotating
 // the key of r7, and serves a record that three members endorse.
-func (l *Log) Recover(admin string) {
+func (l *Log) Recover(admin string) { l.RecoverWithLostSize(admin, 0) }
+
+// RecoverWithLostSize is Recover with a signed size of the dropped branch. It does not pad the log.
+func (l *Log) RecoverWithLostSize(admin string, lostSize int64) {
 	adminKey, endorsers := verifytest.DeriveKey(admin), l.chain.Latest().Members[:3]
 	record := schema.RecoveryRecord{Admins: schema.Admins{Threshold: 1, Keys: []schema.PublicKey{schema.PublicKeyOf(adminKey)}}}
-	record.Recovery = schema.Recovery{Tree: l.head.Tree, Terms: &schema.RecoveryTerms{Epoch: l.chain.Epoch(), Time: l.Time}}
+	record.Recovery = schema.Recovery{Tree: l.head.Tree, Terms: &schema.RecoveryTerms{Epoch: l.chain.Epoch(), Time: l.Time, LostSize: lostSize}}
 	record.Approvals = []schema.Approval{{Key: schema.PublicKeyOf(adminKey), Signature: schema.Sign(adminKey, record.ApprovalMessage(l.hash))}}
 	l.Time += 1000
 	l.RotateKey(6)

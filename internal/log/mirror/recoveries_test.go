@@ -1,0 +1,69 @@
+package mirror
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+)
+
+func TestLongerDroppedBranchIsNotChosen(t *testing.T) {
+	t.Parallel()
+	for _, dropsEpoch := range []bool{false, true} {
+		f, dropped := newFixture(t), newFixture(t)
+		if dropsEpoch {
+			dropped.RotateKey(5)
+		}
+		dropped.grow(10 * time.Minute)
+		f.Time = dropped.Time + 1000
+		f.Recover("admin")
+		result, err := Sync(t.Context(), f.NewClient(dropped.NewHandler(), f.NewHandler()), Options{Directory: f.path})
+		if err != nil || result.Tree != f.GetHead().Tree {
+			t.Errorf("with dropsEpoch = %v, Sync returned %+v and %v, expected the recovered size %d", dropsEpoch, result, err, f.GetHead().Size)
+		}
+	}
+}
+
+func TestRecoveriesOutliveAFailedRequestAndARestore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Recover("admin")
+	var failureCount atomic.Int64
+	handler := f.NewHandler()
+	source := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/recoveries" && failureCount.Add(-1) >= 0 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			handler.ServeHTTP(w, r)
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		failureCount.Store(1 << 30)
+		if _, err := Sync(t.Context(), f.NewClient(source), Options{Directory: f.path}); !errors.Is(err, logclient.ErrUnavailable) {
+			t.Errorf("Sync returned %v, expected %v", err, logclient.ErrUnavailable)
+		}
+		failureCount.Store(1)
+		_, err := Sync(t.Context(), f.NewClient(source), Options{Directory: f.path, SkipMembers: true})
+		testutil.RequireNoError(t, err)
+	})
+
+	data := t.TempDir()
+	_, err := Restore(t.Context(), f.open(f.path), data, slog.New(slog.DiscardHandler))
+	testutil.RequireNoError(t, err)
+	encoded, err := os.ReadFile(filepath.Join(data, ledger.RecoveriesFileName))
+	testutil.RequireNoError(t, err)
+	var records ledger.RecoveryRecords
+	if err := wire.Unmarshal(encoded, &records); err != nil || len(records.Complete) != 1 {
+		t.Errorf("the data directory has %d records and error %v, expected one record", len(records.Complete), err)
+	}
+}
