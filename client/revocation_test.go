@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/big"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -153,6 +154,28 @@ func TestRevokedHostStopsPresentingItsCertificate(t *testing.T) {
 	testutil.ExpectErrorText(t, err, "web/a is revoked")
 	_, err = identity.WaitForCredential(ctx)
 	testutil.ExpectErrorText(t, err, "the key is revoked")
+}
+
+func TestRevokedHostGetsTheRevocationListFromAQuorum(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster, disablePolling)
+	serial := startIdentity(ctx, t, c, client.IdentityConfig{Name: webInstance}).Credential().Receipt.Index
+	old, err := c.GetRevocationList(ctx)
+	testutil.RequireNoError(t, err)
+	cluster.SetFault(func(mockcluster.Call) {}, allMembers...)
+	cluster.Revoke(serial)
+	var hasReplied atomic.Bool
+	cluster.SetFault(func(call mockcluster.Call) {
+		switch _, isList := call.Message.(*protocol.GetRevocationList); {
+		case isList && !hasReplied.Swap(true): // The first replica that the host asks is behind.
+			call.Reply(&protocol.Committed{Receipt: *old.Receipt, Signed: pki.DiffRevocationLists(nil, old.Raw)})
+		case isServedToARevokedHost(call.Message):
+			call.Serve(call.Reply)
+		default:
+			call.Reply(mockcluster.Refuse(schema.Unauthorized, "the key is revoked"))
+		}
+	}, allMembers...)
+	waitForRevocation(ctx, t, c, serial)
 }
 
 func TestRestoredRevocationListThatTheLogHasLostIsReplaced(t *testing.T) {

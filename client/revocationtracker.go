@@ -20,6 +20,8 @@ import (
 
 const (
 	defaultRevocationInterval = time.Minute
+	// revokedHostInterval applies instead to a host that may not sync, whose polls replace its syncs.
+	revokedHostInterval = 3 * time.Second
 	// revocationFetchTimeout doubles with each failure, so that a long list cannot outlast every fetch.
 	revocationFetchTimeout = 5 * time.Second
 )
@@ -188,6 +190,8 @@ func (t *revocationTracker) watchAnnouncements(announcements chan<- struct{}) {
 func (t *revocationTracker) trackUntilClosed(announcements <-chan struct{}) {
 	c, timer := t.client, time.NewTimer(0)
 	defer timer.Stop()
+	// isRefusalExplained says that a quorum has supplied its latest CRL since the host's key was refused.
+	isRefusalExplained := false
 	for pollCount, failureCount := 0, 0; ; {
 		isDue := false
 		select {
@@ -201,26 +205,44 @@ func (t *revocationTracker) trackUntilClosed(announcements <-chan struct{}) {
 		// A revoked host may not sync, and needs the CRL that lists its certificates. Any other loss of
 		// freshness waits for the timer, since it may affect the whole fleet at once.
 		refusal := getRefusal(err)
+		isUnauthorized := refusal != nil && refusal.Code == schema.Unauthorized
+		isRefusalExplained = isRefusalExplained && isUnauthorized
 		list, isCurrent := c.RevocationList()
 		switch {
 		case isCurrent && list.Receipt != nil:
 			err = nil
 		case index > 0:
 			err = t.fetchList(index, 0, failureCount)
-		case isDue || refusal != nil && refusal.Code == schema.Unauthorized:
+		case isDue || isUnauthorized:
 			err = t.fetchList(c.getMinListIndex(), pollCount, failureCount)
 			pollCount++
+			if err == nil && isUnauthorized && !isRefusalExplained {
+				err = t.pollQuorum(failureCount)
+				isRefusalExplained = err == nil
+			}
 		default:
 			continue
 		}
 		if err == nil {
 			failureCount = 0
-			timer.Reset(addJitter(t.getInterval()))
+			interval := t.getInterval()
+			if isRefusalExplained && c.config.RevocationInterval == 0 {
+				interval = min(interval, revokedHostInterval)
+			}
+			timer.Reset(addJitter(interval))
 		} else {
 			failureCount++
 			timer.Reset(computeBackoff(time.Second, t.getInterval(), failureCount))
 		}
 	}
+}
+
+// pollQuorum gets the latest CRL without a sync. The one replica that fetchList asks may be behind, or lie.
+func (t *revocationTracker) pollQuorum(failureCount int) error {
+	ctx, cancel := context.WithTimeout(t.client.lifetime, computeBackoff(revocationFetchTimeout, defaultRevocationInterval, failureCount+1))
+	defer cancel()
+	_, err := t.client.pollRevocationListIndex(ctx)
+	return err
 }
 
 func (t *revocationTracker) fetchList(minIndex int64, rotation, failureCount int) error {
