@@ -124,7 +124,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A workload's certificate expires within 90 minutes. Run `septet doctor` on its host.
-      # A CRL is replaced with half of its lifetime left. Once it expires, workloads that check it reject every peer.
+      # A CRL is replaced with at least half of its lifetime left. Once it expires, workloads that check it reject every peer.
       - alert: SeptetAgentRevocationListAgeing
         expr: |
           septet_agent_revocation_list_expiry_timestamp_seconds - time() < (septet_agent_revocation_list_lifetime_seconds > 0) * 0.4

@@ -174,7 +174,12 @@ func (t *transaction) isRevocationListDue() bool {
 		return true
 	}
 	last := &t.cluster.RevocationList.Entry
-	return t.seal.Time < last.NotBefore || t.seal.Time >= last.NotBefore+(last.NotAfter-last.NotBefore)/2
+	lifetime := last.NotAfter - last.NotBefore
+	// A CRL outlasts the renewal, at up to 60% of its lifetime, of every certificate that is delivered with it.
+	if !t.isBeforeVersion3() && t.makeIssuance().NotBefore >= last.NotBefore+lifetime/4 {
+		return true
+	}
+	return t.seal.Time < last.NotBefore || t.seal.Time >= last.NotBefore+lifetime/2
 }
 
 func listRevocations(records recordStore) []pki.Revocation {

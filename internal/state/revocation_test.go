@@ -93,8 +93,22 @@ func TestRevokeHost(t *testing.T) {
 	h.refuse(schema.Superseded, "host h1", delayed)
 }
 
-func TestRevocationListIsRenewedAtHalfLife(t *testing.T) {
-	h := newServingHarness(t)
+func TestRevocationListOutlastsTheRenewalOfEachCertificate(t *testing.T) {
+	h := newServingHarness(t, func(parameters *schema.Parameters) { parameters.MaxClockSkew = time.Second })
+	listIndexes := map[int64]bool{}
+	for range 20 {
+		h.now += toMilliseconds(testLifetime / 20)
+		h.execute()
+		list := h.getView().Publication().Lists[0]
+		latestRenewal := h.now + toMilliseconds(testLifetime*6/10-h.getView().Parameters().MaxClockSkew)
+		if listIndexes[list.Index] = true; list.Entry.NotAfter <= latestRenewal || len(listIndexes) > 5 {
+			t.Fatalf("CRL number %d expires at %d, expected at most 5 CRLs and an expiry after %d", len(listIndexes), list.Entry.NotAfter, latestRenewal)
+		}
+	}
+}
+
+func TestRevocationListIsRenewedAtHalfLifeBeforeVersion3(t *testing.T) {
+	h := newServingHarness(t, useVersion2)
 	first := h.getView().Publication().Lists[0]
 	h.now = first.Entry.NotBefore + toMilliseconds(testLifetime/2) - 1
 	h.execute()
