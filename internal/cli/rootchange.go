@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"strconv"
@@ -74,15 +76,23 @@ func parseRootID(text string) (schema.RootID, error) {
 
 func newRootAddCommand() *cobra.Command {
 	var certificatePath, listPath string
-	command := newChangeCommand(&cobra.Command{
+	command := newClusterChangeCommand(&cobra.Command{
 		Use:   "add NAME --cert FILE {--crl FILE | --no-crl}",
 		Short: "Add another CA's certificate to every bundle, or replace its CRL",
 		Long: "The CRL joins every crl.pem: a server that checks CRLs, such as nginx, rejects the clients of a CA\n" +
 			"without a current one. Add each intermediate CA under a name of its own.",
 		Example: "  septet root add legacy --cert legacy-ca.pem --crl legacy-crl.pem",
 		Args:    cobra.ExactArgs(1),
-	}, adminRole, func(arguments []string) (schema.Operation, error) {
-		return loadExtraRoot(arguments[0], certificatePath, listPath)
+	}, adminRole, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
+		operation, err := loadExtraRoot(arguments[0], certificatePath, listPath)
+		if err != nil || listPath == "" {
+			return operation, invalidInput(err)
+		}
+		current, err := s.getPublication(ctx, false)
+		if err != nil {
+			return nil, err
+		}
+		return operation, checkListOrder(&operation.ExtraRoot, current.Bundle)
 	})
 	command.Flags().StringVar(&certificatePath, "cert", "", "`file` with the CA's certificate, in PEM or DER")
 	command.Flags().StringVar(&listPath, "crl", "", "`file` with the CA's CRL, in PEM or DER")
@@ -113,6 +123,29 @@ func loadExtraRoot(name, certificatePath, listPath string) (operation *schema.Se
 		err = fmt.Errorf("%s: the CRL expired at %s", listPath, list.NextUpdate.Format(time.RFC3339))
 	}
 	return operation, cmp.Or(err, state.ValidateRootOperation(operation))
+}
+
+// checkListOrder refuses a CRL that is older than that of the same CA in bundle, since it would undo revocations.
+func checkListOrder(encoded *schema.ExtraRoot, bundle *verify.Bundle) error {
+	added, err := verify.ParseExtraRoot(encoded)
+	if err != nil {
+		return err
+	}
+	for _, root := range bundle.ExtraRoots {
+		list, held := added.RevocationList, root.RevocationList
+		if held == nil || !bytes.Equal(root.RawSubject, added.RawSubject) || !bytes.Equal(root.RawSubjectPublicKeyInfo, added.RawSubjectPublicKeyInfo) {
+			continue
+		}
+		order := 0
+		if list.Number != nil && held.Number != nil {
+			order = list.Number.Cmp(held.Number)
+		}
+		if cmp.Or(order, list.ThisUpdate.Compare(held.ThisUpdate)) < 0 {
+			return invalidInputf("--crl is older than the CRL of %s that extra root %[2]q has; to go back to it, first run `septet root remove %[2]s`",
+				held.ThisUpdate.Format(time.RFC3339), root.Name)
+		}
+	}
+	return nil
 }
 
 func newRootRemoveCommand() *cobra.Command {

@@ -154,9 +154,11 @@ func testMigration(h *host) {
 	h.runRootsBlock("export").Expect(0)
 	h.waitForScript(curl, 0, "hello")
 
+	h.runScript("cp legacy-issuing.crl earlier.crl").Expect(0)
 	h.runScript(functions + "run_ca legacy-issuing -revoke " + clientName + ".pem; issue_crl legacy-issuing").Expect(0)
 	h.runRootsBlock("add").Expect(0)
 	h.waitForScript(curl+" || cat nginx.log", 0, "400", "certificate revoked")
+	h.runRootsBlock("add", "legacy-issuing.crl", "earlier.crl").Expect(2, "--crl is older")
 
 	h.runScript(functions+"issue_certificate "+clientName+" ec:p256.pem false legacy-issuing\n"+curl).Expect(0, "hello")
 	h.runRootsBlock("remove").Expect(0)
