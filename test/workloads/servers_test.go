@@ -102,6 +102,18 @@ func testServers(t *testing.T, cluster *harness.Cluster) {
 	}
 	group.Wait()
 	h.waitForAgent("")
+
+	// Each reload must also work once the server's certificate has expired.
+	h.agent.Kill()
+	for _, recipe := range serverRecipes {
+		h.waitForScript("openssl x509 -noout -checkend 0 -in "+filepath.Join(directory, recipe.service+"-tls", "cert.pem"), 1, "will expire")
+	}
+	time.Sleep(time.Second) // A certificate is valid throughout its last second.
+	h.startAgent()
+	for _, recipe := range serverRecipes {
+		h.waitForScript(getBlock("client")+getBlock(recipe.service+"-client"), 0, recipe.expectedOutput)
+	}
+	h.waitForAgent("")
 }
 
 // checkAcrossRenewals expects every request after the first success to succeed, until the server has presented four certificates.
