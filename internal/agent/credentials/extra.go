@@ -1,8 +1,11 @@
 package credentials
 
 import (
+	"crypto/sha256"
+	"crypto/x509"
 	"fmt"
 	"slices"
+	"strings"
 
 	"software.sslmate.com/src/go-pkcs12"
 
@@ -30,11 +33,24 @@ func AddExtraFiles(files map[string][]byte, names []string, credential *client.C
 		case config.KeyStoreFile:
 			files[name], err = pkcs12.Modern2023.Encode(credential.Key, credential.Leaf, nil, pkcs12.DefaultPassword)
 		case config.TrustStoreFile:
-			files[name], err = pkcs12.Modern2023.EncodeTrustStore(credential.Bundle.ListCertificates(), pkcs12.DefaultPassword)
+			files[name], err = pkcs12.Modern2023.EncodeTrustStoreEntries(listTrustStoreEntries(credential.Bundle.ListCertificates()), pkcs12.DefaultPassword)
 		}
 		if err != nil {
 			return fmt.Errorf("encode %s: %w", name, err)
 		}
 	}
 	return nil
+}
+
+// listTrustStoreEntries names each root by its subject, and adds its SHA-256 if an earlier root has that
+// alias. Java keeps one entry for each alias, without regard to letter case.
+func listTrustStoreEntries(roots []*x509.Certificate) (entries []pkcs12.TrustStoreEntry) {
+	for _, root := range roots {
+		alias := root.Subject.String()
+		if slices.ContainsFunc(entries, func(entry pkcs12.TrustStoreEntry) bool { return strings.EqualFold(entry.FriendlyName, alias) }) {
+			alias = fmt.Sprintf("%s %x", alias, sha256.Sum256(root.Raw))
+		}
+		entries = append(entries, pkcs12.TrustStoreEntry{Cert: root, FriendlyName: alias})
+	}
+	return entries
 }
