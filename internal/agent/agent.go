@@ -26,6 +26,7 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/schema"
 )
 
 // An agent is the state that its components share.
@@ -42,8 +43,11 @@ type agent struct {
 	endpoints       *endpointMonitor
 	revocationFiles revocationFiles
 	staleOverride   staleOverride
-	// commandDeliveries is for instances with a reload command, so that slow commands delay no other.
-	deliveries, commandDeliveries *workqueue.Queue
+	deliveries      *deliveryQueues
+	// findDeviceID is replaced in tests.
+	findDeviceID func(path string) deviceID
+	// acmeErrors has the reason for each instance that the ACME listener cannot serve.
+	acmeErrors atomic.Pointer[map[schema.InstanceName]error]
 	// resolver is nil until a replica or the state file has supplied the epoch chain.
 	resolver atomic.Pointer[names.Blocking]
 	// resolverStarted is closed when resolver is set.
@@ -84,7 +88,7 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *agent {
 	a := &agent{
 		host: host, client: cluster, logger: logger, registry: program.NewMetricsRegistry(), resolverStarted: make(chan struct{}),
-		deliveries: workqueue.New(maxConcurrentDeliveries), commandDeliveries: workqueue.New(maxConcurrentCommands), endpoints: newEndpointMonitor(),
+		deliveries: newDeliveryQueues(), findDeviceID: findDeviceID, endpoints: newEndpointMonitor(),
 		revocationFiles: revocationFiles{restored: map[[sha256.Size]byte]bool{}},
 		withdrawals:     &withdrawalQueue{client: cluster, logger: logger, queue: workqueue.New(maxConcurrentWithdrawals)},
 	}
@@ -95,8 +99,7 @@ func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *a
 
 func (a *agent) run(ctx context.Context) error {
 	defer a.withdrawals.queue.Close()
-	defer a.deliveries.Close()
-	defer a.commandDeliveries.Close()
+	defer a.deliveries.close()
 	defer a.logger.Info("agent stopped")
 	group, ctx := errgroup.WithContext(ctx)
 	// DNS does not wait for the stored credentials, which take seconds to verify on a large host.

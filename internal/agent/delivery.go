@@ -13,10 +13,6 @@ import (
 )
 
 const (
-	// maxConcurrentDeliveries bounds the threads that wait for the disk: a write syncs five files at once.
-	maxConcurrentDeliveries = 16
-	// maxConcurrentCommands applies instead to instances with a reload command, which may run for reloadTimeout.
-	maxConcurrentCommands = 256
 	// writeWaitTimeout bounds how long a slow or failing disk delays an identity's next request.
 	writeWaitTimeout = 5 * time.Second
 	// A failed delivery is repeated after a backoff within these bounds.
@@ -28,9 +24,10 @@ const (
 	// expiredCertificateDelay bounds how long a certificate that has expired waits for its
 	// successor before it is written with a new CRL. That write would delay the successor's.
 	expiredCertificateDelay = 30 * time.Second
-	// minGenerationLifetime separates two writes, unless it exceeds a tenth of the certificate's
-	// lifetime. A write removes the generation before the previous one, which a reader may be opening.
-	minGenerationLifetime = 5 * time.Second
+	// minWriteInterval separates two writes, which bounds the reloads and the retained generations.
+	minWriteInterval = time.Second
+	// maxWriteDelay is how long the files may lack a certificate or a CRL before the instance is unready.
+	maxWriteDelay = 30 * time.Second
 )
 
 // A delivery writes each snapshot of an instance to its files and reloads the workload.
@@ -49,34 +46,50 @@ type delivery struct {
 	retryDelay                      time.Duration
 }
 
-func newDelivery(ctx context.Context, i *instance) *delivery {
+func newDelivery(ctx context.Context, i *instance, device deviceID) *delivery {
 	d := &delivery{instance: i, store: i.agent.directories.newFileStore(i.service.Files), retryDelay: minDeliveryDelay}
-	queue := i.agent.deliveries
-	if len(i.service.Files.ReloadCommand) > 0 {
-		queue = i.agent.commandDeliveries
-	}
-	d.task = queue.NewTask(func() { d.deliverWhenDue(ctx) })
+	d.task = i.agent.deliveries.newTask(deliveryClass{device, len(i.service.Files.ReloadCommand) > 0}, func() { d.deliverWhenDue(ctx) })
 	return d
 }
 
+// close waits for a running write, which may never return. Another instance can then have the directory.
+func (d *delivery) close() {
+	d.task.Close()
+	d.store.releaseDirectories()
+}
+
 func (d *delivery) deliverWhenDue(ctx context.Context) {
+	if ctx.Err() != nil {
+		return
+	}
 	current := d.instance.getSnapshot()
 	if current.certificate == (certificateSummary{}) || (d.isWritten(current) && !d.isReloadPending) {
+		d.recordProgress()
 		return
 	}
 	switch delay := d.computeDelay(current, time.Now()); {
 	case delay > 0:
 		d.task.ScheduleAfter(delay)
 	case d.deliverSnapshot(ctx, current):
-		lifetime := current.certificate.notAfter.Sub(current.certificate.notBefore)
-		d.retryDelay, d.nextWriteTime = minDeliveryDelay, time.Now().Add(min(minGenerationLifetime, lifetime/10))
+		d.retryDelay = minDeliveryDelay
 	default:
 		d.task.ScheduleAfter(d.retryDelay/2 + rand.N(d.retryDelay/2))
 		d.retryDelay = min(2*d.retryDelay, maxDeliveryDelay)
 	}
 }
 
-// computeDelay returns how long current should wait for a newer snapshot or for the readers of the last.
+// recordProgress is called when the files hold a snapshot that was the latest at the start of the run.
+func (d *delivery) recordProgress() {
+	i := d.instance
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.unwrittenSince = time.Time{}
+	if current := i.readSnapshot(); current.certificate != (certificateSummary{}) && !d.isWritten(current) {
+		i.unwrittenSince = time.Now()
+	}
+}
+
+// computeDelay returns how long current should wait for a newer snapshot or for the end of minWriteInterval.
 func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 	if d.isWritten(current) {
 		return 0 // only the reload is pending
@@ -92,7 +105,7 @@ func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 	switch list := current.revocationList; {
 	case (list == nil || list.Receipt == nil || now.After(list.NextUpdate)) && now.Before(d.listDeadline):
 		return d.listDeadline.Sub(now)
-	case now.Before(d.nextWriteTime) && now.Before(d.writtenCertificate.notAfter): // no reader needs an expired one
+	case now.Before(d.nextWriteTime) && now.Before(d.writtenCertificate.notAfter): // an expired one is replaced at once
 		return d.nextWriteTime.Sub(now)
 	default:
 		return 0
@@ -108,18 +121,19 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 	i := d.instance
 	var err error
 	if d.writtenList == nil { // The start reads the stored CRL only beside a usable credential.
-		i.restoreRevocationList()
+		i.restoreRevocationList(i.service.Files.Directory)
 		current = i.getSnapshot()
 	}
 	if !d.isWritten(current) {
 		err = d.writeFiles(current)
 		if err == nil {
 			d.writtenCertificate, d.writtenList = current.certificate, current.revocationList
-			d.successorDeadline, d.listDeadline = time.Time{}, time.Time{}
+			d.successorDeadline, d.listDeadline, d.nextWriteTime = time.Time{}, time.Time{}, time.Now().Add(minWriteInterval)
 			i.releaseCredential(current.credential)
 		}
 	}
 	if err == nil {
+		d.recordProgress()
 		err = reloadWorkload(ctx, i.service.Files)
 	}
 	d.isReloadPending = err != nil
@@ -136,7 +150,7 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 func (d *delivery) writeFiles(current snapshot) error {
 	i, credential := d.instance, current.credential
 	if credential == nil {
-		credential = i.loadStoredCredential()
+		credential = i.loadStoredCredential(i.service.Files.Directory)
 		if credential == nil || credential.Receipt.Index != current.certificate.index {
 			i.identity.Renew()
 			return errors.New("the files no longer hold the latest credential; requesting a new one")

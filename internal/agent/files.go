@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -26,6 +27,8 @@ const (
 	temporaryLinkName = ".link.tmp"
 	// defaultID leaves a file the user or group with which it was created.
 	defaultID = -1
+	// generationRetention is how long a reader may still open a generation that has been replaced.
+	generationRetention = 5 * time.Second
 )
 
 // A directoryRegistry gives each directory to the first store that opens it, since links can make
@@ -38,8 +41,9 @@ type directoryRegistry struct {
 // A fileStore replaces the files of one instance in a single atomic step.
 //
 // Each set of files is an immutable generation directory. The link "current" selects one, and each
-// visible name links into "current", so one rename switches them all. The previous generation is
-// kept for readers that have resolved "current" and not yet opened every file.
+// visible name links into "current", so one rename switches them all. The previous generation, and any
+// that was replaced within generationRetention, is kept for readers that have resolved "current" and
+// not yet opened every file. The modification time of a generation says when it was replaced.
 //
 // Each write resolves the owner and the directory again, so it succeeds once they are usable.
 type fileStore struct {
@@ -156,7 +160,9 @@ func (d *credentialDirectory) replaceGeneration(files map[string][]byte, syncDir
 	previous, _ := d.root.Readlink(credentials.CurrentLink)
 	err := d.fillGeneration(generation, files)
 	if err == nil {
+		d.markReplaced(previous) // The first mark is for a crash, and the second for a slow rename.
 		err = d.replaceLink(credentials.CurrentLink, generation)
+		d.markReplaced(previous)
 	}
 	if err != nil {
 		return errors.Join(err, d.root.RemoveAll(generation))
@@ -175,6 +181,19 @@ func (d *credentialDirectory) replaceGeneration(files map[string][]byte, syncDir
 		return err
 	}
 	return d.removeGenerationsExcept(generation, previous)
+}
+
+func (d *credentialDirectory) markReplaced(generation string) {
+	if strings.HasPrefix(generation, generationPrefix) {
+		_ = d.root.Chtimes(generation, time.Time{}, time.Now()) // It fails only if the agent has not created generation.
+	}
+}
+
+// mayHaveReaders reports whether generation was published, and replaced within generationRetention.
+func (d *credentialDirectory) mayHaveReaders(generation string) bool {
+	info, err := d.root.Lstat(generation)
+	// A file system may round the time down to a second.
+	return err == nil && info.Mode().Perm() == directoryMode && time.Since(info.ModTime()).Abs() < generationRetention+time.Second
 }
 
 // backUpUserFiles keeps what a write of files would replace, unless Septet has written it.
@@ -312,7 +331,7 @@ func (d *credentialDirectory) replaceLink(name, target string) error {
 
 func (d *credentialDirectory) removeGenerationsExcept(retained ...string) error {
 	return d.forEachGeneration(func(generation string) error {
-		if slices.Contains(retained, generation) {
+		if slices.Contains(retained, generation) || d.mayHaveReaders(generation) {
 			return nil
 		}
 		return d.root.RemoveAll(generation)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
@@ -48,6 +49,11 @@ func TestReadersSeeWholeGenerations(t *testing.T) {
 	}
 	isDone.Store(true)
 	reader.Wait()
+	generations, _ := filepath.Glob(store.getPath(generationPrefix + "*"))
+	for _, generation := range generations {
+		testutil.RequireNoError(t, os.Chtimes(generation, time.Time{}, time.Now().Add(-time.Minute)))
+	}
+	testutil.RequireNoError(t, store.write(makeGeneration(51)))
 	if generations, _ := filepath.Glob(store.getPath(generationPrefix + "*")); len(generations) != 2 {
 		t.Errorf("found generations %v, expected the current and the previous", generations)
 	}
@@ -128,5 +134,18 @@ func TestWriteTakesOverADirectoryThatTheFirstReleaseIssuedInto(t *testing.T) {
 	key, _ := os.ReadFile(store.getPath(credentials.KeyFile))
 	if string(backup) != "from cert issue" || !strings.HasPrefix(string(key), "2\n") {
 		t.Errorf("backup is %.20q and key is %.10q, expected the previous key and generation 2", backup, key)
+	}
+}
+
+func TestReplacedGenerationOutlastsLaterWritesOfAnyStore(t *testing.T) {
+	store := newTestStore(t, config.Files{})
+	testutil.RequireNoError(t, store.write(makeGeneration(1)))
+	resolved := credentials.ResolveGeneration(store.settings.Directory)
+	testutil.RequireNoError(t, os.Chtimes(resolved, time.Time{}, time.Now().Add(-time.Hour)))
+	startedAt := time.Now()
+	testutil.RequireNoError(t, store.write(makeGeneration(2)))
+	testutil.RequireNoError(t, new(directoryRegistry).newFileStore(store.settings).write(makeGeneration(3)))
+	if _, err := os.Stat(filepath.Join(resolved, credentials.KeyFile)); err != nil && time.Since(startedAt) < 5*time.Second {
+		t.Errorf("a generation was removed within 5 s of its replacement: %v", err)
 	}
 }

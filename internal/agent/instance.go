@@ -4,16 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"errors"
-	"io/fs"
 	"log/slog"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/verify"
@@ -51,6 +47,11 @@ type instance struct {
 	// cancel ends the health check and the reload command.
 	cancel    context.CancelFunc
 	isStopped atomic.Bool
+	startedAt time.Time
+	// isRestored says that the start found a credential, and with it the roots that the workload had last.
+	isRestored bool
+	// insufficientTrust, unless nil, is what the client held when it could not verify the certificate in the files.
+	insufficientTrust *trustVersion
 
 	renewalCount, deliveryFailureCount atomic.Int64
 
@@ -63,6 +64,8 @@ type instance struct {
 	// delivered is the certificate in the files, and deliveryErr the result of the last write and reload.
 	delivered   certificateSummary
 	deliveryErr error
+	// unwrittenSince, unless zero, is since when a snapshot has waited for its write.
+	unwrittenSince time.Time
 	// settingsErr is why a listener does not serve the instance.
 	settingsErr error
 	// healthErr is why the health check has withdrawn the endpoint.
@@ -72,7 +75,7 @@ type instance struct {
 // startInstance starts renewal and registration, which end when the client is closed, and delivery,
 // which ends with ctx. Predecessor, unless nil, is the stopped instance with the same name.
 func (a *agent) startInstance(ctx context.Context, service *config.Service, predecessor *instance) (*instance, error) {
-	i := &instance{agent: a, service: service}
+	i := &instance{agent: a, service: service, startedAt: time.Now()}
 	ctx, i.cancel = context.WithCancel(ctx)
 	isACMEServer := i.isACMEServer()
 	settings := client.IdentityConfig{
@@ -86,23 +89,8 @@ func (a *agent) startInstance(ctx context.Context, service *config.Service, pred
 	if service.Health == nil {
 		settings.Address = service.Address
 	}
+	settings.Stored = i.restoreCredential(ctx, predecessor)
 	var err error
-	if service.Files != nil {
-		i.delivery = newDelivery(ctx, i)
-		if expired, found := i.findExpiredCertificate(); found && service.Workload == nil && !isACMEServer {
-			i.current.certificate = expired
-		} else if settings.Stored = i.loadStoredCredential(); settings.Stored != nil {
-			i.current = snapshot{certificate: summarizeCertificate(settings.Stored), credential: settings.Stored}
-			i.releaseCredential(settings.Stored)
-			i.restoreRevocationList()
-		}
-	}
-	if settings.Stored == nil && predecessor != nil {
-		credential := cmp.Or(predecessor.getSnapshot().credential, predecessor.identity.Credential())
-		if credential != nil && predecessor.service.KeyType == service.KeyType {
-			settings.Stored, i.current = credential, snapshot{certificate: summarizeCertificate(credential), credential: credential}
-		}
-	}
 	i.identity, err = a.client.NewIdentity(settings)
 	if err != nil {
 		return nil, err
@@ -115,15 +103,12 @@ func (a *agent) startInstance(ctx context.Context, service *config.Service, pred
 	return i, nil
 }
 
-// stop leaves the files and the endpoint as they are. Once it returns, another instance can have the directory.
+// stop leaves the files and the endpoint as they are. The caller closes the delivery.
 func (i *instance) stop() {
 	i.isStopped.Store(true)
 	i.cancel()
+	i.updateSnapshot(func(*snapshot) {}) // This ends the wait in acceptCredential.
 	i.identity.Close()
-	if i.delivery != nil {
-		i.delivery.task.Close()
-		i.delivery.store.releaseDirectories()
-	}
 	i.agent.endpoints.forgetInstance(i)
 }
 
@@ -133,42 +118,6 @@ func (i *instance) isACMEServer() bool {
 
 func (i *instance) getLogger() *slog.Logger {
 	return i.agent.logger.With("instance", i.service.InstanceName().String())
-}
-
-// findExpiredCertificate summarizes the certificate in the files if it has expired. Such a certificate
-// is replaced whether or not it verifies, so a cold restart reads one file and checks no signature.
-func (i *instance) findExpiredCertificate() (summary certificateSummary, found bool) {
-	leaf, err := readDirectory(i.service.Files.Directory, credentials.ReadUnverifiedCertificate)
-	if err != nil || !time.Now().After(leaf.NotAfter) {
-		return certificateSummary{}, false
-	}
-	return certificateSummary{leaf.SerialNumber.Int64(), leaf.NotBefore, leaf.NotAfter}, true
-}
-
-// loadStoredCredential returns the credential in the files, so that restarting every agent in a
-// datacenter issues nothing. It returns nil unless the credential verifies and fits the settings.
-func (i *instance) loadStoredCredential() *client.Credential {
-	chain := i.agent.client.Chain()
-	if chain == nil {
-		return nil
-	}
-	credential, err := readDirectory(i.service.Files.Directory, func(root *os.Root) (*client.Credential, error) { return credentials.LoadFromRoot(root, chain) })
-	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			i.getLogger().Warn("ignoring the stored credential", "error", err)
-		}
-		return nil
-	}
-	name, err := client.ParseInstanceName(credential.Leaf)
-	if err != nil || name != i.service.InstanceName() || credential.Key == nil || credentials.GetKeyType(credential.Leaf.PublicKey) != i.service.KeyType {
-		return nil
-	}
-	credential.Bundle = i.agent.client.Bundle()
-	root := credential.Bundle.FindIssuer(credential.Leaf)
-	if root == nil || !root.Equal(credential.Root) {
-		return nil
-	}
-	return credential
 }
 
 func (i *instance) acceptCredential(credential *client.Credential) {
@@ -185,7 +134,7 @@ func (i *instance) acceptCredential(credential *client.Credential) {
 	// Waiting for the write slows issuance to the disk's rate, which bounds the credentials in memory.
 	for timeout := time.After(writeWaitTimeout); i.service.Workload == nil; {
 		current, changed := i.watchSnapshot()
-		if current.credential != credential {
+		if current.credential != credential || i.isStopped.Load() {
 			return
 		}
 		select {
@@ -251,9 +200,13 @@ func (i *instance) watchSnapshot() (snapshot, <-chan struct{}) {
 }
 
 func (i *instance) scheduleDelivery() {
-	if i.delivery != nil {
-		i.delivery.task.Schedule()
+	if i.delivery == nil {
+		return
 	}
+	i.mutex.Lock()
+	i.unwrittenSince = cmp.Or(i.unwrittenSince, time.Now())
+	i.mutex.Unlock()
+	i.delivery.task.Schedule()
 }
 
 func (i *instance) followHealthCheck(ctx context.Context) {

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +20,9 @@ import (
 // maxConcurrentDeliveries: on a cold cache every read waits behind the writes of the instances that
 // have started, and an instance requests no certificate until then. See journal/cold-restart-tail.md.
 const maxConcurrentStarts = 32
+
+// stopTimeout bounds how long a reload waits for the writes of the instances that it stops.
+const stopTimeout = 2 * time.Second
 
 // An instanceSet holds the instances of one configuration, and what the listeners need of them. It is immutable.
 type instanceSet struct {
@@ -84,20 +90,47 @@ func (i *instance) hasSettings(service *config.Service) bool {
 	return i != nil && reflect.DeepEqual(i.service, service)
 }
 
+// stopInstances waits at most stopTimeout for running writes. A directory stays reserved until its write
+// returns, so a successor there is unready meanwhile.
+func (a *agent) stopInstances(instances map[schema.InstanceName]*instance) {
+	var closes sync.WaitGroup
+	for _, i := range instances {
+		i.stop()
+		if i.delivery != nil {
+			closes.Go(i.delivery.close)
+		}
+	}
+	if _, err := callWithTimeout(stopTimeout, func() any { closes.Wait(); return nil }); err != nil {
+		a.logger.Warn("a write of a stopped instance is still running", "error", err)
+	}
+}
+
+// restoreCredentials restarts the instances whose files the client could not verify, once it has
+// a longer epoch chain or a later bundle. Its state file may have been absent, damaged or old.
+func (a *agent) restoreCredentials(ctx context.Context) error {
+	instances, trust := a.instanceSet.Load().instances, a.getTrustVersion()
+	if !slices.ContainsFunc(instances, func(i *instance) bool { return i.mayRestoreCredential(trust) }) {
+		return nil
+	}
+	services := make([]config.Service, len(instances))
+	for index, i := range instances {
+		services[index] = *i.service
+	}
+	return a.applyServices(ctx, services)
+}
+
 // applyServices publishes the set for services. An instance whose settings are unchanged keeps running.
 func (a *agent) applyServices(ctx context.Context, services []config.Service) error {
-	previous := a.instanceSet.Load()
+	previous, trust := a.instanceSet.Load(), a.getTrustVersion()
 	outdated, instances := previous.indexByName(), make([]*instance, len(services))
 	for index := range services {
-		if name := services[index].InstanceName(); outdated[name].hasSettings(&services[index]) {
+		if name := services[index].InstanceName(); outdated[name].hasSettings(&services[index]) && !outdated[name].mayRestoreCredential(trust) {
 			instances[index] = outdated[name]
 			delete(outdated, name)
 		}
 	}
 	// All stop before any starts, since a directory may pass from one instance to another.
-	for _, i := range outdated {
-		i.stop()
-	}
+	a.stopInstances(outdated)
 	var starts errgroup.Group
 	starts.SetLimit(maxConcurrentStarts)
 	for index, service := range services {

@@ -6,9 +6,13 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/internal/config"
 )
+
+// restoreInterval is how often the agent checks whether it can verify more of the stored credentials.
+const restoreInterval = time.Second
 
 // A ConfigSource supplies the configurations that follow the first. The zero value supplies none.
 type ConfigSource struct {
@@ -20,10 +24,17 @@ type ConfigSource struct {
 // followConfigSource is the component that applies each new configuration entirely or not at all.
 // See journal/agent-reload.md.
 func (a *agent) followConfigSource(ctx context.Context) error {
+	ticker := time.NewTicker(restoreInterval)
+	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-ticker.C:
+			if err := a.restoreCredentials(ctx); err != nil {
+				return err
+			}
+			continue
 		case <-a.configSource.ReloadSignals:
 		}
 		host, err := a.configSource.LoadHost()
@@ -55,5 +66,6 @@ func (a *agent) checkReloadable(host config.Host) error {
 		return errors.New("a key outside [[service]] has changed, which needs a restart")
 	}
 	host.Services = changed
-	return CheckServices(&host)
+	checkErr, timeoutErr := callWithTimeout(readTimeout, func() error { return CheckServices(&host) })
+	return errors.Join(checkErr, timeoutErr)
 }

@@ -73,21 +73,20 @@ func (f *revocationFiles) restoreList(cluster *client.Client, root *os.Root) ([]
 	if held, _ := cluster.RevocationList(); f.restored[digest] && held != nil && held.Receipt != nil {
 		return nil, errListReplaced
 	}
-	if digest == f.decodedDigest {
-		return f.decodedLists, nil
+	if digest != f.decodedDigest {
+		content := make([]byte, length)
+		_, readErr := file.ReadAt(content, 0)
+		lists, parseErr := credentials.DecodeRevocationLists(content)
+		if readErr != nil || parseErr != nil {
+			return nil, cmp.Or(readErr, parseErr)
+		}
+		f.decodedDigest, f.decodedLists = sha256.Sum256(content), lists
 	}
-	content := make([]byte, length)
-	_, readErr := file.ReadAt(content, 0)
-	lists, parseErr := credentials.DecodeRevocationLists(content)
-	if readErr != nil || parseErr != nil {
-		return nil, cmp.Or(readErr, parseErr)
+	if !f.restored[f.decodedDigest] { // A failure may end once the client has a longer chain or a later bundle.
+		err = cluster.RestoreRevocationList(f.decodedLists...)
+		f.restored[f.decodedDigest] = err == nil
 	}
-	f.decodedDigest, f.decodedLists = sha256.Sum256(content), lists
-	if f.restored[f.decodedDigest] {
-		return lists, nil
-	}
-	f.restored[f.decodedDigest] = true
-	return lists, cluster.RestoreRevocationList(lists...)
+	return f.decodedLists, err
 }
 
 func isSameList(a, b *client.RevocationList) bool {
@@ -97,9 +96,9 @@ func isSameList(a, b *client.RevocationList) bool {
 
 // restoreRevocationList keeps a restart from forgetting a revocation or a change of the roots: a replica
 // could then serve an older CRL than the one in the files, or none.
-func (i *instance) restoreRevocationList() {
+func (i *instance) restoreRevocationList(directory string) {
 	cluster := i.agent.client
-	bundle, err := readDirectory(i.service.Files.Directory, func(root *os.Root) (*verify.Bundle, error) {
+	bundle, err := readDirectory(directory, func(root *os.Root) (*verify.Bundle, error) {
 		lists, err := i.agent.revocationFiles.restoreList(cluster, root)
 		roots, rootsErr := credentials.ReadUnverifiedBundle(root)
 		if errors.Is(err, errListReplaced) || rootsErr != nil || cluster.Bundle() == nil {
@@ -107,10 +106,18 @@ func (i *instance) restoreRevocationList() {
 		}
 		return buildStoredBundle(cluster.Bundle(), roots, lists), err
 	})
-	i.updateSnapshot(func(*snapshot) { i.storedBundle = bundle })
+	if bundle != nil { // A new directory has no roots, and the instance keeps those of its predecessor.
+		i.updateSnapshot(func(*snapshot) { i.storedBundle = cmp.Or(i.storedBundle, bundle) })
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errListReplaced) {
 		i.getLogger().Warn("ignoring the stored CRL", "error", err)
 	}
+}
+
+func (i *instance) getStoredBundle() *verify.Bundle {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.storedBundle
 }
 
 func (a *agent) distributeRevocationLists(ctx context.Context) error {

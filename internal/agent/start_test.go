@@ -67,7 +67,7 @@ func TestBlockedStartsDelayNoLaterInstance(t *testing.T) {
 	}
 }
 
-// Written with the old CRL, the files would keep it for minGenerationLifetime, and be synced twice.
+// Written with the old CRL, the files would keep it for minWriteInterval, and be synced twice.
 func TestFirstCertificateAfterAnOutageWaitsForTheNewRevocationList(t *testing.T) {
 	start := time.Now()
 	issuedAt := start.Add(10 * time.Second)
@@ -95,7 +95,7 @@ func TestFirstCertificateAfterAnOutageWaitsForTheNewRevocationList(t *testing.T)
 	}
 }
 
-// A write for the CRL alone would delay the new certificate by minGenerationLifetime.
+// A write for the CRL alone would delay the new certificate by minWriteInterval.
 func TestAgentThatRanThroughAnOutageWritesTheNewCertificateFirst(t *testing.T) {
 	now := time.Now()
 	expired := certificateSummary{index: 1, notAfter: now.Add(-time.Hour)}
@@ -106,7 +106,7 @@ func TestAgentThatRanThroughAnOutageWritesTheNewCertificateFirst(t *testing.T) {
 	if first != expiredCertificateDelay || second != 0 {
 		t.Errorf("the new CRL has the delays %v and %v, expected %v and 0", first, second, expiredCertificateDelay)
 	}
-	d.nextWriteTime = now.Add(minGenerationLifetime)
+	d.nextWriteTime = now.Add(minWriteInterval)
 	current.certificate.index++ // By a local clock that is far ahead, even the successor has expired.
 	if delay := d.computeDelay(current, now); delay != 0 {
 		t.Errorf("the successor has a delay of %v, expected 0", delay)

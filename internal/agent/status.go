@@ -123,6 +123,12 @@ func (i *instance) getStatus(now time.Time) InstanceStatus {
 	if i.deliveryErr != nil {
 		addProblem("delivery failed: %v", i.deliveryErr)
 	}
+	if i.deliveryErr == nil && !i.unwrittenSince.IsZero() && now.Sub(i.unwrittenSince) > maxWriteDelay {
+		addProblem("a write to %s has been pending since %s", i.getDirectory(), i.unwrittenSince.Format(time.RFC3339))
+	}
+	if acmeErrors := i.agent.acmeErrors.Load(); acmeErrors != nil && (*acmeErrors)[status.InstanceName] != nil {
+		addProblem("ACME is unavailable: %v", (*acmeErrors)[status.InstanceName])
+	}
 	if i.healthErr != nil {
 		status.Withdrawn = i.healthErr.Error()
 	}

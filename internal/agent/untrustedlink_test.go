@@ -41,8 +41,8 @@ func TestStoredFilesAreNotReadThroughAnUntrustedLink(t *testing.T) {
 		c := newTestClient(t, cluster, nil)
 		testutil.Must(c.GetHead(t.Context()))
 		i := &instance{agent: newTestAgent(new(config.Host), c), service: &config.Service{Name: "web", Instance: "w0", KeyType: "p256", Files: &config.Files{Directory: directory}}}
-		i.restoreRevocationList()
-		hasCredential, hasList := i.loadStoredCredential() != nil, i.getSnapshot().revocationList != nil
+		i.restoreRevocationList(i.getDirectory())
+		hasCredential, hasList := i.loadStoredCredential(i.getDirectory()) != nil, i.getSnapshot().revocationList != nil
 		if expected := directory == target; hasCredential != expected || hasList != expected {
 			t.Errorf("%s: credential is read: %t, CRL is read: %t, expected %t", directory, hasCredential, hasList, expected)
 		}

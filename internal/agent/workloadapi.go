@@ -2,12 +2,17 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
 	"github.com/lomafreight/septet/internal/config"
 )
+
+// firstCredentialTimeout bounds how long a caller waits for its default SVID before it gets its other ones.
+const firstCredentialTimeout = 3 * time.Second
 
 // serveWorkloadAPI gives each instance's credentials to the processes that its settings select.
 func (a *agent) serveWorkloadAPI(ctx context.Context) error {
@@ -35,5 +40,13 @@ func lookupCaller(settings *config.Workload) (ownership, error) {
 
 func (i *instance) getWorkloadState() (workloadapi.State, <-chan struct{}) {
 	current, changed := i.watchSnapshot()
-	return workloadapi.State{Credential: current.credential, RevocationList: current.revocationList, Bundle: current.bundle, Err: i.identity.Err()}, changed
+	state := workloadapi.State{Credential: current.credential, RevocationList: current.revocationList, Bundle: current.bundle, Err: i.identity.Err()}
+	// The state file's bundle may be older than the one that the workload had before the restart.
+	if list := current.revocationList; !i.isRestored && (list == nil || list.Receipt == nil) {
+		state.Credential = nil
+	}
+	if state.Credential == nil && state.Err == nil && time.Since(i.startedAt) > firstCredentialTimeout {
+		state.Err = errors.New("the cluster has not yet supplied the first certificate and its roots")
+	}
+	return state, changed
 }

@@ -147,7 +147,7 @@ func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVID
 	for i, state := range states {
 		name, credential := instances[i].Name, state.Credential
 		switch {
-		case credential == nil && state.Err == nil:
+		case credential == nil && state.Err == nil && len(response.Svids) == 0:
 			// Omitting it would make the caller's default SVID depend on which reply came first.
 			return nil, status.Errorf(codes.Unavailable, "the first certificate of %s is being issued", name)
 		case credential == nil:

@@ -82,11 +82,12 @@ func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
 			makeInstance("expired", user, group, expired), makeInstance("revoked", user, group, revoked),
 			makeInstance("failed", user, group, failed), makeInstance("valid", user, group, valid),
 		}, codes.OK, []string{"web/valid"}},
-		"long CRL": {[]Instance{makeInstance("a", user, group, withLongList)}, codes.OK, []string{"web/a"}},
-		"unmapped": {[]Instance{makeInstance("a", user+1, AnyID, valid)}, codes.PermissionDenied, nil},
-		"revoked":  {[]Instance{makeInstance("a", user, group, revoked)}, codes.PermissionDenied, nil},
-		"expired":  {[]Instance{makeInstance("a", user, group, expired)}, codes.Unavailable, nil},
-		"pending":  {[]Instance{makeInstance("default", user, group, State{}), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
+		"long CRL":      {[]Instance{makeInstance("a", user, group, withLongList)}, codes.OK, []string{"web/a"}},
+		"unmapped":      {[]Instance{makeInstance("a", user+1, AnyID, valid)}, codes.PermissionDenied, nil},
+		"revoked":       {[]Instance{makeInstance("a", user, group, revoked)}, codes.PermissionDenied, nil},
+		"expired":       {[]Instance{makeInstance("a", user, group, expired)}, codes.Unavailable, nil},
+		"later pending": {[]Instance{makeInstance("default", user, group, valid), makeInstance("a", user, group, State{})}, codes.OK, []string{"web/default"}},
+		"pending":       {[]Instance{makeInstance("default", user, group, State{}), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
 	} {
 		svids, err := spiffeclient.FetchX509SVIDs(t.Context(), spiffeclient.WithAddr("unix://"+startServer(t, test.instances...)))
 		var hints []string

@@ -1,0 +1,78 @@
+package agent
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lomafreight/septet/internal/base/workqueue"
+)
+
+const (
+	// maxConcurrentDeliveries bounds the threads that wait for one file system: a write syncs five files at once.
+	maxConcurrentDeliveries = 16
+	// maxConcurrentCommands applies instead to instances with a reload command, which may run for reloadTimeout.
+	maxConcurrentCommands = 256
+	// maxTotalDeliveries bounds the threads of a host that has a file system for each instance.
+	maxTotalDeliveries = 2 * maxConcurrentCommands
+)
+
+// A deviceID identifies a file system. It is 0 for one that does not answer.
+type deviceID uint64
+
+// findDeviceID returns the file system of path, or that on which it would be created.
+func findDeviceID(path string) deviceID {
+	for ; ; path = filepath.Dir(path) {
+		var status unix.Stat_t
+		if err := unix.Stat(path, &status); err == nil || path == filepath.Dir(path) {
+			return deviceID(status.Dev)
+		}
+	}
+}
+
+// A deliveryClass has a queue of its own, so that neither a hung file system nor slow commands delay other instances.
+type deliveryClass struct {
+	device     deviceID
+	hasCommand bool
+}
+
+// deliveryQueues runs the deliveries of all instances.
+type deliveryQueues struct {
+	// slots has an element for each running delivery.
+	slots  chan struct{}
+	mutex  sync.Mutex
+	queues map[deliveryClass]*workqueue.Queue
+}
+
+func newDeliveryQueues() *deliveryQueues {
+	return &deliveryQueues{slots: make(chan struct{}, maxTotalDeliveries), queues: map[deliveryClass]*workqueue.Queue{}}
+}
+
+func (q *deliveryQueues) newTask(class deliveryClass, run func()) *workqueue.Task {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.queues[class] == nil {
+		q.queues[class] = workqueue.New(maxConcurrentDeliveries)
+		if class.hasCommand {
+			q.queues[class].RaiseLimit(maxConcurrentCommands)
+		}
+	}
+	return q.queues[class].NewTask(func() {
+		q.slots <- struct{}{}
+		defer func() { <-q.slots }()
+		run()
+	})
+}
+
+// close waits for the running deliveries.
+func (q *deliveryQueues) close() {
+	q.mutex.Lock()
+	queues := slices.Collect(maps.Values(q.queues))
+	q.mutex.Unlock()
+	for _, queue := range queues {
+		queue.Close()
+	}
+}

@@ -1,0 +1,162 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent/credentials"
+)
+
+// readTimeout bounds how long a hung file system delays a start or a reload.
+const readTimeout = 10 * time.Second
+
+// callWithTimeout returns the result of read, or an error after timeout. A system call cannot be
+// interrupted, so read may still be running then.
+func callWithTimeout[T any](timeout time.Duration, read func() T) (result T, err error) {
+	results := make(chan T, 1)
+	go func() { results <- read() }()
+	select {
+	case result = <-results:
+		return result, nil
+	case <-time.After(timeout):
+		return result, fmt.Errorf("a file system has not answered within %v", timeout)
+	}
+}
+
+// A trustVersion changes whenever the client may be able to verify more credentials.
+type trustVersion struct {
+	hasChain      bool
+	epoch         uint64
+	bundleVersion int64
+}
+
+func (a *agent) getTrustVersion() (version trustVersion) {
+	if chain := a.client.Chain(); chain != nil {
+		version.hasChain, version.epoch = true, chain.Epoch()
+	}
+	if bundle := a.client.Bundle(); bundle != nil {
+		version.bundleVersion = bundle.Version
+	}
+	return version
+}
+
+// storedFiles is what a start finds in one directory.
+type storedFiles struct {
+	device deviceID
+	// certificate is set without a credential if it has expired, or if it does not verify.
+	certificate certificateSummary
+	credential  *client.Credential
+}
+
+// restoreCredential creates the delivery, and adopts the newest credential of the files and of predecessor,
+// which may be nil. Restarting every agent in a datacenter thus issues nothing.
+func (i *instance) restoreCredential(ctx context.Context, predecessor *instance) *client.Credential {
+	trust, directory := i.agent.getTrustVersion(), i.getDirectory()
+	var inherited *client.Credential
+	if predecessor != nil && predecessor.service.KeyType == i.service.KeyType {
+		// Memory is read first, since a credential leaves it only once it is in the files.
+		inherited = cmp.Or(predecessor.getSnapshot().credential, predecessor.identity.Credential())
+		if previous := predecessor.getDirectory(); inherited == nil && previous != directory {
+			inherited = i.readStoredFiles(previous).credential
+		}
+	}
+	stored := i.readStoredFiles(directory)
+	if i.service.Files != nil {
+		i.delivery = newDelivery(ctx, i, stored.device)
+	}
+	switch {
+	case inherited != nil && (stored.credential == nil || inherited.Receipt.Index > stored.certificate.index):
+		storedBundle := cmp.Or(predecessor.getStoredBundle(), i.getStoredBundle())
+		i.updateSnapshot(func(current *snapshot) {
+			*current, i.storedBundle = snapshot{certificate: summarizeCertificate(inherited), credential: inherited}, storedBundle
+		})
+		i.isRestored = predecessor.isRestored || predecessor.delivery != nil
+		return inherited
+	case stored.credential != nil:
+		i.updateSnapshot(func(current *snapshot) {
+			*current = snapshot{certificate: stored.certificate, credential: stored.credential}
+		})
+		i.releaseCredential(stored.credential)
+		i.isRestored = true
+	case i.isReplacedUnread(stored.certificate):
+		i.updateSnapshot(func(current *snapshot) { current.certificate = stored.certificate })
+	case stored.certificate != certificateSummary{}:
+		i.insufficientTrust = &trust
+	}
+	return stored.credential
+}
+
+// mayRestoreCredential reports whether a restart of i could now find a certificate, which i lacks.
+func (i *instance) mayRestoreCredential(trust trustVersion) bool {
+	return i.insufficientTrust != nil && *i.insufficientTrust != trust && i.renewalCount.Load() == 0
+}
+
+// getDirectory returns "" for an instance without files.
+func (i *instance) getDirectory() string {
+	if i.service.Files == nil {
+		return ""
+	}
+	return i.service.Files.Directory
+}
+
+// isReplacedUnread reports whether certificate has expired and no listener serves it. It is replaced
+// whether or not it verifies, so a cold restart reads one file and checks no signature.
+func (i *instance) isReplacedUnread(certificate certificateSummary) bool {
+	return certificate != certificateSummary{} && time.Now().After(certificate.notAfter) && i.service.Workload == nil && !i.isACMEServer()
+}
+
+// readStoredFiles also restores the CRL and the roots beside a credential. It finds nothing if directory is "" or hangs.
+func (i *instance) readStoredFiles(directory string) storedFiles {
+	if directory == "" {
+		return storedFiles{}
+	}
+	stored, err := callWithTimeout(readTimeout, func() (stored storedFiles) {
+		stored.device = i.agent.findDeviceID(directory)
+		if leaf, err := readDirectory(directory, credentials.ReadUnverifiedCertificate); err == nil {
+			stored.certificate = certificateSummary{leaf.SerialNumber.Int64(), leaf.NotBefore, leaf.NotAfter}
+		}
+		if i.isReplacedUnread(stored.certificate) {
+			return stored
+		}
+		if stored.credential = i.loadStoredCredential(directory); stored.credential != nil {
+			stored.certificate = summarizeCertificate(stored.credential)
+			i.restoreRevocationList(directory)
+		}
+		return stored
+	})
+	if err != nil {
+		i.getLogger().Warn("cannot read the stored credential", "directory", directory, "error", err)
+	}
+	return stored
+}
+
+// loadStoredCredential returns the credential in directory, or nil unless it verifies and fits the settings.
+func (i *instance) loadStoredCredential(directory string) *client.Credential {
+	chain := i.agent.client.Chain()
+	if chain == nil {
+		return nil
+	}
+	credential, err := readDirectory(directory, func(root *os.Root) (*client.Credential, error) { return credentials.LoadFromRoot(root, chain) })
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			i.getLogger().Warn("ignoring the stored credential", "error", err)
+		}
+		return nil
+	}
+	name, err := client.ParseInstanceName(credential.Leaf)
+	if err != nil || name != i.service.InstanceName() || credential.Key == nil || credentials.GetKeyType(credential.Leaf.PublicKey) != i.service.KeyType {
+		return nil
+	}
+	credential.Bundle = i.agent.client.Bundle()
+	root := credential.Bundle.FindIssuer(credential.Leaf)
+	if root == nil || !root.Equal(credential.Root) {
+		return nil
+	}
+	return credential
+}
