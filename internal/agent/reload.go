@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -41,12 +42,13 @@ func runReloadCommand(ctx context.Context, settings *config.Files) error {
 	}
 	defer directory.Close()
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Dir, command.WaitDelay = getDescriptorPath(directory), time.Second
-	command.Env = append(os.Environ(), "PWD="+directory.Name())
-	output, err := command.CombinedOutput()
-	// ErrWaitDelay means that the command succeeded and left a daemon that holds its output.
-	if err != nil && !errors.Is(err, exec.ErrWaitDelay) {
-		return fmt.Errorf("reload command %q: %w: %.500s", arguments, err, strings.TrimSpace(string(output)))
+	command.Dir, command.Env = getDescriptorPath(directory), append(os.Environ(), "PWD="+directory.Name())
+	// A timeout ends the command's children too. After its exit they remain, since one may be the server.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	output, err := runWithBoundedOutput(command)
+	if err != nil {
+		return fmt.Errorf("reload command %q: %w: %s", arguments, err, bytes.TrimSpace(output))
 	}
 	return nil
 }
