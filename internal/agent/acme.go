@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"time"
 
 	"github.com/lomafreight/septet/internal/agent/acme"
 	"github.com/lomafreight/septet/internal/base/disk"
@@ -13,17 +14,14 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+// accountRetryDelay separates the attempts to load an instance's ACME accounts.
+const accountRetryDelay = 2 * time.Second
+
 // serveACME issues certificates for the instances that have a binding key. The agent's own
 // certificate for such an instance keeps its lease and endpoint between the client's renewals.
 func (a *agent) serveACME(ctx context.Context) error {
 	if a.host.Agent.ACMEListen == "" {
 		return nil
-	}
-	settings := acme.Config{Issue: a.client.Issue, ListAliases: a.listAliases, Logger: a.logger}
-	var err error
-	settings.AccountDirectory, err = disk.MakeDirectory(filepath.Join(a.host.StateDirectory, "acme"))
-	if err != nil {
-		return err
 	}
 	listener, err := net.Listen("tcp", a.host.Agent.ACMEListen)
 	if err != nil {
@@ -37,11 +35,11 @@ func (a *agent) serveACME(ctx context.Context) error {
 		return nil
 	}
 	set := a.instanceSet.Load()
-	settings.Genesis, settings.BindingKeys = a.client.Chain().Genesis(), set.bindingKeys
-	handler, err := acme.NewServer(ctx, settings)
-	if err != nil {
-		return err
-	}
+	handler := acme.NewServer(ctx, acme.Config{
+		Genesis: a.client.Chain().Genesis(), Issue: a.client.Issue, ListAliases: a.listAliases, Logger: a.logger,
+		OpenAccountDirectory: func() (disk.FS, error) { return disk.MakeDirectory(filepath.Join(a.host.StateDirectory, "acme")) },
+	})
+	a.applyBindingKeys(handler, set)
 	go a.updateBindingKeys(ctx, handler, set)
 	if set.acmeServer != nil {
 		// An ACME client has no certificate yet. Its requests are signed instead.
@@ -55,17 +53,30 @@ func (a *agent) serveACME(ctx context.Context) error {
 	return nil
 }
 
-// updateBindingKeys gives server the keys of each successor of set, until ctx is done.
+// updateBindingKeys gives server the keys of each successor of set, and repeats a failure, until ctx is done.
 func (a *agent) updateBindingKeys(ctx context.Context, server *acme.Server, set *instanceSet) {
 	for {
+		var retry <-chan time.Time
+		if len(*a.acmeErrors.Load()) > 0 {
+			retry = time.After(accountRetryDelay)
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-set.replaced:
+		case <-retry:
 		}
 		set = a.instanceSet.Load()
-		if err := server.SetBindingKeys(set.bindingKeys); err != nil {
-			a.logger.Error("cannot serve an instance over ACME", "error", err)
+		a.applyBindingKeys(server, set)
+	}
+}
+
+func (a *agent) applyBindingKeys(server *acme.Server, set *instanceSet) {
+	problems := server.SetBindingKeys(set.bindingKeys)
+	previous := a.acmeErrors.Swap(&problems)
+	for name, err := range problems {
+		if previous == nil || (*previous)[name] == nil {
+			a.logger.Error("cannot serve an instance over ACME", "instance", name.String(), "error", err)
 		}
 	}
 }

@@ -36,3 +36,14 @@ func TestAliasIsTheSubjectIfTheClientRenewsUnderIt(t *testing.T) {
 		}
 	}
 }
+
+func TestCommonNameThatTheCertificateWouldLackIsRefused(t *testing.T) {
+	f := newFixture(t)
+	c, dnsNames := f.newRegisteredClient(wiki), []string{"w1." + wikiDNSName, wikiDNSName}
+	created := testutil.Must(c.AuthorizeOrder(t.Context(), acmeclient.DomainIDs(dnsNames...)))
+	for index, expectedProblem := range []string{"badCSR", ""} {
+		template := &x509.CertificateRequest{Subject: pkix.Name{CommonName: dnsNames[index]}, DNSNames: dnsNames}
+		_, _, err := c.CreateOrderCert(t.Context(), created.FinalizeURL, testutil.Must(x509.CreateCertificateRequest(rand.Reader, template, generateKey())), false)
+		f.expectProblem(expectedProblem, err)
+	}
+}

@@ -70,8 +70,12 @@ func loadBinding(config *Config, name schema.InstanceName, key []byte) (*binding
 	if pki.NewProfile(config.Genesis).HasBareCommonName(name.Service) {
 		renewalName = name.Service
 	}
+	directory, err := config.OpenAccountDirectory()
+	if err != nil {
+		return nil, err
+	}
 	b := &binding{
-		name: name, key: key, renewalName: renewalName, directory: config.AccountDirectory, limiter: rate.NewLimiter(changesPerSecond, changeBurst),
+		name: name, key: key, renewalName: renewalName, directory: directory, limiter: rate.NewLimiter(changesPerSecond, changeBurst),
 		dnsNames: normalizeNames([]string{renewalName, serviceDNSName, schema.InstanceDNSName(config.Genesis.Domain, name)}),
 	}
 	data, err := b.directory.ReadFile(b.getFileName())

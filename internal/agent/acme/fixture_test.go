@@ -43,16 +43,23 @@ func generateKey() *ecdsa.PrivateKey {
 // A fixture is a Server behind a fixed URL. Its certificates have the instance as their common name.
 type fixture struct {
 	testing.TB
-	config Config
+	config fixtureConfig
 	url    string
 	server atomic.Pointer[Server]
 }
 
+type fixtureConfig struct {
+	Config
+	AccountDirectory disk.FS
+	BindingKeys      map[schema.InstanceName][]byte
+}
+
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{TB: t, config: Config{
-		Genesis:          &schema.Genesis{Domain: "example.test", Parameters: schema.DefaultParameters(time.Hour)},
-		AccountDirectory: disk.Directory(t.TempDir()), Issue: issueTestCertificate, Logger: slog.New(slog.DiscardHandler),
+	f := &fixture{TB: t, config: fixtureConfig{Config: Config{
+		Genesis: &schema.Genesis{Domain: "example.test", Parameters: schema.DefaultParameters(time.Hour)},
+		Issue:   issueTestCertificate, Logger: slog.New(slog.DiscardHandler),
 		ListAliases: func(name schema.InstanceName) []string { return []string{"about-" + name.Service, name.Service} },
+	}, AccountDirectory: disk.Directory(t.TempDir()),
 		BindingKeys: map[schema.InstanceName][]byte{wiki: bytes.Repeat([]byte{1}, 32), billing: bytes.Repeat([]byte{2}, 32)},
 	}}
 	f.restartServer()
@@ -74,7 +81,11 @@ func issueTestCertificate(_ context.Context, request client.IssueRequest) (*clie
 
 // restartServer replaces the server with one that has f.config and no rate limit.
 func (f *fixture) restartServer() {
-	server := testutil.Must(NewServer(f.Context(), f.config))
+	f.config.OpenAccountDirectory = func() (disk.FS, error) { return f.config.AccountDirectory, nil }
+	server := NewServer(f.Context(), f.config.Config)
+	if problems := server.SetBindingKeys(f.config.BindingKeys); len(problems) > 0 {
+		f.Fatal(problems)
+	}
 	for _, b := range server.bindings {
 		b.limiter.SetLimit(rate.Inf)
 	}

@@ -190,6 +190,9 @@ func (s *Server) finalizeOrder(r *request, o *order) (*response, error) {
 		return nil, err
 	}
 	csr, err := verifyCSR(payload.CSR, o.dnsNames, r.publicKeyInfo)
+	if err == nil {
+		err = checkCommonName(r.binding, o, csr.Subject.CommonName)
+	}
 	if err != nil {
 		return nil, newProblem(http.StatusBadRequest, "badCSR", "%v", err)
 	}
@@ -239,6 +242,16 @@ func verifyCSR(encoded string, dnsNames []string, accountPublicKeyInfo []byte) (
 		return nil, fmt.Errorf("the CSR has DNS names %q, expected %q and no name of another type", requested, dnsNames)
 	}
 	return csr, nil
+}
+
+// checkCommonName refuses a name that cannot be the certificate's subject. lego stores a certificate under
+// the CSR's common name and its successor under the certificate's, so the first file would expire.
+func checkCommonName(b *binding, o *order, commonName string) error {
+	subjects := slices.DeleteFunc(slices.Clone(o.dnsNames), func(name string) bool { return name != b.renewalName && slices.Contains(b.dnsNames, name) })
+	if commonName != "" && !slices.Contains(subjects, strings.ToLower(commonName)) {
+		return fmt.Errorf("the CSR has the common name %q, expected one of %q, under which the certificate is renewed; list that name first", commonName, subjects)
+	}
+	return nil
 }
 
 func (s *Server) getAliasName(alias string) string {

@@ -27,10 +27,8 @@ import (
 type Config struct {
 	// Genesis determines the names in a certificate.
 	Genesis *schema.Genesis
-	// BindingKeys holds the MAC key of each instance, whose key ID is FormatKeyID of its name.
-	BindingKeys map[schema.InstanceName][]byte
-	// AccountDirectory holds one file of accounts per instance.
-	AccountDirectory disk.FS
+	// OpenAccountDirectory returns the directory that holds one file of accounts per instance.
+	OpenAccountDirectory func() (disk.FS, error)
 	// ListAliases returns the aliases that an instance may order.
 	ListAliases func(schema.InstanceName) []string
 	// Issue returns a verified certificate for a key whose possession has been proven.
@@ -55,12 +53,10 @@ type Server struct {
 // FormatKeyID returns the ID of an instance's binding key: <instance>.<service>.
 func FormatKeyID(name schema.InstanceName) string { return name.Instance + "." + name.Service }
 
-// NewServer loads the accounts. Issuances in progress are cancelled when ctx is done.
-func NewServer(ctx context.Context, config Config) (*Server, error) {
+// NewServer returns a Server that serves no instance before SetBindingKeys. Issuances in progress are
+// cancelled when ctx is done.
+func NewServer(ctx context.Context, config Config) *Server {
 	s := &Server{config: config, routes: http.NewServeMux(), lifetime: ctx}
-	if err := s.SetBindingKeys(config.BindingKeys); err != nil {
-		return nil, err
-	}
 	s.routes.HandleFunc("GET /directory", serveDirectory)
 	s.routes.HandleFunc("GET /new-nonce", serveNonce)
 	for pattern, handle := range map[string]handler{
@@ -81,30 +77,31 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 			s.servePost(writer, httpRequest, handle)
 		})
 	}
-	return s, nil
+	return s
 }
 
-// SetBindingKeys replaces Config.BindingKeys. An instance whose key is unchanged keeps its accounts
-// and orders. One whose accounts cannot be read is not served, and is named in the error.
-func (s *Server) SetBindingKeys(keys map[schema.InstanceName][]byte) error {
+// SetBindingKeys sets the MAC key of each instance, whose key ID is FormatKeyID of its name. An instance
+// whose key is unchanged keeps its accounts and orders. One whose accounts cannot be loaded is not served
+// until a later call, and has an error in the result.
+func (s *Server) SetBindingKeys(keys map[schema.InstanceName][]byte) map[schema.InstanceName]error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	bindings := map[string]*binding{}
-	var problems []error
+	problems := map[schema.InstanceName]error{}
 	for name, key := range keys {
 		b := s.bindings[FormatKeyID(name)]
 		if b == nil || !bytes.Equal(b.key, key) {
 			var err error
 			b, err = loadBinding(&s.config, name, key)
 			if err != nil {
-				problems = append(problems, fmt.Errorf("load the ACME accounts of %s: %w", name, err))
+				problems[name] = fmt.Errorf("load the accounts: %w", err)
 				continue
 			}
 		}
 		bindings[FormatKeyID(name)] = b
 	}
 	s.bindings = bindings
-	return errors.Join(problems...)
+	return problems
 }
 
 // ServeHTTP implements http.Handler.
