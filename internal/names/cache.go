@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A cached name is evicted once no lookup has used it for its idle timeout. Absent names go
-	// first, so a flood of unique misses does not displace the names in use.
+	// A cached name is evicted once no lookup has used it for its idle timeout. In a full cache, absent
+	// names that only one lookup has used go first, so a flood of unique misses does not displace the names in use.
 	presentIdleTimeout = 10 * time.Minute
 	absentIdleTimeout  = 30 * time.Second
 	// maxCachedEndpoints bounds the endpoints of unwatched names, at about 450 bytes each.
@@ -62,7 +62,7 @@ func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 		t.request.Add = append(t.request.Add, query.getSelector())
 	}
 	t.evicted, t.selectionID = map[*Record]bool{}, base.selectionID
-	for _, record := range r.chooseEvictions(base, len(t.added), isReduced) {
+	for _, record := range r.chooseEvictions(base, t.added, isReduced) {
 		t.request.Remove, t.evicted[record] = append(t.request.Remove, record.selector), true
 	}
 	if len(t.request.Add)+len(t.request.Remove) > 0 {
@@ -72,11 +72,17 @@ func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 	return &t
 }
 
-func (r *Record) getExpiry() time.Duration {
-	if r.leafCount == 0 {
-		return time.Duration(r.usedAt.Load()) + absentIdleTimeout
+// rankRecord returns the time at which record is idle, and whether a full cache evicts it before all others.
+// An absent record that is part of the answer for an existing name has the rank of a present one.
+func (v *view) rankRecord(record *Record) (expiry time.Duration, isExpendable bool) {
+	usedAt, query := time.Duration(record.usedAt.Load()), record.query
+	if record.leafCount > 0 || query.Datacenter != "" || query == DualStackQuery {
+		return usedAt + presentIdleTimeout, false
 	}
-	return time.Duration(r.usedAt.Load()) + presentIdleTimeout
+	if complement := v.records[query.getComplement()]; complement != nil && complement.leafCount > 0 {
+		return usedAt + presentIdleTimeout, false
+	}
+	return usedAt + absentIdleTimeout, usedAt-record.addedAt < RefreshInterval
 }
 
 // listMisses returns the distinct uncached queries of the watches and waiters, oldest first.
@@ -98,9 +104,12 @@ func (r *Resolver) listMisses(v *view, maxCount int) (misses []Query) {
 }
 
 // chooseEvictions returns at most MaxChanges unwatched records: those that are idle, and then as
-// many as the limits require if addedCount names are added.
-func (r *Resolver) chooseEvictions(v *view, addedCount int, isReduced bool) []*Record {
+// many as the limits require to hold added.
+func (r *Resolver) chooseEvictions(v *view, added []Query, isReduced bool) []*Record {
 	needed, now := map[Query]bool{}, r.config.Scheduler.Now()
+	for _, query := range added { // Its lookup needs both records under one head.
+		needed[query.getComplement()] = true
+	}
 	for _, watch := range r.watches {
 		needed[watch.query.normalize()] = true
 	}
@@ -116,16 +125,18 @@ func (r *Resolver) chooseEvictions(v *view, addedCount int, isReduced bool) []*R
 	candidates, endpointCount, anyIdle := make([]candidate, 0, len(v.subscribed)), 0, false
 	for _, record := range v.subscribed {
 		if !needed[record.query] {
-			expiry := record.getExpiry()
+			expiry, isExpendable := v.rankRecord(record)
 			if isReduced {
 				expiry = time.Duration(record.usedAt.Load()) + minIdleTime
+			} else if isExpendable && expiry > now {
+				expiry = now + 1 // after the idle records, in order of addition
 			}
 			candidates = append(candidates, candidate{record, expiry})
 			endpointCount += record.leafCount
 			anyIdle = anyIdle || expiry <= now
 		}
 	}
-	excess := len(v.subscribed) + addedCount - maxCachedNames
+	excess := len(v.subscribed) + len(added) - maxCachedNames
 	if !anyIdle && excess <= 0 && endpointCount <= maxCachedEndpoints {
 		return nil
 	}

@@ -141,8 +141,13 @@ func (r *Resolver) handleTimeout(e *exchange) {
 		return
 	}
 	r.afterInExchange(exchangeTimeout-replyTimeout, func(e *exchange) { r.failExchange(e, err) })
+	r.refuseLookups(e, err)
+}
+
+// refuseLookups fails the lookups that need the reply to e, which goes on.
+func (r *Resolver) refuseLookups(e *exchange, summary error) {
 	e.hasTimedOut = true
-	r.setRefreshError(e.describeFailure(err))
+	r.setRefreshError(e.describeFailure(summary))
 	r.answerWaiters(nil)
 	r.notifyWatches()
 }

@@ -102,6 +102,8 @@ type Record struct {
 	// current is set while the latest view caches the Record.
 	current atomic.Bool
 	usedAt  atomic.Int64
+	// addedAt is the start of the sync that added query to the cache.
+	addedAt time.Duration
 }
 
 // absentRecord answers for every name whose absence the view proves without caching it.
@@ -145,6 +147,10 @@ func (r *Resolver) Lookup(query Query) (Answer, error) {
 		return Answer{}, ErrNotCached
 	}
 	if record == nil {
+		// An uncached name does not keep the resolver syncing, so an expired view may only mean that it is idle.
+		if ttl == 0 && view.refreshError == nil {
+			return Answer{}, ErrNotCached
+		}
 		record = view.deriveRecord(query.normalize())
 		if record == nil {
 			return Answer{}, ErrNotCached

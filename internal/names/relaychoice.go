@@ -1,6 +1,9 @@
 package names
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Any number of relays may be faulty, so an exchange gives them only the time that the replicas do
 // not need. See journal/relay-tier.md.
@@ -32,6 +35,12 @@ func (r *Resolver) SetRelays(relays Tier) { r.config.Relays = relays }
 
 func (r *Resolver) callRelays(e *exchange) {
 	delay := max(e.deadline-e.startedAt-fallbackReserve, minHedgeInterval)
+	if e.nonce != nil && e.base.getTTL(e.startedAt) == 0 { // Lookups already wait, so both tiers share replyTimeout.
+		delay = replyTimeout - fallbackReserve
+		r.afterInExchange(replyTimeout, func(e *exchange) {
+			r.refuseLookups(e, fmt.Errorf("no valid reply from the relays or the replicas within %v", replyTimeout))
+		})
+	}
 	e.hasTriedRelays = true
 	e.cancels = append(e.cancels, r.config.Relays.startCall(syncCall{
 		hedgeInterval: delay / MaxRelayAttempts, maxAttempts: MaxRelayAttempts,

@@ -69,37 +69,59 @@ func (q Query) validateSection() error {
 // A LookupFunc is the Lookup or the Resolve of a resolver. Its methods combine the sections of a service.
 type LookupFunc func(Query) (Answer, error)
 
-// LookUpBoth returns the answers to two queries under one head.
+// maxPairAttempts bounds the repetitions of LookUpBoth. Each needs a sync only if a record has been evicted since the last.
+const maxPairAttempts = 4
+
+// LookUpBoth returns the answers to two queries under one head, or ErrOverloaded if the cache does not keep both.
 func (lookup LookupFunc) LookUpBoth(firstQuery, secondQuery Query) (first, second Answer, err error) {
 	first, err = lookup(firstQuery)
-	if err == nil {
-		second, err = lookup(secondQuery)
-	}
-	for err == nil && first.Head.Size != second.Head.Size {
-		first, err = lookup(firstQuery)
-		if err == nil && first.Head.Size != second.Head.Size {
+	for range maxPairAttempts {
+		if err == nil {
 			second, err = lookup(secondQuery)
 		}
+		if err == nil && first.Head.Size != second.Head.Size {
+			first, err = lookup(firstQuery)
+		}
+		if err != nil || first.Head.Size == second.Head.Size {
+			return first, second, err
+		}
 	}
-	return first, second, err
+	return Answer{}, Answer{}, ErrOverloaded
+}
+
+// getComplement returns the query for the withdrawn endpoints if q selects members, and the reverse.
+func (q Query) getComplement() Query {
+	q.Withdrawn = !q.Withdrawn
+	return q
+}
+
+// LookUpWithdrawn returns the members that query selects or, if there are none under the same head, its withdrawn endpoints.
+func (lookup LookupFunc) LookUpWithdrawn(query Query) (answer Answer, isWithdrawn bool, err error) {
+	answer, err = lookup(query)
+	if err != nil || len(answer.Endpoints) > 0 || answer.Head.Seal.StateVersion < 2 || !query.canBeWithdrawn() {
+		return answer, false, err
+	}
+	answer, withdrawn, err := lookup.LookUpBoth(query, query.getComplement())
+	if err != nil {
+		return Answer{}, false, err
+	}
+	if len(answer.Endpoints) > 0 {
+		return answer, false, nil
+	}
+	return withdrawn, len(withdrawn.Endpoints) > 0, nil
+}
+
+func (q Query) canBeWithdrawn() bool {
+	return q.getSection().Kind == nametrie.Members && !strings.HasPrefix(q.Service, schema.AliasPrefix) && !strings.HasSuffix(q.Service, schema.ReplicaSuffix)
 }
 
 // LookUpName also finds an instance that is not a member of its service.
 func (lookup LookupFunc) LookUpName(query Query) (Answer, error) {
-	answer, err := lookup(query)
-	if err != nil || query.Instance == "" || query.getSection().Kind != nametrie.Members || len(answer.Endpoints) > 0 || answer.Head.Seal.StateVersion < 2 {
-		return answer, err
+	if query.Instance == "" {
+		return lookup(query)
 	}
-	withdrawnQuery := query
-	withdrawnQuery.Withdrawn = true
-	answer, withdrawn, err := lookup.LookUpBoth(query, withdrawnQuery)
-	if err != nil {
-		return Answer{}, err
-	}
-	if len(answer.Endpoints) == 0 {
-		return withdrawn, nil
-	}
-	return answer, nil
+	answer, _, err := lookup.LookUpWithdrawn(query)
+	return answer, err
 }
 
 // minLocalSubsetSize is the number of local endpoints from which the subset of a large service needs no others.

@@ -172,6 +172,9 @@ func (t *transition) rebuildRecords(u *update, getSuccessor func(*Record) *Recor
 	for _, query := range t.added {
 		record := u.refreshRecord(query, query.getSelector())
 		record.usedAt.Store(int64(t.startedAt))
+		if record != t.base.records[query] { // A published Record is immutable.
+			record.addedAt = t.startedAt
+		}
 		next.subscribed = append(next.subscribed, record)
 	}
 }

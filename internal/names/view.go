@@ -68,6 +68,7 @@ func (v *view) buildRecord(query Query, selector trie.Selector, previous *Record
 	record := &Record{Complete: complete, query: query, selector: selector, digest: leaves.Root(), leaves: leaves, leafCount: leaves.Len()}
 	if previous != nil {
 		record.usedAt.Store(previous.usedAt.Load())
+		record.addedAt = previous.addedAt
 	}
 	return record
 }

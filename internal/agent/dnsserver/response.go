@@ -1,7 +1,6 @@
 package dnsserver
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -82,42 +81,6 @@ func (s *Server) prepareResponse(packet []byte, overTCP bool, lookup names.Looku
 		response.record = nil // the template carries an extended error
 	}
 	return response, b.answer.TTL, true
-}
-
-// parseQuery copies the question and the EDNS state to the response, or sets an error code. It
-// returns the largest UDP response that the client accepts.
-func (b *responseBuilder) parseQuery(packet []byte) (maxLength int) {
-	var query dns.Msg
-	if query.Unpack(packet) != nil || binary.BigEndian.Uint16(packet[4:]) != 1 || len(query.Question) != 1 || findQuestionEnd(packet) == 0 {
-		b.message.Rcode = dns.RcodeFormatError
-		if b.message.Opcode != dns.OpcodeQuery {
-			b.message.Rcode = dns.RcodeNotImplemented
-		}
-		return dns.MinMsgSize
-	}
-	b.message.Question = query.Question
-	b.message.Question[0].Name = strings.ToLower(query.Question[0].Name)
-	if b.message.Opcode != dns.OpcodeQuery {
-		b.message.Rcode = dns.RcodeNotImplemented
-	}
-	maxLength = dns.MinMsgSize
-	for _, record := range query.Extra {
-		opt, isOPT := record.(*dns.OPT)
-		if !isOPT {
-			continue
-		}
-		if b.opt != nil || opt.Hdr.Name != "." {
-			b.message.Rcode = dns.RcodeFormatError
-			break
-		}
-		b.opt = &dns.OPT{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeOPT, Class: maxUDPLength}}
-		b.opt.SetDo(opt.Do())
-		maxLength = clampUDPLength(opt.UDPSize())
-		if opt.Version() != 0 {
-			b.message.Rcode = dns.RcodeBadVers
-		}
-	}
-	return maxLength
 }
 
 func (b *responseBuilder) reportFailure(err error) {

@@ -85,20 +85,22 @@ func TestWithdrawnInstanceKeepsItsOwnName(t *testing.T) {
 		sections                []nametrie.Section
 		forInstance, forService string
 	}{
-		{[]nametrie.Section{{}}, "10.0.0.1", "10.0.0.1"}, {[]nametrie.Section{withdrawnSection}, "10.0.0.1", "NXDOMAIN"},
-		{nil, "NXDOMAIN", "NXDOMAIN"}, {[]nametrie.Section{withdrawnSection}, "10.0.0.1", "NXDOMAIN"},
+		{[]nametrie.Section{{}}, "10.0.0.1", "10.0.0.1"}, {[]nametrie.Section{withdrawnSection}, "10.0.0.1", "NOERROR"},
+		{nil, "NXDOMAIN", "NXDOMAIN"}, {[]nametrie.Section{withdrawnSection}, "10.0.0.1", "NOERROR"},
 	} {
 		f.moveEndpoint(endpoint, []nametrie.Section{{}, withdrawnSection}, step.sections...)
 		f.commitVersion2()
 		f.requireAnswers(t, "e1.etcd.svc", dns.TypeA, step.forInstance)
 		f.requireAnswers(t, "etcd.svc", dns.TypeA, step.forService)
+		f.requireAnswers(t, "etcd.svc.stale", dns.TypeA, step.forService)
+		f.requireAnswers(t, "_tcp.etcd.svc", dns.TypeA, strings.Replace(step.forService, "10.0.0.1", "NOERROR", 1))
 	}
 }
 
 func TestNamedPortsAndAliasesResolve(t *testing.T) {
 	for _, isMirror := range []bool{false, true} {
 		f := newFixture()
-		f.moveEndpoint(makeEndpoint("mongo", "a", "10.0.0.1:27017", "dc2"), nil, nametrie.Section{Kind: nametrie.Port, Label: "mongodb"}, wikiSection)
+		f.moveEndpoint(makeEndpoint("mongo", "a", "10.0.0.1:27017", "dc2"), nil, nametrie.Section{}, nametrie.Section{Kind: nametrie.Port, Label: "mongodb"}, wikiSection)
 		f.moveEndpoint(makeEndpoint("other", "a", "10.0.0.2:443", "dc1"), nil, wikiSection)
 		f.commitVersion2()
 		f.replaceResolver(names.ResolverConfig{Mirror: isMirror})

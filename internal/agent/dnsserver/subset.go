@@ -16,39 +16,66 @@ import (
 // subsetStart makes hosts choose different subsets of the same endpoints.
 var subsetStart = rand.Float64()
 
-// lookUpEndpoints returns the endpoints for the question, and sets b.answer and b.dependencies.
-func (b *responseBuilder) lookUpEndpoints(lookup names.LookupFunc, query names.Query) ([]schema.Endpoint, error) {
+// An addressFamily is named by the type of its address records.
+type addressFamily uint16
+
+func (f addressFamily) matchesEndpoint(endpoint schema.Endpoint) bool {
+	return strings.HasPrefix(endpoint.Address, "[") == (f == addressFamily(dns.TypeAAAA))
+}
+
+// listMissingFamilies returns the families that the question asks for and that none of endpoints has.
+func (b *responseBuilder) listMissingFamilies(endpoints []schema.Endpoint) (missing []addressFamily) {
 	recordType := b.message.Question[0].Qtype
-	hasFamily := func(endpoint schema.Endpoint) bool {
-		return recordType != dns.TypeA && recordType != dns.TypeAAAA || strings.HasPrefix(endpoint.Address, "[") == (recordType == dns.TypeAAAA)
+	for _, family := range []addressFamily{addressFamily(dns.TypeA), addressFamily(dns.TypeAAAA)} {
+		isAskedFor := recordType == uint16(family) || recordType == dns.TypeSRV || recordType == dns.TypeANY
+		if isAskedFor && !slices.ContainsFunc(endpoints, family.matchesEndpoint) {
+			missing = append(missing, family)
+		}
 	}
+	return missing
+}
+
+// lookUpEndpoints returns the endpoints for the question. Lookup is a result of trackDependencies.
+func (b *responseBuilder) lookUpEndpoints(lookup names.LookupFunc, query names.Query) ([]schema.Endpoint, error) {
 	// Once the local subset is cached and suffices, the service's other subset goes idle and is evicted.
 	local, suffices := names.LookupFunc(b.config.Resolver.Lookup).FindLocalSubset(query, b.config.Datacenter)
-	if suffices && slices.ContainsFunc(local.Endpoints, hasFamily) {
+	if suffices && b.answer.Record == nil && len(b.listMissingFamilies(local.Endpoints)) == 0 {
 		b.answer = local
 		return local.Endpoints, nil
 	}
-	lookup = b.trackDependencies(lookup)
 	endpoints, isComplete, err := lookup.LookUpNearby(query, b.config.Datacenter)
 	if err != nil {
 		return nil, err
 	}
 	isLocalOnly := state.CoversPattern(b.config.LocalServices, query.Service)
+	filterEndpoints := func(endpoints []schema.Endpoint) []schema.Endpoint {
+		if !isLocalOnly || !slices.ContainsFunc(endpoints, b.isLocal) {
+			return endpoints
+		}
+		return slices.DeleteFunc(slices.Clone(endpoints), func(endpoint schema.Endpoint) bool { return !b.isLocal(endpoint) })
+	}
+	endpoints = filterEndpoints(endpoints)
+	if isComplete {
+		return endpoints, nil
+	}
 
-	// A subset from all datacenters may hide local endpoints, and any subset the question's address family.
-	needsAll := !isComplete && isLocalOnly && !query.HasLocalSections(b.answer.Head)
-	if !isComplete && !needsAll && !slices.ContainsFunc(endpoints, hasFamily) {
-		needsAll, err = mayHaveFamily(lookup, query, hasFamily)
+	// A subset from all datacenters may hide local endpoints, and any subset an address family.
+	mayHideLocal, missing := isLocalOnly && !query.HasLocalSections(b.answer.Head), b.listMissingFamilies(endpoints)
+	needsAll := mayHideLocal
+	if !needsAll && len(missing) > 0 {
+		needsAll, err = mayHaveFamily(lookup, query, missing[0])
 	}
-	if needsAll {
-		query.All = true
-		endpoints, _, err = lookup.LookUpNearby(query, b.config.Datacenter)
+	if !needsAll {
+		return endpoints, err
 	}
-	if isLocalOnly && slices.ContainsFunc(endpoints, b.isLocal) {
-		endpoints = slices.DeleteFunc(slices.Clone(endpoints), func(endpoint schema.Endpoint) bool { return !b.isLocal(endpoint) })
+	query.All = true
+	all, _, err := lookup.LookUpNearby(query, b.config.Datacenter)
+	all = filterEndpoints(all)
+	if mayHideLocal {
+		endpoints = b.chooseSubset(all, func(schema.Endpoint) bool { return true })
 	}
-	if needsAll && slices.ContainsFunc(endpoints, hasFamily) {
-		endpoints = b.chooseSubset(endpoints, hasFamily)
+	for _, family := range b.listMissingFamilies(endpoints) {
+		endpoints = slices.Concat(endpoints, b.chooseSubset(all, family.matchesEndpoint))
 	}
 	return endpoints, err
 }
@@ -75,11 +102,12 @@ func (b *responseBuilder) trackDependencies(lookup names.LookupFunc) names.Looku
 }
 
 // mayHaveFamily reports false if a subset and the list of dual-stack services, under one head, prove that no endpoint has the family.
-func mayHaveFamily(lookup names.LookupFunc, query names.Query, hasFamily func(schema.Endpoint) bool) (bool, error) {
+func mayHaveFamily(lookup names.LookupFunc, query names.Query, family addressFamily) (bool, error) {
 	listQuery := names.DualStackQuery
 	listQuery.AllowStale = query.AllowStale
 	subset, list, err := lookup.LookUpBoth(query, listQuery)
-	return err == nil && (!query.HasLocalSections(list.Head) || slices.ContainsFunc(subset.Endpoints, hasFamily) ||
+	query.Port = "" // The endpoints of a named port are members of its service.
+	return err == nil && (!query.HasLocalSections(list.Head) || slices.ContainsFunc(subset.Endpoints, family.matchesEndpoint) ||
 		slices.Contains(list.Endpoints, *nametrie.MakeDualStackEndpoint(query.Service))), err
 }
 

@@ -2,6 +2,7 @@ package dnsserver
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,5 +55,24 @@ func TestNegativeAnswerOfALargeServiceIsCachedUntilItGainsTheFamily(t *testing.T
 	f.clock.RunFor(time.Second)
 	if response := f.exchange(t, query); len(response.Answer) != 1 {
 		t.Fatalf("response is %v, expected the IPv6 endpoint", response)
+	}
+}
+
+func TestServiceRecordsHaveEveryAddressFamily(t *testing.T) {
+	f, rare := newFixture(), makeEndpoint("big", "v6", "[fd00::1]:443", "dc1")
+	f.addLargeService(20, 300)
+	f.moveEndpoint(rare, nil, nametrie.Section{}, nametrie.Section{Kind: nametrie.Local, Label: "dc1"}, wikiSection)
+	f.Commit(*nametrie.MakeDualStackEndpoint("big"))
+	for range 5 {
+		f.replaceResolver(names.ResolverConfig{})
+		for _, name := range []string{"big.svc", "_big._tcp.svc", "wiki"} {
+			query := mustPack(t, makeQuery(name+"."+testZone, dns.TypeSRV))
+			prepared, _, _ := f.server.prepareResponse(query, true, func(query names.Query) (names.Answer, error) { return f.cache.resolver.Resolve(t.Context(), query) })
+			var response dns.Msg
+			err := response.Unpack(prepared.packet)
+			if addresses := formatData(response.Extra); err != nil || strings.Count(addresses, "fd00::1") != 1 || strings.Count(addresses, "10.") < 20 {
+				t.Fatalf("%s has the addresses %s and error %v, expected IPv4 addresses and the IPv6 one", name, addresses, err)
+			}
+		}
 	}
 }

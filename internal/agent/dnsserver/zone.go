@@ -30,7 +30,8 @@ type nameKind uint8
 const (
 	kindImpossible     nameKind = iota
 	kindApex                    // <domain>
-	kindNonTerminal             // svc, _tcp.svc, _tcp.<service>.svc, replica and stale
+	kindNonTerminal             // svc, _tcp.svc, replica and stale
+	kindPortParent              // _tcp.<service>.svc, which exists while its service does
 	kindEndpoints               // <service>.svc, <instance>.<service>.svc, <member>.replica and <alias>
 	kindServiceRecords          // _<service>._tcp.svc and _<port>._tcp.<service>.svc, which have only SRV records
 )
@@ -52,7 +53,7 @@ func classifyName(labels []string, staleZone bool) (kind nameKind, query names.Q
 	case len(labels) == 0 && parent != serviceLabel && parent != replicaLabel:
 		query.Service = schema.AliasPrefix + parent
 	case parent == serviceLabel && len(labels) == 2 && labels[0] == protocolLabel:
-		kind, query.Service = kindNonTerminal, labels[1]
+		kind, query.Service = kindPortParent, labels[1]
 	case parent == serviceLabel && len(labels) == 3 && labels[1] == protocolLabel && len(labels[0]) > 1 && labels[0][0] == '_':
 		kind, query.Service, query.Port = kindServiceRecords, labels[2], labels[0][1:]
 	case parent != serviceLabel && parent != replicaLabel, len(labels) > 2:
@@ -81,7 +82,7 @@ func classifyName(labels []string, staleZone bool) (kind nameKind, query names.Q
 func (b *responseBuilder) answerQuestion(lookup names.LookupFunc) error {
 	question, apex := b.message.Question[0], b.config.Domain+"."
 	isTransfer := question.Qtype == dns.TypeAXFR || question.Qtype == dns.TypeIXFR
-	if isTransfer || question.Qclass != dns.ClassINET && question.Qclass != dns.ClassANY || !dns.IsSubDomain(apex, question.Name) {
+	if isTransfer || question.Qclass != dns.ClassINET || !dns.IsSubDomain(apex, question.Name) {
 		b.message.Rcode = dns.RcodeRefused
 		b.addExtendedError(dns.ExtendedErrorCodeNotAuthoritative, "")
 		return nil
@@ -100,17 +101,39 @@ func (b *responseBuilder) answerQuestion(lookup names.LookupFunc) error {
 		case dns.TypeNS:
 			b.message.Answer = []dns.RR{&dns.NS{Hdr: makeHeader(apex, dns.TypeNS), Ns: nameServer}}
 		}
-	case kindEndpoints, kindServiceRecords:
-		endpoints, err := b.lookUpEndpoints(lookup, query)
-		if err != nil {
+	case kindEndpoints, kindServiceRecords, kindPortParent:
+		if err := b.answerName(lookup, kind, query); err != nil {
 			return err
 		}
-		b.answerEndpoints(kind, b.listTargets(endpoints, query))
 	}
 	if len(b.message.Answer) == 0 {
 		b.message.Ns = []dns.RR{soa}
 	}
 	return nil
+}
+
+// answerName answers for a name whose existence depends on query. A service exists while the name of one of its
+// instances does, since NXDOMAIN also denies every name below (RFC 8020).
+func (b *responseBuilder) answerName(lookup names.LookupFunc, kind nameKind, query names.Query) (err error) {
+	lookup = b.trackDependencies(lookup)
+	var endpoints []schema.Endpoint
+	if kind != kindPortParent {
+		endpoints, err = b.lookUpEndpoints(lookup, query)
+	}
+	exists := len(endpoints) > 0
+	if err == nil && !exists && kind != kindServiceRecords && query.Instance == "" {
+		var answer names.Answer
+		var isWithdrawn bool
+		answer, isWithdrawn, err = lookup.LookUpWithdrawn(query)
+		exists = err == nil && len(answer.Endpoints) > 0
+		if exists && !isWithdrawn && kind == kindEndpoints { // It has gained a member since the first lookup.
+			endpoints, err = b.lookUpEndpoints(lookup, query)
+		}
+	}
+	if err == nil {
+		b.answerEndpoints(kind, b.listTargets(endpoints, query), exists)
+	}
+	return err
 }
 
 // A target is an endpoint in the form that records need.
@@ -143,6 +166,9 @@ func (b *responseBuilder) listTargets(endpoints []schema.Endpoint, query names.Q
 			next.name = schema.ReplicaDNSName(zone, member)
 		} else {
 			next.name = schema.InstanceDNSName(zone, endpoint.InstanceName)
+			if len(next.name) >= maxNameLength { // schema.MaxDomainLength leaves no room for staleLabel.
+				next.name = schema.InstanceDNSName(b.config.Domain+".", endpoint.InstanceName)
+			}
 		}
 		next.ip = next.ip.Unmap()
 		if next.preferred {
@@ -154,12 +180,12 @@ func (b *responseBuilder) listTargets(endpoints []schema.Endpoint, query names.Q
 	return append(preferred, others...)
 }
 
-func (b *responseBuilder) answerEndpoints(kind nameKind, targets []target) {
+func (b *responseBuilder) answerEndpoints(kind nameKind, targets []target, exists bool) {
 	question := b.message.Question[0]
-	if len(targets) == 0 {
+	if !exists {
 		b.message.Rcode = dns.RcodeNameError
 	}
-	if b.answer.Stale && len(targets) == 0 {
+	if b.answer.Stale && !exists {
 		b.addExtendedError(dns.ExtendedErrorCodeStaleNXDOMAINAnswer, "")
 	} else if b.answer.Stale {
 		b.addExtendedError(dns.ExtendedErrorCodeStaleAnswer, "")

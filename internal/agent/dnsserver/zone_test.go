@@ -9,6 +9,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/schema"
 )
 
 // formatData returns the sorted data of records, without the zone.
@@ -180,5 +181,45 @@ func TestChangeReplacesTheTemplate(t *testing.T) {
 	f.clock.RunFor(time.Second)
 	if actual := formatData(f.exchange(t, query).Answer); actual != "10.0.0.3, 10.9.9.9" {
 		t.Fatalf("addresses are %s", actual)
+	}
+}
+
+func TestStaleZoneHasValidTargetsForTheLongestNames(t *testing.T) {
+	f, label := newFixture(), strings.Repeat("a", schema.MaxLabelLength)
+	f.server.config.Domain = strings.Repeat("b", 60) + "." + strings.Repeat("c", schema.MaxDomainLength-61)
+	for _, instance := range []string{label[:57], label[:58], label[:59], label[:60], label} {
+		f.Commit(makeEndpoint(label, instance, "10.0.0.1:80", "dc1"))
+	}
+	f.clock.RunFor(time.Second)
+	query := makeQuery(label+".svc.stale."+f.server.config.Domain+".", dns.TypeSRV).SetEdns0(maxUDPLength, false)
+	prepared, _, _ := f.server.prepareResponse(mustPack(t, query), true, func(query names.Query) (names.Answer, error) { return f.cache.resolver.Resolve(t.Context(), query) })
+	var response dns.Msg
+	if err := response.Unpack(prepared.packet); err != nil || len(response.Answer) != 5 {
+		t.Fatalf("response has %d answers and error %v, expected 5", len(response.Answer), err)
+	}
+}
+
+func TestResponseCodesOfUnusualQueries(t *testing.T) {
+	f := newFixture()
+	for name, c := range map[string]struct {
+		class   uint16
+		version uint8
+		options string
+		code    int
+	}{
+		"empty ZONEVERSION":        {dns.ClassINET, 0, "\x00\x13\x00\x00", dns.RcodeSuccess},
+		"truncated option":         {dns.ClassINET, 0, "\xfd\xe9\x00\x08ab", dns.RcodeFormatError},
+		"version 1 with an option": {dns.ClassINET, 1, "\x00\x08\x00\x01\xff", dns.RcodeBadVers},
+		"class ANY":                {dns.ClassANY, 0, "", dns.RcodeRefused},
+	} {
+		query := makeQuery("web.svc."+testZone, dns.TypeA).SetEdns0(maxUDPLength, false)
+		query.Question[0].Qclass = c.class
+		query.IsEdns0().SetVersion(c.version)
+		packet := mustPack(t, query)
+		packet[len(packet)-1] = byte(len(c.options))
+		var response dns.Msg
+		if err := response.Unpack(f.answerGenerally(append(packet, c.options...))); err != nil || response.Rcode != c.code || response.IsEdns0() == nil {
+			t.Errorf("%s gives %v and error %v, expected code %d with an OPT record", name, &response, err, c.code)
+		}
 	}
 }
