@@ -52,6 +52,7 @@ type Detector struct {
 	config  Config
 	tracker tracker
 	polling
+	transfer deadlineTransfer
 
 	// membership is that of the last tick. In it, self has key, or is 0.
 	membership *schema.Membership
@@ -65,6 +66,8 @@ type Detector struct {
 	scanned    *state.View
 	changes    []state.HostLiveness
 	isUpdating bool
+	// hasNewKey is set from a change of key until the scan that lists every host for it.
+	hasNewKey bool
 
 	peerLimits map[schema.MemberID]*rate.Limiter
 }
@@ -72,6 +75,7 @@ type Detector struct {
 // Start returns a running Detector.
 func Start(config Config) *Detector {
 	d := &Detector{config: config, polling: newPolling(), peerLimits: map[schema.MemberID]*rate.Limiter{}}
+	d.transfer.reportedAt = map[schema.MemberID]time.Duration{}
 	sched.Every(config.Scheduler, tickInterval, d.runTick)
 	return d
 }
@@ -79,6 +83,7 @@ func Start(config Config) *Detector {
 // RecordHeartbeats takes untrusted heartbeats, before this member attests to the round that has them.
 func (d *Detector) RecordHeartbeats(heartbeats []heartbeat.Heartbeat) {
 	now := d.config.Scheduler.Now()
+	d.adoptSigningKey(now)
 	for _, received := range heartbeats {
 		d.tracker.recordHeartbeat(now, received)
 	}
@@ -97,8 +102,7 @@ type Stats struct {
 // GetStats returns the current Stats.
 func (d *Detector) GetStats() Stats {
 	now := d.config.Scheduler.Now()
-	isRestarting := d.tracker.observingSince > 0 && now < d.tracker.observingSince+heartbeat.Timeout
-	return Stats{len(d.tracker.hosts), len(d.suspicions[d.self].Hosts), d.tracker.heartbeatCount, isRestarting || d.isAbstaining(now)}
+	return Stats{len(d.tracker.hosts), len(d.suspicions[d.self].Hosts), d.tracker.heartbeatCount, d.tracker.hasUncertainHost(now) || d.isAbstaining(now)}
 }
 
 // Receive handles a payload from the Detector of an authenticated peer. It returns an error if that is faulty.
@@ -126,6 +130,10 @@ func (d *Detector) Receive(from schema.MemberID, payload []byte) error {
 		}
 	case *PollReply:
 		return d.receiveVote(from, message)
+	case *DeadlineRequest:
+		d.reportDeadlines(now, from, message)
+	case *DeadlineReport:
+		d.receiveDeadlines(now, from, message)
 	}
 	return nil
 }
@@ -143,7 +151,7 @@ func (d *Detector) runTick() {
 	now, view := d.config.Scheduler.Now(), d.config.GetView()
 	d.tracker.recordSize(now, view.LogSize())
 	if now-d.activeAt > maxInterruption && len(d.tracker.hosts) > 0 {
-		d.tracker.restartObservation(now + reconnectDelay)
+		d.tracker.restartObservation(now)
 	}
 	isIsolated := d.tracker.checkIsolation(now)
 	if isIsolated {
@@ -156,6 +164,7 @@ func (d *Detector) runTick() {
 	d.adoptMembership(now, view.Membership())
 	if d.self != 0 {
 		d.updateHosts(view)
+		d.transferDeadlines(now)
 		var silent []*trackedHost
 		if !d.isAbstaining(now) {
 			silent = d.tracker.listSilentHosts(now)
@@ -167,42 +176,53 @@ func (d *Detector) runTick() {
 	}
 }
 
-// adoptMembership restarts the observation if earlier heartbeats may not have reached a quorum of next.
+// adoptMembership restarts the observation if earlier heartbeats may not have reached a correct member of every
+// quorum of next. A new member has no deadline but those of such a quorum.
 func (d *Detector) adoptMembership(now time.Duration, next *schema.Membership) {
-	hasSameID := func(a, b schema.Member) bool { return a.ID == b.ID }
-	if d.membership != nil && !slices.EqualFunc(d.membership.Members, next.Members, hasSameID) {
-		d.tracker.restartObservation(now + reconnectDelay)
+	if previous := d.membership; previous != nil && next.Quorum() <= len(previous.Members)-previous.Quorum()+next.MaxFaulty() {
+		d.tracker.restartObservation(now)
 	}
-	key := d.config.GetSigningKey()
+	d.adoptSigningKey(now)
 	d.membership, d.self = next, 0
-	if member := next.ByKey(schema.PublicKeyOf(key)); member != nil {
+	if member := next.ByKey(schema.PublicKeyOf(d.key)); member != nil {
 		d.self = member.ID
 	}
-	if d.self == 0 || key.Equal(d.key) {
+}
+
+// adoptSigningKey starts to derive the hosts' keys again, if the replica's key has changed.
+func (d *Detector) adoptSigningKey(now time.Duration) {
+	key := d.config.GetSigningKey()
+	if key.Equal(d.key) {
 		return
 	}
-	d.tracker.removeAllHosts()
-	d.key, d.deriver, d.scanned, d.changes = slices.Clone(key), heartbeat.NewKeyDeriver(d.config.Genesis, key), nil, nil
+	d.tracker.outdateKeys(now)
+	d.self = 0 // until the next tick finds key in the membership
+	d.key, d.deriver, d.hasNewKey = slices.Clone(key), heartbeat.NewKeyDeriver(d.config.Genesis, key), true
 }
 
 // updateHosts takes one step towards tracking the monitored hosts of view.
 func (d *Detector) updateHosts(view *state.View) {
 	switch {
 	case d.isUpdating:
-	case len(d.changes) > 0:
+	case len(d.changes) > 0 && !d.hasNewKey:
 		d.applyChanges()
-	case view != d.scanned:
-		if !view.HasHostTombstonesSince(d.scanned) {
-			d.scanned = nil
-			d.tracker.removeAllHosts()
-		}
+	case view != d.scanned || d.hasNewKey:
+		isFirstScan := !view.HasHostTombstonesSince(d.scanned)
 		previous := d.scanned
+		if isFirstScan || d.hasNewKey {
+			previous = nil
+		}
+		if isFirstScan {
+			d.tracker.removeAllHosts()
+			d.scanned = nil
+		}
 		var changes []state.HostLiveness
 		d.runOffLoop(func() { changes = view.ListHostChanges(previous) }, func() {
-			if previous == nil && slices.ContainsFunc(changes, func(host state.HostLiveness) bool { return host.IsExpected }) {
-				d.tracker.restartObservation(d.config.Scheduler.Now() + reconnectDelay)
+			if now := d.config.Scheduler.Now(); isFirstScan && slices.ContainsFunc(changes, func(host state.HostLiveness) bool { return host.IsExpected }) {
+				d.tracker.restartObservation(now)
+				d.tracker.keysKnownAt = now + reconnectDelay
 			}
-			d.scanned, d.changes = view, changes
+			d.scanned, d.changes, d.hasNewKey = view, changes, false
 			d.applyChanges()
 		})
 	}
@@ -213,11 +233,12 @@ func (d *Detector) applyChanges() {
 	var added []state.HostLiveness
 	for ; len(d.changes) > 0 && len(added) < maxKeysPerTick; d.changes = d.changes[1:] {
 		change := d.changes[0]
-		if known := d.tracker.findHost(change.Name); change.IsExpected && known != nil && known.id == heartbeat.GetHostID(change.Key) {
-			continue
+		known := d.tracker.findHost(change.Name)
+		isKnown := change.IsExpected && known != nil && known.id == heartbeat.GetHostID(change.Key)
+		if !isKnown {
+			d.tracker.removeHost(change.Name)
 		}
-		d.tracker.removeHost(change.Name)
-		if change.IsExpected {
+		if change.IsExpected && (!isKnown || known.isKeyOutdated) {
 			added = append(added, change)
 		}
 	}
@@ -230,8 +251,15 @@ func (d *Detector) applyChanges() {
 			keys[index], _ = deriver.DeriveKey(host.Key) // an enrolled key is valid
 		}
 	}, func() {
+		now := d.config.Scheduler.Now()
 		for index, host := range added {
-			d.tracker.addHost(trackedHost{key: keys[index], heardAt: d.config.Scheduler.Now(), id: heartbeat.GetHostID(host.Key), name: host.Name})
+			if known := d.tracker.findHost(host.Name); known != nil {
+				known.key, known.isKeyOutdated = keys[index], false
+				continue
+			}
+			tracked := trackedHost{key: keys[index], addedAt: now, id: heartbeat.GetHostID(host.Key), name: host.Name}
+			d.tracker.startObservation(&tracked, now)
+			d.tracker.addHost(tracked)
 		}
 	})
 }

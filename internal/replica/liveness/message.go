@@ -2,8 +2,10 @@ package liveness
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -11,7 +13,7 @@ import (
 const MaxSuspects = 1 << 15
 
 // Messages is the codec of the payloads between Detectors.
-var Messages = wire.NewUnion(map[uint8]wire.Message{1: &Suspicion{}, 2: &PollRequest{}, 3: &PollReply{}})
+var Messages = wire.NewUnion(map[uint8]wire.Message{1: &Suspicion{}, 2: &PollRequest{}, 3: &PollReply{}, 4: &DeadlineRequest{}, 5: &DeadlineReport{}})
 
 // A Suspicion lists the hosts that were silent at the sender when it created Nonce.
 type Suspicion struct {
@@ -62,4 +64,40 @@ type PollReply struct {
 func (m *PollReply) Wire(c *wire.Codec) {
 	m.PollDigest.Wire(c)
 	m.Vote.Wire(c)
+}
+
+// maxReportedHosts keeps a DeadlineReport within the length of a Suspicion.
+const maxReportedHosts = 3 * MaxSuspects
+
+// A DeadlineRequest asks for a DeadlineReport.
+type DeadlineRequest struct {
+	Nonce schema.Hash
+}
+
+// Wire implements wire.Message.
+func (m *DeadlineRequest) Wire(c *wire.Codec) { m.Nonce.Wire(c) }
+
+// A DeadlineReport has the hosts whose deadlines the sender knows.
+type DeadlineReport struct {
+	// Nonce is that of the request.
+	Nonce schema.Hash
+	Hosts []HostDeadline
+}
+
+// Wire implements wire.Message.
+func (m *DeadlineReport) Wire(c *wire.Codec) {
+	m.Nonce.Wire(c)
+	wire.List(c, &m.Hosts, maxReportedHosts)
+}
+
+// A HostDeadline says that a host is silent after Remaining, unless the sender receives another heartbeat.
+type HostDeadline struct {
+	ID        heartbeat.HostID
+	Remaining time.Duration
+}
+
+// Wire implements wire.Message.
+func (m *HostDeadline) Wire(c *wire.Codec) {
+	c.Fixed(m.ID[:])
+	schema.WireDuration(c, &m.Remaining)
 }

@@ -22,6 +22,15 @@ type trackedHost struct {
 	key heartbeat.Key
 	// heardAt is no earlier than the creation of any of its heartbeats that this member has received.
 	heardAt time.Duration
+	// No silence before observedSince counts. While isUncertain is set, that is only a bound for what this
+	// member has missed, and the deadlines of a quorum may lower it.
+	observedSince time.Duration
+	isUncertain   bool
+	// uncertainAt is the last time at which this member may have missed or lost a heartbeat.
+	uncertainAt time.Duration
+	addedAt     time.Duration
+	// isKeyOutdated is set from a rotation until key is derived again, and isKeyConfirmed once a heartbeat has verified under it.
+	isKeyOutdated, isKeyConfirmed bool
 	// nextPollAt delays a repeated poll by this member.
 	nextPollAt time.Duration
 	id         heartbeat.HostID
@@ -41,8 +50,10 @@ type tracker struct {
 	indexByName map[string]int32
 	// sizes ascends, and reaches back far enough that an older date is past the timeout.
 	sizes []sizeSample
-	// No silence before observingSince counts.
+	// observingSince is the least observedSince of a host that is added.
 	observingSince time.Duration
+	// Before keysKnownAt, a host may not know this member's key.
+	keysKnownAt time.Duration
 	// Since fewHeardSince, some hosts were heard, but too few.
 	fewHeardSince  time.Duration
 	heartbeatCount uint64
@@ -87,7 +98,8 @@ func (t *tracker) recordSize(now time.Duration, size int64) {
 	}
 }
 
-// recordHeartbeat ignores an invalid heartbeat. One that was withheld counts from its date, not from now.
+// recordHeartbeat counts a valid heartbeat from its date, since it may have been withheld. It ignores an invalid
+// one, unless the host and this member may still disagree on the key: it then counts from now.
 func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbeat) {
 	index, found := t.indexByID[received.GetHost()]
 	if !found {
@@ -96,8 +108,12 @@ func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbea
 	host := &t.hosts[index]
 	date, isValid := received.Verify(&host.key)
 	if !isValid {
+		if host.isKeyOutdated || !host.isKeyConfirmed && now < t.keysKnownAt {
+			host.heardAt = now
+		}
 		return
 	}
+	host.isKeyConfirmed = !host.isKeyOutdated
 	t.heartbeatCount++
 	createdAt := now
 	if next := sort.Search(len(t.sizes), func(i int) bool { return t.sizes[i].size > date.Size }); next < len(t.sizes) {
@@ -106,14 +122,38 @@ func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbea
 	host.heardAt = max(host.heardAt, createdAt)
 }
 
-// restartObservation gives every host the whole timeout from since.
-func (t *tracker) restartObservation(since time.Duration) {
-	t.observingSince = max(t.observingSince, since)
+// restartObservation gives every host reconnectDelay and the whole timeout from now.
+func (t *tracker) restartObservation(now time.Duration) {
+	t.observingSince = now + reconnectDelay
+	for index := range t.hosts {
+		t.startObservation(&t.hosts[index], now)
+	}
+}
+
+func (t *tracker) startObservation(host *trackedHost, now time.Duration) {
+	host.observedSince, host.isUncertain, host.uncertainAt = max(now, t.observingSince), t.observingSince > 0 && now < t.observingSince+heartbeat.Timeout, now
+}
+
+// outdateKeys follows a change of this member's key. It keeps what the member has heard.
+func (t *tracker) outdateKeys(now time.Duration) {
+	t.keysKnownAt = now + reconnectDelay
+	for index := range t.hosts {
+		t.hosts[index].isKeyOutdated, t.hosts[index].isKeyConfirmed = true, false
+	}
 }
 
 // getDeadline returns the time from which host is silent.
 func (t *tracker) getDeadline(host *trackedHost) time.Duration {
-	return max(host.heardAt, t.observingSince) + heartbeat.Timeout
+	return max(host.heardAt, host.observedSince) + heartbeat.Timeout
+}
+
+// isUncertainAt reports whether the deadline of host is, at now, only a bound for missed heartbeats.
+func (h *trackedHost) isUncertainAt(now time.Duration) bool {
+	return h.isUncertain && h.heardAt < h.observedSince && now < h.observedSince+heartbeat.Timeout
+}
+
+func (t *tracker) hasUncertainHost(now time.Duration) bool {
+	return slices.ContainsFunc(t.hosts, func(host trackedHost) bool { return host.isUncertainAt(now) })
 }
 
 // listSilentHosts returns them sorted by name. They are valid until a host is added or removed.
@@ -131,7 +171,7 @@ func (t *tracker) listSilentHosts(now time.Duration) (silent []*trackedHost) {
 func (t *tracker) checkIsolation(now time.Duration) bool {
 	heardCount := 0
 	for index := 0; index < len(t.hosts) && heardCount*minHeardRatio < len(t.hosts); index++ {
-		if now-t.hosts[index].heardAt < heartbeat.Timeout/2 {
+		if now-max(t.hosts[index].heardAt, t.hosts[index].addedAt) < heartbeat.Timeout/2 {
 			heardCount++
 		}
 	}

@@ -128,3 +128,32 @@ func TestBriefLossOfTheQuorumDelaysNoWithdrawal(t *testing.T) {
 	}
 	waitForMembers(t, cluster, withdrawalTimeout, agents[1])
 }
+
+func TestMaintenanceOfEveryMemberDelaysNoWithdrawal(t *testing.T) {
+	t.Parallel()
+	restart := func(_ *testing.T, cluster *Cluster, _ *Agent, replica *Replica) {
+		crashAll(replica)
+		cluster.After(time.Second, func() { startAll(replica) })
+	}
+	rotate := func(t *testing.T, _ *Cluster, agent *Agent, replica *Replica) {
+		require(t, agent.Administer(&schema.RequireRotation{Member: replica.Name}))
+	}
+	for name, test := range map[string]struct {
+		maintain func(*testing.T, *Cluster, *Agent, *Replica)
+		interval time.Duration
+	}{"restarts": {restart, 3 * time.Second}, "key rotations": {rotate, time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			cluster, agents := bootAgents(t, 3)
+			require(t, cluster.RunFor(5*time.Second))
+			agents[0].IsCutOff = true
+			deadline := cluster.Now() + withdrawalTimeout
+			for _, replica := range cluster.Replicas[:6] {
+				require(t, cluster.RunFor(test.interval))
+				test.maintain(t, cluster, agents[1], replica)
+			}
+			waitForMembers(t, cluster, deadline-cluster.Now(), agents[1:]...)
+			require(t, cluster.RunFor(25*time.Second))
+			requireNeverMarked(t, cluster, agents[1:]...)
+		})
+	}
+}

@@ -1,0 +1,50 @@
+package liveness
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/names/heartbeat"
+	"github.com/lomafreight/septet/schema"
+)
+
+func TestRestartedMemberAdoptsTheDeadlineOfAQuorum(t *testing.T) {
+	const now, uncertain = 10 * time.Second, reconnectDelay + heartbeat.Timeout
+	for name, test := range map[string]struct {
+		reportedSeconds []int
+		expected        time.Duration
+	}{
+		"two liars and two members without the heartbeat": {[]int{0, 0, 1, 1, 20, 20}, now + 20*time.Second},
+		"one late report": {[]int{21, 15, 15, 15, 15, 15}, now + 15*time.Second},
+		"no quorum":       {[]int{15, 15, 15, 15}, uncertain},
+	} {
+		d := newVoter(t)
+		d.membership = &schema.Membership{Members: make([]schema.Member, 7)}
+		d.tracker.restartObservation(0)
+		d.transferDeadlines(now)
+		host := &d.tracker.hosts[0]
+		for index, seconds := range test.reportedSeconds {
+			report := &DeadlineReport{Nonce: d.transfer.nonce, Hosts: slices.Repeat([]HostDeadline{{host.id, time.Duration(seconds) * time.Second}}, 5)}
+			d.receiveDeadlines(now, schema.MemberID(3+index), report)
+			d.receiveDeadlines(now, schema.MemberID(3+index), report)
+		}
+		if actual := d.tracker.getDeadline(host); actual != test.expected {
+			t.Errorf("%s: deadline is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestHeartbeatForAnotherKeyCountsOnlyAfterARotation(t *testing.T) {
+	_, member, _ := newTrackedEmitter(t)
+	host := &member.hosts[0]
+	received := heartbeat.New(host.id, heartbeat.Date{}, heartbeat.Salt{}, []heartbeat.Key{{1}})
+	member.outdateKeys(0)
+	member.recordHeartbeat(time.Second, received)
+	host.isKeyOutdated = false
+	member.recordHeartbeat(host.heardAt+time.Second, received)
+	member.recordHeartbeat(reconnectDelay, received)
+	if host.heardAt != 2*time.Second {
+		t.Fatalf("the host was heard at %v, expected 2s", host.heardAt)
+	}
+}
