@@ -84,9 +84,15 @@ func TestAgentFollowsHealthChecksAndRevocation(t *testing.T) {
 	if info, err := os.Stat(filepath.Join(directory, "key.pem")); err != nil || info.Mode() != 0o640 {
 		t.Errorf("key.pem is %v, %v, expected mode 0640", info, err)
 	}
-	for _, responseCode := range []int{dns.RcodeSuccess, dns.RcodeNameError, dns.RcodeSuccess} {
-		isHealthy.Store(responseCode == dns.RcodeSuccess)
-		cluster.WaitForDNS("billing-api.svc", responseCode)
+	for _, expectedCount := range []int{1, 0, 1} {
+		isHealthy.Store(expectedCount > 0)
+		harness.WaitUntil(t, "the service has "+strconv.Itoa(expectedCount)+" SRV records", func() error {
+			response, err := cluster.QueryDNS("billing-api.svc", dns.TypeSRV)
+			if err == nil && (response.Rcode != dns.RcodeSuccess || len(response.Answer) != expectedCount) {
+				err = errors.New(response.String())
+			}
+			return err
+		})
 	}
 
 	// A revoked certificate is replaced if its instance is kept.
