@@ -33,6 +33,7 @@ import (
 type agent struct {
 	// host is the first configuration. The current services are in instanceSet.
 	host            *config.Host
+	hostKey         ed25519.PrivateKey
 	client          *client.Client
 	logger          *slog.Logger
 	registry        *prometheus.Registry
@@ -81,7 +82,7 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 	}
 	defer cluster.Close()
 	a := newAgent(host, cluster, logger)
-	a.configSource = source
+	a.configSource, a.hostKey = source, hostKey
 	return a.run(ctx)
 }
 

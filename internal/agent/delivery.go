@@ -162,6 +162,7 @@ func (d *delivery) writeFiles(current snapshot) error {
 	if err != nil {
 		return err
 	}
+	files[bundleMACFile] = formatBundleMAC(i.agent.hostKey, current.bundle.Version, current.bundle.ListCertificates())
 	if current.revocationList != nil {
 		files[credentials.RevocationListFile] = i.agent.revocationFiles.encodeList(current.revocationList)
 	}

@@ -104,7 +104,7 @@ func (i *instance) restoreRevocationList(directory string) {
 		if errors.Is(err, errListReplaced) || rootsErr != nil || cluster.Bundle() == nil {
 			return nil, err
 		}
-		return buildStoredBundle(cluster.Bundle(), roots, lists), err
+		return buildStoredBundle(cluster.Bundle(), readBundleVersion(root, i.agent.hostKey, roots), roots, lists), err
 	})
 	if bundle != nil { // A new directory has no roots, and the instance keeps those of its predecessor.
 		i.updateSnapshot(func(*snapshot) { i.storedBundle = cmp.Or(i.storedBundle, bundle) })

@@ -2,25 +2,59 @@ package agent
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/x509"
+	"fmt"
+	"io"
+	"os"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/verify"
 )
 
-// storedBundleVersion differs from the version of every bundle in the log, so that the first list from a
-// replica always replaces the files.
-const storedBundleVersion = -1
+const (
+	// bundleMACFile shows that the agent has written the roots beside it, and from which version of the bundle.
+	bundleMACFile      = ".bundle-mac"
+	maxBundleMACLength = 128
+	// unknownBundleVersion differs from the version of every bundle in the log, so that the first list from a
+	// replica always replaces the files.
+	unknownBundleVersion = -1
+)
+
+// formatBundleMAC returns the content of bundleMACFile.
+func formatBundleMAC(hostKey []byte, version int64, roots []*x509.Certificate) []byte {
+	mac := hmac.New(sha256.New, hostKey)
+	fmt.Fprintf(mac, "septet agent bundle\x00%d\x00%s", version, credentials.EncodeCertificate(roots...))
+	return fmt.Appendf(nil, "%d %x\n", version, mac.Sum(nil))
+}
+
+// readBundleVersion returns unknownBundleVersion unless the bundleMACFile in directory is that of roots.
+func readBundleVersion(directory *os.Root, hostKey []byte, roots []*x509.Certificate) (version int64) {
+	file, err := credentials.OpenRegularFile(directory, bundleMACFile)
+	if err != nil {
+		return unknownBundleVersion
+	}
+	defer file.Close()
+	content, _ := io.ReadAll(io.LimitReader(file, maxBundleMACLength))
+	if _, err := fmt.Sscan(string(content), &version); err != nil || !hmac.Equal(content, formatBundleMAC(hostKey, version, roots)) {
+		return unknownBundleVersion
+	}
+	return version
+}
 
 // buildStoredBundle returns the bundle with the roots and the CRLs in an instance's files, or nil if
 // held, which is from the state file, is the same or provably later. The state file is older than the
 // files after a failed save or a restore from a backup, and would then bring back a removed root.
-func buildStoredBundle(held *verify.Bundle, roots []*x509.Certificate, lists []*x509.RevocationList) *verify.Bundle {
+// Files of unknownBundleVersion may have been altered, and can only remove roots from held.
+func buildStoredBundle(held *verify.Bundle, version int64, roots []*x509.Certificate, lists []*x509.RevocationList) *verify.Bundle {
+	isAuthentic := version != unknownBundleVersion
 	// A CRL's number is its index, and the version of its bundle is at most that.
-	if len(lists) > 0 && lists[0].Number != nil && held.Version >= lists[0].Number.Int64() {
+	if isAuthentic && held.Version >= version || len(lists) > 0 && lists[0].Number != nil && held.Version >= lists[0].Number.Int64() {
 		return nil
 	}
-	stored := &verify.Bundle{Version: storedBundleVersion}
+	stored := &verify.Bundle{Version: version}
 	for _, certificate := range roots {
 		index := slices.IndexFunc(held.ListTrustedRoots(), func(root verify.Root) bool { return root.Equal(certificate) })
 		if index >= 0 {
@@ -28,15 +62,20 @@ func buildStoredBundle(held *verify.Bundle, roots []*x509.Certificate, lists []*
 			continue
 		}
 		root := verify.ExtraRoot{Certificate: certificate}
+		if index = slices.IndexFunc(held.ExtraRoots, func(root verify.ExtraRoot) bool { return root.Equal(certificate) }); index >= 0 {
+			root = held.ExtraRoots[index]
+		} else if !isAuthentic {
+			continue
+		}
 		index = slices.IndexFunc(lists, func(list *x509.RevocationList) bool {
 			return bytes.Equal(list.RawIssuer, certificate.RawSubject) && certificate.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature) == nil
 		})
-		if index >= 0 {
+		if index >= 0 && (root.RevocationList == nil || !lists[index].ThisUpdate.Before(root.RevocationList.ThisUpdate)) {
 			root.RevocationList = lists[index]
 		}
 		stored.ExtraRoots = append(stored.ExtraRoots, root)
 	}
-	if len(stored.Roots) == len(held.ListTrustedRoots()) && slices.EqualFunc(stored.ExtraRoots, held.ExtraRoots, isSameExtraRoot) {
+	if !isAuthentic && len(stored.Roots) == len(held.ListTrustedRoots()) && slices.EqualFunc(stored.ExtraRoots, held.ExtraRoots, isSameExtraRoot) {
 		return nil
 	}
 	return stored

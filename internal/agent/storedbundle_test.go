@@ -20,13 +20,32 @@ import (
 )
 
 func TestRestartKeepsTheRootsInTheFilesUntilAReplicaAnswers(t *testing.T) {
+	checkRestartWithAnotherRoot(t, true)
+}
+
+func TestRestartRemovesARootThatTheAgentHasNotWritten(t *testing.T) {
+	checkRestartWithAnotherRoot(t, false)
+}
+
+func checkRestartWithAnotherRoot(t *testing.T, isAuthentic bool) {
 	t.Parallel()
 	original, directory, members := t.TempDir(), t.TempDir(), []schema.MemberID{1, 2, 3, 4, 5, 6, 7}
 	cluster, first := startTestAgent(t, original)
 	root := waitForFiles(t, first, original, 0).Root
+	written := testutil.Must(os.OpenRoot(original))
+	defer written.Close()
+	if version := readBundleVersion(written, nil, []*x509.Certificate{root}); version != first.Bundle().Version {
+		t.Fatalf("the agent's own files have bundle version %d, expected %d", version, first.Bundle().Version)
+	}
 	// The copy has a root that the restarted client, like an older state file, lacks.
 	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(original)))
-	bundlePath, laterBundle := filepath.Join(directory, credentials.BundleFile), credentials.EncodeCertificate(root, createOtherRoot())
+	laterRoots := []*x509.Certificate{root, createOtherRoot()}
+	bundlePath, laterBundle := filepath.Join(directory, credentials.BundleFile), credentials.EncodeCertificate(laterRoots...)
+	macKey, expectedBundle := []byte("another key"), credentials.EncodeCertificate(root)
+	if isAuthentic {
+		macKey, expectedBundle = nil, laterBundle
+	}
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, bundleMACFile), formatBundleMAC(macKey, 1, laterRoots), 0o644))
 	testutil.RequireNoError(t, os.WriteFile(bundlePath, laterBundle, 0o644))
 	cluster.SetFault(func(call mockcluster.Call) { call.Reply(mockcluster.Refuse(schema.Unavailable, "no quorum")) }, members...)
 	c := testutil.Must(client.New(client.Config{
@@ -36,8 +55,8 @@ func TestRestartKeepsTheRootsInTheFilesUntilAReplicaAnswers(t *testing.T) {
 	host := &config.Host{Services: []config.Service{{Name: "web", Instance: "w0", KeyType: "p256", Files: &config.Files{Directory: directory}}}}
 	getStatus := runWithStatusListener(t, newTestAgent(host, c))
 	waitUntil(t, "the stored credential is delivered", func() bool { return getStatus().Instances[0].Index != 0 })
-	if !slices.Equal(testutil.Must(os.ReadFile(bundlePath)), laterBundle) {
-		t.Error("the restart has replaced bundle.pem with a bundle that may be older")
+	if !slices.Equal(testutil.Must(os.ReadFile(bundlePath)), expectedBundle) {
+		t.Errorf("bundle.pem keeps the other root: %t, expected %t", !isAuthentic, isAuthentic)
 	}
 	cluster.SetFault(nil, members...)
 	waitUntil(t, "bundle.pem has the replicas' roots", func() bool {
@@ -56,10 +75,10 @@ func TestRemovedRootReturnsOnlyWithALaterBundle(t *testing.T) {
 	own, extra := &x509.Certificate{Raw: []byte("own")}, &x509.Certificate{Raw: []byte("extra")}
 	held := &verify.Bundle{Version: 10, Roots: []verify.Root{{Certificate: own, Status: schema.RootActive}}, ExtraRoots: []verify.ExtraRoot{{Certificate: extra}}}
 	roots := []*x509.Certificate{own}
-	if stored := buildStoredBundle(held, roots, []*x509.RevocationList{{Number: big.NewInt(11)}}); stored == nil || !slices.Equal(stored.ListCertificates(), roots) {
+	if stored := buildStoredBundle(held, unknownBundleVersion, roots, []*x509.RevocationList{{Number: big.NewInt(11)}}); stored == nil || !slices.Equal(stored.ListCertificates(), roots) {
 		t.Errorf("beside a later CRL the bundle is %v, expected only the root in the file", stored)
 	}
-	if stored := buildStoredBundle(held, roots, []*x509.RevocationList{{Number: big.NewInt(9)}}); stored != nil {
+	if stored := buildStoredBundle(held, unknownBundleVersion, roots, []*x509.RevocationList{{Number: big.NewInt(9)}}); stored != nil {
 		t.Errorf("beside an earlier CRL the bundle is %v, expected that of the state file", stored)
 	}
 }
