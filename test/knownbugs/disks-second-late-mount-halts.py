@@ -50,7 +50,7 @@ def check(cluster: Cluster) -> tuple[bool, str]:
     mount_volumes(cluster)
     result = cluster.issue("second", f"--timeout={RESUME_TIMEOUT}s", check=False)
     print(*(line for line in cluster.read_log(2)[log_length:].splitlines() if "peer" not in line), cluster.run("status", check=False).stdout, sep="\n")
-    return result.returncode != 0, f"with all seven intact volumes mounted, cert issue exits with {result.returncode}; the learners are {list_learners(cluster)}"
+    return result.returncode != 0, f"with seven intact volumes mounted, cert issue exits with {result.returncode}; the learners are {list_learners(cluster)}"
 
 
 run_script(check)
