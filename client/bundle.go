@@ -126,7 +126,7 @@ func (c *Client) ensureBundle(ctx context.Context, version int64) error {
 
 // getMinListIndex returns the lowest index of a CRL that would not bring back an earlier bundle.
 func (c *Client) getMinListIndex() int64 {
-	if bundle := c.Bundle(); bundle != nil {
+	if bundle := c.Bundle(); bundle != nil && (bundle.Receipt == nil || !c.mayBeDropped(&bundle.Receipt.Head, bundle.Version+1)) {
 		return max(1, bundle.Version)
 	}
 	return 1

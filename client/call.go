@@ -26,6 +26,8 @@ type call struct {
 	// accept verifies a reply. A *schema.Refusal counts as the replica's refusal, and any other
 	// error as its lie.
 	accept func(protocol.Message) error
+	// isDropped, unless nil, is called after each admin recovery. If it holds, the call fails with errBranchDropped.
+	isDropped func() bool
 	// wasSent reports whether any replica may have received the message.
 	wasSent bool
 	// wakeup signals the end of an exchange.
@@ -52,6 +54,7 @@ func (c *call) run(ctx context.Context) error {
 	rejections := make(chan *RejectedError, 1)
 	c.Send = c.sendAttempt
 	c.Reject = func(refusals []calling.Failure[*replica]) { rejections <- newRejectedError(refusals) }
+	recovered := *c.client.trust.recovered.Load()
 	c.client.replicas.startCall(c.Call)
 	var probeTimer <-chan time.Time
 	if c.IsRedundant {
@@ -64,6 +67,12 @@ func (c *call) run(ctx context.Context) error {
 		case <-c.wakeup:
 			if c.verifyReplies() {
 				return nil
+			}
+		case <-recovered:
+			recovered = *c.client.trust.recovered.Load()
+			if c.isDropped != nil && c.isDropped() {
+				_ = c.cancelCall(errBranchDropped) // its failures precede the recovery
+				return c.client.newUnavailableError(errBranchDropped, nil, 0)
 			}
 		case rejected := <-rejections:
 			return rejected

@@ -75,6 +75,7 @@ type Client struct {
 	revocations   *revocationTracker
 	identities    *identitySet
 	registrations ownRegistrations
+	redo          redoLog
 	// resolverMutex serializes the start of resolver.
 	resolverMutex sync.Mutex
 	resolver      atomic.Pointer[names.Blocking]

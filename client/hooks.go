@@ -17,6 +17,7 @@ func init() {
 	clienthook.GetStateChunk = func(ctx context.Context, client any, call *protocol.GetStateChunk, accept func(*schema.Seal, []byte) error) error {
 		return client.(*Client).getStateChunk(ctx, call, accept)
 	}
+	clienthook.ListRecoveries = func(client any) *protocol.RecoveriesReply { return client.(*Client).buildRecoveriesReply() }
 	clienthook.CopyRelays = func(client, source any) {
 		client.(*Client).relays.remembered.Store(source.(*Client).relays.remembered.Load())
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
@@ -17,6 +18,13 @@ type logPosition struct {
 }
 
 func getPosition(head *schema.Head) logPosition { return logPosition{head.Seal.Epoch, head.Size} }
+
+func getReceiptPosition(receipt *schema.Receipt) logPosition {
+	return logPosition{receipt.Head.Seal.Epoch, receipt.Index + 1}
+}
+
+// errBranchDropped ends a call that replicas would refuse until the log has outgrown the dropped branch.
+var errBranchDropped = errors.New("an admin recovery has dropped the head for which the call was made")
 
 // A logLoss is the part of the log that a verified admin recovery may have dropped.
 type logLoss struct {
@@ -38,7 +46,7 @@ func (l logLoss) containsList(list *RevocationList) bool {
 	if list.Receipt == nil {
 		return list.getIndex() >= l.record.Tree.Size && !list.ThisUpdate.After(l.record.Terms.Time.Time())
 	}
-	return l.containsPosition(logPosition{list.Receipt.Head.Seal.Epoch, list.Receipt.Index + 1})
+	return l.containsPosition(getReceiptPosition(list.Receipt))
 }
 
 // OfferHead gives the named member a committed head, which it takes if its log holds that tree, and
@@ -83,18 +91,29 @@ func (c *connection) finishAfterRecoveries(e *exchange, reply *protocol.ChainRep
 	e.finishLocked(reply, nil)
 }
 
-// syncRecoveriesIfDue asks each replica once per epoch, since the one that supplied the link may have
+// syncRecoveriesIfDue asks each replica and relay once per epoch, since the one that supplied the link may have
 // withheld a recovery, and again after it has been unavailable.
 func (c *connection) syncRecoveriesIfDue() {
 	chain := c.client.Chain()
-	if c.getPeer() == nil || c.ctx.Err() != nil || c.replica.recoveriesEpochCount.Swap(chain.Epoch()+1) == chain.Epoch()+1 {
+	if chain == nil || !c.isEstablished() || c.ctx.Err() != nil || c.replica.recoveriesEpochCount.Swap(chain.Epoch()+1) == chain.Epoch()+1 {
 		return
 	}
 	c.client.runInBackground(func() {
 		if !c.syncRecoveries() {
 			c.replica.recoveriesEpochCount.Store(0)
+		} else if !c.replica.isRelay {
+			c.client.trust.recoveriesEpochCount.Store(chain.Epoch() + 1)
 		}
 	})
+}
+
+func (c *Client) buildRecoveriesReply() *protocol.RecoveriesReply {
+	reply := &protocol.RecoveriesReply{IsPending: c.trust.recoveriesEpochCount.Load() != c.Chain().Epoch()+1}
+	records := c.trust.listRecoveries()
+	for _, record := range records[max(0, len(records)-protocol.MaxRecoveryRecords):] {
+		reply.Records = append(reply.Records, *record)
+	}
+	return reply
 }
 
 // syncRecoveries applies the recoveries that the replica proves, and reports whether it expects no other.
@@ -130,7 +149,11 @@ func (c *Client) applyRecovery(record *schema.RecoveryRecord) error {
 	c.trust.notifyChainChange()
 	c.trust.save()
 	c.revocations.markLost(loss)
+	if c.redo.markLost(loss) {
+		c.runInBackground(c.repeatLostRequests)
+	}
 	c.identities.replaceLost(loss, areRequestsVoid)
+	close(*c.trust.recovered.Swap(new(make(chan struct{}))))
 	if resolver := c.resolver.Load(); resolver != nil {
 		resolver.DropHead(loss.containsHead)
 	}
@@ -176,6 +199,14 @@ func (t *trustStore) listRecoveries() []*schema.RecoveryRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.recoveries
+}
+
+// mayBeDropped reports whether an applied recovery may have dropped the entries up to size under head.
+func (c *Client) mayBeDropped(head *schema.Head, size int64) bool {
+	return slices.ContainsFunc(c.trust.listRecoveries(), func(record *schema.RecoveryRecord) bool {
+		isLaterEpochDropped := head.Seal.Epoch > record.Terms.Epoch && size > record.Tree.Size && c.Chain().VerifyHead(head) != nil
+		return logLoss{record, isLaterEpochDropped}.containsPosition(logPosition{head.Seal.Epoch, size})
+	})
 }
 
 // markLost lets the next CRL replace the held one, even at a lower index, if loss contains that one.

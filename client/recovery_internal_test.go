@@ -1,13 +1,19 @@
 package client
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/x509"
+	"errors"
+	"net"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
@@ -34,7 +40,10 @@ func newLossFixture(t *testing.T) *lossFixture {
 	testutil.RequireNoError(t, err)
 	f.droppedHead, f.log.Time = dropped.Commit(), dropped.Time+60_000
 	f.record = f.log.Recover(4, 5, 6)
-	f.Client, err = New(Config{GenesisHash: dropped.Chain.GenesisHash(), Replicas: []string{"127.0.0.1:1"}, Chain: dropped.Chain, Head: f.droppedHead})
+	f.Client, err = New(Config{
+		GenesisHash: dropped.Chain.GenesisHash(), Replicas: []string{"127.0.0.1:1"}, Chain: dropped.Chain, Head: f.droppedHead,
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("connection refused") },
+	})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(f.Close)
 	return f
@@ -74,4 +83,26 @@ func TestRestoredRevocationListOfADroppedBranchIsReplaced(t *testing.T) {
 			t.Errorf("isRestoredFirst=%t: the CRL has index %d, expected the recovered log's %d", isRestoredFirst, list.getIndex(), index)
 		}
 	}
+}
+
+// Before state version 3, replicas refuse both calls as temporarily unavailable until the log has outgrown the dropped head.
+func TestRecoveryEndsCallsThatAwaitTheDroppedBranch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newLossFixture(t)
+		f.trust.bundle.Store(&verify.Bundle{Version: f.droppedHead.Size - 2, Receipt: &schema.Receipt{Head: *f.droppedHead}})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		request, err := f.buildRequest(f.droppedHead, &schema.RenewEnrolment{}, time.Minute, []ed25519.PrivateKey{GenerateSigningKey()})
+		testutil.RequireNoError(t, err)
+		var submitErr, fetchErr error
+		var calls sync.WaitGroup
+		calls.Go(func() { _, submitErr = f.submit(ctx, f.droppedHead, request, checkCommit) })
+		calls.Go(func() { _, fetchErr = f.fetchRevocationList(ctx, f.getMinListIndex(), 0) })
+		time.Sleep(time.Second)
+		testutil.RequireNoError(t, f.applyRecovery(f.record))
+		calls.Wait()
+		if !errors.Is(submitErr, errBranchDropped) || !errors.Is(fetchErr, errBranchDropped) || f.getMinListIndex() != 1 {
+			t.Errorf("the calls returned %v and %v, and the least CRL index is %d; expected %v and 1", submitErr, fetchErr, f.getMinListIndex(), errBranchDropped)
+		}
+	})
 }

@@ -98,6 +98,7 @@ func (c *Client) execute(ctx context.Context, operation schema.Operation, signer
 }
 
 func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Request, *schema.Receipt, error) {
+	c.redo.supersedeWithdrawal(operation)
 	request, err := c.buildRequest(head, adaptToStateVersion(operation, head), c.config.Validity, signers)
 	if err != nil {
 		return nil, nil, err
@@ -109,6 +110,9 @@ func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation
 		schema.SignRequests(c.config.GenesisHash, signers[0], request)
 	}
 	receipt, err := c.submit(ctx, head, request, check)
+	if err == nil && signers[0].Equal(c.getHostKey()) {
+		c.redo.recordCommit(operation, signers, receipt)
+	}
 	return request, receipt, err
 }
 
@@ -161,6 +165,10 @@ func (c *Client) submit(ctx context.Context, head *schema.Head, request *schema.
 		return check(c.Chain(), request, reply)
 	})
 	call.IsRedundant = true
+	// Under state version 3 the log is padded beyond the request, which is then superseded.
+	call.isDropped = func() bool {
+		return schema.SequenceLogSize(request.Sequence) > c.Head().Size && c.mayBeDropped(head, head.Size)
+	}
 	err = call.run(ctx)
 	switch _, isUnavailable := errors.AsType[*UnavailableError](err); {
 	case isUnavailable && (call.wasSent || request.Path != nil): // Another request may have published a shared signature.

@@ -99,7 +99,12 @@ func (c *Client) resolveRevocationAnnouncement(ctx context.Context) (Answer, err
 // GetStaleRevocationList returns a verified CRL without a quorum. Every certificate in it is
 // revoked, but the replica that supplied it may have withheld any number of newer lists.
 func (c *Client) GetStaleRevocationList(ctx context.Context) (*RevocationList, error) {
-	return c.fetchRevocationList(ctx, c.getMinListIndex(), 0)
+	for {
+		list, err := c.fetchRevocationList(ctx, c.getMinListIndex(), 0)
+		if !errors.Is(err, errBranchDropped) {
+			return list, err
+		}
+	}
 }
 
 // getAnnouncedIndex returns the index of the latest CRL, or 0 under state version 1.
@@ -130,6 +135,8 @@ func (c *Client) fetchRevocationList(ctx context.Context, minIndex int64, firstR
 		return err
 	})
 	call.FirstRank, call.MinTimeout = firstRank, revocationHedgeDelay
+	isBundleIndex := minIndex == c.getMinListIndex()
+	call.isDropped = func() bool { return isBundleIndex && minIndex > c.getMinListIndex() }
 	err := call.run(ctx)
 	if err != nil {
 		return nil, err

@@ -45,6 +45,10 @@ type trustStore struct {
 	savedAt    time.Duration
 	// recoveries holds the admin recoveries that have been applied. It only grows.
 	recoveries []*schema.RecoveryRecord
+	// recoveriesEpochCount is the length of the chain when a replica last listed all its recoveries, or 0.
+	recoveriesEpochCount atomic.Uint64
+	// recovered is closed and replaced after each recovery.
+	recovered atomic.Pointer[chan struct{}]
 	// bundle is that of the held CRL or of the state file, or nil.
 	bundle      atomic.Pointer[verify.Bundle]
 	notifyRelay atomic.Pointer[func(logLoss)]
@@ -87,6 +91,7 @@ func (s *storedTrust) Wire(c *wire.Codec) {
 
 func newTrustStore(config *Config) (*trustStore, error) {
 	t := &trustStore{config: config, notifyChainChange: func() {}}
+	t.recovered.Store(new(make(chan struct{})))
 	// The replicas can supply all that the file holds, so an unusable file is only reported.
 	if err := t.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Warn("ignoring the state file", "file", config.StateFile, "error", err)

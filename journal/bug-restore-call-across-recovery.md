@@ -12,8 +12,8 @@ Its sequence number claimed more entries than the recovered log had. Replicas re
 
 ## Fix
 
-Under state version 3 [the log is padded](padding-after-a-loss.md), and the request is refused as superseded. Released clients then sign it again too.
+Under state version 3 [the log is padded](padding-after-a-loss.md), and the request is refused as superseded. Released clients then sign it again too. Under earlier versions the call ends at once with an unknown outcome. Signing it again there lost, since the first request can still commit later.
 
 ## Tests
 
-`state.RecordLossPadsTheLogAndVoidsTheDroppedBranch`
+`state.RecordLossPadsTheLogAndVoidsTheDroppedBranch`, `client.RecoveryEndsCallsThatAwaitTheDroppedBranch`

@@ -12,8 +12,8 @@ The client demands a CRL that is as new as its stored bundle, whose version was 
 
 ## Fix
 
-Under state version 3 [the log is padded](padding-after-a-loss.md), so the next CRL is newer than any dropped bundle.
+Under state version 3 [the log is padded](padding-after-a-loss.md), so the next CRL is newer than any dropped bundle. Under earlier versions the client stops demanding the version of a bundle that a verified recovery may have dropped, and repeats a pending fetch.
 
 ## Tests
 
-`sim.RestoreUsesNoDroppedIndexAndRevokesTheLostCertificates`
+`sim.RestoreUsesNoDroppedIndexAndRevokesTheLostCertificates`, `client.RecoveryEndsCallsThatAwaitTheDroppedBranch`

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"crypto/ed25519"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -29,18 +31,13 @@ func newAgentCommand() *cobra.Command {
 			reloadSignals := make(chan os.Signal, 1)
 			signal.Notify(reloadSignals, syscall.SIGHUP)
 			source := agent.ConfigSource{ReloadSignals: reloadSignals, LoadHost: func() (*config.Host, error) { return loadAgentConfig(command) }}
-			host, err := source.LoadHost()
-			if err != nil {
-				return err
-			}
-			key, err := loadHostKey(host)
-			if err != nil {
-				return invalidInput(err)
-			}
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(agentGCPercent)
 			}
-			return agent.Run(command.Context(), host, key, source, logging.newLogger(command))
+			logger := logging.newLogger(command)
+			return runWithHostKey(command.Context(), source.LoadHost, logger, func(ctx context.Context, host *config.Host, key ed25519.PrivateKey) error {
+				return agent.Run(ctx, host, key, source, logger)
+			})
 		},
 	}
 	logging.register(command)

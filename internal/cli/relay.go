@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"context"
+	"crypto/ed25519"
+
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/internal/relay"
 	"github.com/lomafreight/septet/schema"
@@ -20,16 +24,12 @@ func newRelayCommand() *cobra.Command {
 		Example: "  septet relay --listen :7750",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			host, err := loadHostConfig(command)
-			if err != nil {
-				return err
-			}
-			key, err := loadHostKey(host)
-			if err != nil {
-				return invalidInput(err)
-			}
-			settings.Client, settings.Logger = clientconfig.Build(host, key), logging.newLogger(command)
-			return relay.Run(command.Context(), settings)
+			settings.Logger = logging.newLogger(command)
+			loadHost := func() (*config.Host, error) { return loadHostConfig(command) }
+			return runWithHostKey(command.Context(), loadHost, settings.Logger, func(ctx context.Context, host *config.Host, key ed25519.PrivateKey) error {
+				settings.Client = clientconfig.Build(host, key)
+				return relay.Run(ctx, settings)
+			})
 		},
 	}
 	command.Flags().StringVar(&settings.Listen, "listen", "", "`address` on which to serve resolvers")

@@ -20,6 +20,8 @@ var (
 	NewUpstream func(ctx context.Context, client any, loop *sched.Loop) (Upstream, error)
 	// GetStateChunk calls accept with replies to call, whose heads it has verified, until accept returns nil.
 	GetStateChunk func(ctx context.Context, client any, call *protocol.GetStateChunk, accept func(*schema.Seal, []byte) error) error
+	// ListRecoveries returns the records that the client has verified. They are pending until a replica has listed its own in this epoch.
+	ListRecoveries func(client any) *protocol.RecoveriesReply
 	// CopyRelays gives a new client the relays that source has discovered, as a shared state file would.
 	CopyRelays func(client, source any)
 )

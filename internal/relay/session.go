@@ -5,6 +5,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
@@ -58,8 +59,12 @@ func (s *session) handleFrame(payload []byte) {
 		})
 	case *protocol.GetChain:
 		s.handleGetChain(frame.CallID, call)
+	case *protocol.GetRecoveries:
+		if s.admitChainCall(frame.CallID) {
+			s.sendReply(frame.CallID, clienthook.ListRecoveries(s.service.client), fairshare.PriorityQuery)
+		}
 	default:
-		s.sendRefusal(frame.CallID, schema.Refuse(schema.Malformed, "a relay serves only Sync and GetChain, not %T", call))
+		s.sendRefusal(frame.CallID, schema.Refuse(schema.Malformed, "a relay serves only Sync, GetChain and GetRecoveries, not %T", call))
 	}
 }
 
@@ -95,10 +100,18 @@ func (s *session) handleSync(callID uint64, call *protocol.Sync) {
 	})
 }
 
+// admitChainCall refuses a call beyond chainRate, and reports whether it may be served.
+func (s *session) admitChainCall(callID uint64) bool {
+	isAllowed := s.chainCalls.Allow()
+	if !isAllowed {
+		s.sendRefusal(callID, schema.Refuse(schema.Overloaded, "more than %d GetChain or GetRecoveries calls per second on one connection", chainRate))
+	}
+	return isAllowed
+}
+
 // handleGetChain needs no enrolment, as at a replica. The reply has no head.
 func (s *session) handleGetChain(callID uint64, call *protocol.GetChain) {
-	if !s.chainCalls.Allow() {
-		s.sendRefusal(callID, schema.Refuse(schema.Overloaded, "more than %d GetChain calls per second on one connection", chainRate))
+	if !s.admitChainCall(callID) {
 		return
 	}
 	chain := s.service.client.Chain()

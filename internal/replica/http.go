@@ -16,6 +16,9 @@ import (
 	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
+// branchCheckTimeout bounds how long after its start a replica without a quorum withholds its log.
+const branchCheckTimeout = 2 * time.Second
+
 // serveHTTP serves handler until the replica stops.
 func (p *process) serveHTTP(listener net.Listener, handler http.Handler) {
 	p.background.Go(func() { p.stop(httpserver.Serve(p.ctx, listener, handler, p.logger)) })
@@ -43,7 +46,27 @@ func (p *process) newLogHandler() http.Handler {
 			return note
 		},
 	}))
-	return forbidCachedErrors(mux)
+	return forbidCachedErrors(p.refuseDroppedBranch(mux))
+}
+
+// refuseDroppedBranch holds requests until the replica has caught up with a quorum, or for branchCheckTimeout after
+// its start. By then any reachable peer has shown whether an admin recovery has dropped the end of its log.
+func (p *process) refuseDroppedBranch(handler http.Handler) http.HandlerFunc {
+	timedOut := make(chan struct{})
+	time.AfterFunc(branchCheckTimeout, func() { close(timedOut) })
+	return func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-p.node.GetCatchUpSignal():
+		case <-timedOut:
+		case <-r.Context().Done():
+			return
+		}
+		if p.node.IsOnDroppedBranch() {
+			http.Error(w, "the log of this replica contradicts a committed head, as after an admin recovery with a loss", http.StatusServiceUnavailable)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	}
 }
 
 // forbidCachedErrors adds no-store to every error of handler, since a cache may keep a 404 that has no Cache-Control.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,14 +9,17 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 )
@@ -117,6 +121,7 @@ func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
 			cluster.WaitForDNS("unmirrored.svc", dns.RcodeNameError)
 			cluster.WaitForDNS("orders.svc", dns.RcodeSuccess)
 			waitForReadiness(t, relayStatusAddress, http.StatusOK)
+			waitForRelayedRecovery(t, relayAddress)
 			harness.WaitUntil(t, "the lost certificate is replaced", func() error {
 				if identity.Credential() == lost {
 					return errors.Join(errors.New("it is unchanged"), identity.Err())
@@ -145,6 +150,51 @@ func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
 			checkLossIsNoFork(t, cluster, droppedMirrorPath)
 		})
 	}
+}
+
+func waitForRelayedRecovery(t *testing.T, relayAddress string) {
+	conn, err := transport.Dial(harness.NewContext(t), relayAddress, nil)
+	harness.Check(t, err)
+	defer conn.Close()
+	harness.WaitUntil(t, "the relay serves the record of the recovery", func() error {
+		harness.Check(t, conn.Send(wire.Marshal(&protocol.Frame{CallID: 1, Message: &protocol.GetRecoveries{}})))
+		payload, err := conn.Receive()
+		harness.Check(t, err)
+		var frame protocol.Frame
+		harness.Check(t, wire.Unmarshal(payload, &frame))
+		if reply, isReply := frame.Message.(*protocol.RecoveriesReply); !isReply || len(reply.Records) != 1 {
+			return fmt.Errorf("its reply is %+v", frame.Message)
+		}
+		return nil
+	})
+}
+
+func TestClientRepeatsALostWithdrawalAndKeyRotation(t *testing.T) {
+	t.Parallel()
+	cluster, mirrorPath, ctx := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), harness.NewContext(t)
+	goClient := cluster.OpenClient()
+	removed, restored := schema.InstanceName{Service: "orders", Instance: "removed"}, schema.InstanceName{Service: "orders", Instance: "restored"}
+	check := func(_ *schema.Receipt, err error) { harness.Check(t, err) }
+	check(goClient.Register(ctx, removed, "192.0.2.1:8443"))
+	check(goClient.Register(ctx, restored, "192.0.2.2:8443"))
+	runReader(t, cluster, cluster.LogURL(1), "log", "mirror", mirrorPath).Expect(0)
+	check(goClient.Release(ctx, removed))
+	check(goClient.Deregister(ctx, restored))
+	check(goClient.Register(ctx, restored, "192.0.2.2:8443"))
+	check(goClient.RotateHostKey(ctx, client.GenerateSigningKey()))
+
+	cluster.KillReplicas()
+	restoreAllReplicas(t, cluster, mirrorPath)
+	harness.WaitUntil(t, "the recovery is accepted", func() error { return cluster.RunSeptet("recover", "--accept-loss").Match(0, "accepted") })
+	harness.WaitUntil(t, "the new key finds only the restored instance", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		answer, err := goClient.Resolve(ctx, client.Query{Service: "orders"})
+		if err == nil && (len(answer.Endpoints) != 1 || answer.Endpoints[0].InstanceName != restored || answer.Head.Seal.Epoch < 2) {
+			err = fmt.Errorf("the endpoints are %v", answer.Endpoints)
+		}
+		return err
+	})
 }
 
 // checkLossIsNoFork obtains evidence of a fork from a mirror that withholds the recovery, and has it refuted.

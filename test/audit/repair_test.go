@@ -27,7 +27,7 @@ type fileKind struct {
 var fileKinds = []fileKind{
 	{"data/genesis-hash", 3}, {"data/chain", -1}, {"data/heads", -1}, {"data/snapshots/0*", -1}, {"data/wal", 20},
 	{"data/log/checkpoint", -1}, {"data/log/journal-*", 20}, {"data/log/hashes-*", 100}, {"data/log/entries/*", 4000},
-	{"keys/secrets", -1}, {"keys/data-mark", -1}, {"keys/view", 10},
+	{"keys/secrets", -1}, {"keys/data-mark", -1}, {"keys/log-size", 3}, {"keys/wal-size", 3}, {"keys/view", 10},
 }
 
 // flipBit damages the file at path in place, and returns its new content.
@@ -66,7 +66,8 @@ func listStoredFiles(t *testing.T, cluster *harness.Cluster, number int, pattern
 func requireKnownFileKinds(t *testing.T, cluster *harness.Cluster, number int) {
 	for _, root := range []string{"data", "keys"} {
 		harness.Check(t, fs.WalkDir(os.DirFS(cluster.Path(devcluster.ReplicaName(number))), root, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() && !slices.ContainsFunc(fileKinds, func(kind fileKind) bool {
+			// Only a replica that has lost entries has the peak size, in the format of keys/log-size.
+			if err == nil && !entry.IsDir() && path != "keys/peak-log-size" && !slices.ContainsFunc(fileKinds, func(kind fileKind) bool {
 				matches, _ := filepath.Match(kind.pattern, path)
 				return matches
 			}) {

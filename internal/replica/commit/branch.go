@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,9 @@ import (
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
+
+// ErrContradictedLog is part of the failure of a replica whose log contradicts a committed head.
+var ErrContradictedLog = errors.New("move the data directory aside to rejoin as a learner")
 
 // BranchConfig holds the inputs of a BranchCheck.
 type BranchConfig struct {
@@ -46,7 +50,7 @@ func (b *BranchCheck) Init(config BranchConfig) { b.BranchConfig = config }
 // StopOnDroppedBranch stops a replica whose log contradicts the head of committedSize.
 func (b *BranchCheck) StopOnDroppedBranch(committedSize int64) {
 	b.StopOnError(fmt.Errorf("the log of %d entries is on a branch that an admin recovery has dropped: it contradicts the committed head of size %d; "+
-		"move the data directory aside to rejoin as a learner, and keep it, since it holds the dropped entries", b.Executor.GetSize(), committedSize))
+		"%w, and keep it, since it holds the dropped entries", b.Executor.GetSize(), committedSize, ErrContradictedLog))
 }
 
 // CheckExtension reports whether the links that extended adds fit the log. It discards a target that they

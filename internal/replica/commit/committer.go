@@ -274,7 +274,7 @@ func (c *Committer) commitIfExecuted(head *schema.Head) {
 		return
 	}
 	if tree, err := c.Ledger.Log.TreeAt(head.Size); err == nil && tree.Hash != head.Root {
-		c.StopOnError(fmt.Errorf("the log contradicts the committed head of size %d; move the data directory aside to rejoin as a learner", head.Size))
+		c.StopOnError(fmt.Errorf("the log contradicts the committed head of size %d; %w", head.Size, ErrContradictedLog))
 		return
 	}
 	pending := c.findPending(head.Size)

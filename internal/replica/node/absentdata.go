@@ -51,7 +51,7 @@ func CheckSameReplica(first, second disk.FS) error {
 
 // ListDataNames returns the files and subdirectories that a replica keeps in its data directory. The WAL is the first.
 func ListDataNames() []string {
-	return append([]string{walName, recovery.FileName, recovery.TruncationFileName, commit.EvidenceDirectory}, ledger.ListNames()...)
+	return append([]string{walName, recovery.FileName, recovery.TruncationFileName, droppedBranchFileName, commit.EvidenceDirectory}, ledger.ListNames()...)
 }
 
 // HasWAL reports whether a replica has initialized or opened dataDirectory.

@@ -47,6 +47,7 @@ func (n *Node) handleAppended(batches []*ledger.Batch) {
 func (n *Node) handleProgress() {
 	n.syncer.ContinueCatchUp()
 	n.consensus.Reconcile()
+	n.updateBranchStatus()
 }
 
 func (n *Node) handleTarget(target *schema.Head) {

@@ -49,6 +49,7 @@ type adminRecovery struct {
 	handled []schema.MemberID
 	// isRecordingLoss is set while this member's RecordLoss is unanswered.
 	isRecordingLoss bool
+	branchStatus    branchStatus
 }
 
 func (a *adminRecovery) openStore(dataDirectory disk.FS) {
@@ -286,6 +287,11 @@ func (a *adminRecovery) addCompleteRecords(records []schema.RecoveryRecord) erro
 		a.StopOnError(a.store.AddComplete(record))
 	}
 	return nil
+}
+
+func (n *Node) hasPassedRecovery() bool {
+	recoveredSize := n.adminRecovery.store.GetRecoveredSize()
+	return recoveredSize > 0 && n.startup.isComplete() && n.committer.GetSize() >= max(recoveredSize, n.committer.GetTargetSize())
 }
 
 // BuildRecoveriesReply answers a GetRecoveries, which needs neither a session nor a quorum.

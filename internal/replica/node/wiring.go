@@ -21,7 +21,7 @@ import (
 func (n *Node) wireComponents(stored *ledger.Stored, votes ordering.StoredVotes) error {
 	shared := env.Env{
 		Name: n.config.Name, Scheduler: n.scheduler, Logger: n.logger, Random: n.config.Random, Ledger: n.ledger,
-		GetChain: n.Chain, StopOnError: n.stopOnError, IsStopped: func() bool { return n.failed },
+		GetChain: n.Chain, StopOnError: n.stopAndMarkBranch, IsStopped: func() bool { return n.failed },
 	}
 	n.wireLifecycle(shared)
 	n.wireOrdering(shared, stored, votes)
@@ -49,10 +49,11 @@ func (n *Node) wireLifecycle(shared env.Env) {
 		extendChain: n.extendChain, stopOnDroppedBranch: n.branchCheck.StopOnDroppedBranch,
 	}
 	n.adminRecovery.openStore(n.config.DataDirectory)
+	n.loadBranchStatus()
 	n.renewer.Init(renewal.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Intake: &n.intake, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		IsStarted: func() bool { return n.startup.isComplete() && n.adminRecovery.findUnrecordedLoss() == nil },
-		OnRenewed: n.peers.Update, MayAdvanceCeremony: n.mayAdvanceCeremony,
+		OnRenewed: n.peers.Update, MayAdvanceCeremony: n.mayAdvanceCeremony, HasPassedRecovery: n.hasPassedRecovery,
 	})
 }
 

@@ -62,6 +62,8 @@ type Config struct {
 	IsStarted func() bool
 	// MayAdvanceCeremony is false while this member must delay a membership change.
 	MayAdvanceCeremony func() bool
+	// HasPassedRecovery reports whether the committed state follows an admin recovery, and is the latest that a quorum has shown.
+	HasPassedRecovery func() bool
 	// OnRenewed is called when the result of GetCredentials has changed.
 	OnRenewed func()
 }
@@ -120,6 +122,9 @@ func (r *Renewer) RequestRun() { r.running.Request(r.Scheduler, r.RunDueTasks) }
 
 // RunDueTasks follows the key ceremony, and submits the most urgent request that is due.
 func (r *Renewer) RunDueTasks() {
+	if !r.Peers.IsMember() && r.HasPassedRecovery() {
+		r.discardDroppedCeremony()
+	}
 	r.advanceCeremony()
 	r.Signer.Reconcile()
 	now := r.Scheduler.Now()
@@ -227,8 +232,9 @@ func (r *Renewer) awaitsFirstHead() bool {
 	return view.EndsEpoch() && view.SharingAge() == view.Seal().Age && r.Committer.GetTarget().Seal.Epoch == view.Seal().Epoch
 }
 
-// discardDroppedCeremony may run only after a renewal by this process has committed. Until then,
-// secrets that are ahead of the committed state may belong to entries that it has yet to fetch.
+// discardDroppedCeremony may run only after a renewal by this process has committed or, since a pending member
+// makes none, with HasPassedRecovery. Until then, secrets that are ahead of the committed state
+// may belong to entries that it has yet to fetch.
 func (r *Renewer) discardDroppedCeremony() {
 	view := r.Committer.GetView()
 	kept := r.Keys.Threshold.DiscardDroppedCeremony(view.LastCeremonyID(), view.Ceremony())

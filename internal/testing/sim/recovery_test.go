@@ -221,6 +221,25 @@ func TestAbandonedMembersAreReplacedAfterARecoveryDropsCeremonies(t *testing.T) 
 	replace(t, &Workload{Client: cluster.NewClient()}, abandoned, 2)
 }
 
+// The added replica has the seed of the second dropped ceremony, and the repeated change starts the first.
+func TestDroppedMembershipChangeCanBeRepeated(t *testing.T) {
+	cluster, workload, kept := startBranchWithoutSurvivors(t)
+	lost, abandoned, survivors := cluster.Replicas[:3], cluster.Replicas[3:5], cluster.Replicas[5:7]
+	added := cluster.AddReplica()
+	added.Start()
+	change := &schema.ChangeMembership{Remove: listNames(abandoned), Add: []schema.Member{added.Member}}
+	for _, operation := range []schema.Operation{&schema.RefreshShares{}, change} {
+		require(t, workload.Administer(operation))
+		require(t, cluster.RunFor(2*time.Second))
+	}
+	recoverWithLoss(t, workload.Client, kept, lost, survivors)
+	waitForMargin(t, cluster, 0)
+	added.WipeData()
+	added.Start()
+	require(t, (&Workload{Client: cluster.NewClient()}).Administer(change))
+	require(t, cluster.RunUntil(20*time.Second, "the change is in force", func() bool { return survivors[0].Node.Chain().Latest().ByName(added.Name) != nil }))
+}
+
 // Without the link that ends the recovered epoch, the dropped head verifies.
 func TestDroppedHeadDoesNotStopAnEmptyReplica(t *testing.T) {
 	cluster := newCluster(t)
@@ -253,8 +272,11 @@ func TestReplicaOnADroppedBranchStopsWithTheCause(t *testing.T) {
 			}))
 			require(t, cluster.RunFor(2*time.Second))
 
-			for _, replica := range slices.Repeat(abandoned, 2) {
+			for i, replica := range slices.Repeat(abandoned, 2) {
 				replica.Start()
+				if isDropped, expected := replica.Node.IsOnDroppedBranch(), i >= len(abandoned); isDropped != expected {
+					t.Errorf("%s starts with IsOnDroppedBranch = %v, expected %v", replica.Name, isDropped, expected)
+				}
 				replica.process.checkedSize = replica.Node.Log().Size() // its log is known to differ
 				err := cluster.RunFor(5 * time.Second)
 				if expected := "on a branch that an admin recovery has dropped"; len(cluster.violations) != 1 || !strings.Contains(fmt.Sprint(replica.Failure), expected) {

@@ -1,0 +1,184 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// maxRedoEntries bounds the withdrawals that a client can repeat after a loss. It forgets the oldest.
+const maxRedoEntries = 1 << 14
+
+// A redoLog holds the host's committed requests that no Identity would repeat if an admin recovery dropped
+// them: withdrawals and rotations of the host key. The zero value is ready to use.
+type redoLog struct {
+	mutex sync.Mutex
+	// entries holds each *redoEntry in the order of its commit, and byName the withdrawals among them.
+	entries     list.List
+	byName      map[schema.InstanceName]*list.Element
+	isRepeating bool
+}
+
+type redoEntry struct {
+	operation schema.Operation
+	// signers is nil for a withdrawal, which the current host key signs.
+	signers  []ed25519.PrivateKey
+	position logPosition
+	isLost   bool
+}
+
+// getInstanceName returns the instance that a host's operation changes, or nil.
+func getInstanceName(operation schema.Operation) (name *schema.InstanceName, isWithdrawal bool) {
+	switch o := operation.(type) {
+	case *schema.Issue:
+		return &o.Name, false
+	case *schema.Register:
+		return &o.Name, false
+	case *schema.Deregister:
+		return &o.Name, true
+	case *schema.Release:
+		return &o.Name, true
+	default:
+		return nil, false
+	}
+}
+
+// supersedeWithdrawal must precede the choice of operation's sequence number, which then exceeds that of any repetition.
+func (l *redoLog) supersedeWithdrawal(operation schema.Operation) {
+	name, isWithdrawal := getInstanceName(operation)
+	if name == nil || isWithdrawal {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if element := l.byName[*name]; element != nil {
+		// A certificate without an address takes a released instance again, and restores no endpoint.
+		if issue, isIssue := operation.(*schema.Issue); isIssue && issue.Address == "" {
+			element.Value.(*redoEntry).operation = &schema.Deregister{Name: *name}
+		} else {
+			l.removeLocked(element)
+		}
+	}
+}
+
+func (l *redoLog) removeLocked(element *list.Element) {
+	if name, _ := getInstanceName(element.Value.(*redoEntry).operation); name != nil && l.byName[*name] == element {
+		delete(l.byName, *name)
+	}
+	l.entries.Remove(element)
+}
+
+// recordCommit ignores an operation that is neither a withdrawal nor a rotation.
+func (l *redoLog) recordCommit(operation schema.Operation, signers []ed25519.PrivateKey, receipt *schema.Receipt) {
+	name, isWithdrawal := getInstanceName(operation)
+	if _, isRotation := operation.(*schema.RotateHostKey); !isRotation && !isWithdrawal {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	entry := &redoEntry{operation: operation, signers: signers, position: getReceiptPosition(receipt)}
+	element := l.entries.PushBack(entry)
+	if isWithdrawal {
+		if l.byName == nil {
+			l.byName = map[schema.InstanceName]*list.Element{}
+		}
+		if earlier := l.byName[*name]; earlier != nil {
+			l.removeLocked(earlier)
+		}
+		entry.signers, l.byName[*name] = nil, element
+	}
+	if l.entries.Len() > maxRedoEntries {
+		l.removeLocked(l.entries.Front())
+	}
+}
+
+// markLost reports whether the caller must start repeatLostRequests.
+func (l *redoLog) markLost(loss logLoss) (mustStart bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for element := l.entries.Front(); element != nil; element = element.Next() {
+		if entry := element.Value.(*redoEntry); loss.containsPosition(entry.position) {
+			entry.isLost, mustStart = true, !l.isRepeating
+		}
+	}
+	l.isRepeating = l.isRepeating || mustStart
+	return mustStart
+}
+
+// findLostLocked returns the first lost rotation, since the withdrawals need the current key, or else the first lost withdrawal.
+func (l *redoLog) findLostLocked() (found *list.Element) {
+	for element := l.entries.Front(); element != nil; element = element.Next() {
+		entry := element.Value.(*redoEntry)
+		if entry.isLost && entry.signers != nil {
+			return element
+		}
+		if entry.isLost && found == nil {
+			found = element
+		}
+	}
+	return found
+}
+
+// repeatLostRequests runs until the cluster has answered each lost entry, or the client is closed.
+func (c *Client) repeatLostRequests() {
+	for failureCount, isDone := 0, false; !isDone && c.lifetime.Err() == nil; {
+		var err error
+		if isDone, err = c.repeatLostRequest(failureCount > 0); err == nil {
+			failureCount = 0
+			continue
+		}
+		failureCount++
+		c.config.Logger.Warn("cannot repeat a request that an admin recovery has lost", "error", err)
+		sleepUnlessDone(c.lifetime, computeBackoff(minUpdateDelay, maxUpdateDelay, failureCount))
+	}
+}
+
+// repeatLostRequest never signs a request again by itself, since a later registration may have superseded it.
+func (c *Client) repeatLostRequest(isRetry bool) (isDone bool, err error) {
+	ctx, cancel := context.WithTimeout(c.lifetime, time.Minute)
+	defer cancel()
+	getHead := c.getRecentHead
+	if isRetry {
+		getHead = c.GetHead
+	}
+	head, err := getHead(ctx)
+	if err != nil {
+		return false, err
+	}
+	l := &c.redo
+	l.mutex.Lock()
+	element := l.findLostLocked()
+	if element == nil {
+		l.isRepeating = false
+		l.mutex.Unlock()
+		return true, nil
+	}
+	entry := element.Value.(*redoEntry)
+	signers := entry.signers
+	if signers == nil {
+		signers = []ed25519.PrivateKey{c.getHostKey()}
+	}
+	request, err := c.buildRequest(head, entry.operation, c.config.Validity, signers)
+	l.mutex.Unlock()
+	if err != nil {
+		return false, err
+	}
+	schema.SignRequests(c.config.GenesisHash, signers[0], request)
+	receipt, err := c.submit(ctx, head, request, checkCommit)
+	if _, isRejected := errors.AsType[*RejectedError](err); err != nil && (!isRejected || IsRejected(err, schema.Superseded) || IsRejected(err, schema.Expired)) {
+		return false, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if receipt == nil { // The recovered log lacks its object, or has kept the request.
+		l.removeLocked(element)
+	} else {
+		entry.position, entry.isLost = getReceiptPosition(receipt), false
+	}
+	return false, nil
+}
