@@ -7,7 +7,7 @@ import threading
 import time
 from typing import Any
 
-from operator_lib import LOG_ADDRESS, SHORT_RETENTION_FLAGS, run_logged_command, wait_until_pruned
+from operator_lib import LOG_ADDRESS, SHORT_RETENTION_FLAGS, get_first_index, run_logged_command, wait_until_pruned
 from restore_lib import IS_CONTROL, Cluster, HarnessError, fetch_url, read_file, run_scenario, wait_until
 
 
@@ -39,19 +39,20 @@ def check_mirror(cluster: Cluster) -> tuple[bool, str]:
         return run_logged_command(cluster, "log", "search", "payments", "--dir", directory).returncode
 
     def has_later_snapshot() -> bool:
-        cluster.update_mirror()
+        cluster.run_command("log", "mirror", "mirror", "--log", LOG_ADDRESS)
         time.sleep(2)
-        return int(fetch_url(f"http://{LOG_ADDRESS}/first-index")[1]) > index
+        snapshots = {read_file(cluster.get_path("mirror", name)) for name in ("snapshot", "snapshot.first")}
+        return get_first_index() > index and len(snapshots) == 2
 
     cluster.create_cluster(*SHORT_RETENTION_FLAGS)
     host = cluster.join_host("h1")
     cluster.append_entries(host, 120)
     wait_until_pruned(0)
     index = host.issue_certificate("p1", service="payments")
-    cluster.update_mirror()
+    cluster.run_command("log", "mirror", "mirror", "--log", LOG_ADDRESS)  # another replica may still hold entry 0
     cluster.append_entries(host, 130)
-    wait_until("r1 has pruned the certificate", has_later_snapshot, 120)
-    cluster.update_mirror()
+    wait_until("r1 has pruned the certificate, and the mirror has a later snapshot", has_later_snapshot, 120)
+    cluster.run_command("log", "mirror", "mirror", "--log", LOG_ADDRESS)
     first_snapshot = read_file(cluster.get_path("mirror", "snapshot.first"))
     if search_new_audit("first-audit") != 0 or first_snapshot in (None, read_file(cluster.get_path("mirror", "snapshot"))):
         raise HarnessError("expected a mirror with two snapshots, from the first of which an auditor finds the certificate")
