@@ -40,14 +40,20 @@ func (r *Report) checkProtected(path string) {
 // checkOwners reports a file in directory that has another owner, as after one run with sudo.
 func (r *Report) checkOwners(directory string) {
 	info := r.stat(directory)
-	if info == nil || getOwner(info) == 0 {
-		return
+	if info != nil && getOwner(info) != 0 {
+		r.checkOwnedBy(directory, getOwner(info), getOwner)
 	}
-	_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { // checkDisk reports a lack of access
+}
+
+func (r *Report) checkOwnedBy(directory string, expected uint32, getOwner func(fs.FileInfo) uint32) {
+	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, _ error) error { // checkDisk reports a lack of access
+		if path == filepath.Join(directory, "lost+found") && entry.IsDir() { // It belongs to the file system.
+			return fs.SkipDir
+		}
 		// A running replica may have removed the file since the listing.
-		if child, err := os.Lstat(path); err == nil && getOwner(child) != getOwner(info) {
-			r.fail(fmt.Sprintf("%s belongs to user %d, expected %d like its directory", path, getOwner(child), getOwner(info)),
-				"Run `chown -R %d %s`, and start the replica only as that user.", getOwner(info), directory)
+		if child, err := os.Lstat(path); err == nil && getOwner(child) != expected {
+			r.fail(fmt.Sprintf("%s belongs to user %d, expected %d like its directory", path, getOwner(child), expected),
+				"Run `chown -R %d %s`, and start the replica only as that user.", expected, directory)
 			return fs.SkipAll
 		}
 		return nil
