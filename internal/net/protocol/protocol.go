@@ -5,7 +5,7 @@
 // any number of Accepted. Calls are concurrent, and replies come in any order.
 //
 // Invariant: a client verifies every reply against the genesis hash, except for Accepted, Refused,
-// EstimateReply, KeysReply and StatusReply, which are one replica's word.
+// EpochReply, EstimateReply, KeysReply and StatusReply, which are one replica's word.
 package protocol
 
 import (
@@ -20,6 +20,8 @@ const (
 	MaxCallLength    = 128 << 10
 	MaxReplyLength   = 16 << 20
 	MaxLinksPerReply = 64
+	// MaxLinksPerOffer links of any size fit in MaxCallLength.
+	MaxLinksPerOffer = 8
 	MaxKeysPerCheck  = 512
 )
 
@@ -31,12 +33,12 @@ var messages = wire.NewUnion(map[uint8]Message{
 	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{}, 10: &Cancel{},
 	11: &CheckKeys{}, 12: &Hedge{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
-	20: &OfferHead{}, 21: &GetRecoveries{},
+	20: &OfferHead{}, 21: &GetRecoveries{}, 24: &OfferLinks{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{}, 136: &KeysReply{},
 	144: &AttestationReply{}, 145: &CheckpointReply{}, 146: &StateChunkReply{},
-	150: &RecoveriesReply{},
+	150: &RecoveriesReply{}, 154: &EpochReply{},
 })
 
 // A Frame is a message with the ID of its call. ID 0 refuses a frame that could not be decoded.
@@ -83,6 +85,23 @@ func (m *ChainReply) Wire(c *wire.Codec) {
 	wire.List(c, &m.Links, MaxLinksPerReply)
 	wire.Optional(c, &m.Head)
 }
+
+// OfferLinks gives a replica links of the epoch chain, which verify themselves. Its peers send it, since
+// a replica that has missed their moves and rotations can neither dial nor authenticate them.
+type OfferLinks struct {
+	Links []schema.EpochLink
+}
+
+// Wire implements wire.Message.
+func (m *OfferLinks) Wire(c *wire.Codec) { wire.List(c, &m.Links, MaxLinksPerOffer) }
+
+// EpochReply answers OfferLinks with the replica's latest epoch afterwards.
+type EpochReply struct {
+	Epoch uint64
+}
+
+// Wire implements wire.Message.
+func (m *EpochReply) Wire(c *wire.Codec) { wire.Uint64(c, &m.Epoch) }
 
 // Submit asks the replica to commit an encoded schema.Request. Submitting it again, through any
 // replica, returns the original entry.

@@ -7,6 +7,7 @@ import (
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
 
 // ReceiveChain handles the reply to a Network.FetchChain. It is untrusted, and ignored if invalid.
@@ -20,6 +21,24 @@ func (n *Node) ReceiveChain(reply *protocol.ChainReply) {
 	if err := n.receiveHeadUpdate(&peermsg.HeadUpdate{Links: reply.Links, Head: reply.Head}); err != nil {
 		n.logger.Debug("fetched epoch chain is unusable", "error", err)
 	}
+}
+
+// ReceiveOffer handles links from anyone, and ignores them if they are invalid. A replica that hears
+// a quorum ignores all, since it gets its links from those peers.
+func (n *Node) ReceiveOffer(offer *protocol.OfferLinks) *protocol.EpochReply {
+	if len(offer.Links) > 0 && !n.hasQuorum() {
+		n.ReceiveChain(&protocol.ChainReply{Links: offer.Links})
+	}
+	return &protocol.EpochReply{Epoch: n.chain.Epoch()}
+}
+
+// BuildOffer returns the links that follow a replica's epoch, or nil if chain has none.
+func BuildOffer(chain *verify.Chain, epoch uint64) *protocol.OfferLinks {
+	if epoch >= chain.Epoch() {
+		return nil
+	}
+	links := chain.LinksFrom(epoch)
+	return &protocol.OfferLinks{Links: links[:min(len(links), protocol.MaxLinksPerOffer)]}
 }
 
 // buildHeadUpdate returns the committed head with the first links from epoch on.

@@ -39,9 +39,9 @@ type Network interface {
 	Send(to schema.MemberID, lane transport.Lane, payload []byte)
 	// Update says whom to connect to, and with which credentials.
 	Update(directory transport.Directory)
-	// FetchChain asks whoever is at address, without authentication, for the epoch chain from
-	// epoch on. A reply goes to Node.ReceiveChain.
-	FetchChain(address string, epoch uint64)
+	// FetchChain asks whoever is at address, without authentication, for the links that follow chain. A reply
+	// goes to Node.ReceiveChain. If that replica's chain is shorter, it gets the result of BuildOffer.
+	FetchChain(address string, chain *verify.Chain)
 	// IsCongested reports whether replies to clients are queueing in the network.
 	IsCongested() bool
 }

@@ -101,6 +101,8 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		reply(n.BuildChainReply(call))
 	case *protocol.GetStatus:
 		return s.replyWithStatus(reply)
+	case *protocol.OfferLinks:
+		reply(n.ReceiveOffer(call))
 	case *protocol.OfferHead:
 		reply(n.adminRecovery.offerHead(&call.Head))
 	case *protocol.GetRecoveries:

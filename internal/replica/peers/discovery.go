@@ -11,7 +11,7 @@ import (
 
 // A replica that slept through a peer's rotation or move cannot authenticate or dial that peer, until it has
 // the links of the epoch chain that it missed. So every chainFetchInterval it asks silent peers for the
-// chain, and sends its own to those that it can reach.
+// chain, and sends them its own: over the peer channel if that is up, and as an unauthenticated offer.
 const chainFetchInterval = time.Second
 
 // fetchChains asks for the epoch chain wherever a missing link may be the reason for silence.
@@ -27,7 +27,7 @@ func (t *Table) fetchChains() {
 	}
 	slices.Sort(addresses)
 	for _, address := range slices.Compact(addresses) {
-		t.Network.FetchChain(address, t.GetChain().Epoch())
+		t.Network.FetchChain(address, t.GetChain())
 	}
 }
 

@@ -51,7 +51,7 @@ type Config struct {
 	Network          interface {
 		Send(to schema.MemberID, lane transport.Lane, payload []byte)
 		Update(directory transport.Directory)
-		FetchChain(address string, epoch uint64)
+		FetchChain(address string, chain *verify.Chain)
 	}
 	// PeerHints maps member names to untrusted addresses.
 	PeerHints map[string]string

@@ -13,6 +13,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/peers"
 	"github.com/lomafreight/septet/internal/testing/envtest"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
 
 // A fixture is a Table and its network.
@@ -27,7 +28,7 @@ type fixture struct {
 func (f *fixture) Send(schema.MemberID, transport.Lane, []byte) { f.sentCount++ }
 func (f *fixture) Update(directory transport.Directory)         { f.directory = directory }
 
-func (f *fixture) FetchChain(address string, _ uint64) {
+func (f *fixture) FetchChain(address string, _ *verify.Chain) {
 	f.fetchedAddresses = append(f.fetchedAddresses, address)
 }
 

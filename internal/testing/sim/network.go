@@ -8,9 +8,11 @@ import (
 
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
 
 // handshakeInterval is how often connections are established or dropped.
@@ -121,7 +123,7 @@ func (p *process) interceptPayload(to schema.MemberID, payload []byte) (payloads
 }
 
 // FetchChain implements node.Network.
-func (p *process) FetchChain(address string, epoch uint64) {
+func (p *process) FetchChain(address string, chain *verify.Chain) {
 	n := &p.replica.cluster.Network
 	for _, other := range n.cluster.Replicas {
 		if source := other.process; other.Address == address && source != nil && !n.isLost(p.replica, other) && !n.isLost(other, p.replica) {
@@ -133,7 +135,12 @@ func (p *process) FetchChain(address string, epoch uint64) {
 					if reply, isChain := frame.Message.(*protocol.ChainReply); isChain {
 						p.After(n.drawDelay(), func() { p.node.ReceiveChain(reply) })
 					}
-				}).Handle(protocol.Frame{Message: &protocol.GetChain{Epoch: epoch}})
+				}).Handle(protocol.Frame{Message: &protocol.GetChain{Epoch: chain.Epoch()}})
+				if offer := node.BuildOffer(chain, source.node.Chain().Epoch()); offer != nil {
+					source.After(2*n.MaxDelay, func() {
+						source.inbox.NewSession(schema.PublicKey{}, func(protocol.Frame) {}).Handle(protocol.Frame{Message: offer})
+					})
+				}
 			})
 		}
 	}

@@ -74,6 +74,25 @@ func TestReplicaSleepsThroughEveryOtherRotation(t *testing.T) {
 	requireProgress(t, workload, 10*time.Second)
 }
 
+func TestReplicaSleepsThroughEveryOtherMoveAndRotation(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	offline := cluster.Replicas[6]
+	offline.Crash()
+	rotate(t, workload, cluster.Replicas[:6]...)
+	rotate(t, workload, cluster.Replicas[:6]...)
+	for _, moved := range cluster.Replicas[:6] {
+		moved.Crash()
+		moved.Address = "moved-" + moved.Address
+		require(t, workload.Administer(&schema.SetMemberAddress{Member: moved.Name, Address: moved.Address}))
+		moved.Start()
+		require(t, cluster.WaitUntilServing(10*time.Second, moved))
+	}
+	startWithGenesisHints(offline)
+	require(t, cluster.WaitUntilServing(10*time.Second, offline))
+	crashAll(cluster.Replicas[:2]...)
+	requireProgress(t, workload, 10*time.Second)
+}
+
 func TestReplicaWithARetiredKeyDoesNotVote(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	restored := cluster.Replicas[2]
