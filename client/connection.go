@@ -23,6 +23,10 @@ const (
 	// silenceTimeout closes a connection on which a message has been followed by no frame at all. It also
 	// bounds a dial, a sync and a connection's own GetChain.
 	silenceTimeout = 10 * time.Second
+	// A connection is closed after lossTimeout of silence if TCP has retransmitted minLossCount times, since TCP's
+	// backoff would then notice the end of an outage later than a dial. From then on it is checked every lossCheckInterval.
+	lossTimeout, lossCheckInterval = 3 * time.Second, 250 * time.Millisecond
+	minLossCount                   = 3
 	// idleCheckInterval is the period of the checks that close silent and unneeded connections.
 	idleCheckInterval = 3 * time.Second
 	// standbyTimeout is how long an unused connection to a relay or to one of the first f+1 replicas stays open. So a
@@ -31,6 +35,7 @@ const (
 )
 
 var (
+	errPacketsLost    = fmt.Errorf("%w: its packets are lost", calling.ErrNoResponse)
 	errNotMember      = errors.New("replica's key is not that of a current member")
 	errDialBudget     = errors.New("budget for dials is spent")
 	errConnectionIdle = errors.New("connection was closed while idle")
@@ -49,6 +54,8 @@ type connection struct {
 	cancel context.CancelFunc
 	// peer is nil until the replica has authenticated.
 	peer atomic.Pointer[schema.Member]
+	// authenticated is closed once peer is set.
+	authenticated chan struct{}
 	// chainMutex lets one GetChain serve all the replies that wait for the same epoch.
 	chainMutex sync.Mutex
 
@@ -72,6 +79,7 @@ type heldFrame struct {
 
 func openConnection(r *replica, hedge *transport.Hedge) *connection {
 	c := &connection{replica: r, hedge: hedge, client: r.client, hostKey: r.client.getHostKey(), pending: make(map[uint64]*exchange)}
+	c.authenticated = make(chan struct{})
 	c.ctx, c.cancel = context.WithCancel(r.client.lifetime)
 	if !r.client.runInBackground(c.run) {
 		c.fail(ErrClosed)
@@ -235,6 +243,7 @@ func (c *connection) tryAuthenticate(key schema.PublicKey) bool {
 		return false
 	}
 	c.peer.Store(chain.Latest().ByKey(key))
+	close(c.authenticated)
 	c.sendHeldFrames()
 	return true
 }
@@ -346,12 +355,16 @@ func (c *connection) closeIfUnneeded() {
 	c.closeIfIdle(c.getIdleTimeout())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch {
+	switch silence := time.Since(c.unansweredSince); {
 	case c.ctx.Err() != nil:
-	case !c.unansweredSince.IsZero() && time.Since(c.unansweredSince) > silenceTimeout:
+	case c.unansweredSince.IsZero():
+		time.AfterFunc(idleCheckInterval, c.closeIfUnneeded)
+	case silence >= lossTimeout && c.socket.CountRetransmissions() >= minLossCount:
+		c.failLocked(errPacketsLost)
+	case silence > silenceTimeout:
 		c.failLocked(calling.ErrNoResponse)
 	default:
-		time.AfterFunc(idleCheckInterval, c.closeIfUnneeded)
+		time.AfterFunc(max(lossTimeout-silence, lossCheckInterval), c.closeIfUnneeded)
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
@@ -21,7 +22,7 @@ func (c *Client) GetChain(ctx context.Context) (*verify.Chain, error) {
 		return nil, err
 	}
 	if !c.pollMembers(ctx) {
-		// No member answers at its logged address: retry, at the configured addresses too.
+		// No member has answered in time: retry until one does.
 		if err := c.fetchChain(ctx, nil); err != nil {
 			return nil, err
 		}
@@ -153,15 +154,33 @@ func (c *Client) fetchChain(ctx context.Context, check func() error) error {
 	return nil
 }
 
-// pollMembers extends the chain and the head from all members at once. It returns when a quorum
-// has replied, or pollGracePeriod after the first reply, and reports whether any member did.
+// pollMembers polls the members, and polls again if that has revealed other members or addresses. It
+// reports whether any member replied to the last poll.
 func (c *Client) pollMembers(ctx context.Context) bool {
+	isSameDestination := func(a, b schema.Member) bool { return a.ID == b.ID && a.Address == b.Address }
+	for {
+		polled := c.Chain().Latest()
+		hasReply := c.pollMembership(ctx, polled)
+		if slices.EqualFunc(polled.Members, c.Chain().Latest().Members, isSameDestination) {
+			return hasReply
+		}
+	}
+}
+
+// pollMembership extends the chain and the head from all members at once. It returns when a quorum
+// has replied, or pollGracePeriod after the first reply, and reports whether any member did.
+func (c *Client) pollMembership(ctx context.Context, membership *schema.Membership) bool {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	membership := c.Chain().Latest()
 	results := make(chan error, len(membership.Members))
 	for _, member := range membership.Members {
-		go func() { results <- c.replicas.findMember(&member).connect().syncChain(ctx) }()
+		go func() {
+			connection, err := c.replicas.connectToMember(ctx, &member)
+			if err == nil {
+				err = connection.syncChain(ctx)
+			}
+			results <- err
+		}()
 	}
 	replyCount := 0
 	for range membership.Members {

@@ -89,17 +89,6 @@ func (s *replicaSet) rankReplicas() (ranked []*replica) {
 	return ranked
 }
 
-// findMember returns the most preferred replica that is known to be member.
-func (s *replicaSet) findMember(member *schema.Member) *replica {
-	for _, r := range s.rankReplicas() {
-		if known := r.getMember(); known != nil && known.ID == member.ID {
-			return r
-		}
-	}
-	// The member has left since the caller read the chain.
-	return &replica{client: s.client, address: member.Address}
-}
-
 // updateReplicas follows the latest chain, on the loop. A replica that stays keeps its connection.
 func (s *replicaSet) updateReplicas() {
 	chain := s.client.Chain()

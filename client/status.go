@@ -89,13 +89,13 @@ func (c *Client) Recover(ctx context.Context, memberName string, recovery *schem
 }
 
 func (c *Client) callForStatus(ctx context.Context, member *schema.Member, message protocol.Message) (*Status, error) {
-	connection := c.replicas.findMember(member).connect()
-	reply, err := roundTrip[*protocol.StatusReply](ctx, connection, message)
+	connection, err := c.replicas.connectToMember(ctx, member)
 	if err != nil {
 		return nil, err
 	}
-	if peer := connection.getPeer(); peer.ID != member.ID {
-		return nil, fmt.Errorf("the replica at %s is %s, expected %s", member.Address, peer.Name, member.Name)
+	reply, err := roundTrip[*protocol.StatusReply](ctx, connection, message)
+	if err != nil {
+		return nil, err
 	}
 	status := new(Status)
 	if err := json.Unmarshal(reply.JSON, status); err != nil {

@@ -62,7 +62,11 @@ type Attempt[K comparable] struct {
 
 func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 	caller, now := c.caller, c.caller.getNow()
-	caller.budget.spend(now, caller.getCost(r, c.isRetry()))
+	cost := caller.getCost(r, c.isRetry() && r.getBackoff(c.IsRedundant).isSuspect)
+	caller.budget.spend(now, cost)
+	if c.IsRedundant && cost > 0 {
+		caller.requestDebtEnd = caller.budget.getAvailableAt(now, cost, false)
+	}
 	if caller.needsDial(r) {
 		caller.closeSurplusConnection()
 	}
@@ -95,7 +99,8 @@ func (a *Attempt[K]) Acknowledge() {
 	}
 	a.leaveWindow()
 	a.isAcknowledged = true
-	r.isSilent, r.isSuspect, r.roundTrip = false, false, caller.getNow()-a.startedAt
+	r.isSilent, r.roundTrip = false, caller.getNow()-a.startedAt
+	r.isSuspect, r.readBackoff.isSuspect = false, false
 	caller.scheduleDispatch(caller.getNow())
 }
 
@@ -120,9 +125,9 @@ func (a *Attempt[K]) Finish(member schema.MemberID, err error) {
 		return
 	}
 	// Only the first decline of a run may cause a duplicate, so duplicates cannot overdraw the budget.
-	isFirstDecline := a.isDeclinedBy(err) && a.startedAt >= a.replica.optionalRetryAt
+	isFirstDecline := a.isDeclinedBy(err) && a.startedAt >= a.replica.getBackoff(a.call.IsRedundant).optionalRetryAt
 	if !isAnswered {
-		a.call.caller.recordFailure(a.replica, err, a.IsOptional)
+		a.call.caller.recordFailure(a.replica, err, a.IsOptional, a.call.IsRedundant)
 	}
 	a.call.recordFailure(a, member, err)
 	if isFirstDecline && a.isCallOverdue(err) {

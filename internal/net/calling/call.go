@@ -28,8 +28,8 @@ type Call[K comparable] struct {
 	// an urgent call's first hedge.
 	MinTimeout time.Duration
 	// HedgeInterval, if set, makes the call urgent, as one with a deadline is. It neither waits for other calls nor
-	// delays them. It is hedged at this fixed interval up to MaxAttempts pending attempts. Its dials are
-	// optional while any replica is connected.
+	// delays them. It is hedged at this fixed interval up to MaxAttempts pending attempts, or more while
+	// no dial is answered. Its dials are optional while any replica is connected.
 	HedgeInterval time.Duration
 	MaxAttempts   int
 	// FirstRank makes the call start at a replica other than the primary.
@@ -223,17 +223,21 @@ func (c *Call[K]) scheduleHedge() {
 	})
 }
 
-// startHedge goes beyond the first f+1 replicas only if none of those has declined.
+// startHedge goes beyond the first f+1 replicas only if none of those has declined. If their dials are
+// unanswered, it tries every other address, Fallback replicas first.
 func (c *Call[K]) startHedge() {
 	candidates := c.orderCandidates(c.caller.rankReplicas())
 	if c.isLimited() {
 		candidates = slices.DeleteFunc(candidates, c.caller.exceedsConnectionLimit)
 	}
-	if len(c.attempts)+c.countPermanentRefusals() <= c.caller.maxFaulty {
-		candidates = candidates[:min(len(candidates), c.caller.maxFaulty+1)]
-	}
-	if c.isUrgent() && len(c.attempts) >= c.MaxAttempts {
+	switch {
+	case c.caller.areDialsUnanswered():
+		isMember := func(r *replicaState[K]) bool { return r.Distance != Fallback }
+		candidates = append(slices.DeleteFunc(slices.Clone(candidates), isMember), candidates...)
+	case c.isUrgent() && len(c.attempts) >= c.MaxAttempts:
 		candidates = nil
+	case len(c.attempts)+c.countPermanentRefusals() <= c.caller.maxFaulty:
+		candidates = candidates[:min(len(candidates), c.caller.maxFaulty+1)]
 	}
 	if r := c.caller.chooseReplica(c, candidates, true); r != nil {
 		c.startAttempt(r, true)

@@ -49,6 +49,8 @@ type Caller[K comparable] struct {
 	// generation counts the calls of SetReplicas.
 	generation int
 	budget     Budget
+	// requestDebtEnd is when the budget will have regained what the last redundant attempt overdrew.
+	requestDebtEnd time.Duration
 	// substitute, unless nil, is the primary while the most preferred replica is penalized.
 	substitute *replicaState[K]
 	// nextReplacementAt is the earliest time for a limited call to dial beyond f+1 connections.
@@ -199,7 +201,7 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 // Of a backlog that another replica is draining, r gets only one call in each stallTimeout.
 func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
 	hasCapacity := func() bool {
-		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenWindow() && !r.isFull() && !c.hasDeclined(r, false) && c.isReady(r, true)
+		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenWindow() && !r.isFull() && !c.hasDeclined(r, false) && c.isReady(r, r.backoff, true)
 	}
 	offerCall := func(call *Call[K]) {
 		if len(call.attempts) > 0 && len(call.attempts) <= c.maxFaulty && call.isEligible(r) {
@@ -240,7 +242,7 @@ func (c *Caller[K]) chooseReplica(call *Call[K], candidates []*replicaState[K], 
 		}
 		isOptional := isOptional || c.isDialOptional(call, r)
 		isDeclined := isOptional && c.hasDeclined(r, call.isUrgent())
-		if !isDeclined && c.isReady(r, isOptional && !call.isUrgent()) { // An urgent hedge may overdraw the budget.
+		if !isDeclined && c.isReadyFor(call, r, isOptional) {
 			return r
 		}
 	}
@@ -279,20 +281,30 @@ func (c *Caller[K]) isClusterBackingOff() bool {
 	return c.countReplicas(func(r *replicaState[K]) bool { return !c.awaitTime(r.retryAt) }) > c.maxFaulty
 }
 
-// isReady reports whether r's retry time has passed and the budget covers an attempt there.
-func (c *Caller[K]) isReady(r *replicaState[K], isOptional bool) bool {
-	readyAt := max(r.retryAt, c.budget.getAvailableAt(c.getNow(), c.getCost(r, true), isOptional))
+// isReadyFor is isReady, except that an urgent hedge may overdraw the budget. Retries of redundant calls can
+// keep it overdrawn, so an urgent call does not wait for their debt.
+func (c *Caller[K]) isReadyFor(call *Call[K], r *replicaState[K], isOptional bool) bool {
+	now := c.getNow()
+	if call.isUrgent() && now < c.requestDebtEnd && c.budget.getBalance(now) >= -dialCost {
+		return c.awaitTime(r.readBackoff.retryAt)
+	}
+	return c.isReady(r, r.getBackoff(call.IsRedundant), isOptional && !call.isUrgent())
+}
+
+// isReady reports whether the retry time of state has passed and the budget covers an attempt at r.
+func (c *Caller[K]) isReady(r *replicaState[K], state backoff, isOptional bool) bool {
+	readyAt := max(state.retryAt, c.budget.getAvailableAt(c.getNow(), c.getCost(r, state.isSuspect), isOptional))
 	if isOptional {
-		readyAt = max(readyAt, r.optionalRetryAt)
+		readyAt = max(readyAt, state.optionalRetryAt)
 	}
 	return c.awaitTime(readyAt)
 }
 
-func (c *Caller[K]) getCost(r *replicaState[K], isRetry bool) time.Duration {
+func (c *Caller[K]) getCost(r *replicaState[K], isRetryAfterFailure bool) time.Duration {
 	switch {
 	case c.needsDial(r):
 		return dialCost
-	case isRetry && r.isSuspect:
+	case isRetryAfterFailure:
 		return retryCost
 	default:
 		return 0
@@ -305,6 +317,14 @@ func (c *Caller[K]) needsDial(r *replicaState[K]) bool {
 
 func (c *Caller[K]) isConnected(r *replicaState[K]) bool {
 	return c.config.GetConnectionState(r.Key) == Connected
+}
+
+// areDialsUnanswered reports whether no replica is connected, and f+1 dials have been pending for dialCost. A correct
+// replica accepts or declines a hedge sooner, so the addresses are outdated or the host is partitioned.
+func (c *Caller[K]) areDialsUnanswered() bool {
+	return !slices.ContainsFunc(c.replicas, c.isConnected) && c.countReplicas(func(r *replicaState[K]) bool {
+		return !c.needsDial(r) && r.isSilent && c.getNow()-r.silentSince >= dialCost
+	}) > c.maxFaulty
 }
 
 func (c *Caller[K]) hasEnoughConnections() bool {

@@ -30,8 +30,10 @@ type replica struct {
 	behaviour behaviour
 	// dialErr, unless nil, fails dials. ErrDialDeclined fails only optional ones.
 	dialErr error
-	state   calling.ConnectionState
-	pending map[*attempt]bool
+	// dropsDials leaves every dial pending.
+	dropsDials bool
+	state      calling.ConnectionState
+	pending    map[*attempt]bool
 
 	dialCount, requiredCount, optionalCount int
 }
@@ -73,6 +75,9 @@ func (f *fixture) sendAttempt(a *attempt) (cancel func()) {
 		r.state = calling.Connecting
 	}
 	f.After(roundTrip, func() {
+		if r.dropsDials {
+			return
+		}
 		if r.state != calling.Connected && r.dialErr != nil && (a.IsOptional || !errors.Is(r.dialErr, calling.ErrDialDeclined)) {
 			r.state = calling.Disconnected
 			f.finishAttempt(a, r.dialErr)

@@ -58,6 +58,14 @@ func DescribeReplica[K comparable](key K, member *schema.Member, datacenter stri
 	}
 }
 
+// A backoff is the effect of a replica's failures on further attempts.
+type backoff struct {
+	// isSuspect is set from a failed or declined attempt until the next acknowledgement.
+	isSuspect bool
+	// retryAt delays every retry, and optionalRetryAt the optional attempts.
+	retryAt, optionalRetryAt time.Duration
+}
+
 type replicaState[K comparable] struct {
 	Replica[K]
 	// randomRank spreads the hosts evenly over replicas that are otherwise equal.
@@ -80,10 +88,10 @@ type replicaState[K comparable] struct {
 	nextSampleAt time.Duration
 	sampleCount  int
 
-	// isSuspect is set from a failed or declined attempt until the next acknowledgement.
-	isSuspect bool
-	// retryAt delays every retry, and optionalRetryAt the optional attempts.
-	retryAt, optionalRetryAt time.Duration
+	// backoff reflects every failure, and delays redundant calls. The others use readBackoff, which omits the refusals of
+	// redundant calls as Overloaded: those concern the host's quota or the backlog, which other calls overtake.
+	backoff
+	readBackoff backoff
 	// The last ErrDialDeclined came at declinedAt and applies until declineEnd. IsSaturated says that it was an ErrSaturated.
 	declinedAt, declineEnd time.Duration
 	isSaturated            bool
@@ -185,32 +193,49 @@ func (c *Caller[K]) countReplicas(isCounted func(*replicaState[K]) bool) (count 
 // ReportFailure records that work which is not a Call has failed at a replica. Err is as for Attempt.Finish.
 func (c *Caller[K]) ReportFailure(key K, err error) {
 	if r := c.findReplica(key); r != nil {
-		c.recordFailure(r, err, false)
+		c.recordFailure(r, err, false, false)
 		c.scheduleDispatch(c.getNow())
 	}
 }
 
 // recordFailure takes any error but a permanent refusal, which says nothing against the replica.
-func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional bool) {
+func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional, isRedundant bool) {
 	now, refusal, delay := c.getNow(), getRefusal(err), minTimeout
 	if refusal != nil {
 		delay = min(max(refusal.RetryAfter, minTimeout), maxRetryDelay)
 	}
-	r.isSuspect, r.window = true, 1
+	var next backoff
 	switch {
 	case errors.Is(err, ErrDialDeclined):
 		r.declinedAt, r.declineEnd, r.isSaturated = now, now+c.addJitter(faultPenalty/2), errors.Is(err, ErrSaturated)
 	case errors.Is(err, ErrInvalidReply):
 		c.abandonReplica(r, err)
 	case refusal != nil && isOptional:
-		r.optionalRetryAt = now + c.addJitter(delay)
+		next.optionalRetryAt = now + c.addJitter(delay)
 	default:
 		if r.err == nil { // One failure does not justify a handshake.
 			c.nextReplacementAt = max(c.nextReplacementAt, now+maxRetryDelay)
 		}
-		r.retryAt = now + c.addJitter(delay)
+		next.retryAt = now + c.addJitter(delay)
 		c.penalizeReplica(r, err, dialCost)
 	}
+	r.window = 1
+	r.applyFailure(next)
+	if !isRedundant || refusal == nil || refusal.Code != schema.Overloaded {
+		r.readBackoff.applyFailure(next)
+	}
+}
+
+// applyFailure adopts the times of next that are not zero.
+func (b *backoff) applyFailure(next backoff) {
+	*b = backoff{true, cmp.Or(next.retryAt, b.retryAt), cmp.Or(next.optionalRetryAt, b.optionalRetryAt)}
+}
+
+func (r *replicaState[K]) getBackoff(isRedundant bool) backoff {
+	if isRedundant {
+		return r.backoff
+	}
+	return r.readBackoff
 }
 
 // penalizeReplica ranks r last. Failures during a penalty do not double it, since one fault fails many attempts.
@@ -229,7 +254,7 @@ func (c *Caller[K]) penalizeReplica(r *replicaState[K], err error, penalty time.
 // abandonReplica penalizes r as faulty, and moves its calls to other replicas.
 func (c *Caller[K]) abandonReplica(r *replicaState[K], err error) {
 	c.penalizeReplica(r, err, faultPenalty)
-	r.isSuspect, r.window = true, 1
+	r.isSuspect, r.readBackoff.isSuspect, r.window = true, true, 1
 	for _, attempt := range slices.Clone(r.attempts) {
 		attempt.cancelAttempt()
 		attempt.call.requeueIfNeeded()

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -53,6 +54,21 @@ type ReplicaConn struct {
 
 // PeerKey returns the signing key that the replica proved to hold.
 func (c *ReplicaConn) PeerKey() schema.PublicKey { return c.peerKey }
+
+// CountRetransmissions returns how often in a row TCP has retransmitted without an acknowledgement, or 0 if that is
+// unknown. A replica that is only slow or does not read causes none.
+func (c *ReplicaConn) CountRetransmissions() int {
+	tcp, hasDescriptor := c.socket.Conn.(syscall.Conn)
+	if !hasDescriptor {
+		return 0
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	state, _ := readTCPState(raw)
+	return state.retransmissionCount
+}
 
 // Send queues a frame and never blocks. The payload is not copied, and must not be modified
 // afterwards. After ErrQueueFull the caller may try again later.

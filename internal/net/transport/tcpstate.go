@@ -9,4 +9,6 @@ type controller interface {
 type tcpState struct {
 	// The other end has acknowledged deliveredCount of the written bytes, and not yet queuedCount.
 	deliveredCount, queuedCount uint64
+	// retransmissionCount counts the consecutive timeouts of the oldest unacknowledged segment.
+	retransmissionCount int
 }

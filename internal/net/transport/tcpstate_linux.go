@@ -14,7 +14,7 @@ func readTCPState(socket controller) (state tcpState, ok bool) {
 		queueLength, queueErr := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ)
 		ok = errors.Join(infoErr, queueErr) == nil && info.Bytes_acked > 0
 		if ok {
-			state = tcpState{info.Bytes_acked, uint64(queueLength)}
+			state = tcpState{info.Bytes_acked, uint64(queueLength), int(info.Retransmits)}
 		}
 	})
 	return state, ok && err == nil

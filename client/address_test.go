@@ -1,0 +1,63 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/verify/verifytest"
+)
+
+// dropDials returns a DialContext that never connects to addresses, and replaces those in aliases.
+func dropDials(addresses []string, aliases map[string]string) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if slices.Contains(addresses, address) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		if target, isAlias := aliases[address]; isAlias {
+			address = target
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+}
+
+func expectEveryStatus(ctx context.Context, t *testing.T, c *client.Client) {
+	t.Helper()
+	statuses, err := c.GetStatus(ctx)
+	testutil.RequireNoError(t, err)
+	for _, status := range statuses {
+		if status.Err != nil {
+			t.Errorf("%s has the error %q, expected a status", status.Member.Name, status.Err)
+		}
+	}
+}
+
+func TestStatusFindsTheMembersThroughOneConfiguredAddress(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster, func(config *client.Config) {
+		cluster.EditLog(func(log *verifytest.Log) { config.Chain = log.Chain })
+		for _, id := range allMembers {
+			config.Replicas = []string{cluster.Move(id)}
+		}
+		config.DialContext = dropDials(cluster.Addresses, nil)
+	})
+	expectEveryStatus(ctx, t, c)
+}
+
+func TestStatusReachesMembersAtAddressesThatAreOnlyConfigured(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster, func(config *client.Config) {
+		cluster.EditLog(func(log *verifytest.Log) { config.Chain = log.Chain })
+		aliases := map[string]string{}
+		config.Replicas = nil
+		for _, address := range cluster.Addresses {
+			aliases["moved-"+address], config.Replicas = address, append(config.Replicas, "moved-"+address)
+		}
+		config.DialContext = dropDials(cluster.Addresses, aliases)
+	})
+	expectEveryStatus(ctx, t, c)
+}

@@ -1,0 +1,70 @@
+package calling_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/schema"
+)
+
+// measureSyncs runs count urgent calls, a second apart, and returns the longest time that one has taken.
+func (f *fixture) measureSyncs(count int) (longest time.Duration) {
+	for range count {
+		startedAt := f.Now()
+		f.startUrgentCall()
+		f.requireResults(f.resultCount+1, time.Minute)
+		longest = max(longest, f.Now()-startedAt)
+		f.RunFor(time.Second)
+	}
+	return longest
+}
+
+func TestRefusedRequestsDoNotHoldAnUrgentCallAtSilentReplicas(t *testing.T) {
+	for seed := range uint64(40) {
+		f := newSeededFixture(t, seed)
+		requestAttempts := map[*attempt]bool{}
+		setBehaviour(f.replicas, func(f *fixture, a *attempt) {
+			if requestAttempts[a] {
+				refuseWith(schema.Overloaded, 10*time.Second)(f, a)
+			} else {
+				replyAfter(0)(f, a)
+			}
+		})
+		for range 60 {
+			f.caller.Start(&calling.Call[*replica]{IsRedundant: true, Send: func(a *attempt) func() {
+				requestAttempts[a] = true
+				return f.sendAttempt(a)
+			}})
+		}
+		f.measureSyncs(5)
+		ranked := f.caller.RankReplicas()
+		setBehaviour([]*replica{f.caller.GetPrimary(), ranked[seed%7]}, ignoreAttempt)
+		if longest := f.measureSyncs(60); longest > 2*time.Second {
+			t.Errorf("with seed %d an urgent call took %v, expected at most 2s", seed, longest)
+		}
+	}
+}
+
+func TestCallsPassMoreThanTwoUnansweredDials(t *testing.T) {
+	for name, call := range map[string]calling.Call[*replica]{"urgent": {HedgeInterval: 200 * time.Millisecond, MaxAttempts: 3}, "read": {}} {
+		for _, silentCount := range []int{3, 7} {
+			t.Run(name, func(t *testing.T) {
+				f := newFixture(t)
+				var replicas []calling.Replica[*replica]
+				for _, r := range f.replicas {
+					replicas = append(replicas, calling.DescribeReplica(r, &schema.Member{Datacenter: r.site}, "a"))
+				}
+				if silentCount == len(f.replicas) {
+					replicas = append(replicas, calling.DescribeReplica(&replica{behaviour: replyAfter(0), pending: map[*attempt]bool{}}, nil, "a"))
+				}
+				f.caller.SetReplicas(replicas, 2)
+				for _, r := range f.replicas[:silentCount] {
+					r.dropsDials = true
+				}
+				f.startCall(new(call))
+				f.requireResults(1, 2500*time.Millisecond)
+			})
+		}
+	}
+}
