@@ -20,7 +20,7 @@ type instance struct {
 	Host string
 	// Address is that of the endpoint, if there is one, so a renewal does not read the name trie.
 	Address string
-	// Revoked blocks every host request, and keeps the tombstone while LastHost is enrolled or unknown.
+	// Revoked blocks every host request but its holder's removals, and keeps the tombstone while LastHost is enrolled or unknown.
 	Revoked  bool
 	Sequence uint64
 	// LeaseEnd and TombstoneEnd are in log age. A tombstone keeps LeaseEnd while it has certificates.
@@ -218,7 +218,7 @@ func (t *transaction) planDeregister(request *VerifiedRequest, target *instance)
 	if target.Host != host.Name { // a host may withdraw its own endpoint after losing the grant
 		refusal = grant.checkName(host, target.Name)
 	}
-	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkInstance(request, target, host, target.Address != ""), t.chargeHost(host, grant))
+	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkRemoval(request, target, host, target.Address != ""), t.chargeHost(host, grant))
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -245,6 +245,13 @@ func (t *transaction) checkInstance(request *VerifiedRequest, target *instance, 
 	default:
 		return checkSequence(request, target.Sequence, "instance", &target.Name)
 	}
+}
+
+// checkRemoval is checkInstance for a Deregister or a Release, which the holder of a revoked instance may still make.
+func (t *transaction) checkRemoval(request *VerifiedRequest, target *instance, host *host, changesEndpoint bool) *schema.Refusal {
+	checked := *target
+	checked.Revoked = target.Revoked && (target.Host != host.Name || t.isBeforeVersion3())
+	return t.checkInstance(request, &checked, host, changesEndpoint)
 }
 
 // recordInstanceRequest makes request the latest on target, and stores target.

@@ -25,7 +25,7 @@ func (t *transaction) planRelease(request *VerifiedRequest, target *instance) (e
 	if target.Host != host.Name {
 		refusal = grant.checkName(host, target.Name)
 	}
-	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkInstance(request, target, host, true),
+	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkRemoval(request, target, host, true),
 		t.chargeReleasedCertificates(host, grant, target), t.chargeHost(host, grant))
 	return func() {
 		target.LastHost = host.Name

@@ -100,3 +100,28 @@ func TestVersion1RefusesReleasesAndOperatorRemovals(t *testing.T) {
 	h.refuse(schema.Conflict, "state version 2", h.sign("h1", makeRelease("a")))
 	h.refuse(schema.Unauthorized, "an enrolled host", h.signAsAdmins(&schema.Deregister{Name: makeName("a")}))
 }
+
+func TestHolderReleasesARevokedInstance(t *testing.T) {
+	revokeFirstCertificate := func(h *harness) (first, second int64) {
+		grant := makeGrant("web-*")
+		grant.MaxInstances = 1
+		h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
+		first = h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")))
+		second = h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")))
+		h.accept(h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("a"), Index: first}))
+		return first, second
+	}
+	h := newServingHarness(t, useVersion2)
+	revokeFirstCertificate(h)
+	h.refuse(schema.Unauthorized, "is revoked", h.sign("h1", makeRelease("a")))
+
+	h = newServingHarness(t)
+	first, second := revokeFirstCertificate(h)
+	h.refuse(schema.Unauthorized, "is revoked", h.sign("h2", makeRelease("a")))
+	h.accept(h.sign("h1", &schema.Deregister{Name: makeName("a")}))
+	h.accept(h.sign("h1", makeRelease("a")))
+	h.refuse(schema.Unauthorized, "is revoked", h.sign("h1", makeIssue("a", "")))
+	h.accept(h.sign("h1", makeIssue("b", "")))
+	h.accept(h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
+	h.requireRevoked(first, second)
+}
