@@ -45,7 +45,7 @@ type exchange struct {
 
 // scheduleExchange sets the timer for the next sync, if the resolver needs one.
 func (r *Resolver) scheduleExchange() {
-	if r.exchange != nil || r.closed {
+	if r.exchange != nil || r.closed || r.isFallback && len(r.waiters) == 0 {
 		return
 	}
 	current := r.view.Load()
@@ -72,7 +72,9 @@ func (r *Resolver) scheduleExchange() {
 func (r *Resolver) startExchange() {
 	base, now := r.view.Load().getSyncBase(), r.config.Scheduler.Now()
 	t := transition{base: base, startedAt: now, mirror: r.config.Mirror, isForRelay: r.downstream != nil}
-	if now >= r.refreshAt || t.isForRelay { // a timer may fire early, and a relay's every sync is a round
+	if r.isFallback {
+		t.mayBeDropped = r.config.MayBeDropped
+	} else if now >= r.refreshAt || t.isForRelay { // a timer may fire early, and a relay's every sync is a round
 		t.nonce, t.preimage = r.createNonce()
 	}
 	t.added = r.listMisses(base, maxAddedNames)
@@ -210,6 +212,8 @@ func (r *Resolver) handleReply(e *exchange, a *attempt, t *transition, payload [
 					r.failAttempt(e, a, fmt.Errorf("extend the epoch chain: %w", err))
 				}
 			})
+		case errors.Is(err, errEarlierEpoch) && r.hasLostQuorum() && !a.isAtRelay:
+			r.failAttempt(e, a, err)
 		case err != nil && chain.Epoch() > e.epoch: // A correct reply may precede the new epoch.
 			r.failAttempt(e, a, err)
 		case err != nil:
@@ -232,6 +236,9 @@ func (r *Resolver) failAttempt(e *exchange, a *attempt, err error) {
 	if a.member != nil && errors.Is(err, calling.ErrDialDeclined) {
 		r.recordDecline(a.member.ID)
 	}
+	if e.nonce == nil && !a.isAtRelay && mayBeBehind(err) {
+		r.startFallback()
+	}
 	a.hasEnded = true
 	a.finish(err)
 	if a.isAtRelay && e.relayFailureCount >= MaxRelayAttempts {
@@ -248,6 +255,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	r.updateCacheLimits(e, verified, r.lastLatency)
 	r.publishView(verified)
 	if e.nonce != nil {
+		r.closeFallback()
 		if r.config.Heartbeats != nil {
 			r.config.Heartbeats.ObserveSync(verified.view.head.Size, e.startedAt, e.preimage != nil)
 		}

@@ -152,7 +152,9 @@ func (r *Resolver) Lookup(query Query) (Answer, error) {
 			return Answer{}, ErrNotCached
 		}
 		record = view.deriveRecord(query.normalize())
-		if record == nil {
+		if record == nil && ttl == 0 {
+			return r.lookUpInFallback(query)
+		} else if record == nil {
 			return Answer{}, ErrNotCached
 		}
 	}

@@ -11,6 +11,7 @@ var errHeadDropped = errors.New("an admin recovery has dropped the resolver's he
 // dropHead ends the freshness of a head that an admin recovery may have dropped. The next sync then
 // asks for a self-contained proof, and needs no consistency with that head. Cached names and watches stay.
 func (r *Resolver) dropHead(isDropped func(*schema.Head) bool) (wasDropped bool) {
+	r.closeFallback()
 	next := *r.view.Load()
 	if next.head == nil || !isDropped(next.head) {
 		return false

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -60,6 +61,9 @@ type ResolverConfig struct {
 	Mirror bool
 	// Heartbeats, if not nil, supplies the heartbeats that syncs carry to the members.
 	Heartbeats *heartbeat.Emitter
+	// MayBeDropped reports whether a known admin recovery may have dropped a head. If it is nil, stale answers
+	// come from no head that precedes the latest epoch.
+	MayBeDropped func(*schema.Head) bool
 }
 
 // A Resolver is the client's side of the name service. Lookup, Revalidate and Status may be called
@@ -97,6 +101,9 @@ type Resolver struct {
 	relayQuery Query
 	// downstream is the Relay whose mirror this Resolver is, or nil.
 	downstream *Relay
+	// fallback, unless nil, has isFallback set. See fallback.go.
+	fallback                      atomic.Pointer[Resolver]
+	isFallback, isAnswerScheduled bool
 }
 
 // A waiter is a Resolve call that awaits a sync.
@@ -104,6 +111,8 @@ type waiter struct {
 	query    Query
 	deadline time.Duration
 	done     func(Answer, error)
+	// syncError is set if a sync for query has failed, and only the fallback can still answer.
+	syncError error
 }
 
 // NewResolver returns a Resolver with an empty cache. Call it on the loop, or before the loop runs.
@@ -139,13 +148,15 @@ func (r *Resolver) Resolve(query Query, done func(Answer, error)) {
 	case len(r.waiters) >= maxWaiters:
 		done(Answer{}, ErrOverloaded)
 	default:
-		r.waiters = append(r.waiters, waiter{query, r.config.Scheduler.Now() + waiterTimeout, done})
+		r.waiters = append(r.waiters, waiter{query: query, deadline: r.config.Scheduler.Now() + waiterTimeout, done: done})
+		r.resolveInFallback(query)
 		r.scheduleExchange()
 	}
 }
 
 // Close stops syncing and ends every pending Resolve and watch with ErrClosed.
 func (r *Resolver) Close() {
+	r.closeFallback()
 	if r.exchange != nil {
 		r.exchange.cancelCalls()
 	}
@@ -183,13 +194,14 @@ func (r *Resolver) answerWaiters(syncError error) {
 	waiters, now := r.waiters, r.config.Scheduler.Now()
 	r.waiters = nil
 	for _, waiter := range waiters {
+		waiter.syncError = cmp.Or(syncError, waiter.syncError)
 		switch answer, err := r.Lookup(waiter.query); {
 		case !errors.Is(err, ErrNotCached):
 			waiter.done(answer, err)
 		case r.closed:
 			waiter.done(Answer{}, ErrClosed)
-		case syncError != nil:
-			waiter.done(Answer{}, syncError)
+		case waiter.syncError != nil && (!r.isFallbackSyncing() || now > waiter.deadline):
+			waiter.done(Answer{}, waiter.syncError)
 		case now > waiter.deadline && r.view.Load().getTTL(now) > 0:
 			waiter.done(Answer{}, ErrOverloaded)
 		default:

@@ -1,10 +1,10 @@
 package names
 
 import (
-	"errors"
 	"slices"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -47,7 +47,7 @@ func (q Query) validateService() error {
 	case !isAlias:
 		return schema.ValidateLabel("service name", strings.TrimSuffix(q.Service, schema.ReplicaSuffix))
 	case q.Instance != "" || q.getSection().Kind != nametrie.Members:
-		return errors.New("a query of an alias cannot select an instance, a port, a datacenter or withdrawn endpoints")
+		return invalid.Errorf("a query of an alias cannot select an instance, a port, a datacenter or withdrawn endpoints")
 	default:
 		return schema.ValidateAlias(alias)
 	}
@@ -58,7 +58,7 @@ func (q Query) validateSection() error {
 	case q.Port == "" && q.Datacenter == "":
 		return nil
 	case q.Withdrawn || q.Port != "" && q.Datacenter != "":
-		return errors.New("query sets several of Port, Datacenter and Withdrawn, expected at most one")
+		return invalid.Errorf("query sets several of Port, Datacenter and Withdrawn, expected at most one")
 	case q.Port != "":
 		return schema.ValidateLabel("port name", q.Port)
 	default:
@@ -73,6 +73,7 @@ type LookupFunc func(Query) (Answer, error)
 const maxPairAttempts = 4
 
 // LookUpBoth returns the answers to two queries under one head, or ErrOverloaded if the cache does not keep both.
+// Two stale answers may have different heads, since different replicas may have supplied them.
 func (lookup LookupFunc) LookUpBoth(firstQuery, secondQuery Query) (first, second Answer, err error) {
 	first, err = lookup(firstQuery)
 	for range maxPairAttempts {
@@ -82,7 +83,7 @@ func (lookup LookupFunc) LookUpBoth(firstQuery, secondQuery Query) (first, secon
 		if err == nil && first.Head.Size != second.Head.Size {
 			first, err = lookup(firstQuery)
 		}
-		if err != nil || first.Head.Size == second.Head.Size {
+		if err != nil || first.Head.Size == second.Head.Size || first.Stale && second.Stale {
 			return first, second, err
 		}
 	}

@@ -25,6 +25,8 @@ type transition struct {
 	mirror   bool
 	// isForRelay is set in the mirror of a Relay, which needs no records and nests the freshness proof.
 	isForRelay bool
+	// mayBeDropped, unless nil, admits the heads of earlier epochs for which it is false.
+	mayBeDropped func(*schema.Head) bool
 
 	added       []Query
 	evicted     map[*Record]bool
@@ -91,8 +93,8 @@ func (t *transition) verifyHead(chain *verify.Chain, reply *SyncReply) (*schema.
 		return nil, err
 	}
 	// An admin recovery may have dropped such a head, and no later head would then extend it.
-	if epoch := head.Seal.Epoch; epoch < chain.Epoch() && head.Tree != chain.LinksFrom(epoch)[0].Boundary.Tree {
-		return nil, fmt.Errorf("head of size %d precedes the end of epoch %d", head.Size, epoch)
+	if epoch := head.Seal.Epoch; epoch < chain.Epoch() && head.Tree != chain.LinksFrom(epoch)[0].Boundary.Tree && (t.mayBeDropped == nil || t.mayBeDropped(head)) {
+		return nil, fmt.Errorf("%w: it has size %d in epoch %d", errEarlierEpoch, head.Size, epoch)
 	}
 	if old != nil {
 		err = verify.CheckConsistency(old.Tree, head.Tree, reply.Consistency)

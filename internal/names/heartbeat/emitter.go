@@ -12,6 +12,9 @@ type Emitter struct {
 	Genesis schema.Hash
 	// GetKey returns the host's current key.
 	GetKey func() ed25519.PrivateKey
+	// GetLastCommit, unless nil, returns the log index of the host's latest request and a time before its creation, or zeros.
+	// That dates heartbeats tightly until the Emitter has seen two heads.
+	GetLastCommit func() (index int64, createdAt time.Duration)
 
 	// keys caches the Key for each signing key of the latest membership, under hostKey.
 	hostKey ed25519.PrivateKey
@@ -44,7 +47,11 @@ func (e *Emitter) CreateHeartbeat(now time.Duration, membership *schema.Membersh
 	if now < e.dueAt {
 		return nil
 	}
-	for _, anchor := range e.anchors {
+	var commit anchor
+	if e.GetLastCommit != nil {
+		commit.size, commit.confirmedAt = e.GetLastCommit()
+	}
+	for _, anchor := range []anchor{e.anchors[0], commit, e.anchors[1]} {
 		if elapsed := now - anchor.confirmedAt; anchor.size > 0 && elapsed <= MaxElapsed {
 			keys := e.listKeys(membership)
 			return New(GetHostID(schema.PublicKeyOf(e.hostKey)), Date{anchor.size, elapsed}, salt, keys)

@@ -124,3 +124,16 @@ func BenchmarkRecordHeartbeat(b *testing.B) {
 		member.recordHeartbeat(0, heartbeats[index%len(heartbeats)])
 	}
 }
+
+// The agent's request commits at 0.1 s, before its first sync, and the next head follows 10 s later.
+func TestFirstHeartbeatOfAnAgentCountsFromItsCreation(t *testing.T) {
+	emitter, member, membership := newTrackedEmitter(t)
+	emitter.GetLastCommit = func() (int64, time.Duration) { return 7, 0 }
+	member.recordSize(tickInterval, 8)
+	emitter.ObserveSync(8, 200*time.Millisecond, false)
+	first := emitter.CreateHeartbeat(time.Second, membership, heartbeat.Salt{})
+	member.recordHeartbeat(10*time.Second, first)
+	if heardAt := member.hosts[0].heardAt; heardAt < time.Second || heardAt > time.Second+tickInterval {
+		t.Fatalf("the host was heard at %v, expected within a tick after 1s", heardAt)
+	}
+}

@@ -1,0 +1,73 @@
+package names
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/net/calling"
+)
+
+// A Resolver's head only grows, so a replica that is behind that head, or behind the latest epoch, cannot serve it.
+// Without a quorum such a replica may be the only one. A second Resolver, the fallback, then fetches the uncached
+// names of stale lookups. It starts without a head, sends no nonce, and is closed by the next fresh sync.
+
+// errEarlierEpoch reports a head that the latest known epoch has superseded.
+var errEarlierEpoch = errors.New("head precedes the end of its epoch")
+
+// mayBeBehind reports whether a replica that has failed a sync with err might serve a resolver without a head.
+func mayBeBehind(err error) bool {
+	return getRefusal(err) != nil && !errors.Is(err, calling.ErrSaturated) || errors.Is(err, errEarlierEpoch)
+}
+
+// startFallback creates the fallback if no quorum has confirmed the view. It serves the waiting stale lookups and later ones.
+func (r *Resolver) startFallback() {
+	if r.isFallback || r.fallback.Load() != nil || !r.hasLostQuorum() {
+		return
+	}
+	fallback, _ := NewResolver(ResolverConfig{Scheduler: r.config.Scheduler, Cluster: r.config.Cluster, Random: r.random, MayBeDropped: r.config.MayBeDropped}) // r.random never fails
+	fallback.isFallback = true
+	r.fallback.Store(fallback)
+	for _, waiter := range slices.Clone(r.waiters) {
+		r.resolveInFallback(waiter.query)
+	}
+}
+
+func (r *Resolver) hasLostQuorum() bool {
+	current := r.view.Load()
+	return current.refreshError != nil && current.getTTL(r.config.Scheduler.Now()) == 0
+}
+
+// resolveInFallback ends the waiter for query if the fallback gets its record first.
+func (r *Resolver) resolveInFallback(query Query) {
+	if fallback := r.fallback.Load(); fallback != nil && query.AllowStale {
+		fallback.Resolve(query, func(Answer, error) {
+			// One pass answers all the waiters that a sync has served.
+			if !r.isAnswerScheduled {
+				r.isAnswerScheduled = true
+				r.config.Scheduler.After(0, func() {
+					r.isAnswerScheduled = false
+					r.answerWaiters(nil)
+				})
+			}
+		})
+	}
+}
+
+func (r *Resolver) isFallbackSyncing() bool {
+	fallback := r.fallback.Load()
+	return fallback != nil && len(fallback.waiters) > 0
+}
+
+// lookUpInFallback is Lookup for a query that an expired view cannot answer.
+func (r *Resolver) lookUpInFallback(query Query) (Answer, error) {
+	if fallback := r.fallback.Load(); fallback != nil {
+		return fallback.Lookup(query)
+	}
+	return Answer{}, ErrNotCached
+}
+
+func (r *Resolver) closeFallback() {
+	if fallback := r.fallback.Swap(nil); fallback != nil {
+		fallback.Close()
+	}
+}

@@ -1,0 +1,54 @@
+package names_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/testing/namestest"
+	"github.com/lomafreight/septet/schema"
+)
+
+func TestStaleLookupNeedsOnlyALaggingReplica(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	f.Commit(namestest.MakeEndpoints("other", 4)...)
+	f.Replicas[6].Lagging = true
+	f.Commit(makeRemoval("web", "i0"), makeRemoval("db", "i0"))
+	f.requireCurrent("web")
+	f.setDown(true, 1, 2, 3, 4, 5, 6)
+	f.clock.RunFor(6 * time.Second)
+	for service, expectedCount := range map[string]int{"db": 2, "other": 4, "web": 2, "absent": 0} {
+		answer, err := f.resolve(names.Query{Service: service, All: true, AllowStale: true})
+		if err != nil || !answer.Stale || len(answer.Endpoints) != expectedCount {
+			t.Fatalf("%s gives %+v, %v, expected %d stale endpoints", service, answer.Record, err, expectedCount)
+		}
+	}
+	if _, err := f.resolve(names.Query{Service: "db", All: true}); !errors.Is(err, names.ErrNotFresh) {
+		t.Fatalf("error is %v, expected ErrNotFresh", err)
+	}
+	f.setDown(false, 1, 2, 3, 4, 5, 6)
+	f.clock.RunFor(10 * time.Second)
+	if answer, err := f.resolve(names.Query{Service: "db", All: true, AllowStale: true}); err != nil || answer.Stale || len(answer.Endpoints) != 1 {
+		t.Fatalf("answer is %+v, %v, expected 1 fresh endpoint", answer, err)
+	}
+}
+
+func TestStaleLookupAcceptsAnEarlierEpochUnlessARecoveryDroppedIt(t *testing.T) {
+	for index := range 20 { // Each resolver draws other delays.
+		f, isDropped := newFixture(t, names.ResolverConfig{}), index == 0
+		for range index {
+			f.NewResolver(names.ResolverConfig{})
+		}
+		f.Replicas[6].ReplyDelay = time.Second
+		f.Replicas[6].Lagging = true
+		f.Commit()
+		f.Log.RotateKey(1)
+		f.PublishHead()
+		f.setDown(true, 1, 2, 3, 4, 5, 6)
+		f.resolver, f.client = f.NewResolver(names.ResolverConfig{MayBeDropped: func(*schema.Head) bool { return isDropped }})
+		if answer, err := f.resolve(names.Query{Service: "db", AllowStale: true}); (err != nil) != isDropped || answer.Stale == isDropped {
+			t.Errorf("with isDropped %t the answer is %+v, %v", isDropped, answer, err)
+		}
+	}
+}
