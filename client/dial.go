@@ -63,7 +63,8 @@ func (c *Client) OrderEndpoints(endpoints []schema.Endpoint) []schema.Endpoint {
 // lookUpNearby is Lookup, except that the subset of a large service is drawn from the client's datacenter.
 func (c *Client) lookUpNearby(ctx context.Context, service string) ([]schema.Endpoint, error) {
 	answer, err := c.Lookup(ctx, service)
-	if err != nil || answer.Complete {
+	// No endpoint is in a datacenter that is not a label.
+	if err != nil || answer.Complete || schema.ValidateLabel("datacenter", c.config.Datacenter) != nil {
 		return answer.Endpoints, err
 	}
 	ctx, cancel := c.bindContext(ctx)

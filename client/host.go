@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -95,8 +96,10 @@ func (c *Client) executeAsHost(ctx context.Context, operation schema.Operation, 
 	if hostKey == nil {
 		return nil, ErrNoHostKey
 	}
+	createdAt := sched.BootTime()
 	receipt, err := c.execute(ctx, operation, []ed25519.PrivateKey{hostKey}, check)
 	if err == nil {
+		c.identities.liveness.recordCommit(receipt.Index, createdAt)
 		c.hasHostCommit.Store(true)
 	}
 	return receipt, err

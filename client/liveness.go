@@ -2,11 +2,67 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
+
+const (
+	// markCheckTimeout bounds the wait of a registration for the first lookup of the host's mark.
+	markCheckTimeout = 3 * time.Second
+	// withdrawalWaitTimeout bounds the wait of a MarkHostUp for pending withdrawals.
+	withdrawalWaitTimeout = 3 * time.Second
+)
+
+func init() {
+	clienthook.OnDownMark = func(client any, callback func(context.Context)) {
+		state := &client.(*Client).identities.liveness
+		state.mutex.Lock()
+		defer state.mutex.Unlock()
+		state.onDownMark, state.markChecked = callback, make(chan struct{})
+	}
+}
+
+// A livenessState is what heartbeats and the clearing of marks need to know about the client's requests.
+type livenessState struct {
+	mutex      sync.Mutex
+	onDownMark func(context.Context)
+	// markChecked, unless nil, is closed once a request may clear a mark from before the client's start.
+	markChecked chan struct{}
+	// commitIndex is that of the host's latest request, which was created after the boot time commitCreatedAt.
+	commitIndex     int64
+	commitCreatedAt time.Duration
+}
+
+func (s *livenessState) recordCommit(index int64, createdAt time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.commitIndex, s.commitCreatedAt = index, createdAt
+}
+
+func (s *livenessState) getLastCommit() (index int64, createdAt time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.commitIndex, s.commitCreatedAt
+}
+
+func (s *livenessState) getMarkCheck() (onDownMark func(context.Context), markChecked <-chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.onDownMark, s.markChecked
+}
+
+func (s *livenessState) endMarkCheck() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.markChecked != nil {
+		close(s.markChecked)
+		s.markChecked = nil
+	}
+}
 
 // maintainLiveness clears each mark that the cluster puts on this host, until the client is closed.
 func (c *Client) maintainLiveness() {
@@ -33,10 +89,15 @@ func (c *Client) watchDownMark() {
 func (c *Client) clearDownMark(ctx context.Context, query names.Query) {
 	for attempt := 1; ctx.Err() == nil; attempt++ {
 		answer, err := c.resolver.Load().Lookup(query)
-		if err != nil || len(answer.Endpoints) == 0 {
+		if err != nil {
+			return
+		}
+		if len(answer.Endpoints) == 0 {
+			c.identities.liveness.endMarkCheck()
 			return
 		}
 		c.trust.observeHead(answer.Head)
+		c.commitWithdrawals(ctx)
 		callCtx, cancel := context.WithTimeout(ctx, computeBackoff(updateTimeout, DefaultValidity, attempt))
 		_, err = c.executeAsHost(callCtx, &schema.MarkHostUp{}, checkCommit)
 		cancel()
@@ -50,6 +111,35 @@ func (c *Client) clearDownMark(ctx context.Context, query names.Query) {
 		}
 		sleepUnlessDone(ctx, delay)
 	}
+}
+
+// commitWithdrawals precedes the clearing of a mark, which restores every endpoint with the health that the log last had.
+func (c *Client) commitWithdrawals(ctx context.Context) {
+	defer c.identities.liveness.endMarkCheck()
+	ctx, cancel := context.WithTimeout(ctx, withdrawalWaitTimeout)
+	defer cancel()
+	if onDownMark, _ := c.identities.liveness.getMarkCheck(); onDownMark != nil {
+		onDownMark(ctx)
+	}
+	for ctx.Err() == nil && c.identities.hasPendingWithdrawal() {
+		sleepUnlessDone(ctx, lookupPollInterval)
+	}
+}
+
+// mayClearMark reports whether a request may be for a monitored endpoint, which also clears the host's mark. Until
+// the first check of that mark, a withdrawal may not, and another request waits.
+func (c *Client) mayClearMark(ctx context.Context, isUnhealthy bool) bool {
+	_, markChecked := c.identities.liveness.getMarkCheck()
+	if markChecked == nil || isUnhealthy {
+		return markChecked == nil
+	}
+	select {
+	case <-markChecked:
+	case <-ctx.Done():
+	case <-time.After(markCheckTimeout):
+		c.identities.liveness.endMarkCheck()
+	}
+	return true
 }
 
 func sleepUnlessDone(ctx context.Context, duration time.Duration) {
@@ -69,6 +159,7 @@ func (c *Client) supportsEndpointOptions(ctx context.Context) (bool, error) {
 func (c *Client) completeOptions(ctx context.Context, address string, options schema.EndpointOptions) (_ *schema.EndpointOptions, err error) {
 	if c.config.SendHeartbeats && address != "" {
 		options.IsMonitored, err = c.supportsEndpointOptions(ctx)
+		options.IsMonitored = options.IsMonitored && c.mayClearMark(ctx, options.IsUnhealthy)
 	}
 	if err != nil || options.Equal(nil) {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
@@ -23,6 +24,9 @@ var (
 	// ErrInvalidName reports a name that cannot be registered.
 	ErrInvalidName = names.ErrInvalidName
 )
+
+// firstContactTimeout is the time after which a Watch reports that the resolver cannot start.
+const firstContactTimeout = 3 * time.Second
 
 // A Query names a set of endpoints.
 type Query struct {
@@ -90,7 +94,9 @@ func (c *Client) resolveQuery(ctx context.Context, query Query) (Answer, error) 
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
 	resolver, err := c.startResolver(ctx)
-	if err != nil {
+	if _, isUnavailable := errors.AsType[*UnavailableError](err); isUnavailable && !errors.Is(ctx.Err(), context.Canceled) {
+		return Answer{}, fmt.Errorf("%w: %w", ErrNotFresh, err)
+	} else if err != nil {
 		return Answer{}, err
 	}
 	answer, err := resolver.Resolve(ctx, names.Query(query))
@@ -113,7 +119,20 @@ func (c *Client) ResolveCached(query Query) (Answer, error) {
 func (c *Client) Watch(ctx context.Context, query Query, callback func(Answer, error)) error {
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
-	resolver, err := c.startResolver(ctx)
+	var resolver *names.Blocking
+	started := make(chan error, 1)
+	go func() {
+		var err error
+		resolver, err = c.startResolver(ctx)
+		started <- err
+	}()
+	var err error
+	select {
+	case err = <-started:
+	case <-time.After(firstContactTimeout):
+		callback(Answer{}, fmt.Errorf("%w: no replica has supplied the epoch chain within %v", ErrNotFresh, firstContactTimeout))
+		err = <-started
+	}
 	if err != nil {
 		return err
 	}
@@ -158,9 +177,12 @@ func (c *Client) startResolver(ctx context.Context) (*names.Blocking, error) {
 	config := names.ResolverConfig{
 		Scheduler: loop, Cluster: c.replicas.newResolverCluster(), Random: rand.Reader,
 		Continuous: c.config.KeepNamesFresh, Mirror: c.config.MirrorNames,
+		MayBeDropped: func(head *schema.Head) bool {
+			return slices.ContainsFunc(c.trust.listRecoveries(), func(record *schema.RecoveryRecord) bool { return logLoss{record: record}.containsHead(head) })
+		},
 	}
 	if c.config.SendHeartbeats {
-		config.Heartbeats = &heartbeat.Emitter{Genesis: c.config.GenesisHash, GetKey: c.getHostKey}
+		config.Heartbeats = &heartbeat.Emitter{Genesis: c.config.GenesisHash, GetKey: c.getHostKey, GetLastCommit: c.identities.liveness.getLastCommit}
 	}
 	var resolver *names.Resolver
 	err := ErrClosed

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -39,6 +40,9 @@ type identitySet struct {
 	client    *Client
 	startOnce sync.Once
 	queue     *workqueue.Queue
+	liveness  livenessState
+	// hasUsedVersion1 is set once an identity has lacksOptions.
+	hasUsedVersion1 atomic.Bool
 
 	mutex   sync.Mutex
 	members map[*Identity]struct{}
@@ -70,9 +74,14 @@ func (s *identitySet) scanUntilClosed() {
 	var scannedList *RevocationList
 	for s.client.lifetime.Err() == nil {
 		list, _, listChanged := s.client.revocations.getState()
+		hasLeftVersion1 := s.hasUsedVersion1.Load() && s.client.hasLeftVersion1()
 		s.mutex.Lock()
 		for i := range s.members {
 			i.mutex.Lock()
+			if i.lacksOptions && hasLeftVersion1 {
+				i.lacksOptions, i.isAddressPending = false, true
+				i.task.Schedule()
+			}
 			// A failed update keeps its backoff, unless a new CRL shows that the cluster works.
 			if i.interruptUpdate == nil && (i.err == nil || list != scannedList) && i.isRenewalDue(list) {
 				i.task.Schedule()
@@ -93,6 +102,30 @@ func (s *identitySet) scanUntilClosed() {
 	for i := range s.members {
 		i.task.Close() // Its timer would keep the identity and the client in memory.
 	}
+}
+
+// hasLeftVersion1 also consults the resolver, whose head is recent even if the client makes no request.
+func (c *Client) hasLeftVersion1() bool {
+	if resolver, head := c.resolver.Load(), c.Head(); resolver != nil && (head == nil || head.Seal.StateVersion == 1) {
+		if status := resolver.Status(); status.TTL > 0 && status.Head.Seal.StateVersion > 1 {
+			c.trust.observeHead(status.Head)
+		}
+	}
+	head := c.Head()
+	return head != nil && head.Seal.StateVersion > 1
+}
+
+// hasPendingWithdrawal ignores a withdrawal that the cluster has rejected.
+func (s *identitySet) hasPendingWithdrawal() (isPending bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range s.members {
+		i.mutex.Lock()
+		_, isRejected := errors.AsType[*RejectedError](i.err)
+		isPending = isPending || i.isAddressPending && (i.address == "" || i.isUnhealthy) && !isRejected
+		i.mutex.Unlock()
+	}
+	return isPending
 }
 
 // update makes the most urgent request, if any, and schedules the next update.
@@ -146,11 +179,21 @@ func (i *Identity) sendUrgentRequest(timeout time.Duration) (isIdle bool, err er
 		i.interruptUpdate = cancel
 	}
 	i.mutex.Unlock()
-	switch {
-	case isIdle:
+	if isIdle {
 		return true, nil
+	}
+	// State version 1 has neither monitored nor unhealthy endpoints.
+	hasOptions, isDeregistered := true, false
+	if address != "" && (isUnhealthy || i.client.config.SendHeartbeats) {
+		hasOptions, err = i.client.supportsEndpointOptions(ctx)
+	}
+	if isUnhealthy && !hasOptions {
+		address, isDeregistered = "", true
+	}
+	switch {
+	case err != nil:
 	case isAddressPending && (address == "" || isUnhealthy):
-		err = i.withdrawEndpoint(ctx, address)
+		isDeregistered, err = i.withdrawEndpoint(ctx, address)
 	case isRenewalDue:
 		err = i.renewCertificate(ctx, address, isUnhealthy)
 	default:
@@ -162,6 +205,8 @@ func (i *Identity) sendUrgentRequest(timeout time.Duration) (isIdle bool, err er
 	i.interruptUpdate = nil
 	if err == nil && ctx.Err() == nil {
 		i.isAddressPending, i.addressCommitTime = false, sched.BootTime()
+		i.lacksOptions, i.isDeregistered = !hasOptions, isDeregistered
+		i.client.identities.hasUsedVersion1.CompareAndSwap(false, !hasOptions)
 		i.addressPosition = getPosition(i.client.Head())
 	}
 	return false, err
@@ -174,33 +219,19 @@ func (i *Identity) getOptions(address string, isUnhealthy bool) schema.EndpointO
 	return schema.EndpointOptions{IsUnhealthy: isUnhealthy, Ports: i.config.Ports, Aliases: i.config.Aliases}
 }
 
-// withdrawEndpoint registers address as unhealthy. It deregisters without one, under state version 1, and
-// once the host has lost its grant.
-func (i *Identity) withdrawEndpoint(ctx context.Context, address string) error {
-	isSupported, err := i.client.supportsEndpointOptions(ctx)
-	if err != nil {
-		return err
-	}
-	if address != "" && isSupported {
+// withdrawEndpoint registers address as unhealthy. It deregisters without one, and once the host has lost its grant.
+func (i *Identity) withdrawEndpoint(ctx context.Context, address string) (isDeregistered bool, err error) {
+	if address != "" {
 		_, err = i.client.registerEndpoint(ctx, i.config.Name, address, i.getOptions(address, true))
 		if !IsRejected(err, schema.Unauthorized) {
-			return err
+			return false, err
 		}
 	}
 	_, err = i.client.Deregister(ctx, i.config.Name)
-	return err
+	return true, err
 }
 
 func (i *Identity) renewCertificate(ctx context.Context, address string, isUnhealthy bool) error {
-	if isUnhealthy {
-		isSupported, err := i.client.supportsEndpointOptions(ctx)
-		if err != nil {
-			return err
-		}
-		if !isSupported {
-			address = ""
-		}
-	}
 	key, err := i.config.GenerateKey()
 	if err != nil {
 		return fmt.Errorf("generate a key: %w", err)

@@ -22,7 +22,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/program"
-	"github.com/lomafreight/septet/internal/base/workqueue"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/internal/names"
@@ -83,6 +83,8 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 	defer cluster.Close()
 	a := newAgent(host, cluster, logger)
 	a.configSource, a.hostKey = source, hostKey
+	initial := a.instanceSet.Load()
+	clienthook.OnDownMark(cluster, func(ctx context.Context) { a.withdrawUncheckedEndpoints(ctx, initial) })
 	return a.run(ctx)
 }
 
@@ -91,7 +93,7 @@ func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *a
 		host: host, client: cluster, logger: logger, registry: program.NewMetricsRegistry(), resolverStarted: make(chan struct{}),
 		deliveries: newDeliveryQueues(), findDeviceID: findDeviceID, endpoints: newEndpointMonitor(),
 		revocationFiles: revocationFiles{restored: map[[sha256.Size]byte]bool{}},
-		withdrawals:     &withdrawalQueue{client: cluster, logger: logger, queue: workqueue.New(maxConcurrentWithdrawals)},
+		withdrawals:     newWithdrawalQueue(cluster, host.StateDirectory, logger),
 	}
 	a.instanceSet.Store(newInstanceSet(nil))
 	a.staleOverride.setEndTime(host.Agent.ServeStaleUntil, logger)
@@ -112,6 +114,7 @@ func (a *agent) run(ctx context.Context) error {
 
 // startComponents starts the instances, and then runs in group every component that uses them.
 func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) error {
+	a.withdrawals.resumeWithdrawals(ctx, a.host.Services)
 	if err := a.applyServices(ctx, a.host.Services); err != nil {
 		return err
 	}

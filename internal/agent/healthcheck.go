@@ -3,28 +3,37 @@ package agent
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
 )
 
-// newProbeClient returns a client that presents credential, unless that is nil. It follows no redirect
-// and uses no proxy, so a probe reaches only the configured URL.
-func newProbeClient(credential *client.Credential) *http.Client {
+// errNoCredential wraps the failure of a probe whose server has asked for a certificate that the instance does not have yet.
+var errNoCredential = errors.New("the instance has no valid certificate to present")
+
+// newProbeTransport returns a transport that presents credential. If that is nil or has expired, it sets
+// isCredentialMissing when a server asks for one. It uses no proxy, so a probe reaches only the configured URL.
+func newProbeTransport(credential *client.Credential, isCredentialMissing *atomic.Bool) *http.Transport {
 	// A probe measures liveness and sends no secret, and its URL rarely matches the certificate.
 	settings := &tls.Config{InsecureSkipVerify: true}
-	if credential != nil {
-		settings.Certificates = []tls.Certificate{{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}}
+	settings.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		isCredentialMissing.Store(credential == nil || time.Now().After(credential.Leaf.NotAfter))
+		if credential != nil {
+			certificate := &tls.Certificate{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}
+			if request.SupportsCertificate(certificate) == nil {
+				return certificate, nil
+			}
+		}
+		return new(tls.Certificate), nil
 	}
-	return &http.Client{
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport:     &http.Transport{DisableKeepAlives: true, TLSClientConfig: settings},
-	}
+	return &http.Transport{DisableKeepAlives: true, TLSClientConfig: settings}
 }
 
 // usesTLS reports whether check, which may be nil, needs the instance's credential.
@@ -36,14 +45,16 @@ func usesTLS(check *config.HealthCheck) bool {
 // after one success, and the last error after the threshold of consecutive failures.
 //
 // A failure at start-up waits for the threshold only if isMember, so restarting the agent does not withdraw
-// an endpoint sooner than a running agent would.
-func runHealthCheck(ctx context.Context, check *config.HealthCheck, getCredential func() *client.Credential, isMember func() bool, report func(error)) {
+// an endpoint sooner than a running agent would. Nor does a failure with errNoCredential count against a member,
+// unless getCredential reports that the cluster has rejected the request for one.
+func runHealthCheck(ctx context.Context, check *config.HealthCheck, getCredential func() (_ *client.Credential, isRejected bool), isMember func() bool, report func(error)) {
 	ticker := time.NewTicker(check.Interval.Duration)
 	defer ticker.Stop()
 	var failureCount uint
 	var reportedHealthy bool
 	for {
-		switch err := probeInstance(ctx, check, getCredential()); {
+		credential, isRejected := getCredential()
+		switch err := probeInstance(ctx, check, credential); {
 		case ctx.Err() != nil:
 			return
 		case err == nil:
@@ -52,6 +63,7 @@ func runHealthCheck(ctx context.Context, check *config.HealthCheck, getCredentia
 				reportedHealthy = true
 				report(nil)
 			}
+		case errors.Is(err, errNoCredential) && !isRejected && (reportedHealthy || failureCount >= check.FailureThreshold || isMember()):
 		default:
 			failureCount++
 			if !reportedHealthy && failureCount < check.FailureThreshold && !isMember() {
@@ -80,16 +92,30 @@ func probeInstance(ctx context.Context, check *config.HealthCheck, credential *c
 		}
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, check.HTTP, nil)
+	var isCredentialMissing atomic.Bool
+	err := probeURL(ctx, check.HTTP, newProbeTransport(credential, &isCredentialMissing))
+	if err != nil && isCredentialMissing.Load() {
+		return fmt.Errorf("%w: %w", errNoCredential, err)
+	}
+	return err
+}
+
+// probeURL uses no http.Client, which parses the target of a redirect even if it does not follow it.
+func probeURL(ctx context.Context, url string, transport *http.Transport) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
-	response, err := newProbeClient(credential).Do(request)
+	if user := request.URL.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+	}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return err
+		return fmt.Errorf("GET %s: %w", request.URL.Redacted(), err)
 	}
 	defer response.Body.Close()
-	if response.StatusCode >= http.StatusBadRequest {
+	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusBadRequest {
 		return fmt.Errorf("GET %s returned status %d, expected 200 to 399", request.URL.Redacted(), response.StatusCode)
 	}
 	return nil

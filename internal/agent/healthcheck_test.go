@@ -2,9 +2,13 @@ package agent
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +17,8 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
+
+func getNoCredential() (*client.Credential, bool) { return nil, false }
 
 func TestHealthCheckReportsChangesAfterTheThreshold(t *testing.T) {
 	statusCodes := []int{500, 500, 200, 200, 500, 404, 302, 500, 500, 503, 500, 204}
@@ -34,7 +40,7 @@ func TestHealthCheckReportsChangesAfterTheThreshold(t *testing.T) {
 	}
 	var reports []report
 	check := &config.HealthCheck{HTTP: server.URL, Interval: config.Duration{Duration: time.Millisecond}, Timeout: config.Duration{Duration: time.Minute}, FailureThreshold: 3}
-	runHealthCheck(ctx, check, func() *client.Credential { return nil }, func() bool { return true }, func(err error) { reports = append(reports, report{probeCount.Load(), err == nil}) })
+	runHealthCheck(ctx, check, getNoCredential, func() bool { return true }, func(err error) { reports = append(reports, report{probeCount.Load(), err == nil}) })
 	if expected := []report{{3, true}, {10, false}, {12, true}}; !slices.Equal(reports, expected) {
 		t.Errorf("reports are %v, expected %v", reports, expected)
 	}
@@ -50,7 +56,7 @@ func TestFirstFailureIsReportedAtOnceUnlessTheInstanceIsAMember(t *testing.T) {
 	}))
 	defer server.Close()
 	check := &config.HealthCheck{HTTP: server.URL, Interval: config.Duration{Duration: time.Millisecond}, Timeout: config.Duration{Duration: time.Minute}, FailureThreshold: 3}
-	runHealthCheck(ctx, check, func() *client.Credential { return nil }, func() bool { return false }, func(error) { cancel() })
+	runHealthCheck(ctx, check, getNoCredential, func() bool { return false }, func(error) { cancel() })
 	if count := probeCount.Load(); count != 1 {
 		t.Errorf("the failure was reported after %d probes, expected 1", count)
 	}
@@ -66,5 +72,37 @@ func TestProbeTCPAndTimeout(t *testing.T) {
 	server.Close()
 	if probeInstance(t.Context(), tcpCheck, nil) == nil {
 		t.Error("a closed port passed a TCP check")
+	}
+}
+
+func TestProbePassesOnAnyRedirectAndSendsTheUser(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Location", "/sale/50%")
+		if user, password, _ := request.BasicAuth(); user == "u" && password == "p" {
+			response.WriteHeader(http.StatusFound)
+		} else {
+			response.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	defer server.Close()
+	check := &config.HealthCheck{HTTP: strings.Replace(server.URL, "//", "//u:p@", 1), Timeout: config.Duration{Duration: time.Minute}}
+	testutil.RequireNoError(t, probeInstance(t.Context(), check, nil))
+}
+
+func TestMissingCredentialCountsAgainstAMemberOnlyAfterARejection(t *testing.T) {
+	const rejectedProbe = 5
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.TLS, server.Config.ErrorLog = &tls.Config{ClientAuth: tls.RequireAnyClientCert}, log.New(io.Discard, "", 0)
+	server.StartTLS()
+	defer server.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	probeCount := 0
+	getCredential := func() (*client.Credential, bool) { probeCount++; return nil, probeCount >= rejectedProbe }
+	check := &config.HealthCheck{HTTP: server.URL, Interval: config.Duration{Duration: time.Millisecond}, Timeout: config.Duration{Duration: time.Minute}, FailureThreshold: 1}
+	reportedProbe := 0
+	runHealthCheck(ctx, check, getCredential, func() bool { return true }, func(error) { reportedProbe = probeCount; cancel() })
+	if reportedProbe != rejectedProbe {
+		t.Errorf("probe %d was reported, expected probe %d", reportedProbe, rejectedProbe)
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/verify"
 )
 
@@ -54,6 +53,10 @@ type instance struct {
 	insufficientTrust *trustVersion
 
 	renewalCount, deliveryFailureCount atomic.Int64
+
+	// healthMutex orders the changes of the endpoint by the health check. hasHealthResult is set by the first.
+	healthMutex     sync.Mutex
+	hasHealthResult bool
 
 	mutex   sync.Mutex
 	current snapshot
@@ -207,35 +210,4 @@ func (i *instance) scheduleDelivery() {
 	i.unwrittenSince = cmp.Or(i.unwrittenSince, time.Now())
 	i.mutex.Unlock()
 	i.delivery.task.Schedule()
-}
-
-func (i *instance) followHealthCheck(ctx context.Context) {
-	runHealthCheck(ctx, i.service.Health, i.identity.Credential, func() bool { return i.mayBeMember(ctx) }, func(healthErr error) {
-		address, setAddress := i.service.Address, i.identity.SetAddress
-		if healthErr == nil {
-			i.getLogger().Info("health check passed; registering the endpoint", "address", address)
-		} else {
-			i.getLogger().Warn("health check failed; withdrawing the endpoint", "error", healthErr)
-			setAddress = i.identity.SetUnhealthyAddress
-		}
-		i.mutex.Lock()
-		i.healthErr = healthErr
-		i.mutex.Unlock()
-		if err := setAddress(address); err != nil {
-			i.getLogger().Error("cannot change the endpoint", "error", err)
-		}
-	})
-}
-
-// mayBeMember reports false if a fresh lookup of the service lacks the instance.
-func (i *instance) mayBeMember(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, i.service.Health.Interval.Duration)
-	defer cancel()
-	select {
-	case <-i.agent.resolverStarted:
-	case <-ctx.Done():
-		return true
-	}
-	answer, err := i.agent.resolver.Load().ResolveOnce(ctx, names.Query{Service: i.service.Name, Instance: i.service.Instance})
-	return err != nil || len(answer.Endpoints) > 0
 }

@@ -166,5 +166,6 @@ func (a *agent) applyServices(ctx context.Context, services []config.Service) er
 	for name := range outdated {
 		a.withdrawals.startWithdrawal(ctx, name, true)
 	}
+	a.withdrawals.waitForSave()
 	return nil
 }

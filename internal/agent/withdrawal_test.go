@@ -15,7 +15,8 @@ import (
 // Three reloads remove an instance's address, remove the instance, and restore it, before any request is sent.
 func TestCancellingEndsEveryWithdrawalOfAnInstance(t *testing.T) {
 	cluster, name := mockcluster.Start(t, time.Hour), schema.InstanceName{Service: "web", Instance: "a"}
-	w := &withdrawalQueue{client: newTestClient(t, cluster, client.GenerateSigningKey()), logger: slog.New(slog.DiscardHandler), queue: workqueue.New(1)}
+	w := newWithdrawalQueue(newTestClient(t, cluster, client.GenerateSigningKey()), "", slog.New(slog.DiscardHandler))
+	w.queue = workqueue.New(1)
 	defer w.queue.Close()
 	blocked, unblockQueue := context.WithCancel(t.Context())
 	w.queue.NewTask(func() { <-blocked.Done() }).Schedule()
