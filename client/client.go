@@ -96,6 +96,8 @@ type Client struct {
 	sequence uint64
 	// onHostKeyChange may be nil.
 	onHostKeyChange func()
+	// pendingHostKeys holds the new private key of each RotateHostKey with an unknown outcome, by its schema.PublicKey.
+	pendingHostKeys sync.Map
 	// hasHostCommit is set when a request by hostKey commits, and cleared by MaintainEnrolment.
 	hasHostCommit atomic.Bool
 }

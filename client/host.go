@@ -69,7 +69,8 @@ func (c *Client) Enroll(ctx context.Context, token *Token, host string) (*schema
 }
 
 // RotateHostKey replaces the host key in the log and in the client. Store newKey durably first,
-// and keep both keys after an *OutcomeUnknownError, since either may be in force.
+// and keep both keys after an *OutcomeUnknownError, since either may be in force. If Submit
+// returns a receipt for its Request, the client uses newKey.
 func (c *Client) RotateHostKey(ctx context.Context, newKey ed25519.PrivateKey) (*schema.Receipt, error) {
 	oldKey := c.getHostKey()
 	if oldKey == nil {
@@ -79,16 +80,36 @@ func (c *Client) RotateHostKey(ctx context.Context, newKey ed25519.PrivateKey) (
 		return nil, invalid.Errorf("new key has %d bytes, expected %d", len(newKey), ed25519.PrivateKeySize)
 	}
 	receipt, err := c.Execute(ctx, &schema.RotateHostKey{NewKey: schema.PublicKeyOf(newKey)}, oldKey, newKey)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		c.setHostKey(newKey)
+	} else if _, isUnknown := errors.AsType[*OutcomeUnknownError](err); isUnknown {
+		c.pendingHostKeys.Store(schema.PublicKeyOf(newKey), newKey)
 	}
+	return receipt, err
+}
+
+// completeRotation adopts the new key if request, which has committed, is that of a RotateHostKey with an unknown outcome.
+func (c *Client) completeRotation(request *schema.Request, receipt *schema.Receipt) {
+	rotation, isRotation := request.Operation.(*schema.RotateHostKey)
+	if !isRotation {
+		return
+	}
+	pending, _ := c.pendingHostKeys.Load(rotation.NewKey)
+	oldKey := c.getHostKey()
+	if newKey, isPending := pending.(ed25519.PrivateKey); isPending && request.Author == schema.PublicKeyOf(oldKey) {
+		c.redo.recordCommit(rotation, []ed25519.PrivateKey{oldKey, newKey}, receipt)
+		c.setHostKey(newKey)
+	}
+}
+
+func (c *Client) setHostKey(key ed25519.PrivateKey) {
+	c.pendingHostKeys.Clear()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.hostKey = newKey
+	c.hostKey = key
 	if c.onHostKeyChange != nil {
 		c.onHostKeyChange()
 	}
-	return receipt, nil
 }
 
 func (c *Client) executeAsHost(ctx context.Context, operation schema.Operation, check commitCheck) (*schema.Receipt, error) {

@@ -59,7 +59,10 @@ func (c *Client) OfferHead(ctx context.Context, memberName string, head *schema.
 	if member == nil {
 		return nil, invalid.Errorf("epoch %d has no member named %q", c.Chain().Epoch(), memberName)
 	}
-	connection := c.replicas.findMember(member).connect()
+	connection, err := c.replicas.connectToMember(ctx, member)
+	if err != nil {
+		return nil, &ReplicaError{memberName, err}
+	}
 	reply, err := roundTrip[*protocol.ChainReply](ctx, connection, &protocol.OfferHead{Head: *head})
 	if err != nil {
 		return nil, &ReplicaError{memberName, err}

@@ -53,7 +53,11 @@ func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.R
 	if err != nil {
 		return nil, err
 	}
-	return c.submit(ctx, head, request, checkCommit)
+	receipt, err := c.submit(ctx, head, request, checkCommit)
+	if err == nil {
+		c.completeRotation(request, receipt)
+	}
+	return receipt, err
 }
 
 // Execute signs a request for operation with the keys of author and approvers, and commits it once. It signs

@@ -191,9 +191,8 @@ func (c *Client) pollRevocationListIndex(ctx context.Context) (index int64, err 
 
 // getMemberRevocationList asks member for its latest CRL until it replies or ctx ends.
 func (c *Client) getMemberRevocationList(ctx context.Context, member *schema.Member) (*RevocationList, error) {
-	var err error
 	query, heldBundle := c.buildRevocationQuery(0)
-	for connection := c.replicas.findMember(member).connect(); ; {
+	for connection, err := c.replicas.connectToMember(ctx, member); ; {
 		var reply *protocol.Committed
 		if err == nil {
 			reply, err = roundTrip[*protocol.Committed](ctx, connection, &protocol.GetRevocationList{Query: query})
