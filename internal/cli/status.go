@@ -37,6 +37,8 @@ type clusterStatus struct {
 	Replicas []replicaStatus `json:"replicas"`
 
 	healthyCount int
+	// isUncertain is set if a quorum works and hears a quorum, and too few of them are heard by one.
+	isUncertain bool
 }
 
 // A replicaStatus holds either a member's own report or the reason why there is none.
@@ -86,7 +88,7 @@ func summarizeStatus(chain *verify.Chain, head *schema.Head, members []client.Me
 		status.Size = head.Size
 	}
 	assessment := (&doctor.Observation{Membership: chain.Latest(), Members: members}).Assess()
-	admittingCount := 0 // a member without a quorum of peers stays in the serving phase
+	admittingCount, unheardCount := 0, 0 // a member without a quorum of peers stays in the serving phase
 	for index, member := range members {
 		replica := replicaStatus{Member: member.Member, Status: member.Status, Impairments: assessment.Members[index].Impairments}
 		if member.Err != nil {
@@ -95,11 +97,14 @@ func summarizeStatus(chain *verify.Chain, head *schema.Head, members []client.Me
 			status.ServingCount++
 			if member.Status.WaitingFor == "" {
 				admittingCount++
+			} else if member.Status.Impairments&health.Unconfirmed != 0 {
+				unheardCount++
 			}
 		}
 		status.Replicas = append(status.Replicas, replica)
 	}
 	status.HasQuorum, status.Margin = admittingCount >= status.Quorum && assessment.CanServe(), assessment.Margin()
+	status.isUncertain = !status.HasQuorum && admittingCount > 0 && admittingCount+unheardCount >= status.Quorum && assessment.CanServe()
 	status.healthyCount = assessment.CountHealthy()
 	if status.HasQuorum {
 		status.Leader, _ = findMajority(members, func(status *client.Status) string { return status.Leader })
@@ -163,6 +168,8 @@ func (s *clusterStatus) describeMargin() string {
 	switch healthyCount := s.healthyCount; {
 	case s.ServingCount < s.Quorum:
 		return "NO QUORUM, so writes and fresh lookups are refused"
+	case s.isUncertain:
+		return "links are down in one direction, so writes and fresh lookups may be refused, and NONE may fail"
 	case !s.HasQuorum:
 		return fmt.Sprintf("only %d are healthy, and NO QUORUM can write, sign and attest", healthyCount)
 	case s.Margin < healthyCount-s.Quorum && healthyCount >= s.Quorum:

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
@@ -22,6 +24,25 @@ func TestMembersThatWaitForAQuorumAreNoQuorum(t *testing.T) {
 		}
 		if status := summarizeStatus(chain, nil, members); status.HasQuorum != expected {
 			t.Errorf("HasQuorum is %v with %d waiting members, expected %v: %s", status.HasQuorum, waitingCount, expected, status.describeMargin())
+		}
+	}
+}
+
+// Members that hear a quorum still vote if too few of those hear them, so writes often commit.
+func TestOneWayCutsAreNotReportedAsALostQuorum(t *testing.T) {
+	chain := verifytest.NewLog(7).Chain
+	for unheardCount, isLost := range map[int]bool{3: false, 6: false, 7: true} {
+		var members []client.MemberStatus
+		for index, member := range chain.Latest().Members {
+			status := &client.Status{Phase: protocol.PhaseServing}
+			if index < unheardCount {
+				status.WaitingFor, status.Impairments = "a quorum that hears it", health.Unconfirmed
+			}
+			members = append(members, client.MemberStatus{Member: member, Status: status})
+		}
+		status := summarizeStatus(chain, nil, members)
+		if text := status.describeMargin(); strings.Contains(text, "NO QUORUM") != isLost || status.HasQuorum || status.Margin >= 0 {
+			t.Errorf("with %d unheard members the status is %q with the margin %d, expected a negative one and a lost quorum to be %v", unheardCount, text, status.Margin, isLost)
 		}
 	}
 }
