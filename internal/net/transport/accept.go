@@ -92,7 +92,7 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 	switch {
 	case isOffered(alpnNormal), isOffered(alpnRecovery):
 		handshakes, cpu := &s.admission.unticketedPeers, s.admission.clientCPU
-		if dialer := s.getRemote(s.trust.Load().verifyTicket(s.config.Genesis, hello.SupportedProtos)); dialer != nil {
+		if dialer := s.admitTicket(hello.SupportedProtos); dialer != nil {
 			handshakes, cpu = &dialer.inboundHandshakes, s.admission.peerCPU
 		}
 		h.release = handshakes.Add(h.socket.RemoteAddr(), maxPeerHandshakes, h.cancel)

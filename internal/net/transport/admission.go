@@ -30,6 +30,7 @@ type admission struct {
 	// unticketedPeers holds the peer handshakes without a valid ticket, as when this replica has missed
 	// the dialer's key rotation.
 	unticketedPeers fairshare.Connections
+	spentTickets    spentTickets
 	// clients includes those that are still in their handshake.
 	clients    fairshare.Connections
 	maxClients int

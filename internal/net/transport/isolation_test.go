@@ -2,7 +2,9 @@ package transport
 
 import (
 	"crypto/tls"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,9 +48,27 @@ func TestUnauthenticatedHandshakesDoNotBlockAPeer(t *testing.T) {
 	_, err := readFrame(tls.Client(acceptor.dialWithoutTLS(), config), maxControlFrameLength)
 	testutil.RequireNoError(t, err)
 	for _, ticket := range invalidTickets {
-		if dialer := acceptor.trust.Load().verifyTicket(genesis, []string{ticket}); dialer != 0 {
-			t.Errorf("ticket %q was accepted for member %d", ticket, dialer)
+		if accepted := acceptor.trust.Load().verifyTicket(genesis, []string{ticket}); accepted != nil {
+			t.Errorf("ticket %q was accepted for member %d", ticket, accepted.dialer)
 		}
+	}
+}
+
+func TestReplayedTicketGetsNoShareOfItsMember(t *testing.T) {
+	t.Parallel()
+	acceptor, member, _ := newPair(t)
+	startNodes(acceptor, member)
+	createTicket := func() []string {
+		return []string{member.trust.Load().createTicket(member.config.Genesis, acceptor.entry.ID)}
+	}
+	first := createTicket()
+	inUpperCase := []string{alpnTicketPrefix + strings.ToUpper(strings.TrimPrefix(first[0], alpnTicketPrefix))}
+	var admitted []bool
+	for _, protocols := range [][]string{first, createTicket(), first, inUpperCase} {
+		admitted = append(admitted, acceptor.admitTicket(protocols) != nil)
+	}
+	if expected := []bool{true, true, false, false}; !slices.Equal(admitted, expected) {
+		t.Errorf("two tickets and two replays are admitted: %v, expected %v", admitted, expected)
 	}
 }
 
@@ -58,8 +78,8 @@ func FuzzVerifyTicket(f *testing.F) {
 	dialer := &trustStore{Directory: Directory{Self: 2, SigningKey: key}}
 	f.Add(dialer.createTicket(schema.Hash{}, 3))
 	f.Fuzz(func(t *testing.T, protocol string) {
-		if id := acceptor.verifyTicket(schema.Hash{}, []string{protocol}); id != 0 {
-			t.Fatalf("protocol %q was accepted for member %d", protocol, id)
+		if accepted := acceptor.verifyTicket(schema.Hash{}, []string{protocol}); accepted != nil {
+			t.Fatalf("protocol %q was accepted for member %d", protocol, accepted.dialer)
 		}
 	})
 }

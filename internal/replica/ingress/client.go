@@ -5,6 +5,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -43,6 +44,18 @@ func (c *Client) GetAccount() admission.Account {
 		c.account = GetAccount(view, c.key)
 	}
 	return c.account
+}
+
+// GetOwnerAccount is GetAccount for any key. A retired key shares the account of its owner, and unknown keys share one.
+func GetOwnerAccount(view *state.View, key schema.PublicKey) admission.Account {
+	switch owner := view.GetKeyOwner(key); {
+	case view.MayReadNames(key):
+		return GetAccount(view, key)
+	case owner != "":
+		return admission.Account("host " + owner)
+	default:
+		return unenrolledAccount
+	}
 }
 
 // Submit either returns a refusal, or calls reply with an Accepted and later with the result.

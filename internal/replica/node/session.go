@@ -244,11 +244,7 @@ func (s *Session) getReceipt(index int64, reply func(protocol.Message)) *schema.
 // getRevocationList serves any key, since a CRL follows from the public log and a revoked host's
 // workloads need it. The keys that were never enrolled have one share of the link together.
 func (s *Session) getRevocationList(query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
-	key, view := s.key, s.node.executor.GetView()
-	if !view.MayReadNames(key) && view.GetKeyOwner(key) == "" {
-		key = schema.PublicKey{}
-	}
-	return s.node.revocations.ServeQuery(key, query, reply)
+	return s.node.revocations.ServeQuery(string(ingress.GetOwnerAccount(s.node.executor.GetView(), s.key)), query, reply)
 }
 
 // readLog replies with what read returns off the loop, also after the Node has failed.

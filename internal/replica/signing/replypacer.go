@@ -19,28 +19,28 @@ const (
 )
 
 // A replyPacer spaces long replies, so that a CRL that the whole fleet fetches at once leaves the
-// link to consensus and name syncs. Each key has at most one reply in its queue.
+// link to consensus and name syncs. Each account has at most one reply in its queue.
 type replyPacer struct {
-	idleAt     time.Duration
-	queuedKeys map[schema.PublicKey]bool
+	idleAt         time.Duration
+	queuedAccounts map[string]bool
 }
 
-// scheduleReply calls send when it is the turn of a reply of length bytes to key, or returns a refusal.
-func (p *replyPacer) scheduleReply(scheduler sched.Scheduler, key schema.PublicKey, length int, send func()) *schema.Refusal {
+// scheduleReply calls send when it is the turn of a reply of length bytes to account, or returns a refusal.
+func (p *replyPacer) scheduleReply(scheduler sched.Scheduler, account string, length int, send func()) *schema.Refusal {
 	if length <= maxUnpacedLength {
 		send()
 		return nil
 	}
 	delay := max(0, p.idleAt-scheduler.Now())
-	if delay > maxPacingDelay || p.queuedKeys[key] {
-		return protocol.RefuseFor(max(delay, env.PollInterval), schema.Overloaded, "%d long replies are queued, and each key may have one", len(p.queuedKeys))
+	if delay > maxPacingDelay || p.queuedAccounts[account] {
+		return protocol.RefuseFor(max(delay, env.PollInterval), schema.Overloaded, "%d long replies are queued, and each account may have one", len(p.queuedAccounts))
 	}
-	if p.queuedKeys == nil {
-		p.queuedKeys = map[schema.PublicKey]bool{}
+	if p.queuedAccounts == nil {
+		p.queuedAccounts = map[string]bool{}
 	}
 	endDelay := delay + time.Second*time.Duration(length)/pacedReplyRate
-	p.idleAt, p.queuedKeys[key] = scheduler.Now()+endDelay, true
+	p.idleAt, p.queuedAccounts[account] = scheduler.Now()+endDelay, true
 	scheduler.After(delay, send)
-	scheduler.After(endDelay, func() { delete(p.queuedKeys, key) })
+	scheduler.After(endDelay, func() { delete(p.queuedAccounts, account) })
 	return nil
 }

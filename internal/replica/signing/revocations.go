@@ -86,7 +86,7 @@ type revocationWaiter struct {
 	protocol.RevocationListQuery
 	// isForFirstRoot is set if the query was empty.
 	isForFirstRoot bool
-	key            schema.PublicKey
+	account        string
 	deadline       time.Duration
 	reply          func(protocol.Message)
 }
@@ -100,7 +100,7 @@ func (r *RevocationCache) getSignedIndex() int64 {
 }
 
 // ServeQuery either returns a refusal or arranges for reply to be called.
-func (r *RevocationCache) ServeQuery(key schema.PublicKey, query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
+func (r *RevocationCache) ServeQuery(account string, query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
 	executed, isForFirstRoot := r.Executor.GetView().Publication(), query == protocol.RevocationListQuery{}
 	switch {
 	case executed == nil:
@@ -112,7 +112,7 @@ func (r *RevocationCache) ServeQuery(key schema.PublicKey, query protocol.Revoca
 	case query.MinIndex == 0:
 		query.MinIndex = executed.Index
 	}
-	waiter := revocationWaiter{query, isForFirstRoot, key, r.Scheduler.Now() + revocationWaitTimeout, reply}
+	waiter := revocationWaiter{query, isForFirstRoot, account, r.Scheduler.Now() + revocationWaitTimeout, reply}
 	switch {
 	case r.getSignedIndex() >= query.MinIndex:
 		r.sendLatest(waiter)
@@ -190,7 +190,7 @@ func (r *RevocationCache) answerWaiters() {
 func (r *RevocationCache) sendLatest(waiter revocationWaiter) {
 	message, refusal := r.latest.buildReply(&waiter, &r.Signer.history)
 	if refusal == nil {
-		refusal = r.pacer.scheduleReply(r.Scheduler, waiter.key, len(message.Signed)+len(message.Publication.Bundle), func() { waiter.reply(message) })
+		refusal = r.pacer.scheduleReply(r.Scheduler, waiter.account, len(message.Signed)+len(message.Publication.Bundle), func() { waiter.reply(message) })
 	}
 	if refusal != nil {
 		waiter.reply(&protocol.Refused{Refusal: *refusal})
