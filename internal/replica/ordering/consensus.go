@@ -38,6 +38,7 @@ type ConsensusConfig struct {
 		SendDeferred(to schema.MemberID, message peermsg.Message)
 	}
 	Proposer interface {
+		GetDeadline() time.Duration
 		ObserveView()
 		ReportLeaderFault(member schema.MemberID, reason string)
 		RequestProposal()
@@ -80,7 +81,7 @@ type Consensus struct {
 	leaderOrder []pbft.Member
 	// boundaryTerm is the term that decided the last boundary which this process executed.
 	boundaryTerm term
-	// hasRefusedTime is set if the time of a proposal has been refused since the last execution.
+	// hasRefusedTime is set if the time of a proposal has been refused since the last retry.
 	hasRefusedTime bool
 
 	wal             *wal.Log
@@ -195,8 +196,8 @@ func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch
 	if batch.proposer != leader && !mayBeReproposal {
 		return fmt.Errorf("batch names proposer %d, expected %d", batch.proposer, leader)
 	}
-	maxSkew := c.Executor.GetView().Parameters().MaxClockSkew
-	skew := batch.time.Time().Sub(c.Scheduler.WallTime())
+	maxSkew, dates := c.Executor.GetView().Parameters().MaxClockSkew, c.Executor.computeDateRange()
+	skew := batch.time.Time().Sub(dates.center)
 	if !mayBeReproposal {
 		skew = skew.Abs()
 	}
@@ -204,7 +205,10 @@ func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch
 		c.hasRefusedTime = true
 		return fmt.Errorf("batch time differs from the local clock by %v, expected at most %v", skew, maxSkew)
 	}
-	return nil
+	if mayBeReproposal {
+		return nil
+	}
+	return c.checkDateLag(leader, batch, dates.minimum)
 }
 
 // raisesMaxClockSkew reports whether batch directly follows the log, and holds a request that the state accepts and
@@ -304,6 +308,10 @@ func (c *Consensus) Receive(from schema.MemberID, payload []byte) error {
 func (c *Consensus) Tick() {
 	if c.core != nil {
 		c.core.Tick(c.Scheduler.Now())
+		if c.hasRefusedTime { // A date that was too far ahead may be valid by now.
+			c.hasRefusedTime = false
+			c.core.RetryProposals()
+		}
 		c.handleReady()
 	}
 }

@@ -54,6 +54,8 @@ type Executor struct {
 	// view and tree describe the durable log. Signers read view from other goroutines.
 	view atomic.Pointer[state.View]
 	tree schema.Tree
+	// clock follows the times of view.
+	clock logClock
 	// busy is set while a job owns the ledger.
 	busy bool
 	// prepared holds proposals and decisions in the order of their arrival.
@@ -99,6 +101,7 @@ func (e *Executor) Init(config ExecutorConfig, stored *ledger.Stored) {
 	last := stored.Batches[len(stored.Batches)-1]
 	e.view.Store(last.View)
 	e.tree = last.Tree
+	e.clock.observeSeal(e.Scheduler.Now(), last.View.Seal().Time.Time())
 	e.verifier = newVerifier(e.Scheduler, e.GetChain().GenesisHash())
 }
 
@@ -320,6 +323,7 @@ func (e *Executor) ModifyLedger(job func() ([]*ledger.Batch, error), observe fun
 func (e *Executor) advanceTo(last *ledger.Batch) {
 	previous := e.view.Swap(last.View)
 	e.tree = last.Tree
+	e.clock.observeSeal(e.Scheduler.Now(), last.View.Seal().Time.Time())
 	slot := e.GetSlot()
 	e.prepared = slices.DeleteFunc(e.prepared, func(b *Batch) bool { return b.Slot <= slot })
 	if havePeersChanged(previous, last.View) {

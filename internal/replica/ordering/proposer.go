@@ -234,7 +234,7 @@ func (p *Proposer) ProposeRequests(requests [][]byte) bool {
 	if core == nil || !core.CanPropose() {
 		return false
 	}
-	payload := wire.Marshal(&state.Batch{Proposer: p.Peers.GetSelf(), Time: schema.TimestampOf(p.Scheduler.WallTime()), Requests: requests})
+	payload := wire.Marshal(&state.Batch{Proposer: p.Peers.GetSelf(), Time: p.Executor.computeBatchDate(), Requests: requests})
 	slot, err := core.Propose(payload)
 	if !p.StopOnError(err) {
 		p.pool.AssignSlot(slot)

@@ -34,6 +34,9 @@ type watchedRequest struct {
 	slot uint64
 }
 
+// GetDeadline returns the time within which the leader must have a request decided.
+func (p *Proposer) GetDeadline() time.Duration { return p.monitor.GetDeadline() }
+
 // IsResendDue reports whether the leader's deadline has passed since sentAt.
 func (p *Proposer) IsResendDue(sentAt time.Duration) bool {
 	return p.Scheduler.Now()-sentAt > p.monitor.GetDeadline()
