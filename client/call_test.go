@@ -279,6 +279,9 @@ func TestErrorSaysWhyThereIsNoQuorum(t *testing.T) {
 			if !isUnknown || !errors.Is(err, client.ErrNoQuorum) {
 				t.Fatalf("error is %v, expected an unknown outcome for lack of a quorum", err)
 			}
+			if validity := unknown.Request.Expiry - c.Head().Seal.Age; validity > client.DefaultValidity || validity < client.DefaultValidity*15/16 {
+				t.Errorf("request is valid for %v, expected up to a sixteenth less than %v", validity, client.DefaultValidity)
+			}
 			testutil.ExpectErrorText(t, err, fmt.Sprint("unknown until log age ", unknown.Request.Expiry.Round(time.Second)))
 		})
 	}

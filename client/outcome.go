@@ -4,18 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/singleflight"
-
-	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
 // The state forgets a committed request when it expires, so a refusal as expired does not say whether
-// the request has committed. This file keeps such refusals rare, and decides their outcome.
+// the request has committed. This file decides their outcome, and headcheck.go keeps them rare.
 
 // maxSearchedEntries bounds the entries that are read to decide the outcome of one request.
 const maxSearchedEntries = 64
@@ -68,37 +63,4 @@ func (c *Client) searchLog(ctx context.Context, start *schema.Head, request *sch
 		}
 	}
 	return nil, nil
-}
-
-// A headCheck is the state of replaceOldHead.
-type headCheck struct {
-	fetches singleflight.Group
-	// dueAt is the boot time of the earliest next check.
-	dueAt atomic.Int64
-}
-
-// replaceOldHead asks up to f+1 members for a later head if the client's seems to have used up half of a
-// request's validity, so that a stale or lying replica cannot make requests expire. The wall clock
-// only decides whether to ask: a wrong one costs f+1 calls in each quarter of the validity.
-func (c *Client) replaceOldHead(ctx context.Context) {
-	checkTime := func() error {
-		if sealTime := c.Head().Seal.Time.Time(); time.Since(sealTime).Abs() > c.config.Validity/2 {
-			return schema.Refuse(schema.Expired, "latest head is dated %v", sealTime)
-		}
-		return nil
-	}
-	if checkTime() == nil || sched.BootTime() < time.Duration(c.headCheck.dueAt.Load()) {
-		return
-	}
-	done := c.headCheck.fetches.DoChan("", func() (any, error) {
-		fetchContext, cancel := context.WithTimeout(c.lifetime, statusTimeout)
-		defer cancel()
-		err := c.fetchChain(fetchContext, checkTime)
-		c.headCheck.dueAt.Store(int64(sched.BootTime() + c.config.Validity/4))
-		return nil, err
-	})
-	select {
-	case <-done: // After an error the client holds the latest head that it can get.
-	case <-ctx.Done():
-	}
 }

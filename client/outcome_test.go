@@ -195,3 +195,63 @@ func TestSupersededRequestIsSignedAgainUntilItCommits(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	expectRequestCount(t, cluster, 1)
 }
+
+// shortValidity lets a head become too old within a test.
+const shortValidity = 2 * time.Second
+
+// ageHead has the log grow for shortValidity, by too much to be searched. The wall clock suggests that the earlier head is recent.
+func ageHead(cluster *mockcluster.Cluster) {
+	time.Sleep(shortValidity)
+	cluster.EditLog(func(log *verifytest.Log) {
+		commitSeals(log)
+		log.Age += 2 * shortValidity
+	})
+}
+
+func TestStaleReplicaDoesNotFailAClientWhoseClockIsBehind(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster, func(config *client.Config) { config.Validity, config.Replicas = shortValidity, cluster.Addresses[:1] })
+	cluster.EditLog(func(log *verifytest.Log) { log.Time = schema.TimestampOf(time.Now()) })
+	testutil.RequireNoError(t, getError(c.Register(ctx, webInstance, "192.0.2.1:80")))
+	cluster.EditLog(func(log *verifytest.Log) { log.Time = schema.TimestampOf(time.Now().Add(shortValidity)) })
+	cluster.SetFault(newStaleHeadFault(cluster), 1, 2)
+	ageHead(cluster)
+	testutil.RequireNoError(t, getError(c.Register(ctx, webInstance, "192.0.2.2:80")))
+	expectRequestCount(t, cluster, 2)
+}
+
+func TestClientSignsNothingWhileItsOldHeadIsUnconfirmed(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	cluster.EditLog(func(log *verifytest.Log) { log.Time = schema.TimestampOf(time.Now().Add(-time.Hour)) })
+	cluster.SetFault(newStaleHeadFault(cluster), 1)
+	cluster.SetFault(func(mockcluster.Call) {}, allMembers[1:]...)
+	cluster.EditLog(func(log *verifytest.Log) {
+		commitSeals(log)
+		log.Time, log.Age = schema.TimestampOf(time.Now()), log.Age+time.Hour
+	})
+	c := newClient(t, cluster, func(config *client.Config) { config.Replicas = cluster.Addresses[:1] })
+	_, err := c.Register(newContext(t, 3*time.Second), webInstance, "192.0.2.1:80")
+	_, isUnavailable := errors.AsType[*client.UnavailableError](err)
+	if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); isUnknown || !isUnavailable {
+		t.Errorf("error during the partition is %v, expected only an *UnavailableError", err)
+	}
+	cluster.SetFault(nil, allMembers[1:]...)
+	testutil.RequireNoError(t, getError(c.Register(ctx, webInstance, "192.0.2.1:80")))
+	expectRequestCount(t, cluster, 1)
+}
+
+func TestClientWithAWrongClockNeedsOnlyOneReplicaWhoseLogAdvances(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	cluster.EditLog(func(log *verifytest.Log) { log.Time = schema.TimestampOf(time.Now().Add(24 * time.Hour)) })
+	c, results := newRefusedClient(t, cluster, cluster.Addresses[1:]), make(chan error, 1)
+	go func() { results <- getError(c.Register(ctx, webInstance, "192.0.2.1:80")) }()
+	for {
+		select {
+		case err := <-results:
+			testutil.RequireNoError(t, err)
+			return
+		case <-time.After(time.Second):
+			cluster.EditLog(func(log *verifytest.Log) { log.Age += time.Second })
+		}
+	}
+}

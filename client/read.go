@@ -109,7 +109,9 @@ func (c *Client) getRecentHead(ctx context.Context) (*schema.Head, error) {
 			return nil, err
 		}
 	}
-	c.replaceOldHead(ctx)
+	if err := c.replaceOldHead(ctx); err != nil {
+		return nil, err
+	}
 	return c.Head(), nil
 }
 

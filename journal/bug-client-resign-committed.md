@@ -15,8 +15,8 @@ lacks. If it is not, the rejection is true and the client may sign again. If the
 an overload causes no further load, and the outcome is unknown. `Submit` follows the same rule. Identities repeat a request after any error, as before.
 
 That alone would let one stale or lying replica fail a call, by supplying a head so old that the request is born expired. So a client
-whose head is more than half a validity from its wall clock asks up to f+1 members for a later one, at most once in a quarter
-of the validity. The clock only decides whether to ask.
+whose head seemed old by its wall clock asked up to f+1 members for a later one. That check had two bugs of its own,
+[after a partition](bug-requests-call-fails-after-partition.md) and [with a wrong clock](bug-requests-wrong-clock-stale-head.md).
 
 **Options that lost.**
 - Proving from elapsed time that the request was expired when sent. Age can gain 20 s in one batch, and with a validity of

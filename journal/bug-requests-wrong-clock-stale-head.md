@@ -1,0 +1,17 @@
+# One stale replica failed a call if the host's clock was behind
+
+**Found by** an independent tester of [the fix that searches the log after an expiry](bug-client-resign-committed.md), which had caused it.
+
+**How it showed.** The nearest replica was cut off for longer than `Config.Validity`, and the host's clock was behind by about as much.
+With six replicas serving, `Register` returned an unknown outcome after 12 ms.
+
+**Cause.** Only the wall clock decided whether a head was old enough to ask further members, and the stale head looked recent.
+
+**Fix.** The client remembers the log age and the boot time of a head that it has accepted. A later head is old if its age has fallen half a validity
+behind the boot clock since. A wrong wall clock now costs one check in a client's life, not one in each quarter of the validity.
+
+**What remains.** A new client has no such sample. It accepts its first head if that is dated within an eighth of the validity of its wall clock, which was a
+half. So its first call still has an unknown outcome if its clock is a whole validity behind, and a stale replica's head matches that clock.
+Asking f+1 members would close this, and was not built: it triples the dials of every command and of a fleet that restarts.
+
+**Test.** `client.TestStaleReplicaDoesNotFailAClientWhoseClockIsBehind`.
