@@ -27,4 +27,4 @@ so clusters at every state version are protected.
 **Cost.** After a batch that is dated ahead, the log's time takes eight times that offset to return to the wall clock. A backup that reads old
 proposals after a pause complains for a second. A leader that restarts while the log's time is ahead may be replaced.
 
-**Tests.** `TestLogAgeAdvancesAfterABatchThatIsDatedAhead`, `TestLeaderCannotExtendTheValidityOfAnAcknowledgement` and `TestLogTimeReturnsToTheWallClock` in `sim`.
+**Tests.** `TestLogAgeAdvancesAfterABatchThatIsDatedAhead`, `TestLeaderCannotExtendTheValidityOfAnAcknowledgement` and `TestLogTimeReturnsToTheWallClock` in `sim`, and `ordering.TestBackupJudgesDatesByTheLogClock`.

@@ -20,7 +20,7 @@ func (emptyCommitter) LearnHead(*schema.Head)                       {}
 // offerDuringRecovery decides an empty batch with batchTime if a recovering backup accepts it for slot.
 func (f *executorFixture) offerDuringRecovery(slot uint64, batchTime time.Time) (isAccepted bool) {
 	var consensus Consensus
-	consensus.Init(ConsensusConfig{Env: f.Env, Executor: &f.executor, Committer: emptyCommitter{}, IsRecovering: func() bool { return true }}, StoredVotes{})
+	consensus.Init(ConsensusConfig{Env: f.Env, Proposer: f.newBackup(), Executor: &f.executor, Committer: emptyCommitter{}, IsRecovering: func() bool { return true }}, StoredVotes{})
 	payload := wire.Marshal(&state.Batch{Proposer: 2, Time: schema.TimestampOf(batchTime)})
 	proposal := pbft.Batch{Slot: slot, Digest: pbft.HashPayload(payload), Payload: payload}
 	isAccepted = consensus.validateProposal(2, proposal) == nil

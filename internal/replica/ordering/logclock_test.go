@@ -1,0 +1,46 @@
+package ordering
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+func TestBackupJudgesDatesByTheLogClock(t *testing.T) {
+	const second = time.Second
+	for _, test := range []struct {
+		name                   string
+		logOffset, dateOffset  time.Duration
+		hasCeremonyStep        bool
+		isValid, isComplaining bool
+	}{
+		{"continued", 28 * second, 28 * second, true, true, false},
+		{"behind", 28 * second, 20 * second, false, true, true},
+		{"behind with a ceremony step", 28 * second, 20 * second, true, false, true},
+		{"continued beyond a slow clock", 40 * second, 39 * second, true, true, false},
+		{"beyond the log's time and the skew", 40 * second, 41 * second, false, false, false},
+		{"a step back that would count as a correction", 40 * second, -25 * second, false, false, false},
+		{"a correction of the wall clock", time.Hour, 0, true, true, false},
+	} {
+		f := newExecutorFixture(t)
+		backup, consensus := f.newBackup(), new(Consensus)
+		consensus.Init(ConsensusConfig{Env: f.Env, Proposer: backup, Executor: &f.executor, IsRecovering: func() bool { return false }}, StoredVotes{})
+		f.executor.clock = logClock{}
+		f.executor.clock.observeSeal(f.Clock.Now(), f.Clock.WallTime().Add(test.logOffset))
+		batch := state.Batch{Proposer: 2, Time: schema.TimestampOf(f.Clock.WallTime().Add(test.dateOffset))}
+		if test.hasCeremonyStep {
+			batch.Requests = [][]byte{f.Source.Sign("r3", &schema.KeyCeremony{Payload: []byte{1}}).Marshal()}
+		}
+		proposal := pbft.Batch{Slot: f.executor.GetSlot() + 1, Payload: wire.Marshal(&batch)}
+		f.executor.prepareBatch(proposal, 2)
+		f.Clock.RunFor(time.Millisecond)
+		err := consensus.validateProposal(2, proposal)
+		if _, isComplaining := backup.monitor.GetComplaint(); (err == nil) != test.isValid || isComplaining != test.isComplaining {
+			t.Errorf("%s: error is %v and isComplaining is %t, expected validity %t and %t", test.name, err, isComplaining, test.isValid, test.isComplaining)
+		}
+	}
+}
