@@ -71,3 +71,13 @@ type RecordLoss struct {
 
 // Wire implements the canonical encoding.
 func (o *RecordLoss) Wire(c *Codec) { o.Recovery.Wire(c) }
+
+// RestoreSharing votes to activate a refresh of the shares that an admin recovery has dropped from the log. It needs state version 3.
+type RestoreSharing struct {
+	controlPriority
+	// Sharing is the public result of that key ceremony.
+	Sharing []byte
+}
+
+// Wire implements the canonical encoding.
+func (o *RestoreSharing) Wire(c *Codec) { c.Bytes(&o.Sharing, MaxCeremonyPayloadLength) }

@@ -153,6 +153,9 @@ func classifyMembers(statuses []client.MemberStatus, abandoned []string, members
 	// A liar can spread a recovery after the learners' volumes have returned. Only a later one releases its survivors.
 	isSuperseding := slices.ContainsFunc(statuses, func(s client.MemberStatus) bool { return s.Status != nil && s.Status.HasPendingRecovery })
 	switch {
+	case len(participants) == len(unreachable):
+		return nil, nil, &exitError{exitUnavailable, fmt.Errorf("no member is reachable under its key of epoch %d; start them, "+
+			"and if they were restored from a log that precedes their key rotations, restore a later one\n%w", membership.Epoch, errors.Join(failures...))}
 	case len(learners) == 0 && !isSuperseding:
 		return nil, nil, errors.New("no reachable member has lost its data, so there is nothing to recover")
 	case len(terms.Survivors) >= membership.Quorum() && !isSuperseding:

@@ -22,7 +22,7 @@ type ceremony struct {
 	// Pending has the members after the pending membership change as its recipients.
 	Pending *dkg.Ceremony
 	LastID  uint64
-	// Activation is zero unless a membership change has been submitted since Active activated.
+	// Activation is zero unless a membership change or a RestoreSharing has been submitted since Active activated.
 	Activation activationTerms
 }
 
@@ -39,12 +39,15 @@ type activationTerms struct {
 	AcceptsLogLoss bool
 	// Resharings is the quota that the members which the change adds share. Each could stall the ceremony anyway.
 	Resharings rateBucket
+	// SharingVotes is nil unless a member has voted to restore another sharing.
+	SharingVotes *sharingVotes
 }
 
 func (a *activationTerms) Wire(c *wire.Codec) {
 	a.RoundStart.Wire(c)
 	c.Bool(&a.AcceptsLogLoss)
 	a.Resharings.Wire(c)
+	wire.Extension(c, &a.SharingVotes, wire.Optional)
 }
 
 func (s *ceremony) Wire(c *wire.Codec) {

@@ -18,6 +18,9 @@ const (
 	resharingRefillInterval = 10 * time.Minute
 )
 
+// rotationPhaseCount is the number of times in each interval at which a member may be due to rotate its key.
+const rotationPhaseCount = 7
+
 // findAuthorMember returns the position of the current member that signed request.
 func (t *transaction) findAuthorMember(request *VerifiedRequest) (int, *schema.Refusal) {
 	member := t.cluster.Membership.ByKey(request.Author)
@@ -71,7 +74,7 @@ func (t *transaction) planRotateSigningKey(request *VerifiedRequest, o *schema.R
 		return nil, refusal
 	}
 	name, updated := t.cluster.Membership.Members[position].Name, t.cluster.Replicas[position]
-	wait := t.chargeRotation(&updated)
+	wait := t.chargeRotation(t.cluster.Membership.Members[position].ID, &updated)
 	if wait > 0 {
 		return nil, refuseRate(wait, "member %s exceeds its quota of signing key rotations, which `septet member rotate %[1]s` refills", name)
 	}
@@ -88,18 +91,25 @@ func (t *transaction) planRotateSigningKey(request *VerifiedRequest, o *schema.R
 
 // chargeRotation takes a rotation from the quota of member, or returns the time until it can. One
 // that the schedule or the admins demand is free.
-func (t *transaction) chargeRotation(member *replica) (wait time.Duration) {
+func (t *transaction) chargeRotation(id schema.MemberID, member *replica) (wait time.Duration) {
 	parameters := &t.cluster.Parameters
 	switch {
 	case t.isVersion1():
 		return member.Rotations.takeToken(t.seal.Age, min(10*time.Minute, parameters.KeyRotationInterval/2, parameters.CertificateLifetime/2), 4)
-	case member.isRotationDue(t.seal.Age, parameters):
+	case member.isRotationDue(id, t.seal.Age, parameters):
 		return 0
 	default:
 		return member.Rotations.takeToken(t.seal.Age, rotationRefillInterval, rejoinBurst)
 	}
 }
 
-func (r *replica) isRotationDue(age time.Duration, parameters *schema.Parameters) bool {
-	return r.RotationRequired || age-r.KeyAge >= parameters.KeyRotationInterval
+// isRotationDue staggers the members over the interval from state version 3 on. A rotation erases a key, so a
+// backup can restore the cluster only while a quorum has not rotated since.
+func (r *replica) isRotationDue(id schema.MemberID, age time.Duration, parameters *schema.Parameters) bool {
+	interval := parameters.KeyRotationInterval
+	if parameters.StateVersion < 3 {
+		return r.RotationRequired || age-r.KeyAge >= interval
+	}
+	offset := interval / rotationPhaseCount * time.Duration((id-1)%rotationPhaseCount)
+	return r.RotationRequired || (age+offset)/interval > (r.KeyAge+offset)/interval
 }

@@ -145,6 +145,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planKeyCeremony(request, o)
 	case *schema.RequestResharing:
 		return t.planRequestResharing(request, o)
+	case *schema.RestoreSharing:
+		return t.planRestoreSharing(request, o)
 	case *schema.RecordLoss:
 		return t.planRecordLoss(request, o)
 	case *schema.PublishAuthority:

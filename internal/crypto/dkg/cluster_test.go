@@ -57,7 +57,7 @@ func (c *cluster) startCeremony(recipients []schema.MemberID) {
 func (c *cluster) loadSecrets(id schema.MemberID) *Secrets {
 	var secrets Secrets
 	if stored := c.stored[id]; stored != nil {
-		c.requireNoError(wire.Unmarshal(stored, &secrets))
+		c.requireNoError(wire.Unmarshal(stored, storedSecrets{&secrets}))
 	}
 	return &secrets
 }
@@ -68,7 +68,7 @@ func (c *cluster) advanceMember(id schema.MemberID) []byte {
 	step, err := ComputeStep(id, c.loadSecrets(id), c.active, c.ceremony, c.random)
 	c.requireNoError(err)
 	if step.Persist != nil {
-		c.stored[id] = wire.Marshal(step.Persist)
+		c.stored[id] = wire.Marshal(storedSecrets{step.Persist})
 	}
 	return step.Payload
 }
@@ -177,4 +177,12 @@ func (c *cluster) requireWaitingFor(expected ...schema.MemberID) {
 	if actual := c.ceremony.WaitingFor(); !slices.Equal(actual, expected) {
 		c.Fatalf("ceremony waits for %v, expected %v", actual, expected)
 	}
+}
+
+// storedSecrets codes all that a key directory stores of Secrets.
+type storedSecrets struct{ *Secrets }
+
+func (s storedSecrets) Wire(c *wire.Codec) {
+	s.Secrets.Wire(c)
+	s.WireSuperseded(c)
 }

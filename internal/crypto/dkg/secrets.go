@@ -19,6 +19,8 @@ type Secrets struct {
 	active     *Shares
 	pending    *pendingSecrets
 	superseded supersededShares
+	// sharing is the public part of active, or nil. It outlives the log entries that describe it.
+	sharing *Sharing
 }
 
 // pendingSecrets belong to the newest ceremony in which the member has taken part.
@@ -60,6 +62,14 @@ func (s *Secrets) GetShares(sharing *Sharing) *Shares {
 	default:
 		return s.superseded.findShares(sharing)
 	}
+}
+
+// GetSharing returns the sharing of the member's active shares, or nil.
+func (s *Secrets) GetSharing() *Sharing {
+	if s.active == nil || s.sharing == nil || s.sharing.ID != s.active.SharingID {
+		return nil
+	}
+	return s.sharing
 }
 
 // HasErasedShares reports whether the shares of a later sharing have replaced those of sharingID.
@@ -165,7 +175,10 @@ func (s *Secrets) activateSharing(sharing *Sharing) {
 		return
 	}
 	if s.active == nil || s.active.SharingID < sharing.ID {
-		s.active = s.GetShares(sharing)
+		s.active, s.sharing = s.GetShares(sharing), nil
+	}
+	if s.active != nil && s.active.SharingID == sharing.ID && s.GetSharing() == nil && sharing.CheckShares(s.active) == nil {
+		s.sharing = sharing
 	}
 	if s.pending != nil && s.pending.ceremonyID <= sharing.ID {
 		s.pending = nil

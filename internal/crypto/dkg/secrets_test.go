@@ -104,7 +104,7 @@ func FuzzSecrets(f *testing.F) {
 	f.Add(c.stored[1])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var secrets Secrets
-		if wire.Unmarshal(data, &secrets) == nil && !bytes.Equal(data, wire.Marshal(&secrets)) {
+		if wire.Unmarshal(data, storedSecrets{&secrets}) == nil && !bytes.Equal(data, wire.Marshal(storedSecrets{&secrets})) {
 			t.Fatal("secrets have two encodings")
 		}
 	})

@@ -13,11 +13,20 @@ type supersededShares [8]*Shares
 
 // WireSuperseded codes the part of s that Wire omits. It must end the enclosing encoding.
 func (s *Secrets) WireSuperseded(c *wire.Codec) {
-	wire.Extension(c, &s.superseded, func(c *wire.Codec, superseded *supersededShares) {
-		for i := range superseded {
-			wire.Optional(c, &superseded[i])
+	type extension struct {
+		superseded supersededShares
+		sharing    *Sharing
+	}
+	coded := extension{s.superseded, s.sharing}
+	wire.Extension(c, &coded, func(c *wire.Codec, e *extension) {
+		for i := range e.superseded {
+			wire.Optional(c, &e.superseded[i])
 		}
+		wire.Extension(c, &e.sharing, wire.Optional)
 	})
+	if c.Decoding() {
+		s.superseded, s.sharing = coded.superseded, coded.sharing
+	}
 }
 
 // replacePending keeps the shares of the replaced secrets. Pending may be nil.

@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -176,5 +177,18 @@ func TestUnavailableRecoveriesProveNoFork(t *testing.T) {
 	failureCount.Store(1)
 	if o := f.runAudit(config); len(selectEvents[*Loss](o)) != 1 || len(selectEvents[*Misbehaviour](o)) > 0 {
 		t.Errorf("error is %v with the events %v, expected only a loss", o.err, o.events)
+	}
+}
+
+func TestSourceThatCanNoLongerRestoreTheClusterIsReported(t *testing.T) {
+	t.Parallel()
+	f, backup := newFixture(t), newFixture(t)
+	for rotatedCount := 1; rotatedCount <= 3; rotatedCount++ {
+		f.RotateKey(rotatedCount)
+		o := f.runAudit(Config{Directory: t.TempDir()}, f.url, backup.url)
+		isReported := slices.ContainsFunc(selectEvents[*Warning](o), func(w *Warning) bool { return strings.Contains(w.String(), "can no longer restore") })
+		if o.err != nil || isReported != (rotatedCount == 3) {
+			t.Errorf("after %d rotations, error is %v with the events %v, expected a warning only after 3", rotatedCount, o.err, o.events)
+		}
 	}
 }

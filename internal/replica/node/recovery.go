@@ -129,7 +129,15 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 	} else if !a.holdsTree(request.Tree) {
 		return schema.Refuse(schema.Conflict, "the log of %s does not contain the recovery's tree of size %d", a.Name, request.Tree.Size)
 	}
-	if mustTruncate && a.mayHaveResharedAfter(request.Terms.Head) || a.keys.Threshold.HasErasedShares(a.findSurvivingSharingID(request.Terms)) {
+	hasErasedShares := a.keys.Threshold.HasErasedShares(a.findSurvivingSharingID(request.Terms))
+	// The members restore a sharing only if no participant's log still has its activation.
+	isRestorable := a.committer.GetView().AcceptsSharing(a.keys.Threshold.GetSharing()) &&
+		a.keys.Threshold.HasErasedShares(a.findSurvivingSharingID(&schema.RecoveryTerms{Abandoned: request.Terms.Abandoned}))
+	if hasErasedShares && isRestorable && !recovery.IsTruncating(request) {
+		return schema.Refuse(schema.Conflict, "a resharing after size %d has erased the key shares of %s, so committed entries are missing; "+
+			"restore a later log, or give them up with --accept-loss", request.Tree.Size, a.Name)
+	}
+	if mustTruncate && a.mayHaveResharedAfter(request.Terms.Head) || hasErasedShares && !isRestorable {
 		return schema.Refuse(schema.Conflict, "a resharing after size %d has erased the key shares of %s, so the recovered cluster could not sign; "+
 			"restore a later log unless a member holds one, and recover again without --accept-loss", request.Tree.Size, a.Name)
 	}

@@ -54,6 +54,7 @@ func (n *Node) wireLifecycle(shared env.Env) {
 		Env: shared, Keys: n.keys, Peers: &n.peers, Intake: &n.intake, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		IsStarted: func() bool { return n.startup.isComplete() && n.adminRecovery.findUnrecordedLoss() == nil },
 		OnRenewed: n.peers.Update, MayAdvanceCeremony: n.mayAdvanceCeremony, HasPassedRecovery: n.hasPassedRecovery,
+		HasSignedLoss: n.adminRecovery.store.IsLatestTruncating,
 	})
 }
 

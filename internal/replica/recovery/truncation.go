@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -22,6 +23,12 @@ func IsTruncating(recovery *schema.Recovery) bool {
 // IsSuperseded reports whether the Store has a record that is not older than recovery, which has Terms.
 func (s *Store) IsSuperseded(recovery *schema.Recovery) bool {
 	return slices.ContainsFunc(slices.Concat(s.Complete, s.Pending), func(r schema.RecoveryRecord) bool { return r.Terms.Time >= recovery.Terms.Time })
+}
+
+// IsLatestTruncating reports whether the Store has a record, and the admins have given up entries in the latest.
+func (s *Store) IsLatestTruncating() bool {
+	records := slices.Concat(s.Complete, s.Pending)
+	return len(records) > 0 && slices.MaxFunc(records, func(a, b schema.RecoveryRecord) int { return cmp.Compare(a.Terms.Time, b.Terms.Time) }).Terms.Head != nil
 }
 
 // MayHaveTruncated reports whether a recovery may have removed the entries of an unverified head from the

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/dkg"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -64,6 +65,8 @@ type Config struct {
 	MayAdvanceCeremony func() bool
 	// HasPassedRecovery reports whether the committed state follows an admin recovery, and is the latest that a quorum has shown.
 	HasPassedRecovery func() bool
+	// HasSignedLoss reports whether the admins have given up entries in the latest recovery.
+	HasSignedLoss func() bool
 	// OnRenewed is called when the result of GetCredentials has changed.
 	OnRenewed func()
 }
@@ -132,6 +135,9 @@ func (r *Renewer) RunDueTasks() {
 		return
 	}
 	if r.StopOnError(r.markSuspectKey()) || now < r.busyUntil {
+		return
+	}
+	if r.restoreSharing() {
 		return
 	}
 	tasks := [taskCount]func() bool{r.renewTransport, r.publishAuthority, r.postCeremonyStep, r.rotateSigningKey, r.requestResharing}
@@ -242,6 +248,19 @@ func (r *Renewer) discardDroppedCeremony() {
 		r.Logger.Warn("discarded the secrets of a key ceremony that an admin recovery has dropped")
 		r.sharing, r.ceremony = nil, nil
 	}
+}
+
+// restoreSharing reports whether this member has yet to vote for the sharing of its shares, which a recovery has
+// dropped. The other tasks wait, since nothing can be signed without that sharing.
+func (r *Renewer) restoreSharing() bool {
+	view, sharing := r.Committer.GetView(), r.Keys.Threshold.GetSharing()
+	if !r.Peers.IsMember() || !view.AcceptsSharing(sharing) || sharing.ID <= r.Executor.GetSharingID() || view.HasSharingVote(r.Peers.GetSelf()) || !r.HasSignedLoss() {
+		return false
+	}
+	if !r.unanswered[taskCeremony] && r.Scheduler.Now() >= r.notBefore[taskCeremony] {
+		r.submitOperation(taskCeremony, &schema.RestoreSharing{Sharing: wire.Marshal(sharing)}, nil, nil)
+	}
+	return true
 }
 
 func (r *Renewer) postCeremonyStep() bool {

@@ -197,7 +197,7 @@ func (d *decoder) readOperation(r *request) {
 		d.readString(128)
 	case 48: // RenewTransport
 		_, _ = d.readLabel(), d.readFixed(32+2)
-	case 50: // KeyCeremony
+	case 50, 54: // KeyCeremony, RestoreSharing
 		d.readBytes(16384)
 	case 51: // PublishAuthority
 		d.readSignature()

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"crypto/x509"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -83,4 +86,26 @@ func TestRestoreUsesNoDroppedIndexAndRevokesTheLostCertificates(t *testing.T) {
 			t.Errorf("certificate %d has isListed = %v, expected %v", issued.Receipt.Index, isListed, isLost)
 		}
 	}
+}
+
+func TestRestoreFromBeforeAShareRefreshKeepsTheCAKey(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	restoreBackup := createLogBackup(t, cluster.Replicas[0])
+	workload.resolver.Close() // the checker must see no answer from the dropped branch
+	refreshShares(t, workload)
+	refreshShares(t, workload)
+	require(t, cluster.RunFor(2*time.Second))
+	droppedSize := int64(len(cluster.Entries()))
+
+	restoreBackup()
+	call := buildRecoveryCall(cluster.Replicas, cluster.Replicas[:1], droppedSize)
+	call.Terms.Survivors = nil
+	withoutLoss := &protocol.Recover{Recovery: schema.Recovery{Tree: call.Tree, Marks: call.Marks, Terms: &schema.RecoveryTerms{Epoch: call.Terms.Epoch, Time: call.Terms.Time}}}
+	if err := submitSignedRecovery(t, workload.Client, cluster.Replicas, withoutLoss); !strings.Contains(fmt.Sprint(err), "with --accept-loss") {
+		t.Errorf("the recovery without a loss returned %v, expected a refusal that names --accept-loss", err)
+	}
+	require(t, submitSignedRecovery(t, workload.Client, cluster.Replicas, call))
+	waitForMargin(t, cluster, 2) // each member has a transport certificate and its shares
+	refreshShares(t, &Workload{Client: cluster.NewClient()})
+	waitForMargin(t, cluster, 2)
 }

@@ -1,0 +1,88 @@
+package state
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/crypto/dkg"
+	"github.com/lomafreight/septet/internal/crypto/frost"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A member erases its earlier shares when a sharing activates. If a recovery drops that activation, the key
+// directories hold the only description of the sharing. See journal/bug-known-k10-mirror-before-resharing.md.
+
+// sharingVotes holds the RestoreSharing requests since the active sharing activated, at most one of each member.
+type sharingVotes []sharingVote
+
+type sharingVote struct {
+	Member schema.MemberID
+	Digest schema.Hash
+}
+
+func (v *sharingVotes) Wire(c *wire.Codec) { wire.List(c, (*[]sharingVote)(v), schema.MaxMembers) }
+
+func (v *sharingVote) Wire(c *wire.Codec) {
+	v.Member.Wire(c)
+	v.Digest.Wire(c)
+}
+
+func (s *ceremony) listSharingVotes() sharingVotes {
+	return *cmp.Or(s.Activation.SharingVotes, new(sharingVotes))
+}
+
+func (s *ceremony) hasSharingVote(id schema.MemberID) bool {
+	return slices.ContainsFunc(s.listSharingVotes(), func(vote sharingVote) bool { return vote.Member == id })
+}
+
+// HasSharingVote reports whether the member has voted to replace the active sharing.
+func (v *View) HasSharingVote(id schema.MemberID) bool { return v.ceremony.hasSharingVote(id) }
+
+// AcceptsSharing reports whether the members can replace the active sharing with later, which may be nil.
+func (v *View) AcceptsSharing(later *dkg.Sharing) bool {
+	return v.seal.StateVersion >= 3 && isRefreshOf(later, v.ceremony.Active)
+}
+
+// isRefreshOf reports whether later shares the keys of active among the same members.
+func isRefreshOf(later, active *dkg.Sharing) bool {
+	return later != nil && active != nil && later.ID > active.ID && slices.Equal(later.Roots, active.Roots) && slices.Equal(later.Holders(), active.Holders()) &&
+		slices.EqualFunc(later.Groups, active.Groups, func(a, b frost.Group) bool { return a.PublicKey == b.PublicKey && a.Threshold == b.Threshold })
+}
+
+// planRestoreSharing activates a sharing for which more than f members have voted. A correct one has seen it commit.
+func (t *transaction) planRestoreSharing(request *VerifiedRequest, o *schema.RestoreSharing) (effect, *schema.Refusal) {
+	position, refusal := t.findAuthorMember(request)
+	if refusal = cmp.Or(refusal, checkNoApprovals(request)); refusal != nil {
+		return nil, refusal
+	}
+	member, votes, sharing := &t.cluster.Membership.Members[position], t.ceremony.listSharingVotes(), new(dkg.Sharing)
+	switch {
+	case t.isBeforeVersion3():
+		return nil, schema.Refuse(schema.Conflict, "restoring a sharing needs state version 3")
+	case t.ceremony.hasSharingVote(member.ID):
+		return nil, schema.Refuse(schema.Superseded, "member %s has already voted to restore a sharing", member.Name)
+	case wire.Unmarshal(o.Sharing, sharing) != nil || !isRefreshOf(sharing, t.ceremony.Active):
+		return nil, schema.Refuse(schema.Conflict, "the sharing is not a later one of the same keys among the same members")
+	}
+	digest, count := schema.Hash(sha256.Sum256(o.Sharing)), 1
+	for _, vote := range votes {
+		if vote.Digest == digest {
+			count++
+		}
+	}
+	return func() {
+		updated := *t.ceremony
+		t.ceremony = &updated
+		if count <= t.cluster.Membership.MaxFaulty() {
+			updated.Activation.SharingVotes = new(append(slices.Clone(votes), sharingVote{member.ID, digest}))
+			return
+		}
+		updated.Active, updated.ActivationAge, updated.LastID = sharing, t.seal.Age, max(updated.LastID, sharing.ID)
+		updated.Activation.SharingVotes = nil
+		if updated.Pending != nil { // its dealings are of the replaced sharing
+			t.startCeremony()
+		}
+	}, nil
+}

@@ -1,0 +1,55 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/crypto/dkg"
+	"github.com/lomafreight/septet/schema"
+)
+
+func TestSharingIsRestoredOnlyByMoreThanFEqualVotes(t *testing.T) {
+	h, dropped := newServingHarness(t), newServingHarness(t)
+	first := h.getView().Sharing()
+	dropped.accept(dropped.signAsAdmins(&schema.RefreshShares{}))
+	dropped.runCeremony()
+	later := dropped.getView().Sharing()
+	forged := &dkg.Sharing{ID: later.ID, Roots: first.Roots, Groups: first.Groups}
+	signVote := func(member string, sharing *dkg.Sharing) *schema.Request {
+		return h.sign(member, &schema.RestoreSharing{Sharing: wire.Marshal(sharing)})
+	}
+	h.accept(h.signAsAdmins(&schema.RefreshShares{}))
+
+	h.refuse(schema.Unauthorized, "a member", signVote("h1", later))
+	h.refuse(schema.Conflict, "not a later one", signVote("r1", first))
+	h.refuse(schema.Conflict, "not a later one", signVote("r1", &dkg.Sharing{ID: later.ID, Roots: later.Roots, Groups: append(later.Groups[1:2:2], later.Groups[0])}))
+	h.accept(signVote("r4", forged), signVote("r1", later))
+	h.refuse(schema.Superseded, "already voted", signVote("r4", forged))
+	h.follower = h.restoreMachine()
+	requireEqual(t, "sharing after two different votes", h.getView().Sharing(), first)
+	h.accept(signVote("r2", later))
+	requireEqual(t, "sharing", string(wire.Marshal(h.getView().Sharing())), string(wire.Marshal(later)))
+
+	h.secrets = dropped.secrets
+	h.runCeremony()
+	requireEqual(t, "sharing ID after the pending ceremony", h.getView().Sharing().ID, later.ID+1)
+}
+
+func TestMembersRotateTheirKeysOneAtATime(t *testing.T) {
+	const interval = 70 * time.Second
+	h := newServingHarness(t, func(p *schema.Parameters) { p.KeyRotationInterval = interval })
+	for previousCount := 0; previousCount < 4; {
+		h.advanceAge(time.Second)
+		dueCount := 0
+		for _, member := range h.getView().Membership().Members {
+			if h.getView().IsRotationDue(member.ID) {
+				dueCount++
+			}
+		}
+		if age := h.getView().Seal().Age; dueCount > previousCount+1 || age > interval {
+			t.Fatalf("%d members are due at age %v after %d, expected one more at a time and all within %v", dueCount, age, previousCount, interval)
+		}
+		previousCount = dueCount
+	}
+}
