@@ -12,7 +12,7 @@ The scope was checked against the grant and the leases, but a host's pages of re
 
 ## Fix
 
-Under state version 3 a page names its service, and the scope must cover each page that has an unrevoked certificate. Revoked ones are skipped, or an earlier host of the name would block the operator.
+Under state version 3 a page names its service, and the scope must cover each page of [the latest enrolment](bug-authority-expired-certificate-blocks-revoke.md).
 
 Pages from before the upgrade name no service. Requiring the scope `*` for them would keep an operator from revoking a compromised host for a lifetime after the upgrade, which is worse than the bug.
 

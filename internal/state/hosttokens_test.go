@@ -140,3 +140,27 @@ func TestRevokeHostKeepsReleasedCertificatesOutsideTheOperatorScope(t *testing.T
 	h.accept(h.signEnroll("new-token", "h1", "new-key"))
 	h.accept(h.sign("web", &schema.RevokeHost{Host: "h1"}))
 }
+
+func TestCertificateOfAnEarlierHostDoesNotBlockARevocation(t *testing.T) {
+	h := newServingHarness(t, func(p *schema.Parameters) { *p = schema.DefaultParameters(5 * day) })
+	h.setOperator("web", "web-*")
+	grant := makeGrant("payments")
+	grant.MaxAbsence = day
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "payments", Grant: grant}), h.signAsAdmins(h.makeToken("payments-token", "payments", 1)))
+	h.accept(h.signEnroll("payments-token", "h3", "earlier"), h.sign("earlier", makePaymentsIssue()))
+	h.accept(h.sign("earlier", &schema.Release{Name: makePaymentsIssue().Name}))
+	h.skipAge(2 * day)
+	h.createLastingTokens("web-token")
+	h.accept(h.signEnroll("web-token", "h3", "later"))
+	h.accept(h.sign("web", &schema.RevokeHost{Host: "h3"}))
+	h.requireRevoked()
+}
+
+func TestLongValidityDoesNotLiftTheLimitOnCostlyRefusals(t *testing.T) {
+	h := newServingHarness(t)
+	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"))
+	badVotes := h.collectVotes(3, "h1")
+	badVotes.Votes[2].Signature[0]++
+	h.refuse(schema.Unauthorized, "", h.sign("r2", badVotes))
+	h.refuse(schema.Unavailable, "expires", h.signWithKey(h.deriveKey("r2"), day, badVotes)) // so the votes were not examined
+}

@@ -74,13 +74,15 @@ func (t *transaction) planRotateSigningKey(request *VerifiedRequest, o *schema.R
 		return nil, refusal
 	}
 	name, updated := t.cluster.Membership.Members[position].Name, t.cluster.Replicas[position]
+	// A member that has not seen the requirement may have generated the key before the leak that caused it.
+	// Such a rotation neither clears the requirement nor is free because of it.
+	remainsRequired := updated.RotationRequired && !t.isBeforeVersion3() && request.Sequence <= updated.RotationSequence
+	updated.RotationRequired = updated.RotationRequired && !remainsRequired
 	wait := t.chargeRotation(t.cluster.Membership.Members[position].ID, &updated)
 	if wait > 0 {
 		return nil, refuseRate(wait, "member %s exceeds its quota of signing key rotations, which `septet member rotate %[1]s` refills", name)
 	}
-	// A member that has not seen the requirement may have generated the key before the leak that caused it.
-	updated.KeyAge = t.seal.Age
-	updated.RotationRequired = updated.RotationRequired && !t.isBeforeVersion3() && request.Sequence <= updated.RotationSequence
+	updated.KeyAge, updated.RotationRequired = t.seal.Age, remainsRequired
 	return func() {
 		t.editMembership().Members[position].SigningKey = o.NewKey
 		t.editCluster().Replicas[position] = updated

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/lomafreight/septet/schema"
@@ -39,4 +40,16 @@ func TestRotationThatPredatesARequirementDoesNotClearIt(t *testing.T) {
 	requireEqual(t, "requirement after the earlier rotation", h.getView().IsRotationRequired(1), true)
 	h.accept(h.signRotation("leaked", "fresh"))
 	requireEqual(t, "requirement after the later rotation", h.getView().IsRotationRequired(1), false)
+}
+
+func TestRotationsThatPredateARequirementUseTheQuota(t *testing.T) {
+	h := newServingHarness(t)
+	var rotations []*schema.Request
+	for i, key := 0, "r1"; i <= rejoinBurst; i, key = i+1, fmt.Sprint("key", i) {
+		rotations = append(rotations, h.signRotation(key, fmt.Sprint("key", i)))
+	}
+	h.accept(h.signAsAdmins(&schema.RequireRotation{Member: "r1"}))
+	h.accept(rotations[:rejoinBurst]...)
+	h.refuse(schema.Overloaded, "rotations", rotations[rejoinBurst])
+	h.accept(h.signRotation(fmt.Sprint("key", rejoinBurst-1), "fresh"))
 }

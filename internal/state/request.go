@@ -69,7 +69,7 @@ func (t *transaction) planRequest(request *VerifiedRequest) (effect, Outcome) {
 	}
 	if refusal := t.checkEnvelope(request); refusal != nil {
 		// The longer validity of an admin's request must not hide, behind a temporary refusal, that its author is no admin.
-		if request.Expiry-t.seal.Age > schema.MaxValidity && schema.SequenceLogSize(request.Sequence) <= t.getNextIndex() {
+		if request.Expiry-t.seal.Age > schema.MaxValidity && !t.base.IsCostly(request) && schema.SequenceLogSize(request.Sequence) <= t.getNextIndex() {
 			if _, cause := t.planOperation(request, target); cause != nil && cause.Code == schema.Unauthorized {
 				refusal = cause
 			}

@@ -78,11 +78,8 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 			refusal = cmp.Or(refusal, scope.checkPatterns(target.Name.Service))
 		}
 	}
-	for _, page := range t.listCertificatePages(record.recordKey) {
-		if page.Service != "" && slices.ContainsFunc(page.Certificates, t.isRevocable) { // or have released them
-			refusal = cmp.Or(refusal, scope.checkPatterns(page.Service))
-		}
-	}
+	released, releasedRefusal := t.listReleasedCertificates(record, scope)
+	refusal = cmp.Or(refusal, releasedRefusal)
 	return func() {
 		record.RevocationSequence = t.computeLastSequence(request)
 		if !record.Revoked || record.IsAbsent {
@@ -91,12 +88,26 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 		}
 		record.IsAbsent = false
 		t.endEnrolment(record)
-		t.revokeCertificates(t.listPagedCertificates(record.recordKey))
+		t.revokeCertificates(released)
 		for _, target := range leases {
 			t.revokeCertificates(t.listLeaseCertificates(target))
 			t.endLease(target)
 		}
 	}, refusal
+}
+
+// listReleasedCertificates returns those that the name of record has released and that scope covers. It refuses
+// if scope omits one of the latest enrolment. Those of earlier hosts of the name must not keep an operator from revoking its own.
+func (t *transaction) listReleasedCertificates(record *host, scope scope) (certificates []issuedCertificate, refusal *schema.Refusal) {
+	for _, page := range t.listCertificatePages(record.recordKey) {
+		pageRefusal := scope.checkPatterns(page.Service)
+		if page.Service == "" || pageRefusal == nil {
+			certificates = append(certificates, page.Certificates...)
+		} else if page.Certificates[0].Index >= schema.SequenceLogSize(record.RevocationSequence) { // the latest enrolment or revocation has set it
+			refusal = cmp.Or(refusal, pageRefusal)
+		}
+	}
+	return certificates, refusal
 }
 
 // listLeases returns the instances that a host holds, in key order. A dry run has no index to find them.
@@ -120,22 +131,17 @@ func (t *transaction) revokeCertificates(certificates []issuedCertificate) {
 	}
 }
 
-// isRevocable reports whether the CRL lacks certificate.
-func (t *transaction) isRevocable(certificate issuedCertificate) bool {
-	_, found := t.records.Get(kindRevocation.orderedKey(certificate.Index))
-	return !found
-}
-
 // revokeCertificate adds certificate to the CRL, unless it is there.
 func (t *transaction) revokeCertificate(certificate issuedCertificate) {
-	if !t.isRevocable(certificate) {
+	key := kindRevocation.orderedKey(certificate.Index)
+	if _, found := t.records.Get(key); found {
 		return
 	}
 	revocationTime := t.makeIssuance().NotBefore // no later than the CRL's thisUpdate
 	if t.isVersion1() {
 		revocationTime = truncateToSecond(t.seal.Time)
 	}
-	t.storeRecord(kindRevocation.orderedKey(certificate.Index), &revocation{certificate, revocationTime})
+	t.storeRecord(key, &revocation{certificate, revocationTime})
 	t.revocationsChanged = true
 }
 

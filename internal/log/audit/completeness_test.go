@@ -91,9 +91,16 @@ func TestIndexOfAnEarlierReleaseMayLackTheSegmentsOfAGap(t *testing.T) {
 	auditor := &Auditor{chain: f.GetChain(), head: f.GetHead(), firstIndex: size - 1}
 	testutil.RequireNoError(t, disk.WriteFile(directory, stateName, testutil.Must(auditor.encodeState()), 0o600))
 	testutil.RequireNoError(t, testutil.Must(openIndexWriter(directory, 0)).flush(size))
-	testutil.RequireNoError(t, os.Remove(filepath.Join(string(directory), indexName, formatSegmentName(1))))
-	testutil.Must(openIndexWriter(directory, size))
+	segmentPath := filepath.Join(string(directory), indexName, formatSegmentName(1))
+	testutil.RequireNoError(t, errors.Join(os.Remove(segmentPath), os.RemoveAll(filepath.Join(string(directory), indexName, "contiguous"))))
 	testutil.Must(Search(t.Context(), string(directory), Query{Limit: 1}))
+	testutil.Must(openIndexWriter(directory, size))
+
+	// The writer has added the missing files, so one that is missing now has been deleted.
+	testutil.RequireNoError(t, os.RemoveAll(segmentPath))
+	if _, err := Search(t.Context(), string(directory), Query{Limit: 1}); err == nil {
+		t.Error("a search accepts a deleted segment before the gap")
+	}
 }
 
 func TestLargeRequestIsIndexedWhole(t *testing.T) {

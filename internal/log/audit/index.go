@@ -28,6 +28,8 @@ import (
 const (
 	indexName     = "index"
 	segmentLength = 1 << 20
+	// contiguousName is a file in an index that has every segment.
+	contiguousName = "contiguous"
 	// The buckets of services come first, then those of hosts.
 	bucketsPerField = 256
 	bucketCount     = 2 * bucketsPerField
@@ -89,11 +91,17 @@ func openIndexWriter(stateDirectory disk.Directory, logSize int64) (*indexWriter
 	if err != nil {
 		return nil, err
 	}
+	if logSize > 0 {
+		err = checkSegments(string(stateDirectory), logSize)
+	}
+	if err == nil {
+		err = w.makeContiguous(numbers)
+	}
+	if err != nil {
+		return nil, err
+	}
 	if logSize == 0 {
 		return w, nil
-	}
-	if err := checkSegments(string(stateDirectory), logSize); err != nil {
-		return nil, err
 	}
 	file, err := openSegment(string(stateDirectory), w.number)
 	if err != nil {
@@ -111,6 +119,21 @@ func openIndexWriter(stateDirectory disk.Directory, logSize int64) (*indexWriter
 		}
 	}
 	return w, nil
+}
+
+// makeContiguous adds an empty file for each earlier segment that is not among numbers, and marks the index as having all.
+func (w *indexWriter) makeContiguous(numbers []int64) error {
+	for number := range w.number {
+		if !slices.Contains(numbers, number) {
+			if err := (&indexWriter{directory: w.directory, number: number}).writeSegment((number + 1) * segmentLength); err != nil {
+				return err
+			}
+		}
+	}
+	if _, err := w.directory.ReadFile(contiguousName); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return disk.WriteFile(w.directory, contiguousName, nil, 0o600)
 }
 
 // add takes records in the order of their indexes.
@@ -201,7 +224,12 @@ func listSegments(stateDirectory string) (numbers []int64, err error) {
 // checkSegments returns an error unless the files cover the first logSize entries. Earlier releases wrote no
 // file for a segment within a gap.
 func checkSegments(stateDirectory string, logSize int64) error {
-	getFirstIndex := sync.OnceValue(func() int64 { return readFirstIndex(stateDirectory) })
+	getFirstIndex := sync.OnceValue(func() int64 {
+		if _, err := os.Stat(filepath.Join(stateDirectory, indexName, contiguousName)); err == nil {
+			return 0
+		}
+		return readFirstIndex(stateDirectory)
+	})
 	for number := range logSize/segmentLength + 1 {
 		end := (number + 1) * segmentLength
 		file, err := openSegment(stateDirectory, number)

@@ -1,12 +1,17 @@
 package mirror
 
 import (
+	"bytes"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/log/tiles"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
@@ -58,4 +63,35 @@ func TestMirrorKeepsTheSnapshotBeforeItsOldestEntries(t *testing.T) {
 			t.Errorf("the oldest snapshot is %v, %v, expected size %d", head, err, earliest.Size)
 		}
 	}
+}
+
+func TestOutageOfTheSourceDoesNotReplaceTheFirstSnapshot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.growAndPrune()
+	testutil.Must(f.sync(false))
+	path := filepath.Join(f.path, logclient.FirstSnapshotPath)
+	first := testutil.Must(os.ReadFile(path))
+	hashTilePath := tiles.FormatPath(logclient.GetTile(0, testutil.Must(ledger.ReadSnapshotHead(bytes.NewReader(first))).Size/logstore.TileWidth, math.MaxInt64))
+	f.grow(2 * time.Hour)
+	f.SaveSnapshot()
+	f.grow(2 * time.Hour)
+	testutil.Must(f.sync(false))
+	f.withheldPath.Store("/" + hashTilePath)
+	if _, err := f.sync(false); err == nil || !bytes.Equal(testutil.Must(os.ReadFile(path)), first) {
+		t.Errorf("error is %v, expected a failed run that keeps %s", err, path)
+	}
+}
+
+func TestRepairKeepsTheIntactCopyOfTheBundleBeforeAGap(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.grow(2 * time.Hour)
+	first := testutil.Must(f.sync(false))
+	f.growAndPrune()
+	testutil.Must(f.sync(false))
+	partial := tiles.FormatPath(logclient.GetTile(logstore.BundleLevel, first.Size/logstore.TileWidth, first.Size))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.path, partial), []byte("damaged"), 0o600))
+	testutil.Must(f.sync(true))
+	testutil.Must(f.openMirrorTree().ReadReceipt(t.Context(), first.Size-1))
 }

@@ -2,9 +2,10 @@ package mirror
 
 import (
 	"bufio"
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -22,9 +23,12 @@ import (
 // older. It goes to NextSnapshotPath, since Restore may accept it only under the new head. A mirror that starts
 // at entry 0 can do without one.
 func (m *mirror) copySnapshot(ctx context.Context) (isStored bool, err error) {
-	ownSize := m.getUsableSnapshotSize(ctx, logclient.SnapshotPath)
+	ownSize, err := m.getUsableSnapshotSize(ctx, logclient.SnapshotPath)
+	if err != nil {
+		return false, err
+	}
 	offers, _ := m.tree.ListSnapshots(ctx) // ReadSnapshot reports the failures if they matter
-	if err := m.copyFirstSnapshot(ctx, offers, ownSize); err != nil {
+	if err := m.copyFirstSnapshot(ctx, offers); err != nil {
 		return false, err
 	}
 	for _, offer := range slices.Backward(offers) {
@@ -46,29 +50,54 @@ func (m *mirror) copySnapshot(ctx context.Context) (isStored bool, err error) {
 	return true, m.writeSnapshot(logclient.NextSnapshotPath, head, machine.View())
 }
 
-// copyFirstSnapshot keeps the earliest usable snapshot of offers and of the mirror's own, which has ownSize, so that an
-// auditor can replay all entries from the first index on.
-func (m *mirror) copyFirstSnapshot(ctx context.Context, offers []logclient.SnapshotOffer, ownSize int64) error {
+// copyFirstSnapshot keeps the earliest usable snapshot of offers and of the mirror's own, so that an auditor
+// can replay all entries from the first index on.
+func (m *mirror) copyFirstSnapshot(ctx context.Context, offers []logclient.SnapshotOffer) error {
 	if m.firstIndex == 0 {
 		return nil
 	}
-	keptSize := cmp.Or(m.getUsableSnapshotSize(ctx, logclient.FirstSnapshotPath), math.MaxInt64)
+	archived, _ := fs.Glob(os.DirFS(m.Directory), logclient.FirstSnapshotPath+".[0-9]*") // the pattern is valid
+	earliestPath, earliestSize := "", int64(math.MaxInt64)
+	for _, path := range append([]string{logclient.FirstSnapshotPath, logclient.SnapshotPath}, archived...) {
+		size, err := m.getUsableSnapshotSize(ctx, path)
+		if err != nil {
+			return err
+		}
+		if size > 0 && size < earliestSize {
+			earliestPath, earliestSize = path, size
+		}
+	}
 	for _, offer := range offers {
-		if offer.Head.Size >= min(keptSize, cmp.Or(ownSize, keptSize)) {
+		if offer.Head.Size >= earliestSize {
 			break
 		}
 		if machine, err := m.tree.LoadSnapshot(ctx, offer, m.firstIndex); err == nil {
+			if err := m.archiveFirstSnapshot(); err != nil {
+				return err
+			}
 			return m.writeSnapshot(logclient.FirstSnapshotPath, offer.Head, machine.View())
 		}
 	}
-	if ownSize == 0 || ownSize >= keptSize {
+	if earliestPath == "" || earliestPath == logclient.FirstSnapshotPath {
 		return nil
 	}
-	own, err := os.ReadFile(m.getPath(logclient.SnapshotPath))
+	earliest, err := os.ReadFile(m.getPath(earliestPath))
+	if err == nil {
+		err = m.archiveFirstSnapshot()
+	}
 	if err != nil {
 		return err
 	}
-	return m.writeFile(logclient.FirstSnapshotPath, own)
+	return m.writeFile(logclient.FirstSnapshotPath, earliest)
+}
+
+// archiveFirstSnapshot copies a first snapshot that a gap has made unusable, since a later run may fill that gap.
+func (m *mirror) archiveFirstSnapshot() error {
+	data := m.readFile(logclient.FirstSnapshotPath)
+	if head, _ := ledger.ReadSnapshotHead(bytes.NewReader(data)); head != nil && head.Size < m.firstIndex {
+		return m.writeFile(fmt.Sprint(logclient.FirstSnapshotPath, ".", head.Size), data)
+	}
+	return nil
 }
 
 // finishSnapshot promotes the snapshot of a run that was interrupted after it had written its head.
@@ -101,26 +130,36 @@ func (m *mirror) promoteNextSnapshot() error {
 
 // getUsableSnapshotSize returns 0 unless Restore accepts the mirror's snapshot at path. The run that stored
 // it has verified it for the same first index, so otherwise only a repair reads beyond its head.
-func (m *mirror) getUsableSnapshotSize(ctx context.Context, path string) int64 {
+// It returns an error if it cannot tell.
+func (m *mirror) getUsableSnapshotSize(ctx context.Context, path string) (int64, error) {
 	file, err := os.Open(m.getPath(path))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
 	if err != nil {
-		return 0
+		return 0, err
 	}
 	defer file.Close()
-	var head *schema.Head
+	head, err := ledger.ReadSnapshotHead(file)
 	var machine *state.Machine
-	if m.Repair || m.previous.Head == nil || m.firstIndex != m.previousFirstIndex {
-		head, machine, err = ledger.ReadSnapshot(bufio.NewReader(file), m.tree.Chain)
-	} else {
-		head, err = ledger.ReadSnapshotHead(file)
+	if err == nil && head.Size >= m.firstIndex && (m.Repair || m.previous.Head == nil || m.firstIndex != m.previousFirstIndex) {
+		head, machine, err = ledger.ReadSnapshot(bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), m.tree.Chain)
 	}
-	if err != nil || head.Size < m.firstIndex || m.tree.CheckPrefix(ctx, head.Tree) != nil {
-		return 0
+	if err != nil || head.Size < m.firstIndex {
+		return 0, ctx.Err()
 	}
-	if machine != nil && m.firstIndex > 0 && m.tree.CheckRetention(ctx, machine.View()) != nil {
-		return 0
+	err = m.tree.CheckPrefix(ctx, head.Tree)
+	if err == nil && machine != nil && m.firstIndex > 0 {
+		err = m.tree.CheckRetention(ctx, machine.View())
 	}
-	return head.Size
+	switch {
+	case err == nil:
+		return head.Size, nil
+	case errors.Is(err, logclient.ErrUnavailable) && !logclient.IsPruned(err):
+		return 0, fmt.Errorf("check %s: %w", m.getPath(path), err)
+	default:
+		return 0, ctx.Err()
+	}
 }
 
 func (m *mirror) writeSnapshot(path string, head *schema.Head, view *state.View) error {

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -68,18 +69,41 @@ func (m *mirror) keepBundlesBeforeGap(ctx context.Context, start int64) error {
 				m.gapErr, err = err, nil
 			}
 		} else if partials, _ := os.ReadDir(m.getPath(path + ".p")); len(partials) > 0 {
-			tile.W = 0
-			for _, partial := range partials {
-				width, _ := strconv.Atoi(partial.Name())
-				tile.W = max(tile.W, width)
-			}
-			err = m.writeFile(path+logclient.LastBundleSuffix, m.readFile(tiles.FormatPath(tile)))
+			err = m.keepLastBundle(ctx, tile, partials)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// keepLastBundle stores the widest intact part of the bundle full, of its partials and the copy from an earlier run.
+func (m *mirror) keepLastBundle(ctx context.Context, full tlog.Tile, partials []os.DirEntry) error {
+	hashes, err := m.tree.ReadTile(ctx, logclient.GetTile(0, full.N, m.tree.Head.Size))
+	if err != nil {
+		return err
+	}
+	lastPath := tiles.FormatPath(full) + logclient.LastBundleSuffix
+	var widest []byte
+	var intactWidth, storedWidth int
+	for _, file := range partials {
+		partial := full
+		partial.W, _ = strconv.Atoi(file.Name())
+		storedWidth = max(storedWidth, partial.W)
+		for _, data := range [][]byte{m.readFile(tiles.FormatPath(partial)), m.readFile(lastPath)} {
+			if entries, err := logstore.SplitBundle(data, partial.W); err == nil && partial.W > intactWidth && bytes.HasPrefix(hashes, logclient.HashEntries(entries)) {
+				widest, intactWidth = data, partial.W
+			}
+		}
+	}
+	if intactWidth < storedWidth {
+		m.lostCount.Add(1)
+	}
+	if widest == nil {
+		return nil
+	}
+	return m.writeFile(lastPath, widest)
 }
 
 // quarantineTile renames a damaged bundle that no source has, so that readers see a gap instead.
