@@ -27,7 +27,7 @@ In the tree, a lookup reads one page of 4 kB for each factor of 16. A new key co
 
 ## Cost
 
-8 bytes of state for each ended host key and token, for good. `TestStateSizeIsFlatUnderChurn` counts records, so it does not see that; docs/performance.md has the benchmark. One expectation in `TestRevokedHostIsRefusedWhileItsTokenIsUsable` relied on the forgotten key, and now expects "retired".
+8 bytes of state for each ended host key and token, for good. `TestStateSizeIsFlatUnderChurn` counts records, so it does not see that; after three years of 5,000 hosts a day the benchmark's snapshot has 98 MB instead of 52, its heap 258 MB instead of 194, and a restart takes 1.8 times as long as a new cluster's instead of 1.4. One expectation in `TestRevokedHostIsRefusedWhileItsTokenIsUsable` relied on the forgotten key, and now expects "retired".
 
 ## Tests
 
