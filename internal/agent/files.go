@@ -159,6 +159,9 @@ func (d *credentialDirectory) replaceGeneration(files map[string][]byte, syncDir
 	}
 	previous, _ := d.root.Readlink(credentials.CurrentLink)
 	err := d.fillGeneration(generation, files)
+	if err == nil && previous == "" {
+		previous, err = credentials.MoveCopiedGeneration(d.root)
+	}
 	if err == nil {
 		d.markReplaced(previous) // The first mark is for a crash, and the second for a slow rename.
 		err = d.replaceLink(credentials.CurrentLink, generation)
@@ -210,27 +213,45 @@ func (d *credentialDirectory) restrictPreviousKeys(files map[string][]byte) erro
 	if err != nil {
 		return err
 	}
+	isRestricted := func(path string) bool {
+		info, err := d.root.Lstat(path)
+		return err != nil || info.Mode() == currentKey.Mode() && getOwnership(info) == getOwnership(currentKey)
+	}
+	// The agent may have adopted the key of which it has made a backup.
+	key := files[credentials.KeyFile]
+	if backup := credentials.FormatBackupName(credentials.KeyFile, string(key)); !isRestricted(backup) && d.hasContent(backup, key) {
+		if d.replaceWithCurrentFile(backup, credentials.KeyFile) != nil { // The file system may lack hard links.
+			if err := d.root.Chmod(backup, 0); err != nil {
+				return err
+			}
+		}
+	}
 	return d.forEachGeneration(func(generation string) (err error) {
 		if _, err := d.root.Readlink(generation); err == nil {
 			return nil // The agent has not created it.
 		}
 		for _, name := range []string{credentials.KeyFile, config.CombinedFile, config.KeyStoreFile} {
 			path := filepath.Join(generation, name)
-			info, statErr := d.root.Lstat(path)
-			if statErr != nil || info.Mode() == currentKey.Mode() && getOwnership(info) == getOwnership(currentKey) {
+			if isRestricted(path) {
 				continue
 			}
 			// A reader of that generation still gets a matching set, unless the certificate has changed too.
-			_ = d.root.Remove(temporaryLinkName) // It exists only after a crash.
-			if d.hasContent(filepath.Join(generation, credentials.CertificateFile), files[credentials.CertificateFile]) &&
-				d.root.Link(filepath.Join(credentials.CurrentLink, name), temporaryLinkName) == nil {
-				err = errors.Join(err, d.root.Rename(temporaryLinkName, path))
-			} else {
+			if !d.hasContent(filepath.Join(generation, credentials.CertificateFile), files[credentials.CertificateFile]) ||
+				d.replaceWithCurrentFile(path, name) != nil {
 				err = errors.Join(err, d.root.Remove(path))
 			}
 		}
 		return err
 	})
+}
+
+// replaceWithCurrentFile makes path a hard link to name in the current generation.
+func (d *credentialDirectory) replaceWithCurrentFile(path, name string) error {
+	_ = d.root.Remove(temporaryLinkName) // It exists only after a crash.
+	if err := d.root.Link(filepath.Join(credentials.CurrentLink, name), temporaryLinkName); err != nil {
+		return err
+	}
+	return d.root.Rename(temporaryLinkName, path)
 }
 
 // isCurrent reports whether each visible name already links to its content, with its mode and owner.

@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"encoding/pem"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lomafreight/septet/client"
@@ -87,5 +90,76 @@ func TestNarrowerKeyModeAppliesToTheRetainedGeneration(t *testing.T) {
 				t.Errorf("the previous generation has the key %.10q with error %v, expected its own key or none", key, err)
 			}
 		})
+	}
+}
+
+// copyWithoutLinks fills the directory of store as `cp -rLp` would.
+func copyWithoutLinks(t *testing.T, store *fileStore, files map[string][]byte, mode fs.FileMode) {
+	testutil.RequireNoError(t, os.Mkdir(store.getPath(credentials.CurrentLink), 0o755))
+	for name, content := range files {
+		for _, path := range []string{store.getPath(name), store.getPath(filepath.Join(credentials.CurrentLink, name))} {
+			testutil.RequireNoError(t, os.WriteFile(path, content, mode))
+			testutil.RequireNoError(t, os.Chmod(path, mode))
+		}
+	}
+}
+
+func TestFailedWriteLeavesACopiedDirectoryReplaceable(t *testing.T) {
+	store, files := newTestStore(t, config.Files{Extra: []string{config.CombinedFile}}), makeFiles(1)
+	files[config.CombinedFile] = slices.Concat(files[credentials.KeyFile], files[credentials.CertificateFile])
+	copyWithoutLinks(t, store, files, 0o600)
+	failing := makeFiles(2)
+	failing["absent/file"] = nil
+	expectError(t, store.write(failing), "no such file")
+	files = makeFiles(2)
+	files[config.CombinedFile] = files[credentials.KeyFile]
+	testutil.RequireNoError(t, store.write(files))
+	if backups := testutil.Must(filepath.Glob(store.getPath("[^.]*.*.*"))); len(backups) > 0 {
+		t.Errorf("found the backups %q, expected none", backups)
+	}
+}
+
+func TestNarrowerKeyModeAppliesToEveryCopyOfTheKey(t *testing.T) {
+	for name, prepare := range map[string]func(*testing.T, *fileStore, map[string][]byte){
+		"copied directory": func(t *testing.T, store *fileStore, files map[string][]byte) {
+			copyWithoutLinks(t, store, files, 0o644)
+		},
+		"backup": func(t *testing.T, store *fileStore, files map[string][]byte) {
+			for name, content := range files {
+				testutil.RequireNoError(t, os.WriteFile(store.getPath(name), content, 0o400))
+				testutil.RequireNoError(t, os.Chmod(store.getPath(name), 0o644))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, files := newTestStore(t, config.Files{KeyMode: "0600"}), makeFiles(1)
+			prepare(t, store, files)
+			testutil.RequireNoError(t, store.write(files))
+			testutil.RequireNoError(t, filepath.Walk(store.settings.Directory, func(path string, info fs.FileInfo, err error) error {
+				if err == nil && info.Mode().IsRegular() && strings.HasPrefix(info.Name(), credentials.KeyFile) && info.Mode() != 0o600 {
+					t.Errorf("%s has mode %v, expected 0600", path, info.Mode())
+				}
+				return err
+			}))
+		})
+	}
+}
+
+func TestRewrittenCertificateIsKeptOnceForEachAddition(t *testing.T) {
+	store := newTestStore(t, config.Files{})
+	encodeBlock := func(content string) []byte {
+		return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: []byte(content)})
+	}
+	for number, addition := range []string{"first", "first", "first", "second", "second"} {
+		files := makeFiles(number)
+		files[credentials.CertificateFile] = encodeBlock(fmt.Sprint("leaf ", number))
+		testutil.RequireNoError(t, store.write(files))
+		rewritten := slices.Concat(fmt.Appendln(nil, "Serial Number:", number), files[credentials.CertificateFile], encodeBlock(addition))
+		testutil.RequireNoError(t, os.Remove(store.getPath(credentials.CertificateFile)))
+		testutil.RequireNoError(t, os.WriteFile(store.getPath(credentials.CertificateFile), rewritten, 0o644))
+	}
+	testutil.RequireNoError(t, store.write(makeFiles(9)))
+	if backups := testutil.Must(filepath.Glob(store.getPath("*.pem.*"))); len(backups) != 2 {
+		t.Errorf("found the backups %q, expected 2", backups)
 	}
 }

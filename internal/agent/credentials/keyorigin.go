@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -59,7 +60,7 @@ func BackUpFiles(root *os.Root, files map[string][]byte) (backupPaths []string, 
 		if backupNames[name] == "" {
 			continue
 		}
-		// A hard link keeps the owner and the mode. A backup that exists has the same digest.
+		// A hard link keeps the owner and the mode. A backup that exists has the same content of the user's.
 		err := root.Link(name, backupNames[name])
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			if err := root.Rename(name, backupNames[name]); err != nil {
@@ -87,9 +88,11 @@ func chooseBackupName(root *os.Root, name string, newContent []byte) (string, er
 		if err != nil || isOwnLink(name, target) {
 			return "", err
 		}
-		return fmt.Sprintf("%s.%.16s", name, formatDigest(target)), nil
+		return FormatBackupName(name, target), nil
+	case name == CurrentLink && isCopiedGeneration(root):
+		return "", nil
 	case info.IsDir() && name == CurrentLink && isRegularFile(root, filepath.Join(name, ReceiptFile)):
-		return name + "." + rand.Text(), nil // A copy of the directory has followed the link.
+		return name + "." + rand.Text(), nil
 	case info.IsDir():
 		return "", newOverwriteError(root, name, "it is a directory")
 	case !info.Mode().IsRegular():
@@ -99,7 +102,6 @@ func chooseBackupName(root *os.Root, name string, newContent []byte) (string, er
 	if err != nil {
 		return "", newOverwriteError(root, name, err.Error())
 	}
-	current, _ := readFile(root, filepath.Join(CurrentLink, name))
 	text, _ := config.ReadTextFrom(name, bytes.NewReader(content))
 	// A reload command may have appended the generated key to the certificate.
 	text = strings.Replace(text, readGeneratedKey(root), "", 1)
@@ -107,7 +109,7 @@ func chooseBackupName(root *os.Root, name string, newContent []byte) (string, er
 	// The first release kept no record, so a key beside its receipt may have either origin.
 	isFirstReleaseKey := name == KeyFile && errors.Is(recordErr, fs.ErrNotExist) && isRegularFile(root, ReceiptFile)
 	switch {
-	case text == "" || text == string(current) || bytes.Equal(content, current) || isRecorded(root, text):
+	case text == "" || isInGeneration(root, name, CurrentLink, text, string(content)) || isRecorded(root, text):
 		return "", nil
 	case slices.Contains(config.ExtraFiles, name):
 		return "", newOverwriteError(root, name, "the agent did not write it")
@@ -116,8 +118,71 @@ func chooseBackupName(root *os.Root, name string, newContent []byte) (string, er
 	case name != KeyFile && bytes.Equal(content, newContent):
 		return "", nil
 	default:
-		return fmt.Sprintf("%s.%.16s", name, formatDigest(string(content))), nil
+		return FormatBackupName(name, getUserContent(root, content)), nil
 	}
+}
+
+// FormatBackupName returns the name under which a user's file or link is kept, given its content or target.
+func FormatBackupName(name, content string) string {
+	return fmt.Sprintf("%s.%.16s", name, formatDigest(content))
+}
+
+// getUserContent returns content, or only its other PEM blocks if Septet has written one of them. A reload command that
+// adds the same blocks to each certificate therefore causes one backup.
+func getUserContent(root *os.Root, content []byte) string {
+	isGenerated := map[string]bool{}
+	digests, _ := readText(root, generatedKeysFile)
+	for digest := range strings.Lines(digests) {
+		isGenerated[digest] = true
+	}
+	for _, name := range []string{BundleFile, CertificateFile, KeyFile, RevocationListFile} {
+		generated, _ := readFile(root, filepath.Join(CurrentLink, name))
+		for _, block := range splitBlocks(generated) {
+			isGenerated[formatDigest(block)] = true
+		}
+	}
+	blocks := splitBlocks(content)
+	userBlocks := slices.DeleteFunc(blocks, func(block string) bool { return isGenerated[formatDigest(block)] })
+	if len(userBlocks) == len(blocks) {
+		return string(content)
+	}
+	return strings.Join(userBlocks, "")
+}
+
+func splitBlocks(content []byte) (blocks []string) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, string(pem.EncodeToMemory(block)))
+	}
+	return blocks
+}
+
+// isInGeneration reports whether the file with name in a generation of the agent, or in otherDirectory, has one of contents.
+func isInGeneration(root *os.Root, name, otherDirectory string, contents ...string) bool {
+	generations, _ := fs.Glob(root.FS(), GenerationPrefix+"*") // The pattern is valid.
+	return slices.ContainsFunc(append(generations, otherDirectory), func(directory string) bool {
+		path := filepath.Join(directory, name)
+		content, err := readFile(root, path)
+		return err == nil && isRegularFile(root, path) && slices.Contains(contents, string(content))
+	})
+}
+
+// isCopiedGeneration reports whether CurrentLink is a directory because a copy has followed the link. Its receipt
+// is then also in a regular file beside it, or in a generation.
+func isCopiedGeneration(root *os.Root) bool {
+	if info, err := root.Lstat(CurrentLink); err != nil || !info.IsDir() {
+		return false
+	}
+	receipt, err := readFile(root, filepath.Join(CurrentLink, ReceiptFile))
+	return err == nil && isInGeneration(root, ReceiptFile, ".", string(receipt))
+}
+
+// MoveCopiedGeneration frees CurrentLink if it is a copy of a generation, and returns the new name of that generation or "".
+func MoveCopiedGeneration(root *os.Root) (generation string, err error) {
+	if !isCopiedGeneration(root) {
+		return "", nil
+	}
+	generation = GenerationPrefix + rand.Text()
+	return generation, root.Rename(CurrentLink, generation)
 }
 
 // readGeneratedKey returns the KeyFile of the agent's current generation or of `septet cert issue`, or "".

@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 )
@@ -22,7 +24,12 @@ const (
 	oldDirectory  = stagingDirectory + "/old"
 	newDirectory  = stagingDirectory + "/new"
 	temporaryLink = stagingDirectory + "/link"
+	// rootFromOld is the path from oldDirectory to the directory of the files.
+	rootFromOld = "../../"
 )
+
+// readerGracePeriod is how long an open that has read a link may take to reach its target.
+const readerGracePeriod = 100 * time.Millisecond
 
 // WriteRegularFiles replaces a credential in directory with files, keyed by name, and returns the result
 // of BackUpFiles. Ctx bounds the wait for another call.
@@ -69,16 +76,19 @@ func (w *regularFileWriter) listSteps() []func() error {
 }
 
 func (w *regularFileWriter) stageFiles() (err error) {
-	for _, name := range []string{stagingDirectory, oldDirectory, newDirectory} {
+	directories := []string{stagingDirectory, oldDirectory, newDirectory}
+	for _, name := range directories {
 		if err := w.root.Mkdir(name, 0o755); err != nil {
 			return err
 		}
-		_ = w.root.Chmod(name, 0o755) // Readers pass through it, whatever the umask. FAT may refuse.
 	}
 	for name, content := range w.files {
 		if err := w.createFile(name, content); err != nil {
 			return err
 		}
+	}
+	for _, name := range directories { // This clears the set-group-ID bit, so it follows the files.
+		_ = w.root.Chmod(name, 0o755) // Readers pass through it, whatever the umask. FAT may refuse.
 	}
 	w.backupPaths, err = BackUpFiles(w.root, w.files)
 	if err != nil {
@@ -86,14 +96,28 @@ func (w *regularFileWriter) stageFiles() (err error) {
 	}
 	err = w.root.Symlink(filepath.Base(oldDirectory), switchLink)
 	for name := range w.files {
-		if err == nil && isRegularFile(w.root, name) {
-			err = w.root.Link(name, filepath.Join(oldDirectory, name))
+		if err == nil {
+			err = w.stageOldFile(name)
 		}
 	}
 	if w.lacksLinks = errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported); w.lacksLinks {
 		return nil
 	}
 	return errors.Join(err, syncDirectory(w.root, oldDirectory), syncDirectory(w.root, newDirectory), syncDirectory(w.root, stagingDirectory))
+}
+
+// stageOldFile makes name in oldDirectory resolve to the same file as the visible name.
+func (w *regularFileWriter) stageOldFile(name string) error {
+	if target, err := w.root.Readlink(name); err == nil {
+		if !filepath.IsAbs(target) {
+			target = rootFromOld + target
+		}
+		return w.root.Symlink(target, filepath.Join(oldDirectory, name))
+	}
+	if !isRegularFile(w.root, name) {
+		return nil
+	}
+	return w.root.Link(name, filepath.Join(oldDirectory, name))
 }
 
 func (w *regularFileWriter) createFile(name string, content []byte) error {
@@ -157,23 +181,41 @@ func (w *regularFileWriter) replaceLinksWithTargets() error {
 	case err != nil:
 		return err
 	}
+	mayHaveReaders := false
 	for _, name := range IssuedFiles {
-		target, _ := w.root.Readlink(name)
-		if target != filepath.Join(switchLink, name) {
+		if target, _ := w.root.Readlink(name); target != filepath.Join(switchLink, name) {
 			continue
 		}
-		err := w.root.Rename(target, name)
-		if errors.Is(err, fs.ErrNotExist) { // The old set lacks the file.
-			err = w.root.Remove(name)
-		}
-		if err != nil {
+		if err := w.replaceLinkWithTarget(name); err != nil {
 			return err
 		}
+		_, err := w.root.Lstat(filepath.Join(oldDirectory, name))
+		mayHaveReaders = mayHaveReaders || err == nil
 	}
 	if err := syncDirectory(w.root, "."); err != nil {
 		return err
 	}
+	if mayHaveReaders {
+		time.Sleep(readerGracePeriod)
+	}
 	return w.root.RemoveAll(stagingDirectory)
+}
+
+// replaceLinkWithTarget keeps the target too, for a reader that has just read the link.
+func (w *regularFileWriter) replaceLinkWithTarget(name string) error {
+	target := filepath.Join(switchLink, name)
+	_ = w.root.Remove(temporaryLink) // It exists only after a crash.
+	if usersTarget, err := w.root.Readlink(target); err == nil {
+		return w.replaceLink(name, strings.TrimPrefix(usersTarget, rootFromOld))
+	}
+	if w.root.Link(target, temporaryLink) == nil { // A rename needs neither space nor access to the file.
+		target = temporaryLink
+	}
+	err := w.root.Rename(target, name)
+	if errors.Is(err, fs.ErrNotExist) { // The old set lacks the file.
+		return w.root.Remove(name)
+	}
+	return err
 }
 
 func syncDirectory(root *os.Root, name string) error {
