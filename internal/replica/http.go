@@ -158,8 +158,7 @@ func (p *process) getCheckpoint() []byte {
 	p.loop.Post(func() { p.node.GetCheckpoint(func(note []byte) { notes <- note }) })
 	select {
 	case note := <-notes:
-		p.node.SaveServedCheckpoint()
-		return note
+		return p.node.SaveServedCheckpoint(note)
 	case <-time.After(loopTimeout): // the loop has stopped
 		return nil
 	}

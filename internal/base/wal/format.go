@@ -34,9 +34,14 @@ type salt [8]byte
 // fixedSalt is that of every first frame, and of all frames in format version 1.
 var fixedSalt = salt{0xf7, 'W', 'A', 'L'}
 
-func generateSalt() (generated salt) {
-	rand.Read(generated[:])
-	return generated
+// generateNext returns the salt of the file that replaces one with s. That is s plus 1, or a random value if there is no secret yet.
+func (s salt) generateNext() (next salt) {
+	if s == (salt{}) || s == fixedSalt {
+		rand.Read(next[:])
+	} else {
+		binary.BigEndian.PutUint64(next[:], binary.BigEndian.Uint64(s[:])+1)
+	}
+	return next
 }
 
 func (s salt) getMagic() []byte { return s[:4] }

@@ -35,8 +35,8 @@ var (
 
 // A Log is an open write-ahead log. It is not safe for concurrent use.
 type Log struct {
-	// OnDurable, unless nil, is called by each Append and Rewrite that succeeds.
-	OnDurable func()
+	// OnDurable, unless nil, is the last step of each Append and Rewrite. Its error counts as a failed write.
+	OnDurable func() error
 
 	directory disk.FS
 	name      string
@@ -165,7 +165,7 @@ func (l *Log) Rewrite(records [][]byte) error {
 	if err := errors.Join(checkLengths([][]byte{l.header}), checkLengths(records)); err != nil {
 		return err
 	}
-	l.salt = generateSalt()
+	l.salt = l.salt.generateNext()
 	data := l.salt.encodeFile(l.header, records)
 	if err := disk.WriteFile(l.directory, l.name, data, 0o600); err != nil {
 		return l.recordFailure(err)
@@ -183,13 +183,20 @@ func (l *Log) Rewrite(records [][]byte) error {
 
 func (l *Log) finishWrite(err error) error {
 	if err == nil && l.OnDurable != nil {
-		l.OnDurable()
+		err = l.OnDurable()
 	}
 	return l.recordFailure(err)
 }
 
-// GetGeneration returns a random number that each Rewrite changes. Within one generation, Size only grows.
+// GetGeneration returns a number that Create chooses at random and each Rewrite increments. Within one generation, Size only grows.
 func (l *Log) GetGeneration() uint64 { return binary.BigEndian.Uint64(l.salt[:]) }
+
+// IsBefore reports whether l is an earlier state of the log that had generation and size. For a log from another
+// Create it is true with a probability of 2^-32.
+func (l *Log) IsBefore(generation uint64, size int64) bool {
+	rewriteCount := generation - l.GetGeneration()
+	return rewriteCount < 1<<32 && (rewriteCount > 0 || l.size < size)
+}
 
 // Size returns the number of bytes in use, by which a caller decides when to Rewrite.
 func (l *Log) Size() int64 { return l.size }

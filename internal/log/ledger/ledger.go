@@ -37,8 +37,8 @@ var ErrUnproven = errors.New("data does not match the committed head")
 // A Ledger is an open data directory.
 type Ledger struct {
 	Log *logstore.Store
-	// OnDurable, unless nil, takes the size of the log after each append and Install, before that call returns.
-	OnDurable func(size int64)
+	// OnDurable, unless nil, takes the size of the log after each append and Install, which fail with its error.
+	OnDurable func(size int64) error
 
 	directory, snapshots disk.FS
 	logger               *slog.Logger
@@ -164,7 +164,9 @@ func (l *Ledger) Install(head *schema.Head, edge []byte, machine *state.Machine)
 	if err != nil {
 		return nil, fmt.Errorf("install snapshot: %w", err)
 	}
-	l.reportDurable()
+	if err := l.reportDurable(); err != nil {
+		return nil, err
+	}
 	l.machine = machine
 	l.needsSnapshot.Store(false)
 	return []*Batch{{View: machine.View(), Tree: head.Tree, SealProof: head.SealProof}}, nil
@@ -224,14 +226,17 @@ func (l *Ledger) append(entries [][]byte, batches []*Batch) error {
 	if _, err := l.Log.Append(entries); err != nil {
 		return fmt.Errorf("append to the log: %w", err)
 	}
-	l.reportDurable()
+	if err := l.reportDurable(); err != nil {
+		return err
+	}
 	return l.addTrees(batches)
 }
 
-func (l *Ledger) reportDurable() {
-	if l.OnDurable != nil {
-		l.OnDurable(l.Log.Size())
+func (l *Ledger) reportDurable() error {
+	if l.OnDurable == nil {
+		return nil
 	}
+	return l.OnDurable(l.Log.Size())
 }
 
 // addTrees fills in each batch's tree and seal proof from the log.

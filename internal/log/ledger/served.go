@@ -30,6 +30,13 @@ func (l *Ledger) SaveServedHead(head *schema.Head) error {
 	return errors.Join(err, file.Close())
 }
 
+// AllocateServedHead gives the file its length, so that SaveServedHead succeeds on a full disk. SaveServedHead reports a failure.
+func (l *Ledger) AllocateServedHead() {
+	if data, _ := l.directory.ReadFile(servedName); len(data) < servedLength {
+		_ = disk.WriteFile(l.directory, servedName, make([]byte, servedLength), 0o600)
+	}
+}
+
 // loadServedHead raises the heads of stored. It ignores a torn file, and a head that a truncation has removed from the log.
 func (l *Ledger) loadServedHead(stored *Stored) {
 	data, err := l.directory.ReadFile(servedName)

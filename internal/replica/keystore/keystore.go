@@ -129,11 +129,13 @@ func HasKeys(directory disk.FS) bool { return disk.Exists(directory, fileName) }
 // Rewrite stores the keys in memory again.
 func (s *Store) Rewrite() error { return s.save(s.Keys) }
 
-// Scrub rewrites the file if it differs from the keys in memory.
+// Scrub rewrites each file that differs from the keys in memory.
 func (s *Store) Scrub() (wasDamaged bool, err error) {
 	data := s.encodeFile()
 	defer clear(data)
-	return disk.ScrubFile(s.directory, fileName, data, 0o600)
+	wasDamaged, err = disk.ScrubFile(s.directory, fileName, data, 0o600)
+	wasSuspectKeyDamaged, suspectKeyErr := s.scrubSuspectKey()
+	return wasDamaged || wasSuspectKeyDamaged, errors.Join(err, suspectKeyErr)
 }
 
 // Close overwrites the threshold secrets in memory. The Store must not be used afterwards.

@@ -65,15 +65,19 @@ func (f *SizeFile) Replace(mark SizeMark) error {
 }
 
 // Advance overwrites the mark without a sync, so it survives the process at once and a power loss after Sync.
-// Sync reports a failure, which need not stop the replica, since the earlier mark is still true.
-func (f *SizeFile) Advance(mark SizeMark) {
+// If that fails it replaces the file, and fails only if the mark is not stored.
+func (f *SizeFile) Advance(mark SizeMark) error {
 	if err := f.overwrite(mark.encode(), 0, false); err != nil {
 		f.failure.Store(&err)
+		if replaceErr := f.Replace(mark); replaceErr != nil {
+			return fmt.Errorf("store %q in the key directory: %w; %w", f.Name, err, replaceErr)
+		}
 	}
 	f.unsynced.Store(&mark)
+	return nil
 }
 
-// Sync makes the last Advance durable. It fails if one has failed since the previous call.
+// Sync makes the last Advance durable. It fails if an overwrite has failed since the previous call.
 func (f *SizeFile) Sync() (err error) {
 	if mark := f.unsynced.Swap(nil); mark != nil {
 		encoded := mark.encode()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"syscall"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/schema"
@@ -32,10 +33,25 @@ func (s *Store) IsSigningSuspect() bool {
 	return bytes.Equal(s.suspectKey, key[:])
 }
 
+// loadSuspectKey suspects the newest key if the file is unreadable. A pending rotation replaces the older one anyway.
 func (s *Store) loadSuspectKey() (err error) {
 	s.suspectKey, err = s.directory.ReadFile(suspectKeyFileName)
+	if errors.Is(err, syscall.EIO) {
+		key := schema.PublicKeyOf(s.Signing)
+		if s.Next != nil {
+			key = schema.PublicKeyOf(s.Next)
+		}
+		s.suspectKey, err = key[:], nil
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
+}
+
+func (s *Store) scrubSuspectKey() (wasDamaged bool, err error) {
+	if s.suspectKey == nil {
+		return false, nil
+	}
+	return disk.ScrubFile(s.directory, suspectKeyFileName, s.suspectKey, 0o600)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A start without a WAL cannot distinguish a lost data directory from a volume that is not mounted yet.
+// A start without a current WAL and log cannot distinguish a lost data directory from a volume that is not mounted yet.
 // The replica becomes a learner in both cases. A learner signs no vote, so if the volume returns before
 // the key has rotated, it still holds every vote of that key. The mount point then has a WAL too, so a
 // replica also becomes a learner whenever it starts on another directory. See journal/late-volumes.md.
@@ -57,12 +57,16 @@ func ListDataNames() []string {
 // HasWAL reports whether a replica has initialized or opened dataDirectory.
 func HasWAL(dataDirectory disk.FS) bool { return disk.Exists(dataDirectory, walName) }
 
-// markWALLost makes the replica a learner. It must precede the creation of the new WAL.
-func (n *Node) markWALLost(cause string, mark *keystore.DataMark) error {
-	if HasWAL(n.config.DataDirectory) {
-		return n.markLearner(cause)
+// checkLogSize fails if the replica would vote from the open directory, which has id, and its log is shorter than in mark.
+func (n *Node) checkLogSize(id schema.Hash, mark keystore.DataMark) error {
+	if size := n.ledger.Log.Size(); uint64(size) < mark.LogSize && (n.keys.MayVote() || n.isAwaited(id, mark)) {
+		return fmt.Errorf("the data directory is an old copy: its log has %d entries, expected at least %d", size, mark.LogSize)
 	}
-	return n.markDirectoryAbsent(cause, mark)
+	return nil
+}
+
+func (n *Node) isAwaited(id schema.Hash, mark keystore.DataMark) bool {
+	return mark.IsAwaitedBy(&n.keys.Keys) && id == mark.AwaitedDirectory
 }
 
 // markDirectoryAbsent makes the replica a learner, which awaits the directory with its votes if there is one.
@@ -89,15 +93,10 @@ func (n *Node) identifyDataDirectory(id schema.Hash, mark *keystore.DataMark) (e
 		err = keystore.WriteDataMark(n.config.KeyDirectory, *mark)
 	}
 	size := n.ledger.Log.Size()
-	isBack, isRolledBack := mark.IsAwaitedBy(&n.keys.Keys) && id == mark.AwaitedDirectory, uint64(size) < mark.LogSize
-	if err == nil && isRolledBack && (isBack || n.keys.MayVote()) {
-		// A learner gets a new mark too, or the copy would be accepted once it has caught up.
-		err = n.markLearner(fmt.Sprintf("the data directory is an old copy: its log has %d entries, expected at least %d", size, mark.LogSize))
-	}
 	if err == nil {
 		err = n.resetLogSizeMark(size)
 	}
-	if err != nil || !isBack || isRolledBack {
+	if err != nil || !n.isAwaited(id, *mark) {
 		return err
 	}
 	n.logger.Info("the data directory is back; voting again", "size", size)

@@ -1,11 +1,11 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -13,11 +13,18 @@ import (
 type checkpointReads struct {
 	// waiting holds the callbacks of the calls that wait for an origin signature.
 	waiting []*func(note []byte)
-	// served is the last head with an origin signature that a call has received.
-	served atomic.Pointer[schema.Head]
+	// served is the last one that a call has received, and saved the last one that a restart would find.
+	served, saved atomic.Pointer[publishedCheckpoint]
 
 	saveMutex sync.Mutex
-	saved     *schema.Head
+	// unsavedHead is the last head whose failed write has been logged.
+	unsavedHead *schema.Head
+}
+
+// A publishedCheckpoint is a head with an origin signature, and its signed note.
+type publishedCheckpoint struct {
+	head *schema.Head
+	note []byte
 }
 
 // GetCheckpoint calls done with the published checkpoint as a signed note, or with nil if there is
@@ -34,12 +41,13 @@ func (n *Node) answerCheckpointRead(done *func(note []byte)) {
 		return
 	}
 	reads.waiting = slices.Delete(reads.waiting, index, index+1)
-	reads.served.Store(n.publisher.GetHead())
-	var note []byte
-	if head := cmp.Or(n.publisher.GetHead(), n.committer.GetHead()); head != nil {
-		note, _ = n.chain.FormatCheckpoint(head) // fails only before the authority is published
+	published := n.getPublishedCheckpoint()
+	reads.served.Store(published)
+	if published != nil {
+		(*done)(published.note)
+	} else {
+		(*done)(n.formatCheckpoint(n.committer.GetHead()))
 	}
-	(*done)(note)
 }
 
 // answerCheckpointReads ends every wait, since a Node that has failed completes no signature.
@@ -49,16 +57,42 @@ func (n *Node) answerCheckpointReads() {
 	}
 }
 
-// SaveServedCheckpoint keeps a restart from serving less than GetCheckpoint has returned. Call it off the loop,
-// before the note is sent. It is safe for concurrent use.
-func (n *Node) SaveServedCheckpoint() {
+// SaveServedCheckpoint keeps a restart from serving less than its result, which the caller sends in place of note, the
+// result of GetCheckpoint. They differ only on a full disk. Call it off the loop. It is safe for concurrent use.
+func (n *Node) SaveServedCheckpoint(note []byte) []byte {
 	reads := &n.checkpointReads
 	reads.saveMutex.Lock()
 	defer reads.saveMutex.Unlock()
-	if head := reads.served.Load(); head != nil && head != reads.saved {
-		reads.saved = head
-		if err := n.ledger.SaveServedHead(head); err != nil { // The log must stay readable.
-			n.logger.Warn("cannot store the served checkpoint", "size", head.Size, "error", err)
-		}
+	served, saved := reads.served.Load(), reads.saved.Load()
+	if served == nil || saved != nil && served.head == saved.head {
+		return note
 	}
+	err := n.ledger.SaveServedHead(served.head)
+	if err == nil {
+		reads.saved.Store(served)
+		return note
+	}
+	if served.head != reads.unsavedHead {
+		reads.unsavedHead = served.head
+		n.logger.Warn("cannot store the served checkpoint", "size", served.head.Size, "error", err)
+	}
+	if disk.IsFull(err) && saved != nil {
+		return saved.note
+	}
+	return note // The log must stay readable.
+}
+
+// getPublishedCheckpoint returns nil before the first origin signature.
+func (n *Node) getPublishedCheckpoint() *publishedCheckpoint {
+	if head := n.publisher.GetHead(); head != nil {
+		return &publishedCheckpoint{head, n.formatCheckpoint(head)}
+	}
+	return nil
+}
+
+func (n *Node) formatCheckpoint(head *schema.Head) (note []byte) {
+	if head != nil {
+		note, _ = n.chain.FormatCheckpoint(head) // fails only before the authority is published
+	}
+	return note
 }

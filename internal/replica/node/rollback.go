@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -40,8 +41,9 @@ func (n *Node) readSizeMark(file *keystore.SizeFile) keystore.SizeMark {
 
 // checkWALSize fails with wal.ErrCorrupt if votes lacks a group that was durable. The WAL alone cannot tell that from a torn write.
 func (n *Node) checkWALSize(votes *wal.Log) error {
-	if mark := n.readSizeMark(&n.sizeMarks.wal); mark.Generation == votes.GetGeneration() && votes.Size() < mark.Size {
-		return fmt.Errorf("%w: it has %d bytes, expected at least %d", wal.ErrCorrupt, votes.Size(), mark.Size)
+	if mark := n.readSizeMark(&n.sizeMarks.wal); votes.IsBefore(mark.Generation, mark.Size) {
+		return fmt.Errorf("%w: it has %d bytes and precedes %d compactions, expected at least %d bytes and no compaction",
+			wal.ErrCorrupt, votes.Size(), mark.Generation-votes.GetGeneration(), mark.Size)
 	}
 	return nil
 }
@@ -56,7 +58,7 @@ func (n *Node) readVoterLogSize(markedSize uint64) uint64 {
 }
 
 // resetLogSizeMark durably sets the mark to size. Call it only while the replica is a learner, after the
-// log has passed its check, or before a signed truncation. A full disk may keep a mark that is too low.
+// log has passed its check, or before a signed truncation. If it cannot raise the mark, trackSizes tries again.
 func (n *Node) resetLogSizeMark(size int64) error {
 	stored, err := n.sizeMarks.log.Read()
 	if err := n.raisePeakLogSize(stored.Size, size); err != nil {
@@ -86,13 +88,19 @@ func (n *Node) raisePeakLogSize(markedSize, size int64) error {
 	return marks.peakLog.Replace(keystore.SizeMark{Size: markedSize})
 }
 
-// trackSizes advances the marks from now on. A learner appends no vote, so the mark of an awaited WAL stays.
-func (n *Node) trackSizes(votes *wal.Log) {
-	n.ledger.OnDurable = func(size int64) { n.sizeMarks.log.Advance(keystore.SizeMark{Size: size}) }
-	votes.OnDurable = func() {
-		n.sizeMarks.wal.Advance(keystore.SizeMark{Generation: votes.GetGeneration(), Size: votes.Size()})
+// trackSizes advances the marks now and after each append, and returns the first failed write of the WAL, the log
+// or a mark. A learner appends no vote, so the mark of an awaited WAL stays.
+func (n *Node) trackSizes(votes *wal.Log) error {
+	n.ledger.OnDurable = func(size int64) error { return n.sizeMarks.log.Advance(keystore.SizeMark{Size: size}) }
+	votes.OnDurable = func() error {
+		return n.sizeMarks.wal.Advance(keystore.SizeMark{Generation: votes.GetGeneration(), Size: votes.Size()})
 	}
-	if n.keys.MayVote() && votes.CheckWritable() == nil {
-		votes.OnDurable() // the replica sends the stored votes again
+	if err := cmp.Or(votes.CheckWritable(), n.ledger.Log.CheckWritable()); err != nil {
+		return err
 	}
+	// The replica signs for what is stored, and the previous process may have ended before it wrote the marks.
+	if err := n.ledger.OnDurable(n.ledger.Log.Size()); err != nil || !n.keys.MayVote() {
+		return err
+	}
+	return votes.OnDurable()
 }

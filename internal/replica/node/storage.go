@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -66,6 +65,14 @@ func (n *Node) openStorage() (err error) {
 	if err != nil {
 		return errors.Join(fmt.Errorf("open log: %w", err), votes.WAL.Close())
 	}
+	if cause := n.checkLogSize(getDirectoryID(votes.WAL.Header()), dataMark); cause != nil {
+		_ = votes.WAL.Close() // it has no unwritten data
+		votes.Records = nil
+		votes.WAL, err = n.replaceWAL(cause, &dataMark)
+		if err != nil {
+			return errors.Join(err, n.ledger.Close())
+		}
+	}
 	err = n.identifyDataDirectory(getDirectoryID(votes.WAL.Header()), &dataMark)
 	if err != nil {
 		return errors.Join(err, votes.WAL.Close(), n.ledger.Close())
@@ -74,19 +81,21 @@ func (n *Node) openStorage() (err error) {
 	if err != nil {
 		return errors.Join(fmt.Errorf("truncate log: %w", err), votes.WAL.Close())
 	}
-	n.trackSizes(votes.WAL)
+	n.ledger.AllocateServedHead()
 	n.diskHealth.getDataMark = func() keystore.DataMark {
 		if n.keys.Learner == nil {
 			dataMark = keystore.DataMark{LogSize: uint64(n.ledger.Log.Size()), LastDirectory: dataMark.LastDirectory}
 		}
 		return dataMark
 	}
-	n.chain, n.openFailure = stored.Chain, cmp.Or(votes.WAL.CheckWritable(), n.ledger.Log.CheckWritable())
-	return n.wireComponents(stored, votes)
+	n.chain, n.openFailure = stored.Chain, n.trackSizes(votes.WAL)
+	if err := n.wireComponents(stored, votes); err != nil {
+		return err
+	}
+	n.checkpointReads.saved.Store(n.getPublishedCheckpoint())
+	return nil
 }
 
-// openWAL replaces a lost WAL only after the learner mark is durable, so that a crash in between
-// cannot hide the loss.
 func (n *Node) openWAL(dataMark *keystore.DataMark) (*wal.Log, [][]byte, error) {
 	log, header, records, err := wal.Open(n.config.DataDirectory, walName)
 	if err == nil {
@@ -101,12 +110,18 @@ func (n *Node) openWAL(dataMark *keystore.DataMark) (*wal.Log, [][]byte, error) 
 		if err := n.checkDevice(err); err != nil {
 			return nil, nil, err
 		}
-		if err := n.markWALLost(err.Error(), dataMark); err != nil {
-			return nil, nil, err
-		}
-		log, err = wal.Create(n.config.DataDirectory, walName, slices.Concat(n.keys.Identity[:], n.keys.Learner.Mark[:]))
+		log, err = n.replaceWAL(err, dataMark)
 	}
 	return log, records, err
+}
+
+// replaceWAL gives a directory that lacks the replica's votes a new ID, so it is never taken for the one that holds
+// them. The learner mark is durable first, so that a crash in between cannot hide the loss.
+func (n *Node) replaceWAL(cause error, dataMark *keystore.DataMark) (*wal.Log, error) {
+	if err := n.markDirectoryAbsent(cause.Error(), dataMark); err != nil {
+		return nil, err
+	}
+	return wal.Create(n.config.DataDirectory, walName, slices.Concat(n.keys.Identity[:], n.keys.Learner.Mark[:]))
 }
 
 func (n *Node) openLedger() (stored *ledger.Stored, err error) {

@@ -110,8 +110,7 @@ func readCheckpoint(t *testing.T, replica *Replica) (note []byte) {
 	t.Helper()
 	replica.Node.GetCheckpoint(func(served []byte) { note = served })
 	require(t, replica.cluster.RunUntil(time.Second, "the checkpoint is served", func() bool { return note != nil }))
-	replica.Node.SaveServedCheckpoint()
-	return note
+	return replica.Node.SaveServedCheckpoint(note)
 }
 
 func TestRestartServesNoSmallerCheckpoint(t *testing.T) {
@@ -124,6 +123,43 @@ func TestRestartServesNoSmallerCheckpoint(t *testing.T) {
 	replica.Start()
 	if note := readCheckpoint(t, replica); !bytes.Equal(note, expected) {
 		t.Errorf("the checkpoint is\n%s\nexpected\n%s", note, expected)
+	}
+}
+
+// The simulated disk refuses an overwrite too, like a full file system that copies on write.
+func TestFullDiskServesTheStoredCheckpoint(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	replica := cluster.Replicas[0]
+	if data, err := replica.Data.ReadFile("served-head"); len(data) == 0 {
+		t.Errorf("served-head is not allocated before the first read: %v", err)
+	}
+	stored := readCheckpoint(t, replica)
+	commitOneBatch(t, workload, replica)
+	require(t, cluster.RunFor(100*time.Millisecond))
+	freeSpace := replica.Data.ExhaustSpace("served-head")
+	if note := readCheckpoint(t, replica); !bytes.Equal(note, stored) {
+		t.Errorf("the checkpoint is\n%s\nexpected the stored one\n%s", note, stored)
+	}
+	freeSpace()
+	if note := readCheckpoint(t, replica); bytes.Equal(note, stored) {
+		t.Errorf("with free space the checkpoint is still\n%s", note)
+	}
+}
+
+func TestUnreadableSuspectKeyCausesOneRotation(t *testing.T) {
+	cluster, _ := bootIdleCluster(t, state.MaxStateVersion)
+	replica := cluster.Replicas[6]
+	require(t, disk.WriteFile(replica.Keys, "suspect-key", make([]byte, 32), 0o600))
+	require(t, replica.Keys.FailBlock("suspect-key", 0))
+	for _, isRotationExpected := range []bool{true, false} {
+		replica.Crash()
+		replica.Start()
+		require(t, replica.Failure)
+		epoch := replica.Node.Chain().Epoch()
+		require(t, cluster.RunFor(15*time.Second))
+		if hasRotated := replica.Node.Chain().Epoch() > epoch; hasRotated != isRotationExpected {
+			t.Fatalf("hasRotated = %v, expected %v", hasRotated, isRotationExpected)
+		}
 	}
 }
 

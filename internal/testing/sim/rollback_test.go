@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +10,10 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/wal"
+	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
 )
@@ -151,6 +155,84 @@ func TestSignedLossIsRefusedOnceAVolumeHasReturned(t *testing.T) {
 			startAll(holders...)
 			require(t, cluster.RunFor(time.Second))
 			recoverWithTerms(t, workload.Client, lost, cluster.Replicas[3:])
+			waitForMargin(t, cluster, 2)
+		})
+	}
+}
+
+// The mount points hold an earlier copy of each volume, as after a move to the volume or a restore by mistake.
+func TestVolumesReturnAfterAStartOnOldCopies(t *testing.T) {
+	for name, hasCurrentWAL := range map[string]bool{"old WAL and log": false, "old log": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+			late := cluster.Replicas[:3]
+			var oldCopies []*memdisk.Disk
+			for _, replica := range late {
+				oldCopies = append(oldCopies, replica.Data.Clone())
+			}
+			commitOneBatch(t, workload, late[0])
+			require(t, cluster.RunFor(1100*time.Millisecond))
+			for index, replica := range late {
+				if hasCurrentWAL {
+					copyFile(t, replica.Data, oldCopies[index], "wal")
+				}
+			}
+			mountVolumes := unmountVolumes(late...)
+			for range 2 { // the copies catch up before the second start
+				for index, replica := range late {
+					replica.Crash()
+					replica.Data = oldCopies[index]
+					requireLearnerAtStart(t, replica, true)
+				}
+				require(t, cluster.RunFor(3*time.Second))
+			}
+			mountVolumes()
+			for _, replica := range late {
+				requireLearnerAtStart(t, replica, false)
+			}
+			waitForMargin(t, cluster, 2)
+		})
+	}
+}
+
+func TestStartDetectsAWALFromBeforeItsCompaction(t *testing.T) {
+	cluster, _ := bootIdleCluster(t, state.MaxStateVersion)
+	replica := cluster.Replicas[1]
+	killProcess(replica)
+	backup := replica.Data.Clone()
+	votes, _, records, err := wal.Open(replica.Data, "wal")
+	require(t, err)
+	require(t, errors.Join(votes.Rewrite(records), votes.Close()))
+	requireLearnerAtStart(t, replica, false)
+	killProcess(replica)
+	copyFile(t, backup, replica.Data, "wal")
+	requireLearnerAtStart(t, replica, true)
+}
+
+func TestReplicaStopsWhileASizeMarkIsUnwritable(t *testing.T) {
+	for name, receivesVotes := range map[string]bool{keystore.WALSizeFileName: true, keystore.LogSizeFileName: false} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+			replica := cluster.Replicas[6]
+			dropMessages(cluster, func(to *Replica, _ peermsg.Message, inner pbft.Message) bool {
+				return !receivesVotes && to == replica && inner != nil
+			})
+			replica.Keys.ExhaustSpace("")
+			commitOneBatch(t, workload, cluster.Replicas[0])
+			require(t, cluster.RunFor(3*time.Second))
+			if !disk.IsFull(replica.Failure) || !strings.Contains(replica.Failure.Error(), name) {
+				t.Fatalf("the append fails with %v, expected a full disk for %s", replica.Failure, name)
+			}
+			killProcess(replica)
+			freeSpace := replica.Keys.ExhaustSpace("")
+			replica.Start()
+			if !disk.IsFull(replica.Failure) {
+				t.Fatalf("the start fails with %v, expected a full disk", replica.Failure)
+			}
+			freeSpace()
+			receivesVotes = true
+			replica.Crash()
+			requireLearnerAtStart(t, replica, false)
 			waitForMargin(t, cluster, 2)
 		})
 	}
