@@ -157,3 +157,26 @@ func TestMaintenanceOfEveryMemberDelaysNoWithdrawal(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacementOfTwoMembersDelaysNoWithdrawal(t *testing.T) {
+	cluster, agents := bootAgents(t, 3)
+	require(t, cluster.RunFor(5*time.Second))
+	agents[0].IsCutOff = true
+	deadline := cluster.Now() + withdrawalTimeout
+	replace(t, &Workload{Client: cluster.NewClient()}, cluster.Replicas[2:4], 2)
+	waitForMembers(t, cluster, deadline-cluster.Now(), agents[1:]...)
+	require(t, cluster.RunFor(25*time.Second))
+	requireNeverMarked(t, cluster, agents[1:]...)
+}
+
+func TestLiarsRemoveNoLiveHostDuringARollingRestart(t *testing.T) {
+	cluster, agents := bootAgents(t, 2)
+	cluster.Lie(cluster.Replicas[:2], "withhold-heartbeats", "accuse-hosts")
+	for _, replica := range cluster.Replicas[2:] {
+		require(t, cluster.RunFor(8*time.Second))
+		crashAll(replica)
+		startAll(replica)
+	}
+	require(t, cluster.RunFor(25*time.Second))
+	requireNeverMarked(t, cluster, agents...)
+}
