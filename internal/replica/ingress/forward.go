@@ -33,7 +33,7 @@ func (i *Intake) sendToLeader(submissions []*submission, isWatched bool) {
 	i.Proposer.ForwardRequests(requests, isWatched)
 	if isWatched {
 		for chunk := range slices.Chunk(requests, peermsg.MaxWatchedPerPeer) {
-			i.Peers.BroadcastDeferred(&peermsg.Watch{Requests: ordering.ListEncodings(chunk)})
+			i.Peers.BroadcastDeferred(&peermsg.Watch{Slot: i.Executor.GetSlot(), Requests: ordering.ListEncodings(chunk)})
 		}
 	}
 }

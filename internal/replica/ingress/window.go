@@ -48,10 +48,18 @@ func (i *Intake) fillWindow() {
 	i.completion.flush()
 }
 
+// finishIfCancelled ends a submission whose calls are all cancelled, and reports whether it has.
+func (i *Intake) finishIfCancelled(s *submission) bool {
+	isCancelled := !slices.ContainsFunc(s.waiters, func(w waiter) bool { return w.client == nil || w.client.awaited[w.callID] })
+	if isCancelled {
+		i.finishSubmission(s, &protocol.Refused{Refusal: *schema.Refuse(schema.Unavailable, "the call was cancelled")})
+	}
+	return isCancelled
+}
+
 // moveToWindow moves a submission from its queue into its window.
 func (i *Intake) moveToWindow(s *submission) {
-	if !slices.ContainsFunc(s.waiters, func(w waiter) bool { return w.client == nil || w.client.awaited[w.callID] }) {
-		i.finishSubmission(s, &protocol.Refused{Refusal: *schema.Refuse(schema.Unavailable, "the call was cancelled")})
+	if i.finishIfCancelled(s) {
 		return
 	}
 	s.inWindow, s.forwardedAt = true, i.Scheduler.Now()
@@ -119,8 +127,15 @@ func (i *Intake) ObserveExecution(batch *ledger.Batch, digests []schema.Hash) {
 // ObserveCommit continues the executed requests that head covers.
 func (i *Intake) ObserveCommit(head *schema.Head) { i.completion.observeCommit(head) }
 
-// ObserveReplay finds the window's requests in entries that were fetched and not executed here.
-func (i *Intake) ObserveReplay() { i.completeLogged(len(i.forwarded)) }
+// ObserveReplay finds the window's requests in entries that were fetched and not executed here. Those
+// batches may also have refused a request, which must not be sent again once its author has had that answer from others.
+func (i *Intake) ObserveReplay() {
+	for _, s := range slices.Concat(i.forwarded, i.control) {
+		i.finishIfCancelled(s)
+	}
+	i.removeExecuted()
+	i.completeLogged(len(i.forwarded))
+}
 
 // completeLogged looks in the log for the control requests, and for the oldest maxCount others of the window.
 func (i *Intake) completeLogged(maxCount int) {

@@ -63,6 +63,7 @@ type Executor struct {
 	commitTimer commitTimer
 	verifier    *verifier
 	cache       requestCache
+	refusals    refusalHistory
 	// nextPredictableSlot is predictionPause slots after the last one with a request that added no entry.
 	nextPredictableSlot uint64
 
@@ -102,6 +103,7 @@ func (e *Executor) Init(config ExecutorConfig, stored *ledger.Stored) {
 	e.view.Store(last.View)
 	e.tree = last.Tree
 	e.clock.observeSeal(e.Scheduler.Now(), last.View.Seal().Time.Time())
+	e.refusals.skipTo(e.GetSlot())
 	e.verifier = newVerifier(e.Scheduler, e.GetChain().GenesisHash())
 }
 
@@ -291,6 +293,7 @@ func (e *Executor) executeReady() {
 	e.ModifyLedger(func() ([]*ledger.Batch, error) { return e.Ledger.Execute(decisions) }, func(executed []*ledger.Batch) {
 		for i, batch := range executed {
 			e.batchCount++
+			e.refusals.recordBatch(ready[i], batch)
 			if slices.ContainsFunc(batch.Outcomes, isWasted) {
 				e.nextPredictableSlot = ready[i].Slot + predictionPause
 			}
@@ -314,6 +317,7 @@ func (e *Executor) ModifyLedger(job func() ([]*ledger.Batch, error), observe fun
 			e.advanceTo(batches[len(batches)-1])
 		}
 		observe(batches)
+		e.refusals.skipTo(e.GetSlot())
 		e.OnAppended(batches)
 		e.executeReady()
 		e.OnJobFinished()

@@ -27,7 +27,7 @@ func TestSenderGetsFewCostlyChecksThatFail(t *testing.T) {
 	countChecks := func(sender schema.MemberID) (count int) {
 		for number := range 200 {
 			r := f.verifyRequest(f.Source.Sign("r3", &schema.KeyCeremony{Payload: []byte{byte(number)}}))
-			p.watchRequest(sender, r)
+			p.watchRequest(sender, f.executor.GetSlot(), r)
 			if r.checkedForSlot != 0 {
 				count++
 			}
@@ -39,7 +39,7 @@ func TestSenderGetsFewCostlyChecksThatFail(t *testing.T) {
 	if perSecond, otherBurst := countChecks(3), countChecks(4); burst != 64 || perSecond != 20 || otherBurst != 64 {
 		t.Errorf("member 3 got %d checks and %d a second later, and member 4 got %d, expected 64, 20 and 64", burst, perSecond, otherBurst)
 	}
-	if !p.watchRequest(3, f.verifyRequest(f.Source.SignEnroll("host"))) {
+	if !p.watchRequest(3, f.executor.GetSlot(), f.verifyRequest(f.Source.SignEnroll("host"))) {
 		t.Error("a host's valid request from member 3 is not watched")
 	}
 }

@@ -157,27 +157,32 @@ func (p *Proposer) GetLeaderName() string {
 func (p *Proposer) ForwardRequests(requests []*Request, isUrgent bool) {
 	switch {
 	case p.term.leader == 0 || len(requests) == 0:
-	case !isUrgent && len(requests) >= bundle.MinRequests:
+	case !isUrgent && len(requests) >= bundle.MinRequests && !p.Executor.refusals.hasRefusedAny(requests):
 		p.Bundles.BroadcastRequests(p.term.leader, ListEncodings(requests))
 	case p.term.leader == p.Peers.GetSelf():
 		for _, r := range requests {
 			p.addToPool(p.Peers.GetSelf(), r, isUrgent)
 		}
 	case isUrgent:
-		p.Peers.Send(p.term.leader, &peermsg.Forward{Urgent: true, Requests: ListEncodings(requests)})
+		p.Peers.Send(p.term.leader, &peermsg.Forward{Urgent: true, Slot: p.Executor.GetSlot(), Requests: ListEncodings(requests)})
 	default:
-		p.Peers.SendOn(transport.LaneBulk, p.term.leader, &peermsg.Forward{Requests: ListEncodings(requests)})
+		p.Peers.SendOn(transport.LaneBulk, p.term.leader, &peermsg.Forward{Slot: p.Executor.GetSlot(), Requests: ListEncodings(requests)})
 	}
 }
 
 // ReceiveForward pools requests even if this replica does not lead yet: the sender may be ahead.
 func (p *Proposer) ReceiveForward(from schema.MemberID, forward *peermsg.Forward) {
-	p.receiveRequests(from, schema.Hash{}, forward.Requests, func(r *Request) bool { return p.addToPool(from, r, forward.Urgent) })
+	p.receiveRequests(from, schema.Hash{}, forward.Requests, func(r *Request) bool {
+		return !p.Executor.refusals.isRefusedAfter(r, forward.Slot) && p.addToPool(from, r, forward.Urgent)
+	})
 }
 
-// ReceiveBundle is ReceiveForward for the requests of the bundle with digest.
+// ReceiveBundle is ReceiveForward for the requests of the bundle with digest. A bundle names no slot, so a
+// request that has been refused before needs a Forward.
 func (p *Proposer) ReceiveBundle(from schema.MemberID, digest schema.Hash, requests [][]byte) {
-	p.receiveRequests(from, digest, requests, func(r *Request) bool { return p.addToPool(from, r, false) })
+	p.receiveRequests(from, digest, requests, func(r *Request) bool {
+		return !p.Executor.refusals.isRefusedAfter(r, 0) && p.addToPool(from, r, false)
+	})
 }
 
 // addToPool reports whether the pool has taken a verified request.

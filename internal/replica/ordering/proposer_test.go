@@ -25,7 +25,7 @@ func TestWatchedRequestAcrossAViewChange(t *testing.T) {
 	batch := f.executor.prepareBatch(f.buildProposal(1, f.Source.SignEnroll("host").Marshal()), 2)
 	f.Clock.RunFor(time.Second)
 	p.startTerm(term{epoch: 1, leader: 2})
-	p.watchRequest(3, batch.requests[0])
+	p.watchRequest(3, f.executor.GetSlot(), batch.requests[0])
 	f.Clock.RunFor(time.Second)
 	for _, step := range []struct {
 		name               string

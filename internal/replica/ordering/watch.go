@@ -26,6 +26,8 @@ const (
 type watchedRequest struct {
 	*Request
 	origin schema.MemberID
+	// originSlot is the Slot of the origin's Watch.
+	originSlot uint64
 	// It is forwarded and timed from startsAt.
 	startsAt, sentAt time.Duration
 	// isProposed is set once this member has prepared it in the current term.
@@ -45,13 +47,16 @@ func (p *Proposer) IsResendDue(sentAt time.Duration) bool {
 // ReceiveWatch verifies, forwards and times another member's requests.
 func (p *Proposer) ReceiveWatch(from schema.MemberID, message *peermsg.Watch) {
 	if p.Consensus.core != nil {
-		p.receiveRequests(from, schema.Hash{}, message.Requests, func(r *Request) bool { return p.watchRequest(from, r) })
+		p.receiveRequests(from, schema.Hash{}, message.Requests, func(r *Request) bool { return p.watchRequest(from, message.Slot, r) })
 	}
 }
 
 // watchRequest reports whether it has started to time a request. It times only valid requests, which the
 // state machine's quotas bound.
-func (p *Proposer) watchRequest(origin schema.MemberID, added *Request) bool {
+func (p *Proposer) watchRequest(origin schema.MemberID, originSlot uint64, added *Request) bool {
+	if p.Executor.refusals.mayBeRefusedAfter(added, originSlot) {
+		return false
+	}
 	originCount, startsAt := 0, max(p.Scheduler.Now(), p.wastePaidAt[origin]-watchWasteBurst)
 	for _, watched := range p.watched {
 		// A deferred origin must not delay another's request by sending it first.
@@ -65,7 +70,7 @@ func (p *Proposer) watchRequest(origin schema.MemberID, added *Request) bool {
 	if originCount >= peermsg.MaxWatchedPerPeer || !p.isExecutable(origin, added, timingExpiryMargin) {
 		return false
 	}
-	watched := &watchedRequest{Request: added, origin: origin, startsAt: startsAt}
+	watched := &watchedRequest{Request: added, origin: origin, originSlot: originSlot, startsAt: startsAt}
 	index := sort.Search(len(p.watched), func(i int) bool { return p.watched[i].startsAt > startsAt })
 	p.watched = slices.Insert(p.watched, index, watched)
 	p.forwardWatched(watched) // the origin may have left out the leader
@@ -87,6 +92,8 @@ func (p *Proposer) chargeOriginOfWaste(ended *watchedRequest) {
 func (p *Proposer) ObserveExecution(lastSlot uint64) {
 	p.executedAt = p.Scheduler.Now()
 	p.pool.ForgetProposed(lastSlot)
+	// An origin that still waits for one of these sends another Watch.
+	p.watched = slices.DeleteFunc(p.watched, func(w *watchedRequest) bool { return p.Executor.refusals.mayBeRefusedAfter(w.Request, w.originSlot) })
 	p.RequestProposal() // a held request may have become executable
 	for len(p.decidedWatched) > 0 && p.decidedWatched[0].slot <= lastSlot {
 		p.chargeOriginOfWaste(p.decidedWatched[0])
@@ -106,7 +113,7 @@ func (p *Proposer) forwardWatched(watched *watchedRequest) {
 	case p.Peers.GetSelf():
 		p.addToPool(p.term.leader, watched.Request, true)
 	default:
-		p.Peers.SendDeferred(p.term.leader, &peermsg.Forward{Urgent: true, Requests: [][]byte{watched.Encoded}})
+		p.Peers.SendDeferred(p.term.leader, &peermsg.Forward{Urgent: true, Slot: watched.originSlot, Requests: [][]byte{watched.Encoded}})
 	}
 }
 

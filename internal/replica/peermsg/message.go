@@ -154,23 +154,29 @@ func (m *Cosign) Wire(c *wire.Codec) {
 
 // Forward gives requests to the leader.
 type Forward struct {
-	Urgent   bool
+	Urgent bool
+	// Slot is the last that the requests' entry replica had executed when it sent them.
+	Slot     uint64
 	Requests [][]byte
 }
 
 // Wire implements wire.Message.
 func (m *Forward) Wire(c *wire.Codec) {
 	c.Bool(&m.Urgent)
+	wire.Uint64(c, &m.Slot)
 	wire.ByteStrings(c, &m.Requests, admission.WindowRequests, schema.MaxRequestLength)
 }
 
 // Watch asks every member to forward requests to the leader and to time it.
 type Watch struct {
+	// Slot is the last that the sender has executed.
+	Slot     uint64
 	Requests [][]byte
 }
 
 // Wire implements wire.Message.
 func (m *Watch) Wire(c *wire.Codec) {
+	wire.Uint64(c, &m.Slot)
 	wire.ByteStrings(c, &m.Requests, MaxWatchedPerPeer, schema.MaxRequestLength)
 }
 

@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -55,7 +56,7 @@ func (l *Liar) proposeRefusedBatches() bool {
 
 func (l *Liar) forwardToLeader(requests [][]byte) {
 	if leader := l.getMembership().ByName(l.Node.Status().Leader); leader != nil && leader.ID != l.directory.Self {
-		l.send(leader.ID, &peermsg.Forward{Urgent: true, Requests: requests})
+		l.send(leader.ID, &peermsg.Forward{Urgent: true, Slot: math.MaxUint64, Requests: requests})
 	}
 }
 
@@ -67,7 +68,7 @@ func (l *Liar) broadcastExpiringRequests() bool {
 	return l.repeatDuringTick(func() {
 		requests := l.forgeRequests(&schema.RequestResharing{LastCeremony: l.Node.CommittedView().LastCeremonyID()}, 1, 0)
 		l.forwardToLeader(requests)
-		l.broadcast(&peermsg.Watch{Requests: requests})
+		l.broadcast(&peermsg.Watch{Slot: math.MaxUint64, Requests: requests})
 	})
 }
 
@@ -93,7 +94,7 @@ func (l *Liar) withholdAcknowledgement(p *packet) bool {
 func (l *Liar) forgeFalseComplaints(count int) [][]byte {
 	view := l.Node.CommittedView()
 	if view.Ceremony() == nil {
-		l.broadcast(&peermsg.Watch{Requests: l.forgeRequests(&schema.RequestResharing{LastCeremony: view.LastCeremonyID()}, 1, time.Minute)})
+		l.broadcast(&peermsg.Watch{Slot: math.MaxUint64, Requests: l.forgeRequests(&schema.RequestResharing{LastCeremony: view.LastCeremonyID()}, 1, time.Minute)})
 		return nil
 	}
 	keys, err := keystore.Open(l.config.KeyDirectory, l.config.Random)
@@ -127,7 +128,7 @@ func (l *Liar) broadcastFalseComplaints() bool {
 	complaints := l.forgeFalseComplaints(4 * peermsg.MaxWatchedPerPeer)
 	for chunk := range slices.Chunk(complaints, peermsg.MaxWatchedPerPeer) {
 		l.forwardToLeader(chunk)
-		l.broadcast(&peermsg.Watch{Requests: chunk})
+		l.broadcast(&peermsg.Watch{Slot: math.MaxUint64, Requests: chunk})
 	}
 	return complaints != nil
 }
