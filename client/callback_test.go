@@ -65,3 +65,14 @@ func TestCloseEndsLongRunningCalls(t *testing.T) {
 		t.Errorf("MaintainEnrolment returns %v, expected ErrClosed", err)
 	}
 }
+
+func TestWaitForCredentialReturnsInOnIssue(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	identities, results := make(chan *client.Identity, 1), make(chan error, 1)
+	identity, err := newClient(t, cluster).NewIdentity(client.IdentityConfig{Name: webInstance, OnIssue: func(*client.Credential) {
+		results <- getError((<-identities).WaitForCredential(ctx))
+	}})
+	testutil.RequireNoError(t, err)
+	identities <- identity
+	testutil.RequireNoError(t, <-results)
+}

@@ -30,7 +30,7 @@ var (
 //
 // The call has not changed the log, although an earlier call with the same request may have.
 // A request that is Malformed, Superseded or Expired can no longer commit. One with another code
-// remains valid until its expiry, and a replica may submit it again if the state changes by then.
+// remains valid until its expiry, so a copy that a replica has kept or delayed may commit if the state changes by then.
 type RejectedError struct {
 	// Refusal is the one that most of the members gave.
 	Refusal schema.Refusal

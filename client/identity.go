@@ -36,7 +36,7 @@ type IdentityConfig struct {
 	Stored *Credential
 	// OnIssue is called with each new credential. The identity's next request waits for it, and so
 	// do the client's other identities once 256 or more calls are running. It may call any method
-	// of the Identity and the Client; either Close waits for it for at most 2 seconds.
+	// of the Identity and the Client; either Close, and the use of the credential, wait for it for at most 2 seconds.
 	OnIssue func(*Credential)
 	// DiscardCredential gives each credential only to OnIssue, which saves about 6 KB. It is for a
 	// program that stores the credentials of many instances itself. Credential then returns nil, and

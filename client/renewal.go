@@ -30,8 +30,8 @@ const (
 	// minConcurrentUpdates. A queued identity holds no key and no stack, and its timeout has not started.
 	minConcurrentUpdates = 256
 	identitiesPerUpdate  = 16
-	// onIssueCloseTimeout lets an OnIssue that is storing a credential finish before Close returns.
-	onIssueCloseTimeout = 2 * time.Second
+	// onIssueTimeout lets an OnIssue that is storing a credential finish before Close returns, and before the credential is used.
+	onIssueTimeout = 2 * time.Second
 )
 
 // An identitySet runs the updates of a client's identities. Each has a timer for its next update,
@@ -247,17 +247,21 @@ func (i *Identity) renewCertificate(ctx context.Context, address string, isUnhea
 	i.trackCertificate(credential, certificate.Receipt.Head.Seal.Time.Time())
 	i.addressCommitTime = sched.BootTime()
 	i.mutex.Unlock()
+	publishCredential := sync.OnceFunc(func() {
+		i.publish(func() {
+			i.setCredential(credential)
+			i.err = nil
+		})
+	})
+	defer publishCredential()
 	if i.config.OnIssue != nil {
+		defer time.AfterFunc(onIssueTimeout, publishCredential).Stop() // OnIssue may wait for the credential.
 		i.callOnIssue(credential)
 	}
-	i.publish(func() {
-		i.setCredential(credential)
-		i.err = nil
-	})
 	return nil
 }
 
-// callOnIssue returns when OnIssue has, or onIssueCloseTimeout after the Identity or the Client is closed.
+// callOnIssue returns when OnIssue has, or onIssueTimeout after the Identity or the Client is closed.
 // Either Close waits for the update, and OnIssue may be its caller.
 func (i *Identity) callOnIssue(credential *Credential) {
 	ctx, markDone := context.WithCancel(context.Background())
@@ -270,7 +274,7 @@ func (i *Identity) callOnIssue(credential *Credential) {
 		isClosed, changed := i.isClosed, i.getChangedChannel()
 		i.mutex.Unlock()
 		if isClosed || i.client.lifetime.Err() != nil {
-			sleepUnlessDone(ctx, onIssueCloseTimeout)
+			sleepUnlessDone(ctx, onIssueTimeout)
 			return
 		}
 		select {
