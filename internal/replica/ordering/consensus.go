@@ -84,7 +84,9 @@ type Consensus struct {
 	// hasRefusedTime is set if the time of a proposal has been refused since the last retry.
 	hasRefusedTime bool
 
-	wal             *wal.Log
+	wal *wal.Log
+	// unwrittenBytes is the size of all records since the last write. Above compactionThreshold, unwritten is empty.
+	unwrittenBytes  int
 	unwritten       [][]byte
 	unwrittenSerial uint64
 	unwrittenView   keystore.ViewMark
@@ -334,8 +336,8 @@ func (c *Consensus) handleReady() {
 		c.sendOutbound(message)
 	}
 	if len(ready.Records) > 0 {
-		c.unwritten, c.unwrittenSerial = append(c.unwritten, ready.Records...), ready.Serial
-		c.unwrittenView = keystore.ViewMark{Epoch: c.epoch, View: c.core.View()}
+		c.queueRecords(ready.Records)
+		c.unwrittenSerial, c.unwrittenView = ready.Serial, keystore.ViewMark{Epoch: c.epoch, View: c.core.View()}
 		c.writeRecords()
 	}
 	c.Proposer.ObserveView()
@@ -361,15 +363,26 @@ func (c *Consensus) handleReady() {
 	c.Proposer.RequestProposal()
 }
 
+// queueRecords bounds the records that wait for a disk which hangs. The next write then replaces the WAL.
+func (c *Consensus) queueRecords(records [][]byte) {
+	for _, record := range records {
+		c.unwrittenBytes += len(record)
+	}
+	c.unwritten = append(c.unwritten, records...)
+	if c.unwrittenBytes > compactionThreshold {
+		c.unwritten = nil
+	}
+}
+
 // writeRecords makes all unwritten records durable with one fsync. The core holds back the votes
 // that depend on them until MarkDurable.
 func (c *Consensus) writeRecords() {
-	if c.writing || len(c.unwritten) == 0 {
+	if c.writing || c.unwrittenBytes == 0 {
 		return
 	}
 	records, serial := c.unwritten, c.unwrittenSerial
 	write := func() error { return c.wal.Append(records...) }
-	if c.wal.Size() > compactionThreshold {
+	if c.wal.Size() > compactionThreshold || c.unwrittenBytes > compactionThreshold {
 		compacted := c.GetRecords()
 		write = func() error { return c.wal.Rewrite(compacted) }
 	}
@@ -377,7 +390,7 @@ func (c *Consensus) writeRecords() {
 		c.viewMark = c.viewMark.Merge(c.unwrittenView)
 		write = c.prependViewMark(c.viewMark, write)
 	}
-	c.unwritten, c.writing = nil, true
+	c.unwritten, c.unwrittenBytes, c.writing = nil, 0, true
 	c.writeStartedAt = c.Scheduler.Now()
 	var err error
 	c.Scheduler.Go(sched.Urgent, func() { err = write() }, func() {
