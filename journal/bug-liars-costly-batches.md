@@ -9,7 +9,7 @@ and a batch could hold thousands. The deadline allows five times the slowest rec
 run on every event loop by asking members to watch them.
 
 **Fix.**
-- A batch examines and refuses at most eight such requests of one member, and refuses the rest unexamined. A replay never sees a refused request, so this holds at every state version.
+- A batch examines and refuses at most eight such requests of one member, and refuses the rest unexamined. It was meant for every state version, and [begins with version 3](bug-costly-limit-without-state-version.md).
 - A sender gets 20 failed costly checks a second after a burst of 64, in dry runs and execution together. Beyond that its costly requests are ignored. A leader that passes on more
   than all members could send gets a complaint. A dry run is repeated at most once for each slot.
 - A leader that repeats a wasted request within a batch gets a complaint. No correct one does, and copies of a member's stale step could use up its eight.
@@ -19,7 +19,7 @@ run on every event loop by asking members to watch them.
 **Options that lost.** One ceremony step for each member and batch, as a rule of validity, makes a correct leader delay valid requests that others time.
 Throttling by author lets a liar be throttled at the leader alone while backups time its valid step.
 
-**Cost.** A member's ninth refusal in one batch makes it retry its other costly requests. Old and new replicas could execute such a batch differently, so they must not run together.
+**Cost.** A member's ninth refusal in one batch makes it retry its other costly requests.
 
 **Tests.** `state.TestBatchExaminesFewCostlyRefusalsOfEachMember`, `state.TestRefusedRevocationReadsNoLeases`, `ordering.TestSenderGetsFewCostlyChecksThatFail`,
 `leadermonitor.TestExecutionOfWasteExcusesNoLaterDelay`, and the behaviours `costly-batches` and `forward-complaints` in `liar`'s waste tests.

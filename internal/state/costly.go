@@ -3,7 +3,7 @@ package state
 import "github.com/lomafreight/septet/schema"
 
 // MaxCostlyRefusals is how many costly requests of one member a batch examines and refuses. It refuses that
-// member's further ones unexamined. A replay sees no refused request, so no logged entry depends on the limit.
+// member's further ones unexamined, from state version 3 on.
 const MaxCostlyRefusals = 8
 
 // IsCostly reports whether the refusal of a valid request can need operations on curve points. Only a
@@ -23,7 +23,7 @@ func (v *View) IsCostly(request *VerifiedRequest) bool {
 // planWithinCostLimit is planOperation under MaxCostlyRefusals.
 func (t *transaction) planWithinCostLimit(request *VerifiedRequest, target *instance) (effect, Outcome) {
 	isCostly := t.base.IsCostly(request)
-	if isCostly && t.costlyRefusalCounts[request.Author] == MaxCostlyRefusals {
+	if isCostly && !t.isBeforeVersion3() && t.costlyRefusalCounts[request.Author] == MaxCostlyRefusals {
 		return nil, Outcome{Refusal: schema.Refuse(schema.Overloaded, "the batch has already refused %d requests of this member", MaxCostlyRefusals)}
 	}
 	apply, refusal := t.planOperation(request, target)

@@ -46,3 +46,13 @@ func TestRefusedRevocationReadsNoLeases(t *testing.T) {
 		t.Errorf("the refusal makes %v allocations, expected fewer than the host's %d leases", allocationCount, leaseCount)
 	}
 }
+
+// Members may execute a decided batch on either side of an upgrade, and must derive the same entries.
+func TestCostlyRefusalsHideNoValidRequestBeforeVersion3(t *testing.T) {
+	h := newServingHarness(t, func(p *schema.Parameters) { p.StateVersion = 2 })
+	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"))
+	h.execute()
+	invalid := h.sign("r1", &schema.PublishAuthority{})
+	outcomes := h.execute(append(slices.Repeat([]*schema.Request{invalid}, MaxCostlyRefusals), h.sign("r1", h.collectVotes(3, "h1")))...)
+	requireEqual(t, "refusal of the valid request", outcomes[MaxCostlyRefusals].Refusal, nil)
+}
