@@ -26,7 +26,7 @@ var mutants = []mutant{
 	},
 	{
 		"vote before its record is durable", "internal/replica/ordering/consensus.go",
-		"c.unwritten, c.writing = nil, true", "c.unwritten, c.writing = nil, true; if c.core != nil { c.core.MarkDurable(serial); c.requestDrain() }",
+		"c.unwritten, c.unwrittenBytes, c.writing = nil, 0, true", "c.unwritten, c.unwrittenBytes, c.writing = nil, 0, true; if c.core != nil { c.core.MarkDurable(serial); c.requestDrain() }",
 		"internal/testing/sim", "RightAfter",
 	},
 	{
