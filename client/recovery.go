@@ -83,7 +83,7 @@ func (c *Client) OfferHead(ctx context.Context, memberName string, head *schema.
 // contradicts its chain.
 func (c *connection) mayFollowRecovery(reply *protocol.ChainReply) bool {
 	chain := c.client.Chain()
-	return chain != nil && !c.replica.isRelay && (len(reply.Links) > 0 || reply.Head != nil && chain.VerifyHead(reply.Head) != nil)
+	return chain != nil && (len(reply.Links) > 0 || reply.Head != nil && chain.VerifyHead(reply.Head) != nil)
 }
 
 // finishAfterRecoveries delivers reply once its sender has had the chance to prove a recovery.

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -105,4 +106,13 @@ func TestRecoveryEndsCallsThatAwaitTheDroppedBranch(t *testing.T) {
 			t.Errorf("the calls returned %v and %v, and the least CRL index is %d; expected %v and 1", submitErr, fetchErr, f.getMinListIndex(), errBranchDropped)
 		}
 	})
+}
+
+// Later links of the recovered log may verify under a dropped chain, whose keys then no longer match the record's endorsements.
+func TestLinksFromARelayWaitForItsRecoveries(t *testing.T) {
+	f := newLossFixture(t)
+	relay := &connection{client: f.Client, replica: &replica{client: f.Client, isRelay: true}}
+	if !relay.mayFollowRecovery(&protocol.ChainReply{Links: []schema.EpochLink{*f.record.Link}}) || relay.mayFollowRecovery(new(protocol.ChainReply)) {
+		t.Error("expected a relay's reply to wait for its recoveries exactly if it has a link")
+	}
 }
