@@ -26,7 +26,7 @@ const (
 	maxDialInterval = time.Second
 )
 
-// A remote is the outbound side of one peer, and its share of the inbound handshakes.
+// A remote is the outbound side of one peer, its share of the inbound handshakes, and the order of its messages.
 type remote struct {
 	server *Server
 	id     schema.MemberID
@@ -34,6 +34,7 @@ type remote struct {
 	links  [laneCount]*link
 
 	inboundHandshakes fairshare.Connections
+	deliveryOrders    [laneCount]deliveryOrder
 	// heardAt is the time of the last heartbeat, or nil.
 	heardAt atomic.Pointer[time.Time]
 }

@@ -38,6 +38,8 @@ type peerConn struct {
 	ownTransportKey schema.PublicKey
 	// announcedKey is the transport key in the acceptor's latest announcement.
 	announcedKey atomic.Pointer[schema.PublicKey]
+	// serial increases with each register. A dialer sends no message before the acceptor has registered it.
+	serial uint64
 
 	ctx        context.Context // ends with the connection; nil until register
 	cancel     context.CancelCauseFunc
@@ -124,6 +126,8 @@ func (c *peerConn) register(parent context.Context) error {
 	} else {
 		s.counters.NormalOpened++
 	}
+	s.lastPeerConnSerial++
+	c.serial = s.lastPeerConnSerial
 	return nil
 }
 
@@ -236,18 +240,26 @@ func (c *peerConn) deliverMessages() error {
 	if err := c.readControlFrame(&g, &g.genesis); err != nil {
 		return err
 	}
-	if remote := s.getRemote(c.identity.id); remote != nil {
-		remote.wakeLinks() // the peer is up, so do not wait out a backoff
+	remote := s.getRemote(c.identity.id)
+	if remote == nil {
+		return fmt.Errorf("%w: member %d has been removed", errUntrustedPeer, c.identity.id)
 	}
+	remote.wakeLinks() // the peer is up, so do not wait out a backoff
 	for {
 		payload, err := c.readFrame(MaxPeerPayloadLength)
 		if err != nil {
 			return err
 		}
-		if len(payload) > 0 && s.config.OnMessage != nil {
+		if len(payload) == 0 || s.config.OnMessage == nil {
+			continue
+		}
+		err = remote.deliveryOrders[g.lane].deliverMessage(c.serial, func() {
 			s.messagesReceived.Add(1)
 			s.bytesReceived.Add(int64(len(payload)))
 			s.config.OnMessage(c.identity.id, g.lane, payload)
+		})
+		if err != nil {
+			return err
 		}
 	}
 }

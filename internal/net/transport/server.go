@@ -116,8 +116,10 @@ type Server struct {
 	mutex     sync.RWMutex
 	remotes   map[schema.MemberID]*remote
 	peerConns map[*peerConn]struct{}
-	clients   map[*Conn]struct{}
-	counters  Counters // only the fields that count established connections
+	// lastPeerConnSerial is the largest peerConn.serial.
+	lastPeerConnSerial uint64
+	clients            map[*Conn]struct{}
+	counters           Counters // only the fields that count established connections
 }
 
 // Serve accepts connections on listener and connects to the peers in directory, until Close.
