@@ -15,6 +15,7 @@ linters:
     - durationcheck
     - errorlint
     - exptostd
+    - forbidigo
     - gocheckcompilerdirectives
     - gocritic
     - intrange
@@ -134,6 +135,10 @@ linters:
         - (net.Conn).SetDeadline
         - (net.Conn).SetReadDeadline
         - (net.Conn).SetWriteDeadline
+    forbidigo:
+      forbid:
+        - pattern: '\.Skip(f|Now)?$'
+          msg: no test may skip silently in CI; use testutil.SkipForMissingRequirement or testutil.SkipIfShort
     gocritic:
       disabled-checks:
         - appendAssign # appending to a prefix is how encodings are built

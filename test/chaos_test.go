@@ -9,14 +9,16 @@ import (
 
 	// The go command caches a test's result by its imports, and cannot see what `go build` compiles.
 	_ "github.com/lomafreight/septet/internal/testing/chaos"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/test/harness"
 )
 
 // prepareChaosRun returns the path of septet-fleet and that of a new directory.
 func prepareChaosRun(t *testing.T) (fleet, directory string) {
 	t.Helper()
-	if runtime.GOOS != "linux" || testing.Short() {
-		t.Skip("a chaos run needs Linux and about a minute")
+	testutil.SkipIfShort(t, "a chaos run takes about a minute")
+	if runtime.GOOS != "linux" {
+		testutil.SkipForMissingRequirement(t, "a chaos run needs Linux")
 	}
 	fleet, directory = harness.BuildProgram(t, "septet-fleet"), filepath.Join(t.TempDir(), "run")
 	harness.AcquireSlots(t, 2)
@@ -62,4 +64,18 @@ func TestChaosRunCoversMemberReplacementAndRootRotation(t *testing.T) {
 	if !regexp.MustCompile(`(?s)\nrevoke +[1-9].*\nrevocation +[1-9]`).MatchString(result.Stdout) {
 		t.Errorf("the run has checked no revocation:\n%s", result.Stdout)
 	}
+}
+
+func TestChaosRunCoversChurn(t *testing.T) {
+	t.Parallel()
+	fleet, directory := prepareChaosRun(t)
+	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=churn", "--dir", directory)
+	harness.Check(t, result.Match(0, "\nPASS\n"))
+}
+
+func TestChaosRunOfNineReplicasCoversALostQuorumAndLiars(t *testing.T) {
+	t.Parallel()
+	fleet, directory := prepareChaosRun(t)
+	result := harness.Run(t, fleet, "chaos", "--seed=1", "--nine", "--scenario=quorum-loss,liars", "--dir", directory)
+	harness.Check(t, result.Match(0, "1 outages", "\nPASS\n"))
 }

@@ -24,7 +24,7 @@ const workloadID = 54321
 
 func requireRoot(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can act as another user")
+		testutil.SkipForMissingRequirement(t, "only root can act as another user")
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/test/harness"
 	"github.com/lomafreight/septet/test/scenario"
 )
@@ -72,7 +73,7 @@ func requireStrace(t *testing.T) {
 	t.Helper()
 	harness.RequirePrograms(t, "strace")
 	if output, err := exec.Command("strace", "-D", "-o", os.DevNull, "true").CombinedOutput(); err != nil {
-		t.Skipf("strace cannot trace a child here: %v: %s", err, output)
+		testutil.SkipForMissingRequirement(t, "strace cannot trace a child here: "+err.Error()+": "+string(output))
 	}
 }
 

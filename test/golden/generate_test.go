@@ -22,7 +22,7 @@ var outputDirectory = flag.String("generate", "", "write the files of the curren
 // TestGenerate writes a log with a full tile, a snapshot, a revocation, a key rotation and the entries of state version 2.
 func TestGenerate(t *testing.T) {
 	if *outputDirectory == "" {
-		t.Skip("-generate is not set")
+		t.Skip("-generate is not set") //nolint:forbidigo // It writes new golden files, and checks none.
 	}
 	harness.Check(t, os.Mkdir(*outputDirectory, 0o755))
 	getPath := func(name string) string { return filepath.Join(*outputDirectory, name) }

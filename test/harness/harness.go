@@ -24,13 +24,11 @@ import (
 	// The go command caches a test's result by its imports, and cannot see what `go build` compiles.
 	_ "github.com/lomafreight/septet/internal/cli"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
 // Timeout bounds every wait. It is generous, since tests assert behaviour and not speed.
 const Timeout = 2 * time.Minute
-
-// requireProgramsVariable, if set, makes a missing outside program fail a test instead of skipping it.
-const requireProgramsVariable = "SEPTET_TEST_REQUIRE_PROGRAMS"
 
 var (
 	binaryDirectory string
@@ -82,18 +80,9 @@ func RequirePrograms(t testing.TB, names ...string) {
 	t.Helper()
 	for _, name := range names {
 		if _, err := exec.LookPath(name); err != nil {
-			SkipForMissingRequirement(t, name+" is not installed; .ci/run installs it")
+			testutil.SkipForMissingRequirement(t, name+" is not installed; .ci/run installs it")
 		}
 	}
-}
-
-// SkipForMissingRequirement skips the test, or fails it where every test must run.
-func SkipForMissingRequirement(t testing.TB, reason string) {
-	t.Helper()
-	if os.Getenv(requireProgramsVariable) != "" {
-		t.Fatalf("%s, and $%s is set", reason, requireProgramsVariable)
-	}
-	t.Skip(reason)
 }
 
 // ReservePorts returns the first of devcluster.PortCount loopback ports, which belong to the test

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -49,9 +50,7 @@ func checkDevCluster(t *testing.T, executable string) {
 }
 
 func skipSlowBuild(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test builds the program again")
-	}
+	testutil.SkipIfShort(t, "the test builds the program again")
 }
 
 func TestDevWorksAfterGoInstall(t *testing.T) {
@@ -67,7 +66,7 @@ func TestReleaseArtifacts(t *testing.T) {
 	skipSlowBuild(t)
 	harness.RequirePrograms(t, "bash", "dpkg-deb", "sha256sum", "tar")
 	if runtime.GOOS != "linux" {
-		t.Skip("the package runs on Linux")
+		testutil.SkipForMissingRequirement(t, "the package runs on Linux")
 	}
 	output, root, unpacked := t.TempDir(), t.TempDir(), t.TempDir()
 	runBuild(t, []string{"DEBFULLNAME=A & B", "DEBEMAIL=packages@example.com"}, "../../deploy/release.sh", "v1.2.3-rc.1", output, "linux/"+runtime.GOARCH)

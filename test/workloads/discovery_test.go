@@ -15,7 +15,6 @@ import (
 
 // No member is healthy until two have found each other by name.
 func testEtcdClusterStartsWithHealthChecks(t *testing.T, cluster *harness.Cluster) {
-	skipWithoutServers(t)
 	harness.RequirePrograms(t, "etcd", "etcdctl")
 	h := joinHost(t, cluster, "kv", "dc1")
 	getBlock := func(name string, number int) string {

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -134,7 +135,7 @@ func startCluster(t *testing.T, certificateLifetime time.Duration) (*harness.Clu
 
 func startClusterWithOptions(t *testing.T, options devcluster.Options) (*harness.Cluster, *host) {
 	if namespaceErr != nil {
-		harness.SkipForMissingRequirement(t, "cannot create a network and mount namespace: "+namespaceErr.Error())
+		testutil.SkipForMissingRequirement(t, "cannot create a network and mount namespace: "+namespaceErr.Error())
 	}
 	cluster := harness.StartCluster(t, options)
 	resolver := joinHost(t, cluster, "resolver", "dc1")

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -47,20 +48,13 @@ var serverRecipes = []serverRecipe{
 		5443, "", "hello, traefik.svc", ""},
 }
 
-func skipWithoutServers(t *testing.T) {
-	if os.Getenv("SEPTET_TEST_SKIP_SERVERS") != "" {
-		t.Skip("SEPTET_TEST_SKIP_SERVERS is set")
-	}
-}
-
 func testServers(t *testing.T, cluster *harness.Cluster) {
-	skipWithoutServers(t)
 	harness.RequirePrograms(t, "postgres", "initdb", "psql", "mariadbd", "mariadb", "etcd", "etcdctl", "mongod", "haproxy", "traefik", "curl", "openssl", "setpriv")
 	directory, err := os.MkdirTemp("", "septet-servers") //nolint:usetesting // Another user cannot enter t.TempDir.
 	harness.Check(t, err)
 	t.Cleanup(func() { os.RemoveAll(directory) })
 	if err := os.Chown(directory, serverUserID, serverUserID); err != nil {
-		t.Skipf("only root can run the servers as another user: %v", err)
+		testutil.SkipForMissingRequirement(t, "only root can run the servers as another user: "+err.Error())
 	}
 	// The environment of mongod has the Python with PyMongo.
 	mongodPath, _ := exec.LookPath("mongod")

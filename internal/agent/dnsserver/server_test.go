@@ -15,6 +15,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/testing/namestest"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -96,7 +97,7 @@ func TestStockClients(t *testing.T) {
 	for _, program := range []string{"dig", "kdig"} {
 		t.Run(program, func(t *testing.T) {
 			if _, err := exec.LookPath(program); err != nil {
-				t.Skipf("%s is not installed", program)
+				testutil.SkipForMissingRequirement(t, program+" is not installed")
 			}
 			for _, options := range []string{"+edns", "+noedns", "+tcp"} {
 				port := strconv.Itoa(int(server.Addr().Port()))

@@ -13,17 +13,18 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
 // enterNewNetworkNamespace moves the test's thread, and so the sockets that it opens, to a namespace
 // that it configures with commands for ip(8). It returns a path of that namespace.
 func enterNewNetworkNamespace(t *testing.T, commands string) string {
 	if _, err := exec.LookPath("ip"); err != nil {
-		t.Skip("ip is not installed")
+		testutil.SkipForMissingRequirement(t, "ip is not installed")
 	}
 	runtime.LockOSThread() // The thread ends with the test.
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
-		t.Skipf("cannot create a network namespace: %v", err)
+		testutil.SkipForMissingRequirement(t, "cannot create a network namespace: "+err.Error())
 	}
 	namespace, err := os.Open("/proc/thread-self/ns/net")
 	if err != nil {

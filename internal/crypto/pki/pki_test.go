@@ -158,7 +158,7 @@ func TestGoVerifiesCertificates(t *testing.T) {
 
 func TestOpenSSLVerifiesCertificates(t *testing.T) {
 	if version, err := exec.Command("openssl", "version").Output(); err != nil || !bytes.HasPrefix(version, []byte("OpenSSL")) {
-		t.Skip("OpenSSL is not installed")
+		testutil.SkipForMissingRequirement(t, "OpenSSL is not installed")
 	}
 	path := filepath.Join(t.TempDir(), "trust.pem")
 	requireOutput := func(expected string, p *Profile, leaf, list []byte, purpose string) {

@@ -4,6 +4,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
 // An endlessReader leaves the buffer unchanged, and never ends.
@@ -19,9 +21,7 @@ func TestReadStopsAtAnotherFormat(t *testing.T) {
 }
 
 func TestReadTakesALargeState(t *testing.T) {
-	if testing.Short() {
-		t.Skip("needs 2 GB of memory")
-	}
+	testutil.SkipIfShort(t, "needs 2 GB of memory")
 	const length = 1 << 30
 	data, err := Read(io.MultiReader(strings.NewReader(magic), io.LimitReader(endlessReader{}, length)))
 	if err != nil || len(data) != len(magic)+length {

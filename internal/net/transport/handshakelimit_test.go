@@ -60,7 +60,7 @@ func TestLongMessageAfterTheHandshakeClosesTheConnection(t *testing.T) {
 	conn := tls.Client(socket, config)
 	testutil.RequireNoError(t, conn.Handshake())
 	if suite := conn.ConnectionState().CipherSuite; suite != tls.TLS_AES_128_GCM_SHA256 {
-		t.Skipf("cipher suite is %s, and the test encrypts only with AES-128", tls.CipherSuiteName(suite))
+		testutil.SkipForMissingRequirement(t, "cipher suite is "+tls.CipherSuiteName(suite)+", and the test encrypts only with AES-128")
 	}
 	const certificateHeader = "\x0b\x04\x00\x00"
 	message := append([]byte(certificateHeader), make([]byte, 200<<10)...)

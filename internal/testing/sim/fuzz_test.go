@@ -16,7 +16,7 @@ import (
 
 func bootForFuzzing(f *testing.F, observe func(*Cluster)) (*Cluster, *Workload) {
 	if isShortened() {
-		f.Skip("skipped with -short or -race")
+		f.Skip("skipped with -short or -race") //nolint:forbidigo // .ci/run also runs the package without either.
 	}
 	cluster := New(Options{Seed: 1})
 	observe(cluster)

@@ -28,7 +28,7 @@ func isShortened() bool { return HasRaceDetector || testing.Short() }
 func skipIfShortened(t *testing.T) {
 	t.Helper()
 	if isShortened() {
-		t.Skip("skipped with -short or -race")
+		t.Skip("skipped with -short or -race") //nolint:forbidigo // .ci/run also runs the package without either.
 	}
 }
 

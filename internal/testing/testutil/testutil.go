@@ -5,11 +5,32 @@ package testutil
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 )
+
+// requireProgramsVariable is set by .ci/run, where every test must run.
+const requireProgramsVariable = "SEPTET_TEST_REQUIRE_PROGRAMS"
+
+// SkipForMissingRequirement skips the test, or fails it where every test must run.
+func SkipForMissingRequirement(t testing.TB, reason string) {
+	t.Helper()
+	if os.Getenv(requireProgramsVariable) != "" {
+		t.Fatalf("%s, and $%s is set", reason, requireProgramsVariable)
+	}
+	t.Skip(reason) //nolint:forbidigo // .ci/run sets the variable.
+}
+
+// SkipIfShort skips the test under -short.
+func SkipIfShort(t testing.TB, reason string) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip(reason) //nolint:forbidigo // .ci/run also runs every package without -short.
+	}
+}
 
 // RequireNoError ends the test if err is not nil.
 func RequireNoError(t testing.TB, err error) {
