@@ -81,5 +81,5 @@ Ten of about 100,000 seeds from 7,007,000 on failed.
 became less strict. The first row was fixed by [a new member that replays instead of skipping](bug-new-member-skips-bundles.md), and the second by
 [the lower margin of the two memberships](bug-margin-ignores-pending-membership.md). After that, 480 seeds from 8,100,000 and 8,200,000 had no failure.
 
-Two of the 54 seeded bugs also pass their named test. The twins test catches "quorum of four". "One refusal starts a snapshot download" is
-probably hidden by the rule that every source gets a turn first.
+The last three rows were [fixed later](bug-simulator-wrong-seeds.md), and 7324083 turned out to be the product's fault.
+Two of the 54 seeded bugs also [passed their named test](bug-seeded-bugs-survive.md).

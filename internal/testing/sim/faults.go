@@ -45,9 +45,8 @@ func (r *randomRun) loseMessages() {
 func (r *randomRun) delayMessages() {
 	r.logf("delay and duplicate messages")
 	r.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
-		sender, recipient := from.process.directory.Self, to.process
-		if recipient != nil && r.drawChance(10) {
-			recipient.After(r.DrawDuration(0, 2*time.Second), func() { recipient.inbox.Receive(sender, payload) })
+		if to.process != nil && r.drawChance(10) {
+			from.process.deliverAfter(r.DrawDuration(0, 2*time.Second), to.process, payload)
 			if r.drawChance(2) {
 				return nil
 			}
@@ -55,6 +54,12 @@ func (r *randomRun) delayMessages() {
 		return [][]byte{payload}
 	}
 	r.undoAfter(3*time.Second, func() { r.Network.Intercept = nil })
+}
+
+// deliverAfter is for Network.Intercept. It delivers payload to recipient after delay, in any order.
+func (p *process) deliverAfter(delay time.Duration, recipient *process, payload []byte) {
+	senderID, lane := p.directory.Self, p.sendingLane
+	recipient.After(delay, func() { recipient.receiveMessage(p, senderID, lane, payload) })
 }
 
 // dropOneKind keeps one step of the protocol from some replicas, so that a batch stays prepared,

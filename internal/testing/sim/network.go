@@ -45,6 +45,15 @@ type connections struct {
 	certificate *x509.Certificate
 	links       map[schema.MemberID]*link
 	joiner      liar.FragmentJoiner
+	// sendingLane is the lane of the message that Network.Intercept is called with.
+	sendingLane transport.Lane
+	// lastSenderSerials holds the largest serial of the processes whose messages it has received.
+	lastSenderSerials map[inboundLane]int
+}
+
+type inboundLane struct {
+	sender *Replica
+	lane   transport.Lane
 }
 
 // A link is the connection that a process has dialed to a peer.
@@ -83,6 +92,7 @@ func (p *process) Send(to schema.MemberID, lane transport.Lane, payload []byte) 
 	}
 	n.cluster.checker.checkMessage(p, payload)
 	p.chargeMessage(len(payload))
+	p.sendingLane = lane
 	payloads := [][]byte{payload}
 	if n.Intercept != nil {
 		payloads = p.interceptPayload(to, payload)
@@ -102,8 +112,18 @@ func (p *process) Send(to schema.MemberID, lane transport.Lane, payload []byte) 
 		l.lastArrival[lane] = arrival
 		l.to.After(arrival-p.Now(), func() {
 			l.to.chargeMessage(len(payload))
-			l.to.inbox.Receive(l.fromID, payload)
+			l.to.receiveMessage(p, l.fromID, lane, payload)
 		})
+	}
+}
+
+// receiveMessage discards a message of an ended process once a later process of that machine has delivered one on
+// lane, as package transport does. Until then it is delivered, however late.
+func (p *process) receiveMessage(sender *process, senderID schema.MemberID, lane transport.Lane, payload []byte) {
+	key := inboundLane{sender.replica, lane}
+	if sender.serial >= p.lastSenderSerials[key] {
+		p.lastSenderSerials[key] = sender.serial
+		p.inbox.Receive(senderID, payload)
 	}
 }
 

@@ -101,7 +101,7 @@ func (r *randomRun) drawChance(denominator int) bool { return r.Random.IntN(deno
 
 func drawElement[T any](r *randomRun, elements []T) T { return elements[r.Random.IntN(len(elements))] }
 
-func (r *randomRun) runBoot() (err error) {
+func (r *randomRun) runBoot() error {
 	r.Network.MaxDelay = drawElement(r, []time.Duration{2 * time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond})
 	maxOffset := r.Genesis.Parameters.MaxClockSkew / 4
 	for _, replica := range r.Replicas {
@@ -114,7 +114,28 @@ func (r *randomRun) runBoot() (err error) {
 			return err
 		}
 	}
-	r.workload, err = r.Boot(randomRequestInterval)
+	return r.finishBoot()
+}
+
+// finishBoot also does the part of systemd: a write that failed before the heal can stop a replica after it, and the
+// first key generation needs every member. No fault is injected any more, so no replica gets a second restart.
+func (r *randomRun) finishBoot() error {
+	for _, replica := range r.Replicas {
+		replica.Start()
+	}
+	isRestarted := map[*Replica]bool{}
+	err := r.RunUntil(recoveryTimeout, "the replicas serve", func() bool {
+		for _, replica := range r.Replicas {
+			if replica.Failure != nil && !isRestarted[replica] {
+				isRestarted[replica] = true
+				replica.Start()
+			}
+		}
+		return !slices.ContainsFunc(r.Replicas, func(m *Replica) bool { return !m.IsServing() })
+	})
+	if err == nil {
+		r.workload, err = r.StartWorkload(randomRequestInterval)
+	}
 	return err
 }
 

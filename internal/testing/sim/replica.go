@@ -38,6 +38,8 @@ type Replica struct {
 	cluster *Cluster
 	process *process
 	plan    liar.Plan
+	// startCount is the serial of its latest process.
+	startCount int
 	// Start does nothing while either is set. Only isOutOfService counts against f.
 	isOutOfService, isDecommissioned bool
 	// unreachable lists the replicas that are connected to its twin instead.
@@ -77,7 +79,9 @@ func (r *Replica) Start() {
 	for _, other := range c.Replicas {
 		hints[other.Name] = other.Address
 	}
-	p := &process{replica: r, signingKeyTimes: map[schema.PublicKey]time.Duration{}}
+	r.startCount++
+	p := &process{replica: r, serial: r.startCount, signingKeyTimes: map[schema.PublicKey]time.Duration{}}
+	p.lastSenderSerials = map[inboundLane]int{}
 	r.process, r.Failure = p, nil
 	opened, err := liar.Open(node.Config{
 		Name: r.Name, Genesis: c.Genesis, KeyDirectory: r.Keys, DataDirectory: r.Data, PeerHints: hints,
@@ -117,10 +121,11 @@ func (r *Replica) Crash() {
 	r.cluster.After(0, r.cluster.Network.reconnect)
 }
 
-// Pause suspends the process for duration. Its connections stay open.
+// Pause suspends the process for duration, which replaces the rest of an earlier pause. Its connections stay open.
 func (r *Replica) Pause(duration time.Duration) {
-	if r.process != nil {
-		r.process.pausedUntil = r.cluster.Now() + duration
+	if p := r.process; p != nil {
+		p.pausedUntil = r.cluster.Now() + duration
+		r.cluster.After(duration, p.runDeferredEvents)
 	}
 }
 
@@ -167,10 +172,13 @@ func (r *Replica) newLogger() *slog.Logger {
 // A process is one run of a replica. It implements sched.Scheduler and node.Network.
 type process struct {
 	replica *Replica
+	serial  int
 	node    *node.Node
 	// inbox passes everything to node unchanged while the replica has no plan to lie.
 	inbox                   *liar.Liar
 	pausedUntil, bulkIdleAt time.Duration
+	// deferredEvents became due during the pause.
+	deferredEvents []func()
 	connections
 	processor
 	// checkedSize is how much of its log the checker has seen.
@@ -199,15 +207,26 @@ func (p *process) After(delay time.Duration, callback func()) {
 
 // scheduleEvent runs callback after delay and any pause, unless the process has ended.
 func (p *process) scheduleEvent(delay time.Duration, callback func()) {
-	p.replica.cluster.After(delay, func() {
-		switch {
-		case !p.isRunning():
-		case p.Now() < p.pausedUntil:
-			p.scheduleEvent(p.pausedUntil-p.Now(), callback)
-		default:
-			callback()
-		}
-	})
+	p.replica.cluster.After(delay, func() { p.runEvent(callback) })
+}
+
+func (p *process) runEvent(callback func()) {
+	switch {
+	case !p.isRunning():
+	case p.Now() < p.pausedUntil:
+		p.deferredEvents = append(p.deferredEvents, callback)
+	default:
+		callback()
+	}
+}
+
+// runDeferredEvents defers them again if a later pause is still in force.
+func (p *process) runDeferredEvents() {
+	events := p.deferredEvents
+	p.deferredEvents = nil
+	for _, callback := range events {
+		p.runEvent(callback)
+	}
 }
 
 // Go implements sched.Scheduler. Other callbacks, and a crash, can come between work and done.
