@@ -1,6 +1,7 @@
 package names_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -82,11 +83,22 @@ func TestCongestedServerHasIdleNamesEvictedOnlyIfTheyCostMoreThanMisses(t *testi
 func TestLateOrMovedResolverGetsOnlyChanges(t *testing.T) {
 	f := newFixture(t, names.ResolverConfig{})
 	f.cacheServices(30)
+	// A packed delta spells out an address that is no IP address and differs from every other.
+	const marker = "unchanged.example"
+	endpoints, markerCount := namestest.MakeServices(30, 30), 0
+	for index := range endpoints {
+		endpoints[index].Address = fmt.Sprintf("%s:%d", marker, 1+index)
+	}
+	f.Replicas[0].AlterReply = func(reply *names.SyncReply) { markerCount += bytes.Count(reply.Delta, []byte(marker)) }
+	f.Commit(endpoints...)
+	if f.clock.RunFor(2 * time.Second); markerCount != len(endpoints) {
+		t.Fatalf("the deltas hold %d of the changed addresses, expected %d", markerCount, len(endpoints))
+	}
 	sched.Every(f.clock, 70*time.Millisecond, func() { f.Commit(namestest.MakeEndpoints(fmt.Sprint("other", f.Log.Head.Size), 20)...) })
 	f.clock.RunFor(2 * time.Second)
 	for _, replica := range f.Replicas {
 		replica.AlterReply = func(reply *names.SyncReply) {
-			if len(reply.Delta) > 3000 { // The 900 endpoints take over 30,000 bytes.
+			if bytes.Contains(reply.Delta, []byte(marker)) || len(reply.Delta) > 3000 {
 				t.Errorf("member %d sends %d bytes at %v, expected no unchanged endpoint", replica.ID, len(reply.Delta), f.clock.Now())
 			}
 		}

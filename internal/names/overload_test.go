@@ -9,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -64,6 +65,52 @@ func TestOverloadBoundsAttemptsAndRecovers(t *testing.T) {
 	}
 }
 
+// A decliningClient declines every optional sync, as loaded replicas do while the resolver's primary sends them
+// heartbeats. They serve an overdue one.
+type decliningClient struct {
+	*namestest.Client
+	fixture       *fixture
+	declinedCount int
+}
+
+func (c *decliningClient) Sync(member schema.MemberID, payload []byte, hedge *names.Hedge, reply func([]byte, error)) {
+	if hedge == nil || hedge.IsOverdue {
+		c.Client.Sync(member, payload, hedge, reply)
+		return
+	}
+	c.declinedCount++
+	c.fixture.clock.After(oneWayDelay, func() { reply(nil, calling.ErrDialDeclined) })
+}
+
+// Two liars that keep their heartbeats and drop syncs must not make a resolver stale. They do, since a hedge becomes
+// overdue only after the resolver is stale, so this test is expected to fail.
+func TestDeclinedHedgesDoNotMissTheDeadline(t *testing.T) {
+	const isExpectedToFail = true
+	var failures []string
+	for seed := range byte(20) {
+		f := newFixture(t, names.ResolverConfig{})
+		_, base := f.NewResolver(names.ResolverConfig{})
+		client := &decliningClient{Client: base, fixture: f}
+		base.Tier = names.NewTier(client)
+		resolver, err := names.NewResolver(names.ResolverConfig{Scheduler: f.clock, Cluster: client, Random: rand.NewChaCha8([32]byte{seed}), Continuous: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.clock.RunFor(2 * time.Second)
+		f.setDown(true, 1, 2)
+		if f.clock.RunUntil(10*time.Second, func() bool { return resolver.Status().TTL == 0 }) {
+			failures = append(failures, fmt.Sprintf("seed %d at %v", seed, f.clock.Now()))
+		}
+		if client.declinedCount == 0 {
+			t.Fatalf("seed %d: no hedge was declined", seed)
+		}
+	}
+	t.Logf("the resolver is stale in %d runs: %v", len(failures), failures)
+	if hasFailed := len(failures) > 0; hasFailed != isExpectedToFail {
+		t.Errorf("hasFailed is %t, expected %t; once no run is stale, remove isExpectedToFail", hasFailed, isExpectedToFail)
+	}
+}
+
 func TestCongestedReplicasServeTheResolversOfSilentOnes(t *testing.T) {
 	for seed := range byte(20) {
 		f := newFixture(t, names.ResolverConfig{})
@@ -96,9 +143,16 @@ func TestLargeDeltasShareRoundsAndMissesKeepTheHead(t *testing.T) {
 	}
 	f.clock.RunFor(3 * time.Second)
 	before := f.Replicas[0].Server.Stats()
+	f.Replicas[0].AlterReply = func(reply *names.SyncReply) {
+		if len(reply.Delta) <= 16<<10 {
+			t.Errorf("a delta has %d bytes, expected over 16 KiB, from which it counts as large", len(reply.Delta))
+		}
+	}
 	f.requireNoRefusal(query, 4*time.Second)
-	if after := f.Replicas[0].Server.Stats(); after.Rounds-before.Rounds > 41 || after.Syncs-before.Syncs < 16*4 {
-		t.Errorf("%d syncs took %d rounds in 4 s, expected a sync a second from each resolver in 10 rounds a second", after.Syncs-before.Syncs, after.Rounds-before.Rounds)
+	f.Replicas[0].AlterReply = nil
+	// Each cohort of 100 ms has exactly one round, which the two resolvers that fall into it share.
+	if after := f.Replicas[0].Server.Stats(); after.Rounds-before.Rounds != 40 || after.Syncs-before.Syncs != 80 {
+		t.Errorf("%d syncs took %d rounds in 4 s, expected 80 in 40", after.Syncs-before.Syncs, after.Rounds-before.Rounds)
 	}
 	head := f.resolver.Status().Head
 	f.clock.RunUntil(time.Second, func() bool { return f.resolver.Status().Head != head })

@@ -89,7 +89,7 @@ func TestTwoFaultySignersCostFewBulkRequestsATimeout(t *testing.T) {
 }
 
 func runSignerFaults(t *testing.T, lane Lane, faults []signerFault) {
-	expectedP90, expectedMaximum := time.Duration(roundTripCounts[lane])*2*oneWayDelay, time.Duration(roundTripCounts[lane])*150*time.Millisecond
+	expectedP90, expectedMaximum := time.Duration(roundTripCounts[lane])*2*oneWayDelay, 150*time.Millisecond
 	for _, fault := range faults {
 		for _, percent := range []int{100, 10} {
 			t.Run(fmt.Sprintf("%s/%d%%", fault.name, percent), func(t *testing.T) {
