@@ -95,6 +95,21 @@ var mutants = []mutant{
 		"internal/names", ".",
 	},
 	{
+		"refreshes share no round", "internal/names/server.go",
+		"case pending.isRefresh && (!pending.isNewSession || s.isPaced()):", "case false:",
+		"internal/names", "LargeDeltasShareRounds",
+	},
+	{
+		"a miss advances a resolver with large deltas", "internal/names/server.go",
+		"pending.session.hasLargeDeltas || s.isPaced() || s.advanceLimit", "s.isPaced() || s.advanceLimit",
+		"internal/names", "LargeDeltasShareRounds",
+	},
+	{
+		"a message overtakes those of a later connection", "internal/net/transport/deliveryorder.go",
+		"if serial < o.lastSerial {", "if false {",
+		"internal/net/transport", "LateMessageOfAnEndedProcess",
+	},
+	{
 		"a learner votes", "internal/replica/node/node.go",
 		"n.startup.isComplete() && n.keys.MayVote() &&", "n.startup.isComplete() &&",
 		"internal/testing/sim", "EmptyData|ThreeLost",
@@ -237,8 +252,8 @@ var mutants = []mutant{
 	},
 	{
 		"a member without shares counts as healthy", "internal/replica/node/health.go",
-		"!n.signer.HoldsShares()", "false",
-		"internal/testing/sim", "OperatorHistories/restore",
+		"health.LacksShares.If(", "health.LacksShares.If(false) & health.LacksShares.If(",
+		"internal/testing/sim", "MembersWithoutShares",
 	},
 	{
 		"a member without the retained log counts as healthy", "internal/replica/node/health.go",

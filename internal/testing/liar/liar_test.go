@@ -50,7 +50,7 @@ type scenario struct {
 
 func newScenario(t *testing.T, liarCount int) *scenario {
 	if isShortened() && !strings.Contains(t.Name(), "/equivocate/2") {
-		t.Skip("skipped with -short or -race")
+		t.Skip("skipped with -short or -race") //nolint:forbidigo // .ci/run also runs the package without either.
 	}
 	t.Parallel()
 	options := sim.Options{Seed: *seedFlag}
@@ -230,6 +230,21 @@ func TestEachBehaviourCostsBoundedTimeAndNoWrongAnswer(t *testing.T) {
 			t.Run(fmt.Sprint(behaviour, "/", liarCount), func(t *testing.T) { checkBehaviour(newScenario(t, liarCount), behaviour) })
 		}
 	}
+	t.Run("equivocate/2-with-a-partition", func(t *testing.T) {
+		s := newScenario(t, 2)
+		s.partitionRivalSides(300 * time.Millisecond)
+		checkBehaviour(s, "equivocate")
+	})
+}
+
+// partitionRivalSides separates the three honest replicas that get an equivocating leader's batch from the two that get
+// its rival. Neither side then sees evidence, so only the size of a quorum keeps the two from deciding with the liars.
+func (s *scenario) partitionRivalSides(duration time.Duration) {
+	getSide := func(replica *sim.Replica) bool { return slices.Contains(s.honest[3:], replica) }
+	s.Network.IsBlocked = func(from, to *sim.Replica) bool {
+		return !slices.Contains(s.liars, from) && !slices.Contains(s.liars, to) && getSide(from) != getSide(to)
+	}
+	s.After(duration, func() { s.Network.IsBlocked = nil })
 }
 
 func checkBehaviour(s *scenario, behaviour string) {
