@@ -5,7 +5,7 @@
 | Test | Old form today | Now |
 |---|---|---|
 | `issuer.TwoFaultySignersCostFewBulkRequestsATimeout`, 300 ms since eefcfa2 | passes; the slowest takes 115 ms | 150 ms for both lanes |
-| `state.RandomHistoriesMatchTheIndependentModel`, 4 seeds since 3f94d8c | passes | 60 seeds, in parallel |
+| `state.RandomHistoriesMatchTheIndependentModel`, 4 seeds since 3f94d8c | passes | 60 seeds, in parallel; 12 under `-short` |
 | `names.DeclinedHedgesDoNotMissTheDeadline`, deleted in 62c030e | fails 20 of 20 | restored as an expected failure |
 | `names.LateOrMovedResolverGetsOnlyChanges` | 1,500 bytes fails, with up to 3,167 | replaced |
 | `names.LargeDeltasShareRoundsAndMissesKeepTheHead` | 21 rounds fails, with 40 | replaced |

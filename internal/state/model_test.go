@@ -14,6 +14,9 @@ import (
 // The model is written from docs/formats.md, so this test also holds that page to the rules.
 func TestRandomHistoriesMatchTheIndependentModel(t *testing.T) {
 	for seed := range uint64(60) {
+		if testing.Short() && seed%5 != 0 {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h, random := newServingHarness(t), rand.New(rand.NewPCG(seed, 1))
