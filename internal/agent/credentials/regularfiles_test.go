@@ -116,7 +116,7 @@ func TestFilesGetTheGroupOfASetGroupIDDirectory(t *testing.T) {
 	directory := t.TempDir()
 	// Root may choose any group, and another user one of its own.
 	if !slices.ContainsFunc(append(testutil.Must(os.Getgroups()), 61001), func(id int) bool { return id != os.Getegid() && os.Chown(directory, -1, id) == nil }) {
-		t.Skip("the test needs root or a supplementary group")
+		testutil.SkipForMissingRequirement(t, "the test needs root or a supplementary group")
 	}
 	testutil.RequireNoError(t, os.Chmod(directory, os.ModeSetgid|0o750))
 	testutil.Must(WriteRegularFiles(t.Context(), directory, makeFiles("new")))
