@@ -53,10 +53,38 @@ func (c *Client) GetStatus(ctx context.Context) ([]MemberStatus, error) {
 	if err := c.ensureChain(ctx); err != nil {
 		return nil, err
 	}
-	c.pollMembers(ctx)
+	for {
+		c.pollMembers(ctx)
+		chain := c.Chain()
+		statuses := c.collectStatuses(ctx, chain.Latest().Members)
+		c.fetchReportedEpochs(ctx, statuses)
+		if c.Chain().Epoch() == chain.Epoch() {
+			return statuses, nil
+		}
+	}
+}
+
+// fetchReportedEpochs asks each member that reports a later epoch than the chain has for its chain.
+// The poll may have ended before a slow member, or the only one that knows that epoch, has replied.
+func (c *Client) fetchReportedEpochs(ctx context.Context, statuses []MemberStatus) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, member := range statuses {
+		if member.Status != nil && member.Status.Epoch > c.Chain().Epoch() {
+			group.Go(func() {
+				if connection, err := c.replicas.connectToMember(ctx, &member.Member); err == nil {
+					_ = connection.syncChain(ctx) // After a failure, its Status.Epoch shows the caller that the chain is short.
+				}
+			})
+		}
+	}
+	group.Wait()
+}
+
+func (c *Client) collectStatuses(ctx context.Context, members []schema.Member) []MemberStatus {
 	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, calling.ErrNoResponse)
 	defer cancel()
-	members := c.Chain().Latest().Members
 	statuses := make([]MemberStatus, len(members))
 	var group sync.WaitGroup
 	for i, member := range members {
@@ -67,7 +95,7 @@ func (c *Client) GetStatus(ctx context.Context) ([]MemberStatus, error) {
 		})
 	}
 	group.Wait()
-	return statuses, nil
+	return statuses
 }
 
 // Recover hands an admin-approved recovery to the named member and returns its status. It makes

@@ -103,7 +103,7 @@ func (r *Report) checkMembers(s *Observation) {
 		case status.LearnerMark != nil:
 			r.warn(name+" has lost its data and does not vote", "It rejoins by itself; see runbooks/lost-data.md.")
 		case impairments != 0 && servingCount >= quorum:
-			r.warn(describeProblem(member, impairments), "If this lasts, read the log of %s and see operations.md#health.", name)
+			r.warn(s.describeProblem(member, impairments), "If this lasts, read the log of %s and see operations.md#health.", name)
 		}
 		for _, evidence := range status.Evidence {
 			if s.Membership.ByName(evidence.Member) != nil {

@@ -184,3 +184,16 @@ func TestMarginCoversAPendingMembershipThatMoreThanFMembersReport(t *testing.T) 
 		}
 	}
 }
+
+func TestMemberOfAnUnverifiedEpochAddsNothingToTheMargin(t *testing.T) {
+	for reporterCount, expected := range map[int]int{1: 1, 7: -5} {
+		observation := newObservation("aabbccd")
+		for number := 1; number <= reporterCount; number++ {
+			observation.getStatus(number).Epoch++
+		}
+		margin, verdict := observation.Assess().Margin(), observation.CheckStop([]string{"r7"}, 0)
+		if margin != expected || verdict.Safe != (expected > 0) {
+			t.Errorf("with %d reporters the margin is %d and the verdict %+v, expected the margin %d", reporterCount, margin, verdict, expected)
+		}
+	}
+}

@@ -91,7 +91,7 @@ func listUnheardPeers(status *client.Status) (names []string) {
 }
 
 // getImpairments also requires that enough others hear the member vote to form a quorum with it.
-// That is more than f, and f liars cannot withhold it.
+// That is more than f, and f liars cannot withhold it. A member in a later epoch says nothing about s.Membership.
 func (s *Observation) getImpairments(member client.MemberStatus) health.Impairments {
 	if member.Status == nil {
 		return health.Unreachable
@@ -99,14 +99,17 @@ func (s *Observation) getImpairments(member client.MemberStatus) health.Impairme
 	witnesses := s.listPeerReporters(member.Member.Name, func(peer protocol.PeerStatus) bool {
 		return peer.Voting && peer.Channel == protocol.ChannelNormal
 	})
-	return member.Status.Impairments | health.Unconfirmed.If(!isServing(member.Status) || len(witnesses) < s.Membership.Quorum()-1)
+	isCurrent := isServing(member.Status) && member.Status.Epoch <= s.Membership.Epoch
+	return member.Status.Impairments | health.Unconfirmed.If(!isCurrent || len(witnesses) < s.Membership.Quorum()-1)
 }
 
 // describeProblem says why a member that has impairments does not count. It may quote that member.
-func describeProblem(member client.MemberStatus, impairments health.Impairments) string {
+func (s *Observation) describeProblem(member client.MemberStatus, impairments health.Impairments) string {
 	switch name := member.Member.Name; {
 	case member.Status == nil:
 		return fmt.Sprintf("%s %v: %v", name, health.Unreachable, member.Err)
+	case member.Status.Epoch > s.Membership.Epoch:
+		return fmt.Sprintf("%s reports epoch %d, and has supplied no epoch chain beyond epoch %d", name, member.Status.Epoch, s.Membership.Epoch)
 	case impairments == health.Disconnected, impairments == health.Lagging:
 		return fmt.Sprintf("%s %v", name, impairments)
 	case member.Status.IsReady():

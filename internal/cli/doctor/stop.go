@@ -30,7 +30,7 @@ func (s *Observation) CheckStop(stopping []string, spareCount int) StopVerdict {
 		switch {
 		case slices.Contains(stopping, member.Name):
 		case member.Impairments != 0:
-			verdict.Problems = append(verdict.Problems, describeProblem(s.Members[index], member.Impairments))
+			verdict.Problems = append(verdict.Problems, s.describeProblem(s.Members[index], member.Impairments))
 		default:
 			verdict.Healthy = append(verdict.Healthy, member.Name)
 		}
