@@ -51,6 +51,8 @@ type instance struct {
 	isRestored bool
 	// insufficientTrust, unless nil, is what the client held when it could not verify the certificate in the files.
 	insufficientTrust *trustVersion
+	// lateCredential, unless nil, is what a read of the files has found after readTimeout.
+	lateCredential atomic.Pointer[client.Credential]
 
 	renewalCount, deliveryFailureCount atomic.Int64
 
@@ -60,8 +62,8 @@ type instance struct {
 
 	mutex   sync.Mutex
 	current snapshot
-	// storedBundle, unless nil, is the bundle in the files, which stands until a replica supplies a CRL.
-	storedBundle *verify.Bundle
+	// storedBundles are those that the start has found in the files.
+	storedBundles storedBundles
 	// changed, unless nil, is closed when current changes.
 	changed chan struct{}
 	// delivered is the certificate in the files, and deliveryErr the result of the last write and reload.
@@ -75,10 +77,11 @@ type instance struct {
 	healthErr error
 }
 
-// startInstance starts renewal and registration, which end when the client is closed, and delivery,
+// start starts renewal and registration, which end when the client is closed, and delivery,
 // which ends with ctx. Predecessor, unless nil, is the stopped instance with the same name.
-func (a *agent) startInstance(ctx context.Context, service *config.Service, predecessor *instance) (*instance, error) {
-	i := &instance{agent: a, service: service, startedAt: time.Now()}
+func (i *instance) start(ctx context.Context, predecessor *instance) error {
+	service := i.service
+	i.startedAt = time.Now()
 	ctx, i.cancel = context.WithCancel(ctx)
 	isACMEServer := i.isACMEServer()
 	settings := client.IdentityConfig{
@@ -94,16 +97,16 @@ func (a *agent) startInstance(ctx context.Context, service *config.Service, pred
 	}
 	settings.Stored = i.restoreCredential(ctx, predecessor)
 	var err error
-	i.identity, err = a.client.NewIdentity(settings)
+	i.identity, err = i.agent.client.NewIdentity(settings)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// This applies new owners and modes to a stored credential, and repeats a reload that a crash lost.
 	i.scheduleDelivery()
 	if service.Health != nil {
 		go i.followHealthCheck(ctx)
 	}
-	return i, nil
+	return nil
 }
 
 // stop leaves the files and the endpoint as they are. The caller closes the delivery.
@@ -176,30 +179,33 @@ func (i *instance) getSnapshot() snapshot {
 	return i.readSnapshot()
 }
 
-// readSnapshot completes the current snapshot with the CRL. The caller holds the mutex.
-func (i *instance) readSnapshot() snapshot {
+// readSnapshot returns the snapshot for the files. The caller holds the mutex.
+func (i *instance) readSnapshot() snapshot { return i.completeSnapshot(i.storedBundles.files) }
+
+// completeSnapshot adds the CRL to the current snapshot. storedBundle may be nil. The caller holds the mutex.
+func (i *instance) completeSnapshot(storedBundle *verify.Bundle) snapshot {
 	current := i.current
 	current.revocationList, _ = i.agent.client.RevocationList()
 	switch list := current.revocationList; {
 	case list == nil:
-		current.bundle = cmp.Or(i.storedBundle, i.agent.client.Bundle())
-	case list.Receipt == nil && i.storedBundle != nil:
+		current.bundle = cmp.Or(storedBundle, i.agent.client.Bundle())
+	case list.Receipt == nil && storedBundle != nil:
 		current.revocationList = new(*list)
-		current.revocationList.Bundle, current.bundle = i.storedBundle, i.storedBundle
+		current.revocationList.Bundle, current.bundle = storedBundle, storedBundle
 	default:
 		current.bundle = list.Bundle
 	}
 	return current
 }
 
-// watchSnapshot returns the current snapshot and a channel that is closed when there is a newer one.
+// watchSnapshot returns the snapshot for the Workload API and a channel that is closed when there is a newer one.
 func (i *instance) watchSnapshot() (snapshot, <-chan struct{}) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.changed == nil {
 		i.changed = make(chan struct{})
 	}
-	return i.readSnapshot(), i.changed
+	return i.completeSnapshot(i.storedBundles.verified), i.changed
 }
 
 func (i *instance) scheduleDelivery() {

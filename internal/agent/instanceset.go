@@ -107,6 +107,7 @@ func (a *agent) stopInstances(instances map[schema.InstanceName]*instance) {
 
 // restoreCredentials restarts the instances whose files the client could not verify, once it has
 // a longer epoch chain or a later bundle. Its state file may have been absent, damaged or old.
+// It also restarts those whose files have been read only after readTimeout.
 func (a *agent) restoreCredentials(ctx context.Context) error {
 	instances, trust := a.instanceSet.Load().instances, a.getTrustVersion()
 	if !slices.ContainsFunc(instances, func(i *instance) bool { return i.mayRestoreCredential(trust) }) {
@@ -131,20 +132,31 @@ func (a *agent) applyServices(ctx context.Context, services []config.Service) er
 	}
 	// All stop before any starts, since a directory may pass from one instance to another.
 	a.stopInstances(outdated)
-	var starts errgroup.Group
-	starts.SetLimit(maxConcurrentStarts)
+	// For the same reason, all read their former directories before any writes.
+	var added []*instance
+	var reads, starts errgroup.Group
+	reads.SetLimit(maxConcurrentStarts)
 	for index, service := range services {
 		if instances[index] != nil {
 			continue
 		}
+		// The instance has a copy of its settings, so that it retains no earlier configuration.
+		i := &instance{agent: a, service: &service}
+		instances[index], added = i, append(added, i)
+		if predecessor := outdated[service.InstanceName()]; predecessor != nil {
+			reads.Go(func() error { i.inheritCredential(predecessor); return nil })
+		}
+	}
+	_ = reads.Wait()
+	starts.SetLimit(maxConcurrentStarts)
+	for _, i := range added {
+		service := i.service
 		wasPending := a.withdrawals.cancelWithdrawal(service.InstanceName())
 		if wasPending && service.Address == "" {
 			a.withdrawals.startWithdrawal(ctx, service.InstanceName(), false)
 		}
-		starts.Go(func() (err error) {
-			// The instance has a copy of its settings, so that it retains no earlier configuration.
-			instances[index], err = a.startInstance(ctx, &service, outdated[service.InstanceName()])
-			if err != nil {
+		starts.Go(func() error {
+			if err := i.start(ctx, outdated[service.InstanceName()]); err != nil {
 				return fmt.Errorf("instance %s: %w", service.InstanceName(), err)
 			}
 			return nil

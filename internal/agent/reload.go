@@ -44,13 +44,32 @@ func runReloadCommand(ctx context.Context, settings *config.Files) error {
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Dir, command.Env = getDescriptorPath(directory), append(os.Environ(), "PWD="+directory.Name())
 	// A timeout ends the command's children too. After its exit they remain, since one may be the server.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	groupID, stopLeader := startGroupLeader()
+	defer stopLeader()
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: groupID}
+	command.Cancel = func() error {
+		if groupID != 0 {
+			_ = syscall.Kill(-groupID, syscall.SIGKILL) // The leader is unreaped, so the ID has not been reused.
+		}
+		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // It fails unless the command leads a group.
+		return command.Process.Kill()
+	}
 	output, err := runWithBoundedOutput(command)
 	if err != nil {
 		return fmt.Errorf("reload command %q: %w: %s", arguments, err, bytes.TrimSpace(output))
 	}
 	return nil
+}
+
+// startGroupLeader creates a process group for a command to join, or returns groupID 0. A command that led
+// its group could not call setsid(2), and setsid(1) would fork and hide the exit status.
+func startGroupLeader() (groupID int, stopLeader func()) {
+	leader := exec.Command("cat")
+	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if _, err := leader.StdinPipe(); err != nil || leader.Start() != nil {
+		return 0, func() {}
+	}
+	return leader.Process.Pid, func() { _, _ = leader.Process.Kill(), leader.Wait() }
 }
 
 // sendReloadSignal succeeds if the workload is not running, since it reads the files when it starts.

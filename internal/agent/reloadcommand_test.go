@@ -53,3 +53,10 @@ func TestInterruptedReloadCommandLeavesNoChild(t *testing.T) {
 		t.Error("the command's child is still running")
 	}
 }
+
+// A leader of a process group cannot call setsid(2), so setsid(1) would fork and exit with 0.
+func TestReloadCommandLeadsNoProcessGroup(t *testing.T) {
+	t.Parallel()
+	settings := &config.Files{Directory: t.TempDir(), ReloadCommand: []string{"sh", "-c", "kill -0 -$$ && exit 0; exit 7"}}
+	expectError(t, reloadWorkload(t.Context(), settings), "exit status 7")
+}

@@ -18,7 +18,6 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
-	"github.com/lomafreight/septet/verify"
 )
 
 // maxRevocationFileSize is above the PEM of the longest two CRLs that a replica can send.
@@ -98,26 +97,26 @@ func isSameList(a, b *client.RevocationList) bool {
 // could then serve an older CRL than the one in the files, or none.
 func (i *instance) restoreRevocationList(directory string) {
 	cluster := i.agent.client
-	bundle, err := readDirectory(directory, func(root *os.Root) (*verify.Bundle, error) {
+	bundles, err := readDirectory(directory, func(root *os.Root) (storedBundles, error) {
 		lists, err := i.agent.revocationFiles.restoreList(cluster, root)
 		roots, rootsErr := credentials.ReadUnverifiedBundle(root)
 		if errors.Is(err, errListReplaced) || rootsErr != nil || cluster.Bundle() == nil {
-			return nil, err
+			return storedBundles{}, err
 		}
-		return buildStoredBundle(cluster.Bundle(), readBundleVersion(root, i.agent.hostKey, roots), roots, lists), err
+		return buildStoredBundles(cluster.Bundle(), readBundleVersion(root, i.agent.hostKey, roots), roots, lists), err
 	})
-	if bundle != nil { // A new directory has no roots, and the instance keeps those of its predecessor.
-		i.updateSnapshot(func(*snapshot) { i.storedBundle = cmp.Or(i.storedBundle, bundle) })
+	if bundles != (storedBundles{}) { // A new directory has no roots, and the instance keeps those of its predecessor.
+		i.updateSnapshot(func(*snapshot) { i.storedBundles = cmp.Or(i.storedBundles, bundles) })
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errListReplaced) {
 		i.getLogger().Warn("ignoring the stored CRL", "error", err)
 	}
 }
 
-func (i *instance) getStoredBundle() *verify.Bundle {
+func (i *instance) getStoredBundles() storedBundles {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return i.storedBundle
+	return i.storedBundles
 }
 
 func (a *agent) distributeRevocationLists(ctx context.Context) error {

@@ -21,7 +21,30 @@ const (
 	// unknownBundleVersion differs from the version of every bundle in the log, so that the first list from a
 	// replica always replaces the files.
 	unknownBundleVersion = -1
+	// invalidBundleVersion stands for a bundleMACFile that is not that of the roots beside it.
+	invalidBundleVersion = -2
 )
+
+// storedBundles replace the client's bundle until a replica supplies a CRL. A nil one replaces nothing.
+type storedBundles struct {
+	// verified is for the Workload API. files differs from it only if the directory's roots have no MAC.
+	verified, files *verify.Bundle
+}
+
+// buildStoredBundles takes the arguments of buildStoredBundle. Files that the previous release has written have no MAC, so
+// their further roots may be right or wrong. They stay in those files, and get no MAC and no other consumer.
+func buildStoredBundles(held *verify.Bundle, version int64, roots []*x509.Certificate, lists []*x509.RevocationList) storedBundles {
+	verified := buildStoredBundle(held, max(version, unknownBundleVersion), roots, lists)
+	if version != unknownBundleVersion || isLaterThanLists(held, lists) {
+		return storedBundles{verified, verified}
+	}
+	return storedBundles{verified, mergeStoredRoots(held, version, roots, lists, true)}
+}
+
+// isLaterThanLists relies on a CRL's number being its index. The version of its bundle is at most that.
+func isLaterThanLists(held *verify.Bundle, lists []*x509.RevocationList) bool {
+	return len(lists) > 0 && lists[0].Number != nil && held.Version >= lists[0].Number.Int64()
+}
 
 // formatBundleMAC returns the content of bundleMACFile.
 func formatBundleMAC(hostKey []byte, version int64, roots []*x509.Certificate) []byte {
@@ -30,7 +53,7 @@ func formatBundleMAC(hostKey []byte, version int64, roots []*x509.Certificate) [
 	return fmt.Appendf(nil, "%d %x\n", version, mac.Sum(nil))
 }
 
-// readBundleVersion returns unknownBundleVersion unless the bundleMACFile in directory is that of roots.
+// readBundleVersion returns the version in the bundleMACFile in directory, or unknownBundleVersion without that file.
 func readBundleVersion(directory *os.Root, hostKey []byte, roots []*x509.Certificate) (version int64) {
 	file, err := credentials.OpenRegularFile(directory, bundleMACFile)
 	if err != nil {
@@ -39,7 +62,7 @@ func readBundleVersion(directory *os.Root, hostKey []byte, roots []*x509.Certifi
 	defer file.Close()
 	content, _ := io.ReadAll(io.LimitReader(file, maxBundleMACLength))
 	if _, err := fmt.Sscan(string(content), &version); err != nil || !hmac.Equal(content, formatBundleMAC(hostKey, version, roots)) {
-		return unknownBundleVersion
+		return invalidBundleVersion
 	}
 	return version
 }
@@ -50,10 +73,14 @@ func readBundleVersion(directory *os.Root, hostKey []byte, roots []*x509.Certifi
 // Files of unknownBundleVersion may have been altered, and can only remove roots from held.
 func buildStoredBundle(held *verify.Bundle, version int64, roots []*x509.Certificate, lists []*x509.RevocationList) *verify.Bundle {
 	isAuthentic := version != unknownBundleVersion
-	// A CRL's number is its index, and the version of its bundle is at most that.
-	if isAuthentic && held.Version >= version || len(lists) > 0 && lists[0].Number != nil && held.Version >= lists[0].Number.Int64() {
+	if isAuthentic && held.Version >= version || isLaterThanLists(held, lists) {
 		return nil
 	}
+	return mergeStoredRoots(held, version, roots, lists, isAuthentic)
+}
+
+// mergeStoredRoots returns the bundle of roots, or nil if it has no version and equals held.
+func mergeStoredRoots(held *verify.Bundle, version int64, roots []*x509.Certificate, lists []*x509.RevocationList, keepsUnknownRoots bool) *verify.Bundle {
 	stored := &verify.Bundle{Version: version}
 	for _, certificate := range roots {
 		index := slices.IndexFunc(held.ListTrustedRoots(), func(root verify.Root) bool { return root.Equal(certificate) })
@@ -64,7 +91,7 @@ func buildStoredBundle(held *verify.Bundle, version int64, roots []*x509.Certifi
 		root := verify.ExtraRoot{Certificate: certificate}
 		if index = slices.IndexFunc(held.ExtraRoots, func(root verify.ExtraRoot) bool { return root.Equal(certificate) }); index >= 0 {
 			root = held.ExtraRoots[index]
-		} else if !isAuthentic {
+		} else if !keepsUnknownRoots {
 			continue
 		}
 		index = slices.IndexFunc(lists, func(list *x509.RevocationList) bool {
@@ -75,7 +102,7 @@ func buildStoredBundle(held *verify.Bundle, version int64, roots []*x509.Certifi
 		}
 		stored.ExtraRoots = append(stored.ExtraRoots, root)
 	}
-	if !isAuthentic && len(stored.Roots) == len(held.ListTrustedRoots()) && slices.EqualFunc(stored.ExtraRoots, held.ExtraRoots, isSameExtraRoot) {
+	if version == unknownBundleVersion && len(stored.Roots) == len(held.ListTrustedRoots()) && slices.EqualFunc(stored.ExtraRoots, held.ExtraRoots, isSameExtraRoot) {
 		return nil
 	}
 	return stored

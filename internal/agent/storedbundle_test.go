@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
@@ -63,6 +64,41 @@ func checkRestartWithAnotherRoot(t *testing.T, isAuthentic bool) {
 		content, _ := os.ReadFile(bundlePath)
 		return slices.Equal(content, credentials.EncodeCertificate(root))
 	})
+}
+
+func TestFilesWithoutAMACKeepTheirRootsUntilAReplicaAnswers(t *testing.T) {
+	t.Parallel()
+	original, directory := t.TempDir(), t.TempDir()
+	cluster, first := startTestAgent(t, original)
+	root := waitForFiles(t, first, original, 0).Root
+	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(original)))
+	bundlePath, expected := filepath.Join(directory, credentials.BundleFile), credentials.EncodeCertificate(root, createOtherRoot())
+	testutil.RequireNoError(t, os.WriteFile(bundlePath, expected, 0o644))
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, bundleMACFile)))
+	service := makeFileService("w0", directory)
+	service.Workload = new(config.Workload)
+	refuseCalls(cluster, func(message protocol.Message) bool { return !hasType[*protocol.GetChain](message) })
+	// The second start reads what the first has written, and must not take it for verified.
+	for _, name := range []string{"first start", "second start"} {
+		t.Run(name, func(t *testing.T) {
+			a := newTestAgent(&config.Host{Services: []config.Service{service}}, newTestClient(t, cluster, client.GenerateSigningKey()))
+			getStatus := runWithStatusListener(t, a)
+			waitUntil(t, "the stored credential is delivered", func() bool { return getStatus().Instances[0].Index != 0 })
+			if !slices.Equal(testutil.Must(os.ReadFile(bundlePath)), expected) {
+				t.Error("bundle.pem has lost a root")
+			}
+			if state, _ := a.instanceSet.Load().instances[0].getWorkloadState(); len(state.Bundle.ListCertificates()) != 1 {
+				t.Errorf("the Workload API has %d roots, expected only the verified one", len(state.Bundle.ListCertificates()))
+			}
+			if name == "second start" {
+				refuseCalls(cluster, hasType[*protocol.Submit])
+				waitUntil(t, "bundle.pem has the replicas' roots", func() bool {
+					content, _ := os.ReadFile(bundlePath)
+					return slices.Equal(content, credentials.EncodeCertificate(root))
+				})
+			}
+		})
+	}
 }
 
 func createOtherRoot() *x509.Certificate {

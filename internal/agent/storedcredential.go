@@ -54,27 +54,32 @@ type storedFiles struct {
 	credential  *client.Credential
 }
 
-// restoreCredential creates the delivery, and adopts the newest credential of the files and of predecessor,
-// which may be nil. Restarting every agent in a datacenter thus issues nothing.
-func (i *instance) restoreCredential(ctx context.Context, predecessor *instance) *client.Credential {
-	trust, directory := i.agent.getTrustVersion(), i.getDirectory()
-	var inherited *client.Credential
-	if predecessor != nil && predecessor.service.KeyType == i.service.KeyType {
-		// Memory is read first, since a credential leaves it only once it is in the files.
-		inherited = cmp.Or(predecessor.getSnapshot().credential, predecessor.identity.Credential())
-		if previous := predecessor.getDirectory(); inherited == nil && previous != directory {
-			inherited = i.readStoredFiles(previous).credential
-		}
+// inheritCredential puts the credential of predecessor in the snapshot, unless it is only in the directory of i.
+func (i *instance) inheritCredential(predecessor *instance) {
+	if predecessor.service.KeyType != i.service.KeyType {
+		return
 	}
+	// Memory is read first, since a credential leaves it only once it is in the files.
+	inherited := cmp.Or(predecessor.getSnapshot().credential, predecessor.identity.Credential(), predecessor.getLateCredential())
+	if previous := predecessor.getDirectory(); inherited == nil && previous != i.getDirectory() {
+		inherited = i.readStoredFiles(previous).credential
+	}
+	i.updateSnapshot(func(current *snapshot) { current.credential = inherited })
+}
+
+// restoreCredential creates the delivery, and adopts the newest credential of the files and of inheritCredential.
+// Restarting every agent in a datacenter thus issues nothing.
+func (i *instance) restoreCredential(ctx context.Context, predecessor *instance) *client.Credential {
+	trust, directory, inherited := i.agent.getTrustVersion(), i.getDirectory(), i.getSnapshot().credential
 	stored := i.readStoredFiles(directory)
 	if i.service.Files != nil {
 		i.delivery = newDelivery(ctx, i, stored.device)
 	}
 	switch {
 	case inherited != nil && (stored.credential == nil || inherited.Receipt.Index > stored.certificate.index):
-		storedBundle := cmp.Or(predecessor.getStoredBundle(), i.getStoredBundle())
+		bundles := cmp.Or(predecessor.getStoredBundles(), i.getStoredBundles())
 		i.updateSnapshot(func(current *snapshot) {
-			*current, i.storedBundle = snapshot{certificate: summarizeCertificate(inherited), credential: inherited}, storedBundle
+			*current, i.storedBundles = snapshot{certificate: summarizeCertificate(inherited), credential: inherited}, bundles
 		})
 		i.isRestored = predecessor.isRestored || predecessor.delivery != nil
 		return inherited
@@ -94,7 +99,15 @@ func (i *instance) restoreCredential(ctx context.Context, predecessor *instance)
 
 // mayRestoreCredential reports whether a restart of i could now find a certificate, which i lacks.
 func (i *instance) mayRestoreCredential(trust trustVersion) bool {
-	return i.insufficientTrust != nil && *i.insufficientTrust != trust && i.renewalCount.Load() == 0
+	return i.insufficientTrust != nil && *i.insufficientTrust != trust && i.renewalCount.Load() == 0 || i.getLateCredential() != nil
+}
+
+// getLateCredential returns nil if i has a certificate.
+func (i *instance) getLateCredential() *client.Credential {
+	if late := i.lateCredential.Load(); late != nil && i.getSnapshot().certificate == (certificateSummary{}) {
+		return late
+	}
+	return nil
 }
 
 // getDirectory returns "" for an instance without files.
@@ -127,9 +140,11 @@ func (i *instance) readStoredFiles(directory string) storedFiles {
 		if stored.credential = i.loadStoredCredential(directory); stored.credential != nil {
 			stored.certificate = summarizeCertificate(stored.credential)
 			i.restoreRevocationList(directory)
+			i.lateCredential.Store(stored.credential)
 		}
 		return stored
 	})
+	i.lateCredential.CompareAndSwap(stored.credential, nil) // It was in time.
 	if err != nil {
 		i.getLogger().Warn("cannot read the stored credential", "directory", directory, "error", err)
 	}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -127,4 +128,54 @@ func TestStartOutlastsAHungRead(t *testing.T) {
 	}
 	getStatus := runWithStatusListener(t, a)
 	waitUntil(t, "the healthy instance has a certificate", func() bool { return getStatus().Instances[1].Index != 0 })
+}
+
+func TestReloadReadsEveryFormerDirectoryBeforeItWrites(t *testing.T) {
+	t.Parallel()
+	cluster, directories := mockcluster.Start(t, time.Hour), []string{t.TempDir(), t.TempDir()}
+	makeServices := func(first, second int) []config.Service {
+		return []config.Service{makeFileService("w0", directories[first]), makeFileService("w1", directories[second])}
+	}
+	a := newTestAgent(&config.Host{Services: makeServices(0, 1)}, newTestClient(t, cluster, client.GenerateSigningKey()))
+	var delaysNextRead atomic.Bool
+	a.findDeviceID = func(path string) deviceID {
+		if path == directories[0] && delaysNextRead.Swap(false) {
+			time.Sleep(time.Second)
+		} else if path == directories[1] && delaysNextRead.Load() {
+			time.Sleep(100 * time.Millisecond) // The first read of directories[0] is thus that of its former instance.
+		}
+		return findDeviceID(path)
+	}
+	reloadServices, getStatus := addConfigSource(a), runWithStatusListener(t, a)
+	waitUntil(t, "the agent is ready", func() bool { return getStatus().Ready })
+	refuseCalls(cluster, hasType[*protocol.Submit])
+	expected := []*client.Credential{waitForFiles(t, a.client, directories[0], 0), waitForFiles(t, a.client, directories[1], 0)}
+	delaysNextRead.Store(true)
+	reloadServices(makeServices(1, 0)...)
+	for index, credential := range expected {
+		waitUntil(t, fmt.Sprintf("the new directory of w%d has its certificate", index), func() bool {
+			leaf, err := readDirectory(directories[1-index], credentials.ReadUnverifiedCertificate)
+			return err == nil && leaf.Equal(credential.Leaf)
+		})
+	}
+}
+
+func TestCredentialIsAdoptedWhenAHungReadReturns(t *testing.T) {
+	t.Parallel()
+	original, directory := t.TempDir(), t.TempDir()
+	cluster, first := startTestAgent(t, original)
+	expected := waitForFiles(t, first, original, 0)
+	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(credentials.ResolveGeneration(original))))
+	refuseCalls(cluster, hasType[*protocol.Submit])
+	a := newTestAgent(&config.Host{Services: []config.Service{makeFileService("w0", directory)}}, newTestClient(t, cluster, client.GenerateSigningKey()))
+	blocked, unblockRead := context.WithCancel(t.Context())
+	defer unblockRead()
+	a.findDeviceID = func(path string) deviceID {
+		<-blocked.Done()
+		return findDeviceID(path)
+	}
+	getStatus := runWithStatusListener(t, a)
+	waitUntil(t, "the read has timed out", func() bool { return len(a.instanceSet.Load().instances) == 1 })
+	unblockRead()
+	waitUntil(t, "the stored credential is in use", func() bool { return getStatus().Instances[0].Index == expected.Receipt.Index })
 }
