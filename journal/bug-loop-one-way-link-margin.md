@@ -25,3 +25,10 @@ That case of `doctor.TestCheckStopTrustsNoSingleMember` expected "safe" for the 
 
 A quarter of the random histories now cut links one way before they destroy as many members as the margin allows. The first version waited 3.5 s after
 the cut, and one of 500 seeds failed: the delay fault had delivered older announcements past the cut. With 2 s more, 600 seeds from 8,500,000 passed.
+
+## Why two liars still deny the spare
+
+A review asked whether a real cut can be told from two false reports, such as by having r2 confirm that r6 and r7 echo its messages. It cannot:
+two liars can discard all that r2 sends and otherwise run correctly, and every message in the cluster is then that of a real cut. In the real cut
+"safe with a spare" is wrong, because after r1 stops and r3 fails, the remaining five do not all hear each other. So the verdict must be
+"not safe" in both. The liars can only withhold the spare, never obtain a wrong "safe".

@@ -207,8 +207,8 @@ var mutants = []mutant{
 	},
 	{
 		"a membership activates without the log", "internal/replica/node/activation.go",
-		" && !n.awaitsBackfill() && (!view.IsConfirmingMembership() || !n.delayForAbsentPeers())", "",
-		"internal/testing/sim", "ReplacingAllMembersKeepsTheLog",
+		" && !n.awaitsBackfill()", "",
+		"internal/testing/sim", "LogIsNotLostWhileItsHoldersAreDown",
 	},
 	{
 		"one refusal starts a snapshot download", "internal/replica/statesync/catchup.go",
