@@ -26,15 +26,27 @@ type ceremony struct {
 	Activation activationTerms
 }
 
-// ActivationWindow bounds the time in which all members of a pending membership must acknowledge its sharing, from
-// state version 3 on. At every version it is also the validity that a correct member gives that request.
-const ActivationWindow = 5 * time.Second
+const (
+	// ActivationWindow bounds the time in which all members of a pending membership must acknowledge its sharing, from
+	// state version 3 on. At every version it is also the validity that a correct member gives that request.
+	ActivationWindow = 5 * time.Second
+	// MaxActivationWindow bounds ExtendActivationWindow.
+	MaxActivationWindow = ActivationWindow << maxWindowDoublings
+	maxWindowDoublings  = 3
+)
+
+// ExtendActivationWindow returns the window that follows failureCount windows which were too short, as over slow links.
+func ExtendActivationWindow(failureCount int) time.Duration {
+	return ActivationWindow << min(failureCount, maxWindowDoublings)
+}
 
 // activationTerms are the conditions under which the pending membership activates.
 type activationTerms struct {
 	// RoundStart is the time of the last batch that left the ceremony without acknowledgements. Unlike the
 	// log's age, it shows the whole length of an outage. It is zero before state version 3.
 	RoundStart schema.Timestamp
+	// DiscardedRoundCount counts the rounds of the pending change that were too slow, up to maxWindowDoublings.
+	DiscardedRoundCount uint8
 	// AcceptsLogLoss is that of the pending change. Only the members' own decisions depend on it.
 	AcceptsLogLoss bool
 	// Resharings is the quota that the members which the change adds share. Each could stall the ceremony anyway.
@@ -45,6 +57,7 @@ type activationTerms struct {
 
 func (a *activationTerms) Wire(c *wire.Codec) {
 	a.RoundStart.Wire(c)
+	wire.Uint8(c, &a.DiscardedRoundCount)
 	c.Bool(&a.AcceptsLogLoss)
 	a.Resharings.Wire(c)
 	wire.Extension(c, &a.SharingVotes, wire.Optional)
@@ -73,6 +86,13 @@ func (v *View) LastCeremonyID() uint64 { return v.ceremony.LastID }
 // IsConfirmingMembership reports whether acknowledgements are all that a pending membership lacks.
 func (v *View) IsConfirmingMembership() bool {
 	return !v.cluster.Pending.isEmpty() && v.ceremony.Pending.AcceptsAcknowledgements()
+}
+
+// RoundWindow returns the time in which all members must acknowledge in the current round.
+func (v *View) RoundWindow() time.Duration { return v.ceremony.Activation.getRoundWindow() }
+
+func (a *activationTerms) getRoundWindow() time.Duration {
+	return ExtendActivationWindow(int(a.DiscardedRoundCount))
 }
 
 // MayActivateSoon reports whether every member of a pending membership has joined its key ceremony. Until then
@@ -189,14 +209,15 @@ func (t *transaction) advanceCeremony() {
 	}
 }
 
-// advanceRound makes the members of a pending membership acknowledge again if they have needed more than ActivationWindow.
+// advanceRound makes the members of a pending membership acknowledge again if they have exceeded the round's window.
 // A round ends only when all have acknowledged, so an absent member causes no entries and is the only one that is waited for.
 func (t *transaction) advanceRound() {
 	updated := *t.ceremony
 	elapsed := t.seal.Time - updated.Activation.RoundStart // negative after a correction of the clocks
-	if len(updated.Pending.WaitingFor()) == 0 && (elapsed < 0 || elapsed > toMilliseconds(ActivationWindow)) {
+	if len(updated.Pending.WaitingFor()) == 0 && (elapsed < 0 || elapsed > toMilliseconds(updated.Activation.getRoundWindow())) {
 		updated.Pending = updated.Pending.Clone()
 		updated.Pending.ClearAcknowledgements()
+		updated.Activation.DiscardedRoundCount = min(updated.Activation.DiscardedRoundCount+1, maxWindowDoublings)
 	}
 	if !updated.Pending.HasAcknowledgements() {
 		updated.Activation.RoundStart = t.seal.Time

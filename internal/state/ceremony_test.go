@@ -63,6 +63,20 @@ func TestLateAcknowledgementStartsAnotherRound(t *testing.T) {
 	}
 }
 
+func TestRoundWindowDoublesUpToItsLimit(t *testing.T) {
+	h := newConfirmingHarness(t)
+	for _, window := range []time.Duration{5 * time.Second, 10 * time.Second, 20 * time.Second, 40 * time.Second, 40 * time.Second} {
+		requireEqual(t, "RoundWindow of a restored state", h.restoreMachine().View().RoundWindow(), window)
+		h.now += toMilliseconds(window) + 1
+		h.postStep(1)
+		h.requireWaitingFor(1, 2, 3, 5)
+		h.runCeremony("r1")
+	}
+	h.now += toMilliseconds(MaxActivationWindow)
+	h.postStep(1)
+	h.requireMemberIDs(1, 2, 3, 5)
+}
+
 func TestLateAcknowledgementActivatesBeforeVersion3(t *testing.T) {
 	h := newConfirmingHarness(t, useVersion2)
 	h.now += toMilliseconds(2 * ActivationWindow)

@@ -35,7 +35,7 @@ func (n *Node) mayAdvanceCeremony() bool {
 
 // delayForAbsentPeers reports whether the acknowledgement must wait for another member of the pending membership.
 //
-// From state version 3 on it waits for one state.ActivationWindow in each ceremony. After that the state itself requires a
+// From state version 3 on it waits for one round's window in each ceremony. After that the state itself requires a
 // new acknowledgement from the absent member, and a liar that hides from one member cannot make that one seem to stall.
 func (n *Node) delayForAbsentPeers() bool {
 	if len(n.listAbsentPendingPeers()) == 0 {
@@ -45,7 +45,7 @@ func (n *Node) delayForAbsentPeers() bool {
 	if timers.delayedCeremonyID != view.LastCeremonyID() {
 		timers.delayedCeremonyID, timers.delayStart = view.LastCeremonyID(), n.scheduler.Now()
 	}
-	return view.Parameters().StateVersion < 3 || n.scheduler.Now()-timers.delayStart <= state.ActivationWindow
+	return view.Parameters().StateVersion < 3 || n.scheduler.Now()-timers.delayStart <= view.RoundWindow()
 }
 
 // listAbsentPendingPeers returns the names of the other members of the pending membership that are silent or backfilling.
@@ -94,9 +94,9 @@ func (n *Node) isLogLost() bool {
 }
 
 // mustKeepLog reports whether this replica is a new member whose acknowledgement may still activate its membership.
-// The acknowledgement takes at most one state.ActivationWindow to commit, and counts for at most another.
+// The acknowledgement takes at most one state.MaxActivationWindow to commit, and counts for at most another.
 func (n *Node) mustKeepLog() bool {
 	view, target := n.executor.GetView(), n.committer.GetTarget()
 	return !n.peers.IsMember() && view.IsConfirmingMembership() && n.ledger.HoldsRetainedLog() &&
-		target != nil && target.Seal.Age-view.Seal().Age <= 2*state.ActivationWindow
+		target != nil && target.Seal.Age-view.Seal().Age <= 2*state.MaxActivationWindow
 }

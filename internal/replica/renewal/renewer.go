@@ -96,6 +96,8 @@ type Renewer struct {
 	ceremony         *dkg.Ceremony
 	ceremonyPayload  []byte
 	needsNewCeremony bool
+	// expiryCount counts this member's acknowledgements of the pending ceremony that have expired.
+	expiryCount int
 
 	// isNextKeyFresh reports that this process generated Keys.Next after the admins required the rotation with rotationSequence.
 	isNextKeyFresh   bool
@@ -226,6 +228,9 @@ func (r *Renewer) advanceCeremony() {
 		r.Logger.Warn("cannot take part in the key ceremony", "error", err)
 	}
 	if step.Persist == nil || !r.StopOnError(r.Keys.SetThreshold(step.Persist)) {
+		if ceremony == nil || !ceremony.AcceptsAcknowledgements() {
+			r.expiryCount = 0
+		}
 		r.sharing, r.ceremony, r.ceremonyPayload = sharing, ceremony, step.Payload
 		r.needsNewCeremony = r.Keys.Threshold.NeedsNewCeremony(r.Signer.GetMemberID(), sharing, ceremony)
 	}
@@ -303,9 +308,9 @@ func (r *Renewer) rotateSigningKey() bool {
 func (r *Renewer) submitOperation(task int, operation schema.Operation, approver ed25519.PrivateKey, done func(*protocol.Committed)) bool {
 	genesis, view := r.GetChain().GenesisHash(), r.Committer.GetView()
 	r.sequence = schema.NextSequence(r.sequence, view.LogSize())
-	validity := ownRequestValidity
-	if task == taskCeremony && view.IsConfirmingMembership() {
-		validity = state.ActivationWindow // it says that this member runs now
+	validity, isAcknowledgement := ownRequestValidity, task == taskCeremony && view.IsConfirmingMembership()
+	if isAcknowledgement {
+		validity = state.ExtendActivationWindow(r.expiryCount) // it says that this member runs now
 	}
 	request, err := schema.NewRequest(genesis, r.Keys.Signing, r.sequence, view.Seal().Age+validity, operation)
 	if r.StopOnError(err) {
@@ -320,6 +325,9 @@ func (r *Renewer) submitOperation(task int, operation schema.Operation, approver
 		switch reply := reply.(type) {
 		case *protocol.Refused:
 			r.notBefore[task] = r.Scheduler.Now() + min(max(reply.RetryAfter, env.PollInterval), 10*time.Second)
+			if isAcknowledgement && reply.Code == schema.Expired {
+				r.expiryCount++
+			}
 			if reply.RetryAfter > time.Second {
 				r.refusals[task] = reply.Reason
 			}
