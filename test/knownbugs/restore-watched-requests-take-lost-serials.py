@@ -64,7 +64,7 @@ def check_lost_certificates(cluster: Cluster) -> tuple[bool, str]:
     for name in valid_names[:3]:
         entry = cluster.run_command("log", "get", serial_numbers[name], *cluster.list_log_flags()).stdout
         log_step(f"{name} has serial number {serial_numbers[name]}, and that entry is now: {entry}")
-    return bool(valid_names), f"of {len(lost_names)} lost certificates, {len(valid_names)} pass openssl verify -crl_check and share a serial number with another"
+    return bool(valid_names), f"of {len(lost_names)} lost certificates, {len(valid_names)} pass openssl verify -crl_check and share a serial number"
 
 
 run_scenario(check_lost_certificates)
