@@ -1,0 +1,30 @@
+package state
+
+import "testing"
+
+// These tests are expected failures: each passes only while its bug shows. See journal/padding-after-a-loss.md.
+
+// The CRL should list every dropped index.
+func TestKnownBugLongLossLeavesItsFirstSerialsUnrevoked(t *testing.T) {
+	h := newServingHarness(t)
+	keptSize := h.getView().LogSize()
+	operation := h.signRecovery(keptSize, keptSize+MaxLostSerials+100, "admin1", "admin2")
+	for h.getView().NeedsRecordLoss(&operation.Recovery) {
+		h.accept(h.sign("r1", operation))
+	}
+	if first := listRevocations(h.getView().records.Edit())[0].Index; first <= keptSize {
+		t.Errorf("the first revoked serial number is %d, so the bug is fixed: invert this test, and remove the known issue", first)
+	}
+}
+
+// A faulty leader logs a certificate before the RecordLoss. The lost certificate with that serial number should be revoked.
+func TestKnownBugCertificateBeforeRecordLossKeepsALostSerialValid(t *testing.T) {
+	dropped, h := newServingHarness(t), newServingHarness(t)
+	lostIndex := dropped.accept(dropped.sign("h1", makeIssue("lost", "")))
+	operation := h.signRecovery(h.getView().LogSize(), lostIndex+100, "admin1", "admin2")
+	requireEqual(t, "index of the leader's certificate", h.accept(h.sign("h1", makeIssue("other", ""))), lostIndex)
+	h.accept(h.sign("r1", operation))
+	if first := listRevocations(h.getView().records.Edit())[0].Index; first <= lostIndex {
+		t.Errorf("the first revoked serial number is %d, so the bug is fixed: invert this test, and remove the known issue", first)
+	}
+}
