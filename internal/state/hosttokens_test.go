@@ -164,3 +164,12 @@ func TestLongValidityDoesNotLiftTheLimitOnCostlyRefusals(t *testing.T) {
 	h.refuse(schema.Unauthorized, "", h.sign("r2", badVotes))
 	h.refuse(schema.Unavailable, "expires", h.signWithKey(h.deriveKey("r2"), day, badVotes)) // so the votes were not examined
 }
+
+func TestRevokedCertificateDoesNotBlockARevocation(t *testing.T) {
+	h := newServingHarness(t)
+	h.setOperator("web", "web-*")
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "payments")}), h.sign("h1", makePaymentsIssue()))
+	h.accept(h.sign("h1", &schema.Release{Name: makePaymentsIssue().Name}), h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*")}))
+	h.accept(h.signAsAdmins(&schema.RevokeInstance{Name: makePaymentsIssue().Name}))
+	h.accept(h.sign("web", &schema.RevokeHost{Host: "h1"}))
+}

@@ -97,13 +97,18 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 }
 
 // listReleasedCertificates returns those that the name of record has released and that scope covers. It refuses
-// if scope omits one of the latest enrolment. Those of earlier hosts of the name must not keep an operator from revoking its own.
+// if scope omits a valid one of the latest enrolment. Those of earlier hosts of the name must not keep an operator from revoking its own.
 func (t *transaction) listReleasedCertificates(record *host, scope scope) (certificates []issuedCertificate, refusal *schema.Refusal) {
+	isOwnAndValid := func(certificate issuedCertificate) bool {
+		_, isRevoked := t.records.Get(kindRevocation.orderedKey(certificate.Index))
+		// The latest enrolment or revocation has set RevocationSequence.
+		return certificate.Index >= schema.SequenceLogSize(record.RevocationSequence) && certificate.EndAge >= t.seal.Age && !isRevoked
+	}
 	for _, page := range t.listCertificatePages(record.recordKey) {
 		pageRefusal := scope.checkPatterns(page.Service)
 		if page.Service == "" || pageRefusal == nil {
 			certificates = append(certificates, page.Certificates...)
-		} else if page.Certificates[0].Index >= schema.SequenceLogSize(record.RevocationSequence) { // the latest enrolment or revocation has set it
+		} else if slices.ContainsFunc(page.Certificates, isOwnAndValid) {
 			refusal = cmp.Or(refusal, pageRefusal)
 		}
 	}
