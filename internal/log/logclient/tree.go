@@ -296,11 +296,18 @@ func (t *Tree) readLastBundle(ctx context.Context, index int64) [][]byte {
 		data, _ := t.client.read(ctx, source, path, logstore.MaxBundleLength)
 		return data
 	}) {
-		position := int(index % logstore.TileWidth)
-		for width := position + 1; width < logstore.TileWidth && len(data) > 0; width++ {
-			if entries, err := logstore.SplitBundle(data, width); err == nil && tlog.RecordHash(entries[position]) == expected {
-				return entries
-			}
+		if entries, position := SplitPartialBundle(data), int(index%logstore.TileWidth); position < len(entries) && tlog.RecordHash(entries[position]) == expected {
+			return entries
+		}
+	}
+	return nil
+}
+
+// SplitPartialBundle returns the entries of a partial bundle of unknown width, or nil if data is none.
+func SplitPartialBundle(data []byte) [][]byte {
+	for width := 1; width < logstore.TileWidth && len(data) > 0; width++ {
+		if entries, err := logstore.SplitBundle(data, width); err == nil {
+			return entries
 		}
 	}
 	return nil

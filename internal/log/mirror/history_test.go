@@ -94,4 +94,13 @@ func TestRepairKeepsTheIntactCopyOfTheBundleBeforeAGap(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.path, partial), []byte("damaged"), 0o600))
 	testutil.Must(f.sync(true))
 	testutil.Must(f.openMirrorTree().ReadReceipt(t.Context(), first.Size-1))
+
+	// Only a narrower partial bundle remains.
+	narrower := logclient.GetTile(logstore.BundleLevel, first.Size/logstore.TileWidth, first.Size-1)
+	last := testutil.Must(os.ReadFile(filepath.Join(f.path, "tile/entries/001"+logclient.LastBundleSuffix)))
+	content := logstore.EncodeBundle(testutil.Must(logstore.SplitBundle(last, narrower.W+1))[:narrower.W])
+	testutil.RequireNoError(t, os.Remove(filepath.Join(f.path, partial)))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.path, tiles.FormatPath(narrower)), content, 0o600))
+	testutil.Must(f.sync(true))
+	testutil.Must(f.openMirrorTree().ReadReceipt(t.Context(), first.Size-1))
 }

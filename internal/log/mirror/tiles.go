@@ -87,14 +87,15 @@ func (m *mirror) keepLastBundle(ctx context.Context, full tlog.Tile, partials []
 	lastPath := tiles.FormatPath(full) + logclient.LastBundleSuffix
 	var widest []byte
 	var intactWidth, storedWidth int
+	paths := []string{lastPath}
 	for _, file := range partials {
-		partial := full
-		partial.W, _ = strconv.Atoi(file.Name())
-		storedWidth = max(storedWidth, partial.W)
-		for _, data := range [][]byte{m.readFile(tiles.FormatPath(partial)), m.readFile(lastPath)} {
-			if entries, err := logstore.SplitBundle(data, partial.W); err == nil && partial.W > intactWidth && bytes.HasPrefix(hashes, logclient.HashEntries(entries)) {
-				widest, intactWidth = data, partial.W
-			}
+		width, _ := strconv.Atoi(file.Name())
+		storedWidth, paths = max(storedWidth, width), append(paths, tiles.FormatPath(full)+".p/"+file.Name())
+	}
+	for _, path := range paths {
+		data := m.readFile(path)
+		if entries := logclient.SplitPartialBundle(data); len(entries) > intactWidth && bytes.HasPrefix(hashes, logclient.HashEntries(entries)) {
+			widest, intactWidth = data, len(entries)
 		}
 	}
 	if intactWidth < storedWidth {
