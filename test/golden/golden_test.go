@@ -60,6 +60,11 @@ func checkReplica(t *testing.T, version string) {
 	harness.Check(t, err)
 	harness.Check(t, replica.Close())
 
+	// Earlier releases refuse the directory if the two lines are equal and are not the hash alone.
+	if lines := strings.Fields(harness.ReadFile(t, filepath.Join(directory, "data", "genesis-hash"))); lines[0] != lines[1] || lines[0] == genesis.Hash().String() {
+		t.Errorf("genesis-hash has the lines %q, with which an earlier release opens the directory", lines)
+	}
+
 	opened, stored, err := ledger.Open(dataDirectory, genesis, logger)
 	harness.Check(t, err)
 	defer opened.Close()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -87,13 +88,25 @@ func DiscardDamagedTail(directory disk.FS) error {
 // bindToGenesis refuses the data of another cluster, which would otherwise pass for damage and be
 // overwritten. The file holds the hash twice, so that its own damage is not taken for that.
 func bindToGenesis(directory disk.FS, hash schema.Hash) error {
-	if isBound, err := CheckGenesisBinding(directory, hash); isBound || err != nil && !errors.Is(err, syscall.EIO) {
+	isBound, err := CheckGenesisBinding(directory, hash)
+	if err != nil && !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	return disk.WriteFile(directory, genesisName, formatGenesisBinding(hash), 0o600)
+	if content, _ := directory.ReadFile(genesisName); bytes.Equal(content, formatGenesisBinding(hash)) {
+		return nil
+	}
+	if err := disk.WriteFile(directory, genesisName, formatGenesisBinding(hash), 0o600); !isBound || !disk.IsFull(err) {
+		return err
+	}
+	return nil // the scrub adds bindingPrefix later
 }
 
-func formatGenesisBinding(hash schema.Hash) []byte { return fmt.Appendf(nil, "%s\n%[1]s\n", hash) }
+// bindingPrefix makes earlier releases refuse the directory. They would not keep its size marks.
+const bindingPrefix = "format-3:"
+
+func formatGenesisBinding(hash schema.Hash) []byte {
+	return fmt.Appendf(nil, "%s\n%[1]s\n", bindingPrefix+hash.String())
+}
 
 // CheckGenesisBinding fails if directory holds the data of a genesis other than hash. It only reads.
 func CheckGenesisBinding(directory disk.FS, hash schema.Hash) (isBound bool, err error) {
@@ -103,8 +116,8 @@ func CheckGenesisBinding(directory disk.FS, hash schema.Hash) (isBound bool, err
 	}
 	lines := strings.Fields(string(content))
 	isBound = len(lines) == 2 && lines[0] == lines[1]
-	if isBound && lines[0] != hash.String() {
-		return true, fmt.Errorf("the data directory belongs to genesis %q, expected the configured %s", lines[0], hash)
+	if isBound && strings.TrimPrefix(lines[0], bindingPrefix) != hash.String() {
+		return true, fmt.Errorf("the data directory belongs to genesis %q, expected the configured %s", strings.TrimPrefix(lines[0], bindingPrefix), hash)
 	}
 	return isBound, nil
 }

@@ -17,8 +17,8 @@ import (
 
 // The ALPN protocols, which also version the frame formats.
 const (
-	alpnNormal   = "septet-peer/1"
-	alpnRecovery = "septet-recovery/1"
+	alpnNormal   = "septet-peer/2"
+	alpnRecovery = "septet-recovery/2"
 	alpnClient   = "septet-client/1"
 )
 
