@@ -66,7 +66,7 @@ func TestNewRevocationListKeepsTheCredentialUnlessItsFilesAreDamaged(t *testing.
 			cluster, c := startTestAgent(t, directory)
 			first := waitForFiles(t, c, directory, 0)
 			if isDamaged {
-				testutil.RequireNoError(t, os.Truncate(filepath.Join(directory, credentials.KeyFile), 10))
+				testutil.RequireNoError(t, os.Truncate(filepath.Join(credentials.ResolveGeneration(directory), credentials.KeyFile), 10))
 			}
 			cluster.Revoke(first.Receipt.Index + 1000)
 			if second := waitForFiles(t, c, directory, 1); second.Leaf.Equal(first.Leaf) == isDamaged {
