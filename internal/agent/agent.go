@@ -84,8 +84,14 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 	a := newAgent(host, cluster, logger)
 	a.configSource, a.hostKey = source, hostKey
 	initial := a.instanceSet.Load()
-	clienthook.OnDownMark(cluster, func(ctx context.Context) { a.withdrawUncheckedEndpoints(ctx, initial) })
+	clienthook.OnDownMark(cluster, func(ctx context.Context) { a.handleDownMark(ctx, initial) })
 	return a.run(ctx)
+}
+
+// handleDownMark withdraws the endpoints that the clearing of the host's mark must not restore.
+func (a *agent) handleDownMark(ctx context.Context, initial *instanceSet) {
+	a.withdrawUncheckedEndpoints(ctx, initial)
+	a.withdrawals.commitDeregistrations(ctx)
 }
 
 func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *agent {

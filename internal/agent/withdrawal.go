@@ -24,7 +24,7 @@ import (
 const (
 	withdrawalFileName       = "withdrawals.json"
 	maxConcurrentWithdrawals = 64
-	// withdrawalTimeout bounds one attempt, and the random delay before the next.
+	// withdrawalTimeout bounds one attempt, and the random delay from its start to that of the next.
 	withdrawalTimeout = 30 * time.Second
 )
 
@@ -52,6 +52,9 @@ type withdrawal struct {
 	// IsRemoved is set if the instance is released too.
 	IsRemoved bool `json:"is_removed"`
 	cancel    func()
+	task      *workqueue.Task
+	// deregistered is closed once the endpoint has left the log's state, or the withdrawal has ended.
+	deregistered <-chan struct{}
 }
 
 // newWithdrawalQueue stores nothing if stateDirectory is empty.
@@ -93,11 +96,19 @@ func (w *withdrawalQueue) resumeWithdrawals(ctx context.Context, services []conf
 func (w *withdrawalQueue) startWithdrawal(ctx context.Context, name schema.InstanceName, isRemoved bool) {
 	w.cancelWithdrawal(name)
 	ctx, cancel := context.WithCancel(ctx)
+	deregistration, endDeregistration := context.WithCancel(ctx)
 	var task *workqueue.Task
 	task = w.queue.NewTask(func() {
+		if ctx.Err() != nil { // It has ended since it was scheduled.
+			return
+		}
+		startedAt := time.Now()
 		attempt, cancelAttempt := context.WithTimeout(ctx, withdrawalTimeout)
 		defer cancelAttempt()
 		receipt, err := w.client.Deregister(attempt, name)
+		if err == nil {
+			endDeregistration()
+		}
 		if err == nil && isRemoved && receipt.Head.Seal.StateVersion > 1 { // a release may have to wait for the host's allowance
 			_, err = w.client.Release(attempt, name)
 		}
@@ -109,7 +120,7 @@ func (w *withdrawalQueue) startWithdrawal(ctx context.Context, name schema.Insta
 		default:
 			w.logger.Warn("cannot withdraw the endpoint", "instance", name.String(), "error", err)
 			if _, isRejected := errors.AsType[*client.RejectedError](err); !isRejected {
-				task.ScheduleAfter(rand.N(withdrawalTimeout))
+				task.ScheduleAfter(rand.N(withdrawalTimeout) - time.Since(startedAt))
 				return
 			}
 		}
@@ -120,8 +131,24 @@ func (w *withdrawalQueue) startWithdrawal(ctx context.Context, name schema.Insta
 	w.replaceWithdrawal(name, &withdrawal{name, isRemoved, func() {
 		cancel()
 		task.Close()
-	}})
+	}, task, deregistration.Done()})
 	task.Schedule()
+}
+
+// commitDeregistrations ends every delay before a retry, and waits until the endpoints are deregistered or ctx is done.
+func (w *withdrawalQueue) commitDeregistrations(ctx context.Context) {
+	w.mutex.Lock()
+	entries := slices.Collect(maps.Values(w.pending))
+	w.mutex.Unlock()
+	for _, entry := range entries {
+		entry.task.Schedule()
+	}
+	for _, entry := range entries {
+		select {
+		case <-entry.deregistered:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // cancelWithdrawal returns once no attempt is running, so that a later registration has a higher sequence number.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/workqueue"
+	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/schema"
 )
@@ -31,5 +32,37 @@ func TestCancellingEndsEveryWithdrawalOfAnInstance(t *testing.T) {
 	<-drained
 	if count := cluster.CountRequests(); count != 0 {
 		t.Errorf("request count is %d, expected 0", count)
+	}
+}
+
+// The removed instance's Deregister is queued behind another task when the agent finds its host marked down.
+func TestDownMarkIsClearedOnlyAfterAPendingWithdrawal(t *testing.T) {
+	cluster := mockcluster.Start(t, time.Hour)
+	a := newTestAgent(new(config.Host), newTestClient(t, cluster, client.GenerateSigningKey()))
+	a.withdrawals.queue = workqueue.New(1)
+	defer a.withdrawals.queue.Close()
+	a.withdrawals.queue.NewTask(func() { time.Sleep(100 * time.Millisecond) }).Schedule()
+	a.withdrawals.startWithdrawal(t.Context(), schema.InstanceName{Service: "web", Instance: "a"}, false)
+	initial := newInstanceSet(nil)
+	close(initial.replaced)
+
+	a.handleDownMark(t.Context(), initial)
+	if count := cluster.CountRequests(); count != 1 {
+		t.Errorf("request count is %d, expected 1", count)
+	}
+}
+
+func TestDownMarkEndsTheRetryDelayOfAWithdrawal(t *testing.T) {
+	w := newWithdrawalQueue(nil, "", slog.New(slog.DiscardHandler))
+	defer w.queue.Close()
+	deregistration, endDeregistration := context.WithCancel(t.Context())
+	entry := &withdrawal{task: w.queue.NewTask(endDeregistration), deregistered: deregistration.Done()}
+	defer entry.task.Close()
+	entry.task.ScheduleAfter(time.Hour)
+	w.replaceWithdrawal(entry.InstanceName, entry)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if w.commitDeregistrations(ctx); deregistration.Err() == nil {
+		t.Error("the withdrawal has not been retried")
 	}
 }
