@@ -8,11 +8,13 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 )
 
-// followHealthCheck keeps the endpoint in its service while the check passes.
-func (i *instance) followHealthCheck(ctx context.Context) {
+// followHealthCheck keeps the endpoint in its service while the check passes. The certificate at
+// restoredIndex precedes the instance's start.
+func (i *instance) followHealthCheck(ctx context.Context, restoredIndex int64) {
 	getCredential := func() (*client.Credential, bool) {
-		_, isRejected := errors.AsType[*client.RejectedError](i.identity.Err())
-		return i.identity.Credential(), isRejected
+		updateErr := i.identity.Err()
+		credential := i.identity.Credential()
+		return credential, isCredentialFinal(credential, restoredIndex, updateErr)
 	}
 	runHealthCheck(ctx, i.service.Health, getCredential, func() bool { return i.mayBeMember(ctx) }, func(healthErr error) {
 		if healthErr == nil {
@@ -27,6 +29,13 @@ func (i *instance) followHealthCheck(ctx context.Context) {
 		defer i.healthMutex.Unlock()
 		i.setHealth(healthErr == nil)
 	})
+}
+
+// isCredentialFinal reports whether waiting would yield no better credential: the cluster has rejected the request,
+// or a renewal and the last update have succeeded. Then only a wrong local clock can make the credential look expired.
+func isCredentialFinal(credential *client.Credential, restoredIndex int64, updateErr error) bool {
+	_, isRejected := errors.AsType[*client.RejectedError](updateErr)
+	return isRejected || credential != nil && credential.Receipt.Index != restoredIndex && updateErr == nil
 }
 
 // setHealth changes the endpoint. The caller holds healthMutex.

@@ -46,14 +46,14 @@ func usesTLS(check *config.HealthCheck) bool {
 //
 // A failure at start-up waits for the threshold only if isMember, so restarting the agent does not withdraw
 // an endpoint sooner than a running agent would. Nor does a failure with errNoCredential count against a member,
-// unless getCredential reports that the cluster has rejected the request for one.
-func runHealthCheck(ctx context.Context, check *config.HealthCheck, getCredential func() (_ *client.Credential, isRejected bool), isMember func() bool, report func(error)) {
+// unless getCredential reports that no other credential is expected.
+func runHealthCheck(ctx context.Context, check *config.HealthCheck, getCredential func() (_ *client.Credential, isFinal bool), isMember func() bool, report func(error)) {
 	ticker := time.NewTicker(check.Interval.Duration)
 	defer ticker.Stop()
 	var failureCount uint
 	var reportedHealthy bool
 	for {
-		credential, isRejected := getCredential()
+		credential, isFinal := getCredential()
 		switch err := probeInstance(ctx, check, credential); {
 		case ctx.Err() != nil:
 			return
@@ -63,7 +63,7 @@ func runHealthCheck(ctx context.Context, check *config.HealthCheck, getCredentia
 				reportedHealthy = true
 				report(nil)
 			}
-		case errors.Is(err, errNoCredential) && !isRejected && (reportedHealthy || failureCount >= check.FailureThreshold || isMember()):
+		case errors.Is(err, errNoCredential) && !isFinal && (reportedHealthy || failureCount >= check.FailureThreshold || isMember()):
 		default:
 			failureCount++
 			if !reportedHealthy && failureCount < check.FailureThreshold && !isMember() {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto"
 	"crypto/tls"
 	"io"
 	"log"
@@ -16,6 +17,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 )
 
 func getNoCredential() (*client.Credential, bool) { return nil, false }
@@ -104,5 +106,36 @@ func TestMissingCredentialCountsAgainstAMemberOnlyAfterARejection(t *testing.T) 
 	runHealthCheck(ctx, check, getCredential, func() bool { return true }, func(error) { reportedProbe = probeCount; cancel() })
 	if reportedProbe != rejectedProbe {
 		t.Errorf("probe %d was reported, expected probe %d", reportedProbe, rejectedProbe)
+	}
+}
+
+// The local clock is ahead by more than the lifetime, so that even a new credential looks expired.
+func TestExpiredCredentialExcusesFailuresOnlyWhileItsRenewalFails(t *testing.T) {
+	const renewedProbe = 5
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.TLS, server.Config.ErrorLog = &tls.Config{ClientAuth: tls.RequestClientCert}, log.New(io.Discard, "", 0)
+	server.StartTLS()
+	defer server.Close()
+	credential := &client.Credential{Key: server.TLS.Certificates[0].PrivateKey.(crypto.Signer)}
+	leaf := *server.Certificate()
+	credential.Leaf, credential.Receipt, leaf.NotAfter = &leaf, &schema.Receipt{Index: 1}, time.Unix(0, 0)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	probeCount, reportedProbe := 0, 0
+	getCredential := func() (*client.Credential, bool) {
+		switch probeCount++; {
+		case probeCount == 1: // The credential is restored, and its first renewal is pending.
+			return credential, isCredentialFinal(credential, credential.Receipt.Index, nil)
+		case probeCount < renewedProbe:
+			return credential, isCredentialFinal(credential, 0, client.ErrNoQuorum)
+		case probeCount > renewedProbe:
+			cancel()
+		}
+		return credential, isCredentialFinal(credential, 0, nil)
+	}
+	check := &config.HealthCheck{HTTP: server.URL, Interval: config.Duration{Duration: time.Millisecond}, Timeout: config.Duration{Duration: time.Minute}, FailureThreshold: 1}
+	runHealthCheck(ctx, check, getCredential, func() bool { return true }, func(error) { reportedProbe = probeCount })
+	if reportedProbe != renewedProbe {
+		t.Errorf("probe %d was reported, expected probe %d", reportedProbe, renewedProbe)
 	}
 }
