@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	// bundleMACFile shows that the agent has written the roots beside it, and from which version of the bundle.
-	bundleMACFile      = ".bundle-mac"
+	bundleMACFile      = credentials.BundleMACFile
 	maxBundleMACLength = 128
 	// unknownBundleVersion differs from the version of every bundle in the log, so that the first list from a
 	// replica always replaces the files.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
@@ -161,5 +162,56 @@ func TestRewrittenCertificateIsKeptOnceForEachAddition(t *testing.T) {
 	testutil.RequireNoError(t, store.write(makeFiles(9)))
 	if backups := testutil.Must(filepath.Glob(store.getPath("*.pem.*"))); len(backups) != 2 {
 		t.Errorf("found the backups %q, expected 2", backups)
+	}
+}
+
+func TestWriteKeepsAUsersEntriesInACopiedGeneration(t *testing.T) {
+	store, files, userKey := newTestStore(t, config.Files{}), makeFiles(1), makeFiles(1)[credentials.KeyFile]
+	copyWithoutLinks(t, store, files, 0o600)
+	testutil.RequireNoError(t, os.Mkdir(store.getPath("current/archive"), 0o755))
+	names := []string{"public-site.key", "archive/cert.pem", credentials.BundleFile, config.CombinedFile}
+	for _, name := range names {
+		testutil.RequireNoError(t, os.WriteFile(store.getPath("current/"+name), userKey, 0o600))
+	}
+	writeAndRemoveEarlierGenerations(t, store)
+	for _, name := range names {
+		expectBackup(t, store, "current.*/"+name, userKey)
+	}
+	if paths := testutil.Must(filepath.Glob(store.getPath("current.*/key.pem"))); len(paths) > 0 {
+		t.Errorf("found the generated key at %q, expected no backup of it", paths)
+	}
+}
+
+// The directory is that of `cert issue --csr` with the user's key.pem, and current is the user's copy of it.
+func TestWriteKeepsAUsersKeyThatIsAlsoInCurrent(t *testing.T) {
+	for _, hasRecord := range []bool{true, false} {
+		store, files := newTestStore(t, config.Files{}), makeFiles(1)
+		issued := map[string][]byte{credentials.CertificateFile: files[credentials.CertificateFile], credentials.ReceiptFile: files[credentials.ReceiptFile]}
+		if hasRecord {
+			testutil.Must(credentials.WriteRegularFiles(t.Context(), store.settings.Directory, issued))
+		} else {
+			delete(files, credentials.RevocationListFile)
+		}
+		copyWithoutLinks(t, store, files, 0o600)
+		writeAndRemoveEarlierGenerations(t, store)
+		expectBackup(t, store, "current.*/key.pem", files[credentials.KeyFile])
+	}
+}
+
+func writeAndRemoveEarlierGenerations(t *testing.T, store *fileStore) {
+	t.Helper()
+	testutil.RequireNoError(t, store.write(makeFiles(2)))
+	for _, generation := range testutil.Must(filepath.Glob(store.getPath(generationPrefix + "*"))) {
+		testutil.RequireNoError(t, os.Chtimes(generation, time.Time{}, time.Now().Add(-time.Minute)))
+	}
+	testutil.RequireNoError(t, store.write(makeFiles(3)))
+}
+
+func expectBackup(t *testing.T, store *fileStore, pattern string, expected []byte) {
+	t.Helper()
+	paths := testutil.Must(filepath.Glob(store.getPath(pattern)))
+	isPrefix := func(backupPath string) bool { return strings.HasPrefix(paths[0], backupPath) }
+	if len(paths) != 1 || !slices.Equal(testutil.Must(os.ReadFile(paths[0])), expected) || !slices.ContainsFunc(store.backupPaths, isPrefix) {
+		t.Errorf("%s matches %q and the reported backups are %q, expected one reported file with the user's content", pattern, paths, store.backupPaths)
 	}
 }

@@ -32,6 +32,8 @@ const (
 	BundleFile         = "bundle.pem"
 	ReceiptFile        = "receipt.tlog-proof"
 	RevocationListFile = "crl.pem"
+	// BundleMACFile shows that the agent has written the roots beside it, and from which version of the bundle.
+	BundleMACFile = ".bundle-mac"
 	// CurrentLink, in a directory of the agent, links to the immutable generation that is in force.
 	CurrentLink = "current"
 	// GenerationPrefix begins the name of each generation.

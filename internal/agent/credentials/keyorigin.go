@@ -56,6 +56,11 @@ func BackUpFiles(root *os.Root, files map[string][]byte) (backupPaths []string, 
 			return nil, err
 		}
 	}
+	if slices.Contains(names, CurrentLink) && isCopiedGeneration(root) {
+		if backupPaths, err = moveUserEntries(root); err != nil {
+			return backupPaths, err
+		}
+	}
 	for _, name := range names {
 		if backupNames[name] == "" {
 			continue
@@ -92,7 +97,7 @@ func chooseBackupName(root *os.Root, name string, newContent []byte) (string, er
 	case name == CurrentLink && isCopiedGeneration(root):
 		return "", nil
 	case info.IsDir() && name == CurrentLink && isRegularFile(root, filepath.Join(name, ReceiptFile)):
-		return name + "." + rand.Text(), nil
+		return newDirectoryBackupName(), nil
 	case info.IsDir():
 		return "", newOverwriteError(root, name, "it is a directory")
 	case !info.Mode().IsRegular():
@@ -109,7 +114,7 @@ func chooseBackupName(root *os.Root, name string, newContent []byte) (string, er
 	// The first release kept no record, so a key beside its receipt may have either origin.
 	isFirstReleaseKey := name == KeyFile && errors.Is(recordErr, fs.ErrNotExist) && isRegularFile(root, ReceiptFile)
 	switch {
-	case text == "" || isInGeneration(root, name, CurrentLink, text, string(content)) || isRecorded(root, text):
+	case text == "" || isInGeneration(root, name, []string{CurrentLink}, text, string(content)) || isRecorded(root, text):
 		return "", nil
 	case slices.Contains(config.ExtraFiles, name):
 		return "", newOverwriteError(root, name, "the agent did not write it")
@@ -156,24 +161,62 @@ func splitBlocks(content []byte) (blocks []string) {
 	return blocks
 }
 
-// isInGeneration reports whether the file with name in a generation of the agent, or in otherDirectory, has one of contents.
-func isInGeneration(root *os.Root, name, otherDirectory string, contents ...string) bool {
+// isInGeneration reports whether the file with name in a generation of the agent, or in otherDirectories, has one of contents.
+func isInGeneration(root *os.Root, name string, otherDirectories []string, contents ...string) bool {
 	generations, _ := fs.Glob(root.FS(), GenerationPrefix+"*") // The pattern is valid.
-	return slices.ContainsFunc(append(generations, otherDirectory), func(directory string) bool {
+	return slices.ContainsFunc(append(generations, otherDirectories...), func(directory string) bool {
 		path := filepath.Join(directory, name)
 		content, err := readFile(root, path)
 		return err == nil && isRegularFile(root, path) && slices.Contains(contents, string(content))
 	})
 }
 
-// isCopiedGeneration reports whether CurrentLink is a directory because a copy has followed the link. Its receipt
-// is then also in a regular file beside it, or in a generation.
+// isCopiedGeneration reports whether CurrentLink is a directory because a copy has followed the link.
 func isCopiedGeneration(root *os.Root) bool {
-	if info, err := root.Lstat(CurrentLink); err != nil || !info.IsDir() {
+	info, err := root.Lstat(CurrentLink)
+	return err == nil && info.IsDir() && isCopiedFile(root, ReceiptFile)
+}
+
+// isCopiedFile reports whether the entry with name in the directory CurrentLink is a copy of a file that Septet has written.
+func isCopiedFile(root *os.Root, name string) bool {
+	path := filepath.Join(CurrentLink, name)
+	content, err := readFile(root, path)
+	switch {
+	case err != nil || !isRegularFile(root, path):
 		return false
+	case !slices.Contains(slices.Concat(IssuedFiles, config.ExtraFiles, []string{RevocationListFile}), name):
+		return name == BundleMACFile
+	case isInGeneration(root, name, nil, string(content)):
+		return true
+	case isRegularFile(root, generatedKeysFile):
+		return isRecorded(root, string(content)) && isInGeneration(root, name, []string{"."}, string(content))
+	default: // A copy may omit the hidden entries. `septet cert issue` writes no CRL, so one shows that it is of a generation.
+		return isRegularFile(root, filepath.Join(CurrentLink, RevocationListFile)) && isInGeneration(root, name, []string{"."}, string(content))
 	}
-	receipt, err := readFile(root, filepath.Join(CurrentLink, ReceiptFile))
-	return err == nil && isInGeneration(root, ReceiptFile, ".", string(receipt))
+}
+
+func newDirectoryBackupName() string { return CurrentLink + "." + rand.Text() }
+
+// moveUserEntries leaves only Septet's files in a copied generation, which will be removed. It returns the new paths of the others.
+func moveUserEntries(root *os.Root) (backupPaths []string, err error) {
+	entries, err := fs.ReadDir(root.FS(), CurrentLink)
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return isCopiedFile(root, entry.Name()) })
+	if err != nil || len(entries) == 0 {
+		return nil, err
+	}
+	directory := newDirectoryBackupName()
+	if err := root.Mkdir(directory, 0o700); err != nil { // The mode of CurrentLink may be all that protects an entry.
+		return nil, err
+	}
+	for _, entry := range entries {
+		backupName := filepath.Join(directory, entry.Name())
+		if err := root.Rename(filepath.Join(CurrentLink, entry.Name()), backupName); err != nil {
+			_ = root.Remove(directory) // It succeeds only if nothing has been moved.
+			return backupPaths, err
+		}
+		backupPaths = append(backupPaths, filepath.Join(root.Name(), backupName))
+	}
+	return backupPaths, syncDirectory(root, directory)
 }
 
 // MoveCopiedGeneration frees CurrentLink if it is a copy of a generation, and returns the new name of that generation or "".
