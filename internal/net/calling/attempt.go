@@ -69,6 +69,8 @@ func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 	}
 	if caller.needsDial(r) {
 		caller.closeSurplusConnection()
+		caller.dialCount++
+		r.lastDialNumber = caller.dialCount
 	}
 	if !r.isSilent {
 		r.isSilent, r.silentSince = true, now

@@ -224,7 +224,7 @@ func (c *Call[K]) scheduleHedge() {
 }
 
 // startHedge goes beyond the first f+1 replicas only if none of those has declined. If their dials are
-// unanswered, it tries every other address, Fallback replicas first.
+// unanswered, it tries every address in turn: first the one whose last dial is oldest, and of those without any a Fallback.
 func (c *Call[K]) startHedge() {
 	candidates := c.orderCandidates(c.caller.rankReplicas())
 	if c.isLimited() {
@@ -234,6 +234,7 @@ func (c *Call[K]) startHedge() {
 	case c.caller.areDialsUnanswered():
 		isMember := func(r *replicaState[K]) bool { return r.Distance != Fallback }
 		candidates = append(slices.DeleteFunc(slices.Clone(candidates), isMember), candidates...)
+		slices.SortStableFunc(candidates, func(a, b *replicaState[K]) int { return cmp.Compare(a.lastDialNumber, b.lastDialNumber) })
 	case c.isUrgent() && len(c.attempts) >= c.MaxAttempts:
 		candidates = nil
 	case len(c.attempts)+c.countPermanentRefusals() <= c.caller.maxFaulty:

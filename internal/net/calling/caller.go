@@ -49,6 +49,8 @@ type Caller[K comparable] struct {
 	// generation counts the calls of SetReplicas.
 	generation int
 	budget     Budget
+	// dialCount counts the attempts that have needed a dial.
+	dialCount uint64
 	// requestDebtEnd is when the budget will have regained what the last redundant attempt overdrew.
 	requestDebtEnd time.Duration
 	// substitute, unless nil, is the primary while the most preferred replica is penalized.

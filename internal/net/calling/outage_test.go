@@ -68,3 +68,29 @@ func TestCallsPassMoreThanTwoUnansweredDials(t *testing.T) {
 		}
 	}
 }
+
+// Each call ends before its dials do, as a sync does.
+func TestRefusingFallbackDoesNotTakeEveryDial(t *testing.T) {
+	for seed := range uint64(20) {
+		f := newSeededFixture(t, seed)
+		fallback := &replica{dialErr: errConnectionRefused, pending: map[*attempt]bool{}}
+		replicas := []calling.Replica[*replica]{calling.DescribeReplica(fallback, nil, "a")}
+		for _, r := range f.replicas {
+			replicas = append(replicas, calling.DescribeReplica(r, &schema.Member{Datacenter: r.site}, "a"))
+		}
+		f.caller.SetReplicas(replicas, 2)
+		for _, r := range f.replicas[:6] {
+			r.dropsDials = true
+		}
+		for range 4 {
+			call := f.startCall(&calling.Call[*replica]{HedgeInterval: 200 * time.Millisecond, MaxAttempts: 3})
+			if f.RunUntil(2*time.Second, func() bool { return f.resultCount > 0 }) {
+				break
+			}
+			call.Cancel()
+		}
+		if f.resultCount == 0 || fallback.dialCount != 1 {
+			t.Errorf("seed %d gave %d results after %d dials of the fallback, expected 1 and 1", seed, f.resultCount, fallback.dialCount)
+		}
+	}
+}

@@ -70,6 +70,8 @@ type replicaState[K comparable] struct {
 	Replica[K]
 	// randomRank spreads the hosts evenly over replicas that are otherwise equal.
 	randomRank uint64
+	// lastDialNumber is the Caller's dialCount after the last dial of the replica, or 0.
+	lastDialNumber uint64
 
 	attempts []*Attempt[K]
 	// window bounds unacknowledgedCount. It grows as in TCP's slow start, and a failure resets it to 1,
