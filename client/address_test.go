@@ -61,3 +61,24 @@ func TestStatusReachesMembersAtAddressesThatAreOnlyConfigured(t *testing.T) {
 	})
 	expectEveryStatus(ctx, t, c)
 }
+
+func TestStatusReportsALoggedAddressAtWhichAMemberDoesNotAnswer(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	wrongAddress := cluster.Addresses[0]
+	c := newClient(t, cluster, func(config *client.Config) {
+		cluster.EditLog(func(log *verifytest.Log) { config.Chain = log.Chain })
+		aliases := map[string]string{}
+		config.Replicas = nil
+		for _, address := range cluster.Addresses {
+			aliases["alias-"+address], config.Replicas = address, append(config.Replicas, "alias-"+address)
+		}
+		config.DialContext = dropDials([]string{wrongAddress}, aliases)
+	})
+	for range 2 { // The second call finds open connections.
+		for _, status := range testutil.Must(c.GetStatus(ctx)) {
+			if isWrong := status.Member.Address == wrongAddress; status.Err != nil || (status.AddressErr != nil) != isWrong {
+				t.Errorf("%s has Err %v and AddressErr %v, expected no Err, and an AddressErr only at %s", status.Member.Name, status.Err, status.AddressErr, wrongAddress)
+			}
+		}
+	}
+}

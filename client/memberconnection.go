@@ -19,7 +19,7 @@ const fallbackDelay = 250 * time.Millisecond
 func (s *replicaSet) findMember(member *schema.Member) *replica {
 	ranked := s.rankReplicas()
 	for _, r := range ranked {
-		if r.getConnectionState() == calling.Connected && r.getLastConnection().getCurrentMemberID() == member.ID {
+		if r.isConnectedTo(member) {
 			return r
 		}
 	}
@@ -73,6 +73,27 @@ func (s *replicaSet) connectToMember(ctx context.Context, member *schema.Member)
 		}
 	}
 	return nil, usualErr
+}
+
+// checkLoggedAddress returns nil once member has authenticated at member.Address, which is all that other hosts may know.
+func (s *replicaSet) checkLoggedAddress(ctx context.Context, member *schema.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	for _, r := range s.rankReplicas() {
+		if r.address != member.Address {
+			continue
+		}
+		if r.isConnectedTo(member) { // Ctx may have just ended.
+			return nil
+		}
+		return r.connect().awaitMember(ctx, member)
+	}
+	return nil // The address has changed since the caller read the chain.
+}
+
+// isConnectedTo reports whether member has authenticated on an open connection.
+func (r *replica) isConnectedTo(member *schema.Member) bool {
+	return r.getConnectionState() == calling.Connected && r.getLastConnection().getCurrentMemberID() == member.ID
 }
 
 // isLogged reports whether the address is that of a member of the latest epoch.

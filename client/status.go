@@ -45,6 +45,8 @@ type MemberStatus struct {
 	SentAt    time.Time
 	RoundTrip time.Duration
 	Err       error
+	// AddressErr is set beside Status if the member has answered at another address, and does not at Member.Address.
+	AddressErr error
 }
 
 // GetStatus asks each member of the latest epoch for its status. It needs no quorum, and fails
@@ -83,15 +85,18 @@ func (c *Client) fetchReportedEpochs(ctx context.Context, statuses []MemberStatu
 }
 
 func (c *Client) collectStatuses(ctx context.Context, members []schema.Member) []MemberStatus {
-	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, calling.ErrNoResponse)
+	statusCtx, cancel := context.WithTimeoutCause(ctx, statusTimeout, calling.ErrNoResponse)
 	defer cancel()
 	statuses := make([]MemberStatus, len(members))
 	var group sync.WaitGroup
 	for i, member := range members {
 		group.Go(func() {
 			start := time.Now()
-			status, err := c.callForStatus(ctx, &member, &protocol.GetStatus{})
+			status, err := c.callForStatus(statusCtx, &member, &protocol.GetStatus{})
 			statuses[i] = MemberStatus{Member: member, Status: status, SentAt: start, RoundTrip: time.Since(start), Err: err}
+			if err == nil {
+				statuses[i].AddressErr = c.replicas.checkLoggedAddress(ctx, &member)
+			}
 		})
 	}
 	group.Wait()

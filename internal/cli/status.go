@@ -46,6 +46,8 @@ type replicaStatus struct {
 	schema.Member
 	Status *client.Status `json:"status,omitempty"`
 	Error  string         `json:"error,omitempty"`
+	// AddressError says why a member that has answered at another address does not at its logged one.
+	AddressError string `json:"address_error,omitempty"`
 	// Impairments adds what the other members observe to those in Status.
 	Impairments health.Impairments `json:"impairments"`
 }
@@ -91,6 +93,9 @@ func summarizeStatus(chain *verify.Chain, head *schema.Head, members []client.Me
 	admittingCount, unheardCount := 0, 0 // a member without a quorum of peers stays in the serving phase
 	for index, member := range members {
 		replica := replicaStatus{Member: member.Member, Status: member.Status, Impairments: assessment.Members[index].Impairments}
+		if member.AddressErr != nil {
+			replica.AddressError = member.AddressErr.Error()
+		}
 		if member.Err != nil {
 			replica.Error = member.Err.Error()
 		} else if member.Status.Phase == protocol.PhaseServing {
@@ -217,6 +222,9 @@ func (r *replicaStatus) listRemarks(start, now time.Time) []string {
 		remarks = append(remarks, "waiting for "+status.WaitingFor)
 	} else if r.Impairments != 0 {
 		remarks = append(remarks, r.Impairments.String())
+	}
+	if r.AddressError != "" {
+		remarks = append(remarks, fmt.Sprintf("answers only at another address than %s: %s", r.Address, r.AddressError))
 	}
 	remarks = append(remarks, status.ImpairmentCauses...)
 	if lead := status.WallTime.Sub(now); lead > status.Parameters.MaxClockSkew {

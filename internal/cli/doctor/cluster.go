@@ -59,6 +59,9 @@ func (r *Report) checkReachability(s *Observation) {
 		case member.Status == nil:
 			r.warn(fmt.Sprintf("%s does not answer: %v", name, member.Err),
 				"Start %s, or run `septet doctor` on its machine. %s", name, r.recommendChange("If it is lost, see runbooks/replace-member.md."))
+		case member.AddressErr != nil:
+			r.warn(fmt.Sprintf("%s answers at another address, but not at its logged address %s: %v", name, address, member.AddressErr),
+				"Hosts may know only the logged one. Check DNS, routes and firewalls from this machine to it, or correct it with `septet member set-address`.")
 		case len(disconnected) > 0:
 			r.warn(fmt.Sprintf("%s answers, but has no connection according to %s", name, strings.Join(disconnected, ", ")),
 				"Unless one of them has just started, check the firewalls between them and %s, in both directions.", address)
@@ -102,7 +105,7 @@ func (r *Report) checkMembers(s *Observation) {
 			r.warn(name+" has lost its data and does not vote", "If its data volume is not mounted, mount it. If too few members have their data, see runbooks/recovery.md.")
 		case status.LearnerMark != nil:
 			r.warn(name+" has lost its data and does not vote", "It rejoins by itself; see runbooks/lost-data.md.")
-		case impairments != 0 && servingCount >= quorum:
+		case impairments&^health.WrongAddress != 0 && servingCount >= quorum:
 			r.warn(s.describeProblem(member, impairments), "If this lasts, read the log of %s and see operations.md#health.", name)
 		}
 		for _, evidence := range status.Evidence {

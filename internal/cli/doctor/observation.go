@@ -100,7 +100,8 @@ func (s *Observation) getImpairments(member client.MemberStatus) health.Impairme
 		return peer.Voting && peer.Channel == protocol.ChannelNormal
 	})
 	isCurrent := isServing(member.Status) && member.Status.Epoch <= s.Membership.Epoch
-	return member.Status.Impairments | health.Unconfirmed.If(!isCurrent || len(witnesses) < s.Membership.Quorum()-1)
+	return member.Status.Impairments | health.WrongAddress.If(member.AddressErr != nil) |
+		health.Unconfirmed.If(!isCurrent || len(witnesses) < s.Membership.Quorum()-1)
 }
 
 // describeProblem says why a member that has impairments does not count. It may quote that member.
@@ -110,6 +111,8 @@ func (s *Observation) describeProblem(member client.MemberStatus, impairments he
 		return fmt.Sprintf("%s %v: %v", name, health.Unreachable, member.Err)
 	case member.Status.Epoch > s.Membership.Epoch:
 		return fmt.Sprintf("%s reports epoch %d, and has supplied no epoch chain beyond epoch %d", name, member.Status.Epoch, s.Membership.Epoch)
+	case member.AddressErr != nil && member.Status.IsReady():
+		return fmt.Sprintf("%s %v %s: %v", name, health.WrongAddress, member.Member.Address, member.AddressErr)
 	case impairments == health.Disconnected, impairments == health.Lagging:
 		return fmt.Sprintf("%s %v", name, impairments)
 	case member.Status.IsReady():

@@ -44,3 +44,27 @@ func TestNineMembersInThreeSites(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberWithAWrongAddressCountsForTheQuorumAndNotForTheMargin(t *testing.T) {
+	for _, wrongCount := range []int{1, 5} {
+		observation := newObservation("aabbccd")
+		for index := range wrongCount {
+			observation.Members[index].Member.Address, observation.Members[index].AddressErr = "typo:7700", errors.New("connection refused")
+		}
+		if assessment := observation.Assess(); assessment.Margin() != 2-wrongCount || !assessment.CanServe() {
+			t.Errorf("%d wrong addresses give the margin %d and CanServe %v, expected %d and true", wrongCount, assessment.Margin(), assessment.CanServe(), 2-wrongCount)
+		}
+		const expected = "logged address typo:7700: connection refused"
+		report := new(Report)
+		report.checkObservation(observation)
+		if text := fmt.Sprint(report.Findings); strings.Count(text, expected) != wrongCount {
+			t.Errorf("the findings are %s, expected %q %d times", text, expected, wrongCount)
+		}
+		if verdict := observation.CheckStop([]string{"r7"}, 1); verdict.Safe || !strings.Contains(fmt.Sprint(verdict.Problems), expected) {
+			t.Errorf("the verdict for r7 is %+v, expected a refusal with %q", verdict, expected)
+		}
+		if verdict := observation.CheckStop([]string{"r1"}, 1); verdict.Safe != (wrongCount == 1) {
+			t.Errorf("with %d wrong addresses the verdict for r1 is %+v, expected safe only with 1", wrongCount, verdict)
+		}
+	}
+}

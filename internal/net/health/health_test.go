@@ -15,7 +15,7 @@ func TestEveryImpairmentLowersTheMargin(t *testing.T) {
 				t.Errorf("with %d members %s the margin is %d, expected %d", index+1, d.name, margin, 1-index)
 			}
 		}
-		expected := d.name == "unconfirmed" || d.name == "disconnected" || d.name == "cannot_restart" || d.name == "lacks_log"
+		expected := d.name == "unconfirmed" || d.name == "disconnected" || d.name == "cannot_restart" || d.name == "lacks_log" || d.name == "wrong_address"
 		if assessment.CanServe() != expected {
 			t.Errorf("with three members %s CanServe is %v, expected %v", d.name, !expected, expected)
 		}

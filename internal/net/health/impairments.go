@@ -9,7 +9,7 @@ import (
 // Impairments is a set of reasons why a member adds nothing to the margin. Its JSON is a list of names.
 type Impairments uint16
 
-// The impairments. An observer determines the first three. A member reports the others itself, and Unconfirmed too.
+// The impairments. An observer determines the first three and WrongAddress. A member reports the others itself, and Unconfirmed too.
 const (
 	Unreachable Impairments = 1 << iota
 	Unconfirmed
@@ -23,13 +23,14 @@ const (
 	CannotRestart
 	LacksLog
 	WrongClock
+	WrongAddress
 	// unknown stands for every name of a later version.
 	unknown
 
-	// All holds every impairment that this version reports.
-	All = unknown - 1
+	// All holds every impairment that a replica of this version reports.
+	All = (unknown - 1) &^ WrongAddress
 	// latentImpairments do not keep a member from serving now.
-	latentImpairments = Unconfirmed | Disconnected | CannotRestart | LacksLog
+	latentImpairments = Unconfirmed | Disconnected | CannotRestart | LacksLog | WrongAddress
 )
 
 type definition struct{ name, description string }
@@ -48,6 +49,7 @@ var definitions = []definition{
 	{"cannot_restart", "would lose data in a restart"},
 	{"lacks_log", "lacks part of the retained log"},
 	{"wrong_clock", "has a clock that differs from the other members'"},
+	{"wrong_address", "does not answer at its logged address"},
 	{"unknown", "reports an impairment that this version does not know"},
 }
 
