@@ -28,7 +28,7 @@ var operations = wire.NewUnion(map[uint8]Operation{
 	1: &Issue{}, 2: &Register{}, 3: &Deregister{}, 4: &Enroll{}, 5: &RotateHostKey{}, 6: &RenewEnrolment{}, 8: &MarkHostUp{}, 15: &Release{},
 
 	16: &SetGroup{}, 17: &DeleteGroup{}, 18: &CreateToken{}, 19: &RevokeToken{},
-	20: &RevokeCertificate{}, 21: &RevokeInstance{}, 22: &RevokeHost{},
+	20: &RevokeCertificate{}, 21: &RevokeInstance{}, 22: &RevokeHost{}, 23: &RevokeHostAndTokens{},
 
 	32: &SetOperator{}, 33: &SetAdmins{}, 34: &SetParameters{}, 35: &ChangeMembership{},
 	36: &SetMemberAddress{}, 37: &RefreshShares{}, 38: &RequireRotation{},

@@ -148,3 +148,7 @@ type RevokeHost struct {
 
 // Wire implements the canonical encoding.
 func (o *RevokeHost) Wire(c *Codec) { c.String(&o.Host, MaxLabelLength) }
+
+// RevokeHostAndTokens also revokes the join tokens that the host has presented, with which it could join
+// under another name. It needs state version 3.
+type RevokeHostAndTokens struct{ RevokeHost }

@@ -43,6 +43,8 @@ func describeOperation(operation schema.Operation) (string, bool) {
 		return describe("revoke instance %q", o.Name)
 	case *schema.RevokeHost:
 		return describe("revoke host %q", o.Host)
+	case *schema.RevokeHostAndTokens:
+		return describe("revoke host %q and its join tokens", o.Host)
 	case *schema.SetOperator:
 		if len(o.Services) == 0 {
 			return describe("remove operator %q", o.Operator)

@@ -13,11 +13,12 @@ import (
 
 func newHostRevokeCommand() *cobra.Command {
 	signing := &signingFlags{role: operatorRole}
-	return newSignedChangeCommand(&cobra.Command{
+	var keepsTokens bool
+	command := newSignedChangeCommand(&cobra.Command{
 		Use:   "revoke HOST",
-		Short: "Retire a host's key, revoke its certificates and remove its endpoints",
-		Long: "The host's join token cannot admit that name again. It can still admit other names, so revoke and\n" +
-			"doctor name the token until it ends.",
+		Short: "Retire a host's key, revoke its certificates and join tokens, and remove its endpoints",
+		Long: "Hosts that have joined with the same token stay enrolled. With --keep-token, or before state version 3,\n" +
+			"the token can still admit other names, so revoke and doctor name it until it ends.",
 		Example: "  septet host revoke web-17",
 		Args:    cobra.ExactArgs(1),
 		PostRun: func(command *cobra.Command, _ []string) {
@@ -28,10 +29,19 @@ func newHostRevokeCommand() *cobra.Command {
 				command.PrintErrf("warning: %s\n%s\n", sanitizeText(finding.Summary), finding.Remedy)
 			}
 		},
-	}, signing, func(_ context.Context, _ *session, arguments []string) (schema.Operation, error) {
+	}, signing, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
 		host, err := parseLabel("host name", arguments[0])
-		return &schema.RevokeHost{Host: host}, invalidInput(err)
+		if err != nil {
+			return nil, invalidInput(err)
+		}
+		revocation := schema.RevokeHost{Host: host}
+		if head, err := s.GetHead(ctx); err != nil || keepsTokens || head.Seal.StateVersion < 3 {
+			return &revocation, err
+		}
+		return &schema.RevokeHostAndTokens{RevokeHost: revocation}, nil
 	})
+	command.Flags().BoolVar(&keepsTokens, "keep-token", false, "let the host's join token admit other hosts, if the host was not compromised")
+	return command
 }
 
 // checkTokens warns of each usable token that a revoked host may hold.

@@ -173,3 +173,22 @@ func TestRevokedCertificateDoesNotBlockARevocation(t *testing.T) {
 	h.accept(h.signAsAdmins(&schema.RevokeInstance{Name: makePaymentsIssue().Name}))
 	h.accept(h.sign("web", &schema.RevokeHost{Host: "h1"}))
 }
+
+func TestRevokedHostLosesItsTokens(t *testing.T) {
+	h := newServingHarness(t)
+	h.createLastingTokens("first", "second", "unused")
+	h.accept(h.signEnroll("first", "h3", "h3"))
+	h.accept(h.signEnroll("second", "h3", "h3"))
+	h.setOperator("other", "other-*")
+	revocation := &schema.RevokeHostAndTokens{RevokeHost: schema.RevokeHost{Host: "h3"}}
+	h.refuse(schema.Unauthorized, "outside", h.sign("other", revocation))
+	h.accept(h.signAsAdmins(revocation))
+	h.refuse(schema.Unauthorized, "", h.sign("h3", makeIssue("a", "")))
+	for _, token := range []string{"first", "second"} {
+		h.refuse(schema.Unauthorized, "revoked", h.signEnroll(token, "h4", "h4"))
+	}
+	h.accept(h.signEnroll("unused", "h4", "h4"))
+
+	h = newServingHarness(t, useVersion2)
+	h.refuse(schema.Conflict, "needs state version 3", h.signAsAdmins(&schema.RevokeHostAndTokens{RevokeHost: schema.RevokeHost{Host: "h1"}}))
+}

@@ -75,6 +75,8 @@ func (t *transaction) planOperatorRequest(request *VerifiedRequest) (effect, *sc
 		return t.planRevokeInstance(scope, o)
 	case *schema.RevokeHost:
 		return t.planRevokeHost(request, scope, o)
+	case *schema.RevokeHostAndTokens:
+		return t.planRevokeHostAndTokens(request, scope, o)
 	default:
 		return nil, schema.Refuse(schema.Malformed, "operation %T is not an operator's", o)
 	}

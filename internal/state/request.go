@@ -135,7 +135,7 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 	case *schema.RenewEnrolment:
 		return t.planRenewEnrolment(request)
 	case *schema.SetGroup, *schema.DeleteGroup, *schema.CreateToken, *schema.RevokeToken,
-		*schema.RevokeCertificate, *schema.RevokeInstance, *schema.RevokeHost:
+		*schema.RevokeCertificate, *schema.RevokeInstance, *schema.RevokeHost, *schema.RevokeHostAndTokens:
 		return t.planOperatorRequest(request)
 	case *schema.RenewTransport:
 		return t.planRenewTransport(request, o)

@@ -96,6 +96,26 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 	}, refusal
 }
 
+func (t *transaction) planRevokeHostAndTokens(request *VerifiedRequest, scope scope, o *schema.RevokeHostAndTokens) (effect, *schema.Refusal) {
+	if t.isBeforeVersion3() {
+		return nil, schema.Refuse(schema.Conflict, "revoking a host together with its tokens needs state version 3")
+	}
+	revokeHost, refusal := t.planRevokeHost(request, scope, &o.RevokeHost)
+	if refusal != nil {
+		return nil, refusal
+	}
+	record, _ := loadHost(t.records, o.Host)
+	return func() {
+		revokeHost()
+		for _, key := range []schema.PublicKey{record.Token, record.AdmittingToken} {
+			if t.isTokenUsable(key) {
+				revokeToken, _ := t.planRevokeToken(scope, &schema.RevokeToken{TokenKey: key}) // scope covers its group, which is the host's
+				revokeToken()
+			}
+		}
+	}, nil
+}
+
 // listReleasedCertificates returns those that the name of record has released and that scope covers. It refuses
 // if scope omits a valid one of the latest enrolment. Those of earlier hosts of the name must not keep an operator from revoking its own.
 func (t *transaction) listReleasedCertificates(record *host, scope scope) (certificates []issuedCertificate, refusal *schema.Refusal) {

@@ -25,6 +25,8 @@ func TestCompromisedHostRunbook(t *testing.T) {
 	revocation := runbook.Run("revoke")
 	harness.Check(t, runbook.MatchOutput("revoke", revocation.Stdout+revocation.Stderr))
 	harness.Check(t, runbook.MatchOutput("report", runbook.Run("report", "LOG_URL="+cluster.LogURL(1)).Stdout))
+	run("host", "join", "--config", getPath("web-19", "septet.toml"), "--token", getPath("token"), "--name", "web-19", "--datacenter", "ams").Expect(3, "revoked")
+	run("log", "search", "--operation", "RevokeHost", "--dir", getPath("septet-audit")).Expect(0, `revoke host "web-17" and its join tokens`)
 	run("log", "search", "--operation", "SetGroup", "--dir", getPath("septet-audit")).Expect(0, `set group "web"`)
 	run("log", "search", "--all", "--limit", "1000000", "--dir", getPath("septet-audit")).Expect(0, "for 10 hosts of group", `revoke host "web-17"`, "RenewTransport")
 	run("audit", "--once", "--log", cluster.LogURL(1), "--dir", getPath("watch"), "--watch", "web-*").Expect(exitAlert, "host web-17 registered 10.1.0.7:8443")

@@ -69,7 +69,7 @@ func TestOperatorListsAndRemovesWhatHostsHold(t *testing.T) {
 	keyPath := filepath.Join(directory, "b1", "host.key")
 	oldKey := harness.ReadFile(t, keyPath)
 	joinHost("b1", "old").Expect(0)
-	run("host", "revoke", "b1").Expect(0, "can admit 7 more hosts", "septet token revoke")
+	run("host", "revoke", "b1", "--keep-token").Expect(0, "can admit 7 more hosts", "septet token revoke")
 	joinHost("b1", "old").Expect(3, "was revoked after it joined with this token")
 	run("doctor").Expect(0, "can admit 7 more hosts")
 	if listed := run("host", "list", "--group", "batch").Expect(0, "b2").Stdout; strings.Contains(listed, "b1") || harness.ReadFile(t, keyPath) != oldKey {

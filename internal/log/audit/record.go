@@ -20,6 +20,9 @@ const OperationIssue = "Issue"
 // operationGap is the Operation of a Record for the last of the entries that the auditor has skipped.
 const operationGap = "gap"
 
+// operationRevokeHostAndTokens also matches a search for RevokeHost.
+const operationRevokeHostAndTokens = "RevokeHostAndTokens"
+
 // operationTimeShift is the Operation of a Record for a batch by which time and log age advance differently, as after
 // an outage. Its Expiry is the time of the previous seal, and its AgeSpan the step of the age.
 const operationTimeShift = "timeshift"
@@ -157,6 +160,8 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 	case *schema.RotateHostKey:
 		record.Host = view.GetKeyOwner(request.Author)
 	case *schema.RevokeHost:
+		record.Host = o.Host
+	case *schema.RevokeHostAndTokens:
 		record.Host = o.Host
 	case *schema.RenewEnrolment, *schema.KeyCeremony:
 		return record, false

@@ -59,7 +59,7 @@ func ReportHost(ctx context.Context, directory, host string, since, until time.T
 	}
 	b := &reportBuilder{search: func(query Query) (*SearchResult, error) { return Search(ctx, directory, query) }}
 	records := b.listRecords(Query{Host: host, AllOperations: true})
-	b.Revocations, b.Gaps = selectOperation(records, "RevokeHost"), b.listRecords(Query{Operation: operationGap})
+	b.Revocations, b.Gaps = selectOperation(records, "RevokeHost", operationRevokeHostAndTokens), b.listRecords(Query{Operation: operationGap})
 	b.addEnrolments(host, selectOperation(records, "Enroll"))
 	records = slices.DeleteFunc(records, func(r Record) bool { return r.Service == "" || !until.IsZero() && !r.Time.Before(until) })
 	revocations := map[string]map[string][]Record{} // by service and instance
@@ -97,8 +97,8 @@ func (b *reportBuilder) listRevocations(service string) map[string][]Record {
 	return byInstance
 }
 
-func selectOperation(records []Record, operation string) []Record {
-	return slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return r.Operation != operation })
+func selectOperation(records []Record, operations ...string) []Record {
+	return slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return !slices.Contains(operations, r.Operation) })
 }
 
 // hasExpiredAt is false if the index does not have the expiry.

@@ -160,6 +160,9 @@ func (q *Query) matchesOperation(operation string) bool {
 	if operation == operationTimeShift { // it is not an entry
 		return q.Operation == operation
 	}
+	if operation == operationRevokeHostAndTokens && q.Operation == "revokehost" {
+		return true
+	}
 	if q.Operation != "" {
 		return state.CoversPattern([]string{q.Operation}, strings.ToLower(operation))
 	}

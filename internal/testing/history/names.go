@@ -184,7 +184,7 @@ func (m *nameModel) applyRequest(r *request, age int64, quorum int) {
 			m.removeRelays(r.subject)
 		}
 		m.grants[r.subject] = r.grant
-	case tagRevokeHost:
+	case tagRevokeHost, tagRevokeHostAndTokens:
 		revoked := m.hostsByName[r.subject]
 		maps.DeleteFunc(m.hosts, func(_ publicKey, h *host) bool { return h == revoked })
 		for _, l := range m.listLeases(revoked) {

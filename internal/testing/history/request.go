@@ -12,25 +12,26 @@ import (
 
 // The operation tags that the checker interprets.
 const (
-	tagIssue             = 1
-	tagRegister          = 2
-	tagDeregister        = 3
-	tagEnroll            = 4
-	tagRotateHostKey     = 5
-	tagMarkHostUp        = 8
-	tagRelease           = 15
-	tagSetGroup          = 16
-	tagDeleteGroup       = 17
-	tagCreateToken       = 18
-	tagRevokeCertificate = 20
-	tagRevokeInstance    = 21
-	tagRevokeHost        = 22
-	tagSetParameters     = 34
-	tagChangeMembership  = 35
-	tagSetMemberAddress  = 36
-	tagRetireRoot        = 41
-	tagRotateSigningKey  = 49
-	tagMarkHostsDown     = 56
+	tagIssue               = 1
+	tagRegister            = 2
+	tagDeregister          = 3
+	tagEnroll              = 4
+	tagRotateHostKey       = 5
+	tagMarkHostUp          = 8
+	tagRelease             = 15
+	tagSetGroup            = 16
+	tagDeleteGroup         = 17
+	tagCreateToken         = 18
+	tagRevokeCertificate   = 20
+	tagRevokeInstance      = 21
+	tagRevokeHost          = 22
+	tagRevokeHostAndTokens = 23
+	tagSetParameters       = 34
+	tagChangeMembership    = 35
+	tagSetMemberAddress    = 36
+	tagRetireRoot          = 41
+	tagRotateSigningKey    = 49
+	tagMarkHostsDown       = 56
 )
 
 type instanceName struct{ service, instance string }
@@ -169,7 +170,7 @@ func (d *decoder) readOperation(r *request) {
 		r.key = d.readKey()
 	case tagRevokeCertificate:
 		r.name, r.revokedIndex, r.keepsInstance = d.readInstanceName(), d.readInt64(), d.readPresence()
-	case tagRevokeHost, tagDeleteGroup, 38: // RequireRotation
+	case tagRevokeHost, tagRevokeHostAndTokens, tagDeleteGroup, 38: // RequireRotation
 		r.subject = d.readLabel()
 	case tagSetParameters:
 		r.parameters = d.readParameters()
