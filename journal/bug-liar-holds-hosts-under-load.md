@@ -12,7 +12,8 @@ Three changes were tried, in virtual time. None was kept.
 | A decline lapses after 5 s without a result of a request. | The request committed within 10 s of the load. | A host made 5 dials in 10 s, where `TestDeclinedDialsAreRareAndDoNotHoldARequest` allows 3. |
 
 All three pay with dials, because a host cannot tell a liar from a correct replica in a burst. Dials are also what the burst of 40,000 hosts suffers from,
-in which 1.8% of lookups are refused. That burst was not run again, nothing was tried against it, and no test shows it.
+in which 1.8% of lookups are refused. That burst was not run again, and nothing was tried against it. `TestKnownBugBurstKeepsAResolverStale` shows one way in which it refuses them:
+a resolver has one sync in flight, so it is stale once two in a row take over 4.9 s. Overlapping syncs would add to the queue that delays them.
 One related fault was fixed: [refused requests delayed the hedges of syncs](bug-hosts-rate-limit-blocks-lookups.md). Its effect on a burst is unmeasured.
 
 Expected failures: `TestKnownBugLiarKeepsItsResolverStaleUnderLoad` and `TestKnownBugLiarHoldsARequestAfterALoad`.
