@@ -52,3 +52,24 @@ func TestStaleLookupAcceptsAnEarlierEpochUnlessARecoveryDroppedIt(t *testing.T) 
 		}
 	}
 }
+
+// The instance is a member under the lagging replica's head, and absent under the resolver's.
+func TestStalePairOfAnswersHasOneHead(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	f.Commit(namestest.MakeEndpoints("other", 4)...)
+	f.Replicas[6].Lagging = true
+	f.Commit(makeRemoval("web", "i0"))
+	f.requireCurrent("web")
+	f.setDown(true, 1, 2, 3, 4, 5, 6)
+	f.clock.RunFor(6 * time.Second)
+	first, second, err := names.LookupFunc(f.resolve).LookUpBoth(names.Query{Service: "web", Instance: "i0", AllowStale: true}, names.Query{Service: "other", AllowStale: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first.Head.Size != second.Head.Size || len(first.Endpoints) != 1 || len(second.Endpoints) != 4 {
+		t.Fatalf("%d and %d endpoints under heads %d and %d, expected 1 and 4 under one head", len(first.Endpoints), len(second.Endpoints), first.Head.Size, second.Head.Size)
+	}
+	if _, _, err := names.LookupFunc(f.resolve).LookUpBoth(names.Query{Service: "web", All: true, AllowStale: true}, names.Query{Service: "other", AllowStale: true}); !errors.Is(err, names.ErrNotFresh) {
+		t.Fatalf("a cached and an uncached record give error %v, expected ErrNotFresh", err)
+	}
+}

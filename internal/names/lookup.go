@@ -152,7 +152,8 @@ func (r *Resolver) Lookup(query Query) (Answer, error) {
 			return Answer{}, ErrNotCached
 		}
 		record = view.deriveRecord(query.normalize())
-		if record == nil && ttl == 0 {
+		// A lookup combines an absence with another section under the same head, and only the fallback can fetch that.
+		if ttl == 0 && (record == nil || record == absentRecord && r.fallback.Load() != nil) {
 			return r.lookUpInFallback(query)
 		} else if record == nil {
 			return Answer{}, ErrNotCached

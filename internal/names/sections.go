@@ -1,6 +1,7 @@
 package names
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -73,7 +74,7 @@ type LookupFunc func(Query) (Answer, error)
 const maxPairAttempts = 4
 
 // LookUpBoth returns the answers to two queries under one head, or ErrOverloaded if the cache does not keep both.
-// Two stale answers may have different heads, since different replicas may have supplied them.
+// It returns ErrNotFresh if no replica supplies two stale answers under one head.
 func (lookup LookupFunc) LookUpBoth(firstQuery, secondQuery Query) (first, second Answer, err error) {
 	first, err = lookup(firstQuery)
 	for range maxPairAttempts {
@@ -83,9 +84,12 @@ func (lookup LookupFunc) LookUpBoth(firstQuery, secondQuery Query) (first, secon
 		if err == nil && first.Head.Size != second.Head.Size {
 			first, err = lookup(firstQuery)
 		}
-		if err != nil || first.Head.Size == second.Head.Size || first.Stale && second.Stale {
+		if err != nil || first.Head.Size == second.Head.Size {
 			return first, second, err
 		}
+	}
+	if first.Stale {
+		return Answer{}, Answer{}, fmt.Errorf("%w: the stale records have heads of sizes %d and %d", ErrNotFresh, first.Head.Size, second.Head.Size)
 	}
 	return Answer{}, Answer{}, ErrOverloaded
 }
