@@ -11,6 +11,7 @@
 package dnsserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ const (
 	maxUDPSockets = 4
 	// maxPendingMisses bounds the UDP queries that wait for a sync.
 	maxPendingMisses = 2048
+	// queryTimeout bounds all the lookups of one query. It is below the 5 s after which a stub resolver gives up.
+	queryTimeout = 4500 * time.Millisecond
 )
 
 // A Resolver is the source of answers. *names.Blocking implements it.
@@ -136,6 +139,25 @@ func (s *Server) Serve(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("serve DNS: %w", err)
+}
+
+// newQueryLookup returns the lookup for one query, which waits for syncs until queryTimeout from now.
+// The resolver still fetches the name afterwards, so a repeated query may find it cached.
+func (s *Server) newQueryLookup(ctx context.Context) names.LookupFunc {
+	deadline := time.Now().Add(queryTimeout)
+	return func(query names.Query) (names.Answer, error) {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		answer, err := s.config.Resolver.Resolve(ctx, query)
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return answer, err
+		}
+		status := s.config.Resolver.Status()
+		if status.TTL > 0 {
+			err = names.ErrOverloaded
+		}
+		return names.Answer{}, cmp.Or(status.Err, err)
+	}
 }
 
 // Close closes the sockets.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
@@ -108,4 +109,46 @@ func TestStockClients(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A slowResolver takes 3 s to prove each name absent, and has lost its quorum.
+type slowResolver struct{ Resolver }
+
+func (slowResolver) Resolve(ctx context.Context, _ names.Query) (names.Answer, error) {
+	select {
+	case <-time.After(3 * time.Second):
+		return names.Answer{Record: new(names.Record), Head: &schema.Head{Seal: schema.Seal{StateVersion: 2}}, Stale: true}, nil
+	case <-ctx.Done():
+		return names.Answer{}, ctx.Err()
+	}
+}
+
+func (slowResolver) Status() names.ResolverStatus {
+	return names.ResolverStatus{Err: fmt.Errorf("%w: the cause", names.ErrNotFresh)}
+}
+
+// The name of an instance takes several lookups.
+func TestQueryEndsWithinTheTimeoutOfAStubResolver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &Server{config: Config{Resolver: slowResolver{}, Domain: "example.test"}, missSlots: make(chan struct{}, 1)}
+		query := makeQuery("a.web.svc."+testZone, dns.TypeA).SetEdns0(1232, false)
+		checkResponse := func(network string, startedAt time.Time, response *dns.Msg) {
+			if delay := time.Since(startedAt); delay >= 5*time.Second || response.Rcode != dns.RcodeServerFailure || !strings.Contains(response.String(), "the cause") {
+				t.Errorf("%s response after %v is %v, expected SERVFAIL with its cause within 5s", network, delay, response)
+			}
+		}
+		startedAt, response := time.Now(), new(dns.Msg)
+		server.startMiss(t.Context(), &datagram{query: mustPack(t, query)}, func(packet []byte) { _ = response.Unpack(packet) })
+		server.handlers.Wait()
+		checkResponse("UDP", startedAt, response)
+
+		dialed, accepted := net.Pipe()
+		defer dialed.Close()
+		go server.serveConnection(t.Context(), accepted)
+		for connection := (&dns.Conn{Conn: dialed}); time.Since(startedAt) < 3*queryTimeout; {
+			sentAt := time.Now()
+			testutil.RequireNoError(t, connection.WriteMsg(query))
+			checkResponse("TCP", sentAt, testutil.Must(connection.ReadMsg()))
+		}
+	})
 }

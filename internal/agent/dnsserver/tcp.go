@@ -14,7 +14,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/httpserver"
-	"github.com/lomafreight/septet/internal/names"
 )
 
 const (
@@ -52,7 +51,6 @@ func (s *Server) serveTCP(ctx context.Context) error {
 func (s *Server) serveConnection(ctx context.Context, connection net.Conn) {
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	resolve := func(query names.Query) (names.Answer, error) { return s.config.Resolver.Resolve(ctx, query) }
 	reader := bufio.NewReaderSize(connection, dns.MinMsgSize)
 	for {
 		connection.SetReadDeadline(time.Now().Add(tcpIdleTimeout))
@@ -65,7 +63,7 @@ func (s *Server) serveConnection(ctx context.Context, connection net.Conn) {
 			return
 		}
 		s.queries.Add(1)
-		response, ttl, _ := s.prepareResponse(packet, true, resolve)
+		response, ttl, _ := s.prepareResponse(packet, true, s.newQueryLookup(ctx))
 		if response == nil {
 			return
 		}

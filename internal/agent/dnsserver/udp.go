@@ -64,7 +64,7 @@ func (s *Server) startMiss(ctx context.Context, d *datagram, send func(response 
 	case s.missSlots <- struct{}{}:
 		miss := datagram{query: bytes.Clone(d.query)}
 		s.handlers.Go(func() {
-			s.answerDatagram(&miss, nil, func(query names.Query) (names.Answer, error) { return s.config.Resolver.Resolve(ctx, query) })
+			s.answerDatagram(&miss, nil, s.newQueryLookup(ctx))
 			send(miss.response)
 			<-s.missSlots
 		})
