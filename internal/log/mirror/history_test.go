@@ -13,6 +13,7 @@ import (
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/log/tiles"
 	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 )
 
 func (f *fixture) openMirrorTree() *logclient.Tree {
@@ -103,4 +104,33 @@ func TestRepairKeepsTheIntactCopyOfTheBundleBeforeAGap(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.path, tiles.FormatPath(narrower)), content, 0o600))
 	testutil.Must(f.sync(true))
 	testutil.Must(f.openMirrorTree().ReadReceipt(t.Context(), first.Size-1))
+}
+
+// Only the change of the retention justifies the first snapshot, and the source has since pruned the entries before that change.
+func TestRepairKeepsAFirstSnapshotThatAShortenedRetentionJustified(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	setRetention := func(retention time.Duration) {
+		parameters := *f.Machine.View().Parameters()
+		parameters.Retention = retention
+		f.Execute(f.Sign("admin", &schema.SetParameters{Parameters: parameters}))
+	}
+	setRetention(100 * time.Hour)
+	f.growAndPrune()
+	setRetention(2 * time.Hour)
+	f.grow(time.Hour)
+	first := testutil.Must(f.sync(false))
+	path := filepath.Join(f.path, logclient.FirstSnapshotPath)
+	expected := testutil.Must(os.ReadFile(path))
+	f.grow(2 * time.Hour)
+	f.SaveSnapshot()
+	snapshotSize := f.GetHead().Size
+	f.grow(3 * time.Hour)
+	testutil.Must(f.sync(false))
+	testutil.RequireNoError(t, f.Store.Prune(snapshotSize))
+	testutil.Must(f.sync(true))
+	if !bytes.Equal(testutil.Must(os.ReadFile(path)), expected) {
+		t.Errorf("the repair has replaced the intact %s", path)
+	}
+	f.expectRestorable(f.GetHead(), first.FirstIndex)
 }

@@ -151,6 +151,10 @@ func (m *mirror) getUsableSnapshotSize(ctx context.Context, path string) (int64,
 	err = m.tree.CheckPrefix(ctx, head.Tree)
 	if err == nil && machine != nil && m.firstIndex > 0 {
 		err = m.tree.CheckRetention(ctx, machine.View())
+		// The sources have pruned the entries after it, among which the mirror may hold a change of the retention.
+		if logclient.IsPruned(err) && path != logclient.SnapshotPath {
+			return head.Size, nil
+		}
 	}
 	switch {
 	case err == nil:
