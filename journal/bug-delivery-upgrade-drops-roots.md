@@ -14,8 +14,6 @@ client's bundle is provably later. They get no MAC that vouches for them, and th
 **Options that lost.** Postponing the whole write would also postpone a new owner, mode or directory. Keeping the roots beside a wrong MAC too
 would leave an appended CA in `bundle.pem` again.
 
-**Cost.** Whoever can edit a directory and deletes the MAC keeps a root in that file, as it could by editing it after the start. A MAC under
-an earlier host key looks like a wrong one. So an agent whose key changed while it was stopped, whose state file is absent or older than the
-files, and that obtains no CRL still writes only the roots that it can verify.
+**Cost.** Whoever can edit a directory and deletes the MAC keeps a root in that file, as it could by editing it after the start.
 
 **Test.** `TestFilesWithoutAMACKeepTheirRootsUntilAReplicaAnswers` in `internal/agent`.

@@ -9,13 +9,10 @@
 key.
 
 **Fix.** Every write, also one that changes nothing, compares the private files of the other generations with the current
-key's owner, group and mode. One that differs becomes a hard link to the current file if the certificate is the same, and is
-removed otherwise.
+key's owner, group and mode. One that differs becomes a hard link to the current file if the certificate is the same.
+Otherwise it is removed, or [replaced with a restricted copy](bug-permission-change-removes-earlier-key.md) while it may have readers.
 
 **Options that lost.** `chown` on the old file would let a workload that owns the directory rename a root-owned subdirectory
 into place and be given its key. Removing the generation after 5 s needs a timer that a restart loses.
-
-**Cost.** If the permissions and the certificate change in one write, a reader of the previous generation gets an error
-instead of the old key.
 
 **Test.** `TestNarrowerKeyModeAppliesToTheRetainedGeneration` in `internal/agent`.

@@ -215,7 +215,7 @@ func (d *credentialDirectory) restrictPreviousKeys(files map[string][]byte) erro
 	}
 	isRestricted := func(path string) bool {
 		info, err := d.root.Lstat(path)
-		return err != nil || info.Mode() == currentKey.Mode() && getOwnership(info) == getOwnership(currentKey)
+		return err != nil || getAccess(info) == getAccess(currentKey)
 	}
 	// The agent may have adopted the key of which it has made a backup.
 	key := files[credentials.KeyFile]
@@ -235,9 +235,10 @@ func (d *credentialDirectory) restrictPreviousKeys(files map[string][]byte) erro
 			if isRestricted(path) {
 				continue
 			}
-			// A reader of that generation still gets a matching set, unless the certificate has changed too.
-			if !d.hasContent(filepath.Join(generation, credentials.CertificateFile), files[credentials.CertificateFile]) ||
-				d.replaceWithCurrentFile(path, name) != nil {
+			// A reader of that generation still gets a matching set.
+			isLinked := d.hasContent(filepath.Join(generation, credentials.CertificateFile), files[credentials.CertificateFile]) &&
+				d.replaceWithCurrentFile(path, name) == nil
+			if !isLinked && (!d.mayHaveReaders(generation) || d.replaceWithRestrictedCopy(generation, name, getAccess(currentKey)) != nil) {
 				err = errors.Join(err, d.root.Remove(path))
 			}
 		}
@@ -321,7 +322,9 @@ func (d *credentialDirectory) fillGeneration(generation string, files map[string
 	var writes errgroup.Group
 	for name, content := range files {
 		if !d.isUnchanged(name, content) || d.root.Link(filepath.Join(credentials.CurrentLink, name), filepath.Join(generation, name)) != nil {
-			writes.Go(func() error { return d.createFile(generation, name, content) })
+			writes.Go(func() error {
+				return createFile(d.root, filepath.Join(generation, name), content, fileAccess{d.owner, d.getMode(name)})
+			})
 		}
 	}
 	if err := writes.Wait(); err != nil {
@@ -330,13 +333,13 @@ func (d *credentialDirectory) fillGeneration(generation string, files map[string
 	return applyToDirectory(d.root, generation, publishDirectory)
 }
 
-func (d *credentialDirectory) createFile(generation, name string, content []byte) error {
-	file, err := d.root.OpenFile(filepath.Join(generation, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+func createFile(root *os.Root, path string, content []byte, access fileAccess) error {
+	file, err := root.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(content)
-	return errors.Join(err, file.Chown(d.owner.userID, d.owner.groupID), file.Chmod(d.getMode(name)), file.Sync(), file.Close())
+	return errors.Join(err, file.Chown(access.owner.userID, access.owner.groupID), file.Chmod(access.mode), file.Sync(), file.Close())
 }
 
 func (d *credentialDirectory) replaceLink(name, target string) error {

@@ -16,7 +16,7 @@ import (
 
 const (
 	bundleMACFile      = credentials.BundleMACFile
-	maxBundleMACLength = 128
+	maxBundleMACLength = 256
 	// unknownBundleVersion differs from the version of every bundle in the log, so that the first list from a
 	// replica always replaces the files.
 	unknownBundleVersion = -1
@@ -45,14 +45,19 @@ func isLaterThanLists(held *verify.Bundle, lists []*x509.RevocationList) bool {
 	return len(lists) > 0 && lists[0].Number != nil && held.Version >= lists[0].Number.Int64()
 }
 
-// formatBundleMAC returns the content of bundleMACFile.
+// formatBundleMAC returns the content of bundleMACFile. Its digest tells another host key from altered roots.
 func formatBundleMAC(hostKey []byte, version int64, roots []*x509.Certificate) []byte {
 	mac := hmac.New(sha256.New, hostKey)
 	fmt.Fprintf(mac, "septet agent bundle\x00%d\x00%s", version, credentials.EncodeCertificate(roots...))
-	return fmt.Appendf(nil, "%d %x\n", version, mac.Sum(nil))
+	return fmt.Appendf(nil, "%d %x %s\n", version, mac.Sum(nil), formatRootsDigest(roots))
 }
 
-// readBundleVersion returns the version in the bundleMACFile in directory, or unknownBundleVersion without that file.
+func formatRootsDigest(roots []*x509.Certificate) string {
+	return fmt.Sprintf("%x", sha256.Sum256(credentials.EncodeCertificate(roots...)))
+}
+
+// readBundleVersion returns the version in the bundleMACFile in directory, or unknownBundleVersion
+// without that file, or if another host key has made it for roots.
 func readBundleVersion(directory *os.Root, hostKey []byte, roots []*x509.Certificate) (version int64) {
 	file, err := credentials.OpenRegularFile(directory, bundleMACFile)
 	if err != nil {
@@ -60,10 +65,15 @@ func readBundleVersion(directory *os.Root, hostKey []byte, roots []*x509.Certifi
 	}
 	defer file.Close()
 	content, _ := io.ReadAll(io.LimitReader(file, maxBundleMACLength))
-	if _, err := fmt.Sscan(string(content), &version); err != nil || !hmac.Equal(content, formatBundleMAC(hostKey, version, roots)) {
+	var mac, digest string
+	switch _, err := fmt.Sscan(string(content), &version, &mac, &digest); {
+	case err != nil || digest != formatRootsDigest(roots):
 		return invalidBundleVersion
+	case !hmac.Equal(content, formatBundleMAC(hostKey, version, roots)):
+		return unknownBundleVersion
+	default:
+		return version
 	}
-	return version
 }
 
 // buildStoredBundle returns the bundle with the roots and the CRLs in an instance's files, or nil if

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"crypto/x509"
+	"math"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -42,11 +43,11 @@ func checkRestartWithAnotherRoot(t *testing.T, isAuthentic bool) {
 	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(original)))
 	laterRoots := []*x509.Certificate{root, createOtherRoot()}
 	bundlePath, laterBundle := filepath.Join(directory, credentials.BundleFile), credentials.EncodeCertificate(laterRoots...)
-	macKey, expectedBundle := []byte("another key"), credentials.EncodeCertificate(root)
+	macRoots, expectedBundle := laterRoots[:1], credentials.EncodeCertificate(root)
 	if isAuthentic {
-		macKey, expectedBundle = nil, laterBundle
+		macRoots, expectedBundle = laterRoots, laterBundle
 	}
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, bundleMACFile), formatBundleMAC(macKey, 1, laterRoots), 0o644))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, bundleMACFile), formatBundleMAC(nil, 1, macRoots), 0o644))
 	testutil.RequireNoError(t, os.WriteFile(bundlePath, laterBundle, 0o644))
 	cluster.SetFault(func(call mockcluster.Call) { call.Reply(mockcluster.Refuse(schema.Unavailable, "no quorum")) }, members...)
 	c := testutil.Must(client.New(client.Config{
@@ -101,6 +102,25 @@ func TestFilesWithoutAMACKeepTheirRootsUntilAReplicaAnswers(t *testing.T) {
 	}
 }
 
+// The agent has written two roots under its earlier host key, and has no state file. Both stay until a replica supplies a CRL.
+func TestFilesKeepTheirRootsAfterAHostKeyChange(t *testing.T) {
+	t.Parallel()
+	original, directory := t.TempDir(), t.TempDir()
+	cluster, first := startTestAgent(t, original)
+	roots := []*x509.Certificate{waitForFiles(t, first, original, 0).Root, createOtherRoot()}
+	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(original)))
+	bundlePath := filepath.Join(directory, credentials.BundleFile)
+	testutil.RequireNoError(t, os.WriteFile(bundlePath, credentials.EncodeCertificate(roots...), 0o644))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, bundleMACFile), formatBundleMAC(client.GenerateSigningKey(), 1, roots), 0o644))
+	refuseCalls(cluster, func(message protocol.Message) bool { return !hasType[*protocol.GetChain](message) })
+	host := &config.Host{Services: []config.Service{makeFileService("w0", directory)}}
+	getStatus := runWithStatusListener(t, newTestAgent(host, newTestClient(t, cluster, client.GenerateSigningKey())))
+	waitUntil(t, "the stored credential is delivered", func() bool { return getStatus().Instances[0].Index != 0 })
+	if !slices.Equal(testutil.Must(os.ReadFile(bundlePath)), credentials.EncodeCertificate(roots...)) {
+		t.Error("bundle.pem has lost a root")
+	}
+}
+
 func createOtherRoot() *x509.Certificate {
 	log := verifytest.NewLog(4, func(genesis *schema.Genesis) { genesis.Domain = "other.internal" })
 	log.PublishAuthority()
@@ -116,5 +136,23 @@ func TestRemovedRootReturnsOnlyWithALaterBundle(t *testing.T) {
 	}
 	if stored := buildStoredBundle(held, unknownBundleVersion, roots, []*x509.RevocationList{{Number: big.NewInt(9)}}); stored != nil {
 		t.Errorf("beside an earlier CRL the bundle is %v, expected that of the state file", stored)
+	}
+}
+
+func TestOnlyTheHostKeyVouchesForTheRootsInTheFiles(t *testing.T) {
+	directory, hostKey, otherKey := testutil.Must(os.OpenRoot(t.TempDir())), []byte("host key"), []byte("other key")
+	defer directory.Close()
+	roots := []*x509.Certificate{{Raw: []byte("own")}, {Raw: []byte("appended")}}
+	for _, test := range []struct {
+		macKey          []byte
+		macRoots        []*x509.Certificate
+		expectedVersion int64
+	}{
+		{hostKey, roots, math.MaxInt64}, {otherKey, roots, unknownBundleVersion}, {hostKey, roots[:1], invalidBundleVersion}, {otherKey, roots[:1], invalidBundleVersion},
+	} {
+		testutil.RequireNoError(t, directory.WriteFile(bundleMACFile, formatBundleMAC(test.macKey, math.MaxInt64, test.macRoots), 0o644))
+		if version := readBundleVersion(directory, hostKey, roots); version != test.expectedVersion {
+			t.Errorf("a MAC of %d roots under the %s gives version %d, expected %d", len(test.macRoots), test.macKey, version, test.expectedVersion)
+		}
 	}
 }

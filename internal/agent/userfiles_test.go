@@ -87,8 +87,8 @@ func TestNarrowerKeyModeAppliesToTheRetainedGeneration(t *testing.T) {
 				}
 				return err
 			}))
-			if key, err := os.ReadFile(filepath.Join(previous, credentials.KeyFile)); (err == nil) != (number == 1) || err == nil && !slices.Equal(key, files[credentials.KeyFile]) {
-				t.Errorf("the previous generation has the key %.10q with error %v, expected its own key or none", key, err)
+			if key, err := os.ReadFile(filepath.Join(previous, credentials.KeyFile)); !slices.Equal(key, files[credentials.KeyFile]) {
+				t.Errorf("the previous generation has the key %.10q with error %v, expected its own key", key, err)
 			}
 		})
 	}
@@ -214,4 +214,59 @@ func expectBackup(t *testing.T, store *fileStore, pattern string, expected []byt
 	if len(paths) != 1 || !slices.Equal(testutil.Must(os.ReadFile(paths[0])), expected) || !slices.ContainsFunc(store.backupPaths, isPrefix) {
 		t.Errorf("%s matches %q and the reported backups are %q, expected one reported file with the user's content", pattern, paths, store.backupPaths)
 	}
+}
+
+func TestPermissionChangeAfterARenewalKeepsTheEarlierKeyForItsReaders(t *testing.T) {
+	store := newTestStore(t, config.Files{KeyMode: "0640"})
+	testutil.RequireNoError(t, store.write(makeGeneration(1)))
+	path := filepath.Join(credentials.ResolveGeneration(store.settings.Directory), credentials.KeyFile)
+	testutil.RequireNoError(t, store.write(makeGeneration(2)))
+	for _, keyMode := range []string{"0600", "0644"} { // A wider mode gives no access to an earlier key.
+		store.settings.KeyMode = keyMode
+		testutil.RequireNoError(t, store.write(makeGeneration(2)))
+		key, err := os.ReadFile(path)
+		testutil.RequireNoError(t, err)
+		if mode := testutil.Must(os.Stat(path)).Mode(); mode != 0o600 || !slices.Equal(key, makeGeneration(1)[credentials.KeyFile]) {
+			t.Errorf("with key_mode %s the earlier key is %.10q with mode %v, expected its content with 0600", keyMode, key, mode)
+		}
+	}
+}
+
+func TestCopyOfAnEarlierKeyGivesNobodyNewAccess(t *testing.T) {
+	previous := ownership{1, 1}
+	for _, test := range []struct {
+		previousMode, currentMode, expectedMode fs.FileMode
+		current, expected                       ownership
+	}{
+		{0o640, 0o600, 0o600, previous, previous},
+		{0o600, 0o600, 0o600, ownership{2, 2}, ownership{defaultID, defaultID}},
+		{0o640, 0o640, 0o640, ownership{2, 1}, ownership{defaultID, 1}},
+		{0o640, 0o640, 0o600, ownership{1, 2}, ownership{1, defaultID}},
+		{0o644, 0o640, 0o640, ownership{2, 2}, ownership{2, 2}},
+	} {
+		if access := intersectAccess(fileAccess{previous, test.previousMode}, fileAccess{test.current, test.currentMode}); access != (fileAccess{test.expected, test.expectedMode}) {
+			t.Errorf("%+v gives %+v", test, access)
+		}
+	}
+}
+
+func TestFileThatWasConvertedToDERNeedsNoBackup(t *testing.T) {
+	store := newTestStore(t, config.Files{})
+	replaceFile := func(name string, content []byte) {
+		testutil.RequireNoError(t, os.Remove(store.getPath(name)))
+		testutil.RequireNoError(t, os.WriteFile(store.getPath(name), content, 0o600))
+	}
+	for number := range 4 {
+		files := makeFiles(number)
+		files[credentials.CertificateFile] = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: fmt.Append(nil, "leaf ", number)})
+		testutil.RequireNoError(t, store.write(files))
+		for _, name := range []string{credentials.CertificateFile, credentials.KeyFile} {
+			block, _ := pem.Decode(files[name])
+			replaceFile(name, block.Bytes)
+		}
+	}
+	testutil.RequireNoError(t, store.write(makeFiles(5)))
+	replaceFile(credentials.CertificateFile, []byte("another leaf"))
+	testutil.RequireNoError(t, store.write(makeFiles(6)))
+	expectBackup(t, store, "*.pem.*", []byte("another leaf"))
 }

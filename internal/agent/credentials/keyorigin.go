@@ -114,7 +114,7 @@ func chooseBackupName(root *os.Root, name string, newContent []byte) (string, er
 	// The first release kept no record, so a key beside its receipt may have either origin.
 	isFirstReleaseKey := name == KeyFile && errors.Is(recordErr, fs.ErrNotExist) && isRegularFile(root, ReceiptFile)
 	switch {
-	case text == "" || isInGeneration(root, name, []string{CurrentLink}, text, string(content)) || isRecorded(root, text):
+	case text == "" || isInGeneration(root, name, []string{CurrentLink}, text, string(content)) || isRecorded(root, text) || isConvertedFile(root, name, content):
 		return "", nil
 	case slices.Contains(config.ExtraFiles, name):
 		return "", newOverwriteError(root, name, "the agent did not write it")
@@ -125,6 +125,17 @@ func chooseBackupName(root *os.Root, name string, newContent []byte) (string, er
 	default:
 		return FormatBackupName(name, getUserContent(root, content)), nil
 	}
+}
+
+// isConvertedFile reports whether content is the DER of the first block of the file with name that Septet has written.
+func isConvertedFile(root *os.Root, name string, content []byte) bool {
+	generated, _ := readFile(root, filepath.Join(CurrentLink, name))
+	if block, _ := pem.Decode(generated); block != nil && bytes.Equal(block.Bytes, content) {
+		return true
+	}
+	return slices.ContainsFunc([]string{certificateBlockType, "PRIVATE KEY"}, func(blockType string) bool {
+		return isRecorded(root, string(pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content})))
+	})
 }
 
 // FormatBackupName returns the name under which a user's file or link is kept, given its content or target.
