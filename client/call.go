@@ -30,6 +30,9 @@ type call struct {
 	isDropped func() bool
 	// wasSent reports whether any replica may have received the message.
 	wasSent bool
+	// unrefused holds the replicas that may have forwarded the request, and isRejected belongs to the loop. See rejection.go.
+	unrefused  []*replica
+	isRejected bool
 	// wakeup signals the end of an exchange.
 	wakeup    chan struct{}
 	startedAt time.Time
@@ -53,7 +56,10 @@ func newCall[R protocol.Message](c *Client, message protocol.Message, accept fun
 func (c *call) run(ctx context.Context) error {
 	rejections := make(chan *RejectedError, 1)
 	c.Send = c.sendAttempt
-	c.Reject = func(refusals []calling.Failure[*replica]) { rejections <- newRejectedError(refusals) }
+	c.Reject = func(refusals []calling.Failure[*replica]) {
+		c.isRejected = true
+		rejections <- newRejectedError(refusals)
+	}
 	recovered := *c.client.trust.recovered.Load()
 	c.client.replicas.startCall(c.Call)
 	var probeTimer <-chan time.Time
@@ -75,7 +81,7 @@ func (c *call) run(ctx context.Context) error {
 				return c.client.newUnavailableError(errBranchDropped, nil, 0)
 			}
 		case rejected := <-rejections:
-			return rejected
+			return c.confirmRejection(ctx, rejected)
 		case <-ctx.Done():
 			return c.cancelCall(context.Cause(ctx))
 		case <-c.client.lifetime.Done():
@@ -100,7 +106,16 @@ func (c *call) sendAttempt(attempt *calling.Attempt[*replica]) (cancel func()) {
 	if !slices.Contains(c.asked, attempt.Replica) {
 		c.asked = append(c.asked, attempt.Replica)
 	}
-	return started.cancel
+	if !started.isSubmit && !started.isHedge {
+		return started.cancel
+	}
+	return func() { // A rejection cancels the attempts before it is reported.
+		c.client.replicas.loop.Post(func() {
+			if !c.isRejected {
+				started.cancel()
+			}
+		})
+	}
 }
 
 func (c *call) listAskedReplicas() []*replica {
@@ -116,6 +131,9 @@ func (c *call) takeEndedExchange() (*exchange, exchangeState) {
 	for i, e := range c.exchanges {
 		if state := e.getState(); state.isDone {
 			c.exchanges, c.wasSent = slices.Delete(c.exchanges, i, i+1), c.wasSent || state.wasSent
+			if state.mayBeForwarded() {
+				c.unrefused = append(c.unrefused, e.attempt.Replica)
+			}
 			return e, state
 		}
 	}

@@ -30,7 +30,7 @@ var (
 //
 // The call has not changed the log, although an earlier call with the same request may have.
 // A request that is Malformed, Superseded or Expired can no longer commit. One with another code
-// remains valid until its expiry, so a copy that a replica has kept or delayed may commit if the state changes by then.
+// remains valid until its expiry, so a faulty replica that has kept it may commit it if the state changes by then.
 type RejectedError struct {
 	// Refusal is the one that most of the members gave.
 	Refusal schema.Refusal
@@ -108,6 +108,9 @@ type OutcomeUnknownError struct {
 	Request *schema.Request
 	// Cause is, or wraps, an *UnavailableError.
 	Cause error
+	// Rejection is set if f+1 members have refused the request, and another replica may have forwarded it.
+	// The request then commits only if the cause of the refusal ends.
+	Rejection *RejectedError
 }
 
 func (e *OutcomeUnknownError) Error() string {

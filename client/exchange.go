@@ -51,6 +51,15 @@ func (e *exchange) cancel() {
 	e.finishLocked(nil, calling.ErrNoResponse)
 }
 
+// cancelIfUnsent ends the exchange if its message still waits for the connection.
+func (e *exchange) cancelIfUnsent() {
+	e.connection.mutex.Lock()
+	defer e.connection.mutex.Unlock()
+	if !e.state.wasSent {
+		e.finishLocked(nil, calling.ErrNoResponse)
+	}
+}
+
 func (e *exchange) finishLocked(reply protocol.Message, err error) {
 	if e.state.isDone {
 		return

@@ -174,7 +174,7 @@ func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
 			if hasFetched {
 				return credential, nil
 			}
-		} else if _, isRejected := errors.AsType[*RejectedError](err); isRejected {
+		} else if FindRejection(err) != nil {
 			return nil, err
 		}
 		if isClosed {

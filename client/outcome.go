@@ -21,7 +21,11 @@ func (c *Client) newOutcomeUnknownError(request *schema.Request, cause error) er
 	if _, isUnavailable := errors.AsType[*UnavailableError](cause); !isUnavailable {
 		cause = c.newUnavailableError(errors.New(cause.Error()), nil, 0)
 	}
-	return &OutcomeUnknownError{Request: request, Cause: cause}
+	unknown := &OutcomeUnknownError{Request: request, Cause: cause}
+	if unconfirmed, isUnconfirmed := errors.AsType[*unconfirmedRejectionError](cause); isUnconfirmed {
+		unknown.Rejection = unconfirmed.rejection
+	}
+	return unknown
 }
 
 // resolveExpiry decides the outcome of a request that was sent after sentHead, and rejected as expired.

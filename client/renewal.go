@@ -121,7 +121,7 @@ func (s *identitySet) hasPendingWithdrawal() (isPending bool) {
 	defer s.mutex.Unlock()
 	for i := range s.members {
 		i.mutex.Lock()
-		_, isRejected := errors.AsType[*RejectedError](i.err)
+		isRejected := FindRejection(i.err) != nil
 		isPending = isPending || i.isAddressPending && (i.address == "" || i.isUnhealthy) && !isRejected
 		i.mutex.Unlock()
 	}
@@ -223,7 +223,7 @@ func (i *Identity) getOptions(address string, isUnhealthy bool) schema.EndpointO
 func (i *Identity) withdrawEndpoint(ctx context.Context, address string) (isDeregistered bool, err error) {
 	if address != "" {
 		_, err = i.client.registerEndpoint(ctx, i.config.Name, address, i.getOptions(address, true))
-		if !IsRejected(err, schema.Unauthorized) {
+		if rejected := FindRejection(err); rejected == nil || rejected.Refusal.Code != schema.Unauthorized {
 			return false, err
 		}
 	}

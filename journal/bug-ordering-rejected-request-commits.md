@@ -18,8 +18,8 @@ for at least 32,768 requests. A copy that precedes a refusal is neither pooled n
 - The forwarder's own slot. A backup that fetches the entries would forward the copy with a later one.
 - Logging refusals. It is the only complete remedy, and lets anybody fill the log.
 
-**What remains.** The history is in memory, and holds only refusals by execution. A copy that arrives late can still commit if the leader has restarted or fetched since, or if
-f+1 members rejected the request at admission while another had accepted it. So can one that a faulty replica has kept.
+**What remains.** The history is in memory. A copy that arrives late can still commit if the leader has restarted or fetched since. So can one that a faulty replica has kept.
+Refusals at admission have [a fix of their own](bug-ordering-admission-refusal-commits.md).
 
 **Failed attempt.** The first test passed without the fix. It submitted through the simulated client, and only one of its two requests was ever watched.
 

@@ -12,6 +12,12 @@ behind the boot clock since. A wrong wall clock now costs one check in a client'
 
 **What remains.** A new client has no such sample. It accepts its first head if that is dated within an eighth of the validity of its wall clock, which was a
 half. So its first call still has an unknown outcome if its clock is a whole validity behind, and a stale replica's head matches that clock.
-Asking f+1 members would close this, and was not built: it triples the dials of every command and of a fleet that restarts.
+The error is true, and the next call succeeds. `client.TestKnownBugStaleReplicaFailsANewClientWhoseClockIsBehind` shows it.
+
+**Failed attempts at that.**
+- Treating every first head as old, so that f+1 members confirm it, made that call commit. But a host that reaches only the two replicas of its site
+  then waits for two timeouts of 2 s and a later batch before its first request. The first request of every process also waits for three dials in a row, which a loaded replica cannot decline.
+- On paper, a limit of 500 ms for that confirmation: two silent members would use it up, against a [bound](../docs/latency-bound.md) of 158 ms.
+- On paper, signing again if the log's age is further past the expiry than the call has lasted: a step of the clocks would make that commit twice.
 
 **Test.** `client.TestStaleReplicaDoesNotFailAClientWhoseClockIsBehind`.

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/names"
@@ -34,8 +33,7 @@ func (i *instance) followHealthCheck(ctx context.Context, restoredIndex int64) {
 // isCredentialFinal reports whether waiting would yield no better credential: the cluster has rejected the request,
 // or a renewal and the last update have succeeded. Then only a wrong local clock can make the credential look expired.
 func isCredentialFinal(credential *client.Credential, restoredIndex int64, updateErr error) bool {
-	_, isRejected := errors.AsType[*client.RejectedError](updateErr)
-	return isRejected || credential != nil && credential.Receipt.Index != restoredIndex && updateErr == nil
+	return client.FindRejection(updateErr) != nil || credential != nil && credential.Receipt.Index != restoredIndex && updateErr == nil
 }
 
 // setHealth changes the endpoint. The caller holds healthMutex.

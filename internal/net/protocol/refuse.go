@@ -1,10 +1,24 @@
 package protocol
 
 import (
+	"strings"
 	"time"
 
 	"github.com/lomafreight/septet/schema"
 )
+
+// forwardedPrefix is part of the reason, since the encoding of a refusal is fixed.
+const forwardedPrefix = "the request was forwarded: "
+
+// MarkForwarded returns the refusal of a request that the replica has forwarded, and that no batch has refused. It may still commit.
+func MarkForwarded(refusal *schema.Refusal) *schema.Refusal {
+	return RefuseFor(refusal.RetryAfter, refusal.Code, "%s%s", forwardedPrefix, refusal.Reason)
+}
+
+// IsForwarded reports whether refusal is a result of MarkForwarded.
+func IsForwarded(refusal *schema.Refusal) bool {
+	return strings.HasPrefix(refusal.Reason, forwardedPrefix)
+}
 
 // RefuseFor returns a temporary refusal.
 func RefuseFor(retryAfter time.Duration, code schema.RefusalCode, format string, arguments ...any) *schema.Refusal {

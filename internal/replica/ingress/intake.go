@@ -344,22 +344,31 @@ func (i *Intake) ReviewSubmissions() {
 	i.estimator.sampleDrainRate(i.Scheduler.Now(), i.hasBacklog())
 	for _, s := range i.control {
 		// Members do not time a request that has become invalid, so it would never be executed.
-		if refusal := i.Executor.GetView().Check(&s.Verified); refusal != nil {
+		// A client first waits for a batch to refuse it, since only that refusal is final.
+		switch refusal := i.Executor.GetView().Check(&s.Verified); {
+		case refusal == nil:
+		case s.waiters[0].client == nil:
 			i.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
+		case i.Proposer.IsResendDue(s.forwardedAt):
+			i.finishSubmission(s, &protocol.Refused{Refusal: *protocol.MarkForwarded(refusal)})
 		}
 	}
 	i.completeLogged(minUnexecuted) // One that was logged in another encoding soon is among the oldest.
 	if refusal := i.CheckQuorum(); refusal != nil {
-		i.refuseClients(&protocol.Refused{Refusal: *refusal})
+		i.refuseClients(refusal)
 	}
 }
 
 // refuseClients ends every client's request that has passed admission. One that has been forwarded
 // may still commit; its author learns that by submitting it again.
-func (i *Intake) refuseClients(reply protocol.Message) {
+func (i *Intake) refuseClients(refusal *schema.Refusal) {
 	for _, s := range slices.Concat(i.forwarded, i.control, i.completion.awaitingHead, i.controlQueue.ListQueued(), i.queue.ListQueued()) {
-		if s.waiters[0].client != nil {
-			i.finishSubmission(s, reply)
+		switch {
+		case s.waiters[0].client == nil:
+		case s.inWindow:
+			i.finishSubmission(s, &protocol.Refused{Refusal: *protocol.MarkForwarded(refusal)})
+		default:
+			i.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
 		}
 	}
 	i.removeExecuted()

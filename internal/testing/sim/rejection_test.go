@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -83,6 +84,35 @@ func TestRejectedRequestCommitsOnlyIfItsAuthorSubmitsItAgain(t *testing.T) {
 			require(t, cluster.RunUntil(time.Second, "the request commits when it is submitted again", isLogged))
 			if view := cluster.Replicas[1].Node.Status().View; view != 0 {
 				t.Errorf("the view is %d, expected 0", view)
+			}
+		})
+	}
+}
+
+// A client reports a rejection only if no replica gives such a refusal, since the held copies may still commit.
+func TestRefusalOfAForwardedRequestSaysSo(t *testing.T) {
+	t.Parallel()
+	for code, applyFault := range map[schema.RefusalCode]func(*testing.T, *Cluster, *Workload){
+		schema.Unavailable:  func(_ *testing.T, cluster *Cluster, _ *Workload) { crashAll(cluster.Replicas[1:4]...) },
+		schema.Unauthorized: func(t *testing.T, _ *Cluster, workload *Workload) { replaceAdmins(t, workload) },
+	} {
+		t.Run(code.String(), func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+			entry, head := cluster.Replicas[6], workload.head
+			holdMessages(cluster, func(from, _ *Replica, message peermsg.Message) bool {
+				return from == entry && (isType[*peermsg.Forward](message) || isType[*peermsg.Watch](message))
+			})
+			operation := &schema.SetAdmins{Admins: schema.Admins{Threshold: 1, Keys: []schema.PublicKey{schema.PublicKeyOf(cluster.AdminKeys[0])}}}
+			request, err := schema.NewRequest(cluster.Genesis.Hash(), cluster.AdminKeys[0], schema.NextSequence(0, head.Size), head.Seal.Age+requestValidity, operation)
+			require(t, err)
+			request.Approve(cluster.Genesis.Hash(), cluster.AdminKeys[1])
+			var refusal *schema.Refusal
+			workload.Call(entry, &protocol.Submit{Request: request.Marshal()}, func(_ protocol.Message, err error) { refusal, _ = errors.AsType[*schema.Refusal](err) })
+			require(t, cluster.RunFor(100*time.Millisecond))
+			applyFault(t, cluster, workload)
+			require(t, cluster.RunUntil(10*time.Second, "the entry replica refuses the request", func() bool { return refusal != nil }))
+			if refusal.Code != code || !protocol.IsForwarded(refusal) {
+				t.Errorf("the refusal is %q, expected %v for a forwarded request", refusal, code)
 			}
 		})
 	}
