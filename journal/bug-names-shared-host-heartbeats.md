@@ -14,6 +14,12 @@
 | Let the survivor withdraw the other's endpoints, from locked files | It needs a shared writable directory, and misses a paused process. |
 | A sender ID in heartbeats, endpoints, votes and marks | This is the right fix. It changes the heartbeat, the state and their operations. |
 
+A second review wrote no code either, for these reasons:
+
+- A survivor that withdraws another's endpoints races with that program's restart, and can remove a live endpoint.
+- A sender ID needs new encodings of the endpoint options, the host record, the poll, the `_down` leaf and MarkHostUp. One host could also
+  create enough silent senders to make the members assume a network fault, so that rule would have to change too.
+
 A program with a host key of its own is not affected.
 
 **Test.** `test/knownbugs/names-shared-host-heartbeats.py` is expected to fail.
