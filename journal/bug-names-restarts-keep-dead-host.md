@@ -10,7 +10,7 @@ needs five votes, so any three such events within 42 s blocked it.
 
 **Fix.** A member that may have lost heartbeats asks the others for their deadlines, and adopts for each host the one by which a quorum
 would all suspect it. That quorum has a correct member with any heartbeat that reached a quorum. It asks 2 s after the loss, so that a round
-in flight has reached the others. After an outage no quorum reports a deadline, and the 42 s remain. A rotation keeps the tracker: until a
+in flight has reached the others. After an outage no quorum reports a deadline, and [every host gets a new timeout](bug-names-outage-keeps-dead-host.md). A rotation keeps the tracker: until a
 host's heartbeat verifies under the new key, for at most 21 s, any heartbeat in its name counts. A change of members restarts the
 observation only if the two quorums need not share a correct member, as from nine to seven.
 

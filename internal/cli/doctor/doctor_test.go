@@ -69,6 +69,7 @@ func TestCheckStopTrustsNoSingleMember(t *testing.T) {
 		"one reports that it lags":             {func(s *Observation) { s.getStatus(2).Impairments = health.Lagging }, 1, false},
 		"two others do not hear each other":    {func(s *Observation) { s.cutLink(2, 3) }, 1, false},
 		"the member that stops lacks a link":   {func(s *Observation) { s.cutLink(1, 3) }, 1, true},
+		"one has not adopted the deadlines":    {func(s *Observation) { s.getStatus(2).IsAdoptingDeadlines = true }, 1, false},
 		"one lacks shares":                     {func(s *Observation) { s.getStatus(2).Impairments = health.LacksShares }, 1, false},
 		"one is a learner":                     {func(s *Observation) { s.getStatus(2).Phase = protocol.PhaseLearner }, 1, false},
 		"one has no quorum":                    {func(s *Observation) { s.getStatus(2).WaitingFor = "a quorum" }, 1, false},

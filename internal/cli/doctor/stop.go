@@ -31,6 +31,8 @@ func (s *Observation) CheckStop(stopping []string, spareCount int) StopVerdict {
 		case slices.Contains(stopping, member.Name):
 		case member.Impairments != 0:
 			verdict.Problems = append(verdict.Problems, s.describeProblem(s.Members[index], member.Impairments))
+		case s.Members[index].Status.IsAdoptingDeadlines:
+			verdict.Problems = append(verdict.Problems, member.Name+" has not yet adopted the other members' deadlines for the hosts' heartbeats")
 		default:
 			verdict.Healthy = append(verdict.Healthy, member.Name)
 		}

@@ -23,6 +23,8 @@ type Emitter struct {
 	// the tighter date, since the next head may follow the current one only after an idle interval.
 	anchors [2]anchor
 	dueAt   time.Duration
+	// isLastDated is set if the last heartbeat had a date. One without does not postpone the next.
+	isLastDated bool
 }
 
 // An anchor says that at the time confirmedAt, no head larger than size was committed.
@@ -37,27 +39,36 @@ func (e *Emitter) ObserveSync(size int64, startedAt time.Duration, hasDeliveredH
 		e.anchors[0] = e.anchors[1]
 	}
 	e.anchors[1] = anchor{size, startedAt}
-	if hasDeliveredHeartbeat {
+	if hasDeliveredHeartbeat && e.isLastDated {
 		e.dueAt = startedAt + Interval
 	}
 }
 
-// CreateHeartbeat returns the heartbeat for a sync that starts now, or nil if none is due or can be dated.
+// CreateHeartbeat returns the heartbeat for a sync that starts now, or nil if none is due or no head is known.
 func (e *Emitter) CreateHeartbeat(now time.Duration, membership *schema.Membership, salt Salt) Heartbeat {
 	if now < e.dueAt {
 		return nil
 	}
+	date := e.computeDate(now)
+	if e.isLastDated = date != (Date{}); !e.isLastDated && e.anchors[1].size == 0 {
+		return nil
+	}
+	keys := e.listKeys(membership)
+	return New(GetHostID(schema.PublicKeyOf(e.hostKey)), date, salt, keys)
+}
+
+// computeDate returns the zero Date if no head was confirmed within MaxElapsed.
+func (e *Emitter) computeDate(now time.Duration) Date {
 	var commit anchor
 	if e.GetLastCommit != nil {
 		commit.size, commit.confirmedAt = e.GetLastCommit()
 	}
 	for _, anchor := range []anchor{e.anchors[0], commit, e.anchors[1]} {
 		if elapsed := now - anchor.confirmedAt; anchor.size > 0 && elapsed <= MaxElapsed {
-			keys := e.listKeys(membership)
-			return New(GetHostID(schema.PublicKeyOf(e.hostKey)), Date{anchor.size, elapsed}, salt, keys)
+			return Date{anchor.size, elapsed}
 		}
 	}
-	return nil
+	return Date{}
 }
 
 func (e *Emitter) listKeys(membership *schema.Membership) (keys []Key) {

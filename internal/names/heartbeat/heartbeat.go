@@ -53,7 +53,8 @@ func GetHostID(key schema.PublicKey) HostID { return HostID(key[:]) }
 // A Salt makes the hash of a heartbeat unpredictable, so that it can be the nonce of a sync.
 type Salt [16]byte
 
-// A Date says that Elapsed ago, no head larger than Size was committed.
+// A Date says that Elapsed ago, no head larger than Size was committed. The zero Date says nothing: it is that of
+// the first sync after an outage that exceeds MaxElapsed.
 type Date struct {
 	Size    int64
 	Elapsed time.Duration

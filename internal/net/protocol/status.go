@@ -86,6 +86,8 @@ type Status struct {
 	RecoveredMark *schema.Hash `json:"recovered_mark,omitempty"`
 	// HasPendingRecovery reports an admin recovery after which the log has not continued.
 	HasPendingRecovery bool `json:"has_pending_recovery,omitempty"`
+	// IsAdoptingDeadlines is set while a member that has just started learns from the others when each host is due.
+	IsAdoptingDeadlines bool `json:"is_adopting_deadlines,omitempty"`
 	// AwaitedHead is the encoding of a committed head whose entries the member lacks and that may be lost.
 	AwaitedHead []byte `json:"awaited_head,omitempty"`
 	// Backfill is set while the replica does not hold the retained log.

@@ -21,9 +21,11 @@ const (
 	tickInterval = 500 * time.Millisecond
 	// A pause of the process or a loss of the quorum is an outage if it exceeds maxInterruption.
 	maxInterruption = 3 * time.Second
-	// After a start, an outage or a change of keys, a host has reconnectDelay for the sync that tells it the
-	// members and a head. Only its next sync can carry a heartbeat.
-	reconnectDelay = heartbeat.Timeout
+	// After a start, an outage or a change of keys, a host has firstSyncTimeout for the sync that tells it the
+	// members and a head. Only its next sync can carry a heartbeat that is valid and dated.
+	firstSyncTimeout = heartbeat.Timeout
+	// reconnectDelay is the time from a member's first tick with a quorum until the hosts can sync.
+	reconnectDelay = 3 * time.Second
 	// maxKeysPerTick keeps the derivation of keys below a sixth of a core.
 	maxKeysPerTick = 1024
 	// A peer may send peerByteRate bytes a second, and each message counts as at least minMessageCost.
@@ -68,6 +70,8 @@ type Detector struct {
 	isUpdating bool
 	// hasNewKey is set from a change of key until the scan that lists every host for it.
 	hasNewKey bool
+	// hasAllHosts is set once the tracker has every host of the first scan.
+	hasAllHosts bool
 
 	peerLimits map[schema.MemberID]*rate.Limiter
 }
@@ -214,13 +218,12 @@ func (d *Detector) updateHosts(view *state.View) {
 		}
 		if isFirstScan {
 			d.tracker.removeAllHosts()
-			d.scanned = nil
+			d.scanned, d.hasAllHosts = nil, false
 		}
 		var changes []state.HostLiveness
 		d.runOffLoop(func() { changes = view.ListHostChanges(previous) }, func() {
 			if now := d.config.Scheduler.Now(); isFirstScan && slices.ContainsFunc(changes, func(host state.HostLiveness) bool { return host.IsExpected }) {
 				d.tracker.restartObservation(now)
-				d.tracker.keysKnownAt = now + reconnectDelay
 			}
 			d.scanned, d.changes, d.hasNewKey = view, changes, false
 			d.applyChanges()
@@ -243,6 +246,7 @@ func (d *Detector) applyChanges() {
 		}
 	}
 	if len(added) == 0 {
+		d.hasAllHosts = true
 		return
 	}
 	keys, deriver := make([]heartbeat.Key, len(added)), d.deriver
@@ -261,6 +265,7 @@ func (d *Detector) applyChanges() {
 			d.tracker.startObservation(&tracked, now)
 			d.tracker.addHost(tracked)
 		}
+		d.hasAllHosts = d.hasAllHosts || len(d.changes) == 0
 	})
 }
 

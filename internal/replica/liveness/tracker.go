@@ -115,6 +115,12 @@ func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbea
 	}
 	host.isKeyConfirmed = !host.isKeyOutdated
 	t.heartbeatCount++
+	if date == (heartbeat.Date{}) { // A liar can replay it at any time, so it counts only as a first sync.
+		if host.isUncertain && now < host.uncertainAt+firstSyncTimeout {
+			host.observedSince = max(host.observedSince, now)
+		}
+		return
+	}
 	createdAt := now
 	if next := sort.Search(len(t.sizes), func(i int) bool { return t.sizes[i].size > date.Size }); next < len(t.sizes) {
 		createdAt = min(now, t.sizes[next].seenAt+date.Elapsed)
@@ -122,21 +128,21 @@ func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbea
 	host.heardAt = max(host.heardAt, createdAt)
 }
 
-// restartObservation gives every host reconnectDelay and the whole timeout from now.
+// restartObservation gives every host reconnectDelay and the whole timeout from now, or that timeout from its first sync.
 func (t *tracker) restartObservation(now time.Duration) {
-	t.observingSince = now + reconnectDelay
+	t.observingSince, t.keysKnownAt = now+reconnectDelay, now+firstSyncTimeout
 	for index := range t.hosts {
 		t.startObservation(&t.hosts[index], now)
 	}
 }
 
 func (t *tracker) startObservation(host *trackedHost, now time.Duration) {
-	host.observedSince, host.isUncertain, host.uncertainAt = max(now, t.observingSince), t.observingSince > 0 && now < t.observingSince+heartbeat.Timeout, now
+	host.observedSince, host.isUncertain, host.uncertainAt = max(now, t.observingSince), t.observingSince > 0 && now < t.observingSince+firstSyncTimeout+heartbeat.Timeout, now
 }
 
 // outdateKeys follows a change of this member's key. It keeps what the member has heard.
 func (t *tracker) outdateKeys(now time.Duration) {
-	t.keysKnownAt = now + reconnectDelay
+	t.keysKnownAt = now + firstSyncTimeout
 	for index := range t.hosts {
 		t.hosts[index].isKeyOutdated, t.hosts[index].isKeyConfirmed = true, false
 	}

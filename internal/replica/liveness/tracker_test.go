@@ -137,3 +137,38 @@ func TestFirstHeartbeatOfAnAgentCountsFromItsCreation(t *testing.T) {
 		t.Fatalf("the host was heard at %v, expected within a tick after 1s", heardAt)
 	}
 }
+
+// The outage is longer than MaxElapsed, so only the second successful sync has a dated heartbeat.
+func TestHostThatSyncsEvery15SecondsIsNotSilentAfterAnOutage(t *testing.T) {
+	const outageEnd = time.Hour
+	emitter, member, membership := newTrackedEmitter(t)
+	emitter.ObserveSync(1, 0, false)
+	member.restartObservation(outageEnd)
+	member.recordHeartbeat(outageEnd+time.Second, emitter.CreateHeartbeat(outageEnd, membership, heartbeat.Salt{})) // Its reply is lost.
+	for syncAt := outageEnd + reconnectDelay + 15*time.Second; syncAt < outageEnd+2*time.Minute; syncAt += 15 * time.Second {
+		created, arrivedAt := emitter.CreateHeartbeat(syncAt, membership, heartbeat.Salt{}), syncAt+2*time.Second
+		emitter.ObserveSync(1, syncAt, created != nil)
+		if len(member.listSilentHosts(arrivedAt)) > 0 {
+			t.Fatalf("the host is silent %v after the outage", arrivedAt-outageEnd)
+		}
+		member.recordHeartbeat(arrivedAt, created)
+	}
+}
+
+func TestUndatedHeartbeatCountsOnlyAfterAnOutageAndDelaysNoDatedOne(t *testing.T) {
+	emitter, member, membership := newTrackedEmitter(t)
+	emitter.ObserveSync(1, -time.Hour, false)
+	undated := emitter.CreateHeartbeat(0, membership, heartbeat.Salt{})
+	if emitter.ObserveSync(1, 0, true); emitter.CreateHeartbeat(time.Second, membership, heartbeat.Salt{}) == nil {
+		t.Error("the second sync has no heartbeat")
+	}
+	checkReplay := func(now, expected time.Duration) {
+		t.Helper()
+		if member.recordHeartbeat(now, undated); member.getDeadline(&member.hosts[0]) != expected {
+			t.Errorf("after a replay at %v the deadline is %v, expected %v", now, member.getDeadline(&member.hosts[0]), expected)
+		}
+	}
+	checkReplay(10*time.Second, heartbeat.Timeout)
+	member.restartObservation(time.Minute)
+	checkReplay(time.Minute+firstSyncTimeout, time.Minute+reconnectDelay+heartbeat.Timeout)
+}

@@ -49,6 +49,12 @@ func (d *Detector) transferDeadlines(now time.Duration) {
 	d.broadcast(&DeadlineRequest{transfer.nonce})
 }
 
+// IsAdoptingDeadlines reports whether this member lacks the deadline of a host. The restart of another member would
+// then leave fewer members that have them, and with fewer than a quorum no member adopts any.
+func (d *Detector) IsAdoptingDeadlines() bool {
+	return !d.hasAllHosts || d.tracker.hasUncertainHost(d.config.Scheduler.Now())
+}
+
 func (h *trackedHost) canAdoptDeadline(requestedAt time.Duration) bool {
 	return h.isUncertainAt(requestedAt) && requestedAt-h.uncertainAt >= deliveryDelay
 }

@@ -10,7 +10,8 @@ import (
 )
 
 func TestRestartedMemberAdoptsTheDeadlineOfAQuorum(t *testing.T) {
-	const now, uncertain = 10 * time.Second, reconnectDelay + heartbeat.Timeout
+	const startedAt = time.Minute
+	const now, uncertain = startedAt + deliveryDelay, startedAt + reconnectDelay + heartbeat.Timeout
 	for name, test := range map[string]struct {
 		reportedSeconds []int
 		expected        time.Duration
@@ -21,7 +22,7 @@ func TestRestartedMemberAdoptsTheDeadlineOfAQuorum(t *testing.T) {
 	} {
 		d := newVoter(t)
 		d.membership = &schema.Membership{Members: make([]schema.Member, 7)}
-		d.tracker.restartObservation(0)
+		d.tracker.restartObservation(startedAt)
 		d.transferDeadlines(now)
 		host := &d.tracker.hosts[0]
 		for index, seconds := range test.reportedSeconds {
@@ -43,7 +44,7 @@ func TestHeartbeatForAnotherKeyCountsOnlyAfterARotation(t *testing.T) {
 	member.recordHeartbeat(time.Second, received)
 	host.isKeyOutdated = false
 	member.recordHeartbeat(host.heardAt+time.Second, received)
-	member.recordHeartbeat(reconnectDelay, received)
+	member.recordHeartbeat(firstSyncTimeout, received)
 	if host.heardAt != 2*time.Second {
 		t.Fatalf("the host was heard at %v, expected 2s", host.heardAt)
 	}

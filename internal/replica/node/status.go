@@ -85,7 +85,7 @@ func (n *Node) Status() protocol.Status {
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
 	status.PeakLogSize = max(n.sizeMarks.peakLogSize, n.ledger.Log.Size())
-	status.Backfill = n.syncer.GetBackfillStatus()
+	status.Backfill, status.IsAdoptingDeadlines = n.syncer.GetBackfillStatus(), n.liveness.IsAdoptingDeadlines()
 	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
 	if n.config.CountRecoveryConnections != nil {
 		status.Recovery = n.config.CountRecoveryConnections()

@@ -180,3 +180,55 @@ func TestLiarsRemoveNoLiveHostDuringARollingRestart(t *testing.T) {
 	require(t, cluster.RunFor(25*time.Second))
 	requireNeverMarked(t, cluster, agents...)
 }
+
+func TestRollingRestartWithoutPausesDelaysNoWithdrawal(t *testing.T) {
+	cluster, agents := bootAgents(t, 3)
+	require(t, cluster.RunFor(5*time.Second))
+	agents[0].IsCutOff = true
+	deadline := cluster.Now() + withdrawalTimeout
+	require(t, cluster.RunFor(10*time.Second))
+	for _, replica := range cluster.Replicas[:4] {
+		require(t, cluster.RunUntil(time.Minute, "the member is safe to stop", func() bool {
+			return (&randomRun{Cluster: cluster}).observeCluster().CheckStop([]string{replica.Name}, 1).Safe
+		}))
+		crashAll(replica)
+		startAll(replica)
+	}
+	waitForMembers(t, cluster, deadline-cluster.Now(), agents[1:]...)
+	requireNeverMarked(t, cluster, agents[1:]...)
+}
+
+func TestHostThatDiesInAnOutageIsWithdrawnInTimeAfterIt(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		crashCount int
+		duration   time.Duration
+	}{{3, 5 * time.Second}, {3, 70 * time.Second}, {7, 70 * time.Second}} {
+		t.Run(fmt.Sprint(test.crashCount, " crash for ", test.duration), func(t *testing.T) {
+			cluster, agents := bootAgents(t, 3)
+			require(t, cluster.RunFor(5*time.Second))
+			agents[0].IsCutOff = true
+			crashAll(cluster.Replicas[:test.crashCount]...)
+			require(t, cluster.RunFor(test.duration))
+			startAll(cluster.Replicas[:test.crashCount]...)
+			require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
+			waitForMembers(t, cluster, withdrawalTimeout, agents[1:]...)
+			requireNeverMarked(t, cluster, agents[1:]...)
+		})
+	}
+}
+
+func TestDeadHostIsWithdrawnInTimeAfterAChangeFromNineMembersToSeven(t *testing.T) {
+	cluster, workload := bootNineReplicas(t)
+	var agents []*Agent
+	for _, name := range []string{"h0", "h1"} {
+		agent, err := cluster.StartAgent(name, "web", cluster.Replicas[:2]...)
+		require(t, err)
+		agents = append(agents, agent)
+	}
+	require(t, cluster.RunFor(2*time.Second))
+	agents[0].IsCutOff = true
+	replace(t, workload, cluster.Replicas[7:], 0)
+	waitForMembers(t, cluster, withdrawalTimeout, agents[1])
+	requireNeverMarked(t, cluster, agents[1])
+}

@@ -110,23 +110,6 @@ func TestKnownBugDelayedCopyCommitsAfterARejectionAtAdmission(t *testing.T) {
 	}
 }
 
-// A host dies as the quorum is lost for 5 s. It should be withdrawn within withdrawalTimeout of the quorum's return.
-// See journal/bug-names-restarts-keep-dead-host.md.
-func TestKnownBugLostQuorumDelaysTheWithdrawalOfADeadHost(t *testing.T) {
-	cluster, agents := bootAgents(t, 3)
-	require(t, cluster.RunFor(5*time.Second))
-	agents[0].IsCutOff = true
-	crashAll(cluster.Replicas[:3]...)
-	require(t, cluster.RunFor(5*time.Second))
-	startAll(cluster.Replicas[:3]...)
-	require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
-	start := cluster.Now()
-	waitForMembers(t, cluster, time.Minute, agents[1:]...)
-	if delay := cluster.Now() - start; delay <= withdrawalTimeout {
-		t.Errorf("the host is withdrawn after %v, %s", delay, bugIsFixed)
-	}
-}
-
 // The original keeps sending heartbeats, and should keep its endpoint. See journal/endpoint-conflicts.md.
 func TestKnownBugClonedHostReplacesTheEndpointOfTheOriginal(t *testing.T) {
 	const cloneAddress = "10.0.0.2:443"
