@@ -29,7 +29,10 @@ type redoEntry struct {
 	// signers is nil for a withdrawal, which the current host key signs.
 	signers  []ed25519.PrivateKey
 	position logPosition
-	isLost   bool
+	// lostBy, unless nil, may have dropped the request.
+	lostBy *schema.RecoveryRecord
+	// hasLaterIssue is set once this client has requested a certificate without an address for the withdrawn instance.
+	hasLaterIssue bool
 }
 
 // getInstanceName returns the instance that a host's operation changes, or nil.
@@ -59,7 +62,8 @@ func (l *redoLog) supersedeWithdrawal(operation schema.Operation) {
 	if element := l.byName[*name]; element != nil {
 		// A certificate without an address takes a released instance again, and restores no endpoint.
 		if issue, isIssue := operation.(*schema.Issue); isIssue && issue.Address == "" {
-			element.Value.(*redoEntry).operation = &schema.Deregister{Name: *name}
+			entry := element.Value.(*redoEntry)
+			entry.operation, entry.hasLaterIssue = &schema.Deregister{Name: *name}, true
 		} else {
 			l.removeLocked(element)
 		}
@@ -103,7 +107,7 @@ func (l *redoLog) markLost(loss logLoss) (mustStart bool) {
 	defer l.mutex.Unlock()
 	for element := l.entries.Front(); element != nil; element = element.Next() {
 		if entry := element.Value.(*redoEntry); loss.containsPosition(entry.position) {
-			entry.isLost, mustStart = true, !l.isRepeating
+			entry.lostBy, mustStart = loss.record, !l.isRepeating
 		}
 	}
 	l.isRepeating = l.isRepeating || mustStart
@@ -114,10 +118,10 @@ func (l *redoLog) markLost(loss logLoss) (mustStart bool) {
 func (l *redoLog) findLostLocked() (found *list.Element) {
 	for element := l.entries.Front(); element != nil; element = element.Next() {
 		entry := element.Value.(*redoEntry)
-		if entry.isLost && entry.signers != nil {
+		if entry.lostBy != nil && entry.signers != nil {
 			return element
 		}
-		if entry.isLost && found == nil {
+		if entry.lostBy != nil && found == nil {
 			found = element
 		}
 	}
@@ -164,21 +168,40 @@ func (c *Client) repeatLostRequest(isRetry bool) (isDone bool, err error) {
 		signers = []ed25519.PrivateKey{c.getHostKey()}
 	}
 	request, err := c.buildRequest(head, entry.operation, c.config.Validity, signers)
+	isBackdated := entry.signers == nil && !entry.hasLaterIssue
+	if err == nil && isBackdated {
+		request.Sequence = c.computeFirstSequenceAfter(entry.lostBy, head)
+	}
 	l.mutex.Unlock()
 	if err != nil {
 		return false, err
 	}
 	schema.SignRequests(c.config.GenesisHash, signers[0], request)
 	receipt, err := c.submit(ctx, head, request, checkCommit)
-	if _, isRejected := errors.AsType[*RejectedError](err); err != nil && (!isRejected || IsRejected(err, schema.Superseded) || IsRejected(err, schema.Expired)) {
+	if _, isRejected := errors.AsType[*RejectedError](err); err != nil && (!isRejected || IsRejected(err, schema.Expired)) {
 		return false, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if receipt == nil { // The recovered log lacks its object, or has kept the request.
+	if IsRejected(err, schema.Superseded) && (!isBackdated || entry.hasLaterIssue || request.Sequence < c.computeFirstSequenceAfter(entry.lostBy, head)) {
+		return false, err
+	}
+	if receipt == nil { // The recovered log lacks its object, has kept the request, or has a later one.
 		l.removeLocked(element)
 	} else {
-		entry.position, entry.isLost = getReceiptPosition(receipt), false
+		entry.position, entry.lostBy = getReceiptPosition(receipt), nil
 	}
 	return false, nil
+}
+
+// computeFirstSequenceAfter returns the lowest sequence number that the log of head accepts after the recoveries of
+// record's epoch. Every later request on the same instance supersedes it, whichever program of the host has made it.
+func (c *Client) computeFirstSequenceAfter(record *schema.RecoveryRecord, head *schema.Head) uint64 {
+	logSize := record.Tree.Size
+	for _, other := range c.trust.listRecoveries() {
+		if other.Terms.Epoch == record.Terms.Epoch && other.Terms.LostSize > other.Tree.Size && head.Seal.StateVersion >= 3 {
+			logSize = max(logSize, other.Terms.LostSize+1)
+		}
+	}
+	return schema.NextSequence(0, logSize)
 }

@@ -35,6 +35,7 @@ func newRecoverCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&flags.abandoned, "abandon", nil, "recover without these `members`, and lose the entries that only they hold")
 	command.Flags().BoolVar(&flags.acceptsLoss, "accept-loss", false, "delete and lose every entry after the largest head that the members hold")
 	return newSigningCommand(command, signing, func(ctx context.Context, s *session, keys []ed25519.PrivateKey, _ []string) error {
+		flags.writesFile = signing.requestPath != ""
 		recovery, err := s.buildRecovery(ctx, &flags)
 		if err != nil {
 			return err

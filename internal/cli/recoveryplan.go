@@ -22,6 +22,8 @@ type recoveryFlags struct {
 	receiptPaths []string
 	abandoned    []string
 	acceptsLoss  bool
+	// writesFile is set if the admins get a request file, which they read before it is submitted.
+	writesFile bool
 }
 
 // buildRecovery returns the recovery that keeps all that any member or receipt proves, except for
@@ -66,13 +68,12 @@ func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*sch
 		}
 		recovery.Terms.LostSize = largest.Size
 	}
-	// Unless the admins give up data, more than f survivors include a holder of every committed entry.
-	mayLoseEntries := flags.acceptsLoss || len(recovery.Terms.Abandoned) > 0 || len(recovery.Terms.Survivors) <= search.maxFaulty
-	if peakSize := findPeakLogSize(statuses, search.maxFaulty); mayLoseEntries && peakSize > held.Size {
-		recovery.Terms.LostSize = max(recovery.Terms.LostSize, peakSize)
-	}
 	membership, err := s.Chain().MembershipAfter(held)
 	if err != nil {
+		return nil, err
+	}
+	recovery.Tree, recovery.Terms.Epoch = held.Tree, membership.Epoch
+	if err := raiseLostSize(recovery, statuses, membership, flags); err != nil {
 		return nil, err
 	}
 	for _, member := range participants {
@@ -80,9 +81,29 @@ func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*sch
 			return nil, fmt.Errorf("the signing key of %s came into force after size %d; use --abandon %[1]s, and replace that member afterwards", member.Name, held.Size)
 		}
 	}
-	recovery.Tree, recovery.Terms.Epoch = held.Tree, membership.Epoch
 	recovery.Terms.Time = max(findMedianTime(statuses), largest.Seal.Time) // a later head is not given up
 	return recovery, nil
+}
+
+// raiseLostSize has recovery cover the entries that the key directories show. If a quorum of learners has held
+// some of them, they may have committed, and the admins must give a flag or read the request file.
+func raiseLostSize(recovery *schema.Recovery, statuses []client.MemberStatus, membership *schema.Membership, flags *recoveryFlags) error {
+	terms, peakSize := recovery.Terms, findPeakLogSize(statuses, membership.MaxFaulty())
+	if !terms.MayLoseEntries(membership) || peakSize <= recovery.Tree.Size {
+		return nil
+	}
+	terms.LostSize = max(terms.LostSize, peakSize)
+	holderCount := 0
+	for _, member := range statuses {
+		if getLearnerMark(member.Status) != nil && member.Status.PeakLogSize > recovery.Tree.Size {
+			holderCount++
+		}
+	}
+	if holderCount < membership.Quorum() || flags.writesFile || flags.acceptsLoss || len(flags.abandoned) > 0 {
+		return nil
+	}
+	return fmt.Errorf("%d members have lost logs of up to %d entries, and the recovery continues from size %d; restore the other entries from a member or mirror, "+
+		"read the loss in a file from --out, or give them up with --accept-loss", holderCount, terms.LostSize, recovery.Tree.Size)
 }
 
 // findPeakLogSize returns the largest size that the logs of more than maxFaulty reachable members have had. A quorum has

@@ -127,3 +127,34 @@ func TestPeakLogSizeIgnoresTwoLiars(t *testing.T) {
 		}
 	}
 }
+
+func TestLostSizeCoversWhatAQuorumOfLearnersHasHeld(t *testing.T) {
+	const heldSize, peakSize = 76, 136
+	for _, test := range []struct {
+		memberCount, learnerCount int
+		flags                     recoveryFlags
+		expectedSize              int64
+		isRefused                 bool
+	}{
+		{9, 6, recoveryFlags{writesFile: true}, peakSize, false},
+		{9, 6, recoveryFlags{}, peakSize, true},
+		{9, 5, recoveryFlags{}, 0, false},
+		{7, 7, recoveryFlags{}, peakSize, true},
+		{7, 7, recoveryFlags{acceptsLoss: true}, peakSize, false},
+		{7, 4, recoveryFlags{}, 0, false},
+	} {
+		membership := verifytest.NewLog(test.memberCount).Chain.Latest()
+		recovery := &schema.Recovery{Tree: schema.Tree{Size: heldSize}, Terms: new(schema.RecoveryTerms)}
+		var statuses []client.MemberStatus
+		for index, member := range membership.Members {
+			status := &client.Status{PeakLogSize: peakSize, LearnerMark: new(schema.Hash)}
+			if index >= test.learnerCount {
+				status, recovery.Terms.Survivors = &client.Status{PeakLogSize: heldSize}, append(recovery.Terms.Survivors, member.Name)
+			}
+			statuses = append(statuses, client.MemberStatus{Member: member, Status: status})
+		}
+		if err := raiseLostSize(recovery, statuses, membership, &test.flags); (err != nil) != test.isRefused || recovery.Terms.LostSize != test.expectedSize {
+			t.Errorf("%+v: the lost size is %d and the error is %v", test, recovery.Terms.LostSize, err)
+		}
+	}
+}

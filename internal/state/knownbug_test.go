@@ -17,7 +17,8 @@ func TestKnownBugLongLossLeavesItsFirstSerialsUnrevoked(t *testing.T) {
 	}
 }
 
-// A faulty leader logs a certificate before the RecordLoss. The lost certificate with that serial number should be revoked.
+// After a recovery that truncates no log, a faulty leader logs a certificate in a batch that it dates before the recovery.
+// The lost certificate with that serial number should be revoked.
 func TestKnownBugCertificateBeforeRecordLossKeepsALostSerialValid(t *testing.T) {
 	dropped, h := newServingHarness(t), newServingHarness(t)
 	lostIndex := dropped.accept(dropped.sign("h1", makeIssue("lost", "")))

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"encoding/asn1"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
@@ -22,6 +23,9 @@ type loss struct {
 	KeptSize, LostSize int64
 	// IsOpen holds until those indexes are padded and revoked.
 	IsOpen bool
+	// RevokesAll is set if the recovery has truncated a log of state version 3. A certificate that the log has at
+	// a dropped index is then revoked too, since a lost one may have the same serial number.
+	RevokesAll bool
 }
 
 func (l *loss) Wire(c *wire.Codec) {
@@ -29,11 +33,17 @@ func (l *loss) Wire(c *wire.Codec) {
 	wire.Int64(c, &l.KeptSize)
 	wire.Int64(c, &l.LostSize)
 	c.Bool(&l.IsOpen)
+	c.Bool(&l.RevokesAll)
 }
 
 // NeedsRecordLoss reports whether a RecordLoss for recovery, whose signatures are valid, would be accepted.
 func (v *View) NeedsRecordLoss(recovery *schema.Recovery) bool {
 	return v.cluster.checkRecovery(v.seal.StateVersion, recovery) == nil
+}
+
+// HasOpenedLoss reports whether a RecordLoss for recovery, which has Terms, or for a later one is in the log.
+func (v *View) HasOpenedLoss(recovery *schema.Recovery) bool {
+	return v.cluster.Loss.Time >= recovery.Terms.Time
 }
 
 // checkRecovery accepts a recovery that is not yet recorded, and the recorded one while its loss is open.
@@ -58,10 +68,13 @@ func (t *transaction) planRecordLoss(request *VerifiedRequest, o *schema.RecordL
 	_, refusal := t.findAuthorMember(request)
 	return func() {
 		recorded, keptSize := &t.editCluster().Loss, o.Recovery.Tree.Size
+		terms := o.Recovery.Terms
+		// A faulty member can log a recovery that was signed and never applied. The log then still has its size.
+		revokesAll := terms.Head != nil && terms.Head.Seal.StateVersion >= 3 && t.base.logSize < terms.LostSize
 		if recorded.IsOpen {
-			keptSize = min(keptSize, recorded.KeptSize)
+			keptSize, revokesAll = min(keptSize, recorded.KeptSize), revokesAll || recorded.RevokesAll
 		}
-		*recorded = loss{Time: o.Recovery.Terms.Time, KeptSize: keptSize, LostSize: max(recorded.LostSize, o.Recovery.Terms.LostSize), IsOpen: true}
+		*recorded = loss{Time: terms.Time, KeptSize: keptSize, LostSize: max(recorded.LostSize, terms.LostSize), IsOpen: true, RevokesAll: revokesAll}
 	}, cmp.Or(refusal, checkNoApprovals(request), t.cluster.checkRecovery(t.base.seal.StateVersion, &o.Recovery))
 }
 
@@ -92,9 +105,28 @@ func (t *transaction) advanceLoss() {
 	if t.getNextIndex() < t.cluster.Loss.LostSize {
 		return
 	}
-	recorded := &t.editCluster().Loss
-	firstIndex := max(recorded.KeptSize, recorded.LostSize-MaxLostSerials, 1)
-	isKept := t.findCertificatesFrom(firstIndex)
+	if !t.haveLostCertificatesExpired() {
+		t.revokeLostSerials()
+	}
+	t.editCluster().Loss.IsOpen, t.revocationsChanged = false, true
+}
+
+// haveLostCertificatesExpired reports whether the loss is an old one, which the upgrade to state version 3 records.
+func (t *transaction) haveLostCertificatesExpired() bool {
+	recorded, parameters := &t.cluster.Loss, &t.cluster.Parameters
+	return t.base.logSize > recorded.LostSize && t.cluster.getRoots().LongerLifetimeEnd < t.seal.Age &&
+		recorded.Time+toMilliseconds(parameters.CertificateLifetime) < t.makeIssuance().NotBefore
+}
+
+func (t *transaction) revokeLostSerials() {
+	recorded := &t.cluster.Loss
+	firstIndex, isKept := max(recorded.KeptSize, recorded.LostSize-MaxLostSerials, 1), map[int64]bool{}
+	if !recorded.RevokesAll {
+		isKept = t.findCertificatesFrom(firstIndex)
+	}
+	for _, index := range t.cluster.listRootIndexes() {
+		isKept[index] = true
+	}
 	// The last lost certificate was issued before the recovery, and the log's time may still precede that.
 	lifetime := t.computeLastCertificateEnd() - t.seal.Age
 	lost := issuedCertificate{NotAfter: truncateToSecond(max(t.seal.Time, recorded.Time) + toMilliseconds(lifetime)), EndAge: t.seal.Age + lifetime}
@@ -103,13 +135,37 @@ func (t *transaction) advanceLoss() {
 			t.revokeCertificate(lost)
 		}
 	}
-	recorded.IsOpen, t.revocationsChanged = false, true
 }
 
-// findCertificatesFrom returns the indexes, from firstIndex on, of the instances' certificates that may be valid.
-// A view change can carry their batches over a recovery.
+// listRootIndexes returns the serial numbers of the newest root and of those that are not retired.
+func (s *cluster) listRootIndexes() (indexes []int64) {
+	if s.Root != nil {
+		indexes = append(indexes, s.Root.Index)
+	}
+	for _, root := range s.getRoots().Bundle.Roots {
+		var certificate struct {
+			TBS struct {
+				Version      int `asn1:"explicit,tag:0"`
+				SerialNumber int64
+			}
+		}
+		// The state has encoded the certificate, so every Go version parses it.
+		if _, err := asn1.Unmarshal(root.Certificate, &certificate); err == nil && root.Status != schema.RootRetired {
+			indexes = append(indexes, certificate.TBS.SerialNumber)
+		}
+	}
+	return indexes
+}
+
+// findCertificatesFrom returns the indexes of the members' certificates and, from firstIndex on, of the instances' that may
+// be valid. A view change can carry their batches over a recovery, and a log before state version 3 uses the indexes again.
 func (t *transaction) findCertificatesFrom(firstIndex int64) map[int64]bool {
 	found := map[int64]bool{}
+	for i := range t.cluster.Replicas {
+		for _, certificate := range t.cluster.Replicas[i].Certificates {
+			found[certificate.Index] = true
+		}
+	}
 	addCertificates := func(certificates []issuedCertificate) {
 		for _, certificate := range certificates {
 			if certificate.Index >= firstIndex {

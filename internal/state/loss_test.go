@@ -1,14 +1,31 @@
 package state
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/schema"
 )
 
 // signRecovery returns a recovery that has dropped the entries from keptSize to lostSize-1.
 func (h *harness) signRecovery(keptSize, lostSize int64, admins ...string) *schema.RecordLoss {
-	recovery := schema.Recovery{Tree: schema.Tree{Size: keptSize}, Marks: []schema.Hash{{1}}, Terms: &schema.RecoveryTerms{Time: h.now, LostSize: lostSize}}
+	return h.signRecoveryTerms(keptSize, &schema.RecoveryTerms{Time: h.now, LostSize: lostSize}, admins...)
+}
+
+// signTruncation returns a recovery that truncates the log to its current size.
+func (h *harness) signTruncation(lostSize int64) *schema.RecordLoss {
+	head := &schema.Head{Tree: schema.Tree{Size: h.getView().LogSize()}, Seal: h.getView().Seal()}
+	return h.signRecoveryTerms(head.Size, &schema.RecoveryTerms{Time: h.now, LostSize: lostSize, Head: head}, "admin1", "admin2")
+}
+
+func (h *harness) isRevoked(index int64) bool {
+	return slices.ContainsFunc(listRevocations(h.getView().records.Edit()), func(r pki.Revocation) bool { return r.Index == index })
+}
+
+func (h *harness) signRecoveryTerms(keptSize int64, terms *schema.RecoveryTerms, admins ...string) *schema.RecordLoss {
+	recovery := schema.Recovery{Tree: schema.Tree{Size: keptSize}, Marks: []schema.Hash{{1}}, Terms: terms}
 	for _, admin := range admins {
 		key := h.deriveKey(admin)
 		recovery.Approvals = append(recovery.Approvals, schema.Approval{Key: key, Signature: schema.Sign(h.keys[key], recovery.ApprovalMessage(h.hash))})
@@ -56,4 +73,57 @@ func TestRecordLossNeedsTheAdminsAMemberAndVersion3(t *testing.T) {
 
 	h = newServingHarness(t, useVersion2)
 	h.refuse(schema.Conflict, "state version 3", h.sign("r1", h.signRecovery(size, size+99, "admin1", "admin2")))
+}
+
+func (h *harness) raiseStateVersion() {
+	parameters := *h.getView().Parameters()
+	parameters.StateVersion = 3
+	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: parameters}))
+}
+
+func TestUpgradeAfterALossRevokesNothingThatTheLogHasIssuedSince(t *testing.T) {
+	h := newServingHarness(t, useVersion2)
+	operation := h.signTruncation(h.getView().LogSize() + 1000)
+	h.publishNextRoot(0)
+	kept := map[string]int64{"active root": h.getView().cluster.Root.Index}
+	h.accept(h.signAsAdmins(&schema.ActivateRoot{Root: 1}))
+	h.accept(h.signAsAdmins(&schema.RetireRoot{Root: 0}))
+	h.runCeremony()
+	h.publishNextRoot(0)
+	h.renewMembers()
+	issue := makeIssue("later", "")
+	issue.AcceptsTerms = true
+	kept["pending root"], kept["instance"], kept["member"] = h.getView().cluster.Root.Index, h.accept(h.sign("h1", issue)), h.getView().TransportCertificates(1)[0].Index
+	h.raiseStateVersion()
+	h.accept(h.sign("r1", operation))
+	for name, index := range kept {
+		requireEqual(t, "revocation of the "+name, h.isRevoked(index), false)
+	}
+	requireEqual(t, "revocation of the first dropped index", h.isRevoked(operation.Recovery.Tree.Size), true)
+}
+
+func TestUpgradeRevokesNothingOnceTheLostCertificatesHaveExpired(t *testing.T) {
+	h := newServingHarness(t, useVersion2)
+	operation := h.signTruncation(h.getView().LogSize() + 2)
+	h.advanceWithRenewals(h.getView().Parameters().CertificateLifetime + time.Hour)
+	h.raiseStateVersion()
+	h.accept(h.sign("r1", operation))
+	requireEqual(t, "revoked serial numbers", len(listRevocations(h.getView().records.Edit())), 0)
+}
+
+// A view change can carry a batch over a truncation, to other indexes than it had on the dropped branch.
+func TestTruncationRevokesACertificateAtADroppedIndex(t *testing.T) {
+	h := newServingHarness(t)
+	operation := h.signTruncation(h.getView().LogSize() + 100)
+	index := h.accept(h.sign("h1", makeIssue("carried", "")))
+	h.accept(h.sign("r1", operation))
+	requireEqual(t, "revocation", h.isRevoked(index), true)
+}
+
+func TestTruncationThatWasNeverAppliedRevokesNoCertificate(t *testing.T) {
+	h := newServingHarness(t)
+	operation := h.signTruncation(h.getView().LogSize() + 2)
+	index := h.accept(h.sign("h1", makeIssue("kept", "")))
+	h.accept(h.sign("r1", operation))
+	requireEqual(t, "revocation", h.isRevoked(index), false)
 }

@@ -27,6 +27,17 @@ func restoreAllReplicas(t *testing.T, cluster *harness.Cluster, source string) {
 	})
 }
 
+// recoverWithFile follows the runbook. Without a file, the command refuses if the members had executed a batch when they were killed.
+func recoverWithFile(t *testing.T, cluster *harness.Cluster, flags ...string) {
+	harness.WaitUntil(t, "the recovery is accepted", func() error {
+		requestPath := filepath.Join(t.TempDir(), "recovery.pem")
+		if err := cluster.RunSeptet(append([]string{"recover", "--out", requestPath}, flags...)...).Match(0); err != nil {
+			return err
+		}
+		return cluster.RunSeptet("request", "submit", requestPath).Match(0, "accepted")
+	})
+}
+
 func TestClusterIsRestoredFromAMirror(t *testing.T) {
 	t.Parallel()
 	cluster, mirrorPath, auditPath := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), t.TempDir()
@@ -44,7 +55,7 @@ func TestClusterIsRestoredFromAMirror(t *testing.T) {
 	runReader(t, cluster, mirrorPath, "log", "restore", cluster.Path("r1", "data")).Expect(exitInvalidInput, "not empty")
 
 	restoreAllReplicas(t, cluster, serveDirectory(t, mirrorPath))
-	harness.WaitUntil(t, "the recovery is accepted", func() error { return cluster.RunSeptet("recover", "--receipt", receiptPath).Match(0, "accepted") })
+	recoverWithFile(t, cluster, "--receipt", receiptPath)
 	cluster.IssueCertificate("billing", "after")
 	waitUntilAllServe(cluster)
 	cluster.RunSeptet("name", "lookup", "orders").Expect(0, "192.0.2.1:8443")

@@ -197,6 +197,37 @@ func TestClientRepeatsALostWithdrawalAndKeyRotation(t *testing.T) {
 	})
 }
 
+// The client is idle, and so learns of the recovery only after the command has registered the instance.
+func TestRepeatedWithdrawalKeepsALaterRegistrationOfAnotherProgram(t *testing.T) {
+	t.Parallel()
+	cluster, mirrorPath, ctx := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), harness.NewContext(t)
+	goClient := cluster.OpenClient()
+	names := []schema.InstanceName{{Service: "orders", Instance: "registered"}, {Service: "orders", Instance: "removed"}}
+	check := func(_ *schema.Receipt, err error) { harness.Check(t, err) }
+	for _, name := range names {
+		check(goClient.Register(ctx, name, "192.0.2.1:8443"))
+	}
+	runReader(t, cluster, cluster.LogURL(1), "log", "mirror", mirrorPath).Expect(0)
+	for _, name := range names {
+		check(goClient.Release(ctx, name))
+	}
+
+	cluster.KillReplicas()
+	restoreAllReplicas(t, cluster, mirrorPath)
+	harness.WaitUntil(t, "the recovery is accepted", func() error { return cluster.RunSeptet("recover", "--accept-loss").Match(0, "accepted") })
+	waitUntilAllServe(cluster)
+	cluster.RunSeptet("name", "register", "orders", "--instance", "registered", "--address", "192.0.2.2:8443").Expect(0)
+	harness.WaitUntil(t, "the last withdrawal has removed only its own instance", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		answer, err := goClient.Resolve(ctx, client.Query{Service: "orders"})
+		if err == nil && (len(answer.Endpoints) != 1 || answer.Endpoints[0].InstanceName != names[0]) {
+			err = fmt.Errorf("the endpoints are %v", answer.Endpoints)
+		}
+		return err
+	})
+}
+
 // checkLossIsNoFork obtains evidence of a fork from a mirror that withholds the recovery, and has it refuted.
 func checkLossIsNoFork(t *testing.T, cluster *harness.Cluster, droppedMirrorPath string) {
 	mirrorPath, auditPath := t.TempDir(), t.TempDir()

@@ -13,6 +13,7 @@ func (n *Node) buildAnnounce() *peermsg.Announce {
 	announce.UnheardPeers, announce.WallTime = n.peers.ListUnheardPeers(), schema.TimestampOf(n.scheduler.WallTime())
 	announce.ExecutedSharingID, announce.Load = n.executor.GetSharingID(), int64(n.intake.CountUnanswered())
 	announce.HasLostVotes, announce.LearnerMark = !n.keys.MayVote(), n.keys.GetLearnerMark()
+	announce.LostLogSize = n.sizeMarks.peakLogSize
 	return announce
 }
 

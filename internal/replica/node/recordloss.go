@@ -2,8 +2,10 @@ package node
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -16,6 +18,42 @@ func (a *adminRecovery) findUnrecordedLoss() (earliest *schema.Recovery) {
 		}
 	}
 	return earliest
+}
+
+// findAwaitedLoss returns the latest recovery of this epoch whose loss the executed state has yet to open, or nil.
+func (a *adminRecovery) findAwaitedLoss() *schema.Recovery {
+	view := a.executor.GetView()
+	for i := len(a.store.Pending) - 1; i >= 0; i-- {
+		if pending := &a.store.Pending[i].Recovery; pending.Terms.Epoch == a.GetChain().Epoch() && !view.HasOpenedLoss(pending) && view.NeedsRecordLoss(pending) {
+			return pending
+		}
+	}
+	return nil
+}
+
+// checkLostSize refuses a recovery that understates its dropped branch, as that of an earlier command line can.
+//
+// A quorum has held each lost entry, and all of those but the abandoned members announce its size. If f liars can
+// make up that number against a correct command line, the recovery needs their votes anyway.
+func (a *adminRecovery) checkLostSize(request *schema.Recovery, view *state.View) *schema.Refusal {
+	membership, signedSize := view.Membership(), max(request.Tree.Size, request.Terms.LostSize)
+	if view.Seal().StateVersion < 3 || !request.Terms.MayLoseEntries(membership) || a.executor.GetView().Seal().Time > request.Terms.Time {
+		return nil
+	}
+	var names []string
+	if a.sizeMarks.peakLogSize > signedSize {
+		names = append(names, a.Name)
+	}
+	for _, other := range a.peers.List() {
+		if other.Announced.LostLogSize > signedSize && !slices.Contains(request.Terms.Abandoned, other.Name) {
+			names = append(names, other.Name)
+		}
+	}
+	if len(names) < max(membership.Quorum()-len(request.Terms.Abandoned), membership.MaxFaulty()+1) {
+		return nil
+	}
+	return schema.Refuse(schema.Conflict, "%s have lost logs of more than the %d entries that the recovery names, so lost certificates would stay valid; "+
+		"upgrade the septet command and create another recovery", strings.Join(names, ", "), signedSize)
 }
 
 // submitRecordLoss requests the next batch of padding, unless such a request is unanswered.

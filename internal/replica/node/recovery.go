@@ -32,6 +32,7 @@ type adminRecovery struct {
 	executor            *ordering.Executor
 	consensus           *ordering.Consensus
 	committer           *commit.Committer
+	sizeMarks           *sizeMarks
 	hasHeardQuorum      func() bool
 	discardLostHeads    func()
 	replaceChain        func(*verify.Chain)
@@ -149,6 +150,9 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 	}
 	if request.Terms.Epoch != epoch {
 		return schema.Refuse(schema.Conflict, "the recovery is for epoch %d, and %s is in epoch %d", request.Terms.Epoch, a.Name, epoch)
+	}
+	if refusal := a.checkLostSize(request, view); refusal != nil {
+		return refusal
 	}
 	if mustTruncate {
 		return a.requestTruncation(&schema.RecoveryRecord{Recovery: *request, Admins: *admins})

@@ -8,6 +8,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wal"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/schema"
 )
 
 // The sizeMarks record in the key directory how much the WAL and the log hold. Each is advanced after an append
@@ -48,11 +49,13 @@ func (n *Node) checkWALSize(votes *wal.Log) error {
 	return nil
 }
 
-// readVoterLogSize returns the size of the log from which the replica has voted, given the size in its data mark.
-func (n *Node) readVoterLogSize(markedSize uint64) uint64 {
-	// Before the first start of this release, only the data mark has a size. That of a learner precedes its loss.
-	if !n.keys.MayVote() || n.keys.Learner == nil && !disk.Exists(n.config.KeyDirectory, keystore.LogSizeFileName) {
-		return markedSize
+// readVoterLogSize returns the size of the log from which the replica has voted, given its data mark.
+func (n *Node) readVoterLogSize(mark keystore.DataMark) uint64 {
+	// Before the first start of this release, only the data mark has a size. That of a learner precedes its loss,
+	// and stays until the first probe after its rotation, although a recovery may have shortened the log.
+	isOfEarlierKey := mark.SigningKey != schema.PublicKey{} && mark.SigningKey != schema.PublicKeyOf(n.keys.Signing)
+	if !n.keys.MayVote() || n.keys.Learner == nil && !isOfEarlierKey && !disk.Exists(n.config.KeyDirectory, keystore.LogSizeFileName) {
+		return mark.LogSize
 	}
 	return uint64(n.readSizeMark(&n.sizeMarks.log).Size) //nolint:gosec // A size is never negative.
 }

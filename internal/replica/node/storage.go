@@ -56,7 +56,7 @@ func (n *Node) openStorage() (err error) {
 	if err != nil {
 		n.logger.Warn("continuing without the data mark, which the next probe of the key directory replaces", "error", err)
 	}
-	dataMark.LogSize = n.readVoterLogSize(dataMark.LogSize)
+	dataMark.LogSize = n.readVoterLogSize(dataMark)
 	votes.WAL, votes.Records, err = n.openWAL(&dataMark)
 	if err != nil {
 		return fmt.Errorf("open WAL: %w", err)

@@ -44,6 +44,7 @@ func (n *Node) wireLifecycle(shared env.Env) {
 	}
 	n.adminRecovery = adminRecovery{
 		Env: shared, keys: n.keys, peers: &n.peers, executor: &n.executor, consensus: &n.consensus, committer: &n.committer,
+		sizeMarks:      n.sizeMarks,
 		replaceChain:   func(chain *verify.Chain) { n.chain = chain },
 		hasHeardQuorum: n.startup.mayFetch, discardLostHeads: n.discardLostHeads,
 		extendChain: n.extendChain, stopOnDroppedBranch: n.branchCheck.StopOnDroppedBranch,
@@ -72,7 +73,7 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 	})
 	n.consensus.Init(ordering.ConsensusConfig{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Bundles: &n.bundles, Executor: &n.executor, Committer: &n.committer,
-		IsRecovering: n.adminRecovery.isRecovering, IsLost: n.adminRecovery.isLost, MayVote: n.mayVote,
+		IsRecovering: n.adminRecovery.isRecovering, FindAwaitedLoss: n.adminRecovery.findAwaitedLoss, IsLost: n.adminRecovery.isLost, MayVote: n.mayVote,
 		KeyDirectory: n.config.KeyDirectory, ListSurvivors: n.adminRecovery.listSurvivors, MayRepeatDroppedEpoch: n.adminRecovery.mayRepeatDroppedEpoch,
 		OnCoreStarted: n.committer.CosignPending, OnAccepted: n.handleAccepted, OnEquivocation: n.evidence.SaveEquivocation,
 	}, votes)

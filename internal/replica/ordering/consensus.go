@@ -52,6 +52,8 @@ type ConsensusConfig struct {
 	}
 	// IsRecovering reports whether an admin recovery has resumed the current epoch.
 	IsRecovering func() bool
+	// FindAwaitedLoss is optional. It returns a recovery whose RecordLoss must precede every other request after the executed state, or nil.
+	FindAwaitedLoss func() *schema.Recovery
 	// IsLost reports whether an admin recovery has given up the entries of a head.
 	IsLost func(*schema.Head) bool
 	// MayRepeatDroppedEpoch is that of pbft.Config.
@@ -197,6 +199,11 @@ func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch
 	mayBeReproposal := executed != nil || c.mayBeExecutedElsewhere(batch)
 	if batch.proposer != leader && !mayBeReproposal {
 		return fmt.Errorf("batch names proposer %d, expected %d", batch.proposer, leader)
+	}
+	if executed == nil {
+		if err := c.checkLossComesFirst(batch); err != nil {
+			return err
+		}
 	}
 	maxSkew, dates := c.Executor.GetView().Parameters().MaxClockSkew, c.Executor.computeDateRange()
 	skew := batch.time.Time().Sub(dates.center)

@@ -84,6 +84,8 @@ type Announce struct {
 	HasLostVotes bool
 	// LearnerMark is zero unless the sender has lost data since its signing key last rotated.
 	LearnerMark schema.Hash
+	// LostLogSize is the largest size of a log that the sender has lost or truncated, or 0.
+	LostLogSize int64
 	// UnheardPeers names the peers that the sender does not hear vote.
 	UnheardPeers []string
 	WallTime     schema.Timestamp
@@ -107,6 +109,7 @@ func (m *Announce) Wire(c *wire.Codec) {
 	wire.Uint16(c, &m.Impairments)
 	c.Bool(&m.HasLostVotes)
 	m.LearnerMark.Wire(c)
+	wire.Int64(c, &m.LostLogSize)
 	wire.Strings(c, &m.UnheardPeers, 2*schema.MaxMembers, schema.MaxLabelLength)
 	m.WallTime.Wire(c)
 	wire.Uint64(c, &m.ExecutedSharingID)

@@ -89,6 +89,18 @@ func recordCRL(f *fixture, serials ...int) *Event {
 	return f.addEvent(&Event{Kind: KindCRL, CRL: der, Data: f.commitEntry(encode(1, tagRevocationList, int64(0), int64(0), tbsHash))})
 }
 
+// recordCRLAfterLoss records a CRL of state version 3, which lists the lost certificate if isListed.
+func recordCRLAfterLoss(f *fixture, isListed bool) {
+	loss, _ := recordLoss(f)
+	f.advanceTime(6 * time.Second)
+	f.sealVersion = 3
+	if isListed {
+		recordCRL(f, int(loss.KeptSize))
+	} else {
+		recordCRL(f)
+	}
+}
+
 // repeatCRL repeats a CRL when delay has passed since a later revocation.
 func repeatCRL(f *fixture, delay time.Duration) {
 	list := recordCRL(f)
@@ -223,6 +235,8 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"epoch link with four cosignatures", func(f *fixture) { f.cosignatureCount = 4; f.commitBoundary() }, expected{KeyChanges}, expected{KeyChanges}},
 
 		{"signed loss", func(f *fixture) { recordLoss(f) }, nil, nil},
+		{"CRL with a lost certificate", func(f *fixture) { recordCRLAfterLoss(f, true) }, nil, nil},
+		{"CRL that omits a lost certificate", func(f *fixture) { recordCRLAfterLoss(f, false) }, expected{Revocation}, expected{Revocation}},
 		{"loss of more than was signed for", func(f *fixture) {
 			loss, _ := recordLoss(f)
 			loss.KeptSize++

@@ -59,6 +59,7 @@ type fixture struct {
 	// memberKeys is the membership after the next seal, and signingKeys the one that cosigns it.
 	memberKeys, signingKeys []byte
 	cosignatureCount        int
+	sealVersion             uint16
 	links                   [][]byte
 	log                     [][]byte
 	endpoints               map[string]string
@@ -68,7 +69,7 @@ type fixture struct {
 
 // newFixture returns a history in which a host has enrolled, got a certificate and looked it up.
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, now: 1e15, memberKeys: []byte{1, 2, 3, 4, 5, 6, 7}, cosignatureCount: 5, endpoints: map[string]string{}}
+	f := &fixture{t: t, now: 1e15, memberKeys: []byte{1, 2, 3, 4, 5, 6, 7}, cosignatureCount: 5, sealVersion: 1, endpoints: map[string]string{}}
 	f.signingKeys = slices.Clone(f.memberKeys)
 	f.genesis = encode(1, testDomain, int64(0), f.encodeMembers(), 1, 1, getPublicKey(30), uint16(1), int64(testLifetime), make([]byte, 32))
 	f.genesisHash = hashMessage("genesis", tlog.Hash{}, f.genesis)
@@ -131,7 +132,7 @@ func (f *fixture) sealSlot(entries [][]byte, nextEpoch int) {
 		*names.getLease(instanceName{"web", instance}) = lease{holder: &host{datacenter: "dc"}, address: address, endAge: 1}
 	}
 	next := f.encodeMembership(nextEpoch)
-	seal := encode(uint16(1), int64(len(f.links)), make([]byte, 8+2+8+8), hashMessage("membership", f.genesisHash, next),
+	seal := encode(f.sealVersion, int64(len(f.links)), make([]byte, 8+2+8+8), hashMessage("membership", f.genesisHash, next),
 		names.computeRoot(requireValue(decode(next, (*decoder).readMembership))), tlog.Hash{})
 	f.log = slices.Concat(f.log, entries, [][]byte{encode(1, tagSeal, seal)})
 	tree := hashEntries(f.log).getTree(int64(len(f.log)))

@@ -120,14 +120,14 @@ func (m *membership) findMember(id uint64) (member, bool) {
 // A seal has its time and age in milliseconds.
 type seal struct {
 	encoded                    []byte
-	epoch                      uint64
+	stateVersion, epoch        uint64
 	time, age                  int64
 	membershipDigest, nameRoot tlog.Hash
 }
 
 func (d *decoder) readSeal() (s seal) {
 	start := d.input
-	_, s.epoch, _ = d.readUnsigned(2), d.readUnsigned(8), d.readFixed(8+2)
+	s.stateVersion, s.epoch, _ = d.readUnsigned(2), d.readUnsigned(8), d.readFixed(8+2)
 	s.time, s.age, s.membershipDigest, s.nameRoot, _ = d.readInt64(), d.readInt64(), d.readHash(), d.readHash(), d.readHash()
 	s.encoded = d.getBytesSince(start)
 	return s

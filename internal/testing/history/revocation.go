@@ -16,6 +16,8 @@ type recordedCertificate struct {
 	revocation *observation
 	// loss, unless nil, has dropped the certificate's entry. The cluster then revokes it.
 	loss *observation
+	// isMissing is set if the final log lacks the certificate, so no view change has carried it over the loss.
+	isMissing bool
 }
 
 // listCertificates returns the recorded certificates by serial number. A signed loss lets a number recur,
@@ -27,9 +29,10 @@ func (c *checker) listCertificates() map[int64]recordedCertificate {
 		if err != nil {
 			continue // The call has failed, or verifyWrite reports it.
 		}
-		certificate := recordedCertificate{notAfter: leaf.NotAfter}
+		earlier := certificates[leaf.SerialNumber.Int64()]
+		certificate := recordedCertificate{notAfter: leaf.NotAfter, loss: earlier.loss, isMissing: earlier.isMissing}
 		if o.Kind == KindIssue && o.loss != nil && leaf.SerialNumber.Int64() >= o.loss.KeptSize {
-			certificate.loss = o.loss
+			certificate.loss, certificate.isMissing = o.loss, earlier.isMissing || !c.isCertificateLogged(leaf)
 		}
 		if o.Kind == KindRevoke {
 			certificate.revocation = o
@@ -37,6 +40,24 @@ func (c *checker) listCertificates() map[int64]recordedCertificate {
 		certificates[leaf.SerialNumber.Int64()] = certificate
 	}
 	return certificates
+}
+
+func (c *checker) isCertificateLogged(leaf *x509.Certificate) bool {
+	serial := leaf.SerialNumber.Int64()
+	if serial < 0 || serial >= int64(len(c.Log)) {
+		return false
+	}
+	e, err := decode(c.Log[serial], (*decoder).readEntry)
+	return err == nil && e.tbsHash == sha256.Sum256(leaf.RawTBSCertificate)
+}
+
+// checkLostSerials requires each lost certificate on a CRL of state version 3 that a client has requested after the loss.
+func (c *checker) checkLostSerials(o *observation, list *x509.RevocationList, isListed map[int64]bool, certificates map[int64]recordedCertificate) {
+	for serial, certificate := range certificates {
+		if certificate.isMissing && !isListed[serial] && o.Start.Sub(certificate.loss.End) > maxStaleness+c.ClockTolerance && !certificate.notAfter.Before(list.ThisUpdate) {
+			c.recordResult(Revocation, o, fmt.Errorf("CRL %v omits serial number %d, whose certificate a recovery has lost", list.Number, serial))
+		}
+	}
 }
 
 // checkRevocationLists runs after checkWrites, which finds the revocations that a signed loss has dropped.
@@ -53,7 +74,14 @@ func (c *checker) checkRevocationLists() {
 			continue
 		}
 		if c.checkHead(o, r.head) && c.recordResult(Revocation, o, verifyListIsLogged(list, r)) {
-			c.checkListedSerials(o, list, certificates)
+			isListed := map[int64]bool{}
+			for _, listed := range list.RevokedCertificateEntries {
+				isListed[listed.SerialNumber.Int64()] = true
+			}
+			c.checkListedSerials(o, list, isListed, certificates)
+			if r.head.seal.stateVersion >= 3 && o.loss == nil {
+				c.checkLostSerials(o, list, isListed, certificates)
+			}
 		}
 	}
 }
@@ -70,11 +98,7 @@ func verifyListIsLogged(list *x509.RevocationList, r receipt) error {
 	return nil
 }
 
-func (c *checker) checkListedSerials(o *observation, list *x509.RevocationList, certificates map[int64]recordedCertificate) {
-	isListed := map[int64]bool{}
-	for _, listed := range list.RevokedCertificateEntries {
-		isListed[listed.SerialNumber.Int64()] = true
-	}
+func (c *checker) checkListedSerials(o *observation, list *x509.RevocationList, isListed map[int64]bool, certificates map[int64]recordedCertificate) {
 	for serial, certificate := range certificates {
 		switch revocation := certificate.revocation; {
 		case revocation == nil && certificate.loss == nil && isListed[serial]:

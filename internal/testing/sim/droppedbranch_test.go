@@ -81,7 +81,8 @@ func TestRecoveryWithoutSharesErasesNoSigningKey(t *testing.T) {
 		return [][]byte{payload}
 	}
 	restoreOldBackup()
-	recoverWithTerms(t, workload.Client, cluster.Replicas, slices.Concat(correct[:1], liars))
+	call := buildRecoveryCall(cluster.Replicas, slices.Concat(correct[:1], liars), 0)
+	require(t, submitSignedRecovery(t, workload.Client, cluster.Replicas, coverDroppedBranch(cluster, call)))
 	require(t, cluster.RunFor(15*time.Second))
 	if epoch := correct[0].Node.Chain().Epoch(); correct[0].Node.Status().RecoveredMark == nil {
 		t.Errorf("%s has rotated its signing key by epoch %d, in a log for which it has no shares", correct[0].Name, epoch)
@@ -89,7 +90,8 @@ func TestRecoveryWithoutSharesErasesNoSigningKey(t *testing.T) {
 
 	cluster.Network.Intercept = nil
 	restoreNewBackup()
-	recoverWithTerms(t, workload.Client, cluster.Replicas, correct[:1])
+	call = buildRecoveryCall(cluster.Replicas, correct[:1], 0)
+	require(t, submitSignedRecovery(t, workload.Client, cluster.Replicas, coverDroppedBranch(cluster, call)))
 	waitForMargin(t, cluster, 2)
 }
 
@@ -162,6 +164,7 @@ func TestRecoveryToAnEarlierEpochRepeatsNoView(t *testing.T) {
 	restoreBackup()
 	cluster.checker.votes = votes
 	abandoned.Crash()
-	recoverWithTerms(t, workload.Client, participants, participants[:1])
+	call := buildRecoveryCall(participants, participants[:1], 0)
+	require(t, submitSignedRecovery(t, workload.Client, participants, coverDroppedBranch(cluster, call)))
 	waitForMargin(t, cluster, 1)
 }

@@ -88,7 +88,7 @@ func TestTruncatedMemberWithVotesOfALaterEpochRejoins(t *testing.T) {
 	cluster.Network.Intercept = nil
 	call = buildRecoveryCall(lost, survivors[:2], 0)
 	call.Terms.Abandoned = []string{abandoned.Name, absent.Name}
-	require(t, submitSignedRecovery(t, workload.Client, lost, call))
+	require(t, submitSignedRecovery(t, workload.Client, lost, coverDroppedBranch(cluster, call)))
 	waitForMargin(t, cluster, 0)
 
 	absent.Start()

@@ -93,7 +93,7 @@ func TestSecondRecoveryAfterALiarRevealsItsBranch(t *testing.T) {
 	f.supplyDroppedBatches(t, f.lost[0])
 	call := buildRecoveryCall(f.lost, f.survivors, 0)
 	call.Terms.Abandoned = listNames(f.abandoned)
-	_ = submitSignedRecovery(t, f.Client, f.lost, call) // the holder refuses if the batches have displaced the tree's state
+	_ = submitSignedRecovery(t, f.Client, f.lost, coverDroppedBranch(f.cluster, call)) // the holder refuses if the batches have displaced the tree's state
 	require(t, f.cluster.RunFor(5*time.Second))
 	requireStalledRecovery(t, f.cluster, f.survivors[0])
 	require(t, submitRecoveryTerms(t, f.Client, f.lost, f.survivors, f.longHead.Size))

@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -41,6 +43,35 @@ func checkDroppedBranchIsVoid(t *testing.T, cluster *Cluster, recovery *schema.R
 	}
 }
 
+// coverDroppedBranch raises the LostSize of call to the largest size that a running member has had, without a truncation.
+func coverDroppedBranch(cluster *Cluster, call *protocol.Recover) *protocol.Recover {
+	for _, replica := range cluster.Replicas {
+		if replica.Node != nil {
+			call.Terms.LostSize = max(call.Terms.LostSize, replica.Node.Status().PeakLogSize)
+		}
+	}
+	return call
+}
+
+// The release before size marks rewrites the data mark only at a probe of the key directory.
+func TestUpgradeRightAfterALossKeepsTheMembersVoting(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, 2)
+	restoreBackup := createLogBackup(t, cluster.Replicas[0])
+	workload.resolver.Close() // the checker must see no answer from the dropped branch
+	workload.FloodRegistrations(cluster.Replicas[0], 200)
+	require(t, cluster.RunFor(11*time.Second))
+	restoreBackup()
+	recoverWithTerms(t, workload.Client, cluster.Replicas, cluster.Replicas[:1])
+	waitForMargin(t, cluster, 2)
+	require(t, cluster.RunUntil(5*time.Second, "r1 has rotated its key", func() bool { return cluster.Replicas[0].Node.Status().RecoveredMark == nil }))
+
+	replica := cluster.Replicas[0]
+	killProcess(replica)
+	require(t, disk.RemoveIfExists(replica.Keys, keystore.LogSizeFileName))
+	require(t, disk.RemoveIfExists(replica.Keys, keystore.WALSizeFileName))
+	requireLearnerAtStart(t, replica, false)
+}
+
 // No receipt and no head of the dropped branch remains, so only the key directories know its size.
 func TestRestoreUsesNoDroppedIndexAndRevokesTheLostCertificates(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
@@ -62,8 +93,12 @@ func TestRestoreUsesNoDroppedIndexAndRevokesTheLostCertificates(t *testing.T) {
 		}
 	}
 	require(t, cluster.RunFor(time.Second))
-	call := buildRecoveryCall(cluster.Replicas, cluster.Replicas[:1], droppedSize)
+	call := buildRecoveryCall(cluster.Replicas, cluster.Replicas[:1], droppedSize-1)
 	call.Terms.Survivors = nil
+	if err := submitSignedRecovery(t, workload.Client, cluster.Replicas, call); !strings.Contains(fmt.Sprint(err), "upgrade the septet command") {
+		t.Fatalf("a recovery that understates the dropped branch returned %v, expected a refusal", err)
+	}
+	call.Terms.LostSize = droppedSize
 	require(t, submitSignedRecovery(t, workload.Client, cluster.Replicas, call))
 	waitForMargin(t, cluster, 2)
 
