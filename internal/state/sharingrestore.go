@@ -14,6 +14,9 @@ import (
 // A member erases its earlier shares when a sharing activates. If a recovery drops that activation, the key
 // directories hold the only description of the sharing. See journal/bug-known-k10-mirror-before-resharing.md.
 
+// maxDroppedCeremonies bounds how far the vote of one member, which may be faulty, advances the ceremony IDs.
+const maxDroppedCeremonies = 1 << 16
+
 // sharingVotes holds the RestoreSharing requests since the active sharing activated, at most one of each member.
 type sharingVotes []sharingVote
 
@@ -77,6 +80,11 @@ func (t *transaction) planRestoreSharing(request *VerifiedRequest, o *schema.Res
 		t.ceremony = &updated
 		if count <= t.cluster.Membership.MaxFaulty() {
 			updated.Activation.SharingVotes = new(append(slices.Clone(votes), sharingVote{member.ID, digest}))
+			// The vote may stay in the minority. Its author then needs new shares, and joins only a ceremony after its sharing.
+			updated.LastID = max(updated.LastID, min(sharing.ID, updated.LastID+maxDroppedCeremonies))
+			if updated.Pending != nil && updated.Pending.ID <= sharing.ID {
+				t.startCeremony()
+			}
 			return
 		}
 		updated.Active, updated.ActivationAge, updated.LastID = sharing, t.seal.Age, max(updated.LastID, sharing.ID)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -33,7 +34,14 @@ func TestSharingIsRestoredOnlyByMoreThanFEqualVotes(t *testing.T) {
 
 	h.secrets = dropped.secrets
 	h.runCeremony()
-	requireEqual(t, "sharing ID after the pending ceremony", h.getView().Sharing().ID, later.ID+1)
+	requireEqual(t, "sharing ID after the pending ceremony", h.getView().Sharing().ID, later.ID+2)
+}
+
+func TestOneSharingVoteCannotExhaustTheCeremonyIDs(t *testing.T) {
+	h := newServingHarness(t)
+	active := h.getView().Sharing()
+	h.accept(h.sign("r1", &schema.RestoreSharing{Sharing: wire.Marshal(&dkg.Sharing{ID: math.MaxUint64, Roots: active.Roots, Groups: active.Groups})}))
+	requireEqual(t, "last ceremony ID", h.getView().LastCeremonyID(), active.ID+maxDroppedCeremonies)
 }
 
 func TestMembersRotateTheirKeysOneAtATime(t *testing.T) {

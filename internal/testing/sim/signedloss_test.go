@@ -13,6 +13,7 @@ import (
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/internal/testing/memdisk"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -142,5 +143,37 @@ func TestRestoreFromBeforeAShareRefreshKeepsTheCAKey(t *testing.T) {
 	require(t, submitSignedRecovery(t, workload.Client, cluster.Replicas, call))
 	waitForMargin(t, cluster, 2) // each member has a transport certificate and its shares
 	refreshShares(t, &Workload{Client: cluster.NewClient()})
+	waitForMargin(t, cluster, 2)
+}
+
+// The other members have crashed before they saw the refresh commit, so too few votes restore its sharing.
+func TestRestoreAfterTwoMembersHaveActivatedAShareRefresh(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	restoreBackup, sharingID := createLogBackup(t, cluster.Replicas[0]), cluster.Replicas[0].Node.CommittedView().Sharing().ID
+	workload.resolver.Close() // the checker must see no answer from the dropped branch
+	lagging := cluster.Replicas[2:]
+	keyDirectories := make([]*memdisk.Disk, len(lagging))
+	cluster.Network.Intercept = func(_, _ *Replica, payload []byte) [][]byte {
+		for index, replica := range lagging {
+			keys, err := keystore.Open(replica.Keys, nil)
+			require(t, err)
+			if !keys.Threshold.HasErasedShares(sharingID) {
+				keyDirectories[index] = replica.Keys.Clone()
+			}
+		}
+		return [][]byte{payload}
+	}
+	refreshShares(t, workload)
+	cluster.Network.Intercept = nil
+	require(t, cluster.RunFor(time.Second))
+	crashAll(cluster.Replicas...)
+	for index, replica := range lagging {
+		replica.Keys = keyDirectories[index]
+	}
+
+	restoreBackup()
+	call := buildRecoveryCall(cluster.Replicas, cluster.Replicas[:1], largeLostSize)
+	call.Terms.Survivors = nil
+	require(t, submitSignedRecovery(t, workload.Client, cluster.Replicas, call))
 	waitForMargin(t, cluster, 2)
 }
