@@ -1,6 +1,10 @@
 package state
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lomafreight/septet/schema"
+)
 
 // These tests are expected failures: each passes only while its bug shows. See journal/padding-after-a-loss.md.
 
@@ -27,5 +31,19 @@ func TestKnownBugCertificateBeforeRecordLossKeepsALostSerialValid(t *testing.T) 
 	h.accept(h.sign("r1", operation))
 	if first := listRevocations(h.getView().records.Edit())[0].Index; first <= lostIndex {
 		t.Errorf("the first revoked serial number is %d, so the bug is fixed: invert this test, and remove the known issue", first)
+	}
+}
+
+// The upgrade to state version 3 should record a loss whose signers have since been replaced.
+func TestKnownBugAdminChangeKeepsALossUnrecorded(t *testing.T) {
+	h := newServingHarness(t, useVersion2)
+	operation := h.signTruncation(h.getView().LogSize() + 100)
+	admins := schema.Admins{Threshold: 2, Keys: []schema.PublicKey{h.deriveKey("admin1"), h.deriveKey("admin3")}}
+	h.accept(h.signAsAdmins(&schema.SetAdmins{Admins: admins}))
+	parameters := *h.getView().Parameters()
+	parameters.StateVersion = 3
+	h.accept(h.sign("admin1", &schema.SetParameters{Parameters: parameters}, "admin3"))
+	if h.getView().NeedsRecordLoss(&operation.Recovery) {
+		t.Error("the loss is still to be recorded, so the bug is fixed: invert this test, and remove the known issue")
 	}
 }
