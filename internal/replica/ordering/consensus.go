@@ -205,12 +205,12 @@ func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch
 			return err
 		}
 	}
-	maxSkew, dates := c.Executor.GetView().Parameters().MaxClockSkew, c.Executor.computeDateRange()
+	maxSkew, dates := c.Executor.GetView().Parameters().MaxClockSkew, c.Executor.computeDateRange(c.Scheduler.WallTime())
 	skew := batch.time.Time().Sub(dates.center)
 	if !mayBeReproposal {
 		skew = skew.Abs()
 	}
-	if skew > maxSkew && !c.raisesMaxClockSkew(batch, skew) {
+	if skew > maxSkew && !c.Executor.continuesLogTime(batch) && !c.raisesMaxClockSkew(batch, skew) {
 		c.hasRefusedTime = true
 		return fmt.Errorf("batch time differs from the local clock by %v, expected at most %v", skew, maxSkew)
 	}

@@ -16,6 +16,9 @@ const (
 	slewDivisor = 8
 	// maxDateLag is how far, beyond the leader's deadline, the date of a proposal may be behind the logClock.
 	maxDateLag = 2 * time.Second
+	// maxContinuedSkews bounds, in units of max_clock_skew, how far ahead of a backup's wall clock a correct leader continues the
+	// log's time: by two beyond the clock that it follows, which is one from its own, which is one from the backup's.
+	maxContinuedSkews = 4
 )
 
 // A logClock extrapolates the log's time with the monotonic clock. It runs slower than real time, and is set only
@@ -47,8 +50,9 @@ type dateRange struct {
 	minimum time.Time
 }
 
-func (e *Executor) computeDateRange() dateRange {
-	wallTime, maxSkew := e.Scheduler.WallTime(), e.GetView().Parameters().MaxClockSkew
+// computeDateRange returns the limits of a member whose wall clock shows wallTime.
+func (e *Executor) computeDateRange(wallTime time.Time) dateRange {
+	maxSkew := e.GetView().Parameters().MaxClockSkew
 	logTime := e.clock.getTime(e.Scheduler.Now())
 	switch lead := logTime.Sub(wallTime); {
 	case lead > 2*maxSkew:
@@ -60,13 +64,33 @@ func (e *Executor) computeDateRange() dateRange {
 	}
 }
 
-// computeBatchDate returns the date of a batch that this member proposes now.
-func (e *Executor) computeBatchDate() schema.Timestamp {
+// computeBatchDate returns the date of a batch that this member proposes now. It meets the minimum of the peer
+// whose clock is furthest ahead within max_clock_skew. A lie in peerOffsets cannot move it beyond the logClock.
+func (e *Executor) computeBatchDate(peerOffsets []time.Duration) schema.Timestamp {
+	var maxOffset time.Duration
+	for _, offset := range peerOffsets {
+		if offset <= e.GetView().Parameters().MaxClockSkew {
+			maxOffset = max(maxOffset, offset)
+		}
+	}
 	date := e.Scheduler.WallTime()
-	if minimum := e.computeDateRange().minimum; minimum.After(date) {
+	if minimum := e.computeDateRange(date.Add(maxOffset)).minimum; minimum.After(date) {
 		date = minimum
 	}
 	return schema.TimestampOf(date)
+}
+
+// continuesLogTime reports whether a member that expects a correction may accept batch, which is none. After the clocks have
+// stepped back, the slower ones call for a correction and the faster ones refuse it, and neither may have a quorum.
+func (e *Executor) continuesLogTime(batch *Batch) bool {
+	logTime, maxSkew := e.clock.getTime(e.Scheduler.Now()), e.GetView().Parameters().MaxClockSkew
+	isCorrection := func(b *Batch) bool { return logTime.Sub(b.time.Time()) > 2*maxSkew }
+	lead := logTime.Sub(e.Scheduler.WallTime())
+	if lead <= 2*maxSkew || lead > maxContinuedSkews*maxSkew || batch.time.Time().After(logTime) || isCorrection(batch) {
+		return false
+	}
+	// A leader that alternated between both in its pipeline would add to the log's age each time.
+	return !slices.ContainsFunc(e.prepared, func(b *Batch) bool { return b.Slot < batch.Slot && isCorrection(b) })
 }
 
 // checkDateLag complains about a leader whose proposal would slow the log's time. Such a proposal may only have been

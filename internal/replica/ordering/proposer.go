@@ -26,6 +26,7 @@ type ProposerConfig struct {
 	env.Env
 	Peers interface {
 		GetSelf() schema.MemberID
+		ListClockOffsets() []time.Duration
 		ReportFault(id schema.MemberID, err error)
 		Send(to schema.MemberID, message peermsg.Message)
 		SendDeferred(to schema.MemberID, message peermsg.Message)
@@ -239,7 +240,7 @@ func (p *Proposer) ProposeRequests(requests [][]byte) bool {
 	if core == nil || !core.CanPropose() {
 		return false
 	}
-	payload := wire.Marshal(&state.Batch{Proposer: p.Peers.GetSelf(), Time: p.Executor.computeBatchDate(), Requests: requests})
+	payload := wire.Marshal(&state.Batch{Proposer: p.Peers.GetSelf(), Time: p.Executor.computeBatchDate(p.Peers.ListClockOffsets()), Requests: requests})
 	slot, err := core.Propose(payload)
 	if !p.StopOnError(err) {
 		p.pool.AssignSlot(slot)

@@ -127,6 +127,9 @@ func (p *Peers) BroadcastDeferred(message peermsg.Message) { p.Broadcast(message
 
 func (p *Peers) SendDeferred(to schema.MemberID, message peermsg.Message) { p.Send(to, message) }
 
+// ListClockOffsets reports that no peer has announced its clock.
+func (p *Peers) ListClockOffsets() []time.Duration { return nil }
+
 func (p *Peers) SendOn(_ transport.Lane, to schema.MemberID, message peermsg.Message) {
 	p.Send(to, message)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -76,4 +77,49 @@ func TestLeaderCannotExtendTheValidityOfAnAcknowledgement(t *testing.T) {
 		s.requirePendingFor(20 * time.Second)
 		s.requireActivation()
 	})
+}
+
+func TestLeaderWithASlowClockContinuesTheLogTime(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	offset := moveLogTimeAhead(t, cluster, workload)
+	cluster.Replicas[0].ClockOffset = -offset / 3
+	requireIssuanceInViewZero(t, cluster, workload)
+}
+
+// The clocks of three members are two thirds of the maximum skew behind the others, before and after the step.
+func TestWritesContinueAfterUnequalClocksStepBack(t *testing.T) {
+	t.Parallel()
+	for _, thirdCount := range []time.Duration{2, 5, 7} {
+		for _, firstSlowIndex := range []int{0, 4} {
+			t.Run(fmt.Sprintf("thirdCount=%d,firstSlowIndex=%d", thirdCount, firstSlowIndex), func(t *testing.T) {
+				cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+				third := cluster.Genesis.Parameters.MaxClockSkew / 3
+				for _, replica := range cluster.Replicas {
+					replica.ClockOffset = thirdCount * third
+				}
+				workload.Issue()
+				require(t, workload.Drain(time.Second))
+				for _, replica := range cluster.Replicas[firstSlowIndex : firstSlowIndex+3] {
+					replica.ClockOffset -= 2 * third
+				}
+				require(t, cluster.RunFor(200*time.Millisecond))
+				for _, replica := range cluster.Replicas {
+					replica.ClockOffset -= thirdCount * third
+				}
+				requireIssuanceInViewZero(t, cluster, workload)
+			})
+		}
+	}
+}
+
+func requireIssuanceInViewZero(t *testing.T, cluster *Cluster, workload *Workload) {
+	t.Helper()
+	for range 10 {
+		require(t, cluster.RunFor(500*time.Millisecond))
+		workload.Issue()
+		require(t, workload.Drain(time.Second))
+	}
+	if view := cluster.Replicas[3].Node.Status().View; view != 0 {
+		t.Errorf("the view is %d, expected 0 under a correct leader", view)
+	}
 }
