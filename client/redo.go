@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"sync"
 	"time"
 
@@ -178,7 +177,7 @@ func (c *Client) repeatLostRequest(isRetry bool) (isDone bool, err error) {
 	}
 	schema.SignRequests(c.config.GenesisHash, signers[0], request)
 	receipt, err := c.submit(ctx, head, request, checkCommit)
-	if _, isRejected := errors.AsType[*RejectedError](err); err != nil && (!isRejected || IsRejected(err, schema.Expired)) {
+	if err != nil && (FindRejection(err) == nil || IsRejected(err, schema.Expired)) {
 		return false, err
 	}
 	l.mutex.Lock()

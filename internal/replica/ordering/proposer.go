@@ -174,7 +174,7 @@ func (p *Proposer) ForwardRequests(requests []*Request, isUrgent bool) {
 // ReceiveForward pools requests even if this replica does not lead yet: the sender may be ahead.
 func (p *Proposer) ReceiveForward(from schema.MemberID, forward *peermsg.Forward) {
 	p.receiveRequests(from, schema.Hash{}, forward.Requests, func(r *Request) bool {
-		return !p.Executor.refusals.isRefusedAfter(r, forward.Slot) && p.addToPool(from, r, forward.Urgent)
+		return !p.Executor.refusals.mayBeRefusedAfter(r, forward.Slot) && p.addToPool(from, r, forward.Urgent)
 	})
 }
 

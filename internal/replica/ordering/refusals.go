@@ -9,7 +9,7 @@ import (
 
 // A refusal leaves no entry, so a late copy of a refused request could commit in a later state, after its author has been
 // told of the refusal. Each copy therefore names the slot that its entry replica had executed, and is dropped if a
-// later slot has refused it. A request that its author submits again names a later slot.
+// later slot may have refused it. A request that its author submits again names a later slot.
 
 // refusalGenerationSize is the number of refusals that a refusalHistory always holds.
 const refusalGenerationSize = 1 << 15
@@ -49,9 +49,17 @@ func (h *refusalHistory) isRefusedAfter(r *Request, slot uint64) bool {
 	return max(h.current[r.Digest], h.previous[r.Digest]) > slot
 }
 
-// mayBeRefusedAfter reports whether a leader with a longer history may drop a copy of r that names slot.
+// mayBeRefusedAfter reports whether a copy of r that names slot must be dropped. A restart or a fetch shortens the history.
 func (h *refusalHistory) mayBeRefusedAfter(r *Request, slot uint64) bool {
 	return slot < h.startSlot || h.isRefusedAfter(r, slot)
+}
+
+// advanceSlot returns the latest slot that a copy of r which names slot may name, so that a leader with a shorter history takes it.
+func (h *refusalHistory) advanceSlot(r *Request, slot uint64) uint64 {
+	if h.mayBeRefusedAfter(r, slot) {
+		return slot
+	}
+	return max(slot, h.lastSlot)
 }
 
 // hasRefusedAny reports whether one of requests has been refused before.

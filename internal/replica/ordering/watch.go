@@ -113,7 +113,8 @@ func (p *Proposer) forwardWatched(watched *watchedRequest) {
 	case p.Peers.GetSelf():
 		p.addToPool(p.term.leader, watched.Request, true)
 	default:
-		p.Peers.SendDeferred(p.term.leader, &peermsg.Forward{Urgent: true, Slot: watched.originSlot, Requests: [][]byte{watched.Encoded}})
+		slot := p.Executor.refusals.advanceSlot(watched.Request, watched.originSlot)
+		p.Peers.SendDeferred(p.term.leader, &peermsg.Forward{Urgent: true, Slot: slot, Requests: [][]byte{watched.Encoded}})
 	}
 }
 

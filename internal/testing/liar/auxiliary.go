@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
@@ -67,7 +68,7 @@ func (l *Liar) forwardDuplicate(p *packet, proposal *pbft.Proposal) bool {
 	if l.loggedRequest == nil {
 		l.loggedRequest = batch.Requests[0]
 	}
-	l.send(p.peer, &peermsg.Forward{Requests: [][]byte{l.loggedRequest}})
+	l.send(p.peer, &peermsg.Forward{Slot: math.MaxUint64, Requests: [][]byte{l.loggedRequest}})
 	return true
 }
 

@@ -2,6 +2,7 @@ package liar_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -91,7 +92,7 @@ func TestConflictingRequestsOfAFaultyHostReplaceNoLeader(t *testing.T) {
 	emptySealCount := 0
 	for round := range 150 {
 		for _, encoded := range s.signConflict(fmt.Sprint("i", round), 8) {
-			s.honest[0].Node.Receive(s.getID(s.liars[0]), peermsg.Messages.Marshal(&peermsg.Forward{Requests: [][]byte{encoded}}))
+			s.honest[0].Node.Receive(s.getID(s.liars[0]), peermsg.Messages.Marshal(&peermsg.Forward{Slot: math.MaxUint64, Requests: [][]byte{encoded}}))
 			emptySealCount += s.countEmptySeals(6 * time.Millisecond)
 		}
 	}

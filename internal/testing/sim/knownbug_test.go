@@ -2,14 +2,12 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
-	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/state/nametrie"
@@ -69,44 +67,6 @@ func TestKnownBugRetiredAdminsRecoverAnEmptyLearnerBesideTwoSurvivors(t *testing
 	require(t, cluster.RunFor(100*time.Millisecond))
 	if learner.Node == nil || !learner.Node.BuildRecoveriesReply().IsPending {
 		t.Errorf("%s has no pending recovery, %s", learner.Name, bugIsFixed)
-	}
-}
-
-// r7 has accepted a request, and its copies are delayed. After f+1 members have rejected the request at admission, it
-// should never commit. See journal/bug-ordering-rejected-request-commits.md.
-func TestKnownBugDelayedCopyCommitsAfterARejectionAtAdmission(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
-	host, entry := enrollHostileHosts(t, workload, 1)[0], cluster.Replicas[6]
-	grant := schema.Grant{Services: []string{"single"}, Networks: []string{"10.0.0.0/8"}, MaxInstances: 1, OperationsPerMinute: 60}
-	require(t, workload.Administer(&schema.SetGroup{Group: "hostile", Grant: grant}))
-	require(t, cluster.RunFor(time.Second))
-	deliverCopies := holdMessages(cluster, func(from, _ *Replica, message peermsg.Message) bool {
-		return from == entry && (isType[*peermsg.Forward](message) || isType[*peermsg.Watch](message))
-	})
-	operation := &schema.Register{Name: schema.InstanceName{Service: "single", Instance: "rejected"}, Address: "10.0.0.1:443"}
-	request, err := schema.NewRequest(cluster.Genesis.Hash(), host.Key, schema.NextSequence(0, host.head.Size), host.head.Seal.Age+requestValidity, operation)
-	require(t, err)
-	submit := &protocol.Submit{Request: request.Marshal()}
-	host.Call(entry, submit, func(protocol.Message, error) {})
-	require(t, cluster.RunFor(100*time.Millisecond))
-
-	other := schema.InstanceName{Service: "single", Instance: "other"}
-	require(t, host.Commit(&schema.Register{Name: other, Address: "10.0.0.2:443"}, host.Key))
-	require(t, cluster.RunFor(100*time.Millisecond))
-	rejectionCount := 0
-	for _, replica := range cluster.Replicas[:3] {
-		host.Call(replica, submit, func(_ protocol.Message, err error) {
-			if refusal, isRefusal := errors.AsType[*schema.Refusal](err); isRefusal && !refusal.Code.Temporary() {
-				rejectionCount++
-			}
-		})
-	}
-	require(t, cluster.RunUntil(5*time.Second, "three members reject the request", func() bool { return rejectionCount == 3 }))
-	require(t, host.Commit(&schema.Release{Name: other}, host.Key))
-	deliverCopies()
-	require(t, cluster.RunFor(5*time.Second))
-	if _, isLogged := entry.Node.CommittedView().FindRequest(&state.VerifiedRequest{Request: request, ID: request.ID(cluster.Genesis.Hash())}); !isLogged {
-		t.Error("the rejected request has not committed,", bugIsFixed)
 	}
 }
 

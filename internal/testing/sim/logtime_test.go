@@ -89,13 +89,13 @@ func TestLeaderWithASlowClockContinuesTheLogTime(t *testing.T) {
 // The clocks of three members are two thirds of the maximum skew behind the others, before and after the step.
 func TestWritesContinueAfterUnequalClocksStepBack(t *testing.T) {
 	t.Parallel()
-	for _, thirdCount := range []time.Duration{2, 5, 7} {
+	for _, thirdCount := range []int{2, 5, 7} {
 		for _, firstSlowIndex := range []int{0, 4} {
 			t.Run(fmt.Sprintf("thirdCount=%d,firstSlowIndex=%d", thirdCount, firstSlowIndex), func(t *testing.T) {
 				cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
 				third := cluster.Genesis.Parameters.MaxClockSkew / 3
 				for _, replica := range cluster.Replicas {
-					replica.ClockOffset = thirdCount * third
+					replica.ClockOffset = time.Duration(thirdCount) * third
 				}
 				workload.Issue()
 				require(t, workload.Drain(time.Second))
@@ -104,7 +104,7 @@ func TestWritesContinueAfterUnequalClocksStepBack(t *testing.T) {
 				}
 				require(t, cluster.RunFor(200*time.Millisecond))
 				for _, replica := range cluster.Replicas {
-					replica.ClockOffset -= thirdCount * third
+					replica.ClockOffset -= time.Duration(thirdCount) * third
 				}
 				requireIssuanceInViewZero(t, cluster, workload)
 			})

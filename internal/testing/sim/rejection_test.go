@@ -89,6 +89,26 @@ func TestRejectedRequestCommitsOnlyIfItsAuthorSubmitsItAgain(t *testing.T) {
 	}
 }
 
+func TestLeaderThatHasForgottenARefusalDropsALateCopy(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	host := enrollHostileHosts(t, workload, 1)[0]
+	grant := schema.Grant{Services: []string{"single"}, Networks: []string{"10.0.0.0/8"}, MaxInstances: 1, OperationsPerMinute: 60}
+	require(t, workload.Administer(&schema.SetGroup{Group: "hostile", Grant: grant}))
+	require(t, cluster.RunFor(time.Second))
+	deliverCopies := holdMessages(cluster, func(from, _ *Replica, message peermsg.Message) bool {
+		return from == cluster.Replicas[6] && isType[*peermsg.Forward](message)
+	})
+	rejected := rejectSecondInstance(t, cluster, host)
+	crashAll(cluster.Replicas[:6]...)
+	startAll(cluster.Replicas[:6]...)
+	require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
+	deliverCopies()
+	require(t, cluster.RunFor(5*time.Second))
+	if _, isLogged := cluster.Replicas[0].Node.CommittedView().FindRequest(&state.VerifiedRequest{Request: rejected, ID: rejected.ID(cluster.Genesis.Hash())}); isLogged {
+		t.Error("the request has committed after its refusal")
+	}
+}
+
 // A client reports a rejection only if no replica gives such a refusal, since the held copies may still commit.
 func TestRefusalOfAForwardedRequestSaysSo(t *testing.T) {
 	t.Parallel()
