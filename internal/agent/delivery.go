@@ -21,6 +21,8 @@ const (
 	// revocationListTimeout bounds how long a write waits for a valid CRL, so that a workload that needs
 	// one normally finds it together with its first certificate after a start or an outage.
 	revocationListTimeout = 2 * time.Second
+	// supersededListTimeout bounds how long a renewal waits for the successor of a CRL, while the files are still valid.
+	supersededListTimeout = 10 * time.Second
 	// expiredCertificateDelay bounds how long a certificate that has expired waits for its
 	// successor before it is written with a new CRL. That write would delay the successor's.
 	expiredCertificateDelay = 30 * time.Second
@@ -101,15 +103,26 @@ func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 			return d.successorDeadline.Sub(now)
 		}
 	}
-	d.listDeadline = cmp.Or(d.listDeadline, now.Add(revocationListTimeout))
-	switch list := current.revocationList; {
-	case (list == nil || list.Receipt == nil || now.After(list.NextUpdate)) && now.Before(d.listDeadline):
+	list, timeout := current.revocationList, revocationListTimeout
+	isListUsable := list != nil && list.Receipt != nil && !now.After(list.NextUpdate)
+	if isListUsable && current.certificate != d.writtenCertificate && isListSuperseded(list, current.certificate) {
+		isListUsable, timeout = false, max(timeout, min(supersededListTimeout, d.writtenCertificate.notAfter.Sub(now)/2))
+	}
+	d.listDeadline = cmp.Or(d.listDeadline, now.Add(timeout))
+	switch {
+	case !isListUsable && now.Before(d.listDeadline):
 		return d.listDeadline.Sub(now)
 	case now.Before(d.nextWriteTime) && now.Before(d.writtenCertificate.notAfter): // an expired one is replaced at once
 		return d.nextWriteTime.Sub(now)
 	default:
 		return 0
 	}
+}
+
+// isListSuperseded reports whether list may expire before certificate is renewed. From state version 3 on, the log then has a later one.
+func isListSuperseded(list *client.RevocationList, certificate certificateSummary) bool {
+	return list.Receipt.Head.Seal.StateVersion >= 3 && list.Receipt.Index < certificate.index &&
+		list.NextUpdate.Before(certificate.notBefore.Add(certificate.notAfter.Sub(certificate.notBefore)*2/3))
 }
 
 func (d *delivery) isWritten(current snapshot) bool {

@@ -112,3 +112,27 @@ func TestAgentThatRanThroughAnOutageWritesTheNewCertificateFirst(t *testing.T) {
 		t.Errorf("the successor has a delay of %v, expected 0", delay)
 	}
 }
+
+// After an outage the reply with a certificate precedes the sync that announces the CRL of its batch.
+func TestRenewalWaitsForARevocationListThatOutlastsIt(t *testing.T) {
+	now := time.Now()
+	for _, test := range []struct {
+		stateVersion                                 uint16
+		listValidity, writtenValidity, expectedDelay time.Duration
+	}{
+		{3, 20 * time.Minute, 20 * time.Minute, supersededListTimeout},
+		{3, 20 * time.Minute, 6 * time.Second, 3 * time.Second},
+		{3, 20 * time.Minute, -time.Second, revocationListTimeout},
+		{3, 45 * time.Minute, 20 * time.Minute, 0},
+		{2, 35 * time.Minute, 20 * time.Minute, 0}, // The log has no later one.
+	} {
+		list := &client.RevocationList{RevocationList: &x509.RevocationList{NextUpdate: now.Add(test.listValidity)}, Receipt: new(schema.Receipt)}
+		list.Receipt.Head.Seal.StateVersion = test.stateVersion
+		d := &delivery{instance: new(instance), writtenCertificate: certificateSummary{index: 1, notAfter: now.Add(test.writtenValidity)}}
+		d.instance.renewalCount.Add(1)
+		renewed := snapshot{certificate: certificateSummary{2, now, now.Add(time.Hour)}, revocationList: list}
+		if first, second := d.computeDelay(renewed, now), d.computeDelay(renewed, now.Add(test.expectedDelay)); first != test.expectedDelay || second != 0 {
+			t.Errorf("%+v: the delays are %v and %v, expected expectedDelay and 0", test, first, second)
+		}
+	}
+}

@@ -40,7 +40,7 @@ func checkRestartWithAnotherRoot(t *testing.T, isAuthentic bool) {
 		t.Fatalf("the agent's own files have bundle version %d, expected %d", version, first.Bundle().Version)
 	}
 	// The copy has a root that the restarted client, like an older state file, lacks.
-	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(original)))
+	copyDeliveredFiles(t, directory, original)
 	laterRoots := []*x509.Certificate{root, createOtherRoot()}
 	bundlePath, laterBundle := filepath.Join(directory, credentials.BundleFile), credentials.EncodeCertificate(laterRoots...)
 	macRoots, expectedBundle := laterRoots[:1], credentials.EncodeCertificate(root)
@@ -72,7 +72,7 @@ func TestFilesWithoutAMACKeepTheirRootsUntilAReplicaAnswers(t *testing.T) {
 	original, directory := t.TempDir(), t.TempDir()
 	cluster, first := startTestAgent(t, original)
 	root := waitForFiles(t, first, original, 0).Root
-	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(original)))
+	copyDeliveredFiles(t, directory, original)
 	bundlePath, expected := filepath.Join(directory, credentials.BundleFile), credentials.EncodeCertificate(root, createOtherRoot())
 	testutil.RequireNoError(t, os.WriteFile(bundlePath, expected, 0o644))
 	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, bundleMACFile)))
@@ -108,7 +108,7 @@ func TestFilesKeepTheirRootsAfterAHostKeyChange(t *testing.T) {
 	original, directory := t.TempDir(), t.TempDir()
 	cluster, first := startTestAgent(t, original)
 	roots := []*x509.Certificate{waitForFiles(t, first, original, 0).Root, createOtherRoot()}
-	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(original)))
+	copyDeliveredFiles(t, directory, original)
 	bundlePath := filepath.Join(directory, credentials.BundleFile)
 	testutil.RequireNoError(t, os.WriteFile(bundlePath, credentials.EncodeCertificate(roots...), 0o644))
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, bundleMACFile), formatBundleMAC(client.GenerateSigningKey(), 1, roots), 0o644))
@@ -155,4 +155,17 @@ func TestOnlyTheHostKeyVouchesForTheRootsInTheFiles(t *testing.T) {
 			t.Errorf("a MAC of %d roots under the %s gives version %d, expected %d", len(test.macRoots), test.macKey, version, test.expectedVersion)
 		}
 	}
+}
+
+// copyDeliveredFiles copies the directory of a running agent, which creates the top-level links after `current`.
+func copyDeliveredFiles(t *testing.T, destination, source string) {
+	t.Helper()
+	waitUntil(t, "the copy has a link for each file", func() bool {
+		testutil.RequireNoError(t, os.RemoveAll(destination))
+		return os.CopyFS(destination, os.DirFS(source)) == nil &&
+			!slices.ContainsFunc(testutil.Must(os.ReadDir(credentials.ResolveGeneration(source))), func(file os.DirEntry) bool {
+				_, err := os.Stat(filepath.Join(destination, file.Name()))
+				return err != nil
+			})
+	})
 }

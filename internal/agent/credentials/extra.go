@@ -46,7 +46,12 @@ func AddExtraFiles(files map[string][]byte, names []string, credential *client.C
 // alias. Java keeps one entry for each alias, without regard to letter case.
 func listTrustStoreEntries(roots []*x509.Certificate) (entries []pkcs12.TrustStoreEntry) {
 	for _, root := range roots {
-		alias := root.Subject.String()
+		alias := strings.Map(func(character rune) rune {
+			if character > 0xffff { // An alias is a BMPString.
+				return '_'
+			}
+			return character
+		}, root.Subject.String())
 		if slices.ContainsFunc(entries, func(entry pkcs12.TrustStoreEntry) bool { return strings.EqualFold(entry.FriendlyName, alias) }) {
 			alias = fmt.Sprintf("%s %x", alias, sha256.Sum256(root.Raw))
 		}

@@ -5,6 +5,8 @@ import (
 	"crypto/x509/pkix"
 	"strings"
 	"testing"
+
+	"software.sslmate.com/src/go-pkcs12"
 )
 
 func TestRootsWithOneSubjectHaveDifferentAliases(t *testing.T) {
@@ -18,5 +20,12 @@ func TestRootsWithOneSubjectHaveDifferentAliases(t *testing.T) {
 	}
 	if len(aliases) != len(roots) || !aliases["cn=legacy"] {
 		t.Errorf("the aliases are %v, expected cn=legacy and two others", aliases)
+	}
+}
+
+func TestTrustStoreEncodesASubjectOutsideTheBasicPlane(t *testing.T) {
+	root := &x509.Certificate{Raw: []byte{1}, Subject: pkix.Name{CommonName: "\U00020BB7 CA"}}
+	if _, err := pkcs12.Passwordless.EncodeTrustStoreEntries(listTrustStoreEntries([]*x509.Certificate{root}), ""); err != nil {
+		t.Error(err)
 	}
 }
