@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"sync"
 	"time"
 
@@ -28,10 +29,18 @@ type redoEntry struct {
 	// signers is nil for a withdrawal, which the current host key signs.
 	signers  []ed25519.PrivateKey
 	position logPosition
+	// entryHash is the SHA-256 of the request's log entry.
+	entryHash schema.Hash
 	// lostBy, unless nil, may have dropped the request.
 	lostBy *schema.RecoveryRecord
+	// isMissing is set once the log that lostBy has recovered is known to lack the withdrawal.
+	isMissing bool
 	// hasLaterIssue is set once this client has requested a certificate without an address for the withdrawn instance.
 	hasLaterIssue bool
+}
+
+func (e *redoEntry) setReceipt(receipt *schema.Receipt) {
+	e.position, e.entryHash, e.lostBy = getReceiptPosition(receipt), sha256.Sum256(receipt.Entry), nil
 }
 
 // getInstanceName returns the instance that a host's operation changes, or nil.
@@ -84,7 +93,8 @@ func (l *redoLog) recordCommit(operation schema.Operation, signers []ed25519.Pri
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	entry := &redoEntry{operation: operation, signers: signers, position: getReceiptPosition(receipt)}
+	entry := &redoEntry{operation: operation, signers: signers}
+	entry.setReceipt(receipt)
 	element := l.entries.PushBack(entry)
 	if isWithdrawal {
 		if l.byName == nil {
@@ -106,7 +116,7 @@ func (l *redoLog) markLost(loss logLoss) (mustStart bool) {
 	defer l.mutex.Unlock()
 	for element := l.entries.Front(); element != nil; element = element.Next() {
 		if entry := element.Value.(*redoEntry); loss.containsPosition(entry.position) {
-			entry.lostBy, mustStart = loss.record, !l.isRepeating
+			entry.lostBy, entry.isMissing, mustStart = loss.record, false, !l.isRepeating
 		}
 	}
 	l.isRepeating = l.isRepeating || mustStart
@@ -129,9 +139,10 @@ func (l *redoLog) findLostLocked() (found *list.Element) {
 
 // repeatLostRequests runs until the cluster has answered each lost entry, or the client is closed.
 func (c *Client) repeatLostRequests() {
+	var search keptSearch
 	for failureCount, isDone := 0, false; !isDone && c.lifetime.Err() == nil; {
 		var err error
-		if isDone, err = c.repeatLostRequest(failureCount > 0); err == nil {
+		if isDone, err = c.repeatLostRequest(&search, failureCount > 0); err == nil {
 			failureCount = 0
 			continue
 		}
@@ -142,7 +153,7 @@ func (c *Client) repeatLostRequests() {
 }
 
 // repeatLostRequest never signs a request again by itself, since a later registration may have superseded it.
-func (c *Client) repeatLostRequest(isRetry bool) (isDone bool, err error) {
+func (c *Client) repeatLostRequest(search *keptSearch, isRetry bool) (isDone bool, err error) {
 	ctx, cancel := context.WithTimeout(c.lifetime, time.Minute)
 	defer cancel()
 	getHead := c.getRecentHead
@@ -162,6 +173,10 @@ func (c *Client) repeatLostRequest(isRetry bool) (isDone bool, err error) {
 		return true, nil
 	}
 	entry := element.Value.(*redoEntry)
+	if entry.signers == nil && !entry.isMissing {
+		l.mutex.Unlock()
+		return false, c.resolveWithdrawal(ctx, search, entry)
+	}
 	signers := entry.signers
 	if signers == nil {
 		signers = []ed25519.PrivateKey{c.getHostKey()}
@@ -188,7 +203,7 @@ func (c *Client) repeatLostRequest(isRetry bool) (isDone bool, err error) {
 	if receipt == nil { // The recovered log lacks its object, has kept the request, or has a later one.
 		l.removeLocked(element)
 	} else {
-		entry.position, entry.lostBy = getReceiptPosition(receipt), nil
+		entry.setReceipt(receipt)
 	}
 	return false, nil
 }

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// The record of a recovery does not say which entries after its tree are lost. A view change may carry one over, even to
+// another index, and requests commit until the epoch ends. This file searches the recovered log for a withdrawal.
+
+// A keptSearch reads the entries that a view change may have carried over a recovery, once for all withdrawals.
+type keptSearch struct {
+	record              *schema.RecoveryRecord
+	nextIndex, endIndex int64
+	// positions holds the entries before nextIndex by their SHA-256.
+	positions map[schema.Hash]logPosition
+}
+
+// resolveWithdrawal clears entry.lostBy if the recovered log holds the withdrawal, and otherwise sets entry.isMissing.
+// An entry that the replicas refuse to serve, such as a pruned one, counts as missing.
+func (c *Client) resolveWithdrawal(ctx context.Context, search *keptSearch, entry *redoEntry) error {
+	c.redo.mutex.Lock()
+	record, index, entryHash := entry.lostBy, entry.position.size-1, entry.entryHash
+	c.redo.mutex.Unlock()
+	if search.record != record {
+		*search = keptSearch{record, record.Tree.Size, record.Link.Boundary.Size, map[schema.Hash]logPosition{}}
+	}
+	position, isKept, err := c.findKeptEntry(ctx, search, index, entryHash)
+	if err != nil && FindRejection(err) == nil {
+		return err
+	}
+	c.redo.mutex.Lock()
+	defer c.redo.mutex.Unlock()
+	switch {
+	case entry.lostBy != record: // A later recovery needs another search.
+	case isKept:
+		entry.position, entry.lostBy = position, nil
+	default:
+		entry.isMissing = true
+	}
+	return nil
+}
+
+// findKeptEntry looks for the entry with entryHash at index, and then among those that precede the recovery.
+func (c *Client) findKeptEntry(ctx context.Context, search *keptSearch, index int64, entryHash schema.Hash) (_ logPosition, isKept bool, _ error) {
+	if index < search.record.Link.Boundary.Size {
+		receipt, _, err := c.GetReceipt(ctx, index)
+		if err != nil {
+			return logPosition{}, false, err
+		}
+		if sha256.Sum256(receipt.Entry) == entryHash {
+			return getReceiptPosition(receipt), true, nil
+		}
+	}
+	for ; ; search.nextIndex++ {
+		if position, isFound := search.positions[entryHash]; isFound || search.nextIndex >= search.endIndex {
+			return position, isFound, nil
+		}
+		receipt, logged, err := c.GetReceipt(ctx, search.nextIndex)
+		if err != nil {
+			return logPosition{}, false, err
+		}
+		search.positions[sha256.Sum256(receipt.Entry)] = getReceiptPosition(receipt)
+		_, isPadding := logged.(*schema.PaddingEntry)
+		if seal, isSeal := logged.(*schema.Seal); isPadding || isSeal && seal.Time > search.record.Terms.Time {
+			search.endIndex = search.nextIndex
+		}
+	}
+}
