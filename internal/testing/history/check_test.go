@@ -101,6 +101,29 @@ func recordCRLAfterLoss(f *fixture, isListed bool) {
 	}
 }
 
+// recordCRLAfterCarryOver records a certificate on either side of a RecordLoss and one below its tree, all during the loss.
+// The CRL lists that of listedInstance.
+func recordCRLAfterCarryOver(f *fixture, listedInstance string, isTruncating bool) {
+	serials := map[string]int{}
+	issueCertificate := func(instance string) {
+		serials[instance] = len(f.log)
+		f.issueCertificate(instance, "10.0.0.2:1")
+	}
+	loss := f.addInterval(KindLoss, func() {
+		issueCertificate("kept")
+		keptSize, optionalHead := int64(len(f.log)), encode(0)
+		if isTruncating {
+			optionalHead = encode(1, f.head)
+		}
+		issueCertificate("carried")
+		recovery := encode(2, keptSize, make([]byte, 32), 0, 0, make([]byte, 8+8), 0, 0, int64(len(f.log)), optionalHead)
+		f.commitSlot(encode(1, tagChange, f.signRequest(1, encode(tagRecordLoss, recovery))))
+		issueCertificate("later")
+	})
+	loss.KeptSize = int64(serials["carried"])
+	recordCRL(f, serials[listedInstance])
+}
+
 // repeatCRL repeats a CRL when delay has passed since a later revocation.
 func repeatCRL(f *fixture, delay time.Duration) {
 	list := recordCRL(f)
@@ -237,6 +260,10 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"signed loss", func(f *fixture) { recordLoss(f) }, nil, nil},
 		{"CRL with a lost certificate", func(f *fixture) { recordCRLAfterLoss(f, true) }, nil, nil},
 		{"CRL that omits a lost certificate", func(f *fixture) { recordCRLAfterLoss(f, false) }, expected{Revocation}, expected{Revocation}},
+		{"CRL with a certificate that is carried over a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", true) }, nil, nil},
+		{"CRL with a certificate that is carried over without a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", false) }, expected{Revocation}, nil},
+		{"CRL with a certificate below a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "kept", true) }, expected{Revocation}, expected{Revocation}},
+		{"CRL with a certificate after the lost size", func(f *fixture) { recordCRLAfterCarryOver(f, "later", true) }, expected{Revocation}, nil},
 		{"loss of more than was signed for", func(f *fixture) {
 			loss, _ := recordLoss(f)
 			loss.KeptSize++

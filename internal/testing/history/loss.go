@@ -20,6 +20,18 @@ func (c *checker) findLoss(source *observation, tree tlog.Tree) *observation {
 	return nil
 }
 
+// listTruncatedRanges returns the indexes that the admins have given up with --accept-loss, by the RecordLoss entries of the final log.
+func (c *checker) listTruncatedRanges() (ranges []indexRange) {
+	for s := range decodeSlots(c.Log) { // checkLog reports an error.
+		for _, r := range s.requests {
+			if r.tag == tagRecordLoss && slices.ContainsFunc(c.losses, func(loss *observation) bool { return loss.KeptSize == r.truncated.start }) {
+				ranges = append(ranges, r.truncated)
+			}
+		}
+	}
+	return ranges
+}
+
 // findSigners returns the members that cosign the tree that source shows. A dropped tree belongs to the
 // epoch in which the log was recovered.
 func (c *checker) findSigners(source *observation, tree tlog.Tree) *membership {

@@ -31,6 +31,7 @@ const (
 	tagSetMemberAddress    = 36
 	tagRetireRoot          = 41
 	tagRotateSigningKey    = 49
+	tagRecordLoss          = 53
 	tagMarkHostsDown       = 56
 )
 
@@ -65,6 +66,7 @@ type request struct {
 	options                      endpointOptions
 	silentHosts                  []string
 	votes                        []silenceVote
+	truncated                    indexRange
 	// index is that of the entry, and seenSize the log size that the sequence number claims.
 	index, seenSize int64
 }
@@ -204,19 +206,24 @@ func (d *decoder) readOperation(r *request) {
 		d.readSignature()
 	case 52: // RequestResharing
 		d.readFixed(8)
-	case 53: // RecordLoss
-		d.skipRecovery()
+	case tagRecordLoss:
+		r.truncated = d.readRecovery()
 	default:
 		d.setError(fmt.Errorf("unknown operation tag %d", r.tag))
 	}
 }
 
-// skipRecovery reads a Recovery of format version 2.
-func (d *decoder) skipRecovery() {
-	_, _ = d.readFixed(1+8+32), readList(d, 16, (*decoder).readHash)
+// An indexRange holds the log indexes from start to end-1.
+type indexRange struct{ start, end int64 }
+
+// readRecovery reads a Recovery of format version 2. The range is empty unless it truncates the log.
+func (d *decoder) readRecovery() (truncated indexRange) {
+	_, truncated.start, _, _ = d.readFixed(1), d.readInt64(), d.readHash(), readList(d, 16, (*decoder).readHash)
 	readList(d, 32, func(d *decoder) []byte { return d.readFixed(32 + 64) })
-	_, _, _, _ = d.readFixed(8+8), readList(d, 16, (*decoder).readLabel), readList(d, 16, (*decoder).readLabel), d.readInt64()
-	if d.readPresence() {
-		d.readHead()
+	_, _, _, truncated.end = d.readFixed(8+8), readList(d, 16, (*decoder).readLabel), readList(d, 16, (*decoder).readLabel), d.readInt64()
+	if !d.readPresence() {
+		return indexRange{}
 	}
+	d.readHead()
+	return truncated
 }
