@@ -74,13 +74,14 @@ func (s *submission) selectLane() issuer.Lane {
 }
 
 // selectHeadLane returns the greatest lane of the submissions that wait for an origin signature, if any does.
+// A head is no control operation, so the issuer would reject it in UrgentLane.
 func selectHeadLane(submissions []*submission) (lane issuer.Lane, isNeeded bool) {
 	for _, s := range submissions {
 		if s.needsOrigin() || s.awaitsPublication() {
 			lane, isNeeded = max(lane, s.selectLane()), true
 		}
 	}
-	return lane, isNeeded
+	return min(lane, issuer.InteractiveLane), isNeeded
 }
 
 func (c *completion) addExecuted(s *submission, index int64) {
