@@ -66,3 +66,16 @@ func TestDownMarkEndsTheRetryDelayOfAWithdrawal(t *testing.T) {
 		t.Error("the withdrawal has not been retried")
 	}
 }
+
+func TestRejectionWithAnUnknownOutcomeEndsAWithdrawal(t *testing.T) {
+	cluster := mockcluster.Start(t, time.Hour)
+	cluster.SetFault(mockcluster.RefuseAfterForwarding[*schema.Deregister](schema.Conflict), 1, 2, 3, 4, 5, 6, 7)
+	w := newWithdrawalQueue(newTestClient(t, cluster, client.GenerateSigningKey()), "", slog.New(slog.DiscardHandler))
+	defer w.queue.Close()
+	w.startWithdrawal(t.Context(), schema.InstanceName{Service: "web", Instance: "a"}, false)
+	waitUntil(t, "no withdrawal is pending", func() bool {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		return len(w.pending) == 0
+	})
+}

@@ -85,7 +85,7 @@ func (s *session) applyOperations(operations []schema.Operation, keys []ed25519.
 				return nil
 			}
 			changes[i].Index, failures[i] = s.applyOperation(operation, keys)
-			if failures[i] != nil && classifyError(failures[i]) == exitUnavailable {
+			if failures[i] != nil && classifyError(failures[i]) == exitUnavailable && client.FindRejection(failures[i]) == nil {
 				return failures[i]
 			}
 			return nil
@@ -109,8 +109,9 @@ func (s *session) applyOperation(operation schema.Operation, keys []ed25519.Priv
 	ctx, cancel := s.startTimeout()
 	defer cancel()
 	receipt, err := s.Execute(ctx, operation, keys[0], keys[1:]...)
-	switch {
-	case client.IsRejected(err, schema.NotFound):
+	switch rejection := client.FindRejection(err); {
+	case rejection != nil && rejection.Refusal.Code == schema.NotFound:
+		// A replica may still hold the request, but a later creation of the object supersedes it.
 		return 0, nil
 	case err != nil:
 		return 0, err

@@ -277,7 +277,7 @@ func (s *Server) completeOrder(b *binding, o *order, csr *x509.CertificateReques
 	if err != nil {
 		s.config.Logger.Warn("cannot complete an ACME order", "instance", b.name.String(), "error", err)
 		o.status, o.failure = statusInvalid, newProblem(http.StatusServiceUnavailable, "serverInternal", "%v", err)
-		if _, isRejected := errors.AsType[*client.RejectedError](err); isRejected {
+		if client.FindRejection(err) != nil {
 			o.failure = newUnauthorizedProblem("%v", err)
 		}
 		return

@@ -221,3 +221,15 @@ func TestDirectoryAndNonceAllowPostAsGet(t *testing.T) {
 		}
 	}
 }
+
+func TestRejectionWithAnUnknownOutcomeIsUnauthorized(t *testing.T) {
+	f := newFixture(t)
+	f.config.Issue = func(context.Context, client.IssueRequest) (*client.Certificate, error) {
+		rejection := &client.RejectedError{Refusal: *schema.Refuse(schema.Unauthorized, "the group does not grant the service")}
+		return nil, &client.OutcomeUnknownError{Request: new(schema.Request), Cause: new(client.UnavailableError), Rejection: rejection}
+	}
+	f.restartServer()
+	c := f.newRegisteredClient(wiki)
+	_, _, err := c.CreateOrderCert(t.Context(), testutil.Must(f.createOrder(c)).FinalizeURL, createCSR(generateKey(), wikiDNSName), true)
+	f.expectProblem("unauthorized", err)
+}

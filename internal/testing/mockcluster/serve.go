@@ -19,6 +19,22 @@ func Refuse(code schema.RefusalCode, reason string) protocol.Message {
 	return &protocol.Refused{Refusal: *schema.Refuse(code, "%s", reason)}
 }
 
+// RefuseAfterForwarding returns the fault of a replica that refuses each operation of type O with code, and
+// reports that it has forwarded the request. The client then has a rejection with an unknown outcome.
+func RefuseAfterForwarding[O schema.Operation](code schema.RefusalCode) Fault {
+	return func(call Call) {
+		if submit, isSubmit := call.Message.(*protocol.Submit); isSubmit {
+			if request, err := schema.ParseRequest(submit.Request); err == nil {
+				if _, isRefused := request.Operation.(O); isRefused {
+					call.Reply(&protocol.Refused{Refusal: *protocol.MarkForwarded(schema.Refuse(code, "refused at admission"))})
+					return
+				}
+			}
+		}
+		call.Serve(call.Reply)
+	}
+}
+
 func (c *Cluster) serveCall(id schema.MemberID, session *names.Session, message protocol.Message, reply func(protocol.Message)) {
 	switch call := message.(type) {
 	case *protocol.GetChain:
