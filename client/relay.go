@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -39,25 +41,41 @@ func (u *upstream) FetchConsistency(older, newer schema.Tree, done func(schema.P
 	}, func() { done(proof, err) })
 }
 
-// CheckKeys finds which of at most protocol.MaxKeysPerCheck keys may not read names. One replica's word
-// admits a key, since that replica could disclose the names itself. A denial is put to up to f more.
-func (u *upstream) CheckKeys(keys []schema.PublicKey, done func(denied []schema.PublicKey, err error)) {
+// CheckKeys implements clienthook.Upstream.
+func (u *upstream) CheckKeys(keys []schema.PublicKey, done func(accounts []schema.Hash, err error)) {
+	var accounts []schema.Hash
 	var err error
-	u.loop.Go(sched.Urgent, func() {
-		ctx, cancel := context.WithTimeout(u.client.lifetime, upstreamTimeout)
-		defer cancel()
-		for rotation := 0; rotation <= u.Chain().Latest().MaxFaulty() && len(keys) > 0; rotation++ {
-			check := newCall(u.client, &protocol.CheckKeys{Keys: keys}, func(reply *protocol.KeysReply) error {
-				keys = reply.Denied
-				return nil
-			})
-			check.FirstRank = rotation
-			if callErr := check.run(ctx); callErr != nil {
-				if rotation == 0 {
-					err = callErr
-				}
-				return
+	u.loop.Go(sched.Urgent, func() { accounts, err = u.fetchKeyAccounts(keys) }, func() { done(accounts, err) })
+}
+
+// fetchKeyAccounts lets one replica admit a key, since that replica could disclose the names itself.
+// It asks up to f more about a denied key.
+func (u *upstream) fetchKeyAccounts(keys []schema.PublicKey) ([]schema.Hash, error) {
+	ctx, cancel := context.WithTimeout(u.client.lifetime, upstreamTimeout)
+	defer cancel()
+	accountByKey, denied := map[schema.PublicKey]schema.Hash{}, keys
+	for rotation := 0; rotation <= u.Chain().Latest().MaxFaulty() && len(denied) > 0; rotation++ {
+		check := newCall(u.client, &protocol.GetKeyAccounts{CheckKeys: protocol.CheckKeys{Keys: denied}}, func(reply *protocol.KeyAccountsReply) error {
+			if len(reply.Accounts) != len(denied) {
+				return invalid.Errorf("reply has %d accounts, expected %d", len(reply.Accounts), len(denied))
 			}
+			for index, key := range denied {
+				accountByKey[key] = reply.Accounts[index]
+			}
+			return nil
+		})
+		check.FirstRank = rotation
+		if err := check.run(ctx); err != nil {
+			if rotation == 0 {
+				return nil, err
+			}
+			break
 		}
-	}, func() { done(keys, err) })
+		denied = slices.DeleteFunc(slices.Clone(denied), func(key schema.PublicKey) bool { return accountByKey[key] != schema.Hash{} })
+	}
+	accounts := make([]schema.Hash, len(keys))
+	for index, key := range keys {
+		accounts[index] = accountByKey[key]
+	}
+	return accounts, nil
 }

@@ -10,8 +10,10 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
@@ -32,12 +34,19 @@ func waitForRelay(t *testing.T, cluster *harness.Cluster, path, pattern string) 
 	})
 }
 
-// requireUnauthorizedSync sends the relay a valid sync as the holder of key, which may be nil.
-func requireUnauthorizedSync(t *testing.T, address string, key ed25519.PrivateKey) {
+func startReadyRelay(t *testing.T, cluster *harness.Cluster, configFlag string) *devcluster.Process {
+	process := harness.StartProcess(t, filepath.Join(t.TempDir(), "relay.log"), harness.BuildProgram(t, "septet"),
+		"relay", configFlag, "--listen", cluster.Address(relayPortOffset), "--status-listen", cluster.Address(relayStatusPortOffset))
+	waitForRelay(t, cluster, "/readyz", "ok")
+	return process
+}
+
+// requireSyncAuthorization sends the relay a valid sync as the holder of key, which may be nil. The connection stays open.
+func requireSyncAuthorization(t *testing.T, address string, key ed25519.PrivateKey, isAuthorized bool) {
 	t.Helper()
 	conn, err := transport.Dial(harness.NewContext(t), address, key)
 	harness.Check(t, err)
-	defer conn.Close()
+	t.Cleanup(conn.Close)
 	request := &protocol.Sync{Payload: wire.Marshal(&names.SyncRequest{Held: new(names.HeldSelection)})}
 	harness.WaitUntil(t, "the relay gives a final answer", func() error {
 		harness.Check(t, conn.Send(wire.Marshal(&protocol.Frame{CallID: 1, Message: request})))
@@ -49,8 +58,8 @@ func requireUnauthorizedSync(t *testing.T, address string, key ed25519.PrivateKe
 		if isRefused && refused.Code.Temporary() {
 			return &refused.Refusal
 		}
-		if !isRefused || refused.Code != schema.Unauthorized {
-			t.Fatalf("reply is %+v, expected the refusal %v", frame.Message, schema.Unauthorized)
+		if isRefused == isAuthorized || isRefused && refused.Code != schema.Unauthorized {
+			t.Fatalf("reply is %+v for a key with isAuthorized %t", frame.Message, isAuthorized)
 		}
 		return nil
 	})
@@ -61,27 +70,52 @@ func TestAgentResolvesThroughARelay(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	address := cluster.Address(relayPortOffset)
 	harness.WriteFile(t, cluster.HostConfigPath(), fmt.Sprintf("relays = [%q]\n", address)+harness.ReadFile(t, cluster.HostConfigPath()))
-	startRelay := func() *devcluster.Process {
-		process := harness.StartProcess(t, filepath.Join(t.TempDir(), "relay.log"), harness.BuildProgram(t, "septet"),
-			"relay", "--config", cluster.HostConfigPath(), "--listen", address, "--status-listen", cluster.Address(relayStatusPortOffset))
-		waitForRelay(t, cluster, "/readyz", "ok")
-		return process
-	}
-	relay := startRelay()
+	relay := startReadyRelay(t, cluster, "--config="+cluster.HostConfigPath())
 	cluster.StartReadyAgent()
 	cluster.WaitForDNS("billing.svc", dns.RcodeNameError)
 	cluster.RunSeptet("name", "register", "billing", "--instance", "b1", "--address", "10.0.0.1:443").Expect(0)
 	cluster.WaitForDNS("billing.svc", dns.RcodeSuccess)
 	waitForRelay(t, cluster, "/metrics", "septet_relay_syncs_total [1-9]")
 
-	requireUnauthorizedSync(t, address, nil)
-	requireUnauthorizedSync(t, address, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	requireSyncAuthorization(t, address, nil, false)
+	requireSyncAuthorization(t, address, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), false)
 
 	relay.Kill()
 	cluster.RunSeptet("name", "deregister", "billing", "--instance", "b1").Expect(0)
 	cluster.WaitForDNS("billing.svc", dns.RcodeNameError)
 
-	relay = startRelay()
+	relay = startReadyRelay(t, cluster, "--config="+cluster.HostConfigPath())
 	waitForRelay(t, cluster, "/metrics", "septet_relay_syncs_total [1-9]")
 	harness.Check(t, relay.Stop())
+}
+
+func TestRelayDeniesARetiredKeyWhenItAdmitsTheNextKey(t *testing.T) {
+	t.Parallel()
+	cluster, tokenPath := harness.StartCluster(t, devcluster.Options{}), filepath.Join(t.TempDir(), "relays.token")
+	cluster.RunSeptet("group", "set", "relays", "--service", "unused").Expect(0)
+	cluster.RunSeptet("token", "create", "relays", "--out", tokenPath).Expect(0)
+	configFlag, result := joinHost(t, cluster, tokenPath, "relay")
+	result.Expect(0)
+	startReadyRelay(t, cluster, configFlag)
+	host, err := config.LoadHost(cluster.HostConfigPath())
+	harness.Check(t, err)
+	oldKey, err := config.LoadPrivateKey(host.HostKeyFile)
+	harness.Check(t, err)
+	address, newKey := cluster.Address(relayPortOffset), client.GenerateSigningKey()
+	requireSyncAuthorization(t, address, oldKey, true)
+	receipt, err := cluster.OpenClient().RotateHostKey(harness.NewContext(t), newKey)
+	harness.Check(t, err)
+	observer := cluster.OpenClient()
+	harness.WaitUntil(t, "every replica has the rotation", func() error { // One replica suffices to admit a key.
+		members, err := observer.GetStatus(harness.NewContext(t))
+		for _, member := range members {
+			if member.Status == nil || member.Status.Size <= receipt.Index {
+				return fmt.Errorf("status is %+v, expected a size above %d", member.Status, receipt.Index)
+			}
+		}
+		return err
+	})
+	requireSyncAuthorization(t, address, newKey, true)
+	// The connection of oldKey is idle, so no periodic check denies it.
+	waitForRelay(t, cluster, "/metrics", "septet_relay_denied_keys_total 1\n")
 }

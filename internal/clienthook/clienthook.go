@@ -29,8 +29,8 @@ var (
 // An Upstream is a relay's access to the replicas. Call its methods on the loop, where their callbacks run too.
 type Upstream interface {
 	names.Upstream
-	// CheckKeys finds which of at most protocol.MaxKeysPerCheck keys may not read names.
-	CheckKeys(keys []schema.PublicKey, done func(denied []schema.PublicKey, err error))
+	// CheckKeys finds the account of each of at most protocol.MaxKeysPerCheck keys, or zero if it may not read names.
+	CheckKeys(keys []schema.PublicKey, done func(accounts []schema.Hash, err error))
 	// WatchRecoveries calls callback after each admin recovery that the client verifies.
 	WatchRecoveries(callback func(isDropped func(*schema.Head) bool))
 }

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
@@ -28,13 +27,23 @@ type permit struct {
 	key                        schema.PublicKey
 	source                     string
 	admittedUntil, deniedUntil time.Duration
-	isQueued                   bool
+	isQueued, isClosed         bool
+	// account is the key in permitsByAccount under which the permit was last indexed.
+	account schema.Hash
+	// mayBeRetired is set from the admission of another key of account to the result of the next check.
+	mayBeRetired bool
 	// waiting, unless nil, is the one call that awaits the check.
 	waiting func(*schema.Refusal)
 }
 
+// keyPermits are the permits of open connections with one key.
+type keyPermits struct {
+	key     schema.PublicKey
+	permits map[*permit]struct{}
+}
+
 // checkFunc is clienthook.Upstream.CheckKeys.
-type checkFunc func(keys []schema.PublicKey, done func(denied []schema.PublicKey, err error))
+type checkFunc func(keys []schema.PublicKey, done func(accounts []schema.Hash, err error))
 
 // admission asks the replicas which keys may read names, one batch at a time. It runs on the loop.
 type admission struct {
@@ -42,6 +51,8 @@ type admission struct {
 	checkKeys   checkFunc
 	queue       fairshare.Queue[*permit]
 	queueShares fairshare.Budget[string]
+	// permitsByAccount holds the permits of the key that was last admitted for each account.
+	permitsByAccount map[schema.Hash]*keyPermits
 	// isChecking is set from the scheduling of a batch to its result.
 	isChecking  bool
 	nextCheckAt time.Duration
@@ -49,7 +60,7 @@ type admission struct {
 }
 
 func newAdmission(scheduler sched.Scheduler, checkKeys checkFunc) *admission {
-	return &admission{scheduler: scheduler, checkKeys: checkKeys}
+	return &admission{scheduler: scheduler, checkKeys: checkKeys, permitsByAccount: map[schema.Hash]*keyPermits{}}
 }
 
 // admit calls done once, perhaps before it returns, with nil if the permit's key may read names.
@@ -100,20 +111,23 @@ func (a *admission) startCheck() {
 	}
 	startedAt := a.scheduler.Now()
 	a.nextCheckAt = startedAt + checkInterval + keyInterval*time.Duration(len(batch))
-	a.checkKeys(keys, func(denied []schema.PublicKey, err error) {
-		for _, p := range batch {
+	a.checkKeys(keys, func(accounts []schema.Hash, err error) {
+		for index, p := range batch {
 			var refusal *schema.Refusal
 			switch {
 			case err != nil:
 				refusal = schema.Refuse(schema.Unavailable, "relay: check the connection's key: %v", err)
-			case slices.Contains(denied, p.key):
+			case accounts[index] == schema.Hash{}:
 				a.deniedCount++
 				p.admittedUntil, p.deniedUntil, refusal = 0, startedAt+denialLifetime, refuseKey(p.key)
 			default:
 				p.admittedUntil = startedAt + admissionLifetime
+				if !p.mayBeRetired { // Otherwise two valid keys with a false account would be checked in an endless loop.
+					a.indexPermit(p, accounts[index])
+				}
 			}
 			done := p.waiting
-			p.isQueued, p.waiting = false, nil
+			p.isQueued, p.mayBeRetired, p.waiting = false, false, nil
 			if done != nil {
 				done(refusal)
 			}
@@ -121,4 +135,42 @@ func (a *admission) startCheck() {
 		a.isChecking = false
 		a.scheduleCheck()
 	})
+}
+
+// indexPermit records the admission of p, and checks any other key of account again, since a host has one current key.
+// One faulty replica can choose account, so it neither denies a key nor merges the shares of two.
+func (a *admission) indexPermit(p *permit, account schema.Hash) {
+	a.unindexPermit(p)
+	if p.isClosed {
+		return
+	}
+	previous := a.permitsByAccount[account]
+	if previous == nil || previous.key != p.key {
+		a.permitsByAccount[account] = &keyPermits{p.key, map[*permit]struct{}{}}
+	}
+	p.account, a.permitsByAccount[account].permits[p] = account, struct{}{}
+	if previous == nil || previous.key == p.key {
+		return
+	}
+	for other := range previous.permits {
+		other.mayBeRetired = true
+		if !a.enqueue(other) { // A source must not avoid the check by filling its queue.
+			other.admittedUntil = 0
+		}
+	}
+}
+
+func (a *admission) unindexPermit(p *permit) {
+	if indexed := a.permitsByAccount[p.account]; indexed != nil {
+		delete(indexed.permits, p)
+		if len(indexed.permits) == 0 {
+			delete(a.permitsByAccount, p.account)
+		}
+	}
+}
+
+// closePermit drops the permit of a closed connection, and its waiting call.
+func (a *admission) closePermit(p *permit) {
+	p.isClosed, p.waiting = true, nil
+	a.unindexPermit(p)
 }

@@ -12,6 +12,7 @@ import (
 )
 
 // A fixture is an admission whose replicas deny the keys in denied, or fail with err.
+// The keys with the same first byte have one account.
 type fixture struct {
 	*testing.T
 	*admission
@@ -23,12 +24,18 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, clock: new(sched.Virtual)}
-	f.admission = newAdmission(f.clock, func(keys []schema.PublicKey, done func([]schema.PublicKey, error)) {
+	f.admission = newAdmission(f.clock, func(keys []schema.PublicKey, done func([]schema.Hash, error)) {
 		f.checkCount++
 		if len(keys) > protocol.MaxKeysPerCheck {
 			t.Errorf("check has %d keys, expected at most %d", len(keys), protocol.MaxKeysPerCheck)
 		}
-		f.clock.After(10*time.Millisecond, func() { done(f.denied, f.err) })
+		accounts := make([]schema.Hash, len(keys))
+		for index, key := range keys {
+			if !slices.Contains(f.denied, key) {
+				accounts[index] = schema.Hash{key[0]}
+			}
+		}
+		f.clock.After(10*time.Millisecond, func() { done(accounts, f.err) })
 	})
 	return f
 }
@@ -101,5 +108,44 @@ func TestOneSourceCannotDelayAnotherSourcesCheck(t *testing.T) {
 	f.clock.RunFor(2 * time.Second)
 	if checkCounts[0] != 1 {
 		t.Errorf("check counts by refusal code are %v, expected an admission by the first check", checkCounts)
+	}
+}
+
+func TestRelayAdmitsOneKeyOfAHost(t *testing.T) {
+	f := newFixture(t)
+	var retired []*permit
+	for number := range byte(4) {
+		key := schema.PublicKey{1, number}
+		current := []*permit{{key: key}, {key: key, source: key.String()}}
+		for _, p := range current {
+			f.requireCode(p, 0)
+		}
+		for _, p := range retired {
+			f.requireCode(p, schema.Unauthorized)
+		}
+		retired, f.denied = append(retired, current...), append(f.denied, key) // the next rotation retires it
+	}
+}
+
+func TestFalseAccountDeniesNoKeyAndAtMostDoublesTheChecks(t *testing.T) {
+	f := newFixture(t)
+	permits := []*permit{{key: schema.PublicKey{1, 1}}, {key: schema.PublicKey{1, 2}}, {key: schema.PublicKey{1, 3}}}
+	for _, p := range slices.Repeat(permits, 3) {
+		f.requireCode(p, 0)
+	}
+	if f.checkCount > 2*len(permits) {
+		t.Errorf("check count is %d, expected at most %d", f.checkCount, 2*len(permits))
+	}
+}
+
+func TestClosedPermitsLeaveNoAccount(t *testing.T) {
+	f, admitted, queued := newFixture(t), &permit{key: schema.PublicKey{1}}, &permit{key: schema.PublicKey{2}}
+	f.requireCode(admitted, 0)
+	f.admit(queued, func(*schema.Refusal) { t.Error("the call of a closed permit is answered") })
+	f.closePermit(admitted)
+	f.closePermit(queued)
+	f.clock.RunFor(time.Second)
+	if count := len(f.permitsByAccount); count != 0 {
+		t.Errorf("account count is %d, expected 0", count)
 	}
 }

@@ -4,7 +4,7 @@
 // Invariants: it signs nothing that a resolver relies on, so it can delay an answer and cannot change
 // one. It serves names only to a key that a replica has admitted within admissionLifetime. It stores
 // nothing but the epoch chain, and source addresses take turns on its loop, its link and its key checks.
-// A relay cannot tell which keys belong to one host, so a further key gains nothing.
+// When it admits a new key of a host, it checks the previous key again, so a rotation gains no further share.
 package relay
 
 import (

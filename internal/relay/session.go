@@ -24,8 +24,7 @@ type session struct {
 
 	permit permit
 	// names is nil until the key is admitted.
-	names    *names.Session
-	isClosed bool
+	names *names.Session
 }
 
 func (s *service) acceptClient(conn *transport.Conn) transport.Handlers {
@@ -36,7 +35,7 @@ func (s *service) acceptClient(conn *transport.Conn) transport.Handlers {
 }
 
 func (s *session) close() {
-	s.isClosed, s.permit.waiting = true, nil
+	s.service.admission.closePermit(&s.permit)
 	if s.names != nil {
 		s.names.Close()
 	}
@@ -69,7 +68,7 @@ func (s *session) handleFrame(payload []byte) {
 }
 
 func (s *session) handleSync(callID uint64, call *protocol.Sync) {
-	if s.isClosed {
+	if s.permit.isClosed {
 		return
 	}
 	s.service.admission.admit(&s.permit, func(refusal *schema.Refusal) {

@@ -5,7 +5,7 @@
 // any number of Accepted. Calls are concurrent, and replies come in any order.
 //
 // Invariant: a client verifies every reply against the genesis hash, except for Accepted, Refused,
-// EpochReply, EstimateReply, KeysReply and StatusReply, which are one replica's word.
+// EpochReply, EstimateReply, KeyAccountsReply, KeysReply and StatusReply, which are one replica's word.
 package protocol
 
 import (
@@ -31,12 +31,12 @@ type Message wire.Message
 var messages = wire.NewUnion(map[uint8]Message{
 	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
 	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{}, 10: &Cancel{},
-	11: &CheckKeys{}, 12: &Hedge{},
+	11: &CheckKeys{}, 12: &Hedge{}, 13: &GetKeyAccounts{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
 	20: &OfferHead{}, 21: &GetRecoveries{}, 24: &OfferLinks{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
-	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{}, 136: &KeysReply{},
+	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{}, 136: &KeysReply{}, 137: &KeyAccountsReply{},
 	144: &AttestationReply{}, 145: &CheckpointReply{}, 146: &StateChunkReply{},
 	150: &RecoveriesReply{}, 154: &EpochReply{},
 })
@@ -197,7 +197,7 @@ type SyncReply struct {
 // Wire implements wire.Message.
 func (m *SyncReply) Wire(c *wire.Codec) { c.Bytes(&m.Payload, MaxReplyLength) }
 
-// CheckKeys asks, for a relay, which of Keys may read names. It needs an enrolled key.
+// CheckKeys asks, for a relay of an earlier release, which of Keys may read names. It needs an enrolled key.
 type CheckKeys struct {
 	Keys []schema.PublicKey
 }
@@ -213,6 +213,18 @@ type KeysReply struct {
 
 // Wire implements wire.Message.
 func (m *KeysReply) Wire(c *wire.Codec) { wire.List(c, &m.Denied, MaxKeysPerCheck) }
+
+// GetKeyAccounts is CheckKeys for a relay that also needs to know which keys belong to one host.
+type GetKeyAccounts struct{ CheckKeys }
+
+// KeyAccountsReply answers GetKeyAccounts.
+type KeyAccountsReply struct {
+	// Accounts has the hash of each key's account, or zero if that key may not read names.
+	Accounts []schema.Hash
+}
+
+// Wire implements wire.Message.
+func (m *KeyAccountsReply) Wire(c *wire.Codec) { wire.List(c, &m.Accounts, MaxKeysPerCheck) }
 
 // GetReceipt asks for the entry at Index under the latest head. It needs an enrolled key.
 type GetReceipt struct {

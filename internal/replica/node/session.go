@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/ingress"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -121,7 +123,9 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 	case *protocol.GetStateChunk:
 		return s.getStateChunk(call, reply)
 	case *protocol.CheckKeys:
-		return s.checkKeys(call.Keys, reply)
+		return s.checkKeys(call.Keys, listDeniedKeys, reply)
+	case *protocol.GetKeyAccounts:
+		return s.checkKeys(call.Keys, listKeyAccounts, reply)
 	case *protocol.GetReceipt:
 		return s.getReceipt(call.Index, reply)
 	case *protocol.GetRevocationList:
@@ -185,13 +189,27 @@ func (s *Session) syncNames(payload []byte, reply func(protocol.Message)) *schem
 	return nil
 }
 
-func (s *Session) checkKeys(keys []schema.PublicKey, reply func(protocol.Message)) *schema.Refusal {
+func (s *Session) checkKeys(keys []schema.PublicKey, buildReply func(*state.View, []schema.PublicKey) protocol.Message, reply func(protocol.Message)) *schema.Refusal {
 	if refusal := s.checkEnrolled(); refusal != nil {
 		return refusal
 	}
 	s.queries.ReserveN(time.Time{}.Add(s.node.scheduler.Now()), len(keys)/keysPerQuery)
-	reply(&protocol.KeysReply{Denied: slices.DeleteFunc(slices.Clone(keys), s.node.executor.GetView().MayReadNames)})
+	reply(buildReply(s.node.executor.GetView(), keys))
 	return nil
+}
+
+func listDeniedKeys(view *state.View, keys []schema.PublicKey) protocol.Message {
+	return &protocol.KeysReply{Denied: slices.DeleteFunc(slices.Clone(keys), view.MayReadNames)}
+}
+
+func listKeyAccounts(view *state.View, keys []schema.PublicKey) protocol.Message {
+	accounts := make([]schema.Hash, len(keys))
+	for index, key := range keys {
+		if view.MayReadNames(key) {
+			accounts[index] = sha256.Sum256([]byte(ingress.GetAccount(view, key)))
+		}
+	}
+	return &protocol.KeyAccountsReply{Accounts: accounts}
 }
 
 func (s *Session) replyWithStatus(reply func(protocol.Message)) *schema.Refusal {
