@@ -132,7 +132,7 @@ A third reading found that the catch-up itself damaged logs before any recovery 
 - A survivor that lags by more than the retention cannot catch up from only f holders. It must be abandoned or emptied.
 - A batch that no WAL holds is dropped if a quorum lacks it, or if a survivor's certificates decide its slot otherwise.
   Its holders stop, and must be emptied. Only the last 256 uncommitted batches of a log can be proposed again.
-- Until the first rotation ends the recovered epoch, a faulty leader can keep the log's time from advancing, or count the outage
+- Until the first rotation ends the recovered epoch, a faulty leader can keep the log's time from advancing [for a minute](bug-recovery-stopped-log-time.md), or count the outage
   as log age, by two heartbeat intervals per executed slot until it is replaced.
 - A batch that corrected the clock backwards, and that only logs hold, can be proposed again only if a quorum holds it.
 - A recovery without terms, from the first release's command, reaches no survivor, so its view changes still reserve slots.

@@ -85,6 +85,8 @@ type Consensus struct {
 	boundaryTerm term
 	// hasRefusedTime is set if the time of a proposal has been refused since the last retry.
 	hasRefusedTime bool
+	// reproposalDeadline is 0 until the current term has had a proposal during an admin recovery.
+	reproposalDeadline time.Duration
 
 	wal *wal.Log
 	// unwrittenBytes is the size of all records since the last write. Above compactionThreshold, unwritten is empty.

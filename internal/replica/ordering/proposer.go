@@ -132,6 +132,7 @@ func (p *Proposer) startTerm(next term) {
 		p.OnLeaderReplaced(p.term.leader)
 	}
 	p.term, p.isTermActive, p.isComplaining = next, false, false
+	p.Consensus.reproposalDeadline = 0
 	p.monitor.EnterView(p.Scheduler.Now(), next.view)
 	if next.leader == 0 {
 		return

@@ -3,12 +3,17 @@ package ordering
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
+
+// reproposalTimeout bounds how long after the first proposal of a term a backup accepts old dates. A leader
+// could otherwise give new batches an old date, and stop the log's time for the whole epoch.
+const reproposalTimeout = time.Minute
 
 // buildReproposal returns the only payload that this member may propose or prepare for slot, or nil
 // if it is free to choose. After an admin recovery, members may have executed batches that no WAL
@@ -28,9 +33,16 @@ func (c *Consensus) buildReproposal(slot uint64) ([]byte, error) {
 // mayBeExecutedElsewhere reports whether another member may have executed batch before an admin recovery.
 // No clock can confirm its time, so it must directly follow this member's log and not be dated before
 // that. A step back would count as a clock correction, and the next step forward would add to log age.
+// The first call of a term during a recovery starts reproposalTimeout.
 func (c *Consensus) mayBeExecutedElsewhere(batch *Batch) bool {
+	if !c.IsRecovering() {
+		return false
+	}
+	if c.reproposalDeadline == 0 {
+		c.reproposalDeadline = c.Scheduler.Now() + reproposalTimeout
+	}
 	previous := c.Executor.GetView().Seal()
-	return c.IsRecovering() && batch.Slot == previous.Slot+1 && batch.time >= previous.Time
+	return c.Scheduler.Now() < c.reproposalDeadline && batch.Slot == previous.Slot+1 && batch.time >= previous.Time
 }
 
 // readBatchPayload returns a payload whose execution derives the entries from start to the seal of head.

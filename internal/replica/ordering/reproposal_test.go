@@ -17,13 +17,17 @@ func (emptyCommitter) FindPendingSlot(uint64) (int64, *schema.Head) { return 0, 
 func (emptyCommitter) GetTarget() *schema.Head                      { return nil }
 func (emptyCommitter) LearnHead(*schema.Head)                       {}
 
-// offerDuringRecovery decides an empty batch with batchTime if a recovering backup accepts it for slot.
-func (f *executorFixture) offerDuringRecovery(slot uint64, batchTime time.Time) (isAccepted bool) {
-	var consensus Consensus
-	consensus.Init(ConsensusConfig{Env: f.Env, Proposer: f.newBackup(), Executor: &f.executor, Committer: emptyCommitter{}, IsRecovering: func() bool { return true }}, StoredVotes{})
+func (f *executorFixture) newRecoveringBackup() *Proposer {
+	backup := f.newBackup()
+	backup.Consensus.Init(ConsensusConfig{Env: f.Env, Proposer: backup, Executor: &f.executor, Committer: emptyCommitter{}, IsRecovering: func() bool { return true }}, StoredVotes{})
+	return backup
+}
+
+// offerDuringRecovery decides an empty batch with batchTime if backup accepts it for slot.
+func (f *executorFixture) offerDuringRecovery(backup *Proposer, slot uint64, batchTime time.Time) (isAccepted bool) {
 	payload := wire.Marshal(&state.Batch{Proposer: 2, Time: schema.TimestampOf(batchTime)})
 	proposal := pbft.Batch{Slot: slot, Digest: pbft.HashPayload(payload), Payload: payload}
-	isAccepted = consensus.validateProposal(2, proposal) == nil
+	isAccepted = backup.Consensus.validateProposal(2, proposal) == nil
 	if isAccepted {
 		f.executor.enqueueDecision(term{epoch: f.GetChain().Epoch()}, proposal)
 	}
@@ -33,10 +37,10 @@ func (f *executorFixture) offerDuringRecovery(slot uint64, batchTime time.Time) 
 func TestLeaderCannotAdvanceLogAgeDuringARecovery(t *testing.T) {
 	for _, pipelinedCount := range []int{1, pbft.SlotCapacity} {
 		f := newExecutorFixture(t)
-		start := f.executor.GetView().Seal()
+		backup, start := f.newRecoveringBackup(), f.executor.GetView().Seal()
 		slot := start.Slot + 1
 		for attempt := range 2 * pbft.SlotCapacity {
-			if f.offerDuringRecovery(slot, f.Clock.WallTime().Add(-time.Duration(attempt%2)*time.Hour)) {
+			if f.offerDuringRecovery(backup, slot, f.Clock.WallTime().Add(-time.Duration(attempt%2)*time.Hour)) {
 				slot++
 			}
 			if (attempt+1)%pipelinedCount == 0 {
@@ -52,12 +56,29 @@ func TestLeaderCannotAdvanceLogAgeDuringARecovery(t *testing.T) {
 
 func TestOldBatchesThatContinueTheLogAreAcceptedDuringARecovery(t *testing.T) {
 	f := newExecutorFixture(t)
-	start := f.executor.GetView().Seal()
+	backup, start := f.newRecoveringBackup(), f.executor.GetView().Seal()
 	f.Clock.RunFor(time.Hour)
 	for offset := range uint64(3) {
-		if !f.offerDuringRecovery(start.Slot+1+offset, start.Time.Time().Add(time.Duration(offset)*time.Second)) {
+		if !f.offerDuringRecovery(backup, start.Slot+1+offset, start.Time.Time().Add(time.Duration(offset)*time.Second)) {
 			t.Fatalf("the batch at offset %d is refused", offset)
 		}
 		f.Clock.RunFor(time.Millisecond)
+	}
+}
+
+func TestLeaderCannotStopLogTimeDuringARecovery(t *testing.T) {
+	f := newExecutorFixture(t)
+	backup, start := f.newRecoveringBackup(), f.executor.GetView().Seal()
+	f.Clock.RunFor(time.Hour)
+	for range 60 {
+		f.offerDuringRecovery(backup, f.executor.GetSlot()+1, start.Time.Time())
+		f.Clock.RunFor(reproposalTimeout / 4)
+	}
+	if batchCount := f.executor.GetSlot() - start.Slot; batchCount != 4 {
+		t.Errorf("the backup accepted %d batches with an old date, expected the 4 within reproposalTimeout", batchCount)
+	}
+	backup.startTerm(term{epoch: 2, leader: 2})
+	if !f.offerDuringRecovery(backup, f.executor.GetSlot()+1, start.Time.Time()) {
+		t.Error("the backup refuses an old batch in the next term, so an interrupted recovery could not continue")
 	}
 }
