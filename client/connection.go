@@ -58,6 +58,8 @@ type connection struct {
 	authenticated chan struct{}
 	// chainMutex lets one GetChain serve all the replies that wait for the same epoch.
 	chainMutex sync.Mutex
+	// isRepairingChain keeps the reply to the GetChain of repairChain from starting another.
+	isRepairingChain atomic.Bool
 
 	mutex   sync.Mutex
 	socket  *transport.ReplicaConn

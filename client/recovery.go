@@ -31,9 +31,14 @@ type logLoss struct {
 	record *schema.RecoveryRecord
 	// includesLaterEpochs is set if the client's epoch chain was on the dropped branch.
 	includesLaterEpochs bool
+	// keptEpoch, unless 0, is the latest epoch of that chain, whose link was of the recovered branch. Nothing is lost from it on.
+	keptEpoch uint64
 }
 
 func (l logLoss) containsPosition(position logPosition) bool {
+	if l.keptEpoch != 0 && position.epoch >= l.keptEpoch {
+		return false
+	}
 	return l.record.MayHaveDropped(position.epoch, schema.Tree{Size: position.size}) || l.includesLaterEpochs && position.epoch > l.record.Terms.Epoch
 }
 
@@ -129,17 +134,35 @@ func (c *connection) syncRecoveries() (isComplete bool) {
 		return refusal != nil && !refusal.Code.Temporary()
 	}
 	for i := range reply.Records {
-		if err := c.client.applyRecovery(&reply.Records[i]); err != nil {
+		if err := errors.Join(c.client.applyRecovery(&reply.Records[i]), c.repairChain(ctx, &reply.Records[i])); err != nil {
 			c.client.config.Logger.Debug("ignoring a recovery", "replica", c.replica.getName(), "error", err)
 		}
 	}
 	return !reply.IsPending
 }
 
+// repairChain compares the links after record with the replica's, if the client's chain may mix both branches.
+func (c *connection) repairChain(ctx context.Context, record *schema.RecoveryRecord) error {
+	if !c.client.Chain().MayHaveDroppedLink(record) || c.isRepairingChain.Swap(true) {
+		return nil
+	}
+	defer c.isRepairingChain.Store(false)
+	reply, err := roundTrip[*protocol.ChainReply](ctx, c, &protocol.GetChain{Epoch: record.Terms.Epoch + 1})
+	if err != nil {
+		return err
+	}
+	return c.client.applyLoss(func() (logLoss, error) { return c.client.trust.switchBranch(record, reply.Links) })
+}
+
 // applyRecovery verifies record, and replaces everything that the client holds from a dropped branch.
 func (c *Client) applyRecovery(record *schema.RecoveryRecord) error {
+	return c.applyLoss(func() (logLoss, error) { return c.trust.applyRecovery(record) })
+}
+
+// applyLoss calls updateTrust, and replaces everything that the returned loss contains.
+func (c *Client) applyLoss(updateTrust func() (logLoss, error)) error {
 	previousHead := c.Head()
-	loss, err := c.trust.applyRecovery(record)
+	loss, err := updateTrust()
 	if loss.record == nil {
 		return err
 	}
@@ -147,7 +170,7 @@ func (c *Client) applyRecovery(record *schema.RecoveryRecord) error {
 	areRequestsVoid := c.discardDroppedSequence()
 	c.mutex.Unlock()
 	if loss.containsHead(previousHead) {
-		c.config.Logger.Warn("the admins have recovered the log; replacing what it may have lost", "recovered_size", record.Tree.Size, "seen_size", previousHead.Size)
+		c.config.Logger.Warn("the admins have recovered the log; replacing what it may have lost", "recovered_size", loss.record.Tree.Size, "seen_size", previousHead.Size)
 	}
 	c.trust.notifyChainChange()
 	c.trust.save()
@@ -180,11 +203,8 @@ func (c *Client) discardDroppedSequence() (isDropped bool) {
 func (t *trustStore) applyRecovery(record *schema.RecoveryRecord) (logLoss, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	loss := logLoss{record, record.Link != nil && t.chain.IsDroppedBy(record)}
-	isKnown := slices.ContainsFunc(t.recoveries, func(known *schema.RecoveryRecord) bool {
-		return bytes.Equal(known.ApprovalMessage(t.config.GenesisHash), record.ApprovalMessage(t.config.GenesisHash))
-	})
-	if isKnown && !loss.includesLaterEpochs {
+	loss := logLoss{record: record, includesLaterEpochs: record.Link != nil && t.chain.IsDroppedBy(record)}
+	if t.hasRecoveryLocked(record) && !loss.includesLaterEpochs {
 		return logLoss{}, nil
 	}
 	chain, err := t.chain.ApplyRecovery(record)
@@ -198,6 +218,34 @@ func (t *trustStore) applyRecovery(record *schema.RecoveryRecord) (logLoss, erro
 	return loss, nil
 }
 
+// switchBranch returns the zero logLoss unless record and the links that follow it replace a link of the chain.
+func (t *trustStore) switchBranch(record *schema.RecoveryRecord, links []schema.EpochLink) (logLoss, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	chain, err := t.chain.SwitchBranch(record, links)
+	if err != nil || chain == t.chain {
+		return logLoss{}, err
+	}
+	loss := logLoss{record: record, includesLaterEpochs: true}
+	if isSameBranch(chain, t.chain) && chain.Epoch() >= t.chain.Epoch() {
+		loss.keptEpoch = t.chain.Epoch()
+	}
+	t.chain = chain
+	if !t.hasRecoveryLocked(record) {
+		t.recoveries = append(t.recoveries, record)
+	}
+	if t.head == nil || loss.containsHead(t.head) {
+		t.head, t.headSeenAt = &chain.LinksFrom(chain.Epoch() - 1)[0].Boundary, 0
+	}
+	return loss, nil
+}
+
+func (t *trustStore) hasRecoveryLocked(record *schema.RecoveryRecord) bool {
+	return slices.ContainsFunc(t.recoveries, func(known *schema.RecoveryRecord) bool {
+		return bytes.Equal(known.ApprovalMessage(t.config.GenesisHash), record.ApprovalMessage(t.config.GenesisHash))
+	})
+}
+
 func (t *trustStore) listRecoveries() []*schema.RecoveryRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -208,7 +256,7 @@ func (t *trustStore) listRecoveries() []*schema.RecoveryRecord {
 func (c *Client) mayBeDropped(head *schema.Head, size int64) bool {
 	return slices.ContainsFunc(c.trust.listRecoveries(), func(record *schema.RecoveryRecord) bool {
 		isLaterEpochDropped := head.Seal.Epoch > record.Terms.Epoch && size > record.Tree.Size && c.Chain().VerifyHead(head) != nil
-		return logLoss{record, isLaterEpochDropped}.containsPosition(logPosition{head.Seal.Epoch, size})
+		return logLoss{record: record, includesLaterEpochs: isLaterEpochDropped}.containsPosition(logPosition{head.Seal.Epoch, size})
 	})
 }
 

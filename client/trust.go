@@ -297,7 +297,9 @@ func (t *trustStore) mergeStateFile(chain *verify.Chain, head *schema.Head, bund
 	if data, err := os.ReadFile(t.config.StateFile); err == nil && sha256.Sum256(data) != t.ownFileDigest {
 		_ = other.adoptStateFile(data) // What does not verify is replaced.
 	}
-	isDropped := func(record *schema.RecoveryRecord) bool { return other.chain.IsDroppedBy(record) }
+	isDropped := func(record *schema.RecoveryRecord) bool {
+		return other.chain.IsDroppedBy(record) || other.chain.MayHaveDroppedLink(record) && !isSameBranch(chain, other.chain)
+	}
 	isMerged := other.chain != nil && !slices.ContainsFunc(t.listRecoveries(), isDropped)
 	if isMerged {
 		if !isSameBranch(chain, other.chain) {

@@ -46,7 +46,8 @@ func (c *Chain) ApplyRecovery(record *schema.RecoveryRecord) (*Chain, error) {
 	return applied, nil
 }
 
-func (c *Chain) applyRecovery(record *schema.RecoveryRecord) (*Chain, error) {
+// verifyRecord returns the chain that ends with the link of record.
+func (c *Chain) verifyRecord(record *schema.RecoveryRecord) (*Chain, error) {
 	if record.Terms == nil || record.Link == nil || record.Link.Boundary.Seal.Epoch != record.Terms.Epoch {
 		return nil, invalid.Errorf("record lacks the link that ends its epoch")
 	}
@@ -60,7 +61,11 @@ func (c *Chain) applyRecovery(record *schema.RecoveryRecord) (*Chain, error) {
 	if err := CheckApprovals(&record.Admins, record.ApprovalMessage(c.genesisHash), record.Approvals); err != nil {
 		return nil, err
 	}
-	applied, err := c.truncateToEpoch(record.Terms.Epoch).Extend([]schema.EpochLink{*record.Link})
+	return c.truncateToEpoch(record.Terms.Epoch).Extend([]schema.EpochLink{*record.Link})
+}
+
+func (c *Chain) applyRecovery(record *schema.RecoveryRecord) (*Chain, error) {
+	applied, err := c.verifyRecord(record)
 	switch {
 	case err != nil:
 		return nil, err
@@ -71,6 +76,57 @@ func (c *Chain) applyRecovery(record *schema.RecoveryRecord) (*Chain, error) {
 	default:
 		return c, nil
 	}
+}
+
+// MayHaveDroppedLink reports whether IsDroppedBy holds, or the link after that of record is dated before the
+// recovery. Both branches use the same epoch numbers and mostly the same keys, so a link of one may verify after a link of the other.
+func (c *Chain) MayHaveDroppedLink(record *schema.RecoveryRecord) bool {
+	if record.Terms == nil || record.Link == nil || record.Terms.Epoch >= c.Epoch() {
+		return false
+	}
+	later := c.LinksFrom(record.Terms.Epoch + 1)
+	return c.IsDroppedBy(record) || len(later) > 0 && !followsRecovery(&later[0], record)
+}
+
+// SwitchBranch is ApplyRecovery for a chain that may mix links of both branches. The argument links follows the link
+// of record. It returns the receiver itself unless one of those contradicts it.
+//
+// The first replaced link must be dated before the recovery, and its replacement must be record.Link or dated after it.
+// The result either keeps the receiver's latest link, or needs endorsing keys that are in force after that link.
+func (c *Chain) SwitchBranch(record *schema.RecoveryRecord, links []schema.EpochLink) (*Chain, error) {
+	switched, err := c.switchBranch(record, links)
+	if err != nil {
+		return nil, fmt.Errorf("links after the recovery to size %d: %w", record.Tree.Size, err)
+	}
+	return switched, nil
+}
+
+func (c *Chain) switchBranch(record *schema.RecoveryRecord, links []schema.EpochLink) (*Chain, error) {
+	other, err := c.verifyRecord(record)
+	if err == nil {
+		other, err = other.Extend(links)
+	}
+	if err != nil {
+		return nil, err
+	}
+	epoch, end := record.Terms.Epoch, min(c.Epoch(), other.Epoch())
+	for epoch < end && c.links[epoch].Boundary.Tree == other.links[epoch].Boundary.Tree {
+		epoch++
+	}
+	if epoch == end {
+		return c, nil
+	}
+	if followsRecovery(&c.links[epoch], record) || epoch > record.Terms.Epoch && !followsRecovery(&other.links[epoch], record) {
+		return nil, invalid.Errorf("the recovery has not dropped the known link that ends epoch %d", epoch)
+	}
+	if last := &c.links[end-1]; last.Boundary.Tree == other.links[end-1].Boundary.Tree && followsRecovery(last, record) {
+		return other.Extend(c.LinksFrom(end))
+	}
+	return other, c.checkEndorsements(record, c.Latest())
+}
+
+func followsRecovery(link *schema.EpochLink, record *schema.RecoveryRecord) bool {
+	return link.Boundary.Seal.Time > record.Terms.Time
 }
 
 func (c *Chain) checkEndorsements(record *schema.RecoveryRecord, membership *schema.Membership) error {

@@ -3,6 +3,7 @@ package verify_test
 import (
 	"testing"
 
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
@@ -49,5 +50,77 @@ func TestApplyRecoveryRejectsAlteredRecords(t *testing.T) {
 		if _, err := log.Chain.ApplyRecovery(record); err == nil {
 			t.Errorf("a record with %s was accepted", name)
 		}
+	}
+}
+
+// rotateKeyWithSharedCosigners returns the link of a rotation, cosigned by the members 3 to 7. Their keys are the same on both branches.
+func rotateKeyWithSharedCosigners(log *verifytest.Log, id schema.MemberID) schema.EpochLink {
+	before := log.Fork()
+	link := log.RotateKey(id)
+	link.Boundary.Cosignatures = nil
+	for cosigner := schema.MemberID(3); cosigner <= 7; cosigner++ {
+		link.Boundary.Cosignatures = append(link.Boundary.Cosignatures, before.Cosign(&link.Boundary, cosigner))
+	}
+	return link
+}
+
+// Member 2 has rotated twice in the lost entries. Its second link verifies after the link of the recovery.
+func TestSwitchBranchReplacesADroppedLinkOfALaterEpoch(t *testing.T) {
+	log := verifytest.NewLog(7)
+	dropped := log.Fork()
+	dropped.RotateKey(2)
+	droppedLinks := []schema.EpochLink{rotateKeyWithSharedCosigners(dropped, 2)}
+	record, unendorsed := log.Fork().Recover(3, 4, 5, 6, 7), log.Recover(1, 2, 3)
+	mixed := testutil.Must(log.Chain.Extend(droppedLinks))
+	log.Time++
+	links := []schema.EpochLink{log.RotateKey(3)}
+	if !mixed.MayHaveDroppedLink(record) || log.Chain.MayHaveDroppedLink(record) {
+		t.Error("expected MayHaveDroppedLink for the mixed chain only")
+	}
+	testutil.RequireNoError(t, testutil.Must(mixed.SwitchBranch(record, links)).VerifyHead(log.Commit()))
+	if same, err := mixed.SwitchBranch(record, nil); same != mixed {
+		t.Errorf("SwitchBranch without links returned %v, expected the unchanged chain", err)
+	}
+	if _, err := log.Chain.SwitchBranch(record, droppedLinks); err == nil {
+		t.Error("a dropped link replaced that of the recovered log")
+	}
+	if _, err := mixed.SwitchBranch(unendorsed, links); err == nil {
+		t.Error("a record with two endorsing keys in force replaced the latest link")
+	}
+}
+
+// A chain with a dropped link takes the later links of the recovered log from a party that withholds the record.
+func TestSwitchBranchAppliesAWithheldRecord(t *testing.T) {
+	log := verifytest.NewLog(7)
+	dropped := log.Fork()
+	dropped.RotateKey(2)
+	record := log.Recover(3, 4, 5, 6, 7)
+	log.Time++
+	links := []schema.EpochLink{rotateKeyWithSharedCosigners(log, 3), log.RotateKey(4), log.RotateKey(5)}
+	mixed := testutil.Must(dropped.Chain.Extend(links))
+	for count := 1; count <= len(links); count++ {
+		switched := testutil.Must(mixed.SwitchBranch(record, links[:count]))
+		if switched.IsDroppedBy(record) || switched.Epoch() != log.Chain.Epoch() || switched.VerifyHead(dropped.Head) == nil {
+			t.Errorf("with %d links the chain has epoch %d, expected that of the recovered log and no dropped link", count, switched.Epoch())
+		}
+	}
+	if _, err := mixed.SwitchBranch(record, nil); err == nil {
+		t.Error("retired keys shortened the chain")
+	}
+}
+
+// A second recovery has dropped the link of the first, after which the later links verify too.
+func TestSwitchBranchRefusesASupersededRecord(t *testing.T) {
+	log := verifytest.NewLog(7)
+	dropped := log.Fork()
+	dropped.Commit()
+	superseded := dropped.Recover(3, 4, 5, 6, 7)
+	log.Time++
+	log.Recover(3, 4, 5, 6, 7)
+	log.Commit()
+	links := []schema.EpochLink{rotateKeyWithSharedCosigners(log, 3), log.RotateKey(4), log.RotateKey(5)}
+	testutil.Must(dropped.Chain.Extend(links))
+	if _, err := log.Chain.SwitchBranch(superseded, links); err == nil {
+		t.Error("the superseded record replaced the link of the later recovery")
 	}
 }

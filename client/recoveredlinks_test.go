@@ -1,0 +1,65 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+	"github.com/lomafreight/septet/verify/verifytest"
+)
+
+// rotateKeyForBothBranches returns the link of a rotation, cosigned by the members 3 to 7.
+func rotateKeyForBothBranches(log *verifytest.Log, id schema.MemberID) schema.EpochLink {
+	before := log.Fork()
+	link := log.RotateKey(id)
+	link.Boundary.Cosignatures = nil
+	for cosigner := schema.MemberID(3); cosigner <= 7; cosigner++ {
+		link.Boundary.Cosignatures = append(link.Boundary.Cosignatures, before.Cosign(&link.Boundary, cosigner))
+	}
+	return link
+}
+
+// Member 2 has rotated in the lost entries, and has given the client links of both branches.
+func TestClientRepairsAChainWithLinksOfBothBranches(t *testing.T) {
+	for name, mixLinks := range map[string]func(log, dropped *verifytest.Log) *verify.Chain{
+		"dropped link after the recovery": func(log, dropped *verifytest.Log) *verify.Chain {
+			defer log.RotateKey(3)
+			return testutil.Must(log.Chain.Extend([]schema.EpochLink{rotateKeyForBothBranches(dropped, 2)}))
+		},
+		"recovered links after a dropped one": func(log, dropped *verifytest.Log) *verify.Chain {
+			return testutil.Must(dropped.Chain.Extend([]schema.EpochLink{rotateKeyForBothBranches(log, 3), log.RotateKey(4), log.RotateKey(5)}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cluster := startCluster(t)
+			var record *schema.RecoveryRecord
+			var mixed *verify.Chain
+			var expected []schema.EpochLink
+			cluster.EditLog(func(log *verifytest.Log) {
+				dropped := log.Fork()
+				dropped.RotateKey(2)
+				record = log.Recover(3, 4, 5, 6, 7)
+				log.Time++
+				mixed = mixLinks(log, dropped)
+				expected = log.Chain.LinksFrom(0)
+			})
+			cluster.SetFault(func(call mockcluster.Call) {
+				if _, isRecoveries := call.Message.(*protocol.GetRecoveries); isRecoveries {
+					call.Reply(&protocol.RecoveriesReply{Records: []schema.RecoveryRecord{*record}})
+				} else {
+					call.Serve(call.Reply)
+				}
+			}, 1, 2, 3, 4, 5, 6, 7)
+			c := newClient(t, cluster, func(config *client.Config) { config.Chain = mixed })
+			waitUntil(ctx, t, "the client has the chain of the recovered log", func() bool {
+				_, err := c.GetHead(ctx)
+				return err == nil && slices.EqualFunc(c.Chain().LinksFrom(0), expected, func(a, b schema.EpochLink) bool { return a.Boundary.Tree == b.Boundary.Tree })
+			})
+		})
+	}
+}
