@@ -102,4 +102,3 @@ The first four end with a step of the [runbook](../docs/runbooks/recovery.md#a-r
 - A member whose rotation is in lost entries has erased its earlier key. Without five others, no recovery is possible.
   All seven keys are due at one log age, so a mirror that lags across that moment restores nothing.
 - A link that ends a later dropped epoch may verify under the recovered chain. Clients [replace it](bug-recovery-reused-epoch-numbers.md). A replica without the recovery's record does not refuse it.
-- While at most f members have their data, an empty learner cannot tell retired admins from current ones.

@@ -39,6 +39,7 @@ func (n *Node) handleAppended(batches []*ledger.Batch) {
 	for _, batch := range batches {
 		n.names.AddVersion(batch.View.Names())
 	}
+	n.updateAdminMark()
 	n.committer.AddBatches(batches)
 	n.signer.ObserveAppend()
 }

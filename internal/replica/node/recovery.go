@@ -51,6 +51,9 @@ type adminRecovery struct {
 	// isRecordingLoss is set while this member's RecordLoss is unanswered.
 	isRecordingLoss bool
 	branchStatus    branchStatus
+	// adminMark is that of the key directory. nextAdminMarkWrite follows a failed write.
+	adminMark          keystore.AdminMark
+	nextAdminMarkWrite time.Duration
 }
 
 func (a *adminRecovery) openStore(dataDirectory disk.FS) {
@@ -117,8 +120,9 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 		return schema.Refuse(schema.Unavailable, "%s has %d entries and has not caught up with %d", a.Name, a.committer.GetSize(), requiredSize)
 	}
 	admins := view.Admins()
-	if err := verify.CheckApprovals(admins, request.ApprovalMessage(a.GetChain().GenesisHash()), request.Approvals); err != nil {
-		return schema.Refuse(schema.Unauthorized, "recovery: %v", err)
+	request, refusal := a.checkAdmins(request, view)
+	if refusal != nil {
+		return refusal
 	}
 	if refusal := a.checkLearnersRemain(request); refusal != nil {
 		return refusal

@@ -46,30 +46,6 @@ func TestKnownBugRecoveryDropsABatchThatNoWALHolds(t *testing.T) {
 	}
 }
 
-// Five members are empty, and cannot yet fetch the log. They should refuse a recovery that retired admins have signed.
-// See journal/truncation-at-a-recovery.md.
-func TestKnownBugRetiredAdminsRecoverAnEmptyLearnerBesideTwoSurvivors(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
-	lost, liar := cluster.Replicas[:5], cluster.Replicas[6]
-	replaceAdmins(t, workload)
-	dropMessages(cluster, func(_ *Replica, outer peermsg.Message, _ pbft.Message) bool {
-		return isType[*peermsg.FetchEntries](outer)
-	})
-	restartAsLearners(t, cluster, lost)
-	learner := lost[0]
-	tree, err := learner.Node.Log().TreeAt(learner.Node.Log().Size())
-	require(t, err)
-	call := buildRecoveryCall(nil, []*Replica{liar}, 0)
-	call.Tree = schema.Tree{Size: tree.N, Root: tree.Hash}
-	call.Terms = &schema.RecoveryTerms{Time: schema.TimestampOf(liar.getWallTime().Add(time.Hour)), Abandoned: listNames(cluster.Replicas[1:6])}
-	signRecoveryCall(cluster, call)
-	spreadRecovery(call, liar, learner)
-	require(t, cluster.RunFor(100*time.Millisecond))
-	if learner.Node == nil || !learner.Node.BuildRecoveriesReply().IsPending {
-		t.Errorf("%s has no pending recovery, %s", learner.Name, bugIsFixed)
-	}
-}
-
 // The original keeps sending heartbeats, and should keep its endpoint. See journal/endpoint-conflicts.md.
 func TestKnownBugClonedHostReplacesTheEndpointOfTheOriginal(t *testing.T) {
 	const cloneAddress = "10.0.0.2:443"

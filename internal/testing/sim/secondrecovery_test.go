@@ -64,6 +64,7 @@ func TestSecondRecoveryAfterADroppedChangeOfAdmins(t *testing.T) {
 		replica.cosignedSize = 0
 	}
 	f.supplyDroppedSnapshot(t, f.lost[0])
+	cluster.AdminKeys = append(cluster.AdminKeys, laterAdminKey) // the learners have seen the change
 	f.requireRefusedRecovery(t, "unauthorized")
 	f.recoverAfterEmptying(t, f.lost[0])
 }

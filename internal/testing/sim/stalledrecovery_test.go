@@ -150,9 +150,11 @@ func TestRetiredAdminsCannotRecoverAnEmptyLearner(t *testing.T) {
 	waitForMargin(t, cluster, 1)
 }
 
+var laterAdminKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
 // replaceAdmins retires the admins of the genesis.
 func replaceAdmins(t *testing.T, w *Workload) {
 	t.Helper()
-	key := schema.PublicKeyOf(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	key := schema.PublicKeyOf(laterAdminKey)
 	require(t, w.Administer(&schema.SetAdmins{Admins: schema.Admins{Threshold: 1, Keys: []schema.PublicKey{key}}}))
 }

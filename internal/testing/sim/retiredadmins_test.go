@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+// Five members are empty, and cannot yet fetch the log. Only their key directories show that the admins have changed.
+func TestRetiredAdminsCannotRecoverAnEmptyLearnerBesideTwoSurvivors(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	lost, liar := cluster.Replicas[:5], cluster.Replicas[6]
+	replaceAdmins(t, workload)
+	dropMessages(cluster, func(_ *Replica, outer peermsg.Message, _ pbft.Message) bool {
+		return isType[*peermsg.FetchEntries](outer)
+	})
+	restartAsLearners(t, cluster, lost)
+	learner := lost[0]
+	tree, err := learner.Node.Log().TreeAt(learner.Node.Log().Size())
+	require(t, err)
+	call := buildRecoveryCall(nil, []*Replica{liar}, 0)
+	call.Tree = schema.Tree{Size: tree.N, Root: tree.Hash}
+	call.Terms = &schema.RecoveryTerms{Time: schema.TimestampOf(liar.getWallTime().Add(time.Hour)), Abandoned: listNames(cluster.Replicas[1:6])}
+	signRecoveryCall(cluster, call)
+	spreadRecovery(call, liar, learner)
+	require(t, cluster.RunFor(100*time.Millisecond))
+	if learner.Node.BuildRecoveriesReply().IsPending {
+		t.Errorf("%s has accepted the recovery", learner.Name)
+	}
+}
