@@ -45,8 +45,11 @@ func (v *View) HasSharingVote(id schema.MemberID) bool { return v.ceremony.hasSh
 
 // AcceptsSharing reports whether the members can replace the active sharing with later, which may be nil.
 func (v *View) AcceptsSharing(later *dkg.Sharing) bool {
-	return v.seal.StateVersion >= 3 && isRefreshOf(later, v.ceremony.Active)
+	return CanRestoreSharing(&v.seal) && isRefreshOf(later, v.ceremony.Active)
 }
+
+// CanRestoreSharing reports whether the state version of a log that ends with seal has RestoreSharing.
+func CanRestoreSharing(seal *schema.Seal) bool { return seal.StateVersion >= 3 }
 
 // isRefreshOf reports whether later shares the keys of active among the same members.
 func isRefreshOf(later, active *dkg.Sharing) bool {

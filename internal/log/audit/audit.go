@@ -72,6 +72,8 @@ type Auditor struct {
 	firstIndex int64
 	// adminTerms ends at view. Only the last one is saved.
 	adminTerms []adminTerm
+	// restoreLimit is that of view.
+	restoreLimit restoreLimit
 	// unconfirmed holds heads of a quorum that were larger than any served tree.
 	unconfirmed []schema.Head
 	// isCatchingUp is set until a replay first reaches the head of the sources.
@@ -154,6 +156,7 @@ func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
 	if err != nil {
 		return err
 	}
+	defer a.warnAboutOldSources(logEnd) // after the replay, even one that fails
 	witnesses, err = a.checkRecoveries(ctx, logEnd.Tree, witnesses, summary)
 	if err != nil {
 		return err

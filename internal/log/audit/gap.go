@@ -28,7 +28,7 @@ func (a *Auditor) replayRetained(ctx context.Context, tree *logclient.Tree, summ
 		}
 		a.OnEvent(&Gap{Start: a.getSize(), End: head.Size})
 		a.machine, a.view, a.firstIndex, a.isDirty = machine, machine.View(), head.Size, true
-		a.adminTerms = nil
+		a.adminTerms, a.restoreLimit = nil, newRestoreLimit(a.view)
 		a.recordAdmins()
 	}
 }

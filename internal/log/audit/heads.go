@@ -42,7 +42,6 @@ func (a *Auditor) collectHeads(ctx context.Context, files []headFile) (*logclien
 	if err != nil {
 		return nil, nil, err
 	}
-	a.warnAboutOldSources(logEnd)
 	return logEnd, a.listWitnesses(logEnd.Tree.Chain, logEnd.Claims, files), nil
 }
 

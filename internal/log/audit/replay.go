@@ -120,6 +120,9 @@ func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summar
 		}
 	}
 	summary.ReplayedCount += int64(len(batch.Entries()))
+	if view.Sharing() != a.view.Sharing() && !a.view.AcceptsSharing(view.Sharing()) {
+		a.restoreLimit = newRestoreLimit(view)
+	}
 	a.view, a.isDirty = view, true
 	a.recordAdmins()
 	return nil

@@ -2,13 +2,32 @@ package audit
 
 import (
 	"fmt"
+	"time"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
+// A restoreLimit locates the last activation of a sharing that the members cannot restore into an earlier log.
+// An activation that the Auditor has not replayed counts as one, and size is then only an upper bound.
+type restoreLimit struct {
+	size int64
+	age  time.Duration
+}
+
+func newRestoreLimit(view *state.View) restoreLimit {
+	return restoreLimit{view.LogSize(), view.SharingAge()}
+}
+
+func codeRestoreLimit(c *wire.Codec, l *restoreLimit) {
+	wire.Int64(c, &l.size)
+	schema.WireDuration(c, &l.age)
+}
+
 // warnAboutOldSources reports each source from which the cluster could no longer be restored, because the
-// members have since erased the signing keys of its head, or the shares of its membership.
+// members have since erased the signing keys of its head, or the shares of its sharing.
 func (a *Auditor) warnAboutOldSources(logEnd *logclient.LogEnd) {
 	latest := logEnd.Tree.Chain.Latest()
 	for _, claim := range logEnd.Claims {
@@ -20,10 +39,26 @@ func (a *Auditor) warnAboutOldSources(logEnd *logclient.LogEnd) {
 		if claim.Err != nil || latest.ByName(claim.Source) != nil {
 			continue
 		}
-		if earlier, err := claim.Chain.MembershipAfter(claim.Head); err == nil && !canResume(earlier, latest) {
-			a.OnEvent(&Warning{claim.Source, fmt.Sprintf("its log of size %d can no longer restore the cluster, whose keys or members have changed since epoch %d; "+
-				"update it with `septet log mirror`", claim.Head.Size, earlier.Epoch)})
+		if problem := a.describeRestoreProblem(claim, latest); problem != "" {
+			a.OnEvent(&Warning{claim.Source, fmt.Sprintf("its log of size %d %s; update it with `septet log mirror`", claim.Head.Size, problem)})
 		}
+	}
+}
+
+// describeRestoreProblem returns "" if the log of claim can restore the cluster.
+func (a *Auditor) describeRestoreProblem(claim logclient.Claim, latest *schema.Membership) string {
+	head := claim.Head
+	if earlier, err := claim.Chain.MembershipAfter(head); err == nil && !canResume(earlier, latest) {
+		return fmt.Sprintf("can no longer restore the cluster, whose keys or members have changed since epoch %d", earlier.Epoch)
+	}
+	precedesLimit := head.Size < a.restoreLimit.size && head.Seal.Age <= a.restoreLimit.age
+	switch {
+	case precedesLimit && a.restoreLimit.size == a.firstIndex:
+		return "may no longer restore the cluster, since a later resharing was pruned before this auditor read it"
+	case precedesLimit, a.view != nil && !state.CanRestoreSharing(&head.Seal) && head.Seal.Age < a.view.SharingAge():
+		return "can no longer restore the cluster, since a later resharing has erased its key shares"
+	default:
+		return ""
 	}
 }
 

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -38,12 +39,14 @@ type savedProgress struct {
 	pendingAlertCount int64
 	// adminsStartSize starts the last adminTerm.
 	adminsStartSize int64
+	restoreLimit    restoreLimit
 }
 
 func codeProgress(c *wire.Codec, p *savedProgress) {
 	c.Bool(&p.isCatchingUp)
 	wire.Int64(c, &p.pendingAlertCount)
 	wire.Int64(c, &p.adminsStartSize)
+	wire.Extension(c, &p.restoreLimit, codeRestoreLimit)
 }
 
 func (s *savedState) Wire(c *wire.Codec) {
@@ -99,7 +102,7 @@ func (a *Auditor) save() error {
 
 func (a *Auditor) encodeState() ([]byte, error) {
 	saved := &savedState{chain: a.chain.Marshal(), head: *a.head, unconfirmed: a.unconfirmed, firstIndex: a.firstIndex}
-	saved.progress = savedProgress{isCatchingUp: a.isCatchingUp, pendingAlertCount: a.pendingAlertCount}
+	saved.progress = savedProgress{isCatchingUp: a.isCatchingUp, pendingAlertCount: a.pendingAlertCount, restoreLimit: a.restoreLimit}
 	estimatedLength := len(saved.chain) + 1<<16
 	if a.view != nil {
 		image, err := a.view.BuildImage()
@@ -167,6 +170,7 @@ func (a *Auditor) decodeState(data []byte) error {
 			return err
 		}
 		a.view = a.machine.View()
+		a.restoreLimit = cmp.Or(saved.progress.restoreLimit, newRestoreLimit(a.view))
 		if startSize := saved.progress.adminsStartSize; startSize > 0 {
 			a.adminTerms = []adminTerm{{startSize, a.view.Admins()}}
 		}

@@ -1,6 +1,7 @@
 package audittest
 
 import (
+	"cmp"
 	"crypto/sha512"
 	"encoding/hex"
 	"math/rand/v2"
@@ -26,25 +27,8 @@ func NewIssue(service, instance, address string) *schema.Issue {
 
 // publishAuthority runs the first key generation, and signs the root with the interpolated CA key.
 func (l *Log) publishAuthority() {
-	members, random := l.chain.Latest().Members, rand.NewChaCha8([32]byte{})
-	secrets := map[schema.MemberID]*dkg.Secrets{}
-	for _, member := range members {
-		secrets[member.ID] = new(dkg.Secrets)
-	}
-	for l.Machine.View().Sharing() == nil {
-		var requests []*schema.Request
-		for _, member := range members {
-			step := testutil.Must(dkg.ComputeStep(member.ID, secrets[member.ID], nil, l.Machine.View().Ceremony(), random))
-			if step.Persist != nil {
-				secrets[member.ID] = step.Persist
-			}
-			if step.Payload != nil {
-				requests = append(requests, l.signWithKey(l.keys[member.SigningKey], &schema.KeyCeremony{Payload: step.Payload}))
-			}
-		}
-		// Only the first of these is certain to be accepted, since five dealings complete that phase.
-		l.Execute(requests[0])
-	}
+	l.CompleteCeremony()
+	members, secrets := l.chain.Latest().Members, l.secrets
 	view := l.Machine.View()
 	sharing, root, secret := view.Sharing(), view.UnpublishedRoot(), edwards25519.NewScalar()
 	for _, id := range sharing.Holders() {
@@ -54,6 +38,26 @@ func (l *Log) publishAuthority() {
 	}
 	signature := signWithScalar(secret, sharing.Groups[0].PublicKey[:], testutil.Must(view.Profile().EncodeRootTBS(root.Index, &root.Entry)))
 	l.Execute(l.signWithKey(l.keys[members[0].SigningKey], &schema.PublishAuthority{RootSignature: signature}))
+}
+
+// CompleteCeremony executes the members' steps until the pending key ceremony has activated its sharing.
+func (l *Log) CompleteCeremony() {
+	active := l.Machine.View().Sharing()
+	random := rand.NewChaCha8([32]byte{byte(l.Machine.View().LastCeremonyID() - 1)})
+	for l.Machine.View().Sharing() == active {
+		var requests []*schema.Request
+		for _, member := range l.chain.Latest().Members {
+			step := testutil.Must(dkg.ComputeStep(member.ID, cmp.Or(l.secrets[member.ID], new(dkg.Secrets)), active, l.Machine.View().Ceremony(), random))
+			if step.Persist != nil {
+				l.secrets[member.ID] = step.Persist
+			}
+			if step.Payload != nil {
+				requests = append(requests, l.signWithKey(l.keys[member.SigningKey], &schema.KeyCeremony{Payload: step.Payload}))
+			}
+		}
+		// Only the first of these is certain to be accepted, since five dealings complete that phase.
+		l.Execute(requests[0])
+	}
 }
 
 func signWithScalar(secret *edwards25519.Scalar, publicKey, message []byte) schema.Signature {

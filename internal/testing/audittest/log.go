@@ -17,6 +17,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/crypto/dkg"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/log/tiles"
 	"github.com/lomafreight/septet/internal/state"
@@ -40,6 +41,7 @@ type Log struct {
 	// keys holds every signing key that a member has had.
 	keys     map[schema.PublicKey]ed25519.PrivateKey
 	logKey   edwards25519.Scalar
+	secrets  map[schema.MemberID]*dkg.Secrets
 	sequence uint64
 	// unstored holds the entries since the last Publish.
 	unstored [][]byte
@@ -63,6 +65,7 @@ func NewLog(directory disk.FS, parameters schema.Parameters) *Log {
 	machine, first, err := state.New(genesis)
 	l.Machine, l.hash, l.unstored = testutil.Must(machine, err), genesis.Hash(), first.Entries
 	l.chain = testutil.Must(verify.NewChain(genesis, l.hash))
+	l.secrets = map[schema.MemberID]*dkg.Secrets{}
 	l.publishAuthority()
 	l.RenewMembers()
 	grant := schema.Grant{Services: []string{"*"}, Networks: []string{"10.0.0.0/8"}, MaxInstances: 1 << 24, OperationsPerMinute: 1 << 24}
