@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -47,6 +48,11 @@ func (m *mirror) copyTiles(ctx context.Context) error {
 	}
 	if err := m.keepBundlesBeforeGap(ctx, start); err != nil {
 		return err
+	}
+	if m.Repair {
+		if err := m.repairPartialTiles(ctx); err != nil {
+			return err
+		}
 	}
 	if m.gapErr != nil {
 		return m.writeFile(gapMarkerPath, []byte("A source that did not answer may have the entries before first-index.\n"))
@@ -89,7 +95,7 @@ func (m *mirror) keepLastBundle(ctx context.Context, full tlog.Tile, partials []
 	var intactWidth, storedWidth int
 	paths := []string{lastPath}
 	for _, file := range partials {
-		width, _ := strconv.Atoi(file.Name())
+		width, _ := strconv.Atoi(strings.TrimSuffix(file.Name(), damagedSuffix))
 		storedWidth, paths = max(storedWidth, width), append(paths, tiles.FormatPath(full)+".p/"+file.Name())
 	}
 	for _, path := range paths {
@@ -102,21 +108,28 @@ func (m *mirror) keepLastBundle(ctx context.Context, full tlog.Tile, partials []
 		m.lostCount.Add(1)
 	}
 	if widest == nil {
-		return nil
+		_, err := m.quarantineFile(lastPath)
+		return err
 	}
 	return m.writeFile(lastPath, widest)
 }
 
 // quarantineTile renames a damaged bundle that no source has, so that readers see a gap instead.
 func (m *mirror) quarantineTile(tile tlog.Tile) error {
-	path := m.getPath(tiles.FormatPath(tile))
-	err := os.Rename(path, path+damagedSuffix)
-	if err == nil {
+	isRenamed, err := m.quarantineFile(tiles.FormatPath(tile))
+	if isRenamed {
 		m.lostCount.Add(1)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		return nil
 	}
 	return err
+}
+
+// quarantineFile accepts an absent file.
+func (m *mirror) quarantineFile(path string) (isRenamed bool, err error) {
+	err = os.Rename(m.getPath(path), m.getPath(path+damagedSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // copyLevel copies the tiles of one level, from the entry at index last down to that at start. At a
