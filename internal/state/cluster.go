@@ -49,6 +49,7 @@ func (s *cluster) Wire(c *wire.Codec) {
 	if s.Parameters.StateVersion > 2 {
 		for i := range s.Replicas {
 			wire.Uint64(c, &s.Replicas[i].RotationSequence)
+			wire.Uint8(c, &s.Replicas[i].RotationPhase)
 		}
 		s.Loss.Wire(c)
 	}
@@ -119,6 +120,8 @@ type replica struct {
 	// RotationSequence is the highest sequence number of an author who has not seen the member's activation or the latest
 	// RequireRotation. It is coded by the cluster record, from state version 3 on, and is 0 before.
 	RotationSequence uint64
+	// RotationPhase is the member's phase before the last change of the members, or 0. It is coded like RotationSequence.
+	RotationPhase uint8
 }
 
 func (r *replica) Wire(c *wire.Codec) {

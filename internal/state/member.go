@@ -18,9 +18,6 @@ const (
 	resharingRefillInterval = 10 * time.Minute
 )
 
-// rotationPhaseCount is the number of times in each interval at which a member may be due to rotate its key.
-const rotationPhaseCount = 7
-
 // findAuthorMember returns the position of the current member that signed request.
 func (t *transaction) findAuthorMember(request *VerifiedRequest) (int, *schema.Refusal) {
 	member := t.cluster.Membership.ByKey(request.Author)
@@ -78,7 +75,7 @@ func (t *transaction) planRotateSigningKey(request *VerifiedRequest, o *schema.R
 	// Such a rotation neither clears the requirement nor is free because of it.
 	remainsRequired := updated.RotationRequired && !t.isBeforeVersion3() && request.Sequence <= updated.RotationSequence
 	updated.RotationRequired = updated.RotationRequired && !remainsRequired
-	wait := t.chargeRotation(t.cluster.Membership.Members[position].ID, &updated)
+	wait := t.chargeRotation(position, &updated)
 	if wait > 0 {
 		return nil, refuseRate(wait, "member %s exceeds its quota of signing key rotations, which `septet member rotate %[1]s` refills", name)
 	}
@@ -93,25 +90,14 @@ func (t *transaction) planRotateSigningKey(request *VerifiedRequest, o *schema.R
 
 // chargeRotation takes a rotation from the quota of member, or returns the time until it can. One
 // that the schedule or the admins demand is free.
-func (t *transaction) chargeRotation(id schema.MemberID, member *replica) (wait time.Duration) {
+func (t *transaction) chargeRotation(position int, member *replica) (wait time.Duration) {
 	parameters := &t.cluster.Parameters
 	switch {
 	case t.isVersion1():
 		return member.Rotations.takeToken(t.seal.Age, min(10*time.Minute, parameters.KeyRotationInterval/2, parameters.CertificateLifetime/2), 4)
-	case member.isRotationDue(id, t.seal.Age, parameters):
+	case member.RotationRequired || t.cluster.isRotationScheduled(position, t.seal.Age):
 		return 0
 	default:
 		return member.Rotations.takeToken(t.seal.Age, rotationRefillInterval, rejoinBurst)
 	}
-}
-
-// isRotationDue staggers the members over the interval from state version 3 on. A rotation erases a key, so a
-// backup can restore the cluster only while a quorum has not rotated since.
-func (r *replica) isRotationDue(id schema.MemberID, age time.Duration, parameters *schema.Parameters) bool {
-	interval := parameters.KeyRotationInterval
-	if parameters.StateVersion < 3 {
-		return r.RotationRequired || age-r.KeyAge >= interval
-	}
-	offset := interval / rotationPhaseCount * time.Duration((id-1)%rotationPhaseCount)
-	return r.RotationRequired || (age+offset)/interval > (r.KeyAge+offset)/interval
 }

@@ -44,6 +44,9 @@ func (t *transaction) activatePendingChange() {
 		return
 	}
 	membership, cluster := t.editMembership(), t.editCluster()
+	if !t.isBeforeVersion3() {
+		cluster.storeRotationPhases()
+	}
 	for _, id := range change.Remove {
 		position := cluster.findMember(id)
 		member := &membership.Members[position]

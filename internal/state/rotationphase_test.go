@@ -1,0 +1,45 @@
+package state
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+func TestMembershipChangesKeepKeyRotationsStaggered(t *testing.T) {
+	const phaseLength = 10 * time.Second
+	type change struct{ remove, add []string }
+	for name, changes := range map[string][]change{
+		"one replacement":        {{[]string{"r4"}, []string{"r8"}}},
+		"three replacements":     {{[]string{"r4"}, []string{"r8"}}, {[]string{"r1", "r6"}, []string{"r9", "r10"}}},
+		"nine members":           {{nil, []string{"r8", "r9"}}},
+		"addition, then removal": {{nil, []string{"r8", "r9"}}, {[]string{"r4", "r5"}, nil}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newServingHarness(t, func(p *schema.Parameters) { p.KeyRotationInterval = 7 * phaseLength })
+			initial := []change{{nil, []string{"r5", "r6"}}, {nil, []string{"r7"}}}
+			for _, step := range slices.Concat(initial, changes) {
+				operation := &schema.ChangeMembership{Remove: step.remove}
+				for _, name := range step.add {
+					operation.Add = append(operation.Add, h.makeMember(name))
+				}
+				h.accept(h.signAsAdmins(operation))
+				h.runCeremony()
+			}
+			h.machine = h.restoreMachine()
+			membership, dueCounts := h.getView().Membership(), []int{}
+			for previousCount := 0; len(dueCounts) < 7; {
+				h.advanceAge(phaseLength)
+				count := len(slices.DeleteFunc(slices.Clone(membership.Members), func(m schema.Member) bool { return !h.getView().IsRotationDue(m.ID) }))
+				dueCounts, previousCount = append(dueCounts, count-previousCount), count
+			}
+			for i, count := range dueCounts {
+				if limit := len(membership.Members) - membership.Quorum(); count == 0 || count+dueCounts[(i+1)%7] > limit {
+					t.Fatalf("%v members become due in the seven phases, expected at least 1 in each and at most %d in two consecutive ones", dueCounts, limit)
+				}
+			}
+		})
+	}
+}
