@@ -16,9 +16,12 @@ import (
 	"github.com/lomafreight/septet/internal/cli/doctor"
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/peers"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
+
+const statusPollInterval = 250 * time.Millisecond
 
 // A clusterStatus combines what the members say about themselves with the verified head.
 type clusterStatus struct {
@@ -39,6 +42,9 @@ type clusterStatus struct {
 	healthyCount int
 	// isUncertain is set if a quorum works and hears a quorum, and too few of them are heard by one.
 	isUncertain bool
+	// hasRecentHead is set if the head is younger, by every member's clock, than the silence that shows a link to be down.
+	hasRecentHead  bool
+	majorityLeader string
 }
 
 // A replicaStatus holds either a member's own report or the reason why there is none.
@@ -63,24 +69,52 @@ func newStatusCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}, loadNoKey, func(ctx context.Context, s *session, _ []string) error {
 		start := time.Now()
-		members, err := s.GetStatus(ctx)
+		status, err := resolveStatus(ctx, func() (*clusterStatus, error) {
+			members, err := s.GetStatus(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return summarizeStatus(s.Chain(), s.Head(), members), nil
+		})
 		if err != nil {
 			return err
 		}
-		status := summarizeStatus(s.Chain(), s.Head(), members)
 		if err := s.printResult(status, status.format(start, time.Now())); err != nil {
 			return err
 		}
-		for _, member := range members {
+		for _, member := range status.Replicas {
 			if member.Status != nil && (status.HasQuorum || !requireQuorum) {
 				return nil
 			}
 		}
 		return fmt.Errorf("%w: %d of %d members are serving and %d are healthy, expected at least %d",
-			client.ErrNoQuorum, status.ServingCount, len(members), status.healthyCount, status.Quorum)
+			client.ErrNoQuorum, status.ServingCount, len(status.Replicas), status.healthyCount, status.Quorum)
 	})
 	command.Flags().BoolVar(&requireQuorum, "require-quorum", false, "exit with 4 unless a quorum of members is serving")
 	return command
+}
+
+// resolveStatus repeats survey while the reports leave the quorum uncertain, until ctx ends. The links do not
+// determine whether batches commit, but a verified head from the time of the cuts proves it.
+func resolveStatus(ctx context.Context, survey func() (*clusterStatus, error)) (*clusterStatus, error) {
+	status, err := survey()
+	if err != nil {
+		return nil, err
+	}
+	for initialSize := status.Size; status.isUncertain && !status.hasRecentHead && status.Size <= initialSize; {
+		select {
+		case <-ctx.Done():
+			return status, nil
+		case <-time.After(statusPollInterval):
+		}
+		if next, err := survey(); err == nil && ctx.Err() == nil { // an interrupted survey lacks reports
+			status = next
+		}
+	}
+	if status.isUncertain {
+		status.HasQuorum, status.isUncertain, status.Leader = true, false, status.majorityLeader
+	}
+	return status, nil
 }
 
 // summarizeStatus takes a verified head, or nil.
@@ -111,8 +145,12 @@ func summarizeStatus(chain *verify.Chain, head *schema.Head, members []client.Me
 	status.HasQuorum, status.Margin = admittingCount >= status.Quorum && assessment.CanServe(), assessment.Margin()
 	status.isUncertain = !status.HasQuorum && admittingCount > 0 && admittingCount+unheardCount >= status.Quorum && assessment.CanServe()
 	status.healthyCount = assessment.CountHealthy()
+	status.hasRecentHead = head != nil && !slices.ContainsFunc(members, func(member client.MemberStatus) bool {
+		return member.Status != nil && member.Status.WallTime.Sub(head.Seal.Time.Time()).Abs() >= peers.SilenceTimeout
+	})
+	status.majorityLeader, _ = findMajority(members, func(status *client.Status) string { return status.Leader })
 	if status.HasQuorum {
-		status.Leader, _ = findMajority(members, func(status *client.Status) string { return status.Leader })
+		status.Leader = status.majorityLeader
 	}
 	return status
 }

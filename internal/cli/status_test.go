@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/net/health"
@@ -44,5 +47,39 @@ func TestOneWayCutsAreNotReportedAsALostQuorum(t *testing.T) {
 		if text := status.describeMargin(); strings.Contains(text, "NO QUORUM") != isLost || status.HasQuorum || status.Margin >= 0 {
 			t.Errorf("with %d unheard members the status is %q with the margin %d, expected a negative one and a lost quorum to be %v", unheardCount, text, status.Margin, isLost)
 		}
+	}
+}
+
+func TestCommitUnderOneWayCutsProvesAQuorum(t *testing.T) {
+	for name, test := range map[string]struct {
+		headAge, commitDelay time.Duration
+		hasQuorum            bool
+	}{
+		"recent commit":  {time.Second, time.Hour, true},
+		"idle heartbeat": {3 * time.Second, 7 * time.Second, true},
+		"stalled":        {3 * time.Second, time.Hour, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			log, start := verifytest.NewLog(7), time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), defaultTimeout)
+			defer cancel()
+			status, err := resolveStatus(ctx, func() (*clusterStatus, error) {
+				if time.Since(start) >= test.commitDelay {
+					log.Commit()
+				}
+				var members []client.MemberStatus
+				for index, member := range log.Chain.Latest().Members {
+					report := &client.Status{Phase: protocol.PhaseServing, Leader: "r7", WallTime: log.Time.Time().Add(test.headAge + time.Since(start))}
+					if index < 3 {
+						report.WaitingFor, report.Impairments = "a quorum that hears it", health.Unconfirmed
+					}
+					members = append(members, client.MemberStatus{Member: member, Status: report})
+				}
+				return summarizeStatus(log.Chain, log.Head, members), nil
+			})
+			if err != nil || status.HasQuorum != test.hasQuorum || (status.Leader == "r7") != test.hasQuorum || status.Margin >= 0 || !strings.Contains(status.describeMargin(), "NONE may fail") {
+				t.Errorf("%s: status is %+v, %v, expected HasQuorum %v and a negative margin", name, status, err, test.hasQuorum)
+			}
+		})
 	}
 }
