@@ -7,12 +7,17 @@ A prediction from the reported links failed. Of the 79 cuts in which five member
 other's votes alone, 67 issued a certificate within 15 s and 12 did not.
 
 So status no longer claims what it cannot know. If five members hear a quorum and at least one admits requests, it says that links are down in one
-direction and that writes may be refused, as `doctor` does. `has_quorum` stays false and `--require-quorum` exits with 4, since fewer than five serve.
+direction and that writes may be refused, as `doctor` does. `has_quorum` stayed false, since fewer than five serve.
 A trial write would decide it, but status needs no key.
 
 A second attempt asked whether any rule on the links could be exact. Ten random cuts with this status were each applied in all seven rotations of the members, which keeps the
 graph and changes only which member has which position in it. In three of the ten, the outcome differed between rotations: 5 of the 70 runs issued fewer than six certificates in 15 s.
-So the graph alone does not decide it, and counting the unheard members as serving would make `has_quorum` true while writes stall. Growth of the log would prove a quorum, but
-an idle cluster shows none within the command's time. The remaining fix is to forward votes around a cut, which changes the consensus protocol and was not tried.
+So the graph alone does not decide it, and counting the unheard members as serving would make `has_quorum` true while writes stall.
 
-Tests: `TestOneWayCutsAreNotReportedAsALostQuorum`, and the expected failure `sim.KnownBugStatusHasNoQuorumUnderOneWayCutsWhileWritesWork`.
+The third attempt observes a commit. In that state `has_quorum` is true if the verified head is under 3 s old by every member's clock, or grows
+within `--timeout`. The 3 s and the default of 8 s cover the 10 s between the batches of an idle cluster. The margin is unchanged, and negative.
+On seven idle processes with seven links cut, `has_quorum` was false in three of three calls before and true in all three after, and a certificate was issued.
+
+Cost: in that state the command takes up to its timeout. A commit proves a quorum of votes, not that every request succeeds.
+
+Tests: `cli.OneWayCutsAreNotReportedAsALostQuorum`, `cli.CommitUnderOneWayCutsProvesAQuorum`.
