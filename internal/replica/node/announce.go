@@ -14,6 +14,7 @@ func (n *Node) buildAnnounce() *peermsg.Announce {
 	announce.ExecutedSharingID, announce.Load = n.executor.GetSharingID(), int64(n.intake.CountUnanswered())
 	announce.HasLostVotes, announce.LearnerMark = !n.keys.MayVote(), n.keys.GetLearnerMark()
 	announce.LostLogSize = n.sizeMarks.peakLogSize
+	announce.ExecutedSlot = n.executor.GetSlot()
 	return announce
 }
 

@@ -135,6 +135,7 @@ func Open(config Config) (*Node, error) {
 func (n *Node) Start() {
 	n.liveness = n.startLiveness()
 	n.names = n.newNameServer()
+	n.consensus.ListBatchHolders = n.adminRecovery.listBatchHolders
 	n.loadAdminMark()
 	n.discardLostHeads()
 	n.adoptChain()

@@ -155,6 +155,8 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 		waitingFor = "a quorum that hears it; its messages do not reach " + strings.Join(n.peers.ListUnreachedVoters(), ", ")
 	case n.adminRecovery.describeAbsentSurvivors() != "":
 		waitingFor = n.adminRecovery.describeAbsentSurvivors()
+	case n.adminRecovery.describeBatchHolders() != "":
+		waitingFor = n.adminRecovery.describeBatchHolders()
 	case n.committer.GetView().Sharing() == nil:
 		waitingFor = "the first key generation, which waits for " + strings.Join(n.listCeremonyLaggards(), ", ")
 	}

@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -64,6 +65,8 @@ type ConsensusConfig struct {
 	KeyDirectory disk.FS
 	// ListSurvivors returns the members whose votes a pending admin recovery requires.
 	ListSurvivors func() (survivors []schema.MemberID, isPending bool)
+	// ListBatchHolders is optional. It returns the peers that have executed slot, if a pending admin recovery keeps their batch.
+	ListBatchHolders func(slot uint64) []schema.MemberID
 	// OnCoreStarted is called when the replica starts to vote in an epoch.
 	OnCoreStarted func()
 	// OnAccepted takes each proposal that the core has accepted. It may never be decided.
@@ -203,7 +206,7 @@ func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch
 		return fmt.Errorf("batch names proposer %d, expected %d", batch.proposer, leader)
 	}
 	if executed == nil {
-		if err := c.checkLossComesFirst(batch); err != nil {
+		if err := cmp.Or(c.checkKeptBatch(leader, proposal.Slot), c.checkLossComesFirst(batch)); err != nil {
 			return err
 		}
 	}

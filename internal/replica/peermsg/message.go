@@ -91,6 +91,8 @@ type Announce struct {
 	WallTime     schema.Timestamp
 	// ExecutedSharingID is that of the active sharing at the end of the sender's log, committed or not.
 	ExecutedSharingID uint64
+	// ExecutedSlot is the slot of the last batch in that log.
+	ExecutedSlot uint64
 	// FirstIndex is that of the first entry that the sender has not pruned.
 	FirstIndex int64
 	// Backfill is for operators. It is nil if the sender holds the retained log.
@@ -113,6 +115,7 @@ func (m *Announce) Wire(c *wire.Codec) {
 	wire.Strings(c, &m.UnheardPeers, 2*schema.MaxMembers, schema.MaxLabelLength)
 	m.WallTime.Wire(c)
 	wire.Uint64(c, &m.ExecutedSharingID)
+	wire.Uint64(c, &m.ExecutedSlot)
 	wire.Int64(c, &m.FirstIndex)
 	wire.Optional(c, &m.Backfill)
 	schema.WireDuration(c, &m.Wait)

@@ -75,7 +75,9 @@ func TestOnlyHolderOfABatchStopsAfterARecovery(t *testing.T) {
 	startAll(cluster.Replicas...)
 	holder.process.checkedSize = math.MaxInt64 // its log is known to differ
 	require(t, cluster.RunFor(time.Second))
-	recoverWithTerms(t, workload.Client, cluster.Replicas, cluster.Replicas[1:2])
+	call := buildRecoveryCall(cluster.Replicas, cluster.Replicas[1:2], 0)
+	call.Terms.Abandoned = []string{holder.Name}
+	require(t, submitSignedRecovery(t, workload.Client, cluster.Replicas, call))
 	err := cluster.RunFor(5 * time.Second)
 	if expected := "move the data directory aside"; len(cluster.violations) != 1 || !strings.Contains(fmt.Sprint(holder.Failure), expected) {
 		t.Fatalf("violations are %v, expected only that %s stops with %q\n%s", err, holder.Name, expected, cluster.Describe())
