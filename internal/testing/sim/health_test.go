@@ -149,3 +149,19 @@ func TestPendingNamesakeDoesNotAffectTheHealthOfAMember(t *testing.T) {
 		t.Errorf("%s dials the successor at %v, expected %s first", observer.Name, addresses, successor.Address)
 	}
 }
+
+// `septet status` takes this growth as proof of a quorum. See journal/bug-status-under-one-way-cuts.md.
+func TestIdleLogGrowsUnderOneWayCutsThatAllowWrites(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	unheardMembers := map[string][]string{"r1": {"r2", "r5", "r7"}, "r5": {"r2", "r4"}, "r6": {"r2", "r4"}}
+	cluster.Network.IsBlocked = func(from, to *Replica) bool { return slices.Contains(unheardMembers[to.Name], from.Name) }
+	require(t, cluster.RunFor(5*time.Second))
+	observer := cluster.Replicas[2].Node
+	initialSize := observer.Status().Size
+	require(t, cluster.RunUntil(11*time.Second, "an idle batch commits", func() bool { return observer.Status().Size > initialSize }))
+	requireProgress(t, workload, 15*time.Second)
+	admitting := slices.DeleteFunc(slices.Clone(cluster.Replicas), func(r *Replica) bool { return r.Node.Status().WaitingFor != "" })
+	if len(admitting) >= cluster.Replicas[0].Node.Chain().Latest().Quorum() {
+		t.Errorf("%v admit requests, expected fewer than a quorum", listNames(admitting))
+	}
+}

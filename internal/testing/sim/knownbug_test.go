@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -24,19 +23,5 @@ func TestKnownBugClonedHostReplacesTheEndpointOfTheOriginal(t *testing.T) {
 	endpoints := nametrie.ListEndpoints(cluster.Replicas[6].Node.CommittedView().Names(), "web")
 	if len(endpoints) != 1 || endpoints[0].Address != cloneAddress {
 		t.Errorf("the clone has the error %v and the endpoints are %v, %s", err, endpoints, bugIsFixed)
-	}
-}
-
-// `septet status` reports has_quorum only if a quorum of members waits for nothing. It should whenever writes work.
-// See journal/bug-status-under-one-way-cuts.md.
-func TestKnownBugStatusHasNoQuorumUnderOneWayCutsWhileWritesWork(t *testing.T) {
-	cluster, workload := bootCluster(t)
-	unheardMembers := map[string][]string{"r1": {"r2", "r5", "r7"}, "r5": {"r2", "r4"}, "r6": {"r2", "r4"}}
-	cluster.Network.IsBlocked = func(from, to *Replica) bool { return slices.Contains(unheardMembers[to.Name], from.Name) }
-	require(t, cluster.RunFor(5*time.Second))
-	requireProgress(t, workload, 15*time.Second)
-	admitting := slices.DeleteFunc(slices.Clone(cluster.Replicas), func(r *Replica) bool { return r.Node.Status().WaitingFor != "" })
-	if len(admitting) >= cluster.Replicas[0].Node.Chain().Latest().Quorum() {
-		t.Errorf("%v admit requests, %s", listNames(admitting), bugIsFixed)
 	}
 }
