@@ -134,6 +134,9 @@ func TestFlippedBitInEachStoredFileIsRepaired(t *testing.T) {
 			t.Fatalf("r%d serves the damaged %s", number, paths[0])
 		}
 		requireAudit(number, paths[0])
+		if kind.pattern == "data/served-head" {
+			fetchBody(t, cluster.LogURL(number)+"/checkpoint") // Only this read writes the file, and an audit does not make it.
+		}
 		for i, path := range paths {
 			waitUntilReplaced(t, path, damaged[i])
 		}
