@@ -31,7 +31,7 @@ const (
 
 // ListNames returns the files and subdirectories that a Ledger keeps in its directory.
 func ListNames() []string {
-	return []string{genesisName, logName, chainName, headsName, servedName, snapshotsName}
+	return []string{genesisName, logName, chainName, headsName, servedName, publicationName, snapshotsName}
 }
 
 // Stored is what Open found and verified.
@@ -42,6 +42,8 @@ type Stored struct {
 	Head, Published *schema.Head
 	// Cosigned is that of Heads.
 	Cosigned []schema.Head
+	// Publication is the argument of the last SavePublication, or nil.
+	Publication *SignedPublication
 	// Batches holds the batch of Head and the last ones after it, in order. It is never empty.
 	Batches     []*Batch
 	GenesisView *state.View
@@ -147,6 +149,7 @@ func (l *Ledger) load(genesis *schema.Genesis) (*Stored, error) {
 	stored.Chain = waitForChain()
 	l.reportLoadError(headsName, l.loadHeads(stored))
 	l.loadServedHead(stored)
+	l.reportLoadError(publicationName, l.loadPublication(stored))
 	if GetHeadSize(stored.Head) < GetHeadSize(snapshotHead) {
 		stored.Head = snapshotHead
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
 
 // The file servedName holds the 4-byte length of a head, that head and zeros. It is overwritten in place, which
@@ -45,13 +46,20 @@ func (l *Ledger) loadServedHead(stored *Stored) {
 	}
 	head := new(schema.Head)
 	if wire.Unmarshal(data[4:][:binary.BigEndian.Uint32(data)], head) != nil || head.OriginSignature == nil ||
-		head.Size <= GetHeadSize(stored.Published) || stored.Chain.VerifyHead(head) != nil {
+		head.Size <= GetHeadSize(stored.Published) || !l.containsHead(stored.Chain, head) {
 		return
 	}
-	if tree, err := l.Log.TreeAt(head.Size); err == nil && fromTlog(tree) == head.Tree {
-		stored.Published = head
-		if head.Size > GetHeadSize(stored.Head) {
-			stored.Head = head
-		}
+	stored.Published = head
+	if head.Size > GetHeadSize(stored.Head) {
+		stored.Head = head
 	}
+}
+
+// containsHead reports whether chain verifies head, and its tree is a prefix of the log.
+func (l *Ledger) containsHead(chain *verify.Chain, head *schema.Head) bool {
+	if chain.VerifyHead(head) != nil {
+		return false
+	}
+	tree, err := l.Log.TreeAt(head.Size)
+	return err == nil && fromTlog(tree) == head.Tree
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/ordering"
+	"github.com/lomafreight/septet/internal/replica/signing"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -21,20 +22,22 @@ const (
 	scrubTileCount = 64
 )
 
-// The diskMaintenance does the background work on the disk: it compresses the log, saves heads,
-// and finds damage.
+// The diskMaintenance does the background work on the disk: it compresses the log, saves heads
+// and signed CRLs, and finds damage.
 type diskMaintenance struct {
 	env.Env
-	keys      *keystore.Store
-	isBusy    func() bool
-	executor  *ordering.Executor
-	consensus *ordering.Consensus
-	committer *commit.Committer
-	publisher *commit.Publisher
-	evidence  *commit.EvidenceStore
+	keys        *keystore.Store
+	isBusy      func() bool
+	executor    *ordering.Executor
+	consensus   *ordering.Consensus
+	committer   *commit.Committer
+	publisher   *commit.Publisher
+	evidence    *commit.EvidenceStore
+	revocations *signing.RevocationCache
 
 	maintaining               bool
 	savedHead, savedPublished *schema.Head
+	savedPublication          *ledger.SignedPublication
 	// areHeadsDue forces a rewrite of the heads, which have no checksum.
 	areHeadsDue    bool
 	compressedSize int64
@@ -57,7 +60,8 @@ func (c *diskMaintenance) maintainLog() {
 	saveHeads := head != nil && (head != c.savedHead || published != c.savedPublished || c.areHeadsDue)
 	c.areHeadsDue = false
 	scrub := isIdle && c.Scheduler.Now() >= c.nextScrub
-	var passCompleted bool
+	publication := c.findUnsavedPublication()
+	var passCompleted, isPublicationSaved bool
 	var err error
 	c.Scheduler.Go(sched.Urgent, func() {
 		if compress {
@@ -66,28 +70,48 @@ func (c *diskMaintenance) maintainLog() {
 		if err == nil && saveHeads {
 			err = c.Ledger.SaveHeads(heads)
 		}
+		if err == nil && publication != nil {
+			err = c.Ledger.SavePublication(publication)
+			if isPublicationSaved = err == nil; disk.IsFull(err) {
+				err = nil // A long CRL may not fit while the log still does. The next run retries.
+			}
+		}
 		if err == nil && scrub {
 			passCompleted, err = c.Ledger.Log.Scrub(scrubTileCount)
 		}
 	}, func() {
 		c.maintaining, c.savedHead, c.savedPublished = false, head, published
+		if isPublicationSaved {
+			c.savedPublication = publication
+		}
 		if !c.StopOnError(err) && passCompleted {
 			c.nextScrub = c.Scheduler.Now() + env.ScrubPassPause
 		}
 	})
 }
 
+// findUnsavedPublication returns the served publication, or nil if it is the stored one.
+func (c *diskMaintenance) findUnsavedPublication() *ledger.SignedPublication {
+	if latest := c.revocations.GetLatest(); latest != c.savedPublication {
+		return latest
+	}
+	return nil
+}
+
 func (c *diskMaintenance) collectHeads() *ledger.Heads {
 	return &ledger.Heads{Committed: c.committer.GetHead(), Published: c.publisher.GetHead(), Cosigned: c.committer.ListNewestCosigned()}
 }
 
-// flushLog does what the next maintainLog would, so that a start after a clean stop serves the same checkpoint.
+// flushLog does what the next maintainLog would, so that a start after a clean stop serves the same checkpoint and CRL.
 func (c *diskMaintenance) flushLog() (err error) {
 	if heads := c.collectHeads(); heads.Committed != nil {
 		err = c.Ledger.SaveHeads(heads)
 	}
 	if err == nil {
 		err = c.Ledger.Log.Maintain()
+	}
+	if publication := c.findUnsavedPublication(); err == nil && publication != nil {
+		err = c.Ledger.SavePublication(publication)
 	}
 	if disk.IsFull(err) {
 		return nil // the journal holds every entry

@@ -109,7 +109,7 @@ func (n *Node) wireSigning(shared env.Env, stored *ledger.Stored) {
 	n.revocations.Init(signing.RevocationConfig{
 		Env: shared, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		MayVote: n.mayVote, HasQuorum: n.hasQuorum,
-	})
+	}, stored.Publication)
 }
 
 func (n *Node) wireStorage(shared env.Env, stored *ledger.Stored) error {
@@ -121,8 +121,8 @@ func (n *Node) wireStorage(shared env.Env, stored *ledger.Stored) error {
 	}, stored)
 	n.diskMaintenance = diskMaintenance{
 		Env: shared, keys: n.keys, isBusy: n.intake.IsBusy, executor: &n.executor, consensus: &n.consensus,
-		committer: &n.committer, publisher: &n.publisher, evidence: &n.evidence,
-		savedHead: stored.Head, savedPublished: stored.Published,
+		committer: &n.committer, publisher: &n.publisher, evidence: &n.evidence, revocations: &n.revocations,
+		savedHead: stored.Head, savedPublished: stored.Published, savedPublication: stored.Publication,
 	}
 	return n.evidence.Open(commit.EvidenceConfig{
 		Env: shared, Peers: &n.peers, Committer: &n.committer,

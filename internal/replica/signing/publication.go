@@ -4,13 +4,12 @@ import (
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
 // A signedPublication holds the parts of the replies to GetRevocationList.
 type signedPublication struct {
-	*state.Publication
+	*ledger.SignedPublication
 	// signedLists has the DER of each of Lists.
 	signedLists [][]byte
 	// receipt is that of the last entry, and firstReceipt that of the first.
@@ -21,17 +20,17 @@ type signedPublication struct {
 }
 
 // assemblePublication runs off the loop.
-func assemblePublication(log *ledger.Ledger, publication *state.Publication, head *schema.Head, signatures []schema.Signature) (p *signedPublication, err error) {
-	p = &signedPublication{Publication: publication, patches: map[schema.Hash][]byte{}, parts: protocol.PublicationParts{Bundle: string(publication.Bundle)}}
+func assemblePublication(log *ledger.Ledger, publication *ledger.SignedPublication) (p *signedPublication, err error) {
+	p = &signedPublication{SignedPublication: publication, patches: map[schema.Hash][]byte{}, parts: protocol.PublicationParts{Bundle: string(publication.Bundle)}}
 	for i, list := range publication.Lists {
-		p.signedLists = append(p.signedLists, pki.Assemble(list.TBS, signatures[i]))
+		p.signedLists = append(p.signedLists, pki.Assemble(list.TBS, p.Signatures[i]))
 	}
 	if len(p.Lists) > 1 {
 		p.parts.SecondList = string(pki.DiffRevocationLists(p.Lists[0].TBS, p.signedLists[1]))
 	}
-	p.firstReceipt, err = log.ReadReceipt(p.Lists[0].Index, head)
+	p.firstReceipt, err = log.ReadReceipt(p.Lists[0].Index, &p.Head)
 	if err == nil {
-		p.receipt, err = log.ReadReceipt(p.Index, head)
+		p.receipt, err = log.ReadReceipt(p.Index, &p.Head)
 	}
 	return p, err
 }

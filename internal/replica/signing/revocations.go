@@ -7,6 +7,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/state"
@@ -41,14 +42,35 @@ type RevocationCache struct {
 	// latest is nil until a publication is signed.
 	latest    *signedPublication
 	isSigning bool
+	// isRestored is set while latest is from an earlier run.
+	isRestored bool
 	// startIndex is that of the committed publication when the replica had first caught up, which sets hasCaughtUp.
 	startIndex  int64
 	hasCaughtUp bool
 	waiters     []revocationWaiter
 }
 
-// Init must precede all other calls.
-func (r *RevocationCache) Init(config RevocationConfig) { r.RevocationConfig = config }
+// Init must precede all other calls. stored is the result of GetLatest in an earlier run, or nil.
+func (r *RevocationCache) Init(config RevocationConfig, stored *ledger.SignedPublication) {
+	r.RevocationConfig = config
+	if stored == nil {
+		return
+	}
+	restored, err := assemblePublication(r.Ledger, stored)
+	if err != nil {
+		r.Logger.Warn("ignoring the stored revocation list", "index", stored.Index, "error", err)
+		return
+	}
+	r.latest, r.isRestored = restored, true
+}
+
+// GetLatest returns the served publication, which is immutable, or nil.
+func (r *RevocationCache) GetLatest() *ledger.SignedPublication {
+	if r.latest == nil {
+		return nil
+	}
+	return r.latest.SignedPublication
+}
 
 // GetExpiry returns the end of the validity of the served CRL, or zero.
 func (r *RevocationCache) GetExpiry() schema.Timestamp {
@@ -61,7 +83,7 @@ func (r *RevocationCache) GetExpiry() schema.Timestamp {
 // FindList returns the served DER CRL whose name below a distribution point is name, or nil. It returns
 // none that was replaced while the replica was down.
 func (r *RevocationCache) FindList(name string) []byte {
-	if r.recordStartIndex(); !r.hasCaughtUp || r.getSignedIndex() < r.startIndex {
+	if r.mayHaveMissedPublication() {
 		return nil
 	}
 	for i := 0; r.latest != nil && i < len(r.latest.Lists); i++ {
@@ -70,6 +92,12 @@ func (r *RevocationCache) FindList(name string) []byte {
 		}
 	}
 	return nil
+}
+
+// mayHaveMissedPublication reports whether latest may have been replaced while the replica was down.
+func (r *RevocationCache) mayHaveMissedPublication() bool {
+	r.recordStartIndex()
+	return !r.hasCaughtUp || r.getSignedIndex() < r.startIndex
 }
 
 func (r *RevocationCache) recordStartIndex() {
@@ -99,6 +127,13 @@ func (r *RevocationCache) getSignedIndex() int64 {
 	return r.latest.Index
 }
 
+// canAnswerWaiter delays a restored CRL that may be outdated until the waiter's deadline. With a quorum the
+// caller has a newer one by then, from this replica or from another.
+func (r *RevocationCache) canAnswerWaiter(waiter *revocationWaiter) bool {
+	isDelayed := r.isRestored && r.mayHaveMissedPublication() && r.Scheduler.Now() < waiter.deadline
+	return r.getSignedIndex() >= waiter.MinIndex && !isDelayed
+}
+
 // ServeQuery either returns a refusal or arranges for reply to be called.
 func (r *RevocationCache) ServeQuery(account string, query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
 	executed, isForFirstRoot := r.Executor.GetView().Publication(), query == protocol.RevocationListQuery{}
@@ -114,7 +149,7 @@ func (r *RevocationCache) ServeQuery(account string, query protocol.RevocationLi
 	}
 	waiter := revocationWaiter{query, isForFirstRoot, account, r.Scheduler.Now() + revocationWaitTimeout, reply}
 	switch {
-	case r.getSignedIndex() >= query.MinIndex:
+	case r.canAnswerWaiter(&waiter):
 		r.sendLatest(waiter)
 	case len(r.waiters) >= maxRevocationWaiters:
 		return protocol.RefuseFor(time.Second, schema.Overloaded, "%d calls wait for the revocation list", len(r.waiters))
@@ -145,9 +180,10 @@ func (r *RevocationCache) SignCommitted() {
 // signNextList signs the CRLs that follow those of signatures in turn, since a session admits one long message.
 func (r *RevocationCache) signNextList(publication *state.Publication, head *schema.Head, signatures []schema.Signature) {
 	if len(signatures) == len(publication.Lists) {
+		parts := &ledger.SignedPublication{Publication: *publication, Head: *head, Signatures: signatures}
 		var signed *signedPublication
 		var err error
-		r.Scheduler.Go(sched.Urgent, func() { signed, err = assemblePublication(r.Ledger, publication, head, signatures) }, func() { r.finishSigning(signed, err) })
+		r.Scheduler.Go(sched.Urgent, func() { signed, err = assemblePublication(r.Ledger, parts) }, func() { r.finishSigning(signed, err) })
 		return
 	}
 	target := issuer.Target{Kind: issuer.Certificate, Index: publication.Lists[len(signatures)].Index}
@@ -166,7 +202,7 @@ func (r *RevocationCache) finishSigning(signed *signedPublication, err error) {
 		r.Logger.Warn("cannot sign the revocation list", "error", err)
 		return
 	}
-	r.latest = signed
+	r.latest, r.isRestored = signed, false
 	r.Refresh()
 }
 
@@ -175,7 +211,7 @@ func (r *RevocationCache) answerWaiters() {
 	r.waiters = nil
 	waiters = slices.DeleteFunc(waiters, func(waiter revocationWaiter) bool {
 		switch {
-		case r.getSignedIndex() >= waiter.MinIndex:
+		case r.canAnswerWaiter(&waiter):
 			r.sendLatest(waiter)
 		case r.Scheduler.Now() >= waiter.deadline:
 			waiter.reply(RefuseLogged(waiter.MinIndex, issuer.ErrTimeout))

@@ -188,7 +188,7 @@ func TestFlippedBitInEveryFileIsRepairedAndNeverServed(t *testing.T) {
 	s.Lie(s.liars, "forge-transfers")
 	faultTarget.IsFaulty = true // damage to the last record of a file is a rollback
 	// Some file names hold a counter, so a prefix selects each kind of file.
-	prefixes := []string{"chain", "genesis-hash", "heads", "log/checkpoint", bundlePrefix, "log/hashes-", "log/journal-", "served-head", "snapshots/", "wal"}
+	prefixes := []string{"chain", "genesis-hash", "heads", "log/checkpoint", bundlePrefix, "log/hashes-", "log/journal-", "publication", "served-head", "snapshots/", "wal"}
 	for _, path := range faultTarget.Data.ListPaths() {
 		if !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(path, prefix) }) {
 			t.Errorf("the test does not damage %s", path)

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
@@ -81,5 +83,50 @@ func TestRevokedHostGetsTheRevocationList(t *testing.T) {
 	session.Handle(protocol.Frame{CallID: 1, Message: &protocol.GetRevocationList{}})
 	if _, isList := reply.(*protocol.Committed); !isList {
 		t.Errorf("a key that was never enrolled got %+v, expected the CRL", reply)
+	}
+}
+
+// fetchStaleRevocationList returns the reply of replica to a query that accepts any CRL.
+func fetchStaleRevocationList(t *testing.T, cluster *Cluster, replica *Replica) (reply protocol.Message) {
+	t.Helper()
+	session := replica.Node.NewSession(schema.PublicKey{1}, func(frame protocol.Frame) { reply = frame.Message })
+	session.Handle(protocol.Frame{CallID: 1, Message: &protocol.GetRevocationList{Query: protocol.RevocationListQuery{MinIndex: 1}}})
+	require(t, cluster.RunUntil(5*time.Second, "the query is answered", func() bool { return reply != nil }))
+	if _, isList := reply.(*protocol.Committed); !isList {
+		t.Fatalf("%s replied with %+v, expected a CRL", replica.Name, reply)
+	}
+	return reply
+}
+
+func TestRestartWithoutAQuorumKeepsTheRevocationListsAndTheBundle(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	require(t, workload.Administer(&schema.RotateRoot{}))
+	require(t, cluster.RunUntil(time.Minute, "the second root is published", func() bool {
+		return len(cluster.Replicas[0].Node.CommittedView().Publication().Lists) == 2
+	}))
+	require(t, cluster.RunFor(3*time.Second))
+	expected := fetchStaleRevocationList(t, cluster, cluster.Replicas[0])
+	for range 2 {
+		crashAll(cluster.Replicas...)
+		startAll(cluster.Replicas[:4]...)
+		if actual := fetchStaleRevocationList(t, cluster, cluster.Replicas[0]); !bytes.Equal(wire.Marshal(actual), wire.Marshal(expected)) {
+			t.Fatalf("the reply after a restart is %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+func TestRestartWithAQuorumPrefersTheLatestRevocationListToTheStoredOne(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	replica, issue := cluster.Replicas[6], workload.buildIssue("web", 1)
+	workload.Avoid(replica)
+	require(t, cluster.RunUntil(5*time.Second, "the certificate is issued", workload.Submit(issue, []ed25519.PrivateKey{workload.Key}, nil).HasEnded))
+	require(t, cluster.RunFor(2*time.Second))
+	replica.Crash()
+	require(t, workload.Administer(&schema.RevokeInstance{Name: issue.Name}))
+	replica.Start()
+	list, err := x509.ParseRevocationList(fetchStaleRevocationList(t, cluster, replica).(*protocol.Committed).Signed)
+	require(t, err)
+	if count := len(list.RevokedCertificateEntries); count != 1 {
+		t.Errorf("the first served CRL has %d entries, expected 1", count)
 	}
 }
