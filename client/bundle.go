@@ -104,7 +104,7 @@ func (c *Client) ensureBundle(ctx context.Context, version int64) error {
 		return nil
 	}
 	// A later version from the state file does not count, since an admin recovery may have dropped it.
-	if list, _, _ := c.revocations.getState(); list != nil && list.Receipt != nil && list.getIndex() >= version {
+	if c.hasFetchedListSince(version) {
 		return nil
 	}
 	startedAt := time.Now()
@@ -126,16 +126,37 @@ func (c *Client) ensureBundle(ctx context.Context, version int64) error {
 
 // getMinListIndex returns the lowest index of a CRL that would not bring back an earlier bundle.
 func (c *Client) getMinListIndex() int64 {
-	if bundle := c.Bundle(); bundle != nil && (bundle.Receipt == nil || !c.mayBeDropped(&bundle.Receipt.Head, bundle.Version+1)) {
+	if bundle := c.Bundle(); bundle != nil && !c.mayBeDroppedBundle(bundle) {
 		return max(1, bundle.Version)
 	}
 	return 1
 }
 
+// mayBeDroppedBundle reports whether an applied recovery may have dropped the change that made bundle.
+func (c *Client) mayBeDroppedBundle(bundle *verify.Bundle) bool {
+	return bundle.Receipt != nil && c.mayBeDropped(&bundle.Receipt.Head, bundle.Version+1)
+}
+
 // selectBundle returns the client's bundle, unless that has yet to catch up with a stored credential.
 func (i *Identity) selectBundle(credential *Credential) *verify.Bundle {
-	if bundle := i.client.Bundle(); bundle != nil && bundle.FindIssuer(credential.Leaf) != nil {
-		return bundle
+	if held := i.client.Bundle(); held != nil && i.client.supersedesBundle(held, credential) {
+		return held
 	}
 	return cmp.Or(credential.Bundle, &verify.Bundle{Roots: []verify.Root{{Certificate: credential.Root}}})
+}
+
+// supersedesBundle reports whether held, the client's bundle, is at least as recent as that of credential.
+// Versions, serial numbers and CRL numbers are all log indexes.
+func (c *Client) supersedesBundle(held *verify.Bundle, credential *Credential) bool {
+	own := credential.Bundle
+	if own == nil {
+		return held.FindIssuer(credential.Leaf) != nil || held.Version > credential.Leaf.SerialNumber.Int64()
+	}
+	return held.Version >= own.Version || c.hasFetchedListSince(own.Version) || c.mayBeDroppedBundle(own)
+}
+
+// hasFetchedListSince reports whether a replica has supplied the held CRL, and its index is at least minIndex.
+func (c *Client) hasFetchedListSince(minIndex int64) bool {
+	list, _, _ := c.revocations.getState()
+	return list != nil && list.Receipt != nil && list.getIndex() >= minIndex
 }

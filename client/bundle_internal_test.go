@@ -1,14 +1,19 @@
 package client
 
 import (
+	"crypto/x509"
 	"errors"
+	"math"
+	"math/big"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
@@ -81,4 +86,68 @@ func TestBundleOutlastsARestartButNotARecoveryThatDropsIt(t *testing.T) {
 	log.Commit()
 	acceptReply(restarted, &protocol.Committed{Receipt: *log.BuildReceipt(index), Signed: der})
 	openClient(1)
+}
+
+// buildBundle returns a bundle with one root for each ID, whose subject is that ID.
+func buildBundle(version int64, ids ...schema.RootID) *verify.Bundle {
+	bundle := &verify.Bundle{Version: version}
+	for _, id := range ids {
+		bundle.Roots = append(bundle.Roots, verify.Root{Certificate: &x509.Certificate{RawSubject: []byte{byte(id)}}, ID: id, Status: schema.RootActive})
+	}
+	return bundle
+}
+
+func newOfflineClient(t *testing.T, log *verifytest.Log) *Client {
+	c, err := New(Config{GenesisHash: log.Chain.GenesisHash(), Replicas: []string{"127.0.0.1:1"}, Chain: log.Chain})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestRenewalIsDueOnceTheRootHasLeftTheBundle(t *testing.T) {
+	c := newOfflineClient(t, verifytest.NewLog(7))
+	list := &RevocationList{RevocationList: new(x509.RevocationList), Bundle: buildBundle(100, 1, 3)}
+	for root, expected := range map[schema.RootID]bool{0: true, 1: false, 2: true, 3: false, 4: false} {
+		identity := &Identity{client: c, root: root, renewalBootTime: math.MaxInt64, renewalTime: time.Now().Add(time.Hour)}
+		if isDue := identity.isRenewalDue(list); isDue != expected {
+			t.Errorf("root %d: isRenewalDue is %t, expected %t", root, isDue, expected)
+		}
+	}
+}
+
+func TestIdentityTrustsTheLaterBundle(t *testing.T) {
+	for name, test := range map[string]struct {
+		held, stored  *verify.Bundle
+		isHeldTrusted bool
+	}{
+		"initial bundle":           {buildBundle(0, 0), buildBundle(40, 0, 1), false},
+		"stale bundle":             {buildBundle(20, 0), buildBundle(40, 0, 1), false},
+		"later bundle":             {buildBundle(60, 0, 1), buildBundle(40, 0), true},
+		"evicted root":             {buildBundle(60, 1, 2), buildBundle(40, 0, 1), true},
+		"nil Bundle, known root":   {buildBundle(20, 0), nil, true},
+		"nil Bundle, evicted root": {buildBundle(60, 1, 2), nil, true},
+		"nil Bundle, unknown root": {buildBundle(20), nil, false},
+	} {
+		identity := &Identity{client: newOfflineClient(t, verifytest.NewLog(7))}
+		identity.client.trust.bundle.Store(test.held)
+		leaf := &x509.Certificate{RawIssuer: []byte{0}, SerialNumber: big.NewInt(50)}
+		selected := identity.selectBundle(&Credential{Certificate: Certificate{Leaf: leaf, Bundle: test.stored}})
+		if isHeldTrusted := selected == test.held; isHeldTrusted != test.isHeldTrusted {
+			t.Errorf("%s: isHeldTrusted is %t, expected %t", name, isHeldTrusted, test.isHeldTrusted)
+		}
+	}
+}
+
+func TestIdentityDistrustsAStoredBundleThatARecoveryHasDropped(t *testing.T) {
+	log := verifytest.NewLog(7)
+	log.PublishAuthority()
+	log.Commit()
+	reply := commitPublication(t, log.Fork())
+	stored := testutil.Must(verifyPublication(log.Chain, reply.Signed, reply, nil)).Bundle
+	credential := &Credential{Certificate: Certificate{Leaf: &x509.Certificate{RawIssuer: log.Chain.Root().RawSubject}, Bundle: stored}}
+	identity := &Identity{client: newOfflineClient(t, log)}
+	testutil.RequireNoError(t, identity.client.applyRecovery(log.Recover(4, 5, 6)))
+	if version := identity.selectBundle(credential).Version; version != 0 {
+		t.Errorf("the trusted bundle has version %d, expected 0", version)
+	}
 }

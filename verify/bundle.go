@@ -128,9 +128,11 @@ func (b *Bundle) FindIssuer(leaf *x509.Certificate) *Root {
 	return &b.Roots[index]
 }
 
-// IsRetired reports whether the bundle lists the root with id as retired.
+// IsRetired reports whether the bundle lists the root with id as retired, or lacks it and has a later one:
+// a full bundle drops its oldest retired root.
 func (b *Bundle) IsRetired(id schema.RootID) bool {
-	return slices.ContainsFunc(b.Roots, func(root Root) bool { return root.ID == id && root.Status == schema.RootRetired })
+	index := slices.IndexFunc(b.Roots, func(root Root) bool { return root.ID >= id })
+	return index >= 0 && (b.Roots[index].ID > id || b.Roots[index].Status == schema.RootRetired)
 }
 
 // VerifyRevocationLists checks that ders holds the CRL of each trusted root that the bundle's receipt proves.
