@@ -58,7 +58,7 @@ type Instance struct {
 type State struct {
 	Credential     *client.Credential
 	RevocationList *client.RevocationList
-	// Bundle is set if Credential is.
+	// Bundle is set if Credential or RevocationList is.
 	Bundle *verify.Bundle
 	// Err is the error of the latest request for a certificate.
 	Err error
@@ -176,16 +176,24 @@ func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVID
 	return response, nil
 }
 
+// buildBundlesResponse needs no usable certificate, since a revoked caller still verifies its peers. Without a
+// credential it needs a CRL from a replica: the bundle of the state file may be older than the caller's.
 func buildBundlesResponse(_ []Instance, states []State) (*workload.X509BundlesResponse, error) {
 	for _, state := range states {
-		if state.Credential != nil {
-			trustDomain := state.Credential.Root.URIs[0].String()
-			response := &workload.X509BundlesResponse{Crl: encodeRevocationLists(states), Bundles: map[string][]byte{trustDomain: encodeBundle(state.Bundle)}}
-			if proto.Size(response) > maxResponseSize {
-				response.Crl = nil
-			}
-			return response, nil
+		var root *x509.Certificate
+		switch list := state.RevocationList; {
+		case state.Credential != nil:
+			root = state.Credential.Root
+		case list != nil && list.Receipt != nil:
+			root = list.Bundle.Roots[0].Certificate
+		default:
+			continue
 		}
+		response := &workload.X509BundlesResponse{Crl: encodeRevocationLists(states), Bundles: map[string][]byte{root.URIs[0].String(): encodeBundle(state.Bundle)}}
+		if proto.Size(response) > maxResponseSize {
+			response.Crl = nil
+		}
+		return response, nil
 	}
 	return nil, status.Error(codes.Unavailable, "no certificate has been issued yet")
 }

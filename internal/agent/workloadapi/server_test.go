@@ -158,3 +158,23 @@ func TestListenReplacesOnlyAnUnusedSocket(t *testing.T) {
 		t.Error("Listen replaced a regular file")
 	}
 }
+
+func TestRevokedCallerGetsTheBundleAndItsRevocationList(t *testing.T) {
+	cluster := mockcluster.Start(t, time.Hour)
+	c := testutil.Must(client.New(client.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey()}))
+	defer c.Close()
+	request := client.IssueRequest{Name: schema.InstanceName{Service: "web", Instance: "a"}, PublicKey: testutil.Must(client.GenerateKey("")).Public()}
+	credential := &client.Credential{Certificate: *testutil.Must(c.Issue(t.Context(), request))}
+	cluster.Revoke(credential.Receipt.Index)
+	list := testutil.Must(c.GetRevocationList(t.Context()))
+	for name, held := range map[string]*client.Credential{"before a restart": credential, "after a restart": nil} {
+		response, err := buildBundlesResponse(nil, []State{{Credential: held, RevocationList: list, Bundle: list.Bundle}})
+		if err != nil || !slices.Equal(response.Bundles[credential.Root.URIs[0].String()], credential.Root.Raw) || len(response.Crl) != 1 {
+			t.Errorf("%s: response is %v with error %v, expected the root and its CRL", name, response, err)
+		}
+	}
+	restored := &client.RevocationList{RevocationList: list.RevocationList, Bundle: list.Bundle}
+	if _, err := buildBundlesResponse(nil, []State{{RevocationList: restored, Bundle: list.Bundle}}); status.Code(err) != codes.Unavailable {
+		t.Errorf("with a restored CRL and no credential the error is %v, expected Unavailable", err)
+	}
+}
