@@ -31,6 +31,8 @@ type signingFlags struct {
 	// requestPath, unless empty, receives the request instead of the cluster.
 	requestPath string
 	validity    time.Duration
+	// rebuildsIfSuperseded is for an operation that is checked against the state, and copies none of it.
+	rebuildsIfSuperseded bool
 }
 
 // newSigningCommand completes command as a session command that signs with the keys of signing.
@@ -97,19 +99,24 @@ func newSignedChangeCommand(command *cobra.Command, signing *signingFlags, build
 	signing.addRequestFileFlag(command)
 	addDurationFlag(command, &signing.validity, "valid-for", 24*time.Hour, "how long the request in --out can be submitted, at most 30d")
 	return newSigningCommand(command, signing, func(ctx context.Context, s *session, keys []ed25519.PrivateKey, arguments []string) error {
-		operation, err := build(ctx, s, arguments)
-		if err != nil {
-			return err
+		for {
+			operation, err := build(ctx, s, arguments)
+			if err != nil {
+				return err
+			}
+			if signing.requestPath != "" {
+				return s.writeRequest(ctx, signing, operation, keys)
+			}
+			receipt, err := s.commitOperation(ctx, operation, keys)
+			if signing.rebuildsIfSuperseded && client.IsRejected(err, schema.Superseded) {
+				continue
+			}
+			if err != nil {
+				return err
+			}
+			description, _ := describeOperation(operation)
+			return printCommit(s.command, receipt, description)
 		}
-		if signing.requestPath != "" {
-			return s.writeRequest(ctx, signing, operation, keys)
-		}
-		receipt, err := s.commitOperation(ctx, operation, keys)
-		if err != nil {
-			return err
-		}
-		description, _ := describeOperation(operation)
-		return printCommit(s.command, receipt, description)
 	})
 }
 

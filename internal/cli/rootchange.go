@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -12,11 +13,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
+
+const publicationPollInterval = 50 * time.Millisecond
 
 func newRootsCommand() *cobra.Command {
 	return newCommandGroup("root", "List and rotate the roots, and trust those of another CA",
@@ -76,19 +81,19 @@ func parseRootID(text string) (schema.RootID, error) {
 
 func newRootAddCommand() *cobra.Command {
 	var certificatePath, listPath string
-	command := newClusterChangeCommand(&cobra.Command{
+	command := newSignedChangeCommand(&cobra.Command{
 		Use:   "add NAME --cert FILE {--crl FILE | --no-crl}",
 		Short: "Add another CA's certificate to every bundle, or replace its CRL",
 		Long: "The CRL joins every crl.pem: a server that checks CRLs, such as nginx, rejects the clients of a CA\n" +
 			"without a current one. Add each intermediate CA under a name of its own.",
 		Example: "  septet root add legacy --cert legacy-ca.pem --crl legacy-crl.pem",
 		Args:    cobra.ExactArgs(1),
-	}, adminRole, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
+	}, &signingFlags{role: adminRole, rebuildsIfSuperseded: true}, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
 		operation, err := loadExtraRoot(arguments[0], certificatePath, listPath)
 		if err != nil || listPath == "" {
 			return operation, invalidInput(err)
 		}
-		current, err := s.getPublication(ctx, false)
+		current, err := s.readLatestPublication(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -101,6 +106,28 @@ func newRootAddCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("crl", "no-crl")
 	command.MarkFlagsMutuallyExclusive("crl", "no-crl")
 	return command
+}
+
+// readLatestPublication sets s.readLogSize, and returns a publication that has no successor below that size.
+func (s *session) readLatestPublication(ctx context.Context) (*client.RevocationList, error) {
+	head, err := s.GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.readLogSize = head.Size
+	for {
+		// With a key the publication is as recent as the resolver's head. Without one a quorum supplies it.
+		answer, resolveErr := s.ResolveCached(client.Query(names.RevocationListQuery))
+		publication, err := s.getPublication(ctx, false)
+		if err != nil || resolveErr == nil && answer.Head.Size >= head.Size || errors.Is(s.StartResolver(ctx), client.ErrNoHostKey) {
+			return publication, err
+		}
+		select {
+		case <-time.After(publicationPollInterval):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
 }
 
 // loadExtraRoot refuses an expired certificate or CRL. listPath may be empty.
