@@ -46,6 +46,12 @@ func newGenesisCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			for _, member := range members {
+				// Genesis.Validate cannot check this, since an existing genesis must stay valid.
+				if slices.Contains(admins.Keys, member.SigningKey) {
+					return invalidInputf("--admin %s is the signing key of member %s, expected a key from `septet key generate`", member.SigningKey, member.Name)
+				}
+			}
 			signed := &schema.SignedGenesis{Genesis: schema.Genesis{
 				Domain:     strings.TrimSuffix(config.NormalizeName(domain), "."),
 				Time:       schema.TimestampOf(time.Now()),

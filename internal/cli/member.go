@@ -102,7 +102,7 @@ func newMemberSetAddressCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}, adminRole, func(arguments []string) (schema.Operation, error) {
 		name, err := parseLabel("member name", arguments[0])
-		address := config.NormalizeName(arguments[1])
+		address := config.NormalizeAddress(arguments[1])
 		return &schema.SetMemberAddress{Member: name, Address: address}, errors.Join(err, schema.ValidateMemberAddress(address))
 	})
 }

@@ -33,7 +33,7 @@ func newReplicaInitCommand() *cobra.Command {
 		Example: "  septet replica init --dir /var/lib/septet --name r1 --datacenter ams --address r1.example.net:7700",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			member.Name, member.Datacenter, member.Address = config.NormalizeName(member.Name), config.NormalizeName(member.Datacenter), config.NormalizeName(member.Address)
+			member.Name, member.Datacenter, member.Address = config.NormalizeName(member.Name), config.NormalizeName(member.Datacenter), config.NormalizeAddress(member.Address)
 			err := errors.Join(schema.ValidateLabel("member name", member.Name), schema.ValidateLabel("datacenter", member.Datacenter), schema.ValidateMemberAddress(member.Address))
 			if err != nil {
 				return invalidInput(err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/netip"
 	"regexp"
 	"sort"
 	"strconv"
@@ -216,9 +217,23 @@ func (d *document) checkLabel(key, kind string, label *string) {
 	}
 }
 
+// NormalizeAddress returns the canonical form of a host:port, so that equivalent addresses are equal. It validates nothing.
+func NormalizeAddress(address string) string {
+	address = NormalizeName(address)
+	host, port, _ := net.SplitHostPort(address) // An error leaves port empty.
+	portNumber, err := strconv.ParseUint(port, 10, 16)
+	if err != nil {
+		return address
+	}
+	if ip, err := netip.ParseAddr(host); err == nil {
+		host = ip.Unmap().String()
+	}
+	return net.JoinHostPort(host, strconv.FormatUint(portNumber, 10))
+}
+
 // checkAddress normalizes and validates a required host:port.
 func (d *document) checkAddress(key string, address *string) {
-	*address = NormalizeName(*address)
+	*address = NormalizeAddress(*address)
 	if d.require(key, *address != "") {
 		d.recordError(key, schema.ValidateMemberAddress(*address))
 	}
