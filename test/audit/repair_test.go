@@ -27,7 +27,7 @@ type fileKind struct {
 var fileKinds = []fileKind{
 	{"data/genesis-hash", 3}, {"data/chain", -1}, {"data/heads", -1}, {"data/snapshots/0*", -1}, {"data/wal", 20},
 	{"data/log/checkpoint", -1}, {"data/log/journal-*", 20}, {"data/log/hashes-*", 100}, {"data/log/entries/*", 4000},
-	{"data/served-head", 20}, {"keys/secrets", -1}, {"keys/data-mark", -1}, {"keys/log-size", 3}, {"keys/wal-size", 3}, {"keys/view", 10},
+	{"data/served-head", 20}, {"data/publication", -1}, {"keys/secrets", -1}, {"keys/data-mark", -1}, {"keys/log-size", 3}, {"keys/wal-size", 3}, {"keys/view", 10},
 }
 
 // flipBit damages the file at path in place, and returns its new content.
