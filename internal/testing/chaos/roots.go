@@ -36,7 +36,8 @@ func (e *episode) runRootRotation(ctx context.Context) error {
 func (e *episode) changeRoots(ctx context.Context, operation schema.Operation, description string) error {
 	e.addFault(func() error { return nil }, "%s", description)
 	_, err := e.executeAsAdmins(ctx, operation)
-	if client.IsRejected(err, schema.Conflict) || client.IsRejected(err, schema.NotFound) {
+	// The outcome is unknown while a faulty replica holds the request. A late commit of it does no harm.
+	if rejection := client.FindRejection(err); rejection != nil && (rejection.Refusal.Code == schema.Conflict || rejection.Refusal.Code == schema.NotFound) {
 		return nil
 	}
 	return err
