@@ -19,6 +19,8 @@ type checkpointReads struct {
 	saveMutex sync.Mutex
 	// unsavedHead is the last head whose failed write has been logged.
 	unsavedHead *schema.Head
+	// writtenHead is the last head that this process has written. It starts as nil, so the first read replaces a damaged file.
+	writtenHead *schema.Head
 }
 
 // A publishedCheckpoint is a head with an origin signature, and its signed note.
@@ -64,12 +66,13 @@ func (n *Node) SaveServedCheckpoint(note []byte) []byte {
 	reads.saveMutex.Lock()
 	defer reads.saveMutex.Unlock()
 	served, saved := reads.served.Load(), reads.saved.Load()
-	if served == nil || saved != nil && served.head == saved.head {
+	if served == nil || served.head == reads.writtenHead {
 		return note
 	}
 	err := n.ledger.SaveServedHead(served.head)
 	if err == nil {
 		reads.saved.Store(served)
+		reads.writtenHead = served.head
 		return note
 	}
 	if served.head != reads.unsavedHead {

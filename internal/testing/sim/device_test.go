@@ -126,6 +126,22 @@ func TestRestartServesNoSmallerCheckpoint(t *testing.T) {
 	}
 }
 
+func TestFirstCheckpointReadReplacesADamagedServedHead(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	replica := cluster.Replicas[0]
+	commitOneBatch(t, workload, replica)
+	readCheckpoint(t, replica)
+	killProcess(replica)
+	crashAll(cluster.Replicas[1:]...)
+	replica.Start()
+	expected := bytes.Clone(readPath(replica.Data, "served-head"))
+	require(t, disk.WriteFile(replica.Data, "served-head", make([]byte, len(expected)), 0o600))
+	readCheckpoint(t, replica)
+	if !bytes.Equal(readPath(replica.Data, "served-head"), expected) {
+		t.Error("served-head is still damaged after a read of the checkpoint")
+	}
+}
+
 // The simulated disk refuses an overwrite too, like a full file system that copies on write.
 func TestFullDiskServesTheStoredCheckpoint(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
