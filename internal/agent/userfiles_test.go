@@ -1,6 +1,9 @@
 package agent
 
 import (
+	"crypto/ecdsa"
+	"crypto/rsa"
+	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	"io/fs"
@@ -269,4 +272,21 @@ func TestFileThatWasConvertedToDERNeedsNoBackup(t *testing.T) {
 	replaceFile(credentials.CertificateFile, []byte("another leaf"))
 	testutil.RequireNoError(t, store.write(makeFiles(6)))
 	expectBackup(t, store, "*.pem.*", []byte("another leaf"))
+}
+
+func TestKeyInTraditionalDERIsReplacedOnlyIfGenerated(t *testing.T) {
+	ecdsaKey, rsaKey := testutil.Must(client.GenerateKey("p256")).(*ecdsa.PrivateKey), testutil.Must(client.GenerateKey("rsa2048")).(*rsa.PrivateKey)
+	encodings := map[any][]byte{ecdsaKey: testutil.Must(x509.MarshalECPrivateKey(ecdsaKey)), rsaKey: x509.MarshalPKCS1PrivateKey(rsaKey)}
+	for generatedKey := range encodings {
+		for convertedKey, der := range encodings {
+			store, files := newTestStore(t, config.Files{}), makeFiles(0)
+			files[credentials.KeyFile] = testutil.Must(config.EncodePrivateKey(generatedKey))
+			testutil.RequireNoError(t, store.write(files))
+			testutil.RequireNoError(t, os.Remove(store.getPath(credentials.KeyFile)))
+			testutil.RequireNoError(t, os.WriteFile(store.getPath(credentials.KeyFile), der, 0o600))
+			if err := store.write(makeFiles(1)); (err == nil) != (convertedKey == generatedKey) {
+				t.Errorf("with a generated %T, replacing a %T in DER gives error %v", generatedKey, convertedKey, err)
+			}
+		}
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -129,6 +131,7 @@ func chooseBackupName(root *os.Root, name string, newContent []byte) (string, er
 
 // isConvertedFile reports whether content is the DER of the first block of the file with name that Septet has written.
 func isConvertedFile(root *os.Root, name string, content []byte) bool {
+	content = convertKeyToPKCS8(content)
 	generated, _ := readFile(root, filepath.Join(CurrentLink, name))
 	if block, _ := pem.Decode(generated); block != nil && bytes.Equal(block.Bytes, content) {
 		return true
@@ -136,6 +139,24 @@ func isConvertedFile(root *os.Root, name string, content []byte) bool {
 	return slices.ContainsFunc([]string{certificateBlockType, "PRIVATE KEY"}, func(blockType string) bool {
 		return isRecorded(root, string(pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content})))
 	})
+}
+
+// convertKeyToPKCS8 returns der unchanged unless it is a private key in SEC 1 or PKCS #1.
+func convertKeyToPKCS8(der []byte) []byte {
+	var key any
+	key, err := x509.ParseECPrivateKey(der)
+	if err != nil {
+		key, err = x509.ParsePKCS1PrivateKey(der)
+	}
+	// ParseECPrivateKey ignores trailing data, which may be a user's.
+	if rest, _ := asn1.Unmarshal(der, new(asn1.RawValue)); err != nil || len(rest) > 0 {
+		return der
+	}
+	converted, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return der
+	}
+	return converted
 }
 
 // FormatBackupName returns the name under which a user's file or link is kept, given its content or target.
