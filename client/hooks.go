@@ -18,10 +18,21 @@ func init() {
 		return client.(*Client).getStateChunk(ctx, call, accept)
 	}
 	clienthook.ListRecoveries = func(client any) *protocol.RecoveriesReply { return client.(*Client).buildRecoveriesReply() }
+	clienthook.IsRenewalPending = func(identity, credential any) bool {
+		return identity.(*Identity).isRenewalPending(credential.(*Credential))
+	}
 	clienthook.CopyRelays = func(client, source any) {
 		client.(*Client).relays.remembered.Store(source.(*Client).relays.remembered.Load())
 	}
 	clienthook.NewUpstream = func(ctx context.Context, client any, loop *sched.Loop) (clienthook.Upstream, error) {
 		return client.(*Client).newUpstream(ctx, loop)
 	}
+}
+
+// isRenewalPending compares the serial numbers because a certificate is tracked before OnIssue, and published after it.
+func (i *Identity) isRenewalPending(credential *Credential) bool {
+	list, _, _ := i.client.revocations.getState()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return credential == nil || credential.Leaf.SerialNumber.Int64() != i.serial || i.isRenewalDue(list)
 }

@@ -11,4 +11,4 @@ certificate has expired.
 
 **Failed attempt.** Testing only the last update's error also ended the excuse for an expired certificate from the files, before its first renewal.
 
-**Test.** `TestExpiredCredentialExcusesFailuresOnlyWhileItsRenewalFails`.
+**Test.** `TestExpiredCredentialExcusesFailuresOnlyWhileItsRenewalIsPending`.

@@ -4,18 +4,13 @@ import (
 	"context"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/names"
 )
 
-// followHealthCheck keeps the endpoint in its service while the check passes. The certificate at
-// restoredIndex precedes the instance's start.
-func (i *instance) followHealthCheck(ctx context.Context, restoredIndex int64) {
-	getCredential := func() (*client.Credential, bool) {
-		updateErr := i.identity.Err()
-		credential := i.identity.Credential()
-		return credential, isCredentialFinal(credential, restoredIndex, updateErr)
-	}
-	runHealthCheck(ctx, i.service.Health, getCredential, func() bool { return i.mayBeMember(ctx) }, func(healthErr error) {
+// followHealthCheck keeps the endpoint in its service while the check passes.
+func (i *instance) followHealthCheck(ctx context.Context) {
+	runHealthCheck(ctx, i.service.Health, i.getProbeCredential, func() bool { return i.mayBeMember(ctx) }, func(healthErr error) {
 		if healthErr == nil {
 			i.getLogger().Info("health check passed; registering the endpoint", "address", i.service.Address)
 		} else {
@@ -30,10 +25,12 @@ func (i *instance) followHealthCheck(ctx context.Context, restoredIndex int64) {
 	})
 }
 
-// isCredentialFinal reports whether waiting would yield no better credential: the cluster has rejected the request,
-// or a renewal and the last update have succeeded. Then only a wrong local clock can make the credential look expired.
-func isCredentialFinal(credential *client.Credential, restoredIndex int64, updateErr error) bool {
-	return client.FindRejection(updateErr) != nil || credential != nil && credential.Receipt.Index != restoredIndex && updateErr == nil
+// getProbeCredential also reports whether waiting would yield no better credential: the cluster has rejected the request,
+// or no renewal is due. In the second case only a wrong local clock can make the credential look expired.
+func (i *instance) getProbeCredential() (_ *client.Credential, isFinal bool) {
+	isRejected := client.FindRejection(i.identity.Err()) != nil
+	credential := i.identity.Credential()
+	return credential, isRejected || !clienthook.IsRenewalPending(i.identity, credential)
 }
 
 // setHealth changes the endpoint. The caller holds healthMutex.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
@@ -110,32 +111,47 @@ func TestMissingCredentialCountsAgainstAMemberOnlyAfterARejection(t *testing.T) 
 }
 
 // The local clock is ahead by more than the lifetime, so that even a new credential looks expired.
-func TestExpiredCredentialExcusesFailuresOnlyWhileItsRenewalFails(t *testing.T) {
-	const renewedProbe = 5
+func TestExpiredCredentialExcusesFailuresOnlyWhileItsRenewalIsPending(t *testing.T) {
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())
 	server.TLS, server.Config.ErrorLog = &tls.Config{ClientAuth: tls.RequestClientCert}, log.New(io.Discard, "", 0)
 	server.StartTLS()
 	defer server.Close()
-	credential := &client.Credential{Key: server.TLS.Certificates[0].PrivateKey.(crypto.Signer)}
-	leaf := *server.Certificate()
-	credential.Leaf, credential.Receipt, leaf.NotAfter = &leaf, &schema.Receipt{Index: 1}, time.Unix(0, 0)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	probeCount, reportedProbe := 0, 0
-	getCredential := func() (*client.Credential, bool) {
-		switch probeCount++; {
-		case probeCount == 1: // The credential is restored, and its first renewal is pending.
-			return credential, isCredentialFinal(credential, credential.Receipt.Index, nil)
-		case probeCount < renewedProbe:
-			return credential, isCredentialFinal(credential, 0, client.ErrNoQuorum)
-		case probeCount > renewedProbe:
-			cancel()
-		}
-		return credential, isCredentialFinal(credential, 0, nil)
-	}
+	cluster := mockcluster.Start(t, time.Hour)
+	c, i := newTestClient(t, cluster, client.GenerateSigningKey()), new(instance)
+	settings := client.IdentityConfig{Name: schema.InstanceName{Service: "web", Instance: "w1"}}
+	i.identity = testutil.Must(c.NewIdentity(settings))
+	waitUntil(t, "a certificate is issued", func() bool { return i.identity.Credential() != nil })
+	expired := new(*i.identity.Credential())
+	expired.Leaf = new(*expired.Leaf)
+	expired.Leaf.NotBefore, expired.Leaf.NotAfter = time.Unix(0, 0), time.Unix(3600, 0)
 	check := &config.HealthCheck{HTTP: server.URL, Interval: config.Duration{Duration: time.Millisecond}, Timeout: config.Duration{Duration: time.Minute}, FailureThreshold: 1}
-	runHealthCheck(ctx, check, getCredential, func() bool { return true }, func(error) { reportedProbe = probeCount })
-	if reportedProbe != renewedProbe {
-		t.Errorf("probe %d was reported, expected probe %d", reportedProbe, renewedProbe)
+	expectWithdrawal := func(description string, isExpected bool) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		probeCount, isWithdrawn := 0, false
+		getCredential := func() (*client.Credential, bool) {
+			if probeCount++; probeCount > 1 {
+				cancel()
+			}
+			_, isFinal := i.getProbeCredential()
+			return expired, isFinal
+		}
+		runHealthCheck(ctx, check, getCredential, func() bool { return true }, func(err error) { isWithdrawn = err != nil })
+		if isWithdrawn != isExpected {
+			t.Errorf("%s: isWithdrawn is %t, expected %t", description, isWithdrawn, isExpected)
+		}
 	}
+	expectWithdrawal("no renewal is due", true)
+	for id := range schema.MemberID(7) {
+		cluster.Stop(id + 1)
+	}
+	i.identity.Renew()
+	expectWithdrawal("a renewal is pending after a successful update", false)
+	i.identity.Close()
+	settings.Stored = expired
+	settings.GenerateKey = func() (crypto.Signer, error) { return nil, io.ErrUnexpectedEOF }
+	i.identity = testutil.Must(c.NewIdentity(settings))
+	expectWithdrawal("the credential is restored", false)
+	waitUntil(t, "the renewal fails", func() bool { return i.identity.Err() != nil })
+	expectWithdrawal("the renewal has failed", false)
 }

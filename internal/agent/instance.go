@@ -96,7 +96,6 @@ func (i *instance) start(ctx context.Context, predecessor *instance) error {
 		settings.Address = service.Address
 	}
 	settings.Stored = i.restoreCredential(ctx, predecessor)
-	restoredIndex := i.getSnapshot().certificate.index
 	var err error
 	i.identity, err = i.agent.client.NewIdentity(settings)
 	if err != nil {
@@ -105,7 +104,7 @@ func (i *instance) start(ctx context.Context, predecessor *instance) error {
 	// This applies new owners and modes to a stored credential, and repeats a reload that a crash lost.
 	i.scheduleDelivery()
 	if service.Health != nil {
-		go i.followHealthCheck(ctx, restoredIndex)
+		go i.followHealthCheck(ctx)
 	}
 	return nil
 }
