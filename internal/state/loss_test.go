@@ -60,6 +60,22 @@ func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
 	h.accept(h.sign("h1", makeIssue("later", "")))
 }
 
+// A client takes Superseded as proof that its request has not committed, and signs another.
+func TestCommittedRequestIsNeverSupersededByALoss(t *testing.T) {
+	h := newServingHarness(t)
+	requests := []*schema.Request{h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.SetGroup{Group: "kept", Grant: makeGrant("kept")})}
+	h.accept(requests...)
+	h.accept(h.sign("h1", makeIssue("a", "")))
+	h.accept(h.sign("r1", h.signTruncation(h.getView().LogSize()+10)))
+	for _, outcome := range h.execute(requests...) {
+		requireEqual(t, "Duplicate before the expiry", outcome.Duplicate, true)
+	}
+	h.advanceAge(schema.MaxValidity + time.Second)
+	for _, request := range requests {
+		h.refuse(schema.Expired, "request expired", request)
+	}
+}
+
 func TestRecordLossNeedsTheAdminsAMemberAndVersion3(t *testing.T) {
 	h := newServingHarness(t)
 	size := h.getView().LogSize()

@@ -84,11 +84,12 @@ func (t *transaction) checkEnvelope(request *VerifiedRequest) *schema.Refusal {
 	if request.Path != nil && t.isVersion1() {
 		return schema.Refuse(schema.Conflict, "a shared signature needs state version 2, and the cluster has version 1")
 	}
-	if refusal := t.checkLoss(request); refusal != nil {
-		return refusal
-	}
+	// The state forgets a committed request at its expiry, and any other code would say that it has not committed.
 	if request.Expiry < t.seal.Age {
 		return schema.Refuse(schema.Expired, "request expired at log age %v, and the age is %v", request.Expiry, t.seal.Age)
+	}
+	if refusal := t.checkLoss(request); refusal != nil {
+		return refusal
 	}
 	maxValidity := schema.MaxValidity
 	if request.Expiry-t.seal.Age > maxValidity && t.isAdminRequest(request) {
