@@ -30,9 +30,8 @@ type call struct {
 	isDropped func() bool
 	// wasSent reports whether any replica may have received the message.
 	wasSent bool
-	// unrefused holds the replicas that may have forwarded the request, and isRejected belongs to the loop. See rejection.go.
-	unrefused  []*replica
-	isRejected bool
+	// unrefused holds the replicas that may have forwarded the request. See rejection.go.
+	unrefused []*replica
 	// wakeup signals the end of an exchange.
 	wakeup    chan struct{}
 	startedAt time.Time
@@ -56,10 +55,7 @@ func newCall[R protocol.Message](c *Client, message protocol.Message, accept fun
 func (c *call) run(ctx context.Context) error {
 	rejections := make(chan *RejectedError, 1)
 	c.Send = c.sendAttempt
-	c.Reject = func(refusals []calling.Failure[*replica]) {
-		c.isRejected = true
-		rejections <- newRejectedError(refusals)
-	}
+	c.Reject = func(refusals []calling.Failure[*replica]) { rejections <- newRejectedError(refusals) }
 	recovered := *c.client.trust.recovered.Load()
 	c.client.replicas.startCall(c.Call)
 	var probeTimer <-chan time.Time
@@ -109,12 +105,16 @@ func (c *call) sendAttempt(attempt *calling.Attempt[*replica]) (cancel func()) {
 	if !started.isSubmit && !started.isHedge {
 		return started.cancel
 	}
-	return func() { // A rejection cancels the attempts before it is reported.
-		c.client.replicas.loop.Post(func() {
-			if !c.isRejected {
-				started.cancel()
-			}
-		})
+	// A request that was sent stays pending until the call ends, since confirmRejection needs its reply.
+	return started.cancelIfUnsent
+}
+
+// cancelExchanges must follow the end of the Call, after which the loop starts no exchange.
+func (c *call) cancelExchanges() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, e := range c.exchanges {
+		e.cancel()
 	}
 }
 
@@ -152,7 +152,12 @@ func (c *call) verifyReplies() bool {
 			err = calling.ClassifyVerification(c.accept(state.reply))
 		}
 		member := ended.connection.getCurrentMemberID()
-		c.client.replicas.loop.Post(func() { ended.attempt.Finish(member, err) })
+		c.client.replicas.loop.Post(func() {
+			ended.attempt.Finish(member, err)
+			if err == nil {
+				c.cancelExchanges()
+			}
+		})
 		if err == nil {
 			return true
 		}
@@ -163,8 +168,8 @@ func (c *call) verifyReplies() bool {
 func (c *call) cancelCall(cause error) error {
 	var failures []calling.Failure[*replica]
 	c.client.replicas.runOnLoop(func() { failures = c.Cancel() })
-	for _, e := range c.exchanges { // The loop starts no further one.
-		e.cancel()
+	c.cancelExchanges()
+	for _, e := range c.exchanges {
 		c.wasSent = c.wasSent || e.getState().wasSent
 	}
 	return c.client.describeFailures(cause, failures, c.startedAt)

@@ -54,9 +54,7 @@ func (c *call) confirmRejection(ctx context.Context, rejected *RejectedError) er
 	_, isSubmit := c.message.(*protocol.Submit)
 	needsConfirmation := isSubmit && !isPermanentlyInvalid(rejected.Refusal.Code)
 	hasResult := needsConfirmation && c.awaitSentExchanges(ctx)
-	for _, e := range c.exchanges {
-		e.cancel()
-	}
+	c.cancelExchanges()
 	switch {
 	case hasResult || needsConfirmation && c.verifyReplies():
 		return nil

@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -51,5 +54,40 @@ func TestRejectionIsUnknownWhileAReplicaMayHaveForwardedTheRequest(t *testing.T)
 				t.Errorf("FindRejection returns %v, expected the code %v", rejection, test.code)
 			}
 		})
+	}
+}
+
+func TestRejectionAwaitsAReplicaThatAnotherCallHasAbandoned(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	var receivedCount atomic.Int64
+	abandoned := make(chan struct{})
+	newFault := func(servesOtherCall bool) mockcluster.Fault {
+		return onSubmit(func(call mockcluster.Call) {
+			if submit, _ := call.Message.(*protocol.Submit); !bytes.Contains(submit.Request, []byte("192.0.2.1:80")) {
+				if servesOtherCall {
+					call.Serve(call.Reply)
+				}
+				return
+			}
+			call.Reply(&protocol.Accepted{})
+			receivedCount.Add(1)
+			go func() {
+				<-abandoned
+				call.Reply(mockcluster.Refuse(schema.Conflict, "refused at admission"))
+			}()
+		})
+	}
+	cluster.SetFault(newFault(false), 1)
+	cluster.SetFault(newFault(true), allMembers[1:]...)
+	c, results := newInformedClient(t, cluster), make(chan error, 1)
+	go func() { results <- getError(c.Register(ctx, webInstance, "192.0.2.1:80")) }()
+	waitUntil(ctx, t, "f+1 replicas have the request", func() bool { return receivedCount.Load() >= 3 })
+	// The first result abandons the home replica, which ignores these calls. The loop has processed it before the second.
+	for _, instance := range []string{"first", "second"} {
+		testutil.RequireNoError(t, getError(c.Register(ctx, schema.InstanceName{Service: "web", Instance: instance}, "192.0.2.2:80")))
+	}
+	close(abandoned)
+	if err := <-results; !client.IsRejected(err, schema.Conflict) {
+		t.Errorf("error is %v, expected a rejection with the code %v", err, schema.Conflict)
 	}
 }
