@@ -69,6 +69,18 @@ func TestVerifyNeedsTheLatestRevocationList(t *testing.T) {
 	runCommandLine(t, "crl --allow-stale", 0, "X509 CRL")
 }
 
+func TestRevocationListNeedsNoKey(t *testing.T) {
+	cluster, host := startClusterWithHost(t), config.DefaultHost()
+	host.GenesisHash, host.Replicas = cluster.GenesisHash, cluster.Addresses
+	testutil.RequireNoError(t, createHostConfig("keyless.toml", &host))
+	runCommandLine(t, "crl --config keyless.toml", 0, "X509 CRL")
+	for _, member := range []schema.MemberID{5, 6, 7} {
+		cluster.Stop(member)
+	}
+	runCommandLine(t, "crl --config keyless.toml --timeout 1s", exitUnavailable, "")
+	runCommandLine(t, "crl --config keyless.toml --allow-stale", 0, "X509 CRL")
+}
+
 func TestVerifyMakesNoClaimAboutACertificateThatHasLeftTheRevocationList(t *testing.T) {
 	cluster := startClusterWithHost(t)
 	runCommandLine(t, "cert issue web --instance a --out a", 0, "receipt")

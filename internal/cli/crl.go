@@ -17,7 +17,7 @@ func newCRLCommand() *cobra.Command {
 		Long:    "The list is signed by the root and proven to be in the log, and a quorum confirms that it is\nthe latest. The agent delivers it as crl.pem. With several roots there is one PEM block for each.",
 		Example: "  septet crl > crl.pem",
 		Args:    cobra.NoArgs,
-	}, loadReaderKey, func(ctx context.Context, s *session, _ []string) error {
+	}, loadOptionalReaderKey, func(ctx context.Context, s *session, _ []string) error {
 		getList := s.GetRevocationList
 		if allowStale {
 			getList = s.GetStaleRevocationList
