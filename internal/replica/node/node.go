@@ -116,6 +116,8 @@ type Node struct {
 	headUpdates, helloReplies peers.Throttle
 	// logReads counts the clients' calls that are reading the log off the loop.
 	logReads fairshare.Budget[admission.Account]
+
+	readConfirmations readConfirmations
 }
 
 // Open verifies what the directories hold and returns a Node that is idle until Start.

@@ -121,13 +121,13 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 	case *protocol.GetCheckpoint:
 		return s.getCheckpoint(reply)
 	case *protocol.GetStateChunk:
-		return s.getStateChunk(call, reply)
+		return s.serveRead(reply, func() *schema.Refusal { return s.getStateChunk(call, reply) })
 	case *protocol.CheckKeys:
 		return s.checkKeys(call.Keys, listDeniedKeys, reply)
 	case *protocol.GetKeyAccounts:
 		return s.checkKeys(call.Keys, listKeyAccounts, reply)
 	case *protocol.GetReceipt:
-		return s.getReceipt(call.Index, reply)
+		return s.serveRead(reply, func() *schema.Refusal { return s.getReceipt(call.Index, reply) })
 	case *protocol.GetRevocationList:
 		return s.getRevocationList(call.Query, reply)
 	default:

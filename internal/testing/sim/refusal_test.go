@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -64,4 +67,45 @@ func TestRetryOfACertificateOfARetiredRootGetsItsReceipt(t *testing.T) {
 	if committed, isCommitted := (*replies)[0].(*protocol.Committed); !isCommitted || committed.Receipt.Index != original.Index || len(committed.Signed) > 0 {
 		t.Errorf("reply is %v, expected only a receipt for index %d", (*replies)[0], original.Index)
 	}
+}
+
+func TestLaggingReplicaDoesNotRejectAValidRead(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	lagging, oldHost, newHost, token := cluster.Replicas[6], enrollHostileHosts(t, workload, 1)[0], cluster.NewClient(), cluster.GenerateKey()
+	require(t, workload.Administer(&schema.CreateToken{TokenKey: schema.PublicKeyOf(token), Group: "hostile", Lifetime: time.Hour, MaxUses: 1}))
+	workload.Avoid(lagging)
+	deliverMessages := holdMessages(cluster, func(_, to *Replica, _ peermsg.Message) bool { return to == lagging })
+	require(t, workload.Commit(&schema.Enroll{Host: "late", Datacenter: "dc0", HostKey: schema.PublicKeyOf(newHost.Key)}, token, newHost.Key))
+	if !lagging.IsServing() {
+		t.Fatalf("%s has already noticed that it lags", lagging.Name)
+	}
+	pendingCount := 0
+	// An expected code of 0 stands for a result.
+	startRead := func(client *Client, call protocol.Message, expected schema.RefusalCode) {
+		pendingCount++
+		lagging.Node.NewSession(schema.PublicKeyOf(client.Key), func(reply protocol.Frame) {
+			pendingCount--
+			if refused, isRefused := reply.Message.(*protocol.Refused); isRefused != (expected != 0) || isRefused && refused.Code != expected {
+				t.Errorf("%T has the reply %v, expected the code %v", call, reply.Message, expected)
+			}
+		}).Handle(protocol.Frame{Message: call})
+	}
+	awaitReplies := func() {
+		require(t, cluster.RunUntil(5*time.Second, "the reads are answered", func() bool { return pendingCount == 0 }))
+	}
+	startRead(newHost, &protocol.GetReceipt{}, 0)
+	startRead(oldHost, &protocol.GetReceipt{Index: workload.head.Size - 1}, 0)
+	deliverMessages()
+	awaitReplies()
+
+	getChunk := &protocol.GetStateChunk{Cursor: wire.Marshal(new(state.SnapshotCursor))}
+	startRead(cluster.NewClient(), &protocol.GetReceipt{}, schema.Unauthorized)
+	startRead(newHost, &protocol.GetReceipt{Index: 1 << 30}, schema.NotFound)
+	startRead(oldHost, getChunk, schema.Unauthorized)
+	awaitReplies()
+
+	holdMessages(cluster, func(_, to *Replica, _ peermsg.Message) bool { return to == lagging })
+	startRead(cluster.NewClient(), &protocol.GetReceipt{}, schema.Unavailable)
+	startRead(oldHost, getChunk, schema.Unavailable)
+	awaitReplies()
 }
