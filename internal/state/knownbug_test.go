@@ -6,7 +6,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// These tests are expected failures: each passes only while its bug shows. See journal/padding-after-a-loss.md.
+// These tests are expected failures: each passes only while its bug shows. See journal/bug-lost-certificates-stay-valid.md.
 
 // The CRL should list every dropped index.
 func TestKnownBugLongLossLeavesItsFirstSerialsUnrevoked(t *testing.T) {
@@ -24,13 +24,15 @@ func TestKnownBugLongLossLeavesItsFirstSerialsUnrevoked(t *testing.T) {
 // After a recovery that truncates no log, a faulty leader logs a certificate in a batch that it dates before the recovery.
 // The lost certificate with that serial number should be revoked.
 func TestKnownBugCertificateBeforeRecordLossKeepsALostSerialValid(t *testing.T) {
-	dropped, h := newServingHarness(t), newServingHarness(t)
-	lostIndex := dropped.accept(dropped.sign("h1", makeIssue("lost", "")))
-	operation := h.signRecovery(h.getView().LogSize(), lostIndex+100, "admin1", "admin2")
-	requireEqual(t, "index of the leader's certificate", h.accept(h.sign("h1", makeIssue("other", ""))), lostIndex)
-	h.accept(h.sign("r1", operation))
-	if first := listRevocations(h.getView().records.Edit())[0].Index; first <= lostIndex {
-		t.Errorf("the first revoked serial number is %d, so the bug is fixed: invert this test, and remove the known issue", first)
+	for _, lostCount := range []int64{100, 2} { // the leader's batch has 2 entries
+		dropped, h := newServingHarness(t), newServingHarness(t)
+		lostIndex := dropped.accept(dropped.sign("h1", makeIssue("lost", "")))
+		operation := h.signRecovery(h.getView().LogSize(), lostIndex+lostCount, "admin1", "admin2")
+		requireEqual(t, "index of the leader's certificate", h.accept(h.sign("h1", makeIssue("other", ""))), lostIndex)
+		h.accept(h.sign("r1", operation))
+		if h.isRevoked(lostIndex) {
+			t.Errorf("serial number %d is revoked after a loss of %d entries, so that case is fixed: invert it, and update the known issue", lostIndex, lostCount)
+		}
 	}
 }
 

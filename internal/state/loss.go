@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"encoding/asn1"
+	"slices"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
@@ -48,9 +49,15 @@ func (v *View) HasOpenedLoss(recovery *schema.Recovery) bool {
 
 // checkRecovery accepts a recovery that is not yet recorded, and the recorded one while its loss is open.
 func (s *cluster) checkRecovery(stateVersion uint16, recovery *schema.Recovery) *schema.Refusal {
-	var signers []schema.PublicKey
+	var signers, currentAdmins []schema.PublicKey
 	for _, approval := range recovery.Approvals {
 		signers = append(signers, approval.Key)
+		if slices.Contains(s.Admins.Keys, approval.Key) {
+			currentAdmins = append(currentAdmins, approval.Key)
+		}
+	}
+	if len(currentAdmins) >= int(s.Admins.Threshold) { // the other signers may have been removed since the recovery
+		signers = currentAdmins
 	}
 	switch terms := recovery.Terms; {
 	case stateVersion < 3:
