@@ -22,10 +22,14 @@ The first version lost its leader after about 190 batches, since the learners' r
 **Not fixed.** A log with more than 256 uncommitted batches, which only a liar's partial catch-up produces, still stalls a recovery until the admins
 abandon it or accept the loss (`sim.SecondRecoveryAfterALiarRevealsItsBranch`). A draft read the older heads from the log. It was discarded, since the
 holder would cosign heads whose state it cannot commit, and would check the recovery against uncommitted admins.
+This breaks no promise, so it is no known issue: nothing is lost or answered wrongly, status shows the pending recovery, and the
+[runbook](../docs/runbooks/recovery.md#a-recovery-that-does-not-complete) promises only that a later recovery replaces one that a liar stalls. That test checks both.
 
 **What cannot be fixed.** A batch in at most f logs and no WAL is only its holders' word. A faulty leader that announces the
 same slot can propose another, and no member can tell which is true. For the same reason a survivor's certificate for that slot wins: otherwise
 one liar could replace a committed batch. A receipt given to `septet recover` settles both. A member forgets the announcement of a stopped holder when it restarts.
+This breaks the promise that a recovery keeps every entry that a remaining member holds. `sim.KnownBugFaultyLeaderReplacesABatchThatNoWALHolds`
+shows the faulty leader. Without its false announcement the batch is kept.
 
 **Cost.** A participant that announces a batch and stops, or lies, blocks the recovery until the admins abandon it, as a survivor already could.
 Status names it. Each announcement has 8 more bytes.

@@ -23,7 +23,9 @@ a recovery now stays (`verify.SwitchBranchRefusesASupersededRecord`).
 
 **Not fixed for replicas.** An empty replica can take such a dropped link, and must then be emptied again. Two liars can replay a dropped head after the
 guard's minute. Both need a dropped branch that is longer than the recovered epoch, which the padding of state version 3 excludes up to the signed size.
-Both are read from the code, and these two drafts were discarded.
+The first breaks the promise that an empty replica rejoins without the admins. In `sim.KnownBugDroppedLinkKeepsAnEmptyReplicaFromRejoining`, under
+state version 2, it has not rejoined after 90 s, and does if the offer omits that link. Under version 3 the chain refuses the dropped boundary.
+The second is read from the code and has no test. These two drafts were discarded.
 
 | Draft | Reason |
 |---|---|

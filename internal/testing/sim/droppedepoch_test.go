@@ -10,16 +10,20 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
-// The recovered branch uses the number of a dropped epoch again, and most keys of the two epochs are the same.
-func TestEpochAfterARecoveryIgnoresAHeadOfTheDroppedEpoch(t *testing.T) {
+// recoverBeforeRotations drops rotationCount key rotations of r6, abandons r6 and r7, and runs until the recovered epoch has ended.
+// The next epoch has the number of the first dropped one, and most of its keys. It returns the last head of that dropped epoch,
+// with cosignatures that the recovered chain accepts, and the last dropped membership.
+func recoverBeforeRotations(t *testing.T, rotationCount int) (*Workload, *schema.Head, *schema.Membership) {
+	t.Helper()
 	cluster, workload := bootIdleCluster(t, 2) // in version 3, padding ends the recovered epoch above the dropped head
 	lost, survivors, liars := cluster.Replicas[:4], cluster.Replicas[4:5], cluster.Replicas[5:]
-	participants, survivor := cluster.Replicas[:5], survivors[0]
+	survivor := survivors[0]
 	signingKeys := map[schema.PublicKey]ed25519.PrivateKey{}
 	for _, cosigner := range slices.Concat(lost, liars) {
 		key := slices.Clone(cosigner.process.directory.SigningKey)
@@ -31,6 +35,12 @@ func TestEpochAfterARecoveryIgnoresAHeadOfTheDroppedEpoch(t *testing.T) {
 	workload.FloodRegistrations(lost[0], 200)
 	require(t, cluster.RunFor(2*time.Second))
 	dropped := *getCommittedHead(liars[0])
+	if rotationCount > 1 {
+		rotate(t, workload, slices.Repeat(liars[:1], rotationCount-1)...)
+		require(t, cluster.RunFor(time.Second))
+		dropped = liars[0].Node.Chain().LinksFrom(dropped.Seal.Epoch)[0].Boundary
+	}
+	lostSize, droppedMembership := getCommittedHead(liars[0]).Size, liars[0].Node.Chain().Latest()
 	crashAll(cluster.Replicas...)
 	resetChecker(cluster, kept)
 	for _, replica := range lost {
@@ -39,7 +49,7 @@ func TestEpochAfterARecoveryIgnoresAHeadOfTheDroppedEpoch(t *testing.T) {
 	survivor.Start()
 	restartAsLearners(t, cluster, lost)
 	require(t, cluster.RunFor(2*time.Second))
-	call := buildRecoveryCall(lost, survivors, dropped.Size)
+	call := buildRecoveryCall(lost, survivors, lostSize)
 	call.Terms.Abandoned = listNames(liars)
 	signRecoveryCall(cluster, call)
 	_ = sendRecoveryCall(t, workload.Client, lost, call) // the learners truncate first
@@ -59,8 +69,33 @@ func TestEpochAfterARecoveryIgnoresAHeadOfTheDroppedEpoch(t *testing.T) {
 		}
 	}
 	require(t, chain.VerifyHead(&dropped))
-	sendHead(&dropped, participants...)
+	return workload, &dropped, droppedMembership
+}
+
+func TestEpochAfterARecoveryIgnoresAHeadOfTheDroppedEpoch(t *testing.T) {
+	workload, dropped, _ := recoverBeforeRotations(t, 1)
+	sendHead(dropped, workload.cluster.Replicas[:5]...)
+	waitForMargin(t, workload.cluster, 0)
+}
+
+// An expected failure: the empty replica should rejoin whatever links a liar offers. See journal/bug-recovery-reused-epoch-numbers.md.
+func TestKnownBugDroppedLinkKeepsAnEmptyReplicaFromRejoining(t *testing.T) {
+	workload, boundary, next := recoverBeforeRotations(t, 2)
+	cluster := workload.cluster
+	survivor, empty := cluster.Replicas[4], cluster.Replicas[6]
+	links := append(slices.Clone(survivor.Node.Chain().LinksFrom(0)), schema.EpochLink{Boundary: *boundary, Next: *next})
 	waitForMargin(t, cluster, 0)
+
+	empty.WipeData()
+	empty.cosignedSize = 0
+	empty.Start()
+	empty.Node.ReceiveOffer(&protocol.OfferLinks{Links: links})
+	require(t, cluster.RunFor(90*time.Second))
+	if margin := survivor.Node.Status().Margin; margin != 0 {
+		t.Fatalf("the margin is %d, %s", margin, bugIsFixed)
+	}
+	empty.WipeData()
+	requireRejoin(t, workload, empty)
 }
 
 // The member stops between its truncation and the reset of its WAL, and returns after the recovered epoch.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -86,4 +87,38 @@ func TestRecoveryKeepsManyBatchesOfOneHolder(t *testing.T) {
 	if kept, err := f.survivors[0].Node.Log().TreeAt(size); kept != tree || size < call.Tree.Size+200 {
 		t.Errorf("the survivor has the tree %v and the error %v, expected %v", kept, err, tree)
 	}
+}
+
+// An expected failure: the recovery abandons nobody, so it should keep the holder's batch. See journal/bug-recovery-drops-executed-batch.md.
+func TestKnownBugFaultyLeaderReplacesABatchThatNoWALHolds(t *testing.T) {
+	cluster, workload := executeOnOneReplica(t, 6)
+	leader, correct, holder := cluster.Replicas[5], cluster.Replicas[2], cluster.Replicas[6]
+	held, err := holder.Node.Log().TreeAt(holder.Node.Log().Size())
+	require(t, err)
+	committedSlot := correct.Node.CommittedView().Seal().Slot
+	resetChecker(cluster, slices.Clone(cluster.Entries()[:correct.Node.Log().Size()]))
+	holder.process.checkedSize = math.MaxInt64 // its log is expected to differ
+	// The leader announces the holder's slot, and ignores the holder's announcement of it.
+	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
+		message, _ := decodePayload(payload)
+		if announce, isAnnounce := message.(*peermsg.Announce); isAnnounce {
+			if from == leader {
+				announce.ExecutedSlot = max(announce.ExecutedSlot, committedSlot+1)
+			} else if from == holder && to == leader {
+				announce.ExecutedSlot = committedSlot
+			}
+			payload = peermsg.Messages.Marshal(announce)
+		}
+		return [][]byte{payload}
+	}
+	require(t, cluster.RunFor(time.Second))
+	recoverWithTerms(t, workload.Client, cluster.Replicas, []*Replica{correct})
+	err = cluster.RunFor(5 * time.Second)
+	if kept, _ := correct.Node.Log().TreeAt(held.N); kept == held {
+		t.Fatalf("%s has the batch of %s, %s", correct.Name, holder.Name, bugIsFixed)
+	}
+	if expected := "move the data directory aside"; len(cluster.violations) != 1 || !strings.Contains(fmt.Sprint(holder.Failure), expected) {
+		t.Fatalf("violations are %v, expected only that %s stops with %q\n%s", err, holder.Name, expected, cluster.Describe())
+	}
+	cluster.violations = nil
 }
