@@ -99,7 +99,7 @@ func (c *Client) resolveQuery(ctx context.Context, query Query) (Answer, error) 
 	} else if err != nil {
 		return Answer{}, err
 	}
-	answer, err := resolver.Resolve(ctx, names.Query(query))
+	answer, err := resolver.Resolve(ctx, convertQuery(query))
 	return convertAnswer(answer), c.addClosure(err)
 }
 
@@ -109,7 +109,7 @@ func (c *Client) ResolveCached(query Query) (Answer, error) {
 	if resolver == nil {
 		return Answer{}, ErrNotCached
 	}
-	answer, err := resolver.Lookup(names.Query(query))
+	answer, err := resolver.Lookup(convertQuery(query))
 	return convertAnswer(answer), err
 }
 
@@ -136,7 +136,7 @@ func (c *Client) Watch(ctx context.Context, query Query, callback func(Answer, e
 	if err != nil {
 		return err
 	}
-	return c.addClosure(resolver.Watch(ctx, names.Query(query), func(answer names.Answer, err error) { callback(convertAnswer(answer), err) }))
+	return c.addClosure(resolver.Watch(ctx, convertQuery(query), func(answer names.Answer, err error) { callback(convertAnswer(answer), err) }))
 }
 
 // addClosure makes an error of the resolver match ErrClosed if the client is closed.
@@ -216,3 +216,9 @@ func (c *Client) startResolverEarly() {
 		}
 	}
 }
+
+func convertQuery(q Query) names.Query {
+	return names.Query{Service: q.Service, Instance: q.Instance, All: q.All, AllowStale: q.AllowStale, Port: q.Port, Datacenter: q.Datacenter, Withdrawn: q.Withdrawn}
+}
+
+var revocationListQuery = Query{Service: names.RevocationListQuery.Service, All: names.RevocationListQuery.All}

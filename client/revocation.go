@@ -92,7 +92,7 @@ func (c *Client) resolveRevocationAnnouncement(ctx context.Context) (Answer, err
 		}
 	}()
 	return names.RetryUntilFresh(retryContext, lookupPollInterval, func() (Answer, error) {
-		return c.Resolve(ctx, Query(names.RevocationListQuery))
+		return c.Resolve(ctx, revocationListQuery)
 	})
 }
 

@@ -140,7 +140,7 @@ func (t *revocationTracker) observeCertificate(leaf *x509.Certificate) {
 
 // lookupAnnouncedIndex returns the index of the latest CRL, or 0 unless a fresh head proves it.
 func (t *revocationTracker) lookupAnnouncedIndex() (int64, error) {
-	answer, err := t.client.ResolveCached(Query(names.RevocationListQuery))
+	answer, err := t.client.ResolveCached(revocationListQuery)
 	return getAnnouncedIndex(answer), err
 }
 
@@ -182,7 +182,7 @@ func (t *revocationTracker) start() {
 func (t *revocationTracker) watchAnnouncements(announcements chan<- struct{}) {
 	c := t.client
 	for failureCount := 1; c.lifetime.Err() == nil && c.getHostKey() != nil; failureCount++ {
-		_ = c.Watch(c.lifetime, Query(names.RevocationListQuery), func(Answer, error) { signal(announcements) })
+		_ = c.Watch(c.lifetime, revocationListQuery, func(Answer, error) { signal(announcements) })
 		sleepUnlessDone(c.lifetime, computeBackoff(minUpdateDelay, maxUpdateDelay, failureCount))
 	}
 }

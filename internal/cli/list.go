@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
@@ -138,7 +138,7 @@ func (s *session) openStateReader(ctx context.Context) (*state.Reader, error) {
 	if err := s.StartResolver(ctx); err != nil {
 		return nil, err
 	}
-	query := client.Query{Service: s.Chain().Latest().Members[0].Name + schema.ReplicaSuffix}
+	query := names.Query{Service: s.Chain().Latest().Members[0].Name + schema.ReplicaSuffix}
 	answer, err := s.resolveUntilFresh(ctx, query)
 	if err != nil {
 		return nil, err

@@ -92,7 +92,7 @@ type lookupResult struct {
 }
 
 func newNameLookupCommand() *cobra.Command {
-	query := client.Query{All: true}
+	query := names.Query{All: true}
 	command := newSessionCommand(&cobra.Command{
 		Use:   "lookup SERVICE",
 		Short: "Print every endpoint of a service",
@@ -107,7 +107,7 @@ func newNameLookupCommand() *cobra.Command {
 		}
 		query.Service, query.Instance = parseLookupName(arguments[0], query.Instance, s.Chain().Genesis().Domain)
 		query.Port = config.NormalizeName(query.Port)
-		if err := names.Query(query).Validate(); err != nil {
+		if err := query.Validate(); err != nil {
 			return invalidInput(err)
 		}
 		answer, err := s.resolveUntilFresh(ctx, query)
@@ -129,7 +129,7 @@ func newNameLookupCommand() *cobra.Command {
 }
 
 // resolveUntilFresh ends early if the members reject the session's key, which a resolver reports only as not fresh.
-func (s *session) resolveUntilFresh(ctx context.Context, query client.Query) (client.Answer, error) {
+func (s *session) resolveUntilFresh(ctx context.Context, query names.Query) (client.Answer, error) {
 	return names.RetryUntilFresh(ctx, resolvePollInterval, func() (client.Answer, error) {
 		answer, err := resolveName(ctx, s.Client, query)
 		if errors.Is(err, client.ErrNotFresh) {
@@ -152,13 +152,17 @@ func (s *session) checkReaderKey(ctx context.Context) error {
 	return err
 }
 
+func convertQuery(q names.Query) client.Query {
+	return client.Query{Service: q.Service, Instance: q.Instance, All: q.All, AllowStale: q.AllowStale, Port: q.Port, Datacenter: q.Datacenter, Withdrawn: q.Withdrawn}
+}
+
 // resolveName finds a withdrawn instance by its own name, as DNS does.
-func resolveName(ctx context.Context, cluster *client.Client, query client.Query) (client.Answer, error) {
+func resolveName(ctx context.Context, cluster *client.Client, query names.Query) (client.Answer, error) {
 	lookup := names.LookupFunc(func(query names.Query) (names.Answer, error) {
-		answer, err := cluster.Resolve(ctx, client.Query(query))
+		answer, err := cluster.Resolve(ctx, convertQuery(query))
 		return names.Answer{Record: &names.Record{Endpoints: answer.Endpoints}, Head: answer.Head, Stale: answer.Stale}, err
 	})
-	answer, err := lookup.LookUpName(names.Query(query))
+	answer, err := lookup.LookUpName(query)
 	if err != nil {
 		return client.Answer{}, err
 	}

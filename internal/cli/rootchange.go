@@ -117,7 +117,7 @@ func (s *session) readLatestPublication(ctx context.Context) (*client.Revocation
 	s.readLogSize = head.Size
 	for {
 		// With a key the publication is as recent as the resolver's head. Without one a quorum supplies it.
-		answer, resolveErr := s.ResolveCached(client.Query(names.RevocationListQuery))
+		answer, resolveErr := s.ResolveCached(convertQuery(names.RevocationListQuery))
 		publication, err := s.getPublication(ctx, false)
 		if err != nil || resolveErr == nil && answer.Head.Size >= head.Size || errors.Is(s.StartResolver(ctx), client.ErrNoHostKey) {
 			return publication, err

@@ -53,6 +53,23 @@ func (r *Resolver) resolveInFallback(query Query) {
 	}
 }
 
+// resolvePreferringFallback adds no waiter to r while the fallback exists: r may cache the record, and then no sync would end that waiter.
+func (r *Resolver) resolvePreferringFallback(query Query, done func(Answer, error)) {
+	query.prefersFallback = false
+	fallback := r.fallback.Load()
+	if fallback == nil || !query.AllowStale {
+		r.Resolve(query, done)
+		return
+	}
+	fallback.Resolve(query, func(answer Answer, err error) {
+		if errors.Is(err, ErrClosed) {
+			r.Resolve(query, done)
+		} else {
+			done(answer, err)
+		}
+	})
+}
+
 func (r *Resolver) isFallbackSyncing() bool {
 	fallback := r.fallback.Load()
 	return fallback != nil && len(fallback.waiters) > 0

@@ -69,7 +69,37 @@ func TestStalePairOfAnswersHasOneHead(t *testing.T) {
 	if first.Head.Size != second.Head.Size || len(first.Endpoints) != 1 || len(second.Endpoints) != 4 {
 		t.Fatalf("%d and %d endpoints under heads %d and %d, expected 1 and 4 under one head", len(first.Endpoints), len(second.Endpoints), first.Head.Size, second.Head.Size)
 	}
-	if _, _, err := names.LookupFunc(f.resolve).LookUpBoth(names.Query{Service: "web", All: true, AllowStale: true}, names.Query{Service: "other", AllowStale: true}); !errors.Is(err, names.ErrNotFresh) {
-		t.Fatalf("a cached and an uncached record give error %v, expected ErrNotFresh", err)
+	cachedQuery, otherQuery := names.Query{Service: "web", All: true, AllowStale: true}, names.Query{Service: "other", AllowStale: true}
+	f.setDown(true, 7)
+	if _, _, err := names.LookupFunc(f.resolve).LookUpBoth(cachedQuery, otherQuery); !errors.Is(err, names.ErrNotFresh) {
+		t.Fatalf("without a replica, records under two heads give error %v, expected ErrNotFresh", err)
+	}
+	f.setDown(false, 7)
+	f.clock.RunFor(6 * time.Second)
+	first, second, err = names.LookupFunc(f.resolve).LookUpBoth(cachedQuery, otherQuery)
+	if err != nil || first.Head.Size != second.Head.Size || len(first.Endpoints) != 3 {
+		t.Fatalf("a cached and an uncached record give %+v, %+v, %v, expected 3 endpoints and one head", first, second, err)
+	}
+	if answer, err := f.resolver.Lookup(cachedQuery); err != nil || len(answer.Endpoints) != 2 {
+		t.Fatalf("the cached record is %+v, %v, expected the 2 endpoints under the resolver's head", answer, err)
+	}
+}
+
+func TestStalePairThatTheCacheProvesNeedsNoReplica(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	f.Commit(namestest.MakeEndpoints("other", 4)...)
+	f.Replicas[6].Lagging = true
+	f.Commit(makeRemoval("web", "i0"))
+	f.requireCurrent("web")
+	f.requireCurrent("db")
+	f.setDown(true, 1, 2, 3, 4, 5, 6)
+	f.clock.RunFor(6 * time.Second)
+	lagging, err := f.resolve(names.Query{Service: "other", AllowStale: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	derived, cached, err := names.LookupFunc(f.resolver.Lookup).LookUpBoth(names.Query{Service: "web", Instance: "i0", AllowStale: true}, names.Query{Service: "db", All: true, AllowStale: true})
+	if err != nil || len(derived.Endpoints) != 0 || derived.Head.Size != cached.Head.Size || cached.Head.Size <= lagging.Head.Size {
+		t.Fatalf("the answers are %+v, %+v, %v, expected an absence and a record under the resolver's head", derived, cached, err)
 	}
 }

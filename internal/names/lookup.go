@@ -44,11 +44,14 @@ type Query struct {
 	Datacenter string
 	// Withdrawn selects the endpoints that other queries omit, because they are unhealthy or their host is down.
 	Withdrawn bool
+
+	// prefersFallback takes a stale answer from the fallback, if there is one, even if the resolver's own view proves it.
+	prefersFallback bool
 }
 
 // normalize returns the key under which the query's Record is cached.
 func (q Query) normalize() Query {
-	q.All, q.AllowStale = q.All && q.Instance == "", false
+	q.All, q.AllowStale, q.prefersFallback = q.All && q.Instance == "", false, false
 	return q
 }
 
@@ -146,14 +149,16 @@ func (r *Resolver) Lookup(query Query) (Answer, error) {
 		}
 		return Answer{}, ErrNotCached
 	}
+	if ttl == 0 && query.prefersFallback && r.fallback.Load() != nil {
+		return r.lookUpInFallback(query)
+	}
 	if record == nil {
 		// An uncached name does not keep the resolver syncing, so an expired view may only mean that it is idle.
 		if ttl == 0 && view.refreshError == nil {
 			return Answer{}, ErrNotCached
 		}
 		record = view.deriveRecord(query.normalize())
-		// A lookup combines an absence with another section under the same head, and only the fallback can fetch that.
-		if ttl == 0 && (record == nil || record == absentRecord && r.fallback.Load() != nil) {
+		if record == nil && ttl == 0 {
 			return r.lookUpInFallback(query)
 		} else if record == nil {
 			return Answer{}, ErrNotCached

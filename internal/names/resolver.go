@@ -147,6 +147,8 @@ func (r *Resolver) Resolve(query Query, done func(Answer, error)) {
 		done(Answer{}, err)
 	case len(r.waiters) >= maxWaiters:
 		done(Answer{}, ErrOverloaded)
+	case query.prefersFallback:
+		r.resolvePreferringFallback(query, done)
 	default:
 		r.waiters = append(r.waiters, waiter{query: query, deadline: r.config.Scheduler.Now() + waiterTimeout, done: done})
 		r.resolveInFallback(query)

@@ -87,6 +87,8 @@ func (lookup LookupFunc) LookUpBoth(firstQuery, secondQuery Query) (first, secon
 		if err != nil || first.Head.Size == second.Head.Size {
 			return first, second, err
 		}
+		// A lagging replica cannot prove a record under the resolver's head, so the fallback must supply both.
+		firstQuery.prefersFallback, secondQuery.prefersFallback = first.Stale, first.Stale
 	}
 	if first.Stale {
 		return Answer{}, Answer{}, fmt.Errorf("%w: the stale records have heads of sizes %d and %d", ErrNotFresh, first.Head.Size, second.Head.Size)
