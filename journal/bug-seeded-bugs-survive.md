@@ -10,5 +10,9 @@
 
 The existing cases are unchanged. The earlier guess for the second row, that every source gets a turn first, was wrong.
 
+A run after the other fixes found two more. Existing tests catch both, and are now their named tests.
+With "a view starts without a recovery's survivors", probably the [wait for a batch's holders](bug-recovery-drops-executed-batch.md) keeps the test's batch.
+Why the test of log age passes with "proposals are prepared out of order" was not traced.
+
 Three bugs were added for tests that were [restored](bug-weakened-fault-tests.md) or [new](bug-simulator-wrong-seeds.md).
 CI still checks only that each replacement applies, since each bug needs its own build.

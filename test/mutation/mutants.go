@@ -203,7 +203,7 @@ var mutants = []mutant{
 	{
 		"a view starts without a recovery's survivors", "internal/consensus/pbft/survivors.go",
 		" || len(required) < min(len(c.survivors), c.quorumSize)", "",
-		"internal/testing/sim", "OnlyPausedSurvivorsHold",
+		"internal/testing/sim", "LaterRecoveryAbandonsASurvivor",
 	},
 	{
 		"a membership activates without the log", "internal/replica/node/activation.go",
@@ -228,7 +228,7 @@ var mutants = []mutant{
 	{
 		"proposals are prepared out of order", "internal/consensus/pbft/ordering.go",
 		" || !c.isNextToPrepare(s)", "",
-		"internal/testing/liar", "AdvanceLogAge",
+		"internal/consensus/pbft", "SlotBehindAGapIsNotPrepared",
 	},
 	{
 		"a head is passed on only once it is executed", "internal/replica/node/announce.go",
