@@ -22,6 +22,8 @@ type redoLog struct {
 	entries     list.List
 	byName      map[schema.InstanceName]*list.Element
 	isRepeating bool
+	// laterSearch is reset to nil by each loss, which may have dropped the entries that it has read.
+	laterSearch *laterSearch
 }
 
 type redoEntry struct {
@@ -35,8 +37,6 @@ type redoEntry struct {
 	lostBy *schema.RecoveryRecord
 	// isMissing is set once the log that lostBy has recovered is known to lack the withdrawal.
 	isMissing bool
-	// hasLaterIssue is set once this client has requested a certificate without an address for the withdrawn instance.
-	hasLaterIssue bool
 }
 
 func (e *redoEntry) setReceipt(receipt *schema.Receipt) {
@@ -59,6 +59,12 @@ func getInstanceName(operation schema.Operation) (name *schema.InstanceName, isW
 	}
 }
 
+// isIssueWithoutAddress reports whether operation takes the lease of a released instance again, and restores no endpoint.
+func isIssueWithoutAddress(operation schema.Operation) bool {
+	issue, isIssue := operation.(*schema.Issue)
+	return isIssue && issue.Address == ""
+}
+
 // supersedeWithdrawal must precede the choice of operation's sequence number, which then exceeds that of any repetition.
 func (l *redoLog) supersedeWithdrawal(operation schema.Operation) {
 	name, isWithdrawal := getInstanceName(operation)
@@ -68,10 +74,8 @@ func (l *redoLog) supersedeWithdrawal(operation schema.Operation) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if element := l.byName[*name]; element != nil {
-		// A certificate without an address takes a released instance again, and restores no endpoint.
-		if issue, isIssue := operation.(*schema.Issue); isIssue && issue.Address == "" {
-			entry := element.Value.(*redoEntry)
-			entry.operation, entry.hasLaterIssue = &schema.Deregister{Name: *name}, true
+		if isIssueWithoutAddress(operation) {
+			element.Value.(*redoEntry).operation = &schema.Deregister{Name: *name}
 		} else {
 			l.removeLocked(element)
 		}
@@ -119,7 +123,7 @@ func (l *redoLog) markLost(loss logLoss) (mustStart bool) {
 			entry.lostBy, entry.isMissing, mustStart = loss.record, false, !l.isRepeating
 		}
 	}
-	l.isRepeating = l.isRepeating || mustStart
+	l.isRepeating, l.laterSearch = l.isRepeating || mustStart, nil
 	return mustStart
 }
 
@@ -168,7 +172,7 @@ func (c *Client) repeatLostRequest(search *keptSearch, isRetry bool) (isDone boo
 	l.mutex.Lock()
 	element := l.findLostLocked()
 	if element == nil {
-		l.isRepeating = false
+		l.isRepeating, l.laterSearch = false, nil
 		l.mutex.Unlock()
 		return true, nil
 	}
@@ -177,14 +181,21 @@ func (c *Client) repeatLostRequest(search *keptSearch, isRetry bool) (isDone boo
 		l.mutex.Unlock()
 		return false, c.resolveWithdrawal(ctx, search, entry)
 	}
+	var later *laterSearch
 	signers := entry.signers
-	if signers == nil {
-		signers = []ed25519.PrivateKey{c.getHostKey()}
+	if name, isWithdrawal := getInstanceName(entry.operation); isWithdrawal {
+		later, signers = c.getLaterSearchLocked(entry.lostBy, head), []ed25519.PrivateKey{c.getHostKey()}
+		if setsEndpoint, hasRequest := later.setsEndpoint[*name]; setsEndpoint {
+			l.removeLocked(element)
+			l.mutex.Unlock()
+			return false, nil
+		} else if hasRequest {
+			entry.operation = &schema.Deregister{Name: *name}
+		}
 	}
 	request, err := c.buildRequest(head, entry.operation, c.config.Validity, signers)
-	isBackdated := entry.signers == nil && !entry.hasLaterIssue
-	if err == nil && isBackdated {
-		request.Sequence = c.computeFirstSequenceAfter(entry.lostBy, head)
+	if err == nil && later != nil {
+		request.Sequence = schema.NextSequence(0, later.nextIndex)
 	}
 	l.mutex.Unlock()
 	if err != nil {
@@ -192,30 +203,21 @@ func (c *Client) repeatLostRequest(search *keptSearch, isRetry bool) (isDone boo
 	}
 	schema.SignRequests(c.config.GenesisHash, signers[0], request)
 	receipt, err := c.submit(ctx, head, request, checkCommit)
-	if err != nil && (FindRejection(err) == nil || IsRejected(err, schema.Expired)) {
+	if later != nil && IsRejected(err, schema.Superseded) {
+		if err = c.advanceLaterSearch(ctx, later); FindRejection(err) == nil {
+			return false, err
+		}
+		c.config.Logger.Warn("not repeating a lost withdrawal: cannot search the log for a later registration", "index", later.nextIndex, "error", err)
+	}
+	if err != nil && (FindRejection(err) == nil || IsRejected(err, schema.Expired) || IsRejected(err, schema.Superseded)) {
 		return false, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if IsRejected(err, schema.Superseded) && (!isBackdated || entry.hasLaterIssue || request.Sequence < c.computeFirstSequenceAfter(entry.lostBy, head)) {
-		return false, err
-	}
-	if receipt == nil { // The recovered log lacks its object, has kept the request, or has a later one.
+	if receipt == nil { // The recovered log lacks its object, has kept the rotation, or is pruned.
 		l.removeLocked(element)
 	} else {
 		entry.setReceipt(receipt)
 	}
 	return false, nil
-}
-
-// computeFirstSequenceAfter returns the lowest sequence number that the log of head accepts after the recoveries of
-// record's epoch. Every later request on the same instance supersedes it, whichever program of the host has made it.
-func (c *Client) computeFirstSequenceAfter(record *schema.RecoveryRecord, head *schema.Head) uint64 {
-	logSize := record.Tree.Size
-	for _, other := range c.trust.listRecoveries() {
-		if other.Terms.Epoch == record.Terms.Epoch && other.Terms.LostSize > other.Tree.Size && head.Seal.StateVersion >= 3 {
-			logSize = max(logSize, other.Terms.LostSize+1)
-		}
-	}
-	return schema.NextSequence(0, logSize)
 }

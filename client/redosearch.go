@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 
 	"github.com/lomafreight/septet/schema"
 )
 
 // The record of a recovery does not say which entries after its tree are lost. A view change may carry one over, even to
-// another index, and requests commit until the epoch ends. This file searches the recovered log for a withdrawal.
+// another index, and requests commit until the epoch ends. This file searches the recovered log for a withdrawal,
+// and for the later requests on its instance.
 
 // A keptSearch reads the entries that a view change may have carried over a recovery, once for all withdrawals.
 type keptSearch struct {
@@ -68,4 +70,64 @@ func (c *Client) findKeptEntry(ctx context.Context, search *keptSearch, index in
 			search.endIndex = search.nextIndex
 		}
 	}
+}
+
+// A laterSearch reads the requests that have committed since a recovery, once for all withdrawals. A repetition has the
+// lowest sequence number of log size nextIndex, so the state refuses it as superseded if its instance has an unread entry.
+type laterSearch struct {
+	record    *schema.RecoveryRecord
+	nextIndex int64
+	// setsEndpoint has a key for each instance with a request before nextIndex, and is true if one has registered or withdrawn it.
+	setsEndpoint map[schema.InstanceName]bool
+}
+
+// getLaterSearchLocked returns the search for record. A new one starts after the padding of the recoveries of record's epoch.
+func (c *Client) getLaterSearchLocked(record *schema.RecoveryRecord, head *schema.Head) *laterSearch {
+	if search := c.redo.laterSearch; search != nil && search.record == record {
+		return search
+	}
+	firstIndex := record.Tree.Size
+	for _, other := range c.trust.listRecoveries() {
+		if other.Terms.Epoch == record.Terms.Epoch && other.Terms.LostSize > other.Tree.Size && head.Seal.StateVersion >= 3 {
+			firstIndex = max(firstIndex, other.Terms.LostSize+1)
+		}
+	}
+	c.redo.laterSearch = &laterSearch{record, firstIndex, map[schema.InstanceName]bool{}}
+	return c.redo.laterSearch
+}
+
+// advanceLaterSearch reads up to the latest head, and at least one entry. After an error, search keeps its progress.
+func (c *Client) advanceLaterSearch(ctx context.Context, search *laterSearch) error {
+	head, err := c.getLargerHead(ctx, search.nextIndex)
+	if err != nil {
+		return err
+	}
+	for ; search.nextIndex < head.Size; search.nextIndex++ {
+		_, logged, err := c.GetReceipt(ctx, search.nextIndex)
+		if err != nil {
+			return err
+		}
+		if _, isPadding := logged.(*schema.PaddingEntry); isPadding {
+			search.nextIndex = c.findLastPaddingIndex(search.nextIndex)
+		} else if request := schema.RequestOf(logged); request != nil {
+			if name, _ := getInstanceName(request.Operation); name != nil {
+				search.setsEndpoint[*name] = search.setsEndpoint[*name] || !isIssueWithoutAddress(request.Operation)
+			}
+		}
+	}
+	return nil
+}
+
+// findLastPaddingIndex returns the last index of the padding that contains index, or index if no verified recovery covers it.
+func (c *Client) findLastPaddingIndex(index int64) int64 {
+	var lostSizes []int64
+	for _, record := range c.trust.listRecoveries() {
+		if record.Tree.Size <= index && index < record.Terms.LostSize {
+			lostSizes = append(lostSizes, record.Terms.LostSize)
+		}
+	}
+	if len(lostSizes) == 0 {
+		return index
+	}
+	return slices.Min(lostSizes) - 1
 }

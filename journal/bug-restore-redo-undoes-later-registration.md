@@ -16,7 +16,7 @@ The repetition had a sequence number of the latest head, and the redo log knows 
 The repetition has the lowest sequence number that the recovered log accepts, so the state supersedes it if the instance has any later
 entry. It is then dropped. Comparing the endpoint with the withdrawn one was not built, since the same address can be registered again.
 
-A process that has since requested a certificate for the instance still uses the latest head. Its own request would supersede the withdrawal.
+A process that had since requested a certificate for the instance still used the latest head, which was [another bug](bug-restore-withdrawal-removes-later-registration.md).
 
 ## Tests
 
