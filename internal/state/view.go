@@ -123,6 +123,15 @@ func (v *View) HasCertifiedQuorum(now schema.Timestamp) bool {
 	return v.cluster.countCertifiedMembers(now) >= v.cluster.Membership.Quorum()
 }
 
+// GetMaxCertificateLead returns how far the NotBefore of a new certificate may be ahead of a correct member's clock.
+// After the clocks step back, the log's time continues up to four times max_clock_skew ahead, and NotBefore is one behind it.
+func (v *View) GetMaxCertificateLead() time.Duration { return 3 * v.cluster.Parameters.MaxClockSkew }
+
+// AdvanceToLogTime returns the time of the last batch, clamped to the range from now to GetMaxCertificateLead after it.
+func (v *View) AdvanceToLogTime(now schema.Timestamp) schema.Timestamp {
+	return max(now, min(v.Seal().Time, now+toMilliseconds(v.GetMaxCertificateLead())))
+}
+
 // IsRotationDue reports whether the schedule or the admins ask a member to rotate its signing key.
 func (v *View) IsRotationDue(id schema.MemberID) bool {
 	position := v.cluster.findMember(id)

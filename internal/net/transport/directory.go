@@ -23,6 +23,8 @@ type Directory struct {
 	TransportKey ed25519.PrivateKey
 	// Roots holds the DER certificates of the trusted roots. It is empty before the first is published.
 	Roots [][]byte
+	// MaxCertificateLead is how far the NotBefore of a valid transport certificate may be ahead of the local clock.
+	MaxCertificateLead time.Duration
 	// Peers may include Self, which is ignored.
 	Peers []Peer
 }
@@ -88,9 +90,14 @@ func newTrustStore(directory Directory) (*trustStore, error) {
 	return t, nil
 }
 
+// hasValidityStarted reports whether leaf.NotBefore is at most MaxCertificateLead after now.
+func (t *trustStore) hasValidityStarted(leaf *x509.Certificate, now time.Time) bool {
+	return !now.Add(t.MaxCertificateLead).Before(leaf.NotBefore)
+}
+
 // getValidCertificate returns the replica's transport certificate if it is valid at now, or nil.
 func (t *trustStore) getValidCertificate(now time.Time) *tls.Certificate {
-	if c := t.transportCertificate; c != nil && !now.Before(c.Leaf.NotBefore) && now.Before(c.Leaf.NotAfter) {
+	if c := t.transportCertificate; c != nil && t.hasValidityStarted(c.Leaf, now) && now.Before(c.Leaf.NotAfter) {
 		return c
 	}
 	return nil
@@ -156,6 +163,9 @@ func (t *trustStore) authenticatePeer(leaf *x509.Certificate, recovery bool, now
 	})
 	if peer == nil {
 		return peerIdentity{}, fmt.Errorf("%s is not a logged transport key of a peer named %q", key, leaf.DNSNames)
+	}
+	if now.Before(leaf.NotBefore) && t.hasValidityStarted(leaf, now) {
+		now = leaf.NotBefore
 	}
 	chains, err := leaf.Verify(x509.VerifyOptions{Roots: t.roots, CurrentTime: now, DNSName: peer.DNSName})
 	if err != nil {

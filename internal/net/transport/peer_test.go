@@ -312,3 +312,20 @@ func TestInvalidDirectoryChangesNothing(t *testing.T) {
 	}
 	waitForChannels(a, b, protocol.ChannelNormal)
 }
+
+func TestMaxCertificateLeadBoundsNotBefore(t *testing.T) {
+	t.Parallel()
+	for offset, expected := range map[time.Duration]protocol.Channel{-2 * time.Minute: protocol.ChannelNormal, -10 * time.Minute: protocol.ChannelRecovery} {
+		a, b, _ := newPair(t)
+		b.directory.MaxCertificateLead = 90 * time.Second
+		b.clockOffset.Store(int64(offset))
+		b.learnPeers(a)
+		startNodes(a, b)
+		waitForChannels(a, b, expected)
+		if expected == protocol.ChannelNormal {
+			finish := startStream(a, b)
+			waitUntil(t, "a message arrives", func() bool { return b.countMessages(0) > 0 })
+			finish()
+		}
+	}
+}

@@ -199,7 +199,8 @@ func (c *peerConn) readFrame(maxLength int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if now := c.server.config.Now(); !c.identity.recovery && (now.Before(c.identity.notBefore) || now.After(c.identity.notAfter)) {
+	now, lead := c.server.config.Now(), c.server.trust.Load().MaxCertificateLead
+	if !c.identity.recovery && (now.Add(lead).Before(c.identity.notBefore) || now.After(c.identity.notAfter)) {
 		return nil, errCertificateExpired
 	}
 	if c.ctx != nil && c.ctx.Err() != nil {

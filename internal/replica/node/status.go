@@ -145,7 +145,7 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 	phase = protocol.PhaseServing
 	if !n.renewer.HasCertificate() {
 		phase, waitingFor = protocol.PhaseRenewing, "its transport certificate"
-	} else if !n.executor.GetView().HasCertifiedQuorum(schema.TimestampOf(n.scheduler.WallTime())) {
+	} else if view, now := n.executor.GetView(), schema.TimestampOf(n.scheduler.WallTime()); !view.HasCertifiedQuorum(now) && !view.HasCertifiedQuorum(view.AdvanceToLogTime(now)) {
 		phase, waitingFor = protocol.PhaseRenewing, "the transport certificates of a quorum"
 	}
 	switch {

@@ -136,7 +136,7 @@ func (t *Table) Update() {
 		}
 	}
 
-	directory := transport.Directory{SigningKey: t.Keys.Signing}
+	directory := transport.Directory{SigningKey: t.Keys.Signing, MaxCertificateLead: view.GetMaxCertificateLead()}
 	directory.Certificate, directory.TransportKey = t.GetCredentials()
 	directory.Roots = view.ListBundledRoots()
 	if authority := t.GetChain().Latest().Authority; authority != nil && directory.Roots == nil {

@@ -154,10 +154,11 @@ func (r *Renewer) RunDueTasks() {
 	}
 }
 
-// HasCertificate reports whether the transport certificate is valid by the local clock.
+// HasCertificate reports whether the transport certificate is valid by the local clock. It suffices that the log's
+// time has reached NotBefore, since a renewal would not yield an earlier one.
 func (r *Renewer) HasCertificate() bool {
 	now := schema.TimestampOf(r.Scheduler.WallTime())
-	return r.certificate != nil && r.validity.NotBefore <= now && now < r.validity.NotAfter
+	return r.certificate != nil && r.validity.NotBefore <= r.Committer.GetView().AdvanceToLogTime(now) && now < r.validity.NotAfter
 }
 
 // isRenewalDue is true from about half-life, with members staggered over a tenth of the lifetime, and

@@ -103,3 +103,26 @@ func TestLearnerRotatesToAStoredKeyWhileItsRenewalIsUnanswered(t *testing.T) {
 		t.Errorf("rotations are %v, expected one to the stored next key", rotations)
 	}
 }
+
+func TestFutureCertificateIsKeptOnlyNearTheLogTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		// notBeforeSkews and clockSkews are offsets from the log's time, in units of MaxClockSkew.
+		notBeforeSkews, clockSkews, expectedCount int
+	}{
+		"log time continues":      {-1, -3, 1},
+		"clock exceeds the bound": {-1, -6, 2},
+		"log time is corrected":   {2, 0, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.requireRenewalCountAfter(t, time.Second, 1)
+			logTime, parameters := f.GetView().Seal().Time.Time(), f.GetView().Parameters()
+			notBefore := logTime.Add(time.Duration(test.notBeforeSkews) * parameters.MaxClockSkew)
+			f.Clock.Origin = logTime.Add(time.Duration(test.clockSkews)*parameters.MaxClockSkew - f.Clock.Now())
+			entry := &schema.CertificateEntry{Request: *f.requests[0]}
+			entry.NotBefore, entry.NotAfter = schema.TimestampOf(notBefore), schema.TimestampOf(notBefore.Add(parameters.CertificateLifetime))
+			f.reply(&protocol.Committed{Receipt: schema.Receipt{Index: f.GetSize(), Entry: schema.MarshalEntry(entry)}, Signed: []byte("certificate")})
+			f.requireRenewalCountAfter(t, 3*time.Second, test.expectedCount)
+		})
+	}
+}

@@ -243,5 +243,5 @@ func (p *process) acceptsCertificate(peer transport.Peer, other *process) bool {
 	certificate := other.certificate
 	return certificate != nil && p.hasIssuer(certificate) && slices.Contains(certificate.DNSNames, peer.DNSName) &&
 		slices.Contains(peer.TransportKeys, schema.PublicKeyOf(other.directory.TransportKey)) &&
-		!p.WallTime().Before(certificate.NotBefore) && p.WallTime().Before(certificate.NotAfter)
+		!p.WallTime().Add(p.directory.MaxCertificateLead).Before(certificate.NotBefore) && p.WallTime().Before(certificate.NotAfter)
 }
