@@ -77,7 +77,7 @@ func (c *Client) findKeptEntry(ctx context.Context, search *keptSearch, index in
 type laterSearch struct {
 	record    *schema.RecoveryRecord
 	nextIndex int64
-	// setsEndpoint has a key for each instance with a request before nextIndex, and is true if one has registered or withdrawn it.
+	// setsEndpoint has a key for each instance with a request other than Deregister before nextIndex, and is true if one has registered or released it.
 	setsEndpoint map[schema.InstanceName]bool
 }
 
@@ -110,7 +110,8 @@ func (c *Client) advanceLaterSearch(ctx context.Context, search *laterSearch) er
 		if _, isPadding := logged.(*schema.PaddingEntry); isPadding {
 			search.nextIndex = c.findLastPaddingIndex(search.nextIndex)
 		} else if request := schema.RequestOf(logged); request != nil {
-			if name, _ := getInstanceName(request.Operation); name != nil {
+			_, isDeregister := request.Operation.(*schema.Deregister) // It ends no lease, and no repetition undoes it.
+			if name, _ := getInstanceName(request.Operation); name != nil && !isDeregister {
 				search.setsEndpoint[*name] = search.setsEndpoint[*name] || !isIssueWithoutAddress(request.Operation)
 			}
 		}
