@@ -37,6 +37,8 @@ type redoEntry struct {
 	lostBy *schema.RecoveryRecord
 	// isMissing is set once the log that lostBy has recovered is known to lack the withdrawal.
 	isMissing bool
+	// pendingRegistrationCount counts this client's unanswered registrations of the instance, which suspend the repetition.
+	pendingRegistrationCount int
 }
 
 func (e *redoEntry) setReceipt(receipt *schema.Receipt) {
@@ -66,20 +68,44 @@ func isIssueWithoutAddress(operation schema.Operation) bool {
 }
 
 // supersedeWithdrawal must precede the choice of operation's sequence number, which then exceeds that of any repetition.
-func (l *redoLog) supersedeWithdrawal(operation schema.Operation) {
+// It returns the withdrawal that operation has suspended, or nil. The caller must pass it to finishRegistration.
+func (l *redoLog) supersedeWithdrawal(operation schema.Operation) (suspended *list.Element) {
 	name, isWithdrawal := getInstanceName(operation)
 	if name == nil || isWithdrawal {
-		return
+		return nil
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if element := l.byName[*name]; element != nil {
-		if isIssueWithoutAddress(operation) {
-			element.Value.(*redoEntry).operation = &schema.Deregister{Name: *name}
-		} else {
-			l.removeLocked(element)
-		}
+	element := l.byName[*name]
+	if element == nil {
+		return nil
 	}
+	entry := element.Value.(*redoEntry)
+	if isIssueWithoutAddress(operation) {
+		entry.operation = &schema.Deregister{Name: *name}
+		return nil
+	}
+	entry.pendingRegistrationCount++
+	return element
+}
+
+// finishRegistration removes the suspended withdrawal if the registration may have committed, and otherwise resumes it.
+// It reports whether the caller must start repeatLostRequests.
+func (l *redoLog) finishRegistration(suspended *list.Element, mayHaveCommitted bool) (mustStart bool) {
+	if suspended == nil {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if mayHaveCommitted {
+		l.removeLocked(suspended)
+		return false
+	}
+	entry := suspended.Value.(*redoEntry)
+	entry.pendingRegistrationCount--
+	mustStart = entry.lostBy != nil && !l.isRepeating
+	l.isRepeating = l.isRepeating || mustStart
+	return mustStart
 }
 
 func (l *redoLog) removeLocked(element *list.Element) {
@@ -127,14 +153,15 @@ func (l *redoLog) markLost(loss logLoss) (mustStart bool) {
 	return mustStart
 }
 
-// findLostLocked returns the first lost rotation, since the withdrawals need the current key, or else the first lost withdrawal.
+// findLostLocked returns the first lost rotation, since the withdrawals need the current key, or else the first lost withdrawal
+// that is not suspended.
 func (l *redoLog) findLostLocked() (found *list.Element) {
 	for element := l.entries.Front(); element != nil; element = element.Next() {
 		entry := element.Value.(*redoEntry)
 		if entry.lostBy != nil && entry.signers != nil {
 			return element
 		}
-		if entry.lostBy != nil && found == nil {
+		if entry.lostBy != nil && entry.pendingRegistrationCount == 0 && found == nil {
 			found = element
 		}
 	}

@@ -102,7 +102,12 @@ func (c *Client) execute(ctx context.Context, operation schema.Operation, signer
 }
 
 func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Request, *schema.Receipt, error) {
-	c.redo.supersedeWithdrawal(operation)
+	suspended, mayHaveCommitted := c.redo.supersedeWithdrawal(operation), false
+	defer func() {
+		if c.redo.finishRegistration(suspended, mayHaveCommitted) {
+			c.runInBackground(c.repeatLostRequests)
+		}
+	}()
 	request, err := c.buildRequest(head, adaptToStateVersion(operation, head), c.config.Validity, signers)
 	if err != nil {
 		return nil, nil, err
@@ -114,6 +119,8 @@ func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation
 		schema.SignRequests(c.config.GenesisHash, signers[0], request)
 	}
 	receipt, err := c.submit(ctx, head, request, check)
+	_, isUnknown := errors.AsType[*OutcomeUnknownError](err)
+	mayHaveCommitted = isUnknown || FindRejection(err) == nil
 	if err == nil && signers[0].Equal(c.getHostKey()) {
 		c.redo.recordCommit(operation, signers, receipt)
 	}

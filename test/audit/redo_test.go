@@ -108,3 +108,18 @@ func TestDeregistrationDoesNotCancelALostWithdrawal(t *testing.T) {
 		return result.Match(0, "retained")
 	})
 }
+
+func TestRefusedRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
+	t.Parallel()
+	f, ctx := newWithdrawalFixture(t, "accepted", "refused"), harness.NewContext(t)
+	f.cluster.RunSeptet("group", "set", devcluster.HostGroup, "--service=*", "--network=192.0.2.0/24").Expect(0)
+	f.loseRequests(func() {
+		f.releaseInstances("accepted", "refused")
+		_, err := f.goClient.Register(ctx, f.makeName("accepted"), "192.0.2.1:8443")
+		harness.Check(t, err)
+		if _, err = f.goClient.Register(ctx, f.makeName("refused"), "198.51.100.1:8443"); !client.IsRejected(err, schema.Unauthorized) {
+			t.Fatalf("Register returned %v, expected an unauthorized rejection", err)
+		}
+	})
+	f.waitUntilResolved("accepted")
+}
