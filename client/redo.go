@@ -31,7 +31,7 @@ type redoEntry struct {
 	// signers is nil for a withdrawal, which the current host key signs.
 	signers  []ed25519.PrivateKey
 	position logPosition
-	// entryHash is the SHA-256 of the request's log entry.
+	// entryHash is the SHA-256 of the log entry at position: the request's own, or that of the later request that has superseded it.
 	entryHash schema.Hash
 	// lostBy, unless nil, may have dropped the request.
 	lostBy *schema.RecoveryRecord
@@ -212,12 +212,14 @@ func (c *Client) repeatLostRequest(search *keptSearch, isRetry bool) (isDone boo
 	signers := entry.signers
 	if name, isWithdrawal := getInstanceName(entry.operation); isWithdrawal {
 		later, signers = c.getLaterSearchLocked(entry.lostBy, head), []ed25519.PrivateKey{c.getHostKey()}
-		if setsEndpoint, hasRequest := later.setsEndpoint[*name]; setsEndpoint {
-			l.removeLocked(element)
+		requests := later.instances[*name]
+		if requests.hasIssueWithoutAddress {
+			entry.operation = &schema.Deregister{Name: *name}
+		}
+		if requests.setsEndpoint { // markLost selects the entry again if another recovery drops that request.
+			entry.position, entry.entryHash, entry.lostBy = requests.position, requests.entryHash, nil
 			l.mutex.Unlock()
 			return false, nil
-		} else if hasRequest {
-			entry.operation = &schema.Deregister{Name: *name}
 		}
 	}
 	request, err := c.buildRequest(head, entry.operation, c.config.Validity, signers)

@@ -77,8 +77,27 @@ func (c *Client) findKeptEntry(ctx context.Context, search *keptSearch, index in
 type laterSearch struct {
 	record    *schema.RecoveryRecord
 	nextIndex int64
-	// setsEndpoint has a key for each instance with a request other than Deregister before nextIndex, and is true if one has registered or released it.
-	setsEndpoint map[schema.InstanceName]bool
+	// instances summarizes the requests before nextIndex.
+	instances map[schema.InstanceName]laterRequests
+}
+
+// laterRequests summarizes the requests on one instance since a recovery.
+type laterRequests struct {
+	hasIssueWithoutAddress bool
+	// setsEndpoint is true if a request has registered or released the instance. position and entryHash identify the first.
+	setsEndpoint bool
+	position     logPosition
+	entryHash    schema.Hash
+}
+
+func (s *laterSearch) recordRequest(name schema.InstanceName, operation schema.Operation, receipt *schema.Receipt) {
+	requests := s.instances[name]
+	if isIssueWithoutAddress(operation) {
+		requests.hasIssueWithoutAddress = true
+	} else if !requests.setsEndpoint {
+		requests.setsEndpoint, requests.position, requests.entryHash = true, getReceiptPosition(receipt), sha256.Sum256(receipt.Entry)
+	}
+	s.instances[name] = requests
 }
 
 // getLaterSearchLocked returns the search for record. A new one starts after the padding of the recoveries of record's epoch.
@@ -92,7 +111,7 @@ func (c *Client) getLaterSearchLocked(record *schema.RecoveryRecord, head *schem
 			firstIndex = max(firstIndex, other.Terms.LostSize+1)
 		}
 	}
-	c.redo.laterSearch = &laterSearch{record, firstIndex, map[schema.InstanceName]bool{}}
+	c.redo.laterSearch = &laterSearch{record, firstIndex, map[schema.InstanceName]laterRequests{}}
 	return c.redo.laterSearch
 }
 
@@ -103,7 +122,7 @@ func (c *Client) advanceLaterSearch(ctx context.Context, search *laterSearch) er
 		return err
 	}
 	for ; search.nextIndex < head.Size; search.nextIndex++ {
-		_, logged, err := c.GetReceipt(ctx, search.nextIndex)
+		receipt, logged, err := c.GetReceipt(ctx, search.nextIndex)
 		if err != nil {
 			return err
 		}
@@ -112,7 +131,7 @@ func (c *Client) advanceLaterSearch(ctx context.Context, search *laterSearch) er
 		} else if request := schema.RequestOf(logged); request != nil {
 			_, isDeregister := request.Operation.(*schema.Deregister) // It ends no lease, and no repetition undoes it.
 			if name, _ := getInstanceName(request.Operation); name != nil && !isDeregister {
-				search.setsEndpoint[*name] = search.setsEndpoint[*name] || !isIssueWithoutAddress(request.Operation)
+				search.recordRequest(*name, request.Operation, receipt)
 			}
 		}
 	}

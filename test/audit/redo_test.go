@@ -123,3 +123,19 @@ func TestRefusedRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
 	})
 	f.waitUntilResolved("accepted")
 }
+
+func TestLostRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
+	t.Parallel()
+	instances := []string{"kept", "registered-again", "registered-once", "unchanged"}
+	f := newWithdrawalFixture(t, instances...)
+	f.loseRequests(func() { f.releaseInstances(instances...) })
+	f.registerInstance("kept")
+	f.loseRequests(func() {
+		for _, instance := range instances[:3] {
+			f.registerInstance(instance)
+		}
+		f.waitUntilResolved(instances[:3]...) // The last repetition follows the searches for all others.
+	})
+	f.registerInstance("registered-again")
+	f.waitUntilResolved(instances[:2]...)
+}
