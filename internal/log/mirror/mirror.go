@@ -166,7 +166,7 @@ func openDirectory(genesisHash schema.Hash, directory string) (*logclient.Client
 // writeChain writes the pages in descending order, so that a reader reaches only finished ones.
 func (m *mirror) writeChain() error {
 	chain, first := m.tree.Chain, uint64(0)
-	if m.previous.Chain != nil {
+	if m.previous.Chain != nil && !m.Repair {
 		first = logclient.GetPageStart(min(m.previous.Chain.Epoch(), chain.Epoch()))
 	}
 	for start := logclient.GetPageStart(chain.Epoch()); ; start -= protocol.MaxLinksPerReply {

@@ -195,3 +195,20 @@ func TestRepairOfAMirrorThatOutlivesItsSource(t *testing.T) {
 	}
 	f.expectRestorable(f.GetHead(), 512)
 }
+
+func TestRepairReplacesAnEarlierPageOfTheChain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for rotation := range 70 { // more than a page of the epoch chain
+		f.grow(2 * time.Minute)
+		f.RotateKey(rotation % 7)
+	}
+	testutil.Must(f.sync(false))
+	originals := f.damageFiles(logclient.FormatPagePath(0))
+	testutil.Must(f.sync(true))
+	for path, original := range originals {
+		if repaired, _ := os.ReadFile(path); string(repaired) != string(original) {
+			t.Errorf("%s is not repaired", path)
+		}
+	}
+}
