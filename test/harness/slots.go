@@ -22,7 +22,7 @@ var SlotCount = computeSlotCount()
 
 func computeSlotCount() int {
 	if RaceEnabled() {
-		return max(2, runtime.NumCPU()/8)
+		return max(2, runtime.NumCPU()/5)
 	}
 	// On 2 cores go test runs two tests in each of two packages, and a wait would count towards its timeout.
 	return max(4, runtime.NumCPU()/4)
