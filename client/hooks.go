@@ -21,6 +21,13 @@ func init() {
 	clienthook.IsRenewalPending = func(identity, credential any) bool {
 		return identity.(*Identity).isRenewalPending(credential.(*Credential))
 	}
+	clienthook.IsConfirmingList = func(client any) bool {
+		_, isConfirming, _ := client.(*Client).revocations.getState()
+		return isConfirming
+	}
+	clienthook.WatchListState = func(ctx context.Context, client any, callback func()) {
+		_ = client.(*Client).revocations.watchState(ctx, func(*RevocationList) { callback() }) // The error is that of ctx.
+	}
 	clienthook.CopyRelays = func(client, source any) {
 		client.(*Client).relays.remembered.Store(source.(*Client).relays.remembered.Load())
 	}

@@ -159,8 +159,9 @@ func (i *Identity) Err() error {
 	return i.err
 }
 
-// WaitForCredential returns a credential that is neither expired nor revoked, once the client has tried to fetch
-// the CRL. It returns early if the cluster rejects the request, although the Identity keeps trying.
+// WaitForCredential returns a credential that is neither expired nor revoked, once a quorum has confirmed the
+// client's first CRL. The wait for that ends after 5 seconds without a quorum, or 10 seconds after the client has first reached
+// one. It returns early if the cluster rejects the request, although the Identity keeps trying.
 func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
 	if i.config.DiscardCredential {
 		return nil, invalid.Errorf("WaitForCredential is not available with IdentityConfig.DiscardCredential")
@@ -169,9 +170,9 @@ func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
 		i.mutex.Lock()
 		credential, err, isClosed, changed := i.credential, i.err, i.isClosed, i.getChangedChannel()
 		i.mutex.Unlock()
-		list, hasFetched, listChanged := i.client.revocations.getState()
+		list, isConfirming, listChanged := i.client.revocations.getState()
 		if credential != nil && time.Now().Before(credential.Leaf.NotAfter) && !list.IsRevoked(credential.Leaf) {
-			if hasFetched {
+			if !isConfirming {
 				return credential, nil
 			}
 		} else if FindRejection(err) != nil {

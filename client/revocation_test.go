@@ -273,3 +273,43 @@ func TestClientKeepsALaterBundleInASharedStateFile(t *testing.T) {
 		t.Errorf("the state file has %d roots, expected 2", count)
 	}
 }
+
+func TestWaitForCredentialAwaitsTheLatestRevocationList(t *testing.T) {
+	for name, isAnnounced := range map[string]bool{"state version 1": false, "state version 2": true} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cluster := startCluster(t)
+			if !isAnnounced {
+				cluster.OmitAnnouncements()
+			}
+			stored := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: webInstance}).Credential()
+			replayRevocationList(ctx, t, cluster, 1, 2)
+			cluster.Revoke(1000)
+			c := newClient(t, cluster, disablePolling, func(config *client.Config) { config.Replicas = cluster.Addresses[:2] })
+			startIdentity(ctx, t, c, client.IdentityConfig{Name: webInstance, Stored: stored})
+			if list, _ := c.RevocationList(); !list.IsSerialRevoked(1000) {
+				t.Error("WaitForCredential has returned with a CRL that lacks serial number 1000")
+			}
+		})
+	}
+}
+
+func TestWaitForCredentialEndsWithoutAQuorumAndResumesWithOne(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	stored := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: webInstance}).Credential()
+	cluster.Revoke(1000)
+	cluster.SetFault(func(call mockcluster.Call) { call.Reply(mockcluster.Refuse(schema.Unavailable, "no quorum")) }, allMembers...)
+	c := newClient(t, cluster, disablePolling)
+	startIdentity(ctx, t, c, client.IdentityConfig{Name: webInstance, Stored: stored})
+
+	cluster.SetFault(func(call mockcluster.Call) {
+		if _, isList := call.Message.(*protocol.GetRevocationList); isList { // The certificate arrives first.
+			call.Serve(func(reply protocol.Message) { time.AfterFunc(time.Second, func() { call.Reply(reply) }) })
+		} else {
+			call.Serve(call.Reply)
+		}
+	}, allMembers...)
+	startIdentity(ctx, t, c, client.IdentityConfig{Name: schema.InstanceName{Service: "web", Instance: "b"}})
+	if list, _ := c.RevocationList(); !list.IsSerialRevoked(1000) {
+		t.Error("WaitForCredential has returned a new certificate with a CRL that lacks serial number 1000")
+	}
+}

@@ -24,21 +24,32 @@ const (
 	revokedHostInterval = 3 * time.Second
 	// revocationFetchTimeout doubles with each failure, so that a long list cannot outlast every fetch.
 	revocationFetchTimeout = 5 * time.Second
+	// The wait for the first confirmed CRL ends after quorumTimeout, or confirmationTimeout after a sync or a
+	// certificate has first shown a quorum. The latter covers a fetch in progress and that of the announced CRL.
+	quorumTimeout       = names.MaxStaleness
+	confirmationTimeout = 2 * revocationFetchTimeout
 )
 
 // WatchRevocationList calls callback, on the calling goroutine, with the CRL that the client holds
 // and then with each one that replaces it. It returns when ctx ends or the client is closed.
 func (c *Client) WatchRevocationList(ctx context.Context, callback func(*RevocationList)) error {
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	c.revocations.start()
 	var delivered *RevocationList
-	for {
-		list, _, changed := c.revocations.getState()
+	return c.revocations.watchState(ctx, func(list *RevocationList) {
 		if list != delivered {
 			delivered = list
 			callback(list)
 		}
+	})
+}
+
+// watchState calls callback at once, and after each change of the result of getState.
+func (t *revocationTracker) watchState(ctx context.Context, callback func(*RevocationList)) error {
+	ctx, cancel := t.client.bindContext(ctx)
+	defer cancel()
+	t.start()
+	for {
+		list, _, changed := t.getState()
+		callback(list)
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -87,6 +98,7 @@ func (c *Client) RestoreRevocationList(lists ...*x509.RevocationList) error {
 type revocationTracker struct {
 	client        *Client
 	startOnce     sync.Once
+	quorumOnce    sync.Once
 	bundleFetches singleflight.Group
 
 	mutex sync.Mutex
@@ -97,42 +109,73 @@ type revocationTracker struct {
 	receivedAt time.Duration
 	// certificateLifetime is that of the latest certificate issued to an identity, or 0.
 	certificateLifetime time.Duration
-	// hasFetched is set once the first fetch has ended, with or without a list.
-	hasFetched bool
-	// changed is closed and replaced when list or hasFetched changes.
+	// wasConfirmed is set once a quorum has confirmed a held list as the latest. Until then list may be of any age.
+	wasConfirmed bool
+	// confirmationTimerCount counts the running timers, the last of which ends the wait for wasConfirmed.
+	confirmationTimerCount int
+	// changed is closed and replaced when the result of getState changes.
 	changed chan struct{}
 }
 
-func (t *revocationTracker) getState() (list *RevocationList, hasFetched bool, changed <-chan struct{}) {
+// getState reports in isConfirming that a consumer that has not started yet should wait for another list.
+func (t *revocationTracker) getState() (list *RevocationList, isConfirming bool, changed <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.list, t.hasFetched, t.changed
+	return t.list, !t.wasConfirmed && t.confirmationTimerCount > 0, t.changed
+}
+
+func (t *revocationTracker) notifyConsumersLocked() {
+	close(t.changed)
+	t.changed = make(chan struct{})
+}
+
+func (t *revocationTracker) startConfirmationTimer(timeout time.Duration) {
+	addTimers := func(count int) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.confirmationTimerCount += count; !t.wasConfirmed {
+			t.notifyConsumersLocked()
+		}
+	}
+	addTimers(1)
+	t.client.runInBackground(func() {
+		sleepUnlessDone(t.client.lifetime, timeout)
+		addTimers(-1)
+	})
+}
+
+func (t *revocationTracker) observeQuorum() {
+	t.quorumOnce.Do(func() { t.startConfirmationTimer(confirmationTimeout) })
+}
+
+func (t *revocationTracker) markConfirmed() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.wasConfirmed = true
+	t.notifyConsumersLocked()
 }
 
 // publishList sets the list and wakes its consumers. The caller holds the mutex.
 func (t *revocationTracker) publishList(list *RevocationList) {
-	close(t.changed)
-	t.list, t.receivedAt, t.changed = list, sched.BootTime(), make(chan struct{})
+	t.list, t.receivedAt = list, sched.BootTime()
+	t.notifyConsumersLocked()
 }
 
-// observeFetch records the end of a fetch, whose list is nil if it failed, and returns the held list.
+// observeFetch takes a fetched list unless it is older, and returns the held list.
 func (t *revocationTracker) observeFetch(list *RevocationList) *RevocationList {
 	isLost := t.isListLost()
 	defer t.client.trust.saveChangedBundle()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch {
-	case list != nil && (isLost || list.getIndex() > t.list.getIndex() || list.getIndex() == t.list.getIndex() && t.list.Receipt == nil):
+	if isLost || list.getIndex() > t.list.getIndex() || list.getIndex() == t.list.getIndex() && t.list.Receipt == nil {
 		t.client.trust.bundle.Store(list.Bundle)
 		t.publishList(list)
-	case !t.hasFetched:
-		t.publishList(t.list)
 	}
-	t.hasFetched = true
 	return t.list
 }
 
 func (t *revocationTracker) observeCertificate(leaf *x509.Certificate) {
+	t.observeQuorum()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.certificateLifetime = leaf.NotAfter.Sub(leaf.NotBefore)
@@ -173,6 +216,7 @@ func (t *revocationTracker) getInterval() time.Duration {
 func (t *revocationTracker) start() {
 	t.startOnce.Do(func() {
 		c, announcements := t.client, make(chan struct{}, 1)
+		t.startConfirmationTimer(quorumTimeout)
 		c.runInBackground(func() { t.watchAnnouncements(announcements) })
 		c.runInBackground(func() { t.trackUntilClosed(announcements) })
 	})
@@ -182,7 +226,12 @@ func (t *revocationTracker) start() {
 func (t *revocationTracker) watchAnnouncements(announcements chan<- struct{}) {
 	c := t.client
 	for failureCount := 1; c.lifetime.Err() == nil && c.getHostKey() != nil; failureCount++ {
-		_ = c.Watch(c.lifetime, revocationListQuery, func(Answer, error) { signal(announcements) })
+		_ = c.Watch(c.lifetime, revocationListQuery, func(_ Answer, err error) {
+			if err == nil {
+				t.observeQuorum()
+			}
+			signal(announcements)
+		})
 		sleepUnlessDone(c.lifetime, computeBackoff(minUpdateDelay, maxUpdateDelay, failureCount))
 	}
 }
@@ -191,7 +240,7 @@ func (t *revocationTracker) trackUntilClosed(announcements <-chan struct{}) {
 	c, timer := t.client, time.NewTimer(0)
 	defer timer.Stop()
 	// isRefusalExplained says that a quorum has supplied its latest CRL since the host's key was refused.
-	isRefusalExplained := false
+	isRefusalExplained, wasConfirmed := false, false
 	for pollCount, failureCount := 0, 0; ; {
 		isDue := false
 		select {
@@ -208,11 +257,14 @@ func (t *revocationTracker) trackUntilClosed(announcements <-chan struct{}) {
 		isUnauthorized := refusal != nil && refusal.Code == schema.Unauthorized
 		isRefusalExplained = isRefusalExplained && isUnauthorized
 		list, isCurrent := c.RevocationList()
+		isFresh := err == nil
 		switch {
 		case isCurrent && list.Receipt != nil:
 			err = nil
 		case index > 0:
 			err = t.fetchList(index, 0, failureCount)
+		case isFresh && !wasConfirmed: // State version 1 announces no CRL.
+			err = t.pollQuorum(failureCount)
 		case isDue || isUnauthorized:
 			err = t.fetchList(c.getMinListIndex(), pollCount, failureCount)
 			pollCount++
@@ -224,6 +276,10 @@ func (t *revocationTracker) trackUntilClosed(announcements <-chan struct{}) {
 			continue
 		}
 		if err == nil {
+			if !wasConfirmed && (isFresh || isRefusalExplained) {
+				wasConfirmed = true
+				t.markConfirmed()
+			}
 			failureCount = 0
 			interval := t.getInterval()
 			if isRefusalExplained && c.config.RevocationInterval == 0 {
@@ -252,7 +308,6 @@ func (t *revocationTracker) fetchList(minIndex int64, rotation, failureCount int
 	_, err := c.fetchRevocationList(ctx, minIndex, rotation)
 	if err != nil && c.lifetime.Err() == nil {
 		c.config.Logger.Warn("cannot fetch the revocation list", "error", err)
-		t.observeFetch(nil)
 	}
 	return err
 }

@@ -110,6 +110,8 @@ func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 	}
 	d.listDeadline = cmp.Or(d.listDeadline, now.Add(timeout))
 	switch {
+	case current.isConfirmingList: // The end of the confirmation schedules the delivery.
+		return revocationListTimeout
 	case !isListUsable && now.Before(d.listDeadline):
 		return d.listDeadline.Sub(now)
 	case now.Before(d.nextWriteTime) && now.Before(d.writtenCertificate.notAfter): // an expired one is replaced at once

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/verify"
 )
@@ -32,6 +33,8 @@ type snapshot struct {
 	credential *client.Credential
 	// revocationList is the client's, at the time when the snapshot was read.
 	revocationList *client.RevocationList
+	// isConfirmingList says that revocationList may be superseded, and that the client still waits for a quorum to decide that.
+	isConfirmingList bool
 	// bundle is that of revocationList, or without one the client's.
 	bundle *verify.Bundle
 }
@@ -185,6 +188,7 @@ func (i *instance) readSnapshot() snapshot { return i.completeSnapshot(i.storedB
 // completeSnapshot adds the CRL to the current snapshot. storedBundle may be nil. The caller holds the mutex.
 func (i *instance) completeSnapshot(storedBundle *verify.Bundle) snapshot {
 	current := i.current
+	current.isConfirmingList = clienthook.IsConfirmingList(i.agent.client) // A confirmation covers only a list that is read after it.
 	current.revocationList, _ = i.agent.client.RevocationList()
 	switch list := current.revocationList; {
 	case list == nil:

@@ -18,6 +18,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
+	"github.com/lomafreight/septet/internal/clienthook"
 )
 
 // maxRevocationFileSize is above the PEM of the longest two CRLs that a replica can send.
@@ -128,7 +129,7 @@ func (a *agent) distributeRevocationLists(ctx context.Context) error {
 		case <-set.replaced:
 		}
 	}
-	_ = a.client.WatchRevocationList(ctx, func(*client.RevocationList) { // It returns only when ctx is done.
+	clienthook.WatchListState(ctx, a.client, func() {
 		for _, instance := range a.instanceSet.Load().instances {
 			instance.updateSnapshot(func(*snapshot) {})
 			instance.scheduleDelivery()
@@ -148,6 +149,9 @@ type RevocationListStatus struct {
 
 // getRevocationListStatus returns an error if workloads that check the CRL would reject every peer, or may get none.
 func (a *agent) getRevocationListStatus() (status RevocationListStatus, err error) {
+	if clienthook.IsConfirmingList(a.client) {
+		err = errors.New("no quorum has confirmed the CRL since the start")
+	}
 	list, isCurrent := a.client.RevocationList()
 	if list == nil {
 		return status, errors.New("no replica has supplied a CRL")

@@ -14,6 +14,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
@@ -134,5 +135,40 @@ func TestRenewalWaitsForARevocationListThatOutlastsIt(t *testing.T) {
 		if first, second := d.computeDelay(renewed, now), d.computeDelay(renewed, now.Add(test.expectedDelay)); first != test.expectedDelay || second != 0 {
 			t.Errorf("%+v: the delays are %v and %v, expected expectedDelay and 0", test, first, second)
 		}
+	}
+}
+
+func TestFirstFilesHaveTheLatestRevocationList(t *testing.T) {
+	t.Parallel()
+	cluster := mockcluster.Start(t, time.Hour)
+	superseded, err := newTestClient(t, cluster, client.GenerateSigningKey()).GetRevocationList(t.Context())
+	testutil.RequireNoError(t, err)
+	cluster.Revoke(1000)
+	cluster.SetFault(func(call mockcluster.Call) {
+		switch message, isList := call.Message.(*protocol.GetRevocationList); {
+		case !isList:
+			call.Serve(call.Reply)
+		case message.Query.BaseHash == schema.Hash{} && message.Query.MinIndex <= superseded.Number.Int64():
+			call.Reply(&protocol.Committed{Receipt: *superseded.Receipt, Signed: superseded.Raw})
+		default: // The certificate arrives before the latest CRL.
+			call.Serve(func(reply protocol.Message) { time.AfterFunc(time.Second, func() { call.Reply(reply) }) })
+		}
+	}, 1, 2, 3, 4, 5, 6, 7)
+	directory := t.TempDir()
+	host := &config.Host{Services: []config.Service{makeFileService("a", directory)}}
+	getStatus := runWithStatusListener(t, newTestAgent(host, newTestClient(t, cluster, client.GenerateSigningKey())))
+	var content []byte
+	waitUntil(t, "the agent has written a CRL", func() bool {
+		status := getStatus()
+		if status.Ready && status.RevocationList.Index == superseded.Number.Int64() {
+			t.Fatal("the agent is ready with the superseded CRL")
+		}
+		content, err = os.ReadFile(filepath.Join(directory, credentials.RevocationListFile))
+		return err == nil
+	})
+	lists, err := credentials.DecodeRevocationLists(content)
+	testutil.RequireNoError(t, err)
+	if count := len(lists[0].RevokedCertificateEntries); count != 1 {
+		t.Errorf("the first CRL has %d entries, expected 1", count)
 	}
 }
