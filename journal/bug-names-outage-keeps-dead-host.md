@@ -17,8 +17,18 @@ replay a heartbeat for as long, since a member that has restarted does not know 
 **Cost.** A host that needs more than 24 s to sync after an outage, and more than 21 s after the first quarter of the fleet, is marked until it
 does. It had 42 s. An agent that has restarted meanwhile, or is of the previous release, needs two syncs in that time, which are at most 2 s apart.
 
-**Still open.** A liar can replay an undated heartbeat in those 21 s, or forge one for a member that has restarted, and so delay the mark
-until 42 s after the outage. A member cannot tell either from a first sync. `TestKnownBugLiarKeepsADeadHostAfterAnOutage` shows it.
+**Second fix.** A liar could replay an undated heartbeat in those 21 s, or forge one for a member that had restarted or rotated its key, and so
+delay the mark until 42 s after the outage.
+
+- The first heartbeat now has a wall-clock time, and restarts the timeout only from that time. It is the earlier of the host's clock and the
+  last seal's time plus the time since. A liar gains only as much as both are ahead.
+- After a rotation a member verifies under the host's previous key for 21 s, where it had accepted any bytes.
+- Without a previous key, an invalid heartbeat gives the host at most the 24 s that every host has.
+
+Removing the restart of the timeout would need no clock, but marks a host that syncs every 15 s. As it is, a host whose clock is behind, or that
+does not know a restarted member's key, needs its second sync within the 24 s. A resolver starts that at most 2 s after the first.
+A member still accepts any heartbeat between its rotation and the derivation of that host's key, which takes up to 20 s at 40,000 hosts.
+`TestLiarKeepsNoDeadHostAfterAnOutage` and `TestRotationAcceptsThePreviousKeyAndNoForgedHeartbeat` show the fix.
 
 **Test.** `TestHostThatDiesInAnOutageIsWithdrawnInTimeAfterIt` and `TestDeadHostIsWithdrawnInTimeAfterAChangeFromNineMembersToSeven` in the
 simulator, and `TestHostThatSyncsEvery15SecondsIsNotSilentAfterAnOutage`. `TestRestartedMemberAdoptsTheDeadlineOfAQuorum` now asks after 2 s

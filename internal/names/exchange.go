@@ -257,6 +257,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	if e.nonce != nil {
 		r.closeFallback()
 		if r.config.Heartbeats != nil {
+			r.config.Heartbeats.ObserveSeal(&verified.view.head.Seal)
 			r.config.Heartbeats.ObserveSync(verified.view.head.Size, e.startedAt, e.preimage != nil)
 		}
 		r.refreshAt, r.isPaced = e.startedAt+verified.refreshInterval, verified.refreshInterval > RefreshInterval+2*cohortInterval

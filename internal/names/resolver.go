@@ -122,6 +122,9 @@ func NewResolver(config ResolverConfig) (*Resolver, error) {
 		return nil, fmt.Errorf("read the resolver's seed: %w", err)
 	}
 	r := &Resolver{config: config, random: rand.NewChaCha8(seed), declineRuns: map[schema.MemberID]declineRun{}}
+	if config.Heartbeats != nil {
+		config.Heartbeats.GetWallTime = config.Scheduler.WallTime
+	}
 	sample := trie.Sample{Path: r.generateHash(), MaxLeaves: nametrie.SampleSize, ByRank: true}
 	r.view.Store(&view{partial: trie.NewPartial(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}})
 	r.scheduleExchange()

@@ -15,7 +15,11 @@ type Emitter struct {
 	// GetLastCommit, unless nil, returns the log index of the host's latest request and a time before its creation, or zeros.
 	// That dates heartbeats tightly until the Emitter has seen two heads.
 	GetLastCommit func() (index int64, createdAt time.Duration)
+	// GetWallTime returns the local clock. A Resolver sets it.
+	GetWallTime func() time.Time
 
+	// seal is that of the latest head, or zero.
+	seal schema.Seal
 	// keys caches the Key for each signing key of the latest membership, under hostKey.
 	hostKey ed25519.PrivateKey
 	keys    map[schema.PublicKey]Key
@@ -32,6 +36,9 @@ type anchor struct {
 	size        int64
 	confirmedAt time.Duration
 }
+
+// ObserveSeal takes the seal of the head of the next ObserveSync.
+func (e *Emitter) ObserveSeal(seal *schema.Seal) { e.seal = *seal }
 
 // ObserveSync takes a fresh reply with a head of size, to a nonce that was created at startedAt.
 func (e *Emitter) ObserveSync(size int64, startedAt time.Duration, hasDeliveredHeartbeat bool) {
@@ -50,14 +57,14 @@ func (e *Emitter) CreateHeartbeat(now time.Duration, membership *schema.Membersh
 		return nil
 	}
 	date := e.computeDate(now)
-	if e.isLastDated = date != (Date{}); !e.isLastDated && e.anchors[1].size == 0 {
+	if e.isLastDated = date.Size > 0; !e.isLastDated && e.anchors[1].size == 0 {
 		return nil
 	}
 	keys := e.listKeys(membership)
 	return New(GetHostID(schema.PublicKeyOf(e.hostKey)), date, salt, keys)
 }
 
-// computeDate returns the zero Date if no head was confirmed within MaxElapsed.
+// computeDate returns only a WallTime if no head was confirmed within MaxElapsed.
 func (e *Emitter) computeDate(now time.Duration) Date {
 	var commit anchor
 	if e.GetLastCommit != nil {
@@ -65,10 +72,14 @@ func (e *Emitter) computeDate(now time.Duration) Date {
 	}
 	for _, anchor := range []anchor{e.anchors[0], commit, e.anchors[1]} {
 		if elapsed := now - anchor.confirmedAt; anchor.size > 0 && elapsed <= MaxElapsed {
-			return Date{anchor.size, elapsed}
+			return Date{Size: anchor.size, Elapsed: elapsed}
 		}
 	}
-	return Date{}
+	wallTime := schema.TimestampOf(e.GetWallTime())
+	if e.seal.Time > 0 && e.anchors[0].size > 0 { // The log's time bounds a local clock that is ahead.
+		wallTime = min(wallTime, schema.TimestampOf(e.seal.Time.Time().Add(now-e.anchors[0].confirmedAt)))
+	}
+	return Date{WallTime: wallTime}
 }
 
 func (e *Emitter) listKeys(membership *schema.Membership) (keys []Key) {

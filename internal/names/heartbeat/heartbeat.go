@@ -9,6 +9,7 @@
 package heartbeat
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -53,11 +54,12 @@ func GetHostID(key schema.PublicKey) HostID { return HostID(key[:]) }
 // A Salt makes the hash of a heartbeat unpredictable, so that it can be the nonce of a sync.
 type Salt [16]byte
 
-// A Date says that Elapsed ago, no head larger than Size was committed. The zero Date says nothing: it is that of
-// the first sync after an outage that exceeds MaxElapsed.
+// A Date says that Elapsed ago, no head larger than Size was committed. That of the first sync after an outage
+// that exceeds MaxElapsed has only WallTime, the host's estimate of the time.
 type Date struct {
-	Size    int64
-	Elapsed time.Duration
+	Size     int64
+	Elapsed  time.Duration
+	WallTime schema.Timestamp
 }
 
 // A Heartbeat is a HostID, a Date, a Salt and the tags. It is untrusted until Verify accepts it.
@@ -66,7 +68,7 @@ type Heartbeat []byte
 // New returns the heartbeat of host with a tag under each of keys. Date.Elapsed is at most MaxElapsed.
 func New(host HostID, date Date, salt Salt, keys []Key) Heartbeat {
 	h := append(make(Heartbeat, 0, tagsOffset+len(keys)*tagLength), host[:]...)
-	h = binary.BigEndian.AppendUint64(h, uint64(date.Size))
+	h = binary.BigEndian.AppendUint64(h, uint64(cmp.Or(date.Size, -int64(date.WallTime))))
 	h = binary.BigEndian.AppendUint16(h, uint16((date.Elapsed + time.Millisecond - 1).Milliseconds()))
 	h = append(h, salt[:]...)
 	for i := range keys {
@@ -101,7 +103,8 @@ func (h Heartbeat) Verify(key *Key) (date Date, isValid bool) {
 	for tags := h[tagsOffset:]; len(tags) >= tagLength && !isValid; tags = tags[tagLength:] {
 		isValid = subtle.ConstantTimeCompare(tags[:tagLength], expected[:]) == 1
 	}
-	return Date{int64(binary.BigEndian.Uint64(h[sizeOffset:])), time.Duration(binary.BigEndian.Uint16(h[elapsedOffset:])) * time.Millisecond}, isValid
+	size, elapsed := int64(binary.BigEndian.Uint64(h[sizeOffset:])), time.Duration(binary.BigEndian.Uint16(h[elapsedOffset:]))*time.Millisecond
+	return Date{max(size, 0), elapsed, schema.Timestamp(max(-size, 0))}, isValid
 }
 
 // ComputeNonce returns the nonce that commits to h. Its input starts with no prefix that an RFC 6962 tree uses.

@@ -88,6 +88,7 @@ func Start(config Config) *Detector {
 func (d *Detector) RecordHeartbeats(heartbeats []heartbeat.Heartbeat) {
 	now := d.config.Scheduler.Now()
 	d.adoptSigningKey(now)
+	d.tracker.wallTimeOrigin = d.config.Scheduler.WallTime().Add(-now)
 	for _, received := range heartbeats {
 		d.tracker.recordHeartbeat(now, received)
 	}

@@ -20,6 +20,8 @@ const (
 // A trackedHost is monitored and not marked down.
 type trackedHost struct {
 	key heartbeat.Key
+	// previousKey, unless nil, is the last key under which a heartbeat has verified before a rotation.
+	previousKey *heartbeat.Key
 	// heardAt is no earlier than the creation of any of its heartbeats that this member has received.
 	heardAt time.Duration
 	// No silence before observedSince counts. While isUncertain is set, that is only a bound for what this
@@ -54,6 +56,8 @@ type tracker struct {
 	observingSince time.Duration
 	// Before keysKnownAt, a host may not know this member's key.
 	keysKnownAt time.Duration
+	// wallTimeOrigin is the local clock's reading for the time 0.
+	wallTimeOrigin time.Time
 	// Since fewHeardSince, some hosts were heard, but too few.
 	fewHeardSince  time.Duration
 	heartbeatCount uint64
@@ -99,7 +103,7 @@ func (t *tracker) recordSize(now time.Duration, size int64) {
 }
 
 // recordHeartbeat counts a valid heartbeat from its date, since it may have been withheld. It ignores an invalid
-// one, unless the host and this member may still disagree on the key: it then counts from now.
+// one, unless the host and this member may not share a key yet.
 func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbeat) {
 	index, found := t.indexByID[received.GetHost()]
 	if !found {
@@ -107,17 +111,26 @@ func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbea
 	}
 	host := &t.hosts[index]
 	date, isValid := received.Verify(&host.key)
-	if !isValid {
-		if host.isKeyOutdated || !host.isKeyConfirmed && now < t.keysKnownAt {
-			host.heardAt = now
-		}
-		return
+	host.isKeyConfirmed = host.isKeyConfirmed || isValid && !host.isKeyOutdated
+	mayLackKey := !host.isKeyConfirmed && now < t.keysKnownAt
+	if !isValid && mayLackKey && host.previousKey != nil {
+		date, isValid = received.Verify(host.previousKey)
 	}
-	host.isKeyConfirmed = !host.isKeyOutdated
-	t.heartbeatCount++
-	if date == (heartbeat.Date{}) { // A liar can replay it at any time, so it counts only as a first sync.
+	switch {
+	case isValid:
+		t.heartbeatCount++
+		t.recordDate(now, host, date)
+	case host.isKeyOutdated:
+		host.heardAt = now
+	case mayLackKey && host.previousKey == nil: // A liar can forge it, so it gives no more time than a restart of the observation.
+		host.heardAt = max(host.heardAt, min(now, t.keysKnownAt-firstSyncTimeout+reconnectDelay))
+	}
+}
+
+func (t *tracker) recordDate(now time.Duration, host *trackedHost, date heartbeat.Date) {
+	if date.Size == 0 { // The clocks may differ, so it counts only as a first sync.
 		if host.isUncertain && now < host.uncertainAt+firstSyncTimeout {
-			host.observedSince = max(host.observedSince, now)
+			host.observedSince = max(host.observedSince, min(now, date.WallTime.Time().Sub(t.wallTimeOrigin)))
 		}
 		return
 	}
@@ -144,7 +157,11 @@ func (t *tracker) startObservation(host *trackedHost, now time.Duration) {
 func (t *tracker) outdateKeys(now time.Duration) {
 	t.keysKnownAt = now + firstSyncTimeout
 	for index := range t.hosts {
-		t.hosts[index].isKeyOutdated, t.hosts[index].isKeyConfirmed = true, false
+		host := &t.hosts[index]
+		if host.isKeyConfirmed {
+			host.previousKey = new(host.key)
+		}
+		host.isKeyOutdated, host.isKeyConfirmed = true, false
 	}
 }
 

@@ -27,7 +27,15 @@ func newTrackedEmitter(t testing.TB) (emitter *heartbeat.Emitter, member *tracke
 	member.removeAllHosts()
 	member.addHost(trackedHost{key: key, id: heartbeat.GetHostID(schema.PublicKeyOf(hostKey)), name: "h"})
 	membership = &schema.Membership{Members: []schema.Member{{SigningKey: schema.PublicKeyOf(makeKey(1))}, {SigningKey: schema.PublicKeyOf(makeKey(2))}}}
-	return &heartbeat.Emitter{GetKey: func() ed25519.PrivateKey { return hostKey }}, member, membership
+	emitter, member.wallTimeOrigin = &heartbeat.Emitter{GetKey: func() ed25519.PrivateKey { return hostKey }}, wallTimeOrigin
+	setClock(emitter, 0)
+	return emitter, member, membership
+}
+
+var wallTimeOrigin = time.Unix(1_800_000_000, 0)
+
+func setClock(emitter *heartbeat.Emitter, now time.Duration) {
+	emitter.GetWallTime = func() time.Time { return wallTimeOrigin.Add(now) }
 }
 
 // Heads are up to 10 s apart, and a sync takes up to 2 s to arrive.
@@ -146,6 +154,7 @@ func TestHostThatSyncsEvery15SecondsIsNotSilentAfterAnOutage(t *testing.T) {
 	member.restartObservation(outageEnd)
 	member.recordHeartbeat(outageEnd+time.Second, emitter.CreateHeartbeat(outageEnd, membership, heartbeat.Salt{})) // Its reply is lost.
 	for syncAt := outageEnd + reconnectDelay + 15*time.Second; syncAt < outageEnd+2*time.Minute; syncAt += 15 * time.Second {
+		setClock(emitter, syncAt)
 		created, arrivedAt := emitter.CreateHeartbeat(syncAt, membership, heartbeat.Salt{}), syncAt+2*time.Second
 		emitter.ObserveSync(1, syncAt, created != nil)
 		if len(member.listSilentHosts(arrivedAt)) > 0 {
@@ -158,6 +167,7 @@ func TestHostThatSyncsEvery15SecondsIsNotSilentAfterAnOutage(t *testing.T) {
 func TestUndatedHeartbeatCountsOnlyAfterAnOutageAndDelaysNoDatedOne(t *testing.T) {
 	emitter, member, membership := newTrackedEmitter(t)
 	emitter.ObserveSync(1, -time.Hour, false)
+	setClock(emitter, time.Hour)
 	undated := emitter.CreateHeartbeat(0, membership, heartbeat.Salt{})
 	if emitter.ObserveSync(1, 0, true); emitter.CreateHeartbeat(time.Second, membership, heartbeat.Salt{}) == nil {
 		t.Error("the second sync has no heartbeat")
@@ -171,4 +181,43 @@ func TestUndatedHeartbeatCountsOnlyAfterAnOutageAndDelaysNoDatedOne(t *testing.T
 	checkReplay(10*time.Second, heartbeat.Timeout)
 	member.restartObservation(time.Minute)
 	checkReplay(time.Minute+firstSyncTimeout, time.Minute+reconnectDelay+heartbeat.Timeout)
+}
+
+// A liar has kept the heartbeat that a host sent at the end of an outage, before it died.
+func TestLiarKeepsNoDeadHostAfterAnOutage(t *testing.T) {
+	const outageEnd = time.Hour
+	for name, test := range map[string]struct {
+		clockOffset time.Duration
+		isForged    bool
+	}{"replayed": {}, "replayed from a host whose clock is ahead": {clockOffset: time.Hour}, "forged": {isForged: true}} {
+		emitter, member, membership := newTrackedEmitter(t)
+		emitter.ObserveSync(1, 0, false)
+		emitter.ObserveSeal(&schema.Seal{Time: schema.TimestampOf(wallTimeOrigin.Add(time.Second))})
+		emitter.ObserveSync(2, time.Second, false)
+		setClock(emitter, outageEnd+test.clockOffset)
+		withheld := emitter.CreateHeartbeat(outageEnd, membership, heartbeat.Salt{})
+		if test.isForged {
+			withheld[len(withheld)-1]++
+		}
+		member.restartObservation(outageEnd)
+		member.recordHeartbeat(outageEnd+20*time.Second, withheld)
+		if delay := member.getDeadline(&member.hosts[0]) - outageEnd; delay != 24*time.Second {
+			t.Errorf("%s: the host is silent %v after the outage, expected 24s", name, delay)
+		}
+	}
+}
+
+func TestRotationAcceptsThePreviousKeyAndNoForgedHeartbeat(t *testing.T) {
+	emitter, member, membership := newTrackedEmitter(t)
+	host := &member.hosts[0]
+	emitter.ObserveSync(1, 0, false)
+	member.recordHeartbeat(0, emitter.CreateHeartbeat(0, membership, heartbeat.Salt{}))
+	member.outdateKeys(time.Second)
+	host.key, host.isKeyOutdated = heartbeat.Key{2}, false
+	member.recordHeartbeat(15*time.Second, emitter.CreateHeartbeat(15*time.Second, membership, heartbeat.Salt{}))
+	member.recordHeartbeat(20*time.Second, heartbeat.New(host.id, heartbeat.Date{}, heartbeat.Salt{}, []heartbeat.Key{{1}}))
+	member.recordHeartbeat(30*time.Second, emitter.CreateHeartbeat(30*time.Second, membership, heartbeat.Salt{}))
+	if host.heardAt != 15*time.Second {
+		t.Errorf("the host was heard at %v, expected 15s", host.heardAt)
+	}
 }
