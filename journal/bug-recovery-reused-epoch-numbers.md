@@ -21,13 +21,4 @@ a recovery now stays (`verify.SwitchBranchRefusesASupersededRecord`).
 
 **Cost.** A quorum of leaked retired keys, which exceeds the fault model, can replace a client's earlier links. It cannot change the latest epoch.
 
-**Not fixed for replicas.** An empty replica can take such a dropped link, and must then be emptied again. Two liars can replay a dropped head after the
-guard's minute. Both need a dropped branch that is longer than the recovered epoch, which the padding of state version 3 excludes up to the signed size.
-The first breaks the promise that an empty replica rejoins without the admins. In `sim.KnownBugDroppedLinkKeepsAnEmptyReplicaFromRejoining`, under
-state version 2, it has not rejoined after 90 s, and does if the offer omits that link. Under version 3 the chain refuses the dropped boundary.
-The second is read from the code and has no test. These two drafts were discarded.
-
-| Draft | Reason |
-|---|---|
-| A replica whose log precedes the recovery discards its later links | It shortens the durable chain of a member that may have rotated its key under those links. |
-| A member extends the guard while a quorum announces no larger head | It still lapses for a lagging member. It also slows the retrieval of missed decisions until the old keys have rotated, which can take days. |
+Replicas had [the same fault](bug-dropped-link-blocks-empty-replica.md).

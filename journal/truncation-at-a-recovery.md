@@ -101,4 +101,4 @@ The first four end with a step of the [runbook](../docs/runbooks/recovery.md#a-r
   snapshot and one correct survivor, so it only shows the range.
 - A member whose rotation is in lost entries has erased its earlier key. Without five others, no recovery is possible.
   All seven keys are due at one log age, so a mirror that lags across that moment restores nothing.
-- A link that ends a later dropped epoch may verify under the recovered chain. Clients [replace it](bug-recovery-reused-epoch-numbers.md). A replica without the recovery's record does not refuse it.
+- A link that ends a later dropped epoch may verify under the recovered chain. Clients [replace it](bug-recovery-reused-epoch-numbers.md). So do [replicas](bug-dropped-link-blocks-empty-replica.md).

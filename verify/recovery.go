@@ -78,14 +78,19 @@ func (c *Chain) applyRecovery(record *schema.RecoveryRecord) (*Chain, error) {
 	}
 }
 
-// MayHaveDroppedLink reports whether IsDroppedBy holds, or the link after that of record is dated before the
+// MayHaveDroppedLink reports whether IsDroppedBy holds, or a link after that of record is dated before the
 // recovery. Both branches use the same epoch numbers and mostly the same keys, so a link of one may verify after a link of the other.
 func (c *Chain) MayHaveDroppedLink(record *schema.RecoveryRecord) bool {
 	if record.Terms == nil || record.Link == nil || record.Terms.Epoch >= c.Epoch() {
 		return false
 	}
-	later := c.LinksFrom(record.Terms.Epoch + 1)
-	return c.IsDroppedBy(record) || len(later) > 0 && !followsRecovery(&later[0], record)
+	return c.IsDroppedBy(record) || slices.ContainsFunc(c.LinksFrom(record.Terms.Epoch+1), func(link schema.EpochLink) bool { return IsLinkSuspect(&link, record) })
+}
+
+// IsLinkSuspect reports whether link ends the epoch of a complete record or a later one, differs from record.Link, and is
+// dated before the recovery. It is then a dropped link, unless the clocks were corrected.
+func IsLinkSuspect(link *schema.EpochLink, record *schema.RecoveryRecord) bool {
+	return link.Boundary.Seal.Epoch >= record.Terms.Epoch && link.Boundary.Tree != record.Link.Boundary.Tree && !followsRecovery(link, record)
 }
 
 // SwitchBranch is ApplyRecovery for a chain that may mix links of both branches. The argument links follows the link

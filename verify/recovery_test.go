@@ -89,6 +89,24 @@ func TestSwitchBranchReplacesADroppedLinkOfALaterEpoch(t *testing.T) {
 	}
 }
 
+func TestMayHaveDroppedLinkFindsOneAfterLinksOfTheRecoveredLog(t *testing.T) {
+	log := verifytest.NewLog(7)
+	dropped := log.Fork()
+	dropped.RotateKey(2)
+	dropped.RotateKey(2)
+	droppedLink := rotateKeyWithSharedCosigners(dropped, 2)
+	record := log.Recover(3, 4, 5, 6, 7)
+	log.Time++
+	log.RotateKey(1)
+	mixed := testutil.Must(log.Chain.Extend([]schema.EpochLink{droppedLink}))
+	log.RotateKey(3)
+	if !mixed.MayHaveDroppedLink(record) || log.Chain.MayHaveDroppedLink(record) {
+		t.Error("expected MayHaveDroppedLink for the mixed chain only")
+	}
+	switched := testutil.Must(mixed.SwitchBranch(record, log.Chain.LinksFrom(record.Terms.Epoch+1)))
+	testutil.RequireNoError(t, switched.VerifyHead(log.Commit()))
+}
+
 // A chain with a dropped link takes the later links of the recovered log from a party that withholds the record.
 func TestSwitchBranchAppliesAWithheldRecord(t *testing.T) {
 	log := verifytest.NewLog(7)

@@ -12,6 +12,7 @@ import (
 
 // ReceiveChain handles the reply to a Network.FetchChain. It is untrusted, and ignored if invalid.
 func (n *Node) ReceiveChain(reply *protocol.ChainReply) {
+	n.adminRecovery.replaceDroppedLinks(reply.Links)
 	if n.failed {
 		return
 	}

@@ -23,27 +23,41 @@ func (a *adminRecovery) isLost(head *schema.Head) bool {
 		slices.ContainsFunc(a.store.Pending, func(r schema.RecoveryRecord) bool { return r.Link == nil && a.isLostBy(&r.Recovery, head) })
 }
 
-// findReplayableRecovery returns the last recovery of an earlier epoch, if signatures of its dropped branch may
-// form a quorum in this epoch, whose number that branch may have used. Liars can sign again with any key.
-//
-// It returns nil from pendingUntil on, since a head of the recovered branch may be dated before the recovery too.
+// isReplayable reports whether record is of an earlier epoch, and signatures of its dropped branch may form
+// a quorum in this epoch, whose number that branch may have used. Liars can sign again with any key.
+func (a *adminRecovery) isReplayable(record *schema.RecoveryRecord) bool {
+	latest := a.GetChain().Latest()
+	recovered, err := a.GetChain().Membership(record.Terms.Epoch)
+	if err != nil || recovered.Epoch == latest.Epoch {
+		return false
+	}
+	signerCount := latest.MaxFaulty()
+	for _, member := range latest.Members {
+		if recovered.ByKey(member.SigningKey) != nil {
+			signerCount++
+		}
+	}
+	return signerCount >= latest.Quorum()
+}
+
+// mustRetireKey reports whether this member's signing key keeps a loss replayable. From state version 3 on,
+// the padding ends the recovered epoch above every dropped head instead.
+func (a *adminRecovery) mustRetireKey() bool {
+	return slices.ContainsFunc(a.store.Complete, func(record schema.RecoveryRecord) bool {
+		recovered, err := a.GetChain().Membership(record.Terms.Epoch)
+		return err == nil && record.Link.Boundary.Seal.StateVersion < 3 && record.Terms.MayLoseEntries(recovered) &&
+			recovered.ByKey(schema.PublicKeyOf(a.keys.Signing)) != nil && a.isReplayable(&record)
+	})
+}
+
+// findReplayableRecovery returns the last recovery for which isReplayable holds. It returns nil from
+// pendingUntil on, since a head of the recovered branch may be dated before the recovery too.
 func (a *adminRecovery) findReplayableRecovery() (last *schema.Recovery) {
 	if a.Scheduler.Now() >= a.pendingUntil {
 		return nil
 	}
-	latest := a.GetChain().Latest()
 	for _, record := range slices.Concat(a.store.Complete, a.store.Pending) {
-		recovered, err := a.GetChain().Membership(record.Terms.Epoch)
-		if err != nil || recovered.Epoch == latest.Epoch || last != nil && last.Terms.Time > record.Terms.Time {
-			continue
-		}
-		signerCount := latest.MaxFaulty()
-		for _, member := range latest.Members {
-			if recovered.ByKey(member.SigningKey) != nil {
-				signerCount++
-			}
-		}
-		if signerCount >= latest.Quorum() {
+		if (last == nil || last.Terms.Time <= record.Terms.Time) && a.isReplayable(&record) {
 			last = &record.Recovery
 		}
 	}

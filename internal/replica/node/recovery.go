@@ -41,6 +41,8 @@ type adminRecovery struct {
 
 	dataDirectory disk.FS
 	store         *recovery.Store
+	// unapplied holds complete records that contradict the chain, and apply only with the links that follow them.
+	unapplied []schema.RecoveryRecord
 	// peerTrees has an element for each peer that has accepted the pending recovery. See confirmPeerHead.
 	peerTrees map[schema.MemberID]schema.Tree
 	// pendingUntil is endorsementTimeout after the start of the replica or of the latest epoch.
@@ -288,6 +290,7 @@ func (a *adminRecovery) addCompleteRecords(records []schema.RecoveryRecord) erro
 		}
 		applied, err := a.GetChain().ApplyRecovery(&record)
 		if err != nil {
+			a.keepUnappliedRecord(record)
 			return peers.IgnoreUnknownEpoch(err)
 		}
 		if a.GetChain().IsDroppedBy(&record) {

@@ -35,7 +35,7 @@ func (n *Node) wireLifecycle(shared env.Env) {
 		Env: shared, Keys: n.keys, Executor: &n.executor, Committer: &n.committer,
 		MayVote: n.mayVote, IsStarted: n.startup.isComplete,
 		Network: n.config.Network, PeerHints: n.config.PeerHints, GetCredentials: n.renewer.GetCredentials,
-		HasSlotsInFlight: n.executor.HasSlotsInFlight, OnUpdate: n.signer.Reconcile,
+		HasSlotsInFlight: n.executor.HasSlotsInFlight, OnUpdate: n.signer.Reconcile, FindReliablePrefix: n.adminRecovery.findReliablePrefix,
 	})
 	n.startup = startup{
 		Env: shared, keys: n.keys, peers: &n.peers, executor: &n.executor, consensus: &n.consensus, committer: &n.committer,
@@ -55,7 +55,7 @@ func (n *Node) wireLifecycle(shared env.Env) {
 		Env: shared, Keys: n.keys, Peers: &n.peers, Intake: &n.intake, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		IsStarted: func() bool { return n.startup.isComplete() && n.adminRecovery.findUnrecordedLoss() == nil },
 		OnRenewed: n.peers.Update, MayAdvanceCeremony: n.mayAdvanceCeremony, HasPassedRecovery: n.hasPassedRecovery,
-		HasSignedLoss: n.adminRecovery.store.IsLatestTruncating,
+		HasSignedLoss: n.adminRecovery.store.IsLatestTruncating, MustRetireKey: n.adminRecovery.mustRetireKey,
 	})
 }
 

@@ -14,20 +14,28 @@ import (
 // chain, and sends them its own: over the peer channel if that is up, and as an unauthenticated offer.
 const chainFetchInterval = time.Second
 
-// fetchChains asks for the epoch chain wherever a missing link may be the reason for silence.
+// fetchChains asks for the epoch chain wherever a missing link may be the reason for silence. If the chain
+// may have a dropped link, it asks one address in turn for the links that could replace it.
 func (t *Table) fetchChains() {
 	var addresses []string
-	for _, silent := range t.list {
-		if !t.IsResponsive(silent) {
-			addresses = append(addresses, silent.addresses...)
+	prefix := t.FindReliablePrefix()
+	for _, other := range t.list {
+		if prefix != nil || !t.IsResponsive(other) {
+			addresses = append(addresses, other.addresses...)
 		}
 	}
 	if t.CountVoters() < t.GetChain().Latest().Quorum() {
 		addresses = slices.AppendSeq(append(addresses, t.Keys.PeerAddresses...), maps.Values(t.PeerHints))
 	}
 	slices.Sort(addresses)
-	for _, address := range slices.Compact(addresses) {
-		t.Network.FetchChain(address, t.GetChain())
+	addresses = slices.Compact(addresses)
+	t.chainFetchCount++
+	for index, address := range addresses {
+		if prefix != nil && index == t.chainFetchCount%len(addresses) {
+			t.Network.FetchChain(address, prefix)
+		} else {
+			t.Network.FetchChain(address, t.GetChain())
+		}
 	}
 }
 

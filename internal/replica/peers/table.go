@@ -53,6 +53,8 @@ type Config struct {
 		Update(directory transport.Directory)
 		FetchChain(address string, chain *verify.Chain)
 	}
+	// FindReliablePrefix returns the chain without the links that an admin recovery may have dropped, or nil if there are none.
+	FindReliablePrefix func() *verify.Chain
 	// PeerHints maps member names to untrusted addresses.
 	PeerHints map[string]string
 	// GetCredentials returns the transport certificate and its key, or nil.
@@ -71,6 +73,7 @@ type Table struct {
 	list     []*Peer
 
 	nextChainFetch   time.Duration
+	chainFetchCount  int
 	faultCount       uint64
 	isFlushScheduled bool
 }

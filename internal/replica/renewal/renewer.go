@@ -67,6 +67,8 @@ type Config struct {
 	HasPassedRecovery func() bool
 	// HasSignedLoss reports whether the admins have given up entries in the latest recovery.
 	HasSignedLoss func() bool
+	// MustRetireKey reports whether the signing key's signatures on a dropped branch could still count toward a quorum.
+	MustRetireKey func() bool
 	// OnRenewed is called when the result of GetCredentials has changed.
 	OnRenewed func()
 }
@@ -293,14 +295,14 @@ func (r *Renewer) markSuspectKey() error {
 	return nil
 }
 
-// rotateSigningKey rotates on schedule, on command, and to end the life of a learner's key. It does
+// rotateSigningKey rotates on schedule, on command, after a loss, and to end the life of a learner's key. It does
 // not rotate in a log whose shares this member has erased: the admins can restore a later log only
 // while the old key exists.
 func (r *Renewer) rotateSigningKey() bool {
 	if r.Keys.Threshold.HasErasedShares(r.Executor.GetSharingID()) {
 		return false
 	}
-	isDue := r.Keys.Next != nil || r.Keys.IsSigningSuspect() || r.Keys.Learner != nil || r.Committer.GetView().IsRotationDue(r.Peers.GetSelf())
+	isDue := r.Keys.Next != nil || r.Keys.IsSigningSuspect() || r.Keys.Learner != nil || r.MustRetireKey() || r.Committer.GetView().IsRotationDue(r.Peers.GetSelf())
 	return isDue && r.Peers.IsMember() && !r.StopOnError(r.Keys.PrepareRotation()) &&
 		r.submitOperation(taskRotation, &schema.RotateSigningKey{NewKey: schema.PublicKeyOf(r.Keys.Next)}, r.Keys.Next, nil)
 }

@@ -14,12 +14,13 @@ import (
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
 
 // recoverBeforeRotations drops rotationCount key rotations of r6, abandons r6 and r7, and runs until the recovered epoch has ended.
 // The next epoch has the number of the first dropped one, and most of its keys. It returns the last head of that dropped epoch,
-// with cosignatures that the recovered chain accepts, and the last dropped membership.
-func recoverBeforeRotations(t *testing.T, rotationCount int) (*Workload, *schema.Head, *schema.Membership) {
+// with cosignatures that the recovered chain accepts, and the dropped chain.
+func recoverBeforeRotations(t *testing.T, rotationCount int) (*Workload, *schema.Head, *verify.Chain) {
 	t.Helper()
 	cluster, workload := bootIdleCluster(t, 2) // in version 3, padding ends the recovered epoch above the dropped head
 	lost, survivors, liars := cluster.Replicas[:4], cluster.Replicas[4:5], cluster.Replicas[5:]
@@ -40,7 +41,7 @@ func recoverBeforeRotations(t *testing.T, rotationCount int) (*Workload, *schema
 		require(t, cluster.RunFor(time.Second))
 		dropped = liars[0].Node.Chain().LinksFrom(dropped.Seal.Epoch)[0].Boundary
 	}
-	lostSize, droppedMembership := getCommittedHead(liars[0]).Size, liars[0].Node.Chain().Latest()
+	lostSize, droppedChain := getCommittedHead(liars[0]).Size, liars[0].Node.Chain()
 	crashAll(cluster.Replicas...)
 	resetChecker(cluster, kept)
 	for _, replica := range lost {
@@ -69,7 +70,7 @@ func recoverBeforeRotations(t *testing.T, rotationCount int) (*Workload, *schema
 		}
 	}
 	require(t, chain.VerifyHead(&dropped))
-	return workload, &dropped, droppedMembership
+	return workload, &dropped, droppedChain
 }
 
 func TestEpochAfterARecoveryIgnoresAHeadOfTheDroppedEpoch(t *testing.T) {
@@ -78,24 +79,75 @@ func TestEpochAfterARecoveryIgnoresAHeadOfTheDroppedEpoch(t *testing.T) {
 	waitForMargin(t, workload.cluster, 0)
 }
 
-// An expected failure: the empty replica should rejoin whatever links a liar offers. See journal/bug-recovery-reused-epoch-numbers.md.
-func TestKnownBugDroppedLinkKeepsAnEmptyReplicaFromRejoining(t *testing.T) {
-	workload, boundary, next := recoverBeforeRotations(t, 2)
-	cluster := workload.cluster
+// requireRejoinAfterOffer empties r7 and offers it links at its start. It must rejoin with the chain of the survivor.
+func requireRejoinAfterOffer(t *testing.T, cluster *Cluster, links []schema.EpochLink, restarts bool) {
+	t.Helper()
 	survivor, empty := cluster.Replicas[4], cluster.Replicas[6]
-	links := append(slices.Clone(survivor.Node.Chain().LinksFrom(0)), schema.EpochLink{Boundary: *boundary, Next: *next})
-	waitForMargin(t, cluster, 0)
-
 	empty.WipeData()
 	empty.cosignedSize = 0
 	empty.Start()
-	empty.Node.ReceiveOffer(&protocol.OfferLinks{Links: links})
-	require(t, cluster.RunFor(90*time.Second))
-	if margin := survivor.Node.Status().Margin; margin != 0 {
-		t.Fatalf("the margin is %d, %s", margin, bugIsFixed)
+	if reply := empty.Node.ReceiveOffer(&protocol.OfferLinks{Links: links}); reply.Epoch != uint64(len(links)) {
+		t.Fatalf("%s is in epoch %d after an offer of %d links, expected it to take all", empty.Name, reply.Epoch, len(links))
 	}
-	empty.WipeData()
-	requireRejoin(t, workload, empty)
+	if restarts {
+		empty.Crash()
+		empty.Start()
+	}
+	waitForMargin(t, cluster, 1)
+	if !slices.EqualFunc(empty.Node.Chain().LinksFrom(0), survivor.Node.Chain().LinksFrom(0), func(a, b schema.EpochLink) bool { return a.Boundary.Tree == b.Boundary.Tree }) {
+		t.Errorf("the epoch chain of %s differs from that of %s", empty.Name, survivor.Name)
+	}
+	if count := len(empty.Node.BuildRecoveriesReply().Records); count != 1 {
+		t.Errorf("%s serves %d recovery records, expected 1", empty.Name, count)
+	}
+}
+
+func TestEmptyReplicaReplacesADroppedLinkAndRejoins(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
+			workload, boundary, dropped := recoverBeforeRotations(t, 2)
+			links := append(slices.Clone(workload.cluster.Replicas[4].Node.Chain().LinksFrom(0)), schema.EpochLink{Boundary: *boundary, Next: *dropped.Latest()})
+			waitForMargin(t, workload.cluster, 0)
+			requireRejoinAfterOffer(t, workload.cluster, links, restarts)
+		})
+	}
+}
+
+// The offer has the dropped link of the recovered epoch, and then links of the recovered log, which retire the record's endorsing keys.
+func TestEmptyReplicaReplacesADroppedLinkBeforeValidOnes(t *testing.T) {
+	workload, _, dropped := recoverBeforeRotations(t, 1)
+	cluster := workload.cluster
+	waitForMargin(t, cluster, 0)
+	require(t, cluster.RunFor(5*time.Second))
+	liar := cluster.Replicas[6]
+	liar.WipeData()
+	liar.cosignedSize = 0
+	liar.Start()
+	liarKey := slices.Clone(liar.process.directory.SigningKey)
+	liar.Crash()
+
+	links := slices.Concat(dropped.LinksFrom(0), cluster.Replicas[4].Node.Chain().LinksFrom(dropped.Epoch()))
+	boundary := &links[dropped.Epoch()].Boundary
+	valid := slices.DeleteFunc(slices.Clone(boundary.Cosignatures), func(c schema.Cosignature) bool {
+		return dropped.VerifyCosignature(boundary.Tree, &boundary.Seal, c) != nil
+	})
+	signature := schema.Sign(liarKey, boundary.CosignatureMessage(dropped.Origin(), boundary.Seal.CosignatureTime()))
+	boundary.Cosignatures = slices.Concat(valid, []schema.Cosignature{{Member: dropped.Latest().ByName(liar.Name).ID, Signature: signature}})
+	requireRejoinAfterOffer(t, cluster, links, false)
+}
+
+// Otherwise a dropped link could end the current epoch, for which the recovered log has no link to replace it.
+func TestKeysOfADroppedBranchAndTwoLiarsFormNoQuorum(t *testing.T) {
+	workload, _, dropped := recoverBeforeRotations(t, 1)
+	require(t, workload.cluster.RunFor(10*time.Second))
+	chain := workload.cluster.Replicas[4].Node.Chain()
+	recovered, err := chain.Membership(dropped.Epoch() - 1)
+	require(t, err)
+	unchanged := slices.DeleteFunc(slices.Clone(recovered.Members), func(m schema.Member) bool { return chain.Latest().ByKey(m.SigningKey) == nil })
+	if len(unchanged)+recovered.MaxFaulty() >= recovered.Quorum() {
+		t.Errorf("%d keys of the recovered epoch are in force, expected only those of the 2 abandoned members", len(unchanged))
+	}
+	waitForMargin(t, workload.cluster, 0)
 }
 
 // The member stops between its truncation and the reset of its WAL, and returns after the recovered epoch.
