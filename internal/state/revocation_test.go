@@ -117,6 +117,17 @@ func TestRevocationListIsRenewedAtHalfLifeBeforeVersion3(t *testing.T) {
 	requireEqual(t, "CRL index", h.getView().Publication().Lists[0].Index, h.last.FirstIndex)
 }
 
+// The threshold applies to the next CRL's thisUpdate, which is MaxClockSkew before its batch.
+func TestRevocationListIsRenewedAtAQuarterOfItsLifetime(t *testing.T) {
+	h := newServingHarness(t)
+	first := h.getView().Publication().Lists[0]
+	h.now = first.Entry.NotBefore + toMilliseconds(testLifetime/4+h.getView().Parameters().MaxClockSkew) - 1
+	h.execute()
+	requireEqual(t, "CRL index", h.getView().Publication().Lists[0].Index, first.Index)
+	h.advanceAge(time.Millisecond)
+	requireEqual(t, "CRL index", h.getView().Publication().Lists[0].Index, h.last.FirstIndex)
+}
+
 func TestClockJumpAndReturnLosesNothing(t *testing.T) {
 	h := newServingHarness(t)
 	revoked := h.accept(h.sign("h1", makeIssue("a", "")), h.sign("h1", makeIssue("b", "10.0.0.2:80")))
