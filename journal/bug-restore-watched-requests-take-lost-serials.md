@@ -23,11 +23,11 @@ After a truncation, the state also revokes the certificates that it has at dropp
 | Revoke every dropped index after any recovery | Not built. A recovery that loses nothing signs a size too, whenever batches were in flight, and would revoke their certificates. |
 | Revoke them after any signed truncation | Narrowed to a log below the dropped size. A faulty member can log a file that was signed and never applied. |
 
-## Still open
+## Limit
 
 After a recovery that truncates nothing, a member may have executed a batch that no WAL holds. It prepares no other, so the backups must accept
 one that continues their log and is dated before the recovery. A faulty leader can date its own batch so, and a view change that has lost
-one batch moves the next ones. `state.KnownBugCertificateBeforeRecordLossKeepsALostSerialValid` shows what the state then does.
+one batch moves the next ones. [A later fix](bug-certificate-before-record-loss.md) revokes their certificates too.
 
 ## Cost
 

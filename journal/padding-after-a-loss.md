@@ -29,17 +29,13 @@ since released agents parse them.
 
 ## Limits
 
-Three of these are [open bugs](bug-lost-certificates-stay-valid.md).
+The first is an [open bug](bug-lost-certificates-stay-valid.md).
 
 - The CRL lists the last 131,072 dropped indexes, for the certificate lifetime of the kept state. A CRL cannot name a range, the
   Workload API carries about 4 MB, and nothing says which dropped indexes were certificates, so no larger bound covers every loss.
   Retiring the root at once would cover it, and would fail every handshake until all instances have renewed. That stays the admins' choice.
 - The size in a key directory is synced periodically. After a power loss of five or more members that also destroys their data, it may lack the last entries,
   unless a receipt or head shows them.
-- After a recovery that truncates no log, [a faulty leader can keep a lost certificate valid](bug-restore-watched-requests-take-lost-serials.md).
-- The state checks a `RecordLoss` against the current admins, so it records no loss of which too few signers remain admins.
-  Accepting former admins would let retired keys revoke certificates. Votes of more than f members would leave a member refusing
-  requests forever if too few others hold its record. Neither was built.
 - Under state versions 1 and 2 the log is not padded, since entries must replay as before.
 
 ## Cost

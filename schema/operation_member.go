@@ -64,6 +64,7 @@ func (o *RequestResharing) Wire(c *Codec) { wire.Uint64(c, &o.LastCeremony) }
 
 // RecordLoss enters a recovery with a LostSize into the log. The log is then padded to that size, the serial numbers
 // of the dropped entries are revoked, and every earlier request is void. It needs state version 3.
+// If the log has that size already, or the signers are no longer admins, more than f members must submit it.
 type RecordLoss struct {
 	controlPriority
 	Recovery Recovery

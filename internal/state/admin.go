@@ -113,6 +113,7 @@ func (t *transaction) planSetParameters(request *VerifiedRequest, o *schema.SetP
 			}
 			if cluster.Parameters.StateVersion < 3 && o.Parameters.StateVersion >= 3 { // earlier versions did not record activations
 				t.supersedeMemberRequests(cluster.Replicas)
+				cluster.Loss.UpgradeIndex = t.getNextIndex()
 			}
 			if o.Parameters.StateVersion > 1 && o.Parameters.CertificateLifetime < cluster.Parameters.CertificateLifetime {
 				t.editRoots().LongerLifetimeEnd = t.computeLastCertificateEnd()

@@ -16,39 +16,80 @@ import (
 // MaxLostSerials bounds the serial numbers that one loss revokes. Their CRL has about 3 MB, which every consumer accepts.
 const MaxLostSerials = 1 << 17
 
-// A loss is the part of the cluster record about the latest RecordLoss.
+// A loss is the part of the cluster record about RecordLoss requests.
 type loss struct {
-	// Time is that of the recovery.
-	Time schema.Timestamp
-	// The dropped branch had the indexes from KeptSize to LostSize-1.
-	KeptSize, LostSize int64
-	// IsOpen holds until those indexes are padded and revoked.
-	IsOpen bool
-	// RevokesAll is set if the recovery has truncated a log of state version 3. A certificate that the log has at
+	// Time is that of the latest recorded recovery, and LostSize that of the largest dropped branch.
+	Time     schema.Timestamp
+	LostSize int64
+	// IsOpen holds until the log is padded to LostSize, and the indexes from KeptSize to EndIndex-1 are revoked.
+	IsOpen             bool
+	KeptSize, EndIndex int64
+	// RevokesAll is set if the recovery has continued a log of state version 3. A certificate that the log has at
 	// a dropped index is then revoked too, since a lost one may have the same serial number.
 	RevokesAll bool
+	// UpgradeIndex is that of the entry that has set state version 3.
+	UpgradeIndex int64
+	// Votes are for the losses that have not been opened.
+	Votes []lossVote
 }
 
 func (l *loss) Wire(c *wire.Codec) {
 	l.Time.Wire(c)
-	wire.Int64(c, &l.KeptSize)
 	wire.Int64(c, &l.LostSize)
 	c.Bool(&l.IsOpen)
+	wire.Int64(c, &l.KeptSize)
+	wire.Int64(c, &l.EndIndex)
 	c.Bool(&l.RevokesAll)
+	wire.Int64(c, &l.UpgradeIndex)
+	wire.List(c, &l.Votes, schema.MaxMembers*maxLossVotesPerMember)
 }
 
-// NeedsRecordLoss reports whether a RecordLoss for recovery, whose signatures are valid, would be accepted.
+// addRecovery opens the loss of recovery, or merges it with the open one.
+func (l *loss) addRecovery(recovery *schema.Recovery) {
+	keptSize, terms := recovery.Tree.Size, recovery.Terms
+	if !l.IsOpen {
+		l.IsOpen, l.KeptSize, l.EndIndex, l.RevokesAll = true, keptSize, 0, false
+	}
+	l.Time, l.LostSize = max(l.Time, terms.Time), max(l.LostSize, terms.LostSize)
+	l.KeptSize, l.EndIndex = min(l.KeptSize, keptSize), max(l.EndIndex, terms.LostSize)
+	l.RevokesAll = l.RevokesAll || keptSize > l.UpgradeIndex
+	l.Votes = slices.DeleteFunc(l.Votes, func(vote lossVote) bool { return vote.isFor(recovery) })
+}
+
+// NeedsRecordLoss reports whether the loss of recovery, whose signatures are valid, is yet to be closed.
 func (v *View) NeedsRecordLoss(recovery *schema.Recovery) bool {
-	return v.cluster.checkRecovery(v.seal.StateVersion, recovery) == nil
+	_, refusal := v.cluster.checkRecovery(v, v.records, recovery)
+	return refusal == nil
 }
 
-// HasOpenedLoss reports whether a RecordLoss for recovery, which has Terms, or for a later one is in the log.
+// AcceptsRecordLoss is NeedsRecordLoss, unless only the votes of other members than id are missing.
+func (v *View) AcceptsRecordLoss(id schema.MemberID, recovery *schema.Recovery) bool {
+	needsVotes, refusal := v.cluster.checkRecovery(v, v.records, recovery)
+	return refusal == nil && (!needsVotes || v.cluster.checkLossVote(id, recovery) == nil)
+}
+
+// HasOpenedLoss reports whether the loss of recovery, which has Terms, or of a later one has been opened.
 func (v *View) HasOpenedLoss(recovery *schema.Recovery) bool {
 	return v.cluster.Loss.Time >= recovery.Terms.Time
 }
 
-// checkRecovery accepts a recovery that is not yet recorded, and the recorded one while its loss is open.
-func (s *cluster) checkRecovery(stateVersion uint16, recovery *schema.Recovery) *schema.Refusal {
+// isPaddingFor reports whether a RecordLoss for recovery only requests the next batch of padding.
+func (l *loss) isPaddingFor(recovery *schema.Recovery) bool {
+	return l.IsOpen && recovery.Terms.Time == l.Time && recovery.Tree.Size >= l.KeptSize && recovery.Terms.LostSize <= l.EndIndex
+}
+
+// checkRecovery accepts a recovery that is not yet recorded, and the recorded one while its loss is open. It needs no votes
+// if the current admins have signed it and the log of base lacks dropped indexes. A faulty member can log one that
+// retired admins have signed, or one that was signed and never applied.
+func (s *cluster) checkRecovery(base *View, records recordSource, recovery *schema.Recovery) (needsVotes bool, refusal *schema.Refusal) {
+	switch terms := recovery.Terms; {
+	case base.seal.StateVersion < 3:
+		return false, schema.Refuse(schema.Conflict, "recording a loss needs state version 3, and the cluster has version %d", base.seal.StateVersion)
+	case terms == nil || terms.LostSize <= recovery.Tree.Size || len(recovery.Marks) == 0:
+		return false, schema.Refuse(schema.Conflict, "the recovery to size %d has lost no entry", recovery.Tree.Size)
+	case (terms.Time < s.Loss.Time || terms.Time == s.Loss.Time && !s.Loss.IsOpen) && s.countLossVotes(recovery) == 0:
+		return false, schema.Refuse(schema.Superseded, "the recovery to size %d, or a later one, is already recorded", recovery.Tree.Size)
+	}
 	var signers, currentAdmins []schema.PublicKey
 	for _, approval := range recovery.Approvals {
 		signers = append(signers, approval.Key)
@@ -59,30 +100,32 @@ func (s *cluster) checkRecovery(stateVersion uint16, recovery *schema.Recovery) 
 	if len(currentAdmins) >= int(s.Admins.Threshold) { // the other signers may have been removed since the recovery
 		signers = currentAdmins
 	}
-	switch terms := recovery.Terms; {
-	case stateVersion < 3:
-		return schema.Refuse(schema.Conflict, "recording a loss needs state version 3, and the cluster has version %d", stateVersion)
-	case terms == nil || terms.LostSize <= recovery.Tree.Size || len(recovery.Marks) == 0:
-		return schema.Refuse(schema.Conflict, "the recovery to size %d has lost no entry", recovery.Tree.Size)
-	case terms.Time < s.Loss.Time || terms.Time == s.Loss.Time && !s.Loss.IsOpen:
-		return schema.Refuse(schema.Superseded, "the recovery to size %d, or a later one, is already recorded", recovery.Tree.Size)
-	default:
-		return s.checkAdminSigners(signers)
+	if refusal = s.checkAdminSigners(signers); refusal != nil && !s.mayHaveBeenAdmins(records, signers) {
+		return false, refusal
 	}
+	return (refusal != nil || base.logSize >= recovery.Terms.LostSize) && !s.Loss.isPaddingFor(recovery), nil
 }
 
 func (t *transaction) planRecordLoss(request *VerifiedRequest, o *schema.RecordLoss) (effect, *schema.Refusal) {
-	_, refusal := t.findAuthorMember(request)
+	position, authorRefusal := t.findAuthorMember(request)
+	needsVotes, refusal := t.cluster.checkRecovery(t.base, t.records, &o.Recovery)
+	if refusal = cmp.Or(authorRefusal, checkNoApprovals(request), refusal); refusal != nil {
+		return nil, refusal
+	}
+	if t.cluster.Loss.isPaddingFor(&o.Recovery) {
+		return func() {}, nil
+	}
+	if !needsVotes {
+		return func() { t.editCluster().Loss.addRecovery(&o.Recovery) }, nil
+	}
+	id := t.cluster.Membership.Members[position].ID
 	return func() {
-		recorded, keptSize := &t.editCluster().Loss, o.Recovery.Tree.Size
-		terms := o.Recovery.Terms
-		// A faulty member can log a recovery that was signed and never applied. The log then still has its size.
-		revokesAll := terms.Head != nil && terms.Head.Seal.StateVersion >= 3 && t.base.logSize < terms.LostSize
-		if recorded.IsOpen {
-			keptSize, revokesAll = min(keptSize, recorded.KeptSize), revokesAll || recorded.RevokesAll
+		cluster := t.editCluster()
+		cluster.addLossVote(id, &o.Recovery)
+		if cluster.countLossVotes(&o.Recovery) > cluster.Membership.MaxFaulty() {
+			cluster.Loss.addRecovery(&o.Recovery)
 		}
-		*recorded = loss{Time: terms.Time, KeptSize: keptSize, LostSize: max(recorded.LostSize, terms.LostSize), IsOpen: true, RevokesAll: revokesAll}
-	}, cmp.Or(refusal, checkNoApprovals(request), t.cluster.checkRecovery(t.base.seal.StateVersion, &o.Recovery))
+	}, t.cluster.checkLossVote(id, &o.Recovery)
 }
 
 // checkLoss refuses a request that may have been made for a dropped branch, and any other while a loss is open.
@@ -127,7 +170,7 @@ func (t *transaction) haveLostCertificatesExpired() bool {
 
 func (t *transaction) revokeLostSerials() {
 	recorded := &t.cluster.Loss
-	firstIndex, isKept := max(recorded.KeptSize, recorded.LostSize-MaxLostSerials, 1), map[int64]bool{}
+	firstIndex, isKept := max(recorded.KeptSize, recorded.EndIndex-MaxLostSerials, 1), map[int64]bool{}
 	if !recorded.RevokesAll {
 		isKept = t.findCertificatesFrom(firstIndex)
 	}
@@ -137,7 +180,7 @@ func (t *transaction) revokeLostSerials() {
 	// The last lost certificate was issued before the recovery, and the log's time may still precede that.
 	lifetime := t.computeLastCertificateEnd() - t.seal.Age
 	lost := issuedCertificate{NotAfter: truncateToSecond(max(t.seal.Time, recorded.Time) + toMilliseconds(lifetime)), EndAge: t.seal.Age + lifetime}
-	for lost.Index = firstIndex; lost.Index < recorded.LostSize; lost.Index++ {
+	for lost.Index = firstIndex; lost.Index < recorded.EndIndex; lost.Index++ {
 		if !isKept[lost.Index] {
 			t.revokeCertificate(lost)
 		}
@@ -165,7 +208,7 @@ func (s *cluster) listRootIndexes() (indexes []int64) {
 }
 
 // findCertificatesFrom returns the indexes of the members' certificates and, from firstIndex on, of the instances' that may
-// be valid. A view change can carry their batches over a recovery, and a log before state version 3 uses the indexes again.
+// be valid. A log before state version 3 uses the dropped indexes again.
 func (t *transaction) findCertificatesFrom(firstIndex int64) map[int64]bool {
 	found := map[int64]bool{}
 	for i := range t.cluster.Replicas {

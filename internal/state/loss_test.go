@@ -33,6 +33,16 @@ func (h *harness) signRecoveryTerms(keptSize int64, terms *schema.RecoveryTerms,
 	return &schema.RecordLoss{Recovery: recovery}
 }
 
+// recordLoss submits operation as one member after another, and requires that f+1 of them close the loss.
+func (h *harness) recordLoss(operation *schema.RecordLoss) {
+	for _, member := range []string{"r1", "r2"} {
+		if h.getView().NeedsRecordLoss(&operation.Recovery) {
+			h.accept(h.sign(member, operation))
+		}
+	}
+	requireEqual(h, "NeedsRecordLoss", h.getView().NeedsRecordLoss(&operation.Recovery), false)
+}
+
 func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
 	h := newServingHarness(t)
 	keptSize := h.getView().LogSize()
@@ -52,8 +62,8 @@ func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
 	h.accept(h.sign("r2", operation))
 	requireEqual(t, "CRL number", h.getView().Publication().Index, lostSize)
 	revocations := listRevocations(h.getView().records.Edit())
-	requireEqual(t, "revoked serial numbers", int64(len(revocations)), lostSize-keptSize-1)
-	requireEqual(t, "first revoked serial number", revocations[0].Index, carriedIndex+1)
+	requireEqual(t, "revoked serial numbers", int64(len(revocations)), lostSize-keptSize)
+	requireEqual(t, "first revoked serial number", revocations[0].Index, carriedIndex)
 
 	h.refuse(schema.Superseded, "admin recovery has since dropped", droppedRequest)
 	h.refuse(schema.Superseded, "already recorded", h.sign("r1", operation))
@@ -123,7 +133,7 @@ func TestUpgradeRevokesNothingOnceTheLostCertificatesHaveExpired(t *testing.T) {
 	operation := h.signTruncation(h.getView().LogSize() + 2)
 	h.advanceWithRenewals(h.getView().Parameters().CertificateLifetime + time.Hour)
 	h.raiseStateVersion()
-	h.accept(h.sign("r1", operation))
+	h.recordLoss(operation)
 	requireEqual(t, "revoked serial numbers", len(listRevocations(h.getView().records.Edit())), 0)
 }
 
@@ -142,4 +152,32 @@ func TestTruncationThatWasNeverAppliedRevokesNoCertificate(t *testing.T) {
 	index := h.accept(h.sign("h1", makeIssue("kept", "")))
 	h.accept(h.sign("r1", operation))
 	requireEqual(t, "revocation", h.isRevoked(index), false)
+}
+
+// A faulty leader can date a batch of its own before a recovery, and a view change can move a batch to other indexes.
+func TestCertificateBeforeRecordLossKeepsNoLostSerialValid(t *testing.T) {
+	for _, isTruncating := range []bool{false, true} {
+		for _, lostCount := range []int64{100, 2} { // the leader's batch has 2 entries
+			dropped, h := newServingHarness(t), newServingHarness(t)
+			lostIndex := dropped.accept(dropped.sign("h1", makeIssue("lost", "")))
+			operation := h.signRecovery(h.getView().LogSize(), lostIndex+lostCount, "admin1", "admin2")
+			if isTruncating {
+				operation = h.signTruncation(lostIndex + lostCount)
+			}
+			requireEqual(t, "index of the leader's certificate", h.accept(h.sign("h1", makeIssue("other", ""))), lostIndex)
+			h.recordLoss(operation)
+			if !h.isRevoked(lostIndex) {
+				t.Errorf("serial number %d is valid after a loss of %d entries with isTruncating = %t", lostIndex, lostCount, isTruncating)
+			}
+		}
+	}
+}
+
+func TestLossRightAfterTheUpgradeRevokesEveryDroppedIndex(t *testing.T) {
+	h := newServingHarness(t, useVersion2)
+	h.raiseStateVersion()
+	operation := h.signRecovery(h.getView().LogSize(), h.getView().LogSize()+100, "admin1", "admin2")
+	index := h.accept(h.sign("h1", makeIssue("other", "")))
+	h.recordLoss(operation)
+	requireEqual(t, "revocation", h.isRevoked(index), true)
 }

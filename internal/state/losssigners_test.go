@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/schema"
 )
@@ -13,8 +14,68 @@ func TestUpgradeRecordsALossThatEnoughRemainingAdminsHaveSigned(t *testing.T) {
 	admins := schema.Admins{Threshold: 2, Keys: []schema.PublicKey{h.deriveKey("admin1"), h.deriveKey("admin2")}}
 	h.accept(h.signAsAdmins(&schema.SetAdmins{Admins: admins}))
 	h.raiseStateVersion()
-	h.refuse(schema.Unauthorized, "not the key of an admin", h.sign("r1", h.signRecovery(keptSize, keptSize+100, "admin1", "admin3")))
+	h.refuse(schema.Unauthorized, "not the key of an admin", h.sign("r1", h.signRecovery(keptSize, keptSize+100, "admin1", "h1")))
 	h.refuse(schema.Unauthorized, "signed twice", h.sign("r1", h.signRecovery(keptSize, keptSize+100, "admin1", "admin1", "admin3")))
+	h.refuse(schema.Unauthorized, "0 admins have signed", h.sign("r1", h.signRecovery(keptSize, keptSize+100)))
+	h.accept(h.sign("r2", h.signRecovery(keptSize, keptSize+100, "admin1", "admin3")))
+	requireEqual(t, "revocation with a removed signer", h.isRevoked(keptSize+99), false)
 	h.accept(h.sign("r1", operation))
 	requireEqual(t, "revocation of the last dropped index", h.isRevoked(keptSize+99), true)
+}
+
+// upgradeWithReplacedSigners returns a loss of 100 entries under state version 2, one of whose two signers is no admin any more.
+func upgradeWithReplacedSigners(t *testing.T) (*harness, *schema.RecordLoss) {
+	h := newServingHarness(t, useVersion2)
+	operation := h.signTruncation(h.getView().LogSize() + 100)
+	admins := schema.Admins{Threshold: 2, Keys: []schema.PublicKey{h.deriveKey("admin1"), h.deriveKey("admin3")}}
+	h.accept(h.signAsAdmins(&schema.SetAdmins{Admins: admins}))
+	parameters := *h.getView().Parameters()
+	parameters.StateVersion = 3
+	h.accept(h.sign("admin1", &schema.SetParameters{Parameters: parameters}, "admin3"))
+	return h, operation
+}
+
+func TestVotesRecordALossWhoseSignersWereReplaced(t *testing.T) {
+	h, operation := upgradeWithReplacedSigners(t)
+	recovery := &operation.Recovery
+	lastIndex := recovery.Terms.LostSize - 1
+	h.accept(h.sign("r1", operation))
+	h.refuse(schema.Superseded, "already voted", h.sign("r1", operation))
+	h.accept(h.sign("r3", h.signRecovery(recovery.Tree.Size, lastIndex+2, "admin1", "admin2")))
+	requireEqual(t, "revocation after two differing votes", h.isRevoked(lastIndex), false)
+	restored := h.restoreMachine().View()
+	requireEqual(t, "AcceptsRecordLoss of a voter", restored.AcceptsRecordLoss(1, recovery), false)
+	requireEqual(t, "AcceptsRecordLoss of another member", restored.AcceptsRecordLoss(3, recovery), true)
+
+	h.accept(h.sign("r3", operation))
+	requireEqual(t, "revocation after two matching votes", h.isRevoked(lastIndex), true)
+	h.refuse(schema.Superseded, "already recorded", h.sign("r4", operation))
+}
+
+func TestLossVotesOfAFaultyMemberAreBoundedAndSupersedeNothing(t *testing.T) {
+	h, operation := upgradeWithReplacedSigners(t)
+	signForgedVote := func(lostSize int64) *schema.Request {
+		return h.sign("r4", h.signRecoveryTerms(1, &schema.RecoveryTerms{Time: maxBatchTime, LostSize: lostSize}, "admin2"))
+	}
+	for i := range int64(maxLossVotesPerMember) {
+		h.accept(signForgedVote(1000 + i))
+	}
+	h.refuse(schema.Conflict, "undecided votes", signForgedVote(999))
+	h.requireRevoked()
+	h.recordLoss(operation)
+	requireEqual(t, "revocation", h.isRevoked(operation.Recovery.Terms.LostSize-1), true)
+}
+
+func TestLaterLossDoesNotEndTheVoteOnAnEarlierOne(t *testing.T) {
+	h := newServingHarness(t)
+	earlier := h.signTruncation(h.getView().LogSize() + 2)
+	lostIndex, keptIndex := h.accept(h.sign("h1", makeIssue("other", ""))), h.accept(h.sign("h1", makeIssue("kept", "")))
+	h.advanceAge(time.Second)
+	later := h.signTruncation(h.getView().LogSize() + 100)
+	h.accept(h.sign("r1", earlier))
+	h.accept(h.sign("r1", later))
+	h.accept(h.sign("r2", earlier))
+	requireEqual(t, "revocation in the earlier loss", h.isRevoked(lostIndex), true)
+	requireEqual(t, "revocation between the losses", h.isRevoked(keptIndex), false)
+	h.refuse(schema.Superseded, "already recorded", h.sign("r2", later))
 }

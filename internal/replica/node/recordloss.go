@@ -9,11 +9,11 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// findUnrecordedLoss returns the earliest accepted recovery whose loss the committed state has yet to close, or nil.
+// findUnrecordedLoss returns the earliest accepted recovery for which the committed state needs a RecordLoss of this member, or nil.
 // Until then this member admits no other request, since its entry would take an index of the dropped branch.
 func (a *adminRecovery) findUnrecordedLoss() (earliest *schema.Recovery) {
 	for _, record := range slices.Concat(a.store.Complete, a.store.Pending) {
-		if (earliest == nil || record.Terms.Time < earliest.Terms.Time) && a.committer.GetView().NeedsRecordLoss(&record.Recovery) {
+		if (earliest == nil || record.Terms.Time < earliest.Terms.Time) && a.committer.GetView().AcceptsRecordLoss(a.peers.GetSelf(), &record.Recovery) {
 			earliest = &record.Recovery
 		}
 	}
@@ -21,10 +21,13 @@ func (a *adminRecovery) findUnrecordedLoss() (earliest *schema.Recovery) {
 }
 
 // findAwaitedLoss returns the latest recovery of this epoch whose loss the executed state has yet to open, or nil.
+// This member waits for the votes of others only if a quorum has accepted the recovery, since they may never come otherwise.
 func (a *adminRecovery) findAwaitedLoss() *schema.Recovery {
-	view := a.executor.GetView()
+	view, hasQuorum := a.executor.GetView(), len(a.peerTrees)+1 >= a.GetChain().Latest().Quorum()
 	for i := len(a.store.Pending) - 1; i >= 0; i-- {
-		if pending := &a.store.Pending[i].Recovery; pending.Terms.Epoch == a.GetChain().Epoch() && !view.HasOpenedLoss(pending) && view.NeedsRecordLoss(pending) {
+		pending := &a.store.Pending[i].Recovery
+		if pending.Terms.Epoch == a.GetChain().Epoch() && !view.HasOpenedLoss(pending) &&
+			(hasQuorum && view.NeedsRecordLoss(pending) || view.AcceptsRecordLoss(a.peers.GetSelf(), pending)) {
 			return pending
 		}
 	}

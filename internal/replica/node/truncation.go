@@ -31,8 +31,11 @@ func (a *adminRecovery) isTruncationCurrent(request *schema.Recovery) bool {
 
 // checkLearnersRemain refuses a truncation unless each of its marks is still that of a member. The admins have
 // given up entries because those members had lost them, and one whose volume has returned may hold them.
+// The same holds for any loss of indexes that this member has committed, since it revokes their certificates.
 func (a *adminRecovery) checkLearnersRemain(request *schema.Recovery) *schema.Refusal {
-	if !a.isTruncationCurrent(request) {
+	lostSize := request.Terms.LostSize
+	revokesCommitted := request.Tree.Size < lostSize && lostSize <= a.committer.GetSize() && !a.store.IsSuperseded(request)
+	if !a.isTruncationCurrent(request) && !revokesCommitted {
 		return nil
 	}
 	learnerCount := 0

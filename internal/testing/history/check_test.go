@@ -261,7 +261,9 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"CRL with a lost certificate", func(f *fixture) { recordCRLAfterLoss(f, true) }, nil, nil},
 		{"CRL that omits a lost certificate", func(f *fixture) { recordCRLAfterLoss(f, false) }, expected{Revocation}, expected{Revocation}},
 		{"CRL with a certificate that is carried over a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", true) }, nil, nil},
-		{"CRL with a certificate that is carried over without a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", false) }, expected{Revocation}, nil},
+		{"CRL with a certificate that is carried over without a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", false) }, nil, nil},
+		{"CRL with a certificate below a loss without a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "kept", false) }, expected{Revocation}, expected{Revocation}},
+		{"CRL with a certificate after a loss without a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "later", false) }, expected{Revocation}, nil},
 		{"CRL with a certificate below a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "kept", true) }, expected{Revocation}, expected{Revocation}},
 		{"CRL with a certificate after the lost size", func(f *fixture) { recordCRLAfterCarryOver(f, "later", true) }, expected{Revocation}, nil},
 		{"loss of more than was signed for", func(f *fixture) {

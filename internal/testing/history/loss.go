@@ -20,12 +20,13 @@ func (c *checker) findLoss(source *observation, tree tlog.Tree) *observation {
 	return nil
 }
 
-// listTruncatedRanges returns the indexes that the admins have given up with --accept-loss, by the RecordLoss entries of the final log.
-func (c *checker) listTruncatedRanges() (ranges []indexRange) {
+// listDroppedRanges returns the indexes that the admins have given up, by the RecordLoss entries of the final log.
+// A truncation must be a recorded loss. Another recovery names the batches that were in flight, even if it keeps them.
+func (c *checker) listDroppedRanges() (ranges []indexRange) {
 	for s := range decodeSlots(c.Log) { // checkLog reports an error.
 		for _, r := range s.requests {
-			if r.tag == tagRecordLoss && slices.ContainsFunc(c.losses, func(loss *observation) bool { return loss.KeptSize == r.truncated.start }) {
-				ranges = append(ranges, r.truncated)
+			if r.tag == tagRecordLoss && (!r.isTruncating || slices.ContainsFunc(c.losses, func(loss *observation) bool { return loss.KeptSize == r.dropped.start })) {
+				ranges = append(ranges, r.dropped)
 			}
 		}
 	}

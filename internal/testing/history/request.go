@@ -66,7 +66,8 @@ type request struct {
 	options                      endpointOptions
 	silentHosts                  []string
 	votes                        []silenceVote
-	truncated                    indexRange
+	dropped                      indexRange
+	isTruncating                 bool
 	// index is that of the entry, and seenSize the log size that the sequence number claims.
 	index, seenSize int64
 }
@@ -207,7 +208,7 @@ func (d *decoder) readOperation(r *request) {
 	case 52: // RequestResharing
 		d.readFixed(8)
 	case tagRecordLoss:
-		r.truncated = d.readRecovery()
+		r.dropped, r.isTruncating = d.readRecovery()
 	default:
 		d.setError(fmt.Errorf("unknown operation tag %d", r.tag))
 	}
@@ -216,14 +217,14 @@ func (d *decoder) readOperation(r *request) {
 // An indexRange holds the log indexes from start to end-1.
 type indexRange struct{ start, end int64 }
 
-// readRecovery reads a Recovery of format version 2. The range is empty unless it truncates the log.
-func (d *decoder) readRecovery() (truncated indexRange) {
-	_, truncated.start, _, _ = d.readFixed(1), d.readInt64(), d.readHash(), readList(d, 16, (*decoder).readHash)
+// readRecovery reads a Recovery of format version 2.
+func (d *decoder) readRecovery() (dropped indexRange, isTruncating bool) {
+	_, dropped.start, _, _ = d.readFixed(1), d.readInt64(), d.readHash(), readList(d, 16, (*decoder).readHash)
 	readList(d, 32, func(d *decoder) []byte { return d.readFixed(32 + 64) })
-	_, _, _, truncated.end = d.readFixed(8+8), readList(d, 16, (*decoder).readLabel), readList(d, 16, (*decoder).readLabel), d.readInt64()
+	_, _, _, dropped.end = d.readFixed(8+8), readList(d, 16, (*decoder).readLabel), readList(d, 16, (*decoder).readLabel), d.readInt64()
 	if !d.readPresence() {
-		return indexRange{}
+		return dropped, false
 	}
 	d.readHead()
-	return truncated
+	return dropped, true
 }

@@ -18,15 +18,15 @@ type recordedCertificate struct {
 	loss *observation
 	// isMissing is set if the final log lacks the certificate, so no view change has carried it over the loss.
 	isMissing bool
-	// isTruncated is set if the admins have given up its index. The cluster revokes that even if a view change carries the
+	// isDropped is set if the admins have given up its index. The cluster revokes that even if a view change carries the
 	// certificate over, since the dropped branch may have another with the same serial number.
-	isTruncated bool
+	isDropped bool
 }
 
 // listCertificates returns the recorded certificates by serial number. A signed loss lets a number recur,
 // and then its latest revocation counts.
 func (c *checker) listCertificates() map[int64]recordedCertificate {
-	certificates, truncatedRanges := map[int64]recordedCertificate{}, c.listTruncatedRanges()
+	certificates, droppedRanges := map[int64]recordedCertificate{}, c.listDroppedRanges()
 	for _, o := range c.listObservations(KindIssue, KindRevoke) {
 		leaf, err := x509.ParseCertificate(o.Certificate)
 		if err != nil {
@@ -35,7 +35,7 @@ func (c *checker) listCertificates() map[int64]recordedCertificate {
 		serial := leaf.SerialNumber.Int64()
 		earlier := certificates[serial]
 		certificate := recordedCertificate{notAfter: leaf.NotAfter, loss: earlier.loss, isMissing: earlier.isMissing}
-		certificate.isTruncated = slices.ContainsFunc(truncatedRanges, func(r indexRange) bool { return r.start <= serial && serial < r.end })
+		certificate.isDropped = slices.ContainsFunc(droppedRanges, func(r indexRange) bool { return r.start <= serial && serial < r.end })
 		if o.Kind == KindIssue && o.loss != nil && serial >= o.loss.KeptSize {
 			certificate.loss, certificate.isMissing = o.loss, earlier.isMissing || !c.isCertificateLogged(leaf)
 		}
@@ -106,7 +106,7 @@ func verifyListIsLogged(list *x509.RevocationList, r receipt) error {
 func (c *checker) checkListedSerials(o *observation, list *x509.RevocationList, isListed map[int64]bool, certificates map[int64]recordedCertificate) {
 	for serial, certificate := range certificates {
 		switch revocation := certificate.revocation; {
-		case revocation == nil && certificate.loss == nil && !certificate.isTruncated && isListed[serial]:
+		case revocation == nil && certificate.loss == nil && !certificate.isDropped && isListed[serial]:
 			c.recordResult(Revocation, o, fmt.Errorf("CRL %v lists serial number %d, which no client has revoked", list.Number, serial))
 		case revocation == nil || revocation.Error != "" || revocation.loss != nil:
 		case o.Start.Sub(revocation.End) <= maxStaleness+c.ClockTolerance || certificate.notAfter.Before(list.ThisUpdate):

@@ -32,7 +32,7 @@ func executeOnOneReplica(t *testing.T, holderIndex int) (*Cluster, *Workload) {
 	dropMessages(cluster, func(to *Replica, _ peermsg.Message, inner pbft.Message) bool {
 		return to != holder && isCommitMessage(inner)
 	})
-	workload.FloodRegistrations(holder, 1)
+	workload.Flood(holder, 1)
 	require(t, cluster.RunFor(100*time.Millisecond))
 	if size := holder.Node.Log().Size(); size <= cluster.Replicas[1].Node.Log().Size() {
 		t.Fatalf("%s has %d entries, expected more than the others", holder.Name, size)
