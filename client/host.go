@@ -97,7 +97,7 @@ func (c *Client) completeRotation(request *schema.Request, receipt *schema.Recei
 	pending, _ := c.pendingHostKeys.Load(rotation.NewKey)
 	oldKey := c.getHostKey()
 	if newKey, isPending := pending.(ed25519.PrivateKey); isPending && request.Author == schema.PublicKeyOf(oldKey) {
-		c.redo.recordCommit(rotation, []ed25519.PrivateKey{oldKey, newKey}, receipt)
+		c.redo.recordRotation(request, []ed25519.PrivateKey{oldKey, newKey}, receipt)
 		c.setHostKey(newKey)
 	}
 }

@@ -12,43 +12,61 @@ import (
 // another index, and requests commit until the epoch ends. This file searches the recovered log for a withdrawal,
 // and for the later requests on its instance.
 
-// A keptSearch reads the entries that a view change may have carried over a recovery, once for all withdrawals.
-type keptSearch struct {
-	record              *schema.RecoveryRecord
-	nextIndex, endIndex int64
-	// positions holds the entries before nextIndex by their SHA-256.
-	positions map[schema.Hash]logPosition
+// A redoSearch reads the log that follows one recovery, once for all withdrawals. After an error it keeps its progress.
+type redoSearch struct {
+	cluster redoCluster
+	record  *schema.RecoveryRecord
+
+	// A view change may have carried over the entries before carriedEnd. Those before carriedIndex have been read.
+	carriedIndex, carriedEnd int64
+	// carriedPositions holds them by their SHA-256.
+	carriedPositions map[schema.Hash]logPosition
+	carriedRequests  map[schema.InstanceName][]loggedRequest
+
+	// laterRequests holds the first request of each kind that has committed since the recovery, and before nextIndex. A repetition has
+	// the lowest sequence number of log size nextIndex, so the state refuses it as superseded if its instance has an unread entry.
+	laterRequests map[schema.InstanceName][]loggedRequest
+	nextIndex     int64
 }
 
-// resolveWithdrawal clears entry.lostBy if the recovered log holds the withdrawal, and otherwise sets entry.isMissing.
-// An entry that the replicas refuse to serve, such as a pruned one, counts as missing.
-func (c *Client) resolveWithdrawal(ctx context.Context, search *keptSearch, entry *redoEntry) error {
-	c.redo.mutex.Lock()
-	record, index, entryHash := entry.lostBy, entry.position.size-1, entry.entryHash
-	c.redo.mutex.Unlock()
-	if search.record != record {
-		*search = keptSearch{record, record.Tree.Size, record.Link.Boundary.Size, map[schema.Hash]logPosition{}}
+// A loggedRequest has registered or released an instance if setsEndpoint is true, and otherwise has only taken its lease.
+type loggedRequest struct {
+	setsEndpoint bool
+	sequence     uint64
+	position     logPosition
+}
+
+// parseLoggedRequest ignores a Deregister, which ends no lease, and which no repetition undoes.
+func parseLoggedRequest(entry schema.Entry, receipt *schema.Receipt) (_ schema.InstanceName, _ loggedRequest, isRelevant bool) {
+	request := schema.RequestOf(entry)
+	if request == nil {
+		return schema.InstanceName{}, loggedRequest{}, false
 	}
-	position, isKept, err := c.findKeptEntry(ctx, search, index, entryHash)
-	if err != nil && FindRejection(err) == nil {
-		return err
+	change, isInstanceChange := getInstanceChange(request.Operation)
+	logged := loggedRequest{change.isRelease || change.address != "", request.Sequence, getReceiptPosition(receipt)}
+	return change.name, logged, isInstanceChange && (change.isRelease || !change.isWithdrawal)
+}
+
+// newRedoSearch returns a search whose later requests start after the padding of record, and of any recovery that has replaced it.
+func newRedoSearch(cluster redoCluster, record *schema.RecoveryRecord, head *schema.Head) *redoSearch {
+	nextIndex := record.Tree.Size
+	for _, other := range cluster.listRecoveries() {
+		isAdjacent := other.Terms.Epoch == record.Terms.Epoch && other.Tree.Size <= nextIndex
+		if isAdjacent && other.Terms.LostSize > other.Tree.Size && head.Seal.StateVersion >= 3 {
+			nextIndex = max(nextIndex, other.Terms.LostSize+1)
+		}
 	}
-	c.redo.mutex.Lock()
-	defer c.redo.mutex.Unlock()
-	switch {
-	case entry.lostBy != record: // A later recovery needs another search.
-	case isKept:
-		entry.position, entry.lostBy = position, nil
-	default:
-		entry.isMissing = true
+	return &redoSearch{
+		cluster: cluster, record: record, carriedIndex: record.Tree.Size, carriedEnd: record.Link.Boundary.Size, nextIndex: nextIndex,
+		carriedPositions: map[schema.Hash]logPosition{}, carriedRequests: map[schema.InstanceName][]loggedRequest{},
+		laterRequests: map[schema.InstanceName][]loggedRequest{},
 	}
-	return nil
 }
 
 // findKeptEntry looks for the entry with entryHash at index, and then among those that precede the recovery.
-func (c *Client) findKeptEntry(ctx context.Context, search *keptSearch, index int64, entryHash schema.Hash) (_ logPosition, isKept bool, _ error) {
-	if index < search.record.Link.Boundary.Size {
-		receipt, _, err := c.GetReceipt(ctx, index)
+func (s *redoSearch) findKeptEntry(ctx context.Context, index int64, entryHash schema.Hash) (_ logPosition, isKept bool, _ error) {
+	if index < s.record.Link.Boundary.Size {
+		receipt, _, err := s.cluster.GetReceipt(ctx, index)
 		if err != nil {
 			return logPosition{}, false, err
 		}
@@ -56,92 +74,74 @@ func (c *Client) findKeptEntry(ctx context.Context, search *keptSearch, index in
 			return getReceiptPosition(receipt), true, nil
 		}
 	}
-	for ; ; search.nextIndex++ {
-		if position, isFound := search.positions[entryHash]; isFound || search.nextIndex >= search.endIndex {
+	for ; ; s.carriedIndex++ {
+		if position, isFound := s.carriedPositions[entryHash]; isFound || s.carriedIndex >= s.carriedEnd {
 			return position, isFound, nil
 		}
-		receipt, logged, err := c.GetReceipt(ctx, search.nextIndex)
+		receipt, entry, err := s.cluster.GetReceipt(ctx, s.carriedIndex)
 		if err != nil {
 			return logPosition{}, false, err
 		}
-		search.positions[sha256.Sum256(receipt.Entry)] = getReceiptPosition(receipt)
-		_, isPadding := logged.(*schema.PaddingEntry)
-		if seal, isSeal := logged.(*schema.Seal); isPadding || isSeal && seal.Time > search.record.Terms.Time {
-			search.endIndex = search.nextIndex
+		s.carriedPositions[sha256.Sum256(receipt.Entry)] = getReceiptPosition(receipt)
+		if name, request, isRelevant := parseLoggedRequest(entry, receipt); isRelevant {
+			s.carriedRequests[name] = append(s.carriedRequests[name], request)
+		}
+		_, isPadding := entry.(*schema.PaddingEntry)
+		if seal, isSeal := entry.(*schema.Seal); isPadding || isSeal && seal.Time > s.record.Terms.Time {
+			s.carriedEnd = s.carriedIndex
 		}
 	}
 }
 
-// A laterSearch reads the requests that have committed since a recovery, once for all withdrawals. A repetition has the
-// lowest sequence number of log size nextIndex, so the state refuses it as superseded if its instance has an unread entry.
-type laterSearch struct {
-	record    *schema.RecoveryRecord
-	nextIndex int64
-	// instances summarizes the requests before nextIndex.
-	instances map[schema.InstanceName]laterRequests
-}
-
-// laterRequests summarizes the requests on one instance since a recovery.
-type laterRequests struct {
-	hasIssueWithoutAddress bool
-	// setsEndpoint is true if a request has registered or released the instance. position and entryHash identify the first.
-	setsEndpoint bool
-	position     logPosition
-	entryHash    schema.Hash
-}
-
-func (s *laterSearch) recordRequest(name schema.InstanceName, operation schema.Operation, receipt *schema.Receipt) {
-	requests := s.instances[name]
-	if isIssueWithoutAddress(operation) {
-		requests.hasIssueWithoutAddress = true
-	} else if !requests.setsEndpoint {
-		requests.setsEndpoint, requests.position, requests.entryHash = true, getReceiptPosition(receipt), sha256.Sum256(receipt.Entry)
-	}
-	s.instances[name] = requests
-}
-
-// getLaterSearchLocked returns the search for record. A new one starts after the padding of the recoveries of record's epoch.
-func (c *Client) getLaterSearchLocked(record *schema.RecoveryRecord, head *schema.Head) *laterSearch {
-	if search := c.redo.laterSearch; search != nil && search.record == record {
-		return search
-	}
-	firstIndex := record.Tree.Size
-	for _, other := range c.trust.listRecoveries() {
-		if other.Terms.Epoch == record.Terms.Epoch && other.Terms.LostSize > other.Tree.Size && head.Seal.StateVersion >= 3 {
-			firstIndex = max(firstIndex, other.Terms.LostSize+1)
+// findMissingOperation returns the part of a lost withdrawal that no later request in the log has superseded.
+// If that is nil, the log up to resolvedAt shows why. findKeptEntry must have missed the withdrawal.
+func (s *redoSearch) findMissingOperation(ctx context.Context, withdrawal *redoEntry) (_ schema.Operation, resolvedAt logPosition, _ error) {
+	operation := withdrawal.operation
+	change, _ := getInstanceChange(operation)
+	carried := slices.DeleteFunc(slices.Clone(s.carriedRequests[change.name]), func(r loggedRequest) bool { return r.sequence <= withdrawal.sequence })
+	for _, request := range append(carried, s.laterRequests[change.name]...) {
+		if request.setsEndpoint {
+			return nil, request.position, nil
+		}
+		if change.isRelease {
+			operation = &schema.Deregister{Name: change.name}
 		}
 	}
-	c.redo.laterSearch = &laterSearch{record, firstIndex, map[schema.InstanceName]laterRequests{}}
-	return c.redo.laterSearch
+	if withdrawal.laterAddress != "" { // A lost registration is still in force if the log has its address.
+		address, position, err := s.cluster.resolveAddress(ctx, change.name, s.record.Link.Boundary.Size)
+		if err != nil || address == withdrawal.laterAddress {
+			return nil, position, err
+		}
+	}
+	return operation, logPosition{}, nil
 }
 
-// advanceLaterSearch reads up to the latest head, and at least one entry. After an error, search keeps its progress.
-func (c *Client) advanceLaterSearch(ctx context.Context, search *laterSearch) error {
-	head, err := c.getLargerHead(ctx, search.nextIndex)
+// readLaterRequests reads up to the latest head, and at least one entry.
+func (s *redoSearch) readLaterRequests(ctx context.Context) error {
+	head, err := s.cluster.getLargerHead(ctx, s.nextIndex)
 	if err != nil {
 		return err
 	}
-	for ; search.nextIndex < head.Size; search.nextIndex++ {
-		receipt, logged, err := c.GetReceipt(ctx, search.nextIndex)
+	for ; s.nextIndex < head.Size; s.nextIndex++ {
+		receipt, entry, err := s.cluster.GetReceipt(ctx, s.nextIndex)
 		if err != nil {
 			return err
 		}
-		if _, isPadding := logged.(*schema.PaddingEntry); isPadding {
-			search.nextIndex = c.findLastPaddingIndex(search.nextIndex)
-		} else if request := schema.RequestOf(logged); request != nil {
-			_, isDeregister := request.Operation.(*schema.Deregister) // It ends no lease, and no repetition undoes it.
-			if name, _ := getInstanceName(request.Operation); name != nil && !isDeregister {
-				search.recordRequest(*name, request.Operation, receipt)
-			}
+		if _, isPadding := entry.(*schema.PaddingEntry); isPadding {
+			s.nextIndex = s.findLastPaddingIndex(s.nextIndex)
+		}
+		name, request, isRelevant := parseLoggedRequest(entry, receipt)
+		if isRelevant && !slices.ContainsFunc(s.laterRequests[name], func(r loggedRequest) bool { return r.setsEndpoint == request.setsEndpoint }) {
+			s.laterRequests[name] = append(s.laterRequests[name], request)
 		}
 	}
 	return nil
 }
 
 // findLastPaddingIndex returns the last index of the padding that contains index, or index if no verified recovery covers it.
-func (c *Client) findLastPaddingIndex(index int64) int64 {
+func (s *redoSearch) findLastPaddingIndex(index int64) int64 {
 	var lostSizes []int64
-	for _, record := range c.trust.listRecoveries() {
+	for _, record := range s.cluster.listRecoveries() {
 		if record.Tree.Size <= index && index < record.Terms.LostSize {
 			lostSizes = append(lostSizes, record.Terms.LostSize)
 		}

@@ -55,6 +55,9 @@ func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.R
 	}
 	receipt, err := c.submit(ctx, head, request, checkCommit)
 	if err == nil {
+		if hostKey := c.getHostKey(); hostKey != nil && request.Author == schema.PublicKeyOf(hostKey) {
+			c.redo.recordInstanceChange(request, receipt)
+		}
 		c.completeRotation(request, receipt)
 	}
 	return receipt, err
@@ -102,9 +105,9 @@ func (c *Client) execute(ctx context.Context, operation schema.Operation, signer
 }
 
 func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Request, *schema.Receipt, error) {
-	suspended, mayHaveCommitted := c.redo.supersedeWithdrawal(operation), false
+	c.redo.startRequest(operation)
 	defer func() {
-		if c.redo.finishRegistration(suspended, mayHaveCommitted) {
+		if c.redo.finishRequest(operation) {
 			c.runInBackground(c.repeatLostRequests)
 		}
 	}()
@@ -119,10 +122,9 @@ func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation
 		schema.SignRequests(c.config.GenesisHash, signers[0], request)
 	}
 	receipt, err := c.submit(ctx, head, request, check)
-	_, isUnknown := errors.AsType[*OutcomeUnknownError](err)
-	mayHaveCommitted = isUnknown || FindRejection(err) == nil
 	if err == nil && signers[0].Equal(c.getHostKey()) {
-		c.redo.recordCommit(operation, signers, receipt)
+		c.redo.recordInstanceChange(request, receipt)
+		c.redo.recordRotation(request, signers, receipt)
 	}
 	return request, receipt, err
 }

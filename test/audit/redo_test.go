@@ -73,6 +73,19 @@ func (f *withdrawalFixture) waitUntilResolved(expected ...string) {
 	})
 }
 
+// waitUntilReleased also requires that the instance "retained" has a lease.
+func (f *withdrawalFixture) waitUntilReleased(released ...string) {
+	harness.WaitUntil(f.t, "all leases are released", func() error {
+		result := f.cluster.RunSeptet("instance", "list")
+		for _, instance := range released {
+			if result.Match(0, instance) == nil {
+				return fmt.Errorf("instance %v has a lease, expected none", f.makeName(instance))
+			}
+		}
+		return result.Match(0, "retained")
+	})
+}
+
 // The client is idle during both recoveries. It repeats its withdrawals in order, so the last one follows all others.
 func TestOnlyALaterRegistrationCancelsALostWithdrawal(t *testing.T) {
 	t.Parallel()
@@ -100,13 +113,7 @@ func TestDeregistrationDoesNotCancelALostWithdrawal(t *testing.T) {
 	f.loseRequests(func() { f.releaseInstances("deregistered") })
 	f.cluster.RunSeptet("name", "deregister", "orders", "--instance", "deregistered").Expect(0)
 	f.waitUntilResolved("retained")
-	harness.WaitUntil(t, "the lease is released", func() error {
-		result := f.cluster.RunSeptet("instance", "list")
-		if result.Match(0, "deregistered") == nil {
-			return fmt.Errorf("instance %v has a lease, expected none", f.makeName("deregistered"))
-		}
-		return result.Match(0, "retained")
-	})
+	f.waitUntilReleased("deregistered")
 }
 
 func TestRefusedRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
@@ -122,6 +129,33 @@ func TestRefusedRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
 		}
 	})
 	f.waitUntilResolved("accepted")
+}
+
+func TestOwnRequestThatNoLogKeepsDoesNotCancelALostRelease(t *testing.T) {
+	t.Parallel()
+	released := []string{"then-registered", "then-deregistered", "then-refused", "then-unavailable"}
+	f, ctx := newWithdrawalFixture(t, append(released, "retained")...), harness.NewContext(t)
+	f.cluster.RunSeptet("group", "set", devcluster.HostGroup, "--service=*", "--network=192.0.2.0/24").Expect(0)
+	f.loseRequests(func() {
+		f.releaseInstances(released...)
+		_, err := f.goClient.Register(ctx, f.makeName("then-registered"), "192.0.2.2:8443")
+		harness.Check(t, err)
+		_, err = f.goClient.Deregister(ctx, f.makeName("then-deregistered"))
+		harness.Check(t, err)
+		request := client.IssueRequest{Name: f.makeName("then-refused"), PublicKey: client.GenerateSigningKey().Public()}
+		request.Options.Aliases = []string{"ungranted"}
+		if _, err = f.goClient.Issue(ctx, request); client.FindRejection(err) == nil {
+			t.Fatalf("Issue returned %v, expected a rejection", err)
+		}
+		f.cluster.KillReplicas()
+		callContext, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if _, err = f.goClient.Register(callContext, f.makeName("then-unavailable"), "192.0.2.1:8443"); err == nil {
+			t.Fatal("Register succeeded without a replica")
+		}
+	})
+	f.waitUntilResolved("retained")
+	f.waitUntilReleased(released...)
 }
 
 func TestLostRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
