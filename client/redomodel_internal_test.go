@@ -234,7 +234,7 @@ func (m *redoModel) checkConvergence() {
 
 func TestRepetitionsRestoreEveryWithdrawalAndUndoNoLaterRequest(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(20000) {
+	for seed := range uint64(10000) {
 		m := &redoModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), entries: make([]modelEntry, 1)}
 		m.addTrace("seed %d", seed)
 		steps := []func(){

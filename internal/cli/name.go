@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
@@ -152,16 +153,13 @@ func (s *session) checkReaderKey(ctx context.Context) error {
 	return err
 }
 
-func convertQuery(q names.Query) client.Query {
-	return client.Query{Service: q.Service, Instance: q.Instance, All: q.All, AllowStale: q.AllowStale, Port: q.Port, Datacenter: q.Datacenter, Withdrawn: q.Withdrawn}
-}
-
 // resolveName finds a withdrawn instance by its own name, as DNS does.
 func resolveName(ctx context.Context, cluster *client.Client, query names.Query) (client.Answer, error) {
-	lookup := names.LookupFunc(func(query names.Query) (names.Answer, error) {
-		answer, err := cluster.Resolve(ctx, convertQuery(query))
-		return names.Answer{Record: &names.Record{Endpoints: answer.Endpoints}, Head: answer.Head, Stale: answer.Stale}, err
-	})
+	resolver, err := clienthook.StartResolver(ctx, cluster)
+	if err != nil {
+		return client.Answer{}, err
+	}
+	lookup := names.LookupFunc(func(query names.Query) (names.Answer, error) { return resolver.Resolve(ctx, query) })
 	answer, err := lookup.LookUpName(query)
 	if err != nil {
 		return client.Answer{}, err

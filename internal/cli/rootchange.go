@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/state"
@@ -115,11 +116,17 @@ func (s *session) readLatestPublication(ctx context.Context) (*client.Revocation
 		return nil, err
 	}
 	s.readLogSize = head.Size
+	// With a key the publication is as recent as the resolver's head. Without one a quorum supplies it.
+	resolver, err := clienthook.StartResolver(ctx, s.Client)
+	if errors.Is(err, client.ErrNoHostKey) {
+		return s.getPublication(ctx, false)
+	} else if err != nil {
+		return nil, err
+	}
 	for {
-		// With a key the publication is as recent as the resolver's head. Without one a quorum supplies it.
-		answer, resolveErr := s.ResolveCached(convertQuery(names.RevocationListQuery))
+		answer, resolveErr := resolver.Lookup(names.RevocationListQuery)
 		publication, err := s.getPublication(ctx, false)
-		if err != nil || resolveErr == nil && answer.Head.Size >= head.Size || errors.Is(s.StartResolver(ctx), client.ErrNoHostKey) {
+		if err != nil || resolveErr == nil && answer.Head.Size >= head.Size {
 			return publication, err
 		}
 		select {
