@@ -23,5 +23,9 @@ The error is true, and the next call succeeds. `client.TestKnownBugStaleReplicaF
   can decline none of those dials. Such dials [have overloaded the replicas before](release-comparison.md), so a restart of the fleet would risk more than this true error costs. That was not measured.
 - On paper, members could say for how long, by their monotonic clocks, the request has been expired. A client whose virtual machine was paused after the commit would then commit twice.
 - On paper, signing again with the same sequence number and an expiry within `MaxValidity` of the first head. That needs no clock, but covers only operations on an instance, and a lag below one hour.
+  If the second outcome is unknown too, the error's one `Request` no longer finds the original entry.
+- Polling only the request's f+1 replicas, at once, with dials that they may decline and for at most 250 ms, made that call commit with no further dial.
+  On a mock cluster whose remote replies take 20 ms, every new client's first call then took 26 ms instead of 5. One silent replica would add the
+  whole 250 ms for hosts with correct clocks, beyond the bound, and declined dials would leave the bug. It was undone.
 
 **Test.** `client.TestStaleReplicaDoesNotFailAClientWhoseClockIsBehind`.
