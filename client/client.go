@@ -94,7 +94,8 @@ type Client struct {
 	mutex    sync.Mutex
 	hostKey  ed25519.PrivateKey
 	sequence uint64
-	// onHostKeyChange may be nil.
+	sender   schema.SenderID
+	// onHostKeyChange may be nil. It is also called when sender changes.
 	onHostKeyChange func()
 	// pendingHostKeys holds the new private key of each RotateHostKey with an unknown outcome, by its schema.PublicKey.
 	pendingHostKeys sync.Map
@@ -103,7 +104,9 @@ type Client struct {
 }
 
 // New returns a Client. It reads the state file but does not connect, unless MirrorNames or SendHeartbeats is set.
-func New(config Config) (*Client, error) {
+func New(config Config) (*Client, error) { return newForSender(config, generateProgramSender()) }
+
+func newForSender(config Config, sender schema.SenderID) (*Client, error) {
 	config.Validity = cmp.Or(config.Validity, DefaultValidity)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.DialContext == nil {
@@ -116,7 +119,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
-	c := &Client{config: config, trust: trust, hostKey: config.HostKey, requestSlots: make(chan struct{}, maxRequestsInFlight)}
+	c := &Client{config: config, trust: trust, hostKey: config.HostKey, sender: sender, requestSlots: make(chan struct{}, maxRequestsInFlight)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.replicas, c.relays = startReplicaSet(c), newRelaySet(c)
 	trust.notifyChainChange = func() { c.replicas.loop.Post(c.replicas.updateReplicas) }

@@ -97,15 +97,18 @@ func (i *Identity) listExpectedRecords(expected registration) []expectedRecord {
 }
 
 // lookUpUnlessMarked returns ErrEndpointUnsettled if the cluster has withdrawn this client's endpoints.
-func (i *Identity) lookUpUnlessMarked(lookup names.LookupFunc, query names.Query) (names.Answer, error) {
+func (i *Identity) lookUpUnlessMarked(lookup names.LookupFunc, query names.Query) (answer names.Answer, err error) {
 	if !i.client.config.SendHeartbeats {
 		return lookup(query)
 	}
-	answer, mark, err := lookup.LookUpBoth(query, names.GetDownHostQuery(schema.PublicKeyOf(i.client.getHostKey())))
-	if err == nil && len(mark.Endpoints) > 0 {
-		err = ErrEndpointUnsettled
+	for _, sender := range i.client.listOwnSenders() {
+		var mark names.Answer
+		answer, mark, err = lookup.LookUpBoth(query, names.GetDownHostQuery(schema.PublicKeyOf(i.client.getHostKey()), sender))
+		if err != nil || len(mark.Endpoints) > 0 {
+			return answer, cmp.Or(err, ErrEndpointUnsettled)
+		}
 	}
-	return answer, err
+	return answer, nil
 }
 
 // RestoreEndpoint repeats the Identity's latest registration or withdrawal in the background.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -72,34 +73,63 @@ func (c *Client) maintainLiveness() {
 	}
 }
 
-// watchDownMark returns when the client is closed or the host key has changed.
+// watchDownMark returns when the client is closed or its host key or sender ID has changed.
 func (c *Client) watchDownMark() {
 	ctx, cancel := context.WithCancel(c.lifetime)
 	defer cancel()
 	c.mutex.Lock()
-	query := names.GetDownHostQuery(schema.PublicKeyOf(c.hostKey))
+	key := schema.PublicKeyOf(c.hostKey)
 	c.onHostKeyChange = cancel
 	c.mutex.Unlock()
-	// The error is ErrOverloaded only if the program has used up the watches.
-	_ = c.resolver.Load().Watch(ctx, query, func(names.Answer, error) { c.clearDownMark(ctx, query) })
+	var watches sync.WaitGroup
+	var clearing sync.Mutex
+	for _, sender := range c.listOwnSenders() {
+		watches.Go(func() {
+			defer cancel()
+			// The error is ErrOverloaded only if the program has used up the watches.
+			_ = c.resolver.Load().Watch(ctx, names.GetDownHostQuery(key, sender), func(names.Answer, error) {
+				clearing.Lock()
+				defer clearing.Unlock()
+				c.clearDownMark(ctx, key)
+			})
+		})
+	}
+	watches.Wait()
 	sleepUnlessDone(c.lifetime, minUpdateDelay)
 }
 
-// clearDownMark repeats MarkHostUp while a fresh answer to query has the mark.
-func (c *Client) clearDownMark(ctx context.Context, query names.Query) {
+// listMarkedSenders returns those of the client's senders that fresh answers show as marked down.
+func (c *Client) listMarkedSenders(key schema.PublicKey) (marked []schema.SenderID, _ error) {
+	for _, sender := range c.listOwnSenders() {
+		answer, err := c.resolver.Load().Lookup(names.GetDownHostQuery(key, sender))
+		if err != nil {
+			return nil, err
+		}
+		if len(answer.Endpoints) > 0 {
+			c.trust.observeHead(answer.Head)
+			marked = append(marked, sender)
+		}
+	}
+	return marked, nil
+}
+
+// clearDownMark repeats MarkHostUp or MarkSenderUp while a fresh answer has a mark.
+func (c *Client) clearDownMark(ctx context.Context, key schema.PublicKey) {
 	for attempt := 1; ctx.Err() == nil; attempt++ {
-		answer, err := c.resolver.Load().Lookup(query)
+		marked, err := c.listMarkedSenders(key)
 		if err != nil {
 			return
 		}
-		if len(answer.Endpoints) == 0 {
+		if len(marked) == 0 {
 			c.identities.liveness.endMarkCheck()
 			return
 		}
-		c.trust.observeHead(answer.Head)
 		c.commitWithdrawals(ctx)
 		callCtx, cancel := context.WithTimeout(ctx, computeBackoff(updateTimeout, DefaultValidity, attempt))
-		_, err = c.executeAsHost(callCtx, &schema.MarkHostUp{}, checkCommit)
+		for _, sender := range marked {
+			_, markErr := c.executeAsHost(callCtx, schema.NewMarkUp(sender), checkCommit)
+			err = cmp.Or(err, markErr)
+		}
 		cancel()
 		delay := names.MaxStaleness // after which a fresh answer reflects the request
 		switch {
@@ -158,8 +188,10 @@ func (c *Client) supportsEndpointOptions(ctx context.Context) (bool, error) {
 // completeOptions returns the options of a request with address, or nil if it needs none.
 func (c *Client) completeOptions(ctx context.Context, address string, options schema.EndpointOptions) (_ *schema.EndpointOptions, err error) {
 	if c.config.SendHeartbeats && address != "" {
-		options.IsMonitored, err = c.supportsEndpointOptions(ctx)
-		options.IsMonitored = options.IsMonitored && c.mayClearMark(ctx, options.IsUnhealthy)
+		var head *schema.Head
+		if head, err = c.getRecentHead(ctx); err == nil && head.Seal.StateVersion > 1 {
+			options.Sender, options.IsMonitored = c.chooseEndpointSender(head.Seal.StateVersion), c.mayClearMark(ctx, options.IsUnhealthy)
+		}
 	}
 	if err != nil || options.Equal(nil) {
 		return nil, err

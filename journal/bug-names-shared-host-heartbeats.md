@@ -1,25 +1,27 @@
-# Two senders with one host key keep each other's dead endpoints in DNS (open)
+# Two senders with one host key kept each other's dead endpoints in DNS
 
 **Found by.** An independent tester of the name service.
 
-**How it shows.** An agent and a Go program with `SendHeartbeats` ran on one host, and one was killed. Its endpoint was still in DNS after 74 s.
+**How it showed.** An agent and a Go program with `SendHeartbeats` ran on one host, and one was killed. Its endpoint was still in DNS after 74 s.
 
-**Cause.** Heartbeats, the members' trackers and the down mark are all per host key.
+**Cause.** Heartbeats, the members' trackers and the down mark were all per host key.
 
-**Options.** None was built.
+**Fix.** From state version 3, heartbeats and endpoints have a sender ID, and the members track, poll and mark each sender like a host.
 
-| Option | Objection |
-|---|---|
-| Refuse a second sender through a lock | It stops a program whose new process overlaps the old one, or the agent if a program starts first. |
-| Let the survivor withdraw the other's endpoints, from locked files | It needs a shared writable directory, and misses a paused process. |
-| A sender ID in heartbeats, endpoints, votes and marks | This is the right fix. It changes the heartbeat, the state and their operations. |
+- A program draws a random ID. An agent derives its own from the kernel's boot ID and the inode of its locked state directory, so a restart keeps it.
+- A second sender that registers an identical endpoint becomes its standby, and succeeds the first when that is marked. Otherwise the
+  old process of an overlapping restart could take the endpoint back with a renewal, and remove it by exiting.
+- Only a sender's own requests outdate the votes against it. Otherwise a busy program would keep a dead agent.
+- The rule for network faults counts hosts, heard through any sender, so silent senders of one host cannot trigger it.
+- An endpoint without a sender, as those of released agents, follows the host's mark. Only agents and released programs send heartbeats for
+  that, and a program that has registered under state version 2.
 
-A second review wrote no code either, for these reasons:
+**Options that lost.** A lock against a second sender stops a program whose new process overlaps the old one. A survivor that withdraws the
+other's endpoints needs a shared directory, misses a paused process, and races with a restart.
 
-- A survivor that withdraws another's endpoints races with that program's restart, and can remove a live endpoint.
-- A sender ID needs new encodings of the endpoint options, the host record, the poll, the `_down` leaf and MarkHostUp. One host could also
-  create enough silent senders to make the members assume a network fault, so that rule would have to change too.
+**Cost.** A heartbeat has 8 more bytes and needs three SHA-256 blocks instead of one. A request has 9 more bytes, and a name in a poll 17.
+After a reboot, or a restart of a program, each endpoint returns with its own registration, within the host's rate limit, where one request
+restored all. A host can have endpoints of 1,000 programs. None of this was measured at 40,000 hosts. State versions 1 and 2 keep the bug.
 
-A program with a host key of its own is not affected.
-
-**Test.** `test/knownbugs/names-shared-host-heartbeats.py` is expected to fail.
+**Test.** `TestProcessesWithOneHostKeyKeepOnlyTheirOwnEndpoints` on real processes, `TestProcessesWithOneHostKeyLeaveTheirServiceSeparately`
+in the simulator, and `internal/state/sender_test.go`.

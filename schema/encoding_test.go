@@ -42,11 +42,12 @@ var sampleOperations = []Operation{
 	&SetOperator{}, &SetAdmins{}, &SetParameters{}, &ChangeMembership{}, &SetMemberAddress{}, &RefreshShares{}, &RequireRotation{},
 	&RotateRoot{}, &ActivateRoot{}, &RetireRoot{}, &SetExtraRoot{}, &SetDistributionPoint{},
 	&RenewTransport{}, &RotateSigningKey{}, &KeyCeremony{}, &PublishAuthority{}, &RequestResharing{},
-	&MarkHostUp{}, &MarkHostsDown{}, &RecordLoss{}, &RestoreSharing{}, &RevokeHostAndTokens{},
+	&MarkHostUp{}, &MarkSenderUp{}, &MarkHostsDown{}, &RecordLoss{}, &RestoreSharing{}, &RevokeHostAndTokens{},
 }
 
 // optionalFields have samples of their own, so that the others keep the bytes of state version 1.
 var optionalFields = []string{
+	"EndpointOptions.Sender", "Deregister.Sender", "Release.Sender",
 	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
 	"ChangeMembership.AcceptsLogLoss",
 }
@@ -113,6 +114,11 @@ func makeSamples() (samples []namedMessage) {
 	issue, register := makeFilled(&Issue{}), makeFilled(&Register{})
 	issue.Options, register.Options = makeFilled(issue.Options), makeFilled(register.Options)
 	samples = append(samples, namedMessage{"Issue with options", &Request{Operation: issue}}, namedMessage{"Register with options", &Request{Operation: register}})
+	withSender := makeFilled(&Register{})
+	withSender.Options = &EndpointOptions{Sender: 1}
+	for _, operation := range []Operation{withSender, &Deregister{Name: issue.Name, Sender: 2}, &Release{Name: issue.Name, Sender: 3}} {
+		samples = append(samples, namedMessage{fmt.Sprintf("%T with a sender", operation), &Request{Operation: operation}})
+	}
 	version1Group := makeFilled(&SetGroup{})
 	version1Group.Grant.MaxAbsence, version1Group.Grant.Subject = 0, Subject{}
 	samples = append(samples, makeSamplesWithRoots()...)

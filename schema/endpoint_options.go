@@ -16,7 +16,9 @@ const (
 
 // EndpointOptions are the properties of an endpoint beyond its address. They need state version 2.
 type EndpointOptions struct {
-	// IsMonitored takes the endpoint out of its service while its host sends no heartbeats.
+	// Sender is the process that registers the endpoint.
+	Sender SenderID `json:"sender,omitempty"`
+	// IsMonitored takes the endpoint out of its service while Sender sends no heartbeats.
 	IsMonitored bool `json:"monitored,omitempty"`
 	// IsUnhealthy takes the endpoint out of its service. The instance's own name still resolves.
 	IsUnhealthy bool `json:"unhealthy,omitempty"`
@@ -42,6 +44,7 @@ func (p *NamedPort) Wire(c *Codec) {
 
 // Wire implements the canonical encoding.
 func (o *EndpointOptions) Wire(c *Codec) {
+	codeOptionalSender(c, &o.Sender)
 	c.Bool(&o.IsMonitored)
 	c.Bool(&o.IsUnhealthy)
 	wire.List(c, &o.Ports, MaxNamedPorts)
@@ -60,7 +63,7 @@ func (o *EndpointOptions) Get() EndpointOptions {
 // Equal compares two sets of options. Nil equals the zero value.
 func (o *EndpointOptions) Equal(other *EndpointOptions) bool {
 	a, b := o.Get(), other.Get()
-	return a.IsMonitored == b.IsMonitored && a.IsUnhealthy == b.IsUnhealthy && slices.Equal(a.Ports, b.Ports) &&
+	return a.Sender == b.Sender && a.IsMonitored == b.IsMonitored && a.IsUnhealthy == b.IsUnhealthy && slices.Equal(a.Ports, b.Ports) &&
 		slices.Equal(a.Aliases, b.Aliases) && a.IsAliasSubject == b.IsAliasSubject
 }
 
@@ -69,7 +72,7 @@ func (o *EndpointOptions) Validate(address string) error {
 	if o == nil {
 		return nil
 	}
-	if address == "" && (o.IsMonitored || o.IsUnhealthy || len(o.Ports) > 0) {
+	if address == "" && (o.Sender != 0 || o.IsMonitored || o.IsUnhealthy || len(o.Ports) > 0) {
 		return invalid.Errorf("endpoint options other than aliases need an address")
 	}
 	return cmp.Or(o.validateAliases(), o.validatePorts())

@@ -12,19 +12,23 @@ import (
 // MaxHostsPerPoll keeps a MarkHostsDown with the longest host names within MaxRequestLength.
 const MaxHostsPerPoll = 400
 
+// MaxSendersPerPoll does so with the longest names of senders.
+const MaxSendersPerPoll = MaxHostsPerPoll * MaxLabelLength / MaxSenderNameLength
+
 // A SilencePoll asks the members which of Hosts have sent no heartbeat.
 type SilencePoll struct {
 	Epoch uint64
 	// NonceDigest commits to a recent nonce of each voter, so that all votes describe one instant.
 	NonceDigest Hash
-	Hosts       []string
+	// Hosts holds results of FormatSenderName.
+	Hosts []string
 }
 
 // Wire implements the canonical encoding.
 func (p *SilencePoll) Wire(c *Codec) {
 	wire.Uint64(c, &p.Epoch)
 	p.NonceDigest.Wire(c)
-	wire.Strings(c, &p.Hosts, MaxHostsPerPoll, MaxLabelLength)
+	wire.Strings(c, &p.Hosts, MaxHostsPerPoll, MaxSenderNameLength)
 }
 
 // Digest returns the hash of the encoding.

@@ -76,7 +76,7 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 
 	settings := clientconfig.Build(host, hostKey)
 	settings.Logger, settings.KeepNamesFresh, settings.SendHeartbeats, settings.MirrorNames = logger, true, true, host.Agent.MirrorNames
-	cluster, err := client.New(settings)
+	cluster, err := newAgentClient(settings, host.StateDirectory, logger)
 	if err != nil {
 		return err
 	}

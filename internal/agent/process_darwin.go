@@ -14,3 +14,5 @@ func inspectProcess(pid int) (ownership, time.Time, error) {
 	}
 	return ownership{int(process.Eproc.Pcred.P_ruid), int(process.Eproc.Pcred.P_rgid)}, time.Unix(process.Proc.P_starttime.Unix()), nil
 }
+
+func readBootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }

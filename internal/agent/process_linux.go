@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -31,4 +32,9 @@ func getBootTimestamp() int64 {
 	var uptime unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for an unknown clock.
 	return time.Now().UnixNano() - uptime.Nano()
+}
+
+func readBootID() (string, error) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id), err
 }

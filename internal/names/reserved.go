@@ -21,8 +21,8 @@ func (r *Record) GetRevocationListIndex() (index int64) {
 	return index
 }
 
-// GetDownHostQuery returns the query that has an endpoint while the host with key is marked down.
-func GetDownHostQuery(key schema.PublicKey) Query {
-	name := nametrie.GetDownHostName(key)
+// GetDownHostQuery returns the query that has an endpoint while sender of the host with key is marked down.
+func GetDownHostQuery(key schema.PublicKey, sender schema.SenderID) Query {
+	name := nametrie.GetDownSenderName(key, sender)
 	return Query{Service: name.Service, Instance: name.Instance}
 }

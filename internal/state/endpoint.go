@@ -90,11 +90,15 @@ func (i *instance) listLeaves(name, datacenter string, layout serviceLayout) (le
 	return leaves
 }
 
-// setEndpoint gives target, which owner holds, an address and options. The caller stores target before it
+// setEndpoint gives target, which owner holds, an address, options and a standby. The caller stores both before it
 // changes another endpoint.
-func (t *transaction) setEndpoint(target *instance, owner *host, address string, options *schema.EndpointOptions) {
+func (t *transaction) setEndpoint(target *instance, owner *host, address string, options *schema.EndpointOptions, standby schema.SenderID) {
 	previous, stateVersion := *target, t.cluster.Parameters.StateVersion
-	target.Address, target.Options, target.IsHostDown = address, options, owner.DownIndex != 0 && options.Get().IsMonitored
+	target.Address, target.Options, target.Standby, target.IsHostDown = address, options, standby, owner.isEndpointDown(options)
+	if options.Get().Sender != previous.Options.Get().Sender || standby != previous.Standby {
+		t.countSenderEndpoints(owner, target, 1)
+		t.countSenderEndpoints(owner, &previous, -1)
+	}
 	for _, name := range listChangedNames(&previous, target) {
 		before, after := t.indexes.services.replaceEndpoint(name, &previous, target)
 		oldLayout, newLayout := before.getLayout(stateVersion), after.getLayout(stateVersion)
@@ -107,11 +111,15 @@ func (t *transaction) setEndpoint(target *instance, owner *host, address string,
 	t.updateRelayRecord(target)
 }
 
-// withdrawEndpoint removes the endpoint of target, which the caller then stores.
+// withdrawEndpoint removes the endpoint of target, which the caller then stores. It may store the record of its host.
 func (t *transaction) withdrawEndpoint(target *instance) {
 	if target.Address != "" {
 		owner, _ := loadHost(t.records, target.Host)
-		t.setEndpoint(target, owner, "", nil)
+		hasSender := target.Options.Get().Sender != 0
+		t.setEndpoint(target, owner, "", nil, 0)
+		if hasSender {
+			t.storeHost(owner)
+		}
 	}
 }
 

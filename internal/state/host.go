@@ -49,7 +49,13 @@ type hostExtension struct {
 	// has marked it down, or 0 if it is up.
 	IsMonitored bool
 	DownIndex   int64
+	hostExtension3
+}
+
+// hostExtension3 holds the fields of state version 3.
+type hostExtension3 struct {
 	hostTokens
+	hostSenders
 }
 
 func (h *host) Wire(c *wire.Codec) {
@@ -70,7 +76,10 @@ func (h *host) Wire(c *wire.Codec) {
 		e.Token.Wire(c)
 		c.Bool(&e.IsMonitored)
 		wire.Int64(c, &e.DownIndex)
-		wire.Extension(c, &e.hostTokens, wireHostTokens)
+		wire.Extension(c, &e.hostExtension3, func(c *wire.Codec, e *hostExtension3) {
+			wireHostTokens(c, &e.hostTokens)
+			wire.Extension(c, &e.hostSenders, wireHostSenders)
+		})
 	})
 }
 
@@ -121,7 +130,9 @@ func (t *transaction) retireHostKey(record *host) {
 	t.storeRecord(key, tombstone)
 	t.indexes.addTimer(tombstone.getDeadline(), key)
 	delete(t.cache.authors, record.Key)
-	t.deleteDownLeaf(record)
+	for _, marked := range record.listMarks() {
+		t.deleteDownLeaf(record, marked)
+	}
 }
 
 // loadAuthorHost returns a copy of the host that signed request, and its grant.
@@ -248,7 +259,9 @@ func (t *transaction) planRotateHostKey(request *VerifiedRequest, o *schema.Rota
 		t.retireHostKey(record)
 		t.storePrincipal(o.NewKey, roleHost, record.Name)
 		record.Key = o.NewKey
-		t.storeDownLeaf(record)
+		for _, marked := range record.listMarks() {
+			t.storeDownLeaf(record, marked)
+		}
 		t.storeHost(record)
 	}, cmp.Or(checkKeyApproval(request, o.NewKey), t.checkUnusedKey(o.NewKey), t.chargeHost(record, grant), t.chargeHostRotation(record))
 }

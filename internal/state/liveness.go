@@ -35,9 +35,21 @@ func (t *transaction) planMarkHostsDown(request *VerifiedRequest, o *schema.Mark
 		return nil, schema.Refuse(schema.Superseded, "no monitored host that is up has a quorum of current votes")
 	}
 	return func() {
+		var hostsWithSenders []string
 		for _, name := range hostNames {
-			record, _ := loadHost(t.records, name)
-			t.setDownIndex(record, t.getNextIndex())
+			hostName, id := schema.ParseSenderName(name)
+			record, _ := loadHost(t.records, hostName)
+			if id == 0 {
+				t.setDownIndex(record, t.getNextIndex())
+			} else {
+				t.setSenderDownIndex(record, id, t.getNextIndex())
+				hostsWithSenders = append(hostsWithSenders, hostName)
+			}
+			t.storeHost(record)
+		}
+		for _, hostName := range slices.Compact(hostsWithSenders) {
+			record, _ := loadHost(t.records, hostName)
+			t.applySenderMarks(record)
 			t.storeHost(record)
 		}
 	}, nil
@@ -48,6 +60,9 @@ func (t *transaction) checkSilenceVotes(o *schema.MarkHostsDown) *schema.Refusal
 	if o.Poll.Epoch != membership.Epoch {
 		return schema.Refuse(schema.Superseded, "poll is of epoch %d, expected %d", o.Poll.Epoch, membership.Epoch)
 	}
+	if t.isBeforeVersion3() && slices.ContainsFunc(o.Poll.Hosts, func(name string) bool { return len(name) > schema.MaxLabelLength }) {
+		return refuseSenderVersion()
+	}
 	for index := range o.Votes {
 		vote := &o.Votes[index]
 		if index > 0 && vote.Member <= o.Votes[index-1].Member || !IsValidSilenceVote(t.base.origin.hash, membership, digest, vote) {
@@ -57,15 +72,20 @@ func (t *transaction) checkSilenceVotes(o *schema.MarkHostsDown) *schema.Refusal
 	return nil
 }
 
-// ListHostsToMark returns the hosts that o would mark down, if its signatures are valid.
+// ListHostsToMark returns the hosts and senders that o would mark down, if its signatures are valid.
 func (v *View) ListHostsToMark(o *schema.MarkHostsDown) []string {
 	return listHostsToMark(v.records, v.Membership(), v.seal.Age, o)
 }
 
 func listHostsToMark(records recordSource, membership *schema.Membership, age time.Duration, o *schema.MarkHostsDown) (names []string) {
 	for index, name := range o.Poll.Hosts {
-		record, _ := loadHost(records, name)
-		if record.isExpected() && o.CountVotes(index, max(record.LastRequestAge, age-SilenceVoteValidity)) >= membership.Quorum() {
+		hostName, id := schema.ParseSenderName(name)
+		record, _ := loadHost(records, hostName)
+		isExpected, requestAge := record.isExpected(), cmp.Or(record.MonitoredRequestAge, record.LastRequestAge)
+		if id != 0 {
+			isExpected, requestAge = record.isSenderUp(id), record.getSender(id).LastRequestAge
+		}
+		if isExpected && o.CountVotes(index, max(requestAge, age-SilenceVoteValidity)) >= membership.Quorum() {
 			names = append(names, name)
 		}
 	}
@@ -83,15 +103,18 @@ func (t *transaction) planMarkHostUp(request *VerifiedRequest) (effect, *schema.
 		return nil, schema.Refuse(schema.Conflict, "host %s is not marked down", record.Name)
 	}
 	return func() {
-		t.setDownIndex(record, 0)
+		t.monitorHost(request, record)
 		t.storeHost(record)
 	}, cmp.Or(checkNoApprovals(request), checkSequence(request, computeMaxSequenceBefore(record.DownIndex), "host", record.Name), t.chargeHost(record, grant))
 }
 
-// monitorHost applies a request for a monitored endpoint to its author, whose record the caller then stores.
+// monitorHost applies a request for a monitored endpoint without a sender to its author, whose record the caller then stores.
 // It clears a mark that the request has seen, so an agent that restarts needs no MarkHostUp.
 func (t *transaction) monitorHost(request *VerifiedRequest, record *host) {
 	record.IsMonitored = true
+	if !t.isBeforeVersion3() {
+		record.MonitoredRequestAge = t.seal.Age
+	}
 	if record.DownIndex != 0 && request.Sequence > computeMaxSequenceBefore(record.DownIndex) {
 		t.setDownIndex(record, 0)
 	}
@@ -100,29 +123,34 @@ func (t *transaction) monitorHost(request *VerifiedRequest, record *host) {
 // setDownIndex marks record, which the caller then stores, down by the entry at index, or up if index is 0.
 // A host without a monitored endpoint ceases to be monitored instead.
 func (t *transaction) setDownIndex(record *host, index int64) {
-	monitored := slices.DeleteFunc(t.listLeases(record.Name), func(target *instance) bool { return !target.Options.Get().IsMonitored })
-	t.deleteDownLeaf(record)
+	monitored := slices.DeleteFunc(t.listLeases(record.Name), func(target *instance) bool { return !target.Options.Get().IsMonitored || target.Options.Sender != 0 })
+	t.deleteDownLeaf(record, sender{DownIndex: record.DownIndex})
 	record.IsMonitored, record.DownIndex = len(monitored) > 0, index
 	if !record.IsMonitored {
 		record.DownIndex = 0
 	}
-	t.storeDownLeaf(record)
+	t.storeDownLeaf(record, sender{DownIndex: record.DownIndex})
 	for _, target := range monitored {
-		t.setEndpoint(target, record, target.Address, target.Options)
+		t.setEndpoint(target, record, target.Address, target.Options, 0)
 		t.storeInstance(target)
 	}
 }
 
-// storeDownLeaf tells a host that is marked down so, through its name syncs.
-func (t *transaction) storeDownLeaf(record *host) {
-	if record.DownIndex != 0 {
-		t.storeEndpoint(&schema.Endpoint{InstanceName: nametrie.GetDownHostName(record.Key), Address: record.Name, Datacenter: record.Datacenter})
+// listMarks returns the senders of h, and the host itself as the sender 0.
+func (h *host) listMarks() []sender {
+	return append([]sender{{DownIndex: h.DownIndex}}, h.listSenders()...)
+}
+
+// storeDownLeaf tells a sender that is marked down so, through its name syncs.
+func (t *transaction) storeDownLeaf(record *host, marked sender) {
+	if marked.DownIndex != 0 && !record.Revoked {
+		t.storeEndpoint(&schema.Endpoint{InstanceName: nametrie.GetDownSenderName(record.Key, marked.ID), Address: record.Name, Datacenter: record.Datacenter})
 	}
 }
 
-func (t *transaction) deleteDownLeaf(record *host) {
-	if record.DownIndex != 0 {
-		t.names.Delete(nametrie.Key(nametrie.GetDownHostName(record.Key)))
+func (t *transaction) deleteDownLeaf(record *host, marked sender) {
+	if marked.DownIndex != 0 {
+		t.names.Delete(nametrie.Key(nametrie.GetDownSenderName(record.Key, marked.ID)))
 	}
 }
 
@@ -137,7 +165,12 @@ type HostLiveness struct {
 	Key  schema.PublicKey
 	// IsExpected is set if the host is monitored, holds a lease and is not marked down.
 	IsExpected bool
+	// Senders holds those that are up, in ascending order.
+	Senders []schema.SenderID
 }
+
+// IsTracked reports whether the host or one of its senders should send heartbeats.
+func (h HostLiveness) IsTracked() bool { return h.IsExpected || len(h.Senders) > 0 }
 
 // ListHostChanges returns the hosts whose records have changed since previous, or all if that is nil. It
 // omits deleted records.
@@ -148,7 +181,13 @@ func (v *View) ListHostChanges(previous *View) (changes []HostLiveness) {
 	}
 	for _, value := range v.records.Subtree(kindHost.prefix()).ChangedSince(base) {
 		record := decodeRecord[host](value)
-		changes = append(changes, HostLiveness{record.Name, record.Key, record.isExpected()})
+		change := HostLiveness{Name: record.Name, Key: record.Key, IsExpected: record.isExpected()}
+		for _, current := range record.listSenders() {
+			if current.DownIndex == 0 {
+				change.Senders = append(change.Senders, current.ID)
+			}
+		}
+		changes = append(changes, change)
 	}
 	return changes
 }
@@ -159,7 +198,7 @@ func (v *View) HasHostTombstonesSince(previous *View) bool {
 	return previous != nil && previous.logSize <= v.logSize && v.seal.Age-previous.seal.Age < schema.MaxValidity
 }
 
-// CountDownHosts returns the number of hosts that are marked down.
+// CountDownHosts returns the number of hosts and senders that are marked down.
 func (v *View) CountDownHosts() int {
 	return v.names.Subtree(nametrie.ServicePrefix(nametrie.DownHostService)).Len()
 }

@@ -116,15 +116,18 @@ func (t *transaction) isAdminRequest(request *VerifiedRequest) bool {
 }
 
 func (t *transaction) planOperation(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
+	if t.isBeforeVersion3() && getRequestSender(request) != 0 {
+		return nil, refuseSenderVersion()
+	}
 	switch o := request.Operation.(type) {
 	case *schema.Issue:
 		return t.planLease(request, target, o.Address, o.Options)
 	case *schema.Register:
 		return t.planLease(request, target, o.Address, o.Options)
 	case *schema.Deregister:
-		return t.planDeregister(request, target)
+		return t.planDeregister(request, target, o.Sender)
 	case *schema.Release:
-		return t.planRelease(request, target)
+		return t.planRelease(request, target, o.Sender)
 	case *schema.Enroll:
 		return t.planEnroll(request, o)
 	case *schema.RotateHostKey:
@@ -133,6 +136,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planMarkHostsDown(request, o)
 	case *schema.MarkHostUp:
 		return t.planMarkHostUp(request)
+	case *schema.MarkSenderUp:
+		return t.planMarkSenderUp(request, o)
 	case *schema.RenewEnrolment:
 		return t.planRenewEnrolment(request)
 	case *schema.SetGroup, *schema.DeleteGroup, *schema.CreateToken, *schema.RevokeToken,

@@ -3,11 +3,20 @@
 package workloads
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/client/hostconfig"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/test/harness"
 )
 
 // The simulator checks the bound of 30 s. Here no lease lapses, and only a bare quorum runs.
@@ -48,4 +57,69 @@ func TestDeadHostsLeaveDNSAndReturn(t *testing.T) {
 	waitForAddresses(t, "shop.svc", "192.0.2.1", "192.0.2.2", "192.0.2.3", "192.0.2.4")
 	t.Logf("restored after %v", time.Since(start))
 	live.runSeptet("name", "lookup", "checked", "--withdrawn").Expect(0, "192.0.2.2:445")
+}
+
+// startProgram registers an instance of shop through a client with the key of h.
+func (h *host) startProgram(instance, address string) *client.Client {
+	config, err := hostconfig.Load(h.getPath("septet.toml"))
+	harness.Check(h.t, err)
+	config.SendHeartbeats = true
+	program, err := client.New(config)
+	harness.Check(h.t, err)
+	h.t.Cleanup(program.Close)
+	_, err = program.Register(h.t.Context(), schema.InstanceName{Service: "shop", Instance: instance}, address)
+	harness.Check(h.t, err)
+	return program
+}
+
+// cloneHost returns a host with the key of h in another directory.
+func (h *host) cloneHost() *host {
+	clone := joinHost(h.t, h.cluster, "clone", "dc1")
+	clone.baseConfig = strings.ReplaceAll(h.baseConfig, h.directory, clone.directory)
+	harness.Check(h.t, os.WriteFile(clone.getPath("host.key"), []byte(harness.ReadFile(h.t, h.getPath("host.key"))), 0o600))
+	return clone
+}
+
+func TestProcessesWithOneHostKeyKeepOnlyTheirOwnEndpoints(t *testing.T) {
+	cluster, _ := startCluster(t, 6*time.Hour)
+	original := joinHost(t, cluster, "original", "dc1")
+	original.configureAgent(formatService("shop", "a", "192.0.2.1:443") + formatService("moved", "a", "192.0.2.9:443"))
+	original.startReadyAgent()
+	waitForAddresses(t, "moved.svc", "192.0.2.9")
+	original.agent.Kill()
+	original.configureAgent(formatService("shop", "a", "192.0.2.1:443") + formatService("moved", "a", "192.0.2.1:443"))
+	original.startReadyAgent()
+	waitForAddresses(t, "moved.svc", "192.0.2.1")
+	if strings.Contains(harness.ReadFile(t, original.getPath("agent.log")), "another agent") {
+		t.Error("the restarted agent was refused its own endpoint")
+	}
+
+	clone := original.cloneHost()
+	clone.configureAgent(formatService("moved", "a", "192.0.2.2:443") + formatService("shop", "a", "192.0.2.2:443"))
+	clone.startAgent()
+	clone.waitForAgent("another agent")
+	harness.WaitUntil(t, "the clone has a certificate", func() error {
+		_, err := os.Stat(clone.getPath("moved-tls", "cert.pem"))
+		return err
+	})
+	clone.configureAgent(formatService("moved", "a", "192.0.2.2:443"))
+	harness.Check(t, syscall.Kill(clone.agent.PID(), syscall.SIGHUP))
+	harness.WaitUntil(t, "the clone's withdrawal is refused", func() error {
+		if log := harness.ReadFile(t, clone.getPath("agent.log")); !strings.Contains(log, "cannot withdraw the endpoint") {
+			return errors.New(log)
+		}
+		return nil
+	})
+	original.startProgram("live", "192.0.2.3:443")
+	closed := original.startProgram("closed", "192.0.2.4:443")
+	waitForAddresses(t, "shop.svc", "192.0.2.1", "192.0.2.3", "192.0.2.4")
+	waitForAddresses(t, "moved.svc", "192.0.2.1")
+
+	start := time.Now()
+	closed.Close()
+	original.agent.Kill()
+	waitForAddresses(t, "shop.svc", "192.0.2.3")
+	waitForAddresses(t, "moved.svc", "192.0.2.2")
+	t.Logf("withdrawn and taken over after %v", time.Since(start))
+	clone.waitForAgent("")
 }

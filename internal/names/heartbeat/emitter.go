@@ -15,6 +15,8 @@ type Emitter struct {
 	// GetLastCommit, unless nil, returns the log index of the host's latest request and a time before its creation, or zeros.
 	// That dates heartbeats tightly until the Emitter has seen two heads.
 	GetLastCommit func() (index int64, createdAt time.Duration)
+	// GetSender, unless nil, returns the process's ID under a state version.
+	GetSender func(stateVersion uint16) schema.SenderID
 	// GetWallTime returns the local clock. A Resolver sets it.
 	GetWallTime func() time.Time
 
@@ -61,7 +63,11 @@ func (e *Emitter) CreateHeartbeat(now time.Duration, membership *schema.Membersh
 		return nil
 	}
 	keys := e.listKeys(membership)
-	return New(GetHostID(schema.PublicKeyOf(e.hostKey)), date, salt, keys)
+	var sender schema.SenderID
+	if e.GetSender != nil {
+		sender = e.GetSender(e.seal.StateVersion)
+	}
+	return newForSender(GetHostID(schema.PublicKeyOf(e.hostKey)), sender, date, salt, keys)
 }
 
 // computeDate returns only a WallTime if no head was confirmed within MaxElapsed.

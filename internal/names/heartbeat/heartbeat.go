@@ -30,9 +30,11 @@ const (
 	saltOffset    = elapsedOffset + 2
 	tagsOffset    = saltOffset + len(Salt{})
 	tagLength     = 6
+	// senderLength is no multiple of tagLength, so the length shows whether a sender follows the tags.
+	senderLength = 8
 
 	// MaxLength is the length of a heartbeat for the largest membership.
-	MaxLength = tagsOffset + schema.MaxMembers*tagLength
+	MaxLength = tagsOffset + schema.MaxMembers*tagLength + senderLength
 )
 
 const (
@@ -51,6 +53,14 @@ type HostID [12]byte
 // GetHostID returns the ID of key.
 func GetHostID(key schema.PublicKey) HostID { return HostID(key[:]) }
 
+// DeriveSenderID returns the ID by which the members refer to a sender of the host.
+func (id HostID) DeriveSenderID(sender schema.SenderID) HostID {
+	var input [len(id) + senderLength]byte
+	binary.BigEndian.PutUint64(input[copy(input[:], id[:]):], uint64(sender))
+	digest := sha256.Sum256(input[:])
+	return HostID(digest[:])
+}
+
 // A Salt makes the hash of a heartbeat unpredictable, so that it can be the nonce of a sync.
 type Salt [16]byte
 
@@ -62,31 +72,49 @@ type Date struct {
 	WallTime schema.Timestamp
 }
 
-// A Heartbeat is a HostID, a Date, a Salt and the tags. It is untrusted until Verify accepts it.
+// A Heartbeat is a HostID, a Date, a Salt, the tags and an optional sender. It is untrusted until Verify accepts it.
 type Heartbeat []byte
 
 // New returns the heartbeat of host with a tag under each of keys. Date.Elapsed is at most MaxElapsed.
 func New(host HostID, date Date, salt Salt, keys []Key) Heartbeat {
-	h := append(make(Heartbeat, 0, tagsOffset+len(keys)*tagLength), host[:]...)
+	return newForSender(host, 0, date, salt, keys)
+}
+
+func newForSender(host HostID, sender schema.SenderID, date Date, salt Salt, keys []Key) Heartbeat {
+	h := append(make(Heartbeat, 0, tagsOffset+len(keys)*tagLength+senderLength), host[:]...)
 	h = binary.BigEndian.AppendUint64(h, uint64(cmp.Or(date.Size, -int64(date.WallTime))))
 	h = binary.BigEndian.AppendUint16(h, uint16((date.Elapsed + time.Millisecond - 1).Milliseconds()))
 	h = append(h, salt[:]...)
 	for i := range keys {
-		tag := h.computeTag(&keys[i])
+		tag := h.computeTag(&keys[i], sender)
 		h = append(h, tag[:]...)
+	}
+	if sender != 0 {
+		h = binary.BigEndian.AppendUint64(h, uint64(sender))
 	}
 	return h
 }
 
-// computeTag hashes the key and a message of fixed length, which is one block and admits no extension.
-func (h Heartbeat) computeTag(key *Key) [tagLength]byte {
-	var input [len(key) + saltOffset]byte
-	copy(input[copy(input[:], key[:]):], h[:saltOffset])
-	digest := sha256.Sum256(input[:])
+// computeTag hashes the key and the message. The digest is truncated, so it admits no extension.
+func (h Heartbeat) computeTag(key *Key, sender schema.SenderID) [tagLength]byte {
+	var buffer [len(key) + saltOffset + senderLength]byte
+	input := append(append(buffer[:0], key[:]...), h[:saltOffset]...)
+	if sender != 0 {
+		input = binary.BigEndian.AppendUint64(input, uint64(sender))
+	}
+	digest := sha256.Sum256(input)
 	return [tagLength]byte(digest[:])
 }
 
-// GetHost returns the claimed sender, or zero if h is too short.
+// GetSender returns the claimed sender, or zero.
+func (h Heartbeat) GetSender() schema.SenderID {
+	if senderOffset := len(h) - senderLength; senderOffset >= tagsOffset && (senderOffset-tagsOffset)%tagLength == 0 {
+		return schema.SenderID(binary.BigEndian.Uint64(h[senderOffset:]))
+	}
+	return 0
+}
+
+// GetHost returns the claimed host, or zero if h is too short.
 func (h Heartbeat) GetHost() HostID {
 	if len(h) < tagsOffset {
 		return HostID{}
@@ -99,7 +127,7 @@ func (h Heartbeat) Verify(key *Key) (date Date, isValid bool) {
 	if len(h) < tagsOffset {
 		return Date{}, false
 	}
-	expected := h.computeTag(key)
+	expected := h.computeTag(key, h.GetSender())
 	for tags := h[tagsOffset:]; len(tags) >= tagLength && !isValid; tags = tags[tagLength:] {
 		isValid = subtle.ConstantTimeCompare(tags[:tagLength], expected[:]) == 1
 	}

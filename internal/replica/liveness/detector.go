@@ -107,7 +107,7 @@ type Stats struct {
 // GetStats returns the current Stats.
 func (d *Detector) GetStats() Stats {
 	now := d.config.Scheduler.Now()
-	return Stats{len(d.tracker.hosts), len(d.suspicions[d.self].Hosts), d.tracker.heartbeatCount, d.tracker.hasUncertainHost(now) || d.isAbstaining(now)}
+	return Stats{d.tracker.countHosts(), len(d.suspicions[d.self].Hosts), d.tracker.heartbeatCount, d.tracker.hasUncertainHost(now) || d.isAbstaining(now)}
 }
 
 // Receive handles a payload from the Detector of an authenticated peer. It returns an error if that is faulty.
@@ -223,7 +223,7 @@ func (d *Detector) updateHosts(view *state.View) {
 		}
 		var changes []state.HostLiveness
 		d.runOffLoop(func() { changes = view.ListHostChanges(previous) }, func() {
-			if now := d.config.Scheduler.Now(); isFirstScan && slices.ContainsFunc(changes, func(host state.HostLiveness) bool { return host.IsExpected }) {
+			if now := d.config.Scheduler.Now(); isFirstScan && slices.ContainsFunc(changes, state.HostLiveness.IsTracked) {
 				d.tracker.restartObservation(now)
 			}
 			d.scanned, d.changes, d.hasNewKey = view, changes, false
@@ -238,11 +238,15 @@ func (d *Detector) applyChanges() {
 	for ; len(d.changes) > 0 && len(added) < maxKeysPerTick; d.changes = d.changes[1:] {
 		change := d.changes[0]
 		known := d.tracker.findHost(change.Name)
-		isKnown := change.IsExpected && known != nil && known.id == heartbeat.GetHostID(change.Key)
-		if !isKnown {
+		isTracked := change.IsTracked()
+		isKnown := isTracked && known != nil && known.id == heartbeat.GetHostID(change.Key)
+		lacksKey := isTracked && (!isKnown || known.isKeyOutdated)
+		if isKnown {
+			d.tracker.setSenders(d.config.Scheduler.Now(), change.Name, change.Senders, !change.IsExpected)
+		} else {
 			d.tracker.removeHost(change.Name)
 		}
-		if change.IsExpected && (!isKnown || known.isKeyOutdated) {
+		if lacksKey {
 			added = append(added, change)
 		}
 	}
@@ -265,6 +269,7 @@ func (d *Detector) applyChanges() {
 			tracked := trackedHost{key: keys[index], addedAt: now, id: heartbeat.GetHostID(host.Key), name: host.Name}
 			d.tracker.startObservation(&tracked, now)
 			d.tracker.addHost(tracked)
+			d.tracker.setSenders(now, host.Name, host.Senders, !host.IsExpected)
 		}
 		d.hasAllHosts = d.hasAllHosts || len(d.changes) == 0
 	})

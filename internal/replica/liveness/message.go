@@ -28,7 +28,7 @@ type Suspicion struct {
 func (m *Suspicion) Wire(c *wire.Codec) {
 	m.Nonce.Wire(c)
 	c.Bool(&m.WasIsolated)
-	wire.Strings(c, &m.Hosts, MaxSuspects, schema.MaxLabelLength)
+	wire.Strings(c, &m.Hosts, MaxSuspects, schema.MaxSenderNameLength)
 }
 
 // A PollRequest asks for the vote of each member that has created one of Nonces.
@@ -42,7 +42,7 @@ type PollRequest struct {
 func (m *PollRequest) Wire(c *wire.Codec) {
 	wire.Uint64(c, &m.Epoch)
 	wire.List(c, &m.Nonces, schema.MaxMembers)
-	wire.Strings(c, &m.Hosts, schema.MaxHostsPerPoll, schema.MaxLabelLength)
+	wire.Strings(c, &m.Hosts, schema.MaxHostsPerPoll, schema.MaxSenderNameLength)
 }
 
 // GetPoll returns what the votes sign.

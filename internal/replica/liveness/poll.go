@@ -21,7 +21,7 @@ const (
 	pollTurn = time.Second
 	// pollTimeout ends a poll without a quorum, and lets the next one for its hosts start.
 	pollTimeout     = 2 * time.Second
-	maxPollsPerTick = 8
+	maxPollsPerTick = 10
 )
 
 // polling is the part of a Detector that agrees with the other members.
@@ -97,11 +97,11 @@ func (d *Detector) startPolls(now time.Duration, silent []*trackedHost) {
 	var due []string
 	for _, host := range silent {
 		turnAt := d.tracker.getDeadline(host) + pollTurn*time.Duration((int(host.id[0])+ownIndex)%len(members))
-		if len(due) < maxPollsPerTick*schema.MaxHostsPerPoll && now >= max(turnAt, host.nextPollAt) && d.countSuspicions(host.name) >= d.membership.Quorum() {
+		if len(due) < maxPollsPerTick*schema.MaxSendersPerPoll && now >= max(turnAt, host.nextPollAt) && d.countSuspicions(host.name) >= d.membership.Quorum() {
 			due, host.nextPollAt = append(due, host.name), now+pollTimeout
 		}
 	}
-	for hosts := range slices.Chunk(due, schema.MaxHostsPerPoll) {
+	for hosts := range slices.Chunk(due, schema.MaxSendersPerPoll) {
 		request := &PollRequest{Epoch: d.membership.Epoch, Hosts: hosts}
 		for _, member := range members {
 			if received, found := d.suspicions[member.ID]; found {
@@ -124,7 +124,7 @@ func (d *Detector) answerPoll(request *PollRequest) *PollReply {
 	silentAt, poll := d.nonces[request.Nonces[ownIndex]], request.GetPoll()
 	reply := &PollReply{poll.Digest(), schema.SilenceVote{Member: d.self, Age: d.config.GetView().Seal().Age, Bitmap: make([]byte, (len(poll.Hosts)+7)/8)}}
 	for index, name := range poll.Hosts {
-		if host := d.tracker.findHost(name); host != nil && d.tracker.getDeadline(host) <= silentAt {
+		if host := d.tracker.findHost(name); host != nil && !host.hasOnlySenders && d.tracker.getDeadline(host) <= silentAt {
 			reply.Vote.Bitmap[index/8] |= 1 << (index % 8)
 		}
 	}

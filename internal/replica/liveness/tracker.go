@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/names/heartbeat"
+	"github.com/lomafreight/septet/schema"
 )
 
 // If fewer than one in minHeardRatio of the hosts were heard in the last half of the timeout, the fault is
@@ -17,8 +18,15 @@ const (
 	maxPartialIsolation = 2 * time.Minute
 )
 
-// A trackedHost is monitored and not marked down.
+// A trackedHost is a host or one of its senders, which is monitored and not marked down. Only a host has keys.
 type trackedHost struct {
+	isSender bool
+	// senders are those of a host, sorted. If hasOnlySenders is set, the host itself is never silent.
+	senders        []schema.SenderID
+	hasOnlySenders bool
+	// anyHeardAt is heardAt for all senders of a host, also unknown ones.
+	anyHeardAt time.Duration
+
 	key heartbeat.Key
 	// previousKey, unless nil, is the last key under which a heartbeat has verified before a rotation.
 	previousKey *heartbeat.Key
@@ -50,6 +58,7 @@ type tracker struct {
 	hosts       []trackedHost
 	indexByID   map[heartbeat.HostID]int32
 	indexByName map[string]int32
+	senderCount int
 	// sizes ascends, and reaches back far enough that an older date is past the timeout.
 	sizes []sizeSample
 	// observingSince is the least observedSince of a host that is added.
@@ -64,7 +73,7 @@ type tracker struct {
 }
 
 func (t *tracker) removeAllHosts() {
-	t.hosts, t.indexByID, t.indexByName = nil, map[heartbeat.HostID]int32{}, map[string]int32{}
+	t.hosts, t.indexByID, t.indexByName, t.senderCount = nil, map[heartbeat.HostID]int32{}, map[string]int32{}, 0
 }
 
 func (t *tracker) findHost(name string) *trackedHost {
@@ -80,7 +89,33 @@ func (t *tracker) addHost(host trackedHost) {
 	t.hosts = append(t.hosts, host)
 }
 
+// setSenders makes senders, which is sorted, those of the tracked host with name.
+func (t *tracker) setSenders(now time.Duration, name string, senders []schema.SenderID, hasOnlySenders bool) {
+	host := t.findHost(name)
+	if host.hasOnlySenders && !hasOnlySenders {
+		t.startObservation(host, now)
+	}
+	hostID, previous := host.id, host.senders
+	host.senders, host.hasOnlySenders = senders, hasOnlySenders
+	t.senderCount += len(senders) - len(previous)
+	for _, sender := range previous {
+		if _, found := slices.BinarySearch(senders, sender); !found {
+			t.removeHost(schema.FormatSenderName(name, sender))
+		}
+	}
+	for _, sender := range senders {
+		if _, found := slices.BinarySearch(previous, sender); !found {
+			added := trackedHost{isSender: true, id: hostID.DeriveSenderID(sender), name: schema.FormatSenderName(name, sender)}
+			t.startObservation(&added, now)
+			t.addHost(added)
+		}
+	}
+}
+
 func (t *tracker) removeHost(name string) {
+	if t.findHost(name) != nil {
+		t.setSenders(0, name, nil, true)
+	}
 	index, found := t.indexByName[name]
 	if !found {
 		return
@@ -116,29 +151,44 @@ func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbea
 	if !isValid && mayLackKey && host.previousKey != nil {
 		date, isValid = received.Verify(host.previousKey)
 	}
+	var heardAt, firstSyncAt time.Duration
 	switch {
+	case isValid && date.Size == 0: // The clocks may differ, so it counts only as a first sync.
+		firstSyncAt = min(now, date.WallTime.Time().Sub(t.wallTimeOrigin))
 	case isValid:
-		t.heartbeatCount++
-		t.recordDate(now, host, date)
+		heardAt = t.computeCreationTime(now, date)
 	case host.isKeyOutdated:
-		host.heardAt = now
+		heardAt = now
 	case mayLackKey && host.previousKey == nil: // A liar can forge it, so it gives no more time than a restart of the observation.
-		host.heardAt = max(host.heardAt, min(now, t.keysKnownAt-firstSyncTimeout+reconnectDelay))
+		heardAt = min(now, t.keysKnownAt-firstSyncTimeout+reconnectDelay)
+	}
+	if isValid {
+		t.heartbeatCount++
+	}
+	host.anyHeardAt = max(host.anyHeardAt, heardAt)
+	sender := received.GetSender()
+	if sender.CoversHost() {
+		host.extendDeadline(now, heardAt, firstSyncAt)
+	}
+	if sender != 0 {
+		if senderIndex, found := t.indexByID[host.id.DeriveSenderID(sender)]; found {
+			t.hosts[senderIndex].extendDeadline(now, heardAt, firstSyncAt)
+		}
 	}
 }
 
-func (t *tracker) recordDate(now time.Duration, host *trackedHost, date heartbeat.Date) {
-	if date.Size == 0 { // The clocks may differ, so it counts only as a first sync.
-		if host.isUncertain && now < host.uncertainAt+firstSyncTimeout {
-			host.observedSince = max(host.observedSince, min(now, date.WallTime.Time().Sub(t.wallTimeOrigin)))
-		}
-		return
+func (h *trackedHost) extendDeadline(now, heardAt, firstSyncAt time.Duration) {
+	h.heardAt = max(h.heardAt, heardAt)
+	if h.isUncertain && now < h.uncertainAt+firstSyncTimeout {
+		h.observedSince = max(h.observedSince, firstSyncAt)
 	}
-	createdAt := now
+}
+
+func (t *tracker) computeCreationTime(now time.Duration, date heartbeat.Date) time.Duration {
 	if next := sort.Search(len(t.sizes), func(i int) bool { return t.sizes[i].size > date.Size }); next < len(t.sizes) {
-		createdAt = min(now, t.sizes[next].seenAt+date.Elapsed)
+		return min(now, t.sizes[next].seenAt+date.Elapsed)
 	}
-	host.heardAt = max(host.heardAt, createdAt)
+	return now
 }
 
 // restartObservation gives every host reconnectDelay and the whole timeout from now, or that timeout from its first sync.
@@ -172,7 +222,7 @@ func (t *tracker) getDeadline(host *trackedHost) time.Duration {
 
 // isUncertainAt reports whether the deadline of host is, at now, only a bound for missed heartbeats.
 func (h *trackedHost) isUncertainAt(now time.Duration) bool {
-	return h.isUncertain && h.heardAt < h.observedSince && now < h.observedSince+heartbeat.Timeout
+	return h.isUncertain && !h.hasOnlySenders && h.heardAt < h.observedSince && now < h.observedSince+heartbeat.Timeout
 }
 
 func (t *tracker) hasUncertainHost(now time.Duration) bool {
@@ -182,7 +232,7 @@ func (t *tracker) hasUncertainHost(now time.Duration) bool {
 // listSilentHosts returns them sorted by name. They are valid until a host is added or removed.
 func (t *tracker) listSilentHosts(now time.Duration) (silent []*trackedHost) {
 	for index := range t.hosts {
-		if host := &t.hosts[index]; now >= t.getDeadline(host) {
+		if host := &t.hosts[index]; !host.hasOnlySenders && now >= t.getDeadline(host) {
 			silent = append(silent, host)
 		}
 	}
@@ -190,15 +240,18 @@ func (t *tracker) listSilentHosts(now time.Duration) (silent []*trackedHost) {
 	return silent
 }
 
+// countHosts omits the senders, so that one host cannot make a member assume a network fault.
+func (t *tracker) countHosts() int { return len(t.hosts) - t.senderCount }
+
 // checkIsolation must run at every tick. It reports whether too few hosts reach this member for silence to mean anything.
 func (t *tracker) checkIsolation(now time.Duration) bool {
-	heardCount := 0
-	for index := 0; index < len(t.hosts) && heardCount*minHeardRatio < len(t.hosts); index++ {
-		if now-max(t.hosts[index].heardAt, t.hosts[index].addedAt) < heartbeat.Timeout/2 {
+	heardCount, hostCount := 0, t.countHosts()
+	for index := 0; index < len(t.hosts) && heardCount*minHeardRatio < hostCount; index++ {
+		if host := &t.hosts[index]; !host.isSender && now-max(host.heardAt, host.anyHeardAt, host.addedAt) < heartbeat.Timeout/2 {
 			heardCount++
 		}
 	}
-	hasHeardEnough := heardCount*minHeardRatio >= len(t.hosts)
+	hasHeardEnough := heardCount*minHeardRatio >= hostCount
 	if hasHeardEnough || heardCount == 0 {
 		t.fewHeardSince = now
 	}

@@ -221,3 +221,23 @@ func TestRotationAcceptsThePreviousKeyAndNoForgedHeartbeat(t *testing.T) {
 		t.Errorf("the host was heard at %v, expected 15s", host.heardAt)
 	}
 }
+
+func TestHeartbeatCountsOnlyForItsAuthenticatedSender(t *testing.T) {
+	emitter, member, membership := newTrackedEmitter(t)
+	member.setSenders(0, "h", []schema.SenderID{1, 2}, false)
+	emitter.GetSender = func(uint16) schema.SenderID { return 1 }
+	emitter.ObserveSync(1, 0, false)
+	valid := emitter.CreateHeartbeat(time.Second, membership, heartbeat.Salt{})
+	altered := bytes.Clone(valid)
+	altered[len(altered)-1] = 2
+	for _, received := range []heartbeat.Heartbeat{valid, altered, valid[:len(valid)-8]} {
+		member.recordHeartbeat(time.Second, received)
+	}
+	silent := member.listSilentHosts(heartbeat.Timeout)
+	if len(silent) != 2 || silent[0].name != "h" || silent[1].name != schema.FormatSenderName("h", 2) {
+		t.Errorf("%d senders are silent, expected the host and its sender 2", len(silent))
+	}
+	if member.removeHost("h"); len(member.hosts) != 0 || member.countHosts() != 0 {
+		t.Errorf("%d senders remain after the removal of their host", len(member.hosts))
+	}
+}

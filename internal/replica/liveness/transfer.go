@@ -67,7 +67,7 @@ func (d *Detector) reportDeadlines(now time.Duration, to schema.MemberID, reques
 	d.transfer.reportedAt[to] = now
 	report := &DeadlineReport{Nonce: request.Nonce}
 	for index := range d.tracker.hosts {
-		if host := &d.tracker.hosts[index]; !host.isUncertainAt(now) && len(report.Hosts) < maxReportedHosts {
+		if host := &d.tracker.hosts[index]; !host.hasOnlySenders && !host.isUncertainAt(now) && len(report.Hosts) < maxReportedHosts {
 			remaining := max(d.tracker.getDeadline(host)-now, 0)
 			report.Hosts = append(report.Hosts, HostDeadline{host.id, remaining.Truncate(time.Millisecond) + time.Millisecond})
 		}

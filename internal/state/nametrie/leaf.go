@@ -77,3 +77,12 @@ const DownHostService = "_down"
 func GetDownHostName(key schema.PublicKey) schema.InstanceName {
 	return schema.InstanceName{Service: DownHostService, Instance: hex.EncodeToString(key[:16])}
 }
+
+// GetDownSenderName is GetDownHostName for one sender of that host.
+func GetDownSenderName(key schema.PublicKey, sender schema.SenderID) schema.InstanceName {
+	name := GetDownHostName(key)
+	if sender != 0 {
+		name.Instance += "-" + sender.String()
+	}
+	return name
+}

@@ -28,7 +28,8 @@ const relayGrant = "_relay"
 type host struct {
 	name, datacenter, group string
 	// downIndex is 0 unless the host is marked down.
-	downIndex, lastRequestAge int64
+	downIndex, lastRequestAge, monitoredRequestAge int64
+	senders                                        map[string]sender
 	// instances holds every instance that the host has ever held.
 	instances map[instanceName]bool
 }
@@ -39,7 +40,8 @@ type lease struct {
 	// address is empty without an endpoint.
 	address string
 	endpointOptions
-	endAge int64
+	standby string
+	endAge  int64
 	// isOptional is set if the endpoint may or may not have been removed by a lapse.
 	isOptional bool
 	// wasReleased lasts until the state forgets the instance, which is after both endAge and retentionEndAge.
@@ -58,6 +60,8 @@ func (l *lease) endLease() {
 type nameModel struct {
 	parameters
 	age int64
+	// slotStateVersion is the version at the start of the current slot.
+	slotStateVersion uint64
 	// revocationListIndex is 0 until a CRL is logged under state version 2 or later.
 	revocationListIndex int64
 	hosts               map[publicKey]*host
@@ -122,6 +126,7 @@ func (m *nameModel) hasOptionalEndpoint() bool {
 
 // applySlot applies s, whose members have the given quorum.
 func (m *nameModel) applySlot(s slot, quorum int) {
+	m.slotStateVersion = m.stateVersion
 	for _, r := range s.requests {
 		if author := m.hosts[r.author]; author != nil {
 			m.applyHostRequest(r, author, s.seal.age)
@@ -137,21 +142,30 @@ func (m *nameModel) applySlot(s slot, quorum int) {
 // applyHostRequest applies the effects of r that depend on its author.
 func (m *nameModel) applyHostRequest(r *request, author *host, age int64) {
 	author.lastRequestAge = age
-	if r.tag == tagMarkHostUp || r.options.isMonitored && r.seenSize > author.downIndex {
-		author.downIndex = 0
+	m.pruneSenders(author)
+	if r.tag == tagMarkHostUp || r.options.isMonitored && r.options.sender == "" {
+		if r.seenSize > author.downIndex {
+			author.downIndex = 0
+		}
+		if m.slotStateVersion > 2 {
+			author.monitoredRequestAge = age
+		}
 	}
 	switch r.tag {
 	case tagIssue, tagRegister:
 		l := m.getLease(r.name)
 		l.holder, l.endAge, l.retentionEndAge, author.instances[r.name] = author, max(l.endAge, age+m.lifetime), age+instanceRetention, true
 		if r.address != "" {
-			l.address, l.endpointOptions, l.isOptional = r.address, r.options, false
+			l.registerEndpoint(r)
 		} else if m.stateVersion > 1 && !m.grants[author.group].coversEndpoint(l.address, l.aliases) {
 			l.address = ""
 		}
 	case tagRotateHostKey:
 		delete(m.hosts, r.author)
 		m.hosts[r.key] = author
+	}
+	if r.options.sender != "" {
+		m.applySenderRequest(r, author, age)
 	}
 }
 
@@ -174,7 +188,7 @@ func (m *nameModel) applyRequest(r *request, age int64, quorum int) {
 		m.getLease(r.name).endLease()
 	case tagEnroll:
 		if m.hosts[r.key] == nil {
-			m.hosts[r.key] = &host{name: r.subject, datacenter: r.datacenter, group: m.tokenGroups[r.author], instances: map[instanceName]bool{}}
+			m.hosts[r.key] = &host{name: r.subject, datacenter: r.datacenter, group: m.tokenGroups[r.author], instances: map[instanceName]bool{}, senders: map[string]sender{}}
 		}
 		m.hosts[r.key].lastRequestAge, m.hostsByName[r.subject] = age, m.hosts[r.key]
 	case tagCreateToken:

@@ -18,6 +18,7 @@ const (
 	tagEnroll              = 4
 	tagRotateHostKey       = 5
 	tagMarkHostUp          = 8
+	tagMarkSenderUp        = 9
 	tagRelease             = 15
 	tagSetGroup            = 16
 	tagDeleteGroup         = 17
@@ -163,9 +164,13 @@ func (d *decoder) readOperation(r *request) {
 		r.name, r.options = d.readNameAndOptions()
 		r.address = d.readString(255)
 	case tagMarkHostUp:
+	case tagMarkSenderUp:
+		r.options.sender = d.readSenderID()
 	case tagMarkHostsDown:
 		_, r.silentHosts, r.votes = d.readFixed(8+32), readList(d, 400, (*decoder).readLabel), readList(d, 16, (*decoder).readSilenceVote)
-	case tagDeregister, tagRelease, tagRevokeInstance:
+	case tagDeregister, tagRelease:
+		_, r.name = d.readOptionalSenderID(), d.readInstanceName()
+	case tagRevokeInstance:
 		r.name = d.readInstanceName()
 	case tagEnroll:
 		r.subject, r.datacenter, r.key = d.readLabel(), d.readLabel(), d.readKey()

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -24,9 +25,11 @@ type namedPort struct {
 }
 
 type endpointOptions struct {
+	sender                   string
 	isMonitored, isUnhealthy bool
 	ports                    []namedPort
 	aliases                  []string
+	isAliasSubject           bool
 }
 
 func (d *decoder) readNameAndOptions() (instanceName, endpointOptions) {
@@ -34,8 +37,7 @@ func (d *decoder) readNameAndOptions() (instanceName, endpointOptions) {
 		return name, endpointOptions{}
 	}
 	readPort := func(d *decoder) namedPort { return namedPort{d.readLabel(), d.readUnsigned(2)} }
-	options := endpointOptions{d.readPresence(), d.readPresence(), readList(d, 8, readPort), readList(d, 8, (*decoder).readLabel)}
-	d.readPresence()
+	options := endpointOptions{d.readOptionalSenderID(), d.readPresence(), d.readPresence(), readList(d, 8, readPort), readList(d, 8, (*decoder).readLabel), d.readPresence()}
 	return d.readInstanceName(), options
 }
 
@@ -51,21 +53,43 @@ func (d *decoder) readSilenceVote() (vote silenceVote) {
 
 // markHostsDown applies the MarkHostsDown r of a slot with age.
 func (m *nameModel) markHostsDown(r *request, age int64, quorum int) {
+	hostsWithMarkedSenders := map[*host]bool{}
 	for index, name := range r.silentHosts {
-		h, voteCount := m.hostsByName[name], 0
+		hostName, id, isSender := strings.Cut(name, "/")
+		h, voteCount := m.hostsByName[hostName], 0
+		if h == nil {
+			continue
+		}
+		requestAge := cmp.Or(h.monitoredRequestAge, h.lastRequestAge)
+		if m.pruneSenders(h); isSender {
+			requestAge = h.senders[id].lastRequestAge
+		}
 		for _, vote := range r.votes {
-			if h != nil && vote.age > max(h.lastRequestAge, age-voteValidity) && index/8 < len(vote.bitmap) && vote.bitmap[index/8]&(1<<(index%8)) != 0 {
+			if vote.age > max(requestAge, age-voteValidity) && index/8 < len(vote.bitmap) && vote.bitmap[index/8]&(1<<(index%8)) != 0 {
 				voteCount++
 			}
 		}
-		if voteCount >= quorum && h.downIndex == 0 && slices.ContainsFunc(m.listLeases(h), func(l *lease) bool { return l.address != "" && l.isMonitored }) {
+		switch {
+		case voteCount < quorum:
+		case isSender && h.isSenderUp(id):
+			h.senders[id], hostsWithMarkedSenders[h] = sender{r.index, requestAge}, true
+		case !isSender && h.downIndex == 0 && slices.ContainsFunc(m.listLeases(h), func(l *lease) bool { return l.address != "" && l.isMonitored && l.sender == "" }):
 			h.downIndex = r.index
 		}
+	}
+	for h := range hostsWithMarkedSenders {
+		m.promoteStandbys(h)
 	}
 }
 
 func (m *nameModel) listDownLeaves() (leaves []trieLeaf) {
 	for key, h := range m.hosts {
+		m.pruneSenders(h)
+		for id, marked := range h.senders {
+			if marked.downIndex != 0 {
+				leaves = append(leaves, newTrieLeaf(instanceName{"_down", hex.EncodeToString(key[:16]) + "-" + id}, h.name, h.datacenter))
+			}
+		}
 		if h.downIndex != 0 {
 			leaves = append(leaves, newTrieLeaf(instanceName{"_down", hex.EncodeToString(key[:16])}, h.name, h.datacenter))
 		}
@@ -109,7 +133,7 @@ func selectMembers[Instance comparable](leases map[Instance]*lease) map[Instance
 	for instance, l := range leases {
 		switch {
 		case l.address == "" || l.holder == nil || l.isUnhealthy:
-		case l.isMonitored && l.holder.downIndex != 0:
+		case l.isDown():
 			down[instance] = l
 		default:
 			up[instance] = l

@@ -44,6 +44,9 @@ func (l *Liar) listExpectedHosts() (hosts []string) {
 		if host.IsExpected {
 			hosts = append(hosts, host.Name)
 		}
+		for _, sender := range host.Senders {
+			hosts = append(hosts, schema.FormatSenderName(host.Name, sender))
+		}
 	}
 	slices.Sort(hosts)
 	return hosts

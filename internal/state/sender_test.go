@@ -1,0 +1,131 @@
+package state
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	firstProgram, secondProgram schema.SenderID = 1, 2
+	originalAgent, clonedAgent                  = schema.AgentSenderFlag | 1, schema.AgentSenderFlag | 2
+)
+
+func (h *harness) signAsSender(id schema.SenderID, instance, address string) *schema.Request {
+	return h.sign("h1", &schema.Register{Name: makeName(instance), Address: address, Options: &schema.EndpointOptions{Sender: id, IsMonitored: true}})
+}
+
+func (h *harness) markSenderDown(id schema.SenderID) {
+	h.Helper()
+	h.markDown(schema.FormatSenderName("h1", id))
+}
+
+func TestSendersOfOneHostAreMarkedSeparately(t *testing.T) {
+	h := newServingHarness(t)
+	h.advanceAge(time.Second)
+	h.accept(h.signAsSender(0, "a", "10.0.0.1:1"), h.signAsSender(firstProgram, "b", "10.0.0.1:2"), h.signAsSender(secondProgram, "c", "10.0.0.1:3"))
+	withheld := h.sign("h1", &schema.MarkSenderUp{Sender: firstProgram})
+	votes := h.collectVotes(3, "h1", schema.FormatSenderName("h1", firstProgram), schema.FormatSenderName("h1", secondProgram))
+	h.accept(h.signAsSender(secondProgram, "c", "10.0.0.1:3")) // It outdates only the votes against its own sender.
+	h.accept(h.sign("r1", votes))
+	h.refuse(schema.Superseded, "sequence", withheld)
+	h.accept(h.signAsSender(secondProgram, "c", "10.0.0.1:3"))
+	h.requireAddresses("web-shop", "10.0.0.1:3")
+	h.accept(h.sign("h1", &schema.MarkSenderUp{Sender: firstProgram}))
+	h.requireAddresses("web-shop", "10.0.0.1:2", "10.0.0.1:3")
+	h.markSenderDown(secondProgram)
+	h.accept(h.signAsSender(firstProgram, "c", "10.0.0.1:4"))
+	requireEqual(t, "number of marks", h.getView().CountDownHosts(), 1)
+	h.markSenderDown(firstProgram)
+	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
+	requireEqual(t, "number of marks", h.getView().CountDownHosts(), 0)
+	h.requireModelAgrees()
+}
+
+func TestOnlyItsAgentChangesAnEndpointUntilItIsMarked(t *testing.T) {
+	h := newServingHarness(t)
+	h.accept(h.signAsSender(originalAgent, "a", "10.0.0.1:1"), h.signMonitored("h2", "b", "10.0.0.9:1"))
+	h.accept(h.signAsSender(clonedAgent, "a", "10.0.0.1:1"))
+	for _, operation := range []schema.Operation{
+		&schema.Register{Name: makeName("a"), Address: "10.0.0.2:1"},
+		&schema.Register{Name: makeName("a"), Address: "10.0.0.2:1", Options: &schema.EndpointOptions{Sender: clonedAgent, IsMonitored: true}},
+		&schema.Register{Name: makeName("a"), Address: "10.0.0.1:1", Options: &schema.EndpointOptions{Sender: clonedAgent, IsUnhealthy: true}},
+		&schema.Deregister{Name: makeName("a"), Sender: clonedAgent}, &schema.Release{Name: makeName("a"), Sender: clonedAgent},
+	} {
+		h.refuse(schema.Conflict, "another agent", h.sign("h1", operation))
+	}
+	h.markSenderDown(clonedAgent)
+	h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.9:1")
+	h.accept(h.signAsSender(originalAgent, "a", "10.0.0.3:1"))
+	h.markSenderDown(originalAgent)
+	h.accept(h.signAsSender(clonedAgent, "a", "10.0.0.2:1"))
+	h.requireAddresses("web-shop", "10.0.0.2:1", "10.0.0.9:1")
+	h.accept(h.sign("h1", &schema.Deregister{Name: makeName("a")}))
+	h.requireModelAgrees()
+}
+
+func TestStandbyKeepsTheEndpointOfItsPredecessor(t *testing.T) {
+	for _, ids := range [][2]schema.SenderID{{originalAgent, clonedAgent}, {firstProgram, secondProgram}} {
+		h := newServingHarness(t)
+		h.accept(h.signMonitored("h2", "b", "10.0.0.9:1"))
+		for _, id := range []schema.SenderID{ids[0], ids[1], ids[0]} {
+			h.accept(h.signAsSender(id, "a", "10.0.0.1:1"))
+		}
+		h.markSenderDown(ids[0])
+		h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.9:1")
+		requireEqual(t, "number of marks", h.getView().CountDownHosts(), 0)
+		h.markSenderDown(ids[1])
+		h.requireAddresses("web-shop", "10.0.0.9:1")
+	}
+}
+
+func TestSendersNeedStateVersion3(t *testing.T) {
+	h := newServingHarness(t, func(parameters *schema.Parameters) { parameters.StateVersion = 2 })
+	h.accept(h.signAsSender(0, "a", "10.0.0.1:1"))
+	h.refuse(schema.Conflict, "state version 3", h.signAsSender(firstProgram, "a", "10.0.0.1:1"))
+	h.refuse(schema.Conflict, "state version 3", h.sign("h1", &schema.Deregister{Name: makeName("a"), Sender: originalAgent}))
+	h.refuse(schema.Conflict, "state version 3", h.signAsAdmins(&schema.Release{Name: makeName("a"), Sender: originalAgent}))
+	h.refuse(schema.Conflict, "state version 3", h.sign("r1", h.collectVotes(3, "h1", strings.Repeat("a", schema.MaxSenderNameLength))))
+}
+
+func TestProgramsCannotExcludeTheAgentOfTheirHost(t *testing.T) {
+	h, grant := newServingHarness(t), makeGrant("web-*")
+	grant.MaxInstances, grant.OperationsPerMinute = 2*maxSenders, 2*maxSenders
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
+	var requests []*schema.Request
+	for id := range schema.SenderID(maxProgramSenders) {
+		requests = append(requests, h.signAsSender(id+1, id.String(), "10.0.0.1:1"))
+	}
+	h.accept(requests...)
+	h.refuse(schema.Conflict, "1000 processes", h.signAsSender(maxSenders, "a", "10.0.0.1:1"))
+	h.accept(h.signAsSender(originalAgent, "a", "10.0.0.1:1"))
+	h.follower = h.restoreMachine()
+}
+
+func TestSendersMatchTheirModel(t *testing.T) {
+	h, random := newServingHarness(t, func(parameters *schema.Parameters) { parameters.CertificateLifetime = 2 * time.Minute }), rand.New(rand.NewPCG(1, 2))
+	ids := []schema.SenderID{0, firstProgram, secondProgram, originalAgent, clonedAgent}
+	for range 1000 {
+		id, instance := ids[random.IntN(len(ids))], fmt.Sprint("i", random.IntN(3))
+		switch random.IntN(12) {
+		case 0, 1, 2:
+			h.execute(h.sign("r1", h.collectVotes(3, schema.FormatSenderName("h1", id), schema.FormatSenderName("h1", ids[random.IntN(len(ids))]))))
+		case 3:
+			h.execute(h.sign("h1", schema.NewMarkUp(id)))
+		case 4:
+			h.execute(h.sign("h1", []schema.Operation{&schema.Deregister{Name: makeName(instance), Sender: id}, &schema.Release{Name: makeName(instance)}}[random.IntN(2)]))
+			h.follower = h.restoreMachine()
+		default:
+			if random.IntN(100) == 0 {
+				instance = "lapsing"
+			}
+			options := &schema.EndpointOptions{Sender: id, IsMonitored: random.IntN(8) > 0}
+			h.execute(h.sign("h1", &schema.Register{Name: makeName(instance), Address: fmt.Sprint("10.0.0.", 1+random.IntN(4)/3, ":1"), Options: options}))
+		}
+	}
+	h.requireModelAgrees()
+}

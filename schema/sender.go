@@ -1,0 +1,76 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+)
+
+// A SenderID distinguishes the processes that send heartbeats under one host key. It needs state version 3.
+// Zero stands for the whole host.
+type SenderID uint64
+
+// AgentSenderFlag is set in the SenderID of an agent.
+const AgentSenderFlag SenderID = 1 << 63
+
+// MaxSenderNameLength bounds the result of FormatSenderName.
+const MaxSenderNameLength = MaxLabelLength + 17
+
+// IsAgent reports whether s has AgentSenderFlag.
+func (s SenderID) IsAgent() bool { return s&AgentSenderFlag != 0 }
+
+// CoversHost reports whether the heartbeats of s also keep the host's endpoints that have no sender.
+func (s SenderID) CoversHost() bool { return s == 0 || s.IsAgent() }
+
+func (s SenderID) String() string { return fmt.Sprintf("%016x", uint64(s)) }
+
+// FormatSenderName returns the name of a sender of host in a SilencePoll.
+func FormatSenderName(host string, sender SenderID) string {
+	if sender == 0 {
+		return host
+	}
+	return host + "/" + sender.String()
+}
+
+// ParseSenderName inverts FormatSenderName. It returns any other name unchanged, as host.
+func ParseSenderName(name string) (host string, sender SenderID) {
+	host, digits, _ := strings.Cut(name, "/")
+	if number, err := strconv.ParseUint(digits, 16, 64); err == nil && FormatSenderName(host, SenderID(number)) == name {
+		return host, SenderID(number)
+	}
+	return name, 0
+}
+
+// codeOptionalSender codes nothing for zero. The next field must not start with 0xff.
+func codeOptionalSender(c *Codec, sender *SenderID) {
+	isPresent := *sender != 0
+	if c.Marker(&isPresent, "\xff"); !isPresent {
+		if c.Decoding() {
+			*sender = 0
+		}
+		return
+	}
+	if wire.Uint64(c, sender); *sender == 0 {
+		c.Fail(errors.New("sender ID is 0, expected it to be omitted"))
+	}
+}
+
+// MarkSenderUp clears the mark that MarkHostsDown has put on Sender. The host signs it.
+type MarkSenderUp struct {
+	servicePriority
+	Sender SenderID
+}
+
+// Wire implements the canonical encoding.
+func (o *MarkSenderUp) Wire(c *Codec) { wire.Uint64(c, &o.Sender) }
+
+// NewMarkUp returns the operation that clears the mark of sender, or that of the host if sender is 0.
+func NewMarkUp(sender SenderID) Operation {
+	if sender == 0 {
+		return &MarkHostUp{}
+	}
+	return &MarkSenderUp{Sender: sender}
+}
