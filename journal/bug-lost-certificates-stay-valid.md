@@ -6,4 +6,21 @@ Only the last 131,072 dropped indexes are revoked (`state.KnownBugLongLossLeaves
 
 A draft removed the bound, and revoked every index in that test. But 324,000 lost entries, which is one lifetime at 15 certificates a second,
 gave a CRL of 7.1 MB. The Workload API omits that, so its workloads would get no revocation at all. 800,000 gave 17.6 MB, which exceeds a replica's
-largest reply. A fix needs another issuer or a partitioned CRL.
+largest reply.
+
+A second draft had the state replace the root after such a loss: it started a rotation, activated the new root at its publication, and retired the old
+one with the next batch. In a unit test that ended every lost certificate. It was discarded as worse than the bug:
+
+- Programs of ef92d7e were refused every later certificate.
+- The old root stayed trusted without a ceremony, which an abandoned member blocks.
+- It ends the kept certificates too, and cannot be undone. Copies of the root, etcd and ACME clients would fail until an operator acts.
+- The state does not know the dates of the dropped entries, so it would also do this when the unlisted certificates have expired.
+
+No design meets all constraints. Released agents require that a serial number is the log index, and stock verifiers reject an unexpired certificate
+of a trusted root only if a CRL lists it, at 22 bytes each. So one of these must be given up:
+
+| Constraint | Why it stays |
+|---|---|
+| The size of the CRL | The first draft. A partitioned CRL is no smaller in total, and a verifier that compares only serial numbers ignores a missing partition. |
+| Only the admins retire a root | The second draft. |
+| The rate of issuance | At most 131,072 entries in a lifetime of 6 hours are 6 a second. |

@@ -25,11 +25,8 @@ holder would cosign heads whose state it cannot commit, and would check the reco
 This breaks no promise, so it is no known issue: nothing is lost or answered wrongly, status shows the pending recovery, and the
 [runbook](../docs/runbooks/recovery.md#a-recovery-that-does-not-complete) promises only that a later recovery replaces one that a liar stalls. That test checks both.
 
-**What cannot be fixed.** A batch in at most f logs and no WAL is only its holders' word. A faulty leader that announces the
-same slot can propose another, and no member can tell which is true. For the same reason a survivor's certificate for that slot wins: otherwise
-one liar could replace a committed batch. A receipt given to `septet recover` settles both. A member forgets the announcement of a stopped holder when it restarts.
-This breaks the promise that a recovery keeps every entry that a remaining member holds. `sim.KnownBugFaultyLeaderReplacesABatchThatNoWALHolds`
-shows the faulty leader. Without its false announcement the batch is kept.
+**Limits.** A batch in at most f logs and no WAL is only its holders' word, so the recovery [waits for the admins](bug-leader-replaces-executed-batch.md)
+if another member contradicts it. A receipt given to `septet recover` settles that. A member forgets the announcement of a stopped holder when it restarts.
 
 **Cost.** A participant that announces a batch and stops, or lies, blocks the recovery until the admins abandon it, as a survivor already could.
 Status names it. Each announcement has 8 more bytes.

@@ -83,6 +83,8 @@ type Config struct {
 	// offered again every StatusInterval and by RetryProposals, and so is one that waits for the slot
 	// before it. Payloads carried over by a view change are exempt.
 	ValidateProposal func(leader schema.MemberID, proposal Batch) error
+	// ValidateCarried is optional, and does the same for those payloads after RequireSurvivors.
+	ValidateCarried func(carried Batch) error
 	// VerifyCheckpoint returns the slot of a checkpoint that a quorum of this epoch has signed.
 	// Its result must depend only on proof and the epoch. Neither callback may call the Core.
 	VerifyCheckpoint func(proof []byte) (slot uint64, err error)

@@ -207,6 +207,8 @@ func (c *Core) prepareSlot(s *slot) {
 			return
 		}
 		c.relayProposal(s, leader, payload)
+	} else if !c.mayPrepareCarried(s, Batch{c.view.number, s.number, digest, payload}) {
+		return
 	}
 	c.signPrepare(s, digest, payload)
 }

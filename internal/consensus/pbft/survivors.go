@@ -31,6 +31,16 @@ func (c *Core) recordAwaitedSurvivors(usable []ViewChange) {
 // be reserved, so that a member that has executed its batch can propose it again.
 func (c *Core) isRecovering() bool { return c.config.HasLostVotes || c.hasRecovery }
 
+// mayPrepareCarried validates the carried-over batch of s during a recovery. That goes in slot order, since
+// a certificate above a refused slot would make every later view carry that slot over too.
+func (c *Core) mayPrepareCarried(s *slot, carried Batch) bool {
+	if !c.hasRecovery || c.config.ValidateCarried == nil {
+		return true
+	}
+	s.isRefused = c.config.ValidateCarried(carried) != nil
+	return !s.isRefused && c.isNextToPrepare(s)
+}
+
 // confirmDecision records that sender claims to have decided digest in s, and reports whether its certificate counts.
 // During and just after a recovery that needs more than f claims: a faulty member may hold the certificate of a dropped batch.
 func (c *Core) confirmDecision(s *slot, sender *peer, digest schema.Hash) bool {

@@ -15,6 +15,7 @@ func (n *Node) buildAnnounce() *peermsg.Announce {
 	announce.HasLostVotes, announce.LearnerMark = !n.keys.MayVote(), n.keys.GetLearnerMark()
 	announce.LostLogSize = n.sizeMarks.peakLogSize
 	announce.ExecutedSlot = n.executor.GetSlot()
+	n.consensus.DescribeUncommittedBatches(announce, n.adminRecovery.findTermsKeepingBatches(n.committer.GetView()) != nil)
 	return announce
 }
 
@@ -22,6 +23,9 @@ func (n *Node) announceTo(id schema.MemberID) { n.peers.Send(id, n.buildAnnounce
 
 func (n *Node) receiveAnnounce(from *peers.Peer, announce *peermsg.Announce) {
 	n.peers.RecordAnnounce(from, announce)
+	if n.adminRecovery.findTermsKeepingBatches(n.executor.GetView()) != nil {
+		n.consensus.RetryProposals()
+	}
 	// The target is passed on before it is executed here. Peers that hold its entries but missed its
 	// quorum announce a smaller size, and would never be asked for them.
 	isBehind := announce.Size < n.committer.GetTargetSize() || announce.Epoch < n.chain.Epoch()

@@ -66,7 +66,7 @@ type ConsensusConfig struct {
 	// ListSurvivors returns the members whose votes a pending admin recovery requires.
 	ListSurvivors func() (survivors []schema.MemberID, isPending bool)
 	// ListBatchHolders is optional. It returns the peers that have executed slot, if a pending admin recovery keeps their batch.
-	ListBatchHolders func(slot uint64) []schema.MemberID
+	ListBatchHolders func(slot uint64) []BatchHolder
 	// OnCoreStarted is called when the replica starts to vote in an epoch.
 	OnCoreStarted func()
 	// OnAccepted takes each proposal that the core has accepted. It may never be decided.
@@ -90,6 +90,8 @@ type Consensus struct {
 	hasRefusedTime bool
 	// reproposalDeadline is 0 until the current term has had a proposal during an admin recovery.
 	reproposalDeadline time.Duration
+	// reproposalDigests caches the last announced PayloadDigests, by the tree after each batch.
+	reproposalDigests map[schema.Tree]schema.Hash
 
 	wal *wal.Log
 	// unwrittenBytes is the size of all records since the last write. Above compactionThreshold, unwritten is empty.
@@ -153,6 +155,7 @@ func (c *Consensus) startCore() {
 		ValidateProposal: c.validateProposal, VerifyCheckpoint: c.verifyCheckpoint, Window: pipelineDepth, MayRepeatDroppedEpoch: c.MayRepeatDroppedEpoch,
 		HasLostVotes: c.Keys.Learner != nil, // an admin recovery lets it vote
 		LastLostView: c.viewMark.GetView(c.epoch), IsCheckpointLost: c.isCheckpointLost, AreLaterEpochsLost: hasPendingRecovery,
+		ValidateCarried: c.validateCarriedBatch,
 	}
 	members := c.GetChain().Latest().Members
 	if boundary := ledger.GetLastBoundary(c.GetChain()); boundary != nil {
@@ -206,7 +209,7 @@ func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch
 		return fmt.Errorf("batch names proposer %d, expected %d", batch.proposer, leader)
 	}
 	if executed == nil {
-		if err := cmp.Or(c.checkKeptBatch(leader, proposal.Slot), c.checkLossComesFirst(batch)); err != nil {
+		if err := cmp.Or(c.checkKeptBatch(leader, proposal), c.checkLossComesFirst(batch)); err != nil {
 			return err
 		}
 	}

@@ -3,7 +3,6 @@ package ordering
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -31,25 +30,9 @@ func (c *Consensus) buildReproposal(slot uint64) ([]byte, error) {
 	return readBatchPayload(c.Ledger.Log, start, head)
 }
 
-func (c *Consensus) listBatchHolders(slot uint64) []schema.MemberID {
-	if c.ListBatchHolders == nil {
-		return nil
-	}
-	return c.ListBatchHolders(slot)
-}
-
 // isReproposing reports whether leader has more batches to propose again, for which all requests must wait.
 func (c *Consensus) isReproposing(leader schema.MemberID) bool {
-	return c.Scheduler.Now() < c.reproposalDeadline && slices.Contains(c.listBatchHolders(c.Executor.GetSlot()+1), leader)
-}
-
-// checkKeptBatch ends the view of a leader that would replace a batch which only other members' logs hold.
-func (c *Consensus) checkKeptBatch(leader schema.MemberID, slot uint64) error {
-	if holders := c.listBatchHolders(slot); len(holders) == 0 || slices.Contains(holders, leader) {
-		return nil
-	}
-	c.Proposer.ReportLeaderFault(leader, "it lacks a batch that the admin recovery keeps")
-	return fmt.Errorf("another member has executed slot %d, and the leader has not", slot)
+	return c.Scheduler.Now() < c.reproposalDeadline && containsHolder(c.listBatchHolders(c.Executor.GetSlot()+1), leader)
 }
 
 // mayBeExecutedElsewhere reports whether another member may have executed batch before an admin recovery.

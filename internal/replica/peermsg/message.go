@@ -93,6 +93,10 @@ type Announce struct {
 	ExecutedSharingID uint64
 	// ExecutedSlot is the slot of the last batch in that log.
 	ExecutedSlot uint64
+	// Proposers and PayloadDigests describe the uncommitted batches, from ExecutedSlot backwards. PayloadDigests
+	// are those of their reproposals, and empty unless an admin recovery keeps them.
+	Proposers      []schema.MemberID
+	PayloadDigests []schema.Hash
 	// FirstIndex is that of the first entry that the sender has not pruned.
 	FirstIndex int64
 	// Backfill is for operators. It is nil if the sender holds the retained log.
@@ -116,6 +120,8 @@ func (m *Announce) Wire(c *wire.Codec) {
 	m.WallTime.Wire(c)
 	wire.Uint64(c, &m.ExecutedSharingID)
 	wire.Uint64(c, &m.ExecutedSlot)
+	wire.List(c, &m.Proposers, ledger.MaxRecentBatches)
+	wire.List(c, &m.PayloadDigests, ledger.MaxRecentBatches)
 	wire.Int64(c, &m.FirstIndex)
 	wire.Optional(c, &m.Backfill)
 	schema.WireDuration(c, &m.Wait)

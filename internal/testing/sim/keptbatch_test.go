@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -13,14 +12,14 @@ import (
 	"github.com/lomafreight/septet/internal/state"
 )
 
-// loseWALs removes every WAL of a stopped cluster and starts it.
-func loseWALs(t *testing.T, cluster *Cluster) {
+// loseWALs removes the WALs of the stopped replicas lost, and starts them.
+func loseWALs(t *testing.T, cluster *Cluster, lost []*Replica) {
 	t.Helper()
-	for _, replica := range cluster.Replicas {
+	for _, replica := range lost {
 		require(t, replica.Data.Remove("wal"))
 		replica.hasLostData, replica.cosignedSize = true, 0
 	}
-	startAll(cluster.Replicas...)
+	startAll(lost...)
 	require(t, cluster.RunFor(time.Second))
 }
 
@@ -39,7 +38,7 @@ func executeOnOneReplica(t *testing.T, holderIndex int) (*Cluster, *Workload) {
 	}
 	crashAll(cluster.Replicas...)
 	cluster.Network.Intercept = nil
-	loseWALs(t, cluster)
+	loseWALs(t, cluster, cluster.Replicas)
 	return cluster, workload
 }
 
@@ -89,36 +88,83 @@ func TestRecoveryKeepsManyBatchesOfOneHolder(t *testing.T) {
 	}
 }
 
-// An expected failure: the recovery abandons nobody, so it should keep the holder's batch. See journal/bug-recovery-drops-executed-batch.md.
-func TestKnownBugFaultyLeaderReplacesABatchThatNoWALHolds(t *testing.T) {
-	cluster, workload := executeOnOneReplica(t, 6)
-	leader, correct, holder := cluster.Replicas[5], cluster.Replicas[2], cluster.Replicas[6]
-	held, err := holder.Node.Log().TreeAt(holder.Node.Log().Size())
-	require(t, err)
-	committedSlot := correct.Node.CommittedView().Seal().Slot
-	resetChecker(cluster, slices.Clone(cluster.Entries()[:correct.Node.Log().Size()]))
-	holder.process.checkedSize = math.MaxInt64 // its log is expected to differ
-	// The leader announces the holder's slot, and ignores the holder's announcement of it.
-	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
-		message, _ := decodePayload(payload)
-		if announce, isAnnounce := message.(*peermsg.Announce); isAnnounce {
-			if from == leader {
-				announce.ExecutedSlot = max(announce.ExecutedSlot, committedSlot+1)
-			} else if from == holder && to == leader {
-				announce.ExecutedSlot = committedSlot
+// The leader announces the holder's slot, ignores the holder's announcement of it, and proposes another batch.
+func TestFaultyLeaderCannotReplaceABatchThatNoWALHolds(t *testing.T) {
+	for _, copiesDigests := range []bool{false, true} {
+		t.Run(fmt.Sprint(copiesDigests), func(t *testing.T) {
+			cluster, workload := executeOnOneReplica(t, 6)
+			leader, correct, holder := cluster.Replicas[5], cluster.Replicas[2], cluster.Replicas[6]
+			committedSlot := correct.Node.CommittedView().Seal().Slot
+			var held peermsg.Announce
+			cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
+				message, _ := decodePayload(payload)
+				if announce, isAnnounce := message.(*peermsg.Announce); isAnnounce {
+					if from == holder && copiesDigests {
+						held = *announce
+					}
+					if from == leader && announce.ExecutedSlot == committedSlot {
+						announce.ExecutedSlot, announce.Proposers, announce.PayloadDigests = committedSlot+1, held.Proposers, held.PayloadDigests
+					} else if from == holder && to == leader {
+						announce.ExecutedSlot = committedSlot
+					}
+					payload = peermsg.Messages.Marshal(announce)
+				}
+				return [][]byte{payload}
 			}
-			payload = peermsg.Messages.Marshal(announce)
-		}
-		return [][]byte{payload}
+			require(t, cluster.RunFor(time.Second))
+			recoverWithTerms(t, workload.Client, cluster.Replicas, []*Replica{correct})
+			require(t, cluster.RunFor(5*time.Second))
+			if !copiesDigests {
+				abandonContradictingMember(t, workload, leader, "the batches of r6, r7,")
+			}
+			requireKeptLog(t, holder, correct)
+		})
 	}
-	require(t, cluster.RunFor(time.Second))
-	recoverWithTerms(t, workload.Client, cluster.Replicas, []*Replica{correct})
-	err = cluster.RunFor(5 * time.Second)
-	if kept, _ := correct.Node.Log().TreeAt(held.N); kept == held {
-		t.Fatalf("%s has the batch of %s, %s", correct.Name, holder.Name, bugIsFixed)
+}
+
+// abandonContradictingMember requires a stalled recovery, and replaces it with one that abandons faulty.
+func abandonContradictingMember(t *testing.T, workload *Workload, faulty *Replica, expectedStatus string) {
+	t.Helper()
+	others := slices.DeleteFunc(slices.Clone(faulty.cluster.Replicas), func(r *Replica) bool { return r == faulty })
+	requireStalledRecovery(t, faulty.cluster, others[0])
+	if waitingFor := others[0].Node.Status().WaitingFor; !strings.HasPrefix(waitingFor, expectedStatus) {
+		t.Errorf("%s waits for %q, expected %q", others[0].Name, waitingFor, expectedStatus)
 	}
-	if expected := "move the data directory aside"; len(cluster.violations) != 1 || !strings.Contains(fmt.Sprint(holder.Failure), expected) {
-		t.Fatalf("violations are %v, expected only that %s stops with %q\n%s", err, holder.Name, expected, cluster.Describe())
+	faulty.Crash()
+	call := buildRecoveryCall(others, others[:1], 0)
+	call.Terms.Abandoned = []string{faulty.Name}
+	require(t, submitSignedRecovery(t, workload.Client, others, call))
+}
+
+// requireKeptLog waits until holder and other serve. The checker reports any log that differs from the holder's.
+func requireKeptLog(t *testing.T, holder, other *Replica) {
+	t.Helper()
+	require(t, holder.cluster.WaitUntilServing(time.Minute, holder, other))
+}
+
+// The only survivor has a certificate for the holder's second batch alone, so a new view has the null batch for the first.
+func TestViewChangeCannotReplaceABatchThatNoWALHolds(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	holder, survivor := cluster.Replicas[6], cluster.Replicas[3]
+	firstSlot := holder.Node.CommittedView().Seal().Slot + 1
+	dropMessages(cluster, func(to *Replica, _ peermsg.Message, inner pbft.Message) bool {
+		vote, isVote := inner.(*pbft.Vote)
+		return to != holder && isCommitMessage(inner) || to == survivor && isVote && vote.Slot == firstSlot
+	})
+	for range 2 {
+		workload.FloodRegistrations(holder, 1)
+		require(t, cluster.RunFor(100*time.Millisecond))
 	}
-	cluster.violations = nil
+	if count := holder.Node.Log().Size() - survivor.Node.Log().Size(); count != 4 {
+		t.Fatalf("%s is %d entries ahead, expected two batches of 2", holder.Name, count)
+	}
+	crashAll(cluster.Replicas...)
+	cluster.Network.Intercept = nil
+	lost := slices.Delete(slices.Clone(cluster.Replicas), 3, 4)
+	survivor.Start()
+	loseWALs(t, cluster, lost)
+	recoverWithTerms(t, workload.Client, lost, []*Replica{survivor})
+	require(t, cluster.RunFor(5*time.Second))
+	abandonContradictingMember(t, workload, survivor, "the batches of r7,")
+	requireKeptLog(t, holder, lost[0])
 }

@@ -72,7 +72,7 @@ func TestLossOfCommittedIndexesIsRefusedWithoutItsLearners(t *testing.T) {
 	workload.Issue()
 	require(t, cluster.RunFor(2*time.Second))
 	crashAll(cluster.Replicas...)
-	loseWALs(t, cluster)
+	loseWALs(t, cluster, cluster.Replicas)
 	call := buildRecoveryCall(learners, cluster.Replicas[1:2], 0)
 	call.Tree, call.Terms.LostSize = tree, call.Tree.Size
 	call.Marks = append(call.Marks, schema.Hash{1}) // that of a member whose volume has returned
