@@ -132,10 +132,10 @@ func (c *Client) clearDownMark(ctx context.Context, key schema.PublicKey) {
 		}
 		cancel()
 		delay := names.MaxStaleness // after which a fresh answer reflects the request
-		switch {
+		switch rejected := FindRejection(err); {
 		case err == nil:
 			c.config.Logger.Warn("the cluster had marked this host down; its endpoints are restored")
-		case ctx.Err() == nil && !IsRejected(err, schema.Conflict):
+		case ctx.Err() == nil && (rejected == nil || rejected.Refusal.Code != schema.Conflict):
 			c.config.Logger.Warn("the cluster has marked this host down, and its endpoints cannot be restored", "error", err)
 			delay = computeBackoff(minUpdateDelay, maxUpdateDelay, attempt)
 		}
