@@ -197,8 +197,9 @@ func (f *lossFixture) requireRecoveryBesideLiar(t *testing.T) {
 	resetChecker(f.cluster, kept)
 	intercept := f.cluster.Network.Intercept
 	f.cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
-		if message, _ := decodePayload(payload); to == f.abandoned[0] && isType[*peermsg.HeadUpdate](message) {
-			return nil // the liar would exit for a head of the padded log
+		message, inner := decodePayload(payload)
+		if to == f.abandoned[0] && (isType[*peermsg.HeadUpdate](message) || isType[*peermsg.Published](message) || inner != nil) {
+			return nil // the liar would exit for a batch or a head of the padded log
 		}
 		return intercept(from, to, payload)
 	}
