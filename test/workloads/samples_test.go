@@ -35,14 +35,21 @@ func newSampleRoot(name string) *sampleRoot {
 	r := new(sampleRoot)
 	_, r.key, _ = ed25519.GenerateKey(nil)
 	_, r.leafKey, _ = ed25519.GenerateKey(nil)
-	sign := func(template, parent *x509.Certificate, key ed25519.PrivateKey) *x509.Certificate {
-		template.NotBefore, template.NotAfter = time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
-		return testutil.Must(x509.ParseCertificate(testutil.Must(x509.CreateCertificate(rand.Reader, template, parent, key.Public(), r.key))))
-	}
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: name}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign}
-	r.certificate = sign(template, template, r.key)
-	r.leaf = sign(&x509.Certificate{Subject: pkix.Name{CommonName: "leaf"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}, r.certificate, r.leafKey)
+	r.certificate = r.signCertificate(template, template, r.key, time.Hour)
+	r.issueLeaf(time.Hour)
 	return r
+}
+
+func (r *sampleRoot) issueLeaf(timeToExpiry time.Duration) {
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: "leaf"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	r.leaf = r.signCertificate(template, r.certificate, r.leafKey, timeToExpiry)
+}
+
+// signCertificate returns a certificate with a lifetime of two hours.
+func (r *sampleRoot) signCertificate(template, parent *x509.Certificate, key ed25519.PrivateKey, timeToExpiry time.Duration) *x509.Certificate {
+	template.NotBefore, template.NotAfter = time.Now().Add(timeToExpiry-2*time.Hour), time.Now().Add(timeToExpiry)
+	return testutil.Must(x509.ParseCertificate(testutil.Must(x509.CreateCertificate(rand.Reader, template, parent, key.Public(), r.key))))
 }
 
 func encodePEM(kind string, content []byte) string {
@@ -87,7 +94,7 @@ func TestJavaSampleTrustsEveryRootAndChecksTheCRL(t *testing.T) {
 
 func TestMongoRecipeRestartsOnlyAServerThatLacksTheRoot(t *testing.T) {
 	t.Parallel()
-	harness.RequirePrograms(t, "mongod")
+	harness.RequirePrograms(t, "mongod", "openssl")
 	pythonPath := filepath.Join(filepath.Dir(testutil.Must(filepath.EvalSymlinks(testutil.Must(exec.LookPath("mongod"))))), "python3")
 	directory, oldRoot, newRoot := t.TempDir(), newSampleRoot("old"), newSampleRoot("new")
 	filesPath := filepath.Join(directory, "mongo-tls")
@@ -97,6 +104,7 @@ func TestMongoRecipeRestartsOnlyAServerThatLacksTheRoot(t *testing.T) {
 	}
 	scriptPath := writeBlock("mongo-rotate")
 	harness.Check(t, os.Chmod(harness.WriteFile(t, filepath.Join(directory, "systemctl"), "#!/bin/sh\necho systemctl \"$@\"\n"), 0o700))
+	harness.Check(t, os.Symlink(testutil.Must(exec.LookPath("openssl")), filepath.Join(directory, "openssl")))
 	runReload := func() harness.Result {
 		command := exec.CommandContext(harness.NewContext(t), pythonPath, scriptPath)
 		command.Dir, command.Env = filesPath, []string{"PATH=" + directory}
@@ -120,6 +128,14 @@ func TestMongoRecipeRestartsOnlyAServerThatLacksTheRoot(t *testing.T) {
 	if reloadWithoutRestart() == nil {
 		t.Error("mongod accepts a certificate of a root that it lacks")
 	}
+	for _, timeToExpiry := range []time.Duration{-time.Minute, 5 * time.Second, 3 * time.Hour} {
+		newRoot.issueLeaf(timeToExpiry)
+		writeSampleFiles(t, filesPath, nil, newRoot)
+		if result := runReload(); result.Match(1) != nil || strings.Contains(result.Stdout, "systemctl") {
+			t.Errorf("expected a failure without a restart for a certificate from %v to %v, got %q", newRoot.leaf.NotBefore, newRoot.leaf.NotAfter, result.Stdout)
+		}
+	}
+	newRoot.issueLeaf(time.Hour)
 	writeSampleFiles(t, filesPath, nil, newRoot)
 	t.Log(runReload().Stdout)
 	harness.WaitUntil(t, "rotate.py restarts mongod", func() error { return runReload().Match(1, "systemctl try-restart --no-block mongod") })
