@@ -41,8 +41,9 @@ type delivery struct {
 	// Only task uses the remaining fields.
 	writtenCertificate certificateSummary
 	writtenList        *client.RevocationList
-	isReloadPending    bool
-	nextWriteTime      time.Time
+	// isReloadPending is set from a write until a reload succeeds, and isSignalPending while the workload may have missed the signal.
+	isReloadPending, isSignalPending bool
+	nextWriteTime                    time.Time
 	// These end the waits of the next write. Each is zero until its wait begins.
 	successorDeadline, listDeadline time.Time
 	retryDelay                      time.Duration
@@ -65,7 +66,7 @@ func (d *delivery) deliverWhenDue(ctx context.Context) {
 		return
 	}
 	current := d.instance.getSnapshot()
-	if current.certificate == (certificateSummary{}) || (d.isWritten(current) && !d.isReloadPending) {
+	if current.certificate == (certificateSummary{}) || (d.isWritten(current) && !d.isReloadPending && !d.isSignalPending) {
 		d.recordProgress()
 		return
 	}
@@ -74,6 +75,9 @@ func (d *delivery) deliverWhenDue(ctx context.Context) {
 		d.task.ScheduleAfter(delay)
 	case d.deliverSnapshot(ctx, current):
 		d.retryDelay = minDeliveryDelay
+		if d.isSignalPending { // The polling interval grows with the time since the write.
+			d.task.ScheduleAfter(min(max(time.Since(d.nextWriteTime)/4, minDeliveryDelay), maxDeliveryDelay))
+		}
 	default:
 		d.task.ScheduleAfter(d.retryDelay/2 + rand.N(d.retryDelay/2))
 		d.retryDelay = min(2*d.retryDelay, maxDeliveryDelay)
@@ -140,6 +144,7 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 		current = i.getSnapshot()
 	}
 	if !d.isWritten(current) {
+		d.isReloadPending = true
 		err = d.writeFiles(current)
 		if err == nil {
 			d.writtenCertificate, d.writtenList = current.certificate, current.revocationList
@@ -149,7 +154,11 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 	}
 	if err == nil {
 		d.recordProgress()
-		err = reloadWorkload(ctx, i.service.Files)
+		if d.isReloadPending {
+			d.isSignalPending, err = reloadWorkload(ctx, i.service.Files)
+		} else {
+			d.isSignalPending, err = sendReloadSignal(i.service.Files, true)
+		}
 	}
 	d.isReloadPending = err != nil
 	if err != nil && ctx.Err() == nil {

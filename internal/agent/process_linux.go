@@ -2,7 +2,10 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -22,6 +25,23 @@ func inspectProcess(pid int) (ownership, time.Time, error) {
 	statistics, statisticsErr := process.Stat()
 	startTime := time.Unix(0, min(initialBootTimestamp, getBootTimestamp())).Add(time.Duration(statistics.Starttime) * clockTick)
 	return ownership{int(status.UIDs[0]), int(status.GIDs[0])}, startTime, errors.Join(statusErr, statisticsErr)
+}
+
+// isSignalHandled reports whether a process has a handler for signal, and its main thread does not block it.
+func isSignalHandled(pid int, signal syscall.Signal) (bool, error) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if err != nil {
+		return false, err
+	}
+	_, masks, hasMasks := strings.Cut(string(status), "\nSigBlk:")
+	if !hasMasks { // gVisor omits them.
+		return true, nil
+	}
+	var blocked, ignored, caught uint64
+	if _, err := fmt.Sscanf(masks, "%x\nSigIgn: %x\nSigCgt: %x", &blocked, &ignored, &caught); err != nil {
+		return false, fmt.Errorf("parse its signal masks: %w", err)
+	}
+	return (caught&^blocked)&(1<<(signal-1)) != 0, nil
 }
 
 // initialBootTimestamp keeps a later forward step of the clock from making a workload younger than its pid file.

@@ -23,9 +23,11 @@ const (
 	maxClockStep = time.Minute
 )
 
-// reloadWorkload tells a workload that its files have changed.
-func reloadWorkload(ctx context.Context, settings *config.Files) error {
-	return errors.Join(runReloadCommand(ctx, settings), sendReloadSignal(settings))
+// reloadWorkload tells a workload that its files have changed. See sendReloadSignal for isSignalPending.
+func reloadWorkload(ctx context.Context, settings *config.Files) (isSignalPending bool, err error) {
+	commandErr := runReloadCommand(ctx, settings)
+	isSignalPending, err = sendReloadSignal(settings, false)
+	return isSignalPending, errors.Join(commandErr, err)
 }
 
 func runReloadCommand(ctx context.Context, settings *config.Files) error {
@@ -72,29 +74,34 @@ func startGroupLeader() (groupID int, stopLeader func()) {
 	return leader.Process.Pid, func() { _, _ = leader.Process.Kill(), leader.Wait() }
 }
 
-// sendReloadSignal succeeds if the workload is not running, since it reads the files when it starts.
-func sendReloadSignal(settings *config.Files) error {
+// sendReloadSignal reports isPending if the pid file names no process that handles the signal now. A server that is
+// starting or reloading may have read the earlier files. With isRetry, only a process that handles the signal gets it.
+func sendReloadSignal(settings *config.Files, isRetry bool) (isPending bool, err error) {
 	if settings.PIDFile == "" {
-		return nil
+		return false, nil
 	}
 	pid, pidFile, err := readPIDFile(settings.PIDFile)
 	if err != nil || pid == 0 {
-		return err
+		return true, err
 	}
 	// On Linux this holds a pidfd, so the process that is checked is the one that is signalled.
 	process, err := os.FindProcess(pid)
 	if err != nil {
-		return err
+		return true, err
 	}
 	defer process.Release() //nolint:errcheck // It cannot fail on Unix.
+	signal, isHandled := settings.ParseReloadSignal(), false
 	err = checkSignalTarget(pid, pidFile)
-	if err == nil {
-		err = process.Signal(settings.ParseReloadSignal())
+	if err == nil { // A reload that begins after this check reads the new files.
+		isHandled, err = isSignalHandled(pid, signal)
+	}
+	if err == nil && (isHandled || !isRetry) {
+		err = process.Signal(signal)
 	}
 	if err == nil || errors.Is(process.Signal(syscall.Signal(0)), os.ErrProcessDone) {
-		return nil
+		return err != nil || !isHandled, nil
 	}
-	return fmt.Errorf("%s: signal %s was not sent to process %d: %w", settings.PIDFile, settings.ReloadSignal, pid, err)
+	return true, fmt.Errorf("%s: signal %s was not sent to process %d: %w", settings.PIDFile, settings.ReloadSignal, pid, err)
 }
 
 // readPIDFile returns pid 0 if the file is absent or blank, as it is while a workload starts.

@@ -18,7 +18,8 @@ import (
 
 func TestReloadCommandReportsItsFailure(t *testing.T) {
 	settings := &config.Files{Directory: t.TempDir(), ReloadCommand: []string{"sh", "-c", "echo invalid configuration; exit 3"}}
-	expectError(t, reloadWorkload(t.Context(), settings), "exit status 3: invalid configuration")
+	_, err := reloadWorkload(t.Context(), settings)
+	expectError(t, err, "exit status 3: invalid configuration")
 }
 
 func TestReloadSignalReachesOnlyTheWorkload(t *testing.T) {
@@ -66,7 +67,8 @@ func TestReloadSignalReachesOnlyTheWorkload(t *testing.T) {
 			if test.changeFile != nil {
 				testutil.RequireNoError(t, test.changeFile(settings.PIDFile))
 			}
-			expectError(t, reloadWorkload(t.Context(), settings), test.expectedError)
+			_, err := reloadWorkload(t.Context(), settings)
+			expectError(t, err, test.expectedError)
 			// Either signal ends the process, and the first is its exit status.
 			testutil.RequireNoError(t, process.Process.Signal(syscall.SIGUSR2))
 			result := fmt.Sprint(process.Wait())

@@ -18,7 +18,7 @@ func TestDaemonOfAReloadCommandCanWriteToItsOutput(t *testing.T) {
 	t.Parallel()
 	script := `(while [ -d "$PWD" ] && [ ! -e started ]; do sleep 0.02; done; (head -c 1000000 /dev/zero); echo $? > result.tmp; mv result.tmp result) &`
 	settings := &config.Files{Directory: t.TempDir(), ReloadCommand: []string{"sh", "-c", script}}
-	testutil.RequireNoError(t, reloadWorkload(t.Context(), settings))
+	testutil.RequireNoError(t, runReloadCommand(t.Context(), settings))
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(settings.Directory, "started"), nil, 0o644))
 	var result []byte
 	waitUntil(t, "the daemon has written", func() bool {
@@ -44,7 +44,7 @@ func TestInterruptedReloadCommandLeavesNoChild(t *testing.T) {
 	testutil.RequireNoError(t, syscall.Mkfifo(path, 0o600))
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
-	go func() { result <- reloadWorkload(ctx, settings) }()
+	go func() { result <- runReloadCommand(ctx, settings) }()
 	fifo := testutil.Must(os.Open(path)) // This returns once the child has the other end.
 	defer fifo.Close()
 	cancel()
@@ -58,5 +58,5 @@ func TestInterruptedReloadCommandLeavesNoChild(t *testing.T) {
 func TestReloadCommandLeadsNoProcessGroup(t *testing.T) {
 	t.Parallel()
 	settings := &config.Files{Directory: t.TempDir(), ReloadCommand: []string{"sh", "-c", "kill -0 -$$ && exit 0; exit 7"}}
-	expectError(t, reloadWorkload(t.Context(), settings), "exit status 7")
+	expectError(t, runReloadCommand(t.Context(), settings), "exit status 7")
 }

@@ -21,9 +21,9 @@ func createUntrustedLink(t *testing.T, target string) string {
 func TestReloadCommandDoesNotRunBehindAnUntrustedLink(t *testing.T) {
 	target := t.TempDir()
 	settings := &config.Files{Directory: createUntrustedLink(t, target), ReloadCommand: []string{"sh", "-c", `echo "$PWD" >> reloads`}}
-	expectError(t, reloadWorkload(t.Context(), settings), "symbolic link")
+	expectError(t, runReloadCommand(t.Context(), settings), "symbolic link")
 	settings.Directory = target
-	expectError(t, reloadWorkload(t.Context(), settings), "")
+	expectError(t, runReloadCommand(t.Context(), settings), "")
 	if content, _ := os.ReadFile(filepath.Join(target, "reloads")); string(content) != testutil.Must(filepath.EvalSymlinks(target))+"\n" {
 		t.Errorf("the command ran in %q, expected once in %s", content, target)
 	}
