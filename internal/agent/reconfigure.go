@@ -19,6 +19,8 @@ type ConfigSource struct {
 	// LoadHost is called after each signal on ReloadSignals.
 	ReloadSignals <-chan os.Signal
 	LoadHost      func() (*config.Host, error)
+	// OnAccept, unless nil, receives each configuration that replaces the previous one.
+	OnAccept func(*config.Host)
 }
 
 // followConfigSource is the component that applies each new configuration entirely or not at all.
@@ -45,6 +47,9 @@ func (a *agent) followConfigSource(ctx context.Context) error {
 			a.logger.Error("cannot reload; keeping the previous configuration", "error", err)
 			a.reloadErr.Store(&err)
 			continue
+		}
+		if a.configSource.OnAccept != nil {
+			a.configSource.OnAccept(host)
 		}
 		a.staleOverride.setEndTime(host.Agent.ServeStaleUntil, a.logger)
 		if err := a.applyServices(ctx, host.Services); err != nil {

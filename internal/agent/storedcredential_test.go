@@ -41,7 +41,7 @@ func makeFileService(instance, directory string) config.Service {
 // addConfigSource returns a function that makes a reload its configuration with other services.
 func addConfigSource(a *agent) (reloadServices func(...config.Service)) {
 	signals, hosts := make(chan os.Signal, 1), make(chan *config.Host, 1)
-	a.configSource = ConfigSource{signals, func() (*config.Host, error) { return <-hosts, nil }}
+	a.configSource = ConfigSource{ReloadSignals: signals, LoadHost: func() (*config.Host, error) { return <-hosts, nil }}
 	return func(services ...config.Service) {
 		host := *a.host
 		host.Services = services

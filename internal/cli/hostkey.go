@@ -49,26 +49,25 @@ func enrollHost(command *cobra.Command, configPath string, host *config.Host, to
 			return nil, err
 		}
 	}
-	endedKey, nextKeyPath := key, host.HostKeyFile+".next"
+	enrollKey := func(key ed25519.PrivateKey) (isRetired bool, err error) {
+		err = runSession(command, host, key, func(ctx context.Context, s *session) (err error) {
+			receipt, err = s.Enroll(ctx, token, hostName)
+			return err
+		})
+		if isRejectedAsRetired(err) { // An enrolment with an unknown outcome has left no marker.
+			isRetired, _ = hasEnrolmentEnded(command, host, key) // If this fails, the rejection is the result.
+		}
+		return isRetired, err
+	}
+	if !hasEnded {
+		hasEnded, err = enrollKey(key)
+	}
 	if hasEnded {
 		if evidencePath := findUseByAnotherCluster(configPath, host.HostKeyFile, host.GenesisHash); evidencePath != "" {
 			return nil, invalidInputf("%s is not replaced, since %s shows that another cluster uses it; set host_key in %s to a new file", host.HostKeyFile, evidencePath, configPath)
 		}
 		genesisHashes = nil
-		key, err = loadOrCreatePrivateKey(nextKeyPath)
-		if err == nil {
-			err = backUpHostKey(host.HostKeyFile, endedKey)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	err = runSession(command, host, key, func(ctx context.Context, s *session) (err error) {
-		receipt, err = s.Enroll(ctx, token, hostName)
-		return err
-	})
-	if err == nil && hasEnded {
-		err = os.Rename(nextKeyPath, host.HostKeyFile)
+		key, err = replaceHostKey(host.HostKeyFile, key, enrollKey)
 	}
 	if err != nil {
 		return nil, err
@@ -83,6 +82,38 @@ func enrollHost(command *cobra.Command, configPath string, host *config.Host, to
 		command.PrintErrf("warning: %v; replace the key yourself if this enrolment ends\n", err)
 	}
 	return receipt, nil
+}
+
+// isRejectedAsRetired reports whether err says that the key is retired. Only the code of a rejection is
+// certain to come from a correct member, so the caller must confirm that the key is not enrolled.
+func isRejectedAsRetired(err error) bool {
+	rejected, ok := errors.AsType[*client.RejectedError](err)
+	return ok && rejected.Refusal.Code == schema.Conflict && strings.Contains(rejected.Refusal.Reason, " is retired ")
+}
+
+// replaceHostKey stores a new key beside keyPath, and moves it over endedKey once enrollKey has succeeded.
+func replaceHostKey(keyPath string, endedKey ed25519.PrivateKey, enrollKey func(ed25519.PrivateKey) (isRetired bool, err error)) (ed25519.PrivateKey, error) {
+	nextKeyPath := keyPath + ".next"
+	if err := backUpHostKey(keyPath, endedKey); err != nil {
+		return nil, err
+	}
+	for isRetry := false; ; isRetry = true {
+		key, err := loadOrCreatePrivateKey(nextKeyPath)
+		if err != nil {
+			return nil, err
+		}
+		isRetired, err := enrollKey(key)
+		if err == nil {
+			return key, os.Rename(nextKeyPath, keyPath)
+		}
+		if !isRetired || isRetry {
+			return nil, err
+		}
+		// An earlier join has enrolled this key too, with an unknown outcome.
+		if err := os.Rename(nextKeyPath, formatBackupPath(keyPath, key)); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // readMarker reports whether key, which is the one at keyPath, has been enrolled, and in which clusters.
@@ -133,12 +164,16 @@ func chooseHostKeyName(configPath string, genesisHash schema.Hash) string {
 func backUpHostKey(keyPath string, key ed25519.PrivateKey) error {
 	encoded, err := config.EncodePrivateKey(key)
 	if err == nil {
-		err = disk.CreatePath(fmt.Sprintf("%s.%.16s", keyPath, schema.PublicKeyOf(key)), encoded, secretMode)
+		err = disk.CreatePath(formatBackupPath(keyPath, key), encoded, secretMode)
 	}
 	if errors.Is(err, fs.ErrExist) { // An earlier attempt has saved this key.
 		return nil
 	}
 	return err
+}
+
+func formatBackupPath(keyPath string, key ed25519.PrivateKey) string {
+	return fmt.Sprintf("%s.%.16s", keyPath, schema.PublicKeyOf(key))
 }
 
 // hasEnrolmentEnded makes a call that needs an enrolled key.

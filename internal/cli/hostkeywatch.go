@@ -16,23 +16,17 @@ const hostKeyPollInterval = 2 * time.Second
 
 var errHostKeyReplaced = errors.New("the host key has been replaced")
 
-// runWithHostKey calls run with a configuration from loadHost and its key, and again with new ones whenever
-// `host join` has replaced that key. Run must return when its context ends.
-func runWithHostKey(ctx context.Context, loadHost func() (*config.Host, error), logger *slog.Logger,
-	run func(context.Context, *config.Host, ed25519.PrivateKey) error,
-) error {
+// runWithHostKey calls run with the key of host, and again with the new one whenever
+// `host join` has replaced it. Run must return when its context ends.
+func runWithHostKey(ctx context.Context, host *config.Host, logger *slog.Logger, run func(context.Context, ed25519.PrivateKey) error) error {
 	for {
-		host, err := loadHost()
-		if err != nil {
-			return err
-		}
 		key, err := loadHostKey(host)
 		if err != nil {
 			return invalidInput(err)
 		}
 		runContext, cancel := context.WithCancelCause(ctx)
 		go func() { cancel(waitForOtherKey(runContext, host.HostKeyFile, key)) }()
-		err = run(runContext, host, key)
+		err = run(runContext, key)
 		cancel(nil)
 		if ctx.Err() != nil || !errors.Is(context.Cause(runContext), errHostKeyReplaced) {
 			return err

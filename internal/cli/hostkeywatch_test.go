@@ -21,8 +21,7 @@ func TestProcessStartsAgainOnlyWithAReplacedHostKey(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		usedKeys, result := make(chan ed25519.PrivateKey, 8), make(chan error)
 		go func() {
-			loadHost := func() (*config.Host, error) { return host, nil }
-			result <- runWithHostKey(ctx, loadHost, slog.New(slog.DiscardHandler), func(ctx context.Context, _ *config.Host, key ed25519.PrivateKey) error {
+			result <- runWithHostKey(ctx, host, slog.New(slog.DiscardHandler), func(ctx context.Context, key ed25519.PrivateKey) error {
 				usedKeys <- key
 				<-ctx.Done()
 				return nil

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/internal/relay"
 	"github.com/lomafreight/septet/schema"
@@ -25,8 +24,11 @@ func newRelayCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings.Logger = logging.newLogger(command)
-			loadHost := func() (*config.Host, error) { return loadHostConfig(command) }
-			return runWithHostKey(command.Context(), loadHost, settings.Logger, func(ctx context.Context, host *config.Host, key ed25519.PrivateKey) error {
+			host, err := loadHostConfig(command)
+			if err != nil {
+				return err
+			}
+			return runWithHostKey(command.Context(), host, settings.Logger, func(ctx context.Context, key ed25519.PrivateKey) error {
 				settings.Client = clientconfig.Build(host, key)
 				return relay.Run(ctx, settings)
 			})
