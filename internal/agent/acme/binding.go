@@ -38,6 +38,8 @@ type binding struct {
 	// accounts has the least recently used first, and orders the oldest.
 	accounts []*account
 	orders   []*order
+	// hasUnstoredUse is set while accounts is in another sequence than in the file.
+	hasUnstoredUse bool
 }
 
 // An accountFile is the stored form of a binding's accounts.
@@ -111,6 +113,7 @@ func (b *binding) listAccountsExcept(id string) []*account {
 }
 
 func (b *binding) markAccountUsed(used *account) {
+	b.hasUnstoredUse = b.hasUnstoredUse || b.accounts[len(b.accounts)-1] != used
 	b.accounts = append(b.listAccountsExcept(used.ID), used)
 }
 
@@ -126,7 +129,7 @@ func (b *binding) putAccount(changed *account) error {
 func (b *binding) storeAccounts(accounts []*account) error {
 	err := disk.WriteFile(b.directory, b.getFileName(), wire.Marshal(&accountFile{hashBindingKey(b.key), accounts}), 0o600)
 	if err == nil {
-		b.accounts = accounts
+		b.accounts, b.hasUnstoredUse = accounts, false
 	}
 	return err
 }

@@ -112,6 +112,11 @@ func (s *Server) createOrder(r *request) (*response, error) {
 	if err := b.chargeChange(); err != nil {
 		return nil, err
 	}
+	if b.hasUnstoredUse { // The rate limit bounds these writes. A full disk must not stop a renewal.
+		if err := b.storeAccounts(b.accounts); err != nil {
+			s.config.Logger.Warn("cannot record the use of an ACME account", "file", b.getFileName(), "error", err)
+		}
+	}
 	if len(b.orders) == maxOrderCount {
 		index := slices.IndexFunc(b.orders, func(o *order) bool { return o.status != statusProcessing })
 		if index < 0 {

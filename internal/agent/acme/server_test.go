@@ -166,6 +166,20 @@ func TestAccountsAndOrdersAreBounded(t *testing.T) {
 	f.newRegisteredClient(billing)
 }
 
+func TestRestartKeepsTheEvictionOrderOfAccounts(t *testing.T) {
+	f := newFixture(t)
+	used, idle := f.newRegisteredClient(wiki), f.newRegisteredClient(wiki)
+	testutil.Must(f.createOrder(used))
+	f.restartServer()
+	for range maxAccountCount - 1 {
+		f.newRegisteredClient(wiki)
+	}
+	_, err := f.createOrder(used)
+	f.expectProblem("", err)
+	_, err = f.createOrder(idle)
+	f.expectProblem("accountDoesNotExist", err)
+}
+
 func TestSlowIssuanceIsPolledAndItsFailureIsReported(t *testing.T) {
 	f := newFixture(t)
 	release := make(chan struct{})
