@@ -94,6 +94,7 @@ func (c *call) sendAttempt(attempt *calling.Attempt[*replica]) (cancel func()) {
 	var hedge *transport.Hedge
 	if attempt.IsOptional {
 		hedge = describeHedge(c.client.replicas.caller)
+		hedge.IsLate = attempt.Urgency == calling.Late
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -45,7 +45,7 @@ func (t *syncTransport) ExtendChain(server *replica, done func(error)) {
 func (t *syncTransport) Sync(server *replica, payload []byte, hedge *names.Hedge, callback func([]byte, error)) {
 	var dialHedge *transport.Hedge
 	if hedge != nil {
-		dialHedge = &transport.Hedge{Primary: hedge.Primary, IsSync: true, IsOverdue: hedge.IsOverdue}
+		dialHedge = &transport.Hedge{Primary: hedge.Primary, IsSync: true, IsOverdue: hedge.IsOverdue, IsLate: hedge.IsLate}
 	}
 	connection := server.getConnection(dialHedge)
 	var reply *protocol.SyncReply

@@ -6,14 +6,14 @@
 |---|---|---|
 | `issuer.TwoFaultySignersCostFewBulkRequestsATimeout`, 300 ms since eefcfa2 | passes; the slowest takes 115 ms | 150 ms for both lanes |
 | `state.RandomHistoriesMatchTheIndependentModel`, 4 seeds since 3f94d8c | passes | 60 seeds, in parallel; 12 under `-short` |
-| `names.DeclinedHedgesDoNotMissTheDeadline`, deleted in 62c030e | fails 20 of 20 | restored as an expected failure |
+| `names.DeclinedHedgesDoNotMissTheDeadline`, deleted in 62c030e | fails 20 of 20 | restored, and passes since [late hedges](bug-liar-holds-hosts-under-load.md) |
 | `names.LateOrMovedResolverGetsOnlyChanges` | 1,500 bytes fails, with up to 3,167 | replaced |
 | `names.LargeDeltasShareRoundsAndMissesKeepTheHead` | 21 rounds fails, with 40 | replaced |
 | The ceremony liar of 130f5e8 | not run | kept; its old lie has a test of its own |
 | The chaos liar of d2f02d1 | fails | kept |
 
-**Declined hedges.** The test was right, and the product is wrong. Its replacement made two replicas silent to their peers too, so nobody declined. Two liars that keep their
-heartbeats and drop syncs make a resolver stale under load, because a hedge becomes [overdue](hedge-admission.md) only after that. The restored test counts an overdue hedge as required.
+**Declined hedges.** The test was right, and the product was wrong. Its replacement made two replicas silent to their peers too, so nobody declined. Two liars that keep their
+heartbeats and drop syncs make a resolver stale under load, because a hedge becomes [overdue](hedge-admission.md) only after that. The restored test counts a late or overdue hedge as required.
 
 **A late or moved resolver.** The limit of 1,500 bytes on a whole reply held only for [signed digests](signed-digests.md), which were removed: with proofs, a reply
 without its delta already has about 1,100 bytes. What the test is about is that no unchanged endpoint is sent again. Its second form searched for an instance ID, which the packed format hides, and its third allowed

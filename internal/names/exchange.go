@@ -102,12 +102,13 @@ func (r *Resolver) callReplicas(e *exchange) {
 	membership, timeLeft := r.config.Cluster.Chain().Latest(), e.deadline-r.config.Scheduler.Now()
 	call := syncCall{
 		hedgeInterval: max(timeLeft/2/time.Duration(membership.MaxFaulty()+1), minHedgeInterval), maxAttempts: membership.MaxFaulty() + 1,
-		reject: func() { r.failExchange(e, errors.New("the replicas have refused the sync")) },
+		rateHedge: r.rateHedge,
+		reject:    func() { r.failExchange(e, errors.New("the replicas have refused the sync")) },
 		send: func(a *attempt) {
 			if e.isForRelay { // Relays are few, and thousands of hosts wait for each.
 				a.hedge = nil
-			} else if a.hedge != nil && a.member != nil {
-				a.hedge.IsOverdue = r.spendOverdueHedge(a.member.ID)
+			} else if a.hedge != nil && a.hedge.IsOverdue && a.member != nil {
+				delete(r.declineRuns, a.member.ID)
 			}
 			e.attempts = append(e.attempts, a)
 			r.sendRequest(e, a, e.transition, a.server != r.sessionServer)
@@ -181,8 +182,8 @@ func (r *Resolver) sendRequest(e *exchange, a *attempt, t *transition, withSelec
 		switch isNotFound := refusal != nil && refusal.Code == schema.NotFound; {
 		case a.hasEnded && errors.Is(err, calling.ErrDialDeclined):
 			a.reportLateFailure(err)
-		case a.hasEnded && err == nil && a.hedge != nil && a.hedge.IsOverdue && r.sessionServer == e.attempts[0].server:
-			r.moveToHedge(a)
+		case a.hasEnded && err == nil && a.hedge != nil && a.hedge.IsOverdue:
+			r.moveToHedge(e, a)
 		case a.hasEnded:
 		case isNotFound && refusal.RetryAfter > 0 && !request.IsReduced:
 			r.sendRequest(e, a, r.planTransition(*t, true), withSelection)
@@ -232,9 +233,6 @@ func (r *Resolver) failAttempt(e *exchange, a *attempt, err error) {
 		e.relayFailureCount++
 	case a.member != nil && (getRefusal(err) != nil || getRefusal(e.cause) == nil):
 		e.cause = fmt.Errorf("%s: %w", a.member.Name, err)
-	}
-	if a.member != nil && errors.Is(err, calling.ErrDialDeclined) {
-		r.recordDecline(a.member.ID)
 	}
 	if e.nonce == nil && !a.isAtRelay && mayBeBehind(err) {
 		r.startFallback()

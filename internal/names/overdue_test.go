@@ -27,6 +27,7 @@ type dialingClient struct {
 	isRacing     bool
 	releaseReply func()
 	fixture      *fixture
+	dialCount    int
 }
 
 func newDialingResolver(f *fixture, seed byte) (*names.Resolver, *dialingClient) {
@@ -48,6 +49,9 @@ func newDialingResolver(f *fixture, seed byte) (*names.Resolver, *dialingClient)
 func (c *dialingClient) GetCaller() *calling.Caller[schema.MemberID] { return c.caller }
 
 func (c *dialingClient) Sync(member schema.MemberID, payload []byte, hedge *names.Hedge, reply func([]byte, error)) {
+	if c.states[member] != calling.Connected {
+		c.dialCount++
+	}
 	if hedge != nil && hedge.IsOverdue {
 		c.fixture.clock.After(0, c.releaseReply)
 		c.releaseReply = func() {}
@@ -89,33 +93,83 @@ func (f *fixture) measureStaleness(resolver *names.Resolver, duration time.Durat
 	return longest, total
 }
 
+var liarFaults = map[string]func(*fixture, *dialingClient){
+	"one is silent":       func(f *fixture, _ *dialingClient) { f.Replicas[0].ReplyDelay = time.Hour },
+	"one is slow":         func(f *fixture, _ *dialingClient) { f.Replicas[0].ReplyDelay = 4 * time.Second },
+	"one races the hedge": func(_ *fixture, c *dialingClient) { c.isRacing = true },
+	"one refuses":         func(_ *fixture, c *dialingClient) { c.lastRefusingMember = 1 },
+	"two are silent": func(f *fixture, _ *dialingClient) {
+		f.Replicas[0].ReplyDelay, f.Replicas[1].ReplyDelay = time.Hour, time.Hour
+	},
+	"two are slow": func(f *fixture, _ *dialingClient) {
+		f.Replicas[0].ReplyDelay, f.Replicas[1].ReplyDelay = 4*time.Second, 4*time.Second
+	},
+	"two refuse": func(_ *fixture, c *dialingClient) { c.lastRefusingMember = 2 },
+}
+
 func TestLiarsCannotHoldAResolverUnderALastingLoad(t *testing.T) {
 	t.Parallel()
-	const loadDuration, maxLongest, maxTotal = 3 * time.Minute, 30 * time.Second, time.Minute
-	for name, startFault := range map[string]func(*fixture, *dialingClient){
-		"one is silent":       func(f *fixture, _ *dialingClient) { f.Replicas[0].ReplyDelay = time.Hour },
-		"one is slow":         func(f *fixture, _ *dialingClient) { f.Replicas[0].ReplyDelay = 4 * time.Second },
-		"one races the hedge": func(_ *fixture, c *dialingClient) { c.isRacing = true },
-		"one refuses":         func(_ *fixture, c *dialingClient) { c.lastRefusingMember = 1 },
-		"two are silent": func(f *fixture, _ *dialingClient) {
-			f.Replicas[0].ReplyDelay, f.Replicas[1].ReplyDelay = time.Hour, time.Hour
-		},
-		"two are slow": func(f *fixture, _ *dialingClient) {
-			f.Replicas[0].ReplyDelay, f.Replicas[1].ReplyDelay = 4*time.Second, 4*time.Second
-		},
-		"two refuse": func(_ *fixture, c *dialingClient) { c.lastRefusingMember = 2 },
+	for _, test := range []struct{ latency, maxLongest, maxTotal time.Duration }{
+		{500 * time.Millisecond, 0, 0},
+		{loadedLatency, 500 * time.Millisecond, time.Second},
+		{2 * loadedLatency, 15 * time.Second, time.Minute}, // Late hedges are declined too.
 	} {
-		for seed := range byte(3) {
-			f := newFixture(t, names.ResolverConfig{})
-			resolver, client := newDialingResolver(f, seed)
-			f.clock.RunFor(3 * time.Second)
-			f.setLoad(loadedLatency)
-			startFault(f, client)
-			longest, total := f.measureStaleness(resolver, loadDuration)
-			t.Logf("%s, seed %d: stale for %v at once and %v in total", name, seed, longest, total)
-			if longest > maxLongest || total > maxTotal {
-				t.Errorf("%s, seed %d: expected at most %v at once and %v in total", name, seed, maxLongest, maxTotal)
+		t.Run(test.latency.String(), func(t *testing.T) {
+			t.Parallel()
+			for name, startFault := range liarFaults {
+				for seed := range byte(3) {
+					f := newFixture(t, names.ResolverConfig{})
+					resolver, client := newDialingResolver(f, seed)
+					f.clock.RunFor(3 * time.Second)
+					f.setLoad(test.latency)
+					f.clock.RunFor(time.Duration(seed) * 2300 * time.Millisecond) // The resolver becomes paced.
+					startFault(f, client)
+					if longest, total := f.measureStaleness(resolver, 3*time.Minute); longest > test.maxLongest || total > test.maxTotal {
+						t.Errorf("%s, seed %d: stale for %v at once and %v in total, expected at most %v and %v", name, seed, longest, total, test.maxLongest, test.maxTotal)
+					}
+				}
 			}
+		})
+	}
+}
+
+func TestSilentLiarDoesNotMakeItsResolverStaleUnderLoad(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, names.ResolverConfig{})
+	resolver, _ := newDialingResolver(f, 0)
+	f.clock.RunFor(3 * time.Second)
+	f.setLoad(loadedLatency)
+	f.Replicas[0].ReplyDelay = time.Hour
+	if _, total := f.measureStaleness(resolver, time.Minute); total > 0 {
+		t.Errorf("the resolver was stale for %v, expected 0s", total)
+	}
+}
+
+func TestOverdueHedgeThatOutlastsItsSyncMovesTheResolver(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, names.ResolverConfig{})
+	resolver, client := newDialingResolver(f, 0)
+	f.clock.RunFor(3 * time.Second)
+	f.setLoad(2300 * time.Millisecond)
+	liarFaults["two are silent"](f, client)
+	if longest, _ := f.measureStaleness(resolver, 2*time.Minute); longest > 15*time.Second {
+		t.Errorf("the resolver was stale for %v at once, expected at most 15s", longest)
+	}
+}
+
+func TestSaturatedClusterGetsFewDialsFromAResolver(t *testing.T) {
+	t.Parallel()
+	const duration = 2 * time.Minute
+	// A fresh resolver waits for its declines to lapse, and a stale one for its hedges to become overdue.
+	for latency, interval := range map[time.Duration]time.Duration{2 * loadedLatency: 15 * time.Second, 4 * time.Second: names.MaxStaleness, 6 * time.Second: names.MaxStaleness} {
+		f := newFixture(t, names.ResolverConfig{})
+		_, client := newDialingResolver(f, 0)
+		f.clock.RunFor(3 * time.Second)
+		f.setLoad(latency)
+		client.dialCount = 0
+		f.clock.RunFor(duration)
+		if expected := 2 * int(duration/interval); client.dialCount > expected || len(client.states) != 1 {
+			t.Errorf("latency %v: %d dials left %d connections, expected at most %d, and 1", latency, client.dialCount, len(client.states), expected)
 		}
 	}
 }

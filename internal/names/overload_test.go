@@ -66,7 +66,7 @@ func TestOverloadBoundsAttemptsAndRecovers(t *testing.T) {
 }
 
 // A decliningClient declines every optional sync, as loaded replicas do while the resolver's primary sends them
-// heartbeats. They serve an overdue one.
+// heartbeats. They serve a late or overdue one.
 type decliningClient struct {
 	*namestest.Client
 	fixture       *fixture
@@ -74,7 +74,7 @@ type decliningClient struct {
 }
 
 func (c *decliningClient) Sync(member schema.MemberID, payload []byte, hedge *names.Hedge, reply func([]byte, error)) {
-	if hedge == nil || hedge.IsOverdue {
+	if hedge == nil || hedge.IsOverdue || hedge.IsLate {
 		c.Client.Sync(member, payload, hedge, reply)
 		return
 	}
@@ -82,11 +82,8 @@ func (c *decliningClient) Sync(member schema.MemberID, payload []byte, hedge *na
 	c.fixture.clock.After(oneWayDelay, func() { reply(nil, calling.ErrDialDeclined) })
 }
 
-// Two liars that keep their heartbeats and drop syncs must not make a resolver stale. They do, since a hedge becomes
-// overdue only after the resolver is stale, so this test is expected to fail.
+// Two liars that keep their heartbeats and drop syncs must not make a resolver stale.
 func TestDeclinedHedgesDoNotMissTheDeadline(t *testing.T) {
-	const isExpectedToFail = true
-	var failures []string
 	for seed := range byte(20) {
 		f := newFixture(t, names.ResolverConfig{})
 		_, base := f.NewResolver(names.ResolverConfig{})
@@ -99,15 +96,11 @@ func TestDeclinedHedgesDoNotMissTheDeadline(t *testing.T) {
 		f.clock.RunFor(2 * time.Second)
 		f.setDown(true, 1, 2)
 		if f.clock.RunUntil(10*time.Second, func() bool { return resolver.Status().TTL == 0 }) {
-			failures = append(failures, fmt.Sprintf("seed %d at %v", seed, f.clock.Now()))
+			t.Fatalf("seed %d: resolver is stale at %v", seed, f.clock.Now())
 		}
 		if client.declinedCount == 0 {
 			t.Fatalf("seed %d: no hedge was declined", seed)
 		}
-	}
-	t.Logf("the resolver is stale in %d runs: %v", len(failures), failures)
-	if hasFailed := len(failures) > 0; hasFailed != isExpectedToFail {
-		t.Errorf("hasFailed is %t, expected %t; once no run is stale, remove isExpectedToFail", hasFailed, isExpectedToFail)
 	}
 }
 

@@ -35,6 +35,8 @@ type syncCall struct {
 	maxAttempts                    int
 	send                           func(*attempt)
 	reject                         func()
+	// rateHedge is nil for a call at relays.
+	rateHedge func(member schema.MemberID, hasDeclined bool) calling.Urgency
 }
 
 // An attempt is a calling.Attempt with the Transport's methods for its server.
@@ -61,6 +63,12 @@ func (t tier[K]) startCall(call syncCall) (cancel func()) {
 	started := &calling.Call[K]{
 		MinTimeout: call.firstHedgeDelay, HedgeInterval: call.hedgeInterval, MaxAttempts: call.maxAttempts,
 		Reject: func([]calling.Failure[K]) { call.reject() },
+		GetUrgency: func(server K, hasDeclined bool) calling.Urgency {
+			if member := t.GetMember(server); member != nil && call.rateHedge != nil {
+				return call.rateHedge(member.ID, hasDeclined)
+			}
+			return calling.Ordinary
+		},
 		Send: func(chosen *calling.Attempt[K]) func() {
 			a := t.bindAttempt(chosen)
 			call.send(a)
@@ -85,7 +93,10 @@ func (t tier[K]) bindAttempt(chosen *calling.Attempt[K]) *attempt {
 		t.GetCaller().ReplacePrimary(key, server)
 	}
 	if chosen.IsOptional {
-		bound.hedge = &Hedge{Primary: t.getMemberID(t.GetCaller().GetPrimary())}
+		bound.hedge = &Hedge{
+			Primary:   t.getMemberID(t.GetCaller().GetPrimary()),
+			IsOverdue: chosen.Urgency == calling.Overdue, IsLate: chosen.Urgency == calling.Late,
+		}
 	}
 	return bound
 }

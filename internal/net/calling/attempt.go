@@ -51,6 +51,8 @@ type Attempt[K comparable] struct {
 	Replica K
 	// IsOptional lets the replica decline the attempt, and its dial, under load.
 	IsOptional bool
+	// Urgency is Ordinary unless IsOptional is set.
+	Urgency Urgency
 
 	call                     *Call[K]
 	replica                  *replicaState[K]
@@ -67,6 +69,11 @@ func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 	if c.IsRedundant && cost > 0 {
 		caller.requestDebtEnd = caller.budget.getAvailableAt(now, cost, false)
 	}
+	urgency := Ordinary
+	if isOptional && (c.isUrgent() || caller.needsDial(r)) {
+		urgency = c.getUrgency(r)
+		r.hedgeUrgency = urgency
+	}
 	if caller.needsDial(r) {
 		caller.closeSurplusConnection()
 		caller.dialCount++
@@ -75,7 +82,7 @@ func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 	if !r.isSilent {
 		r.isSilent, r.silentSince = true, now
 	}
-	attempt := &Attempt[K]{Replica: r.Key, IsOptional: isOptional, call: c, replica: r, startedAt: now, earlierResultCount: r.resultCount}
+	attempt := &Attempt[K]{Replica: r.Key, IsOptional: isOptional, Urgency: urgency, call: c, replica: r, startedAt: now, earlierResultCount: r.resultCount}
 	c.attempts, r.attempts = append(c.attempts, attempt), append(r.attempts, attempt)
 	c.startedCount++
 	if c.isUrgent() {

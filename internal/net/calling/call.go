@@ -32,6 +32,9 @@ type Call[K comparable] struct {
 	// no dial is answered. Its dials are optional while any replica is connected.
 	HedgeInterval time.Duration
 	MaxAttempts   int
+	// GetUrgency, unless nil, returns the Urgency that an optional attempt at replica would have now.
+	// HasDeclined says that the replica has recently declined one.
+	GetUrgency func(replica K, hasDeclined bool) Urgency
 	// FirstRank makes the call start at a replica other than the primary.
 	FirstRank int
 
@@ -112,9 +115,10 @@ func (c *Call[K]) endCall() {
 		c.attempts[0].cancelAttempt()
 	}
 	if c.element != nil {
+		c.caller.restartRequestTimeoutIfOldest(c)
 		c.caller.redundantCalls.Remove(c.element)
 	}
-	c.Send, c.Reject = nil, nil // A pending timer must not keep the message alive.
+	c.Send, c.Reject, c.GetUrgency = nil, nil, nil // A pending timer must not keep the message alive.
 }
 
 func (c *Call[K]) isUrgent() bool { return c.HedgeInterval > 0 }

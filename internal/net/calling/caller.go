@@ -62,6 +62,8 @@ type Caller[K comparable] struct {
 	urgentCalls, failedCalls, newCalls []*Call[K]
 	// redundantCalls holds each running redundant *Call[K], oldest first.
 	redundantCalls list.List
+	// requestsLateAt is lateRequestTimeout after the first of redundantCalls became the first.
+	requestsLateAt time.Duration
 	// dispatchAt is the time of the earliest pending dispatch, if isDispatchPending.
 	dispatchAt        time.Duration
 	isDispatchPending bool
@@ -79,6 +81,7 @@ func (c *Caller[K]) Start(call *Call[K]) {
 	call.caller, call.startedAt = c, c.getNow()
 	if call.IsRedundant {
 		call.element = c.redundantCalls.PushBack(call)
+		c.restartRequestTimeoutIfOldest(call)
 	}
 	c.queueCall(&c.newCalls, call)
 	c.scheduleDispatch(c.getNow())
@@ -203,7 +206,8 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 // Of a backlog that another replica is draining, r gets only one call in each stallTimeout.
 func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
 	hasCapacity := func() bool {
-		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenWindow() && !r.isFull() && !c.hasDeclined(r, false) && c.isReady(r, r.backoff, true)
+		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenWindow() && !r.isFull() &&
+			!c.hasDeclined(r, c.redundantCalls.Front().Value.(*Call[K])) && c.isReady(r, r.backoff, true)
 	}
 	offerCall := func(call *Call[K]) {
 		if len(call.attempts) > 0 && len(call.attempts) <= c.maxFaulty && call.isEligible(r) {
@@ -235,7 +239,7 @@ func (c *Caller[K]) chooseReplica(call *Call[K], candidates []*replicaState[K], 
 		if r.isFull() && !call.isUrgent() || call.isLimited() && c.exceedsConnectionLimit(r) || !call.isEligible(r) {
 			continue
 		}
-		if c.isDialOptional(call, r) && c.isClusterSaturated() {
+		if c.isDialOptional(call, r) && c.isClusterSaturated(call) {
 			continue
 		}
 		// A call's first attempt on an open connection is no amplification, and another call's failure must not delay it.
@@ -243,7 +247,7 @@ func (c *Caller[K]) chooseReplica(call *Call[K], candidates []*replicaState[K], 
 			return r
 		}
 		isOptional := isOptional || c.isDialOptional(call, r)
-		isDeclined := isOptional && c.hasDeclined(r, call.isUrgent())
+		isDeclined := isOptional && c.hasDeclined(r, call)
 		if !isDeclined && c.isReadyFor(call, r, isOptional) {
 			return r
 		}
@@ -254,27 +258,6 @@ func (c *Caller[K]) chooseReplica(call *Call[K], candidates []*replicaState[K], 
 // isDialOptional reports whether an attempt that call requires would need a dial that r may decline.
 func (c *Caller[K]) isDialOptional(call *Call[K], r *replicaState[K]) bool {
 	return call.isUrgent() && c.needsDial(r) && slices.ContainsFunc(c.replicas, c.isConnected)
-}
-
-// hasDeclined reports whether r's last ErrDialDeclined still applies. It said that r hears the primary, so it
-// lapses early after a long silence of the primary, or if asking again needs no dial.
-func (c *Caller[K]) hasDeclined(r *replicaState[K], isUrgent bool) bool {
-	end := r.declineEnd
-	if c.getNow() >= end {
-		return false
-	}
-	isExempt := isUrgent && !r.isSaturated
-	switch primary := c.getPrimary(); {
-	case c.isConnected(r):
-		end = r.declinedAt + dialCost
-	case isExempt && !primary.isSilent: // It has refused.
-		return false
-	case isExempt:
-		end = min(end, primary.silentSince+maxRetryDelay)
-	case primary.isSilent:
-		end = min(end, max(primary.silentSince, r.declinedAt)+stallTimeout)
-	}
-	return !c.awaitTime(end)
 }
 
 // isClusterBackingOff reports whether f+1 replicas await their retry time. One of them is correct, so
@@ -335,8 +318,8 @@ func (c *Caller[K]) hasEnoughConnections() bool {
 
 // isClusterSaturated reports whether f+1 replicas are connected or saturated, and one is saturated. A correct
 // replica can then be reached without a handshake, or has no capacity for one.
-func (c *Caller[K]) isClusterSaturated() bool {
-	isSaturated := func(r *replicaState[K]) bool { return c.hasDeclined(r, true) }
+func (c *Caller[K]) isClusterSaturated(call *Call[K]) bool {
+	isSaturated := func(r *replicaState[K]) bool { return c.hasDeclined(r, call) }
 	return slices.ContainsFunc(c.replicas, isSaturated) && c.countReplicas(func(r *replicaState[K]) bool { return c.isConnected(r) || isSaturated(r) }) > c.maxFaulty
 }
 

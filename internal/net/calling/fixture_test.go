@@ -47,6 +47,8 @@ type fixture struct {
 	replicas    []*replica
 	resultCount int
 	rejections  [][]calling.Failure[*replica]
+	// admitsLateDials limits ErrDialDeclined to the attempts whose Urgency is Ordinary.
+	admitsLateDials bool
 }
 
 func newFixture(t *testing.T) *fixture { return newSeededFixture(t, 1) }
@@ -78,7 +80,8 @@ func (f *fixture) sendAttempt(a *attempt) (cancel func()) {
 		if r.dropsDials {
 			return
 		}
-		if r.state != calling.Connected && r.dialErr != nil && (a.IsOptional || !errors.Is(r.dialErr, calling.ErrDialDeclined)) {
+		mayBeDeclined := a.IsOptional && (a.Urgency == calling.Ordinary || !f.admitsLateDials)
+		if r.state != calling.Connected && r.dialErr != nil && (mayBeDeclined || !errors.Is(r.dialErr, calling.ErrDialDeclined)) {
 			r.state = calling.Disconnected
 			f.finishAttempt(a, r.dialErr)
 			return

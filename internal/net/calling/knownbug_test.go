@@ -7,18 +7,15 @@ import (
 	"github.com/lomafreight/septet/internal/net/calling"
 )
 
-// This is an expected failure: it passes only while the bug shows. The request should commit soon, since six correct
-// replicas are idle after its first second. See journal/bug-liar-holds-hosts-under-load.md.
-func TestKnownBugLiarHoldsARequestAfterALoad(t *testing.T) {
+// This is an expected failure: it passes only while the bug shows. The request should commit soon, but replicas whose
+// syncs are late decline even its late dials. See journal/bug-liar-holds-hosts-under-load.md.
+func TestKnownBugLiarHoldsARequestWhileSyncsAreLate(t *testing.T) {
 	f := newFixture(t)
 	f.replicas[0].behaviour = discardAttempt
 	setDialError(f.replicas[1:], calling.ErrDialDeclined)
 	f.startRequests(1)
-	f.RunFor(time.Second)
-	setDialError(f.replicas[1:], nil)
-	f.RunFor(10 * time.Second)
-	if f.resultCount > 0 {
-		t.Error("the request committed within 10s of the load, so the bug is fixed: invert this test, and remove the known issue")
+	if f.RunFor(20 * time.Second); f.resultCount > 0 {
+		t.Error("the request committed within 20s, so the bug is fixed: invert this test, and remove the known issue")
 	}
-	f.requireResults(1, 15*time.Second)
+	f.requireResults(1, 16*time.Second)
 }

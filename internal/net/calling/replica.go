@@ -97,6 +97,8 @@ type replicaState[K comparable] struct {
 	// The last ErrDialDeclined came at declinedAt and applies until declineEnd. IsSaturated says that it was an ErrSaturated.
 	declinedAt, declineEnd time.Duration
 	isSaturated            bool
+	// hedgeUrgency is that of the last attempt that could end in an ErrDialDeclined.
+	hedgeUrgency Urgency
 	// err is the failure at failedAt. A result clears it, and the penalty.
 	err                  error
 	failedAt, penaltyEnd time.Duration

@@ -24,6 +24,10 @@ const (
 	congestionDuration = 2 * time.Second
 )
 
+// MaxLateHedgeLatency is the latency up to which a Server admits a late sync. A paced resolver hedges after 1.45 s,
+// with as much left. So the reply is in time, and admission ends before the whole fleet hedges.
+const MaxLateHedgeLatency = 1200 * time.Millisecond
+
 // A congestionMeter samples the delivery of the writes to all clients.
 type congestionMeter struct {
 	mutex     sync.Mutex
@@ -31,8 +35,8 @@ type congestionMeter struct {
 	// writtenKeys holds the keys of this period, and previousKeyCount counts those of the last.
 	writtenKeys      map[string]bool
 	previousKeyCount int
-	// late judges each sample by the meter's usual limit, and stale by staleDelay.
-	late, stale sampleWindow
+	// late judges each sample by the meter's usual limit, slow by MaxLateHedgeLatency, and stale by staleDelay.
+	late, slow, stale sampleWindow
 }
 
 // A sampleWindow says whether most recent samples have exceeded one limit.
@@ -75,6 +79,7 @@ func (c *Conn) StartSync() {
 		})
 	}
 	scheduleSample(&meter.late, 2*maxDeliveryDelay)
+	scheduleSample(&meter.slow, MaxLateHedgeLatency)
 	scheduleSample(&meter.stale, staleDelay)
 }
 
@@ -101,6 +106,7 @@ func (m *congestionMeter) recordWrite(key string, socket controller, queueDelay 
 		})
 	}
 	scheduleSample(&m.late, maxDeliveryDelay)
+	scheduleSample(&m.slow, MaxLateHedgeLatency)
 	scheduleSample(&m.stale, staleDelay)
 }
 

@@ -15,6 +15,7 @@ const (
 	alpnHedge         = "septet-speculative"
 	alpnSync          = "septet-sync"
 	alpnOverdue       = "septet-overdue"
+	alpnLate          = "septet-late"
 	alpnPrimaryPrefix = "septet-primary/"
 )
 
@@ -31,6 +32,9 @@ type Hedge struct {
 	IsSync bool
 	// IsOverdue marks a client that has long been stale. It is declined only if the Server's own clients are stale too.
 	IsOverdue bool
+	// IsLate marks a client whose requests make no progress, and exempts it from a backlog of requests. With IsSync it marks
+	// one that is about to become stale, for which only a latency above MaxLateHedgeLatency counts as load.
+	IsLate bool
 }
 
 func (h Hedge) listProtocols() []string {
@@ -40,6 +44,9 @@ func (h Hedge) listProtocols() []string {
 	}
 	if h.IsOverdue {
 		protocols = append(protocols, alpnOverdue)
+	}
+	if h.IsLate {
+		protocols = append(protocols, alpnLate)
 	}
 	return protocols
 }
@@ -53,6 +60,7 @@ func parseHedge(protocols []string) (hedge Hedge, isHedge bool) {
 		}
 	}
 	hedge.IsSync, hedge.IsOverdue = slices.Contains(protocols, alpnSync), slices.Contains(protocols, alpnOverdue)
+	hedge.IsLate = slices.Contains(protocols, alpnLate)
 	return hedge, slices.Contains(protocols, alpnHedge)
 }
 
@@ -64,7 +72,10 @@ func (s *Server) DeclinesHedge(hedge Hedge) bool {
 		return (a.output.stale.isExceeded() || a.syncs.stale.isExceeded()) && s.mayDecline(hedge)
 	}
 	isNearlyFull := a.clients.CountWithoutLargestSource() >= a.maxClients-a.unidentifiedReserve
-	isLoaded := isNearlyFull || a.output.late.isExceeded() || a.syncs.late.isExceeded() || !hedge.IsSync && a.isBacklogged.Load()
+	if hedge.IsLate && hedge.IsSync {
+		return (isNearlyFull || a.output.slow.isExceeded() || a.syncs.slow.isExceeded()) && s.mayDecline(hedge)
+	}
+	isLoaded := isNearlyFull || a.output.late.isExceeded() || a.syncs.late.isExceeded() || !hedge.IsSync && !hedge.IsLate && a.isBacklogged.Load()
 	return isLoaded && s.mayDecline(hedge)
 }
 

@@ -41,6 +41,7 @@ func TestBacklogDeclinesOnlyTheRequestHedgesOfALargeFleet(t *testing.T) {
 	n.expectDecline(Hedge{}, false)
 	n.expectDecline(Hedge{}, true)
 	n.expectVerdict(Hedge{IsSync: true}, false)
+	n.expectDecline(Hedge{IsLate: true}, false)
 	requireEcho(t, n.dialAsClient(nil), []byte{1})
 	n.SetBacklogged(false)
 	for range 10_000 { // There is no quota that a liar could exhaust.
@@ -72,17 +73,18 @@ func TestLoadedServerAcceptsTheClientsOfASilentPeer(t *testing.T) {
 func TestSyncLatencyDecidesWhichHedgesAreDeclined(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		name                                string
-		latency                             time.Duration
-		endSync                             func(*Conn)
-		declinesHedge, declinesOverdueHedge bool
+		name                                                   string
+		latency                                                time.Duration
+		endSync                                                func(*Conn)
+		declinesHedge, declinesLateHedge, declinesOverdueHedge bool
 	}{
-		{"timely", 700 * time.Millisecond, (*Conn).FinishSync, false, false},
-		{"late", 900 * time.Millisecond, (*Conn).FinishSync, true, false},
-		{"nearly stale", 2400 * time.Millisecond, (*Conn).FinishSync, true, false},
-		{"stale", 2600 * time.Millisecond, (*Conn).FinishSync, true, true},
-		{"unanswered", 0, func(*Conn) {}, true, true},
-		{"declined", 0, (*Conn).DiscardSync, false, false},
+		{"timely", 700 * time.Millisecond, (*Conn).FinishSync, false, false, false},
+		{"late", 900 * time.Millisecond, (*Conn).FinishSync, true, false, false},
+		{"slow", 1300 * time.Millisecond, (*Conn).FinishSync, true, true, false},
+		{"nearly stale", 2400 * time.Millisecond, (*Conn).FinishSync, true, true, false},
+		{"stale", 2600 * time.Millisecond, (*Conn).FinishSync, true, true, true},
+		{"unanswered", 0, func(*Conn) {}, true, true, true},
+		{"declined", 0, (*Conn).DiscardSync, false, false, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -94,7 +96,9 @@ func TestSyncLatencyDecidesWhichHedgesAreDeclined(t *testing.T) {
 				}
 				time.Sleep(2700 * time.Millisecond)
 				n.expectVerdict(Hedge{}, test.declinesHedge)
+				n.expectVerdict(Hedge{IsLate: true}, test.declinesHedge)
 				n.expectVerdict(Hedge{IsSync: true}, test.declinesHedge)
+				n.expectVerdict(Hedge{IsSync: true, IsLate: true}, test.declinesLateHedge)
 				n.expectVerdict(Hedge{IsSync: true, IsOverdue: true}, test.declinesOverdueHedge)
 			})
 		})
@@ -141,6 +145,7 @@ func TestConnectionsOfOneSourceDeclineNoHedge(t *testing.T) {
 		for index := range n.config.MaxClients - 1 {
 			n.occupyClientSlot(index % sourceCount)
 		}
+		n.expectVerdict(Hedge{IsSync: true, IsLate: true}, isDeclined)
 		n.expectDecline(Hedge{IsSync: true}, isDeclined)
 		n.expectVerdict(Hedge{IsSync: true, IsOverdue: true}, false)
 	}

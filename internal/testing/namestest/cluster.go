@@ -16,6 +16,7 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
@@ -97,7 +98,8 @@ func NewCluster(scheduler sched.Scheduler, delay time.Duration, edits ...func(*n
 			OnPeerAhead: func(schema.MemberID, int64) { replica.AheadHints++ },
 			IsCongested: func() bool { return replica.IsCongested },
 			DeclinesHedge: func(hedge names.Hedge) bool {
-				isLoaded := replica.IsCongested && (!hedge.IsOverdue || replica.ReplyDelay > names.MaxStaleness/2)
+				isLoaded := replica.IsCongested && (!hedge.IsOverdue || replica.ReplyDelay > names.MaxStaleness/2) &&
+					(!hedge.IsLate || replica.ReplyDelay > transport.MaxLateHedgeLatency)
 				return isLoaded && (hedge.Primary == 0 || !c.Replicas[hedge.Primary-1].Down)
 			},
 		}
