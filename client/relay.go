@@ -42,15 +42,15 @@ func (u *upstream) FetchConsistency(older, newer schema.Tree, done func(schema.P
 }
 
 // CheckKeys implements clienthook.Upstream.
-func (u *upstream) CheckKeys(keys []schema.PublicKey, done func(accounts []schema.Hash, err error)) {
+func (u *upstream) CheckKeys(keys []schema.PublicKey, minAge time.Duration, done func(accounts []schema.Hash, err error)) {
 	var accounts []schema.Hash
 	var err error
-	u.loop.Go(sched.Urgent, func() { accounts, err = u.fetchKeyAccounts(keys) }, func() { done(accounts, err) })
+	u.loop.Go(sched.Urgent, func() { accounts, err = u.fetchKeyAccounts(keys, minAge) }, func() { done(accounts, err) })
 }
 
-// fetchKeyAccounts lets one replica admit a key, since that replica could disclose the names itself.
+// fetchKeyAccounts lets one replica that has reached minAge admit a key, since that replica could disclose the names itself.
 // It asks up to f more about a denied key.
-func (u *upstream) fetchKeyAccounts(keys []schema.PublicKey) ([]schema.Hash, error) {
+func (u *upstream) fetchKeyAccounts(keys []schema.PublicKey, minAge time.Duration) ([]schema.Hash, error) {
 	ctx, cancel := context.WithTimeout(u.client.lifetime, upstreamTimeout)
 	defer cancel()
 	accountByKey, denied := map[schema.PublicKey]schema.Hash{}, keys
@@ -58,6 +58,9 @@ func (u *upstream) fetchKeyAccounts(keys []schema.PublicKey) ([]schema.Hash, err
 		check := newCall(u.client, &protocol.GetKeyAccounts{CheckKeys: protocol.CheckKeys{Keys: denied}}, func(reply *protocol.KeyAccountsReply) error {
 			if len(reply.Accounts) != len(denied) {
 				return invalid.Errorf("reply has %d accounts, expected %d", len(reply.Accounts), len(denied))
+			}
+			if reply.Age < minAge {
+				return schema.Refuse(schema.Unavailable, "its state has log age %v, expected at least %v", reply.Age, minAge)
 			}
 			for index, key := range denied {
 				accountByKey[key] = reply.Accounts[index]

@@ -5,6 +5,7 @@ package clienthook
 
 import (
 	"context"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
@@ -30,7 +31,8 @@ var (
 type Upstream interface {
 	names.Upstream
 	// CheckKeys finds the account of each of at most protocol.MaxKeysPerCheck keys, or zero if it may not read names.
-	CheckKeys(keys []schema.PublicKey, done func(accounts []schema.Hash, err error))
+	// It ignores a replica whose state has a log age below minAge.
+	CheckKeys(keys []schema.PublicKey, minAge time.Duration, done func(accounts []schema.Hash, err error))
 	// WatchRecoveries calls callback after each admin recovery that the client verifies.
 	WatchRecoveries(callback func(isDropped func(*schema.Head) bool))
 }

@@ -1,10 +1,12 @@
 package relay
 
 import (
+	"errors"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -14,6 +16,9 @@ const (
 	// reads names. A key that is in use is checked again after half of that.
 	admissionLifetime = time.Minute
 	denialLifetime    = 10 * time.Second
+	// maxReplicaLag is the log age by which a replica that checks keys may be behind the mirror. It exceeds
+	// the interval between the batches of an idle log, since an outage may leave a replica one batch behind.
+	maxReplicaLag = 15 * time.Second
 	// Checks start at least checkInterval apart, plus keyInterval for each key: 5,000 keys a second.
 	checkInterval = 20 * time.Millisecond
 	keyInterval   = 200 * time.Microsecond
@@ -42,8 +47,20 @@ type keyPermits struct {
 	permits map[*permit]struct{}
 }
 
-// checkFunc is clienthook.Upstream.CheckKeys.
+// checkFunc is clienthook.Upstream.CheckKeys without its minAge.
 type checkFunc func(keys []schema.PublicKey, done func(accounts []schema.Hash, err error))
+
+// newKeyCheck returns a checkFunc that ignores the replicas that are behind the mirror's head. Those may lack a
+// revocation that precedes the names which the relay serves.
+func newKeyCheck(upstream clienthook.Upstream, getHead func() *schema.Head) checkFunc {
+	return func(keys []schema.PublicKey, done func([]schema.Hash, error)) {
+		if head := getHead(); head != nil {
+			upstream.CheckKeys(keys, head.Seal.Age-maxReplicaLag, done)
+		} else {
+			done(nil, errors.New("the mirror has no head yet"))
+		}
+	}
+}
 
 // admission asks the replicas which keys may read names, one batch at a time. It runs on the loop.
 type admission struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -147,5 +148,31 @@ func TestClosedPermitsLeaveNoAccount(t *testing.T) {
 	f.clock.RunFor(time.Second)
 	if count := len(f.permitsByAccount); count != 0 {
 		t.Errorf("account count is %d, expected 0", count)
+	}
+}
+
+// A recordingUpstream records the minAge of each check.
+type recordingUpstream struct {
+	clienthook.Upstream
+	minAges []time.Duration
+}
+
+func (u *recordingUpstream) CheckKeys(_ []schema.PublicKey, minAge time.Duration, _ func([]schema.Hash, error)) {
+	u.minAges = append(u.minAges, minAge)
+}
+
+func TestKeyCheckRequiresTheAgeOfTheMirror(t *testing.T) {
+	var head *schema.Head
+	var checkErr error
+	upstream := new(recordingUpstream)
+	checkKeys := newKeyCheck(upstream, func() *schema.Head { return head })
+	checkKeys(nil, func(_ []schema.Hash, err error) { checkErr = err })
+	if checkErr == nil {
+		t.Error("a check without a head has not failed")
+	}
+	head = &schema.Head{Seal: schema.Seal{Age: time.Hour}}
+	checkKeys(nil, nil)
+	if expected := time.Hour - maxReplicaLag; len(upstream.minAges) != 1 || upstream.minAges[0] != expected {
+		t.Errorf("minAges are %v, expected only %v", upstream.minAges, expected)
 	}
 }

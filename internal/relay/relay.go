@@ -114,7 +114,8 @@ func (p *process) serveNames(ctx context.Context, listener net.Listener) (err er
 	if upstream == nil {
 		return nil
 	}
-	s := &service{process: p, ctx: ctx, admission: newAdmission(p.loop, upstream.CheckKeys)}
+	s := &service{process: p, ctx: ctx}
+	s.admission = newAdmission(p.loop, newKeyCheck(upstream, func() *schema.Head { return s.names.Status().Head }))
 	s.names, err = names.NewRelay(p.loop, upstream, rand.Reader, func() bool { return s.server.IsCongested() }, func(names.Hedge) bool {
 		return s.server.DeclinesHedge(transport.Hedge{IsSync: true})
 	})

@@ -221,10 +221,15 @@ type GetKeyAccounts struct{ CheckKeys }
 type KeyAccountsReply struct {
 	// Accounts has the hash of each key's account, or zero if that key may not read names.
 	Accounts []schema.Hash
+	// Age is the log age of the state that the replica has read.
+	Age time.Duration
 }
 
 // Wire implements wire.Message.
-func (m *KeyAccountsReply) Wire(c *wire.Codec) { wire.List(c, &m.Accounts, MaxKeysPerCheck) }
+func (m *KeyAccountsReply) Wire(c *wire.Codec) {
+	wire.List(c, &m.Accounts, MaxKeysPerCheck)
+	schema.WireDuration(c, &m.Age)
+}
 
 // GetReceipt asks for the entry at Index under the latest head. It needs an enrolled key.
 type GetReceipt struct {

@@ -209,7 +209,7 @@ func listKeyAccounts(view *state.View, keys []schema.PublicKey) protocol.Message
 			accounts[index] = sha256.Sum256([]byte(ingress.GetAccount(view, key)))
 		}
 	}
-	return &protocol.KeyAccountsReply{Accounts: accounts}
+	return &protocol.KeyAccountsReply{Accounts: accounts, Age: view.Seal().Age}
 }
 
 func (s *Session) replyWithStatus(reply func(protocol.Message)) *schema.Refusal {

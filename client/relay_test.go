@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/clienthook"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
+)
+
+// Any f+1 replicas include a stale one, which still admits the key.
+func TestStaleReplicaCannotAdmitAKeyToARelay(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	setReply := func(account schema.Hash, age time.Duration, ids []schema.MemberID) {
+		cluster.SetFault(func(call mockcluster.Call) {
+			if _, isCheck := call.Message.(*protocol.GetKeyAccounts); isCheck {
+				call.Reply(&protocol.KeyAccountsReply{Accounts: []schema.Hash{account}, Age: age})
+			} else {
+				call.Serve(call.Reply)
+			}
+		}, ids...)
+	}
+	setReply(schema.Hash{1}, time.Minute, allMembers[:5])
+	setReply(schema.Hash{}, time.Hour, allMembers[5:])
+	loop := sched.NewLoop()
+	upstream, err := clienthook.NewUpstream(ctx, newClient(t, cluster), loop)
+	testutil.RequireNoError(t, err)
+	go loop.Run(ctx)
+
+	for _, minAge := range []time.Duration{time.Minute, time.Hour} {
+		var accounts []schema.Hash
+		waitUntil(ctx, t, "a check succeeds", func() bool {
+			results := make(chan []schema.Hash, 1)
+			loop.Post(func() {
+				upstream.CheckKeys([]schema.PublicKey{{1}}, minAge, func(accounts []schema.Hash, _ error) { results <- accounts })
+			})
+			select {
+			case accounts = <-results:
+			case <-ctx.Done():
+			}
+			return accounts != nil
+		})
+		if isAdmitted := accounts[0] != (schema.Hash{}); isAdmitted != (minAge == time.Minute) {
+			t.Errorf("isAdmitted = %v for minAge %v", isAdmitted, minAge)
+		}
+	}
+}
