@@ -13,7 +13,6 @@ import (
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/log/tiles"
 	"github.com/lomafreight/septet/internal/testing/testutil"
-	"github.com/lomafreight/septet/schema"
 )
 
 func (f *fixture) openMirrorTree() *logclient.Tree {
@@ -110,14 +109,9 @@ func TestRepairKeepsTheIntactCopyOfTheBundleBeforeAGap(t *testing.T) {
 func TestRepairKeepsAFirstSnapshotThatAShortenedRetentionJustified(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	setRetention := func(retention time.Duration) {
-		parameters := *f.Machine.View().Parameters()
-		parameters.Retention = retention
-		f.Execute(f.Sign("admin", &schema.SetParameters{Parameters: parameters}))
-	}
-	setRetention(100 * time.Hour)
+	f.setRetention(100 * time.Hour)
 	f.growAndPrune()
-	setRetention(2 * time.Hour)
+	f.setRetention(2 * time.Hour)
 	f.grow(time.Hour)
 	first := testutil.Must(f.sync(false))
 	path := filepath.Join(f.path, logclient.FirstSnapshotPath)

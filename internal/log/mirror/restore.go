@@ -17,6 +17,7 @@ import (
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -59,7 +60,7 @@ func Restore(ctx context.Context, client *logclient.Client, dataDirectory string
 		err = copyLedger(ctx, tree, directory, logger)
 	}
 	if err == nil {
-		restored, err = saveLatestSnapshot(tree, directory, logger)
+		restored, err = saveLatestSnapshot(ctx, tree, directory, logger)
 	}
 	if err != nil {
 		names, _ := listData(directory)
@@ -154,7 +155,7 @@ func fillTiles(ctx context.Context, tree *logclient.Tree, log *logstore.Store) e
 }
 
 // saveLatestSnapshot replays the restored log once, so that the replica starts without doing so.
-func saveLatestSnapshot(tree *logclient.Tree, directory disk.FS, logger *slog.Logger) (restored *RestoredLog, err error) {
+func saveLatestSnapshot(ctx context.Context, tree *logclient.Tree, directory disk.FS, logger *slog.Logger) (restored *RestoredLog, err error) {
 	opened, stored, err := ledger.Open(directory, tree.Chain.Genesis(), logger)
 	if err != nil {
 		return nil, err
@@ -163,6 +164,29 @@ func saveLatestSnapshot(tree *logclient.Tree, directory disk.FS, logger *slog.Lo
 	if opened.NeedsSnapshot() {
 		return nil, errors.New("the state cannot be rebuilt from the restored log")
 	}
+	view := stored.Batches[len(stored.Batches)-1].View
+	if err := ensureReplayStart(ctx, tree, opened, view); err != nil {
+		return nil, err
+	}
 	restored = &RestoredLog{Tree: tree.Head.Tree, FirstIndex: opened.Log.FirstIndex()}
-	return restored, opened.SaveSnapshot(tree.Head, stored.Batches[len(stored.Batches)-1].View)
+	return restored, opened.SaveSnapshot(tree.Head, view)
+}
+
+// ensureReplayStart stores the oldest snapshot of the sources, if the recent one is younger than the retention of view.
+// If that is no replay start either, it prunes the entries before it, as an earlier retention allowed the sources to.
+func ensureReplayStart(ctx context.Context, tree *logclient.Tree, opened *ledger.Ledger, view *state.View) error {
+	if opened.HasReplayStart() {
+		return nil
+	}
+	head, machine, err := tree.ReadSnapshot(ctx, opened.Log.FirstIndex())
+	if err == nil {
+		err = opened.SaveSnapshot(head, machine.View())
+	}
+	if err == nil {
+		_, err = opened.ListSnapshotNeeds(tree.Chain, view.Seal().Age, view.Parameters().Retention) // finds the replay start
+	}
+	if err != nil || opened.HasReplayStart() {
+		return err
+	}
+	return opened.Log.Prune(head.Size)
 }

@@ -2,12 +2,16 @@ package mirror
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 )
 
 // A replica that is catching up serves the link of a new epoch before it has the entries. A restored
@@ -31,4 +35,41 @@ func TestRestoreOmitsLinksBeyondTheHead(t *testing.T) {
 	if stored.Head.Tree != version.Head.Tree || stored.Chain.Epoch() != expectedEpoch {
 		t.Errorf("restored size %d and epoch %d, expected %d and %d", stored.Head.Size, stored.Chain.Epoch(), version.Head.Size, expectedEpoch)
 	}
+}
+
+// Only a retention that has since been raised justifies the mirror's recent snapshot.
+func TestRestoredLogHasAReplayStartAfterALoweredRetention(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.growAndPrune()
+	first := testutil.Must(f.sync(false))
+	f.setRetention(100 * time.Hour)
+	f.grow(2 * time.Hour)
+	f.SaveSnapshot()
+	f.grow(2 * time.Hour)
+	f.setRetention(time.Hour)
+	f.setRetention(100 * time.Hour)
+	f.grow(time.Minute)
+	testutil.Must(f.sync(false))
+
+	for _, hasFirstSnapshot := range []bool{true, false} {
+		if !hasFirstSnapshot {
+			testutil.RequireNoError(t, os.Remove(filepath.Join(f.path, logclient.FirstSnapshotPath)))
+		}
+		data, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+		restored := testutil.Must(Restore(t.Context(), f.open(f.path), data, logger))
+		opened, _, err := ledger.Open(disk.Directory(data), f.GetChain().Genesis(), logger)
+		testutil.RequireNoError(t, err)
+		if !opened.HoldsRetainedLog() || restored.FirstIndex != opened.Log.FirstIndex() || (restored.FirstIndex == first.FirstIndex) != hasFirstSnapshot {
+			t.Errorf("with hasFirstSnapshot = %v, HoldsRetainedLog = %v from index %d, and the mirror starts at %d",
+				hasFirstSnapshot, opened.HoldsRetainedLog(), restored.FirstIndex, first.FirstIndex)
+		}
+		testutil.RequireNoError(t, opened.Close())
+	}
+}
+
+func (f *fixture) setRetention(retention time.Duration) {
+	parameters := *f.Machine.View().Parameters()
+	parameters.Retention = retention
+	f.Execute(f.Sign("admin", &schema.SetParameters{Parameters: parameters}))
 }
