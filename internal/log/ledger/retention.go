@@ -82,8 +82,8 @@ func listPruningNeeds(names []snapshotName, age, retention time.Duration) []AgeR
 	return []AgeRange{{Min: startAge + time.Millisecond, Max: age - retention}}
 }
 
-// AbandonBundles prunes up to the last missing bundle before firstIndex, which a correct replica must
-// have pruned. If the replay start needed those entries, ListSnapshotNeeds then asks for another.
+// AbandonBundles prunes up to the last missing bundle before firstIndex, which a correct replica must have pruned
+// unless no member stores it. If the replay start needed those entries, ListSnapshotNeeds then asks for another.
 func (l *Ledger) AbandonBundles(firstIndex int64) error {
 	end := l.Log.FindMissingEnd(firstIndex)
 	if end == 0 {

@@ -46,6 +46,33 @@ func (c *Config) getCommonFirstIndex() int64 {
 	return 0
 }
 
+// findUnavailableEnd returns the index up to which some source has pruned and no member stores an entry. After an
+// admin recovery, at most f of the members that have pruned may be left. A member that does not answer may store
+// the entries, unless the admins accept their loss. Pruning up to the result deletes nothing.
+func (c *Config) findUnavailableEnd() int64 {
+	var prunedEnd int64
+	storedIndex, lackingCount := c.Ledger.Log.FindFirstStoredIndex(), 0
+	for _, source := range c.Peers.ListResponsiveMembers() {
+		if source.Announced.FirstStoredIndex < storedIndex {
+			return 0
+		}
+		prunedEnd = max(prunedEnd, source.Announced.FirstIndex)
+		lackingCount++
+	}
+	membership := c.GetChain().Latest()
+	requiredCount := len(membership.Members)
+	if _, view := c.GetCommitted(); view.AcceptsLogLoss() {
+		requiredCount = membership.Quorum()
+	}
+	if c.Peers.IsMember() {
+		lackingCount++
+	}
+	if prunedEnd < storedIndex || lackingCount < requiredCount {
+		return 0
+	}
+	return storedIndex
+}
+
 // A fetchTimer times one request at a time.
 type fetchTimer struct {
 	isRunning      bool

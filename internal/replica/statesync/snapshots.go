@@ -157,7 +157,7 @@ func (m *snapshotMaintenance) saveAndPrune(save func() error, done func()) {
 func (m *snapshotMaintenance) runJob(work func() error, done func()) {
 	m.isRunning = true
 	_, view := m.GetCommitted()
-	chain, firstIndex := m.GetChain(), m.getCommonFirstIndex()
+	chain, firstIndex := m.GetChain(), max(m.getCommonFirstIndex(), m.findUnavailableEnd())
 	var needs ledger.SnapshotNeeds
 	var err, listErr error
 	m.Scheduler.Go(sched.Urgent, func() {

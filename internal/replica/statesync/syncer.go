@@ -18,6 +18,7 @@ type Config struct {
 	env.Env
 	Peers interface {
 		ListResponsiveMembers() []*peers.Peer
+		IsMember() bool
 		Send(to schema.MemberID, message peermsg.Message)
 		SendEncoded(to schema.MemberID, payload []byte)
 		ReportFault(id schema.MemberID, err error)

@@ -200,3 +200,33 @@ func TestBackfillEndsAfterTheRetentionIsRaised(t *testing.T) {
 	waitForBackfill(t, returning)
 	requireReplayFromSnapshot(t, returning)
 }
+
+// Only the two survivors have pruned, and no snapshot is older than the new retention. The absent member could hold the entries.
+func TestBackfillEndsAfterARecoveryWithTwoSurvivors(t *testing.T) {
+	cluster, workload := bootPruningCluster(t)
+	lost, survivors := cluster.Replicas[2:], cluster.Replicas[:2]
+	require(t, cluster.RunUntil(time.Minute, "entries are pruned", func() bool {
+		return min(survivors[0].Node.Log().FirstIndex(), survivors[1].Node.Log().FirstIndex()) > 0
+	}))
+	parameters := cluster.Genesis.Parameters
+	parameters.Retention = 90 * 24 * time.Hour
+	require(t, workload.Administer(&schema.SetParameters{Parameters: parameters}))
+	require(t, cluster.RunFor(time.Second/2))
+	absent, present := lost[0], lost[1:]
+	absent.WipeData()
+	restartAsLearners(t, cluster, present)
+	require(t, cluster.RunFor(10*time.Second))
+	recoverWithTerms(t, workload.Client, present, survivors)
+	require(t, cluster.WaitUntilServing(time.Minute, present...))
+	require(t, cluster.RunFor(3*time.Second))
+	if firstIndex := present[0].Node.Log().FirstIndex(); firstIndex != 0 {
+		t.Fatalf("the first index is %d while %s is absent, expected 0", firstIndex, absent.Name)
+	}
+
+	absent.Start()
+	require(t, cluster.WaitUntilServing(time.Minute, absent))
+	for _, replica := range lost {
+		waitForBackfill(t, replica)
+	}
+	requireReplayFromSnapshot(t, present[0])
+}
