@@ -105,7 +105,7 @@ func makeSamples() (samples []namedMessage) {
 	for _, operation := range sampleOperations {
 		samples = append(samples, namedMessage{fmt.Sprintf("request %T", operation), &Request{Operation: makeFilled(operation)}})
 	}
-	for _, entry := range []Entry{&Genesis{}, &Seal{}, &CertificateEntry{}, &ChangeEntry{}, &RootEntry{}, &RevocationListEntry{}, &BundleEntry{}, &PaddingEntry{}} {
+	for _, entry := range []Entry{&Genesis{}, &Seal{}, &CertificateEntry{}, &ChangeEntry{}, &RootEntry{}, &RevocationListEntry{}, &BundleEntry{}, &PaddingEntry{}, &LostEpochsEntry{}} {
 		samples = append(samples, namedMessage{fmt.Sprintf("entry %T", entry), &versionedEntry{makeFilled(entry)}})
 	}
 	for _, message := range []wire.Message{&SignedGenesis{}, &Membership{}, &Endpoint{}, &Head{}, &EpochLink{}, &Receipt{}, &RecoveryRecord{}, &Refusal{}} {

@@ -11,7 +11,7 @@ import (
 const MaxEntryLength = 65535
 
 // An Entry is a leaf of the log: a *Genesis, *Seal, *CertificateEntry, *ChangeEntry, *RootEntry,
-// *RevocationListEntry, *BundleEntry or *PaddingEntry. Its encoding is the format version, a type tag and the fields.
+// *RevocationListEntry, *BundleEntry, *PaddingEntry or *LostEpochsEntry. Its encoding is the format version, a type tag and the fields.
 type Entry interface {
 	Wire(*Codec)
 	isEntry()
@@ -22,7 +22,7 @@ const sealTag = 2
 // The tags are part of the log format: never renumber them.
 var entries = wire.NewUnion(map[uint8]Entry{
 	1: &Genesis{}, sealTag: &Seal{}, 3: &CertificateEntry{}, 4: &ChangeEntry{}, 5: &RootEntry{}, 6: &RevocationListEntry{}, 7: &BundleEntry{},
-	8: &PaddingEntry{},
+	8: &PaddingEntry{}, 9: &LostEpochsEntry{},
 })
 
 func (*Genesis) isEntry()             {}
@@ -33,6 +33,7 @@ func (*RootEntry) isEntry()           {}
 func (*RevocationListEntry) isEntry() {}
 func (*BundleEntry) isEntry()         {}
 func (*PaddingEntry) isEntry()        {}
+func (*LostEpochsEntry) isEntry()     {}
 
 type versionedEntry struct{ entry Entry }
 

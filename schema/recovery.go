@@ -26,6 +26,7 @@ type Recovery struct {
 // RecoveryTerms say whose data a Recovery keeps, and what loss the admins accept.
 type RecoveryTerms struct {
 	// Epoch is the epoch in which the log resumes. Of its recoveries, that with the latest Time applies.
+	// If it is after the one in force at Head, the epoch chain keeps the links in between.
 	Epoch uint64
 	Time  Timestamp
 	// Survivors names the members that have their data. No view of Epoch starts without their view
@@ -112,8 +113,8 @@ func (r *RecoveryRecord) EndorsementMessage(genesis Hash) []byte {
 }
 
 // MayHaveDropped reports whether the log may lack the head of tree in epoch, which is any head of
-// Terms.Epoch after the recovery's tree but the boundary. A dropped head of a later epoch fails under the
+// Terms.Epoch after the recovery's tree but the boundary, and any skipped one. A dropped head of a later epoch fails under the
 // epoch chain instead.
 func (r *RecoveryRecord) MayHaveDropped(epoch uint64, tree Tree) bool {
-	return epoch == r.Terms.Epoch && tree.Size > r.Tree.Size && (r.Link == nil || tree != r.Link.Boundary.Tree)
+	return r.SkipsHead(epoch, tree.Size) || epoch == r.Terms.Epoch && tree.Size > r.Tree.Size && (r.Link == nil || tree != r.Link.Boundary.Tree)
 }

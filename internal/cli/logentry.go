@@ -45,6 +45,8 @@ func describeEntry(genesis schema.Hash, receipt *schema.Receipt, entry schema.En
 		d.Type, d.Fields = "bundle", e
 	case *schema.PaddingEntry:
 		d.Type = "padding"
+	case *schema.LostEpochsEntry:
+		d.Type, d.Fields = "lost epochs", e
 	}
 	if request := schema.RequestOf(entry); request != nil {
 		d.Operation, d.RequestID, d.Signers, d.Fields = audit.GetTypeName(request.Operation), new(request.ID(genesis)), request.Signers(), request.Operation

@@ -72,6 +72,7 @@ func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*sch
 	if err != nil {
 		return nil, err
 	}
+	membership = selectResumedEpoch(s.Chain(), recovery.Terms, membership, statuses)
 	recovery.Tree, recovery.Terms.Epoch = held.Tree, membership.Epoch
 	if err := raiseLostSize(recovery, statuses, membership, flags); err != nil {
 		return nil, err

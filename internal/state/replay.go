@@ -117,7 +117,7 @@ func (m *Machine) Replay(entries [][]byte, mode ReplayMode) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := m.runTransaction(func(t *transaction) { t.runSlot(seal.Proposer, seal.Time, batch.requests) })
+	result := m.runTransaction(func(t *transaction) { t.replayBatch(batch, seal) })
 	if err := batch.compareEntries(result); err != nil {
 		m.indexes.rollBack()
 		return nil, err

@@ -119,7 +119,7 @@ func (r *Replayer) executeBatch(batch *SealedBatch) (*View, error) {
 		return nil, err
 	}
 	t := newTransaction(r.executed, r.machine.indexes, r.machine.indexes.recordCache, &r.records, &r.records.updates[partEndpoints])
-	t.runSlot(seal.Proposer, seal.Time, batch.requests)
+	t.replayBatch(batch, seal)
 	t.encodePendingCertificates()
 	result := t.appendSeal(seal.StateRoot, seal.NameRoot)
 	if err := batch.compareEntries(result); err != nil {

@@ -27,6 +27,8 @@ type witness struct {
 	isMinority bool
 	// isInternal marks a head from the Auditor's own state or from an epoch chain.
 	isInternal bool
+	// isBoundary marks a head from the audited epoch chain.
+	isBoundary bool
 }
 
 // collectHeads returns the end of the log, and every head that must be a prefix of its tree.
@@ -70,7 +72,7 @@ func (a *Auditor) listWitnesses(chain *verify.Chain, claims []logclient.Claim, f
 	}
 	for _, link := range chain.LinksFrom(0) {
 		if link.Boundary.Size > a.getSize() {
-			witnesses = append(witnesses, witness{source: "the epoch chain", head: &link.Boundary, isInternal: true})
+			witnesses = append(witnesses, witness{source: "the epoch chain", head: &link.Boundary, isInternal: true, isBoundary: true})
 		}
 	}
 	return witnesses

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,7 +13,9 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/evidence"
 	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
 
 // lossName is the file of a reported Loss. It is no evidence, since it accuses nobody.
@@ -85,6 +88,8 @@ func (a *Auditor) checkRecoveries(ctx context.Context, tree *logclient.Tree, wit
 			unavailableErr = fmt.Errorf("the head of %s is not in the log, which is a fork unless an admin recovery has dropped it: %w", witness.source, fetchRecords().Err)
 		case loss == nil:
 			remaining = append(remaining, witness)
+		case witness.isBoundary && a.isSkipped(tree, witness.head, fetchRecords().Records):
+			a.OnEvent(&Warning{witness.source, fmt.Sprintf("the log lacks the end of epoch %d: %v", witness.head.Seal.Epoch, loss)})
 		case witness.isMinority:
 			a.OnEvent(&Warning{witness.source, "its head is not cosigned by a quorum, and an admin recovery may have dropped it"})
 		case witness.chain != nil || witness.isInternal || evidence.ExceedsFaultBound(tree.Chain, witness.head):
@@ -112,6 +117,26 @@ func (a *Auditor) findLoss(ctx context.Context, tree *logclient.Tree, head *sche
 		return nil, err
 	}
 	return evidence.FindLoss(tree.Chain, tree.Head, head, records, a.findAdmins), ctx.Err()
+}
+
+// isSkipped reports whether a recovery has skipped the epoch that boundary ends. The chain keeps that link for good, so
+// it must not fail every audit of the recovered log.
+func (a *Auditor) isSkipped(tree *logclient.Tree, boundary *schema.Head, records []schema.RecoveryRecord) bool {
+	records = slices.DeleteFunc(slices.Clone(records), func(record schema.RecoveryRecord) bool { return !record.SkipsHead(boundary.Seal.Epoch, boundary.Size) })
+	return evidence.FindLoss(tree.Chain, tree.Head, boundary, records, a.findAdmins) != nil
+}
+
+// checkLostEpochs requires that a batch which skips epochs describes a link of chain. The log cannot hold the boundary
+// that one of its earlier entries names, so checkRecoveries has required the admins' signatures for it.
+func (a *Auditor) checkLostEpochs(chain *verify.Chain, batch *state.SealedBatch) error {
+	entry, isLostEpochs := batch.Entries()[0].(*schema.LostEpochsEntry)
+	if !isLostEpochs {
+		return nil
+	}
+	if links := chain.LinksFrom(entry.Next.Epoch - 1); len(links) > 0 && bytes.Equal(batch.Encoded()[0], schema.MarshalEntry(schema.NewLostEpochsEntry(&links[0]))) {
+		return nil
+	}
+	return fmt.Errorf("%w: entry %d skips to epoch %d by a link that is not in the epoch chain", ErrMisbehaviour, a.getSize(), entry.Next.Epoch)
 }
 
 // isOnOtherBranch reports whether head contradicts tree, or continues an epoch that has ended in it.

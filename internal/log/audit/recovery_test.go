@@ -182,13 +182,42 @@ func TestUnavailableRecoveriesProveNoFork(t *testing.T) {
 
 func TestSourceThatCanNoLongerRestoreTheClusterIsReported(t *testing.T) {
 	t.Parallel()
-	f, backup := newFixture(t), newFixture(t)
+	f, backup := newFixtureOfVersion(t, 2), newFixtureOfVersion(t, 2)
 	for rotatedCount := 1; rotatedCount <= 3; rotatedCount++ {
 		f.RotateKey(rotatedCount)
 		o := f.runAudit(Config{Directory: t.TempDir()}, f.url, backup.url)
 		isReported := slices.ContainsFunc(selectEvents[*Warning](o), func(w *Warning) bool { return strings.Contains(w.String(), "can no longer restore") })
 		if o.err != nil || isReported != (rotatedCount == 3) {
 			t.Errorf("after %d rotations, error is %v with the events %v, expected a warning only after 3", rotatedCount, o.err, o.events)
+		}
+	}
+}
+
+func TestKeyRotationsDoNotOutdateASourceOfStateVersion3(t *testing.T) {
+	t.Parallel()
+	f, backup := newFixture(t), newFixture(t)
+	for position := range 7 {
+		f.RotateKey(position)
+	}
+	f.expectBackupWarning(Config{Directory: t.TempDir()}, backup, "")
+}
+
+func TestOnlyTheAdminsCanSkipEpochs(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		signer     string
+		keepsChain bool
+	}{{"admin", true}, {"stranger", true}, {"", true}, {"", false}} {
+		f, lost := newFixture(t), newFixture(t)
+		lost.issue("web", 5)
+		lost.RotateKey(1)
+		f.SkipEpochs(lost.Log, test.keepsChain)
+		if test.signer != "" {
+			f.recoverAfter(lost, test.signer)
+		}
+		f.issue("web", 5)
+		if o := f.runAudit(Config{Directory: t.TempDir()}); test.signer == "admin" && o.err != nil || test.signer != "admin" && !errors.Is(o.err, ErrMisbehaviour) {
+			t.Errorf("%+v: error is %v, expected ErrMisbehaviour unless the admin has signed", test, o.err)
 		}
 	}
 }

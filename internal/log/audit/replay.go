@@ -49,6 +49,9 @@ func (a *Auditor) replay(ctx context.Context, tree *logclient.Tree, summary *Sum
 			return err // it follows everything that the machine has executed
 		}
 		invalid, err := replayer.Finish(group, func(batch *state.SealedBatch, view *state.View) error {
+			if err := a.checkLostEpochs(tree.Chain, batch); err != nil {
+				return err
+			}
 			return a.acceptBatch(batch, view, summary)
 		})
 		if invalid != nil {

@@ -27,7 +27,7 @@ func codeRestoreLimit(c *wire.Codec, l *restoreLimit) {
 }
 
 // warnAboutOldSources reports each source from which the cluster could no longer be restored, because the
-// members have since erased the signing keys of its head, or the shares of its sharing.
+// members have since erased signing keys or shares that a recovery cannot replace.
 func (a *Auditor) warnAboutOldSources(logEnd *logclient.LogEnd) {
 	latest := logEnd.Tree.Chain.Latest()
 	for _, claim := range logEnd.Claims {
@@ -48,7 +48,7 @@ func (a *Auditor) warnAboutOldSources(logEnd *logclient.LogEnd) {
 // describeRestoreProblem returns "" if the log of claim can restore the cluster.
 func (a *Auditor) describeRestoreProblem(claim logclient.Claim, latest *schema.Membership) string {
 	head := claim.Head
-	if earlier, err := claim.Chain.MembershipAfter(head); err == nil && !canResume(earlier, latest) {
+	if earlier, err := claim.Chain.MembershipAfter(head); err == nil && !canResume(earlier, latest) && !state.CanSkipEpochs(&head.Seal, earlier, latest) {
 		return fmt.Sprintf("can no longer restore the cluster, whose keys or members have changed since epoch %d", earlier.Epoch)
 	}
 	precedesLimit := head.Size < a.restoreLimit.size && head.Seal.Age <= a.restoreLimit.age

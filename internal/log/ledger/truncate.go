@@ -15,9 +15,9 @@ func (l *Ledger) CanTruncate(size int64) bool {
 	return err == nil
 }
 
-// Truncate removes the entries, snapshots, heads and links of chain that follow head. Unless CanTruncate
+// Truncate removes the entries, snapshots and heads that follow head, and stores keptChain. Unless CanTruncate
 // holds, it empties the log. Repeat it after a crash, and open the Ledger again afterwards.
-func (l *Ledger) Truncate(head *schema.Head, chain *verify.Chain) error {
+func (l *Ledger) Truncate(head *schema.Head, keptChain *verify.Chain) error {
 	names, err := l.listSnapshots()
 	if err != nil {
 		return err
@@ -32,7 +32,7 @@ func (l *Ledger) Truncate(head *schema.Head, chain *verify.Chain) error {
 	if err := l.SaveHeads(&Heads{Committed: head}); err != nil {
 		return err
 	}
-	if err := l.SaveChain(chain.Truncate(head.Size)); err != nil {
+	if err := l.SaveChain(keptChain); err != nil {
 		return err
 	}
 	err = l.Log.Truncate(head.Size)

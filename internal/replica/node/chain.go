@@ -91,6 +91,7 @@ func (n *Node) adoptChain() {
 	}
 	latest := n.chain.Latest()
 	if n.keys.Next != nil && latest.ByKey(schema.PublicKeyOf(n.keys.Next)) != nil {
+		n.saveChainCopy()
 		if n.stopOnError(n.keys.CompleteRotation()) {
 			return
 		}

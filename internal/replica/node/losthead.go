@@ -16,11 +16,16 @@ func (a *adminRecovery) isLostBy(request *schema.Recovery, head *schema.Head) bo
 }
 
 // isLost is isLostBy for any recovery whose epoch has not ended, or whose dropped epochs may still verify.
-// Afterwards, the epoch chain refuses head.
+// Afterwards, the epoch chain refuses head, unless isSkipped holds.
 func (a *adminRecovery) isLost(head *schema.Head) bool {
 	replayable := a.findReplayableRecovery()
-	return replayable != nil && a.isLostBy(replayable, head) && head.Seal.Epoch >= a.GetChain().Epoch() ||
+	return a.isSkipped(head) || replayable != nil && a.isLostBy(replayable, head) && head.Seal.Epoch >= a.GetChain().Epoch() ||
 		slices.ContainsFunc(a.store.Pending, func(r schema.RecoveryRecord) bool { return r.Link == nil && a.isLostBy(&r.Recovery, head) })
+}
+
+// isLinkDropped reports whether the link of boundary, which may be nil, does not belong in the epoch chain.
+func (a *adminRecovery) isLinkDropped(boundary *schema.Head) bool {
+	return a.isLost(boundary) && !a.isSkipped(boundary)
 }
 
 // isReplayable reports whether record is of an earlier epoch, and signatures of its dropped branch may form
@@ -69,7 +74,7 @@ func (a *adminRecovery) mayRepeatDroppedEpoch() bool { return a.findReplayableRe
 // discardLostHeads stops waiting for entries that an admin recovery has given up. It also runs at
 // every start, since a crash may follow the write of the recovery's record.
 func (n *Node) discardLostHeads() {
-	if n.adminRecovery.isLost(ledger.GetLastBoundary(n.chain)) {
+	if n.adminRecovery.isLinkDropped(ledger.GetLastBoundary(n.chain)) {
 		n.chain = n.chain.Truncate(n.executor.GetSize())
 		if n.stopOnError(n.ledger.SaveChain(n.chain)) {
 			return
@@ -87,7 +92,7 @@ func (n *Node) discardLostHeads() {
 // findLostBoundary returns the first boundary of links that is lost, or nil.
 func (n *Node) findLostBoundary(links []schema.EpochLink) *schema.Head {
 	for i := range links {
-		if n.adminRecovery.isLost(&links[i].Boundary) {
+		if n.adminRecovery.isLinkDropped(&links[i].Boundary) {
 			return &links[i].Boundary
 		}
 	}

@@ -142,6 +142,7 @@ func (n *Node) Start() {
 	n.discardLostHeads()
 	n.adoptChain()
 	n.committer.Start()
+	n.loadChainCopy()
 	n.consensus.ReportStoredCheckpoint()
 	n.startup.drawNonce()
 	n.stopOnError(n.openFailure)

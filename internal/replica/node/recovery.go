@@ -152,7 +152,7 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 		return nil
 	}
 	if mustTruncate {
-		epoch = a.GetChain().Truncate(request.Tree.Size).Epoch()
+		epoch = selectKeptChain(request, a.GetChain()).Epoch()
 	}
 	if request.Terms.Epoch != epoch {
 		return schema.Refuse(schema.Conflict, "the recovery is for epoch %d, and %s is in epoch %d", request.Terms.Epoch, a.Name, epoch)
@@ -161,6 +161,9 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 		return refusal
 	}
 	if mustTruncate {
+		if refusal := a.checkSkippedEpochs(request); refusal != nil {
+			return refusal
+		}
 		return a.requestTruncation(&schema.RecoveryRecord{Recovery: *request, Admins: *admins})
 	}
 	if !a.StopOnError(a.store.AddPending(request, admins)) {

@@ -70,7 +70,7 @@ func (a *adminRecovery) requestTruncation(record *schema.RecoveryRecord) *schema
 	if head := record.Terms.Head; head.Tree != record.Tree || a.GetChain().VerifyHead(head) != nil {
 		return schema.Refuse(schema.Conflict, "the recovery's head of size %d does not prove its tree of size %d", head.Size, record.Tree.Size)
 	}
-	for _, member := range a.GetChain().Truncate(record.Tree.Size).Latest().Members {
+	for _, member := range selectKeptChain(&record.Recovery, a.GetChain()).Latest().Members {
 		latest := a.GetChain().Latest().ByID(member.ID)
 		if latest != nil && latest.SigningKey != member.SigningKey && !slices.Contains(record.Terms.Abandoned, member.Name) {
 			return schema.Refuse(schema.Conflict, "a rotation after size %d has erased the signing key of %s; create another recovery", record.Tree.Size, member.Name)
@@ -94,9 +94,12 @@ func (n *Node) applyTruncation(stored *ledger.Stored) (*ledger.Stored, error) {
 	n.logger.Warn("truncating the log by admin recovery", "size", n.ledger.Log.Size(), "new_size", record.Tree.Size)
 	err = n.resetLogSizeMark(0) // the truncation may empty the log
 	if err == nil {
-		err = n.ledger.Truncate(record.Terms.Head, stored.Chain)
+		err = n.ledger.Truncate(record.Terms.Head, selectKeptChain(&record.Recovery, stored.Chain))
 	}
 	err = errors.Join(err, n.ledger.Close())
+	if err == nil && skipsEpochs(&record.Recovery, stored.Chain) {
+		err = n.padSkippedEpochs(&record.Recovery, stored.Chain)
+	}
 	store, _ := recovery.Open(directory, stored.Chain) // the peers send damaged records again
 	if err == nil && !store.Contains(&record.Recovery) {
 		err = store.AddPending(&record.Recovery, &record.Admins)

@@ -55,7 +55,7 @@ func newCatchUp(config *Config, onInstall func()) *catchUp {
 // continueCatchUp takes the next step toward the goal.
 func (c *catchUp) continueCatchUp() {
 	progress, now := c.GetProgress(), c.Scheduler.Now()
-	isAtGoal := ledger.GetHeadSize(c.goal) <= progress.Size
+	isAtGoal := ledger.GetHeadSize(c.goal) <= progress.Size || c.goal != progress.Target && c.goal.Seal.Epoch < c.GetChain().Epoch() && c.IsLost(c.goal)
 	if isAtGoal {
 		c.goal, c.goalSince = progress.Target, now
 		clear(c.refusals)

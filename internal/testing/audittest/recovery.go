@@ -1,6 +1,8 @@
 package audittest
 
 import (
+	"maps"
+
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify/verifytest"
@@ -15,6 +17,9 @@ func (l *Log) RecoverWithLostSize(admin string, lostSize int64) {
 	adminKey, endorsers := verifytest.DeriveKey(admin), l.chain.Latest().Members[:3]
 	record := schema.RecoveryRecord{Admins: schema.Admins{Threshold: 1, Keys: []schema.PublicKey{schema.PublicKeyOf(adminKey)}}}
 	record.Recovery = schema.Recovery{Tree: l.head.Tree, Terms: &schema.RecoveryTerms{Epoch: l.chain.Epoch(), Time: l.Time, LostSize: lostSize}}
+	if len(l.unstored) > 0 { // SkipEpochs has padded the log
+		record.Terms.Head = l.head
+	}
 	record.Approvals = []schema.Approval{{Key: schema.PublicKeyOf(adminKey), Signature: schema.Sign(adminKey, record.ApprovalMessage(l.hash))}}
 	l.Time += 1000
 	l.RotateKey(6)
@@ -32,4 +37,19 @@ func (l *Log) buildRecoveriesReply() *protocol.RecoveriesReply {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return &protocol.RecoveriesReply{Records: l.recoveries}
+}
+
+// SkipEpochs resumes the log in the latest epoch of lost, with its keys. Unless keepsChain is set, the
+// members cosign the padding as a boundary instead, which correct ones never do.
+func (l *Log) SkipEpochs(lost *Log, keepsChain bool) {
+	entry := schema.NewLostEpochsEntry(&lost.chain.LinksFrom(lost.chain.Epoch() - 1)[0])
+	for l.Machine.View().AcceptsLostEpochs(entry) {
+		l.unstored = append(l.unstored, l.Machine.ExecuteLostEpochs(entry).Entries...)
+	}
+	maps.Copy(l.keys, lost.keys)
+	if keepsChain {
+		l.ForgetEpochs(lost.chain)
+	} else {
+		l.Publish()
+	}
 }

@@ -1,0 +1,31 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// CanReplayTo reports whether the log can be truncated to size, and its state then be rebuilt without a peer.
+func (l *Ledger) CanReplayTo(size int64) bool {
+	intact, _, _, err := l.classifySnapshots()
+	firstIndex := l.Log.FindReadableStart()
+	return err == nil && l.CanTruncate(size) &&
+		(firstIndex == 0 || slices.ContainsFunc(intact, func(name snapshotName) bool { return firstIndex <= name.size && name.size <= size }))
+}
+
+// SkipToEpoch pads the log to the size of the boundary that starts epoch in chain, and puts that epoch's keys in force.
+func (l *Ledger) SkipToEpoch(chain *verify.Chain, epoch uint64) error {
+	links := chain.LinksFrom(epoch - 1)
+	for l.machine.View().Membership().Epoch < epoch {
+		if len(links) == 0 || l.NeedsSnapshot() || !l.machine.View().AcceptsLostEpochs(schema.NewLostEpochsEntry(&links[0])) {
+			return fmt.Errorf("the log of size %d cannot resume in epoch %d; empty the data directory and restore it again", l.Log.Size(), epoch)
+		}
+		if err := l.append(l.machine.ExecuteLostEpochs(schema.NewLostEpochsEntry(&links[0])).Entries, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A restored log may end in an epoch whose keys are erased. The members then keep the epoch chain, pad the log to its
+// last boundary without consensus, and resume in its latest epoch. See journal/bug-known-k10-mirror-before-rotation.md.
+
+// CanSkipEpochs reports whether a log that ends with seal, and has earlier in force, can resume under later.
+// The two memberships may differ only in their signing keys.
+func CanSkipEpochs(seal *schema.Seal, earlier, later *schema.Membership) bool {
+	if seal.StateVersion < 3 || later.Epoch <= earlier.Epoch || len(later.Members) != len(earlier.Members) {
+		return false
+	}
+	expected := schema.Membership{Epoch: later.Epoch, Members: slices.Clone(earlier.Members), Authority: earlier.Authority}
+	for i := range expected.Members {
+		expected.Members[i].SigningKey = later.Members[i].SigningKey
+	}
+	return bytes.Equal(wire.Marshal(&expected), wire.Marshal(later))
+}
+
+// AcceptsLostEpochs reports whether the next batch may start with entry. That and a seal must fit below its boundary.
+func (v *View) AcceptsLostEpochs(entry *schema.LostEpochsEntry) bool {
+	return CanSkipEpochs(&v.seal, v.Membership(), &entry.Next) && entry.Boundary.Size-2 >= v.logSize && entry.Slot > v.seal.Slot
+}
+
+// ExecuteLostEpochs runs the next batch of padding. AcceptsLostEpochs must hold for entry.
+func (m *Machine) ExecuteLostEpochs(entry *schema.LostEpochsEntry) *Result {
+	return m.commit(m.runTransaction(func(t *transaction) { t.runLostEpochs(entry) }))
+}
+
+// replayBatch executes a logged batch, whose last entry is seal, up to that seal.
+func (t *transaction) replayBatch(batch *SealedBatch, seal *schema.Seal) {
+	if entry, isLostEpochs := batch.entries[0].(*schema.LostEpochsEntry); isLostEpochs && t.base.AcceptsLostEpochs(entry) {
+		t.runLostEpochs(entry)
+	} else {
+		t.runSlot(seal.Proposer, seal.Time, batch.requests)
+	}
+}
+
+// runLostEpochs pads toward the boundary of entry. The batch that reaches its size takes its slot and membership.
+func (t *transaction) runLostEpochs(entry *schema.LostEpochsEntry) {
+	t.beginSlot(0, 0)
+	endSize := min(entry.Boundary.Size, t.base.logSize+MaxBatchEntries)
+	if endSize == entry.Boundary.Size-1 {
+		endSize-- // the last batch needs two entries
+	}
+	t.appendEntry(entry)
+	for t.getNextIndex() < endSize-1 {
+		t.appendEntry(&schema.PaddingEntry{})
+	}
+	if endSize < entry.Boundary.Size {
+		return
+	}
+	t.seal.Epoch, t.seal.Slot = entry.Next.Epoch-1, entry.Slot
+	members := t.editMembership().Members
+	for i, next := range entry.Next.Members {
+		if next.SigningKey != members[i].SigningKey {
+			t.storePrincipal(members[i].SigningKey, roleRetired, next.Name)
+			t.storePrincipal(next.SigningKey, roleMember, next.Name)
+			members[i].SigningKey = next.SigningKey
+		}
+	}
+	t.storeSingletons()
+}
