@@ -15,6 +15,9 @@ The survivors had prepared batches after the signed tree, and the view change ca
 
 The checker also allows the indexes of a truncating `RecordLoss` in the final log whose tree is that of a recorded loss.
 
+A review found that this trusted the log under test for the range and the truncation. The harness now records both from the signed file.
+The checker allows only those indexes, and reports a `RecordLoss` with other values (three more cases of the test).
+
 | Change of the system | Result |
 |---|---|
 | Keep the carried certificates valid | Not built. A later view of the dropped branch may have decided another batch, whose certificates have the same serial numbers. |

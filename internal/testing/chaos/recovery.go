@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/testing/history"
 	"github.com/lomafreight/septet/schema"
 )
@@ -150,7 +151,20 @@ func (e *episode) signRecovery(ctx context.Context, receipt *schema.Receipt, aba
 	if err != nil || strings.Contains(string(output), "LOSE") != (len(abandoned) > 0) {
 		return "", 0, fmt.Errorf("recovery that abandons %v is shown as %q", abandoned, output)
 	}
-	return requestPath, keptSize, nil
+	return requestPath, keptSize, e.recordSignedRecovery(requestPath)
+}
+
+// recordSignedRecovery records the terms in a request file before any replica has received it.
+func (e *episode) recordSignedRecovery(requestPath string) error {
+	file, err := config.LoadRequestFile(requestPath)
+	if err != nil {
+		return err
+	}
+	signed := file.Recovery
+	e.appendInterval(&history.Event{
+		Kind: history.KindRecovery, Start: history.Now(), KeptSize: signed.Tree.Size, LostSize: signed.Terms.LostSize, Truncating: signed.Terms.Head != nil,
+	})
+	return nil
 }
 
 // rejoinAbandoned starts a replica that holds dropped entries, and empties its data once it has exited.

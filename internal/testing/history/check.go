@@ -51,6 +51,8 @@ type checker struct {
 	// logHashes is the tree of Log.
 	logHashes storedHashes
 	losses    []*observation
+	// recoveries are the events of KindRecovery.
+	recoveries []*Event
 }
 
 // Check merges the records of one cluster and checks them against every promise. It returns an
@@ -81,6 +83,8 @@ func Check(records []*Record, options Options) (*Report, error) {
 				c.Log = append(c.Log, event.Data)
 			case event.Kind == KindLoss:
 				c.losses = append(c.losses, &observation{Event: event})
+			case event.Kind == KindRecovery:
+				c.recoveries = append(c.recoveries, event)
 			case event.Kind == KindChain:
 				err := c.chain.mergeChain(event.Data)
 				chainResults = append(chainResults, func() { c.recordResult(KeyChanges, &observation{Event: event, recorder: record.Recorder}, err) })
@@ -103,6 +107,7 @@ func Check(records []*Record, options Options) (*Report, error) {
 	c.report.EpochCount = len(c.chain.memberships)
 	c.checkWrites()
 	c.checkOutcomes()
+	c.checkLoggedLosses()
 	c.checkRevocationLists()
 	c.checkCheckpoints()
 	c.checkConsistencyProofs()
@@ -138,7 +143,7 @@ func (c *checker) addRecord(record *Record) error {
 			}
 			o.head, o.loss, o.olderHead = definition.head, definition.loss, heads[event.OlderHeadID].head
 		case KindChain, KindCheckpoint, KindIssue, KindRegister, KindDeregister, KindRevoke, KindCRL, KindEntry:
-		case KindOutage, KindDegraded, KindLoss, KindFault, KindStall, KindFailure:
+		case KindOutage, KindDegraded, KindLoss, KindRecovery, KindFault, KindStall, KindFailure:
 		default:
 			return fmt.Errorf("line %d: unknown kind %q", i+2, event.Kind)
 		}

@@ -103,7 +103,7 @@ func recordCRLAfterLoss(f *fixture, isListed bool) {
 
 // recordCRLAfterCarryOver records a certificate on either side of a RecordLoss and one below its tree, all during the loss.
 // The CRL lists that of listedInstance.
-func recordCRLAfterCarryOver(f *fixture, listedInstance string, isTruncating bool) {
+func recordCRLAfterCarryOver(f *fixture, listedInstance string, isTruncating bool) (signed *Event) {
 	serials := map[string]int{}
 	issueCertificate := func(instance string) {
 		serials[instance] = len(f.log)
@@ -116,12 +116,15 @@ func recordCRLAfterCarryOver(f *fixture, listedInstance string, isTruncating boo
 			optionalHead = encode(1, f.head)
 		}
 		issueCertificate("carried")
+		signed = f.addInterval(KindRecovery, func() {})
+		signed.KeptSize, signed.LostSize, signed.Truncating = keptSize, int64(len(f.log)), isTruncating
 		recovery := encode(2, keptSize, make([]byte, 32), 0, 0, make([]byte, 8+8), 0, 0, int64(len(f.log)), optionalHead)
 		f.commitSlot(encode(1, tagChange, f.signRequest(1, encode(tagRecordLoss, recovery))))
 		issueCertificate("later")
 	})
 	loss.KeptSize = int64(serials["carried"])
 	recordCRL(f, serials[listedInstance])
+	return signed
 }
 
 // repeatCRL repeats a CRL when delay has passed since a later revocation.
@@ -266,6 +269,12 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"CRL with a certificate after a loss without a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "later", false) }, expected{Revocation}, nil},
 		{"CRL with a certificate below a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "kept", true) }, expected{Revocation}, expected{Revocation}},
 		{"CRL with a certificate after the lost size", func(f *fixture) { recordCRLAfterCarryOver(f, "later", true) }, expected{Revocation}, nil},
+		{"CRL with a certificate after the signed lost size", func(f *fixture) {
+			signed := recordCRLAfterCarryOver(f, "carried", true)
+			signed.LostSize = signed.KeptSize
+		}, expected{Revocation}, expected{Revocation}},
+		{"RecordLoss with a larger size than was signed", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", true).LostSize-- }, expected{Revocation}, nil},
+		{"RecordLoss with an unsigned truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", true).Truncating = false }, expected{Revocation}, nil},
 		{"loss of more than was signed for", func(f *fixture) {
 			loss, _ := recordLoss(f)
 			loss.KeptSize++

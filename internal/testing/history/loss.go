@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -20,17 +21,26 @@ func (c *checker) findLoss(source *observation, tree tlog.Tree) *observation {
 	return nil
 }
 
-// listDroppedRanges returns the indexes that the admins have given up, by the RecordLoss entries of the final log.
-// A truncation must be a recorded loss. Another recovery names the batches that were in flight, even if it keeps them.
-func (c *checker) listDroppedRanges() (ranges []indexRange) {
+// isIndexDropped reports whether the admins have signed a recovery that gives up index.
+func (c *checker) isIndexDropped(index int64) bool {
+	return slices.ContainsFunc(c.recoveries, func(signed *Event) bool { return signed.KeptSize <= index && index < signed.LostSize })
+}
+
+// checkLoggedLosses requires that each RecordLoss of the final log has the values of a recovery that the admins have signed.
+func (c *checker) checkLoggedLosses() {
+	if len(c.recoveries) == 0 {
+		return // The log may have a recovery from before the records.
+	}
 	for s := range decodeSlots(c.Log) { // checkLog reports an error.
 		for _, r := range s.requests {
-			if r.tag == tagRecordLoss && (!r.isTruncating || slices.ContainsFunc(c.losses, func(loss *observation) bool { return loss.KeptSize == r.dropped.start })) {
-				ranges = append(ranges, r.dropped)
+			if r.tag == tagRecordLoss && !slices.ContainsFunc(c.recoveries, func(signed *Event) bool {
+				return r.dropped == indexRange{signed.KeptSize, signed.LostSize} && r.isTruncating == signed.Truncating
+			}) {
+				c.recordResult(Revocation, nil, fmt.Errorf("entry %d is a RecordLoss with kept_size %d, lost_size %d and truncating %t, which no signed recovery has",
+					r.index, r.dropped.start, r.dropped.end, r.isTruncating))
 			}
 		}
 	}
-	return ranges
 }
 
 // findSigners returns the members that cosign the tree that source shows. A dropped tree belongs to the

@@ -55,6 +55,7 @@ const (
 	KindOutage   Kind = "outage"   // no quorum could communicate
 	KindDegraded Kind = "degraded" // calls may fail: all calls, or those of Recorder
 	KindLoss     Kind = "loss"     // the admins gave up the entries from KeptSize on, which clients held in the interval
+	KindRecovery Kind = "recovery" // the admins signed a recovery with KeptSize, LostSize and Truncating
 	KindFault    Kind = "fault"    // a fault was injected; this excuses nothing
 	KindStall    Kind = "stall"    // the machine delayed a timer or an fsync; this excuses nothing
 	KindFailure  Kind = "failure"  // a replica exited by itself or did not recover
@@ -95,6 +96,9 @@ type Event struct {
 	Readable bool `json:"readable,omitempty"`
 	// KeptSize is the size of the tree in the recovery that the admins signed.
 	KeptSize int64 `json:"kept_size,omitempty"`
+	// LostSize is the signed size of the dropped branch, or 0. Truncating is set for --accept-loss.
+	LostSize   int64 `json:"lost_size,omitempty"`
+	Truncating bool  `json:"truncating,omitempty"`
 }
 
 // A Header is the first line of a record.

@@ -26,7 +26,7 @@ type recordedCertificate struct {
 // listCertificates returns the recorded certificates by serial number. A signed loss lets a number recur,
 // and then its latest revocation counts.
 func (c *checker) listCertificates() map[int64]recordedCertificate {
-	certificates, droppedRanges := map[int64]recordedCertificate{}, c.listDroppedRanges()
+	certificates := map[int64]recordedCertificate{}
 	for _, o := range c.listObservations(KindIssue, KindRevoke) {
 		leaf, err := x509.ParseCertificate(o.Certificate)
 		if err != nil {
@@ -35,7 +35,7 @@ func (c *checker) listCertificates() map[int64]recordedCertificate {
 		serial := leaf.SerialNumber.Int64()
 		earlier := certificates[serial]
 		certificate := recordedCertificate{notAfter: leaf.NotAfter, loss: earlier.loss, isMissing: earlier.isMissing}
-		certificate.isDropped = slices.ContainsFunc(droppedRanges, func(r indexRange) bool { return r.start <= serial && serial < r.end })
+		certificate.isDropped = c.isIndexDropped(serial)
 		if o.Kind == KindIssue && o.loss != nil && serial >= o.loss.KeptSize {
 			certificate.loss, certificate.isMissing = o.loss, earlier.isMissing || !c.isCertificateLogged(leaf)
 		}
