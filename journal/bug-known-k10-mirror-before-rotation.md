@@ -1,32 +1,41 @@
-# A mirror from just before the weekly key rotation restored nothing
+# A mirror from before the weekly key rotations restored nothing
 
 Found by a reading of the recovery's design, and shown on real processes by an independent tester.
 
 ## Symptom
 
-All seven restored replicas were unreachable, and `recover` said that there was nothing to recover.
+The restored replicas were unreachable, and `recover` failed although all key directories were intact.
 
 ## Cause
 
-All keys were due at one log age, and each member erased its earlier key. The restored log knew none of the new ones.
+Only a quorum of the keys of the mirror's epoch could continue its log, and each rotation erases one.
+Staggering the rotations under state version 3 only extended a mirror's life to two days.
 
 ## Fix
 
-Under state version 3 the members rotate one at a time, a seventh of the interval apart. A mirror then restores the cluster until
-the third rotation after it, which is at least two days by default. The members that have rotated are abandoned and replaced.
-The auditor warns about a source that is older than that, and `recover` names the cause.
+An earlier version of this note said that erasure excludes a fix. That holds only if the recovered log must end the mirror's epoch again.
+The recovery now keeps the links of the lost epochs, and resumes in the latest one, whose keys exist.
 
-A mirror of any age cannot be had together with the erasure of keys. To continue its log, a quorum of the keys of its epoch must sign the
-link that ends that epoch, and released clients accept nothing else. Keys that can do so can also fork that epoch, which is what the erasure prevents.
+- A member copies the epoch chain to its key directory before it erases a key. A restored learner whose log precedes its key loads that copy.
+- `recover --accept-loss` names the latest epoch. A member accepts that only without survivors, if it lacks that epoch's state, and if only signing keys differ.
+- Each participant pads its log to the size and slot of the last boundary. Those batches start with a `LostEpochsEntry`, and the last adopts the keys.
+- Heads of the skipped epochs count as dropped. The auditor requires the admins' record for each boundary that the log lacks, and a link for each such entry.
 
-| Option | Result |
+Retired keys sign nothing. The admins choose no key, and still need a quorum of the current members.
+
+| Option that lost | Reason |
 |---|---|
-| The old key signs its successor, and a recovery adopts that | Not built. Released agents could not follow such a chain, and a stolen retired key could name a successor too. |
-| Keep the state at each boundary in the key directory | Not built. The entries between the mirror and that boundary would be missing from the log for good. |
+| The old key signs its successor | A stolen retired key could name one too. |
+| Sign a spare boundary before each erasure | That is a quorum-signed fork. |
+| Pad through consensus | No head of the latest epoch is valid below its starting size. |
 
-The script had to pass `--abandon` for the rotated member. That copy still shows the bug in 17dd522. The expected failure in
-`test/knownbugs` now waits for three rotations.
+## Cost and limits
+
+- One entry type in state version 3, and a copy of the chain in each key directory.
+- The chain keeps boundaries that the log lacks. Replicas keep 16 records, so after 16 further recoveries a new auditor would report them as a fork.
+- A restore after a lost rotation needs `--accept-loss`, since the members now know of the loss. `sim.RecoveryToAnEarlierEpochRepeatsNoView` removes the copy to keep its case.
+- A mirror from before state version 3, a change of the members or a root rotation still restores nothing. The auditor reports it.
 
 ## Tests
 
-`state.MembersRotateTheirKeysOneAtATime`, `audit.SourceThatCanNoLongerRestoreTheClusterIsReported`
+`audit.MirrorFromBeforeThreeKeyRotationsRestoresTheCluster`, `audit.OnlyTheAdminsCanSkipEpochs`, and `lostepochs_test.go` in `sim` and `state`.

@@ -100,5 +100,5 @@ The first four end with a step of the [runbook](../docs/runbooks/recovery.md#a-r
 - If every correct member is a learner that lacks tiles, a liar chooses the head. The command cannot tell that from learners with a liar's
   snapshot and one correct survivor, so it only shows the range.
 - A member whose rotation is in lost entries has erased its earlier key. Without five others, no recovery is possible.
-  All seven keys are due at one log age, so a mirror that lags across that moment restores nothing.
+  A restore from a mirror [skips the lost epochs](bug-known-k10-mirror-before-rotation.md) instead.
 - A link that ends a later dropped epoch may verify under the recovered chain. Clients [replace it](bug-recovery-reused-epoch-numbers.md). So do [replicas](bug-dropped-link-blocks-empty-replica.md).

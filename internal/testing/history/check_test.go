@@ -272,7 +272,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"CRL with a certificate after the signed lost size", func(f *fixture) {
 			signed := recordCRLAfterCarryOver(f, "carried", true)
 			signed.LostSize = signed.KeptSize
-		}, expected{Revocation}, expected{Revocation}},
+		}, expected{Revocation}, nil},
 		{"RecordLoss with a larger size than was signed", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", true).LostSize-- }, expected{Revocation}, nil},
 		{"RecordLoss with an unsigned truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", true).Truncating = false }, expected{Revocation}, nil},
 		{"loss of more than was signed for", func(f *fixture) {

@@ -160,6 +160,8 @@ func TestRecoveryToAnEarlierEpochRepeatsNoView(t *testing.T) {
 	rotate(t, workload, abandoned)
 	commitInNextView()
 
+	require(t, abandoned.Keys.Remove("chain")) // so that no participant learns of the dropped epoch
+	require(t, abandoned.Keys.Sync())
 	votes := cluster.checker.votes
 	restoreBackup()
 	cluster.checker.votes = votes
