@@ -154,6 +154,9 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 	if mustTruncate {
 		epoch = selectKeptChain(request, a.GetChain()).Epoch()
 	}
+	if mustTruncate && request.Terms.Epoch > epoch {
+		return schema.Refuse(schema.Unavailable, "the recovery is for epoch %d, and %s has only the links to epoch %d", request.Terms.Epoch, a.Name, epoch)
+	}
 	if request.Terms.Epoch != epoch {
 		return schema.Refuse(schema.Conflict, "the recovery is for epoch %d, and %s is in epoch %d", request.Terms.Epoch, a.Name, epoch)
 	}
