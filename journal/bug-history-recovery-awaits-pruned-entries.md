@@ -6,11 +6,14 @@
 
 **Cause.** A replica skipped a bundle only once more than f members had pruned it.
 
-**Fix.** Each member announces its first stored entry. A replica also skips the bundles before its own if one member has pruned them and no member stores any.
-Every member must answer, or a quorum after `--accept-log-loss`. This deletes nothing.
+**Fix.** Each member announces its last missing bundle. A replica also prunes up to its own if that precedes a completed admin recovery, one member has pruned it and no member stores it.
+Every member must answer, or a quorum after `--accept-log-loss`.
 
-**Option that lost,** on paper: accepting a snapshot that is older than the retention in its own state. That fails if the retention was lowered after the snapshot.
+**Options that lost.**
+- Skipping only what precedes every member's first stored entry, which deletes nothing. Members that were restored from an old backup then waited at their gap.
+- On paper, accepting a snapshot that is older than the retention in its own state. That fails if the retention was lowered after the snapshot.
 
-**Cost.** If no correct member stores the oldest entries, a liar can pass their loss off as a pruning. An auditor still checks the retention.
+**Cost.** If no correct member stores a bundle from before a recovery, a liar can pass that loss off as a pruning, and the members delete the entries before it.
+An auditor still checks the retention.
 
-**Test.** `sim.TestBackfillEndsAfterARecoveryWithTwoSurvivors`.
+**Tests.** `sim.TestBackfillEndsAfterARecoveryWithTwoSurvivors` and `sim.TestRestoredMembersSkipAGapThatTwoSurvivorsHavePruned`.

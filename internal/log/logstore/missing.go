@@ -126,14 +126,6 @@ func (m *missingTiles) getFirstBundle() int64 {
 	return m.state.firstBundle
 }
 
-// findFirstStoredBundle returns the first bundle that is neither pruned nor missing.
-func (m *missingTiles) findFirstStoredBundle() int64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	missing, _ := m.state.getLevel(BundleLevel).find(m.state.firstBundle)
-	return max(m.state.firstBundle, missing.end)
-}
-
 // hasChanged reports whether the state differs from the last snapshot.
 func (m *missingTiles) hasChanged() bool {
 	m.mutex.Lock()

@@ -34,9 +34,6 @@ func (s *Store) FindReadableStart() int64 {
 	return start
 }
 
-// FindFirstStoredIndex returns the index of the first entry that is neither pruned nor missing.
-func (s *Store) FindFirstStoredIndex() int64 { return s.missing.findFirstStoredBundle() * TileWidth }
-
 // FindMissingEnd returns the index after the last missing bundle before beforeIndex, or 0.
 func (s *Store) FindMissingEnd(beforeIndex int64) int64 {
 	return s.missing.findEnd(BundleLevel, beforeIndex/TileWidth) * TileWidth

@@ -10,7 +10,7 @@ import (
 func (n *Node) buildAnnounce() *peermsg.Announce {
 	announce := &peermsg.Announce{Epoch: n.chain.Epoch(), Size: n.committer.GetSize(), Voting: n.mayVote(), Impairments: n.getImpairments(), Wait: n.intake.EstimateOwnWait()}
 	announce.FirstIndex, announce.Backfill = n.ledger.Log.FirstIndex(), n.syncer.GetBackfillStatus()
-	announce.FirstStoredIndex = n.ledger.Log.FindFirstStoredIndex()
+	announce.MissingEnd = n.ledger.Log.FindMissingEnd(announce.Size)
 	announce.UnheardPeers, announce.WallTime = n.peers.ListUnheardPeers(), schema.TimestampOf(n.scheduler.WallTime())
 	announce.ExecutedSharingID, announce.Load = n.executor.GetSharingID(), int64(n.intake.CountUnanswered())
 	announce.HasLostVotes, announce.LearnerMark = !n.keys.MayVote(), n.keys.GetLearnerMark()

@@ -97,8 +97,8 @@ type Announce struct {
 	// are those of their reproposals, and empty unless an admin recovery keeps them.
 	Proposers      []schema.MemberID
 	PayloadDigests []schema.Hash
-	// FirstIndex is that of the first entry that the sender has not pruned. It lacks those from there to FirstStoredIndex.
-	FirstIndex, FirstStoredIndex int64
+	// FirstIndex is that of the first entry that the sender has not pruned. MissingEnd follows its last missing bundle, or is 0.
+	FirstIndex, MissingEnd int64
 	// Backfill is for operators. It is nil if the sender holds the retained log.
 	Backfill *protocol.BackfillStatus
 	// Wait is the estimate for the sender's own backlog.
@@ -123,7 +123,7 @@ func (m *Announce) Wire(c *wire.Codec) {
 	wire.List(c, &m.Proposers, ledger.MaxRecentBatches)
 	wire.List(c, &m.PayloadDigests, ledger.MaxRecentBatches)
 	wire.Int64(c, &m.FirstIndex)
-	wire.Int64(c, &m.FirstStoredIndex)
+	wire.Int64(c, &m.MissingEnd)
 	wire.Optional(c, &m.Backfill)
 	schema.WireDuration(c, &m.Wait)
 	wire.Int64(c, &m.Load)

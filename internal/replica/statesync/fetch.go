@@ -46,18 +46,21 @@ func (c *Config) getCommonFirstIndex() int64 {
 	return 0
 }
 
-// findUnavailableEnd returns the index up to which some source has pruned and no member stores an entry. After an
-// admin recovery, at most f of the members that have pruned may be left. A member that does not answer may store
-// the entries, unless the admins accept their loss. Pruning up to the result deletes nothing.
+// findUnavailableEnd returns the index after the last missing bundle that precedes an admin recovery, if a source has
+// pruned that bundle and no member stores it, or else 0. The recovery may have left at most f members that have pruned.
+// A member that does not answer may store the bundle, unless the admins accept its loss.
 func (c *Config) findUnavailableEnd() int64 {
-	var prunedEnd int64
-	storedIndex, lackingCount := c.Ledger.Log.FindFirstStoredIndex(), 0
-	for _, source := range c.Peers.ListResponsiveMembers() {
-		if source.Announced.FirstStoredIndex < storedIndex {
+	end := c.Ledger.Log.FindMissingEnd(c.Ledger.Log.Size())
+	if end == 0 || end > c.GetProgress().RecoveredSize {
+		return 0
+	}
+	sources, isPruned := c.Peers.ListResponsiveMembers(), false
+	for _, source := range sources {
+		if source.Announced.FirstIndex >= end {
+			isPruned = true
+		} else if source.Announced.MissingEnd != end {
 			return 0
 		}
-		prunedEnd = max(prunedEnd, source.Announced.FirstIndex)
-		lackingCount++
 	}
 	membership := c.GetChain().Latest()
 	requiredCount := len(membership.Members)
@@ -65,12 +68,12 @@ func (c *Config) findUnavailableEnd() int64 {
 		requiredCount = membership.Quorum()
 	}
 	if c.Peers.IsMember() {
-		lackingCount++
+		requiredCount--
 	}
-	if prunedEnd < storedIndex || lackingCount < requiredCount {
+	if !isPruned || len(sources) < requiredCount {
 		return 0
 	}
-	return storedIndex
+	return end
 }
 
 // A fetchTimer times one request at a time.

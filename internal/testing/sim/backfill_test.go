@@ -192,9 +192,7 @@ func TestBackfillEndsAfterTheRetentionIsRaised(t *testing.T) {
 	require(t, cluster.RunUntil(time.Minute, "entries are pruned", func() bool { return returning.Node.Log().FirstIndex() > 0 }))
 	returning.Crash()
 	require(t, cluster.RunFor(3*shortRetention))
-	parameters := cluster.Genesis.Parameters
-	parameters.Retention = 90 * 24 * time.Hour
-	require(t, workload.Administer(&schema.SetParameters{Parameters: parameters}))
+	raiseRetention(t, workload)
 	returning.Start()
 	require(t, cluster.WaitUntilServing(10*time.Second, returning))
 	waitForBackfill(t, returning)
@@ -208,9 +206,7 @@ func TestBackfillEndsAfterARecoveryWithTwoSurvivors(t *testing.T) {
 	require(t, cluster.RunUntil(time.Minute, "entries are pruned", func() bool {
 		return min(survivors[0].Node.Log().FirstIndex(), survivors[1].Node.Log().FirstIndex()) > 0
 	}))
-	parameters := cluster.Genesis.Parameters
-	parameters.Retention = 90 * 24 * time.Hour
-	require(t, workload.Administer(&schema.SetParameters{Parameters: parameters}))
+	raiseRetention(t, workload)
 	require(t, cluster.RunFor(time.Second/2))
 	absent, present := lost[0], lost[1:]
 	absent.WipeData()
@@ -229,4 +225,40 @@ func TestBackfillEndsAfterARecoveryWithTwoSurvivors(t *testing.T) {
 		waitForBackfill(t, replica)
 	}
 	requireReplayFromSnapshot(t, present[0])
+}
+
+// The survivors could be liars, so the restored entries are kept until the recovery is complete.
+func TestRestoredMembersSkipAGapThatTwoSurvivorsHavePruned(t *testing.T) {
+	cluster, workload := bootPruningCluster(t)
+	lost, survivors := cluster.Replicas[2:], cluster.Replicas[:2]
+	require(t, cluster.RunUntil(time.Minute, "a bundle is full", func() bool { return lost[0].Node.Log().Size() > logstore.TileWidth }))
+	backup, backupSize := lost[0].Data.Clone(), lost[0].Node.Log().Size()
+	require(t, backup.Remove("wal"))
+	require(t, cluster.RunUntil(time.Minute, "the entries after the backup are pruned", func() bool {
+		return min(survivors[0].Node.Log().FirstIndex(), survivors[1].Node.Log().FirstIndex()) > backupSize
+	}))
+	raiseRetention(t, workload)
+	require(t, cluster.RunFor(time.Second/2))
+	for _, replica := range lost {
+		replica.WipeData()
+		replica.Data = backup.Clone()
+	}
+	startAll(lost...)
+	require(t, cluster.RunFor(10*time.Second))
+	if firstIndex := lost[0].Node.Log().FirstIndex(); firstIndex != 0 {
+		t.Fatalf("the first index is %d before the recovery, expected 0", firstIndex)
+	}
+	recoverWithTerms(t, workload.Client, lost, survivors)
+	require(t, cluster.WaitUntilServing(time.Minute, lost...))
+	for _, replica := range lost {
+		waitForBackfill(t, replica)
+	}
+	requireReplayFromSnapshot(t, lost[0])
+}
+
+func raiseRetention(t *testing.T, workload *Workload) {
+	t.Helper()
+	parameters := workload.cluster.Genesis.Parameters
+	parameters.Retention = 90 * 24 * time.Hour
+	require(t, workload.Administer(&schema.SetParameters{Parameters: parameters}))
 }
