@@ -15,7 +15,7 @@ def list_revoked_serials(host: Host) -> set[int]:
 
 
 def lose_data(cluster: Cluster, emptied: Sequence[int] = EMPTIED) -> None:
-    """Expects SURVIVORS to be stopped. Afterwards only HOLDERS, which are stopped, have the entries that SURVIVORS have missed."""
+    """Kills every replica, deletes the data of emptied, and starts those and SURVIVORS."""
     time.sleep(2)  # A replica saves its head and its size mark once a second.
     cluster.stop_replicas(signal_number=signal.SIGKILL)
     cluster.delete_data(emptied)
