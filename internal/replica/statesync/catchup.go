@@ -163,8 +163,9 @@ func (c *catchUp) requestSnapshot(progress Progress) {
 		return
 	}
 	minSize := max(progress.Size+1, c.Ledger.GetMinSnapshotSize(), progress.RecoveredSize)
-	if !c.isGoalUnconfirmed() {
-		minSize = max(minSize, progress.Target.Size-maxReplayGap/2, ledger.GetHeadSize(ledger.GetLastBoundary(c.GetChain())))
+	recentSize := max(progress.Target.Size-maxReplayGap/2, ledger.GetHeadSize(ledger.GetLastBoundary(c.GetChain())))
+	if !c.isSizeUnconfirmed(max(recentSize, c.goal.Size)) {
+		minSize = max(minSize, recentSize)
 	}
 	c.downloader.startDownload(c.listSourcesWithSize(minSize), &peermsg.FetchSnapshot{}, func(offer *peermsg.SnapshotPart) (bool, error) {
 		if offer.Head.Size < minSize {

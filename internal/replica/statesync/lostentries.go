@@ -9,11 +9,13 @@ import (
 // After more than f members have lost their data, only liars may hold the entries of a committed head.
 // These checks keep a catch-up toward such a head from damaging the log that an admin recovery needs.
 
-// isGoalUnconfirmed reports whether the entries of the goal may be lost: it is older than the
-// announcements, and only as many peers announce its size as may lie.
-func (c *catchUp) isGoalUnconfirmed() bool {
-	return ledger.GetHeadSize(c.goal) > c.GetProgress().Size && c.Scheduler.Now()-c.goalSince >= env.MaintenanceInterval &&
-		len(c.listSourcesWithSize(c.goal.Size)) <= c.getMaxFaulty()
+func (c *catchUp) isGoalUnconfirmed() bool { return c.isSizeUnconfirmed(ledger.GetHeadSize(c.goal)) }
+
+// isSizeUnconfirmed reports whether entries below size may be lost: the goal is older than the
+// announcements, and only as many peers announce size as may lie.
+func (c *catchUp) isSizeUnconfirmed(size int64) bool {
+	return size > c.GetProgress().Size && c.Scheduler.Now()-c.goalSince >= env.MaintenanceInterval &&
+		len(c.listSourcesWithSize(size)) <= c.getMaxFaulty()
 }
 
 // maySkipEntries reports whether a snapshot may replace the log's right edge. The stored entries under that

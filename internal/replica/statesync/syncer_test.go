@@ -147,3 +147,26 @@ func TestSnapshotBelowARecoveredBoundaryIsNotFetched(t *testing.T) {
 		}
 	}
 }
+
+// The sources were restored to a head before the last boundary of the chain, and have pruned the entries of the goal.
+func TestSnapshotIsRequestedBelowALostBoundary(t *testing.T) {
+	f := newFixture(t)
+	f.syncer.ContinueCatchUp()
+	f.Source.RotateKey(1)
+	for _, source := range f.Peers.List() {
+		source.Announced.Size = f.Source.GetHead().Size
+	}
+	f.Source.RotateKey(2)
+	f.target = f.Source.GetHead()
+	for range 2 * len(f.Peers.List()) {
+		f.answerFetch(nil)
+		f.Clock.RunFor(time.Second)
+		f.syncer.ContinueCatchUp()
+		for _, message := range f.Peers.Sent {
+			if _, isFetch := message.(*peermsg.FetchSnapshot); isFetch {
+				return
+			}
+		}
+	}
+	t.Error("no snapshot was requested after every source had refused the entries")
+}
