@@ -66,5 +66,6 @@ func (t *transaction) runLostEpochs(entry *schema.LostEpochsEntry) {
 			members[i].SigningKey = next.SigningKey
 		}
 	}
+	t.editCluster().LastMemberID = max(t.cluster.LastMemberID, entry.LastMemberID)
 	t.storeSingletons()
 }

@@ -133,7 +133,7 @@ func (a *Auditor) checkLostEpochs(chain *verify.Chain, batch *state.SealedBatch)
 	if !isLostEpochs {
 		return nil
 	}
-	if links := chain.LinksFrom(entry.Next.Epoch - 1); len(links) > 0 && bytes.Equal(batch.Encoded()[0], schema.MarshalEntry(schema.NewLostEpochsEntry(&links[0]))) {
+	if expected := schema.NewLostEpochsEntry(chain.LinksFrom(0), entry.Next.Epoch); expected != nil && bytes.Equal(batch.Encoded()[0], schema.MarshalEntry(expected)) {
 		return nil
 	}
 	return fmt.Errorf("%w: entry %d skips to epoch %d by a link that is not in the epoch chain", ErrMisbehaviour, a.getSize(), entry.Next.Epoch)

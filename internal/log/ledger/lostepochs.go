@@ -18,12 +18,12 @@ func (l *Ledger) CanReplayTo(size int64) bool {
 
 // SkipToEpoch pads the log to the size of the boundary that starts epoch in chain, and puts that epoch's keys in force.
 func (l *Ledger) SkipToEpoch(chain *verify.Chain, epoch uint64) error {
-	links := chain.LinksFrom(epoch - 1)
+	entry := schema.NewLostEpochsEntry(chain.LinksFrom(0), epoch)
 	for l.machine.View().Membership().Epoch < epoch {
-		if len(links) == 0 || l.NeedsSnapshot() || !l.machine.View().AcceptsLostEpochs(schema.NewLostEpochsEntry(&links[0])) {
+		if entry == nil || l.NeedsSnapshot() || !l.machine.View().AcceptsLostEpochs(entry) {
 			return fmt.Errorf("the log of size %d cannot resume in epoch %d; empty the data directory and restore it again", l.Log.Size(), epoch)
 		}
-		if err := l.append(l.machine.ExecuteLostEpochs(schema.NewLostEpochsEntry(&links[0])).Entries, nil); err != nil {
+		if err := l.append(l.machine.ExecuteLostEpochs(entry).Entries, nil); err != nil {
 			return err
 		}
 	}

@@ -136,6 +136,9 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 	} else if !a.holdsTree(request.Tree) {
 		return schema.Refuse(schema.Conflict, "the log of %s does not contain the recovery's tree of size %d", a.Name, request.Tree.Size)
 	}
+	if recovery.IsTruncating(request) && a.store.Contains(request) {
+		return nil // its shares were checked before the truncation, and the others may have restored their sharing since
+	}
 	hasErasedShares := a.keys.Threshold.HasErasedShares(a.findSurvivingSharingID(request.Terms))
 	// The members restore a sharing only if no participant's log still has its activation.
 	isRestorable := a.committer.GetView().AcceptsSharing(a.keys.Threshold.GetSharing()) &&

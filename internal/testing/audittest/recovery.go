@@ -42,7 +42,7 @@ func (l *Log) buildRecoveriesReply() *protocol.RecoveriesReply {
 // SkipEpochs resumes the log in the latest epoch of lost, with its keys. Unless keepsChain is set, the
 // members cosign the padding as a boundary instead, which correct ones never do.
 func (l *Log) SkipEpochs(lost *Log, keepsChain bool) {
-	entry := schema.NewLostEpochsEntry(&lost.chain.LinksFrom(lost.chain.Epoch() - 1)[0])
+	entry := schema.NewLostEpochsEntry(lost.chain.LinksFrom(0), lost.chain.Epoch())
 	for l.Machine.View().AcceptsLostEpochs(entry) {
 		l.unstored = append(l.unstored, l.Machine.ExecuteLostEpochs(entry).Entries...)
 	}
