@@ -33,7 +33,7 @@ func TestMarkThatAnotherRequestHasClearedGivesNoWarning(t *testing.T) {
 	var output bytes.Buffer
 	config := client.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: hostKey, SendHeartbeats: true}
 	config.Logger = slog.New(slog.NewTextHandler(&output, nil))
-	c := testutil.Must(clienthook.NewAgentClient(config, schema.AgentSenderFlag|1)).(*client.Client)
+	c := testutil.Must(clienthook.NewAgentClient(config)).(*client.Client)
 	defer c.Close()
 	select {
 	case <-repeated:

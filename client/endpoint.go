@@ -97,18 +97,15 @@ func (i *Identity) listExpectedRecords(expected registration) []expectedRecord {
 }
 
 // lookUpUnlessMarked returns ErrEndpointUnsettled if the cluster has withdrawn this client's endpoints.
-func (i *Identity) lookUpUnlessMarked(lookup names.LookupFunc, query names.Query) (answer names.Answer, err error) {
+func (i *Identity) lookUpUnlessMarked(lookup names.LookupFunc, query names.Query) (names.Answer, error) {
 	if !i.client.config.SendHeartbeats {
 		return lookup(query)
 	}
-	for _, sender := range i.client.listOwnSenders() {
-		var mark names.Answer
-		answer, mark, err = lookup.LookUpBoth(query, names.GetDownHostQuery(schema.PublicKeyOf(i.client.getHostKey()), sender))
-		if err != nil || len(mark.Endpoints) > 0 {
-			return answer, cmp.Or(err, ErrEndpointUnsettled)
-		}
+	answer, mark, err := lookup.LookUpBoth(query, names.GetDownHostQuery(schema.PublicKeyOf(i.client.getHostKey()), i.client.getSender()))
+	if err == nil && len(mark.Endpoints) > 0 {
+		err = ErrEndpointUnsettled
 	}
-	return answer, nil
+	return answer, err
 }
 
 // RestoreEndpoint repeats the Identity's latest registration or withdrawal in the background.

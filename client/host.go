@@ -35,11 +35,7 @@ func (c *Client) Deregister(ctx context.Context, name schema.InstanceName) (*sch
 	if err := name.Validate(); err != nil {
 		return nil, err
 	}
-	sender, err := c.getRemovalSender(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return c.executeAsHost(ctx, &schema.Deregister{Name: name, Sender: sender}, checkCommit)
+	return c.executeAsHost(ctx, &schema.Deregister{Name: name}, checkCommit)
 }
 
 // Release removes the endpoint of an instance and ends its lease, so that it no longer counts toward the host's
@@ -48,11 +44,7 @@ func (c *Client) Release(ctx context.Context, name schema.InstanceName) (*schema
 	if err := name.Validate(); err != nil {
 		return nil, err
 	}
-	sender, err := c.getRemovalSender(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return c.executeAsHost(ctx, &schema.Release{Name: name, Sender: sender}, checkCommit)
+	return c.executeAsHost(ctx, &schema.Release{Name: name}, checkCommit)
 }
 
 // Enroll adds the client's host key to the token's group, under a host name and the client's

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -78,58 +77,29 @@ func (c *Client) watchDownMark() {
 	ctx, cancel := context.WithCancel(c.lifetime)
 	defer cancel()
 	c.mutex.Lock()
-	key := schema.PublicKeyOf(c.hostKey)
+	query, sender := names.GetDownHostQuery(schema.PublicKeyOf(c.hostKey), c.sender), c.sender
 	c.onHostKeyChange = cancel
 	c.mutex.Unlock()
-	var watches sync.WaitGroup
-	var clearing sync.Mutex
-	for _, sender := range c.listOwnSenders() {
-		watches.Go(func() {
-			defer cancel()
-			// The error is ErrOverloaded only if the program has used up the watches.
-			_ = c.resolver.Load().Watch(ctx, names.GetDownHostQuery(key, sender), func(names.Answer, error) {
-				clearing.Lock()
-				defer clearing.Unlock()
-				c.clearDownMark(ctx, key)
-			})
-		})
-	}
-	watches.Wait()
+	// The error is ErrOverloaded only if the program has used up the watches.
+	_ = c.resolver.Load().Watch(ctx, query, func(names.Answer, error) { c.clearDownMark(ctx, query, sender) })
 	sleepUnlessDone(c.lifetime, minUpdateDelay)
 }
 
-// listMarkedSenders returns those of the client's senders that fresh answers show as marked down.
-func (c *Client) listMarkedSenders(key schema.PublicKey) (marked []schema.SenderID, _ error) {
-	for _, sender := range c.listOwnSenders() {
-		answer, err := c.resolver.Load().Lookup(names.GetDownHostQuery(key, sender))
-		if err != nil {
-			return nil, err
-		}
-		if len(answer.Endpoints) > 0 {
-			c.trust.observeHead(answer.Head)
-			marked = append(marked, sender)
-		}
-	}
-	return marked, nil
-}
-
-// clearDownMark repeats MarkHostUp or MarkSenderUp while a fresh answer has a mark.
-func (c *Client) clearDownMark(ctx context.Context, key schema.PublicKey) {
+// clearDownMark repeats MarkHostUp or MarkSenderUp while a fresh answer to query has the mark.
+func (c *Client) clearDownMark(ctx context.Context, query names.Query, sender schema.SenderID) {
 	for attempt := 1; ctx.Err() == nil; attempt++ {
-		marked, err := c.listMarkedSenders(key)
+		answer, err := c.resolver.Load().Lookup(query)
 		if err != nil {
 			return
 		}
-		if len(marked) == 0 {
+		if len(answer.Endpoints) == 0 {
 			c.identities.liveness.endMarkCheck()
 			return
 		}
+		c.trust.observeHead(answer.Head)
 		c.commitWithdrawals(ctx)
 		callCtx, cancel := context.WithTimeout(ctx, computeBackoff(updateTimeout, DefaultValidity, attempt))
-		for _, sender := range marked {
-			_, markErr := c.executeAsHost(callCtx, schema.NewMarkUp(sender), checkCommit)
-			err = cmp.Or(err, markErr)
-		}
+		_, err = c.executeAsHost(callCtx, schema.NewMarkUp(sender), checkCommit)
 		cancel()
 		delay := names.MaxStaleness // after which a fresh answer reflects the request
 		switch rejected := FindRejection(err); {

@@ -12,8 +12,6 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-const modelSender = schema.AgentSenderFlag | 1
-
 var modelInstance = schema.InstanceName{Service: "web", Instance: "a"}
 
 // A modelEntry is a request or padding. callNumber orders the calls of all programs, and is 0 for a repetition.
@@ -77,9 +75,6 @@ func (m *redoModel) resolveAddress(context.Context, schema.InstanceName, int64) 
 }
 
 func (m *redoModel) signRepetition(_ *schema.Head, operation schema.Operation, _ []ed25519.PrivateKey, sequence uint64) (*schema.Request, error) {
-	if deregister, isDeregister := operation.(*schema.Deregister); isDeregister && deregister.Sender != modelSender {
-		m.failWithTrace("the repetition has sender %v, expected %v", deregister.Sender, modelSender)
-	}
 	return &schema.Request{Operation: operation, Sequence: sequence}, nil
 }
 
@@ -154,7 +149,7 @@ func (m *redoModel) generateCall() modelEntry {
 	address := fmt.Sprintf("192.0.2.%d:80", 1+m.random.IntN(2))
 	operations := []schema.Operation{
 		&schema.Register{Name: modelInstance, Address: address}, &schema.Issue{Name: modelInstance, Address: address},
-		&schema.Issue{Name: modelInstance}, &schema.Deregister{Name: modelInstance, Sender: modelSender}, &schema.Release{Name: modelInstance, Sender: modelSender},
+		&schema.Issue{Name: modelInstance}, &schema.Deregister{Name: modelInstance}, &schema.Release{Name: modelInstance},
 	}
 	m.callCount++
 	request := &schema.Request{Operation: operations[m.random.IntN(len(operations))], Sequence: schema.NextSequence(0, m.getHead().Size) + 1}

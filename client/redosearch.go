@@ -103,8 +103,8 @@ func (s *redoSearch) findMissingOperation(ctx context.Context, withdrawal *redoE
 		if request.setsEndpoint {
 			return nil, request.position, nil
 		}
-		if release, isRelease := operation.(*schema.Release); isRelease {
-			operation = &schema.Deregister{Name: release.Name, Sender: release.Sender}
+		if change.isRelease {
+			operation = &schema.Deregister{Name: change.name}
 		}
 	}
 	if withdrawal.laterAddress != "" { // A lost registration is still in force if the log has its address.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +26,6 @@ const (
 	// A failed update is repeated after a backoff within these bounds.
 	minUpdateDelay = 500 * time.Millisecond
 	maxUpdateDelay = 30 * time.Second
-	// A refused takeover is repeated after at most takeoverDelay, until an agent that has died must have been marked down.
-	takeoverDelay, takeoverAttemptCount = 2 * time.Second, 30
 	// One in identitiesPerUpdate of a Client's identities may be making a request, and at least
 	// minConcurrentUpdates. A queued identity holds no key and no stack, and its timeout has not started.
 	minConcurrentUpdates = 256
@@ -167,9 +164,6 @@ func (i *Identity) computeRetryDelay(updateDuration time.Duration) time.Duration
 	if i.lifetime > 0 {
 		maxDelay = min(maxDelay, i.lifetime/10)
 	}
-	if IsTakeoverRefused(i.err) && i.failureCount < takeoverAttemptCount {
-		maxDelay = min(maxDelay, takeoverDelay)
-	}
 	return max(0, computeBackoff(minUpdateDelay, maxDelay, i.failureCount)-updateDuration)
 }
 
@@ -205,13 +199,8 @@ func (i *Identity) sendUrgentRequest(timeout time.Duration) (isIdle bool, err er
 	default:
 		_, err = i.client.registerEndpoint(ctx, i.config.Name, address, i.getOptions(address, false))
 	}
-	isTakeoverRefused := IsTakeoverRefused(err)
-	if isTakeoverRefused && isRenewalDue { // The certificate does not wait for the endpoint.
-		err = cmp.Or(i.renewCertificate(ctx, "", false), err)
-	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.isAddressPending = i.isAddressPending || isTakeoverRefused && i.isAddressManaged
 	// A change of address since the request was made has cancelled ctx.
 	i.interruptUpdate = nil
 	if err == nil && ctx.Err() == nil {

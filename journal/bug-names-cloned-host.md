@@ -1,25 +1,15 @@
-# A cloned host replaced the original's endpoint
+# A cloned host replaces the original's endpoint (open)
 
 **Found by.** A reviewer of the known issues.
 
-**How it showed.** A clone with the original's host key and instance IDs registered its own address, and the log accepted that.
-The agents [detected the conflict](endpoint-conflicts.md) and became unready, and the endpoint alternated between them.
+**How it shows.** A clone with the original's host key and instance IDs registers its own address, and the log accepts that.
+The agents [detect the conflict](endpoint-conflicts.md) and become unready, and the endpoint alternates between them.
 
-**Cause.** Nothing that the cluster received distinguished a clone from the original after a restart with a new address.
+**Cause.** Nothing that the cluster receives distinguishes a clone from the original after a reboot with a new address.
 
-**Fix.** The [sender ID](bug-names-shared-host-heartbeats.md) does. Until an endpoint's agent is marked down, state version 3 refuses every change
-or removal by another agent, and another IP address from any author. The refused agent reports that, gets its certificate without the address,
-and repeats the request every 2 s for a minute, and then every 30 s. A restart in the same boot keeps the ID, and is never refused.
+**Failed attempt.** An agent derived a [sender ID](bug-names-shared-host-heartbeats.md) from the boot ID and the inode of its state directory, since clones
+share a stored ID or the machine's. The log refused changes by another agent until the first was marked down. That stopped clones, but treated every
+reboot and move as one, and [was undone](bug-names-sender-regressions.md). Only the original's silence distinguishes the two, and proving it takes
+21 s, or over 2 minutes while the members abstain. Any refusal therefore delays a rebooted agent's changes and withdrawals by that long.
 
-**Options that lost.** Clones share a stored ID or the machine's ID. A random one would delay every restart of an agent. If an identical registration
-transferred the endpoint, a clone would own it from its first boot, so it only makes the clone a standby.
-
-**Cost.** An agent that has moved or rebooted changes an endpoint, its health included, only once its predecessor is marked: 24 s after that
-died, on real processes. `septet name register` cannot give a running agent's instance another IP address.
-
-**Not covered.** A copy of a running machine's memory has the same boot ID. A Go program's endpoint goes to the last process that changes it,
-as an overlapping restart needs. An endpoint from before state version 3 is protected from its next renewal or its agent's next start.
-The agents still detect such conflicts.
-
-**Test.** `TestClonedHostReplacesTheEndpointOnlyOfADeadOriginal` in the simulator, `TestOnlyItsAgentChangesAnEndpointUntilItIsMarked`, and
-`TestProcessesWithOneHostKeyKeepOnlyTheirOwnEndpoints` on real processes.
+**Test.** `TestKnownBugClonedHostReplacesTheEndpointOfTheOriginal` is an expected failure.

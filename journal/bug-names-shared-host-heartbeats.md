@@ -8,20 +8,22 @@
 
 **Fix.** From state version 3, heartbeats and endpoints have a sender ID, and the members track, poll and mark each sender like a host.
 
-- A program draws a random ID. An agent derives its own from the kernel's boot ID and the inode of its locked state directory, so a restart keeps it.
-- A second sender that registers an identical endpoint becomes its standby, and succeeds the first when that is marked. Otherwise the
+- A program draws a random ID. An agent has none, [so that a reboot changes nothing](bug-names-sender-regressions.md).
+- A program that registers an identical endpoint makes the previous senders its standbys, and the endpoint stays while any is up. Otherwise the
   old process of an overlapping restart could take the endpoint back with a renewal, and remove it by exiting.
 - Only a sender's own requests outdate the votes against it. Otherwise a busy program would keep a dead agent.
 - The rule for network faults counts hosts, heard through any sender, so silent senders of one host cannot trigger it.
-- An endpoint without a sender, as those of released agents, follows the host's mark. Only agents and released programs send heartbeats for
+- An endpoint without a sender follows the host's mark. Only agents and released programs send heartbeats for
   that, and a program that has registered under state version 2.
 
 **Options that lost.** A lock against a second sender stops a program whose new process overlaps the old one. A survivor that withdraws the
 other's endpoints needs a shared directory, misses a paused process, and races with a restart.
 
 **Cost.** A heartbeat has 8 more bytes and needs three SHA-256 blocks instead of one. A request has 9 more bytes, and a name in a poll 17.
-After a reboot, or a restart of a program, each endpoint returns with its own registration, within the host's rate limit, where one request
-restored all. A host can have endpoints of 1,000 programs. None of this was measured at 40,000 hosts. State versions 1 and 2 keep the bug.
+After a restart of a program, each endpoint returns with its own registration, within the host's rate limit, where one request
+restored all. A host can have 1,024 senders, standbys included. None of this was measured at 40,000 hosts. State versions 1 and 2 keep the bug.
 
+**Not covered.** Two agents with one key share a mark. An agent is no standby: if a program registers the agent's instance and exits, the agent's
+next endpoint check restores it. A process beyond the three standbys of an endpoint counts again from its next renewal.
 **Test.** `TestProcessesWithOneHostKeyKeepOnlyTheirOwnEndpoints` on real processes, `TestProcessesWithOneHostKeyLeaveTheirServiceSeparately`
 in the simulator, and `internal/state/sender_test.go`.

@@ -45,7 +45,7 @@ func (c RefusalCode) Temporary() bool { return c >= Overloaded }
 type Refusal struct {
 	Code   RefusalCode
 	Reason string
-	// RetryAfter is zero unless the code is temporary, or a Conflict ends when another agent is marked down.
+	// RetryAfter is zero unless the code is temporary.
 	RetryAfter time.Duration
 }
 

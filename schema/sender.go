@@ -9,21 +9,12 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 )
 
-// A SenderID distinguishes the processes that send heartbeats under one host key. It needs state version 3.
-// Zero stands for the whole host.
+// A SenderID distinguishes the programs that send heartbeats under one host key. It needs state version 3.
+// Zero stands for the whole host, and is what an agent uses.
 type SenderID uint64
-
-// AgentSenderFlag is set in the SenderID of an agent.
-const AgentSenderFlag SenderID = 1 << 63
 
 // MaxSenderNameLength bounds the result of FormatSenderName.
 const MaxSenderNameLength = MaxLabelLength + 17
-
-// IsAgent reports whether s has AgentSenderFlag.
-func (s SenderID) IsAgent() bool { return s&AgentSenderFlag != 0 }
-
-// CoversHost reports whether the heartbeats of s also keep the host's endpoints that have no sender.
-func (s SenderID) CoversHost() bool { return s == 0 || s.IsAgent() }
 
 func (s SenderID) String() string { return fmt.Sprintf("%016x", uint64(s)) }
 

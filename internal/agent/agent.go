@@ -76,10 +76,11 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 
 	settings := clientconfig.Build(host, hostKey)
 	settings.Logger, settings.KeepNamesFresh, settings.SendHeartbeats, settings.MirrorNames = logger, true, true, host.Agent.MirrorNames
-	cluster, err := newAgentClient(settings, host.StateDirectory, logger)
+	created, err := clienthook.NewAgentClient(settings)
 	if err != nil {
 		return err
 	}
+	cluster := created.(*client.Client)
 	defer cluster.Close()
 	a := newAgent(host, cluster, logger)
 	a.configSource, a.hostKey = source, hostKey

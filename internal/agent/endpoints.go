@@ -21,8 +21,8 @@ const (
 	conflictMatchCount = 4
 )
 
-// An endpointMonitor compares the instances' endpoints with what resolves, and repairs them. Before state
-// version 3 the log cannot tell a cloned host from the original, since both have one key.
+// An endpointMonitor compares the instances' endpoints with what resolves, and repairs them. The log
+// cannot tell a cloned host from the original, since both have one key.
 type endpointMonitor struct {
 	interval time.Duration
 

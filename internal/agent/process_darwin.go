@@ -21,5 +21,3 @@ func isSignalHandled(pid int, signal syscall.Signal) (bool, error) {
 	process, err := unix.SysctlKinfoProc("kern.proc.pid", pid)
 	return err == nil && process.Proc.P_sigcatch&(1<<(signal-1)) != 0, err
 }
-
-func readBootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }

@@ -53,8 +53,3 @@ func getBootTimestamp() int64 {
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for an unknown clock.
 	return time.Now().UnixNano() - uptime.Nano()
 }
-
-func readBootID() (string, error) {
-	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id), err
-}

@@ -119,7 +119,7 @@ func (w *withdrawalQueue) startWithdrawal(ctx context.Context, name schema.Insta
 			return
 		default:
 			w.logger.Warn("cannot withdraw the endpoint", "instance", name.String(), "error", err)
-			if client.FindRejection(err) == nil || client.IsTakeoverRefused(err) {
+			if client.FindRejection(err) == nil {
 				task.ScheduleAfter(rand.N(withdrawalTimeout) - time.Since(startedAt))
 				return
 			}

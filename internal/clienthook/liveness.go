@@ -1,13 +1,9 @@
 package clienthook
 
-import (
-	"context"
+import "context"
 
-	"github.com/lomafreight/septet/schema"
-)
-
-// NewAgentClient is client.New for the agent with the ID sender.
-var NewAgentClient func(config any, sender schema.SenderID) (client any, err error)
+// NewAgentClient is client.New without a sender ID, so that the endpoints outlast a restart, a reboot or a move of the agent.
+var NewAgentClient func(config any) (client any, err error)
 
 // OnDownMark gives a new *client.Client with SendHeartbeats a callback, which runs whenever the client finds its
 // host marked down. The client clears the mark only after the callback and the withdrawals that it starts.

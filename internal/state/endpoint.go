@@ -90,15 +90,16 @@ func (i *instance) listLeaves(name, datacenter string, layout serviceLayout) (le
 	return leaves
 }
 
-// setEndpoint gives target, which owner holds, an address, options and a standby. The caller stores both before it
+// setEndpoint gives target, which owner holds, an address, options and standbys. The caller stores both before it
 // changes another endpoint.
-func (t *transaction) setEndpoint(target *instance, owner *host, address string, options *schema.EndpointOptions, standby schema.SenderID) {
+func (t *transaction) setEndpoint(target *instance, owner *host, address string, options *schema.EndpointOptions, standbys standbyList) {
 	previous, stateVersion := *target, t.cluster.Parameters.StateVersion
-	target.Address, target.Options, target.Standby, target.IsHostDown = address, options, standby, owner.isEndpointDown(options)
-	if options.Get().Sender != previous.Options.Get().Sender || standby != previous.Standby {
+	target.Address, target.Options, target.Standbys = address, options, standbys
+	if options.Get().Sender != previous.Options.Get().Sender || standbys != previous.Standbys {
 		t.countSenderEndpoints(owner, target, 1)
 		t.countSenderEndpoints(owner, &previous, -1)
 	}
+	target.IsHostDown = owner.isEndpointDown(target)
 	for _, name := range listChangedNames(&previous, target) {
 		before, after := t.indexes.services.replaceEndpoint(name, &previous, target)
 		oldLayout, newLayout := before.getLayout(stateVersion), after.getLayout(stateVersion)
@@ -116,7 +117,7 @@ func (t *transaction) withdrawEndpoint(target *instance) {
 	if target.Address != "" {
 		owner, _ := loadHost(t.records, target.Host)
 		hasSender := target.Options.Get().Sender != 0
-		t.setEndpoint(target, owner, "", nil, 0)
+		t.setEndpoint(target, owner, "", nil, standbyList{})
 		if hasSender {
 			t.storeHost(owner)
 		}

@@ -47,8 +47,8 @@ type instanceExtension struct {
 	// Options are those of the endpoint, and may be nil. IsHostDown is set if it is monitored and its sender is marked down.
 	Options    *schema.EndpointOptions
 	IsHostDown bool
-	// Standby, unless 0, is the last other sender that has registered the same endpoint. It needs state version 3.
-	Standby schema.SenderID
+	// Standbys are other senders that have registered the same endpoint. They need state version 3.
+	Standbys standbyList
 }
 
 func (i *instance) Wire(c *wire.Codec) {
@@ -67,7 +67,7 @@ func (i *instance) Wire(c *wire.Codec) {
 		wire.Int64(c, &e.ReleaseIndex)
 		wire.Optional(c, &e.Options)
 		c.Bool(&e.IsHostDown)
-		wire.Extension(c, &e.Standby, wire.Uint64)
+		wire.Extension(c, &e.Standbys, wireStandbyList)
 	})
 }
 
@@ -169,7 +169,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 	}
 	changesEndpoint := address != "" && (address != target.Address || !options.Equal(target.Options))
 	refusal = cmp.Or(checkNoApprovals(request), grant.checkName(host, target.Name), grant.checkAddress(address), grant.checkAliases(options),
-		t.checkInstance(request, target, host, changesEndpoint), t.checkSenderRegistration(target, host, address, options))
+		t.checkInstance(request, target, host, changesEndpoint), host.checkSenderLimit(options.Get().Sender))
 	if refusal == nil && target.Host == "" && host.InstanceCount >= grant.MaxInstances {
 		refusal = schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", host.Name, host.InstanceCount, host.Group, grant.MaxInstances)
 	}
@@ -193,10 +193,10 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 			t.chooseTerms(issue, host, grant)
 			t.addCertificate(target, issuedCertificate{t.getNextIndex(), t.makeIssuance().NotAfter, endAge})
 		}
-		if changesEndpoint {
-			t.registerEndpoint(target, host, address, options)
+		if standbys := t.chooseStandbys(target, host, address, options); changesEndpoint || address != "" && standbys != target.Standbys {
+			t.setEndpoint(target, host, address, options, standbys)
 		} else if address == "" && target.Address != "" && !t.isVersion1() && cmp.Or(grant.checkAddress(target.Address), grant.checkAliases(target.Options)) != nil {
-			t.setEndpoint(target, host, "", nil, 0) // or the extended lease would outlast its grant
+			t.setEndpoint(target, host, "", nil, standbyList{}) // or the extended lease would outlast its grant
 		}
 		t.recordInstanceRequest(request, target)
 		if id := options.Get().Sender; id != 0 {
@@ -209,7 +209,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 }
 
 // planDeregister leaves a tombstone even for an unknown instance, whose Register may be delayed.
-func (t *transaction) planDeregister(request *VerifiedRequest, target *instance, id schema.SenderID) (effect, *schema.Refusal) {
+func (t *transaction) planDeregister(request *VerifiedRequest, target *instance, _ schema.SenderID) (effect, *schema.Refusal) {
 	if !t.isVersion1() && t.isOperatorRequest(request) {
 		return func() {
 			t.withdrawEndpoint(target)
@@ -223,7 +223,7 @@ func (t *transaction) planDeregister(request *VerifiedRequest, target *instance,
 	if target.Host != host.Name { // a host may withdraw its own endpoint after losing the grant
 		refusal = grant.checkName(host, target.Name)
 	}
-	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkRemoval(request, target, host, target.Address != ""), t.checkEndpointTakeover(target, host, id, ""), t.chargeHost(host, grant))
+	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkRemoval(request, target, host, target.Address != ""), t.chargeHost(host, grant))
 	if refusal != nil {
 		return nil, refusal
 	}

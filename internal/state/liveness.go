@@ -131,7 +131,7 @@ func (t *transaction) setDownIndex(record *host, index int64) {
 	}
 	t.storeDownLeaf(record, sender{DownIndex: record.DownIndex})
 	for _, target := range monitored {
-		t.setEndpoint(target, record, target.Address, target.Options, 0)
+		t.setEndpoint(target, record, target.Address, target.Options, target.Standbys)
 		t.storeInstance(target)
 	}
 }

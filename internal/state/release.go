@@ -11,7 +11,7 @@ import (
 // of every job. They stay in the instance record, and the host gets pages of them, so that revoking either
 // still lists them. See journal/instance-release.md.
 
-func (t *transaction) planRelease(request *VerifiedRequest, target *instance, id schema.SenderID) (effect, *schema.Refusal) {
+func (t *transaction) planRelease(request *VerifiedRequest, target *instance, _ schema.SenderID) (effect, *schema.Refusal) {
 	if t.isVersion1() {
 		return nil, schema.Refuse(schema.Conflict, "releasing an instance needs state version 2, and the cluster has version 1")
 	}
@@ -25,7 +25,7 @@ func (t *transaction) planRelease(request *VerifiedRequest, target *instance, id
 	if target.Host != host.Name {
 		refusal = grant.checkName(host, target.Name)
 	}
-	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkRemoval(request, target, host, true), t.checkEndpointTakeover(target, host, id, ""),
+	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkRemoval(request, target, host, true),
 		t.chargeReleasedCertificates(host, grant, target), t.chargeHost(host, grant))
 	return func() {
 		target.LastHost = host.Name

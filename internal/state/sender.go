@@ -2,7 +2,7 @@ package state
 
 import (
 	"cmp"
-	"net/netip"
+	"math"
 	"slices"
 	"time"
 
@@ -10,18 +10,30 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// From state version 3 on, an endpoint follows the heartbeats of the process that has registered it. A second process
-// that registers the same endpoint is its standby, and succeeds the first when that is marked down.
-// See journal/bug-names-shared-host-heartbeats.md.
+// From state version 3 on, an endpoint follows the heartbeats of the programs that have registered it unchanged: its
+// sender, which is the latest, and its standbys. It is down while all are marked. See journal/bug-names-shared-host-heartbeats.md.
 
-const (
-	// Programs cannot use all maxSenders of a host, so they cannot exclude its agent.
-	maxSenders, maxProgramSenders = 1024, 1000
-	// takeoverRetryDelay is the RetryAfter of a request for the endpoint of another agent.
-	takeoverRetryDelay = 2 * time.Second
-)
+// maxSenders is per host, and maxStandbys per endpoint.
+const maxSenders, maxStandbys = 1024, 3
 
-// A sender is in its host's record while it is the sender or the standby of an endpoint.
+// A standbyList is padded with zeros.
+type standbyList [maxStandbys]schema.SenderID
+
+func wireStandbyList(c *wire.Codec, standbys *standbyList) {
+	for index := range standbys {
+		wire.Uint64(c, &standbys[index])
+	}
+}
+
+// listSenderIDs returns the standbys of the endpoint, and then its sender.
+func (i *instance) listSenderIDs() []schema.SenderID {
+	if i.Options.Get().Sender == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Concat(i.Standbys[:], []schema.SenderID{i.Options.Sender}), func(id schema.SenderID) bool { return id == 0 })
+}
+
+// A sender is in its host's record while it is the sender or a standby of an endpoint.
 type sender struct {
 	ID            schema.SenderID
 	EndpointCount uint32
@@ -95,57 +107,21 @@ func (t *transaction) setSender(record *host, updated sender) {
 	}
 }
 
-// countSenderEndpoints adds change to the counts of the sender and the standby of target.
+// countSenderEndpoints adds change to the counts of the sender and the standbys of target.
 func (t *transaction) countSenderEndpoints(owner *host, target *instance, change int) {
-	for _, id := range []schema.SenderID{target.Options.Get().Sender, target.Standby} {
-		if id != 0 {
-			updated := owner.getSender(id)
-			updated.EndpointCount = uint32(int(updated.EndpointCount) + change)
-			t.setSender(owner, updated)
-		}
+	for _, id := range target.listSenderIDs() {
+		updated := owner.getSender(id)
+		updated.EndpointCount = uint32(int(updated.EndpointCount) + change)
+		t.setSender(owner, updated)
 	}
 }
 
-// acceptsStandby reports whether a registration differs from the endpoint only in its sender, and the current sender is up.
-func (i *instance) acceptsStandby(owner *host, address string, options *schema.EndpointOptions) bool {
-	requested, current := options.Get(), i.Options.Get().Sender
-	if requested.Sender == 0 || requested.Sender == current {
-		return false
-	}
-	requested.Sender = current
-	return owner.isSenderUp(current) && address == i.Address && requested.Equal(i.Options)
-}
-
-// checkSenderRegistration applies the rules for senders to an Issue or a Register.
-func (t *transaction) checkSenderRegistration(target *instance, owner *host, address string, options *schema.EndpointOptions) *schema.Refusal {
-	id, limit := options.Get().Sender, maxProgramSenders
-	if id.IsAgent() {
-		limit = maxSenders
-	}
-	if _, found := owner.findSender(id); id != 0 && !found && len(owner.listSenders()) >= limit {
+func (h *host) checkSenderLimit(id schema.SenderID) *schema.Refusal {
+	if _, found := h.findSender(id); id != 0 && !found && len(h.listSenders()) >= maxSenders {
 		return schema.Refuse(schema.Conflict, "host %s has endpoints of %d processes, expected fewer than %d: deregister those of processes that have ended",
-			owner.Name, len(owner.listSenders()), limit)
+			h.Name, len(h.listSenders()), maxSenders)
 	}
-	if address == "" || target.acceptsStandby(owner, address, options) {
-		return nil
-	}
-	return t.checkEndpointTakeover(target, owner, id, address)
-}
-
-// checkEndpointTakeover protects the endpoint of an agent that is up from a clone of its host: another agent, or an author with
-// another IP address. The address of a removal is empty.
-func (t *transaction) checkEndpointTakeover(target *instance, owner *host, id schema.SenderID, address string) *schema.Refusal {
-	current := target.Options.Get().Sender
-	if id == current || !current.IsAgent() || !owner.isSenderUp(current) {
-		return nil
-	}
-	if !id.IsAgent() && (address == "" || netip.MustParseAddrPort(address).Addr() == netip.MustParseAddrPort(target.Address).Addr()) {
-		return nil
-	}
-	refusal := schema.Refuse(schema.Conflict, "another agent with the key of host %s has registered instance %s at %s and is not marked down: if this machine is a clone, join it under its own name",
-		owner.Name, target.Name, target.Address)
-	refusal.RetryAfter = takeoverRetryDelay
-	return refusal
+	return nil
 }
 
 // getRequestSender returns the sender of a request for an instance, or 0.
@@ -168,13 +144,23 @@ func refuseSenderVersion() *schema.Refusal {
 	return schema.Refuse(schema.Conflict, "a sender ID needs state version 3")
 }
 
-// registerEndpoint applies the address and the options of a request to target. The caller then stores target and owner.
-func (t *transaction) registerEndpoint(target *instance, owner *host, address string, options *schema.EndpointOptions) {
-	if target.acceptsStandby(owner, address, options) {
-		t.setEndpoint(target, owner, address, target.Options, options.Sender)
-	} else {
-		t.setEndpoint(target, owner, address, options, 0)
+// chooseStandbys returns the standbys of target after a registration, which are none if that changes more than the sender.
+// A marked one may be only paused, so it stays until its own lease would have ended, or the list overflows.
+func (t *transaction) chooseStandbys(target *instance, owner *host, address string, options *schema.EndpointOptions) (standbys standbyList) {
+	current := target.Options.Get()
+	current.Sender = options.Get().Sender
+	if current.Sender == 0 || address != target.Address || !current.Equal(options) {
+		return standbys
 	}
+	ids := slices.DeleteFunc(target.listSenderIDs(), func(id schema.SenderID) bool {
+		other := owner.getSender(id)
+		return id == options.Sender || other.DownIndex != 0 && t.seal.Age-other.LastRequestAge > t.cluster.Parameters.CertificateLifetime
+	})
+	// Those that are up come first, the earliest first, so a crash loop displaces no older process. The latest marks follow.
+	getRank := func(id schema.SenderID) int64 { return cmp.Or(owner.getSender(id).DownIndex, math.MaxInt64) }
+	slices.SortStableFunc(ids, func(a, b schema.SenderID) int { return cmp.Compare(getRank(b), getRank(a)) })
+	copy(standbys[:], ids)
+	return standbys
 }
 
 // recordSenderRequest outdates the votes against a sender, and may clear a mark that request has seen. The caller then stores record.
@@ -197,25 +183,18 @@ func (t *transaction) setSenderDownIndex(record *host, id schema.SenderID, index
 // applySenderMarks updates the endpoints of record after setSenderDownIndex. The caller then stores record.
 func (t *transaction) applySenderMarks(record *host) {
 	for _, target := range t.listLeases(record.Name) {
-		options, standby := target.Options.Get(), target.Standby
-		if !record.isSenderUp(standby) {
-			standby = 0
-		} else if !record.isSenderUp(options.Sender) {
-			options.Sender, standby = standby, 0
-		}
-		if standby != target.Standby || target.IsHostDown != record.isEndpointDown(&options) {
-			t.setEndpoint(target, record, target.Address, &options, standby)
+		if target.IsHostDown != record.isEndpointDown(target) {
+			t.setEndpoint(target, record, target.Address, target.Options, target.Standbys)
 			t.storeInstance(target)
 		}
 	}
 }
 
-func (h *host) isEndpointDown(options *schema.EndpointOptions) bool {
-	downIndex := h.DownIndex
-	if id := options.Get().Sender; id != 0 {
-		downIndex = h.getSender(id).DownIndex
+func (h *host) isEndpointDown(target *instance) bool {
+	if options := target.Options.Get(); !options.IsMonitored || options.Sender == 0 {
+		return options.IsMonitored && h.DownIndex != 0
 	}
-	return downIndex != 0 && options.Get().IsMonitored
+	return !slices.ContainsFunc(target.listSenderIDs(), h.isSenderUp)
 }
 
 // planMarkSenderUp refuses a request that was made before the mark, which a liar may have withheld.

@@ -10,10 +10,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-const (
-	firstProgram, secondProgram schema.SenderID = 1, 2
-	originalAgent, clonedAgent                  = schema.AgentSenderFlag | 1, schema.AgentSenderFlag | 2
-)
+const firstProgram, secondProgram schema.SenderID = 1, 2
 
 func (h *harness) signAsSender(id schema.SenderID, instance, address string) *schema.Request {
 	return h.sign("h1", &schema.Register{Name: makeName(instance), Address: address, Options: &schema.EndpointOptions{Sender: id, IsMonitored: true}})
@@ -46,49 +43,62 @@ func TestSendersOfOneHostAreMarkedSeparately(t *testing.T) {
 	h.requireModelAgrees()
 }
 
-func TestOnlyItsAgentChangesAnEndpointUntilItIsMarked(t *testing.T) {
-	h := newServingHarness(t)
-	h.accept(h.signAsSender(originalAgent, "a", "10.0.0.1:1"), h.signMonitored("h2", "b", "10.0.0.9:1"))
-	h.accept(h.signAsSender(clonedAgent, "a", "10.0.0.1:1"))
-	for _, operation := range []schema.Operation{
-		&schema.Register{Name: makeName("a"), Address: "10.0.0.2:1"},
-		&schema.Register{Name: makeName("a"), Address: "10.0.0.2:1", Options: &schema.EndpointOptions{Sender: clonedAgent, IsMonitored: true}},
-		&schema.Register{Name: makeName("a"), Address: "10.0.0.1:1", Options: &schema.EndpointOptions{Sender: clonedAgent, IsUnhealthy: true}},
-		&schema.Deregister{Name: makeName("a"), Sender: clonedAgent}, &schema.Release{Name: makeName("a"), Sender: clonedAgent},
-	} {
-		h.refuse(schema.Conflict, "another agent", h.sign("h1", operation))
+// newStandbyHarness registers one endpoint as each of ids, and another of the same service on another host.
+func newStandbyHarness(t *testing.T, ids ...schema.SenderID) *harness {
+	h := newServingHarness(t, func(parameters *schema.Parameters) { parameters.CertificateLifetime = 2 * time.Minute })
+	h.accept(h.signMonitored("h2", "b", "10.0.0.9:1"))
+	for _, id := range ids {
+		h.accept(h.signAsSender(id, "a", "10.0.0.1:1"))
 	}
-	h.markSenderDown(clonedAgent)
-	h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.9:1")
-	h.accept(h.signAsSender(originalAgent, "a", "10.0.0.3:1"))
-	h.markSenderDown(originalAgent)
-	h.accept(h.signAsSender(clonedAgent, "a", "10.0.0.2:1"))
-	h.requireAddresses("web-shop", "10.0.0.2:1", "10.0.0.9:1")
-	h.accept(h.sign("h1", &schema.Deregister{Name: makeName("a")}))
-	h.requireModelAgrees()
+	return h
 }
 
 func TestStandbyKeepsTheEndpointOfItsPredecessor(t *testing.T) {
-	for _, ids := range [][2]schema.SenderID{{originalAgent, clonedAgent}, {firstProgram, secondProgram}} {
-		h := newServingHarness(t)
-		h.accept(h.signMonitored("h2", "b", "10.0.0.9:1"))
-		for _, id := range []schema.SenderID{ids[0], ids[1], ids[0]} {
-			h.accept(h.signAsSender(id, "a", "10.0.0.1:1"))
-		}
-		h.markSenderDown(ids[0])
-		h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.9:1")
-		requireEqual(t, "number of marks", h.getView().CountDownHosts(), 0)
-		h.markSenderDown(ids[1])
-		h.requireAddresses("web-shop", "10.0.0.9:1")
+	h := newStandbyHarness(t, firstProgram, secondProgram, firstProgram)
+	h.markSenderDown(firstProgram)
+	h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.9:1")
+	h.markSenderDown(secondProgram)
+	h.requireAddresses("web-shop", "10.0.0.9:1")
+}
+
+func TestPausedProgramKeepsItsEndpoint(t *testing.T) {
+	h := newStandbyHarness(t, firstProgram, secondProgram)
+	h.markSenderDown(secondProgram)
+	h.accept(h.signAsSender(firstProgram, "a", "10.0.0.1:1"))
+	h.accept(h.sign("h1", &schema.MarkSenderUp{Sender: secondProgram}))
+	h.markSenderDown(firstProgram)
+	h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.9:1")
+	h.requireModelAgrees()
+}
+
+func TestCrashLoopDisplacesNoRunningProgram(t *testing.T) {
+	h := newStandbyHarness(t, firstProgram, secondProgram, 3, 4, 5, 6)
+	var silent []string
+	for _, id := range []schema.SenderID{firstProgram, 3, 4, 5, 6} {
+		silent = append(silent, schema.FormatSenderName("h1", id))
 	}
+	h.accept(h.sign("r1", h.collectVotes(3, silent...)))
+	h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.9:1")
+	h.requireModelAgrees()
+}
+
+func TestRenewalDropsAMarkedStandbyAfterItsLease(t *testing.T) {
+	h := newStandbyHarness(t, firstProgram, secondProgram)
+	h.markSenderDown(firstProgram)
+	for _, expected := range []int{1, 0} {
+		h.advanceAge(70 * time.Second)
+		h.accept(h.signAsSender(secondProgram, "a", "10.0.0.1:1"))
+		requireEqual(t, "number of marks", h.getView().CountDownHosts(), expected)
+	}
+	h.requireModelAgrees()
 }
 
 func TestSendersNeedStateVersion3(t *testing.T) {
 	h := newServingHarness(t, func(parameters *schema.Parameters) { parameters.StateVersion = 2 })
 	h.accept(h.signAsSender(0, "a", "10.0.0.1:1"))
 	h.refuse(schema.Conflict, "state version 3", h.signAsSender(firstProgram, "a", "10.0.0.1:1"))
-	h.refuse(schema.Conflict, "state version 3", h.sign("h1", &schema.Deregister{Name: makeName("a"), Sender: originalAgent}))
-	h.refuse(schema.Conflict, "state version 3", h.signAsAdmins(&schema.Release{Name: makeName("a"), Sender: originalAgent}))
+	h.refuse(schema.Conflict, "state version 3", h.sign("h1", &schema.Deregister{Name: makeName("a"), Sender: firstProgram}))
+	h.refuse(schema.Conflict, "state version 3", h.signAsAdmins(&schema.Release{Name: makeName("a"), Sender: firstProgram}))
 	h.refuse(schema.Conflict, "state version 3", h.sign("r1", h.collectVotes(3, "h1", strings.Repeat("a", schema.MaxSenderNameLength))))
 }
 
@@ -97,18 +107,18 @@ func TestProgramsCannotExcludeTheAgentOfTheirHost(t *testing.T) {
 	grant.MaxInstances, grant.OperationsPerMinute = 2*maxSenders, 2*maxSenders
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
 	var requests []*schema.Request
-	for id := range schema.SenderID(maxProgramSenders) {
+	for id := range schema.SenderID(maxSenders) {
 		requests = append(requests, h.signAsSender(id+1, id.String(), "10.0.0.1:1"))
 	}
 	h.accept(requests...)
-	h.refuse(schema.Conflict, "1000 processes", h.signAsSender(maxSenders, "a", "10.0.0.1:1"))
-	h.accept(h.signAsSender(originalAgent, "a", "10.0.0.1:1"))
+	h.refuse(schema.Conflict, "1024 processes", h.signAsSender(maxSenders+1, "a", "10.0.0.1:1"))
+	h.accept(h.signAsSender(0, "a", "10.0.0.1:1"))
 	h.follower = h.restoreMachine()
 }
 
 func TestSendersMatchTheirModel(t *testing.T) {
 	h, random := newServingHarness(t, func(parameters *schema.Parameters) { parameters.CertificateLifetime = 2 * time.Minute }), rand.New(rand.NewPCG(1, 2))
-	ids := []schema.SenderID{0, firstProgram, secondProgram, originalAgent, clonedAgent}
+	ids := []schema.SenderID{0, firstProgram, secondProgram, 3, 4, 5, 6}
 	for range 1000 {
 		id, instance := ids[random.IntN(len(ids))], fmt.Sprint("i", random.IntN(3))
 		switch random.IntN(12) {

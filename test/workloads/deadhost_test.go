@@ -3,7 +3,6 @@
 package workloads
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -82,44 +81,37 @@ func (h *host) cloneHost() *host {
 
 func TestProcessesWithOneHostKeyKeepOnlyTheirOwnEndpoints(t *testing.T) {
 	cluster, _ := startCluster(t, 6*time.Hour)
-	original := joinHost(t, cluster, "original", "dc1")
-	original.configureAgent(formatService("shop", "a", "192.0.2.1:443") + formatService("moved", "a", "192.0.2.9:443"))
-	original.startReadyAgent()
-	waitForAddresses(t, "moved.svc", "192.0.2.9")
-	original.agent.Kill()
-	original.configureAgent(formatService("shop", "a", "192.0.2.1:443") + formatService("moved", "a", "192.0.2.1:443"))
-	original.startReadyAgent()
-	waitForAddresses(t, "moved.svc", "192.0.2.1")
-	if strings.Contains(harness.ReadFile(t, original.getPath("agent.log")), "another agent") {
-		t.Error("the restarted agent was refused its own endpoint")
-	}
-
-	clone := original.cloneHost()
-	clone.configureAgent(formatService("moved", "a", "192.0.2.2:443") + formatService("shop", "a", "192.0.2.2:443"))
-	clone.startAgent()
-	clone.waitForAgent("another agent")
-	harness.WaitUntil(t, "the clone has a certificate", func() error {
-		_, err := os.Stat(clone.getPath("moved-tls", "cert.pem"))
-		return err
-	})
-	clone.configureAgent(formatService("moved", "a", "192.0.2.2:443"))
-	harness.Check(t, syscall.Kill(clone.agent.PID(), syscall.SIGHUP))
-	harness.WaitUntil(t, "the clone's withdrawal is refused", func() error {
-		if log := harness.ReadFile(t, clone.getPath("agent.log")); !strings.Contains(log, "cannot withdraw the endpoint") {
-			return errors.New(log)
-		}
-		return nil
-	})
-	original.startProgram("live", "192.0.2.3:443")
-	closed := original.startProgram("closed", "192.0.2.4:443")
+	shared := joinHost(t, cluster, "shared", "dc1")
+	shared.configureAgent(formatService("shop", "a", "192.0.2.1:443"))
+	shared.startReadyAgent()
+	shared.startProgram("live", "192.0.2.3:443")
+	closed := shared.startProgram("closed", "192.0.2.4:443")
 	waitForAddresses(t, "shop.svc", "192.0.2.1", "192.0.2.3", "192.0.2.4")
+
+	closed.Close()
+	shared.agent.Kill()
+	waitForAddresses(t, "shop.svc", "192.0.2.3")
+}
+
+func TestMovedAgentChangesAndWithdrawsItsEndpointsWithoutARefusal(t *testing.T) {
+	cluster, _ := startCluster(t, 6*time.Hour)
+	original := joinHost(t, cluster, "original", "dc1")
+	removed, changed := formatService("shop", "a", "192.0.2.1:443"), formatService("moved", "a", "192.0.2.2:443")
+	original.configureAgent(removed + formatService("moved", "a", "192.0.2.1:443"))
+	original.startReadyAgent()
+	original.startProgram("live", "192.0.2.3:443")
+	waitForAddresses(t, "shop.svc", "192.0.2.1", "192.0.2.3")
 	waitForAddresses(t, "moved.svc", "192.0.2.1")
 
-	start := time.Now()
-	closed.Close()
+	moved := original.cloneHost()
 	original.agent.Kill()
-	waitForAddresses(t, "shop.svc", "192.0.2.3")
+	moved.configureAgent(removed + changed)
+	moved.startReadyAgent()
 	waitForAddresses(t, "moved.svc", "192.0.2.2")
-	t.Logf("withdrawn and taken over after %v", time.Since(start))
-	clone.waitForAgent("")
+	moved.configureAgent(changed)
+	harness.Check(t, syscall.Kill(moved.agent.PID(), syscall.SIGHUP))
+	waitForAddresses(t, "shop.svc", "192.0.2.3")
+	if log := harness.ReadFile(t, moved.getPath("agent.log")); strings.Contains(log, schema.Conflict.String()) {
+		t.Errorf("the moved agent has logged a conflict, expected none:\n%s", log)
+	}
 }

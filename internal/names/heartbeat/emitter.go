@@ -15,8 +15,8 @@ type Emitter struct {
 	// GetLastCommit, unless nil, returns the log index of the host's latest request and a time before its creation, or zeros.
 	// That dates heartbeats tightly until the Emitter has seen two heads.
 	GetLastCommit func() (index int64, createdAt time.Duration)
-	// GetSender, unless nil, returns the process's ID under a state version.
-	GetSender func(stateVersion uint16) schema.SenderID
+	// GetSender, unless nil, returns the process's ID.
+	GetSender func() schema.SenderID
 	// GetWallTime returns the local clock. A Resolver sets it.
 	GetWallTime func() time.Time
 
@@ -65,7 +65,7 @@ func (e *Emitter) CreateHeartbeat(now time.Duration, membership *schema.Membersh
 	keys := e.listKeys(membership)
 	var sender schema.SenderID
 	if e.GetSender != nil {
-		sender = e.GetSender(e.seal.StateVersion)
+		sender = e.GetSender()
 	}
 	return newForSender(GetHostID(schema.PublicKeyOf(e.hostKey)), sender, date, salt, keys)
 }

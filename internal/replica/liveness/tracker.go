@@ -166,14 +166,10 @@ func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbea
 		t.heartbeatCount++
 	}
 	host.anyHeardAt = max(host.anyHeardAt, heardAt)
-	sender := received.GetSender()
-	if sender.CoversHost() {
+	if sender := received.GetSender(); sender == 0 {
 		host.extendDeadline(now, heardAt, firstSyncAt)
-	}
-	if sender != 0 {
-		if senderIndex, found := t.indexByID[host.id.DeriveSenderID(sender)]; found {
-			t.hosts[senderIndex].extendDeadline(now, heardAt, firstSyncAt)
-		}
+	} else if senderIndex, found := t.indexByID[host.id.DeriveSenderID(sender)]; found {
+		t.hosts[senderIndex].extendDeadline(now, heardAt, firstSyncAt)
 	}
 }
 

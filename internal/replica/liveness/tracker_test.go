@@ -225,7 +225,7 @@ func TestRotationAcceptsThePreviousKeyAndNoForgedHeartbeat(t *testing.T) {
 func TestHeartbeatCountsOnlyForItsAuthenticatedSender(t *testing.T) {
 	emitter, member, membership := newTrackedEmitter(t)
 	member.setSenders(0, "h", []schema.SenderID{1, 2}, false)
-	emitter.GetSender = func(uint16) schema.SenderID { return 1 }
+	emitter.GetSender = func() schema.SenderID { return 1 }
 	emitter.ObserveSync(1, 0, false)
 	valid := emitter.CreateHeartbeat(time.Second, membership, heartbeat.Salt{})
 	altered := bytes.Clone(valid)

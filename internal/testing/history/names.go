@@ -40,8 +40,8 @@ type lease struct {
 	// address is empty without an endpoint.
 	address string
 	endpointOptions
-	standby string
-	endAge  int64
+	standbys []string
+	endAge   int64
 	// isOptional is set if the endpoint may or may not have been removed by a lapse.
 	isOptional bool
 	// wasReleased lasts until the state forgets the instance, which is after both endAge and retentionEndAge.
@@ -156,7 +156,7 @@ func (m *nameModel) applyHostRequest(r *request, author *host, age int64) {
 		l := m.getLease(r.name)
 		l.holder, l.endAge, l.retentionEndAge, author.instances[r.name] = author, max(l.endAge, age+m.lifetime), age+instanceRetention, true
 		if r.address != "" {
-			l.registerEndpoint(r)
+			l.registerEndpoint(r, age-m.lifetime)
 		} else if m.stateVersion > 1 && !m.grants[author.group].coversEndpoint(l.address, l.aliases) {
 			l.address = ""
 		}

@@ -53,7 +53,6 @@ func (d *decoder) readSilenceVote() (vote silenceVote) {
 
 // markHostsDown applies the MarkHostsDown r of a slot with age.
 func (m *nameModel) markHostsDown(r *request, age int64, quorum int) {
-	hostsWithMarkedSenders := map[*host]bool{}
 	for index, name := range r.silentHosts {
 		hostName, id, isSender := strings.Cut(name, "/")
 		h, voteCount := m.hostsByName[hostName], 0
@@ -72,13 +71,10 @@ func (m *nameModel) markHostsDown(r *request, age int64, quorum int) {
 		switch {
 		case voteCount < quorum:
 		case isSender && h.isSenderUp(id):
-			h.senders[id], hostsWithMarkedSenders[h] = sender{r.index, requestAge}, true
+			h.senders[id] = sender{r.index, requestAge}
 		case !isSender && h.downIndex == 0 && slices.ContainsFunc(m.listLeases(h), func(l *lease) bool { return l.address != "" && l.isMonitored && l.sender == "" }):
 			h.downIndex = r.index
 		}
-	}
-	for h := range hostsWithMarkedSenders {
-		m.promoteStandbys(h)
 	}
 }
 

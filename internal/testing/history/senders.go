@@ -25,7 +25,7 @@ func (d *decoder) readOptionalSenderID() string {
 // pruneSenders forgets the senders of h that no endpoint refers to.
 func (m *nameModel) pruneSenders(h *host) {
 	maps.DeleteFunc(h.senders, func(id string, _ sender) bool {
-		return !slices.ContainsFunc(m.listLeases(h), func(l *lease) bool { return l.address != "" && (l.sender == id || l.standby == id) })
+		return !slices.ContainsFunc(m.listLeases(h), func(l *lease) bool { return l.address != "" && (l.sender == id || slices.Contains(l.standbys, id)) })
 	})
 }
 
@@ -36,22 +36,30 @@ func (h *host) isSenderUp(id string) bool {
 
 func (l *lease) isDown() bool {
 	if l.sender != "" {
-		return l.isMonitored && l.holder.senders[l.sender].downIndex != 0
+		return l.isMonitored && !l.holder.isSenderUp(l.sender) && !slices.ContainsFunc(l.standbys, l.holder.isSenderUp)
 	}
 	return l.isMonitored && l.holder.downIndex != 0
 }
 
-func (l *lease) registerEndpoint(r *request) {
-	requested := r.options
+// registerEndpoint drops the marked standbys whose last request precedes minRequestAge.
+func (l *lease) registerEndpoint(r *request, minRequestAge int64) {
+	requested, senders := r.options, l.holder.senders
 	requested.sender = l.sender
-	isRepeated := r.address == l.address && reflect.DeepEqual(requested, l.endpointOptions)
-	switch l.isOptional = false; {
-	case isRepeated && r.options.sender == l.sender:
-	case isRepeated && r.options.sender != "" && l.holder.isSenderUp(l.sender):
-		l.standby = r.options.sender
-	default:
-		l.address, l.endpointOptions, l.standby = r.address, r.options, ""
+	var up, marked []string
+	if r.options.sender != "" && l.sender != "" && r.address == l.address && reflect.DeepEqual(requested, l.endpointOptions) {
+		for _, id := range append(slices.Clone(l.standbys), l.sender) {
+			switch {
+			case id == r.options.sender:
+			case senders[id].downIndex == 0:
+				up = append(up, id)
+			case senders[id].lastRequestAge >= minRequestAge:
+				marked = append(marked, id)
+			}
+		}
 	}
+	slices.SortStableFunc(marked, func(a, b string) int { return cmp.Compare(senders[b].downIndex, senders[a].downIndex) })
+	standbys := slices.Concat(up, marked)
+	l.address, l.endpointOptions, l.standbys, l.isOptional = r.address, r.options, standbys[:min(len(standbys), 3)], false
 }
 
 // applySenderRequest applies a request with a sender to that sender.
@@ -62,17 +70,4 @@ func (m *nameModel) applySenderRequest(r *request, author *host, age int64) {
 		updated.downIndex = 0
 	}
 	author.senders[r.options.sender], author.monitoredRequestAge = updated, cmp.Or(author.monitoredRequestAge, age)
-	if clearsMark {
-		m.promoteStandbys(author)
-	}
-}
-
-func (m *nameModel) promoteStandbys(h *host) {
-	for _, l := range m.listLeases(h) {
-		if !h.isSenderUp(l.standby) {
-			l.standby = ""
-		} else if !h.isSenderUp(l.sender) {
-			l.sender, l.standby = l.standby, ""
-		}
-	}
 }

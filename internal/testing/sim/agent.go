@@ -13,7 +13,7 @@ import (
 type Agent struct {
 	*Client
 	Name string
-	// Sender is 0 for an agent of an earlier release.
+	// Sender is 0 for an agent, and set for a program.
 	Sender schema.SenderID
 	// IsCutOff drops the syncs that start while it is set.
 	IsCutOff bool
@@ -69,7 +69,7 @@ func (c *Cluster) startHeartbeats(a *Agent, preferred []*Replica) error {
 	resolver, err := names.NewResolver(names.ResolverConfig{
 		Scheduler: c.clock, Random: c.entropy,
 		Cluster:    resolverAccess{names.NewTier(agentTransport{resolverAccess{Client: a.Client}, a}), a.Client},
-		Heartbeats: &heartbeat.Emitter{Genesis: c.Genesis.Hash(), GetKey: func() ed25519.PrivateKey { return a.Key }, GetSender: func(uint16) schema.SenderID { return a.Sender }},
+		Heartbeats: &heartbeat.Emitter{Genesis: c.Genesis.Hash(), GetKey: func() ed25519.PrivateKey { return a.Key }, GetSender: func() schema.SenderID { return a.Sender }},
 	})
 	if err == nil {
 		_, err = resolver.Watch(names.GetDownHostQuery(schema.PublicKeyOf(a.Key), a.Sender), a.clearMark)

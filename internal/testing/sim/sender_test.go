@@ -37,7 +37,7 @@ func waitForAddresses(t *testing.T, cluster *Cluster, timeout time.Duration, exp
 
 func TestProcessesWithOneHostKeyLeaveTheirServiceSeparately(t *testing.T) {
 	cluster, hosts := bootAgents(t, 1)
-	agent := startRegisteredSender(t, cluster, hosts[0], schema.AgentSenderFlag, "agent", "10.0.0.2:1")
+	agent := startRegisteredSender(t, cluster, hosts[0], 0, "agent", "10.0.0.2:1")
 	program := startRegisteredSender(t, cluster, hosts[0], 1, "program", "10.0.0.3:1")
 	cluster.Lie(cluster.Replicas[:2], "replay-heartbeats", "accuse-hosts")
 	// Silent senders are no sign of a network fault, however many they are.
@@ -48,26 +48,8 @@ func TestProcessesWithOneHostKeyLeaveTheirServiceSeparately(t *testing.T) {
 	hosts[0].IsCutOff, agent.IsCutOff = true, true
 	waitForAddresses(t, cluster, withdrawalTimeout, "10.0.0.3:1")
 	agent.IsCutOff = false
-	waitForAddresses(t, cluster, 10*time.Second, "10.0.0.2:1", "10.0.0.3:1")
+	waitForAddresses(t, cluster, 10*time.Second, "10.0.0.1:443", "10.0.0.2:1", "10.0.0.3:1")
 	if program.MarkCount > 0 {
 		t.Error("the live program was marked down")
 	}
-}
-
-func TestClonedHostReplacesTheEndpointOnlyOfADeadOriginal(t *testing.T) {
-	const originalAddress, cloneAddress = "10.0.0.1:443", "10.0.0.2:443"
-	cluster, hosts := bootAgents(t, 1)
-	hosts[0].IsCutOff = true
-	original := startRegisteredSender(t, cluster, hosts[0], schema.AgentSenderFlag|1, "h0", originalAddress)
-	clone := startRegisteredSender(t, cluster, hosts[0], schema.AgentSenderFlag|2, "h0", originalAddress)
-	require(t, cluster.RunFor(30*time.Second))
-	withoutSender := &schema.Register{Name: schema.InstanceName{Service: "web", Instance: "h0"}, Address: cloneAddress}
-	if clone.Commit(withoutSender, clone.Key) == nil || registerAsSender(clone, "h0", cloneAddress) == nil {
-		t.Fatal("the clone has replaced the endpoint of the live original")
-	}
-	waitForAddresses(t, cluster, time.Second, originalAddress)
-	original.IsCutOff = true
-	require(t, cluster.RunFor(withdrawalTimeout))
-	require(t, registerAsSender(clone, "h0", cloneAddress))
-	waitForAddresses(t, cluster, time.Second, cloneAddress)
 }
