@@ -28,4 +28,6 @@ Versions 1 and 2 do not record the earlier token, so they cannot be protected.
 
 ## Tests
 
-`state.RepeatedEnrolmentDoesNotUnbarTheAdmittingToken`, `state.TokenStaysBarredThroughLaterEnrolments`, `state.BarredTokensAreBounded`
+`state.RepeatedEnrolmentDoesNotUnbarTheAdmittingToken`, `state.TokenStaysBarredThroughLaterEnrolments`
+
+[A later fix](bug-operator-revoked-host-keeps-middle-token.md) replaced this one with both options above.

@@ -34,6 +34,10 @@ func TestConcurrentRootAddKeepsTheNewestCRLOfEachRoot(t *testing.T) {
 			commands = append(commands, []string{"root", "add", name, "--cert", rootPath, "--crl", listPath})
 		}
 	}
+	strangerPath := cluster.Path("stranger.key")
+	cluster.RunSeptet("key", "generate", strangerPath).Expect(0)
+	cluster.RunSeptet(append(commands[0], "--admin-key", strangerPath)...).Expect(exitRejected)
+
 	results := make([]harness.Result, len(commands))
 	var group sync.WaitGroup
 	for i, arguments := range commands {

@@ -123,6 +123,9 @@ func (s *session) readLatestPublication(ctx context.Context) (*client.Revocation
 	} else if err != nil {
 		return nil, err
 	}
+	if err := s.checkReaderKey(ctx); client.IsRejected(err, schema.Unauthorized) { // the resolver reports that only as not fresh
+		return nil, err
+	}
 	for {
 		answer, resolveErr := resolver.Lookup(names.RevocationListQuery)
 		publication, err := s.getPublication(ctx, false)

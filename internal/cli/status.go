@@ -101,7 +101,7 @@ func resolveStatus(ctx context.Context, survey func() (*clusterStatus, error)) (
 	if err != nil {
 		return nil, err
 	}
-	for initialSize := status.Size; status.isUncertain && !status.hasRecentHead && status.Size <= initialSize; {
+	for initialSize := status.getReportedSize(); status.isUncertain && !status.hasRecentHead && status.Size <= initialSize; {
 		select {
 		case <-ctx.Done():
 			return status, nil
@@ -115,6 +115,18 @@ func resolveStatus(ctx context.Context, survey func() (*clusterStatus, error)) (
 		status.HasQuorum, status.isUncertain, status.Leader = true, false, status.majorityLeader
 	}
 	return status, nil
+}
+
+// getReportedSize returns the largest size that a correct member is known to have committed. The client's head may be older.
+func (s *clusterStatus) getReportedSize() int64 {
+	sizes := make([]int64, len(s.Replicas))
+	for i, replica := range s.Replicas {
+		if replica.Status != nil {
+			sizes[i] = replica.Status.Size
+		}
+	}
+	slices.Sort(sizes)
+	return max(s.Size, sizes[s.Quorum-1])
 }
 
 // summarizeStatus takes a verified head, or nil.

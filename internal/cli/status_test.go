@@ -83,3 +83,29 @@ func TestCommitUnderOneWayCutsProvesAQuorum(t *testing.T) {
 		})
 	}
 }
+
+func TestLateArrivalOfAnOldHeadProvesNoQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := verifytest.NewLog(7)
+		ctx, cancel := context.WithTimeout(t.Context(), defaultTimeout)
+		defer cancel()
+		var members []client.MemberStatus
+		for index, member := range log.Chain.Latest().Members {
+			report := &client.Status{Phase: protocol.PhaseServing, Size: log.Head.Size, WallTime: log.Time.Time().Add(time.Minute)}
+			if index < 3 {
+				report.WaitingFor, report.Impairments = "a quorum that hears it", health.Unconfirmed
+			}
+			members = append(members, client.MemberStatus{Member: member, Status: report})
+		}
+		surveyCount := 0
+		status, err := resolveStatus(ctx, func() (*clusterStatus, error) {
+			if surveyCount++; surveyCount == 1 {
+				return summarizeStatus(log.Chain, nil, members), nil
+			}
+			return summarizeStatus(log.Chain, log.Head, members), nil
+		})
+		if err != nil || status.HasQuorum {
+			t.Errorf("status is %+v, %v, expected no quorum", status, err)
+		}
+	})
+}

@@ -187,10 +187,9 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 	}
 	previous, found := loadHost(t.records, o.Host)
 	if found && !previous.Revoked {
-		return nil, schema.Refuse(schema.Conflict, "host %s is enrolled with another key: revoke it first, or use another name", o.Host)
+		return nil, schema.Refuse(schema.Conflict, "host %s is enrolled with another key: revoke it first and then create a token, or use another name", o.Host)
 	}
-	barredTokens := t.listBarredTokens(previous)
-	if refusal := checkBarredTokens(barredTokens, o.Host, request.Author); refusal != nil {
+	if refusal := t.checkBarredToken(previous, request.Author, token); refusal != nil {
 		return nil, refusal
 	}
 	return func() {
@@ -204,8 +203,8 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 			record.RevocationSequence = computeMaxSequenceBefore(t.getNextIndex())
 			record.LastRequestAge, record.Deadline, record.Token = t.seal.Age, t.seal.Age+enrolmentCheckInterval, request.Author
 		}
-		if !t.isBeforeVersion3() && len(barredTokens) > 0 {
-			record.BarredTokens = &barredTokens
+		if !t.isBeforeVersion3() {
+			record.RevocationIndex = previous.getMinTokenIndex()
 		}
 		t.storeHostWithTimer(record)
 		t.cache.addAuthor(o.HostKey, record)
@@ -236,15 +235,16 @@ func (t *transaction) planRepeatedEnroll(request *VerifiedRequest, o *schema.Enr
 	}
 	grant := t.loadHostGrant(record)
 	rateRefusal := t.chargeHost(record, grant)
+	var limitRefusal *schema.Refusal
 	if !t.isVersion1() && (tokenRefusal == nil || !t.isTokenUsable(record.Token)) { // an ended token must not hide a usable one
-		t.replaceHostToken(record, request.Author)
+		limitRefusal = t.replaceHostToken(record, request.Author)
 	}
 	if t.isVersion1() || record.GroupGeneration == token.GroupGeneration && !grant.Deleted {
-		return func() { t.storeHost(record) }, rateRefusal
+		return func() { t.storeHost(record) }, cmp.Or(limitRefusal, rateRefusal)
 	}
 	return func() {
 		useToken()
-		record.GroupGeneration, record.Token, record.AdmittingToken = token.GroupGeneration, request.Author, schema.PublicKey{}
+		record.GroupGeneration, record.Token, record.EarlierTokens = token.GroupGeneration, request.Author, nil
 		t.storeHost(record)
 	}, cmp.Or(tokenRefusal, rateRefusal)
 }

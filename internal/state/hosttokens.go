@@ -7,63 +7,87 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// maxBarredTokens bounds the usable tokens that the revocations of one host name have barred.
-const maxBarredTokens = 32
+// maxEarlierTokens bounds the usable tokens that one enrolment has presented before its latest.
+const maxEarlierTokens = 32
 
-// hostTokens holds the fields of a host record from state version 3 on, which decide the tokens that cannot admit its name.
+// hostTokens holds the fields of a host record from state version 3 on, which decide the tokens that its revocation affects.
 type hostTokens struct {
-	// AdmittingToken is the earliest usable token of this enrolment, if a repeated Enroll has replaced it as Token.
-	AdmittingToken schema.PublicKey
-	// BarredTokens are those of earlier, revoked enrolments. It is nil rather than empty, and is never modified.
-	BarredTokens *[]schema.PublicKey
+	// EarlierTokens are those that a repeated Enroll has replaced as Token. It is nil rather than empty, and is never modified.
+	EarlierTokens *[]schema.PublicKey
+	// RevocationIndex is that of the entry that last revoked a host of this name, or 0.
+	RevocationIndex int64
 	// IsAbsent marks the tombstone of an enrolment that an absence has ended, until it is revoked.
 	IsAbsent bool
 }
 
 func wireHostTokens(c *wire.Codec, h *hostTokens) {
-	h.AdmittingToken.Wire(c)
-	barred := h.listEarlierTokens()
-	wire.List(c, &barred, maxBarredTokens)
-	if c.Decoding() && len(barred) > 0 {
-		h.BarredTokens = &barred
+	earlier := h.listEarlierTokens()
+	wire.List(c, &earlier, maxEarlierTokens)
+	if c.Decoding() && len(earlier) > 0 {
+		h.EarlierTokens = &earlier
 	}
+	wire.Int64(c, &h.RevocationIndex)
 	c.Bool(&h.IsAbsent)
 }
 
 func (h *hostTokens) listEarlierTokens() []schema.PublicKey {
-	if h.BarredTokens == nil {
+	if h.EarlierTokens == nil {
 		return nil
 	}
-	return *h.BarredTokens
+	return *h.EarlierTokens
+}
+
+// listTokens returns a new slice that includes every usable token that the enrolment has presented.
+func (h *host) listTokens() []schema.PublicKey {
+	return append(slices.Clone(h.listEarlierTokens()), h.Token)
 }
 
 // replaceHostToken makes key the latest token of record.
-func (t *transaction) replaceHostToken(record *host, key schema.PublicKey) {
-	if !t.isBeforeVersion3() && key != record.Token && !t.isTokenUsable(record.AdmittingToken) && t.isTokenUsable(record.Token) {
-		record.AdmittingToken = record.Token
+func (t *transaction) replaceHostToken(record *host, key schema.PublicKey) *schema.Refusal {
+	if !t.isBeforeVersion3() && key != record.Token {
+		earlier := slices.DeleteFunc(record.listTokens(), func(other schema.PublicKey) bool { return other == key || !t.isTokenUsable(other) })
+		if len(earlier) > maxEarlierTokens {
+			return schema.Refuse(schema.Conflict, "host %s is enrolled and has presented %d usable tokens, which is the limit: use one of them, or revoke token %s",
+				record.Name, len(earlier), earlier[0])
+		}
+		if record.EarlierTokens = nil; len(earlier) > 0 {
+			record.EarlierTokens = &earlier
+		}
 	}
 	record.Token = key
-	if record.AdmittingToken == key {
-		record.AdmittingToken = schema.PublicKey{}
-	}
+	return nil
 }
 
-// listBarredTokens returns the usable tokens that cannot admit the name of tombstone again.
-func (t *transaction) listBarredTokens(tombstone *host) []schema.PublicKey {
-	keys := slices.Clone(tombstone.listEarlierTokens())
-	if !tombstone.IsAbsent {
-		keys = append(keys, tombstone.AdmittingToken, tombstone.Token)
+// getMinTokenIndex returns the lowest CreationIndex of a token that may admit the name of a tombstone under state version 3.
+func (h *host) getMinTokenIndex() int64 {
+	if h.RevocationIndex == 0 && !h.IsAbsent && h.Token != (schema.PublicKey{}) { // it was revoked under state version 2
+		return 1
 	}
-	return slices.DeleteFunc(keys, func(key schema.PublicKey) bool { return key == schema.PublicKey{} || !t.isTokenUsable(key) })
+	return h.RevocationIndex
 }
 
-func checkBarredTokens(barredTokens []schema.PublicKey, hostName string, key schema.PublicKey) *schema.Refusal {
+// barsUsableToken reports whether a usable token cannot admit the name of tombstone.
+func (t *transaction) barsUsableToken(tombstone *host) bool {
+	if !tombstone.IsAbsent && tombstone.Token != (schema.PublicKey{}) && t.isTokenUsable(tombstone.Token) {
+		return true
+	}
+	if minIndex := tombstone.getMinTokenIndex(); minIndex > 0 && !t.isBeforeVersion3() {
+		for _, value := range t.base.records.Subtree(kindToken.prefix()).All() {
+			if record := decodeRecord[token](value); record.CreationIndex < minIndex && record.checkUsable(t.seal.Age) == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkBarredToken refuses the token with key if it precedes the revocation of tombstone, which is empty for a new name.
+func (t *transaction) checkBarredToken(tombstone *host, key schema.PublicKey, record *token) *schema.Refusal {
 	switch {
-	case slices.Contains(barredTokens, key):
-		return schema.Refuse(schema.Unauthorized, "host %s was revoked after it joined with this token: create a new token for it", hostName)
-	case len(barredTokens) > maxBarredTokens:
-		return schema.Refuse(schema.Conflict, "%d usable tokens have admitted revoked hosts with the name %s, expected at most %d: revoke token %s, or use another name",
-			len(barredTokens), hostName, maxBarredTokens, barredTokens[0])
+	case tombstone.Revoked && !tombstone.IsAbsent && key == tombstone.Token:
+		return schema.Refuse(schema.Unauthorized, "host %s was revoked after it joined with this token: create a new token for it", tombstone.Name)
+	case !t.isBeforeVersion3() && record.CreationIndex < tombstone.getMinTokenIndex():
+		return schema.Refuse(schema.Unauthorized, "host %s was revoked, and may hold this token: create a new token for it", tombstone.Name)
 	default:
 		return nil
 	}

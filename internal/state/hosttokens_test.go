@@ -22,7 +22,7 @@ func (h *harness) revokeHost(name string) { h.accept(h.signAsAdmins(&schema.Revo
 
 func TestRepeatedEnrolmentDoesNotUnbarTheAdmittingToken(t *testing.T) {
 	h := newServingHarness(t)
-	h.createLastingTokens("first", "second", "third", "unused")
+	h.createLastingTokens("first", "second", "third")
 	for _, token := range []string{"first", "second", "first", "second", "third"} {
 		h.accept(h.signEnroll(token, "h3", "h3"))
 	}
@@ -31,32 +31,45 @@ func TestRepeatedEnrolmentDoesNotUnbarTheAdmittingToken(t *testing.T) {
 	h.accept(h.signAsAdmins(&schema.RevokeToken{TokenKey: h.deriveKey("third")}))
 	h.skipAge(2 * day)
 	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("first", "h3", "new-key"))
-	h.accept(h.signEnroll("unused", "h3", "new-key"))
+	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("second", "h3", "new-key"))
 }
 
 func TestTokenStaysBarredThroughLaterEnrolments(t *testing.T) {
 	h := newServingHarness(t)
-	h.createLastingTokens("first", "second", "third")
+	h.createLastingTokens("first")
 	h.accept(h.signMaxAbsence(day), h.signEnroll("first", "h3", "key-1"))
 	h.revokeHost("h3")
+	h.createLastingTokens("second")
 	h.accept(h.signEnroll("second", "h3", "key-2"))
 	h.revokeHost("h3")
 	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("first", "h3", "key-3"))
+	h.createLastingTokens("third")
 	h.accept(h.signEnroll("third", "h3", "key-3"))
 	h.skipAge(3 * day)
 	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("second", "h3", "key-4"))
 	h.accept(h.signEnroll("third", "h3", "key-4"))
 }
 
-func TestBarredTokensAreBounded(t *testing.T) {
+func TestTokensOfAnEnrolmentAreBounded(t *testing.T) {
 	h := newServingHarness(t)
-	for i := range maxBarredTokens + 1 {
+	for i := range maxEarlierTokens + 1 {
 		h.createLastingTokens(fmt.Sprint("token-", i))
-		h.accept(h.signEnroll(fmt.Sprint("token-", i), "h3", fmt.Sprint("key-", i)))
-		h.revokeHost("h3")
+		h.accept(h.signEnroll(fmt.Sprint("token-", i), "h3", "h3"))
 	}
-	h.refuse(schema.Conflict, "revoke token "+h.deriveKey("token-0").String(), h.signEnroll("token", "h3", "new-key"))
-	h.accept(h.signAsAdmins(&schema.RevokeToken{TokenKey: h.deriveKey("token-0")}), h.signEnroll("token", "h3", "new-key"))
+	h.refuse(schema.Conflict, "revoke token "+h.deriveKey("token-0").String(), h.signEnroll("token", "h3", "h3"))
+	h.accept(h.signEnroll("token-1", "h3", "h3"))
+	h.accept(h.signAsAdmins(&schema.RevokeToken{TokenKey: h.deriveKey("token-0")}), h.signEnroll("token", "h3", "h3"))
+}
+
+func TestNoTokenFromBeforeARevocationAdmitsTheName(t *testing.T) {
+	h := newServingHarness(t)
+	h.createLastingTokens("unused")
+	h.accept(h.signAsAdmins(&schema.RevokeHostAndTokens{RevokeHost: schema.RevokeHost{Host: "h1"}}))
+	h.createLastingTokens("later")
+	h.skipAge(3 * day)
+	h.machine = h.restoreMachine()
+	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("unused", "h1", "new-key"))
+	h.accept(h.signEnroll("unused", "h4", "h4"), h.signEnroll("later", "h1", "new-key"))
 }
 
 func TestAbsentHostCanBeRevokedWhileItsReleasedCertificatesAreValid(t *testing.T) {
@@ -176,15 +189,16 @@ func TestRevokedCertificateDoesNotBlockARevocation(t *testing.T) {
 
 func TestRevokedHostLosesItsTokens(t *testing.T) {
 	h := newServingHarness(t)
-	h.createLastingTokens("first", "second", "unused")
+	h.createLastingTokens("first", "second", "third", "unused")
 	h.accept(h.signEnroll("first", "h3", "h3"))
 	h.accept(h.signEnroll("second", "h3", "h3"))
+	h.accept(h.signEnroll("third", "h3", "h3"))
 	h.setOperator("other", "other-*")
 	revocation := &schema.RevokeHostAndTokens{RevokeHost: schema.RevokeHost{Host: "h3"}}
 	h.refuse(schema.Unauthorized, "outside", h.sign("other", revocation))
 	h.accept(h.signAsAdmins(revocation))
 	h.refuse(schema.Unauthorized, "", h.sign("h3", makeIssue("a", "")))
-	for _, token := range []string{"first", "second"} {
+	for _, token := range []string{"first", "second", "third"} {
 		h.refuse(schema.Unauthorized, "revoked", h.signEnroll(token, "h4", "h4"))
 	}
 	h.accept(h.signEnroll("unused", "h4", "h4"))

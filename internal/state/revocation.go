@@ -83,8 +83,12 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 	return func() {
 		record.RevocationSequence = t.computeLastSequence(request)
 		if !record.Revoked || record.IsAbsent {
-			t.countRevokedHost(record.Token)
-			t.countRevokedHost(record.AdmittingToken)
+			for _, key := range record.listTokens() {
+				t.countRevokedHost(key)
+			}
+			if !t.isBeforeVersion3() {
+				record.RevocationIndex = t.getNextIndex()
+			}
 		}
 		record.IsAbsent = false
 		t.endEnrolment(record)
@@ -107,7 +111,7 @@ func (t *transaction) planRevokeHostAndTokens(request *VerifiedRequest, scope sc
 	record, _ := loadHost(t.records, o.Host)
 	return func() {
 		revokeHost()
-		for _, key := range []schema.PublicKey{record.Token, record.AdmittingToken} {
+		for _, key := range record.listTokens() {
 			if t.isTokenUsable(key) {
 				revokeToken, _ := t.planRevokeToken(scope, &schema.RevokeToken{TokenKey: key}) // scope covers its group, which is the host's
 				revokeToken()

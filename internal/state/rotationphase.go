@@ -20,6 +20,28 @@ func (s *cluster) isRotationScheduled(position int, age time.Duration) bool {
 	return (age+offset)/interval > (keyAge+offset)/interval
 }
 
+// isRotationDeferred, which requires isRotationScheduled, spaces the rotations before state version 3, so that a quorum of keys outlasts any
+// seventh of the interval. It defers by at most two intervals. It is the members' policy: execution must not depend on it.
+func (s *cluster) isRotationDeferred(position int, age time.Duration) bool {
+	interval, keyAge := s.Parameters.KeyRotationInterval, s.Replicas[position].KeyAge
+	spareCount := len(s.Replicas) - s.Membership.Quorum()
+	if s.Parameters.StateVersion >= 3 || spareCount == 0 || (age-keyAge)/interval >= 3 {
+		return false
+	}
+	spacing := interval / time.Duration((rotationPhaseCount-1)*spareCount)
+	var scheduled []int
+	for i := range s.Replicas {
+		if age-s.Replicas[i].KeyAge < spacing {
+			return true
+		}
+		if s.isRotationScheduled(i, age) {
+			scheduled = append(scheduled, i)
+		}
+	}
+	// One member is eligible at a time, in round-robin order, so that one which is down blocks no other.
+	return scheduled[age/max(1, spacing/16)%time.Duration(len(scheduled))] != position
+}
+
 // computeRotationPhases returns each member's phase, from 1, by position. A member keeps its stored phase unless
 // too many share it, because another phase may make it due at once.
 func (s *cluster) computeRotationPhases() (phases [schema.MaxMembers]uint8) {

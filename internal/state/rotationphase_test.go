@@ -43,3 +43,30 @@ func TestMembershipChangesKeepKeyRotationsStaggered(t *testing.T) {
 		})
 	}
 }
+
+func TestQuorumOfKeysOutlastsADayBeforeVersion3(t *testing.T) {
+	for _, memberCount := range []int{4, 5, 7, 8, 11} {
+		for _, returnAge := range []time.Duration{0, 8 * day, 9*day + time.Hour, 11 * day} {
+			var s cluster
+			s.Parameters.StateVersion, s.Parameters.KeyRotationInterval = 2, 7*day
+			s.Replicas, s.Membership.Members = make([]replica, memberCount), make([]schema.Member, memberCount)
+			spareCount := memberCount - s.Membership.Quorum()
+			var rotationAges []time.Duration
+			for age := time.Minute; age < 40*day; age += 10 * time.Minute {
+				previous := s
+				s.Replicas = slices.Clone(s.Replicas)
+				for i := range memberCount {
+					if (i >= spareCount || age >= returnAge) && previous.isRotationScheduled(i, age) && !previous.isRotationDeferred(i, age) {
+						s.Replicas[i].KeyAge, rotationAges = age, append(rotationAges, age)
+					}
+					requireEqual(t, "key is under 16 days old", age-s.Replicas[i].KeyAge < 16*day, true)
+				}
+			}
+			for i, age := range rotationAges[spareCount:] {
+				if age-rotationAges[i] <= day {
+					t.Fatalf("%d members, return at %v: %d rotate from age %v to %v, expected over a day", memberCount, returnAge, spareCount+1, rotationAges[i], age)
+				}
+			}
+		}
+	}
+}

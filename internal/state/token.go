@@ -25,6 +25,8 @@ type tokenExtension struct {
 	// Key and RevokedHostCount are for lists.
 	Key              schema.PublicKey
 	RevokedHostCount uint32
+	// CreationIndex is that of the CreateToken entry, or 0 before state version 3.
+	CreationIndex int64
 }
 
 func (k *token) Wire(c *wire.Codec) {
@@ -38,6 +40,7 @@ func (k *token) Wire(c *wire.Codec) {
 		schema.WireDuration(c, &e.RequestExpiry)
 		e.Key.Wire(c)
 		wire.Uint32(c, &e.RevokedHostCount)
+		wire.Extension(c, &e.CreationIndex, wire.Int64)
 	})
 }
 
@@ -119,6 +122,9 @@ func (t *transaction) planCreateToken(request *VerifiedRequest, scope scope, o *
 		key, record := makeTokenKey(o.TokenKey), &token{Group: o.Group, ExpiryAge: t.seal.Age + o.Lifetime, RemainingUses: o.MaxUses}
 		if !t.isVersion1() {
 			record.tokenExtension = tokenExtension{GroupGeneration: group.Generation, Author: request.Author, RequestExpiry: request.Expiry, Key: o.TokenKey}
+		}
+		if !t.isBeforeVersion3() {
+			record.CreationIndex = t.getNextIndex()
 		}
 		t.storeRecord(key, record)
 		t.indexes.addTimer(record.getDeadline(), key)

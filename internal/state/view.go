@@ -135,7 +135,8 @@ func (v *View) AdvanceToLogTime(now schema.Timestamp) schema.Timestamp {
 // IsRotationDue reports whether the schedule or the admins ask a member to rotate its signing key.
 func (v *View) IsRotationDue(id schema.MemberID) bool {
 	position := v.cluster.findMember(id)
-	return position >= 0 && (v.cluster.Replicas[position].RotationRequired || v.cluster.isRotationScheduled(position, v.seal.Age))
+	return position >= 0 && (v.cluster.Replicas[position].RotationRequired ||
+		v.cluster.isRotationScheduled(position, v.seal.Age) && !v.cluster.isRotationDeferred(position, v.seal.Age))
 }
 
 // IsRotationRequired reports whether the admins have demanded a rotation that the member has yet to make.

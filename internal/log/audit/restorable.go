@@ -57,6 +57,8 @@ func (a *Auditor) describeRestoreProblem(claim logclient.Claim, latest *schema.M
 		return "may no longer restore the cluster, since a later resharing was pruned before this auditor read it"
 	case precedesLimit, a.view != nil && !state.CanRestoreSharing(&head.Seal) && head.Seal.Age < a.view.SharingAge():
 		return "can no longer restore the cluster, since a later resharing has erased its key shares"
+	case len(a.adminTerms) > 0 && a.adminTerms[len(a.adminTerms)-1].startSize > max(head.Size, a.firstIndex):
+		return "may need the keys of former admins to restore the cluster"
 	default:
 		return ""
 	}

@@ -72,3 +72,12 @@ func TestSourceBeforeAPrunedResharingIsReported(t *testing.T) {
 	f.expectSuccess(f.runAudit(config), snapshotSize)
 	f.expectBackupWarning(config, backup, "may no longer restore")
 }
+
+func TestSourceThatNeedsFormerAdminsIsReported(t *testing.T) {
+	t.Parallel()
+	f, backup, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
+	f.replaceAdmin("admin", "next")
+	f.expectBackupWarning(config, backup, "former admins")
+	backup.replaceAdmin("admin", "next")
+	f.expectBackupWarning(config, backup, "")
+}

@@ -98,6 +98,8 @@ type Client struct {
 	// charges holds the nanoseconds that each source has cost. The cheapest is asked first, so a slow
 	// source takes no more than its share of the time.
 	charges []atomic.Int64
+	// heads maps a source to the *schema.Head of its latest valid Claim.
+	heads sync.Map
 }
 
 // New returns a Client. Each source is a URL, a directory or a host:port. Timeout bounds each

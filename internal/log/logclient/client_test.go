@@ -52,6 +52,7 @@ func TestClient(t *testing.T) {
 	history := audittest.NewHistory(t)
 	for name, test := range map[string]func(*testing.T, *audittest.History){
 		"OnlyGenuineTilesAreReturned":         testOnlyGenuineTilesAreReturned,
+		"OutdatedSourceIsNotAwaited":          testOutdatedSourceIsNotAwaited,
 		"SlowSourceIsAvoided":                 testSlowSourceIsAvoided,
 		"LaggingSourceIsAwaited":              testLaggingSourceIsAwaited,
 		"EachSourceSuppliesOneSnapshot":       testEachSourceSuppliesOneSnapshot,
@@ -174,4 +175,19 @@ func testLogEndToleratesTwoFalseAttestations(t *testing.T, h *audittest.History)
 			}
 		}
 	}
+}
+
+func testOutdatedSourceIsNotAwaited(t *testing.T, h *audittest.History) {
+	older := h.Versions[0]
+	shorter := older.NewStaleSource(audittest.EditResponses(h.Whole.NewHandler(), func(request *http.Request, response *httptest.ResponseRecorder) {
+		if strings.HasPrefix(request.URL.Path, "/tile/entries/") && !strings.Contains(request.URL.Path, ".p/") {
+			response.Code = http.StatusNotFound
+		}
+	}))
+	tree := openLatest(t, h, h.Pruned.NewHandler(), shorter)
+	if _, err := tree.ReadReceipt(t.Context(), older.Head.Size); !logclient.IsPrunedByAll(err) {
+		t.Errorf("error is %v, expected a pruned entry without a temporary failure", err)
+	}
+	_, err := tree.ReadReceipt(t.Context(), older.Head.Size-1)
+	testutil.RequireNoError(t, err)
 }

@@ -38,7 +38,7 @@ func FormatPagePath(epoch uint64) string { return fmt.Sprint("chain/", epoch) }
 // FetchClaims asks every source once. Known, which may be nil, saves fetching the older epochs.
 func (c *Client) FetchClaims(ctx context.Context, known *verify.Chain) []Claim {
 	return mapConcurrently(c.sources, func(source string) Claim {
-		return c.fetchClaim(source, known, func(epoch uint64) (*protocol.ChainReply, error) {
+		claim := c.fetchClaim(source, known, func(epoch uint64) (*protocol.ChainReply, error) {
 			data, err := c.read(ctx, source, FormatPagePath(epoch), protocol.MaxReplyLength)
 			if err != nil {
 				return nil, err
@@ -46,7 +46,18 @@ func (c *Client) FetchClaims(ctx context.Context, known *verify.Chain) []Claim {
 			reply := new(protocol.ChainReply)
 			return reply, wire.Unmarshal(data, reply)
 		})
+		if claim.Err == nil {
+			c.heads.Store(source, claim.Head)
+		}
+		return claim
 	})
+}
+
+// findSourceHead returns the head that source last claimed, or nil.
+func (c *Client) findSourceHead(source string) *schema.Head {
+	value, _ := c.heads.Load(source)
+	head, _ := value.(*schema.Head)
+	return head
 }
 
 type pageFetcher func(epoch uint64) (*protocol.ChainReply, error)

@@ -118,6 +118,12 @@ func (c *Client) classifyAbsence(source string, err error) error {
 	return err
 }
 
+// isOutdated reports whether the head of source is too old for a source that follows the log, so that no retry should wait for it.
+func (t *Tree) isOutdated(source string) bool {
+	head, parameters := t.client.findSourceHead(source), &t.Chain.Genesis().Parameters
+	return head != nil && t.Head.Seal.Age-head.Seal.Age > min(parameters.Retention, parameters.HeartbeatInterval()+t.client.timeout)
+}
+
 // truncateTile returns tile, given the data of the same tile at a larger width.
 func truncateTile(tile tlog.Tile, data []byte, width int) ([]byte, error) {
 	if tile.L != logstore.BundleLevel {
@@ -154,6 +160,9 @@ func (t *Tree) ReadTile(ctx context.Context, tile tlog.Tile) ([]byte, error) {
 		data, err = t.client.fetchTile(ctx, source, tile)
 		if err == nil && !check(data) {
 			return errors.New("its content does not match the head")
+		}
+		if tile.L == logstore.BundleLevel && t.isOutdated(source) {
+			return err
 		}
 		return t.client.classifyAbsence(source, err)
 	})
@@ -285,7 +294,7 @@ func (t *Tree) ReadBundle(ctx context.Context, number int64) ([][]byte, error) {
 	return logstore.SplitBundle(data, tile.W)
 }
 
-// readLastBundle returns the part of a bundle that a mirror holds before a gap, if it has the entry at index. Only that entry is verified.
+// readLastBundle returns the part of a bundle that a mirror holds before a gap or at its end, if it has the entry at index. Only that entry is verified.
 func (t *Tree) readLastBundle(ctx context.Context, index int64) [][]byte {
 	expected, err := t.readHash(ctx, tlog.StoredHashIndex(0, index))
 	if err != nil {
@@ -293,7 +302,11 @@ func (t *Tree) readLastBundle(ctx context.Context, index int64) [][]byte {
 	}
 	path := tiles.FormatPath(GetTile(logstore.BundleLevel, index/logstore.TileWidth, math.MaxInt64)) + LastBundleSuffix
 	for _, data := range mapConcurrently(t.client.sources, func(source string) []byte {
-		data, _ := t.client.read(ctx, source, path, logstore.MaxBundleLength)
+		sourcePath := path
+		if head := t.client.findSourceHead(source); head != nil && index < head.Size && index/logstore.TileWidth == head.Size/logstore.TileWidth {
+			sourcePath = tiles.FormatPath(GetTile(logstore.BundleLevel, index/logstore.TileWidth, head.Size))
+		}
+		data, _ := t.client.read(ctx, source, sourcePath, logstore.MaxBundleLength)
 		return data
 	}) {
 		if entries, position := SplitPartialBundle(data), int(index%logstore.TileWidth); position < len(entries) && tlog.RecordHash(entries[position]) == expected {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/schema"
 )
 
 // A replica that slept through a peer's rotation or move cannot authenticate or dial that peer, until it has
@@ -65,7 +66,26 @@ func (t *Table) StoreAddresses() {
 	for _, member := range t.GetChain().Latest().Members {
 		addresses = append(addresses, member.Address)
 	}
-	if t.isMember && t.IsStarted() && !slices.Equal(addresses, t.Keys.PeerAddresses) {
+	mayBeRestored := t.Keys.Learner != nil && len(t.storedAddresses) > 0 // a quorum may then share the older chain
+	if t.isMember && t.IsStarted() && !mayBeRestored && !slices.Equal(addresses, t.Keys.PeerAddresses) {
 		t.StopOnError(t.Keys.SetPeerAddresses(addresses))
 	}
+}
+
+// findStoredAddress returns the address that the key directory had for a member when this replica started as a
+// learner, if it had a log without that address: a restored log may precede the member's move. Otherwise it returns "".
+func (t *Table) findStoredAddress(id schema.MemberID) string {
+	if t.storedAddresses == nil {
+		t.storedAddresses = map[schema.MemberID]string{}
+		members := t.GetChain().Latest().Members
+		if t.Keys.Learner == nil || t.GetChain().Epoch() == 0 || len(members) != len(t.Keys.PeerAddresses) {
+			return ""
+		}
+		for i, address := range t.Keys.PeerAddresses {
+			if !slices.ContainsFunc(members, func(member schema.Member) bool { return member.Address == address }) {
+				t.storedAddresses[members[i].ID] = address
+			}
+		}
+	}
+	return t.storedAddresses[id]
 }

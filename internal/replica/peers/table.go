@@ -76,6 +76,8 @@ type Table struct {
 	chainFetchCount  int
 	faultCount       uint64
 	isFlushScheduled bool
+	// storedAddresses is nil until the first findStoredAddress.
+	storedAddresses map[schema.MemberID]string
 }
 
 // Init must precede all other calls.
@@ -171,7 +173,7 @@ func (t *Table) Update() {
 
 // listAddresses resolves a member's name in the replica's own committed name trie, since the
 // resolver would need the quorum that these addresses are for. The chain's address follows, in
-// case the state is behind the chain, and then the configured hint.
+// case the state is behind the chain, and then the configured hint and the stored address.
 func (t *Table) listAddresses(member schema.Member) []string {
 	var addresses []string
 	// The name may still be that of a member which this one replaces.
@@ -180,7 +182,7 @@ func (t *Table) listAddresses(member schema.Member) []string {
 			addresses = append(addresses, endpoint.Address)
 		}
 	}
-	for _, address := range []string{member.Address, t.PeerHints[member.Name]} {
+	for _, address := range []string{member.Address, t.PeerHints[member.Name], t.findStoredAddress(member.ID)} {
 		if address != "" && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}

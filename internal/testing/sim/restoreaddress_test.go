@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/state"
+)
+
+func TestRestoreFromBeforeAddressChangesUsesTheStoredAddresses(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	restoreBackup := createLogBackup(t, cluster.Replicas[0])
+	workload.resolver.Close() // the checker must see no answer from the dropped branch
+	moveMembers(t, workload, cluster.Replicas...)
+	require(t, cluster.RunFor(2*time.Second))
+
+	restoreBackup()
+	crashAll(cluster.Replicas...)
+	for _, replica := range cluster.Replicas {
+		startWithGenesisHints(replica)
+	}
+	require(t, cluster.RunFor(5*time.Second))
+	call := coverDroppedBranch(cluster, buildRecoveryCall(cluster.Replicas, cluster.Replicas[:1], 1))
+	call.Terms.Survivors = nil
+	require(t, submitSignedRecovery(t, workload.Client, cluster.Replicas, call))
+	require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
+}
