@@ -119,6 +119,9 @@ func (p *Parameters) Wire(c *Codec) {
 	WireDuration(c, &p.ShareRefreshInterval)
 }
 
+// MaxCertificateLifetime bounds Parameters.CertificateLifetime.
+const MaxCertificateLifetime = 365 * 24 * time.Hour
+
 // Validate checks that each duration is within its range.
 func (p *Parameters) Validate() error {
 	const shortest, year = 10 * time.Second, 365 * 24 * time.Hour
@@ -128,7 +131,7 @@ func (p *Parameters) Validate() error {
 		}
 		return nil
 	}
-	if err := checkRange("certificate lifetime", p.CertificateLifetime, shortest, year); err != nil {
+	if err := checkRange("certificate lifetime", p.CertificateLifetime, shortest, MaxCertificateLifetime); err != nil {
 		return err
 	}
 	return errors.Join(

@@ -1,6 +1,10 @@
 package schema
 
-import "github.com/lomafreight/septet/internal/base/wire"
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+)
 
 // The operations in this file are signed by a replica's current signing key.
 
@@ -72,6 +76,16 @@ type RecordLoss struct {
 
 // Wire implements the canonical encoding.
 func (o *RecordLoss) Wire(c *Codec) { o.Recovery.Wire(c) }
+
+// ReportLostLifetime votes to keep the serial numbers of the latest RecordLoss revoked for longer. It needs state version 3.
+type ReportLostLifetime struct {
+	controlPriority
+	// Lifetime is the longest certificate lifetime that the author had seen in force before the recovery.
+	Lifetime time.Duration
+}
+
+// Wire implements the canonical encoding.
+func (o *ReportLostLifetime) Wire(c *Codec) { WireDuration(c, &o.Lifetime) }
 
 // RestoreSharing votes to activate a refresh of the shares that an admin recovery has dropped from the log. It needs state version 3.
 type RestoreSharing struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/asn1"
 	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
@@ -31,6 +32,9 @@ type loss struct {
 	UpgradeIndex int64
 	// Votes are for the losses that have not been opened.
 	Votes []lossVote
+	// Lifetime is how long the indexes are revoked. LifetimeVotes, which descend, raise it.
+	Lifetime      time.Duration
+	LifetimeVotes []lifetimeVote
 }
 
 func (l *loss) Wire(c *wire.Codec) {
@@ -42,6 +46,8 @@ func (l *loss) Wire(c *wire.Codec) {
 	c.Bool(&l.RevokesAll)
 	wire.Int64(c, &l.UpgradeIndex)
 	wire.List(c, &l.Votes, schema.MaxMembers*maxLossVotesPerMember)
+	schema.WireDuration(c, &l.Lifetime)
+	wire.List(c, &l.LifetimeVotes, schema.MaxMembers)
 }
 
 // addRecovery opens the loss of recovery, or merges it with the open one.
@@ -155,10 +161,12 @@ func (t *transaction) advanceLoss() {
 	if t.getNextIndex() < t.cluster.Loss.LostSize {
 		return
 	}
+	recorded := &t.editCluster().Loss
+	recorded.Lifetime, recorded.LifetimeVotes = t.computeLastCertificateEnd()-t.seal.Age, nil
 	if !t.haveLostCertificatesExpired() {
 		t.revokeLostSerials()
 	}
-	t.editCluster().Loss.IsOpen, t.revocationsChanged = false, true
+	recorded.IsOpen, t.revocationsChanged = false, true
 }
 
 // haveLostCertificatesExpired reports whether the loss is an old one, which the upgrade to state version 3 records.
@@ -178,10 +186,10 @@ func (t *transaction) revokeLostSerials() {
 		isKept[index] = true
 	}
 	// The last lost certificate was issued before the recovery, and the log's time may still precede that.
-	lifetime := t.computeLastCertificateEnd() - t.seal.Age
+	lifetime := recorded.Lifetime
 	lost := issuedCertificate{NotAfter: truncateToSecond(max(t.seal.Time, recorded.Time) + toMilliseconds(lifetime)), EndAge: t.seal.Age + lifetime}
 	for lost.Index = firstIndex; lost.Index < recorded.EndIndex; lost.Index++ {
-		if !isKept[lost.Index] {
+		if !isKept[lost.Index] && !t.extendRevocation(lost) {
 			t.revokeCertificate(lost)
 		}
 	}

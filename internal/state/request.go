@@ -153,6 +153,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planRequestResharing(request, o)
 	case *schema.RestoreSharing:
 		return t.planRestoreSharing(request, o)
+	case *schema.ReportLostLifetime:
+		return t.planReportLostLifetime(request, o)
 	case *schema.RecordLoss:
 		return t.planRecordLoss(request, o)
 	case *schema.PublishAuthority:

@@ -38,6 +38,7 @@ func (n *Node) handleAppended(batches []*ledger.Batch) {
 	n.signer.RecordBatches(batches)
 	for _, batch := range batches {
 		n.names.AddVersion(batch.View.Names())
+		n.raiseLifetimeMark(batch.View)
 	}
 	n.updateAdminMark()
 	n.committer.AddBatches(batches)

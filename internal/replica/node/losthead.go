@@ -108,13 +108,16 @@ func (n *Node) followPeerHead(from schema.MemberID, update *peermsg.HeadUpdate) 
 	}
 	mayFollow := n.syncer.IsGoalUnconfirmed()
 	if n.adminRecovery.store.MayHaveDropped(head.Seal.Epoch, head.Tree) {
-		isParticipant := n.adminRecovery.store.IsParticipant(n.chain.Epoch(), n.peers.Find(from).Name)
-		if isParticipant && n.adminRecovery.isLost(head) {
+		maySupply := n.adminRecovery.store.IsParticipant(n.chain.Epoch(), n.peers.Find(from).Name) || n.adminRecovery.mayFollowAbandoned(head)
+		if maySupply && n.adminRecovery.isLost(head) {
 			mayFollow = n.adminRecovery.confirmPeerHead(from, head)
 		}
-		mayFollow = mayFollow && isParticipant && head.Seal.Epoch == n.chain.Epoch()
+		mayFollow = mayFollow && maySupply && head.Seal.Epoch == n.chain.Epoch()
 	}
 	if mayFollow && head.Size != ledger.GetHeadSize(n.syncer.GetGoal()) && n.chain.VerifyHead(head) == nil {
+		if n.adminRecovery.isLost(head) {
+			n.adminRecovery.recordReturnedHead(head)
+		}
 		n.syncer.FetchTowardPeerHead(from, head)
 		n.committer.LearnHead(head)
 	}

@@ -105,6 +105,7 @@ type Node struct {
 
 	startup         startup
 	adminRecovery   adminRecovery
+	lifetimeMark    lifetimeMark
 	diskMaintenance diskMaintenance
 	diskHealth      *diskHealth
 	sizeMarks       *sizeMarks
@@ -139,6 +140,7 @@ func (n *Node) Start() {
 	n.names = n.newNameServer()
 	n.consensus.ListBatchHolders = n.adminRecovery.listBatchHolders
 	n.loadAdminMark()
+	n.loadLifetimeMark()
 	n.discardLostHeads()
 	n.adoptChain()
 	n.committer.Start()

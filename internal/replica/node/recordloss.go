@@ -21,13 +21,13 @@ func (a *adminRecovery) findUnrecordedLoss() (earliest *schema.Recovery) {
 }
 
 // findAwaitedLoss returns the latest recovery of this epoch whose loss the executed state has yet to open, or nil.
-// This member waits for the votes of others only if a quorum has accepted the recovery, since they may never come otherwise.
+// This member waits for the votes of others only if a quorum has accepted the recovery and none replaces it, since they may never come otherwise.
 func (a *adminRecovery) findAwaitedLoss() *schema.Recovery {
 	view, hasQuorum := a.executor.GetView(), len(a.peerTrees)+1 >= a.GetChain().Latest().Quorum()
 	for i := len(a.store.Pending) - 1; i >= 0; i-- {
 		pending := &a.store.Pending[i].Recovery
 		if pending.Terms.Epoch == a.GetChain().Epoch() && !view.HasOpenedLoss(pending) &&
-			(hasQuorum && view.NeedsRecordLoss(pending) || view.AcceptsRecordLoss(a.peers.GetSelf(), pending)) {
+			(hasQuorum && !a.store.IsReplaced(pending) && view.NeedsRecordLoss(pending) || view.AcceptsRecordLoss(a.peers.GetSelf(), pending)) {
 			return pending
 		}
 	}
@@ -59,15 +59,26 @@ func (a *adminRecovery) checkLostSize(request *schema.Recovery, view *state.View
 		"upgrade the septet command and create another recovery", strings.Join(names, ", "), signedSize)
 }
 
-// submitRecordLoss requests the next batch of padding, unless such a request is unanswered.
+// findLossOperation returns what the committed state needs from this member to record a loss, or nil.
+func (n *Node) findLossOperation() schema.Operation {
+	if unrecorded := n.adminRecovery.findUnrecordedLoss(); unrecorded != nil {
+		return &schema.RecordLoss{Recovery: *unrecorded}
+	}
+	if mark := &n.lifetimeMark; n.committer.GetView().AcceptsLostLifetime(n.peers.GetSelf(), mark.Lifetime, mark.LogSize) {
+		return &schema.ReportLostLifetime{Lifetime: mark.Lifetime}
+	}
+	return nil
+}
+
+// submitRecordLoss requests the next batch of padding or reports the lost lifetime, unless such a request is unanswered.
 func (n *Node) submitRecordLoss() {
-	unrecorded := n.adminRecovery.findUnrecordedLoss()
-	if unrecorded == nil || n.adminRecovery.isRecordingLoss || !n.startup.isComplete() || !n.peers.IsMember() {
+	operation := n.findLossOperation()
+	if operation == nil || n.adminRecovery.isRecordingLoss || !n.startup.isComplete() || !n.peers.IsMember() || n.adminRecovery.mustWithholdRecordLoss() {
 		return
 	}
 	view := n.committer.GetView()
 	request, err := schema.NewRequest(n.chain.GenesisHash(), n.keys.Signing, schema.NextSequence(0, view.LogSize()),
-		view.Seal().Age+schema.MaxValidity, &schema.RecordLoss{Recovery: *unrecorded})
+		view.Seal().Age+schema.MaxValidity, operation)
 	if n.stopOnError(err) {
 		return
 	}

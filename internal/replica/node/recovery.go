@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -45,6 +46,10 @@ type adminRecovery struct {
 	unapplied []schema.RecoveryRecord
 	// peerTrees has an element for each peer that has accepted the pending recovery. See confirmPeerHead.
 	peerTrees map[schema.MemberID]schema.Tree
+	// acceptedAt is when the replica has started or has accepted its last recovery.
+	acceptedAt time.Duration
+	// returned holds sizes that a pending recovery has given up, and that a peer's head has covered before the log did.
+	returned sizeRange
 	// pendingUntil is endorsementTimeout after the start of the replica or of the latest epoch.
 	pendingUntil time.Duration
 	nextSend     time.Duration
@@ -64,6 +69,7 @@ func (a *adminRecovery) openStore(dataDirectory disk.FS) {
 		a.Ledger.ReportDamage(recovery.FileName, err)
 	}
 	a.dataDirectory, a.store, a.peerTrees = dataDirectory, store, map[schema.MemberID]schema.Tree{}
+	a.acceptedAt = a.Scheduler.Now()
 }
 
 // offerHead takes a head whose entries are executed here. Heads are saved only once a second, so after a
@@ -163,7 +169,7 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 	if request.Terms.Epoch != epoch {
 		return schema.Refuse(schema.Conflict, "the recovery is for epoch %d, and %s is in epoch %d", request.Terms.Epoch, a.Name, epoch)
 	}
-	if refusal := a.checkLostSize(request, view); refusal != nil {
+	if refusal := cmp.Or(a.checkLostSize(request, view), a.checkEntriesRemainLost(request)); refusal != nil {
 		return refusal
 	}
 	if mustTruncate {
@@ -172,7 +178,8 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 		}
 		return a.requestTruncation(&schema.RecoveryRecord{Recovery: *request, Admins: *admins})
 	}
-	if !a.StopOnError(a.store.AddPending(request, admins)) {
+	if !a.StopOnError(a.store.ReplacePending(request, admins, a.isUnused)) {
+		a.acceptedAt = a.Scheduler.Now()
 		a.discardLostHeads()
 		a.consensus.RequireSurvivors()
 		a.peers.Broadcast(&peermsg.Recoveries{Records: a.store.Records})

@@ -196,7 +196,7 @@ func (d *decoder) readOperation(r *request) {
 	case 33: // SetAdmins
 		d.skipAdmins()
 	case 6, 37: // RenewEnrolment, RefreshShares
-	case 39: // RotateRoot
+	case 39, 55: // RotateRoot, ReportLostLifetime
 		d.readInt64()
 	case tagRetireRoot, 40: // ActivateRoot
 		r.root = d.readUnsigned(4)

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/state"
+)
+
+// A lifetimeMark outlives the log, so it bounds the lifetime of the certificates that a recovery has lost.
+type lifetimeMark struct {
+	keystore.LifetimeMark
+	// isUnsaved is set until the key directory has the mark. nextWrite follows a failed write.
+	isUnsaved bool
+	nextWrite time.Duration
+}
+
+func (n *Node) loadLifetimeMark() {
+	mark, err := keystore.ReadLifetimeMark(n.config.KeyDirectory)
+	if err != nil {
+		n.logger.Warn("continuing without the lifetime mark", "error", err)
+	}
+	mark.Lifetime = max(mark.Lifetime, n.config.Genesis.Parameters.CertificateLifetime)
+	n.lifetimeMark = lifetimeMark{LifetimeMark: mark, isUnsaved: err != nil}
+	n.raiseLifetimeMark(n.executor.GetView()) // a crash may have followed the append
+}
+
+// raiseLifetimeMark runs before the batch of view is cosigned, so a quorum has marked the lifetime of every certificate.
+func (n *Node) raiseLifetimeMark(view *state.View) {
+	mark := &n.lifetimeMark
+	if lifetime := view.Parameters().CertificateLifetime; lifetime > mark.Lifetime {
+		*mark = lifetimeMark{LifetimeMark: keystore.LifetimeMark{Lifetime: lifetime, LogSize: view.LogSize()}, isUnsaved: true}
+	}
+	if !mark.isUnsaved || n.scheduler.Now() < mark.nextWrite {
+		return
+	}
+	if err := keystore.WriteLifetimeMark(n.config.KeyDirectory, mark.LifetimeMark); err != nil {
+		n.logger.Warn("cannot write the lifetime mark", "error", err)
+		mark.nextWrite = n.scheduler.Now() + adminMarkRetryDelay
+		return
+	}
+	mark.isUnsaved = false
+}

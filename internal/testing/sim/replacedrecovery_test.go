@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/state"
+)
+
+// newReturningEntriesFixture returns running participants, and a recovery without a truncation that gives up a certificate,
+// which only the stopped abandoned members hold, and uncommittedCount later indexes.
+func newReturningEntriesFixture(t *testing.T, uncommittedCount int64) (*lossFixture, *protocol.Recover) {
+	t.Helper()
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	f := &lossFixture{Workload: workload, lost: cluster.Replicas[:3], abandoned: cluster.Replicas[3:5], survivors: cluster.Replicas[5:]}
+	crashAll(f.survivors...)
+	workload.Avoid(f.survivors...)
+	workload.Issue()
+	require(t, workload.Drain(10*time.Second, f.lost...))
+	require(t, cluster.RunFor(2*time.Second))
+	f.longHead = getCommittedHead(f.abandoned[0])
+	crashAll(cluster.Replicas...)
+	startAll(f.survivors...)
+	restartAsLearners(t, cluster, f.lost)
+	require(t, cluster.RunFor(2*time.Second))
+	call := buildRecoveryCall(f.lost, f.survivors, 0)
+	call.Terms.Abandoned, call.Terms.LostSize = listNames(f.abandoned), f.longHead.Size+uncommittedCount
+	return f, call
+}
+
+func (f *lossFixture) waitForReturnedEntries(t *testing.T) {
+	t.Helper()
+	startAll(f.abandoned...)
+	require(t, f.cluster.RunUntil(20*time.Second, "the running members hold the returned entries", func() bool {
+		return !slices.ContainsFunc(f.cluster.Replicas, func(r *Replica) bool { return r.Node != nil && r.Node.Status().Size < f.longHead.Size })
+	}))
+}
+
+// replaceRecovery abandons the second survivor, and requires that the returned certificate stays valid although first is replayed.
+func (f *lossFixture) replaceRecovery(t *testing.T, first *protocol.Recover) {
+	t.Helper()
+	survivors := slices.Concat(f.abandoned, f.survivors[:1])
+	call, participants := buildRecoveryCall(f.lost, survivors, 0), slices.Concat(f.lost, survivors)
+	call.Terms.Abandoned = listNames(f.survivors[1:])
+	if first.Terms.LostSize > call.Tree.Size {
+		call.Terms.LostSize = first.Terms.LostSize
+	}
+	require(t, submitSignedRecovery(t, f.Client, f.lost, call))
+	require(t, f.cluster.RunUntil(15*time.Second, "a batch commits", func() bool { return f.lost[0].Node.Status().Size > call.Tree.Size }))
+	spreadRecovery(first, f.survivors[0], f.lost...)
+	waitForMargin(t, f.cluster, 1)
+	crashAll(participants...)
+	startAll(participants...)
+	waitForMargin(t, f.cluster, 1)
+	for index := first.Tree.Size; index < first.Terms.LostSize; index++ {
+		if actual, expected := isRevoked(t, f.lost[0], index), index >= call.Tree.Size; actual != expected {
+			t.Fatalf("isRevoked is %t for index %d, expected %t after a recovery to size %d", actual, index, expected, call.Tree.Size)
+		}
+	}
+}
+
+func TestRecoveryIsRefusedOnceItsLostEntriesHaveReturned(t *testing.T) {
+	for _, uncommittedCount := range []int64{0, 50} {
+		t.Run(fmt.Sprint(uncommittedCount), func(t *testing.T) {
+			f, first := newReturningEntriesFixture(t, uncommittedCount)
+			f.survivors[1].Crash()
+			f.waitForReturnedEntries(t)
+			if err := submitSignedRecovery(t, f.Client, f.lost, first); !strings.Contains(fmt.Sprint(err), "which the recovery gives up") {
+				t.Fatalf("the recovery returned %v, expected a refusal that names the returned entries", err)
+			}
+			f.replaceRecovery(t, first)
+		})
+	}
+}
+
+func TestReplacementOfAStalledRecoveryKeepsTheReturnedCertificates(t *testing.T) {
+	for _, uncommittedCount := range []int64{0, 50} {
+		t.Run(fmt.Sprint(uncommittedCount), func(t *testing.T) {
+			f, first := newReturningEntriesFixture(t, uncommittedCount)
+			f.survivors[1].Crash()
+			signRecoveryCall(f.cluster, first)
+			require(t, sendRecoveryCall(t, f.Client, f.lost, first))
+			require(t, f.cluster.RunFor(time.Second))
+			f.waitForReturnedEntries(t)
+			f.replaceRecovery(t, first)
+		})
+	}
+}
