@@ -47,7 +47,7 @@ var sampleOperations = []Operation{
 
 // optionalFields have samples of their own, so that the others keep the bytes of state version 1.
 var optionalFields = []string{
-	"EndpointOptions.Sender", "Deregister.Sender", "Release.Sender",
+	"EndpointOptions.Sender",
 	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
 	"ChangeMembership.AcceptsLogLoss",
 }
@@ -116,9 +116,7 @@ func makeSamples() (samples []namedMessage) {
 	samples = append(samples, namedMessage{"Issue with options", &Request{Operation: issue}}, namedMessage{"Register with options", &Request{Operation: register}})
 	withSender := makeFilled(&Register{})
 	withSender.Options = &EndpointOptions{Sender: 1}
-	for _, operation := range []Operation{withSender, &Deregister{Name: issue.Name, Sender: 2}, &Release{Name: issue.Name, Sender: 3}} {
-		samples = append(samples, namedMessage{fmt.Sprintf("%T with a sender", operation), &Request{Operation: operation}})
-	}
+	samples = append(samples, namedMessage{"*schema.Register with a sender", &Request{Operation: withSender}})
 	version1Group := makeFilled(&SetGroup{})
 	version1Group.Grant.MaxAbsence, version1Group.Grant.Subject = 0, Subject{}
 	samples = append(samples, makeSamplesWithRoots()...)

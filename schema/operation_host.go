@@ -52,30 +52,20 @@ func (o *Register) Priority() Priority {
 type Deregister struct {
 	removalPriority
 	Name InstanceName
-	// Sender is set by an agent, which must not remove the endpoint of another agent.
-	Sender SenderID `json:",omitempty"`
 }
 
 // Wire implements the canonical encoding.
-func (o *Deregister) Wire(c *Codec) {
-	codeOptionalSender(c, &o.Sender)
-	o.Name.Wire(c)
-}
+func (o *Deregister) Wire(c *Codec) { o.Name.Wire(c) }
 
 // Release removes an instance's endpoint and ends its lease, so that any host may take it. Its certificates
 // stay valid and revocable. Its host or an operator signs it. It needs state version 2.
 type Release struct {
 	removalPriority
 	Name InstanceName
-	// Sender is set by an agent, which must not remove the endpoint of another agent.
-	Sender SenderID `json:",omitempty"`
 }
 
 // Wire implements the canonical encoding.
-func (o *Release) Wire(c *Codec) {
-	codeOptionalSender(c, &o.Sender)
-	o.Name.Wire(c)
-}
+func (o *Release) Wire(c *Codec) { o.Name.Wire(c) }
 
 // Enroll adds a host to a join token's group. The token signs it and HostKey approves it.
 type Enroll struct {

@@ -209,7 +209,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 }
 
 // planDeregister leaves a tombstone even for an unknown instance, whose Register may be delayed.
-func (t *transaction) planDeregister(request *VerifiedRequest, target *instance, _ schema.SenderID) (effect, *schema.Refusal) {
+func (t *transaction) planDeregister(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
 	if !t.isVersion1() && t.isOperatorRequest(request) {
 		return func() {
 			t.withdrawEndpoint(target)

@@ -11,7 +11,7 @@ import (
 // of every job. They stay in the instance record, and the host gets pages of them, so that revoking either
 // still lists them. See journal/instance-release.md.
 
-func (t *transaction) planRelease(request *VerifiedRequest, target *instance, _ schema.SenderID) (effect, *schema.Refusal) {
+func (t *transaction) planRelease(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
 	if t.isVersion1() {
 		return nil, schema.Refuse(schema.Conflict, "releasing an instance needs state version 2, and the cluster has version 1")
 	}

@@ -125,9 +125,9 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 	case *schema.Register:
 		return t.planLease(request, target, o.Address, o.Options)
 	case *schema.Deregister:
-		return t.planDeregister(request, target, o.Sender)
+		return t.planDeregister(request, target)
 	case *schema.Release:
-		return t.planRelease(request, target, o.Sender)
+		return t.planRelease(request, target)
 	case *schema.Enroll:
 		return t.planEnroll(request, o)
 	case *schema.RotateHostKey:

@@ -131,10 +131,6 @@ func getRequestSender(request *VerifiedRequest) schema.SenderID {
 		return o.Options.Get().Sender
 	case *schema.Register:
 		return o.Options.Get().Sender
-	case *schema.Deregister:
-		return o.Sender
-	case *schema.Release:
-		return o.Sender
 	default:
 		return 0
 	}

@@ -97,8 +97,6 @@ func TestSendersNeedStateVersion3(t *testing.T) {
 	h := newServingHarness(t, func(parameters *schema.Parameters) { parameters.StateVersion = 2 })
 	h.accept(h.signAsSender(0, "a", "10.0.0.1:1"))
 	h.refuse(schema.Conflict, "state version 3", h.signAsSender(firstProgram, "a", "10.0.0.1:1"))
-	h.refuse(schema.Conflict, "state version 3", h.sign("h1", &schema.Deregister{Name: makeName("a"), Sender: firstProgram}))
-	h.refuse(schema.Conflict, "state version 3", h.signAsAdmins(&schema.Release{Name: makeName("a"), Sender: firstProgram}))
 	h.refuse(schema.Conflict, "state version 3", h.sign("r1", h.collectVotes(3, "h1", strings.Repeat("a", schema.MaxSenderNameLength))))
 }
 
@@ -127,7 +125,7 @@ func TestSendersMatchTheirModel(t *testing.T) {
 		case 3:
 			h.execute(h.sign("h1", schema.NewMarkUp(id)))
 		case 4:
-			h.execute(h.sign("h1", []schema.Operation{&schema.Deregister{Name: makeName(instance), Sender: id}, &schema.Release{Name: makeName(instance)}}[random.IntN(2)]))
+			h.execute(h.sign("h1", []schema.Operation{&schema.Deregister{Name: makeName(instance)}, &schema.Release{Name: makeName(instance)}}[random.IntN(2)]))
 			h.follower = h.restoreMachine()
 		default:
 			if random.IntN(100) == 0 {
@@ -137,5 +135,14 @@ func TestSendersMatchTheirModel(t *testing.T) {
 			h.execute(h.sign("h1", &schema.Register{Name: makeName(instance), Address: fmt.Sprint("10.0.0.", 1+random.IntN(4)/3, ":1"), Options: options}))
 		}
 	}
+	h.requireModelAgrees()
+}
+
+func TestSenderOfAHostWithTheLongestNameIsMarked(t *testing.T) {
+	h, name := newStandbyHarness(t), strings.Repeat("h", schema.MaxLabelLength)
+	h.accept(h.signEnroll("token", name, name))
+	h.accept(h.sign(name, &schema.Register{Name: makeName("a"), Address: "10.0.0.1:1", Options: &schema.EndpointOptions{Sender: firstProgram, IsMonitored: true}}))
+	h.markDown(schema.FormatSenderName(name, firstProgram))
+	h.requireAddresses("web-shop", "10.0.0.9:1")
 	h.requireModelAgrees()
 }

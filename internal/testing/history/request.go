@@ -167,10 +167,8 @@ func (d *decoder) readOperation(r *request) {
 	case tagMarkSenderUp:
 		r.options.sender = d.readSenderID()
 	case tagMarkHostsDown:
-		_, r.silentHosts, r.votes = d.readFixed(8+32), readList(d, 400, (*decoder).readLabel), readList(d, 16, (*decoder).readSilenceVote)
-	case tagDeregister, tagRelease:
-		_, r.name = d.readOptionalSenderID(), d.readInstanceName()
-	case tagRevokeInstance:
+		_, r.silentHosts, r.votes = d.readFixed(8+32), readList(d, 400, (*decoder).readSenderName), readList(d, 16, (*decoder).readSilenceVote)
+	case tagDeregister, tagRelease, tagRevokeInstance:
 		r.name = d.readInstanceName()
 	case tagEnroll:
 		r.subject, r.datacenter, r.key = d.readLabel(), d.readLabel(), d.readKey()

@@ -12,6 +12,8 @@ import (
 // A sender is a process of a host. Its ID is in hex.
 type sender struct{ downIndex, lastRequestAge int64 }
 
+func (d *decoder) readSenderName() string { return d.readString(80) }
+
 func (d *decoder) readSenderID() string { return fmt.Sprintf("%016x", d.readUnsigned(8)) }
 
 func (d *decoder) readOptionalSenderID() string {
