@@ -16,7 +16,7 @@ The agent starts again with the last configuration that it accepted, and then re
 
 ## Cost
 
-A change outside `[[service]]` needs a restart, even together with a new key.
+A change outside `[[service]]` needed a restart, even together with a new key, until [a later fix](bug-reload-new-key-registers-former-address.md).
 
 ## Tests
 

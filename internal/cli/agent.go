@@ -35,19 +35,15 @@ func newAgentCommand() *cobra.Command {
 				debug.SetGCPercent(agentGCPercent)
 			}
 			logger := logging.newLogger(command)
-			host, err := source.LoadHost()
-			if err != nil {
-				return err
-			}
-			source.OnAccept = func(accepted *config.Host) { host = accepted }
-			return runWithHostKey(command.Context(), host, logger, func(ctx context.Context, key ed25519.PrivateKey) error {
+			return runWithHostKey(command.Context(), source.LoadHost, logger, func(ctx context.Context, host *config.Host, key ed25519.PrivateKey) (*config.Host, error) {
+				source.OnAccept = func(accepted *config.Host) { host = accepted }
 				err := agent.Run(ctx, host, key, source, logger)
-				// A run with a new key starts with the accepted configuration, and then reloads, which may refuse the files.
+				// The next run reloads, so that it is unready if it could not start with the files.
 				select {
 				case reloadSignals <- syscall.SIGHUP:
 				default:
 				}
-				return err
+				return host, err
 			})
 		},
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,10 +22,11 @@ func TestProcessStartsAgainOnlyWithAReplacedHostKey(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		usedKeys, result := make(chan ed25519.PrivateKey, 8), make(chan error)
 		go func() {
-			result <- runWithHostKey(ctx, host, slog.New(slog.DiscardHandler), func(ctx context.Context, key ed25519.PrivateKey) error {
+			loadHost := func() (*config.Host, error) { return host, nil }
+			result <- runWithHostKey(ctx, loadHost, slog.New(slog.DiscardHandler), func(ctx context.Context, _ *config.Host, key ed25519.PrivateKey) (*config.Host, error) {
 				usedKeys <- key
 				<-ctx.Done()
-				return nil
+				return host, nil
 			})
 		}()
 		time.Sleep(time.Minute + time.Second)
@@ -38,4 +40,40 @@ func TestProcessStartsAgainOnlyWithAReplacedHostKey(t *testing.T) {
 			t.Error("the process did not run once with each key")
 		}
 	})
+}
+
+func TestNewHostKeyUsesTheConfigurationFilesUnlessTheyFail(t *testing.T) {
+	for secondDatacenter, expected := range map[string][]string{
+		"dc2": {"dc1", "dc2"}, "invalid": {"dc1", "reloaded"}, "failing": {"dc1", "failing", "reloaded"},
+	} {
+		keyPath := filepath.Join(t.TempDir(), "host.key")
+		synctest.Test(t, func(t *testing.T) {
+			testutil.Must(createPrivateKey(keyPath))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			datacenter, started := "dc1", []string{}
+			loadHost := func() (*config.Host, error) {
+				if datacenter == "invalid" {
+					return nil, os.ErrInvalid
+				}
+				return &config.Host{HostKeyFile: keyPath, Datacenter: datacenter}, nil
+			}
+			err := runWithHostKey(ctx, loadHost, slog.New(slog.DiscardHandler), func(ctx context.Context, host *config.Host, _ ed25519.PrivateKey) (*config.Host, error) {
+				started = append(started, host.Datacenter)
+				switch host.Datacenter {
+				case "failing":
+					return host, os.ErrPermission
+				case "dc1":
+					datacenter = secondDatacenter
+					testutil.RequireNoError(t, os.Remove(keyPath))
+					testutil.Must(createPrivateKey(keyPath))
+				}
+				<-ctx.Done()
+				return &config.Host{HostKeyFile: keyPath, Datacenter: "reloaded"}, nil
+			})
+			if err != nil || !slices.Equal(started, expected) {
+				t.Errorf("the runs had datacenters %q and error %v, expected %q", started, err, expected)
+			}
+		})
+	}
 }

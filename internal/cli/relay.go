@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/internal/relay"
 	"github.com/lomafreight/septet/schema"
@@ -24,13 +25,10 @@ func newRelayCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings.Logger = logging.newLogger(command)
-			host, err := loadHostConfig(command)
-			if err != nil {
-				return err
-			}
-			return runWithHostKey(command.Context(), host, settings.Logger, func(ctx context.Context, key ed25519.PrivateKey) error {
+			loadHost := func() (*config.Host, error) { return loadHostConfig(command) }
+			return runWithHostKey(command.Context(), loadHost, settings.Logger, func(ctx context.Context, host *config.Host, key ed25519.PrivateKey) (*config.Host, error) {
 				settings.Client = clientconfig.Build(host, key)
-				return relay.Run(ctx, settings)
+				return host, relay.Run(ctx, settings)
 			})
 		},
 	}
