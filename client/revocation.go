@@ -23,7 +23,7 @@ import (
 // early hedge would dial from every host. Two silent replicas still leave time within 5 seconds.
 const revocationHedgeDelay = 1500 * time.Millisecond
 
-// staleListHedgeInterval replaces it where one replica may be the only reachable one. All seven are asked within 2 seconds.
+// staleListHedgeInterval replaces it where one replica may be the only reachable one, while no data arrives.
 const staleListHedgeInterval = 300 * time.Millisecond
 
 // A RevocationList is a CRL with the proof that it is in the log. It is that of the oldest trusted root,
@@ -145,6 +145,12 @@ func (c *Client) runRevocationListCall(ctx context.Context, minIndex int64, sche
 		return err
 	})
 	call.Call = schedule
+	var readCount uint32
+	call.DefersHedge = func(age time.Duration) bool { // A second copy would share a slow link with the one that arrives.
+		previousCount := readCount
+		readCount = call.countReads()
+		return readCount != previousCount && age < revocationHedgeDelay
+	}
 	isBundleIndex := minIndex == c.getMinListIndex()
 	call.isDropped = func() bool { return isBundleIndex && minIndex > c.getMinListIndex() }
 	err := call.run(ctx)

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/big"
+	"net"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -326,5 +327,39 @@ func TestStaleRevocationListAsksEveryReplicaWithinTheTimeoutOfACommand(t *testin
 		if cluster.CountCalls(new(protocol.GetRevocationList), member) == 0 {
 			t.Errorf("member %d was not asked", member)
 		}
+	}
+}
+
+// A slowConn reads one byte every 10 ms once isSlow is set.
+type slowConn struct {
+	net.Conn
+	isSlow *atomic.Bool
+}
+
+func (c slowConn) Read(buffer []byte) (int, error) {
+	if c.isSlow.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return c.Conn.Read(buffer[:1])
+}
+
+func TestStaleRevocationListIsNotHedgedEarlyWhileAReplyArrives(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	var isSlow atomic.Bool
+	var slowDialCount atomic.Int32
+	c := newClient(t, cluster, func(config *client.Config) {
+		config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if isSlow.Load() {
+				slowDialCount.Add(1)
+			}
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			return slowConn{conn, &isSlow}, err
+		}
+	})
+	testutil.Must(c.GetStaleRevocationList(ctx))
+	isSlow.Store(true)
+	_, _ = c.GetStaleRevocationList(newContext(t, 2*time.Second))
+	if count := slowDialCount.Load(); count > 2 { // One hedge is due after 1.5 s, and a pause of the process may cause another.
+		t.Errorf("the client dialled %d further replicas, expected at most 2", count)
 	}
 }
