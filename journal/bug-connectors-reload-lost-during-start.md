@@ -16,12 +16,12 @@ The signal is pending until the agent has sent it to a process that catches it a
 signal masks, every 0.5 s at first and every 30 s after two minutes. It does not repeat `reload_command`. The first attempt still signals any process,
 since one that uses `signalfd` always blocks the signal.
 
-Comparing the process's start with the write would not do: a daemon forks after it has read the files.
+[A later fix](bug-reload-signal-kills-starting-server.md) limits this to processes that started before the write.
 
 ## Cost
 
-A server that starts after a delivery is reloaded once more. The agent polls for an instance whose server is stopped or always blocks the signal.
+The agent polls for an instance whose server is stopped or always blocks the signal.
 
 ## Tests
 
-`agent.WorkloadGetsTheReloadSignalThatItMissed` and `agent.ReloadSignalIsNotRetriedForAProcessWithoutAHandler`.
+`agent.WorkloadGetsTheReloadSignalThatItMissed` and `agent.ReloadSignalIsRetriedOnlyForAnEarlierProcessThatAcceptsIt`.

@@ -41,9 +41,10 @@ type delivery struct {
 	// Only task uses the remaining fields.
 	writtenCertificate certificateSummary
 	writtenList        *client.RevocationList
-	// isReloadPending is set from a write until a reload succeeds, and isSignalPending while the workload may have missed the signal.
-	isReloadPending, isSignalPending bool
-	nextWriteTime                    time.Time
+	// isReloadPending is set from a write until a reload succeeds.
+	isReloadPending bool
+	signal          reloadSignal
+	nextWriteTime   time.Time
 	// These end the waits of the next write. Each is zero until its wait begins.
 	successorDeadline, listDeadline time.Time
 	retryDelay                      time.Duration
@@ -66,7 +67,7 @@ func (d *delivery) deliverWhenDue(ctx context.Context) {
 		return
 	}
 	current := d.instance.getSnapshot()
-	if current.certificate == (certificateSummary{}) || (d.isWritten(current) && !d.isReloadPending && !d.isSignalPending) {
+	if current.certificate == (certificateSummary{}) || (d.isWritten(current) && !d.isReloadPending && !d.signal.isPending) {
 		d.recordProgress()
 		return
 	}
@@ -75,7 +76,7 @@ func (d *delivery) deliverWhenDue(ctx context.Context) {
 		d.task.ScheduleAfter(delay)
 	case d.deliverSnapshot(ctx, current):
 		d.retryDelay = minDeliveryDelay
-		if d.isSignalPending { // The polling interval grows with the time since the write.
+		if d.signal.isPending { // The polling interval grows with the time since the write.
 			d.task.ScheduleAfter(min(max(time.Since(d.nextWriteTime)/4, minDeliveryDelay), maxDeliveryDelay))
 		}
 	default:
@@ -149,15 +150,16 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 		if err == nil {
 			d.writtenCertificate, d.writtenList = current.certificate, current.revocationList
 			d.successorDeadline, d.listDeadline, d.nextWriteTime = time.Time{}, time.Time{}, time.Now().Add(minWriteInterval)
+			d.signal = reloadSignal{writtenAt: readProcessClock()}
 			i.releaseCredential(current.credential)
 		}
 	}
 	if err == nil {
 		d.recordProgress()
 		if d.isReloadPending {
-			d.isSignalPending, err = reloadWorkload(ctx, i.service.Files)
-		} else {
-			d.isSignalPending, err = sendReloadSignal(i.service.Files, true)
+			err = reloadWorkload(ctx, i.service.Files, &d.signal)
+		} else if retryErr := d.signal.sendSignal(i.service.Files, true); retryErr != nil {
+			i.getLogger().Warn("cannot repeat the reload signal", "error", retryErr)
 		}
 	}
 	d.isReloadPending = err != nil

@@ -16,8 +16,14 @@ func inspectProcess(pid int) (ownership, time.Time, error) {
 	return ownership{int(process.Eproc.Pcred.P_ruid), int(process.Eproc.Pcred.P_rgid)}, time.Unix(process.Proc.P_starttime.Unix()), nil
 }
 
-// isSignalHandled reports whether a process has a handler for signal. The kernel does not report blocked signals.
-func isSignalHandled(pid int, signal syscall.Signal) (bool, error) {
+// inspectSignalTarget leaves isBlocked unset, since the kernel does not report blocked signals.
+func inspectSignalTarget(pid int, signal syscall.Signal) (signalTarget, error) {
 	process, err := unix.SysctlKinfoProc("kern.proc.pid", pid)
-	return err == nil && process.Proc.P_sigcatch&(1<<(signal-1)) != 0, err
+	if err != nil {
+		return signalTarget{}, err
+	}
+	return signalTarget{startedAt: time.Duration(process.Proc.P_starttime.Nano()), isCaught: process.Proc.P_sigcatch&(1<<(signal-1)) != 0}, nil
 }
+
+// readProcessClock reads the clock by which the kernel records the start of a process.
+func readProcessClock() time.Duration { return time.Duration(time.Now().UnixNano()) }

@@ -27,21 +27,31 @@ func inspectProcess(pid int) (ownership, time.Time, error) {
 	return ownership{int(status.UIDs[0]), int(status.GIDs[0])}, startTime, errors.Join(statusErr, statisticsErr)
 }
 
-// isSignalHandled reports whether a process has a handler for signal, and its main thread does not block it.
-func isSignalHandled(pid int, signal syscall.Signal) (bool, error) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+func inspectSignalTarget(pid int, signal syscall.Signal) (target signalTarget, err error) {
+	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return false, err
+		return target, err
 	}
+	statistics, statisticsErr := process.Stat()
+	status, statusErr := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if err := errors.Join(statisticsErr, statusErr); err != nil {
+		return target, err
+	}
+	target.startedAt = time.Duration(statistics.Starttime+1) * clockTick
 	_, masks, hasMasks := strings.Cut(string(status), "\nSigBlk:")
 	if !hasMasks { // gVisor omits them.
-		return true, nil
+		target.isCaught = true
+		return target, nil
 	}
 	var blocked, ignored, caught uint64
 	if _, err := fmt.Sscanf(masks, "%x\nSigIgn: %x\nSigCgt: %x", &blocked, &ignored, &caught); err != nil {
-		return false, fmt.Errorf("parse its signal masks: %w", err)
+		return target, fmt.Errorf("parse its signal masks: %w", err)
 	}
-	return (caught&^blocked)&(1<<(signal-1)) != 0, nil
+	// SigBlk omits the signals that sigwait waits for. Without the permission to trace the process, wchan is empty.
+	waitChannel, _ := process.Wchan()
+	target.isCaught = caught&(1<<(signal-1)) != 0
+	target.isBlocked = blocked&(1<<(signal-1)) != 0 || !target.isCaught && strings.Contains(waitChannel, "sigtimedwait")
+	return target, nil
 }
 
 // initialBootTimestamp keeps a later forward step of the clock from making a workload younger than its pid file.
@@ -49,7 +59,13 @@ var initialBootTimestamp = getBootTimestamp()
 
 // getBootTimestamp returns the time of the boot by the present wall clock, in Unix nanoseconds.
 func getBootTimestamp() int64 {
+	uptime := readProcessClock()
+	return time.Now().Add(-uptime).UnixNano()
+}
+
+// readProcessClock reads the clock by which the kernel records the start of a process.
+func readProcessClock() time.Duration {
 	var uptime unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for an unknown clock.
-	return time.Now().UnixNano() - uptime.Nano()
+	return time.Duration(uptime.Nano())
 }

@@ -21,13 +21,33 @@ const (
 	// maxClockStep is how much younger than its pid file a process may appear, since the two times
 	// come from different clocks.
 	maxClockStep = time.Minute
+	// minPIDFileAge is how long a starting server has from its pid file to its signal handler. The signal masks
+	// do not show that moment: the Go runtime and bash catch HUP earlier, and exit on it.
+	minPIDFileAge = 15 * time.Second
 )
 
-// reloadWorkload tells a workload that its files have changed. See sendReloadSignal for isSignalPending.
-func reloadWorkload(ctx context.Context, settings *config.Files) (isSignalPending bool, err error) {
-	commandErr := runReloadCommand(ctx, settings)
-	isSignalPending, err = sendReloadSignal(settings, false)
-	return isSignalPending, errors.Join(commandErr, err)
+// A reloadSignal is the state of the signal for one write of the files.
+type reloadSignal struct {
+	// writtenAt is the value of readProcessClock after the write.
+	writtenAt time.Duration
+	// isPending is set while a server that was starting or reloading at writtenAt may have the earlier files.
+	isPending    bool
+	signalledPID int
+}
+
+// A signalTarget describes a process with respect to one signal.
+type signalTarget struct {
+	// startedAt is an upper bound of readProcessClock at the start of the process.
+	startedAt time.Duration
+	// isBlocked refers to the main thread.
+	isCaught, isBlocked bool
+}
+
+func (t signalTarget) isHandled() bool { return t.isCaught && !t.isBlocked }
+
+// reloadWorkload tells a workload that its files have changed.
+func reloadWorkload(ctx context.Context, settings *config.Files, signal *reloadSignal) error {
+	return errors.Join(runReloadCommand(ctx, settings), signal.sendSignal(settings, false))
 }
 
 func runReloadCommand(ctx context.Context, settings *config.Files) error {
@@ -74,34 +94,49 @@ func startGroupLeader() (groupID int, stopLeader func()) {
 	return leader.Process.Pid, func() { _, _ = leader.Process.Kill(), leader.Wait() }
 }
 
-// sendReloadSignal reports isPending if the pid file names no process that handles the signal now. A server that is
-// starting or reloading may have read the earlier files. With isRetry, only a process that handles the signal gets it.
-func sendReloadSignal(settings *config.Files, isRetry bool) (isPending bool, err error) {
+// sendSignal succeeds if the workload is not running. With isRetry, it signals only a process that started
+// before the write, and only if isRetryDue.
+func (s *reloadSignal) sendSignal(settings *config.Files, isRetry bool) error {
 	if settings.PIDFile == "" {
-		return false, nil
+		return nil
 	}
+	s.isPending = true
 	pid, pidFile, err := readPIDFile(settings.PIDFile)
 	if err != nil || pid == 0 {
-		return true, err
+		return err
 	}
 	// On Linux this holds a pidfd, so the process that is checked is the one that is signalled.
 	process, err := os.FindProcess(pid)
 	if err != nil {
-		return true, err
+		return err
 	}
 	defer process.Release() //nolint:errcheck // It cannot fail on Unix.
-	signal, isHandled := settings.ParseReloadSignal(), false
-	err = checkSignalTarget(pid, pidFile)
-	if err == nil { // A reload that begins after this check reads the new files.
-		isHandled, err = isSignalHandled(pid, signal)
+	// A reload that begins after this inspection reads the new files.
+	target, err := inspectSignalTarget(pid, settings.ParseReloadSignal())
+	if err == nil {
+		s.isPending = target.startedAt <= s.writtenAt
+		if isRetry && (!s.isPending || !s.isRetryDue(pid, target, pidFile)) {
+			return nil
+		}
+		err = checkSignalTarget(pid, pidFile)
 	}
-	if err == nil && (isHandled || !isRetry) {
-		err = process.Signal(signal)
+	if err == nil {
+		err = process.Signal(settings.ParseReloadSignal())
 	}
-	if err == nil || errors.Is(process.Signal(syscall.Signal(0)), os.ErrProcessDone) {
-		return err != nil || !isHandled, nil
+	if err == nil {
+		s.isPending, s.signalledPID = s.isPending && !target.isHandled(), pid
+	} else if !errors.Is(process.Signal(syscall.Signal(0)), os.ErrProcessDone) {
+		return fmt.Errorf("%s: signal %s was not sent to process %d: %w", settings.PIDFile, settings.ReloadSignal, pid, err)
 	}
-	return true, fmt.Errorf("%s: signal %s was not sent to process %d: %w", settings.PIDFile, settings.ReloadSignal, pid, err)
+	return nil
+}
+
+// isRetryDue allows one signal while it is blocked, as it always is for a user of sigwait or signalfd.
+func (s *reloadSignal) isRetryDue(pid int, target signalTarget, pidFile fs.FileInfo) bool {
+	if pid == s.signalledPID {
+		return target.isHandled()
+	}
+	return (target.isCaught || target.isBlocked) && time.Since(pidFile.ModTime()) >= minPIDFileAge
 }
 
 // readPIDFile returns pid 0 if the file is absent or blank, as it is while a workload starts.

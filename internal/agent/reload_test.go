@@ -18,7 +18,7 @@ import (
 
 func TestReloadCommandReportsItsFailure(t *testing.T) {
 	settings := &config.Files{Directory: t.TempDir(), ReloadCommand: []string{"sh", "-c", "echo invalid configuration; exit 3"}}
-	_, err := reloadWorkload(t.Context(), settings)
+	err := reloadWorkload(t.Context(), settings, new(reloadSignal))
 	expectError(t, err, "exit status 3: invalid configuration")
 }
 
@@ -67,7 +67,7 @@ func TestReloadSignalReachesOnlyTheWorkload(t *testing.T) {
 			if test.changeFile != nil {
 				testutil.RequireNoError(t, test.changeFile(settings.PIDFile))
 			}
-			_, err := reloadWorkload(t.Context(), settings)
+			err := reloadWorkload(t.Context(), settings, new(reloadSignal))
 			expectError(t, err, test.expectedError)
 			// Either signal ends the process, and the first is its exit status.
 			testutil.RequireNoError(t, process.Process.Signal(syscall.SIGUSR2))

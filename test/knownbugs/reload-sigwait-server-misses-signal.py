@@ -1,14 +1,17 @@
 """The agent sends reload_signal again if a server was starting (docs/agent.md).
 
 A server receives HUP with sigwait. It has read its CRL but has no pid file yet when a revocation is delivered, and never gets the signal.
-Control: the server has a signal handler instead.
+The agent lacks CAP_SYS_PTRACE, as in its systemd unit. Control: the server has a signal handler instead.
 """
+import concurrent.futures
+import ctypes
 import sys
 import time
 
 import connectors_lib
 import names_lib as lib
 
+PR_CAPBSET_DROP, CAP_SYS_PTRACE = 24, 19
 SERVER_SOURCE = """
 import os, pathlib, shutil, signal, sys, time
 def load_crl(*_):
@@ -33,7 +36,9 @@ def check_reload(cluster: lib.Cluster) -> tuple[bool, str]:
     host = cluster.join_host("web")
     directory = host.config_path.parent
     host.write_config(lib.format_service("web", "w1", "10.0.0.1:443", "reload_signal = 'HUP'\npid_file = 'server.pid'"))
-    host.start_agent()
+    agent_thread = concurrent.futures.ThreadPoolExecutor(1)  # The bounding set is an attribute of the thread.
+    lib.require(agent_thread.submit(ctypes.CDLL(None).prctl, PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0, 0, 0).result() == 0, "PR_CAPBSET_DROP failed")
+    agent_thread.submit(host.start_agent).result()
     cluster.run_septet("cert", "issue", "frontend", "--instance", "revoked", "--out", "revoked")
     connectors_lib.wait_until_ready(host)
     time.sleep(2)
