@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ecdsa"
@@ -67,7 +68,7 @@ func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate,
 	if err != nil {
 		return nil, err
 	}
-	if err := c.attachBundle(ctx, certificate); err != nil {
+	if err := cmp.Or(c.attachBundle(ctx, certificate), c.checkSerialIsKept(certificate.Receipt.Index)); err != nil {
 		return nil, c.newOutcomeUnknownError(committed, err)
 	}
 	return certificate, nil

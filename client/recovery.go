@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
@@ -52,6 +53,17 @@ func (l logLoss) containsList(list *RevocationList) bool {
 		return list.getIndex() >= l.record.Tree.Size && !list.ThisUpdate.After(l.record.Terms.Time.Time())
 	}
 	return l.containsPosition(getReceiptPosition(list.Receipt))
+}
+
+// checkSerialIsKept fails if a verified recovery has revoked the certificate at index. A call that spans the recovery gets
+// such a certificate if the members have committed its batch again.
+func (c *Client) checkSerialIsKept(index int64) error {
+	for _, record := range c.trust.listRecoveries() {
+		if record.Link.Boundary.Seal.StateVersion >= 3 && len(record.Marks) > 0 && record.Tree.Size <= index && index < record.Terms.LostSize {
+			return fmt.Errorf("the request has committed at index %d, and an admin recovery has revoked its certificate", index)
+		}
+	}
+	return nil
 }
 
 // OfferHead gives the named member a committed head, which it takes if its log holds that tree, and
