@@ -10,6 +10,6 @@
 
 **Cost.** An abandoned liar can then feed a part of its branch to a stalled member, as it could before the recovery. `--accept-loss` undoes that.
 The members fetch no boundary of an epoch this way, since the learners would vote in the next epoch without a recovery. Returned entries that end an epoch therefore still
-block the replacement, until the learners are emptied again.
+block the replacement, until the learners are emptied again. That is **open** (`sim.KnownBugStalledRecoveryFetchesNoReturnedEpoch`).
 
 **Test.** `sim.ReplacementOfAStalledRecoveryKeepsTheReturnedCertificates`.

@@ -18,3 +18,6 @@ head before its own log reached it. More than f correct cosigners of a backdated
 or one if that names a loss too. It also happens if the absent member returns, so that the first recovery completes.
 
 **Test.** `sim.RecoveryIsRefusedOnceItsLostEntriesHaveReturned`, `sim.ReplacementOfAStalledRecoveryKeepsTheReturnedCertificates`.
+
+**Open.** While the log is below the lost size, one member's RecordLoss needs no votes, so a liar can log a recovery that the others have refused
+(`state.KnownBugOneMemberRecordsALossThatWasNeverApplied`). No fix has been tried. Requiring votes once the log has passed the kept size is the lead.
