@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/lomafreight/septet/client"
@@ -20,8 +22,28 @@ func TestRecoverySkipsToTheEpochOfTheLastRotation(t *testing.T) {
 	if epoch := selectResumedEpoch(log.Chain, terms, held, statuses).Epoch; epoch != log.Chain.Epoch() {
 		t.Errorf("the epoch is %d, expected %d", epoch, log.Chain.Epoch())
 	}
+	statuses[3].Status.HasPendingRecovery = true
+	if epoch := selectResumedEpoch(log.Chain, terms, held, statuses).Epoch; epoch != statuses[3].Status.Epoch {
+		t.Errorf("with a pending recovery the epoch is %d, expected %d", epoch, statuses[3].Status.Epoch)
+	}
 	terms.Survivors = []string{held.Members[0].Name}
 	if epoch := selectResumedEpoch(log.Chain, terms, held, statuses).Epoch; epoch != held.Epoch {
 		t.Errorf("with a survivor the epoch is %d, expected %d", epoch, held.Epoch)
+	}
+}
+
+func TestRecoveryAdvisesAbandoningTheSurvivorThatPreventsASkip(t *testing.T) {
+	log := verifytest.NewLog(7)
+	held, head := log.Chain.Latest(), &schema.Head{Seal: schema.Seal{StateVersion: 3}}
+	terms := &schema.RecoveryTerms{Head: head, Survivors: []string{held.Members[6].Name}}
+	for index, rotated := range held.Members[:3] {
+		var statuses []client.MemberStatus
+		for _, member := range log.RotateKey(rotated.ID).Next.Members {
+			statuses = append(statuses, client.MemberStatus{Member: member, Status: &client.Status{Epoch: log.Chain.Epoch()}})
+		}
+		message := fmt.Sprint(checkSigningKeys(log.Chain, terms, head, held, statuses))
+		if !strings.Contains(message, "--abandon "+terms.Survivors[0]) || strings.Contains(message, "--abandon "+held.Members[0].Name) != (index < 2) {
+			t.Errorf("after %d rotations the error is %q, expected each --abandon that leaves a quorum and no other", index+1, message)
+		}
 	}
 }

@@ -77,10 +77,8 @@ func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*sch
 	if err := raiseLostSize(recovery, statuses, membership, flags); err != nil {
 		return nil, err
 	}
-	for _, member := range participants {
-		if latest := s.Chain().Latest().ByID(member.ID); latest != nil && membership.ByKey(latest.SigningKey) == nil {
-			return nil, fmt.Errorf("the signing key of %s came into force after size %d; use --abandon %[1]s, and replace that member afterwards", member.Name, held.Size)
-		}
+	if err := checkSigningKeys(s.Chain(), recovery.Terms, held, membership, statuses); err != nil {
+		return nil, err
 	}
 	recovery.Terms.Time = max(findMedianTime(statuses), largest.Seal.Time) // a later head is not given up
 	return recovery, nil

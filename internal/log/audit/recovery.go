@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/evidence"
 	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -81,9 +83,15 @@ func (a *Auditor) checkRecoveries(ctx context.Context, tree *logclient.Tree, wit
 		if isContradicted {
 			loss, err = a.findLoss(ctx, tree, witness.head, fetchRecords().Records, summary)
 		}
+		isApproved := false
+		if isContradicted && witness.isBoundary && loss == nil && err == nil {
+			isApproved, err = a.isSkipApprovedLater(ctx, tree, witness.head, fetchRecords().Records, summary)
+		}
 		switch {
 		case err != nil:
 			return nil, err
+		case isApproved:
+			a.OnEvent(&Warning{witness.source, fmt.Sprintf("the log lacks the end of epoch %d: a later admin recovery has signed the padding that replaces it", witness.head.Seal.Epoch)})
 		case loss == nil && isContradicted && fetchRecords().Err != nil:
 			unavailableErr = fmt.Errorf("the head of %s is not in the log, which is a fork unless an admin recovery has dropped it: %w", witness.source, fetchRecords().Err)
 		case loss == nil:
@@ -109,14 +117,64 @@ func (a *Auditor) checkRecoveries(ctx context.Context, tree *logclient.Tree, wit
 // findLoss first replays tree if that tells the Auditor who the admins were.
 func (a *Auditor) findLoss(ctx context.Context, tree *logclient.Tree, head *schema.Head, records []schema.RecoveryRecord, summary *Summary) (*evidence.Loss, error) {
 	loss := evidence.FindLoss(tree.Chain, tree.Head, head, records, a.findAdmins)
-	if loss == nil || loss.AreAdminsVerified || a.head != nil && tree.CheckPrefix(ctx, a.head.Tree) != nil {
+	if loss == nil || loss.AreAdminsVerified {
 		return loss, ctx.Err()
+	}
+	if err := a.replayAdmins(ctx, tree, summary); err != nil {
+		return nil, err
+	}
+	return evidence.FindLoss(tree.Chain, tree.Head, head, records, a.findAdmins), nil
+}
+
+// replayAdmins extends adminTerms over what the sources serve of tree, unless that contradicts the Auditor's head.
+func (a *Auditor) replayAdmins(ctx context.Context, tree *logclient.Tree, summary *Summary) error {
+	if a.head != nil && tree.CheckPrefix(ctx, a.head.Tree) != nil {
+		return ctx.Err()
 	}
 	err := a.replayRetained(ctx, tree, summary)
 	if err != nil && !errors.Is(err, ErrIncomplete) && !errors.Is(err, logclient.ErrUnavailable) {
-		return nil, err
+		return err
 	}
-	return evidence.FindLoss(tree.Chain, tree.Head, head, records, a.findAdmins), ctx.Err()
+	return ctx.Err()
+}
+
+// isSkipApprovedLater reports whether the admins have signed a prefix of tree that has padding instead of boundary. The record
+// of the skip itself is missing after a restore from a mirror that precedes its completion, or once later records have displaced it.
+func (a *Auditor) isSkipApprovedLater(ctx context.Context, tree *logclient.Tree, boundary *schema.Head, records []schema.RecoveryRecord, summary *Summary) (bool, error) {
+	for _, record := range records {
+		if record.Tree.Size < boundary.Size || record.Tree.Size > tree.Head.Size {
+			continue
+		}
+		root, err := tree.GetRoot(ctx, record.Tree.Size)
+		if err == nil && a.getSize() < record.Tree.Size {
+			err = a.replayAdmins(ctx, tree, summary)
+		}
+		if err != nil {
+			return false, err
+		}
+		admins := cmp.Or(a.findAdmins(&record), &record.Admins) // only the endorsements name the admins of a pruned tree
+		if root == record.Tree.Root && verify.CheckApprovals(admins, record.ApprovalMessage(tree.Chain.GenesisHash()), record.Approvals) == nil {
+			return mayEndInPadding(ctx, tree, boundary.Size)
+		}
+	}
+	return false, nil
+}
+
+// mayEndInPadding reports whether one of the two entries before size is padding or pruned. The other may be a seal.
+func mayEndInPadding(ctx context.Context, tree *logclient.Tree, size int64) (bool, error) {
+	for index := max(size-2, 0); index < size; index++ {
+		bundle, err := tree.ReadBundle(ctx, index/logstore.TileWidth)
+		if logclient.IsPruned(err) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		switch entry, _ := schema.ParseEntry(bundle[index%logstore.TileWidth]); entry.(type) {
+		case *schema.PaddingEntry, *schema.LostEpochsEntry:
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // isSkipped reports whether a recovery has skipped the epoch that boundary ends. The chain keeps that link for good, so
@@ -127,7 +185,7 @@ func (a *Auditor) isSkipped(tree *logclient.Tree, boundary *schema.Head, records
 }
 
 // checkLostEpochs requires that a batch which skips epochs describes a link of chain. The log cannot hold the boundary
-// that one of its earlier entries names, so checkRecoveries has required the admins' signatures for it.
+// that one of its earlier entries names, so checkRecoveries has required the admins' signatures for it or for a tree that contains it.
 func (a *Auditor) checkLostEpochs(chain *verify.Chain, batch *state.SealedBatch) error {
 	entry, isLostEpochs := batch.Entries()[0].(*schema.LostEpochsEntry)
 	if !isLostEpochs {

@@ -221,3 +221,20 @@ func TestOnlyTheAdminsCanSkipEpochs(t *testing.T) {
 		}
 	}
 }
+
+// A restore from a mirror loses a record that was pending. The admins then sign a tree that contains its padding.
+func TestLaterRecoveryApprovesASkipThatHasNoRecord(t *testing.T) {
+	t.Parallel()
+	for _, signer := range []string{"admin", "stranger"} {
+		f, lost := newFixture(t), newFixture(t)
+		lost.RotateKey(1)
+		lost.issue("web", 5)
+		lost.RotateKey(2)
+		f.SkipEpochs(lost.Log, true)
+		f.issue("web", 1)
+		f.recoverAfter(lost, signer)
+		if o := f.runAudit(Config{Directory: t.TempDir()}); signer == "admin" && o.err != nil || signer != "admin" && !errors.Is(o.err, ErrMisbehaviour) {
+			t.Errorf("signer %s: error is %v, expected ErrMisbehaviour unless the admin has signed", signer, o.err)
+		}
+	}
+}

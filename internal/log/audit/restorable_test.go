@@ -81,3 +81,11 @@ func TestSourceThatNeedsFormerAdminsIsReported(t *testing.T) {
 	backup.replaceAdmin("admin", "next")
 	f.expectBackupWarning(config, backup, "")
 }
+
+func TestSourceOfStateVersion3IsReportedAfterAChangeOfTheMembers(t *testing.T) {
+	t.Parallel()
+	f, backup := newFixtureOfVersion(t, 3), newFixtureOfVersion(t, 3)
+	f.Execute(f.Sign("admin", &schema.ChangeMembership{Remove: []string{"r7"}}))
+	f.CompleteCeremony()
+	f.expectBackupWarning(Config{Directory: t.TempDir()}, backup, "whose keys or members have changed")
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/recovery"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -18,6 +19,11 @@ import (
 func (n *Node) saveChainCopy() {
 	if err := keystore.WriteChain(n.config.KeyDirectory, n.chain); err != nil {
 		n.logger.Warn("cannot copy the epoch chain to the key directory", "error", err)
+	}
+	if records := &n.adminRecovery.store.Records; len(records.Complete)+len(records.Pending) > 0 {
+		if err := ledger.SaveRecoveries(n.config.KeyDirectory, records); err != nil {
+			n.logger.Warn("cannot copy the recovery records to the key directory", "error", err)
+		}
 	}
 }
 
@@ -43,15 +49,18 @@ func skipsEpochs(request *schema.Recovery, chain *verify.Chain) bool {
 
 // selectKeptChain returns what remains of chain after the truncation for request.
 func selectKeptChain(request *schema.Recovery, chain *verify.Chain) *verify.Chain {
-	if skipsEpochs(request, chain) {
-		return chain
+	if !skipsEpochs(request, chain) {
+		return chain.Truncate(request.Tree.Size)
 	}
-	return chain.Truncate(request.Tree.Size)
+	if request.Terms.Epoch < chain.Epoch() { // A participant's pending recovery may have dropped the later links.
+		return chain.Truncate(chain.LinksFrom(request.Terms.Epoch)[0].Boundary.Size - 1)
+	}
+	return chain
 }
 
-// checkSkippedEpochs checks a truncation for the latest epoch. Only members that lack that epoch may skip to it.
+// checkSkippedEpochs checks a truncation for a later epoch than that of its tree. Only members that lack that epoch may skip to it.
 func (a *adminRecovery) checkSkippedEpochs(request *schema.Recovery) *schema.Refusal {
-	chain, terms := a.GetChain(), request.Terms
+	chain, terms := selectKeptChain(request, a.GetChain()), request.Terms
 	switch boundary := ledger.GetLastBoundary(chain); {
 	case !skipsEpochs(request, chain):
 		return nil
@@ -63,9 +72,22 @@ func (a *adminRecovery) checkSkippedEpochs(request *schema.Recovery) *schema.Ref
 		return schema.Refuse(schema.Conflict, "the recovery does not give up the committed head of size %d; create another recovery", boundary.Size)
 	case !a.Ledger.CanReplayTo(request.Tree.Size):
 		return schema.Refuse(schema.Unavailable, "%s cannot rebuild the state of size %d; wait for its backfill, or restore its data directory", a.Name, request.Tree.Size)
+	case a.isOnDroppedBranch(terms.Head):
+		return schema.Refuse(schema.Conflict, "the file %s in the key directory of %s shows that an earlier recovery has dropped the log of size %d; "+
+			"restore a mirror of the recovered log", recovery.FileName, a.Name, request.Tree.Size)
 	default:
 		return nil
 	}
+}
+
+// isOnDroppedBranch reports whether the key directory shows that a recovery has removed head from the log. The epoch
+// chain cannot show that, since both branches have the keys of the recovered epoch.
+func (a *adminRecovery) isOnDroppedBranch(head *schema.Head) bool {
+	saved, err := recovery.Open(a.keyDirectory, a.GetChain())
+	if err != nil {
+		a.Logger.Warn("continuing without the recovery records of the key directory", "error", err)
+	}
+	return saved.HasDropped(head)
 }
 
 // padSkippedEpochs follows the truncation for request, with the ledger closed. Chain is that from before the truncation.

@@ -41,6 +41,7 @@ type adminRecovery struct {
 	stopOnDroppedBranch func(committedSize int64)
 
 	dataDirectory disk.FS
+	keyDirectory  disk.FS
 	store         *recovery.Store
 	// unapplied holds complete records that contradict the chain, and apply only with the links that follow them.
 	unapplied []schema.RecoveryRecord
@@ -116,6 +117,9 @@ func (a *adminRecovery) resumeVoting(request *schema.Recovery) *schema.Refusal {
 
 // acceptRecovery checks request, which has Terms, against the log and its admins, and stores its record.
 func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal {
+	if a.store.IsEpochDropped(request) && !a.store.Contains(request) {
+		return schema.Refuse(schema.Superseded, "a later recovery has dropped epoch %d, in which this one resumes", request.Terms.Epoch)
+	}
 	requiredSize, epoch := max(request.Tree.Size, a.committer.GetTargetSize()), a.GetChain().Epoch()
 	if recovery.AcceptsLoss(request) && a.isLostBy(request, a.committer.GetTarget()) && !a.hasCorrectMemberAbove(max(request.Tree.Size, a.committer.GetSize())) {
 		requiredSize, epoch = request.Tree.Size, a.committer.GetView().Membership().Epoch

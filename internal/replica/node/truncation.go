@@ -102,7 +102,7 @@ func (n *Node) applyTruncation(stored *ledger.Stored) (*ledger.Stored, error) {
 	}
 	store, _ := recovery.Open(directory, stored.Chain) // the peers send damaged records again
 	if err == nil && !store.Contains(&record.Recovery) {
-		err = store.AddPending(&record.Recovery, &record.Admins)
+		err = store.AddTruncation(record)
 	}
 	if err == nil {
 		err = recovery.RemoveTruncation(directory)

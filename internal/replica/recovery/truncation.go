@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/disk"
@@ -23,6 +24,34 @@ func IsTruncating(recovery *schema.Recovery) bool {
 // IsSuperseded reports whether the Store has a record that is not older than recovery, which has Terms.
 func (s *Store) IsSuperseded(recovery *schema.Recovery) bool {
 	return slices.ContainsFunc(slices.Concat(s.Complete, s.Pending), func(r schema.RecoveryRecord) bool { return r.Terms.Time >= recovery.Terms.Time })
+}
+
+// dropsEpoch reports whether later truncates the log, and resumes it in an epoch that earlier skips. Both have Terms.
+func dropsEpoch(earlier, later *schema.Recovery) bool {
+	return IsTruncating(later) && earlier.Terms.Time < later.Terms.Time && earlier.SkipsHead(later.Terms.Epoch, math.MaxInt64)
+}
+
+// IsEpochDropped reports whether a stored truncation has dropped the epoch of recovery, whose number the log then reuses.
+func (s *Store) IsEpochDropped(recovery *schema.Recovery) bool {
+	return slices.ContainsFunc(slices.Concat(s.Complete, s.Pending), func(r schema.RecoveryRecord) bool { return dropsEpoch(recovery, &r.Recovery) })
+}
+
+// AddTruncation is AddPending for an applied truncation. The same write deletes the pending records of the epochs that it has dropped.
+func (s *Store) AddTruncation(record *schema.RecoveryRecord) error {
+	s.Pending = slices.DeleteFunc(slices.Clone(s.Pending), func(r schema.RecoveryRecord) bool { return dropsEpoch(&r.Recovery, &record.Recovery) })
+	return s.AddPending(&record.Recovery, &record.Admins)
+}
+
+// HasDropped reports whether the epoch of head has ended, and its latest recovery gave up head and had no survivor that could keep it.
+func (s *Store) HasDropped(head *schema.Head) bool {
+	var latest *schema.Recovery
+	for _, record := range slices.Concat(s.Complete, s.Pending) {
+		if record.Link != nil && (record.Terms.Epoch == head.Seal.Epoch || record.SkipsHead(head.Seal.Epoch, math.MaxInt64)) &&
+			(latest == nil || latest.Terms.Time < record.Terms.Time) {
+			latest = &record.Recovery
+		}
+	}
+	return latest != nil && IsGivenUp(latest, head) && (IsTruncating(latest) || len(latest.Terms.Survivors) == 0)
 }
 
 // IsLatestTruncating reports whether the Store has a record, and the admins have given up entries in the latest.
