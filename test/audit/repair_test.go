@@ -27,7 +27,8 @@ type fileKind struct {
 var fileKinds = []fileKind{
 	{"data/genesis-hash", 3}, {"data/chain", -1}, {"data/heads", -1}, {"data/snapshots/0*", -1}, {"data/wal", 20},
 	{"data/log/checkpoint", -1}, {"data/log/journal-*", 20}, {"data/log/hashes-*", 100}, {"data/log/entries/*", 4000},
-	{"data/served-head", 20}, {"data/publication", -1}, {"keys/secrets", -1}, {"keys/data-mark", -1}, {"keys/log-size", 3}, {"keys/wal-size", 3}, {"keys/view", 10},
+	{"data/served-head", 20}, {"data/publication", -1}, {"keys/secrets", -1}, {"keys/chain", -1},
+	{"keys/peak-lifetime", 3}, {"keys/data-mark", -1}, {"keys/log-size", 3}, {"keys/wal-size", 3}, {"keys/view", 10},
 }
 
 // flipBit damages the file at path in place, and returns its new content.
@@ -114,6 +115,13 @@ func TestFlippedBitInEachStoredFileIsRepaired(t *testing.T) {
 
 	for i, kind := range fileKinds {
 		number := 1 + i%6
+		if kind.pattern == "keys/chain" { // Only a rotation creates the file.
+			rotateKey(cluster, number)
+			harness.WaitUntil(t, "the replica has copied the chain", func() error {
+				_, err := os.Stat(cluster.Path(devcluster.ReplicaName(number), kind.pattern))
+				return err
+			})
+		}
 		harness.Check(t, cluster.Replica(number).Stop())
 		requireKnownFileKinds(t, cluster, number)
 		paths := listStoredFiles(t, cluster, number, kind.pattern)

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -99,6 +102,17 @@ func (n *Node) adoptChain() {
 	}
 	n.peers.Update()
 	n.peers.StoreAddresses()
+}
+
+// repairChainCopy replaces a member's damaged copy of the epoch chain, which a later restore would need.
+func (n *Node) repairChainCopy() {
+	if n.failed || !n.peers.IsMember() {
+		return
+	}
+	if _, err := keystore.ReadChain(n.config.KeyDirectory, n.chain.GenesisHash()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.logger.Warn("replacing the epoch chain of the key directory", "error", err)
+		n.saveChainCopy()
+	}
 }
 
 // isRetired reports whether the signing key was a member's in an earlier epoch and no longer is.

@@ -20,8 +20,9 @@ func (n *Node) loadLifetimeMark() {
 	if err != nil {
 		n.logger.Warn("continuing without the lifetime mark", "error", err)
 	}
+	isStored := err != nil || mark.Lifetime != 0 // The rewrite removes a flipped bit that the read has corrected.
 	mark.Lifetime = max(mark.Lifetime, n.config.Genesis.Parameters.CertificateLifetime)
-	n.lifetimeMark = lifetimeMark{LifetimeMark: mark, isUnsaved: err != nil}
+	n.lifetimeMark = lifetimeMark{LifetimeMark: mark, isUnsaved: isStored}
 	n.raiseLifetimeMark(n.executor.GetView()) // a crash may have followed the append
 }
 

@@ -145,6 +145,7 @@ func (n *Node) Start() {
 	n.adoptChain()
 	n.committer.Start()
 	n.loadChainCopy()
+	n.repairChainCopy()
 	n.consensus.ReportStoredCheckpoint()
 	n.startup.drawNonce()
 	n.stopOnError(n.openFailure)
