@@ -80,7 +80,7 @@ func (c *Client) watchDownMark() {
 	query, sender := names.GetDownHostQuery(schema.PublicKeyOf(c.hostKey), c.sender), c.sender
 	c.onHostKeyChange = cancel
 	c.mutex.Unlock()
-	// The error is ErrOverloaded only if the program has used up the watches.
+	// The error is that of ctx, or ErrClosed: a reserved query does not share the limit of the program's watches.
 	_ = c.resolver.Load().Watch(ctx, query, func(names.Answer, error) { c.clearDownMark(ctx, query, sender) })
 	sleepUnlessDone(c.lifetime, minUpdateDelay)
 }

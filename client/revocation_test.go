@@ -84,7 +84,7 @@ func TestAnnouncedRevocationListIsFetchedWithoutPolling(t *testing.T) {
 	waitForRevocation(ctx, t, c, 1000)
 }
 
-func TestAnnouncedRevocationListIsFetchedAfterAFailedWatch(t *testing.T) {
+func TestAnnouncedRevocationListIsFetchedAtTheLimitOfWatches(t *testing.T) {
 	const watchCount = names.MaxSelectors
 	ctx, cluster := startCluster(t)
 	c := newClient(t, cluster, disablePolling)
@@ -102,7 +102,6 @@ func TestAnnouncedRevocationListIsFetchedAfterAFailedWatch(t *testing.T) {
 		t.Fatalf("the first watch error is %v, expected ErrOverloaded", err)
 	}
 	startIdentity(ctx, t, c, client.IdentityConfig{Name: webInstance})
-	cancelWatches()
 	cluster.Revoke(1000)
 	waitForRevocation(ctx, t, c, 1000)
 }

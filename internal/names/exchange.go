@@ -131,9 +131,9 @@ func (r *Resolver) callReplicas(e *exchange) {
 	r.afterInExchange(replyTimeout, r.handleTimeout)
 }
 
-// hasStaleWaiter reports whether a lookup waits that any one member can answer, even without a quorum.
+// hasStaleWaiter reports whether a lookup or watch waits that any one member can answer, even without a quorum.
 func (r *Resolver) hasStaleWaiter() bool {
-	return slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.query.AllowStale })
+	return slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.query.AllowStale }) || slices.ContainsFunc(r.watches, r.awaitsStaleRecord)
 }
 
 func (r *Resolver) handleTimeout(e *exchange) {
@@ -274,6 +274,7 @@ func (r *Resolver) failExchange(e *exchange, summary error) {
 	r.relays, r.correctLatency = relayChoice{}, 0
 	if e.nonce == nil {
 		r.nextSyncAt = retryAt
+		r.failStaleWatches(err)
 		r.finishExchange(err)
 		return
 	}

@@ -9,7 +9,7 @@ import (
 
 // A Resolver's head only grows, so a replica that is behind that head, or behind the latest epoch, cannot serve it.
 // Without a quorum such a replica may be the only one. A second Resolver, the fallback, then fetches the uncached
-// names of stale lookups. It starts without a head, sends no nonce, and is closed by the next fresh sync.
+// names of stale lookups and watches. It starts without a head, sends no nonce, and is closed by the next fresh sync.
 
 // errEarlierEpoch reports a head that the latest known epoch has superseded.
 var errEarlierEpoch = errors.New("head precedes the end of its epoch")
@@ -50,6 +50,27 @@ func (r *Resolver) resolveInFallback(query Query) {
 				})
 			}
 		})
+	}
+}
+
+// failStaleWatches handles the failure of a sync without a nonce. Each watch that needed it gets its record from the fallback, or else syncError.
+func (r *Resolver) failStaleWatches(syncError error) {
+	fallback := r.fallback.Load()
+	for _, w := range r.watches {
+		switch {
+		case w.isInFallback || !r.awaitsStaleRecord(w):
+		case fallback == nil:
+			w.syncError = syncError
+		default:
+			w.isInFallback = true
+			fallback.Resolve(w.query, func(_ Answer, err error) {
+				w.isInFallback = false
+				if err != nil && !errors.Is(err, ErrClosed) {
+					w.syncError = syncError
+				}
+				r.config.Scheduler.After(0, func() { r.notifyWatch(w) })
+			})
+		}
 	}
 }
 

@@ -57,7 +57,7 @@ func (q Query) normalize() Query {
 
 // Validate returns an error that wraps ErrInvalidName unless the name could be registered.
 func (q Query) Validate() error {
-	if key := q.normalize(); key == RevocationListQuery || key == DualStackQuery || key.Service == nametrie.DownHostService || key.All && nametrie.IsRelayService(key.Service) {
+	if q.isReserved() {
 		return nil
 	}
 	err := q.validateService()

@@ -13,6 +13,11 @@ var (
 	DualStackQuery      = Query{Service: nametrie.DualStackService, All: true}
 )
 
+func (q Query) isReserved() bool {
+	key := q.normalize()
+	return key == RevocationListQuery || key == DualStackQuery || key.Service == nametrie.DownHostService || key.All && nametrie.IsRelayService(key.Service)
+}
+
 // GetRevocationListIndex returns the index in the Record of RevocationListQuery, or 0 if the leaf is absent.
 func (r *Record) GetRevocationListIndex() (index int64) {
 	if len(r.Endpoints) > 0 {

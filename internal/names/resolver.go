@@ -36,6 +36,8 @@ const (
 	waiterTimeout = 2*replyTimeout + time.Second
 	// maxWatches leaves half of the selectors for lookups.
 	maxWatches = MaxSelectors / 2
+	// maxReservedWatches is the separate limit for reserved queries, so that a program's watches never displace its client's own.
+	maxReservedWatches = 16
 )
 
 // A Cluster is a Resolver's access to the replicas.
