@@ -13,7 +13,6 @@ Every member must answer, or a quorum after `--accept-log-loss`.
 - Skipping only what precedes every member's first stored entry, which deletes nothing. Members that were restored from an old backup then waited at their gap.
 - On paper, accepting a snapshot that is older than the retention in its own state. That fails if the retention was lowered after the snapshot.
 
-**Cost.** If no correct member stores a bundle from before a recovery, a liar can pass that loss off as a pruning, and the members delete the entries before it.
-An auditor still checks the retention.
+**Regression.** This alone let [one liar delete retained entries](bug-pruning-liar-deletes-retained-entries.md), so the log must also prove that the bundle has expired.
 
 **Tests.** `sim.TestBackfillEndsAfterARecoveryWithTwoSurvivors` and `sim.TestRestoredMembersSkipAGapThatTwoSurvivorsHavePruned`.

@@ -83,7 +83,8 @@ func listPruningNeeds(names []snapshotName, age, retention time.Duration) []AgeR
 }
 
 // AbandonBundles prunes up to the last missing bundle before firstIndex, which a correct replica must have pruned
-// unless no member stores it. If the replay start needed those entries, ListSnapshotNeeds then asks for another.
+// unless it has expired and no member stores it. If the replay start needed those entries,
+// ListSnapshotNeeds then asks for another.
 func (l *Ledger) AbandonBundles(firstIndex int64) error {
 	end := l.Log.FindMissingEnd(firstIndex)
 	if end == 0 {

@@ -49,6 +49,7 @@ func (c *Config) getCommonFirstIndex() int64 {
 // findUnavailableEnd returns the index after the last missing bundle that precedes an admin recovery, if a source has
 // pruned that bundle and no member stores it, or else 0. The recovery may have left at most f members that have pruned.
 // A member that does not answer may store the bundle, unless the admins accept its loss.
+// The source may lie, so pruning up to the result also requires an expiryProof.
 func (c *Config) findUnavailableEnd() int64 {
 	end := c.Ledger.Log.FindMissingEnd(c.Ledger.Log.Size())
 	if end == 0 || end > c.GetProgress().RecoveredSize {

@@ -7,6 +7,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -27,8 +28,9 @@ const (
 type snapshotMaintenance struct {
 	*Config
 	repair snapshotRepair
-	// isRunning is set while a job owns the snapshot files.
+	// isRunning is set while a job owns the snapshot files and expiry.
 	isRunning bool
+	expiry    expiryProof
 	// isRequired makes the next snapshot due at once.
 	isRequired    bool
 	savedSeal     schema.Seal
@@ -113,6 +115,7 @@ func (m *snapshotMaintenance) repairSnapshots() {
 		if err != nil {
 			return err
 		}
+		m.expiry.addSnapshot(machine.View())
 		return m.Ledger.SaveFetchedSnapshot(fetched.head, machine.View())
 	}, func() {
 		m.Logger.Info("stored a peer's snapshot of a past state", "size", fetched.head.Size)
@@ -152,21 +155,42 @@ func (m *snapshotMaintenance) saveAndPrune(save func() error, done func()) {
 	})
 }
 
+// proveExpiry returns end if the log up to committed proves that the entries before end have expired.
+// Otherwise it returns 0 and the snapshots that the proof needs. It runs in a job.
+func (m *snapshotMaintenance) proveExpiry(end int64, committed *state.View) (int64, []ledger.AgeRange) {
+	if end == 0 {
+		return 0, nil
+	}
+	if end != m.expiry.end {
+		m.expiry = expiryProof{end: end}
+	}
+	if err := m.expiry.scanEntries(m.Ledger.Log, committed.LogSize()); err != nil {
+		m.Logger.Warn("cannot check whether the missing entries have expired", "index", m.expiry.nextIndex, "error", err)
+	}
+	if m.expiry.isComplete(m.Scheduler.WallTime()) {
+		return end, nil
+	}
+	return 0, m.expiry.listSnapshotNeeds(committed.Seal().Age)
+}
+
 // runJob runs work on the snapshot files off the loop, updates the needs, and calls done unless it
 // is nil. An error of work stops the replica.
 func (m *snapshotMaintenance) runJob(work func() error, done func()) {
 	m.isRunning = true
 	_, view := m.GetCommitted()
-	chain, firstIndex := m.GetChain(), max(m.getCommonFirstIndex(), m.findUnavailableEnd())
+	chain, firstIndex, unavailableEnd := m.GetChain(), m.getCommonFirstIndex(), m.findUnavailableEnd()
 	var needs ledger.SnapshotNeeds
 	var err, listErr error
 	m.Scheduler.Go(sched.Urgent, func() {
 		err = work()
-		if err == nil {
-			err = m.Ledger.AbandonBundles(firstIndex)
+		if err != nil {
+			return
 		}
+		expiredEnd, proofNeeds := m.proveExpiry(unavailableEnd, view)
+		err = m.Ledger.AbandonBundles(max(firstIndex, expiredEnd))
 		if err == nil {
 			needs, listErr = m.Ledger.ListSnapshotNeeds(chain, view.Seal().Age, view.Parameters().Retention)
+			needs.Past = append(needs.Past, proofNeeds...)
 		}
 	}, func() {
 		if m.StopOnError(err) {

@@ -256,6 +256,47 @@ func TestRestoredMembersSkipAGapThatTwoSurvivorsHavePruned(t *testing.T) {
 	requireReplayFromSnapshot(t, lost[0])
 }
 
+// The survivors withhold bundle 1 and announce that they have pruned it. The retention was raised before any
+// entry expired, so it is irrelevant that their snapshots become older than the retention in their own state.
+func TestLyingSurvivorsCannotMakeMembersPruneRetainedEntries(t *testing.T) {
+	const initialRetention = 40 * time.Second
+	cluster, workload := bootWithRetention(t, initialRetention)
+	lost, survivors := cluster.Replicas[2:], cluster.Replicas[:2]
+	for range 3 {
+		workload.FloodRegistrations(cluster.Replicas[0], logstore.TileWidth)
+		require(t, cluster.RunFor(initialRetention/8))
+	}
+	raiseRetention(t, workload)
+	require(t, cluster.RunFor(time.Second/2))
+	interceptWithoutEntries(cluster, func(from, to *Replica, message peermsg.Message) bool {
+		switch message := message.(type) {
+		case *peermsg.Announce:
+			if slices.Contains(survivors, from) {
+				message.FirstIndex = 2 * logstore.TileWidth
+			}
+		case *peermsg.Tiles:
+			message.Tiles = slices.DeleteFunc(message.Tiles, func(tile peermsg.Tile) bool { return tile.Level == 0 && tile.Index == 1 })
+		default:
+			return true
+		}
+		deliverAfter(0, from, to, message)
+		return false
+	})
+	restartAsLearners(t, cluster, lost)
+	require(t, cluster.RunFor(10*time.Second))
+	recoverWithTerms(t, workload.Client, lost, survivors)
+	require(t, cluster.WaitUntilServing(time.Minute, lost...))
+	require(t, cluster.RunFor(initialRetention+10*time.Second))
+	for _, replica := range lost {
+		log := replica.Node.Log()
+		if firstIndex, missingEnd := log.FirstIndex(), log.FindMissingEnd(log.Size()); firstIndex != 0 || missingEnd != 2*logstore.TileWidth {
+			t.Fatalf("%s has first index %d and missing end %d, expected 0 and %d", replica.Name, firstIndex, missingEnd, 2*logstore.TileWidth)
+		}
+		_, err := log.ReadEntries(0, logstore.TileWidth, 1<<30)
+		require(t, err)
+	}
+}
+
 func raiseRetention(t *testing.T, workload *Workload) {
 	t.Helper()
 	parameters := workload.cluster.Genesis.Parameters
