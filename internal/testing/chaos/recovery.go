@@ -98,6 +98,11 @@ func (e *episode) loseDataAndRecover(ctx context.Context, abandoned []string) (k
 	if err != nil {
 		return 0, err
 	}
+	signed, err := loadRecoveryEvent(requestPath)
+	if err != nil {
+		return 0, err
+	}
+	defer e.appendInterval(signed)
 	submitTime := time.Now()
 	if _, err := e.runCommand(ctx, "request", "submit", requestPath, commandTimeout); err != nil {
 		return keptSize, err
@@ -105,6 +110,7 @@ func (e *episode) loseDataAndRecover(ctx context.Context, abandoned []string) (k
 	if _, err := e.waitUntilHealthy(ctx, participants); err != nil {
 		return keptSize, err
 	}
+	signed.Applied = true
 	e.printProgress("  the replicas serve %.1f s after the recovery to size %d; the receipt has size %d", time.Since(submitTime).Seconds(), keptSize, receipt.Head.Size)
 	return keptSize, e.waitUntilSettled(ctx, participants)
 }
@@ -151,20 +157,19 @@ func (e *episode) signRecovery(ctx context.Context, receipt *schema.Receipt, aba
 	if err != nil || strings.Contains(string(output), "LOSE") != (len(abandoned) > 0) {
 		return "", 0, fmt.Errorf("recovery that abandons %v is shown as %q", abandoned, output)
 	}
-	return requestPath, keptSize, e.recordSignedRecovery(requestPath)
+	return requestPath, keptSize, nil
 }
 
-// recordSignedRecovery records the terms in a request file before any replica has received it.
-func (e *episode) recordSignedRecovery(requestPath string) error {
+// loadRecoveryEvent returns the signed terms in the file at requestPath, so that the checker need not trust the log for them.
+func loadRecoveryEvent(requestPath string) (*history.Event, error) {
 	file, err := config.LoadRequestFile(requestPath)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	signed := file.Recovery
-	e.appendInterval(&history.Event{
+	return &history.Event{
 		Kind: history.KindRecovery, Start: history.Now(), KeptSize: signed.Tree.Size, LostSize: signed.Terms.LostSize, Truncating: signed.Terms.Head != nil,
-	})
-	return nil
+	}, nil
 }
 
 // rejoinAbandoned starts a replica that holds dropped entries, and empties its data once it has exited.

@@ -117,7 +117,7 @@ func recordCRLAfterCarryOver(f *fixture, listedInstance string, isTruncating boo
 		}
 		issueCertificate("carried")
 		signed = f.addInterval(KindRecovery, func() {})
-		signed.KeptSize, signed.LostSize, signed.Truncating = keptSize, int64(len(f.log)), isTruncating
+		signed.KeptSize, signed.LostSize, signed.Truncating, signed.Applied = keptSize, int64(len(f.log)), isTruncating, true
 		recovery := encode(2, keptSize, make([]byte, 32), 0, 0, make([]byte, 8+8), 0, 0, int64(len(f.log)), optionalHead)
 		f.commitSlot(encode(1, tagChange, f.signRequest(1, encode(tagRecordLoss, recovery))))
 		issueCertificate("later")
@@ -273,6 +273,21 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			signed := recordCRLAfterCarryOver(f, "carried", true)
 			signed.LostSize = signed.KeptSize
 		}, expected{Revocation}, nil},
+		{"CRL with a kept certificate of an unapplied truncation", func(f *fixture) {
+			recordCRLAfterCarryOver(f, "carried", true).Applied = false
+		}, expected{Revocation}, nil},
+		{"CRL with a kept certificate of an unapplied recovery without a truncation", func(f *fixture) {
+			recordCRLAfterCarryOver(f, "carried", false).Applied = false
+		}, expected{Revocation}, nil},
+		{"CRL with a certificate that the replacement of a stalled recovery keeps", func(f *fixture) {
+			stalled := recordCRLAfterCarryOver(f, "carried", false)
+			stalled.Applied = false
+			f.addEvent(&Event{Kind: KindRecovery, KeptSize: stalled.LostSize, Applied: true})
+		}, expected{Revocation}, nil},
+		{"CRL with a kept certificate of a RecordLoss without a recorded recovery or loss", func(f *fixture) {
+			recordCRLAfterCarryOver(f, "carried", false)
+			f.events = slices.DeleteFunc(f.events, func(event *Event) bool { return event.Kind == KindRecovery || event.Kind == KindLoss })
+		}, expected{Revocation}, expected{Revocation}},
 		{"RecordLoss with a larger size than was signed", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", true).LostSize-- }, expected{Revocation}, nil},
 		{"RecordLoss with an unsigned truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", true).Truncating = false }, expected{Revocation}, nil},
 		{"loss of more than was signed for", func(f *fixture) {

@@ -21,9 +21,9 @@ func (c *checker) findLoss(source *observation, tree tlog.Tree) *observation {
 	return nil
 }
 
-// isIndexDropped reports whether the admins have signed a recovery that gives up index.
+// isIndexDropped reports whether the admins have signed a recovery that gives up index, and the cluster has resumed under it.
 func (c *checker) isIndexDropped(index int64) bool {
-	return slices.ContainsFunc(c.recoveries, func(signed *Event) bool { return signed.KeptSize <= index && index < signed.LostSize })
+	return slices.ContainsFunc(c.recoveries, func(signed *Event) bool { return signed.Applied && signed.KeptSize <= index && index < signed.LostSize })
 }
 
 // checkLoggedLosses requires that each RecordLoss of the final log has the values of a recovery that the admins have signed.

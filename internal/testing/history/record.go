@@ -99,6 +99,8 @@ type Event struct {
 	// LostSize is the signed size of the dropped branch, or 0. Truncating is set for --accept-loss.
 	LostSize   int64 `json:"lost_size,omitempty"`
 	Truncating bool  `json:"truncating,omitempty"`
+	// Applied is set if the cluster resumed under that recovery, and unset if it was not submitted, was refused or stalled.
+	Applied bool `json:"applied,omitempty"`
 }
 
 // A Header is the first line of a record.

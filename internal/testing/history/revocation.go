@@ -18,7 +18,7 @@ type recordedCertificate struct {
 	loss *observation
 	// isMissing is set if the final log lacks the certificate, so no view change has carried it over the loss.
 	isMissing bool
-	// isDropped is set if the admins have given up its index. The cluster revokes that even if a view change carries the
+	// isDropped is set if an applied recovery has given up its index. The cluster revokes that even if a view change carries the
 	// certificate over, since the dropped branch may have another with the same serial number.
 	isDropped bool
 }
