@@ -14,10 +14,13 @@ head before its own log reached it. More than f correct cosigners of a backdated
 
 **Mistake.** The first draft still revoked: the RecordLoss requests were already queued. Until the first commit only a learner in a started view now submits one.
 
-**Cost.** That evidence is in memory, and without it the signed range is revoked. That happens if more than f members restart between the fetch and the second recovery,
-or one if that names a loss too. It also happens if the absent member returns, so that the first recovery completes.
+The first fix kept that evidence in memory, so the range was still revoked if three members restarted between the fetch and the second recovery. A member now writes it to
+`returned-sizes` in its key directory before it fetches. A start uses it only while that recovery is pending and the log has the returned tree.
 
-**Test.** `sim.RecoveryIsRefusedOnceItsLostEntriesHaveReturned`, `sim.ReplacementOfAStalledRecoveryKeepsTheReturnedCertificates`.
+**Cost.** One file. The signed range is still revoked if the absent member returns, so that the first recovery completes.
+
+**Test.** `sim.RecoveryIsRefusedOnceItsLostEntriesHaveReturned`, `sim.ReplacementOfAStalledRecoveryKeepsTheReturnedCertificates`,
+`sim.ReturnedCertificatesStayValidIfMembersRestartBeforeTheReplacement`.
 
 **Open.** While the log is below the lost size, one member's RecordLoss needs no votes, so a liar can log a recovery that the others have refused
 (`state.KnownBugOneMemberRecordsALossThatWasNeverApplied`). No fix has been tried. Requiring votes once the log has passed the kept size is the lead.

@@ -34,7 +34,7 @@ type adminRecovery struct {
 	consensus           *ordering.Consensus
 	committer           *commit.Committer
 	sizeMarks           *sizeMarks
-	hasHeardQuorum      func() bool
+	startup             *startup
 	discardLostHeads    func()
 	replaceChain        func(*verify.Chain)
 	extendChain         func([]schema.EpochLink) error
@@ -50,7 +50,7 @@ type adminRecovery struct {
 	// acceptedAt is when the replica has started or has accepted its last recovery.
 	acceptedAt time.Duration
 	// returned holds sizes that a pending recovery has given up, and that a peer's head has covered before the log did.
-	returned sizeRange
+	returned keystore.ReturnMark
 	// pendingUntil is endorsementTimeout after the start of the replica or of the latest epoch.
 	pendingUntil time.Duration
 	nextSend     time.Duration
@@ -71,6 +71,7 @@ func (a *adminRecovery) openStore(dataDirectory disk.FS) {
 	}
 	a.dataDirectory, a.store, a.peerTrees = dataDirectory, store, map[schema.MemberID]schema.Tree{}
 	a.acceptedAt = a.Scheduler.Now()
+	a.loadReturnMark()
 }
 
 // offerHead takes a head whose entries are executed here. Heads are saved only once a second, so after a
@@ -128,8 +129,8 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 	if mustTruncate && view.LogSize() < requiredSize {
 		view = a.executor.GetView() // a liar's batches may have displaced the state of the tree
 	}
-	if !a.hasHeardQuorum() || a.Ledger.NeedsSnapshot() || view.LogSize() < requiredSize {
-		return schema.Refuse(schema.Unavailable, "%s has %d entries and has not caught up with %d", a.Name, a.committer.GetSize(), requiredSize)
+	if refusal := a.checkCaughtUp(view.LogSize(), requiredSize); refusal != nil {
+		return refusal
 	}
 	admins := view.Admins()
 	request, refusal := a.checkAdmins(request, view)
@@ -189,6 +190,20 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 		a.peers.Broadcast(&peermsg.Recoveries{Records: a.store.Records})
 	}
 	return nil
+}
+
+// checkCaughtUp refuses a recovery until this member has heard from a quorum, and has a state whose stateSize is at least requiredSize.
+func (a *adminRecovery) checkCaughtUp(stateSize, requiredSize int64) *schema.Refusal {
+	switch {
+	case !a.startup.mayFetch():
+		return schema.Refuse(schema.Unavailable, "%s is starting and waits for %s", a.Name, a.startup.describeMissingQuorum())
+	case a.Ledger.NeedsSnapshot():
+		return schema.Refuse(schema.Unavailable, "%s has not caught up, since it cannot rebuild its state from its log and needs a peer's snapshot", a.Name)
+	case stateSize < requiredSize:
+		return schema.Refuse(schema.Unavailable, "%s has %d entries and has not caught up with %d", a.Name, stateSize, requiredSize)
+	default:
+		return nil
+	}
 }
 
 // hasCorrectMemberAbove reports whether more than f members that have their data announce a head above size. The

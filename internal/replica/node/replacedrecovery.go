@@ -1,8 +1,10 @@
 package node
 
 import (
+	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/recovery"
 	"github.com/lomafreight/septet/schema"
 )
@@ -12,9 +14,6 @@ import (
 
 // stalledRecoveryTimeout is how long a recovery has to commit a batch while its members ignore the abandoned ones, which may lie.
 const stalledRecoveryTimeout = 10 * time.Second
-
-// A sizeRange holds the log sizes above start, up to and including end.
-type sizeRange struct{ start, end int64 }
 
 // mayFollowAbandoned reports whether the pending recovery has stalled, so that an abandoned member may supply head. That excludes
 // the boundary of the epoch, after which the learners would vote in an epoch that no recovery covers.
@@ -26,10 +25,36 @@ func (a *adminRecovery) mayFollowAbandoned(head *schema.Head) bool {
 
 // recordReturnedHead takes a verified head that the pending recovery has given up, before its entries are fetched.
 func (a *adminRecovery) recordReturnedHead(head *schema.Head) {
-	if size := a.executor.GetSize(); size > a.returned.end {
-		a.returned = sizeRange{size, size}
+	previous := a.returned
+	if size := a.executor.GetSize(); size > a.returned.Tree.Size {
+		a.returned.StartSize = size
 	}
-	a.returned.end = max(a.returned.end, head.Size)
+	if head.Size > a.returned.Tree.Size {
+		a.returned.Tree = head.Tree
+	}
+	terms := a.store.GetPendingTerms(a.GetChain().Epoch())
+	if terms == nil || terms.Head != nil {
+		return
+	}
+	if a.returned.RecoveryTime = terms.Time; a.returned == previous {
+		return
+	}
+	if err := keystore.WriteReturnMark(a.keyDirectory, a.returned); err != nil {
+		a.Logger.Warn("cannot store the sizes of the returned entries; a restart may revoke their certificates", "error", err)
+	}
+}
+
+// loadReturnMark restores a.returned if its recovery is still pending and the log has its tree. A restart discards
+// the returned head, so the recovered branch may fill the sizes that were not fetched.
+func (a *adminRecovery) loadReturnMark() {
+	mark, err := keystore.ReadReturnMark(a.keyDirectory)
+	if err != nil {
+		a.Logger.Warn("continuing without the sizes of the returned entries", "error", err)
+	}
+	isPending := slices.ContainsFunc(a.store.Pending, func(r schema.RecoveryRecord) bool { return r.Link == nil && r.Terms.Time == mark.RecoveryTime })
+	if isPending && a.holdsTree(mark.Tree) {
+		a.returned = mark
+	}
 }
 
 // isUnused reports whether a quorum had cosigned the sizes that later keeps of the loss of earlier before this member reached them.
@@ -38,7 +63,7 @@ func (a *adminRecovery) recordReturnedHead(head *schema.Head) {
 // after earlier has more than f correct cosigners. They keep earlier, and their votes record its loss.
 func (a *adminRecovery) isUnused(earlier, later *schema.Recovery) bool {
 	keptSize := min(earlier.Terms.LostSize, later.Tree.Size)
-	return a.returned.start < keptSize && keptSize <= a.returned.end && a.isLossUnopened(earlier)
+	return a.returned.StartSize < keptSize && keptSize <= a.returned.Tree.Size && a.isLossUnopened(earlier)
 }
 
 func (a *adminRecovery) isLossUnopened(request *schema.Recovery) bool {

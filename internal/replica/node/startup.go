@@ -1,8 +1,10 @@
 package node
 
 import (
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
@@ -149,6 +151,11 @@ func (s *startup) listMissing() (missing []string) {
 		}
 	}
 	return missing
+}
+
+// describeMissingQuorum returns what step 2 waits for.
+func (s *startup) describeMissingQuorum() string {
+	return fmt.Sprintf("a quorum of %d members; no reply from %s", s.GetChain().Latest().Quorum(), strings.Join(s.listMissing(), ", "))
 }
 
 func (s *startup) checkReplies() {

@@ -126,7 +126,7 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 	case n.peers.GetSelf() == 0:
 		return protocol.PhaseLearner, "a membership change that adds its key " + schema.PublicKeyOf(n.keys.Signing).String()
 	case !n.startup.heard:
-		return protocol.PhaseStarting, fmt.Sprintf("a quorum of %d members; no reply from %s", latest.Quorum(), strings.Join(n.startup.listMissing(), ", "))
+		return protocol.PhaseStarting, n.startup.describeMissingQuorum()
 	case n.startup.isChainIncomplete():
 		return protocol.PhaseStarting, fmt.Sprintf("a member with an intact epoch chain; its own ends at epoch %d, and it has voted in a later one", latest.Epoch)
 	case !n.startup.isComplete():

@@ -44,10 +44,10 @@ func (n *Node) wireLifecycle(shared env.Env) {
 	}
 	n.adminRecovery = adminRecovery{
 		Env: shared, keys: n.keys, peers: &n.peers, executor: &n.executor, consensus: &n.consensus, committer: &n.committer,
-		sizeMarks:      n.sizeMarks,
-		keyDirectory:   n.config.KeyDirectory,
-		replaceChain:   func(chain *verify.Chain) { n.chain = chain },
-		hasHeardQuorum: n.startup.mayFetch, discardLostHeads: n.discardLostHeads,
+		sizeMarks:    n.sizeMarks,
+		keyDirectory: n.config.KeyDirectory,
+		replaceChain: func(chain *verify.Chain) { n.chain = chain },
+		startup:      &n.startup, discardLostHeads: n.discardLostHeads,
 		extendChain: n.extendChain, stopOnDroppedBranch: n.branchCheck.StopOnDroppedBranch,
 	}
 	n.adminRecovery.openStore(n.config.DataDirectory)

@@ -32,6 +32,15 @@ func newReturningEntriesFixture(t *testing.T, uncommittedCount int64) (*lossFixt
 	return f, call
 }
 
+// stallRecovery submits first after a crash of the second survivor, whose vote it needs.
+func (f *lossFixture) stallRecovery(t *testing.T, first *protocol.Recover) {
+	t.Helper()
+	f.survivors[1].Crash()
+	signRecoveryCall(f.cluster, first)
+	require(t, sendRecoveryCall(t, f.Client, f.lost, first))
+	require(t, f.cluster.RunFor(time.Second))
+}
+
 func (f *lossFixture) waitForReturnedEntries(t *testing.T) {
 	t.Helper()
 	startAll(f.abandoned...)
@@ -81,12 +90,25 @@ func TestReplacementOfAStalledRecoveryKeepsTheReturnedCertificates(t *testing.T)
 	for _, uncommittedCount := range []int64{0, 50} {
 		t.Run(fmt.Sprint(uncommittedCount), func(t *testing.T) {
 			f, first := newReturningEntriesFixture(t, uncommittedCount)
-			f.survivors[1].Crash()
-			signRecoveryCall(f.cluster, first)
-			require(t, sendRecoveryCall(t, f.Client, f.lost, first))
-			require(t, f.cluster.RunFor(time.Second))
+			f.stallRecovery(t, first)
 			f.waitForReturnedEntries(t)
 			f.replaceRecovery(t, first)
 		})
+	}
+}
+
+func TestReturnedCertificatesStayValidIfMembersRestartBeforeTheReplacement(t *testing.T) {
+	for _, uncommittedCount := range []int64{0, 50} {
+		for _, restartCount := range []int{1, 3, 6} {
+			t.Run(fmt.Sprintf("uncommittedCount=%d,restartCount=%d", uncommittedCount, restartCount), func(t *testing.T) {
+				f, first := newReturningEntriesFixture(t, uncommittedCount)
+				f.stallRecovery(t, first)
+				f.waitForReturnedEntries(t)
+				crashAll(f.cluster.Replicas[:restartCount]...)
+				startAll(f.cluster.Replicas[:restartCount]...)
+				require(t, f.cluster.RunFor(3*time.Second))
+				f.replaceRecovery(t, first)
+			})
+		}
 	}
 }

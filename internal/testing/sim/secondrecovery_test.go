@@ -84,7 +84,7 @@ func TestSecondRecoveryAfterALearnerLosesALiarsSnapshot(t *testing.T) {
 	learner.Start()
 	learner.process.checkedSize = math.MaxInt64
 	require(t, f.cluster.RunFor(3*time.Second))
-	f.requireRefusedRecovery(t, "has not caught up")
+	f.requireRefusedRecovery(t, "has not caught up, since it cannot rebuild its state")
 	f.recoverAfterEmptying(t, learner)
 }
 
