@@ -106,6 +106,28 @@ func TestAnnouncedRevocationListIsFetchedAtTheLimitOfWatches(t *testing.T) {
 	waitForRevocation(ctx, t, c, 1000)
 }
 
+// The program exhausts the reserved watches, so watchAnnouncements gets ErrOverloaded and must retry.
+func TestAnnouncedRevocationListIsFetchedAfterAFailedWatch(t *testing.T) {
+	const watchCount = names.MaxSelectors
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster, disablePolling)
+	testutil.RequireNoError(t, c.StartResolver(ctx))
+	watchContext, cancelWatches := context.WithCancel(ctx)
+	defer cancelWatches()
+	reservedQuery := client.Query{Service: names.RevocationListQuery.Service, All: true}
+	watchErrors := make(chan error, watchCount)
+	for range watchCount {
+		go func() { watchErrors <- c.Watch(watchContext, reservedQuery, func(client.Answer, error) {}) }()
+	}
+	if err := <-watchErrors; !errors.Is(err, client.ErrOverloaded) {
+		t.Fatalf("the first watch error is %v, expected ErrOverloaded", err)
+	}
+	startIdentity(ctx, t, c, client.IdentityConfig{Name: webInstance})
+	cancelWatches()
+	cluster.Revoke(1000)
+	waitForRevocation(ctx, t, c, 1000)
+}
+
 func TestCurrentRevocationListIsNotFetchedAgain(t *testing.T) {
 	ctx, cluster := startCluster(t)
 	c := newClient(t, cluster, func(config *client.Config) { config.RevocationInterval = 10 * time.Millisecond })
