@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/schema"
 )
 
 // restoreInterval is how often the agent checks whether it can verify more of the stored credentials.
@@ -60,17 +61,30 @@ func (a *agent) followConfigSource(ctx context.Context) error {
 	}
 }
 
-// checkReloadable skips unchanged services, so that one that is already unusable blocks no other change.
+// checkReloadable returns an error unless the agent can apply host without a restart.
 func (a *agent) checkReloadable(host config.Host) error {
-	running := a.instanceSet.Load().indexByName()
-	changed := slices.DeleteFunc(slices.Clone(host.Services), func(service config.Service) bool {
-		return running[service.InstanceName()].hasSettings(&service)
-	})
+	var running []config.Service
+	for _, i := range a.instanceSet.Load().indexByName() {
+		running = append(running, *i.service)
+	}
+	services := host.Services
 	host.Services, host.Agent.ServeStaleUntil = a.host.Services, a.host.Agent.ServeStaleUntil
 	if !reflect.DeepEqual(&host, a.host) {
 		return errors.New("a key outside [[service]] has changed, which needs a restart")
 	}
-	host.Services = changed
+	host.Services = services
+	return CheckChangedServices(host, running)
+}
+
+// CheckChangedServices is CheckServices without those in accepted, so that one that is already unusable blocks no other change.
+func CheckChangedServices(host config.Host, accepted []config.Service) error {
+	acceptedByName := make(map[schema.InstanceName]config.Service, len(accepted))
+	for _, service := range accepted {
+		acceptedByName[service.InstanceName()] = service
+	}
+	host.Services = slices.DeleteFunc(slices.Clone(host.Services), func(service config.Service) bool {
+		return reflect.DeepEqual(acceptedByName[service.InstanceName()], service)
+	})
 	checkErr, timeoutErr := callWithTimeout(readTimeout, func() error { return CheckServices(&host) })
 	return errors.Join(checkErr, timeoutErr)
 }

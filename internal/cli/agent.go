@@ -35,15 +35,24 @@ func newAgentCommand() *cobra.Command {
 				debug.SetGCPercent(agentGCPercent)
 			}
 			logger := logging.newLogger(command)
-			return runWithHostKey(command.Context(), source.LoadHost, logger, func(ctx context.Context, host *config.Host, key ed25519.PrivateKey) (*config.Host, error) {
-				source.OnAccept = func(accepted *config.Host) { host = accepted }
+			var accepted *config.Host
+			source.OnAccept = func(host *config.Host) { accepted = host }
+			loadCheckedHost := func() (*config.Host, error) {
+				host, err := source.LoadHost()
+				if err == nil && accepted != nil {
+					err = agent.CheckChangedServices(*host, accepted.Services)
+				}
+				return host, err
+			}
+			return runWithHostKey(command.Context(), loadCheckedHost, logger, func(ctx context.Context, host *config.Host, key ed25519.PrivateKey) (*config.Host, error) {
+				accepted = host
 				err := agent.Run(ctx, host, key, source, logger)
 				// The next run reloads, so that it is unready if it could not start with the files.
 				select {
 				case reloadSignals <- syscall.SIGHUP:
 				default:
 				}
-				return host, err
+				return accepted, err
 			})
 		},
 	}

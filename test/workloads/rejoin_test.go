@@ -56,4 +56,10 @@ func TestAgentAdoptsANewKeyDespiteAnInvalidConfiguration(t *testing.T) {
 	h.revokeAndJoin("rejoined")
 	h.waitForAgent("unknown_key")
 	waitForEndpoint()
+
+	// This file loads, but its service fails the check.
+	harness.WriteFile(t, servicePath, "[[service]]\nname = 'refused'\ninstance = 'r1'\nfiles = {directory = 'tls-refused', owner = 'unknown-user'}\n")
+	h.revokeAndJoin("rejoined")
+	h.waitForAgent("unknown-user")
+	waitForEndpoint()
 }
