@@ -12,7 +12,8 @@ HAProxy ignores USR2 while it loads its configuration, and the agent signalled o
 
 ## Fix
 
-That of [the signal during a start](bug-connectors-reload-lost-during-start.md). A repetition after a fixed delay would miss a longer reload, and reload other servers needlessly.
+If the process ignored or blocked the signal, the agent polls its signal masks, every 0.5 s at first and every 30 s after two minutes, and repeats
+the signal once it is handled. A repetition after a fixed delay would miss a longer reload, and reload other servers needlessly.
 
 ## Cost
 
@@ -20,4 +21,4 @@ One read of `/proc/<pid>/status` for each signal.
 
 ## Tests
 
-`agent.WorkloadGetsTheReloadSignalThatItMissed/ignored_signal`.
+`agent.WorkloadGetsTheReloadSignalThatItMissed`.

@@ -10,18 +10,11 @@ HAProxy accepted a client that was revoked during its start, until the next deli
 
 The agent took an absent, empty or stale pid file to mean that the server had yet to read its files. HAProxy and nginx write the pid file afterwards.
 
-## Fix
+## Failed attempts
 
-The signal is pending until the agent has sent it to a process that catches it and does not block it. The agent polls the pid file and the process's
-signal masks, every 0.5 s at first and every 30 s after two minutes. It does not repeat `reload_command`. The first attempt still signals any process,
-since one that uses `signalfd` always blocks the signal.
-
-[A later fix](bug-reload-signal-kills-starting-server.md) limits this to processes that started before the write.
-
-## Cost
-
-The agent polls for an instance whose server is stopped or always blocks the signal.
+The bug is open. The agent polled the pid file, and signalled a process that caught the signal. A second attempt also required a start before the write
+and a pid file of 15 s. Both [terminated starting servers](bug-agent-signal-kills-slow-server.md), and were undone.
 
 ## Tests
 
-`agent.WorkloadGetsTheReloadSignalThatItMissed` and `agent.ReloadSignalIsRetriedOnlyForAnEarlierProcessThatAcceptsIt`.
+`test/knownbugs/reload-forking-server-misses-signal.py` is an expected failure.

@@ -12,13 +12,8 @@ The signal stayed pending while the server was stopped, and `SigCgt` was taken a
 
 ## Fix
 
-The signal is repeated only for a process that started before the write, by the boot clock. If that process has had no signal for the write, its pid file must also be 15 s old.
-
-## Cost
-
-A server that missed the signal during its start is reloaded 15 s later. One that forks after the write is not reloaded: `test/knownbugs/reload-forking-server-misses-signal.py`.
-A Go or bash server that started before the write, and needs over 15 s from its pid file to its handler, is still terminated.
+That of [the slow server](bug-agent-signal-kills-slow-server.md), with its cost. Requiring a start before the write and a pid file of 15 s did not suffice.
 
 ## Tests
 
-`agent.ReloadSignalIsRetriedOnlyForAnEarlierProcessThatAcceptsIt`.
+`agent.ReloadSignalIsRepeatedOnlyForTheProcessThatSurvivedIt`.

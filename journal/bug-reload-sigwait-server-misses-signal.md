@@ -10,17 +10,11 @@ It kept the earlier CRL until the next delivery.
 
 The signal was repeated only for a process with a handler.
 
-## Fix
+## Failed attempt
 
-A process whose main thread blocks the signal, or is in `sigwait` according to `wchan`, gets it once.
-
-The bug stays open on macOS, and for a main thread in `sigwait` if the agent may not trace it, as under its systemd unit. Signalling by age alone
-would terminate a slow server that has no handler yet.
-
-## Cost
-
-One read of `wchan` for each poll.
+A process whose main thread blocked the signal, or was in `sigwait` according to `wchan`, got it once. Under its systemd unit the agent cannot read `wchan`.
+This was undone with [every late first signal](bug-connectors-reload-lost-during-start.md), so the bug is open.
 
 ## Tests
 
-`agent.ReloadSignalIsRetriedOnlyForAnEarlierProcessThatAcceptsIt`. `test/knownbugs/reload-sigwait-server-misses-signal.py` shows the open part.
+`test/knownbugs/reload-forking-server-misses-signal.py` is an expected failure.

@@ -150,7 +150,7 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 		if err == nil {
 			d.writtenCertificate, d.writtenList = current.certificate, current.revocationList
 			d.successorDeadline, d.listDeadline, d.nextWriteTime = time.Time{}, time.Time{}, time.Now().Add(minWriteInterval)
-			d.signal = reloadSignal{writtenAt: readProcessClock()}
+			d.signal = reloadSignal{}
 			i.releaseCredential(current.credential)
 		}
 	}

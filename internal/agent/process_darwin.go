@@ -24,6 +24,3 @@ func inspectSignalTarget(pid int, signal syscall.Signal) (signalTarget, error) {
 	}
 	return signalTarget{startedAt: time.Duration(process.Proc.P_starttime.Nano()), isCaught: process.Proc.P_sigcatch&(1<<(signal-1)) != 0}, nil
 }
-
-// readProcessClock reads the clock by which the kernel records the start of a process.
-func readProcessClock() time.Duration { return time.Duration(time.Now().UnixNano()) }

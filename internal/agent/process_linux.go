@@ -37,7 +37,7 @@ func inspectSignalTarget(pid int, signal syscall.Signal) (target signalTarget, e
 	if err := errors.Join(statisticsErr, statusErr); err != nil {
 		return target, err
 	}
-	target.startedAt = time.Duration(statistics.Starttime+1) * clockTick
+	target.startedAt = time.Duration(statistics.Starttime) * clockTick
 	_, masks, hasMasks := strings.Cut(string(status), "\nSigBlk:")
 	if !hasMasks { // gVisor omits them.
 		target.isCaught = true
@@ -47,10 +47,8 @@ func inspectSignalTarget(pid int, signal syscall.Signal) (target signalTarget, e
 	if _, err := fmt.Sscanf(masks, "%x\nSigIgn: %x\nSigCgt: %x", &blocked, &ignored, &caught); err != nil {
 		return target, fmt.Errorf("parse its signal masks: %w", err)
 	}
-	// SigBlk omits the signals that sigwait waits for. Without the permission to trace the process, wchan is empty.
-	waitChannel, _ := process.Wchan()
 	target.isCaught = caught&(1<<(signal-1)) != 0
-	target.isBlocked = blocked&(1<<(signal-1)) != 0 || !target.isCaught && strings.Contains(waitChannel, "sigtimedwait")
+	target.isBlocked = blocked&(1<<(signal-1)) != 0
 	return target, nil
 }
 
@@ -59,13 +57,7 @@ var initialBootTimestamp = getBootTimestamp()
 
 // getBootTimestamp returns the time of the boot by the present wall clock, in Unix nanoseconds.
 func getBootTimestamp() int64 {
-	uptime := readProcessClock()
-	return time.Now().Add(-uptime).UnixNano()
-}
-
-// readProcessClock reads the clock by which the kernel records the start of a process.
-func readProcessClock() time.Duration {
 	var uptime unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for an unknown clock.
-	return time.Duration(uptime.Nano())
+	return time.Now().UnixNano() - uptime.Nano()
 }

@@ -21,23 +21,20 @@ const (
 	// maxClockStep is how much younger than its pid file a process may appear, since the two times
 	// come from different clocks.
 	maxClockStep = time.Minute
-	// minPIDFileAge is how long a starting server has from its pid file to its signal handler. The signal masks
-	// do not show that moment: the Go runtime and bash catch HUP earlier, and exit on it.
-	minPIDFileAge = 15 * time.Second
 )
 
 // A reloadSignal is the state of the signal for one write of the files.
 type reloadSignal struct {
-	// writtenAt is the value of readProcessClock after the write.
-	writtenAt time.Duration
-	// isPending is set while a server that was starting or reloading at writtenAt may have the earlier files.
-	isPending    bool
+	// isPending is set while the signalled process may have discarded the signal, as HAProxy does during a reload.
+	isPending bool
+	// signalledPID and startedAt identify that process.
 	signalledPID int
+	startedAt    time.Duration
 }
 
 // A signalTarget describes a process with respect to one signal.
 type signalTarget struct {
-	// startedAt is an upper bound of readProcessClock at the start of the process.
+	// startedAt distinguishes processes with the same ID.
 	startedAt time.Duration
 	// isBlocked refers to the main thread.
 	isCaught, isBlocked bool
@@ -94,13 +91,12 @@ func startGroupLeader() (groupID int, stopLeader func()) {
 	return leader.Process.Pid, func() { _, _ = leader.Process.Kill(), leader.Wait() }
 }
 
-// sendSignal succeeds if the workload is not running. With isRetry, it signals only a process that started
-// before the write, and only if isRetryDue.
+// sendSignal succeeds if the workload is not running. With isRetry, it signals only the process that has survived
+// the first signal. The masks do not show that another would: the Go runtime and bash catch HUP, and exit on it.
 func (s *reloadSignal) sendSignal(settings *config.Files, isRetry bool) error {
 	if settings.PIDFile == "" {
 		return nil
 	}
-	s.isPending = true
 	pid, pidFile, err := readPIDFile(settings.PIDFile)
 	if err != nil || pid == 0 {
 		return err
@@ -114,9 +110,11 @@ func (s *reloadSignal) sendSignal(settings *config.Files, isRetry bool) error {
 	// A reload that begins after this inspection reads the new files.
 	target, err := inspectSignalTarget(pid, settings.ParseReloadSignal())
 	if err == nil {
-		s.isPending = target.startedAt <= s.writtenAt
-		if isRetry && (!s.isPending || !s.isRetryDue(pid, target, pidFile)) {
-			return nil
+		if isRetry {
+			s.isPending = pid == s.signalledPID && target.startedAt == s.startedAt
+			if !s.isPending || !target.isHandled() {
+				return nil
+			}
 		}
 		err = checkSignalTarget(pid, pidFile)
 	}
@@ -124,19 +122,11 @@ func (s *reloadSignal) sendSignal(settings *config.Files, isRetry bool) error {
 		err = process.Signal(settings.ParseReloadSignal())
 	}
 	if err == nil {
-		s.isPending, s.signalledPID = s.isPending && !target.isHandled(), pid
+		*s = reloadSignal{isPending: !target.isHandled(), signalledPID: pid, startedAt: target.startedAt}
 	} else if !errors.Is(process.Signal(syscall.Signal(0)), os.ErrProcessDone) {
 		return fmt.Errorf("%s: signal %s was not sent to process %d: %w", settings.PIDFile, settings.ReloadSignal, pid, err)
 	}
 	return nil
-}
-
-// isRetryDue allows one signal while it is blocked, as it always is for a user of sigwait or signalfd.
-func (s *reloadSignal) isRetryDue(pid int, target signalTarget, pidFile fs.FileInfo) bool {
-	if pid == s.signalledPID {
-		return target.isHandled()
-	}
-	return (target.isCaught || target.isBlocked) && time.Since(pidFile.ModTime()) >= minPIDFileAge
 }
 
 // readPIDFile returns pid 0 if the file is absent or blank, as it is while a workload starts.

@@ -1,6 +1,7 @@
 """The agent reloads a server after each renewal and each new CRL (docs/workloads.md).
 
-A server reads its CRL before a revocation is delivered, forks afterwards, and never gets the signal. Control: it does not fork.
+A server reads its CRL before a revocation is delivered, forks and writes its pid file afterwards, and never gets the signal.
+Control: the pid file precedes the revocation.
 """
 import sys
 import time
@@ -16,7 +17,7 @@ signal.signal(signal.SIGHUP, load_crl)
 load_crl()
 while not os.path.exists("initialized"):
     time.sleep(0.1)
-if sys.argv[1] == "fork" and os.fork():
+if os.fork():
     sys.exit(os.wait()[1])
 pathlib.Path("server.pid").write_text(str(os.getpid()))
 while True:
@@ -37,10 +38,14 @@ def check_reload(cluster: lib.Cluster) -> tuple[bool, str]:
     def is_crl_stale() -> bool:
         return (directory / "loaded.pem").read_bytes() != (directory / "tls-web-w1/crl.pem").read_bytes()
 
-    server = cluster.start_process("server", [sys.executable, "-c", SERVER_SOURCE, "foreground" if lib.IS_CONTROL else "fork"], cwd=directory)
+    server = cluster.start_process("server", [sys.executable, "-c", SERVER_SOURCE], cwd=directory)
     lib.wait_until(lambda: (directory / "loaded.pem").exists() and not is_crl_stale(), 30, "the server's first CRL")
+    if lib.IS_CONTROL:
+        (directory / "initialized").touch()
+        lib.wait_until((directory / "server.pid").exists, 30, "the pid file")
+    first_crl = (directory / "loaded.pem").read_bytes()
     cluster.run_septet("instance", "revoke", "frontend", "--instance", "revoked")
-    lib.wait_until(is_crl_stale, 30, "the delivery of the next CRL")
+    lib.wait_until(lambda: (directory / "tls-web-w1/crl.pem").read_bytes() != first_crl, 30, "the delivery of the next CRL")
     time.sleep(1)
     (directory / "initialized").touch()
     time.sleep(35)
