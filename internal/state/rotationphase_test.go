@@ -50,13 +50,18 @@ func TestQuorumOfKeysOutlastsADayBeforeVersion3(t *testing.T) {
 			var s cluster
 			s.Parameters.StateVersion, s.Parameters.KeyRotationInterval = 2, 7*day
 			s.Replicas, s.Membership.Members = make([]replica, memberCount), make([]schema.Member, memberCount)
+			for i := range memberCount {
+				s.Membership.Members[i].ID = schema.MemberID(i + 1)
+			}
 			spareCount := memberCount - s.Membership.Quorum()
 			var rotationAges []time.Duration
 			for age := time.Minute; age < 40*day; age += 10 * time.Minute {
 				previous := s
+				var view View
+				view.cluster, view.seal.Age = &previous, age
 				s.Replicas = slices.Clone(s.Replicas)
 				for i := range memberCount {
-					if (i >= spareCount || age >= returnAge) && previous.isRotationScheduled(i, age) && !previous.isRotationDeferred(i, age) {
+					if (i >= spareCount || age >= returnAge) && view.IsRotationDue(schema.MemberID(i+1)) {
 						s.Replicas[i].KeyAge, rotationAges = age, append(rotationAges, age)
 					}
 					requireEqual(t, "key is under 16 days old", age-s.Replicas[i].KeyAge < 16*day, true)
