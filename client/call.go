@@ -125,20 +125,6 @@ func (c *call) listAskedReplicas() []*replica {
 	return slices.Clone(c.asked)
 }
 
-// countReads returns a value that changes when data arrives on the connection of a pending exchange.
-func (c *call) countReads() (count uint32) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, e := range c.exchanges {
-		e.connection.mutex.Lock()
-		if socket := e.connection.socket; socket != nil {
-			count += socket.CountReads()
-		}
-		e.connection.mutex.Unlock()
-	}
-	return count
-}
-
 // takeEndedExchange returns nil if every exchange is pending.
 func (c *call) takeEndedExchange() (*exchange, exchangeState) {
 	c.mutex.Lock()

@@ -7,13 +7,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -22,9 +20,6 @@ import (
 // revocationHedgeDelay separates the attempts to fetch a CRL. The whole fleet fetches at once, so an
 // early hedge would dial from every host. Two silent replicas still leave time within 5 seconds.
 const revocationHedgeDelay = 1500 * time.Millisecond
-
-// staleListHedgeInterval replaces it where one replica may be the only reachable one, while no data arrives.
-const staleListHedgeInterval = 300 * time.Millisecond
 
 // A RevocationList is a CRL with the proof that it is in the log. It is that of the oldest trusted root,
 // and lists the revoked certificates of every root.
@@ -105,7 +100,7 @@ func (c *Client) resolveRevocationAnnouncement(ctx context.Context) (Answer, err
 // revoked, but the replica that supplied it may have withheld any number of newer lists.
 func (c *Client) GetStaleRevocationList(ctx context.Context) (*RevocationList, error) {
 	for {
-		list, err := c.runRevocationListCall(ctx, c.getMinListIndex(), &calling.Call[*replica]{HedgeInterval: staleListHedgeInterval, MaxAttempts: math.MaxInt})
+		list, err := c.fetchRevocationList(ctx, c.getMinListIndex(), 0)
 		if !errors.Is(err, errBranchDropped) {
 			return list, err
 		}
@@ -120,11 +115,6 @@ func getAnnouncedIndex(answer Answer) int64 {
 // fetchRevocationList gets a CRL with an index of at least minIndex, as a patch to the one that the
 // client holds, and returns the newer of the two.
 func (c *Client) fetchRevocationList(ctx context.Context, minIndex int64, firstRank int) (*RevocationList, error) {
-	return c.runRevocationListCall(ctx, minIndex, &calling.Call[*replica]{FirstRank: firstRank, MinTimeout: revocationHedgeDelay})
-}
-
-// runRevocationListCall is fetchRevocationList with the order and timing of the attempts in schedule.
-func (c *Client) runRevocationListCall(ctx context.Context, minIndex int64, schedule *calling.Call[*replica]) (*RevocationList, error) {
 	query, heldBundle := c.buildRevocationQuery(minIndex)
 	base, _, _ := c.revocations.getState()
 	if base != nil {
@@ -144,13 +134,7 @@ func (c *Client) runRevocationListCall(ctx context.Context, minIndex int64, sche
 		}
 		return err
 	})
-	call.Call = schedule
-	var readCount uint32
-	call.DefersHedge = func(age time.Duration) bool { // A second copy would share a slow link with the one that arrives.
-		previousCount := readCount
-		readCount = call.countReads()
-		return readCount != previousCount && age < revocationHedgeDelay
-	}
+	call.FirstRank, call.MinTimeout = firstRank, revocationHedgeDelay
 	isBundleIndex := minIndex == c.getMinListIndex()
 	call.isDropped = func() bool { return isBundleIndex && minIndex > c.getMinListIndex() }
 	err := call.run(ctx)

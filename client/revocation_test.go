@@ -336,21 +336,6 @@ func TestWaitForCredentialEndsWithoutAQuorumAndResumesWithOne(t *testing.T) {
 	}
 }
 
-func TestStaleRevocationListAsksEveryReplicaWithinTheTimeoutOfACommand(t *testing.T) {
-	ctx, cluster := startCluster(t)
-	c := newClient(t, cluster)
-	testutil.Must(c.GetChain(ctx))
-	cluster.SetFault(func(mockcluster.Call) {}, allMembers...)
-	if _, err := c.GetStaleRevocationList(newContext(t, 8*time.Second)); err == nil {
-		t.Error("unresponsive replicas have supplied a list")
-	}
-	for _, member := range allMembers {
-		if cluster.CountCalls(new(protocol.GetRevocationList), member) == 0 {
-			t.Errorf("member %d was not asked", member)
-		}
-	}
-}
-
 // A slowConn reads one byte every 10 ms once isSlow is set.
 type slowConn struct {
 	net.Conn

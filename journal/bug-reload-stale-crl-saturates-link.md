@@ -12,12 +12,11 @@ Another replica was asked every 300 ms, so seven copies shared the link.
 
 ## Fix
 
-While data arrives, the hedge waits for `revocationHedgeDelay`, which also bounds what a slow liar gains. A longer interval after any answered dial
-would not reach the seventh replica if the others are connected and silent.
+The hedge interval of 300 ms and its deferral were undone.
 
 ## Cost
 
-One atomic addition for each read of a socket.
+[The original bug](bug-connectors-stale-crl-times-out.md) is open again.
 
 ## Tests
 

@@ -32,8 +32,6 @@ type Call[K comparable] struct {
 	// no dial is answered. Its dials are optional while any replica is connected.
 	HedgeInterval time.Duration
 	MaxAttempts   int
-	// DefersHedge, unless nil, can restart the hedge timer instead of a hedge. Age is that of the latest pending attempt.
-	DefersHedge func(age time.Duration) bool
 	// GetUrgency, unless nil, returns the Urgency that an optional attempt at replica would have now.
 	// HasDeclined says that the replica has recently declined one.
 	GetUrgency func(replica K, hasDeclined bool) Urgency
@@ -120,7 +118,7 @@ func (c *Call[K]) endCall() {
 		c.caller.restartRequestTimeoutIfOldest(c)
 		c.caller.redundantCalls.Remove(c.element)
 	}
-	c.Send, c.Reject, c.GetUrgency, c.DefersHedge = nil, nil, nil, nil // A pending timer must not keep the message alive.
+	c.Send, c.Reject, c.GetUrgency = nil, nil, nil // A pending timer must not keep the message alive.
 }
 
 func (c *Call[K]) isUrgent() bool { return c.HedgeInterval > 0 }
@@ -223,11 +221,7 @@ func (c *Call[K]) scheduleHedge() {
 		timeout = max(c.MinTimeout, caller.computeBackoff(caller.getTimeout(), len(c.attempts)))
 	}
 	caller.config.Scheduler.After(timeout, func() {
-		switch {
-		case c.timerID != timerID || len(c.attempts) == 0:
-		case c.DefersHedge != nil && c.DefersHedge(caller.getNow()-c.attempts[len(c.attempts)-1].startedAt):
-			c.scheduleHedge()
-		default:
+		if c.timerID == timerID && len(c.attempts) > 0 {
 			c.startHedge()
 		}
 	})

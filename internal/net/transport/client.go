@@ -52,9 +52,6 @@ type ReplicaConn struct {
 	err     error // why the connection is closed, or nil
 }
 
-// CountReads returns a counter that rises whenever data arrives, even a part of a frame.
-func (c *ReplicaConn) CountReads() uint32 { return c.socket.readCount.Load() }
-
 // PeerKey returns the signing key that the replica proved to hold.
 func (c *ReplicaConn) PeerKey() schema.PublicKey { return c.peerKey }
 

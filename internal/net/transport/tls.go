@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"math/big"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/lomafreight/septet/schema"
@@ -142,11 +141,9 @@ type socket struct {
 	// whenever TLS returns plaintext.
 	isLimited         bool
 	undeliveredLength int
-	readCount         atomic.Uint32
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	s.readCount.Add(1)
 	if s.idleTimeout > 0 {
 		s.setReadTimeout(s.idleTimeout)
 	}
