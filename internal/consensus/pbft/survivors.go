@@ -18,6 +18,17 @@ func (c *Core) RequireSurvivors(survivors []schema.MemberID) {
 // was to lead, unless a view has started since.
 func (c *Core) ListAwaitedSurvivors() []schema.MemberID { return c.awaitedSurvivors }
 
+// NeedsSilentSurvivor reports whether this member abstains until the next view, and hears too few survivors for that view to start.
+func (c *Core) NeedsSilentSurvivor() bool {
+	heardCount := 0
+	for _, p := range c.peers {
+		if slices.Contains(c.survivors, p.ID) && (p == c.self || p.isConnected && !c.isSilent(p)) {
+			heardCount++
+		}
+	}
+	return c.isAbstaining && heardCount < min(len(c.survivors), c.quorumSize)
+}
+
 func (c *Core) recordAwaitedSurvivors(usable []ViewChange) {
 	if len(c.view.collected) == 0 {
 		return // the view is active, or another member leads it

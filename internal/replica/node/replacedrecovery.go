@@ -20,7 +20,20 @@ const stalledRecoveryTimeout = 10 * time.Second
 func (a *adminRecovery) mayFollowAbandoned(head *schema.Head) bool {
 	terms := a.store.GetPendingTerms(a.GetChain().Epoch())
 	return terms != nil && terms.Head == nil && !a.store.MayHaveTruncated(head) && a.Scheduler.Now() >= a.acceptedAt+stalledRecoveryTimeout &&
-		a.executor.GetView().Seal().Time <= min(terms.Time, head.Seal.Time) && head.Seal.MembershipDigest == a.executor.GetView().Seal().MembershipDigest
+		a.executor.GetView().Seal().Time <= min(terms.Time, head.Seal.Time) && head.Seal.MembershipDigest == a.executor.GetView().Seal().MembershipDigest &&
+		!a.mayQuorumBeAhead()
+}
+
+// mayQuorumBeAhead reports whether a quorum remains without this member and the responsive participants that announce no later batch.
+// It may have completed the pending recovery beyond a partition.
+func (a *adminRecovery) mayQuorumBeAhead() bool {
+	membership, stalledCount := a.GetChain().Latest(), 1
+	for _, other := range a.peers.ListResponsiveMembers() {
+		if a.store.IsParticipant(membership.Epoch, other.Name) && other.Announced.ExecutedSlot <= a.executor.GetSlot() {
+			stalledCount++
+		}
+	}
+	return len(membership.Members)-stalledCount >= membership.Quorum()
 }
 
 // recordReturnedHead takes a verified head that the pending recovery has given up, before its entries are fetched.
@@ -89,7 +102,7 @@ func (a *adminRecovery) checkEntriesRemainLost(request *schema.Recovery) *schema
 
 // mustWithholdRecordLoss reports whether a pending recovery that truncates nothing may be unable to commit its first batch.
 // A RecordLoss would stay queued, and commit even after another recovery has replaced this one. Only the view of a learner
-// is sure to have started after the recovery.
+// is sure to have started after the recovery, unless it abstains. Its RecordLoss then prompts a view change, which needs the survivors.
 func (a *adminRecovery) mustWithholdRecordLoss() bool {
 	terms := a.store.GetPendingTerms(a.GetChain().Epoch())
 	return terms != nil && terms.Head == nil && terms.LostSize > 0 && a.committer.GetView().Seal().Time <= terms.Time &&

@@ -47,7 +47,7 @@ func (c *Consensus) checkLossComesFirst(batch *Batch) error {
 	return fmt.Errorf("batch holds a request that precedes the RecordLoss of the recovery to size %d", awaited.Tree.Size)
 }
 
-// IsViewActive reports whether this member votes in a view that has started, and hears a quorum.
+// IsViewActive reports whether this member is in a view that has started, and hears a quorum and the survivors that it needs to vote.
 func (c *Consensus) IsViewActive() bool {
-	return c.core != nil && c.core.IsActive() && !c.core.IsIsolated()
+	return c.core != nil && c.core.IsActive() && !c.core.IsIsolated() && !c.core.NeedsSilentSurvivor()
 }

@@ -17,6 +17,13 @@ func newReturningEntriesFixture(t *testing.T, uncommittedCount int64) (*lossFixt
 	t.Helper()
 	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
 	f := &lossFixture{Workload: workload, lost: cluster.Replicas[:3], abandoned: cluster.Replicas[3:5], survivors: cluster.Replicas[5:]}
+	return f, f.loseCertificate(t, uncommittedCount)
+}
+
+// loseCertificate is newReturningEntriesFixture for the roles of f, whose cluster is idle.
+func (f *lossFixture) loseCertificate(t *testing.T, uncommittedCount int64) *protocol.Recover {
+	t.Helper()
+	cluster, workload := f.cluster, f.Workload
 	crashAll(f.survivors...)
 	workload.Avoid(f.survivors...)
 	workload.Issue()
@@ -29,7 +36,7 @@ func newReturningEntriesFixture(t *testing.T, uncommittedCount int64) (*lossFixt
 	require(t, cluster.RunFor(2*time.Second))
 	call := buildRecoveryCall(f.lost, f.survivors, 0)
 	call.Terms.Abandoned, call.Terms.LostSize = listNames(f.abandoned), f.longHead.Size+uncommittedCount
-	return f, call
+	return call
 }
 
 // stallRecovery submits first after a crash of the second survivor, whose vote it needs.
@@ -111,4 +118,50 @@ func TestReturnedCertificatesStayValidIfMembersRestartBeforeTheReplacement(t *te
 			})
 		}
 	}
+}
+
+// The abandoned members restore the quorum while the learners are still in their initial view, in which they abstain.
+func TestLearnersQueueNoRecordLossWhileASurvivorIsAbsent(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	f := &lossFixture{Workload: workload, survivors: cluster.Replicas[:2], lost: cluster.Replicas[2:5], abandoned: cluster.Replicas[5:]}
+	first := f.loseCertificate(t, 0)
+	f.survivors[1].Crash()
+	signRecoveryCall(f.cluster, first)
+	require(t, sendRecoveryCall(t, f.Client, f.lost[:2], first))
+	require(t, f.cluster.RunFor(time.Second))
+	f.waitForReturnedEntries(t)
+	f.replaceRecovery(t, first)
+	view := f.lost[0].Node.CommittedView()
+	for _, member := range view.Membership().Members {
+		if !view.AcceptsRecordLoss(member.ID, &first.Recovery) {
+			t.Errorf("the log has a vote of %s to record the loss of the replaced recovery", member.Name)
+		}
+	}
+}
+
+func TestPartitionedMemberFetchesNoDroppedBranch(t *testing.T) {
+	f := newLossFixture(t)
+	cluster, partitioned, abandoned := f.cluster, f.abandoned[0], f.abandoned[1]
+	partitioned.cosignedSize = 0
+	restartAsLearners(t, cluster, f.abandoned[:1])
+	f.startParticipants(t)
+	learners := slices.Concat(f.lost, f.abandoned[:1])
+	call := buildRecoveryCall(learners, f.survivors, 0)
+	call.Terms.Abandoned, call.Terms.LostSize = []string{abandoned.Name}, f.longHead.Size
+	f.survivors[1].Crash()
+	require(t, submitSignedRecovery(t, f.Client, learners, call))
+	cluster.Network.IsBlocked = func(from, to *Replica) bool {
+		return slices.Contains(f.abandoned, from) != slices.Contains(f.abandoned, to)
+	}
+	startAll(f.survivors[1])
+	require(t, cluster.WaitUntilServing(30*time.Second, slices.Concat(f.lost, f.survivors)...))
+	startAll(abandoned)
+	abandoned.process.checkedSize = f.longHead.Size // its entries are those of the dropped branch
+	require(t, cluster.RunFor(15*time.Second))
+	if size := partitioned.Node.Log().Size(); size != call.Tree.Size {
+		t.Fatalf("%s has %d entries, expected the %d that the recovery keeps", partitioned.Name, size, call.Tree.Size)
+	}
+	abandoned.Crash()
+	cluster.Network.IsBlocked = nil
+	require(t, cluster.WaitUntilServing(30*time.Second, partitioned))
 }
