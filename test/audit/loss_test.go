@@ -146,9 +146,6 @@ func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
 			if names, err := os.ReadDir(filepath.Join(auditPath, "evidence")); err != nil || len(names) > 0 {
 				t.Errorf("the evidence directory has %v and error %v, expected no evidence against correct members", names, err)
 			}
-			if test.dropsEpoch { // Until it has fetched the record, the abandoned r7 serves the dropped link, which an auditor reports as a loss.
-				harness.Check(t, cluster.Replica(7).Stop())
-			}
 			runReader(t, cluster, cluster.LogURL(1), "audit", "--once", "--dir", t.TempDir()).Expect(0, "entries 0 to")
 			checkLossIsNoFork(t, cluster, droppedMirrorPath)
 		})

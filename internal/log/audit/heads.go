@@ -29,6 +29,8 @@ type witness struct {
 	isInternal bool
 	// isBoundary marks a head from the audited epoch chain.
 	isBoundary bool
+	// servedHead, for a boundary from the epoch chain of a source, is the head of that source.
+	servedHead *schema.Head
 }
 
 // collectHeads returns the end of the log, and every head that must be a prefix of its tree.
@@ -48,9 +50,9 @@ func (a *Auditor) collectHeads(ctx context.Context, files []headFile) (*logclien
 }
 
 func (a *Auditor) listWitnesses(chain *verify.Chain, claims []logclient.Claim, files []headFile) (witnesses []witness) {
-	addWithChain := func(added witness) {
+	addWithChain := func(added witness, servedHead *schema.Head) {
 		if boundary := findUnknownBoundary(chain, added.chain); boundary != nil {
-			witnesses = append(witnesses, witness{source: added.source, head: boundary, isInternal: true})
+			witnesses = append(witnesses, witness{source: added.source, head: boundary, isInternal: true, servedHead: servedHead})
 		}
 		witnesses = append(witnesses, added)
 	}
@@ -58,14 +60,14 @@ func (a *Auditor) listWitnesses(chain *verify.Chain, claims []logclient.Claim, f
 		if claim.Err != nil {
 			a.OnEvent(&Warning{claim.Source, "no head: " + claim.Err.Error()})
 		} else {
-			addWithChain(witness{source: claim.Source, head: claim.Head, chain: claim.Chain})
+			addWithChain(witness{source: claim.Source, head: claim.Head, chain: claim.Chain}, claim.Head)
 		}
 	}
 	for _, file := range files {
 		witnesses = append(witnesses, file.buildWitness(chain))
 	}
 	if a.head != nil {
-		addWithChain(witness{source: "the previous audit", head: a.head, chain: a.chain, isInternal: true})
+		addWithChain(witness{source: "the previous audit", head: a.head, chain: a.chain, isInternal: true}, nil)
 	}
 	for _, head := range a.unconfirmed {
 		witnesses = append(witnesses, witness{source: "an earlier pass", head: &head, isInternal: true})

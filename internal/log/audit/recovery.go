@@ -87,9 +87,15 @@ func (a *Auditor) checkRecoveries(ctx context.Context, tree *logclient.Tree, wit
 		if isContradicted && witness.isBoundary && loss == nil && err == nil {
 			isApproved, err = a.isSkipApprovedLater(ctx, tree, witness.head, fetchRecords().Records, summary)
 		}
+		servesDroppedHead := true
+		if witness.servedHead != nil && witness.servedHead.Size <= tree.Head.Size && loss != nil && loss.AreAdminsVerified && err == nil {
+			servesDroppedHead, err = isOnOtherBranch(ctx, tree, witness.servedHead)
+		}
 		switch {
 		case err != nil:
 			return nil, err
+		case !servesDroppedHead: // A restored member serves the links of its key directory until it has fetched the record.
+			a.OnEvent(&Warning{witness.source, fmt.Sprintf("it serves the dropped link that ends epoch %d: %v", witness.head.Seal.Epoch, loss)})
 		case isApproved:
 			a.OnEvent(&Warning{witness.source, fmt.Sprintf("the log lacks the end of epoch %d: a later admin recovery has signed the padding that replaces it", witness.head.Seal.Epoch)})
 		case loss == nil && isContradicted && fetchRecords().Err != nil:

@@ -3,15 +3,18 @@ package audit
 import (
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/log/evidence"
 	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/internal/log/mirror"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify/verifytest"
@@ -237,4 +240,39 @@ func TestLaterRecoveryApprovesASkipThatHasNoRecord(t *testing.T) {
 			t.Errorf("signer %s: error is %v, expected ErrMisbehaviour unless the admin has signed", signer, o.err)
 		}
 	}
+}
+
+// An abandoned member that was restored from a mirror serves a kept head, and the dropped link of its key directory.
+func TestDroppedLinkOfASourceWithAKeptHeadIsAWarning(t *testing.T) {
+	t.Parallel()
+	for _, signer := range []string{"admin", "stranger"} {
+		f := newFixture(t)
+		restoredURL := f.recoverWithoutRotation(signer)
+		o := f.runAudit(Config{Directory: t.TempDir()}, f.url, restoredURL)
+		isWarned := slices.ContainsFunc(selectEvents[*Warning](o), func(w *Warning) bool { return strings.Contains(w.String(), "dropped link") })
+		if signer == "admin" && (o.err != nil || !isWarned) || signer != "admin" && !errors.Is(o.err, ErrMisbehaviour) {
+			t.Errorf("signer %s: error is %v with the events %v, expected a warning if the admin has signed, and otherwise ErrMisbehaviour", signer, o.err, o.events)
+		}
+	}
+}
+
+// recoverWithoutRotation drops a key rotation, and returns the URL of a source that serves its link with a kept head.
+func (f *fixture) recoverWithoutRotation(signer string) string {
+	dropped, restored := newFixture(f.t), newFixture(f.t)
+	dropped.RotateKey(6)
+	restored.intercept = func(w http.ResponseWriter, r *http.Request) bool {
+		isChain := strings.HasPrefix(r.URL.Path, "/chain/")
+		if isChain {
+			recorder, reply := httptest.NewRecorder(), new(protocol.ChainReply)
+			dropped.NewHandler().ServeHTTP(recorder, r)
+			if err := wire.Unmarshal(recorder.Body.Bytes(), reply); err != nil {
+				f.t.Error(err)
+			}
+			reply.Head = restored.GetHead()
+			_, _ = w.Write(wire.Marshal(reply))
+		}
+		return isChain
+	}
+	f.recoverAfter(dropped, signer)
+	return restored.url
 }
