@@ -18,7 +18,7 @@ Stale records are delivered even if derived, and compared by contents.
 
 ## Cost
 
-The first answer from the fallback follows a failed sync, which takes up to 3 s.
+The first answer from the fallback follows a failed sync, which takes up to 3 s. Behind a relay with six paused replicas, a tester measured 7.5 s until the answer.
 
 ## Tests
 

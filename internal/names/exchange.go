@@ -122,7 +122,7 @@ func (r *Resolver) callReplicas(e *exchange) {
 	case e.nonce == nil || e.base.head == nil && !e.mirror: // A lookup waits, and a hedge is small.
 		call.hedgeInterval = minHedgeInterval
 	}
-	if r.hasStaleWaiter() {
+	if r.hasStaleWaiter() || slices.ContainsFunc(r.watches, r.awaitsStaleRecord) {
 		call.maxAttempts = len(membership.Members)
 	} else if r.correctLatency > timeLeft {
 		call.maxAttempts = 1
@@ -132,8 +132,10 @@ func (r *Resolver) callReplicas(e *exchange) {
 }
 
 // hasStaleWaiter reports whether a lookup or watch waits that any one member can answer, even without a quorum.
+// Like a lookup, a watch waits only until a sync without a nonce has failed, so it cannot abort every slow sync.
 func (r *Resolver) hasStaleWaiter() bool {
-	return slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.query.AllowStale }) || slices.ContainsFunc(r.watches, r.awaitsStaleRecord)
+	return slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.query.AllowStale }) ||
+		slices.ContainsFunc(r.watches, func(w *watch) bool { return w.syncError == nil && !w.isInFallback && r.awaitsStaleRecord(w) })
 }
 
 func (r *Resolver) handleTimeout(e *exchange) {

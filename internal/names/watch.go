@@ -77,6 +77,9 @@ func (r *Resolver) notifyWatch(w *watch) {
 		return
 	}
 	answer, err := r.Lookup(w.query)
+	if errors.Is(err, ErrNotCached) && w.stale && r.view.Load().getTTL(r.config.Scheduler.Now()) > 0 {
+		return // the record came from the fallback, and a later sync adds the query
+	}
 	if errors.Is(err, ErrNotCached) && w.record != nil {
 		err = ErrNotFresh // the deadline has passed while a sync is in progress
 	} else if errors.Is(err, ErrNotCached) && w.syncError != nil {

@@ -106,3 +106,49 @@ func TestStaleWatchWithoutAReplicaIsRefusedOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleWatchDoesNotAbortEverySlowSync(t *testing.T) {
+	f := newFixture(t, names.ResolverConfig{})
+	f.Commit(namestest.MakeEndpoints("other", 4)...)
+	f.requireCurrent("web")
+	for _, replica := range f.Replicas {
+		replica.ReplyDelay = 3500 * time.Millisecond
+	}
+	callbacks := f.recordCallbacks(names.Query{Service: "other", AllowStale: true})
+	f.clock.RunFor(30 * time.Second)
+	if !slices.Contains(*callbacks, "4 fresh") {
+		t.Errorf("the callbacks are %q, expected a fresh answer", *callbacks)
+	}
+}
+
+func TestStaleWatchesAreNotRefusedWhenTheQuorumReturns(t *testing.T) {
+	// The first sync that succeeds must be one with a nonce, which depends on the outage's length.
+	for outage := 20 * time.Second; outage < 24*time.Second; outage += 250 * time.Millisecond {
+		t.Run(outage.String(), func(t *testing.T) { requireStaleWatchesBecomeFresh(t, outage) })
+	}
+}
+
+func requireStaleWatchesBecomeFresh(t *testing.T, outage time.Duration) {
+	const watchCount = 300 // more than one sync adds
+	f := newFixture(t, names.ResolverConfig{})
+	for i := range watchCount {
+		f.Commit(namestest.MakeEndpoints(fmt.Sprint("service", i), 1)...)
+	}
+	f.Replicas[6].Lagging = true
+	f.Commit(makeRemoval("web", "i0"))
+	f.requireCurrent("web")
+	f.setDown(true, 1, 2, 3, 4, 5, 6)
+	f.clock.RunFor(6 * time.Second)
+	var watches []*[]string
+	for i := range watchCount {
+		watches = append(watches, f.recordCallbacks(names.Query{Service: fmt.Sprint("service", i), AllowStale: true}))
+	}
+	f.clock.RunFor(outage)
+	f.setDown(false, 1, 2, 3, 4, 5, 6)
+	f.clock.RunFor(20 * time.Second)
+	for i, callbacks := range watches {
+		if expected := []string{"1 stale", "1 fresh"}; !slices.Equal(*callbacks, expected) {
+			t.Fatalf("watch %d has the callbacks %q, expected %q", i, *callbacks, expected)
+		}
+	}
+}
