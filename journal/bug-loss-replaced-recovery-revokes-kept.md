@@ -21,6 +21,3 @@ The first fix kept that evidence in memory, so the range was still revoked if th
 
 **Test.** `sim.RecoveryIsRefusedOnceItsLostEntriesHaveReturned`, `sim.ReplacementOfAStalledRecoveryKeepsTheReturnedCertificates`,
 `sim.ReturnedCertificatesStayValidIfMembersRestartBeforeTheReplacement`.
-
-**Open.** While the log is below the lost size, one member's RecordLoss needs no votes, so a liar can log a recovery that the others have refused
-(`state.KnownBugOneMemberRecordsALossThatWasNeverApplied`). No fix has been tried. Requiring votes once the log has passed the kept size is the lead.

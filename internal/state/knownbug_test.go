@@ -15,14 +15,3 @@ func TestKnownBugLongLossLeavesItsFirstSerialsUnrevoked(t *testing.T) {
 		t.Errorf("the first revoked serial number is %d, so the bug is fixed: invert this test, and remove the known issue", first)
 	}
 }
-
-// One member's RecordLoss should revoke no kept certificate. See journal/bug-loss-replaced-recovery-revokes-kept.md.
-func TestKnownBugOneMemberRecordsALossThatWasNeverApplied(t *testing.T) {
-	h := newServingHarness(t)
-	operation := h.signRecovery(h.getView().LogSize(), h.getView().LogSize()+100, "admin1", "admin2")
-	index := h.accept(h.sign("h1", makeIssue("kept", "")))
-	h.execute(h.sign("r1", operation))
-	if !h.isRevoked(index) {
-		t.Errorf("serial number %d is valid, so the bug is fixed: invert this test, and remove the known issue", index)
-	}
-}

@@ -70,8 +70,7 @@ func (v *View) NeedsRecordLoss(recovery *schema.Recovery) bool {
 
 // AcceptsRecordLoss is NeedsRecordLoss, unless only the votes of other members than id are missing.
 func (v *View) AcceptsRecordLoss(id schema.MemberID, recovery *schema.Recovery) bool {
-	needsVotes, refusal := v.cluster.checkRecovery(v, v.records, recovery)
-	return refusal == nil && (!needsVotes || v.cluster.checkLossVote(id, recovery) == nil)
+	return v.NeedsRecordLoss(recovery) && (v.cluster.Loss.isPaddingFor(recovery) || v.cluster.checkLossVote(id, recovery) == nil)
 }
 
 // HasOpenedLoss reports whether the loss of recovery, which has Terms, or of a later one has been opened.
@@ -84,8 +83,8 @@ func (l *loss) isPaddingFor(recovery *schema.Recovery) bool {
 	return l.IsOpen && recovery.Terms.Time == l.Time && recovery.Tree.Size >= l.KeptSize && recovery.Terms.LostSize <= l.EndIndex
 }
 
-// checkRecovery accepts a recovery that is not yet recorded, and the recorded one while its loss is open. It needs no votes
-// if the current admins have signed it and the log of base lacks dropped indexes. A faulty member can log one that
+// checkRecovery accepts a recovery that is not yet recorded, and the recorded one while its loss is open. It needs votes
+// unless the current admins have signed it and the log of base lacks dropped indexes. A faulty member can log one that
 // retired admins have signed, or one that was signed and never applied.
 func (s *cluster) checkRecovery(base *View, records recordSource, recovery *schema.Recovery) (needsVotes bool, refusal *schema.Refusal) {
 	switch terms := recovery.Terms; {
@@ -121,17 +120,28 @@ func (t *transaction) planRecordLoss(request *VerifiedRequest, o *schema.RecordL
 	if t.cluster.Loss.isPaddingFor(&o.Recovery) {
 		return func() {}, nil
 	}
-	if !needsVotes {
-		return func() { t.editCluster().Loss.addRecovery(&o.Recovery) }, nil
-	}
 	id := t.cluster.Membership.Members[position].ID
 	return func() {
 		cluster := t.editCluster()
 		cluster.addLossVote(id, &o.Recovery)
-		if cluster.countLossVotes(&o.Recovery) > cluster.Membership.MaxFaulty() {
+		t.hasLossVote = true
+		if cluster.countLossVotes(&o.Recovery) > cluster.Membership.MaxFaulty() || !needsVotes && !t.revokesLoggedCertificate(&o.Recovery) {
 			cluster.Loss.addRecovery(&o.Recovery)
 		}
 	}, t.cluster.checkLossVote(id, &o.Recovery)
+}
+
+// revokesLoggedCertificate reports whether the loss of recovery, whose LostSize the log has not reached, would revoke
+// a certificate of this log. Such a loss needs votes too. It scans the instances, so only an accepted vote may call it.
+func (t *transaction) revokesLoggedCertificate(recovery *schema.Recovery) bool {
+	if keptSize := recovery.Tree.Size; keptSize > t.cluster.Loss.UpgradeIndex {
+		for index := range t.findCertificatesFrom(keptSize) {
+			if index >= keptSize {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkLoss refuses a request that may have been made for a dropped branch, and any other while a loss is open.

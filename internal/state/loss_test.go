@@ -53,6 +53,7 @@ func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
 	h.sequence = 0
 	listIndex, operation := h.getView().Publication().Index, h.signRecovery(keptSize, lostSize, "admin1", "admin2")
 
+	h.accept(h.sign("r3", operation))
 	outcomes := h.execute(h.sign("r1", operation), h.sign("h1", makeIssue("early", "")))
 	if outcomes[0].Refusal != nil || outcomes[1].Refusal == nil || outcomes[1].Refusal.Code != schema.Unavailable {
 		t.Fatalf("the outcomes are %+v, expected an entry and a temporary refusal", outcomes)
@@ -142,7 +143,7 @@ func TestTruncationRevokesACertificateAtADroppedIndex(t *testing.T) {
 	h := newServingHarness(t)
 	operation := h.signTruncation(h.getView().LogSize() + 100)
 	index := h.accept(h.sign("h1", makeIssue("carried", "")))
-	h.accept(h.sign("r1", operation))
+	h.recordLoss(operation)
 	requireEqual(t, "revocation", h.isRevoked(index), true)
 }
 
@@ -180,4 +181,40 @@ func TestLossRightAfterTheUpgradeRevokesEveryDroppedIndex(t *testing.T) {
 	index := h.accept(h.sign("h1", makeIssue("other", "")))
 	h.recordLoss(operation)
 	requireEqual(t, "revocation", h.isRevoked(index), true)
+}
+
+func TestOneMemberRevokesNoCertificateWithALossThatWasNeverApplied(t *testing.T) {
+	for _, isTruncating := range []bool{false, true} {
+		for _, isSameBatch := range []bool{false, true} {
+			h := newServingHarness(t)
+			index := h.getView().LogSize()
+			operation := h.signRecovery(index, index+100, "admin1", "admin2")
+			if isTruncating {
+				operation = h.signTruncation(index + 100)
+			}
+			if issue := h.sign("h1", makeIssue("kept", "")); isSameBatch {
+				h.accept(issue, h.sign("r1", operation))
+			} else {
+				h.accept(issue)
+				h.accept(h.sign("r1", operation))
+			}
+			h.execute(h.sign("r1", operation))
+			if h.isRevoked(index) {
+				t.Errorf("serial number %d is revoked with isTruncating = %t and isSameBatch = %t", index, isTruncating, isSameBatch)
+			}
+			h.refuse(schema.Superseded, "already voted", h.sign("r1", operation))
+		}
+	}
+}
+
+func TestLossVoteUsesNoDroppedCRLNumber(t *testing.T) {
+	h := newServingHarness(t)
+	operation := h.signTruncation(h.getView().LogSize() + 100)
+	h.accept(h.sign("h1", makeIssue("carried", "")))
+	listIndex := h.getView().Publication().Index
+	h.now += toMilliseconds(h.getView().Parameters().CertificateLifetime / 2)
+	h.accept(h.sign("r1", operation))
+	requireEqual(t, "CRL number after the first vote", h.getView().Publication().Index, listIndex)
+	h.accept(h.sign("r2", operation))
+	requireEqual(t, "CRL number", h.getView().Publication().Index, operation.Recovery.Terms.LostSize)
 }

@@ -208,6 +208,9 @@ func (t *transaction) isRevocationListDue() bool {
 	if t.announcesRevocationLists() && t.cluster.Parameters != t.base.cluster.Parameters {
 		return true
 	}
+	if t.hasLossVote { // its loss may cover the next CRL number
+		return false
+	}
 	last := &t.cluster.RevocationList.Entry
 	lifetime := last.NotAfter - last.NotBefore
 	// A CRL outlasts the renewal, at up to 60% of its lifetime, of every certificate that is delivered with it.

@@ -34,6 +34,7 @@ type transaction struct {
 	pendingCertificates []pendingCertificate
 
 	revocationsChanged bool
+	hasLossVote        bool
 	publication        *Publication
 	// terms are those of the next certificate entry. The effect of its request sets them.
 	terms schema.CertificateTerms
