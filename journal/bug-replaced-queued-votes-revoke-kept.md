@@ -12,6 +12,6 @@ It cannot wait for that view instead: with one or two learners, only their reque
 
 **Mistake.** The first draft relied on the survivors' announcements, by which a crashed one counts as responsive for 3 s. The consensus timeout applies now.
 
-**Cost.** None. A request can still stay queued if a survivor fails between its submission and the first commit.
+**Cost.** None. A request can still stay queued if a survivor fails after its submission, which is [another bug](bug-loss-queued-vote-outlives-recovery.md).
 
 **Test.** `sim.LearnersQueueNoRecordLossWhileASurvivorIsAbsent`.

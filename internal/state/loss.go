@@ -92,7 +92,7 @@ func (s *cluster) checkRecovery(base *View, records recordSource, recovery *sche
 		return false, schema.Refuse(schema.Conflict, "recording a loss needs state version 3, and the cluster has version %d", base.seal.StateVersion)
 	case terms == nil || terms.LostSize <= recovery.Tree.Size || len(recovery.Marks) == 0:
 		return false, schema.Refuse(schema.Conflict, "the recovery to size %d has lost no entry", recovery.Tree.Size)
-	case (terms.Time < s.Loss.Time || terms.Time == s.Loss.Time && !s.Loss.IsOpen) && s.countLossVotes(recovery) == 0:
+	case (terms.Time < s.Loss.Time || terms.Time == s.Loss.Time && !s.Loss.IsOpen) && !s.hasLossVotes(recovery):
 		return false, schema.Refuse(schema.Superseded, "the recovery to size %d, or a later one, is already recorded", recovery.Tree.Size)
 	}
 	var signers, currentAdmins []schema.PublicKey
@@ -123,7 +123,7 @@ func (t *transaction) planRecordLoss(request *VerifiedRequest, o *schema.RecordL
 	id := t.cluster.Membership.Members[position].ID
 	return func() {
 		cluster := t.editCluster()
-		cluster.addLossVote(id, &o.Recovery)
+		cluster.addLossVote(id, &o.Recovery, schema.SequenceLogSize(request.Sequence))
 		t.hasLossVote = true
 		if cluster.countLossVotes(&o.Recovery) > cluster.Membership.MaxFaulty() || !needsVotes && !t.revokesLoggedCertificate(&o.Recovery) {
 			cluster.Loss.addRecovery(&o.Recovery)

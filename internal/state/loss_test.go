@@ -218,3 +218,19 @@ func TestLossVoteUsesNoDroppedCRLNumber(t *testing.T) {
 	h.accept(h.sign("r2", operation))
 	requireEqual(t, "CRL number", h.getView().Publication().Index, operation.Recovery.Terms.LostSize)
 }
+
+func TestVoteFromBeforeTheReturnedEntriesCountsOnlyOnceRepeated(t *testing.T) {
+	for _, lostCount := range []int64{100, 2} { // the returned batch has 2 entries
+		h := newServingHarness(t)
+		operation := h.signRecovery(h.getView().LogSize(), h.getView().LogSize()+lostCount, "admin1", "admin2")
+		queued := []*schema.Request{h.sign("r1", operation), h.sign("r2", operation), h.sign("r3", operation)}
+		index := h.accept(h.sign("h1", makeIssue("returned", "")))
+		h.accept(queued...)
+		h.accept(h.sign("r1", operation))
+		h.refuse(schema.Superseded, "already voted", h.sign("r1", operation))
+		requireEqual(t, "revocation after one repeated vote", h.isRevoked(index), false)
+		requireEqual(t, "AcceptsRecordLoss after a restart", h.restoreMachine().View().AcceptsRecordLoss(2, &operation.Recovery), true)
+		h.accept(h.sign("r2", operation))
+		requireEqual(t, "revocation after two repeated votes", h.isRevoked(index), true)
+	}
+}

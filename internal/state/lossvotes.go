@@ -19,12 +19,16 @@ type lossVote struct {
 	// Time is that of the recovery. Digest covers it too, and is costlier to compare.
 	Time   schema.Timestamp
 	Digest schema.Hash
+	// IsProvisional is set if the request was made at the kept size of a recovery without a truncation. It may have been queued
+	// while the lost entries returned, so it opens no loss until its member has submitted another.
+	IsProvisional bool
 }
 
 func (v *lossVote) Wire(c *wire.Codec) {
 	v.Member.Wire(c)
 	v.Time.Wire(c)
 	v.Digest.Wire(c)
+	c.Bool(&v.IsProvisional)
 }
 
 // hashRecovery omits the approvals, which may differ between the members' copies.
@@ -36,9 +40,13 @@ func (v *lossVote) isFor(recovery *schema.Recovery) bool {
 	return v.Time == recovery.Terms.Time && v.Digest == hashRecovery(recovery)
 }
 
+func (s *cluster) hasLossVotes(recovery *schema.Recovery) bool {
+	return slices.ContainsFunc(s.Loss.Votes, func(vote lossVote) bool { return vote.isFor(recovery) && s.findMember(vote.Member) >= 0 })
+}
+
 func (s *cluster) countLossVotes(recovery *schema.Recovery) (voteCount int) {
 	for _, vote := range s.Loss.Votes {
-		if vote.isFor(recovery) && s.findMember(vote.Member) >= 0 {
+		if !vote.IsProvisional && vote.isFor(recovery) && s.findMember(vote.Member) >= 0 {
 			voteCount++
 		}
 	}
@@ -52,6 +60,9 @@ func (s *cluster) checkLossVote(id schema.MemberID, recovery *schema.Recovery) *
 			continue
 		}
 		if vote.isFor(recovery) {
+			if vote.IsProvisional {
+				return nil
+			}
 			return schema.Refuse(schema.Superseded, "member %d has already voted to record the recovery to size %d", id, recovery.Tree.Size)
 		}
 		voteCount++
@@ -63,9 +74,14 @@ func (s *cluster) checkLossVote(id schema.MemberID, recovery *schema.Recovery) *
 }
 
 // addLossVote also deletes the votes of former members.
-func (s *cluster) addLossVote(id schema.MemberID, recovery *schema.Recovery) {
+func (s *cluster) addLossVote(id schema.MemberID, recovery *schema.Recovery, requestLogSize int64) {
+	if i := slices.IndexFunc(s.Loss.Votes, func(vote lossVote) bool { return vote.Member == id && vote.isFor(recovery) }); i >= 0 {
+		s.Loss.Votes[i].IsProvisional = false
+		return
+	}
+	isProvisional := recovery.Terms.Head == nil && requestLogSize <= recovery.Tree.Size
 	votes := slices.DeleteFunc(s.Loss.Votes, func(vote lossVote) bool { return s.findMember(vote.Member) < 0 })
-	s.Loss.Votes = slices.Concat(votes, []lossVote{{id, recovery.Terms.Time, hashRecovery(recovery)}})
+	s.Loss.Votes = slices.Concat(votes, []lossVote{{id, recovery.Terms.Time, hashRecovery(recovery), isProvisional}})
 }
 
 // mayHaveBeenAdmins reports whether the admins have changed, and signers are distinct keys of current or former admins.

@@ -77,11 +77,21 @@ func (n *Node) submitRecordLoss() {
 		return
 	}
 	view := n.committer.GetView()
-	request, err := schema.NewRequest(n.chain.GenesisHash(), n.keys.Signing, schema.NextSequence(0, view.LogSize()),
+	request, err := schema.NewRequest(n.chain.GenesisHash(), n.keys.Signing, schema.NextSequence(0, selectRequestLogSize(view, operation)),
 		view.Seal().Age+schema.MaxValidity, operation)
 	if n.stopOnError(err) {
 		return
 	}
 	n.adminRecovery.isRecordingLoss = true
 	n.intake.SubmitOwn(request.Marshal(), func(protocol.Message) { n.adminRecovery.isRecordingLoss = false })
+}
+
+// selectRequestLogSize returns the kept size for a RecordLoss whose recovery has committed no batch and may yet be replaced.
+// Its vote is then provisional, even if view has some returned entries.
+func selectRequestLogSize(view *state.View, operation schema.Operation) int64 {
+	o, isRecordLoss := operation.(*schema.RecordLoss)
+	if isRecordLoss && o.Recovery.Terms.Head == nil && view.Seal().Time <= o.Recovery.Terms.Time && !view.HasOpenedLoss(&o.Recovery) {
+		return min(view.LogSize(), o.Recovery.Tree.Size)
+	}
+	return view.LogSize()
 }

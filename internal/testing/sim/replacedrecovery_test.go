@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
 )
 
 // newReturningEntriesFixture returns running participants, and a recovery without a truncation that gives up a certificate,
@@ -131,12 +134,52 @@ func TestLearnersQueueNoRecordLossWhileASurvivorIsAbsent(t *testing.T) {
 	require(t, f.cluster.RunFor(time.Second))
 	f.waitForReturnedEntries(t)
 	f.replaceRecovery(t, first)
-	view := f.lost[0].Node.CommittedView()
-	for _, member := range view.Membership().Members {
-		if !view.AcceptsRecordLoss(member.ID, &first.Recovery) {
-			t.Errorf("the log has a vote of %s to record the loss of the replaced recovery", member.Name)
+	if entryCount := countRecordLosses(t, f.cluster, first); entryCount != 0 {
+		t.Errorf("the log has %d RecordLoss entries of the replaced recovery, expected none", entryCount)
+	}
+}
+
+// The learners submit their RecordLoss while they hear the second survivor, which crashes before any batch commits.
+func TestQueuedRecordLossRevokesNothingAfterAReplacement(t *testing.T) {
+	for _, uncommittedCount := range []int64{0, 50} {
+		for _, isFetchedFirst := range []bool{false, true} {
+			t.Run(fmt.Sprintf("uncommittedCount=%d,isFetchedFirst=%t", uncommittedCount, isFetchedFirst), func(t *testing.T) {
+				f, first := newReturningEntriesFixture(t, uncommittedCount)
+				dropMessages(f.cluster, func(_ *Replica, _ peermsg.Message, inner pbft.Message) bool {
+					return isType[*pbft.Proposal](inner) || isType[*pbft.Vote](inner) || isType[*pbft.Echo](inner)
+				})
+				f.stallRecovery(t, first)
+				if isFetchedFirst {
+					f.waitForReturnedEntries(t)
+					crashAll(f.abandoned...)
+				}
+				startAll(f.survivors[1])
+				require(t, f.cluster.RunFor(10*time.Second))
+				f.survivors[1].Crash()
+				f.waitForReturnedEntries(t)
+				require(t, f.cluster.RunFor(20*time.Second)) // the view ends, and the next needs the survivor
+				f.cluster.Network.Intercept = nil
+				f.replaceRecovery(t, first)
+				if countRecordLosses(t, f.cluster, first) == 0 {
+					t.Error("the log has no RecordLoss of the first recovery, expected the queued requests")
+				}
+			})
 		}
 	}
+}
+
+func countRecordLosses(t *testing.T, cluster *Cluster, call *protocol.Recover) (entryCount int) {
+	t.Helper()
+	for _, encoded := range cluster.Entries() {
+		entry, err := schema.ParseEntry(encoded)
+		require(t, err)
+		if request := schema.RequestOf(entry); request != nil {
+			if operation, isRecordLoss := request.Operation.(*schema.RecordLoss); isRecordLoss && operation.Recovery.Terms.Time == call.Terms.Time {
+				entryCount++
+			}
+		}
+	}
+	return entryCount
 }
 
 func TestPartitionedMemberFetchesNoDroppedBranch(t *testing.T) {
