@@ -83,6 +83,8 @@ type Client struct {
 	requestSlots  chan struct{}
 	requestSigner requestSigner
 	headCheck     headCheck
+	// sender is 0 for an agent.
+	sender schema.SenderID
 
 	counters struct{ dials, declinedDials, submits, hedges, probes atomic.Int64 }
 
@@ -94,8 +96,9 @@ type Client struct {
 	mutex    sync.Mutex
 	hostKey  ed25519.PrivateKey
 	sequence uint64
-	sender   schema.SenderID
-	// onHostKeyChange may be nil. It is also called when sender changes.
+	// usedSenders holds the results of chooseEndpointSender. It is replaced, and never modified.
+	usedSenders []schema.SenderID
+	// onHostKeyChange may be nil. It is also called when the result of listSenders changes.
 	onHostKeyChange func()
 	// pendingHostKeys holds the new private key of each RotateHostKey with an unknown outcome, by its schema.PublicKey.
 	pendingHostKeys sync.Map

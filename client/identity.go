@@ -65,9 +65,10 @@ type Identity struct {
 	isAddressManaged bool
 	// isAddressPending says that the log may not hold address.
 	isAddressPending bool
-	// lacksOptions says that the latest request was made under state version 1, and must be repeated under a later one.
-	// isDeregistered says that it has removed the endpoint.
-	lacksOptions, isDeregistered bool
+	// limitingVersion, unless 0, is the state version of the latest request, which must be repeated under a later one.
+	limitingVersion uint16
+	// isDeregistered says that the latest request has removed the endpoint.
+	isDeregistered bool
 	// addressCommitTime is the boot time at which the latest request for address succeeded.
 	addressCommitTime time.Duration
 	interruptUpdate   context.CancelFunc

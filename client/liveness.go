@@ -77,11 +77,18 @@ func (c *Client) watchDownMark() {
 	ctx, cancel := context.WithCancel(c.lifetime)
 	defer cancel()
 	c.mutex.Lock()
-	query, sender := names.GetDownHostQuery(schema.PublicKeyOf(c.hostKey), c.sender), c.sender
+	hostKey, senders := schema.PublicKeyOf(c.hostKey), c.listSenders()
 	c.onHostKeyChange = cancel
 	c.mutex.Unlock()
-	// The error is that of ctx, or ErrClosed: a reserved query does not share the limit of the program's watches.
-	_ = c.resolver.Load().Watch(ctx, query, func(names.Answer, error) { c.clearDownMark(ctx, query, sender) })
+	var watches sync.WaitGroup
+	for _, sender := range senders {
+		query := names.GetDownHostQuery(hostKey, sender)
+		watches.Go(func() {
+			// The error is that of ctx, or ErrClosed: a reserved query does not share the limit of the program's watches.
+			_ = c.resolver.Load().Watch(ctx, query, func(names.Answer, error) { c.clearDownMark(ctx, query, sender) })
+		})
+	}
+	watches.Wait()
 	sleepUnlessDone(c.lifetime, minUpdateDelay)
 }
 
@@ -149,10 +156,13 @@ func sleepUnlessDone(ctx context.Context, duration time.Duration) {
 	}
 }
 
-// supportsEndpointOptions reports whether the cluster has state version 2 or later.
-func (c *Client) supportsEndpointOptions(ctx context.Context) (bool, error) {
+// getLimitingVersion returns the cluster's state version if that lacksEndpointOptions, and otherwise 0.
+func (c *Client) getLimitingVersion(ctx context.Context) (uint16, error) {
 	head, err := c.getRecentHead(ctx)
-	return err == nil && head.Seal.StateVersion > 1, err
+	if err != nil || !c.lacksEndpointOptions(head.Seal.StateVersion) {
+		return 0, err
+	}
+	return head.Seal.StateVersion, nil
 }
 
 // completeOptions returns the options of a request with address, or nil if it needs none.

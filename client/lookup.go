@@ -182,7 +182,7 @@ func (c *Client) startResolver(ctx context.Context) (*names.Blocking, error) {
 		},
 	}
 	if c.config.SendHeartbeats {
-		config.Heartbeats = &heartbeat.Emitter{Genesis: c.config.GenesisHash, GetKey: c.getHostKey, GetSender: c.getSender, GetLastCommit: c.identities.liveness.getLastCommit}
+		config.Heartbeats = &heartbeat.Emitter{Genesis: c.config.GenesisHash, GetKey: c.getHostKey, GetSender: c.getHeartbeatSender, GetLastCommit: c.identities.liveness.getLastCommit}
 	}
 	var resolver *names.Resolver
 	err := ErrClosed

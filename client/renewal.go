@@ -41,8 +41,8 @@ type identitySet struct {
 	startOnce sync.Once
 	queue     *workqueue.Queue
 	liveness  livenessState
-	// hasUsedVersion1 is set once an identity has lacksOptions.
-	hasUsedVersion1 atomic.Bool
+	// hasLimitingVersion is set once an identity has a limitingVersion.
+	hasLimitingVersion atomic.Bool
 
 	mutex   sync.Mutex
 	members map[*Identity]struct{}
@@ -74,12 +74,15 @@ func (s *identitySet) scanUntilClosed() {
 	var scannedList *RevocationList
 	for s.client.lifetime.Err() == nil {
 		list, _, listChanged := s.client.revocations.getState()
-		hasLeftVersion1 := s.hasUsedVersion1.Load() && s.client.hasLeftVersion1()
+		var stateVersion uint16
+		if s.hasLimitingVersion.Load() {
+			stateVersion = s.client.getStateVersion()
+		}
 		s.mutex.Lock()
 		for i := range s.members {
 			i.mutex.Lock()
-			if i.lacksOptions && hasLeftVersion1 {
-				i.lacksOptions, i.isAddressPending = false, true
+			if i.limitingVersion != 0 && stateVersion > i.limitingVersion {
+				i.limitingVersion, i.isAddressPending = 0, true
 				i.task.Schedule()
 			}
 			// A failed update keeps its backoff, unless a new CRL shows that the cluster works.
@@ -104,15 +107,18 @@ func (s *identitySet) scanUntilClosed() {
 	}
 }
 
-// hasLeftVersion1 also consults the resolver, whose head is recent even if the client makes no request.
-func (c *Client) hasLeftVersion1() bool {
-	if resolver, head := c.resolver.Load(), c.Head(); resolver != nil && (head == nil || head.Seal.StateVersion == 1) {
-		if status := resolver.Status(); status.TTL > 0 && status.Head.Seal.StateVersion > 1 {
+// getStateVersion returns 0 without a head. It also consults the resolver, whose head is recent even if the client makes no request.
+func (c *Client) getStateVersion() (stateVersion uint16) {
+	if head := c.Head(); head != nil {
+		stateVersion = head.Seal.StateVersion
+	}
+	if resolver := c.resolver.Load(); resolver != nil {
+		if status := resolver.Status(); status.TTL > 0 && status.Head.Seal.StateVersion > stateVersion {
 			c.trust.observeHead(status.Head)
+			return c.Head().Seal.StateVersion
 		}
 	}
-	head := c.Head()
-	return head != nil && head.Seal.StateVersion > 1
+	return stateVersion
 }
 
 // hasPendingWithdrawal ignores a withdrawal that the cluster has rejected.
@@ -183,11 +189,11 @@ func (i *Identity) sendUrgentRequest(timeout time.Duration) (isIdle bool, err er
 		return true, nil
 	}
 	// State version 1 has neither monitored nor unhealthy endpoints.
-	hasOptions, isDeregistered := true, false
+	limitingVersion, isDeregistered := uint16(0), false
 	if address != "" && (isUnhealthy || i.client.config.SendHeartbeats) {
-		hasOptions, err = i.client.supportsEndpointOptions(ctx)
+		limitingVersion, err = i.client.getLimitingVersion(ctx)
 	}
-	if isUnhealthy && !hasOptions {
+	if isUnhealthy && limitingVersion == 1 {
 		address, isDeregistered = "", true
 	}
 	switch {
@@ -205,8 +211,8 @@ func (i *Identity) sendUrgentRequest(timeout time.Duration) (isIdle bool, err er
 	i.interruptUpdate = nil
 	if err == nil && ctx.Err() == nil {
 		i.isAddressPending, i.addressCommitTime = false, sched.BootTime()
-		i.lacksOptions, i.isDeregistered = !hasOptions, isDeregistered
-		i.client.identities.hasUsedVersion1.CompareAndSwap(false, !hasOptions)
+		i.limitingVersion, i.isDeregistered = limitingVersion, isDeregistered
+		i.client.identities.hasLimitingVersion.CompareAndSwap(false, limitingVersion != 0)
 		i.addressPosition = getPosition(i.client.Head())
 	}
 	return false, err

@@ -14,7 +14,7 @@
 - Only a sender's own requests outdate the votes against it. Otherwise a busy program would keep a dead agent.
 - The rule for network faults counts hosts, heard through any sender, so silent senders of one host cannot trigger it.
 - An endpoint without a sender follows the host's mark. Only agents and released programs send heartbeats for
-  that, and a program that has registered under state version 2.
+  that, and a program that has [registered under state version 2](bug-tokens-failed-restart-drops-endpoint.md).
 
 **Options that lost.** A lock against a second sender stops a program whose new process overlaps the old one. A survivor that withdraws the
 other's endpoints needs a shared directory, misses a paused process, and races with a restart.

@@ -1,12 +1,24 @@
-# A program from before state version 3 is no standby (open)
+# A program from before state version 3 was no standby (partly open)
 
 **Found by** an independent tester of upgrades. It began with [sender IDs](bug-names-shared-host-heartbeats.md).
 
 **Symptom.** A Go program registered under version 2. After the upgrade a second process registered the same instance and exited.
 The first process's endpoint left DNS at 33 s, and returned with its next renewal.
 
-**Cause.** `chooseEndpointSender` keeps sender 0 for the life of the process, and `chooseStandbys` cannot store that ID.
+**Cause.** `chooseEndpointSender` kept sender 0 for the life of the process, and `chooseStandbys` cannot store that ID.
 
-**Fix.** None was tried. The client could take an ID and register again once it sees version 3.
+**Fix.** Each `Identity` of a program registers again, with a sender ID, within 5 s of seeing version 3. The program's heartbeats then have
+`heartbeat.HostFlag` and count for the host too, and it clears both marks. So endpoints that still follow the host stay in DNS.
 
-**Test.** `test/knownbugs/tokens-failed-restart-drops-endpoint.py`, an expected failure.
+| Option that lost, on paper | Reason |
+|---|---|
+| Only switch the ID | Endpoints of `Client.Register`, and those that the rate limit delays, would lose their heartbeats. |
+| Alternate two heartbeats | With a sync every 15 s, each would miss the timeout of 21 s. |
+| Keep the host as a standby for one lease | After every upgrade of a program, the host's agent would keep its dead endpoints in DNS. |
+
+**Cost.** One `Register` for each such identity when the version is raised. Sender IDs have 63 random bits instead of 64.
+
+**What remains.** A program of 17dd522 takes no ID. The endpoint of a direct `Register` or `Issue` gets one only when the program repeats that call.
+`test/knownbugs/tokens-failed-restart-drops-endpoint.py` now shows the first case.
+
+**Tests.** `client.TestProgramTakesASenderIDAndStillMaintainsItsHostAfterTheUpgrade`, `liveness.TestHeartbeatWithHostFlagCountsForItsSenderAndItsHost`.

@@ -15,7 +15,7 @@ type Emitter struct {
 	// GetLastCommit, unless nil, returns the log index of the host's latest request and a time before its creation, or zeros.
 	// That dates heartbeats tightly until the Emitter has seen two heads.
 	GetLastCommit func() (index int64, createdAt time.Duration)
-	// GetSender, unless nil, returns the process's ID.
+	// GetSender, unless nil, returns the process's ID, which may include HostFlag.
 	GetSender func() schema.SenderID
 	// GetWallTime returns the local clock. A Resolver sets it.
 	GetWallTime func() time.Time

@@ -47,6 +47,9 @@ const (
 	MaxElapsed = time.Minute
 )
 
+// HostFlag in the sender field makes a heartbeat count for the host as well as for the sender in the other bits.
+const HostFlag schema.SenderID = 1 << 63
+
 // A HostID is the start of a host's key.
 type HostID [12]byte
 
@@ -106,7 +109,7 @@ func (h Heartbeat) computeTag(key *Key, sender schema.SenderID) [tagLength]byte 
 	return [tagLength]byte(digest[:])
 }
 
-// GetSender returns the claimed sender, or zero.
+// GetSender returns the claimed sender, which may include HostFlag, or zero.
 func (h Heartbeat) GetSender() schema.SenderID {
 	if senderOffset := len(h) - senderLength; senderOffset >= tagsOffset && (senderOffset-tagsOffset)%tagLength == 0 {
 		return schema.SenderID(binary.BigEndian.Uint64(h[senderOffset:]))

@@ -166,9 +166,14 @@ func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbea
 		t.heartbeatCount++
 	}
 	host.anyHeardAt = max(host.anyHeardAt, heardAt)
-	if sender := received.GetSender(); sender == 0 {
+	sender := received.GetSender()
+	if sender == 0 || sender&heartbeat.HostFlag != 0 {
 		host.extendDeadline(now, heardAt, firstSyncAt)
-	} else if senderIndex, found := t.indexByID[host.id.DeriveSenderID(sender)]; found {
+	}
+	if sender == 0 {
+		return
+	}
+	if senderIndex, found := t.indexByID[host.id.DeriveSenderID(sender&^heartbeat.HostFlag)]; found {
 		t.hosts[senderIndex].extendDeadline(now, heardAt, firstSyncAt)
 	}
 }

@@ -241,3 +241,14 @@ func TestHeartbeatCountsOnlyForItsAuthenticatedSender(t *testing.T) {
 		t.Errorf("%d senders remain after the removal of their host", len(member.hosts))
 	}
 }
+
+func TestHeartbeatWithHostFlagCountsForItsSenderAndItsHost(t *testing.T) {
+	emitter, member, membership := newTrackedEmitter(t)
+	member.setSenders(0, "h", []schema.SenderID{1, 2}, false)
+	emitter.GetSender = func() schema.SenderID { return 1 | heartbeat.HostFlag }
+	emitter.ObserveSync(1, 0, false)
+	member.recordHeartbeat(time.Second, emitter.CreateHeartbeat(time.Second, membership, heartbeat.Salt{}))
+	if silent := member.listSilentHosts(heartbeat.Timeout); len(silent) != 1 || silent[0].name != schema.FormatSenderName("h", 2) {
+		t.Errorf("%d senders are silent, expected only sender 2", len(silent))
+	}
+}
