@@ -203,9 +203,7 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 			record.RevocationSequence = computeMaxSequenceBefore(t.getNextIndex())
 			record.LastRequestAge, record.Deadline, record.Token = t.seal.Age, t.seal.Age+enrolmentCheckInterval, request.Author
 		}
-		if !t.isBeforeVersion3() {
-			record.RevocationIndex = previous.getMinTokenIndex()
-		}
+		record.RevocationIndex = previous.RevocationIndex
 		t.storeHostWithTimer(record)
 		t.cache.addAuthor(o.HostKey, record)
 	}, nil

@@ -14,7 +14,7 @@ const maxEarlierTokens = 32
 type hostTokens struct {
 	// EarlierTokens are those that a repeated Enroll has replaced as Token. It is nil rather than empty, and is never modified.
 	EarlierTokens *[]schema.PublicKey
-	// RevocationIndex is that of the entry that last revoked a host of this name, or 0.
+	// RevocationIndex is that of the entry that last revoked a host of this name under state version 3, or 0.
 	RevocationIndex int64
 	// IsAbsent marks the tombstone of an enrolment that an absence has ended, until it is revoked.
 	IsAbsent bool
@@ -58,22 +58,14 @@ func (t *transaction) replaceHostToken(record *host, key schema.PublicKey) *sche
 	return nil
 }
 
-// getMinTokenIndex returns the lowest CreationIndex of a token that may admit the name of a tombstone under state version 3.
-func (h *host) getMinTokenIndex() int64 {
-	if h.RevocationIndex == 0 && !h.IsAbsent && h.Token != (schema.PublicKey{}) { // it was revoked under state version 2
-		return 1
-	}
-	return h.RevocationIndex
-}
-
 // barsUsableToken reports whether a usable token cannot admit the name of tombstone.
 func (t *transaction) barsUsableToken(tombstone *host) bool {
 	if !tombstone.IsAbsent && tombstone.Token != (schema.PublicKey{}) && t.isTokenUsable(tombstone.Token) {
 		return true
 	}
-	if minIndex := tombstone.getMinTokenIndex(); minIndex > 0 && !t.isBeforeVersion3() {
+	if tombstone.RevocationIndex > 0 {
 		for _, value := range t.base.records.Subtree(kindToken.prefix()).All() {
-			if record := decodeRecord[token](value); record.CreationIndex < minIndex && record.checkUsable(t.seal.Age) == nil {
+			if record := decodeRecord[token](value); record.CreationIndex < tombstone.RevocationIndex && record.checkUsable(t.seal.Age) == nil {
 				return true
 			}
 		}
@@ -86,7 +78,7 @@ func (t *transaction) checkBarredToken(tombstone *host, key schema.PublicKey, re
 	switch {
 	case tombstone.Revoked && !tombstone.IsAbsent && key == tombstone.Token:
 		return schema.Refuse(schema.Unauthorized, "host %s was revoked after it joined with this token: create a new token for it", tombstone.Name)
-	case !t.isBeforeVersion3() && record.CreationIndex < tombstone.getMinTokenIndex():
+	case record.CreationIndex < tombstone.RevocationIndex:
 		return schema.Refuse(schema.Unauthorized, "host %s was revoked, and may hold this token: create a new token for it", tombstone.Name)
 	default:
 		return nil

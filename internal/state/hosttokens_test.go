@@ -206,3 +206,20 @@ func TestRevokedHostLosesItsTokens(t *testing.T) {
 	h = newServingHarness(t, useVersion2)
 	h.refuse(schema.Conflict, "needs state version 3", h.signAsAdmins(&schema.RevokeHostAndTokens{RevokeHost: schema.RevokeHost{Host: "h1"}}))
 }
+
+func TestUpgradeDoesNotBarATokenFromAfterARevocation(t *testing.T) {
+	h := newServingHarness(t, useVersion2)
+	h.createLastingTokens("presented")
+	h.accept(h.signEnroll("presented", "h3", "h3"), h.signEnroll("presented", "h4", "h4"))
+	h.revokeHost("h3")
+	h.revokeHost("h4")
+	h.createLastingTokens("later")
+	h.skipAge(2 * day)
+	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(testLifetime)}))
+	h.skipAge(2 * day)
+	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("presented", "h3", "key-1"))
+	h.accept(h.signEnroll("later", "h3", "key-1"))
+
+	h.revokeHost("h4") // Under state version 3 this bars every earlier token.
+	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("later", "h4", "key-2"))
+}

@@ -82,13 +82,14 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 	refusal = cmp.Or(refusal, releasedRefusal)
 	return func() {
 		record.RevocationSequence = t.computeLastSequence(request)
-		if !record.Revoked || record.IsAbsent {
+		isFirstRevocation := !record.Revoked || record.IsAbsent
+		if isFirstRevocation {
 			for _, key := range record.listTokens() {
 				t.countRevokedHost(key)
 			}
-			if !t.isBeforeVersion3() {
-				record.RevocationIndex = t.getNextIndex()
-			}
+		}
+		if !t.isBeforeVersion3() && (isFirstRevocation || record.RevocationIndex == 0) {
+			record.RevocationIndex = t.getNextIndex()
 		}
 		record.IsAbsent = false
 		t.endEnrolment(record)
