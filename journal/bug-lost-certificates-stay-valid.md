@@ -2,7 +2,11 @@
 
 **Found by** a review of [the padding after a loss](padding-after-a-loss.md). It is **open**. Retiring the root ends it.
 
-Only the last 131,072 dropped indexes are revoked (`state.KnownBugLongLossLeavesItsFirstSerialsUnrevoked`).
+The last 131,072 dropped indexes are revoked, and earlier ones only up to a CRL of 165,000 entries (`state.KnownBugLongLossLeavesItsFirstSerialsUnrevoked`).
+
+The second bound covers one renewal storm of 160,000 certificates (`state.LossOfARenewalStormRevokesEverySerial`). Other revocations count towards it, or the
+Workload API would omit a CRL that fits with the first bound alone (`state.LongLossCountsEarlierRevocationsTowardsItsLimit`). With serial numbers of four bytes,
+that leaves 3,000 later revocations until an agent with a workload socket is unready, and 17,000 until it omits the CRL. From index 2^31 on it is unready at once.
 
 A draft removed the bound, and revoked every index in that test. But 324,000 lost entries, which is one lifetime at 15 certificates a second,
 gave a CRL of 7.1 MB. The Workload API omits that, so its workloads would get no revocation at all. 800,000 gave 17.6 MB, which exceeds a replica's

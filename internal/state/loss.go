@@ -14,8 +14,12 @@ import (
 // with a loss, the log is therefore padded to the size of the dropped branch before it takes another request, so that
 // none of them is used twice. See journal/padding-after-a-loss.md.
 
-// MaxLostSerials bounds the serial numbers that one loss revokes. Their CRL has about 3 MB, which every consumer accepts.
-const MaxLostSerials = 1 << 17
+// A loss revokes its last minLostSerials indexes, and earlier ones while the CRL has at most MaxLostSerials entries.
+// That CRL has about 3.7 MB, which every consumer accepts.
+const (
+	minLostSerials = 1 << 17
+	MaxLostSerials = 165_000
+)
 
 // A loss is the part of the cluster record about RecordLoss requests.
 type loss struct {
@@ -198,9 +202,11 @@ func (t *transaction) revokeLostSerials() {
 	// The last lost certificate was issued before the recovery, and the log's time may still precede that.
 	lifetime := recorded.Lifetime
 	lost := issuedCertificate{NotAfter: truncateToSecond(max(t.seal.Time, recorded.Time) + toMilliseconds(lifetime)), EndAge: t.seal.Age + lifetime}
-	for lost.Index = firstIndex; lost.Index < recorded.EndIndex; lost.Index++ {
-		if !isKept[lost.Index] && !t.extendRevocation(lost) {
+	revokedCount := t.records.Count(kindRevocation.prefix())
+	for lost.Index = recorded.EndIndex - 1; lost.Index >= firstIndex; lost.Index-- {
+		if !isKept[lost.Index] && !t.extendRevocation(lost) && (revokedCount < MaxLostSerials || lost.Index >= recorded.EndIndex-minLostSerials) {
 			t.revokeCertificate(lost)
+			revokedCount++
 		}
 	}
 }

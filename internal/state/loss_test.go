@@ -234,3 +234,30 @@ func TestVoteFromBeforeTheReturnedEntriesCountsOnlyOnceRepeated(t *testing.T) {
 		requireEqual(t, "revocation after two repeated votes", h.isRevoked(index), true)
 	}
 }
+
+// recordLongLoss drops lostCount entries after the current log, and returns the first of their indexes.
+func (h *harness) recordLongLoss(lostCount int64) int64 {
+	h.advanceAge(time.Second)
+	operation := h.signTruncation(h.getView().LogSize() + lostCount)
+	for h.getView().NeedsRecordLoss(&operation.Recovery) {
+		h.accept(h.sign("r1", operation))
+	}
+	return operation.Recovery.Tree.Size
+}
+
+// 160,000 certificates are one renewal of the largest supported fleet. Their batches add seals.
+func TestLossOfARenewalStormRevokesEverySerial(t *testing.T) {
+	const lostCount = 162_000
+	h := newServingHarness(t)
+	firstIndex := h.recordLongLoss(lostCount)
+	revocations := listRevocations(h.getView().records.Edit())
+	requireEqual(t, "revoked serial numbers", len(revocations), lostCount)
+	requireEqual(t, "first revoked serial number", revocations[0].Index, firstIndex)
+}
+
+func TestLongLossCountsEarlierRevocationsTowardsItsLimit(t *testing.T) {
+	h := newServingHarness(t)
+	h.recordLongLoss(30_000)
+	h.recordLongLoss(140_000)
+	requireEqual(t, "revoked serial numbers", len(listRevocations(h.getView().records.Edit())), MaxLostSerials)
+}
