@@ -134,7 +134,7 @@ func (r *Resolver) callReplicas(e *exchange) {
 // hasStaleWaiter reports whether a lookup or watch waits that any one member can answer, even without a quorum.
 // Like a lookup, a watch waits only until a sync without a nonce has failed, so it cannot abort every slow sync.
 func (r *Resolver) hasStaleWaiter() bool {
-	return slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.query.AllowStale }) ||
+	return slices.ContainsFunc(r.waiters, waiter.allowsStale) ||
 		slices.ContainsFunc(r.watches, func(w *watch) bool { return w.syncError == nil && !w.isInFallback && r.awaitsStaleRecord(w) })
 }
 
@@ -149,11 +149,14 @@ func (r *Resolver) handleTimeout(e *exchange) {
 	r.refuseLookups(e, err)
 }
 
-// refuseLookups fails the lookups that need the reply to e, which goes on.
+// refuseLookups fails the lookups that need the reply to e, which goes on. The fallback serves the stale ones meanwhile.
 func (r *Resolver) refuseLookups(e *exchange, summary error) {
 	e.hasTimedOut = true
 	r.setRefreshError(e.describeFailure(summary))
 	r.answerWaiters(nil)
+	if slices.ContainsFunc(r.waiters, waiter.allowsStale) {
+		r.startFallback()
+	}
 	r.notifyWatches()
 }
 

@@ -10,6 +10,7 @@ import (
 // A Resolver's head only grows, so a replica that is behind that head, or behind the latest epoch, cannot serve it.
 // Without a quorum such a replica may be the only one. A second Resolver, the fallback, then fetches the uncached
 // names of stale lookups and watches. It starts without a head, sends no nonce, and is closed by the next fresh sync.
+// It also serves the stale lookups that would otherwise wait for a sync that continues after replyTimeout.
 
 // errEarlierEpoch reports a head that the latest known epoch has superseded.
 var errEarlierEpoch = errors.New("head precedes the end of its epoch")

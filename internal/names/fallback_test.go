@@ -103,3 +103,59 @@ func TestStalePairThatTheCacheProvesNeedsNoReplica(t *testing.T) {
 		t.Fatalf("the answers are %+v, %+v, %v, expected an absence and a record under the resolver's head", derived, cached, err)
 	}
 }
+
+// A sync that starts at a relay, or at an unresponsive replica, continues after its timeout has refused the
+// fresh lookups. The agent repeats those with AllowStale, and a DNS query has 4.5 s in total.
+func TestStaleLookupDoesNotWaitForASyncThatHasTimedOut(t *testing.T) {
+	const dnsQueryTimeout = 4500 * time.Millisecond
+	for _, test := range []struct {
+		relayCount               int
+		hasHead, followsARefusal bool
+	}{{0, false, true}, {1, false, true}, {1, false, false}, {1, true, true}, {1, true, false}} {
+		f, _ := newRelayFixture(t, test.relayCount)
+		f.Commit(namestest.MakeServices(20, 2)...)
+		if test.hasHead {
+			f.requireCurrent("web")
+			f.clock.RunFor(11 * time.Minute) // The idle resolver stops syncing, as a paused one does.
+		}
+		f.setDown(true, 1, 2, 3)
+		startedAt := f.clock.Now()
+		if test.followsARefusal {
+			if _, err := f.resolve(names.Query{Service: "db"}); !errors.Is(err, names.ErrNotFresh) {
+				t.Fatalf("%+v: error is %v, expected ErrNotFresh", test, err)
+			}
+		}
+		answer, err := f.resolve(names.Query{Service: "db", AllowStale: true})
+		if elapsed := f.clock.Now() - startedAt; err != nil || len(answer.Endpoints) != 2 || elapsed >= dnsQueryTimeout {
+			t.Errorf("%+v: the result after %v is %+v, %v, expected 2 endpoints within %v", test, elapsed, answer, err, dnsQueryTimeout)
+		}
+	}
+}
+
+func TestStaleLookupsDoNotAbortASlowSyncAfterUnresponsiveRelays(t *testing.T) {
+	f, relays := newRelayFixture(t, 1)
+	relays[0].Down = true
+	for _, replica := range f.Replicas {
+		replica.ReplyDelay = 2500 * time.Millisecond
+	}
+	f.clock.After(3500*time.Millisecond, func() {
+		f.resolver.Resolve(names.Query{Service: "web", AllowStale: true}, func(names.Answer, error) {})
+	})
+	if answer, err := f.resolve(names.Query{Service: "db", AllowStale: true}); err != nil || answer.Stale {
+		t.Errorf("the result is %+v, %v, expected a fresh answer", answer, err)
+	}
+}
+
+// A relay that reaches no replica can confirm no key, so docs/names.md requires a replica for an uncached name.
+func TestNewResolverBehindARelayNeedsOneReplicaForAStaleLookup(t *testing.T) {
+	f, _ := newRelayFixture(t, 1)
+	query := names.Query{Service: "db", AllowStale: true}
+	f.setDown(true, 1, 2, 3, 4, 5, 6, 7)
+	if _, err := f.resolve(query); !errors.Is(err, names.ErrNotFresh) {
+		t.Errorf("without a replica the error is %v, expected ErrNotFresh", err)
+	}
+	f.setDown(false, 7)
+	if answer, err := f.resolve(query); err != nil || !answer.Stale || len(answer.Endpoints) != 2 {
+		t.Errorf("with one replica the result is %+v, %v, expected 2 stale endpoints", answer, err)
+	}
+}

@@ -117,6 +117,8 @@ type waiter struct {
 	syncError error
 }
 
+func (w waiter) allowsStale() bool { return w.query.AllowStale }
+
 // NewResolver returns a Resolver with an empty cache. Call it on the loop, or before the loop runs.
 func NewResolver(config ResolverConfig) (*Resolver, error) {
 	var seed [32]byte
@@ -155,6 +157,9 @@ func (r *Resolver) Resolve(query Query, done func(Answer, error)) {
 	case query.prefersFallback:
 		r.resolvePreferringFallback(query, done)
 	default:
+		if query.AllowStale && r.exchange != nil && r.exchange.hasTimedOut {
+			r.startFallback()
+		}
 		r.waiters = append(r.waiters, waiter{query: query, deadline: r.config.Scheduler.Now() + waiterTimeout, done: done})
 		r.resolveInFallback(query)
 		r.scheduleExchange()
