@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -227,6 +228,7 @@ func newRejectedError(refusals []calling.Failure[*replica]) *RejectedError {
 		countByReason[getRefusal(failure.Err).Reason]++
 	}
 	slices.Sort(rejected.Members)
+	rejected.Reasons = slices.Sorted(maps.Keys(countByReason))
 	rejected.Refusal = *getRefusal(slices.MaxFunc(refusals, func(a, b calling.Failure[*replica]) int {
 		return cmp.Compare(countByReason[getRefusal(a.Err).Reason], countByReason[getRefusal(b.Err).Reason])
 	}).Err)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -56,4 +57,16 @@ func (c *Client) renewEnrolment(ctx context.Context) {
 	if err != nil && ctx.Err() == nil {
 		c.config.Logger.Warn("cannot renew the host's enrolment", "error", err)
 	}
+}
+
+// isHostKeyDenied reports whether f+1 members deny the host key a read before f+1 serve it. An ordinary read would
+// end with the first reply, which a lying member can give to any key.
+func (c *Client) isHostKeyDenied(ctx context.Context) bool {
+	head, err := c.GetHead(ctx)
+	if err == nil {
+		err = newCall(c, &protocol.GetReceipt{Index: head.Size - 1}, func(*protocol.Committed) error {
+			return schema.Refuse(schema.Conflict, "it serves the host key")
+		}).run(ctx)
+	}
+	return IsRejected(err, schema.Unauthorized)
 }

@@ -35,6 +35,8 @@ type RejectedError struct {
 	// Refusal is the one that most of the members gave.
 	Refusal schema.Refusal
 	Members []string
+	// Reasons holds the distinct reasons that they gave, at least one of which is an honest member's.
+	Reasons []string
 }
 
 func (e *RejectedError) Error() string {

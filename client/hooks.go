@@ -28,6 +28,7 @@ func init() {
 	clienthook.WatchListState = func(ctx context.Context, client any, callback func()) {
 		_ = client.(*Client).revocations.watchState(ctx, func(*RevocationList) { callback() }) // The error is that of ctx.
 	}
+	clienthook.IsHostKeyDenied = func(ctx context.Context, client any) bool { return client.(*Client).isHostKeyDenied(ctx) }
 	clienthook.CopyRelays = func(client, source any) {
 		client.(*Client).relays.remembered.Store(source.(*Client).relays.remembered.Load())
 	}

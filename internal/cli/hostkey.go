@@ -15,6 +15,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/schema"
 )
@@ -55,7 +56,10 @@ func enrollHost(command *cobra.Command, configPath string, host *config.Host, to
 			return err
 		})
 		if isRejectedAsRetired(err) { // An enrolment with an unknown outcome has left no marker.
-			isRetired, _ = hasEnrolmentEnded(command, host, key) // If this fails, the rejection is the result.
+			_ = runSession(command, host, key, func(ctx context.Context, s *session) error { // If this fails, the rejection is the result.
+				isRetired = clienthook.IsHostKeyDenied(ctx, s.Client)
+				return nil
+			})
 		}
 		return isRetired, err
 	}
@@ -84,11 +88,12 @@ func enrollHost(command *cobra.Command, configPath string, host *config.Host, to
 	return receipt, nil
 }
 
-// isRejectedAsRetired reports whether err says that the key is retired. Only the code of a rejection is
-// certain to come from a correct member, so the caller must confirm that the key is not enrolled.
+// isRejectedAsRetired reports whether any member's reason in err says that the key is retired. That member
+// may lie, so the caller must confirm that the key is not enrolled.
 func isRejectedAsRetired(err error) bool {
-	rejected, ok := errors.AsType[*client.RejectedError](err)
-	return ok && rejected.Refusal.Code == schema.Conflict && strings.Contains(rejected.Refusal.Reason, " is retired ")
+	rejected := client.FindRejection(err)
+	return rejected != nil && rejected.Refusal.Code == schema.Conflict &&
+		slices.ContainsFunc(rejected.Reasons, func(reason string) bool { return strings.Contains(reason, " is retired ") })
 }
 
 // replaceHostKey stores a new key beside keyPath, and moves it over endedKey once enrollKey has succeeded.

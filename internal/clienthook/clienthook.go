@@ -27,6 +27,9 @@ var (
 	CopyRelays func(client, source any)
 )
 
+// IsHostKeyDenied reports whether f+1 members confirm that the host key of a *client.Client is not enrolled.
+var IsHostKeyDenied func(ctx context.Context, client any) bool
+
 // An Upstream is a relay's access to the replicas. Call its methods on the loop, where their callbacks run too.
 type Upstream interface {
 	names.Upstream
