@@ -50,12 +50,10 @@ func (c *Client) GetReceipt(ctx context.Context, index int64) (receipt *schema.R
 			return invalid.Errorf("receipt has index %d, expected %d", receipt.Index, index)
 		}
 		entry, err = c.Chain().VerifyReceipt(receipt)
-		if err == nil && slices.ContainsFunc(c.trust.listRecoveries(), func(recovery *schema.RecoveryRecord) bool {
-			return index >= recovery.Tree.Size && recovery.MayHaveDropped(receipt.Head.Seal.Epoch, receipt.Head.Tree)
-		}) {
-			return schema.Refuse(schema.Unavailable, "an admin recovery may have dropped entry %d under the head of size %d", index, receipt.Head.Size)
+		if err != nil {
+			return err
 		}
-		return err
+		return c.checkReceiptIsKept(receipt)
 	}).run(ctx)
 	if err != nil {
 		return nil, nil, err

@@ -66,6 +66,25 @@ func (c *Client) checkSerialIsKept(index int64) error {
 	return nil
 }
 
+// checkReceiptIsKept refuses a verified receipt that an applied recovery may have dropped.
+func (c *Client) checkReceiptIsKept(receipt *schema.Receipt) error {
+	for _, record := range c.trust.listRecoveries() {
+		if receipt.Index >= record.Tree.Size && record.MayHaveDropped(receipt.Head.Seal.Epoch, receipt.Head.Tree) {
+			return schema.Refuse(schema.Unavailable, "an admin recovery may have dropped entry %d under the head of size %d", receipt.Index, receipt.Head.Size)
+		}
+	}
+	return nil
+}
+
+// checkHeadEpoch refuses a verified head of an epoch before minEpoch, unless it is a boundary. A recovery whose
+// record the client lacks may have dropped such a head, and it would still verify.
+func (c *Client) checkHeadEpoch(head *schema.Head, minEpoch uint64) error {
+	if chain := c.Chain(); head.Seal.Epoch < min(minEpoch, chain.Epoch()) && !chain.IsBoundary(&head.Seal) {
+		return schema.Refuse(schema.Unavailable, "its head of size %d has epoch %d, expected at least %d", head.Size, head.Seal.Epoch, minEpoch)
+	}
+	return nil
+}
+
 // OfferHead gives the named member a committed head, which it takes if its log holds that tree, and
 // returns the member's verified head afterwards, or nil if it has none. It needs no quorum.
 func (c *Client) OfferHead(ctx context.Context, memberName string, head *schema.Head) (*schema.Head, error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -173,9 +174,10 @@ func (c *Client) submit(ctx context.Context, head *schema.Head, request *schema.
 		}
 	}
 	var receipt *schema.Receipt
+	sentEpoch := c.Chain().Epoch()
 	call := newCall(c, &protocol.Submit{Request: encoded}, func(reply *protocol.Committed) error {
 		receipt = &reply.Receipt
-		return check(c.Chain(), request, reply)
+		return cmp.Or(check(c.Chain(), request, reply), c.checkReceiptIsKept(receipt), c.checkHeadEpoch(&receipt.Head, sentEpoch))
 	})
 	call.IsRedundant = true
 	// Under state version 3 the log is padded beyond the request, which is then superseded.

@@ -149,6 +149,12 @@ func (c *Client) verifyRevocationList(der []byte, reply *protocol.Committed, hel
 	if err != nil {
 		return nil, err
 	}
+	// A CRL that follows the announced one must also follow the head of the announcement.
+	if answer, _ := c.ResolveCached(revocationListQuery); getAnnouncedIndex(answer) > 0 && list.getIndex() > getAnnouncedIndex(answer) {
+		if err := c.checkHeadEpoch(&list.Receipt.Head, answer.Head.Seal.Epoch); err != nil {
+			return nil, err
+		}
+	}
 	c.trust.observeHead(&list.Receipt.Head)
 	return list, nil
 }
