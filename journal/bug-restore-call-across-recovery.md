@@ -17,3 +17,9 @@ Under state version 3 [the log is padded](padding-after-a-loss.md), and the requ
 ## Tests
 
 `state.RecordLossPadsTheLogAndVoidsTheDroppedBranch`, `client.RecoveryEndsCallsThatAwaitTheDroppedBranch`
+
+## A reply that precedes the recovery's record
+
+A review noted that `Issue` can return a certificate which the recovery revokes, if the client lacks the record. That is no bug: the record exists only
+after a key rotation, and the [runbook](../docs/runbooks/recovery.md#accepting-a-loss) says that a certificate in the signed range is revoked even if its
+batch commits again. An identity replaces it as soon as it has the record or the CRL (`client.IdentityReplacesACertificateThatALaterRecoveryRevokes`).
