@@ -7,9 +7,10 @@ After the partition the member exited at every start.
 
 **Cause.** It concluded from its own log that the recovery had stalled, although it heard no participant.
 
-**Fix.** A member fetches from an abandoned one only if no quorum remains without it and the responsive participants that announce no later batch.
-The abandoned members count towards that quorum, since they may lie and vote.
+**Fix.** A member fetches from an abandoned one only if a quorum, itself included, announces no later batch or a head that the recovery has given up.
 
-**Cost.** The fetch needs three connected participants of seven members, as the replacement does. A participant that announces a false slot can still cause it.
+**Mistake.** The first fix required only that the others are no quorum. Two participants that completed the recovery and announced a false slot still caused the fetch.
+
+**Cost.** The fetch needs five connected members of seven, as the replacement does.
 
 **Test.** `sim.PartitionedMemberFetchesNoDroppedBranch`.

@@ -37,6 +37,7 @@ func (n *Node) dispatchMessage(from *peers.Peer, message peermsg.Message) error 
 	case *peermsg.Announce:
 		n.receiveAnnounce(from, message)
 	case *peermsg.HeadUpdate:
+		n.adminRecovery.recordPeerHead(from.ID, message.Head)
 		n.followPeerHead(from.ID, message)
 		return peers.IgnoreUnknownEpoch(n.receiveHeadUpdate(message))
 	case *peermsg.Published:

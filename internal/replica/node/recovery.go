@@ -47,6 +47,8 @@ type adminRecovery struct {
 	unapplied []schema.RecoveryRecord
 	// peerTrees has an element for each peer that has accepted the pending recovery. See confirmPeerHead.
 	peerTrees map[schema.MemberID]schema.Tree
+	// lostHeadSizes holds the size of the last head that each peer has sent, if a recovery has given it up.
+	lostHeadSizes map[schema.MemberID]int64
 	// acceptedAt is when the replica has started or has accepted its last recovery.
 	acceptedAt time.Duration
 	// returned holds sizes that a pending recovery has given up, and that a peer's head has covered before the log did.
@@ -70,7 +72,7 @@ func (a *adminRecovery) openStore(dataDirectory disk.FS) {
 		a.Ledger.ReportDamage(recovery.FileName, err)
 	}
 	a.dataDirectory, a.store, a.peerTrees = dataDirectory, store, map[schema.MemberID]schema.Tree{}
-	a.acceptedAt = a.Scheduler.Now()
+	a.acceptedAt, a.lostHeadSizes = a.Scheduler.Now(), map[schema.MemberID]int64{}
 	a.loadReturnMark()
 }
 

@@ -24,16 +24,25 @@ func (a *adminRecovery) mayFollowAbandoned(head *schema.Head) bool {
 		!a.mayQuorumBeAhead()
 }
 
-// mayQuorumBeAhead reports whether a quorum remains without this member and the responsive participants that announce no later batch.
-// It may have completed the pending recovery beyond a partition.
+// recordPeerHead takes the unverified head of a peer, which may be nil.
+func (a *adminRecovery) recordPeerHead(from schema.MemberID, head *schema.Head) {
+	if a.isLost(head) {
+		a.lostHeadSizes[from] = head.Size
+	} else {
+		delete(a.lostHeadSizes, from)
+	}
+}
+
+// mayQuorumBeAhead reports whether the pending recovery may have completed beyond a partition. It has not if a quorum
+// announces no later batch or a lost head, since two quorums share a correct member.
 func (a *adminRecovery) mayQuorumBeAhead() bool {
-	membership, stalledCount := a.GetChain().Latest(), 1
+	stalledCount := 1
 	for _, other := range a.peers.ListResponsiveMembers() {
-		if a.store.IsParticipant(membership.Epoch, other.Name) && other.Announced.ExecutedSlot <= a.executor.GetSlot() {
+		if other.Announced.ExecutedSlot <= a.executor.GetSlot() || other.Announced.Size <= a.lostHeadSizes[other.ID] {
 			stalledCount++
 		}
 	}
-	return len(membership.Members)-stalledCount >= membership.Quorum()
+	return stalledCount < a.GetChain().Latest().Quorum()
 }
 
 // recordReturnedHead takes a verified head that the pending recovery has given up, before its entries are fetched.

@@ -183,6 +183,13 @@ func countRecordLosses(t *testing.T, cluster *Cluster, call *protocol.Recover) (
 }
 
 func TestPartitionedMemberFetchesNoDroppedBranch(t *testing.T) {
+	for _, liarCount := range []int{0, 2} {
+		t.Run(fmt.Sprintf("liarCount=%d", liarCount), func(t *testing.T) { checkPartitionedMember(t, liarCount) })
+	}
+}
+
+// checkPartitionedMember lets liarCount participants announce across the partition that they have executed no batch since the recovery.
+func checkPartitionedMember(t *testing.T, liarCount int) {
 	f := newLossFixture(t)
 	cluster, partitioned, abandoned := f.cluster, f.abandoned[0], f.abandoned[1]
 	partitioned.cosignedSize = 0
@@ -200,7 +207,13 @@ func TestPartitionedMemberFetchesNoDroppedBranch(t *testing.T) {
 	require(t, cluster.WaitUntilServing(30*time.Second, slices.Concat(f.lost, f.survivors)...))
 	startAll(abandoned)
 	abandoned.process.checkedSize = f.longHead.Size // its entries are those of the dropped branch
-	require(t, cluster.RunFor(15*time.Second))
+	announce := &peermsg.Announce{Epoch: call.Terms.Epoch, Size: call.Tree.Size, ExecutedSlot: getCommittedHead(partitioned).Seal.Slot}
+	for range 15 {
+		for _, liar := range f.lost[:liarCount] {
+			deliverAfter(0, liar, partitioned, announce)
+		}
+		require(t, cluster.RunFor(time.Second))
+	}
 	if size := partitioned.Node.Log().Size(); size != call.Tree.Size {
 		t.Fatalf("%s has %d entries, expected the %d that the recovery keeps", partitioned.Name, size, call.Tree.Size)
 	}
