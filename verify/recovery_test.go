@@ -53,6 +53,19 @@ func TestApplyRecoveryRejectsAlteredRecords(t *testing.T) {
 	}
 }
 
+// A client does not know the current admins. The endorsements cover them, and one must be a correct member's.
+func TestApplyRecoveryRejectsAdminsThatOnlyTwoMembersEndorse(t *testing.T) {
+	log, retiredKey := verifytest.NewLog(7), verifytest.DeriveKey("retired admin")
+	record, genesis := log.Recover(4, 5, 6), log.Chain.GenesisHash()
+	record.Admins = schema.Admins{Threshold: 1, Keys: []schema.PublicKey{schema.PublicKeyOf(retiredKey)}}
+	record.Approvals = []schema.Approval{{Key: record.Admins.Keys[0], Signature: schema.Sign(retiredKey, record.ApprovalMessage(genesis))}}
+	for index, id := range []schema.MemberID{4, 5} {
+		record.Endorsements[index].Signature = schema.Sign(log.Keys[id], record.EndorsementMessage(genesis))
+	}
+	_, err := log.Chain.ApplyRecovery(record)
+	testutil.ExpectErrorText(t, err, "2 members of epoch 0 endorse it")
+}
+
 // rotateKeyWithSharedCosigners returns the link of a rotation, cosigned by the members 3 to 7. Their keys are the same on both branches.
 func rotateKeyWithSharedCosigners(log *verifytest.Log, id schema.MemberID) schema.EpochLink {
 	before := log.Fork()

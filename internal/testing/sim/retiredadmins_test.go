@@ -13,8 +13,37 @@ import (
 // Five members are empty, and cannot yet fetch the log. Only their key directories show that the admins have changed.
 func TestRetiredAdminsCannotRecoverAnEmptyLearnerBesideTwoSurvivors(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
-	lost, liar := cluster.Replicas[:5], cluster.Replicas[6]
 	replaceAdmins(t, workload)
+	checkLearnerRefusesRetiredAdmins(t, cluster)
+}
+
+// The previous release has written no admin mark. The members write it at their start, under any state version.
+func TestAdminsRetiredBeforeAnUpgradeCannotRecoverAnEmptyLearner(t *testing.T) {
+	for name, raisesStateVersion := range map[string]bool{"version 2": false, "version 3": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, 2)
+			replaceAdmins(t, workload)
+			require(t, cluster.RunFor(time.Second))
+			crashAll(cluster.Replicas...)
+			for _, replica := range cluster.Replicas {
+				require(t, replica.Keys.Remove("admins"))
+			}
+			startAll(cluster.Replicas...)
+			waitForMargin(t, cluster, 2)
+			if raisesStateVersion {
+				parameters := cluster.Genesis.Parameters
+				parameters.StateVersion = 3
+				require(t, workload.Commit(&schema.SetParameters{Parameters: parameters}, laterAdminKey))
+			}
+			checkLearnerRefusesRetiredAdmins(t, cluster)
+		})
+	}
+}
+
+// checkLearnerRefusesRetiredAdmins empties five members, and sends one a recovery that the admins of the genesis have signed.
+func checkLearnerRefusesRetiredAdmins(t *testing.T, cluster *Cluster) {
+	t.Helper()
+	lost, liar := cluster.Replicas[:5], cluster.Replicas[6]
 	dropMessages(cluster, func(_ *Replica, outer peermsg.Message, _ pbft.Message) bool {
 		return isType[*peermsg.FetchEntries](outer)
 	})
