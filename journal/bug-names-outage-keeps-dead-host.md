@@ -27,7 +27,7 @@ delay the mark until 42 s after the outage.
 
 Removing the restart of the timeout would need no clock, but marks a host that syncs every 15 s. As it is, a host whose clock is behind, or that
 does not know a restarted member's key, needs its second sync within the 24 s. A resolver starts that at most 2 s after the first.
-A member still accepts any heartbeat between its rotation and the derivation of that host's key, which takes up to 20 s at 40,000 hosts.
+Above 1,024 hosts, a member [still accepts any heartbeat](bug-rotation-accepts-invalid-heartbeats.md) between its rotation and the derivation of that host's key, which takes up to 20 s at 40,000 hosts.
 `TestLiarKeepsNoDeadHostAfterAnOutage` and `TestRotationAcceptsThePreviousKeyAndNoForgedHeartbeat` show the fix.
 
 **Test.** `TestHostThatDiesInAnOutageIsWithdrawnInTimeAfterIt` and `TestDeadHostIsWithdrawnInTimeAfterAChangeFromNineMembersToSeven` in the

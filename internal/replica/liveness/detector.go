@@ -61,6 +61,8 @@ type Detector struct {
 	self       schema.MemberID
 	key        ed25519.PrivateKey
 	deriver    *heartbeat.KeyDeriver
+	// onDemandKeyCount counts the keys that deriveOutdatedKey has derived with deriver.
+	onDemandKeyCount int
 	// activeAt is the time of the last tick with a quorum.
 	activeAt time.Duration
 
@@ -90,7 +92,22 @@ func (d *Detector) RecordHeartbeats(heartbeats []heartbeat.Heartbeat) {
 	d.adoptSigningKey(now)
 	d.tracker.wallTimeOrigin = d.config.Scheduler.WallTime().Add(-now)
 	for _, received := range heartbeats {
+		d.deriveOutdatedKey(received)
 		d.tracker.recordHeartbeat(now, received)
+	}
+}
+
+// deriveOutdatedKey derives the key that received needs after a rotation, since the tracker must otherwise count it
+// unverified. It blocks the loop, so it derives at most maxKeysPerTick keys for each rotation.
+func (d *Detector) deriveOutdatedKey(received heartbeat.Heartbeat) {
+	index, found := d.tracker.indexByID[received.GetHost()]
+	if !found || d.onDemandKeyCount >= maxKeysPerTick {
+		return
+	}
+	if host := &d.tracker.hosts[index]; host.isKeyOutdated && !host.isSender {
+		host.key, _ = d.deriver.DeriveKey(host.publicKey) // an enrolled key is valid
+		host.isKeyOutdated = false
+		d.onDemandKeyCount++
 	}
 }
 
@@ -201,6 +218,7 @@ func (d *Detector) adoptSigningKey(now time.Duration) {
 		return
 	}
 	d.tracker.outdateKeys(now)
+	d.onDemandKeyCount = 0
 	d.self = 0 // until the next tick finds key in the membership
 	d.key, d.deriver, d.hasNewKey = slices.Clone(key), heartbeat.NewKeyDeriver(d.config.Genesis, key), true
 }
@@ -266,7 +284,7 @@ func (d *Detector) applyChanges() {
 				known.key, known.isKeyOutdated = keys[index], false
 				continue
 			}
-			tracked := trackedHost{key: keys[index], addedAt: now, id: heartbeat.GetHostID(host.Key), name: host.Name}
+			tracked := trackedHost{publicKey: host.Key, key: keys[index], addedAt: now, id: heartbeat.GetHostID(host.Key), name: host.Name}
 			d.tracker.startObservation(&tracked, now)
 			d.tracker.addHost(tracked)
 			d.tracker.setSenders(now, host.Name, host.Senders, !host.IsExpected)

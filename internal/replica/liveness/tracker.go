@@ -27,7 +27,9 @@ type trackedHost struct {
 	// anyHeardAt is heardAt for all senders of a host, also unknown ones.
 	anyHeardAt time.Duration
 
-	key heartbeat.Key
+	// key is derived from publicKey, which is the host's, and the signing key of this member.
+	publicKey schema.PublicKey
+	key       heartbeat.Key
 	// previousKey, unless nil, is the last key under which a heartbeat has verified before a rotation.
 	previousKey *heartbeat.Key
 	// heardAt is no earlier than the creation of any of its heartbeats that this member has received.
@@ -141,7 +143,7 @@ func (t *tracker) recordSize(now time.Duration, size int64) {
 // one, unless the host and this member may not share a key yet.
 func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbeat) {
 	index, found := t.indexByID[received.GetHost()]
-	if !found {
+	if !found || t.hosts[index].isSender {
 		return
 	}
 	host := &t.hosts[index]
