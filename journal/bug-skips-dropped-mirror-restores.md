@@ -1,18 +1,16 @@
-# After a second restore the members accept a mirror of a dropped branch
+# After a second restore the members accepted a mirror of a dropped branch
 
-Open. Found by an independent tester of restores that skip epochs.
+Found by an independent tester of restores that skip epochs. No release had it.
 
-## Symptom and cause
+**Symptom.** A mirror was updated while a recovery was pending, and then restored. A third recovery then restored the branch that the first had dropped.
 
-See [the note](../test/knownbugs/skips-dropped-mirror-restores.md).
+**Causes.**
+- The next key rotation overwrote the records in the key directory with those of the restored data directory.
+- `Store.HasDropped` read only the latest recovery that covers an epoch. The second kept 78 entries, padding included, so it did not give up the dropped head of size 62.
 
-## Failed attempt
+**Fix.** A `recovery.Archive` merges records into the key directory. `HasDropped` reads each record that no later one has replaced.
+A recovery is not replaced by one that resumes in a later epoch, if its own link is dated after it.
 
-`saveChainCopy` kept each record of the key directory that has a link and that the store lacks. A unit test showed that the records survived, but the script still showed the bug, so the change was reverted.
+**Failed attempt.** Merging the records alone left the second cause. Reading every record is unsound, since a later recovery may keep what a replaced one gave up.
 
-A probable second cause, not confirmed: `Store.HasDropped` reads only the latest recovery of an epoch. The second recovery kept 78 entries, padding included,
-so it does not give up the dropped head of size 62. Reading every record is unsound, since a later recovery may keep what a replaced one gave up.
-
-## Test
-
-`test/knownbugs/skips-dropped-mirror-restores.py`, an expected failure.
+**Tests.** `sim.DroppedBackupIsRefusedAfterARestoreWithoutItsRecord`, `recovery.HasDroppedIgnoresOnlyAReplacedRecovery`

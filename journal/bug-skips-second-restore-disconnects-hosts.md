@@ -1,16 +1,20 @@
-# A second restore loses the record that lets hosts drop an epoch link
+# A second restore lost the record that lets hosts drop an epoch link
 
-Open. Found by an independent tester of restores that skip epochs.
+Found by an independent tester of restores that skip epochs. No release had it. Open only for a record that no member had completed.
 
-## Symptom and cause
+**Symptom.** A machine had stored a dropped link, and had not fetched the first record. After a second restore of the same mirror it failed with
+`cosignature of r2 is invalid under its key of epoch 2` until its state directory was deleted.
 
-See [the note](../test/knownbugs/skips-second-restore-disconnects-hosts.md).
+**Cause.** Only the first record replaces that link. The mirror lacked it, and the members served only the records of their data directories.
 
-## Why it is open
+**Fix.** A member archives each record in its key directory once it is complete, and also serves the archived ones whose link is in its chain.
+The second recovery may keep fewer entries than the first, so `FindLoss` reports the record with the smallest tree.
 
-Merging the records of the key directory into the store was reviewed, but not implemented. The copy is written at the rotation, when the record may be pending with one endorsement.
-A pending record in the store is broadcast and makes the member vote for its RecordLoss. Reviving a replaced one might therefore revoke kept certificates.
+**Cost.** One write to the key directory per recovery, and one verification of at most 32 archived records per epoch.
 
-## Test
+**Still open.** If all data directories are lost after the recovered epoch has ended, and before any member has three endorsements, only pending records survive.
+The members would have to exchange their endorsements again. That was reviewed and not built: a pending record that is sent to peers is offered for acceptance,
+and makes a member vote for its RecordLoss, so reviving a replaced one might revoke kept certificates.
 
-`test/knownbugs/skips-second-restore-disconnects-hosts.py`, an expected failure.
+**Tests.** `sim.RecordOfARecoverySurvivesASecondRestore`, `recovery.ArchiveListsOnlyValidRecordsOfTheChain`, `evidence.LossStartsAtTheSmallestRecoveredTree`,
+and the expected failure `sim.KnownBugRestoreLosesARecordThatLacksEndorsements`

@@ -1,7 +1,9 @@
 package evidence
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -25,10 +27,11 @@ func (l *Loss) String() string {
 	return text
 }
 
-// FindLoss returns the Loss by which one of records explains that committed and other contradict each other, or nil.
+// FindLoss returns the earliest Loss by which one of records explains that committed and other contradict each other, or nil.
 // Chain has verified committed and records. GetAdmins returns the admins at a record's tree, or nil if they are unknown.
 func FindLoss(chain *verify.Chain, committed, other *schema.Head, records []schema.RecoveryRecord, getAdmins func(*schema.RecoveryRecord) *schema.Admins) (unverified *Loss) {
-	for _, record := range records {
+	compareSizes := func(a, b schema.RecoveryRecord) int { return cmp.Compare(a.Tree.Size, b.Tree.Size) }
+	for _, record := range slices.SortedStableFunc(slices.Values(records), compareSizes) {
 		dropped := findDroppedHead(chain, &record, committed, other)
 		if dropped == nil {
 			continue
@@ -39,7 +42,7 @@ func FindLoss(chain *verify.Chain, committed, other *schema.Head, records []sche
 			loss.Admins = append(loss.Admins, approval.Key)
 		}
 		if admins == nil {
-			unverified = loss
+			unverified = cmp.Or(unverified, loss)
 		} else if verify.CheckApprovals(admins, record.ApprovalMessage(chain.GenesisHash()), record.Approvals) == nil {
 			return loss
 		}

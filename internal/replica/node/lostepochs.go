@@ -20,10 +20,13 @@ func (n *Node) saveChainCopy() {
 	if err := keystore.WriteChain(n.config.KeyDirectory, n.chain); err != nil {
 		n.logger.Warn("cannot copy the epoch chain to the key directory", "error", err)
 	}
-	if records := &n.adminRecovery.store.Records; len(records.Complete)+len(records.Pending) > 0 {
-		if err := ledger.SaveRecoveries(n.config.KeyDirectory, records); err != nil {
-			n.logger.Warn("cannot copy the recovery records to the key directory", "error", err)
-		}
+	n.adminRecovery.archiveRecords()
+}
+
+// archiveRecords only logs a failure, since the next key rotation repeats the write.
+func (a *adminRecovery) archiveRecords() {
+	if err := a.archive.MergeRecords(a.store.Records); err != nil {
+		a.Logger.Warn("cannot copy the recovery records to the key directory", "error", err)
 	}
 }
 
@@ -72,22 +75,12 @@ func (a *adminRecovery) checkSkippedEpochs(request *schema.Recovery) *schema.Ref
 		return schema.Refuse(schema.Conflict, "the recovery does not give up the committed head of size %d; create another recovery", boundary.Size)
 	case !a.Ledger.CanReplayTo(request.Tree.Size):
 		return schema.Refuse(schema.Unavailable, "%s cannot rebuild the state of size %d; wait for its backfill, or restore its data directory", a.Name, request.Tree.Size)
-	case a.isOnDroppedBranch(terms.Head):
+	case a.archive.HasDropped(a.GetChain(), terms.Head): // The chain verifies the heads of both branches.
 		return schema.Refuse(schema.Conflict, "the file %s in the key directory of %s shows that an earlier recovery has dropped the log of size %d; "+
 			"restore a mirror of the recovered log", recovery.FileName, a.Name, request.Tree.Size)
 	default:
 		return nil
 	}
-}
-
-// isOnDroppedBranch reports whether the key directory shows that a recovery has removed head from the log. The epoch
-// chain cannot show that, since both branches have the keys of the recovered epoch.
-func (a *adminRecovery) isOnDroppedBranch(head *schema.Head) bool {
-	saved, err := recovery.Open(a.keyDirectory, a.GetChain())
-	if err != nil {
-		a.Logger.Warn("continuing without the recovery records of the key directory", "error", err)
-	}
-	return saved.HasDropped(head)
 }
 
 // padSkippedEpochs follows the truncation for request, with the ledger closed. Chain is that from before the truncation.

@@ -43,6 +43,7 @@ type adminRecovery struct {
 	dataDirectory disk.FS
 	keyDirectory  disk.FS
 	store         *recovery.Store
+	archive       *recovery.Archive
 	// unapplied holds complete records that contradict the chain, and apply only with the links that follow them.
 	unapplied []schema.RecoveryRecord
 	// peerTrees has an element for each peer that has accepted the pending recovery. See confirmPeerHead.
@@ -72,6 +73,10 @@ func (a *adminRecovery) openStore(dataDirectory disk.FS) {
 		a.Ledger.ReportDamage(recovery.FileName, err)
 	}
 	a.dataDirectory, a.store, a.peerTrees = dataDirectory, store, map[schema.MemberID]schema.Tree{}
+	a.archive, err = recovery.OpenArchive(a.keyDirectory, a.GetChain().GenesisHash())
+	if err != nil {
+		a.Logger.Warn("continuing without the recovery records of the key directory", "error", err)
+	}
 	a.acceptedAt, a.lostHeadSizes = a.Scheduler.Now(), map[schema.MemberID]int64{}
 	a.loadReturnMark()
 }
@@ -315,6 +320,7 @@ func (a *adminRecovery) receiveRecords(from *peers.Peer, message *peermsg.Recove
 		}
 	}
 	if len(a.store.Complete) > completeCount {
+		a.archiveRecords()
 		a.peers.Broadcast(&peermsg.Recoveries{Records: a.store.Records})
 	}
 	return a.addCompleteRecords(message.Complete)
@@ -341,6 +347,7 @@ func (a *adminRecovery) addCompleteRecords(records []schema.RecoveryRecord) erro
 			return err
 		}
 		a.StopOnError(a.store.AddComplete(record))
+		a.archiveRecords()
 	}
 	return nil
 }
@@ -352,7 +359,7 @@ func (n *Node) hasPassedRecovery() bool {
 
 // BuildRecoveriesReply answers a GetRecoveries, which needs neither a session nor a quorum.
 func (n *Node) BuildRecoveriesReply() *protocol.RecoveriesReply {
-	return &protocol.RecoveriesReply{Records: n.adminRecovery.store.Complete, IsPending: n.adminRecovery.isPending()}
+	return &protocol.RecoveriesReply{Records: n.adminRecovery.archive.ListComplete(n.chain, n.adminRecovery.store), IsPending: n.adminRecovery.isPending()}
 }
 
 // ReceiveRecoveries handles the second reply to a Network.FetchChain. It is untrusted, and ignored if invalid.

@@ -41,17 +41,7 @@ type Store struct {
 // because the peers send their records at every start.
 func Open(directory disk.FS, chain *verify.Chain) (*Store, error) {
 	store := &Store{directory: directory, genesis: chain.GenesisHash()}
-	data, err := directory.ReadFile(FileName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return store, nil
-	}
-	var stored Records
-	if err == nil {
-		err = wire.Unmarshal(data, &stored)
-	}
-	if err != nil {
-		return store, err
-	}
+	stored, err := readRecords(directory)
 	for _, record := range stored.Complete {
 		_, recordErr := chain.ApplyRecovery(&record)
 		err = errors.Join(err, recordErr)
@@ -63,6 +53,18 @@ func Open(directory disk.FS, chain *verify.Chain) (*Store, error) {
 		store.Records = stored
 	}
 	return store, err
+}
+
+// readRecords returns no records if the file is absent, or with an error.
+func readRecords(directory disk.FS) (records Records, err error) {
+	data, err := directory.ReadFile(FileName)
+	if err == nil {
+		err = wire.Unmarshal(data, &records)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Records{}, err
+	}
+	return records, nil
 }
 
 // IsComplete reports whether recovery has a complete record.

@@ -42,16 +42,18 @@ func (s *Store) AddTruncation(record *schema.RecoveryRecord) error {
 	return s.AddPending(&record.Recovery, &record.Admins)
 }
 
-// HasDropped reports whether the epoch of head has ended, and its latest recovery gave up head and had no survivor that could keep it.
+// HasDropped reports whether a recovery whose epoch has ended gave up head, and had no survivor that could keep it.
+// A later recovery replaces it, unless that resumes after a link that is dated after the earlier one.
 func (s *Store) HasDropped(head *schema.Head) bool {
-	var latest *schema.Recovery
-	for _, record := range slices.Concat(s.Complete, s.Pending) {
-		if record.Link != nil && (record.Terms.Epoch == head.Seal.Epoch || record.SkipsHead(head.Seal.Epoch, math.MaxInt64)) &&
-			(latest == nil || latest.Terms.Time < record.Terms.Time) {
-			latest = &record.Recovery
-		}
-	}
-	return latest != nil && IsGivenUp(latest, head) && (IsTruncating(latest) || len(latest.Terms.Survivors) == 0)
+	records := slices.DeleteFunc(slices.Concat(s.Complete, s.Pending), func(r schema.RecoveryRecord) bool {
+		return r.Link == nil || r.Terms.Epoch != head.Seal.Epoch && !r.SkipsHead(head.Seal.Epoch, math.MaxInt64)
+	})
+	return slices.ContainsFunc(records, func(r schema.RecoveryRecord) bool {
+		isReplaced := slices.ContainsFunc(records, func(later schema.RecoveryRecord) bool {
+			return r.Terms.Time < later.Terms.Time && (later.Terms.Epoch <= r.Terms.Epoch || r.Link.Boundary.Seal.Time <= r.Terms.Time)
+		})
+		return !isReplaced && IsGivenUp(&r.Recovery, head) && (IsTruncating(&r.Recovery) || len(r.Terms.Survivors) == 0)
+	})
 }
 
 // IsLatestTruncating reports whether the Store has a record, and the admins have given up entries in the latest.
