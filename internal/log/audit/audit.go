@@ -70,11 +70,13 @@ type Auditor struct {
 	failure error
 	// firstIndex starts the entries that have been replayed without a gap.
 	firstIndex int64
+	// unexpiredGapAge is the log age at firstIndex, or 0 once the entries before that have expired or the operator has accepted the gap.
+	unexpiredGapAge time.Duration
 	// adminTerms ends at view. Only the last one is saved.
 	adminTerms []adminTerm
 	// restoreLimit is that of view.
 	restoreLimit restoreLimit
-	// unconfirmed holds heads of a quorum that were larger than any served tree.
+	// unconfirmed holds heads of a quorum that were larger than any served tree, and those of keepPassedBoundaries.
 	unconfirmed []schema.Head
 	// isCatchingUp is set until a replay first reaches the head of the sources.
 	isCatchingUp bool
@@ -156,12 +158,13 @@ func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
 	if err != nil {
 		return err
 	}
-	defer a.warnAboutOldSources(logEnd) // after the replay, even one that fails
-	witnesses, err = a.checkRecoveries(ctx, logEnd.Tree, witnesses, summary)
+	defer a.warnAboutOldSources(ctx, logEnd) // after the replay, even one that fails
+	remaining, err := a.checkRecoveries(ctx, logEnd.Tree, witnesses, summary)
 	if err != nil {
+		a.keepPassedBoundaries(ctx, logEnd.Tree, witnesses)
 		return err
 	}
-	compared, err := a.compareHeads(ctx, logEnd.Tree, witnesses)
+	compared, err := a.compareHeads(ctx, logEnd.Tree, remaining)
 	if err != nil {
 		return err
 	}
@@ -173,7 +176,7 @@ func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
 			a.isCatchingUp, a.isDirty = false, true
 		}
 	}
-	if err := errors.Join(unreadableErr, compared.unresolvedErr, logEnd.FreshnessErr); err != nil {
+	if err := errors.Join(unreadableErr, compared.unresolvedErr, logEnd.FreshnessErr, a.checkGapExpiry()); err != nil {
 		return fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
 	summary.Consistent = compared.consistent

@@ -490,3 +490,25 @@ func TestUnknownStateVersionAccusesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestPruningMustRespectARetentionThatWasRaisedBeforeExpiry(t *testing.T) {
+	t.Parallel()
+	for _, ageAtRaise := range []time.Duration{0, testRetention} {
+		f, config := newFixture(t), Config{Directory: t.TempDir()}
+		f.SaveSnapshot()
+		snapshotSize := f.GetHead().Size
+		f.advanceAge(ageAtRaise)
+		parameters := *f.Machine.View().Parameters()
+		parameters.Retention = 3 * testRetention
+		f.Execute(f.Sign("admin", &schema.SetParameters{Parameters: parameters}))
+		f.advanceAge(testRetention)
+		testutil.RequireNoError(t, f.Store.Prune(snapshotSize))
+		if ageAtRaise < testRetention {
+			for range 2 {
+				f.expectIncomplete(f.runAudit(config), fmt.Sprint("--accept-gap ", snapshotSize))
+			}
+			f.expectSuccess(f.runAudit(Config{Directory: config.Directory, AcceptedGapEnd: snapshotSize}), snapshotSize)
+		}
+		f.expectSuccess(f.runAudit(config), snapshotSize)
+	}
+}

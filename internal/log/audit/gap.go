@@ -28,7 +28,7 @@ func (a *Auditor) replayRetained(ctx context.Context, tree *logclient.Tree, summ
 		}
 		a.OnEvent(&Gap{Start: a.getSize(), End: head.Size})
 		a.machine, a.view, a.firstIndex, a.isDirty = machine, machine.View(), head.Size, true
-		a.adminTerms, a.restoreLimit = nil, newRestoreLimit(a.view)
+		a.adminTerms, a.restoreLimit, a.unexpiredGapAge = nil, newRestoreLimit(a.view), head.Seal.Age
 		a.recordAdmins()
 	}
 }
@@ -44,4 +44,19 @@ func (a *Auditor) checkGap(tree *logclient.Tree, snapshot *schema.Head) error {
 	return fmt.Errorf("%w: entries %d to %d were pruned before this auditor read them; the last is %v old, and the genesis has a retention of %v; "+
 		"add a mirror that has them as --log, or leave them unchecked with --accept-gap %d",
 		ErrIncomplete, a.getSize(), snapshot.Size-1, age, retention, snapshot.Size)
+}
+
+// checkGapExpiry returns an error unless the skipped entries were older than the retention in force at some replayed seal.
+// The admins may have raised the retention after the snapshot.
+func (a *Auditor) checkGapExpiry() error {
+	if a.unexpiredGapAge == 0 {
+		return nil
+	}
+	if a.firstIndex <= a.AcceptedGapEnd {
+		a.unexpiredGapAge, a.isDirty = 0, true
+		return nil
+	}
+	return fmt.Errorf("the entries before index %d were pruned before they expired; the last is %v old, and the retention is %v; "+
+		"audit a mirror that has them in a new --dir, or leave them unchecked with --accept-gap %d",
+		a.firstIndex, a.view.Seal().Age-a.unexpiredGapAge, a.view.Parameters().Retention, a.firstIndex)
 }

@@ -70,7 +70,8 @@ func (a *Auditor) listWitnesses(chain *verify.Chain, claims []logclient.Claim, f
 		addWithChain(witness{source: "the previous audit", head: a.head, chain: a.chain, isInternal: true}, nil)
 	}
 	for _, head := range a.unconfirmed {
-		witnesses = append(witnesses, witness{source: "an earlier pass", head: &head, isInternal: true})
+		isPassedBoundary := head.Size <= a.getSize() && slices.ContainsFunc(chain.LinksFrom(0), func(link schema.EpochLink) bool { return link.Boundary.Tree == head.Tree })
+		witnesses = append(witnesses, witness{source: "an earlier pass", head: &head, isInternal: true, isBoundary: isPassedBoundary})
 	}
 	for _, link := range chain.LinksFrom(0) {
 		if link.Boundary.Size > a.getSize() {
@@ -105,11 +106,7 @@ type comparison struct {
 // compareHeads checks that each witness is a prefix of tree. It keeps the larger ones for later passes.
 func (a *Auditor) compareHeads(ctx context.Context, tree *logclient.Tree, witnesses []witness) (*comparison, error) {
 	var unconfirmed []schema.Head
-	keep := func(head *schema.Head) {
-		if len(unconfirmed) < maxUnconfirmedHeads && !slices.ContainsFunc(unconfirmed, func(kept schema.Head) bool { return kept.Tree == head.Tree }) {
-			unconfirmed = append(unconfirmed, *head)
-		}
-	}
+	keep := func(head *schema.Head) { unconfirmed = appendUnconfirmed(unconfirmed, head) }
 	if a.head != nil && a.head.Size > tree.Head.Size {
 		keep(tree.Head) // it may be a shorter fork, which a later pass can prove
 	}
@@ -139,6 +136,14 @@ func (a *Auditor) compareHeads(ctx context.Context, tree *logclient.Tree, witnes
 	a.isDirty = a.isDirty || len(unconfirmed)+len(a.unconfirmed) > 0
 	a.unconfirmed = unconfirmed
 	return result, nil
+}
+
+// appendUnconfirmed adds head unless heads is full or has its tree.
+func appendUnconfirmed(heads []schema.Head, head *schema.Head) []schema.Head {
+	if len(heads) == maxUnconfirmedHeads || slices.ContainsFunc(heads, func(kept schema.Head) bool { return kept.Tree == head.Tree }) {
+		return heads
+	}
+	return append(heads, *head)
 }
 
 // compareHead reports whether the head of witness is a prefix of tree, and any misbehaviour that it proves.

@@ -11,10 +11,11 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/evidence"
 	"github.com/lomafreight/septet/internal/log/logclient"
-	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -126,7 +127,7 @@ func (a *Auditor) findLoss(ctx context.Context, tree *logclient.Tree, head *sche
 	if loss == nil || loss.AreAdminsVerified {
 		return loss, ctx.Err()
 	}
-	if err := a.replayAdmins(ctx, tree, summary); err != nil {
+	if err := a.replayAdmins(ctx, tree, summary); err != nil && !isIncomplete(err) {
 		return nil, err
 	}
 	return evidence.FindLoss(tree.Chain, tree.Head, head, records, a.findAdmins), nil
@@ -134,14 +135,21 @@ func (a *Auditor) findLoss(ctx context.Context, tree *logclient.Tree, head *sche
 
 // replayAdmins extends adminTerms over what the sources serve of tree, unless that contradicts the Auditor's head.
 func (a *Auditor) replayAdmins(ctx context.Context, tree *logclient.Tree, summary *Summary) error {
+	if a.head != nil && a.head.Size > tree.Head.Size {
+		return fmt.Errorf("%w: the previous audit has a head of size %d, but the sources serve only %d entries", ErrIncomplete, a.head.Size, tree.Head.Size)
+	}
 	if a.head != nil && tree.CheckPrefix(ctx, a.head.Tree) != nil {
 		return ctx.Err()
 	}
 	err := a.replayRetained(ctx, tree, summary)
-	if err != nil && !errors.Is(err, ErrIncomplete) && !errors.Is(err, logclient.ErrUnavailable) {
+	if err != nil && !isIncomplete(err) {
 		return err
 	}
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), err)
+}
+
+func isIncomplete(err error) bool {
+	return errors.Is(err, ErrIncomplete) || errors.Is(err, logclient.ErrUnavailable)
 }
 
 // isSkipApprovedLater reports whether the admins have signed a prefix of tree that has padding instead of boundary. The record
@@ -155,32 +163,40 @@ func (a *Auditor) isSkipApprovedLater(ctx context.Context, tree *logclient.Tree,
 		if err == nil && a.getSize() < record.Tree.Size {
 			err = a.replayAdmins(ctx, tree, summary)
 		}
-		if err != nil {
+		if lacksAdmins := root == record.Tree.Root && a.getSize() < record.Tree.Size; err != nil && (lacksAdmins || !isIncomplete(err)) {
 			return false, err
 		}
 		admins := cmp.Or(a.findAdmins(&record), &record.Admins) // only the endorsements name the admins of a pruned tree
 		if root == record.Tree.Root && verify.CheckApprovals(admins, record.ApprovalMessage(tree.Chain.GenesisHash()), record.Approvals) == nil {
-			return mayEndInPadding(ctx, tree, boundary.Size)
+			return endsInPadding(ctx, tree, boundary)
 		}
 	}
 	return false, nil
 }
 
-// mayEndInPadding reports whether one of the two entries before size is padding or pruned. The other may be a seal.
-func mayEndInPadding(ctx context.Context, tree *logclient.Tree, size int64) (bool, error) {
-	for index := max(size-2, 0); index < size; index++ {
-		bundle, err := tree.ReadBundle(ctx, index/logstore.TileWidth)
-		if logclient.IsPruned(err) {
-			return true, nil
-		} else if err != nil {
-			return false, err
-		}
-		switch entry, _ := schema.ParseEntry(bundle[index%logstore.TileWidth]); entry.(type) {
-		case *schema.PaddingEntry, *schema.LostEpochsEntry:
-			return true, nil
+// endsInPadding reports whether one of the last two entries of tree within the size of boundary is padding. The other
+// may be a seal. It compares hashes, since the entries may be pruned.
+func endsInPadding(ctx context.Context, tree *logclient.Tree, boundary *schema.Head) (bool, error) {
+	hashes, err := tree.ReadEntryHashes(ctx, max(boundary.Size-2, 0), boundary.Size)
+	if err != nil {
+		return false, err
+	}
+	containsEntry := func(entry schema.Entry) bool {
+		return slices.Contains(hashes, tlog.RecordHash(schema.MarshalEntry(entry)))
+	}
+	return containsEntry(&schema.PaddingEntry{}) || slices.ContainsFunc(tree.Chain.LinksFrom(boundary.Seal.Epoch), func(link schema.EpochLink) bool {
+		return containsEntry(schema.NewLostEpochsEntry(tree.Chain.LinksFrom(0), link.Next.Epoch))
+	}), nil
+}
+
+// keepPassedBoundaries follows an error of checkRecoveries, whose replay may have passed boundaries that tree lacks.
+// It has the next pass compare them again.
+func (a *Auditor) keepPassedBoundaries(ctx context.Context, tree *logclient.Tree, witnesses []witness) {
+	for _, witness := range slices.Backward(witnesses) {
+		if witness.isBoundary && witness.head.Size <= a.getSize() && tree.CheckPrefix(ctx, witness.head.Tree) != nil {
+			a.unconfirmed, a.isDirty = appendUnconfirmed(a.unconfirmed, witness.head), true
 		}
 	}
-	return false, nil
 }
 
 // isSkipped reports whether a recovery has skipped the epoch that boundary ends. The chain keeps that link for good, so

@@ -15,6 +15,7 @@ import (
 	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/internal/log/mirror"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/audittest"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify/verifytest"
@@ -275,4 +276,69 @@ func (f *fixture) recoverWithoutRotation(signer string) string {
 	}
 	f.recoverAfter(dropped, signer)
 	return restored.url
+}
+
+// pruneEntries prunes every entry that precedes the call, and returns the size of the replay start.
+func (f *fixture) pruneEntries() int64 {
+	f.issue("web", 300)
+	f.SaveSnapshot()
+	snapshotSize := f.GetHead().Size
+	f.advanceAge(testRetention + time.Minute)
+	testutil.RequireNoError(f.t, f.Store.Prune(snapshotSize))
+	return snapshotSize
+}
+
+func TestLaterRecoveryApprovesPrunedPadding(t *testing.T) {
+	t.Parallel()
+	for _, lostCertificateCount := range []int{0, 5} { // with 0, only a LostEpochsEntry precedes the seal
+		f, lost := newFixture(t), newFixture(t)
+		for range lostCertificateCount {
+			lost.issue("web", 1)
+		}
+		lost.RotateKey(1)
+		f.SkipEpochs(lost.Log, true)
+		f.issue("web", 1)
+		f.recoverAfter(lost, "admin")
+		snapshotSize := f.pruneEntries()
+		f.expectSuccess(f.runAudit(Config{Directory: t.TempDir()}), snapshotSize)
+	}
+}
+
+func TestLaterRecoveryExcusesNoPrunedFork(t *testing.T) {
+	t.Parallel()
+	f, fork := newFixture(t), newFixture(t)
+	fork.issue("payments", 1)
+	fork.RotateKey(1)
+	f.issue("web", 1)
+	f.RotateKey(1)
+	f.ForgetEpochs(fork.GetChain())
+	f.issue("web", 1)
+	f.recoverAfter(fork, "admin")
+	f.pruneEntries()
+	if o := f.runAudit(Config{Directory: t.TempDir()}); !errors.Is(o.err, ErrMisbehaviour) || len(selectEvents[*Misbehaviour](o)) != 1 {
+		t.Errorf("error is %v with the events %v, expected a fork", o.err, o.events)
+	}
+}
+
+// The first pass replays the padding, and stops before the tree of the later recovery.
+func TestIncompletePassKeepsAnUnapprovedSkip(t *testing.T) {
+	t.Parallel()
+	for _, signer := range []string{"admin", "stranger"} {
+		f, lost, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
+		lost.RotateKey(1)
+		f.SkipEpochs(lost.Log, true)
+		f.issue("web", 600)
+		f.recoverAfter(lost, signer)
+		config.Client = f.NewClient(audittest.EditResponses(f.NewHandler(), func(request *http.Request, response *httptest.ResponseRecorder) {
+			if request.URL.Path == "/tile/entries/004" {
+				response.Code = http.StatusNotFound
+			}
+		}))
+		for range 2 {
+			f.expectIncomplete(runSimulatedAudit(t, config), "")
+		}
+		if o := f.runAudit(config); signer == "admin" && o.err != nil || signer != "admin" && !errors.Is(o.err, ErrMisbehaviour) {
+			t.Errorf("signer %s: error is %v, expected ErrMisbehaviour unless the admin has signed", signer, o.err)
+		}
+	}
 }

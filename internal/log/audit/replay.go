@@ -126,6 +126,9 @@ func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summar
 	if view.Sharing() != a.view.Sharing() && !a.view.AcceptsSharing(view.Sharing()) {
 		a.restoreLimit = newRestoreLimit(view)
 	}
+	if view.Seal().Age-a.unexpiredGapAge >= view.Parameters().Retention {
+		a.unexpiredGapAge = 0
+	}
 	a.view, a.isDirty = view, true
 	a.recordAdmins()
 	return nil

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -27,19 +29,24 @@ func codeRestoreLimit(c *wire.Codec, l *restoreLimit) {
 }
 
 // warnAboutOldSources reports each source from which the cluster could no longer be restored, because the
-// members have since erased signing keys or shares that a recovery cannot replace.
-func (a *Auditor) warnAboutOldSources(logEnd *logclient.LogEnd) {
+// members have since erased signing keys or shares that a recovery cannot replace, and each that predates a recovery.
+func (a *Auditor) warnAboutOldSources(ctx context.Context, logEnd *logclient.LogEnd) {
 	latest := logEnd.Tree.Chain.Latest()
 	for _, claim := range logEnd.Claims {
 		if claim.Err == nil && claim.Chain.Epoch() > latest.Epoch {
 			latest = claim.Chain.Latest()
 		}
 	}
+	withoutRecord := a.Client.ListSourcesWithoutLatestRecovery(ctx, logEnd)
 	for _, claim := range logEnd.Claims {
 		if claim.Err != nil || latest.ByName(claim.Source) != nil {
 			continue
 		}
-		if problem := a.describeRestoreProblem(claim, latest); problem != "" {
+		problem := a.describeRestoreProblem(claim, latest)
+		if problem == "" && claim.Head.Seal.Epoch < latest.Epoch && slices.Contains(withoutRecord, claim.Source) {
+			problem = "lacks the record of the latest admin recovery, which hosts and auditors may need after a restore"
+		}
+		if problem != "" {
 			a.OnEvent(&Warning{claim.Source, fmt.Sprintf("its log of size %d %s; update it with `septet log mirror`", claim.Head.Size, problem)})
 		}
 	}

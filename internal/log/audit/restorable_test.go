@@ -89,3 +89,14 @@ func TestSourceOfStateVersion3IsReportedAfterAChangeOfTheMembers(t *testing.T) {
 	f.CompleteCeremony()
 	f.expectBackupWarning(Config{Directory: t.TempDir()}, backup, "whose keys or members have changed")
 }
+
+func TestSourceWithoutTheLatestRecoveryIsReported(t *testing.T) {
+	t.Parallel()
+	f, backup, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
+	for range 2 {
+		f.Recover("admin")
+		f.expectBackupWarning(config, backup, "lacks the record")
+		backup.Recover("admin")
+		f.expectBackupWarning(config, backup, "")
+	}
+}

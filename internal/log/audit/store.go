@@ -40,6 +40,8 @@ type savedProgress struct {
 	// adminsStartSize starts the last adminTerm.
 	adminsStartSize int64
 	restoreLimit    restoreLimit
+	// unexpiredGapAge is 0 unless restoreLimit is set.
+	unexpiredGapAge time.Duration
 }
 
 func codeProgress(c *wire.Codec, p *savedProgress) {
@@ -47,6 +49,7 @@ func codeProgress(c *wire.Codec, p *savedProgress) {
 	wire.Int64(c, &p.pendingAlertCount)
 	wire.Int64(c, &p.adminsStartSize)
 	wire.Extension(c, &p.restoreLimit, codeRestoreLimit)
+	wire.Extension(c, &p.unexpiredGapAge, schema.WireDuration)
 }
 
 func (s *savedState) Wire(c *wire.Codec) {
@@ -102,7 +105,7 @@ func (a *Auditor) save() error {
 
 func (a *Auditor) encodeState() ([]byte, error) {
 	saved := &savedState{chain: a.chain.Marshal(), head: *a.head, unconfirmed: a.unconfirmed, firstIndex: a.firstIndex}
-	saved.progress = savedProgress{isCatchingUp: a.isCatchingUp, pendingAlertCount: a.pendingAlertCount, restoreLimit: a.restoreLimit}
+	saved.progress = savedProgress{isCatchingUp: a.isCatchingUp, pendingAlertCount: a.pendingAlertCount, restoreLimit: a.restoreLimit, unexpiredGapAge: a.unexpiredGapAge}
 	estimatedLength := len(saved.chain) + 1<<16
 	if a.view != nil {
 		image, err := a.view.BuildImage()
@@ -169,7 +172,7 @@ func (a *Auditor) decodeState(data []byte) error {
 		if err != nil {
 			return err
 		}
-		a.view = a.machine.View()
+		a.view, a.unexpiredGapAge = a.machine.View(), saved.progress.unexpiredGapAge
 		a.restoreLimit = cmp.Or(saved.progress.restoreLimit, newRestoreLimit(a.view))
 		if startSize := saved.progress.adminsStartSize; startSize > 0 {
 			a.adminTerms = []adminTerm{{startSize, a.view.Admins()}}

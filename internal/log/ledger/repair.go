@@ -104,7 +104,9 @@ func (l *Ledger) ListSnapshotNeeds(chain *verify.Chain, age, retention time.Dura
 	l.replayStartSize.Store(replayStartSize)
 	if l.HasReplayStart() {
 		needs.Past = listPruningNeeds(slices.Concat(intact, damaged), age, retention)
-	} else {
+	}
+	// The retention may have been raised before the entries that precede the replay start had expired.
+	if !l.HasReplayStart() || replayStartSize > 0 && !l.precedesRetainedEntries(intact[0], age, retention) {
 		// Any older snapshot is progress, so a cluster without a replay start soon stops transferring.
 		ages := AgeRange{Max: age}
 		if len(intact) > 0 {
@@ -148,11 +150,15 @@ func (l *Ledger) SaveFetchedSnapshot(head *schema.Head, view *state.View) error 
 	return l.removeSnapshots(damaged[:1])
 }
 
-// isReplayStart reports whether a snapshot precedes every retained entry. That holds for the one behind
-// which the log was pruned, under whatever retention. Any other must be older than the current
-// retention, or than the one in its own state if that was since raised.
+// precedesRetainedEntries holds for the snapshot behind which the log was pruned, under whatever retention,
+// and for any that is older than the current retention.
+func (l *Ledger) precedesRetainedEntries(name snapshotName, age, retention time.Duration) bool {
+	return name.size-l.Log.FirstIndex() <= logstore.TileWidth || name.age <= age-retention
+}
+
+// isReplayStart also accepts a snapshot that is older than the retention in its own state, since no peer may have an earlier one.
 func (l *Ledger) isReplayStart(name snapshotName, chain *verify.Chain, age, retention time.Duration) bool {
-	if name.size-l.Log.FirstIndex() <= logstore.TileWidth || name.age <= age-retention {
+	if l.precedesRetainedEntries(name, age, retention) {
 		return true
 	}
 	if name != l.oldestName {

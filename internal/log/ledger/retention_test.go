@@ -109,3 +109,23 @@ func TestReplayStartOutlastsATemporarilyShortRetention(t *testing.T) {
 	f.restartLedger()
 	f.requireRetainedLog(true, "after a restart")
 }
+
+// The snapshot is older than the retention in its own state, and stored entries precede it.
+func TestLedgerNeedsAnEarlierSnapshotAfterTheRetentionIsRaised(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start, later := f.enrollHosts(200), f.enrollHosts(300)
+	f.installSnapshot(later)
+	f.saveSnapshot(later)
+	f.requireError(f.ledger.AbandonBundles(start.head.Size), nil)
+	f.fillTiles()
+	age := later.head.Seal.Age + retention
+	if needs := f.listPastNeeds(age, 4*retention); len(needs) != 1 || !needs[0].Contains(start.head.Seal.Age) {
+		t.Fatalf("the needs are %v, expected one that contains %v", needs, start.head.Seal.Age)
+	}
+	f.requireRetainedLog(true, "although no peer may have an earlier snapshot")
+	f.requireError(f.ledger.SaveFetchedSnapshot(start.head, start.view), nil)
+	if needs := f.listPastNeeds(age, 4*retention); len(needs) > 0 {
+		t.Errorf("the needs are %v, expected none", needs)
+	}
+}

@@ -93,6 +93,29 @@ func (c *Client) FetchRecoveries(ctx context.Context, chain *verify.Chain, skipM
 	return recoveries
 }
 
+// ListSourcesWithoutLatestRecovery returns the sources that serve a prefix of the log, and lack the latest record that another serves.
+func (c *Client) ListSourcesWithoutLatestRecovery(ctx context.Context, logEnd *LogEnd) (sources []string) {
+	claims := slices.DeleteFunc(slices.Clone(logEnd.Claims), func(claim Claim) bool { return claim.Err != nil || !slices.Contains(c.sources, claim.Source) })
+	if len(claims) < 2 {
+		return nil
+	}
+	results := mapConcurrently(claims, func(claim Claim) recoveriesResult { return c.readRecoveries(ctx, claim.Source) })
+	latestTimes, tree := make([]schema.Timestamp, len(claims)), logEnd.Tree
+	for i, result := range results {
+		for _, record := range result.reply.Records {
+			if applied, err := tree.Chain.ApplyRecovery(&record); err == nil && applied == tree.Chain {
+				latestTimes[i] = max(latestTimes[i], record.Terms.Time)
+			}
+		}
+	}
+	for i, claim := range claims {
+		if results[i].err == nil && !results[i].reply.IsPending && latestTimes[i] < slices.Max(latestTimes) && tree.CheckPrefix(ctx, claim.Head.Tree) == nil {
+			sources = append(sources, claim.Source)
+		}
+	}
+	return sources
+}
+
 type recoveriesResult struct {
 	reply protocol.RecoveriesReply
 	err   error

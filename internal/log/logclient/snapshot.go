@@ -154,7 +154,8 @@ func (t *Tree) readSnapshot(ctx context.Context, firstIndex int64, reorder func(
 
 // CheckRetention returns an error unless the entries before a snapshot's view may have been pruned:
 // it is older than its retention, or than one that the admins have set since. So a source cannot
-// withhold younger entries by calling them pruned, unless a quorum helps it.
+// withhold younger entries by calling them pruned, unless a quorum helps it. A raised retention shows only
+// in a replay, so the auditor checks that.
 func (t *Tree) CheckRetention(ctx context.Context, view *state.View) error {
 	age, retention := t.Head.Seal.Age-view.Seal().Age, view.Parameters().Retention
 	if age >= retention {

@@ -255,6 +255,15 @@ func (t *Tree) newHashReader(ctx context.Context) tlog.HashReaderFunc {
 	}
 }
 
+// ReadEntryHashes returns the hashes of the entries from index start to before end, pruned or not.
+func (t *Tree) ReadEntryHashes(ctx context.Context, start, end int64) ([]tlog.Hash, error) {
+	var storedIndexes []int64
+	for index := start; index < end; index++ {
+		storedIndexes = append(storedIndexes, tlog.StoredHashIndex(0, index))
+	}
+	return t.newHashReader(ctx)(storedIndexes)
+}
+
 // GetRoot returns the root that the log had at size.
 func (t *Tree) GetRoot(ctx context.Context, size int64) (tlog.Hash, error) {
 	return tlog.TreeHash(size, t.newHashReader(ctx))
