@@ -1,6 +1,6 @@
 # A second restore lost the record that lets hosts drop an epoch link
 
-Found by an independent tester of restores that skip epochs. No release had it. Open only for a record that no member had completed.
+Found by an independent tester of restores that skip epochs. Open only for a record that no member had completed.
 
 **Symptom.** A machine had stored a dropped link, and had not fetched the first record. After a second restore of the same mirror it failed with
 `cosignature of r2 is invalid under its key of epoch 2` until its state directory was deleted.
