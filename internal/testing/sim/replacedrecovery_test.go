@@ -221,3 +221,46 @@ func checkPartitionedMember(t *testing.T, liarCount int) {
 	cluster.Network.IsBlocked = nil
 	require(t, cluster.WaitUntilServing(30*time.Second, partitioned))
 }
+
+// newReturningEpochsFixture is newReturningEntriesFixture, and first loses another certificate and the key rotations of rotationCount abandoned members.
+func newReturningEpochsFixture(t *testing.T, rotationCount int) (*lossFixture, *protocol.Recover) {
+	t.Helper()
+	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+	f := &lossFixture{Workload: workload, lost: cluster.Replicas[:3], abandoned: cluster.Replicas[3:5], survivors: cluster.Replicas[5:]}
+	crashAll(f.survivors...)
+	workload.Avoid(f.survivors...)
+	workload.Issue()
+	for _, member := range f.abandoned[:rotationCount] {
+		rotate(t, workload, member)
+	}
+	return f, f.loseCertificate(t, 0)
+}
+
+func TestReplacementOfAStalledRecoveryKeepsAReturnedEpoch(t *testing.T) {
+	for _, restartsAfterFetch := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restartsAfterFetch=%t", restartsAfterFetch), func(t *testing.T) {
+			f, first := newReturningEpochsFixture(t, 1)
+			cluster := f.cluster
+			f.stallRecovery(t, first)
+			if restartsAfterFetch {
+				startAll(f.abandoned...)
+				require(t, cluster.RunUntil(20*time.Second, "a learner has fetched entries", func() bool { return f.lost[0].Node.Log().Size() > first.Tree.Size }))
+				crashAll(f.lost...)
+				startAll(f.lost...)
+			}
+			f.waitForReturnedEntries(t)
+			require(t, cluster.RunFor(3*time.Second))
+			for _, learner := range f.lost {
+				if status := learner.Node.Status(); status.LearnerMark == nil || status.HasPendingRecovery {
+					t.Fatalf("%s has LearnerMark %v and HasPendingRecovery %t, expected a mark and no recovery", learner.Name, status.LearnerMark, status.HasPendingRecovery)
+				}
+			}
+			if sendRecoveryCall(t, f.Client, f.lost[:1], first) == nil {
+				t.Fatal("the cancelled recovery is accepted, expected a refusal")
+			}
+			f.replaceRecovery(t, first)
+			startAll(f.survivors[1])
+			waitForMargin(t, cluster, 2)
+		})
+	}
+}
