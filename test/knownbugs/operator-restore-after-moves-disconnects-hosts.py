@@ -5,9 +5,8 @@ With --control the mirror is updated after the moves.
 # Timing-dependent.
 import time
 
-from operator_lib import move_members, set_member_address
+from operator_lib import move_members, restore_mirror, set_member_address
 from restore_lib import ALL_REPLICAS, IS_CONTROL, Cluster, poll_until, run_scenario, wait_until
-from skips_lib import restore_mirror
 
 
 def check_agent_reconnects(cluster: Cluster) -> tuple[bool, str]:
@@ -22,7 +21,7 @@ def check_agent_reconnects(cluster: Cluster) -> tuple[bool, str]:
     wait_until("the agent has followed the moves", lambda: host.resolve_service("web"))
     if IS_CONTROL:
         cluster.update_mirror()
-    restore_mirror(cluster, ALL_REPLICAS)
+    restore_mirror(cluster)
     cluster.run_command("recover", "--accept-loss", "--timeout", "30s")
     time.sleep(15)  # The admins sign the requests of step 4 in docs/auditing.md.
     for number, port in ports.items():

@@ -1,6 +1,7 @@
 """Shared code of the operator-*.py scripts, which use the cluster of restore_lib."""
 import json
 import re
+import time
 from pathlib import Path
 
 from restore_lib import Cluster
@@ -28,3 +29,9 @@ def move_members(cluster: Cluster, ports: dict[int, int]) -> None:
         set_member_address(cluster, number, port)
         cluster.start_replicas([number])
         cluster.wait_until_serving()
+
+
+def restore_mirror(cluster: Cluster) -> None:
+    time.sleep(2)  # A replica saves its head and its size mark once a second.
+    cluster.restore_replicas()
+    time.sleep(2)  # The members exchange their links and learner marks.
