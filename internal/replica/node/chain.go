@@ -51,7 +51,7 @@ func (n *Node) buildHeadUpdate(epoch uint64) *peermsg.HeadUpdate {
 }
 
 func (n *Node) receiveHeadUpdate(update *peermsg.HeadUpdate) error {
-	if n.findLostBoundary(update.Links) != nil {
+	if n.findLostBoundary(update.Links) != nil && !n.provesLaterEpoch(update) {
 		return nil
 	}
 	if err := n.extendChain(update.Links); err != nil {

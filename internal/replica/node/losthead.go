@@ -99,6 +99,17 @@ func (n *Node) findLostBoundary(links []schema.EpochLink) *schema.Head {
 	return nil
 }
 
+// provesLaterEpoch reports whether the recovered epoch has ended, and update.Head is dated after the recovery and follows
+// update.Links. The recovered branch has then ended their epochs too, so replaceDroppedLinks can replace a dropped one.
+func (n *Node) provesLaterEpoch(update *peermsg.HeadUpdate) bool {
+	replayable, head := n.adminRecovery.findReplayableRecovery(), update.Head
+	if replayable == nil || head == nil || head.Seal.Time <= replayable.Terms.Time || n.adminRecovery.store.IsPendingIn(n.chain.Epoch()) {
+		return false
+	}
+	extended, err := n.chain.Extend(update.Links)
+	return err == nil && head.Size >= ledger.GetHeadSize(ledger.GetLastBoundary(extended)) && extended.VerifyHead(head) == nil
+}
+
 // followPeerHead fetches what a peer holds when the target does not lead there: the target's entries may be
 // lost, or a participant has a head that the recovery would give up. Nothing waits for that head, since the peer may lie.
 func (n *Node) followPeerHead(from schema.MemberID, update *peermsg.HeadUpdate) {
