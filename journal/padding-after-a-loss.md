@@ -34,8 +34,6 @@ The first is an [open bug](bug-lost-certificates-stay-valid.md).
 - The CRL lists at most the last 165,000 dropped indexes, for the certificate lifetime of the kept state. A CRL cannot name a range, the
   Workload API carries about 4 MB, and nothing says which dropped indexes were certificates, so no larger bound covers every loss.
   Retiring the root at once would cover it, and would fail every handshake until all instances have renewed. That stays the admins' choice.
-- The size in a key directory is synced periodically. After a power loss of five or more members that also destroys their data, it may lack the last entries,
-  unless a receipt or head shows them.
 - Under state versions 1 and 2 the log is not padded, since entries must replay as before.
 
 ## Cost

@@ -38,6 +38,8 @@ func (m *SizeMark) Wire(c *wire.Codec) {
 type SizeFile struct {
 	Directory disk.FS
 	Name      string
+	// SyncsEachAdvance makes Advance durable without a Sync.
+	SyncsEachAdvance bool
 
 	unsynced atomic.Pointer[SizeMark]
 	failure  atomic.Pointer[error]
@@ -64,10 +66,10 @@ func (f *SizeFile) Replace(mark SizeMark) error {
 	return disk.WriteFile(f.Directory, f.Name, slices.Repeat(mark.encode(), 2), 0o600)
 }
 
-// Advance overwrites the mark without a sync, so it survives the process at once and a power loss after Sync.
+// Advance overwrites the mark, which survives the process at once and a power loss after Sync.
 // If that fails it replaces the file, and fails only if the mark is not stored.
 func (f *SizeFile) Advance(mark SizeMark) error {
-	if err := f.overwrite(mark.encode(), 0, false); err != nil {
+	if err := f.overwrite(mark.encode(), 0, f.SyncsEachAdvance); err != nil {
 		f.failure.Store(&err)
 		if replaceErr := f.Replace(mark); replaceErr != nil {
 			return fmt.Errorf("store %q in the key directory: %w; %w", f.Name, err, replaceErr)

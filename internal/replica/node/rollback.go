@@ -14,6 +14,7 @@ import (
 // The sizeMarks record in the key directory how much the WAL and the log hold. Each is advanced after an append
 // is durable and before anything is signed for it, so a start detects a rollback without the help of a peer.
 type sizeMarks struct {
+	// The mark of the log is synced each time, since a recovery revokes no lost certificate above it.
 	wal, log keystore.SizeFile
 	// peakLog stores peakLogSize, the largest value from which the mark of the log has been lowered. It outlives a
 	// loss of the data directory, and so bounds the branch that a recovery drops.
@@ -24,7 +25,7 @@ type sizeMarks struct {
 func newSizeMarks(keyDirectory disk.FS) *sizeMarks {
 	return &sizeMarks{
 		wal: keystore.SizeFile{Directory: keyDirectory, Name: keystore.WALSizeFileName},
-		log: keystore.SizeFile{Directory: keyDirectory, Name: keystore.LogSizeFileName},
+		log: keystore.SizeFile{Directory: keyDirectory, Name: keystore.LogSizeFileName, SyncsEachAdvance: true},
 
 		peakLog: keystore.SizeFile{Directory: keyDirectory, Name: keystore.PeakLogSizeFileName},
 	}

@@ -25,6 +25,9 @@ type checker struct {
 	commits []commit
 	// votes holds the digest of every vote that an honest member has sent, under its statement without one.
 	votes map[voteKey]schema.Hash
+	// recoveries are those that the admins have signed, and branches what they have dropped.
+	recoveries []signedRecovery
+	branches   []*droppedBranch
 }
 
 type commit struct {
@@ -39,19 +42,26 @@ func (k *checker) checkLogs() {
 			continue
 		}
 		p, log := replica.process, replica.Node.Log()
-		for size := log.Size(); p.checkedSize < size; p.checkedSize++ {
+		for size := log.Size(); p.checkedSize < size && !p.isOnDroppedBranch; p.checkedSize++ {
 			entry, err := log.ReadEntry(p.checkedSize)
 			switch known := int64(len(k.entries)); {
 			case err != nil || p.checkedSize > known:
 				// A snapshot has skipped the entry, or it is pruned or awaits repair.
 			case p.checkedSize == known:
 				k.appendEntry(entry)
-			case !bytes.Equal(entry, k.entries[p.checkedSize]):
+			case bytes.Equal(entry, k.entries[p.checkedSize]):
+			case k.isDroppedEntry(p.checkedSize, entry):
+				p.isOnDroppedBranch = true
+			case k.dropBranch(p.checkedSize):
+				k.appendEntry(entry)
+			default:
 				k.cluster.violate("fork: %s has another entry at index %d", replica.Name, p.checkedSize)
 				return
 			}
 		}
-		k.observeCommit(replica.Node.CommittedSize())
+		if !p.isOnDroppedBranch {
+			k.observeCommit(replica.Node.CommittedSize())
+		}
 		if !replica.hasBeenLearner {
 			replica.hasBeenLearner = replica.Node.Status().LearnerMark != nil
 		}
@@ -87,10 +97,13 @@ func (k *checker) getCommittedSize(at time.Duration) int64 {
 	return k.commits[count-1].size
 }
 
-// checkHead checks a head that a client has accepted: it must be a prefix of the canonical log.
+// checkHead checks a head that a client has accepted: it must be a prefix of the canonical log or of a dropped branch.
 func (k *checker) checkHead(head *schema.Head) {
-	if head.Size > int64(len(k.entries)) {
+	if !k.containsTree(head.Tree) {
 		k.checkLogs()
+	}
+	if k.findDroppedBranch(head.Tree) != nil {
+		return
 	}
 	if head.Size > int64(len(k.entries)) {
 		k.cluster.violate("a client accepted a head of size %d, but no replica had more than %d entries", head.Size, len(k.entries))
@@ -102,6 +115,9 @@ func (k *checker) checkHead(head *schema.Head) {
 
 // checkFreshness checks that an answer includes everything committed MaxStaleness ago.
 func (k *checker) checkFreshness(answer names.Answer) {
+	if branch := k.findDroppedBranch(answer.Head.Tree); branch != nil && k.cluster.Now() > branch.droppedAt+names.MaxStaleness {
+		k.cluster.violate("stale lookup: its head of size %d was dropped at %v", answer.Head.Size, branch.droppedAt)
+	}
 	if required := k.getCommittedSize(k.cluster.Now() - names.MaxStaleness); answer.Head.Size < required {
 		k.cluster.violate("stale lookup: its head has size %d, but %d was committed %v ago", answer.Head.Size, required, names.MaxStaleness)
 	}

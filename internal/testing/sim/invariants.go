@@ -16,7 +16,9 @@ const retiredKeyTimeout = 11 * time.Second
 // An invariantChecker follows the committed log. It checks that a membership activates only with
 // the retained log, that authority ends with its source, and that log age does not gain on real time.
 type invariantChecker struct {
-	cluster     *Cluster
+	cluster *Cluster
+	// isSuspended is set while a recovery may replace the log.
+	isSuspended bool
 	checkedSize int64
 	membership  *schema.Membership
 	// unverifiedMembers have joined, and have not been running since.
@@ -49,9 +51,12 @@ func newInvariantChecker(c *Cluster) *invariantChecker {
 
 func (k *invariantChecker) checkInvariants() {
 	c := k.cluster
+	if k.isSuspended {
+		return
+	}
 	k.observeClocks()
 	for _, replica := range c.Replicas {
-		if replica.Node != nil {
+		if replica.Node != nil && !replica.process.isOnDroppedBranch {
 			k.minRetention = min(k.minRetention, replica.Node.CommittedView().Parameters().Retention)
 			k.observeEpochs(replica)
 			k.checkTransportKeys(replica.process)

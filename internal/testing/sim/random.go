@@ -64,11 +64,7 @@ type randomRun struct {
 //     other two are stopped or go on lying.
 //  5. Convergence: all members return, and must reach the same log and finish any key ceremony.
 func RunRandom(seed uint64, log io.Writer) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("seed %d: panic: %v\n%s", seed, cause, debug.Stack())
-		}
-	}()
+	defer convertPanic(seed, &err)
 	options, duration := Options{Seed: seed, Log: log}, faultPhaseDuration
 	if seed%shortPeriodSeedInterval == 0 {
 		p := schema.DefaultParameters(shortPeriod)
@@ -82,8 +78,19 @@ func RunRandom(seed uint64, log io.Writer) (err error) {
 	return r.runPhases()
 }
 
+// convertPanic, when deferred, stores a panic in err.
+func convertPanic(seed uint64, err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("seed %d: panic: %v\n%s", seed, cause, debug.Stack())
+	}
+}
+
 func (r *randomRun) runPhases() error {
-	for _, phase := range []func() error{r.runBoot, r.runFaults, r.checkMargin, r.runLiveness, r.runConvergence} {
+	return runInOrder(r.runBoot, r.runFaults, r.checkMargin, r.runLiveness, r.runConvergence)
+}
+
+func runInOrder(phases ...func() error) error {
+	for _, phase := range phases {
 		if err := phase(); err != nil {
 			return err
 		}

@@ -62,13 +62,6 @@ func submitSignedRecovery(t *testing.T, client *Client, lost []*Replica, call *p
 	}
 }
 
-func signRecoveryCall(cluster *Cluster, call *protocol.Recover) {
-	call.Approvals = nil
-	for _, key := range cluster.AdminKeys {
-		call.Approvals = append(call.Approvals, schema.Approval{Key: schema.PublicKeyOf(key), Signature: schema.Sign(key, call.ApprovalMessage(cluster.Genesis.Hash()))})
-	}
-}
-
 func sendRecoveryCall(t *testing.T, client *Client, lost []*Replica, call *protocol.Recover) error {
 	t.Helper()
 	var errs []error

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
@@ -197,14 +199,17 @@ func (f *lossFixture) requireRecoveryBesideLiar(t *testing.T) {
 	resetChecker(f.cluster, kept)
 	intercept := f.cluster.Network.Intercept
 	f.cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
-		message, inner := decodePayload(payload)
-		if to == f.abandoned[0] && (isType[*peermsg.HeadUpdate](message) || isType[*peermsg.Published](message) || inner != nil) {
-			return nil // the liar would exit for a batch or a head of the padded log
+		if message, _ := decodePayload(payload); to == f.abandoned[0] && isType[*peermsg.HeadUpdate](message) {
+			return nil // the liar would exit for a head of the padded log
 		}
 		return intercept(from, to, payload)
 	}
 	require(t, submitRecoveryTerms(t, f.Client, f.lost, f.survivors, awaited.Size))
 	require(t, f.cluster.RunUntil(10*time.Second, "the recovered epoch ends", func() bool {
+		if f.abandoned[0].Node == nil { // it has exited for a batch of the recovered branch
+			f.startLiar()
+		}
+		f.abandoned[0].process.isOnDroppedBranch = true
 		return slices.ContainsFunc(f.lost, func(r *Replica) bool { return r.Node.Chain().Epoch() > epoch })
 	}))
 }
@@ -226,6 +231,12 @@ func TestHeadAboveTheLostSizeDoesNotStallARecovery(t *testing.T) {
 
 // The survivor has executed a batch, and receives its head only after the learners have accepted the loss.
 func TestRecoveryKeepsAHeadThatASurvivorCommitsLate(t *testing.T) {
+	t.Run("with a lost size", func(t *testing.T) { recoverBeforeALateHead(t, true) })
+	t.Run("without a lost size", func(t *testing.T) { recoverBeforeALateHead(t, false) })
+}
+
+// recoverBeforeALateHead removes the learners' size marks unless hasLostSize, since they would refuse the recovery otherwise.
+func recoverBeforeALateHead(t *testing.T, hasLostSize bool) {
 	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
 	lost, survivors := cluster.Replicas[:3], cluster.Replicas[5:]
 	survivors[0].Crash()
@@ -234,6 +245,11 @@ func TestRecoveryKeepsAHeadThatASurvivorCommitsLate(t *testing.T) {
 	require(t, cluster.RunUntil(time.Second, "the batch commits", func() bool { return getCommittedHead(survivors[1]).Size > size }))
 	head := getCommittedHead(survivors[1])
 	crashAll(cluster.Replicas...)
+	if !hasLostSize {
+		for _, replica := range lost {
+			require(t, errors.Join(replica.Keys.Remove(keystore.LogSizeFileName), replica.Keys.Sync()))
+		}
+	}
 	startAll(survivors...)
 	restartAsLearners(t, cluster, lost)
 	if saved := getCommittedHead(survivors[1]); saved.Size >= head.Size {
@@ -241,6 +257,9 @@ func TestRecoveryKeepsAHeadThatASurvivorCommitsLate(t *testing.T) {
 	}
 	call := buildRecoveryCall(lost, survivors, 0)
 	call.Terms.Abandoned = listNames(cluster.Replicas[3:5])
+	if hasLostSize {
+		coverDroppedBranch(cluster, call)
+	}
 	require(t, submitSignedRecovery(t, workload.Client, lost, call))
 	sendHead(head, survivors[1])
 	waitForMargin(t, cluster, 0)

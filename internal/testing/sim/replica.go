@@ -10,6 +10,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
+	replicacommit "github.com/lomafreight/septet/internal/replica/commit"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/internal/testing/liar"
@@ -97,7 +98,7 @@ func (r *Replica) Start() {
 	r.Node.Start()
 }
 
-// fail stops a replica that has reported an error. Only an injected fault may cause one.
+// fail stops a replica that has reported an error. Only an injected fault or a dropped branch may cause one.
 func (r *Replica) fail(err error) {
 	if errors.Is(err, node.ErrTruncationDue) { // a process then restarts by itself
 		r.Crash()
@@ -105,7 +106,9 @@ func (r *Replica) fail(err error) {
 		r.cluster.After(time.Millisecond, r.Start)
 		return
 	}
-	if !errors.Is(err, memdisk.ErrPowerLoss) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EIO) {
+	r.cluster.checker.checkLogs()
+	isDropped := errors.Is(err, replicacommit.ErrContradictedLog) && r.process.isOnDroppedBranch
+	if !isDropped && !errors.Is(err, memdisk.ErrPowerLoss) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EIO) {
 		r.cluster.violate("%s stopped: %w", r.Name, err)
 	}
 	r.Crash()
@@ -119,6 +122,13 @@ func (r *Replica) Crash() {
 	r.Keys.Crash()
 	r.Data.Crash()
 	r.cluster.After(0, r.cluster.Network.reconnect)
+}
+
+// killProcess ends the process of replica without a power loss, so its unsynced writes stay.
+func killProcess(replica *Replica) {
+	keys, data := replica.Keys.Clone(), replica.Data.Clone()
+	replica.Crash()
+	replica.Keys, replica.Data = keys, data
 }
 
 // Pause suspends the process for duration, which replaces the rest of an earlier pause. Its connections stay open.
@@ -182,8 +192,9 @@ type process struct {
 	connections
 	processor
 	// checkedSize is how much of its log the checker has seen.
-	checkedSize int64
-	lastPayload []byte
+	checkedSize       int64
+	isOnDroppedBranch bool
+	lastPayload       []byte
 	// signingKeyTimes holds when the checker first saw each signing key in its directory.
 	signingKeyTimes map[schema.PublicKey]time.Duration
 }

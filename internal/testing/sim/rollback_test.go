@@ -18,13 +18,6 @@ import (
 	"github.com/lomafreight/septet/internal/testing/memdisk"
 )
 
-// killProcess ends the process of replica without a power loss, so its unsynced writes stay.
-func killProcess(replica *Replica) {
-	keys, data := replica.Keys.Clone(), replica.Data.Clone()
-	replica.Crash()
-	replica.Keys, replica.Data = keys, data
-}
-
 func commitOneBatch(t *testing.T, workload *Workload, replica *Replica) {
 	t.Helper()
 	size := replica.Node.CommittedSize()

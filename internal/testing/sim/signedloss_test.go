@@ -82,7 +82,6 @@ func TestRestoreUsesNoDroppedIndexAndRevokesTheLostCertificates(t *testing.T) {
 		workload.Issue()
 	}
 	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
-	require(t, cluster.RunFor(3*time.Second)) // the key directories are synced before the power loss
 	droppedSize := int64(len(cluster.Entries()))
 
 	restoreBackup()

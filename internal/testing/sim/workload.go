@@ -40,6 +40,9 @@ type Workload struct {
 	// lookupSize is that of the head of the latest answer.
 	lookupSize int64
 	floodCount int
+	// discardedCount counts the receipts that a recovery has removed from Issued. recoveryTime is that of the latest verified one.
+	discardedCount int
+	recoveryTime   schema.Timestamp
 	// registered holds each service's endpoints with the log index that added them.
 	registered [workloadServiceCount][]registration
 }
@@ -196,7 +199,7 @@ func (w *Workload) Drain(timeout time.Duration, replicas ...*Replica) error {
 func (w *Workload) drain(timeout time.Duration, listReplicas func() []*Replica) error {
 	c := w.cluster
 	w.Interval = 0
-	if err := c.RunUntil(timeout, "every request has its certificate", func() bool { return len(w.Issued) == w.StartedCount }); err != nil {
+	if err := c.RunUntil(timeout, "every request has its certificate", func() bool { return len(w.Issued)+w.discardedCount == w.StartedCount }); err != nil {
 		return err
 	}
 	size := int64(len(c.Entries()))

@@ -1,4 +1,4 @@
-// Command sweep runs sim.RunRandom for a range of seeds and prints the failures.
+// Command sweep runs sim.RunRandom or sim.RunRecovery for a range of seeds and prints the failures.
 package main
 
 import (
@@ -23,7 +23,12 @@ func main() {
 	timeout := flag.Duration("timeout", 0, "start no seed after this `duration`; 0 means no limit")
 	failFast := flag.Bool("failfast", false, "start no seed after a failure")
 	verbose := flag.Bool("log", false, "print the faults, the replicas' logs and each failure in full")
+	isRecovery := flag.Bool("recovery", false, "run histories of data loss and admin recovery")
 	flag.Parse()
+	runHistory := sim.RunRandom
+	if *isRecovery {
+		runHistory = sim.RunRecovery
+	}
 	debug.SetGCPercent(400)
 
 	var log io.Writer
@@ -40,7 +45,7 @@ func main() {
 				if offset >= *count || *failFast && failureCount.Load() > 0 {
 					return
 				}
-				if err := sim.RunRandom(*first+offset, log); err != nil {
+				if err := runHistory(*first+offset, log); err != nil {
 					failureCount.Add(1)
 					message := err.Error()
 					if !*verbose {
