@@ -44,6 +44,34 @@ func TestWorkloadGetsTheReloadSignalThatItMissed(t *testing.T) {
 	waitForFile("reloaded")
 }
 
+func TestReloadSignalIsRepeatedOnlyOnceTheProcessHandlesIt(t *testing.T) {
+	const setHandler, awaitRetry = "signal(SIGHUP, lambda *_: os._exit(0)); ", "print(); input(); "
+	for name, script := range map[string]string{
+		"no handler": "signal(SIGHUP, SIG_IGN); print(); input(); signal(SIGHUP, SIG_DFL); " + awaitRetry + setHandler,
+		"blocked signal": setHandler + "pthread_sigmask(SIG_BLOCK, [SIGHUP]); print(); input(); assert sigtimedwait([SIGHUP], 0); " +
+			awaitRetry + "assert not sigpending(); pthread_sigmask(SIG_UNBLOCK, [SIGHUP]); ",
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := &config.Files{ReloadSignal: "HUP", PIDFile: filepath.Join(t.TempDir(), "pid")}
+			workload := exec.CommandContext(t.Context(), "python3", "-uc", "import os; from signal import *; "+script+awaitRetry+"print(); exit(1)")
+			input, output := testutil.Must(workload.StdinPipe()), bufio.NewReader(testutil.Must(workload.StdoutPipe()))
+			testutil.RequireNoError(t, workload.Start())
+			testutil.RequireNoError(t, os.WriteFile(files.PIDFile, []byte(strconv.Itoa(workload.Process.Pid)), 0o600))
+			var signal reloadSignal
+			for attempt, expectsPending := range []bool{true, true, false} {
+				_, err := output.ReadString('\n')
+				testutil.RequireNoError(t, err)
+				testutil.RequireNoError(t, signal.sendSignal(files, attempt > 0))
+				if signal.isPending != expectsPending {
+					t.Errorf("isPending is %t after attempt %d, expected %t", signal.isPending, attempt, expectsPending)
+				}
+				_, _ = input.Write([]byte("\n")) // The next read or Wait reports an exit.
+			}
+			testutil.RequireNoError(t, workload.Wait())
+		})
+	}
+}
+
 func TestReloadSignalIsRepeatedOnlyForTheProcessThatSurvivedIt(t *testing.T) {
 	for name, hasPredecessor := range map[string]bool{"absent pid file": false, "pid file of another process": true} {
 		t.Run(name, func(t *testing.T) {

@@ -45,6 +45,7 @@ func (h *harness) recordLoss(operation *schema.RecordLoss) {
 
 func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
 	h := newServingHarness(t)
+	keptIndex := h.accept(h.sign("h1", makeIssue("kept", "")))
 	keptSize := h.getView().LogSize()
 	lostSize := keptSize + 2*MaxBatchRequests
 	carriedIndex := h.accept(h.sign("h1", makeIssue("carried", "")))
@@ -64,11 +65,12 @@ func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
 	requireEqual(t, "CRL number", h.getView().Publication().Index, lostSize)
 	revocations := listRevocations(h.getView().records.Edit())
 	requireEqual(t, "revoked serial numbers", int64(len(revocations)), lostSize-keptSize)
-	requireEqual(t, "first revoked serial number", revocations[0].Index, carriedIndex)
+	requireEqual(t, "first revoked serial number", revocations[0].Index, carriedIndex) // a lost certificate may have it too
+	requireEqual(t, "revocation of the last kept certificate", h.isRevoked(keptIndex), false)
 
 	h.refuse(schema.Superseded, "admin recovery has since dropped", droppedRequest)
 	h.refuse(schema.Superseded, "already recorded", h.sign("r1", operation))
-	h.accept(h.sign("h1", makeIssue("later", "")))
+	requireEqual(t, "revocation of the next certificate", h.isRevoked(h.accept(h.sign("h1", makeIssue("later", "")))), false)
 }
 
 // A client takes Superseded as proof that its request has not committed, and signs another.

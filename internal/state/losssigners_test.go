@@ -7,20 +7,34 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-func TestUpgradeRecordsALossThatEnoughRemainingAdminsHaveSigned(t *testing.T) {
+// upgradeWithoutAdmin3 returns a loss of 100 entries under state version 2 that signers have signed. It then removes admin3.
+func upgradeWithoutAdmin3(t *testing.T, signers ...string) (*harness, *schema.RecordLoss) {
 	h := newServingHarness(t, useVersion2)
 	keptSize := h.getView().LogSize()
-	operation := h.signRecovery(keptSize, keptSize+100, "admin1", "admin2", "admin3")
+	operation := h.signRecovery(keptSize, keptSize+100, signers...)
 	admins := schema.Admins{Threshold: 2, Keys: []schema.PublicKey{h.deriveKey("admin1"), h.deriveKey("admin2")}}
 	h.accept(h.signAsAdmins(&schema.SetAdmins{Admins: admins}))
 	h.raiseStateVersion()
+	return h, operation
+}
+
+func TestUpgradeRecordsALossThatEnoughRemainingAdminsHaveSigned(t *testing.T) {
+	h, operation := upgradeWithoutAdmin3(t, "admin1", "admin2", "admin3")
+	keptSize := operation.Recovery.Tree.Size
 	h.refuse(schema.Unauthorized, "not the key of an admin", h.sign("r1", h.signRecovery(keptSize, keptSize+100, "admin1", "h1")))
 	h.refuse(schema.Unauthorized, "signed twice", h.sign("r1", h.signRecovery(keptSize, keptSize+100, "admin1", "admin1", "admin3")))
 	h.refuse(schema.Unauthorized, "0 admins have signed", h.sign("r1", h.signRecovery(keptSize, keptSize+100)))
-	h.accept(h.sign("r2", h.signRecovery(keptSize, keptSize+100, "admin1", "admin3")))
-	requireEqual(t, "revocation with a removed signer", h.isRevoked(keptSize+99), false)
 	h.accept(h.sign("r1", operation))
 	requireEqual(t, "revocation of the last dropped index", h.isRevoked(keptSize+99), true)
+}
+
+func TestOneMemberCannotRecordALossThatNeedsARemovedAdmin(t *testing.T) {
+	h, operation := upgradeWithoutAdmin3(t, "admin1", "admin3")
+	earlierRequest := h.sign("h1", makeIssue("earlier", ""))
+	h.accept(h.sign("r1", operation))
+	requireEqual(t, "HasOpenedLoss", h.getView().HasOpenedLoss(&operation.Recovery), false)
+	requireEqual(t, "padding before the next request", h.accept(earlierRequest) >= operation.Recovery.Terms.LostSize, false)
+	h.requireRevoked()
 }
 
 // upgradeWithReplacedSigners returns a loss of 100 entries under state version 2, one of whose two signers is no admin any more.

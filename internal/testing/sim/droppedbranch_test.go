@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -148,6 +149,14 @@ func TestDroppedEntriesDoNotStopAnEmptyReplica(t *testing.T) {
 
 // The dropped branch has a view change in the recovered epoch, and another in the next.
 func TestRecoveryToAnEarlierEpochRepeatsNoView(t *testing.T) {
+	for _, isDroppedLinkKnown := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDroppedLinkKnown=", isDroppedLinkKnown), func(t *testing.T) { recoverToAnEarlierEpoch(t, isDroppedLinkKnown) })
+	}
+}
+
+// recoverToAnEarlierEpoch keeps the checker's votes across the recovery. With isDroppedLinkKnown, the abandoned member
+// runs after the restore and spreads the link from its key directory, so the recovery needs --accept-loss.
+func recoverToAnEarlierEpoch(t *testing.T, isDroppedLinkKnown bool) {
 	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
 	participants, abandoned := cluster.Replicas[:6], cluster.Replicas[6]
 	restoreBackup := createLogBackup(t, participants[0])
@@ -160,13 +169,18 @@ func TestRecoveryToAnEarlierEpochRepeatsNoView(t *testing.T) {
 	rotate(t, workload, abandoned)
 	commitInNextView()
 
-	require(t, abandoned.Keys.Remove("chain")) // so that no participant learns of the dropped epoch
-	require(t, abandoned.Keys.Sync())
+	abandoned.isOutOfService = !isDroppedLinkKnown
 	votes := cluster.checker.votes
 	restoreBackup()
 	cluster.checker.votes = votes
 	abandoned.Crash()
 	call := buildRecoveryCall(participants, participants[:1], 0)
+	if isKnown := participants[0].Node.Chain().Epoch() > call.Terms.Epoch; isKnown != isDroppedLinkKnown {
+		t.Fatalf("isDroppedLinkKnown is %t, expected %t", isKnown, isDroppedLinkKnown)
+	}
+	if isDroppedLinkKnown {
+		call.Terms.Head, call.Terms.Survivors, call.Terms.Abandoned = getCommittedHead(participants[0]), nil, []string{abandoned.Name}
+	}
 	require(t, submitSignedRecovery(t, workload.Client, participants, coverDroppedBranch(cluster, call)))
 	waitForMargin(t, cluster, 1)
 }
