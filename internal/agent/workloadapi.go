@@ -41,6 +41,7 @@ func lookupCaller(settings *config.Workload) (ownership, error) {
 func (i *instance) getWorkloadState() (workloadapi.State, <-chan struct{}) {
 	current, changed := i.watchSnapshot()
 	state := workloadapi.State{Credential: current.credential, RevocationList: current.revocationList, Bundle: current.bundle, Err: i.identity.Err()}
+	state.IsConfirmingList = current.isConfirmingList
 	// The state file's bundle may be older than the one that the workload had before the restart.
 	if list := current.revocationList; !i.isRestored && (list == nil || list.Receipt == nil || current.isConfirmingList) {
 		state.Credential = nil

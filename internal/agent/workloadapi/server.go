@@ -45,6 +45,9 @@ const (
 // AnyID is the UserID or GroupID that matches every caller.
 const AnyID = -1
 
+// errResponseDeferred keeps a stream open, without a response, until a State changes.
+var errResponseDeferred = errors.New("the response is deferred")
+
 // An Instance is a service instance and the callers that may act as it.
 type Instance struct {
 	Name schema.InstanceName
@@ -62,6 +65,10 @@ type State struct {
 	Bundle *verify.Bundle
 	// Err is the error of the latest request for a certificate.
 	Err error
+	// IsConfirmingList says that the agent is waiting, for a bounded time, for a CRL that may revoke Credential.
+	IsConfirmingList bool
+	// IsPending says that the instance awaits a certificate, and that no later one may be a caller's default meanwhile.
+	IsPending bool
 }
 
 // An InstanceSource returns the current instances and a channel that is closed when they are replaced.
@@ -121,7 +128,7 @@ func streamResponses[T proto.Message](stream grpc.ServerStream, getInstances Ins
 		if err == nil && !proto.Equal(response, sent) {
 			sent, err = response, stream.SendMsg(response)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, errResponseDeferred) {
 			return err
 		}
 		reflect.Select(append(events, reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(expiry)}))
@@ -156,6 +163,8 @@ func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVID
 			omission = status.Errorf(codes.PermissionDenied, "the certificate of %s is revoked", name)
 		case time.Now().After(credential.Leaf.NotAfter):
 			omission = status.Errorf(codes.Unavailable, "the certificate of %s expired at %s", name, credential.Leaf.NotAfter.Format(time.RFC3339))
+		case state.IsConfirmingList:
+			return nil, errResponseDeferred
 		default:
 			key, err := x509.MarshalPKCS8PrivateKey(credential.Key)
 			if err != nil {

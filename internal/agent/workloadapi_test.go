@@ -1,0 +1,115 @@
+package agent
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/spiffe/go-spiffe/v2/workloadapi"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A workloadFixture runs a restartable agent with a Workload API.
+type workloadFixture struct {
+	t              *testing.T
+	cluster        *mockcluster.Cluster
+	directory      string
+	hostKey        []byte
+	agent          *agent
+	stopAgent      func()
+	reloadServices func(...config.Service)
+}
+
+func newWorkloadFixture(t *testing.T) *workloadFixture {
+	t.Parallel()
+	directory := testutil.Must(os.MkdirTemp("", "septet")) // t.TempDir exceeds the length of a socket path
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	return &workloadFixture{t: t, cluster: mockcluster.Start(t, time.Hour), directory: directory, hostKey: client.GenerateSigningKey()}
+}
+
+func makeWorkloadService(name string) config.Service {
+	return config.Service{Name: name, Instance: "a", KeyType: "p256", Workload: new(config.Workload)}
+}
+
+func (f *workloadFixture) makeServiceWithFiles(name string) config.Service {
+	service := makeWorkloadService(name)
+	service.Files = &config.Files{Directory: filepath.Join(f.directory, name)}
+	return service
+}
+
+func (f *workloadFixture) startAgent(services ...config.Service) {
+	host := &config.Host{Agent: config.Agent{WorkloadSocket: filepath.Join(f.directory, "socket")}, Services: services}
+	c := testutil.Must(client.New(client.Config{GenesisHash: f.cluster.GenesisHash, Replicas: f.cluster.Addresses, HostKey: f.hostKey, StateFile: filepath.Join(f.directory, "chain")}))
+	a, result := newTestAgent(host, c), make(chan error)
+	f.agent, f.reloadServices = a, addConfigSource(a)
+	ctx, cancel := context.WithCancel(f.t.Context())
+	go func() { result <- a.run(ctx) }()
+	f.stopAgent = sync.OnceFunc(func() {
+		cancel()
+		testutil.RequireNoError(f.t, <-result)
+		c.Close()
+	})
+	f.t.Cleanup(f.stopAgent)
+	waitUntil(f.t, "the Workload API answers", func() bool {
+		_, err := workloadapi.FetchJWTBundles(ctx, workloadapi.WithAddr("unix://"+host.Agent.WorkloadSocket))
+		return status.Code(err) == codes.Unimplemented
+	})
+}
+
+func (f *workloadFixture) fetchHints() (hints []string, err error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	svids, err := workloadapi.FetchX509SVIDs(ctx, workloadapi.WithAddr("unix://"+f.agent.host.Agent.WorkloadSocket))
+	for _, svid := range svids {
+		hints = append(hints, svid.Hint)
+	}
+	return hints, err
+}
+
+func (f *workloadFixture) waitForHints(expectedHints ...string) {
+	f.t.Helper()
+	waitUntil(f.t, "FetchX509SVID returns the expected hints", func() bool {
+		hints, _ := f.fetchHints()
+		return slices.Equal(hints, expectedHints)
+	})
+}
+
+func (f *workloadFixture) expectResponse(expectedCode codes.Code, expectedHints ...string) {
+	f.t.Helper()
+	if hints, err := f.fetchHints(); status.Code(err) != expectedCode || !slices.Equal(hints, expectedHints) {
+		f.t.Errorf("result is %q with error %v, expected %q with code %v", hints, err, expectedHints, expectedCode)
+	}
+}
+
+func (f *workloadFixture) setOutage(isUnavailable bool) {
+	refuseCalls(f.cluster, func(protocol.Message) bool { return isUnavailable })
+}
+
+func TestRestartedAgentWithholdsAnSVIDThatWasRevokedWhileItWasStopped(t *testing.T) {
+	f := newWorkloadFixture(t)
+	service := f.makeServiceWithFiles("web")
+	f.startAgent(service)
+	stored := waitForFiles(t, f.agent.client, service.Files.Directory, 0)
+	f.stopAgent()
+	f.cluster.Revoke(stored.Receipt.Index)
+	refuseCalls(f.cluster, func(message protocol.Message) bool {
+		if hasType[*protocol.GetRevocationList](message) {
+			time.Sleep(500 * time.Millisecond)
+		}
+		return hasType[*protocol.Submit](message)
+	})
+	f.startAgent(service)
+	f.expectResponse(codes.PermissionDenied)
+}
