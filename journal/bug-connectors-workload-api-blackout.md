@@ -14,6 +14,7 @@ the others back for at most 3 s after its start.
 **Options that lost.** Always omitting it would give a caller another default identity for a moment at every start.
 
 **Cost.** If the first instance's issuance takes over 3 s, the caller's default SVID is its second one until then.
+[A later fix](bug-client-restart-changes-default-svid.md) limits that timeout to an instance that a reload adds.
 
 **Test.** `TestCallerGetsOnlyItsUsableCertificates` in `internal/agent/workloadapi`, and
 `TestInstanceWithoutFilesIsNotServedWithTheRootsOfTheStateFile` in `internal/agent` for the timeout.

@@ -52,6 +52,10 @@ type instance struct {
 	startedAt time.Time
 	// isRestored says that the start found a credential, and with it the roots that the workload had last.
 	isRestored bool
+	// isAdded says that a reload has added the instance, so that no caller has had its SVID before the start.
+	isAdded bool
+	// wasRejected is set by observeRejection.
+	wasRejected atomic.Bool
 	// insufficientTrust, unless nil, is what the client held when it could not verify the certificate in the files.
 	insufficientTrust *trustVersion
 	// lateCredential, unless nil, is what a read of the files has found after readTimeout.

@@ -142,6 +142,7 @@ func (a *agent) applyServices(ctx context.Context, services []config.Service) er
 		}
 		// The instance has a copy of its settings, so that it retains no earlier configuration.
 		i := &instance{agent: a, service: &service}
+		i.inheritWorkloadState(outdated[service.InstanceName()], len(previous.instances) > 0)
 		instances[index], added = i, append(added, i)
 		if predecessor := outdated[service.InstanceName()]; predecessor != nil {
 			reads.Go(func() error { i.inheritCredential(predecessor); return nil })

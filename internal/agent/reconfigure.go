@@ -34,6 +34,7 @@ func (a *agent) followConfigSource(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+			a.observeRejections()
 			if err := a.restoreCredentials(ctx); err != nil {
 				return err
 			}

@@ -7,11 +7,13 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/schema"
 )
 
-// firstCredentialTimeout bounds how long a caller waits for its default SVID before it gets its other ones.
+// firstCredentialTimeout bounds how long a caller waits for the SVID of an instance that a reload has added, before it gets its other ones.
 const firstCredentialTimeout = 3 * time.Second
 
 // serveWorkloadAPI gives each instance's credentials to the processes that its settings select.
@@ -49,5 +51,41 @@ func (i *instance) getWorkloadState() (workloadapi.State, <-chan struct{}) {
 	if state.Credential == nil && state.Err == nil && time.Since(i.startedAt) > firstCredentialTimeout {
 		state.Err = errors.New("the cluster has not yet supplied the first certificate and its roots")
 	}
+	switch {
+	case state.Credential != nil: // One that expired while the agent was stopped is pending until its renewal fails.
+		state.IsPending = state.Credential.Leaf.NotAfter.Before(i.startedAt) && state.Err == nil
+	case i.isAdded:
+		state.IsPending = state.Err == nil
+	default: // It may have been a running caller's default SVID before the start.
+		state.IsPending = current.credential != nil || !i.observeRejection()
+	}
 	return state, changed
+}
+
+// observeRejection reports whether the cluster has rejected i, now or at an earlier call. An outage replaces the error of the Identity.
+func (i *instance) observeRejection() bool {
+	rejected := client.FindRejection(i.identity.Err())
+	if rejected != nil && rejected.Refusal.Code != schema.Expired && rejected.Refusal.Code != schema.Superseded { // These apply to one request.
+		i.wasRejected.Store(true)
+	}
+	return i.wasRejected.Load()
+}
+
+// observeRejections records the rejections that no call of the Workload API has observed.
+func (a *agent) observeRejections() {
+	for _, i := range a.instanceSet.Load().instances {
+		if i.service.Workload != nil {
+			i.observeRejection()
+		}
+	}
+}
+
+// inheritWorkloadState precedes the start of i. predecessor may be nil.
+func (i *instance) inheritWorkloadState(predecessor *instance, isReload bool) {
+	if predecessor == nil {
+		i.isAdded = isReload
+	} else if predecessor.getSnapshot().certificate == (certificateSummary{}) {
+		i.isAdded = predecessor.isAdded
+		i.wasRejected.Store(predecessor.wasRejected.Load())
+	}
 }

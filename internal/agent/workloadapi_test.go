@@ -113,3 +113,72 @@ func TestRestartedAgentWithholdsAnSVIDThatWasRevokedWhileItWasStopped(t *testing
 	f.startAgent(service)
 	f.expectResponse(codes.PermissionDenied)
 }
+
+func TestRestartDuringAnOutageKeepsTheDefaultSVID(t *testing.T) {
+	f := newWorkloadFixture(t)
+	withoutFiles, withFiles := makeWorkloadService("web"), f.makeServiceWithFiles("ledger")
+	f.startAgent(withoutFiles, withFiles)
+	waitForFiles(t, f.agent.client, withFiles.Files.Directory, 0)
+	f.stopAgent()
+	f.setOutage(true)
+
+	f.startAgent(withFiles, withoutFiles)
+	f.expectResponse(codes.OK, "ledger/a")
+	f.stopAgent()
+
+	f.startAgent(withoutFiles, withFiles)
+	waitUntil(t, "the wait for a quorum ends", func() bool { return !f.agent.instanceSet.Load().instances[0].getSnapshot().isConfirmingList })
+	f.expectResponse(codes.Unavailable)
+	f.setOutage(false)
+	f.waitForHints("web/a", "ledger/a")
+}
+
+func TestDefaultSVIDThatExpiredWhileTheAgentWasStoppedIsAwaited(t *testing.T) {
+	f := newWorkloadFixture(t)
+	service := f.makeServiceWithFiles("web")
+	f.startAgent(service)
+	stored := waitForFiles(t, f.agent.client, service.Files.Directory, 0)
+	for startOffset, expected := range map[time.Duration]bool{-time.Second: false, time.Second: true} {
+		restarted := &instance{
+			agent: f.agent, identity: f.agent.instanceSet.Load().instances[0].identity, isRestored: true,
+			current: snapshot{credential: stored}, startedAt: stored.Leaf.NotAfter.Add(startOffset),
+		}
+		if state, _ := restarted.getWorkloadState(); state.IsPending != expected {
+			t.Errorf("IsPending is %t for a start at NotAfter + %v, expected %t", state.IsPending, startOffset, expected)
+		}
+	}
+}
+
+func TestInstanceThatAReloadAddsDuringAnOutageDoesNotBlockLaterOnes(t *testing.T) {
+	f := newWorkloadFixture(t)
+	f.startAgent(makeWorkloadService("ledger"))
+	f.waitForHints("ledger/a")
+	f.setOutage(true)
+	replaced := f.agent.instanceSet.Load().replaced
+	f.reloadServices(makeWorkloadService("web"), makeWorkloadService("ledger"))
+	<-replaced
+	f.waitForHints("ledger/a")
+}
+
+func TestRejectedInstanceDoesNotBlockLaterOnesDuringAnOutage(t *testing.T) {
+	f := newWorkloadFixture(t)
+	rejected, granted := makeWorkloadService("web"), f.makeServiceWithFiles("ledger")
+	f.startAgent(granted)
+	waitForFiles(t, f.agent.client, granted.Files.Directory, 0)
+	f.stopAgent()
+	f.cluster.SetFault(func(call mockcluster.Call) {
+		if hasType[*protocol.Submit](call.Message) {
+			call.Reply(mockcluster.Refuse(schema.Unauthorized, "service web is not granted"))
+		} else {
+			call.Serve(call.Reply)
+		}
+	}, 1, 2, 3, 4, 5, 6, 7)
+	f.startAgent(rejected, granted)
+	waitUntil(t, "the rejection is recorded without a caller", f.agent.instanceSet.Load().instances[0].wasRejected.Load)
+	f.setOutage(true)
+	replaced := f.agent.instanceSet.Load().replaced
+	rejected.KeyType = "ed25519" // The new Identity has no error.
+	f.reloadServices(rejected, granted)
+	<-replaced
+	f.expectResponse(codes.OK, "ledger/a")
+}

@@ -154,9 +154,8 @@ func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVID
 	for i, state := range states {
 		name, credential := instances[i].Name, state.Credential
 		switch {
-		case credential == nil && state.Err == nil && len(response.Svids) == 0:
-			// Omitting it would make the caller's default SVID depend on which reply came first.
-			return nil, status.Errorf(codes.Unavailable, "the first certificate of %s is being issued", name)
+		case credential == nil && state.Err == nil:
+			omission = status.Errorf(codes.Unavailable, "the first certificate of %s is being issued", name)
 		case credential == nil:
 			omission = status.Errorf(codes.Unavailable, "%s has no certificate: %v", name, state.Err)
 		case state.RevocationList.IsRevoked(credential.Leaf):
@@ -174,6 +173,9 @@ func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVID
 				SpiffeId: credential.Leaf.URIs[0].String(), X509Svid: credential.Leaf.Raw, X509SvidKey: key,
 				Bundle: encodeBundle(state.Bundle), Hint: name.String(),
 			})
+		}
+		if state.IsPending && len(response.Svids) == 0 {
+			return nil, omission
 		}
 	}
 	if len(response.Svids) == 0 {

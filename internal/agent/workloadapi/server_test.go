@@ -86,8 +86,8 @@ func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
 		"unmapped":      {[]Instance{makeInstance("a", user+1, AnyID, valid)}, codes.PermissionDenied, nil},
 		"revoked":       {[]Instance{makeInstance("a", user, group, revoked)}, codes.PermissionDenied, nil},
 		"expired":       {[]Instance{makeInstance("a", user, group, expired)}, codes.Unavailable, nil},
-		"later pending": {[]Instance{makeInstance("default", user, group, valid), makeInstance("a", user, group, State{})}, codes.OK, []string{"web/default"}},
-		"pending":       {[]Instance{makeInstance("default", user, group, State{}), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
+		"later pending": {[]Instance{makeInstance("default", user, group, valid), makeInstance("a", user, group, State{IsPending: true})}, codes.OK, []string{"web/default"}},
+		"pending":       {[]Instance{makeInstance("default", user, group, State{IsPending: true}), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
 	} {
 		svids, err := spiffeclient.FetchX509SVIDs(t.Context(), spiffeclient.WithAddr("unix://"+startServer(t, test.instances...)))
 		var hints []string
