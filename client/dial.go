@@ -60,7 +60,7 @@ func (c *Client) OrderEndpoints(endpoints []schema.Endpoint) []schema.Endpoint {
 	return slices.Concat(local, remote)
 }
 
-// lookUpNearby is Lookup, except that the subset of a large service is drawn from the client's datacenter.
+// lookUpNearby is Lookup, except that the subset of a large service is extended with one of the client's datacenter.
 func (c *Client) lookUpNearby(ctx context.Context, service string) ([]schema.Endpoint, error) {
 	answer, err := c.Lookup(ctx, service)
 	// No endpoint is in a datacenter that is not a label.
@@ -71,7 +71,14 @@ func (c *Client) lookUpNearby(ctx context.Context, service string) ([]schema.End
 	defer cancel()
 	lookup := names.LookupFunc(func(query names.Query) (names.Answer, error) { return c.resolver.Load().Resolve(ctx, query) })
 	endpoints, _, err := lookup.LookUpNearby(names.Query{Service: service}, c.config.Datacenter)
-	return endpoints, err
+	if err != nil {
+		return nil, c.addClosure(err)
+	}
+	// LookUpNearby omits the remote endpoints if there are many local ones, all of which may be unreachable.
+	remote := slices.DeleteFunc(slices.Clone(answer.Endpoints), func(endpoint schema.Endpoint) bool {
+		return endpoint.Datacenter == c.config.Datacenter || slices.Contains(endpoints, endpoint)
+	})
+	return slices.Concat(endpoints, remote), nil
 }
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)

@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
 )
 
 // Refuse returns the reply that refuses a call.
@@ -135,6 +136,20 @@ func (c *Cluster) apply(request *schema.Request) bool {
 	}
 	c.nameTrie = editor.Commit()
 	return true
+}
+
+// AddLargeService commits endpoints under state version 2, as members and in the sections of their datacenters.
+func (c *Cluster) AddLargeService(endpoints []schema.Endpoint) {
+	c.EditLog(func(log *verifytest.Log) {
+		editor := c.nameTrie.Edit()
+		for _, endpoint := range endpoints {
+			for _, section := range []nametrie.Section{{Kind: nametrie.Members}, {Kind: nametrie.Local, Label: endpoint.Datacenter}} {
+				leaf := &nametrie.Leaf{Endpoint: endpoint, Section: section}
+				editor.Set(leaf.GetKey(), wire.Marshal(leaf))
+			}
+		}
+		c.nameTrie, log.StateVersion = editor.Commit(), 2
+	})
 }
 
 func (c *Cluster) appendRevocationList(indexes ...int64) {
