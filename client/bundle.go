@@ -79,6 +79,18 @@ func (l *RevocationList) ListAll() []*x509.RevocationList {
 	return lists
 }
 
+// isIssuerRetired reports whether the bundle of l, which may be nil, has retired the root of leaf.
+func (l *RevocationList) isIssuerRetired(leaf *x509.Certificate) bool {
+	if l == nil {
+		return false
+	}
+	if root := l.Bundle.FindIssuer(leaf); root != nil {
+		return root.Status == schema.RootRetired
+	}
+	// A full bundle drops its oldest retired root. One that precedes leaf may not have its root yet.
+	return l.Bundle.Version > leaf.SerialNumber.Int64() && l.Bundle.IsRetired(0)
+}
+
 // attachBundle sets the Root and the Bundle of a verified certificate. A rotation relies on this: it
 // activates a root once every valid certificate was issued with a bundle that has that root.
 func (c *Client) attachBundle(ctx context.Context, certificate *Certificate) error {

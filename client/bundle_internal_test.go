@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/x509"
 	"errors"
 	"math"
@@ -149,5 +150,30 @@ func TestIdentityDistrustsAStoredBundleThatARecoveryHasDropped(t *testing.T) {
 	testutil.RequireNoError(t, identity.client.applyRecovery(log.Recover(4, 5, 6)))
 	if version := identity.selectBundle(credential).Version; version != 0 {
 		t.Errorf("the trusted bundle has version %d, expected 0", version)
+	}
+}
+
+func TestWaitForCredentialSkipsACredentialOfARetiredRoot(t *testing.T) {
+	withRetiredRoot := buildBundle(100, 0, 1, 2)
+	withRetiredRoot.Roots[0].Status, withRetiredRoot.Roots[1].Status = schema.RootRetired, schema.RootRetiring
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for name, test := range map[string]struct {
+		bundle     *verify.Bundle
+		issuerID   byte
+		isReturned bool
+	}{
+		"retired root":            {withRetiredRoot, 0, false},
+		"retiring root":           {withRetiredRoot, 1, true},
+		"active root":             {withRetiredRoot, 2, true},
+		"evicted root":            {buildBundle(100, 2, 3), 1, false},
+		"bundle before that root": {buildBundle(20, 2, 3), 4, true},
+	} {
+		leaf := &x509.Certificate{RawIssuer: []byte{test.issuerID}, SerialNumber: big.NewInt(50), NotAfter: time.Now().Add(time.Hour)}
+		identity := &Identity{client: newOfflineClient(t, verifytest.NewLog(7)), credential: &Credential{Certificate: Certificate{Leaf: leaf}}}
+		identity.client.revocations.list = &RevocationList{RevocationList: new(x509.RevocationList), Bundle: test.bundle}
+		if _, err := identity.WaitForCredential(ctx); (err == nil) != test.isReturned {
+			t.Errorf("%s: error is %v, expected a credential: %t", name, err, test.isReturned)
+		}
 	}
 }

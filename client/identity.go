@@ -160,7 +160,7 @@ func (i *Identity) Err() error {
 	return i.err
 }
 
-// WaitForCredential returns a credential that is neither expired nor revoked, once a quorum has confirmed the
+// WaitForCredential returns a credential that is not expired, revoked or of a retired root, once a quorum has confirmed the
 // client's first CRL. The wait for that ends after 5 seconds without a quorum, or 10 seconds after the client has first reached
 // one. It returns early if the cluster rejects the request, although the Identity keeps trying.
 func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
@@ -172,7 +172,7 @@ func (i *Identity) WaitForCredential(ctx context.Context) (*Credential, error) {
 		credential, err, isClosed, changed := i.credential, i.err, i.isClosed, i.getChangedChannel()
 		i.mutex.Unlock()
 		list, isConfirming, listChanged := i.client.revocations.getState()
-		if credential != nil && time.Now().Before(credential.Leaf.NotAfter) && !list.IsRevoked(credential.Leaf) {
+		if credential != nil && time.Now().Before(credential.Leaf.NotAfter) && !list.IsRevoked(credential.Leaf) && !list.isIssuerRetired(credential.Leaf) {
 			if !isConfirming {
 				return credential, nil
 			}
