@@ -105,11 +105,13 @@ func (c *Client) resolveQuery(ctx context.Context, query Query) (Answer, error) 
 
 // ResolveCached is Resolve without waiting. It returns ErrNotCached where Resolve would wait.
 func (c *Client) ResolveCached(query Query) (Answer, error) {
-	resolver := c.resolver.Load()
-	if resolver == nil {
-		return Answer{}, ErrNotCached
+	answer, err := names.Answer{}, ErrNotCached
+	if resolver := c.resolver.Load(); resolver != nil {
+		answer, err = resolver.Lookup(convertQuery(query))
 	}
-	answer, err := resolver.Lookup(convertQuery(query))
+	if err != nil && c.lifetime.Err() != nil { // A closed resolver keeps the error of its last sync, which callers would retry.
+		return Answer{}, ErrClosed
+	}
 	return convertAnswer(answer), err
 }
 

@@ -57,3 +57,27 @@ func TestDialOfALargeServiceIgnoresADatacenterThatIsNotALabel(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	connection.Close()
 }
+
+func TestLookupsAfterCloseDuringAnOutageFailWithErrClosed(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster)
+	testutil.Must(c.Lookup(ctx, "web"))
+	for _, id := range allMembers {
+		cluster.Stop(id)
+	}
+	waitUntil(ctx, t, "Lookup fails with ErrNotFresh", func() bool {
+		_, err := c.Lookup(ctx, "web")
+		return errors.Is(err, client.ErrNotFresh)
+	})
+	c.Close()
+	errorsByMethod := map[string]error{}
+	_, errorsByMethod["Lookup"] = c.Lookup(ctx, "web")
+	_, errorsByMethod["ResolveCached"] = c.ResolveCached(client.Query{Service: "web"})
+	_, errorsByMethod["Dial"] = c.Dial(ctx, "web")
+	_, errorsByMethod["GetRevocationList"] = c.GetRevocationList(ctx)
+	for method, err := range errorsByMethod {
+		if !errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrNotFresh) {
+			t.Errorf("error of %s is %v, expected only ErrClosed", method, err)
+		}
+	}
+}
