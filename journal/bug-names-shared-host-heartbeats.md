@@ -23,7 +23,7 @@ other's endpoints needs a shared directory, misses a paused process, and races w
 After a restart of a program, each endpoint returns with its own registration, within the host's rate limit, where one request
 restored all. A host can have 1,024 senders, standbys included. None of this was measured at 40,000 hosts. State versions 1 and 2 keep the bug.
 
-**Not covered.** Two agents with one key share a mark. An agent is no standby: if a program registers the agent's instance and exits, the agent's
-next endpoint check restores it. A process beyond the three standbys of an endpoint counts again from its next renewal.
+**Not covered.** Two agents with one key share a mark. The rule for standbys was [replaced later](bug-senders-dropped-standbys.md).
+
 **Test.** `TestProcessesWithOneHostKeyKeepOnlyTheirOwnEndpoints` on real processes, `TestProcessesWithOneHostKeyLeaveTheirServiceSeparately`
 in the simulator, and `internal/state/sender_test.go`.

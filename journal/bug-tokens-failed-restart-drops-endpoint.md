@@ -1,4 +1,4 @@
-# A program from before state version 3 was no standby (partly open)
+# A program from before state version 3 was no standby
 
 **Found by** an independent tester of upgrades. It began with [sender IDs](bug-names-shared-host-heartbeats.md).
 
@@ -14,11 +14,9 @@ The first process's endpoint left DNS at 33 s, and returned with its next renewa
 |---|---|
 | Only switch the ID | Endpoints of `Client.Register`, and those that the rate limit delays, would lose their heartbeats. |
 | Alternate two heartbeats | With a sync every 15 s, each would miss the timeout of 21 s. |
-| Keep the host as a standby for one lease | After every upgrade of a program, the host's agent would keep its dead endpoints in DNS. |
 
 **Cost.** One `Register` for each such identity when the version is raised. Sender IDs have 63 random bits instead of 64.
 
-**What remains.** A program of 17dd522 takes no ID. The endpoint of a direct `Register` or `Issue` gets one only when the program repeats that call.
-`test/knownbugs/tokens-failed-restart-drops-endpoint.py` now shows the first case.
+**Second fix.** That left out programs of 17dd522 and direct calls of `Register` or `Issue`, so [the host is now a standby](bug-senders-dropped-standbys.md) for one lease.
 
 **Tests.** `client.TestProgramTakesASenderIDAndStillMaintainsItsHostAfterTheUpgrade`, `liveness.TestHeartbeatWithHostFlagCountsForItsSenderAndItsHost`.

@@ -96,8 +96,8 @@ func (t *transaction) setEndpoint(target *instance, owner *host, address string,
 	previous, stateVersion := *target, t.cluster.Parameters.StateVersion
 	target.Address, target.Options, target.Standbys = address, options, standbys
 	if options.Get().Sender != previous.Options.Get().Sender || standbys != previous.Standbys {
-		t.countSenderEndpoints(owner, target, 1)
-		t.countSenderEndpoints(owner, &previous, -1)
+		t.countSenderEndpoints(owner, target.subtractSenderIDs(&previous.instanceExtension), 1)
+		t.countSenderEndpoints(owner, previous.subtractSenderIDs(&target.instanceExtension), -1)
 	}
 	target.IsHostDown = owner.isEndpointDown(target)
 	for _, name := range listChangedNames(&previous, target) {
@@ -116,7 +116,7 @@ func (t *transaction) setEndpoint(target *instance, owner *host, address string,
 func (t *transaction) withdrawEndpoint(target *instance) {
 	if target.Address != "" {
 		owner, _ := loadHost(t.records, target.Host)
-		hasSender := target.Options.Get().Sender != 0
+		hasSender := len(target.listSenderIDs()) > 0
 		t.setEndpoint(target, owner, "", nil, standbyList{})
 		if hasSender {
 			t.storeHost(owner)

@@ -47,7 +47,7 @@ type instanceExtension struct {
 	// Options are those of the endpoint, and may be nil. IsHostDown is set if it is monitored and its sender is marked down.
 	Options    *schema.EndpointOptions
 	IsHostDown bool
-	// Standbys are other senders that have registered the same endpoint. They need state version 3.
+	// Standbys need state version 3.
 	Standbys standbyList
 }
 
@@ -168,8 +168,9 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 		return nil, refusal
 	}
 	changesEndpoint := address != "" && (address != target.Address || !options.Equal(target.Options))
+	standbys := t.chooseStandbys(target, host, address, options)
 	refusal = cmp.Or(checkNoApprovals(request), grant.checkName(host, target.Name), grant.checkAddress(address), grant.checkAliases(options),
-		t.checkInstance(request, target, host, changesEndpoint), host.checkSenderLimit(options.Get().Sender))
+		t.checkInstance(request, target, host, changesEndpoint), host.checkSenderLimit(target, options, standbys))
 	if refusal == nil && target.Host == "" && host.InstanceCount >= grant.MaxInstances {
 		refusal = schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", host.Name, host.InstanceCount, host.Group, grant.MaxInstances)
 	}
@@ -193,7 +194,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 			t.chooseTerms(issue, host, grant)
 			t.addCertificate(target, issuedCertificate{t.getNextIndex(), t.makeIssuance().NotAfter, endAge})
 		}
-		if standbys := t.chooseStandbys(target, host, address, options); changesEndpoint || address != "" && standbys != target.Standbys {
+		if changesEndpoint || address != "" && standbys != target.Standbys {
 			t.setEndpoint(target, host, address, options, standbys)
 		} else if address == "" && target.Address != "" && !t.isVersion1() && cmp.Or(grant.checkAddress(target.Address), grant.checkAliases(target.Options)) != nil {
 			t.setEndpoint(target, host, "", nil, standbyList{}) // or the extended lease would outlast its grant

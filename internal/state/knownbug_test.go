@@ -11,3 +11,19 @@ func TestKnownBugLongLossLeavesItsFirstSerialsUnrevoked(t *testing.T) {
 		t.Errorf("the first revoked serial number is %d, so the bug is fixed: invert this test, and remove the known issue", first)
 	}
 }
+
+// An expected failure: 10.0.0.1:1 should leave once the process without a sender ID has ended too, although the host's agent runs.
+// See journal/bug-senders-dropped-standbys.md.
+func TestKnownBugAgentKeepsTheEndpointOfAnUpgradedProgram(t *testing.T) {
+	h := newStandbyHarness(t, 0, firstProgram)
+	h.markSenderDown(firstProgram)
+	h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.9:1")
+}
+
+// An expected failure: 10.0.0.1:1 should return, since firstProgram is up. See journal/bug-senders-dropped-standbys.md.
+func TestKnownBugReplacedAddressDoesNotReturnBeforeItsRenewal(t *testing.T) {
+	h := newStandbyHarness(t, firstProgram)
+	h.accept(h.signAsSender(secondProgram, "a", "10.0.0.1:2"))
+	h.markSenderDown(secondProgram)
+	h.requireAddresses("web-shop", "10.0.0.9:1")
+}

@@ -123,17 +123,18 @@ func (t *transaction) monitorHost(request *VerifiedRequest, record *host) {
 // setDownIndex marks record, which the caller then stores, down by the entry at index, or up if index is 0.
 // A host without a monitored endpoint ceases to be monitored instead.
 func (t *transaction) setDownIndex(record *host, index int64) {
-	monitored := slices.DeleteFunc(t.listLeases(record.Name), func(target *instance) bool { return !target.Options.Get().IsMonitored || target.Options.Sender != 0 })
 	t.deleteDownLeaf(record, sender{DownIndex: record.DownIndex})
-	record.IsMonitored, record.DownIndex = len(monitored) > 0, index
+	record.IsMonitored, record.DownIndex = t.hasHostEndpoint(record), index
 	if !record.IsMonitored {
 		record.DownIndex = 0
 	}
 	t.storeDownLeaf(record, sender{DownIndex: record.DownIndex})
-	for _, target := range monitored {
-		t.setEndpoint(target, record, target.Address, target.Options, target.Standbys)
-		t.storeInstance(target)
-	}
+	t.applySenderMarks(record)
+}
+
+// hasHostEndpoint reports whether an endpoint follows the mark of the host record itself.
+func (t *transaction) hasHostEndpoint(record *host) bool {
+	return slices.ContainsFunc(t.listLeases(record.Name), (*instance).followsHost)
 }
 
 // listMarks returns the senders of h, and the host itself as the sender 0.

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -10,27 +9,84 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// From state version 3 on, an endpoint follows the heartbeats of the programs that have registered it unchanged: its
-// sender, which is the latest, and its standbys. It is down while all are marked. See journal/bug-names-shared-host-heartbeats.md.
+// From state version 3 on, an endpoint follows the heartbeats of its sender, which has registered it last, and of its
+// standbys. It is down while all are marked. The sender 0 is the host. See journal/bug-senders-dropped-standbys.md.
 
-// maxSenders is per host, and maxStandbys per endpoint.
-const maxSenders, maxStandbys = 1024, 3
+const (
+	// maxSenders is per host, and excludes the sender 0.
+	maxSenders = 1024
+	// An endpoint keeps one marked standby per freeSendersPerMarkedStandby further senders that its host may have,
+	// so crash loops do not exhaust maxSenders.
+	freeSendersPerMarkedStandby = 32
+)
 
-// A standbyList is padded with zeros.
-type standbyList [maxStandbys]schema.SenderID
+// A standby is another sender whose latest registration of the endpoint's address was monitored and healthy.
+type standby struct {
+	ID schema.SenderID
+	// LeaseEnd is that of the instance before the next registration.
+	LeaseEnd time.Duration
+}
 
-func wireStandbyList(c *wire.Codec, standbys *standbyList) {
-	for index := range standbys {
-		wire.Uint64(c, &standbys[index])
+func (s *standby) Wire(c *wire.Codec) {
+	wire.Uint64(c, &s.ID)
+	schema.WireDuration(c, &s.LeaseEnd)
+}
+
+// A standbyList is comparable, and is zero if it is empty. Its elements are never modified.
+type standbyList struct{ elements *[]standby }
+
+func makeStandbyList(standbys []standby) standbyList {
+	if len(standbys) == 0 {
+		return standbyList{}
+	}
+	return standbyList{new(standbys)}
+}
+
+func (l standbyList) listElements() []standby {
+	if l.elements == nil {
+		return nil
+	}
+	return *l.elements
+}
+
+func wireStandbyList(c *wire.Codec, list *standbyList) {
+	standbys := list.listElements()
+	if wire.List(c, &standbys, maxSenders+1); c.Decoding() {
+		*list = makeStandbyList(standbys)
 	}
 }
 
-// listSenderIDs returns the standbys of the endpoint, and then its sender.
-func (i *instance) listSenderIDs() []schema.SenderID {
-	if i.Options.Get().Sender == 0 {
-		return nil
+// listSenderIDs returns the sender and the standbys of the endpoint in ascending order, without the sender 0.
+func (e *instanceExtension) listSenderIDs() (ids []schema.SenderID) {
+	if id := e.Options.Get().Sender; id != 0 {
+		ids = append(ids, id)
 	}
-	return slices.DeleteFunc(slices.Concat(i.Standbys[:], []schema.SenderID{i.Options.Sender}), func(id schema.SenderID) bool { return id == 0 })
+	for _, other := range e.Standbys.listElements() {
+		if other.ID != 0 {
+			ids = append(ids, other.ID)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// subtractSenderIDs returns the listSenderIDs of e that other lacks.
+func (e *instanceExtension) subtractSenderIDs(other *instanceExtension) []schema.SenderID {
+	otherIDs := other.listSenderIDs()
+	return slices.DeleteFunc(e.listSenderIDs(), func(id schema.SenderID) bool {
+		_, found := slices.BinarySearch(otherIDs, id)
+		return found
+	})
+}
+
+// followsSender reports whether predicate holds for a standby, or for the sender of a monitored endpoint.
+func (e *instanceExtension) followsSender(predicate func(schema.SenderID) bool) bool {
+	return e.Options.Get().IsMonitored && predicate(e.Options.Sender) ||
+		slices.ContainsFunc(e.Standbys.listElements(), func(other standby) bool { return predicate(other.ID) })
+}
+
+func (i *instance) followsHost() bool {
+	return i.followsSender(func(id schema.SenderID) bool { return id == 0 })
 }
 
 // A sender is in its host's record while it is the sender or a standby of an endpoint.
@@ -107,21 +163,35 @@ func (t *transaction) setSender(record *host, updated sender) {
 	}
 }
 
-// countSenderEndpoints adds change to the counts of the sender and the standbys of target.
-func (t *transaction) countSenderEndpoints(owner *host, target *instance, change int) {
-	for _, id := range target.listSenderIDs() {
+// getDownIndex returns the index of the mark of a sender, or of the host if id is 0. It is 0 without a mark.
+func (h *host) getDownIndex(id schema.SenderID) int64 {
+	if id == 0 {
+		return h.DownIndex
+	}
+	return h.getSender(id).DownIndex
+}
+
+// countSenderEndpoints adds change to the endpoint count of each of ids.
+func (t *transaction) countSenderEndpoints(owner *host, ids []schema.SenderID, change int) {
+	for _, id := range ids {
 		updated := owner.getSender(id)
 		updated.EndpointCount = uint32(int(updated.EndpointCount) + change)
 		t.setSender(owner, updated)
 	}
 }
 
-func (h *host) checkSenderLimit(id schema.SenderID) *schema.Refusal {
-	if _, found := h.findSender(id); id != 0 && !found && len(h.listSenders()) >= maxSenders {
-		return schema.Refuse(schema.Conflict, "host %s has endpoints of %d processes, expected fewer than %d: deregister those of processes that have ended",
-			h.Name, len(h.listSenders()), maxSenders)
+// checkSenderLimit refuses to give target options and standbys if h would then exceed maxSenders.
+func (h *host) checkSenderLimit(target *instance, options *schema.EndpointOptions, standbys standbyList) *schema.Refusal {
+	id := options.Get().Sender
+	if _, found := h.findSender(id); id == 0 || found || len(h.listSenders()) < maxSenders {
+		return nil
 	}
-	return nil
+	droppedIDs := target.subtractSenderIDs(&instanceExtension{Standbys: standbys})
+	if slices.ContainsFunc(droppedIDs, func(dropped schema.SenderID) bool { return h.getSender(dropped).EndpointCount == 1 }) {
+		return nil
+	}
+	return schema.Refuse(schema.Conflict, "host %s has endpoints of %d processes, expected fewer than %d: deregister those of processes that have ended",
+		h.Name, len(h.listSenders()), maxSenders)
 }
 
 // getRequestSender returns the sender of a request for an instance, or 0.
@@ -140,26 +210,41 @@ func refuseSenderVersion() *schema.Refusal {
 	return schema.Refuse(schema.Conflict, "a sender ID needs state version 3")
 }
 
-// chooseStandbys returns the standbys of target after a registration, which are none if that changes more than the sender.
-// A marked one may be only paused, so it stays until its own lease would have ended, or the list overflows.
-func (t *transaction) chooseStandbys(target *instance, owner *host, address string, options *schema.EndpointOptions) (standbys standbyList) {
-	current := target.Options.Get()
-	current.Sender = options.Get().Sender
-	if current.Sender == 0 || address != target.Address || !current.Equal(options) {
-		return standbys
+// chooseStandbys returns the standbys of target after a registration of address, which has not yet extended the lease.
+// It never drops a program that is up. A marked one may be only paused, and the host's heartbeats may be those of
+// an unrelated process, so these stay until their LeaseEnd.
+func (t *transaction) chooseStandbys(target *instance, owner *host, address string, options *schema.EndpointOptions) standbyList {
+	if t.isBeforeVersion3() || address != target.Address {
+		return standbyList{}
 	}
-	ids := slices.DeleteFunc(target.listSenderIDs(), func(id schema.SenderID) bool {
-		other := owner.getSender(id)
-		return id == options.Sender || other.DownIndex != 0 && t.seal.Age-other.LastRequestAge > t.cluster.Parameters.CertificateLifetime
-	})
-	// Those that are up come first, the earliest first, so a crash loop displaces no older process. The latest marks follow.
-	getRank := func(id schema.SenderID) int64 { return cmp.Or(owner.getSender(id).DownIndex, math.MaxInt64) }
-	slices.SortStableFunc(ids, func(a, b schema.SenderID) int { return cmp.Compare(getRank(b), getRank(a)) })
-	copy(standbys[:], ids)
-	return standbys
+	// A request of a client without heartbeats, such as the command line, replaces the host's registration only if it is unhealthy.
+	next := options.Get()
+	replacesOwn := next.Sender != 0 || next.IsMonitored || next.IsUnhealthy
+	var up, marked []standby
+	addCandidate := func(candidate standby) {
+		isMarked := owner.getDownIndex(candidate.ID) != 0
+		switch {
+		case candidate.ID == next.Sender && replacesOwn:
+		case candidate.LeaseEnd < t.seal.Age && (isMarked || candidate.ID == 0):
+		case isMarked:
+			marked = append(marked, candidate)
+		default:
+			up = append(up, candidate)
+		}
+	}
+	for _, candidate := range target.Standbys.listElements() {
+		addCandidate(candidate)
+	}
+	if current := target.Options.Get(); current.IsMonitored && !current.IsUnhealthy {
+		addCandidate(standby{current.Sender, target.LeaseEnd})
+	}
+	slices.SortStableFunc(marked, func(a, b standby) int { return cmp.Compare(owner.getDownIndex(b.ID), owner.getDownIndex(a.ID)) })
+	maxMarkedCount := (maxSenders - len(owner.listSenders())) / freeSendersPerMarkedStandby
+	return makeStandbyList(append(up, marked[:min(len(marked), maxMarkedCount)]...))
 }
 
-// recordSenderRequest outdates the votes against a sender, and may clear a mark that request has seen. The caller then stores record.
+// recordSenderRequest outdates the votes against a sender, and may clear a mark that request has seen.
+// It also clears the host's mark once no endpoint follows that. The caller then stores record.
 func (t *transaction) recordSenderRequest(request *VerifiedRequest, record *host, id schema.SenderID, clearsMark bool) {
 	updated := record.getSender(id)
 	updated.LastRequestAge, record.MonitoredRequestAge = t.seal.Age, cmp.Or(record.MonitoredRequestAge, t.seal.Age)
@@ -167,6 +252,9 @@ func (t *transaction) recordSenderRequest(request *VerifiedRequest, record *host
 	if clearsMark && updated.DownIndex != 0 && request.Sequence > computeMaxSequenceBefore(updated.DownIndex) {
 		t.setSenderDownIndex(record, id, 0)
 		t.applySenderMarks(record)
+	}
+	if record.DownIndex != 0 && !t.hasHostEndpoint(record) {
+		t.setDownIndex(record, 0)
 	}
 }
 
@@ -176,7 +264,7 @@ func (t *transaction) setSenderDownIndex(record *host, id schema.SenderID, index
 	t.setSender(record, updated)
 }
 
-// applySenderMarks updates the endpoints of record after setSenderDownIndex. The caller then stores record.
+// applySenderMarks updates the endpoints of record after a change of its marks. The caller then stores record.
 func (t *transaction) applySenderMarks(record *host) {
 	for _, target := range t.listLeases(record.Name) {
 		if target.IsHostDown != record.isEndpointDown(target) {
@@ -187,10 +275,7 @@ func (t *transaction) applySenderMarks(record *host) {
 }
 
 func (h *host) isEndpointDown(target *instance) bool {
-	if options := target.Options.Get(); !options.IsMonitored || options.Sender == 0 {
-		return options.IsMonitored && h.DownIndex != 0
-	}
-	return !slices.ContainsFunc(target.listSenderIDs(), h.isSenderUp)
+	return target.Options.Get().IsMonitored && !target.followsSender(func(id schema.SenderID) bool { return h.getDownIndex(id) == 0 })
 }
 
 // planMarkSenderUp refuses a request that was made before the mark, which a liar may have withheld.

@@ -93,6 +93,26 @@ func TestProcessesWithOneHostKeyKeepOnlyTheirOwnEndpoints(t *testing.T) {
 	waitForAddresses(t, "shop.svc", "192.0.2.3")
 }
 
+func TestEndpointStaysWhenOtherProcessesThatRegisteredItEnd(t *testing.T) {
+	cluster, _ := startCluster(t, 6*time.Hour)
+	shared := joinHost(t, cluster, "shared", "dc1")
+	shared.configureAgent(formatService("shop", "a", "192.0.2.1:443"))
+	shared.startReadyAgent()
+	shared.startProgram("live", "192.0.2.2:443")
+	waitForAddresses(t, "shop.svc", "192.0.2.1", "192.0.2.2")
+	shared.startProgram("a", "192.0.2.1:443").Close()
+	for index := range 5 {
+		if worker := shared.startProgram("workers", "192.0.2.3:443"); index != 3 {
+			worker.Close()
+		}
+	}
+	// This process ends last, so its endpoint leaves no earlier than the other processes are marked.
+	last := shared.startProgram("last", "192.0.2.4:443")
+	waitForAddresses(t, "shop.svc", "192.0.2.1", "192.0.2.2", "192.0.2.3", "192.0.2.4")
+	last.Close()
+	waitForAddresses(t, "shop.svc", "192.0.2.1", "192.0.2.2", "192.0.2.3")
+}
+
 func TestMovedAgentChangesAndWithdrawsItsEndpointsWithoutARefusal(t *testing.T) {
 	cluster, _ := startCluster(t, 6*time.Hour)
 	original := joinHost(t, cluster, "original", "dc1")

@@ -40,7 +40,7 @@ type lease struct {
 	// address is empty without an endpoint.
 	address string
 	endpointOptions
-	standbys []string
+	standbys []standby
 	endAge   int64
 	// isOptional is set if the endpoint may or may not have been removed by a lapse.
 	isOptional bool
@@ -154,12 +154,12 @@ func (m *nameModel) applyHostRequest(r *request, author *host, age int64) {
 	switch r.tag {
 	case tagIssue, tagRegister:
 		l := m.getLease(r.name)
-		l.holder, l.endAge, l.retentionEndAge, author.instances[r.name] = author, max(l.endAge, age+m.lifetime), age+instanceRetention, true
 		if r.address != "" {
-			l.registerEndpoint(r, age-m.lifetime)
+			m.registerEndpoint(l, r, author, age)
 		} else if m.stateVersion > 1 && !m.grants[author.group].coversEndpoint(l.address, l.aliases) {
 			l.address = ""
 		}
+		l.holder, l.endAge, l.retentionEndAge, author.instances[r.name] = author, max(l.endAge, age+m.lifetime), age+instanceRetention, true
 	case tagRotateHostKey:
 		delete(m.hosts, r.author)
 		m.hosts[r.key] = author

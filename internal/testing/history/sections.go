@@ -72,7 +72,7 @@ func (m *nameModel) markHostsDown(r *request, age int64, quorum int) {
 		case voteCount < quorum:
 		case isSender && h.isSenderUp(id):
 			h.senders[id] = sender{r.index, requestAge}
-		case !isSender && h.downIndex == 0 && slices.ContainsFunc(m.listLeases(h), func(l *lease) bool { return l.address != "" && l.isMonitored && l.sender == "" }):
+		case !isSender && h.downIndex == 0 && slices.ContainsFunc(m.listLeases(h), (*lease).followsHost):
 			h.downIndex = r.index
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 )
 
@@ -26,9 +25,20 @@ func (d *decoder) readOptionalSenderID() string {
 
 // pruneSenders forgets the senders of h that no endpoint refers to.
 func (m *nameModel) pruneSenders(h *host) {
-	maps.DeleteFunc(h.senders, func(id string, _ sender) bool {
-		return !slices.ContainsFunc(m.listLeases(h), func(l *lease) bool { return l.address != "" && (l.sender == id || slices.Contains(l.standbys, id)) })
-	})
+	if len(h.senders) == 0 {
+		return
+	}
+	isUsed := make(map[string]bool, len(h.senders))
+	for _, l := range m.listLeases(h) {
+		if l.address == "" {
+			continue
+		}
+		isUsed[l.sender] = true
+		for _, s := range l.standbys {
+			isUsed[s.id] = true
+		}
+	}
+	maps.DeleteFunc(h.senders, func(id string, _ sender) bool { return !isUsed[id] })
 }
 
 func (h *host) isSenderUp(id string) bool {
@@ -36,32 +46,51 @@ func (h *host) isSenderUp(id string) bool {
 	return found && current.downIndex == 0
 }
 
-func (l *lease) isDown() bool {
-	if l.sender != "" {
-		return l.isMonitored && !l.holder.isSenderUp(l.sender) && !slices.ContainsFunc(l.standbys, l.holder.isSenderUp)
-	}
-	return l.isMonitored && l.holder.downIndex != 0
+// A standby is an earlier sender of an endpoint. An empty id stands for the host.
+type standby struct {
+	id     string
+	endAge int64
 }
 
-// registerEndpoint drops the marked standbys whose last request precedes minRequestAge.
-func (l *lease) registerEndpoint(r *request, minRequestAge int64) {
-	requested, senders := r.options, l.holder.senders
-	requested.sender = l.sender
-	var up, marked []string
-	if r.options.sender != "" && l.sender != "" && r.address == l.address && reflect.DeepEqual(requested, l.endpointOptions) {
-		for _, id := range append(slices.Clone(l.standbys), l.sender) {
-			switch {
-			case id == r.options.sender:
-			case senders[id].downIndex == 0:
-				up = append(up, id)
-			case senders[id].lastRequestAge >= minRequestAge:
-				marked = append(marked, id)
-			}
+func (l *lease) hasStandby(id string) bool {
+	return slices.ContainsFunc(l.standbys, func(s standby) bool { return s.id == id })
+}
+
+func (l *lease) followsHost() bool {
+	return l.address != "" && (l.isMonitored && l.sender == "" || l.hasStandby(""))
+}
+
+func (h *host) getDownIndex(id string) int64 {
+	if id == "" {
+		return h.downIndex
+	}
+	return h.senders[id].downIndex
+}
+
+func (l *lease) isDown() bool {
+	return l.isMonitored && l.holder.getDownIndex(l.sender) != 0 && !slices.ContainsFunc(l.standbys, func(s standby) bool { return l.holder.getDownIndex(s.id) == 0 })
+}
+
+// registerEndpoint applies r, of a slot with age, before it extends l.
+func (m *nameModel) registerEndpoint(l *lease, r *request, author *host, age int64) {
+	var candidates, up, marked []standby
+	if m.slotStateVersion > 2 && r.address == l.address {
+		if candidates = slices.Clone(l.standbys); l.isMonitored && !l.isUnhealthy {
+			candidates = append(candidates, standby{l.sender, l.endAge})
 		}
 	}
-	slices.SortStableFunc(marked, func(a, b string) int { return cmp.Compare(senders[b].downIndex, senders[a].downIndex) })
-	standbys := slices.Concat(up, marked)
-	l.address, l.endpointOptions, l.standbys, l.isOptional = r.address, r.options, standbys[:min(len(standbys), 3)], false
+	for _, s := range candidates {
+		switch {
+		case s.id == r.options.sender && (s.id != "" || r.options.isMonitored || r.options.isUnhealthy):
+		case author.getDownIndex(s.id) == 0 && (s.id != "" || s.endAge >= age):
+			up = append(up, s)
+		case s.endAge >= age:
+			marked = append(marked, s)
+		}
+	}
+	slices.SortStableFunc(marked, func(a, b standby) int { return cmp.Compare(author.getDownIndex(b.id), author.getDownIndex(a.id)) })
+	marked = marked[:min(len(marked), max(0, 1024-len(author.senders))/32)]
+	l.address, l.endpointOptions, l.standbys, l.isOptional = r.address, r.options, slices.Concat(up, marked), false
 }
 
 // applySenderRequest applies a request with a sender to that sender.
@@ -72,4 +101,7 @@ func (m *nameModel) applySenderRequest(r *request, author *host, age int64) {
 		updated.downIndex = 0
 	}
 	author.senders[r.options.sender], author.monitoredRequestAge = updated, cmp.Or(author.monitoredRequestAge, age)
+	if !slices.ContainsFunc(m.listLeases(author), (*lease).followsHost) {
+		author.downIndex = 0
+	}
 }
