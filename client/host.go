@@ -79,6 +79,8 @@ func (c *Client) RotateHostKey(ctx context.Context, newKey ed25519.PrivateKey) (
 	if len(newKey) != ed25519.PrivateKeySize {
 		return nil, invalid.Errorf("new key has %d bytes, expected %d", len(newKey), ed25519.PrivateKeySize)
 	}
+	c.activeRotationCount.Add(1)
+	defer c.activeRotationCount.Add(-1)
 	receipt, err := c.Execute(ctx, &schema.RotateHostKey{NewKey: schema.PublicKeyOf(newKey)}, oldKey, newKey)
 	if err == nil {
 		c.setHostKey(newKey)
@@ -102,10 +104,23 @@ func (c *Client) completeRotation(request *schema.Request, receipt *schema.Recei
 	}
 }
 
+// mayHaveRotated reports whether a RotateHostKey of this client may have retired key, a result of getHostKey.
+// The checks follow the order of a rotation's states, so they miss no concurrent transition.
+func (c *Client) mayHaveRotated(ctx context.Context, key ed25519.PrivateKey) bool {
+	if c.activeRotationCount.Load() > 0 {
+		return true
+	}
+	hasUnknownOutcome := false
+	for range c.pendingHostKeys.Range {
+		hasUnknownOutcome = true
+	}
+	return hasUnknownOutcome && (c.isHostKeyDenied(ctx) || ctx.Err() != nil) || !key.Equal(c.getHostKey())
+}
+
 func (c *Client) setHostKey(key ed25519.PrivateKey) {
-	c.pendingHostKeys.Clear()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.pendingHostKeys.Clear()
 	c.hostKey = key
 	if c.onHostKeyChange != nil {
 		c.onHostKeyChange()

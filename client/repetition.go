@@ -15,7 +15,10 @@ import (
 // errSearchRefused says that a lost withdrawal was given up, since it might undo a later registration.
 var errSearchRefused = errors.New("the replicas refuse to serve the entries that may hold a later registration")
 
-// A redoCluster is a redoLog's access to the recovered cluster. Client implements it.
+// errHostKeyRotated replaces an Unauthorized refusal that a retry with the new host key may not get.
+var errHostKeyRotated = errors.New("the replicas refuse a host key that RotateHostKey may have retired")
+
+// A redoCluster is a redoLog's access to the recovered cluster. redoClient implements it.
 type redoCluster interface {
 	GetReceipt(ctx context.Context, index int64) (*schema.Receipt, schema.Entry, error)
 	getLargerHead(ctx context.Context, size int64) (*schema.Head, error)
@@ -23,6 +26,37 @@ type redoCluster interface {
 	resolveAddress(ctx context.Context, name schema.InstanceName, minSize int64) (string, logPosition, error)
 	signRepetition(head *schema.Head, operation schema.Operation, signers []ed25519.PrivateKey, sequence uint64) (*schema.Request, error)
 	submit(ctx context.Context, head *schema.Head, request *schema.Request, check commitCheck) (*schema.Receipt, error)
+}
+
+// A redoClient serves one attempt, at whose start the client had initialHostKey.
+type redoClient struct {
+	*Client
+	initialHostKey ed25519.PrivateKey
+}
+
+// translateRefusal returns errHostKeyRotated, which leaves the entry due, if a rotation may have caused err, and otherwise err.
+func (c redoClient) translateRefusal(ctx context.Context, err error) error {
+	refusal := getRefusal(err)
+	if rejected := FindRejection(err); rejected != nil {
+		refusal = &rejected.Refusal
+	}
+	if refusal != nil && refusal.Code == schema.Unauthorized && c.mayHaveRotated(ctx, c.initialHostKey) {
+		return errHostKeyRotated
+	}
+	return err
+}
+
+func (c redoClient) GetReceipt(ctx context.Context, index int64) (*schema.Receipt, schema.Entry, error) {
+	receipt, entry, err := c.Client.GetReceipt(ctx, index)
+	return receipt, entry, c.translateRefusal(ctx, err)
+}
+
+func (c redoClient) submit(ctx context.Context, head *schema.Head, request *schema.Request, check commitCheck) (*schema.Receipt, error) {
+	receipt, err := c.Client.submit(ctx, head, request, check)
+	if _, isRotation := request.Operation.(*schema.RotateHostKey); isRotation { // A retry would have the same signers.
+		return receipt, err
+	}
+	return receipt, c.translateRefusal(ctx, err)
 }
 
 // repeatLostRequests runs until the cluster has answered each lost entry, or the client is closed.
@@ -52,7 +86,7 @@ func (c *Client) repeatLostRequest(isRetry bool) (isDone bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	next := c.redo.selectRepetition(c, head)
+	next := c.redo.selectRepetition(redoClient{c, c.getHostKey()}, head)
 	if next == nil {
 		return true, nil
 	}
@@ -63,13 +97,14 @@ func (c *Client) listRecoveries() []*schema.RecoveryRecord { return c.trust.list
 
 // resolveAddress returns the instance's address, even if it is unhealthy, under a head of at least minSize entries that no
 // recovery has dropped. The address is empty if there is none, or if the host may not look it up.
-func (c *Client) resolveAddress(ctx context.Context, name schema.InstanceName, minSize int64) (string, logPosition, error) {
+func (c redoClient) resolveAddress(ctx context.Context, name schema.InstanceName, minSize int64) (string, logPosition, error) {
 	resolver, err := c.startResolver(ctx)
 	if err != nil {
 		return "", logPosition{}, err
 	}
 	lookup := names.LookupFunc(func(query names.Query) (names.Answer, error) { return resolver.Resolve(ctx, query) })
 	answer, err := lookup.LookUpName(names.Query{Service: name.Service, Instance: name.Instance})
+	err = c.translateRefusal(ctx, err)
 	switch refusal := getRefusal(err); {
 	case refusal != nil && refusal.Code == schema.Unauthorized:
 	case err != nil:

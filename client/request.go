@@ -122,8 +122,9 @@ func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation
 	} else {
 		schema.SignRequests(c.config.GenesisHash, signers[0], request)
 	}
+	isHostRequest := signers[0].Equal(c.getHostKey()) // A rotation may complete before the receipt arrives.
 	receipt, err := c.submit(ctx, head, request, check)
-	if err == nil && signers[0].Equal(c.getHostKey()) {
+	if err == nil && isHostRequest {
 		c.redo.recordInstanceChange(request, receipt)
 		c.redo.recordRotation(request, signers, receipt)
 	}
