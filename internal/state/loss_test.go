@@ -209,6 +209,24 @@ func TestOneMemberRevokesNoCertificateWithALossThatWasNeverApplied(t *testing.T)
 	}
 }
 
+func TestOneVoteOpensANonTruncatingLossThatRevokesNoLoggedCertificate(t *testing.T) {
+	for _, hasEntryInLostRange := range []bool{false, true} {
+		h := newServingHarness(t)
+		keptIndex := h.accept(h.sign("h1", makeIssue("kept", "")))
+		keptSize := h.getView().LogSize()
+		operation := h.signRecovery(keptSize, keptSize+100, "admin1", "admin2")
+		if hasEntryInLostRange {
+			h.accept(h.signAsAdmins(&schema.SetGroup{Group: "carried", Grant: makeGrant("carried")}))
+		}
+		h.accept(h.sign("r1", operation))
+		if !h.getView().HasOpenedLoss(&operation.Recovery) {
+			t.Fatalf("HasOpenedLoss is false after one vote with hasEntryInLostRange = %t", hasEntryInLostRange)
+		}
+		requireEqual(t, "revoked serial numbers", len(listRevocations(h.getView().records.Edit())), 100)
+		requireEqual(t, "revocation of the last kept certificate", h.isRevoked(keptIndex), false)
+	}
+}
+
 func TestLossVoteUsesNoDroppedCRLNumber(t *testing.T) {
 	h := newServingHarness(t)
 	operation := h.signTruncation(h.getView().LogSize() + 100)
