@@ -3,8 +3,12 @@
 **Found by** a review of the documented limits. It is open, and the agent cannot fix it.
 
 **Symptom.** With a CRL of about 4 MiB, responses carry the SVIDs and bundles and no CRL. The agent is unready from 3.7 MiB, and says why.
+An independent tester of losses reached it with a loss of 160,000 certificates and then one of 30,000: the CRL had 195,000 entries in 4.26 MB.
 
 **Cause.** A gRPC client refuses a message over 4 MiB by default. The limit is the client's, and the protocol does not tell it to the server.
+
+**Attempt.** A test server sent a CRL of 4.26 MB to a default grpc-go client, plain and with gzip, between two responses without a CRL.
+Both streams ended with `ResourceExhausted`, so the client missed the next response too. With 3.7 MB all responses arrived.
 
 | Option | Why it fails |
 |---|---|
@@ -12,6 +16,8 @@
 | Compress the response | The limit also applies to the decompressed message, and a client need not have a decompressor. |
 | Split the CRL over several responses | Each response replaces the whole state, and a part of a CRL has no valid signature. |
 | Have the replicas sign smaller CRLs | A workload needs all of them, so the response is no shorter. |
+| Shorten the entries | Each has only the serial number and the date, which RFC 5280 requires. |
+| Delete entries of an earlier loss, or revoke fewer lost indexes | Lost certificates would be valid for every verifier, also for those that read `crl.pem`. |
 
 `crl.pem` has the whole list.
 
