@@ -240,7 +240,7 @@ func (r *Resolver) failAttempt(e *exchange, a *attempt, err error) {
 		e.cause = fmt.Errorf("%s: %w", a.member.Name, err)
 	}
 	if e.nonce == nil && !a.isAtRelay && mayBeBehind(err) {
-		r.startFallback()
+		r.requireFallback()
 	}
 	a.hasEnded = true
 	a.finish(err)
@@ -278,7 +278,7 @@ func (r *Resolver) failExchange(e *exchange, summary error) {
 	// The replicas have done no better than the relays, so a fleet does not leave those during an outage.
 	r.relays, r.correctLatency = relayChoice{}, 0
 	if e.nonce == nil {
-		r.nextSyncAt = retryAt
+		r.nextSyncAt, r.isSuspended = retryAt, r.isFallback && !r.isRequired
 		r.failStaleWatches(err)
 		r.finishExchange(err)
 		return

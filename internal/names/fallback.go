@@ -20,17 +20,36 @@ func mayBeBehind(err error) bool {
 	return getRefusal(err) != nil && !errors.Is(err, calling.ErrSaturated) || errors.Is(err, errEarlierEpoch)
 }
 
-// startFallback creates the fallback if no quorum has confirmed the view. It serves the waiting stale lookups and later ones.
+// startFallback creates or resumes the fallback if no quorum has confirmed the view. It serves the waiting stale lookups and later ones.
 func (r *Resolver) startFallback() {
-	if r.isFallback || r.fallback.Load() != nil || !r.hasLostQuorum() {
+	if r.isFallback || r.getActiveFallback() != nil || !r.hasLostQuorum() {
 		return
 	}
-	fallback, _ := NewResolver(ResolverConfig{Scheduler: r.config.Scheduler, Cluster: r.config.Cluster, Random: r.random, MayBeDropped: r.config.MayBeDropped}) // r.random never fails
-	fallback.isFallback = true
-	r.fallback.Store(fallback)
+	if r.fallback.Load() == nil {
+		fallback, _ := NewResolver(ResolverConfig{Scheduler: r.config.Scheduler, Cluster: r.config.Cluster, Random: r.random, MayBeDropped: r.config.MayBeDropped}) // r.random never fails
+		fallback.isFallback = true
+		r.fallback.Store(fallback)
+	}
+	r.fallback.Load().isSuspended = false
 	for _, waiter := range slices.Clone(r.waiters) {
 		r.resolveInFallback(waiter.query)
 	}
+}
+
+// requireFallback is startFallback for a replica that may serve only the fallback, which is then never suspended.
+func (r *Resolver) requireFallback() {
+	r.startFallback()
+	if fallback := r.getActiveFallback(); fallback != nil {
+		fallback.isRequired = true
+	}
+}
+
+// getActiveFallback returns nil if there is no fallback or it is suspended.
+func (r *Resolver) getActiveFallback() *Resolver {
+	if fallback := r.fallback.Load(); fallback != nil && !fallback.isSuspended {
+		return fallback
+	}
+	return nil
 }
 
 func (r *Resolver) hasLostQuorum() bool {
@@ -40,7 +59,7 @@ func (r *Resolver) hasLostQuorum() bool {
 
 // resolveInFallback ends the waiter for query if the fallback gets its record first.
 func (r *Resolver) resolveInFallback(query Query) {
-	if fallback := r.fallback.Load(); fallback != nil && query.AllowStale {
+	if fallback := r.getActiveFallback(); fallback != nil && query.AllowStale {
 		fallback.Resolve(query, func(Answer, error) {
 			// One pass answers all the waiters that a sync has served.
 			if !r.isAnswerScheduled {
@@ -56,7 +75,7 @@ func (r *Resolver) resolveInFallback(query Query) {
 
 // failStaleWatches handles the failure of a sync without a nonce. Each watch that needed it gets its record from the fallback, or else syncError.
 func (r *Resolver) failStaleWatches(syncError error) {
-	fallback := r.fallback.Load()
+	fallback := r.getActiveFallback()
 	for _, w := range r.watches {
 		switch {
 		case w.isInFallback || !r.awaitsStaleRecord(w):

@@ -2,10 +2,12 @@ package names_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -157,5 +159,57 @@ func TestNewResolverBehindARelayNeedsOneReplicaForAStaleLookup(t *testing.T) {
 	f.setDown(false, 7)
 	if answer, err := f.resolve(query); err != nil || !answer.Stale || len(answer.Endpoints) != 2 {
 		t.Errorf("with one replica the result is %+v, %v, expected 2 stale endpoints", answer, err)
+	}
+}
+
+// newFallbackFixture returns a fixture without a quorum, in which a sync that has timed out has started the fallback.
+// It also returns one stale query for each of serviceCount uncached services.
+func newFallbackFixture(t *testing.T, serviceCount int) (f *fixture, queries []names.Query) {
+	f, _ = newRelayFixture(t, 1)
+	endpoints := namestest.MakeServices(serviceCount, 2)
+	f.Commit(endpoints...)
+	for pair := range slices.Chunk(endpoints, 2) {
+		queries = append(queries, names.Query{Service: pair[0].Service, AllowStale: true})
+	}
+	f.requireCurrent("web")
+	f.setDown(true, 1, 2, 3, 4, 5, 6)
+	f.clock.RunFor(7 * time.Second)
+	if _, err := f.resolve(names.Query{Service: "db", AllowStale: true}); err != nil || f.resolver.Status().CachedNames != 1 {
+		t.Fatalf("error is %v and status is %+v, expected an answer that only the fallback caches", err, f.resolver.Status())
+	}
+	return f, queries
+}
+
+// On a slow link, the replies to back-to-back syncs of the fallback would delay every other reply beyond its timeout.
+func TestFailedFallbackSyncsOnlyAfterAnotherTimeout(t *testing.T) {
+	f, queries := newFallbackFixture(t, 80)
+	f.resolver.SetRelays(nil)
+	fallbackRequestCount := 0
+	for _, replica := range f.Replicas {
+		replica.Down, replica.ReplyDelay = false, 10*time.Second
+		replica.AlterRequest = func(request *names.SyncRequest) {
+			if request.Held != nil && !slices.ContainsFunc(request.Held.Selectors, func(s trie.Selector) bool { return !s.Sampled }) {
+				fallbackRequestCount++ // Only the first resolver caches a query with All.
+			}
+		}
+	}
+	for index, query := range queries[1:] {
+		if index == len(queries)/2 {
+			fallbackRequestCount = 0
+		}
+		f.resolver.Resolve(query, func(names.Answer, error) {})
+		f.clock.RunFor(500 * time.Millisecond)
+	}
+	if fallbackRequestCount != 0 {
+		t.Errorf("the fallback has sent %d requests in the last 20 s, expected 0", fallbackRequestCount)
+	}
+	if _, err := f.resolver.Lookup(names.Query{Service: "db", AllowStale: true}); err != nil {
+		t.Errorf("a name that the suspended fallback caches gives %v, expected an answer", err)
+	}
+	f.setDown(true, 1, 2, 3, 4, 5, 6)
+	f.Replicas[6].ReplyDelay = 0
+	f.clock.RunFor(13 * time.Second)
+	if _, err := f.resolve(queries[0]); err != nil || fallbackRequestCount == 0 {
+		t.Errorf("error is %v after %d requests of the fallback, expected an answer from it", err, fallbackRequestCount)
 	}
 }

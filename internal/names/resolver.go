@@ -106,6 +106,9 @@ type Resolver struct {
 	// fallback, unless nil, has isFallback set. See fallback.go.
 	fallback                      atomic.Pointer[Resolver]
 	isFallback, isAnswerScheduled bool
+	// A failed sync suspends a fallback unless isRequired is set: the abandoned replies of two resolvers can saturate
+	// a slow link. A suspended fallback still answers from its cache.
+	isSuspended, isRequired bool
 }
 
 // A waiter is a Resolve call that awaits a sync.
