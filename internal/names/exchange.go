@@ -78,6 +78,9 @@ func (r *Resolver) startExchange() {
 		t.nonce, t.preimage = r.createNonce()
 	}
 	t.added = r.listMisses(base, maxAddedNames)
+	if t.nonce != nil && base.getTTL(now) > 0 && base.refreshError == nil && !r.mustReduce {
+		t.added = r.takeInheritedQueries(base, t.added)
+	}
 	e := &exchange{transition: r.planTransition(t, r.mustReduce), deadline: base.deadline, epoch: r.config.Cluster.Chain().Epoch()}
 	if base.getTTL(now) == 0 {
 		e.deadline = now + MaxStaleness - RefreshInterval
@@ -258,6 +261,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	r.updateCacheLimits(e, verified, r.lastLatency)
 	r.publishView(verified)
 	if e.nonce != nil {
+		r.inheritFallbackQueries()
 		r.closeFallback()
 		if r.config.Heartbeats != nil {
 			r.config.Heartbeats.ObserveSeal(&verified.view.head.Seal)

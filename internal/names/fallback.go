@@ -1,8 +1,10 @@
 package names
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/internal/net/calling"
 )
@@ -11,6 +13,15 @@ import (
 // Without a quorum such a replica may be the only one. A second Resolver, the fallback, then fetches the uncached
 // names of stale lookups and watches. It starts without a head, sends no nonce, and is closed by the next fresh sync.
 // It also serves the stale lookups that would otherwise wait for a sync that continues after replyTimeout.
+
+// maxInheritedPerSync bounds the fallback's names that one refresh adds, so that its reply stays short on a slow link.
+const maxInheritedPerSync = 16
+
+// An inheritedQuery was cached by a fallback that a fresh sync has closed. It is idle at expiry.
+type inheritedQuery struct {
+	query  Query
+	expiry time.Duration
+}
 
 // errEarlierEpoch reports a head that the latest known epoch has superseded.
 var errEarlierEpoch = errors.New("head precedes the end of its epoch")
@@ -122,6 +133,34 @@ func (r *Resolver) lookUpInFallback(query Query) (Answer, error) {
 		return fallback.Lookup(query)
 	}
 	return Answer{}, ErrNotCached
+}
+
+// inheritFallbackQueries queues the names that the fallback caches for takeInheritedQueries, the latest expiry first.
+func (r *Resolver) inheritFallbackQueries() {
+	fallback := r.fallback.Load()
+	if fallback == nil {
+		return
+	}
+	cached := fallback.view.Load()
+	for _, record := range cached.subscribed {
+		expiry, _ := cached.rankRecord(record)
+		r.inheritedQueries = append(r.inheritedQueries, inheritedQuery{record.query, expiry})
+	}
+	slices.SortStableFunc(r.inheritedQueries, func(a, b inheritedQuery) int { return cmp.Compare(b.expiry, a.expiry) })
+	r.inheritedQueries = r.inheritedQueries[:min(len(r.inheritedQueries), maxCachedNames)]
+}
+
+// takeInheritedQueries appends inherited queries that base lacks to added. Each is sent once, so none can make every sync time out.
+func (r *Resolver) takeInheritedQueries(base *view, added []Query) []Query {
+	maxCount := min(len(added)+maxInheritedPerSync, maxAddedNames)
+	for len(r.inheritedQueries) > 0 && len(added) < maxCount {
+		next := r.inheritedQueries[0]
+		r.inheritedQueries = r.inheritedQueries[1:]
+		if next.expiry > r.config.Scheduler.Now() && base.records[next.query] == nil && !slices.Contains(added, next.query) {
+			added = append(added, next.query)
+		}
+	}
+	return added
 }
 
 func (r *Resolver) closeFallback() {

@@ -180,6 +180,25 @@ func newFallbackFixture(t *testing.T, serviceCount int) (f *fixture, queries []n
 	return f, queries
 }
 
+func TestNamesOfTheFallbackStayCachedAfterAFreshSync(t *testing.T) {
+	f, queries := newFallbackFixture(t, 40)
+	for _, query := range queries {
+		if _, err := f.resolve(query); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.setDown(false, 1, 2, 3, 4, 5, 6)
+	f.clock.RunFor(15 * time.Second)
+	f.requireCurrent("web")
+	f.setDown(true, 1, 2, 3, 4, 5, 6, 7)
+	f.clock.RunFor(10 * time.Second)
+	for _, query := range queries {
+		if answer, err := f.resolver.Lookup(query); err != nil || !answer.Stale || len(answer.Endpoints) != 2 {
+			t.Fatalf("%s gives %+v, %v, expected 2 stale endpoints", query.Service, answer, err)
+		}
+	}
+}
+
 // On a slow link, the replies to back-to-back syncs of the fallback would delay every other reply beyond its timeout.
 func TestFailedFallbackSyncsOnlyAfterAnotherTimeout(t *testing.T) {
 	f, queries := newFallbackFixture(t, 80)

@@ -109,6 +109,7 @@ type Resolver struct {
 	// A failed sync suspends a fallback unless isRequired is set: the abandoned replies of two resolvers can saturate
 	// a slow link. A suspended fallback still answers from its cache.
 	isSuspended, isRequired bool
+	inheritedQueries        []inheritedQuery
 }
 
 // A waiter is a Resolve call that awaits a sync.

@@ -1,0 +1,14 @@
+# A fresh sync discarded the names that were cached in an outage
+
+**Found by** an independent tester of the hosts. Before [4fec25b](bug-stale-lookup-waits-for-timed-out-sync.md) it took a replica that is behind.
+
+**Symptom.** Names that an agent had first answered in one outage got SERVFAIL in a second outage without any replica.
+
+**Cause.** Only the fallback resolver cached them, and the fresh sync between the outages closed it.
+
+**Fix.** The resolver queues the fallback's queries, and each refresh of a fresh view adds 16 that are not idle, the latest used first.
+Each is sent once. Adding all in one sync was not built: on a slow link that reply could make the host stale again.
+
+**Cost.** The transfer takes a second for 20 names. A name is still uncached if the next outage begins before its refresh, or if that refresh fails.
+
+**Test.** `names.NamesOfTheFallbackStayCachedAfterAFreshSync`.
