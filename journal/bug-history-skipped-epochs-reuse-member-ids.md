@@ -9,10 +9,7 @@ If the recovery skips epochs, the epoch chain keeps them, and so had two members
 
 **Fix.** A `LostEpochsEntry` carries the highest ID of the chain, and the state continues after it. The auditor checks that value.
 
-**Not changed.** The recovery is still accepted, since a refusal would force a new genesis on a cluster that can sign. One that skips no epoch drops the
-lost links, and their member IDs are then assigned again, as their epoch numbers are. A signature is verified with the key in its membership, never by an ID alone.
-
-That case is **open** (`sim.KnownBugRecoveryWithoutASkipReusesAMemberID`), and no fix has been tried. Neither the kept log nor the terms, which released agents parse,
-hold the dropped IDs. The members would have to store the highest in their key directories and vote on it, as they do on a lost lifetime.
+**Not changed.** The recovery is still accepted, since a refusal would force a new genesis on a cluster that can sign.
+For one that skips no epoch, see [its own file](bug-recovery-without-skip-reuses-member-id.md).
 
 **Test.** `sim.TestRestoreFromBeforeARevertedAdditionReusesNoMemberID`.

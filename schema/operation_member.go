@@ -87,6 +87,16 @@ type ReportLostLifetime struct {
 // Wire implements the canonical encoding.
 func (o *ReportLostLifetime) Wire(c *Codec) { WireDuration(c, &o.Lifetime) }
 
+// ReportLostMemberID votes to skip the member IDs that a dropped branch has assigned. It needs state version 3.
+type ReportLostMemberID struct {
+	controlPriority
+	// LastMemberID is the highest ID that the author had seen assigned before the recovery.
+	LastMemberID MemberID
+}
+
+// Wire implements the canonical encoding.
+func (o *ReportLostMemberID) Wire(c *Codec) { o.LastMemberID.Wire(c) }
+
 // RestoreSharing votes to activate a refresh of the shares that an admin recovery has dropped from the log. It needs state version 3.
 type RestoreSharing struct {
 	controlPriority

@@ -50,6 +50,7 @@ func (s *cluster) Wire(c *wire.Codec) {
 		for i := range s.Replicas {
 			wire.Uint64(c, &s.Replicas[i].RotationSequence)
 			wire.Uint8(c, &s.Replicas[i].RotationPhase)
+			s.Replicas[i].LostMemberID.Wire(c)
 		}
 		s.Loss.Wire(c)
 	}
@@ -122,6 +123,8 @@ type replica struct {
 	RotationSequence uint64
 	// RotationPhase is the member's phase before the last change of the members, or 0. It is coded like RotationSequence.
 	RotationPhase uint8
+	// LostMemberID is the vote of the member's latest ReportLostMemberID, or 0. It is coded like RotationSequence.
+	LostMemberID schema.MemberID
 }
 
 func (r *replica) Wire(c *wire.Codec) {

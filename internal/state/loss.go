@@ -177,6 +177,7 @@ func (t *transaction) advanceLoss() {
 	}
 	recorded := &t.editCluster().Loss
 	recorded.Lifetime, recorded.LifetimeVotes = t.computeLastCertificateEnd()-t.seal.Age, nil
+	t.cluster.clearMemberIDVotes()
 	if !t.haveLostCertificatesExpired() {
 		t.revokeLostSerials()
 	}

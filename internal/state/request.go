@@ -155,6 +155,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planRestoreSharing(request, o)
 	case *schema.ReportLostLifetime:
 		return t.planReportLostLifetime(request, o)
+	case *schema.ReportLostMemberID:
+		return t.planReportLostMemberID(request, o)
 	case *schema.RecordLoss:
 		return t.planRecordLoss(request, o)
 	case *schema.PublishAuthority:

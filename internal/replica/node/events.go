@@ -39,6 +39,7 @@ func (n *Node) handleAppended(batches []*ledger.Batch) {
 	for _, batch := range batches {
 		n.names.AddVersion(batch.View.Names())
 		n.raiseLifetimeMark(batch.View)
+		n.raiseMemberIDMark(batch.View)
 	}
 	n.updateAdminMark()
 	n.committer.AddBatches(batches)

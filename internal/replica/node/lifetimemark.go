@@ -10,6 +10,10 @@ import (
 // A lifetimeMark outlives the log, so it bounds the lifetime of the certificates that a recovery has lost.
 type lifetimeMark struct {
 	keystore.LifetimeMark
+	markWriteState
+}
+
+type markWriteState struct {
 	// isUnsaved is set until the key directory has the mark. nextWrite follows a failed write.
 	isUnsaved bool
 	nextWrite time.Duration
@@ -22,7 +26,7 @@ func (n *Node) loadLifetimeMark() {
 	}
 	isStored := err != nil || mark.Lifetime != 0 // The rewrite removes a flipped bit that the read has corrected.
 	mark.Lifetime = max(mark.Lifetime, n.config.Genesis.Parameters.CertificateLifetime)
-	n.lifetimeMark = lifetimeMark{LifetimeMark: mark, isUnsaved: isStored}
+	n.lifetimeMark = lifetimeMark{mark, markWriteState{isUnsaved: isStored}}
 	n.raiseLifetimeMark(n.executor.GetView()) // a crash may have followed the append
 }
 
@@ -30,13 +34,18 @@ func (n *Node) loadLifetimeMark() {
 func (n *Node) raiseLifetimeMark(view *state.View) {
 	mark := &n.lifetimeMark
 	if lifetime := view.Parameters().CertificateLifetime; lifetime > mark.Lifetime {
-		*mark = lifetimeMark{LifetimeMark: keystore.LifetimeMark{Lifetime: lifetime, LogSize: view.LogSize()}, isUnsaved: true}
+		*mark = lifetimeMark{keystore.LifetimeMark{Lifetime: lifetime, LogSize: view.LogSize()}, markWriteState{isUnsaved: true}}
 	}
+	n.saveMark(&mark.markWriteState, "cannot write the lifetime mark", func() error { return keystore.WriteLifetimeMark(n.config.KeyDirectory, mark.LifetimeMark) })
+}
+
+// saveMark calls write if mark is unsaved and its retry delay has passed.
+func (n *Node) saveMark(mark *markWriteState, failureMessage string, write func() error) {
 	if !mark.isUnsaved || n.scheduler.Now() < mark.nextWrite {
 		return
 	}
-	if err := keystore.WriteLifetimeMark(n.config.KeyDirectory, mark.LifetimeMark); err != nil {
-		n.logger.Warn("cannot write the lifetime mark", "error", err)
+	if err := write(); err != nil {
+		n.logger.Warn(failureMessage, "error", err)
 		mark.nextWrite = n.scheduler.Now() + adminMarkRetryDelay
 		return
 	}

@@ -106,6 +106,7 @@ type Node struct {
 	startup         startup
 	adminRecovery   adminRecovery
 	lifetimeMark    lifetimeMark
+	memberIDMark    memberIDMark
 	diskMaintenance diskMaintenance
 	diskHealth      *diskHealth
 	sizeMarks       *sizeMarks
@@ -141,6 +142,7 @@ func (n *Node) Start() {
 	n.consensus.ListBatchHolders = n.adminRecovery.listBatchHolders
 	n.loadAdminMark()
 	n.loadLifetimeMark()
+	n.loadMemberIDMark()
 	n.discardLostHeads()
 	n.adoptChain()
 	n.committer.Start()

@@ -67,10 +67,13 @@ func (n *Node) findLossOperation() schema.Operation {
 	if mark := &n.lifetimeMark; n.committer.GetView().AcceptsLostLifetime(n.peers.GetSelf(), mark.Lifetime, mark.LogSize) {
 		return &schema.ReportLostLifetime{Lifetime: mark.Lifetime}
 	}
+	if mark := &n.memberIDMark; n.committer.GetView().AcceptsLostMemberID(n.peers.GetSelf(), mark.LastMemberID, mark.LogSize) {
+		return &schema.ReportLostMemberID{LastMemberID: mark.LastMemberID}
+	}
 	return nil
 }
 
-// submitRecordLoss requests the next batch of padding or reports the lost lifetime, unless such a request is unanswered.
+// submitRecordLoss requests the next batch of padding or reports the lost lifetime or member ID, unless such a request is unanswered.
 func (n *Node) submitRecordLoss() {
 	operation := n.findLossOperation()
 	if operation == nil || n.adminRecovery.isRecordingLoss || !n.startup.isComplete() || !n.peers.IsMember() || n.adminRecovery.mustWithholdRecordLoss() {

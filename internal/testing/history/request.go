@@ -210,6 +210,8 @@ func (d *decoder) readOperation(r *request) {
 		d.readSignature()
 	case 52: // RequestResharing
 		d.readFixed(8)
+	case 57: // ReportLostMemberID
+		d.readFixed(2)
 	case tagRecordLoss:
 		r.dropped, r.isTruncating = d.readRecovery()
 	default:

@@ -26,29 +26,6 @@ func TestKnownBugClonedHostReplacesTheEndpointOfTheOriginal(t *testing.T) {
 	}
 }
 
-// The added member should get an unused ID. See journal/bug-history-skipped-epochs-reuse-member-ids.md.
-func TestKnownBugRecoveryWithoutASkipReusesAMemberID(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, 3)
-	restoreBackup, members := createLogBackup(t, cluster.Replicas[0]), cluster.Replicas
-	workload.resolver.Close() // the checker must see no answer from the dropped branch
-	added := replace(t, workload, nil, 1)[7]
-	droppedID := getMembership(cluster).ByName(added.Name).ID
-	replace(t, workload, []*Replica{added}, 0)
-	require(t, cluster.RunFor(12*time.Second)) // the members replace their shares at the next head
-
-	restoreBackup()
-	added.Crash()
-	call := coverDroppedBranch(cluster, buildRecoveryCall(members, members[:1], 1))
-	call.Terms.Survivors = nil
-	require(t, submitSignedRecovery(t, workload.Client, members, call))
-	waitForMargin(t, cluster, 2)
-
-	added = replace(t, &Workload{Client: cluster.NewClient()}, nil, 1)[7]
-	if id := getMembership(cluster).ByName(added.Name).ID; id != droppedID {
-		t.Errorf("%s has ID %d and the dropped member had %d, %s", added.Name, id, droppedID, bugIsFixed)
-	}
-}
-
 // The members should connect and fetch both rotations. See journal/bug-loss-pending-recovery-blocks-next.md.
 func TestKnownBugStalledRecoveryConnectsToNoRotatedMember(t *testing.T) {
 	f, first := newReturningEpochsFixture(t, 2)

@@ -65,3 +65,25 @@ func TestRestoreFromBeforeARevertedAdditionReusesNoMemberID(t *testing.T) {
 		t.Errorf("%s has ID %d, expected 10", added.Name, added.ID)
 	}
 }
+
+func TestRecoveryWithoutASkipReusesNoMemberID(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, 3)
+	restoreBackup, members := createLogBackup(t, cluster.Replicas[0]), cluster.Replicas
+	workload.resolver.Close() // the checker must see no answer from the dropped branch
+	added := replace(t, workload, nil, 1)[7]
+	droppedID := getMembership(cluster).ByName(added.Name).ID
+	replace(t, workload, []*Replica{added}, 0)
+	require(t, cluster.RunFor(12*time.Second)) // the members replace their shares at the next head
+
+	restoreBackup()
+	added.Crash()
+	call := coverDroppedBranch(cluster, buildRecoveryCall(members, members[:1], 1))
+	call.Terms.Survivors = nil
+	require(t, submitSignedRecovery(t, workload.Client, members, call))
+	waitForMargin(t, cluster, 2)
+
+	added = replace(t, &Workload{Client: cluster.NewClient()}, nil, 1)[7]
+	if id := getMembership(cluster).ByName(added.Name).ID; id != droppedID+1 {
+		t.Errorf("%s has ID %d, expected %d", added.Name, id, droppedID+1)
+	}
+}
