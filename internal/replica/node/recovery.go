@@ -283,7 +283,7 @@ func (a *adminRecovery) isRecovering() bool {
 }
 
 // spreadRecords sends the records to every peer while one is pending, and otherwise to those in an earlier
-// epoch, which may be on a dropped branch.
+// epoch or below the boundary of a record, which may be on a dropped branch. A peer can have the links without the records.
 func (a *adminRecovery) spreadRecords() {
 	a.handled = a.handled[:0]
 	if a.isPending() {
@@ -291,7 +291,7 @@ func (a *adminRecovery) spreadRecords() {
 		a.peers.Broadcast(&peermsg.Recoveries{Records: a.store.Records})
 	} else if a.IsDue(&a.nextSend, env.MaintenanceInterval) {
 		for _, other := range a.peers.List() {
-			if a.peers.IsResponsive(other) && other.Announced.Epoch < a.GetChain().Epoch() {
+			if a.peers.IsResponsive(other) && (other.Announced.Epoch < a.GetChain().Epoch() || other.Announced.Size < a.store.GetRecoveredSize()) {
 				a.sendRecords(other)
 			}
 		}
