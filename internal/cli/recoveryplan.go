@@ -241,7 +241,7 @@ func (s *session) offerHeads(memberName string, heads []*schema.Head) (held *sch
 		held, err = s.OfferHead(ctx, memberName, offered)
 		cancel()
 		if err != nil {
-			return nil, &exitError{exitUnavailable, fmt.Errorf("get the head of %s: %w", memberName, err)}
+			return nil, err
 		}
 	}
 	return held, nil
@@ -277,7 +277,8 @@ func (s heldHeadSearch) waitForHeldHead(ctx context.Context, getHead func(member
 		for _, member := range s.members {
 			held, err := getHead(member.Name)
 			if err != nil {
-				return nil, err
+				return nil, &exitError{exitUnavailable, fmt.Errorf("%s has sent no valid head, and may hold the only copy of committed entries; "+
+					"repeat the command, or stop that member and add --abandon %[1]s to give up its data\n%w", member.Name, err)}
 			}
 			if held == nil {
 				continue

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -38,6 +39,21 @@ func TestRecoveryNamesOnlyAHeadThatACorrectMemberHolds(t *testing.T) {
 	}
 	if _, err := findHead(2 * timeout); !strings.Contains(fmt.Sprint(err), "--abandon r7") {
 		t.Errorf("error is %v without a catch-up, expected one that names r7", err)
+	}
+}
+
+func TestRecoveryAdvisesAbandoningAMemberWithAnInvalidHead(t *testing.T) {
+	membership := verifytest.NewLog(7).Chain.Latest()
+	cause := errors.New("1 cosignatures, expected at least 5")
+	search := heldHeadSearch{members: membership.Members, maxFaulty: membership.MaxFaulty()}
+	_, err := search.waitForHeldHead(t.Context(), func(name string) (*schema.Head, error) {
+		if name == "r6" {
+			return nil, cause
+		}
+		return &schema.Head{Tree: schema.Tree{Size: 10}}, nil
+	})
+	if text := fmt.Sprint(err); !strings.Contains(text, "--abandon r6") || !strings.HasSuffix(text, cause.Error()) {
+		t.Errorf("error is %q, expected --abandon r6 and the cause %q", text, cause)
 	}
 }
 
