@@ -58,7 +58,16 @@ func (t *RecoveryTerms) Wire(c *Codec) {
 }
 
 // Wire implements the canonical encoding.
-func (r *Recovery) Wire(c *Codec) {
+func (r *Recovery) Wire(c *Codec) { r.wireFields(c, MaxAdmins) }
+
+// A SubmittedRecovery is a Recovery in a request file or a call. If it drops a change of the admins, it has the
+// approvals of two sets of admins. Its RecoveryRecord and its RecordLoss hold those of one.
+type SubmittedRecovery Recovery
+
+// Wire implements the canonical encoding.
+func (r *SubmittedRecovery) Wire(c *Codec) { (*Recovery)(r).wireFields(c, 2*MaxAdmins) }
+
+func (r *Recovery) wireFields(c *Codec, maxApprovalCount int) {
 	version := uint8(FormatVersion)
 	if r.Terms != nil {
 		version = recoveryTermsVersion
@@ -69,7 +78,7 @@ func (r *Recovery) Wire(c *Codec) {
 	}
 	r.Tree.Wire(c)
 	wire.List(c, &r.Marks, MaxMembers)
-	wire.List(c, &r.Approvals, MaxAdmins)
+	wire.List(c, &r.Approvals, maxApprovalCount)
 	if version == recoveryTermsVersion {
 		if c.Decoding() {
 			r.Terms = new(RecoveryTerms)

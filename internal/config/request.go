@@ -29,7 +29,11 @@ func (f *RequestFile) Wire(c *wire.Codec) {
 	c.Version(schema.FormatVersion)
 	f.GenesisHash.Wire(c)
 	wire.Optional(c, &f.Request)
-	wire.Optional(c, &f.Recovery)
+	recovery := (*schema.SubmittedRecovery)(f.Recovery)
+	wire.Optional(c, &recovery)
+	if c.Decoding() {
+		f.Recovery = (*schema.Recovery)(recovery)
+	}
 	if (f.Request == nil) == (f.Recovery == nil) {
 		c.Fail(errors.New("expected exactly one of a request and a recovery"))
 	}

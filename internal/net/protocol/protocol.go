@@ -289,3 +289,6 @@ type RevocationListQuery struct {
 type Recover struct {
 	schema.Recovery
 }
+
+// Wire implements wire.Message.
+func (m *Recover) Wire(c *wire.Codec) { (*schema.SubmittedRecovery)(&m.Recovery).Wire(c) }

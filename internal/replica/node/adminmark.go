@@ -56,6 +56,9 @@ func (a *adminRecovery) checkAdmins(request *schema.Recovery, view *state.View) 
 	if err := verify.CheckApprovals(view.Admins(), message, approved.Approvals); err != nil {
 		return nil, schema.Refuse(schema.Unauthorized, "recovery: at size %d, %v", view.LogSize(), err)
 	}
+	if count := len(approved.Approvals); count > schema.MaxAdmins { // duplicates, which a record could not encode
+		return nil, schema.Refuse(schema.Unauthorized, "recovery: the admins at size %d have given %d approvals, expected at most %d", view.LogSize(), count, schema.MaxAdmins)
+	}
 	if mark := &a.adminMark; a.keys.Learner != nil && view.LogSize() < mark.LogSize && !a.store.Contains(request) {
 		if err := verify.CheckApprovals(&mark.Admins, message, selectApprovals(request, &mark.Admins)); err != nil {
 			return nil, schema.Refuse(schema.Unauthorized, "recovery: %s has seen a change of the admins after size %d, so the later admins must sign too: %v",
