@@ -242,7 +242,8 @@ func (t *trustStore) applyRecovery(record *schema.RecoveryRecord) (logLoss, erro
 	if err != nil {
 		return logLoss{}, err
 	}
-	t.chain, t.recoveries = chain, append(t.recoveries, record)
+	t.setChainLocked(chain, loss.includesLaterEpochs)
+	t.recoveries = append(t.recoveries, record)
 	if t.head == nil || loss.containsHead(t.head) {
 		t.head, t.headSeenAt = &record.Link.Boundary, 0
 	}
@@ -261,7 +262,7 @@ func (t *trustStore) switchBranch(record *schema.RecoveryRecord, links []schema.
 	if isSameBranch(chain, t.chain) && chain.Epoch() >= t.chain.Epoch() {
 		loss.keptEpoch = t.chain.Epoch()
 	}
-	t.chain = chain
+	t.setChainLocked(chain, loss.keptEpoch == 0)
 	if !t.hasRecoveryLocked(record) {
 		t.recoveries = append(t.recoveries, record)
 	}

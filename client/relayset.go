@@ -1,16 +1,9 @@
 package client
 
 import (
-	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/calling"
@@ -90,15 +83,7 @@ func (s *relaySet) rememberAddresses(addresses []string) {
 
 // loadAddresses only reports an unusable file, and skips invalid lines, since the first sync replaces them.
 func (s *relaySet) loadAddresses() (addresses []string) {
-	config := &s.client.config
-	if config.StateFile == "" {
-		return nil
-	}
-	text, err := os.ReadFile(config.StateFile + relayFileSuffix)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		config.Logger.Warn("ignoring the relay file", "error", err)
-	}
-	for address := range strings.FieldsSeq(string(text)) {
+	for _, address := range s.client.config.readAddressFile(relayFileSuffix) {
 		if _, err := schema.ParseServiceAddress(address); err == nil && !slices.Contains(addresses, address) && len(addresses) < maxRememberedRelays {
 			addresses = append(addresses, address)
 		}
@@ -109,12 +94,5 @@ func (s *relaySet) loadAddresses() (addresses []string) {
 func (s *relaySet) saveAddresses() {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
-	path := s.client.config.StateFile + relayFileSuffix
-	err := os.MkdirAll(filepath.Dir(path), 0o700)
-	if err == nil {
-		err = renameio.WriteFile(path, []byte(strings.Join(*s.remembered.Load(), "\n")+"\n"), 0o644)
-	}
-	if err != nil {
-		s.client.config.Logger.Warn("cannot write the relay file", "file", path, "error", err)
-	}
+	s.client.config.writeAddressFile(relayFileSuffix, *s.remembered.Load())
 }

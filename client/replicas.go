@@ -118,7 +118,7 @@ func (s *replicaSet) updateReplicas() {
 			addReplica(member.Address, &member)
 		}
 	}
-	for _, address := range s.client.config.Replicas {
+	for _, address := range slices.Concat(s.client.trust.listDroppedAddresses(), s.client.config.Replicas) {
 		addReplica(address, nil)
 	}
 	s.caller.SetReplicas(destinations, maxFaulty)

@@ -45,6 +45,8 @@ type trustStore struct {
 	savedAt    time.Duration
 	// recoveries holds the admin recoveries that have been applied. It only grows.
 	recoveries []*schema.RecoveryRecord
+	// droppedAddresses holds members' addresses that only a dropped link has. It is replaced, and never modified.
+	droppedAddresses []string
 	// recoveriesEpochCount is the length of the chain when a replica last listed all its recoveries, or 0.
 	recoveriesEpochCount atomic.Uint64
 	// recovered is closed and replaced after each recovery.
@@ -53,10 +55,11 @@ type trustStore struct {
 	bundle      atomic.Pointer[verify.Bundle]
 	notifyRelay atomic.Pointer[func(logLoss)]
 
-	saveMutex   sync.Mutex
-	savedChain  *verify.Chain
-	savedHead   *schema.Head
-	savedBundle []byte
+	saveMutex      sync.Mutex
+	savedChain     *verify.Chain
+	savedHead      *schema.Head
+	savedBundle    []byte
+	savedAddresses []string
 	// ownFileDigest is the SHA-256 of a state file that holds nothing which the client has not seen.
 	ownFileDigest [sha256.Size]byte
 }
@@ -99,6 +102,7 @@ func newTrustStore(config *Config) (*trustStore, error) {
 	if config.Chain != nil && (t.chain == nil || config.Chain.Epoch() > t.chain.Epoch()) {
 		t.chain = config.Chain
 	}
+	t.loadDroppedAddresses()
 	if config.Head != nil {
 		if config.Chain == nil {
 			return nil, invalid.Errorf("a Head needs a Chain")
@@ -132,7 +136,7 @@ func (t *trustStore) observeChain(chain *verify.Chain) {
 	t.mutex.Lock()
 	isLonger := t.chain == nil || chain.Epoch() > t.chain.Epoch()
 	if isLonger {
-		t.chain = chain
+		t.setChainLocked(chain, false)
 	}
 	t.mutex.Unlock()
 	if isLonger {
@@ -274,6 +278,7 @@ func (t *trustStore) save() {
 	bundle := cmp.Or(t.bundle.Load(), new(verify.Bundle))
 	head, _ := t.getHead()
 	chain := t.getChain()
+	t.saveDroppedAddresses() // before the chain that lacks them
 	if chain == t.savedChain && head == t.savedHead && bytes.Equal(bundle.Encoded, t.savedBundle) {
 		return
 	}
