@@ -73,7 +73,7 @@ func (t *Table) StoreAddresses() {
 }
 
 // findStoredAddress returns the address that the key directory had for a member when this replica started as a
-// learner, if it had a log without that address: a restored log may precede the member's move. Otherwise it returns "".
+// learner, if it had a log with another one for it: a restored log may precede the member's move. Otherwise it returns "".
 func (t *Table) findStoredAddress(id schema.MemberID) string {
 	if t.storedAddresses == nil {
 		t.storedAddresses = map[schema.MemberID]string{}
@@ -82,7 +82,7 @@ func (t *Table) findStoredAddress(id schema.MemberID) string {
 			return ""
 		}
 		for i, address := range t.Keys.PeerAddresses {
-			if !slices.ContainsFunc(members, func(member schema.Member) bool { return member.Address == address }) {
+			if members[i].Address != address {
 				t.storedAddresses[members[i].ID] = address
 			}
 		}

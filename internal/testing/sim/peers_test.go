@@ -13,12 +13,17 @@ import (
 func moveMembers(t *testing.T, w *Workload, replicas ...*Replica) {
 	t.Helper()
 	for _, replica := range replicas {
-		replica.Crash()
-		replica.Address = replica.Name + ".moved.test:7000"
-		require(t, w.Administer(&schema.SetMemberAddress{Member: replica.Name, Address: replica.Address}))
-		replica.Start()
-		require(t, w.cluster.WaitUntilServing(10*time.Second, replica))
+		moveMember(t, w, replica, replica.Name+".moved.test:7000")
 	}
+}
+
+func moveMember(t *testing.T, w *Workload, replica *Replica, address string) {
+	t.Helper()
+	replica.Crash()
+	replica.Address = address
+	require(t, w.Administer(&schema.SetMemberAddress{Member: replica.Name, Address: replica.Address}))
+	replica.Start()
+	require(t, w.cluster.WaitUntilServing(10*time.Second, replica))
 }
 
 // startWithGenesisHints starts replica with PeerHints that hold only the addresses of the genesis.

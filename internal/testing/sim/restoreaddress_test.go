@@ -8,10 +8,26 @@ import (
 )
 
 func TestRestoreFromBeforeAddressChangesUsesTheStoredAddresses(t *testing.T) {
+	checkRestoreAfterMoves(t, func(w *Workload) { moveMembers(t, w, w.cluster.Replicas...) })
+}
+
+func TestRestoreUsesStoredAddressesThatOtherMembersHadInTheLog(t *testing.T) {
+	checkRestoreAfterMoves(t, func(w *Workload) {
+		unusedAddress := "unused.test:7000"
+		for _, replica := range w.cluster.Replicas[:4] {
+			formerAddress := replica.Address
+			moveMember(t, w, replica, unusedAddress)
+			unusedAddress = formerAddress
+		}
+	})
+}
+
+func checkRestoreAfterMoves(t *testing.T, changeAddresses func(*Workload)) {
+	t.Helper()
 	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
 	restoreBackup := createLogBackup(t, cluster.Replicas[0])
 	workload.resolver.Close() // the checker must see no answer from the dropped branch
-	moveMembers(t, workload, cluster.Replicas...)
+	changeAddresses(workload)
 	require(t, cluster.RunFor(2*time.Second))
 
 	restoreBackup()
