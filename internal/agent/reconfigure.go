@@ -79,13 +79,31 @@ func (a *agent) checkReloadable(host config.Host) error {
 
 // CheckChangedServices is CheckServices without those in accepted, so that one that is already unusable blocks no other change.
 func CheckChangedServices(host config.Host, accepted []config.Service) error {
-	acceptedByName := make(map[schema.InstanceName]config.Service, len(accepted))
-	for _, service := range accepted {
-		acceptedByName[service.InstanceName()] = service
-	}
+	acceptedByName := indexServices(accepted)
 	host.Services = slices.DeleteFunc(slices.Clone(host.Services), func(service config.Service) bool {
 		return reflect.DeepEqual(acceptedByName[service.InstanceName()], service)
 	})
 	checkErr, timeoutErr := callWithTimeout(readTimeout, func() error { return CheckServices(&host) })
 	return errors.Join(checkErr, timeoutErr)
+}
+
+// ReplaceEndpoints returns a copy of host in which each instance that services also lists has the endpoint and the health check from there.
+func ReplaceEndpoints(host config.Host, services []config.Service) *config.Host {
+	servicesByName := indexServices(services)
+	host.Services = slices.Clone(host.Services)
+	for i := range host.Services {
+		target := &host.Services[i]
+		if source, isListed := servicesByName[target.InstanceName()]; isListed {
+			target.Address, target.Ports, target.Aliases, target.Health = source.Address, source.Ports, source.Aliases, source.Health
+		}
+	}
+	return &host
+}
+
+func indexServices(services []config.Service) map[schema.InstanceName]config.Service {
+	servicesByName := make(map[schema.InstanceName]config.Service, len(services))
+	for _, service := range services {
+		servicesByName[service.InstanceName()] = service
+	}
+	return servicesByName
 }

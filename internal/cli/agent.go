@@ -39,8 +39,8 @@ func newAgentCommand() *cobra.Command {
 			source.OnAccept = func(host *config.Host) { accepted = host }
 			loadCheckedHost := func() (*config.Host, error) {
 				host, err := source.LoadHost()
-				if err == nil && accepted != nil {
-					err = agent.CheckChangedServices(*host, accepted.Services)
+				if err == nil && accepted != nil && agent.CheckChangedServices(*host, accepted.Services) != nil {
+					host = agent.ReplaceEndpoints(*accepted, host.Services) // The pending reload reports the error.
 				}
 				return host, err
 			}

@@ -62,4 +62,10 @@ func TestAgentAdoptsANewKeyDespiteAnInvalidConfiguration(t *testing.T) {
 	h.revokeAndJoin("rejoined")
 	h.waitForAgent("unknown-user")
 	waitForEndpoint()
+
+	// The refused service does not keep the other one at its former address.
+	harness.WriteFile(t, h.getPath("services.d", "moved.toml"), formatService("rejoined", "r1", "10.1.0.8:80"))
+	h.revokeAndJoin("rejoined")
+	harness.WaitUntil(t, "the agent registers the new address", func() error { return h.runSeptet("name", "lookup", "rejoined").Match(0, "10.1.0.8:80") })
+	h.waitForAgent("unknown-user")
 }
