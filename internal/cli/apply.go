@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -78,8 +79,18 @@ func (s *session) applyOperations(operations []schema.Operation, keys []ed25519.
 	failures := make([]error, len(operations))
 	group, stopped := errgroup.WithContext(s.command.Context())
 	group.SetLimit(maxConcurrentChanges)
+	var pendingOperators sync.WaitGroup
 	for i, operation := range operations {
+		_, isOperator := operation.(*schema.SetOperator)
+		if isOperator {
+			pendingOperators.Add(1)
+		} else {
+			pendingOperators.Wait() // Operators precede groups, which are checked against their scopes.
+		}
 		group.Go(func() error {
+			if isOperator {
+				defer pendingOperators.Done()
+			}
 			if stopped.Err() != nil {
 				failures[i] = errors.New("not sent, after an earlier failure")
 				return nil
