@@ -262,7 +262,7 @@ var mutants = []mutant{
 	},
 	{
 		"an audit takes a signed head for the latest", "internal/log/audit/audit.go",
-		"compared.unresolvedErr, logEnd.FreshnessErr)", "compared.unresolvedErr)",
+		"compared.unresolvedErr, logEnd.FreshnessErr,", "compared.unresolvedErr,",
 		"internal/log/audit", "RandomlyLyingSources",
 	},
 	{
