@@ -9,12 +9,16 @@
 **Fix.** If a recovery that truncates nothing has executed no batch after 10 s, its members fetch from the abandoned ones too. Signing a head that only those hold lost, since both may lie.
 
 **Cost.** An abandoned liar can then feed a part of its branch to a stalled member, as it could before the recovery. `--accept-loss` undoes that.
+The members fetch no boundary of an epoch this way, since the learners would vote in the next epoch without a recovery. Returned entries that end an epoch therefore still
+block the replacement, until the learners are emptied again. That is **open** (`sim.KnownBugStalledRecoveryFetchesNoReturnedEpoch`).
 
-**Returned epochs.** The first fix fetched no boundary, since the learners would then vote in an epoch that no recovery covers. A member now fetches it, and cancels a
-recovery that abandons a member before it endorses the link. A learner takes a new mark, so neither the first file nor its former volume lets it vote.
-A member that only lagged behind a boundary which was carried over cancels too, and is then like one that has missed the recovery.
+**Reverted attempt.** In 5e3062a a member fetched the boundary and deleted the recovery before it endorsed the link, and a learner took a new mark.
+Each member decided that alone, and an independent tester made them disagree in both directions:
 
-**Open.** If every returning member has rotated its key in the lost entries, no participant accepts its connection (`sim.KnownBugStalledRecoveryConnectsToNoRotatedMember`).
-The transport would have to trust the keys of links that the recovery gives up. That has not been tried.
+- Survivors that had executed the boundary, and lacked only its head, kept the recovery while learners cancelled it. Seven running members had no quorum, although this case completes without the change.
+  The tester suspected, and did not show, that three such survivors would get kept certificates revoked.
+- A survivor that was down during the cancellation kept the recovery, ignored the returned link, and never left its epoch.
 
-**Tests.** `sim.ReplacementOfAStalledRecoveryKeepsTheReturnedCertificates`, `sim.ReplacementOfAStalledRecoveryKeepsAReturnedEpoch`.
+It also did not help if every returning member had rotated its key, since no participant accepted their connections. A fix needs the members to agree on the cancellation.
+
+**Test.** `sim.ReplacementOfAStalledRecoveryKeepsTheReturnedCertificates`.

@@ -270,7 +270,7 @@ func (a *adminRecovery) describeAbsentSurvivors() string {
 // endorseLinks must run before a rotation erases the signing key of the epoch that has ended.
 func (a *adminRecovery) endorseLinks() bool {
 	a.pendingUntil = a.Scheduler.Now() + endorsementTimeout
-	return !a.StopOnError(a.cancelOnReturnedBoundary()) && !a.StopOnError(a.store.EndorseLinks(a.GetChain(), a.keys.Signing))
+	return !a.StopOnError(a.store.EndorseLinks(a.GetChain(), a.keys.Signing))
 }
 
 func (a *adminRecovery) isPending() bool {

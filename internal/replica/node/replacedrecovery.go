@@ -15,11 +15,13 @@ import (
 // stalledRecoveryTimeout is how long a recovery has to commit a batch while its members ignore the abandoned ones, which may lie.
 const stalledRecoveryTimeout = 10 * time.Second
 
-// mayFollowAbandoned reports whether the pending recovery has stalled, so that an abandoned member may supply head.
+// mayFollowAbandoned reports whether the pending recovery has stalled, so that an abandoned member may supply head. That excludes
+// the boundary of the epoch, after which the learners would vote in an epoch that no recovery covers.
 func (a *adminRecovery) mayFollowAbandoned(head *schema.Head) bool {
 	terms := a.store.GetPendingTerms(a.GetChain().Epoch())
 	return terms != nil && terms.Head == nil && !a.store.MayHaveTruncated(head) && a.Scheduler.Now() >= a.acceptedAt+stalledRecoveryTimeout &&
-		a.executor.GetView().Seal().Time <= min(terms.Time, head.Seal.Time) && !a.mayQuorumBeAhead()
+		a.executor.GetView().Seal().Time <= min(terms.Time, head.Seal.Time) && head.Seal.MembershipDigest == a.executor.GetView().Seal().MembershipDigest &&
+		!a.mayQuorumBeAhead()
 }
 
 // recordPeerHead takes the unverified head of a peer, which may be nil.
@@ -75,28 +77,6 @@ func (a *adminRecovery) loadReturnMark() {
 	if isPending && a.holdsTree(mark.Tree) {
 		a.returned = mark
 	}
-}
-
-// cancelOnReturnedBoundary deletes the recoveries that abandon a member if the returned entries have ended their epoch. A learner
-// may have voted in the next one, which no recovery covers, so it takes a new mark. It must run before the link is endorsed.
-func (a *adminRecovery) cancelOnReturnedBoundary() error {
-	isCancelled := func(r schema.RecoveryRecord) bool {
-		if r.Link != nil || r.Terms.Head != nil || len(r.Terms.Abandoned) == 0 || r.Terms.Epoch >= a.GetChain().Epoch() {
-			return false
-		}
-		boundary := &a.GetChain().LinksFrom(r.Terms.Epoch)[0].Boundary
-		return boundary.Tree == a.returned.Tree && recovery.IsGivenUp(&r.Recovery, boundary)
-	}
-	if !slices.ContainsFunc(a.store.Pending, isCancelled) {
-		return nil
-	}
-	a.Logger.Warn("cancelling the admin recovery, since its lost entries have returned and end the epoch", "size", a.returned.Tree.Size)
-	if a.keys.Learner != nil && a.keys.Learner.Recovered {
-		if err := a.keys.MarkLearner(); err != nil {
-			return err
-		}
-	}
-	return a.store.DeletePending(isCancelled)
 }
 
 // isUnused reports whether a quorum had cosigned the sizes that later keeps of the loss of earlier before this member reached them.

@@ -34,9 +34,3 @@ func (s *Store) ReplacePending(recovery *schema.Recovery, admins *schema.Admins,
 	})
 	return s.AddPending(recovery, admins)
 }
-
-// DeletePending deletes the pending records for which isCancelled holds.
-func (s *Store) DeletePending(isCancelled func(schema.RecoveryRecord) bool) error {
-	s.Pending = slices.DeleteFunc(slices.Clone(s.Pending), isCancelled)
-	return s.saveRecords()
-}
