@@ -56,9 +56,10 @@ type Ledger struct {
 	replayStartSize atomic.Int64
 	// scrubbedSize is the size of the snapshot that ScrubSnapshot verified last.
 	scrubbedSize int64
-	// oldestName and oldestRetention cache the retention in the state of the oldest snapshot.
-	oldestName      snapshotName
-	oldestRetention time.Duration
+	// snapshotRetentions caches the retention in the state of each snapshot that containsReplayStart examined last.
+	snapshotRetentions map[snapshotName]time.Duration
+	// expiredSnapshot last qualified the oldest snapshot as a replay start, so Prune keeps it even in the middle of a period.
+	expiredSnapshot snapshotName
 }
 
 // A Decision is a batch that consensus has ordered.

@@ -98,7 +98,7 @@ func (l *Ledger) ListSnapshotNeeds(chain *verify.Chain, age, retention time.Dura
 		damaged, needs.Current = damaged[1:], len(intact) == 0
 	}
 	var replayStartSize int64
-	if l.Log.FirstIndex() > 0 && !isStartDamaged && len(intact) > 0 && l.isReplayStart(intact[0], chain, age, retention) {
+	if l.Log.FirstIndex() > 0 && !isStartDamaged && l.containsReplayStart(intact, chain, age, retention) {
 		replayStartSize = intact[0].size
 	}
 	l.replayStartSize.Store(replayStartSize)
@@ -156,16 +156,27 @@ func (l *Ledger) precedesRetainedEntries(name snapshotName, age, retention time.
 	return name.size-l.Log.FirstIndex() <= logstore.TileWidth || name.age <= age-retention
 }
 
-// isReplayStart also accepts a snapshot that is older than the retention in its own state, since no peer may have an earlier one.
-func (l *Ledger) isReplayStart(name snapshotName, chain *verify.Chain, age, retention time.Duration) bool {
-	if l.precedesRetainedEntries(name, age, retention) {
-		return true
-	}
-	if name != l.oldestName {
-		l.oldestName, l.oldestRetention = name, retention
-		if parameters, err := l.readSnapshotParameters(name, chain); err == nil {
-			l.oldestRetention = parameters.Retention
+// containsReplayStart reports whether the first of intact is a replay start. That also holds if it or a later one is
+// older than the retention in its own state, since no peer may have an earlier snapshot.
+func (l *Ledger) containsReplayStart(intact []snapshotName, chain *verify.Chain, age, retention time.Duration) bool {
+	cachedRetentions := l.snapshotRetentions
+	l.snapshotRetentions = map[snapshotName]time.Duration{}
+	index := slices.IndexFunc(intact, func(name snapshotName) bool {
+		if l.precedesRetainedEntries(name, age, retention) {
+			return true
 		}
+		snapshotRetention, isCached := cachedRetentions[name]
+		if !isCached {
+			snapshotRetention = retention
+			if parameters, err := l.readSnapshotParameters(name, chain); err == nil {
+				snapshotRetention = parameters.Retention
+			}
+		}
+		l.snapshotRetentions[name] = snapshotRetention
+		return name.age <= age-snapshotRetention
+	})
+	if index >= 0 {
+		l.expiredSnapshot = intact[index]
 	}
-	return name.age <= age-l.oldestRetention
+	return index >= 0
 }

@@ -34,7 +34,7 @@ func (l *Ledger) Prune(chain *verify.Chain, age time.Duration, now time.Time, re
 	}
 	var kept []snapshotName
 	for i, name := range names {
-		if i == 0 || i == len(names)-1 || GetPeriod(name.age, retention) != GetPeriod(names[i-1].age, retention) {
+		if i == 0 || i == len(names)-1 || name == l.expiredSnapshot || GetPeriod(name.age, retention) != GetPeriod(names[i-1].age, retention) {
 			kept = append(kept, name)
 		} else {
 			removed = append(removed, name)

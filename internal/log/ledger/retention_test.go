@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/schema"
 )
 
 // pruneAfter prunes at a log age of one retention after committed, when elapsed has passed on the clock.
@@ -128,4 +129,37 @@ func TestLedgerNeedsAnEarlierSnapshotAfterTheRetentionIsRaised(t *testing.T) {
 	if needs := f.listPastNeeds(age, 4*retention); len(needs) > 0 {
 		t.Errorf("the needs are %v, expected none", needs)
 	}
+}
+
+// Only the later snapshot is older than the retention in its own state, and over one stored bundle precedes both.
+func TestFetchedEarlierSnapshotKeepsTheReplayStart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	pruned, earlier := f.enrollHosts(200), f.enrollHosts(300)
+	parameters := *earlier.view.Parameters()
+	parameters.Retention = 24 * time.Hour
+	f.source.Execute(f.source.Sign("admin", &schema.SetParameters{Parameters: parameters}))
+	later := f.enrollHosts(1)
+	f.installSnapshot(later)
+	f.saveSnapshot(later)
+	f.requireError(f.ledger.AbandonBundles(pruned.head.Size), nil)
+	f.fillTiles()
+	age := later.head.Seal.Age + parameters.Retention
+	if needs := f.listPastNeeds(age, retention); len(needs) != 1 || !needs[0].Contains(earlier.head.Seal.Age) {
+		t.Fatalf("the needs are %v, expected one that contains %v", needs, earlier.head.Seal.Age)
+	}
+	f.requireRetainedLog(true, "before SaveFetchedSnapshot")
+	f.requireError(f.ledger.SaveFetchedSnapshot(earlier.head, earlier.view), nil)
+	if needs := f.listPastNeeds(age, retention); len(needs) != 1 || needs[0].Max >= earlier.head.Seal.Age {
+		t.Errorf("the needs are %v, expected one that ends before %v", needs, earlier.head.Seal.Age)
+	}
+	f.requireRetainedLog(true, "after SaveFetchedSnapshot")
+	newest := f.enrollHosts(1)
+	f.replayUntil(newest)
+	f.saveSnapshot(newest) // all three snapshots are in one period
+	f.requireError(f.ledger.Prune(f.source.GetChain(), age, newest.head.Seal.Time.Time(), retention), nil)
+	f.listPastNeeds(age, retention)
+	f.requireRetainedLog(true, "after Prune")
+	f.listPastNeeds(later.head.Seal.Age, retention)
+	f.requireRetainedLog(false, "at an age at which neither snapshot has expired")
 }
