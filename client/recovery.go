@@ -10,6 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
 
 // A logPosition is the epoch and size of a head that has covered something which the client holds.
@@ -124,10 +125,19 @@ func (c *connection) mayFollowRecovery(reply *protocol.ChainReply) bool {
 
 // finishAfterRecoveries delivers reply once its sender has had the chance to prove a recovery.
 func (c *connection) finishAfterRecoveries(e *exchange, reply *protocol.ChainReply) {
-	c.syncRecoveries()
+	latest, err := c.fetchRecoveries(0)
+	if chain := c.client.Chain(); err == nil && len(latest.Records) == protocol.MaxRecoveryRecords && contradictsChain(reply, chain) {
+		// An earlier recovery may have dropped a link of chain. If this fails, so does the verification of reply.
+		_, _ = c.fetchRecoveries(min(chain.Epoch(), latest.Records[0].Terms.Epoch+1))
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	e.finishLocked(reply, nil)
+}
+
+func contradictsChain(reply *protocol.ChainReply, chain *verify.Chain) bool {
+	extended, err := chain.Extend(reply.Links)
+	return err != nil || reply.Head != nil && reply.Head.Seal.Epoch <= extended.Epoch() && extended.VerifyHead(reply.Head) != nil
 }
 
 // syncRecoveriesIfDue asks each replica and relay once per epoch, since the one that supplied the link may have
@@ -157,19 +167,28 @@ func (c *Client) buildRecoveriesReply() *protocol.RecoveriesReply {
 
 // syncRecoveries applies the recoveries that the replica proves, and reports whether it expects no other.
 func (c *connection) syncRecoveries() (isComplete bool) {
-	ctx, cancel := context.WithTimeout(c.ctx, silenceTimeout)
-	defer cancel()
-	reply, err := roundTrip[*protocol.RecoveriesReply](ctx, c, &protocol.GetRecoveries{})
+	reply, err := c.fetchRecoveries(0)
 	if err != nil {
 		refusal := getRefusal(err)
 		return refusal != nil && !refusal.Code.Temporary()
+	}
+	return !reply.IsPending
+}
+
+// fetchRecoveries calls GetRecoveries with endEpoch, and applies the valid records of the reply.
+func (c *connection) fetchRecoveries(endEpoch uint64) (*protocol.RecoveriesReply, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, silenceTimeout)
+	defer cancel()
+	reply, err := roundTrip[*protocol.RecoveriesReply](ctx, c, &protocol.GetRecoveries{EndEpoch: endEpoch})
+	if err != nil {
+		return nil, err
 	}
 	for i := range reply.Records {
 		if err := errors.Join(c.client.applyRecovery(&reply.Records[i]), c.repairChain(ctx, &reply.Records[i])); err != nil {
 			c.client.config.Logger.Debug("ignoring a recovery", "replica", c.replica.getName(), "error", err)
 		}
 	}
-	return !reply.IsPending
+	return reply, nil
 }
 
 // repairChain compares the links after record with the replica's, if the client's chain may mix both branches.

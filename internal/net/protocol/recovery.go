@@ -5,7 +5,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// MaxRecoveryRecords is the number of admin recoveries that a replica remembers.
+// MaxRecoveryRecords is the number of records of admin recoveries in a reply or a data directory.
 const MaxRecoveryRecords = 16
 
 // OfferHead gives a replica a committed head that it may have missed. The replica takes it only if its
@@ -16,10 +16,13 @@ type OfferHead struct {
 }
 
 // GetRecoveries asks for the records of admin recoveries. It needs neither enrolment nor a quorum.
-type GetRecoveries struct{}
+type GetRecoveries struct {
+	// EndEpoch, unless 0, asks for the latest records of the epochs before it. Relays ignore it, and earlier releases refuse it.
+	EndEpoch uint64
+}
 
 // Wire implements wire.Message.
-func (*GetRecoveries) Wire(*wire.Codec) {}
+func (m *GetRecoveries) Wire(c *wire.Codec) { wire.Extension(c, &m.EndEpoch, wire.Uint64) }
 
 // RecoveriesReply answers GetRecoveries.
 type RecoveriesReply struct {

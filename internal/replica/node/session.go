@@ -108,7 +108,11 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 	case *protocol.OfferHead:
 		reply(n.adminRecovery.offerHead(&call.Head))
 	case *protocol.GetRecoveries:
-		reply(n.BuildRecoveriesReply())
+		recoveries := n.BuildRecoveriesReply()
+		if call.EndEpoch > 0 {
+			recoveries.Records = n.adminRecovery.archive.ListBeforeEpoch(n.chain, recoveries.Records, call.EndEpoch)
+		}
+		reply(recoveries)
 	case *protocol.Recover:
 		if refusal := n.adminRecovery.resumeVoting(&call.Recovery); refusal != nil {
 			return refusal

@@ -1,9 +1,13 @@
 package recovery
 
 import (
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -12,15 +16,30 @@ import (
 // mirror that lacks them. Its records are verified when they are read. It is not safe for concurrent use.
 type Archive struct {
 	stored Store
+	// evicted holds the complete records that no longer fit in stored. Only the clients that ask for them verify them.
+	evicted []schema.RecoveryRecord
 	// verified holds the valid records of stored whose link is in verifiedChain.
 	verified      Store
 	verifiedChain *verify.Chain
 }
 
+type archiveFile struct {
+	records Records
+	evicted []schema.RecoveryRecord
+}
+
+func (f *archiveFile) Wire(c *wire.Codec) {
+	f.records.Wire(c)
+	hasEvicted := len(f.evicted) > 0
+	if wire.Extension(c, &hasEvicted, (*wire.Codec).Bool); hasEvicted {
+		wire.List(c, &f.evicted, math.MaxInt32)
+	}
+}
+
 // OpenArchive reads the records in keyDirectory. The Archive is usable, and empty, even with an error.
 func OpenArchive(keyDirectory disk.FS, genesis schema.Hash) (*Archive, error) {
-	records, err := readRecords(keyDirectory)
-	return &Archive{stored: Store{records, keyDirectory, genesis}}, err
+	file, err := readRecords[archiveFile](keyDirectory)
+	return &Archive{stored: Store{file.records, keyDirectory, genesis}, evicted: file.evicted}, err
 }
 
 // MergeRecords adds those of records that have a link, and rewrites the file unless the Archive is empty.
@@ -34,17 +53,40 @@ func (a *Archive) MergeRecords(records Records) error {
 			added.Pending = insertRecord(added.Pending, record)
 		}
 	}
+	known := slices.Concat(a.stored.Complete, records.Complete)
 	a.stored.Records = Records{Complete: added.listCompleteWith(a.stored.Complete), Pending: added.Pending}
+	for _, record := range known {
+		if !a.stored.IsComplete(&record.Recovery) && a.stored.findRecord(a.evicted, &record.Recovery) == nil {
+			a.evicted = append(a.evicted, record)
+		}
+	}
+	slices.SortStableFunc(a.evicted, compareRecordTimes)
 	a.verifiedChain = nil
 	if len(a.stored.Complete)+len(a.stored.Pending) == 0 {
 		return nil
 	}
-	return a.stored.saveRecords()
+	if err := disk.WriteFile(a.stored.directory, FileName, wire.Marshal(&archiveFile{a.stored.Records, a.evicted}), 0o600); err != nil {
+		return fmt.Errorf("archive recoveries: %w", err)
+	}
+	return nil
 }
 
 // ListComplete returns the complete records of store, and those of the Archive whose link is in chain.
 func (a *Archive) ListComplete(chain *verify.Chain, store *Store) []schema.RecoveryRecord {
 	return store.listCompleteWith(a.verifyRecords(chain).Complete)
+}
+
+// ListBeforeEpoch returns the last records of the epochs before endEpoch, among latest, which is
+// the result of ListComplete, and the evicted ones whose link is in chain.
+func (a *Archive) ListBeforeEpoch(chain *verify.Chain, latest []schema.RecoveryRecord, endEpoch uint64) []schema.RecoveryRecord {
+	records := slices.DeleteFunc(slices.Concat(a.evicted, latest), func(r schema.RecoveryRecord) bool {
+		return r.Terms.Epoch >= endEpoch || lacksLink(chain, &r)
+	})
+	return records[max(0, len(records)-protocol.MaxRecoveryRecords):]
+}
+
+func lacksLink(chain *verify.Chain, record *schema.RecoveryRecord) bool {
+	return record.Link == nil || record.Terms.Epoch >= chain.Epoch() || chain.IsDroppedBy(record)
 }
 
 // HasDropped is Store.HasDropped for the records whose link is in chain.
@@ -56,16 +98,13 @@ func (a *Archive) verifyRecords(chain *verify.Chain) *Store {
 	if chain == a.verifiedChain {
 		return &a.verified
 	}
-	lacksLink := func(r *schema.RecoveryRecord) bool {
-		return r.Link == nil || r.Terms.Epoch >= chain.Epoch() || chain.IsDroppedBy(r)
-	}
 	a.verifiedChain = chain
 	a.verified.Complete = slices.DeleteFunc(slices.Clone(a.stored.Complete), func(r schema.RecoveryRecord) bool {
 		_, err := chain.ApplyRecovery(&r)
-		return err != nil || lacksLink(&r)
+		return err != nil || lacksLink(chain, &r)
 	})
 	a.verified.Pending = slices.DeleteFunc(slices.Clone(a.stored.Pending), func(r schema.RecoveryRecord) bool {
-		return lacksLink(&r) || verify.CheckApprovals(&r.Admins, r.ApprovalMessage(chain.GenesisHash()), r.Approvals) != nil
+		return lacksLink(chain, &r) || verify.CheckApprovals(&r.Admins, r.ApprovalMessage(chain.GenesisHash()), r.Approvals) != nil
 	})
 	return &a.verified
 }

@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
@@ -30,6 +32,32 @@ func TestArchiveListsOnlyValidRecordsOfTheChain(t *testing.T) {
 		if count := len(archive.ListComplete(chain, store)); count != expected {
 			t.Errorf("ListComplete returned %d records for the chain of epoch %d, expected %d", count, chain.Epoch(), expected)
 		}
+	}
+}
+
+func TestArchiveListsEvictedRecordsBeforeAnEpoch(t *testing.T) {
+	const recordCount = protocol.MaxRecoveryRecords + 3
+	log, directory := verifytest.NewLog(4), memdisk.New(1)
+	genesis, fork := log.Chain.GenesisHash(), log.Fork()
+	fork.RotateKey(2)
+	var records []schema.RecoveryRecord
+	for range recordCount {
+		log.Time++
+		records = append(records, *log.Recover(2, 3))
+	}
+	for _, record := range append(records, records[0]) { // a restored data directory has an evicted record
+		testutil.RequireNoError(t, testutil.Must(OpenArchive(directory, genesis)).MergeRecords(Records{Complete: []schema.RecoveryRecord{record}}))
+	}
+	archive := testutil.Must(OpenArchive(directory, genesis))
+	latest := archive.ListComplete(log.Chain, testutil.Must(Open(memdisk.New(1), log.Chain)))
+	for endEpoch := 1; endEpoch <= recordCount; endEpoch++ {
+		actual, expected := archive.ListBeforeEpoch(log.Chain, latest, uint64(endEpoch)), records[max(0, endEpoch-protocol.MaxRecoveryRecords):endEpoch]
+		if !slices.EqualFunc(actual, expected, func(a, b schema.RecoveryRecord) bool { return a.Tree == b.Tree }) {
+			t.Errorf("endEpoch %d: ListBeforeEpoch returned %d records, expected the %d from epoch %d", endEpoch, len(actual), len(expected), expected[0].Terms.Epoch)
+		}
+	}
+	if count := len(archive.ListBeforeEpoch(fork.Chain, nil, recordCount)); count > 0 {
+		t.Errorf("ListBeforeEpoch returned %d records for a chain without their links, expected 0", count)
 	}
 }
 

@@ -41,7 +41,7 @@ type Store struct {
 // because the peers send their records at every start.
 func Open(directory disk.FS, chain *verify.Chain) (*Store, error) {
 	store := &Store{directory: directory, genesis: chain.GenesisHash()}
-	stored, err := readRecords(directory)
+	stored, err := readRecords[Records](directory)
 	for _, record := range stored.Complete {
 		_, recordErr := chain.ApplyRecovery(&record)
 		err = errors.Join(err, recordErr)
@@ -56,13 +56,13 @@ func Open(directory disk.FS, chain *verify.Chain) (*Store, error) {
 }
 
 // readRecords returns no records if the file is absent, or with an error.
-func readRecords(directory disk.FS) (records Records, err error) {
+func readRecords[T any, P wire.Pointer[T]](directory disk.FS) (records T, err error) {
 	data, err := directory.ReadFile(FileName)
 	if err == nil {
-		err = wire.Unmarshal(data, &records)
+		err = wire.Unmarshal(data, P(&records))
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Records{}, err
+		return *new(T), err
 	}
 	return records, nil
 }
@@ -202,10 +202,14 @@ func addEndorsements(chain *verify.Chain, record *schema.RecoveryRecord, endorse
 	}
 }
 
+func compareRecordTimes(a, b schema.RecoveryRecord) int {
+	return cmp.Compare(a.Terms.Time, b.Terms.Time)
+}
+
 // insertRecord returns a new list, without the oldest record if it is full.
 func insertRecord(records []schema.RecoveryRecord, record schema.RecoveryRecord) []schema.RecoveryRecord {
 	records = append(slices.Clone(records), record)
-	slices.SortStableFunc(records, func(a, b schema.RecoveryRecord) int { return cmp.Compare(a.Terms.Time, b.Terms.Time) })
+	slices.SortStableFunc(records, compareRecordTimes)
 	return records[max(0, len(records)-protocol.MaxRecoveryRecords):]
 }
 
