@@ -72,15 +72,16 @@ func (t *Table) StoreAddresses() {
 	}
 }
 
-// findStoredAddress returns the address that the key directory had for a member when this replica started as a
-// learner, if it had a log with another one for it: a restored log may precede the member's move. Otherwise it returns "".
+// findStoredAddress returns the address that the key directory had for a member while this replica was starting as a
+// learner, if its chain had another one: a restored log, its own or a peer's, may precede the member's move. Otherwise it returns "".
 func (t *Table) findStoredAddress(id schema.MemberID) string {
 	if t.storedAddresses == nil {
 		t.storedAddresses = map[schema.MemberID]string{}
-		members := t.GetChain().Latest().Members
-		if t.Keys.Learner == nil || t.GetChain().Epoch() == 0 || len(members) != len(t.Keys.PeerAddresses) {
-			return ""
-		}
+	} else if t.Keys.Learner == nil || t.IsStarted() {
+		return t.storedAddresses[id]
+	}
+	members := t.GetChain().Latest().Members
+	if t.Keys.Learner != nil && t.GetChain().Epoch() > 0 && len(members) == len(t.Keys.PeerAddresses) {
 		for i, address := range t.Keys.PeerAddresses {
 			if members[i].Address != address {
 				t.storedAddresses[members[i].ID] = address

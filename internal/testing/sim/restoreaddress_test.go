@@ -22,7 +22,12 @@ func TestRestoreUsesStoredAddressesThatOtherMembersHadInTheLog(t *testing.T) {
 	})
 }
 
-func checkRestoreAfterMoves(t *testing.T, changeAddresses func(*Workload)) {
+func TestEmptyMembersUseTheStoredAddressesAfterARestore(t *testing.T) {
+	checkRestoreAfterMoves(t, func(w *Workload) { moveMembers(t, w, w.cluster.Replicas[:3]...) }, 3, 4, 5, 6)
+}
+
+// checkRestoreAfterMoves restores the log from before changeAddresses on all replicas but those at emptyIndexes.
+func checkRestoreAfterMoves(t *testing.T, changeAddresses func(*Workload), emptyIndexes ...int) {
 	t.Helper()
 	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
 	restoreBackup := createLogBackup(t, cluster.Replicas[0])
@@ -32,6 +37,9 @@ func checkRestoreAfterMoves(t *testing.T, changeAddresses func(*Workload)) {
 
 	restoreBackup()
 	crashAll(cluster.Replicas...)
+	for _, index := range emptyIndexes {
+		cluster.Replicas[index].WipeData()
+	}
 	for _, replica := range cluster.Replicas {
 		startWithGenesisHints(replica)
 	}
