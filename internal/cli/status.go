@@ -42,6 +42,8 @@ type clusterStatus struct {
 	healthyCount int
 	// isUncertain is set if a quorum works and hears a quorum, and too few of them are heard by one.
 	isUncertain bool
+	// hasReportedQuorum is set if more than f members say that they have a quorum, which may include unreachable ones.
+	hasReportedQuorum bool
 	// hasRecentHead is set if the head is younger, by every member's clock, than the silence that shows a link to be down.
 	hasRecentHead  bool
 	majorityLeader string
@@ -156,6 +158,8 @@ func summarizeStatus(chain *verify.Chain, head *schema.Head, members []client.Me
 	}
 	status.HasQuorum, status.Margin = admittingCount >= status.Quorum && assessment.CanServe(), assessment.Margin()
 	status.isUncertain = !status.HasQuorum && admittingCount > 0 && admittingCount+unheardCount >= status.Quorum && assessment.CanServe()
+	status.hasReportedQuorum = admittingCount > chain.Latest().MaxFaulty() &&
+		slices.ContainsFunc(members, func(member client.MemberStatus) bool { return member.Err != nil })
 	status.healthyCount = assessment.CountHealthy()
 	status.hasRecentHead = head != nil && !slices.ContainsFunc(members, func(member client.MemberStatus) bool {
 		return member.Status != nil && member.Status.WallTime.Sub(head.Seal.Time.Time()).Abs() >= peers.SilenceTimeout
@@ -221,6 +225,8 @@ func (s *clusterStatus) collectBackfills() map[string]*protocol.BackfillStatus {
 
 func (s *clusterStatus) describeMargin() string {
 	switch healthyCount := s.healthyCount; {
+	case s.ServingCount < s.Quorum && s.hasReportedQuorum:
+		return "NO QUORUM is reachable from this machine, but members report that they have one"
 	case s.ServingCount < s.Quorum:
 		return "NO QUORUM, so writes and fresh lookups are refused"
 	case s.isUncertain:

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -108,4 +109,24 @@ func TestLateArrivalOfAnOldHeadProvesNoQuorum(t *testing.T) {
 			t.Errorf("status is %+v, %v, expected no quorum", status, err)
 		}
 	})
+}
+
+func TestUnreachableMembersDoNotProveThatWritesAreRefused(t *testing.T) {
+	log := verifytest.NewLog(7)
+	for admittingCount, isRefusalExpected := range map[int]bool{0: true, 2: true, 3: false, 4: false} {
+		var members []client.MemberStatus
+		for index, member := range log.Chain.Latest().Members {
+			report := client.MemberStatus{Member: member, Status: &client.Status{Phase: protocol.PhaseServing}}
+			if index >= 4 {
+				report.Status, report.Err = nil, errors.New("connection refused")
+			} else if index >= admittingCount {
+				report.Status.WaitingFor = "a quorum of 5 voting members"
+			}
+			members = append(members, report)
+		}
+		status := summarizeStatus(log.Chain, log.Head, members)
+		if text := status.describeMargin(); status.HasQuorum || strings.Contains(text, "are refused") != isRefusalExpected {
+			t.Errorf("with %d admitting members, HasQuorum is %t and the summary is %q", admittingCount, status.HasQuorum, text)
+		}
+	}
 }
