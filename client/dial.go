@@ -20,13 +20,15 @@ const (
 	// endpointDialTimeout bounds the dial of each endpoint but the last.
 	endpointDialTimeout = 2 * time.Second
 	maxDialedEndpoints  = 8
+	// maxFallbackEndpoints bounds the additional attempts at remote endpoints of a large service.
+	maxFallbackEndpoints = 4
 )
 
 // ErrNoEndpoints reports a dial of a service that is proven to have no endpoint.
 var ErrNoEndpoints = errors.New("service has no registered endpoint")
 
 // Dial opens a TCP connection to an instance of service. It tries up to 8 fresh endpoints in the
-// order of OrderEndpoints.
+// order of OrderEndpoints. If those are drawn from the local subset of a large service, it then tries up to 4 remote ones.
 func (c *Client) Dial(ctx context.Context, service string) (net.Conn, error) {
 	return c.dialService(ctx, service, c.config.DialContext)
 }
@@ -60,25 +62,26 @@ func (c *Client) OrderEndpoints(endpoints []schema.Endpoint) []schema.Endpoint {
 	return slices.Concat(local, remote)
 }
 
-// lookUpNearby is Lookup, except that the subset of a large service is extended with one of the client's datacenter.
-func (c *Client) lookUpNearby(ctx context.Context, service string) ([]schema.Endpoint, error) {
+// lookUpNearby is Lookup, except that the subset of a large service is drawn from the client's datacenter.
+// fallback has the remote endpoints of Lookup that nearby omits.
+func (c *Client) lookUpNearby(ctx context.Context, service string) (nearby, fallback []schema.Endpoint, err error) {
 	answer, err := c.Lookup(ctx, service)
 	// No endpoint is in a datacenter that is not a label.
 	if err != nil || answer.Complete || schema.ValidateLabel("datacenter", c.config.Datacenter) != nil {
-		return answer.Endpoints, err
+		return answer.Endpoints, nil, err
 	}
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
 	lookup := names.LookupFunc(func(query names.Query) (names.Answer, error) { return c.resolver.Load().Resolve(ctx, query) })
-	endpoints, _, err := lookup.LookUpNearby(names.Query{Service: service}, c.config.Datacenter)
+	nearby, _, err = lookup.LookUpNearby(names.Query{Service: service}, c.config.Datacenter)
 	if err != nil {
-		return nil, c.addClosure(err)
+		return nil, nil, c.addClosure(err)
 	}
 	// LookUpNearby omits the remote endpoints if there are many local ones, all of which may be unreachable.
-	remote := slices.DeleteFunc(slices.Clone(answer.Endpoints), func(endpoint schema.Endpoint) bool {
-		return endpoint.Datacenter == c.config.Datacenter || slices.Contains(endpoints, endpoint)
+	fallback = slices.DeleteFunc(slices.Clone(answer.Endpoints), func(endpoint schema.Endpoint) bool {
+		return endpoint.Datacenter == c.config.Datacenter || slices.Contains(nearby, endpoint)
 	})
-	return slices.Concat(endpoints, remote), nil
+	return nearby, fallback, nil
 }
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
@@ -87,7 +90,7 @@ func (c *Client) dialService(ctx context.Context, service string, dial dialFunc)
 	if err := schema.ValidateLabel("service name", service); err != nil {
 		return nil, err
 	}
-	endpoints, err := c.lookUpNearby(ctx, service)
+	endpoints, fallback, err := c.lookUpNearby(ctx, service)
 	if err == nil && len(endpoints) == 0 {
 		err = ErrNoEndpoints
 	}
@@ -95,6 +98,9 @@ func (c *Client) dialService(ctx context.Context, service string, dial dialFunc)
 	if excess := len(endpoints) - maxDialedEndpoints; excess > 0 {
 		// The last endpoints stay, so that a failed datacenter does not take all the attempts.
 		endpoints = slices.Delete(endpoints, maxDialedEndpoints/2, maxDialedEndpoints/2+excess)
+	}
+	if len(endpoints) > 0 { // Otherwise a later answer than that of fallback has proven the service empty.
+		endpoints = append(endpoints, c.OrderEndpoints(fallback)[:min(len(fallback), maxFallbackEndpoints)]...)
 	}
 	for i := 0; i < len(endpoints) && ctx.Err() == nil; i++ {
 		dialCtx, cancel := ctx, context.CancelFunc(func() {})

@@ -35,7 +35,7 @@ func TestDialOfALargeServiceTriesRemoteEndpointsAfterLocalOnes(t *testing.T) {
 		}
 	})
 	_, err := c.Dial(ctx, "web")
-	if actual, expected := strings.Join(dialedDatacenters, " "), "r1 r1 r1 r1 r2 r2 r2 r2"; actual != expected {
+	if actual, expected := strings.Join(dialedDatacenters, " "), "r1 r1 r1 r1 r1 r1 r1 r1 r2 r2 r2 r2"; actual != expected {
 		t.Errorf("Dial tried the datacenters %q with error %v, expected %q", actual, err, expected)
 	}
 }
