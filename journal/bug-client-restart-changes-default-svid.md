@@ -10,7 +10,7 @@ timeout of the first request did so after 30 s.
 
 **Fix.** An instance of the initial configuration blocks the later ones until it has a certificate or the cluster rejects it. The agent
 records a rejection, so that a later outage does not block them again. A stored certificate that expired while the agent was stopped
-blocks them until its renewal succeeds or fails. An instance that a reload adds was no caller's default, and keeps the 3 s timeout.
+blocks them until its renewal succeeds or [is rejected](bug-standby-expired-svid-blocks-valid-one.md). An instance that a reload adds was no caller's default, and keeps the 3 s timeout.
 
 **Cost.** If the first instance has no stored certificate, the caller gets no SVID after a restart until a quorum returns. The response
 cannot hold a later SVID without making it the default.

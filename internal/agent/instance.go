@@ -54,7 +54,7 @@ type instance struct {
 	isRestored bool
 	// isAdded says that a reload has added the instance, so that no caller has had its SVID before the start.
 	isAdded bool
-	// wasRejected is set by observeRejection.
+	// wasRejected is set by observeRejection and cleared by acceptCredential.
 	wasRejected atomic.Bool
 	// insufficientTrust, unless nil, is what the client held when it could not verify the certificate in the files.
 	insufficientTrust *trustVersion
@@ -139,6 +139,7 @@ func (i *instance) acceptCredential(credential *client.Credential) {
 	i.updateSnapshot(func(current *snapshot) {
 		current.certificate, current.credential = summarizeCertificate(credential), credential
 	})
+	i.wasRejected.Store(false)
 	if i.delivery == nil {
 		i.releaseCredential(credential)
 		return

@@ -48,12 +48,16 @@ func (i *instance) getWorkloadState() (workloadapi.State, <-chan struct{}) {
 	if list := current.revocationList; !i.isRestored && (list == nil || list.Receipt == nil || current.isConfirmingList) {
 		state.Credential = nil
 	}
-	if state.Credential == nil && state.Err == nil && time.Since(i.startedAt) > firstCredentialTimeout {
+	hasTimedOut := time.Since(i.startedAt) > firstCredentialTimeout
+	if state.Credential == nil && state.Err == nil && hasTimedOut {
 		state.Err = errors.New("the cluster has not yet supplied the first certificate and its roots")
 	}
 	switch {
-	case state.Credential != nil: // One that expired while the agent was stopped is pending until its renewal fails.
-		state.IsPending = state.Credential.Leaf.NotAfter.Before(i.startedAt) && state.Err == nil
+	case state.Credential != nil: // One that is revoked, or expired before the start, is awaited like a missing one.
+		leaf := state.Credential.Leaf
+		isUnusable := leaf.NotAfter.Before(i.startedAt) || state.RevocationList.IsRevoked(leaf)
+		isSkipped := i.isAdded && hasTimedOut && i.renewalCount.Load() == 0
+		state.IsPending = isUnusable && !isSkipped && !i.observeRejection()
 	case i.isAdded:
 		state.IsPending = state.Err == nil
 	default: // It may have been a running caller's default SVID before the start.
@@ -84,8 +88,8 @@ func (a *agent) observeRejections() {
 func (i *instance) inheritWorkloadState(predecessor *instance, isReload bool) {
 	if predecessor == nil {
 		i.isAdded = isReload
-	} else if predecessor.getSnapshot().certificate == (certificateSummary{}) {
-		i.isAdded = predecessor.isAdded
-		i.wasRejected.Store(predecessor.wasRejected.Load())
+		return
 	}
+	i.isAdded = predecessor.isAdded && predecessor.getSnapshot().certificate == (certificateSummary{})
+	i.wasRejected.Store(predecessor.wasRejected.Load())
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto"
 	"os"
 	"path/filepath"
 	"slices"
@@ -166,13 +167,7 @@ func TestRejectedInstanceDoesNotBlockLaterOnesDuringAnOutage(t *testing.T) {
 	f.startAgent(granted)
 	waitForFiles(t, f.agent.client, granted.Files.Directory, 0)
 	f.stopAgent()
-	f.cluster.SetFault(func(call mockcluster.Call) {
-		if hasType[*protocol.Submit](call.Message) {
-			call.Reply(mockcluster.Refuse(schema.Unauthorized, "service web is not granted"))
-		} else {
-			call.Serve(call.Reply)
-		}
-	}, 1, 2, 3, 4, 5, 6, 7)
+	f.refuseSubmissions(schema.Unauthorized)
 	f.startAgent(rejected, granted)
 	waitUntil(t, "the rejection is recorded without a caller", f.agent.instanceSet.Load().instances[0].wasRejected.Load)
 	f.setOutage(true)
@@ -181,4 +176,79 @@ func TestRejectedInstanceDoesNotBlockLaterOnesDuringAnOutage(t *testing.T) {
 	f.reloadServices(rejected, granted)
 	<-replaced
 	f.expectResponse(codes.OK, "ledger/a")
+}
+
+func (f *workloadFixture) refuseSubmissions(code schema.RefusalCode) {
+	f.cluster.SetFault(func(call mockcluster.Call) {
+		if hasType[*protocol.Submit](call.Message) {
+			call.Reply(mockcluster.Refuse(code, "injected refusal"))
+		} else {
+			call.Serve(call.Reply)
+		}
+	}, 1, 2, 3, 4, 5, 6, 7)
+}
+
+// storeRevokedDefault writes the files of two services, revokes the certificate of the first, and makes renewals fail.
+func (f *workloadFixture) storeRevokedDefault() (first, second config.Service) {
+	first, second = f.makeServiceWithFiles("web"), f.makeServiceWithFiles("ledger")
+	f.startAgent(first, second)
+	stored := waitForFiles(f.t, f.agent.client, first.Files.Directory, 0)
+	waitForFiles(f.t, f.agent.client, second.Files.Directory, 0)
+	f.stopAgent()
+	f.cluster.Revoke(stored.Receipt.Index)
+	f.refuseSubmissions(schema.Unavailable)
+	return first, second
+}
+
+func TestRevokedDefaultSVIDIsPendingUntilRenewal(t *testing.T) {
+	f := newWorkloadFixture(t)
+	f.startAgent(f.storeRevokedDefault())
+	f.expectResponse(codes.PermissionDenied)
+	f.setOutage(false)
+	f.waitForHints("web/a", "ledger/a")
+}
+
+func TestRevokedDefaultSVIDIsPendingUntilRejection(t *testing.T) {
+	f := newWorkloadFixture(t)
+	first, second := f.storeRevokedDefault()
+	f.startAgent(first, second)
+	f.expectResponse(codes.PermissionDenied)
+	f.refuseSubmissions(schema.Unauthorized)
+	f.waitForHints("ledger/a")
+
+	f.setOutage(true)
+	replaced := f.agent.instanceSet.Load().replaced
+	first.Address = "192.0.2.1:80" // The new Identity has no error.
+	f.reloadServices(first, second)
+	<-replaced
+	f.expectResponse(codes.OK, "ledger/a")
+}
+
+func TestRevokedSVIDThatAReloadAddsDoesNotBlockLaterOnes(t *testing.T) {
+	f := newWorkloadFixture(t)
+	first, second := f.storeRevokedDefault()
+	f.startAgent(second)
+	replaced := f.agent.instanceSet.Load().replaced
+	f.reloadServices(first, second)
+	<-replaced
+	f.waitForHints("ledger/a")
+}
+
+func TestExpiredDefaultSVIDStaysPendingAfterATransientError(t *testing.T) {
+	f := newWorkloadFixture(t)
+	service := f.makeServiceWithFiles("web")
+	f.startAgent(service)
+	stored := waitForFiles(t, f.agent.client, service.Files.Directory, 0)
+	identity := testutil.Must(f.agent.client.NewIdentity(client.IdentityConfig{
+		Name:        schema.InstanceName{Service: "web", Instance: "b"},
+		GenerateKey: func() (crypto.Signer, error) { return nil, context.DeadlineExceeded },
+	}))
+	waitUntil(t, "the renewal fails", func() bool { return identity.Err() != nil })
+	restarted := &instance{
+		agent: f.agent, identity: identity, isRestored: true,
+		current: snapshot{credential: stored}, startedAt: stored.Leaf.NotAfter.Add(time.Second),
+	}
+	if state, _ := restarted.getWorkloadState(); !state.IsPending {
+		t.Errorf("IsPending is false after the error %v, expected true", state.Err)
+	}
 }

@@ -3,7 +3,7 @@ import os
 import shutil
 import subprocess
 
-from restore_lib import Cluster, Host, read_file, wait_until
+from restore_lib import Cluster, Host, wait_until
 
 
 def build_probe(cluster: Cluster) -> str:
@@ -18,13 +18,3 @@ def start_program(host: Host, process_name: str, *arguments: str) -> None:
     cluster = host.cluster
     cluster.start_process(process_name, "register", *arguments, machine=host.name, program=cluster.get_path("probe"))
     wait_until(f"process {process_name} has registered", lambda: "registered" in cluster.read_log(process_name))
-
-
-def configure_workload(host: Host) -> str:
-    """Gives the user 0 the services first and second, both with files, and returns the path of the Workload API's socket."""
-    host.write_config({"first": None, "second": None})
-    config_path, socket_path = host.get_path("septet.toml"), host.get_path("workload.sock")
-    config = read_file(config_path).decode().replace("[agent]\n", f'[agent]\nworkload_socket = "{socket_path}"\n')
-    with open(config_path, "w") as file:
-        file.write(config.replace("files.directory", 'workload.user = "0"\nfiles.directory'))
-    return socket_path
