@@ -97,15 +97,20 @@ func (i *Identity) listExpectedRecords(expected registration) []expectedRecord {
 }
 
 // lookUpUnlessMarked returns ErrEndpointUnsettled if the cluster has withdrawn this client's endpoints.
-func (i *Identity) lookUpUnlessMarked(lookup names.LookupFunc, query names.Query) (names.Answer, error) {
+func (i *Identity) lookUpUnlessMarked(lookup names.LookupFunc, query names.Query) (answer names.Answer, err error) {
 	if !i.client.config.SendHeartbeats {
 		return lookup(query)
 	}
-	answer, mark, err := lookup.LookUpBoth(query, names.GetDownHostQuery(schema.PublicKeyOf(i.client.getHostKey()), i.client.getSender()))
-	if err == nil && len(mark.Endpoints) > 0 {
-		err = ErrEndpointUnsettled
+	i.client.mutex.Lock()
+	hostKey, senders := schema.PublicKeyOf(i.client.hostKey), i.client.listSenders()
+	i.client.mutex.Unlock()
+	for _, sender := range senders {
+		var mark names.Answer
+		if answer, mark, err = lookup.LookUpBoth(query, names.GetDownHostQuery(hostKey, sender)); err != nil || len(mark.Endpoints) > 0 {
+			return answer, cmp.Or(err, ErrEndpointUnsettled)
+		}
 	}
-	return answer, err
+	return answer, nil
 }
 
 // RestoreEndpoint repeats the Identity's latest registration or withdrawal in the background.

@@ -13,10 +13,10 @@ import (
 
 // Register sets the endpoint of an instance to an IP:port and extends its lease. Its errors are Submit's.
 func (c *Client) Register(ctx context.Context, name schema.InstanceName, address string) (*schema.Receipt, error) {
-	return c.registerEndpoint(ctx, name, address, schema.EndpointOptions{})
+	return c.registerEndpoint(ctx, name, address, schema.EndpointOptions{}, isConfirmedConflict)
 }
 
-func (c *Client) registerEndpoint(ctx context.Context, name schema.InstanceName, address string, options schema.EndpointOptions) (*schema.Receipt, error) {
+func (c *Client) registerEndpoint(ctx context.Context, name schema.InstanceName, address string, options schema.EndpointOptions, needsFallback func(error) bool) (*schema.Receipt, error) {
 	if address == "" {
 		return nil, invalid.Errorf("address is empty, expected IP:port")
 	}
@@ -27,7 +27,9 @@ func (c *Client) registerEndpoint(ctx context.Context, name schema.InstanceName,
 	if err != nil {
 		return nil, err
 	}
-	return c.executeAsHost(ctx, &schema.Register{Name: name, Address: address, Options: completed}, checkCommit)
+	return c.executeWithHostFallback(completed, needsFallback, func(options *schema.EndpointOptions) (*schema.Receipt, error) {
+		return c.executeAsHost(ctx, &schema.Register{Name: name, Address: address, Options: options}, checkCommit)
+	})
 }
 
 // Deregister removes the endpoint of an instance, if it has one. Its errors are Submit's.

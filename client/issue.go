@@ -43,6 +43,10 @@ type Certificate struct {
 // Issue returns a certificate once its signature and its receipt are verified. It also extends
 // the lease of the instance's endpoint. Its errors are Submit's.
 func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate, error) {
+	return c.issueCertificate(ctx, request, isConfirmedConflict)
+}
+
+func (c *Client) issueCertificate(ctx context.Context, request IssueRequest, needsFallback func(error) bool) (*Certificate, error) {
 	publicKeyInfo, err := request.encodePublicKey()
 	if err != nil {
 		return nil, err
@@ -55,15 +59,18 @@ func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate,
 		return nil, err
 	}
 	certificate := new(Certificate)
-	operation := &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address, Options: options, AcceptsTerms: true}
 	var committed *schema.Request
-	certificate.Receipt, err = c.executeAsHost(ctx, operation, func(chain *verify.Chain, signed *schema.Request, reply *protocol.Committed) (err error) {
+	checkCertificate := func(chain *verify.Chain, signed *schema.Request, reply *protocol.Committed) (err error) {
 		if reply.Receipt.Head.OriginSignature == nil {
 			return invalid.Errorf("receipt lacks the origin signature")
 		}
 		committed = signed
 		certificate.Leaf, err = chain.VerifyCertificate(reply.Signed, &reply.Receipt, signed)
 		return err
+	}
+	certificate.Receipt, err = c.executeWithHostFallback(options, needsFallback, func(options *schema.EndpointOptions) (*schema.Receipt, error) {
+		operation := &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address, Options: options, AcceptsTerms: true}
+		return c.executeAsHost(ctx, operation, checkCertificate)
 	})
 	if err != nil {
 		return nil, err

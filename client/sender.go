@@ -27,13 +27,6 @@ func (c *Client) listSenders() []schema.SenderID {
 	return c.usedSenders
 }
 
-// getSender returns the ID that this client's identities have, or will have after their next registration.
-func (c *Client) getSender() schema.SenderID {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.listSenders()[0]
-}
-
 // getHeartbeatSender returns the sender field of a heartbeat that counts for all of listSenders.
 func (c *Client) getHeartbeatSender() schema.SenderID {
 	c.mutex.Lock()
@@ -45,11 +38,16 @@ func (c *Client) getHeartbeatSender() schema.SenderID {
 }
 
 // chooseEndpointSender returns the ID for a monitored endpoint, which under state version 2 follows the whole host.
-// The client sends heartbeats for that ID until it is closed, since only an Identity repeats its registration.
 func (c *Client) chooseEndpointSender(stateVersion uint16) (sender schema.SenderID) {
 	if stateVersion >= senderStateVersion {
 		sender = c.sender
 	}
+	c.addUsedSender(sender)
+	return sender
+}
+
+// addUsedSender makes the client send heartbeats for sender until it is closed, since only an Identity repeats its registration.
+func (c *Client) addUsedSender(sender schema.SenderID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !slices.Contains(c.usedSenders, sender) {
@@ -63,7 +61,32 @@ func (c *Client) chooseEndpointSender(stateVersion uint16) (sender schema.Sender
 			c.onHostKeyChange()
 		}
 	}
-	return sender
+}
+
+// executeWithHostFallback calls execute with options, and again without the sender ID if needsFallback holds for its error.
+// So an endpoint follows the host's mark when the host has reached its limit of senders.
+func (c *Client) executeWithHostFallback(
+	options *schema.EndpointOptions, needsFallback func(error) bool, execute func(*schema.EndpointOptions) (*schema.Receipt, error),
+) (*schema.Receipt, error) {
+	receipt, err := execute(options)
+	if !c.config.SendHeartbeats || options.Get().Sender == 0 || !needsFallback(err) {
+		return receipt, err
+	}
+	hostOptions := *options
+	hostOptions.Sender = 0
+	if receipt, err = execute(&hostOptions); FindRejection(err) == nil {
+		c.addUsedSender(0)
+	}
+	return receipt, err
+}
+
+// isConfirmedConflict is needsFallback for a call that may commit only once. It ignores the reason, which lying replicas can choose.
+func isConfirmedConflict(err error) bool { return IsRejected(err, schema.Conflict) }
+
+// isAnyConflict is needsFallback for an Identity, which also repeats a request with an unknown outcome.
+func isAnyConflict(err error) bool {
+	rejected := FindRejection(err)
+	return rejected != nil && rejected.Refusal.Code == schema.Conflict
 }
 
 // lacksEndpointOptions reports whether stateVersion lacks an option of this client's monitored or unhealthy endpoints.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -66,4 +67,78 @@ func TestProgramTakesASenderIDAndStillMaintainsItsHostAfterTheUpgrade(t *testing
 		testutil.RequireNoError(t, getError(newClient(t, cluster).Execute(ctx, mark, hostKey)))
 	}
 	waitUntil(ctx, t, "the client clears both marks", func() bool { return recorder.hasMarkHostUp.Load() && recorder.hasMarkSenderUp.Load() })
+}
+
+// refuseSenderIDs returns the fault of a cluster in which the host has reached its limit of senders.
+func (r *senderRecorder) refuseSenderIDs(refusal *schema.Refusal) mockcluster.Fault {
+	return func(call mockcluster.Call) {
+		var request schema.Request
+		var options *schema.EndpointOptions
+		if submit, isSubmit := call.Message.(*protocol.Submit); isSubmit && wire.Unmarshal(submit.Request, &request) == nil {
+			switch operation := request.Operation.(type) {
+			case *schema.Register:
+				options = operation.Options
+			case *schema.Issue:
+				options = operation.Options
+			}
+		}
+		if options.Get().Sender != 0 {
+			call.Reply(&protocol.Refused{Refusal: *refusal})
+			return
+		}
+		r.recordCall(call)
+	}
+}
+
+func TestEndpointFollowsItsHostAtTheSenderLimit(t *testing.T) {
+	const address = "192.0.2.1:80"
+	for _, caller := range []string{"Register", "Issue", "Identity"} {
+		t.Run(caller, func(t *testing.T) {
+			ctx, cluster := startCluster(t)
+			cluster.EditLog(func(log *verifytest.Log) { log.StateVersion = 3 })
+			var recorder senderRecorder
+			refusal := schema.Refuse(schema.Conflict, "arbitrary reason")
+			cluster.SetFault(recorder.refuseSenderIDs(refusal), allMembers...)
+			c := newClient(t, cluster, func(config *client.Config) { config.SendHeartbeats = true })
+			switch caller {
+			case "Register":
+				testutil.RequireNoError(t, getError(c.Register(ctx, webInstance, address)))
+			case "Issue":
+				testutil.RequireNoError(t, getError(c.Issue(ctx, client.IssueRequest{Name: webInstance, PublicKey: client.GenerateSigningKey().Public(), Address: address})))
+			case "Identity":
+				cluster.SetFault(recorder.refuseSenderIDs(protocol.MarkForwarded(refusal)), allMembers...)
+				if _, err := c.Register(ctx, webInstance, address); !errors.As(err, new(*client.OutcomeUnknownError)) {
+					t.Fatalf("error of Register is %v, expected an unknown outcome", err)
+				}
+				identity := testutil.Must(c.NewIdentity(client.IdentityConfig{Name: webInstance, Address: address}))
+				testutil.RequireNoError(t, getError(identity.WaitForCredential(ctx)))
+			}
+			waitUntil(ctx, t, "a heartbeat counts for the host", func() bool { return recorder.heartbeatSender.Load()&uint64(heartbeat.HostFlag) != 0 })
+		})
+	}
+}
+
+func TestUnrelatedConflictStartsNoHeartbeatsForTheHost(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	cluster.EditLog(func(log *verifytest.Log) { log.StateVersion = 3 })
+	cluster.SetFault(func(call mockcluster.Call) {
+		if _, isSubmit := call.Message.(*protocol.Submit); isSubmit {
+			call.Reply(mockcluster.Refuse(schema.Conflict, "the instance belongs to another host"))
+			return
+		}
+		call.Serve(call.Reply)
+	}, allMembers...)
+	c := newClient(t, cluster, func(config *client.Config) { config.SendHeartbeats = true })
+	if _, err := c.Register(ctx, webInstance, "192.0.2.1:80"); client.FindRejection(err) == nil {
+		t.Fatalf("error of Register is %v, expected a rejection", err)
+	}
+	var recorder senderRecorder
+	cluster.SetFault(recorder.recordCall, allMembers...)
+	for range 2 { // The first heartbeat may have been created before Register returned.
+		recorder.heartbeatSender.Store(0)
+		waitUntil(ctx, t, "a heartbeat has a sender ID", func() bool { return recorder.heartbeatSender.Load() != 0 })
+	}
+	if sender := schema.SenderID(recorder.heartbeatSender.Load()); sender&heartbeat.HostFlag != 0 {
+		t.Errorf("the heartbeat's sender is %v, expected no HostFlag", sender)
+	}
 }
