@@ -95,9 +95,9 @@ func countSubmissions(cluster *mockcluster.Cluster, ids ...schema.MemberID) int 
 	return cluster.CountCalls(&protocol.Submit{}, ids...) + cluster.CountCalls(&protocol.Hedge{}, ids...)
 }
 
-// Before state version 3, a CRL of the recovered log can have a lower index than a dropped one.
-func TestDroppedRevocationListDoesNotReplaceTheAnnouncedOne(t *testing.T) {
-	ctx, cluster := startCluster(t)
+// replayDroppedRevocationList revokes serial number 1, and makes members 1 and 2 serve a CRL of a dropped branch that
+// lacks it. The dropped CRL has the higher index, which is possible before state version 3.
+func replayDroppedRevocationList(cluster *mockcluster.Cluster) {
 	var reply *protocol.Committed
 	cluster.EditLog(func(log *verifytest.Log) {
 		dropped := log.Fork()
@@ -115,7 +115,12 @@ func TestDroppedRevocationListDoesNotReplaceTheAnnouncedOne(t *testing.T) {
 		}
 	})
 	cluster.RotateKey(7)
-	cluster.SetFault(replaceReply[*protocol.GetRevocationList](reply, serveCall), 1, 2)
+	cluster.SetFault(serveRevocationList(&reply.Receipt, reply.Signed), 1, 2)
+}
+
+func TestDroppedRevocationListDoesNotReplaceTheAnnouncedOne(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	replayDroppedRevocationList(cluster)
 	list, err := newInformedClient(t, cluster).GetRevocationList(ctx)
 	testutil.RequireNoError(t, err)
 	if !list.IsSerialRevoked(1) {

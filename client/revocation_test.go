@@ -26,16 +26,21 @@ import (
 func replayRevocationList(ctx context.Context, t *testing.T, cluster *mockcluster.Cluster, members ...schema.MemberID) {
 	list, err := newClient(t, cluster).GetRevocationList(ctx)
 	testutil.RequireNoError(t, err)
-	cluster.SetFault(func(call mockcluster.Call) {
+	cluster.SetFault(serveRevocationList(list.Receipt, list.Raw), members...)
+}
+
+// serveRevocationList returns a fault that answers each GetRevocationList with der, as a patch if the query has a BaseHash.
+func serveRevocationList(receipt *schema.Receipt, der []byte) mockcluster.Fault {
+	return func(call mockcluster.Call) {
 		switch message, isList := call.Message.(*protocol.GetRevocationList); {
 		case !isList:
 			call.Serve(call.Reply)
 		case message.Query.BaseHash == schema.Hash{}:
-			call.Reply(&protocol.Committed{Receipt: *list.Receipt, Signed: list.Raw})
+			call.Reply(&protocol.Committed{Receipt: *receipt, Signed: der})
 		default:
-			call.Reply(&protocol.Committed{Receipt: *list.Receipt, Signed: pki.DiffRevocationLists(nil, list.Raw)})
+			call.Reply(&protocol.Committed{Receipt: *receipt, Signed: pki.DiffRevocationLists(nil, der)})
 		}
-	}, members...)
+	}
 }
 
 func disablePolling(config *client.Config) { config.RevocationInterval = time.Hour }

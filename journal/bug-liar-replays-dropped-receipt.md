@@ -18,8 +18,12 @@ the receipt of its CRL across epochs, so the first two rules do not suit CRLs.
 
 **Cost.** A replica that has missed an epoch cannot confirm a resubmitted request until it catches up.
 
-**Scope.** Where no sync announces the CRL, under state version 1 or without a key, only the [padding](padding-after-a-loss.md) of state version 3
-ranks the recovered CRL above the dropped ones. A client that has heard of no later epoch cannot tell a replayed receipt from a delayed one.
+**Still open.** Where no sync announces the CRL, under state version 1 or without a key, only the [padding](padding-after-a-loss.md) of state version 3
+ranks the recovered CRL above the dropped ones: `client.KnownBugDroppedRevocationListIsAcceptedWithoutAnAnnouncement`. Two fixes were reviewed and not built.
+Refusing a CRL that is dated before the recovery could refuse the recovered one, since a leader's clock may be behind.
+A consistency proof for each CRL of an ended epoch would add a call to the poll, the fetch and the background refresh.
+
+A client that has heard of no later epoch cannot tell a replayed receipt from a delayed one, as the [trust model](../docs/trust-model.md#limits) states.
 
 **Tests.** `client.ResubmissionIgnoresAReceiptOfADroppedBranch`, `client.CallAcrossARecoveryIgnoresAReceiptOfTheDroppedBranch`,
 `client.DroppedRevocationListDoesNotReplaceTheAnnouncedOne`.

@@ -14,6 +14,9 @@ A client sets it only if the first reply has 16 records, and the sender's links 
 
 **Cost.** The archive grows by one record per recovery. After 16 recoveries, a client verifies each new link twice.
 
-**Limits.** Agents of earlier releases do not set `EndEpoch`, and need an upgrade. Relays, mirrors and members with a later key directory lack the evicted records.
+**Limits.** Agents of earlier releases do not set `EndEpoch`, and need an upgrade. Relays lack the evicted records, so a client gets them from a member.
+
+**Still open.** Mirrors, log listeners and members with a later key directory lack them too, and the auditor does not set `EndEpoch`.
+It reports such a loss as a fork: `audit.KnownBugLossWithAnEvictedRecordIsReportedAsAFork`. A fix needs pages of records in a mirror and between members, which were not built.
 
 **Tests.** `client.ClientFetchesAnEvictedRecordThatDropsItsLink`, `recovery.ArchiveListsEvictedRecordsBeforeAnEpoch`, `sim.ReplicasServeAnEvictedRecoveryRecord`

@@ -36,7 +36,7 @@ func (l *Log) RecoverWithLostSize(admin string, lostSize int64) {
 func (l *Log) buildRecoveriesReply() *protocol.RecoveriesReply {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return &protocol.RecoveriesReply{Records: l.recoveries}
+	return &protocol.RecoveriesReply{Records: l.recoveries[max(0, len(l.recoveries)-protocol.MaxRecoveryRecords):]}
 }
 
 // SkipEpochs resumes the log in the latest epoch of lost, with its keys. Unless keepsChain is set, the
