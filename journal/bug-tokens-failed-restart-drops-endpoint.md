@@ -18,5 +18,7 @@ The first process's endpoint left DNS at 33 s, and returned with its next renewa
 **Cost.** One `Register` for each such identity when the version is raised. Sender IDs have 63 random bits instead of 64.
 
 **Second fix.** That left out programs of 17dd522 and direct calls of `Register` or `Issue`, so [the host is now a standby](bug-senders-dropped-standbys.md) for one lease.
+The first fix is still needed. All processes without an ID share that standby, so an unhealthy registration by any of them drops it.
+A program that has not registered with its own ID then loses its endpoint when the next process that registers it ends.
 
 **Tests.** `client.TestProgramTakesASenderIDAndStillMaintainsItsHostAfterTheUpgrade`, `liveness.TestHeartbeatWithHostFlagCountsForItsSenderAndItsHost`.
