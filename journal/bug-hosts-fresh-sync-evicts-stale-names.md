@@ -9,7 +9,7 @@
 **Fix.** The resolver queues the fallback's queries, and each refresh of a fresh view adds 16 that are not idle, the latest used first.
 Each is sent once. Adding all in one sync was not built: on a slow link that reply could make the host stale again.
 
-**Cost.** The transfer takes a second for 20 names.
+**Cost.** The transfer takes a second for 20 names, or [for 120 endpoints](bug-marks-inherited-names-stall-slow-link.md).
 
 **Still open.** A name is uncached if the next outage begins before its refresh, or if that refresh fails: `names.KnownBugShortQuorumEvictsNamesOfTheFallback`.
 Repeating the query would not cover the outage. The fallback's view would have to outlive the fresh sync, which was not built.

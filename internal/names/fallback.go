@@ -14,13 +14,18 @@ import (
 // names of stale lookups and watches. It starts without a head, sends no nonce, and is closed by the next fresh sync.
 // It also serves the stale lookups that would otherwise wait for a sync that continues after replyTimeout.
 
-// maxInheritedPerSync bounds the fallback's names that one refresh adds, so that its reply stays short on a slow link.
-const maxInheritedPerSync = 16
+// These bound the fallback's names that one refresh adds, and their leaves, so that its reply stays short on a slow link.
+// A name with more leaves is the only one of its refresh: the fallback has fetched it within replyTimeout.
+const (
+	maxInheritedPerSync       = 16
+	maxInheritedLeavesPerSync = 96
+)
 
 // An inheritedQuery was cached by a fallback that a fresh sync has closed. It is idle at expiry.
 type inheritedQuery struct {
-	query  Query
-	expiry time.Duration
+	query     Query
+	expiry    time.Duration
+	leafCount int
 }
 
 // errEarlierEpoch reports a head that the latest known epoch has superseded.
@@ -144,7 +149,7 @@ func (r *Resolver) inheritFallbackQueries() {
 	cached := fallback.view.Load()
 	for _, record := range cached.subscribed {
 		expiry, _ := cached.rankRecord(record)
-		r.inheritedQueries = append(r.inheritedQueries, inheritedQuery{record.query, expiry})
+		r.inheritedQueries = append(r.inheritedQueries, inheritedQuery{record.query, expiry, record.leafCount})
 	}
 	slices.SortStableFunc(r.inheritedQueries, func(a, b inheritedQuery) int { return cmp.Compare(b.expiry, a.expiry) })
 	r.inheritedQueries = r.inheritedQueries[:min(len(r.inheritedQueries), maxCachedNames)]
@@ -152,13 +157,16 @@ func (r *Resolver) inheritFallbackQueries() {
 
 // takeInheritedQueries appends inherited queries that base lacks to added. Each is sent once, so none can make every sync time out.
 func (r *Resolver) takeInheritedQueries(base *view, added []Query) []Query {
-	maxCount := min(len(added)+maxInheritedPerSync, maxAddedNames)
+	maxCount, leafCount := min(len(added)+maxInheritedPerSync, maxAddedNames), 0
 	for len(r.inheritedQueries) > 0 && len(added) < maxCount {
 		next := r.inheritedQueries[0]
-		r.inheritedQueries = r.inheritedQueries[1:]
 		if next.expiry > r.config.Scheduler.Now() && base.records[next.query] == nil && !slices.Contains(added, next.query) {
-			added = append(added, next.query)
+			if leafCount > 0 && leafCount+next.leafCount > maxInheritedLeavesPerSync {
+				break
+			}
+			added, leafCount = append(added, next.query), leafCount+next.leafCount
 		}
+		r.inheritedQueries = r.inheritedQueries[1:]
 	}
 	return added
 }

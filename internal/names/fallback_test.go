@@ -171,13 +171,17 @@ func newFallbackFixture(t *testing.T, serviceCount int) (f *fixture, queries []n
 	for pair := range slices.Chunk(endpoints, 2) {
 		queries = append(queries, names.Query{Service: pair[0].Service, AllowStale: true})
 	}
+	f.startFallback()
+	return f, queries
+}
+
+func (f *fixture) startFallback() {
 	f.requireCurrent("web")
 	f.setDown(true, 1, 2, 3, 4, 5, 6)
 	f.clock.RunFor(7 * time.Second)
 	if _, err := f.resolve(names.Query{Service: "db", AllowStale: true}); err != nil || f.resolver.Status().CachedNames != 1 {
-		t.Fatalf("error is %v and status is %+v, expected an answer that only the fallback caches", err, f.resolver.Status())
+		f.Fatalf("error is %v and status is %+v, expected an answer that only the fallback caches", err, f.resolver.Status())
 	}
-	return f, queries
 }
 
 func TestNamesOfTheFallbackStayCachedAfterAFreshSync(t *testing.T) {
@@ -195,6 +199,40 @@ func TestNamesOfTheFallbackStayCachedAfterAFreshSync(t *testing.T) {
 	for _, query := range queries {
 		if answer, err := f.resolver.Lookup(query); err != nil || !answer.Stale || len(answer.Endpoints) != 2 {
 			t.Fatalf("%s gives %+v, %v, expected 2 stale endpoints", query.Service, answer, err)
+		}
+	}
+}
+
+// On a slow link, the view would expire during a refresh that adds many large services.
+func TestRefreshInheritsABoundedEndpointCount(t *testing.T) {
+	const serviceCount = 8
+	for endpointCount, expectedAddedCount := range map[int]int{48: 2, 100: 1} {
+		f, _ := newRelayFixture(t, 1)
+		endpoints := namestest.MakeServices(serviceCount, endpointCount)
+		f.Commit(endpoints...)
+		f.startFallback()
+		var queries []names.Query
+		for service := range slices.Chunk(endpoints, endpointCount) {
+			query := names.Query{Service: service[0].Service, All: true, AllowStale: true}
+			if _, err := f.resolve(query); err != nil {
+				t.Fatal(err)
+			}
+			queries = append(queries, query)
+		}
+		f.setDown(false, 1, 2, 3, 4, 5, 6)
+		maxAddedCount := 0
+		for range 200 {
+			cachedCount := f.resolver.Status().CachedNames
+			f.clock.RunFor(100 * time.Millisecond)
+			maxAddedCount = max(maxAddedCount, f.resolver.Status().CachedNames-cachedCount)
+		}
+		if maxAddedCount != expectedAddedCount {
+			t.Errorf("one refresh has added %d services with %d endpoints, expected %d", maxAddedCount, endpointCount, expectedAddedCount)
+		}
+		for _, query := range queries {
+			if _, err := f.resolver.Lookup(query); err != nil {
+				t.Errorf("%s with %d endpoints gives %v, expected an answer", query.Service, endpointCount, err)
+			}
 		}
 	}
 }
