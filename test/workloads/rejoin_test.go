@@ -68,4 +68,11 @@ func TestAgentAdoptsANewKeyDespiteAnInvalidConfiguration(t *testing.T) {
 	h.revokeAndJoin("rejoined")
 	harness.WaitUntil(t, "the agent registers the new address", func() error { return h.runSeptet("name", "lookup", "rejoined").Match(0, "10.1.0.8:80") })
 	h.waitForAgent("unknown-user")
+
+	// An instance whose own change fails the check keeps its accepted endpoint.
+	harness.WriteFile(t, h.getPath("services.d", "moved.toml"),
+		"[[service]]\nname = 'rejoined'\ninstance = 'r1'\naddress = '10.1.0.9:80'\nfiles = {directory = 'tls-moved', reload_command = ['not-installed']}\n")
+	h.revokeAndJoin("rejoined")
+	h.waitForAgent("not-installed")
+	harness.WaitUntil(t, "the agent registers the accepted address", func() error { return h.runSeptet("name", "lookup", "rejoined").Match(0, "10.1.0.8:80") })
 }
