@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/internal/state"
@@ -10,18 +12,22 @@ import (
 // printDryRun prints what operations would change. Without access to the cluster it prints only the operations.
 func printDryRun(command *cobra.Command, signing *signingFlags, operations []schema.Operation) error {
 	changes := describeChanges(operations)
-	var current map[policyObject]string
+	var groups []state.GroupListing
+	var operators []state.OperatorListing
 	err := readState(command, signing, func(reader *state.Reader) (err error) {
-		current, err = describeCurrentPolicy(reader, operations)
+		groups, operators, err = readCurrentPolicy(reader, operations)
 		return err
 	})
 	if err != nil {
 		command.PrintErrf("the file is valid, but is not compared with the cluster: %v\n", err)
 		return printAppliedChanges(command, changes, "dry run")
 	}
+	current, refusals := describeCurrentPolicy(groups, operators), checkGrantExtensions(groups, operators, operations)
 	for index, operation := range operations {
 		change := &changes[index]
 		switch object, isRemoval := getPolicyObject(operation); {
+		case refusals[index] != nil:
+			change.Error, change.Current = refusals[index].Error(), current[object]
 		case current[object] == change.Change, current[object] == "" && isRemoval:
 			change.Difference = "unchanged"
 		case current[object] == "":
@@ -32,7 +38,37 @@ func printDryRun(command *cobra.Command, signing *signingFlags, operations []sch
 			change.Difference, change.Current = "update", current[object]
 		}
 	}
-	return printAppliedChanges(command, changes, "dry run")
+	if err := printAppliedChanges(command, changes, "dry run"); err != nil {
+		return err
+	}
+	return errors.Join(refusals...)
+}
+
+// checkGrantExtensions returns the result of state.CheckGrantExtension for each of operations, in which operators precede groups.
+func checkGrantExtensions(groups []state.GroupListing, operators []state.OperatorListing, operations []schema.Operation) []error {
+	groupsByName, scopes := map[string]state.GroupListing{}, map[string][]string{}
+	for _, group := range groups {
+		groupsByName[group.Name] = group
+	}
+	for _, operator := range operators {
+		scopes[operator.Name] = operator.Services
+	}
+	refusals := make([]error, len(operations))
+	for index, operation := range operations {
+		switch o := operation.(type) {
+		case *schema.SetOperator:
+			scopes[o.Operator] = o.Services
+		case *schema.SetGroup:
+			group := groupsByName[o.Group]
+			if group.Operator == "" {
+				continue
+			}
+			if refusal := state.CheckGrantExtension(group, scopes[group.Operator], o.Grant.Services); refusal != nil {
+				refusals[index] = refusal
+			}
+		}
+	}
+	return refusals
 }
 
 // A policyObject names either a group or an operator.
@@ -50,8 +86,7 @@ func getPolicyObject(operation schema.Operation) (object policyObject, isRemoval
 	return object, isRemoval
 }
 
-// describeCurrentPolicy describes each existing object by the operation that would set it.
-func describeCurrentPolicy(reader *state.Reader, operations []schema.Operation) (map[policyObject]string, error) {
+func readCurrentPolicy(reader *state.Reader, operations []schema.Operation) ([]state.GroupListing, []state.OperatorListing, error) {
 	var groupNames []string
 	for _, operation := range operations {
 		object, _ := getPolicyObject(operation)
@@ -59,9 +94,14 @@ func describeCurrentPolicy(reader *state.Reader, operations []schema.Operation) 
 	}
 	groups, err := reader.ListGroups(groupNames...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	operators, err := reader.ListOperators()
+	return groups, operators, err
+}
+
+// describeCurrentPolicy describes each existing object by the operation that would set it.
+func describeCurrentPolicy(groups []state.GroupListing, operators []state.OperatorListing) map[policyObject]string {
 	descriptions := map[policyObject]string{}
 	for _, group := range groups {
 		descriptions[policyObject{group: group.Name}], _ = describeOperation(&schema.SetGroup{Group: group.Name, Grant: group.Grant})
@@ -69,5 +109,5 @@ func describeCurrentPolicy(reader *state.Reader, operations []schema.Operation) 
 	for _, o := range operators {
 		descriptions[policyObject{operator: o.Name}], _ = describeOperation(&schema.SetOperator{Operator: o.Name, Key: o.Key, Services: o.Services})
 	}
-	return descriptions, err
+	return descriptions
 }
