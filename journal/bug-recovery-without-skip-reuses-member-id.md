@@ -11,7 +11,7 @@ the member submits a ReportLostMemberID. The state continues after the highest I
 so members that were faulty at different times cannot exhaust them.
 
 **Limit.** The members report as soon as the loss has closed, but the state does not make a ChangeMembership wait for their reports.
-One that is signed after that batch and commits before f+1 reports would still get a dropped ID. This has not been reproduced.
+[The entry replica does](bug-marks-early-addition-reuses-member-id.md).
 
 **Cost.** One synced file write for each addition, up to one entry for each member after such a recovery, and two bytes for each member in state version 3.
 

@@ -17,10 +17,15 @@ const maxReportedMemberIDs = 64
 // LastMemberID returns the highest ID ever assigned.
 func (v *View) LastMemberID() schema.MemberID { return v.cluster.LastMemberID }
 
+// MayReuseMemberID reports whether a closed loss has dropped the assignment of lostID at logSize, and LastMemberID is still lower.
+func (v *View) MayReuseMemberID(lostID schema.MemberID, logSize int64) bool {
+	return lostID > v.cluster.LastMemberID && logSize <= v.cluster.Loss.LostSize && !v.cluster.Loss.IsOpen
+}
+
 // AcceptsLostMemberID reports whether member id has yet to report lostID, which it has seen assigned at logSize.
 func (v *View) AcceptsLostMemberID(id, lostID schema.MemberID, logSize int64) bool {
 	position := v.cluster.findMember(id)
-	return lostID > v.cluster.LastMemberID && logSize <= v.cluster.Loss.LostSize && position >= 0 && v.cluster.checkMemberIDVote(position, lostID) == nil
+	return v.MayReuseMemberID(lostID, logSize) && position >= 0 && v.cluster.checkMemberIDVote(position, lostID) == nil
 }
 
 func (s *cluster) checkMemberIDVote(position int, lostID schema.MemberID) *schema.Refusal {

@@ -78,6 +78,7 @@ func (n *Node) handleCommit(head *schema.Head, views []*state.View) {
 	n.names.SetHead(head, n.committer.GetView().Names())
 	n.revocations.SignCommitted()
 	n.intake.ObserveCommit(head)
+	n.updateMemberIDReportDeadline()
 	n.submitRecordLoss()
 	n.renewer.RequestRun()
 }

@@ -65,7 +65,7 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 		AreNamesBehind: func() bool { return n.names.IsBehind() },
 		Env:            shared, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		ConfirmHead: func(done func(*schema.Refusal)) { n.names.ConfirmHead(done) },
-		CheckQuorum: n.checkQuorum, CheckServing: n.checkServing, SetBacklogged: n.config.SetBacklogged,
+		CheckQuorum: n.checkQuorum, CheckServing: n.checkServing, CheckOperation: n.checkMemberAddition, SetBacklogged: n.config.SetBacklogged,
 	})
 	n.bundles.Init(bundle.Config{Env: shared, Peers: &n.peers, GetRoundTrip: n.consensus.GetQuorumRoundTrip, OnProposable: n.proposer.ReceiveBundle})
 	n.proposer.Init(ordering.ProposerConfig{
