@@ -13,7 +13,7 @@ import (
 
 // Register sets the endpoint of an instance to an IP:port and extends its lease. Its errors are Submit's.
 func (c *Client) Register(ctx context.Context, name schema.InstanceName, address string) (*schema.Receipt, error) {
-	return c.registerEndpoint(ctx, name, address, schema.EndpointOptions{}, isConfirmedConflict)
+	return c.registerEndpoint(ctx, name, address, schema.EndpointOptions{}, isConfirmedSenderLimit)
 }
 
 func (c *Client) registerEndpoint(ctx context.Context, name schema.InstanceName, address string, options schema.EndpointOptions, needsFallback func(error) bool) (*schema.Receipt, error) {

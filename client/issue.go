@@ -43,7 +43,7 @@ type Certificate struct {
 // Issue returns a certificate once its signature and its receipt are verified. It also extends
 // the lease of the instance's endpoint. Its errors are Submit's.
 func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate, error) {
-	return c.issueCertificate(ctx, request, isConfirmedConflict)
+	return c.issueCertificate(ctx, request, isConfirmedSenderLimit)
 }
 
 func (c *Client) issueCertificate(ctx context.Context, request IssueRequest, needsFallback func(error) bool) (*Certificate, error) {

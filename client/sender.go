@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -74,19 +75,20 @@ func (c *Client) executeWithHostFallback(
 	}
 	hostOptions := *options
 	hostOptions.Sender = 0
-	if receipt, err = execute(&hostOptions); FindRejection(err) == nil {
+	receipt, err = execute(&hostOptions)
+	if unknown, isUnknown := errors.AsType[*OutcomeUnknownError](err); err == nil || isUnknown && unknown.Rejection == nil {
 		c.addUsedSender(0)
 	}
 	return receipt, err
 }
 
-// isConfirmedConflict is needsFallback for a call that may commit only once. It ignores the reason, which lying replicas can choose.
-func isConfirmedConflict(err error) bool { return IsRejected(err, schema.Conflict) }
+// isConfirmedSenderLimit is needsFallback for a call that may commit only once.
+func isConfirmedSenderLimit(err error) bool { return IsRejected(err, schema.SenderLimit) }
 
-// isAnyConflict is needsFallback for an Identity, which also repeats a request with an unknown outcome.
-func isAnyConflict(err error) bool {
+// isAnySenderLimit is needsFallback for an Identity, which also repeats a request with an unknown outcome.
+func isAnySenderLimit(err error) bool {
 	rejected := FindRejection(err)
-	return rejected != nil && rejected.Refusal.Code == schema.Conflict
+	return rejected != nil && rejected.Refusal.Code == schema.SenderLimit
 }
 
 // lacksEndpointOptions reports whether stateVersion lacks an option of this client's monitored or unhealthy endpoints.

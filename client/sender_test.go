@@ -69,7 +69,7 @@ func TestProgramTakesASenderIDAndStillMaintainsItsHostAfterTheUpgrade(t *testing
 	waitUntil(ctx, t, "the client clears both marks", func() bool { return recorder.hasMarkHostUp.Load() && recorder.hasMarkSenderUp.Load() })
 }
 
-// refuseSenderIDs returns the fault of a cluster in which the host has reached its limit of senders.
+// refuseSenderIDs returns a fault that replies with refusal to each Register or Issue that has a sender ID.
 func (r *senderRecorder) refuseSenderIDs(refusal *schema.Refusal) mockcluster.Fault {
 	return func(call mockcluster.Call) {
 		var request schema.Request
@@ -97,7 +97,7 @@ func TestEndpointFollowsItsHostAtTheSenderLimit(t *testing.T) {
 			ctx, cluster := startCluster(t)
 			cluster.EditLog(func(log *verifytest.Log) { log.StateVersion = 3 })
 			var recorder senderRecorder
-			refusal := schema.Refuse(schema.Conflict, "arbitrary reason")
+			refusal := schema.Refuse(schema.SenderLimit, "arbitrary reason")
 			cluster.SetFault(recorder.refuseSenderIDs(refusal), allMembers...)
 			c := newClient(t, cluster, func(config *client.Config) { config.SendHeartbeats = true })
 			switch caller {
@@ -115,6 +115,23 @@ func TestEndpointFollowsItsHostAtTheSenderLimit(t *testing.T) {
 			}
 			waitUntil(ctx, t, "a heartbeat counts for the host", func() bool { return recorder.heartbeatSender.Load()&uint64(heartbeat.HostFlag) != 0 })
 		})
+	}
+}
+
+func TestConflictCausesNoRequestWithoutSenderID(t *testing.T) {
+	const address = "192.0.2.1:80"
+	ctx, cluster := startCluster(t)
+	cluster.EditLog(func(log *verifytest.Log) { log.StateVersion = 3 })
+	var recorder senderRecorder
+	cluster.SetFault(recorder.refuseSenderIDs(schema.Refuse(schema.Conflict, "the request has already committed")), allMembers...)
+	cluster.SetFault(recorder.refuseSenderIDs(schema.Refuse(schema.SenderLimit, "false refusal")), allMembers[:2]...)
+	c := newClient(t, cluster, func(config *client.Config) { config.SendHeartbeats = true })
+	if _, err := c.Register(ctx, webInstance, address); !client.IsRejected(err, schema.Conflict) {
+		t.Errorf("error of Register is %v, expected a Conflict", err)
+	}
+	request := client.IssueRequest{Name: webInstance, PublicKey: client.GenerateSigningKey().Public(), Address: address}
+	if _, err := c.Issue(ctx, request); !client.IsRejected(err, schema.Conflict) {
+		t.Errorf("error of Issue is %v, expected a Conflict", err)
 	}
 }
 

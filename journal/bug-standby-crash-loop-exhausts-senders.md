@@ -6,16 +6,16 @@
 
 **Cause.** A dead process is an unmarked standby for 21 s, and a host may have 1,024 senders.
 
-**Fix.** After a `Conflict`, the client repeats an `Issue` or `Register` without its sender ID. Unless that is rejected too, its heartbeats then also count for
-the host. The endpoint follows the host's mark, as in 17dd522, and each later request tries the ID first. The state machine is unchanged.
+**Fix.** After a rejection with the code `SenderLimit`, the client repeats an `Issue` or `Register` without its sender ID. Unless that is rejected too, its heartbeats then also count for
+the host. The endpoint follows the host's mark, as in 17dd522, and each later request tries the ID first.
 
-| Option that lost, on paper | Reason |
+| Option that lost | Reason |
 |---|---|
 | Evict a standby | An unmarked one may be running and a marked one paused, so a live endpoint could leave DNS. |
 | Match the refusal's reason | Two lying replicas among three can choose it. |
+| Fall back after any `Conflict` | It [dropped sender IDs](bug-svid-ended-conflict-drops-sender.md) below the limit. |
 
-**Cost.** Any other `Conflict` of a program with `SendHeartbeats` takes two requests. If it ends between them, the program falls back too.
-A program that has fallen back keeps a dead agent's endpoints in DNS until it exits, and an agent keeps its endpoint as it does that of an upgraded program.
+**Cost.** A program that has fallen back keeps a dead agent's endpoints in DNS until it exits, and an agent keeps its endpoint as it does that of an upgraded program.
 A direct call may commit only once, so it returns a rejection with an unknown outcome instead of falling back. An `Identity` falls back then too.
 
 **Tests.** `TestEndpointFollowsItsHostAtTheSenderLimit` and `TestUnrelatedConflictStartsNoHeartbeatsForTheHost` in `client`.

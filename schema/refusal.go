@@ -12,7 +12,7 @@ import (
 // A RefusalCode classifies why a request or call was not served.
 type RefusalCode uint8
 
-// The refusal codes. Those from Overloaded on are temporary: the same request may succeed later.
+// The refusal codes. Overloaded and Unavailable are temporary: the same request may succeed later.
 const (
 	Malformed    RefusalCode = iota + 1 // the input is invalid in any state
 	Unauthorized                        // a signature is bad or missing, or the grant does not cover the request
@@ -22,6 +22,7 @@ const (
 	Expired                             // the log's age is past the request's expiry
 	Overloaded                          // a queue or rate limit is exhausted
 	Unavailable                         // the replica has no quorum, or is starting or behind
+	SenderLimit                         // the request has a new sender ID, and its host has the maximum number of senders
 )
 
 const maxReasonLength = 1024
@@ -29,6 +30,7 @@ const maxReasonLength = 1024
 var refusalCodeNames = map[RefusalCode]string{
 	Malformed: "malformed", Unauthorized: "unauthorized", NotFound: "not found", Conflict: "conflict",
 	Superseded: "superseded", Expired: "expired", Overloaded: "overloaded", Unavailable: "unavailable",
+	SenderLimit: "sender limit",
 }
 
 func (c RefusalCode) String() string {
@@ -39,7 +41,7 @@ func (c RefusalCode) String() string {
 }
 
 // Temporary reports whether the same request may succeed later with no other change.
-func (c RefusalCode) Temporary() bool { return c >= Overloaded }
+func (c RefusalCode) Temporary() bool { return c >= Overloaded && c != SenderLimit }
 
 // A Refusal is one replica's reason for not serving a request. It is never final by itself.
 type Refusal struct {

@@ -190,7 +190,7 @@ func (h *host) checkSenderLimit(target *instance, options *schema.EndpointOption
 	if slices.ContainsFunc(droppedIDs, func(dropped schema.SenderID) bool { return h.getSender(dropped).EndpointCount == 1 }) {
 		return nil
 	}
-	return schema.Refuse(schema.Conflict, "host %s has endpoints of %d processes, expected fewer than %d: deregister those of processes that have ended",
+	return schema.Refuse(schema.SenderLimit, "host %s has endpoints of %d processes, expected fewer than %d: deregister those of processes that have ended",
 		h.Name, len(h.listSenders()), maxSenders)
 }
 

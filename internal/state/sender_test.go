@@ -180,7 +180,7 @@ func TestCrashLoopDoesNotExhaustTheSenderLimit(t *testing.T) {
 		h.accept(h.signAsSender(id+1, "a", "10.0.0.1:1"))
 		silent = append(silent, schema.FormatSenderName("h1", id+1))
 	}
-	h.refuse(schema.Conflict, "1024 processes", h.signAsSender(maxSenders+1, "a", "10.0.0.1:1"))
+	h.refuse(schema.SenderLimit, "1024 processes", h.signAsSender(maxSenders+1, "a", "10.0.0.1:1"))
 	h.accept(h.signAsSender(0, "a", "10.0.0.1:1"))
 	h.accept(h.signWithOptions(nil))
 	h.follower = h.restoreMachine()
@@ -211,7 +211,7 @@ func TestProgramsCannotExcludeTheAgentOfTheirHost(t *testing.T) {
 		requests = append(requests, h.signAsSender(id+1, id.String(), "10.0.0.1:1"))
 	}
 	h.accept(requests...)
-	h.refuse(schema.Conflict, "1024 processes", h.signAsSender(maxSenders+1, "a", "10.0.0.1:1"))
+	h.refuse(schema.SenderLimit, "1024 processes", h.signAsSender(maxSenders+1, "a", "10.0.0.1:1"))
 	h.accept(h.signAsSender(0, "a", "10.0.0.1:1"))
 	h.follower = h.restoreMachine()
 }
