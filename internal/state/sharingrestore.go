@@ -45,16 +45,35 @@ func (v *View) HasSharingVote(id schema.MemberID) bool { return v.ceremony.hasSh
 
 // AcceptsSharing reports whether the members can replace the active sharing with later, which may be nil.
 func (v *View) AcceptsSharing(later *dkg.Sharing) bool {
-	return CanRestoreSharing(&v.seal) && isRefreshOf(later, v.ceremony.Active)
+	return CanRestoreSharing(&v.seal) && isRefreshOf(later, v.ceremony.Active, v.cluster.getRoots().listKeyedRoots())
 }
 
 // CanRestoreSharing reports whether the state version of a log that ends with seal has RestoreSharing.
 func CanRestoreSharing(seal *schema.Seal) bool { return seal.StateVersion >= 3 }
 
-// isRefreshOf reports whether later shares the keys of active among the same members.
-func isRefreshOf(later, active *dkg.Sharing) bool {
-	return later != nil && active != nil && later.ID > active.ID && slices.Equal(later.Roots, active.Roots) && slices.Equal(later.Holders(), active.Holders()) &&
-		slices.EqualFunc(later.Groups, active.Groups, func(a, b frost.Group) bool { return a.PublicKey == b.PublicKey && a.Threshold == b.Threshold })
+// SharesRetiredKey reports whether the active sharing still has the key of a retired root, which the pending ceremony erases.
+func (v *View) SharesRetiredKey() bool {
+	keyedRoots := v.cluster.getRoots().listKeyedRoots()
+	return v.Sharing() != nil && slices.ContainsFunc(v.Sharing().Roots, func(id schema.RootID) bool { return !slices.Contains(keyedRoots, id) })
+}
+
+// isRefreshOf reports whether later shares the keys of active among the same members. It may lack a root that is not in keyedRoots.
+func isRefreshOf(later, active *dkg.Sharing, keyedRoots []schema.RootID) bool {
+	if later == nil || active == nil || later.ID <= active.ID || !slices.Equal(later.Holders(), active.Holders()) {
+		return false
+	}
+	for _, id := range slices.Concat(later.Roots, active.Roots) {
+		group := later.FindRootGroup(id)
+		if (group != nil || slices.Contains(keyedRoots, id)) && !haveSameKey(group, active.FindRootGroup(id)) {
+			return false
+		}
+	}
+	return haveSameKey(later.GetLogGroup(), active.GetLogGroup())
+}
+
+// haveSameKey reports whether a and b are not nil, and have the same public key and threshold.
+func haveSameKey(a, b *frost.Group) bool {
+	return a != nil && b != nil && a.PublicKey == b.PublicKey && a.Threshold == b.Threshold
 }
 
 // planRestoreSharing activates a sharing for which more than f members have voted. A correct one has seen it commit.
@@ -69,7 +88,7 @@ func (t *transaction) planRestoreSharing(request *VerifiedRequest, o *schema.Res
 		return nil, schema.Refuse(schema.Conflict, "restoring a sharing needs state version 3")
 	case t.ceremony.hasSharingVote(member.ID):
 		return nil, schema.Refuse(schema.Superseded, "member %s has already voted to restore a sharing", member.Name)
-	case wire.Unmarshal(o.Sharing, sharing) != nil || !isRefreshOf(sharing, t.ceremony.Active):
+	case wire.Unmarshal(o.Sharing, sharing) != nil || !isRefreshOf(sharing, t.ceremony.Active, t.cluster.getRoots().listKeyedRoots()):
 		return nil, schema.Refuse(schema.Conflict, "the sharing is not a later one of the same keys among the same members")
 	}
 	digest, count := schema.Hash(sha256.Sum256(o.Sharing)), 1

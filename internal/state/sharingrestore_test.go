@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/dkg"
+	"github.com/lomafreight/septet/internal/crypto/frost"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -59,5 +60,37 @@ func TestMembersRotateTheirKeysOneAtATime(t *testing.T) {
 			t.Fatalf("%d members are due at age %v after %d, expected one more at a time and all within %v", dueCount, age, previousCount, interval)
 		}
 		previousCount = dueCount
+	}
+}
+
+func TestSharingWithoutARootIsRestoredOnlyAfterItsRetirement(t *testing.T) {
+	for retiredRoot := range schema.RootID(2) {
+		h, dropped := newServingHarness(t), newServingHarness(t)
+		for _, branch := range []*harness{h, dropped} {
+			branch.publishNextRoot(0)
+			if retiredRoot == 0 {
+				branch.accept(branch.signAsAdmins(&schema.ActivateRoot{Root: 1}))
+			}
+		}
+		dropped.accept(dropped.signAsAdmins(&schema.RetireRoot{Root: retiredRoot}))
+		dropped.runCeremony()
+		active, later := h.getView().Sharing(), dropped.getView().Sharing()
+		signVote := func(member string, sharing *dkg.Sharing) *schema.Request {
+			return h.sign(member, &schema.RestoreSharing{Sharing: wire.Marshal(sharing)})
+		}
+		h.refuse(schema.Conflict, "not a later one", signVote("r1", later))
+
+		h.accept(h.signAsAdmins(&schema.RetireRoot{Root: retiredRoot}))
+		retiredGroups := []frost.Group{*active.FindRootGroup(retiredRoot), *active.GetLogGroup()}
+		for root := range schema.RootID(3) {
+			h.refuse(schema.Conflict, "not a later one", signVote("r1", &dkg.Sharing{ID: later.ID, Roots: []schema.RootID{root}, Groups: retiredGroups}))
+		}
+		requireEqual(t, "AcceptsSharing", h.getView().AcceptsSharing(later), true)
+		h.accept(signVote("r1", later), signVote("r2", later))
+		requireEqual(t, "sharing", string(wire.Marshal(h.getView().Sharing())), string(wire.Marshal(later)))
+
+		h.follower, h.secrets = h.restoreMachine(), dropped.secrets
+		h.runCeremony()
+		requireEqual(t, "key after the pending ceremony", h.getView().Sharing().FindRootGroup(1-retiredRoot).PublicKey, active.FindRootGroup(1-retiredRoot).PublicKey)
 	}
 }

@@ -123,7 +123,7 @@ func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summar
 		}
 	}
 	summary.ReplayedCount += int64(len(batch.Entries()))
-	if view.Sharing() != a.view.Sharing() && !a.view.AcceptsSharing(view.Sharing()) {
+	if view.Sharing() != a.view.Sharing() && !a.view.AcceptsSharing(view.Sharing()) || view.SharesRetiredKey() && !a.view.SharesRetiredKey() {
 		a.restoreLimit = newRestoreLimit(view)
 	}
 	if view.Seal().Age-a.unexpiredGapAge >= view.Parameters().Retention {

@@ -12,7 +12,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A restoreLimit locates the last activation of a sharing that the members cannot restore into an earlier log.
+// A restoreLimit locates the last retirement of a root, or activation of a sharing that the members cannot restore into an earlier log.
 // An activation that the Auditor has not replayed counts as one, and size is then only an upper bound.
 type restoreLimit struct {
 	size int64
@@ -20,6 +20,9 @@ type restoreLimit struct {
 }
 
 func newRestoreLimit(view *state.View) restoreLimit {
+	if view.SharesRetiredKey() {
+		return restoreLimit{view.LogSize(), view.Seal().Age}
+	}
 	return restoreLimit{view.LogSize(), view.SharingAge()}
 }
 
@@ -62,6 +65,8 @@ func (a *Auditor) describeRestoreProblem(claim logclient.Claim, latest *schema.M
 	switch {
 	case precedesLimit && a.restoreLimit.size == a.firstIndex:
 		return "may no longer restore the cluster, since a later resharing was pruned before this auditor read it"
+	case precedesLimit && a.view != nil && a.view.SharesRetiredKey() && head.Seal.Age > a.view.SharingAge():
+		return "precedes the retirement of a root, and cannot restore the cluster once the pending key ceremony ends"
 	case precedesLimit, a.view != nil && !state.CanRestoreSharing(&head.Seal) && head.Seal.Age < a.view.SharingAge():
 		return "can no longer restore the cluster, since a later resharing has erased its key shares"
 	case len(a.adminTerms) > 0 && a.adminTerms[len(a.adminTerms)-1].startSize > max(head.Size, a.firstIndex):

@@ -100,3 +100,21 @@ func TestSourceWithoutTheLatestRecoveryIsReported(t *testing.T) {
 		f.expectBackupWarning(config, backup, "")
 	}
 }
+
+func TestSourceIsReportedOnlyIfItPrecedesARetirement(t *testing.T) {
+	t.Parallel()
+	f, before, after, config := newFixture(t), newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
+	for _, source := range []*fixture{f, before, after} {
+		source.runCeremony(&schema.RotateRoot{})
+		source.advanceAge(time.Second)
+		if source != before {
+			source.Execute(source.Sign("admin", &schema.RetireRoot{Root: 1}))
+			source.Publish()
+		}
+	}
+	f.expectBackupWarning(config, before, "precedes the retirement")
+	f.CompleteCeremony()
+	f.Publish()
+	f.expectBackupWarning(config, before, "can no longer restore")
+	f.expectBackupWarning(config, after, "")
+}
