@@ -82,3 +82,13 @@ func TestStatusReportsALoggedAddressAtWhichAMemberDoesNotAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusReachesAMemberAtTheLoggedAddressOfAnother(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	first, second := cluster.Addresses[0], cluster.Addresses[1]
+	c := newClient(t, cluster, func(config *client.Config) {
+		config.Chain, config.Replicas = nil, []string{"moved-" + first}
+		config.DialContext = dropDials([]string{second}, map[string]string{"moved-" + first: first, first: second})
+	})
+	expectEveryStatus(ctx, t, c)
+}

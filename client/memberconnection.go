@@ -42,14 +42,15 @@ func (s *replicaSet) connectToMember(ctx context.Context, member *schema.Member)
 		err        error
 	}
 	usual, others := s.findMember(member), s.rankReplicas()
+	mayBeReused := slices.ContainsFunc(others, (*replica).hasUnloggedPeer) // A member that has moved leaves its logged address to another.
 	others = slices.DeleteFunc(others, func(r *replica) bool {
-		return r == usual || r.isLogged() && r.getConnectionState() == calling.Disconnected
+		return r == usual || !mayBeReused && r.isLogged() && r.getConnectionState() == calling.Disconnected
 	})
 	results, usualConnection := make(chan result, len(others)+1), usual.connect()
 	go func() { results <- result{usualConnection, usualConnection.awaitMember(ctx, member)} }()
 	for _, r := range others {
 		go func() {
-			if !r.isLogged() {
+			if !r.isLogged() || mayBeReused && r.getConnectionState() == calling.Disconnected {
 				select {
 				case <-time.After(fallbackDelay):
 				case <-ctx.Done():
@@ -101,6 +102,17 @@ func (r *replica) isLogged() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.member != nil
+}
+
+// hasUnloggedPeer reports whether a member has authenticated on the last connection, and the log gives it another address.
+func (r *replica) hasUnloggedPeer() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.connection == nil {
+		return false
+	}
+	peer := r.connection.getPeer()
+	return peer != nil && (r.member == nil || r.member.ID != peer.ID)
 }
 
 // awaitMember returns nil once member has authenticated on the connection.
