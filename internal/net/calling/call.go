@@ -225,6 +225,24 @@ func (c *Call[K]) scheduleHedge() {
 			c.startHedge()
 		}
 	})
+	if len(c.listUsableFallbacks()) > 0 {
+		caller.config.Scheduler.After(dialCost, func() {
+			if fallbacks := c.listUsableFallbacks(); c.timerID == timerID && len(fallbacks) > 0 {
+				if r := caller.chooseReplica(c, fallbacks, true); r != nil {
+					c.startAttempt(r, true)
+				}
+			}
+		})
+	}
+}
+
+// listUsableFallbacks returns the connected Fallback replicas if the call is not urgent, and has over f attempts that all await their dials.
+func (c *Call[K]) listUsableFallbacks() []*replicaState[K] {
+	caller := c.caller
+	if c.isUrgent() || len(c.attempts) <= caller.maxFaulty || slices.ContainsFunc(c.attempts, func(a *Attempt[K]) bool { return caller.isConnected(a.replica) }) {
+		return nil
+	}
+	return slices.DeleteFunc(caller.rankReplicas(), func(r *replicaState[K]) bool { return r.Distance != Fallback || !caller.isConnected(r) })
 }
 
 // startHedge goes beyond the first f+1 replicas only if none of those has declined. If their dials are

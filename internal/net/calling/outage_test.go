@@ -94,3 +94,25 @@ func TestRefusingFallbackDoesNotTakeEveryDial(t *testing.T) {
 		}
 	}
 }
+
+func TestCallUsesAConnectedFallbackOnlyIfItsDialsAreUnanswered(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		isRedundant, dropsDials bool
+		expectedAttemptCount    int
+	}{"request": {true, true, 1}, "read": {false, true, 1}, "request with answered dials": {true, false, 0}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			fallback := &replica{behaviour: replyAfter(0), state: calling.Connected, pending: map[*attempt]bool{}}
+			replicas := []calling.Replica[*replica]{calling.DescribeReplica(fallback, nil, "a")}
+			for _, r := range f.replicas {
+				r.dropsDials, r.behaviour = testCase.dropsDials, serveAfter(3*time.Second)
+				r.state = calling.Connecting // A poll of the members precedes the call.
+				replicas = append(replicas, calling.DescribeReplica(r, &schema.Member{Datacenter: r.site}, "a"))
+			}
+			f.caller.SetReplicas(replicas, 2)
+			f.startCall(&calling.Call[*replica]{IsRedundant: testCase.isRedundant})
+			f.requireResults(1, 4*time.Second)
+			f.expectEqual("attempt count at the fallback", fallback.optionalCount+fallback.requiredCount, testCase.expectedAttemptCount)
+		})
+	}
+}
