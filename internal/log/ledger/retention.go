@@ -70,16 +70,17 @@ func (l *Ledger) Prune(chain *verify.Chain, age time.Duration, now time.Time, re
 // listPruningNeeds asks for a snapshot to prune behind, if the newest expired one of names, or else
 // the genesis, expired more than two periods ago. A replica has none of the periods that it missed.
 func listPruningNeeds(names []snapshotName, age, retention time.Duration) []AgeRange {
-	var startAge time.Duration
+	startAge, minAge := time.Duration(0), time.Millisecond
 	for _, name := range names {
 		if name.age <= age-retention {
 			startAge = max(startAge, name.age)
+			minAge = getPeriodAges(GetPeriod(startAge, retention)+1, retention).Min // Prune keeps only the first of a period
 		}
 	}
 	if startAge >= age-retention-2*retention/periodCount {
 		return nil
 	}
-	return []AgeRange{{Min: startAge + time.Millisecond, Max: age - retention}}
+	return []AgeRange{{Min: minAge, Max: age - retention}}
 }
 
 // AbandonBundles prunes up to the last missing bundle before firstIndex, which a correct replica must have pruned

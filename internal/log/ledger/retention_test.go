@@ -92,6 +92,18 @@ func TestLedgerThatMissedPeriodsNeedsASnapshotToPruneBehind(t *testing.T) {
 	}
 }
 
+// Prune would remove a fetched snapshot of that period, and the need would recur.
+func TestPruningNeedExcludesThePeriodOfTheExpiredSnapshot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	committed := f.enrollHosts(1)
+	f.replayUntil(committed)
+	f.saveSnapshot(committed)
+	if needs := f.listPastNeeds(2*retention, retention); len(needs) != 1 || needs[0].Min != retention/8 {
+		t.Errorf("the needs are %v, expected one that starts with the second period at %v", needs, retention/8)
+	}
+}
+
 // The snapshot is younger than both the current retention and the one in its own state.
 func TestReplayStartOutlastsATemporarilyShortRetention(t *testing.T) {
 	t.Parallel()
