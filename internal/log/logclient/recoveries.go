@@ -63,18 +63,23 @@ func (c *Client) CollectRecoveries(ctx context.Context, chain *verify.Chain, ski
 
 // FetchRecoveries asks each source once, and each member of the latest epoch of chain unless skipMembers is set.
 func (c *Client) FetchRecoveries(ctx context.Context, chain *verify.Chain, skipMembers bool) (recoveries Recoveries) {
-	var sourceResults []recoveriesResult
+	var sourceResults, memberResults []recoveriesResult
 	var replies []*protocol.RecoveriesReply
 	var group sync.WaitGroup
 	group.Go(func() {
 		sourceResults = mapConcurrently(c.sources, func(source string) recoveriesResult { return c.readRecoveries(ctx, source) })
 	})
 	if !skipMembers {
-		replies = mapConcurrently(chain.Latest().Members, func(member schema.Member) *protocol.RecoveriesReply { return c.callGetRecoveries(ctx, member) })
+		memberResults = mapConcurrently(chain.Latest().Members, func(member schema.Member) recoveriesResult { return c.callGetRecoveries(ctx, chain, member) })
 	}
 	group.Wait()
-	replies = slices.DeleteFunc(replies, func(reply *protocol.RecoveriesReply) bool { return reply == nil })
-	recoveries.IsComplete = len(replies) > chain.Latest().MaxFaulty()
+	completeCount := 0
+	for _, result := range memberResults {
+		if replies = append(replies, &result.reply); result.err == nil {
+			completeCount++
+		}
+	}
+	recoveries.IsComplete = completeCount > chain.Latest().MaxFaulty()
 	for _, result := range sourceResults {
 		if result.err == nil {
 			replies, recoveries.hasSourceAnswered = append(replies, &result.reply), true
@@ -133,16 +138,30 @@ func (c *Client) readRecoveries(ctx context.Context, source string) (result reco
 	return result
 }
 
-// callGetRecoveries returns nil for a member that gives no reply.
-func (c *Client) callGetRecoveries(ctx context.Context, member schema.Member) *protocol.RecoveriesReply {
+// callGetRecoveries returns the unverified records of member, including the evicted ones. After an error it returns those received so far.
+func (c *Client) callGetRecoveries(ctx context.Context, chain *verify.Chain, member schema.Member) recoveriesResult {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	caller, err := c.DialMember(ctx, member)
 	if err != nil {
-		return nil
+		return recoveriesResult{err: err}
 	}
-	reply, _ := callMember[*protocol.RecoveriesReply](caller, &protocol.GetRecoveries{})
-	return reply
+	var reply protocol.RecoveriesReply
+	for endEpoch := uint64(0); ; {
+		page, err := callMember[*protocol.RecoveriesReply](caller, &protocol.GetRecoveries{EndEpoch: endEpoch})
+		if err != nil {
+			return recoveriesResult{reply, err}
+		}
+		reply.Records, reply.IsPending = slices.Concat(page.Records, reply.Records), reply.IsPending || page.IsPending
+		isLatest := endEpoch == 0
+		if endEpoch = min(page.GetNextEndEpoch(endEpoch), chain.Epoch()+1); endEpoch == 0 {
+			return recoveriesResult{reply: reply}
+		}
+		// This bounds the page count of a faulty member. The latest records may have epochs that chain lacks.
+		if _, err := chain.ApplyRecovery(&page.Records[0]); err != nil && !isLatest {
+			return recoveriesResult{reply, err}
+		}
+	}
 }
 
 // markDroppedClaims sets isDropped in each claim whose head is on a branch that an admin recovery has dropped. It asks for

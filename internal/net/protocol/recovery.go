@@ -37,3 +37,19 @@ func (m *RecoveriesReply) Wire(c *wire.Codec) {
 	wire.List(c, &m.Records, MaxRecoveryRecords)
 	c.Bool(&m.IsPending)
 }
+
+// GetNextEndEpoch returns the EndEpoch that asks for the records before m, which is the reply to endEpoch, or 0 if there
+// are none. The result is below a nonzero endEpoch. Pages overlap, since an epoch can have several records.
+func (m *RecoveriesReply) GetNextEndEpoch(endEpoch uint64) uint64 {
+	if len(m.Records) < MaxRecoveryRecords || m.Records[0].Terms == nil {
+		return 0
+	}
+	switch firstEpoch := m.Records[0].Terms.Epoch; {
+	case endEpoch == 0:
+		return firstEpoch + 1
+	case firstEpoch < endEpoch:
+		return min(firstEpoch+1, endEpoch-1)
+	default:
+		return 0 // the sender has ignored endEpoch
+	}
+}

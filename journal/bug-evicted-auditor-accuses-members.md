@@ -1,0 +1,16 @@
+# After 17 recoveries, an approved loss was reported as a fork
+
+Found by an independent tester of recovery records.
+
+**Symptom.** The auditor wrote `fork` evidence for a head that the first recovery had dropped, and `evidence verify` named correct members as faulty.
+
+**Cause.** `logclient.callGetRecoveries` never set `EndEpoch`, and `FetchRecoveries` reported the latest 16 records as complete.
+
+**Fix.** It fetches all pages from each member. A member counts towards `IsComplete` only if no page has failed.
+
+**Cost.** One more call to each member per 15 recoveries.
+
+**Still open.** Mirrors, log listeners and members with a later key directory lack the evicted records, so an audit that reaches only those
+reports a fork: `audit.KnownBugLossWithAnEvictedRecordIsReportedAsAFork`.
+
+**Test.** `logclient.FetchRecoveriesIncludesEvictedRecords`
