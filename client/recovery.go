@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,7 +127,7 @@ func (c *connection) mayFollowRecovery(reply *protocol.ChainReply) bool {
 // finishAfterRecoveries delivers reply once its sender has had the chance to prove a recovery.
 func (c *connection) finishAfterRecoveries(e *exchange, reply *protocol.ChainReply) {
 	latest, err := c.fetchRecoveries(0)
-	if chain := c.client.Chain(); err == nil && len(latest.Records) == protocol.MaxRecoveryRecords && contradictsChain(reply, chain) {
+	if chain := c.client.Chain(); err == nil && latest.GetNextEndEpoch(0) > 0 && contradictsChain(reply, chain) {
 		// An earlier recovery may have dropped a link of chain. If this fails, so does the verification of reply.
 		_, _ = c.fetchRecoveries(min(chain.Epoch(), latest.Records[0].Terms.Epoch+1))
 	}
@@ -158,7 +159,10 @@ func (c *connection) syncRecoveriesIfDue() {
 
 func (c *Client) buildRecoveriesReply() *protocol.RecoveriesReply {
 	reply := &protocol.RecoveriesReply{IsPending: c.trust.recoveriesEpochCount.Load() != c.Chain().Epoch()+1}
-	records := c.trust.listRecoveries()
+	records := slices.Clone(c.trust.listRecoveries())
+	if len(records) > protocol.MaxRecoveryRecords { // evicted records are applied after the latest
+		slices.SortStableFunc(records, func(a, b *schema.RecoveryRecord) int { return cmp.Compare(a.Terms.Time, b.Terms.Time) })
+	}
 	for _, record := range records[max(0, len(records)-protocol.MaxRecoveryRecords):] {
 		reply.Records = append(reply.Records, *record)
 	}
@@ -168,11 +172,25 @@ func (c *Client) buildRecoveriesReply() *protocol.RecoveriesReply {
 // syncRecoveries applies the recoveries that the replica proves, and reports whether it expects no other.
 func (c *connection) syncRecoveries() (isComplete bool) {
 	reply, err := c.fetchRecoveries(0)
+	if err == nil && !c.replica.isRelay {
+		err = c.fetchEvictedRecoveries(reply)
+	}
 	if err != nil {
 		refusal := getRefusal(err)
 		return refusal != nil && !refusal.Code.Temporary()
 	}
 	return !reply.IsPending
+}
+
+// fetchEvictedRecoveries applies the records before page, which holds the latest. It stops at a page
+// whose first record the client has not verified, which bounds the page count of a faulty replica.
+func (c *connection) fetchEvictedRecoveries(page *protocol.RecoveriesReply) (err error) {
+	for endEpoch := page.GetNextEndEpoch(0); endEpoch > 0 && c.client.trust.hasRecovery(&page.Records[0]); endEpoch = page.GetNextEndEpoch(endEpoch) {
+		if page, err = c.fetchRecoveries(endEpoch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fetchRecoveries calls GetRecoveries with endEpoch, and applies the valid records of the reply.
@@ -289,6 +307,12 @@ func (t *trustStore) switchBranch(record *schema.RecoveryRecord, links []schema.
 		t.head, t.headSeenAt = &chain.LinksFrom(chain.Epoch() - 1)[0].Boundary, 0
 	}
 	return loss, nil
+}
+
+func (t *trustStore) hasRecovery(record *schema.RecoveryRecord) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.hasRecoveryLocked(record)
 }
 
 func (t *trustStore) hasRecoveryLocked(record *schema.RecoveryRecord) bool {
