@@ -40,6 +40,7 @@ type agent struct {
 	configSource    ConfigSource
 	instanceSet     atomic.Pointer[instanceSet]
 	withdrawals     *withdrawalQueue
+	skipped         *skippedInstances
 	directories     directoryRegistry
 	endpoints       *endpointMonitor
 	revocationFiles revocationFiles
@@ -101,6 +102,7 @@ func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *a
 		deliveries: newDeliveryQueues(), findDeviceID: findDeviceID, endpoints: newEndpointMonitor(),
 		revocationFiles: revocationFiles{restored: map[[sha256.Size]byte]bool{}},
 		withdrawals:     newWithdrawalQueue(cluster, host.StateDirectory, logger),
+		skipped:         loadSkippedInstances(host.StateDirectory, logger),
 	}
 	a.instanceSet.Store(newInstanceSet(nil))
 	a.staleOverride.setEndTime(host.Agent.ServeStaleUntil, logger)

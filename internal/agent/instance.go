@@ -52,9 +52,12 @@ type instance struct {
 	startedAt time.Time
 	// isRestored says that the start found a credential, and with it the roots that the workload had last.
 	isRestored bool
-	// isAdded says that a reload has added the instance, so that no caller has had its SVID before the start.
+	// isAdded says that the instance was no caller's default SVID before its start:
+	// a reload has added it, or the agent's previous run has skipped it.
 	isAdded bool
-	// wasRejected is set by observeRejection and cleared by acceptCredential.
+	// wasUsable is set by observeCredential.
+	wasUsable atomic.Bool
+	// wasRejected is updated by observeRejection, and also cleared by acceptCredential.
 	wasRejected atomic.Bool
 	// insufficientTrust, unless nil, is what the client held when it could not verify the certificate in the files.
 	insufficientTrust *trustVersion

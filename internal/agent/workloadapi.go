@@ -13,7 +13,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// firstCredentialTimeout bounds how long a caller waits for the SVID of an instance that a reload has added, before it gets its other ones.
+// firstCredentialTimeout bounds how long a caller waits for the SVID of an instance with isAdded, before it gets its other ones.
 const firstCredentialTimeout = 3 * time.Second
 
 // serveWorkloadAPI gives each instance's credentials to the processes that its settings select.
@@ -52,44 +52,73 @@ func (i *instance) getWorkloadState() (workloadapi.State, <-chan struct{}) {
 	if state.Credential == nil && state.Err == nil && hasTimedOut {
 		state.Err = errors.New("the cluster has not yet supplied the first certificate and its roots")
 	}
+	i.observeCredential(current)
+	wasRejected := i.observeRejection(current)
 	switch {
 	case state.Credential != nil: // One that is revoked, or expired before the start, is awaited like a missing one.
-		leaf := state.Credential.Leaf
-		isUnusable := leaf.NotAfter.Before(i.startedAt) || state.RevocationList.IsRevoked(leaf)
-		isSkipped := i.isAdded && hasTimedOut && i.renewalCount.Load() == 0
-		state.IsPending = isUnusable && !isSkipped && !i.observeRejection()
+		isSkipped := wasRejected || hasTimedOut && i.lacksFirstSVID()
+		state.IsPending = !isSkipped && !isCredentialUsable(state.Credential, state.RevocationList, i.startedAt)
 	case i.isAdded:
 		state.IsPending = state.Err == nil
 	default: // It may have been a running caller's default SVID before the start.
-		state.IsPending = current.credential != nil || !i.observeRejection()
+		state.IsPending = current.credential != nil || !wasRejected
 	}
 	return state, changed
 }
 
+// isCredentialUsable reports whether credential is neither nil, in list, nor expired at checkTime.
+func isCredentialUsable(credential *client.Credential, list *client.RevocationList, checkTime time.Time) bool {
+	return credential != nil && !credential.Leaf.NotAfter.Before(checkTime) && !list.IsRevoked(credential.Leaf)
+}
+
+// lacksFirstSVID reports whether i has had no usable certificate since it was added.
+func (i *instance) lacksFirstSVID() bool {
+	return i.isAdded && i.renewalCount.Load() == 0 && !i.wasUsable.Load()
+}
+
+// observeCredential records whether the Workload API can serve the certificate of current.
+func (i *instance) observeCredential(current snapshot) {
+	if !current.isConfirmingList && isCredentialUsable(current.credential, current.revocationList, time.Now()) {
+		i.wasUsable.Store(true)
+	}
+}
+
 // observeRejection reports whether the cluster has rejected i, now or at an earlier call. An outage replaces the error of the Identity.
-func (i *instance) observeRejection() bool {
-	rejected := client.FindRejection(i.identity.Err())
+// A rejection ends once current has a usable certificate and the Identity has no error.
+func (i *instance) observeRejection(current snapshot) bool {
+	err := i.identity.Err()
+	if err == nil && isCredentialUsable(current.credential, current.revocationList, time.Now()) {
+		i.wasRejected.Store(false)
+	}
+	rejected := client.FindRejection(err)
 	if rejected != nil && rejected.Refusal.Code != schema.Expired && rejected.Refusal.Code != schema.Superseded { // These apply to one request.
 		i.wasRejected.Store(true)
 	}
 	return i.wasRejected.Load()
 }
 
-// observeRejections records the rejections that no call of the Workload API has observed.
+// observeRejections records the rejections that no call of the Workload API has observed, and stores the skipped instances.
 func (a *agent) observeRejections() {
+	var skippedNames []schema.InstanceName
 	for _, i := range a.instanceSet.Load().instances {
-		if i.service.Workload != nil {
-			i.observeRejection()
+		if i.service.Workload == nil {
+			continue
+		}
+		current := i.getSnapshot()
+		i.observeCredential(current)
+		if (i.observeRejection(current) || i.lacksFirstSVID()) && !isCredentialUsable(current.credential, current.revocationList, time.Now()) {
+			skippedNames = append(skippedNames, i.service.InstanceName())
 		}
 	}
+	a.skipped.storeNames(skippedNames)
 }
 
 // inheritWorkloadState precedes the start of i. predecessor may be nil.
 func (i *instance) inheritWorkloadState(predecessor *instance, isReload bool) {
 	if predecessor == nil {
-		i.isAdded = isReload
+		i.isAdded = isReload || i.agent.skipped.initial[i.service.InstanceName()]
 		return
 	}
-	i.isAdded = predecessor.isAdded && predecessor.getSnapshot().certificate == (certificateSummary{})
+	i.isAdded = predecessor.lacksFirstSVID()
 	i.wasRejected.Store(predecessor.wasRejected.Load())
 }

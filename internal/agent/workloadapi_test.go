@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -51,7 +52,7 @@ func (f *workloadFixture) makeServiceWithFiles(name string) config.Service {
 }
 
 func (f *workloadFixture) startAgent(services ...config.Service) {
-	host := &config.Host{Agent: config.Agent{WorkloadSocket: filepath.Join(f.directory, "socket")}, Services: services}
+	host := &config.Host{StateDirectory: f.directory, Agent: config.Agent{WorkloadSocket: filepath.Join(f.directory, "socket")}, Services: services}
 	c := testutil.Must(client.New(client.Config{GenesisHash: f.cluster.GenesisHash, Replicas: f.cluster.Addresses, HostKey: f.hostKey, StateFile: filepath.Join(f.directory, "chain")}))
 	a, result := newTestAgent(host, c), make(chan error)
 	f.agent, f.reloadServices = a, addConfigSource(a)
@@ -251,4 +252,73 @@ func TestExpiredDefaultSVIDStaysPendingAfterATransientError(t *testing.T) {
 	if state, _ := restarted.getWorkloadState(); !state.IsPending {
 		t.Errorf("IsPending is false after the error %v, expected true", state.Err)
 	}
+}
+
+func (f *workloadFixture) waitForSkippedFile(service string, isListed bool) {
+	f.t.Helper()
+	waitUntil(f.t, "the skipped instances are stored", func() bool {
+		data, err := os.ReadFile(filepath.Join(f.directory, skippedFileName))
+		return err == nil && strings.Contains(string(data), service) == isListed
+	})
+}
+
+func TestRejectionSurvivesRestartsUntilTheNextCertificate(t *testing.T) {
+	f := newWorkloadFixture(t)
+	first, second := f.storeRevokedDefault()
+	f.refuseSubmissions(schema.Unauthorized)
+	f.startAgent(first, second)
+	f.waitForSkippedFile("web", true)
+	f.refuseSubmissions(schema.Unavailable)
+	for range 2 {
+		f.stopAgent()
+		f.startAgent(first, second)
+		f.waitForHints("ledger/a")
+	}
+	f.setOutage(false)
+	f.waitForHints("web/a", "ledger/a")
+	f.waitForSkippedFile("web", false)
+}
+
+func (f *workloadFixture) applyReload(services ...config.Service) {
+	replaced := f.agent.instanceSet.Load().replaced
+	f.reloadServices(services...)
+	<-replaced
+}
+
+// expectPendingAfterRevocation revokes the certificate of the first instance while renewals fail.
+func (f *workloadFixture) expectPendingAfterRevocation() {
+	f.t.Helper()
+	f.waitForHints("web/a", "ledger/a")
+	f.refuseSubmissions(schema.Unavailable)
+	first := f.agent.instanceSet.Load().instances[0]
+	index := first.getSnapshot().certificate.index
+	f.cluster.Revoke(index)
+	waitUntil(f.t, "the agent has the CRL", func() bool { return first.getSnapshot().revocationList.IsSerialRevoked(index) })
+	f.expectResponse(codes.PermissionDenied)
+}
+
+func TestStoredSVIDThatAReloadAddsIsPendingAfterItsRevocation(t *testing.T) {
+	f := newWorkloadFixture(t)
+	first, second := f.makeServiceWithFiles("web"), makeWorkloadService("ledger")
+	f.startAgent(first)
+	waitForFiles(t, f.agent.client, first.Files.Directory, 0)
+	f.stopAgent()
+	f.startAgent(second)
+	f.applyReload(first, second)
+	time.Sleep(firstCredentialTimeout)
+	f.expectPendingAfterRevocation()
+}
+
+func TestCorrectedRejectionDoesNotApplyToALaterRevocation(t *testing.T) {
+	f := newWorkloadFixture(t)
+	first, second := makeWorkloadService("web"), makeWorkloadService("ledger")
+	f.startAgent(first, second)
+	f.waitForHints("web/a", "ledger/a")
+	f.refuseSubmissions(schema.Unauthorized)
+	rejected := first
+	rejected.Address = "192.0.2.1:80"
+	f.applyReload(rejected, second)
+	waitUntil(t, "the rejection is recorded", f.agent.instanceSet.Load().instances[0].wasRejected.Load)
+	f.applyReload(first, second)
+	f.expectPendingAfterRevocation()
 }
