@@ -37,3 +37,22 @@ func TestReaderPausesForTheDelayOfAnEarlierMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestFetchRecoveriesPrependsEvictedRecordsUpToTheOwnEpoch(t *testing.T) {
+	const firstLatestEpoch = 3
+	servePage := func(call protocol.Message) protocol.Message {
+		reply := &protocol.RecoveriesReply{}
+		for epoch := range uint64(firstLatestEpoch + protocol.MaxRecoveryRecords) {
+			if endEpoch := call.(*protocol.GetRecoveries).EndEpoch; endEpoch == 0 || epoch < endEpoch {
+				reply.Records = append(reply.Records, schema.RecoveryRecord{Recovery: schema.Recovery{Terms: &schema.RecoveryTerms{Epoch: epoch}}})
+			}
+		}
+		reply.Records = reply.Records[max(0, len(reply.Records)-protocol.MaxRecoveryRecords):]
+		return reply
+	}
+	for ownEpoch, expected := range map[uint64]uint64{1: 0, firstLatestEpoch: 0, firstLatestEpoch + 1: firstLatestEpoch} {
+		if actual := fetchRecoveries(servePage, ownEpoch).Records[0].Terms.Epoch; actual != expected {
+			t.Errorf("with ownEpoch %d the first record has epoch %d, expected %d", ownEpoch, actual, expected)
+		}
+	}
+}

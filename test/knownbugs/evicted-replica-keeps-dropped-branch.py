@@ -1,18 +1,16 @@
-"""An abandoned replica with a dropped epoch link neither exits nor catches up if it has missed 17 recoveries, and serves the dropped log.
+"""An abandoned replica with dropped entries and no dropped epoch link neither exits nor catches up if it has missed 17 recoveries, and serves the dropped log.
 
 With --control there are 16 recoveries, so the latest records include the first.
 """
 # Timing-dependent.
 from evicted_lib import run_recoveries
-from restore_lib import Cluster, fetch_url, poll_until, run_scenario, wait_until
+from restore_lib import Cluster, fetch_url, poll_until, run_scenario
 
 
 def check_replica(cluster: Cluster) -> tuple[bool, str]:
     cluster.create_cluster()
     cluster.update_mirror()
-    epoch = cluster.wait_until_serving()["epoch"]
-    cluster.run_command("member", "rotate", "r7", "--timeout", "30s")
-    wait_until(f"epoch {epoch} ends", lambda: cluster.get_status().get("epoch", 0) > epoch)
+    cluster.run_command("group", "set", "lost", "--service", "web")
     run_recoveries(cluster)
     cluster.start_replicas([6])
     if poll_until(lambda: cluster.processes["r6"].poll() is not None, 25):
