@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -48,18 +49,48 @@ func TestClientRepairsAChainWithLinksOfBothBranches(t *testing.T) {
 				mixed = mixLinks(log, dropped)
 				expected = log.Chain.LinksFrom(0)
 			})
-			cluster.SetFault(func(call mockcluster.Call) {
-				if _, isRecoveries := call.Message.(*protocol.GetRecoveries); isRecoveries {
-					call.Reply(&protocol.RecoveriesReply{Records: []schema.RecoveryRecord{*record}})
-				} else {
-					call.Serve(call.Reply)
-				}
-			}, 1, 2, 3, 4, 5, 6, 7)
-			c := newClient(t, cluster, func(config *client.Config) { config.Chain = mixed })
-			waitUntil(ctx, t, "the client has the chain of the recovered log", func() bool {
-				_, err := c.GetHead(ctx)
-				return err == nil && slices.EqualFunc(c.Chain().LinksFrom(0), expected, func(a, b schema.EpochLink) bool { return a.Boundary.Tree == b.Boundary.Tree })
-			})
+			requireChainRepair(ctx, t, cluster, record, mixed, expected)
 		})
 	}
+}
+
+// The client has a dropped link and then links that retire the endorsing keys. Their times do not identify the branch.
+func TestClientRepairsAChainDespiteClockSkew(t *testing.T) {
+	for name, offsets := range map[string]struct{ dropped, recovered schema.Timestamp }{
+		"dropped link is dated after the recovery":      {dropped: 3000, recovered: 2500},
+		"recovered links are dated before the recovery": {dropped: 0, recovered: 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cluster := startCluster(t)
+			var record *schema.RecoveryRecord
+			var mixed, expected *verify.Chain
+			cluster.EditLog(func(log *verifytest.Log) {
+				dropped, recoveryTime := log.Fork(), log.Time+2000
+				dropped.Time += offsets.dropped
+				dropped.RotateKey(2)
+				log.Time += offsets.recovered
+				record = log.RecoverAtTime(recoveryTime, 0, 3, 4, 5, 6, 7)
+				mixed = testutil.Must(dropped.Chain.Extend([]schema.EpochLink{rotateKeyForBothBranches(log, 3), log.RotateKey(4), log.RotateKey(5)}))
+				expected = log.Chain
+			})
+			requireChainRepair(ctx, t, cluster, record, mixed, expected.LinksFrom(0))
+		})
+	}
+}
+
+// requireChainRepair serves record to a client with the chain mixed, and waits until its links equal expected.
+func requireChainRepair(ctx context.Context, t *testing.T, cluster *mockcluster.Cluster, record *schema.RecoveryRecord, mixed *verify.Chain, expected []schema.EpochLink) {
+	t.Helper()
+	cluster.SetFault(func(call mockcluster.Call) {
+		if _, isRecoveries := call.Message.(*protocol.GetRecoveries); isRecoveries {
+			call.Reply(&protocol.RecoveriesReply{Records: []schema.RecoveryRecord{*record}})
+		} else {
+			call.Serve(call.Reply)
+		}
+	}, 1, 2, 3, 4, 5, 6, 7)
+	c := newClient(t, cluster, func(config *client.Config) { config.Chain = mixed })
+	waitUntil(ctx, t, "the client has the chain of the recovered log", func() bool {
+		_, err := c.GetHead(ctx)
+		return err == nil && slices.EqualFunc(c.Chain().LinksFrom(0), expected, func(a, b schema.EpochLink) bool { return a.Boundary.Tree == b.Boundary.Tree })
+	})
 }

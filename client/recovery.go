@@ -219,7 +219,19 @@ func (c *connection) repairChain(ctx context.Context, record *schema.RecoveryRec
 	if err != nil {
 		return err
 	}
-	return c.client.applyLoss(func() (logLoss, error) { return c.client.trust.switchBranch(record, reply.Links) })
+	switchBranch := func(proof schema.Proof) error {
+		return c.client.applyLoss(func() (logLoss, error) { return c.client.trust.switchBranch(record, reply.Links, proof) })
+	}
+	err = switchBranch(nil)
+	missing, isProofMissing := errors.AsType[*verify.MissingProofError](err)
+	if !isProofMissing || c.replica.isRelay { // a relay does not serve GetConsistency
+		return err
+	}
+	consistency, err := roundTrip[*protocol.ConsistencyReply](ctx, c, &protocol.GetConsistency{OldSize: missing.OldSize, NewSize: missing.NewSize})
+	if err != nil {
+		return err
+	}
+	return switchBranch(consistency.Proof)
 }
 
 // applyRecovery verifies record, and replaces everything that the client holds from a dropped branch.
@@ -288,10 +300,10 @@ func (t *trustStore) applyRecovery(record *schema.RecoveryRecord) (logLoss, erro
 }
 
 // switchBranch returns the zero logLoss unless record and the links that follow it replace a link of the chain.
-func (t *trustStore) switchBranch(record *schema.RecoveryRecord, links []schema.EpochLink) (logLoss, error) {
+func (t *trustStore) switchBranch(record *schema.RecoveryRecord, links []schema.EpochLink, proof schema.Proof) (logLoss, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	chain, err := t.chain.SwitchBranch(record, links)
+	chain, err := t.chain.SwitchBranchWithProof(record, links, proof)
 	if err != nil || chain == t.chain {
 		return logLoss{}, err
 	}

@@ -98,15 +98,30 @@ func IsLinkSuspect(link *schema.EpochLink, record *schema.RecoveryRecord) bool {
 //
 // The first replaced link must be dated before the recovery, and its replacement must be record.Link or dated after it.
 // The result either keeps the receiver's latest link, or needs endorsing keys that are in force after that link.
+// The error wraps a *MissingProofError if SwitchBranchWithProof may succeed.
 func (c *Chain) SwitchBranch(record *schema.RecoveryRecord, links []schema.EpochLink) (*Chain, error) {
-	switched, err := c.switchBranch(record, links)
+	return c.SwitchBranchWithProof(record, links, nil)
+}
+
+// A MissingProofError reports that the times of the links do not identify their branch, which clock skew can cause.
+// A consistency proof from OldSize to NewSize identifies it.
+type MissingProofError struct{ OldSize, NewSize int64 }
+
+func (e *MissingProofError) Error() string {
+	return fmt.Sprintf("a consistency proof from size %d to size %d is required", e.OldSize, e.NewSize)
+}
+
+// SwitchBranchWithProof is SwitchBranch without the conditions on times, if proof shows that the receiver's latest link
+// descends from record.Link, and the result keeps that latest link. An empty proof is ignored.
+func (c *Chain) SwitchBranchWithProof(record *schema.RecoveryRecord, links []schema.EpochLink, proof schema.Proof) (*Chain, error) {
+	switched, err := c.switchBranch(record, links, proof)
 	if err != nil {
 		return nil, fmt.Errorf("links after the recovery to size %d: %w", record.Tree.Size, err)
 	}
 	return switched, nil
 }
 
-func (c *Chain) switchBranch(record *schema.RecoveryRecord, links []schema.EpochLink) (*Chain, error) {
+func (c *Chain) switchBranch(record *schema.RecoveryRecord, links []schema.EpochLink, proof schema.Proof) (*Chain, error) {
 	other, err := c.verifyRecord(record)
 	if err == nil {
 		other, err = other.Extend(links)
@@ -121,6 +136,22 @@ func (c *Chain) switchBranch(record *schema.RecoveryRecord, links []schema.Epoch
 	if epoch == end {
 		return c, nil
 	}
+	switched, err := c.switchBranchByTime(record, other, epoch, end)
+	older, newer := record.Link.Boundary.Tree, c.links[c.Epoch()-1].Boundary.Tree
+	if err == nil || !c.IsDroppedBy(record) || c.links[end-1].Boundary.Tree != other.links[end-1].Boundary.Tree {
+		return switched, err
+	}
+	if len(proof) == 0 {
+		return nil, fmt.Errorf("%w; %w", err, &MissingProofError{older.Size, newer.Size})
+	}
+	if err := CheckConsistency(older, newer, proof); err != nil {
+		return nil, err
+	}
+	return other.Extend(c.LinksFrom(end))
+}
+
+// switchBranchByTime decides between the receiver and other, which first differ at the link index epoch. Both have at least end links.
+func (c *Chain) switchBranchByTime(record *schema.RecoveryRecord, other *Chain, epoch, end uint64) (*Chain, error) {
 	if followsRecovery(&c.links[epoch], record) || epoch > record.Terms.Epoch && !followsRecovery(&other.links[epoch], record) {
 		return nil, invalid.Errorf("the recovery has not dropped the known link that ends epoch %d", epoch)
 	}

@@ -154,4 +154,22 @@ func TestSwitchBranchRefusesASupersededRecord(t *testing.T) {
 	if _, err := log.Chain.SwitchBranch(superseded, links); err == nil {
 		t.Error("the superseded record replaced the link of the later recovery")
 	}
+	proof := log.ProveConsistency(superseded.Link.Boundary.Size, links[len(links)-1].Boundary.Size)
+	_, err := log.Chain.SwitchBranchWithProof(superseded, links, proof)
+	testutil.ExpectErrorText(t, err, "proof does not show")
+}
+
+// This test is an expected failure. See journal/bug-clock-skew-blocks-chain-repair.md.
+func TestKnownBugDroppedLinkDatedAfterTheRecoveryIsNotReplaced(t *testing.T) {
+	log := verifytest.NewLog(7)
+	dropped := log.Fork()
+	dropped.Time++
+	dropped.RotateKey(2)
+	droppedLinks := []schema.EpochLink{rotateKeyWithSharedCosigners(dropped, 2)}
+	record := log.Recover(3, 4, 5, 6, 7)
+	mixed := testutil.Must(log.Chain.Extend(droppedLinks))
+	log.Time += 2
+	if _, err := mixed.SwitchBranch(record, []schema.EpochLink{log.RotateKey(3)}); err == nil || mixed.MayHaveDroppedLink(record) {
+		t.Error("the dropped link is detected, so the bug is fixed: invert this test, and remove the known issue")
+	}
 }

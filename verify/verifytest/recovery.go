@@ -22,9 +22,14 @@ func (l *Log) Recover(endorsers ...schema.MemberID) *schema.RecoveryRecord {
 
 // RecoverWithPadding is Recover, and pads the log to paddedSize before the rotation.
 func (l *Log) RecoverWithPadding(paddedSize int64, endorsers ...schema.MemberID) *schema.RecoveryRecord {
+	return l.RecoverAtTime(l.Time, paddedSize, endorsers...)
+}
+
+// RecoverAtTime is RecoverWithPadding with recoveryTime as Terms.Time. The link is dated l.Time.
+func (l *Log) RecoverAtTime(recoveryTime schema.Timestamp, paddedSize int64, endorsers ...schema.MemberID) *schema.RecoveryRecord {
 	genesis, keys := l.Chain.GenesisHash(), maps.Clone(l.Keys)
 	record := &schema.RecoveryRecord{Admins: l.Chain.Genesis().Admins}
-	record.Recovery = schema.Recovery{Tree: l.Head.Tree, Terms: &schema.RecoveryTerms{Epoch: l.Chain.Epoch(), Time: l.Time}}
+	record.Recovery = schema.Recovery{Tree: l.Head.Tree, Terms: &schema.RecoveryTerms{Epoch: l.Chain.Epoch(), Time: recoveryTime}}
 	record.Approvals = []schema.Approval{{Key: schema.PublicKeyOf(l.AdminKey), Signature: schema.Sign(l.AdminKey, record.ApprovalMessage(genesis))}}
 	for l.Size() < paddedSize {
 		l.Append(&schema.PaddingEntry{})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/names"
@@ -32,11 +33,24 @@ func (w *Workload) applyRecovery(source *Replica, record *schema.RecoveryRecord)
 	}
 	w.Call(source, &protocol.GetChain{Epoch: record.Terms.Epoch + 1}, func(message protocol.Message, _ error) {
 		if reply, isReply := message.(*protocol.ChainReply); isReply {
-			if chain, err := w.chain.SwitchBranch(record, reply.Links); err == nil && chain != w.chain {
-				w.switchChain(chain, record, true)
-			}
+			w.repairChain(source, record, reply.Links, nil)
 		}
 	})
+}
+
+// repairChain switches to the branch of record and links. It fetches the consistency proof from source if one is required.
+func (w *Workload) repairChain(source *Replica, record *schema.RecoveryRecord, links []schema.EpochLink, proof schema.Proof) {
+	chain, err := w.chain.SwitchBranchWithProof(record, links, proof)
+	if err == nil && chain != w.chain {
+		w.switchChain(chain, record, true)
+	}
+	if missing, isProofMissing := errors.AsType[*verify.MissingProofError](err); isProofMissing {
+		w.Call(source, &protocol.GetConsistency{OldSize: missing.OldSize, NewSize: missing.NewSize}, func(message protocol.Message, _ error) {
+			if reply, isReply := message.(*protocol.ConsistencyReply); isReply && len(reply.Proof) > 0 {
+				w.repairChain(source, record, links, reply.Proof)
+			}
+		})
+	}
 }
 
 // switchChain replaces the chain, and each head that record may have dropped.

@@ -1,0 +1,20 @@
+# Clock skew kept a client from repairing its chain after a recovery
+
+**Found by** a sweep of recovery histories in the simulator (seeds 900764 and 900892).
+
+**Symptom.** A client refused all lookups after a recovery, since its resolver kept a dropped head.
+
+**Cause.** It had a dropped link, and took the recovered log's next link before the recovery record. That link retired the endorsing keys.
+[`SwitchBranch`](bug-recovery-reused-epoch-numbers.md) then compares each link's time, from a leader's clock, with the recovery's, from the median clock.
+Permitted skew misleads it in both directions. In seed 900764 a recovered link was dated 417 ms before the recovery, and in seed 900892 the dropped one 1,246 ms after it.
+
+**Fix.** If the times refuse the repair, the client asks the replica for a consistency proof from the record's link to its own latest link.
+The proof identifies the branch without clocks, and the repaired chain keeps the latest link.
+A tolerance on the times was rejected, since the record of a superseded recovery could then replace the link of the later one.
+
+**Cost.** One more call to a replica, only after a refused repair.
+
+**Tests.** `client.ClientRepairsAChainDespiteClockSkew`, `verify.SwitchBranchRefusesASupersededRecord`.
+
+**Still open.** Times alone identify a dropped link of a later epoch than the record's, because a replica's failure to supply a proof shows nothing
+(`verify.KnownBugDroppedLinkDatedAfterTheRecoveryIsNotReplaced`). An empty replica repairs its chain without proofs, and relays serve none.
