@@ -12,7 +12,18 @@ import (
 
 // isLostBy reports whether request gives up head, which may be nil, and the log lacks its entries.
 func (a *adminRecovery) isLostBy(request *schema.Recovery, head *schema.Head) bool {
-	return head != nil && recovery.IsGivenUp(request, head) && !a.holdsTree(head.Tree)
+	return head != nil && (recovery.IsGivenUp(request, head) || a.isBoundaryInLostRange(request, head)) && !a.holdsTree(head.Tree)
+}
+
+// isBoundaryInLostRange reports whether head ends the epoch of request at a size that the recovered branch pads.
+// Its time is irrelevant, since a leader whose clock was ahead may have dated a dropped batch after the recovery.
+func (a *adminRecovery) isBoundaryInLostRange(request *schema.Recovery, head *schema.Head) bool {
+	terms := request.Terms
+	if head.Seal.StateVersion < 3 || head.Seal.Epoch != terms.Epoch || !request.IsSizeLost(head.Size) {
+		return false
+	}
+	membership, err := a.GetChain().Membership(terms.Epoch)
+	return err == nil && head.Seal.MembershipDigest != membership.Digest(a.GetChain().GenesisHash())
 }
 
 // isLost is isLostBy for any recovery whose epoch has not ended, or whose dropped epochs may still verify.
