@@ -1,61 +1,53 @@
-"""A host is revoked, so the cluster rejects all of a caller's instances. It joins again, and its agent starts during an outage of 6 s.
+"""Hosts are revoked, so the cluster rejects all their instances. They join again, and their agents start during an outage of 8 s.
 
-The caller has had only its first instance as the default SVID, and must get no other. With --control skipped-instances.json is deleted before the start.
+Each caller has had only its first instance as the default SVID, and must get no other. With --control skipped-instances.json is deleted before the start.
 """
 # Timing-dependent.
 import signal
 import time
 from pathlib import Path
 
-from restore_lib import IS_CONTROL, Cluster, log_step, poll_until, read_file, run_scenario, wait_until
+from restore_lib import IS_CONTROL, Cluster, Host, run_scenario, wait_until
 from skipped_lib import build_probe, configure_workload
 
-ATTEMPT_COUNT = 5
+HOST_COUNT = 12
 
 
-def signal_replicas(cluster: Cluster, signal_number: int) -> None:
-    for name in ("r5", "r6", "r7"):
-        cluster.processes[name].send_signal(signal_number)
+def list_default_svids(host: Host) -> list[str]:
+    return [line for line in host.cluster.read_log(f"{host.name}-caller").splitlines() if "/" in line]
 
 
-def list_default_svids(cluster: Cluster, name: str) -> list[str]:
-    """Returns the hints of the default SVIDs that a caller on the new host name gets."""
-    cluster.run_command("token", "create", "all", "--out", f"{name}-initial.token")
-    host = cluster.join_host(name, f"{name}-initial.token")
-    skipped_path, caller = host.get_path("state", "skipped-instances.json"), f"{name}-caller"
-    configure_workload(host, dict.fromkeys(("first", "second", "third", "fourth", "fifth")))
-    host.start_agent()
-
-    def count_certificates() -> int:
-        return len({line for line in cluster.read_log(caller).splitlines() if line.startswith("first/")})
-    cluster.start_process(caller, host.get_path("workload.sock"), program=cluster.get_path("probe"))
-    wait_until("the service first has the default SVID", count_certificates)
-    cluster.run_command("host", "revoke", name)
-    poll_until(lambda: b"first" in (read_file(skipped_path) or b""), 5)
-    host.stop_agent()
-    log_step(f"skipped-instances.json has {read_file(skipped_path)!r}")
-    cluster.run_command("token", "create", "all", "--out", f"{name}.token")
-    cluster.join_host(name, f"{name}.token")
-    if IS_CONTROL:
-        Path(skipped_path).unlink(missing_ok=True)
-    signal_replicas(cluster, signal.SIGSTOP)
-    host.start_agent(wait=False)
-    time.sleep(6)
-    signal_replicas(cluster, signal.SIGCONT)
-    wait_until("the caller has the new certificate of first", lambda: count_certificates() > 1)
-    cluster.stop_processes([caller, name])
-    log_step(cluster.read_log(caller))
-    return [line.split()[0] for line in cluster.read_log(caller).splitlines() if "/" in line]
+def wait_for_certificates(hosts: list[Host], expected_count: int) -> None:
+    wait_until(f"each caller has had {expected_count} certificates of first",
+               lambda: all(len({svid for svid in list_default_svids(host) if svid.startswith("first/")}) >= expected_count for host in hosts))
 
 
 def check_default_svid(cluster: Cluster) -> tuple[bool, str]:
-    build_probe(cluster)
+    probe = build_probe(cluster)
     cluster.create_cluster()
-    for attempt in range(ATTEMPT_COUNT):
-        hints = list_default_svids(cluster, f"h{attempt}")
-        if any(not hint.startswith("first/") for hint in hints):
-            return True, f"the default SVIDs were {hints}, expected only first/h{attempt}"
-    return False, f"the default SVID was that of first in {ATTEMPT_COUNT} attempts"
+    hosts = [cluster.join_host(f"h{index}") for index in range(HOST_COUNT)]
+    for host in hosts:
+        configure_workload(host, dict.fromkeys(("first", "second", "third")))
+        host.start_agent()
+        cluster.start_process(f"{host.name}-caller", host.get_path("workload.sock"), program=probe)
+    wait_for_certificates(hosts, 1)
+    for host in hosts:
+        cluster.run_command("host", "revoke", host.name)
+    time.sleep(8)  # Each agent gets the CRL, requests new certificates and stores the rejections.
+    cluster.run_command("token", "create", "all", "--uses", HOST_COUNT, "--out", "new.token")
+    for host in hosts:
+        host.stop_agent()
+        cluster.join_host(host.name, "new.token")
+        if IS_CONTROL:
+            Path(host.get_path("state", "skipped-instances.json")).unlink(missing_ok=True)
+    cluster.stop_replicas((1, 2, 3), signal.SIGKILL)
+    for host in hosts:
+        host.start_agent(wait=False)
+    time.sleep(8)
+    cluster.start_replicas((1, 2, 3))
+    wait_for_certificates(hosts, 2)
+    unexpected_svids = [svid for host in hosts for svid in list_default_svids(host) if not svid.startswith("first/")]
+    return bool(unexpected_svids), f"the default SVIDs of other instances on {HOST_COUNT} hosts were {unexpected_svids}, expected none"
 
 
 run_scenario(check_default_svid)
