@@ -28,6 +28,8 @@ const (
 	expiredCertificateDelay = 30 * time.Second
 	// minWriteInterval separates two writes, which bounds the reloads and the retained generations.
 	minWriteInterval = time.Second
+	// writeMargin is how long before the expiry of the written certificate its successor stops waiting.
+	writeMargin = time.Second
 	// maxWriteDelay is how long the files may lack a certificate or a CRL before the instance is unready.
 	maxWriteDelay = 30 * time.Second
 )
@@ -114,16 +116,19 @@ func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 		isListUsable, timeout = false, max(timeout, min(supersededListTimeout, d.writtenCertificate.notAfter.Sub(now)/2))
 	}
 	d.listDeadline = cmp.Or(d.listDeadline, now.Add(timeout))
+	var delay time.Duration
 	switch {
 	case current.isConfirmingList: // The end of the confirmation schedules the delivery.
 		return revocationListTimeout
 	case !isListUsable && now.Before(d.listDeadline):
-		return d.listDeadline.Sub(now)
+		delay = d.listDeadline.Sub(now)
 	case now.Before(d.nextWriteTime) && now.Before(d.writtenCertificate.notAfter): // an expired one is replaced at once
-		return d.nextWriteTime.Sub(now)
-	default:
-		return 0
+		delay = d.nextWriteTime.Sub(now)
 	}
+	if validity := d.writtenCertificate.notAfter.Sub(now); isNew && validity > 0 {
+		return min(delay, max(0, validity-writeMargin))
+	}
+	return delay
 }
 
 // isListSuperseded reports whether list may expire before certificate is renewed. From state version 3 on, the log then has a later one.

@@ -138,6 +138,21 @@ func TestRenewalWaitsForARevocationListThatOutlastsIt(t *testing.T) {
 	}
 }
 
+func TestRenewalIsWrittenBeforeTheWrittenCertificateExpires(t *testing.T) {
+	now := time.Now()
+	for cause, listValidity := range map[string]time.Duration{"write interval": time.Hour, "superseded CRL": time.Minute, "expired CRL": -time.Second} {
+		for _, writtenValidity := range []time.Duration{100 * time.Millisecond, minWriteInterval, revocationListTimeout} {
+			list := &client.RevocationList{RevocationList: &x509.RevocationList{NextUpdate: now.Add(listValidity)}, Receipt: new(schema.Receipt)}
+			list.Receipt.Head.Seal.StateVersion = 3
+			d := &delivery{instance: new(instance), writtenCertificate: certificateSummary{index: 1, notAfter: now.Add(writtenValidity)}, nextWriteTime: now.Add(minWriteInterval)}
+			d.instance.renewalCount.Add(1)
+			if delay := d.computeDelay(snapshot{certificate: certificateSummary{2, now, now.Add(time.Hour)}, revocationList: list}, now); delay >= writtenValidity {
+				t.Errorf("%s: the delay is %v, and the written certificate expires in %v", cause, delay, writtenValidity)
+			}
+		}
+	}
+}
+
 func TestFirstFilesHaveTheLatestRevocationList(t *testing.T) {
 	t.Parallel()
 	cluster := mockcluster.Start(t, time.Hour)
