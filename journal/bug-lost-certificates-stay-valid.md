@@ -28,3 +28,6 @@ of a trusted root only if a CRL lists it, at 22 bytes each. So one of these must
 | The size of the CRL | The first draft. A partitioned CRL is no smaller in total, and a verifier that compares only serial numbers ignores a missing partition. |
 | Only the admins retire a root | The second draft. |
 | The rate of issuance | At most 131,072 entries in a lifetime of 6 hours are 6 a second. |
+
+No command told the operator that a loss was this long. `septet request show` now names the serial numbers that the CRL may omit before the admins sign, and the
+submission repeats that as a warning (`cli.RecoveryDescriptionNamesTheSerialsThatTheCRLMayOmit`). That is no fix. The range is an upper bound, since the command does not know the other revocations.

@@ -113,6 +113,9 @@ func (s *session) submitRecovery(ctx context.Context, recovery *schema.Recovery)
 		}
 	}
 	if len(result.Accepted) > 0 {
+		if unrevoked := describeUnrevokedSerials(recovery); unrevoked != "" {
+			s.command.PrintErrf("warning: %s\n", unrevoked)
+		}
 		failures = append(failures, s.printResult(result, fmt.Sprintf("%s accepted the recovery to size %d; follow them with `septet status`\n",
 			strings.Join(result.Accepted, ", "), recovery.Tree.Size)))
 	} else if len(failures) == 0 {

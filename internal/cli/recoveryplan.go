@@ -333,5 +333,8 @@ func describeRecovery(recovery *schema.Recovery) string {
 			text += ", unless they are in such a batch"
 		}
 	}
+	if unrevoked := describeUnrevokedSerials(recovery); unrevoked != "" {
+		text += "; " + unrevoked
+	}
 	return text
 }

@@ -14,10 +14,10 @@ import (
 // with a loss, the log is therefore padded to the size of the dropped branch before it takes another request, so that
 // none of them is used twice. See journal/padding-after-a-loss.md.
 
-// A loss revokes its last minLostSerials indexes, and earlier ones while the CRL has at most MaxLostSerials entries.
+// A loss revokes its last MinLostSerials indexes, and earlier ones while the CRL has at most MaxLostSerials entries.
 // That CRL has about 3.7 MB, which every consumer accepts.
 const (
-	minLostSerials = 1 << 17
+	MinLostSerials = 1 << 17
 	MaxLostSerials = 165_000
 )
 
@@ -205,7 +205,7 @@ func (t *transaction) revokeLostSerials() {
 	lost := issuedCertificate{NotAfter: truncateToSecond(max(t.seal.Time, recorded.Time) + toMilliseconds(lifetime)), EndAge: t.seal.Age + lifetime}
 	revokedCount := t.records.Count(kindRevocation.prefix())
 	for lost.Index = recorded.EndIndex - 1; lost.Index >= firstIndex; lost.Index-- {
-		if !isKept[lost.Index] && !t.extendRevocation(lost) && (revokedCount < MaxLostSerials || lost.Index >= recorded.EndIndex-minLostSerials) {
+		if !isKept[lost.Index] && !t.extendRevocation(lost) && (revokedCount < MaxLostSerials || lost.Index >= recorded.EndIndex-MinLostSerials) {
 			t.revokeCertificate(lost)
 			revokedCount++
 		}
