@@ -1,4 +1,4 @@
-# A recovery makes workloads trust a retired root again (open)
+# A recovery makes workloads trust a retired root again (open under state version 2)
 
 Found by an independent tester of root rotations. One member was down during `root retire`, and all seven then accepted
 `recover --accept-loss` to an earlier mirror. The root returned to `bundle.pem`, and OpenSSL accepted its certificates again.
@@ -8,8 +8,16 @@ Found by an independent tester of root rotations. One member was down during `ro
 | Option | Result |
 |---|---|
 | Store the log size of the retirement in the key directory, and refuse a recovery to a smaller tree | A prototype passed the script, and was discarded. If that mirror is the only backup, the cluster then needs a new genesis although its keys are intact. Without the refusal, a second `root retire` repairs it. A rotation also retires its root without any command, so an operator may not know that the mirror is too old. |
-| More than f members vote to repeat the retirement | Not built. It needs a new operation, a state field and a file in the key directory, and lets members activate and retire roots. The votes follow the batch that closes the loss, whose CRLs make the root usable until they commit. |
+| Put the vote into the RecordLoss | Lost on paper. One RecordLoss can close a loss, and its author may be the member that was down. |
+| More than f members vote to repeat the retirement | Chosen. |
 
-`septet audit` reports such a mirror as soon as it has replayed the retirement. That is no fix.
+**Fix.** Each member writes the latest retirement to `root-retirement` in its key directory before it cosigns that batch. After a loss that covers it,
+the member submits a ReportLostRetirement, and f+1 equal reports end the rotation. A quorum has the mark, so f+1 correct members do. The report names
+the new root's key, since both branches may use one root ID. It also covers a cancelled rotation, and a mirror from before the activation.
 
-**Test.** `test/knownbugs/roots-recovery-trusts-retired-root.py`, an expected failure.
+The reports follow the batch that closes the loss, whose bundle still has the root. So a member with the mark does not serve until its report has committed,
+and any five serving members include three reports. By reading only: if two members lack the mark and another lies, a client can get that bundle until the remaining reports commit.
+
+**Still open.** State version 2 has no such operation, and its rules are fixed. Only the refusal above would work there.
+
+**Tests.** `sim.RecoveryRepeatsADroppedRetirement`, `state.LostRetirementIsRepeatedOnceACorrectMemberReportsIt`, and the expected failure `sim.KnownBugVersion2RecoveryTrustsARetiredRoot`.

@@ -43,6 +43,7 @@ var sampleOperations = []Operation{
 	&RotateRoot{}, &ActivateRoot{}, &RetireRoot{}, &SetExtraRoot{}, &SetDistributionPoint{},
 	&RenewTransport{}, &RotateSigningKey{}, &KeyCeremony{}, &PublishAuthority{}, &RequestResharing{},
 	&MarkHostUp{}, &MarkSenderUp{}, &MarkHostsDown{}, &RecordLoss{}, &RestoreSharing{}, &RevokeHostAndTokens{}, &ReportLostLifetime{}, &ReportLostMemberID{},
+	&ReportLostRetirement{},
 }
 
 // optionalFields have samples of their own, so that the others keep the bytes of state version 1.

@@ -35,7 +35,7 @@ var operations = wire.NewUnion(map[uint8]Operation{
 	39: &RotateRoot{}, 40: &ActivateRoot{}, 41: &RetireRoot{}, 42: &SetExtraRoot{}, 43: &SetDistributionPoint{},
 
 	48: &RenewTransport{}, 49: &RotateSigningKey{}, 50: &KeyCeremony{}, 51: &PublishAuthority{}, 52: &RequestResharing{}, 53: &RecordLoss{},
-	54: &RestoreSharing{}, 55: &ReportLostLifetime{}, 56: &MarkHostsDown{}, 57: &ReportLostMemberID{},
+	54: &RestoreSharing{}, 55: &ReportLostLifetime{}, 56: &MarkHostsDown{}, 57: &ReportLostMemberID{}, 58: &ReportLostRetirement{},
 })
 
 // Embedding one of these types gives an operation its priority.

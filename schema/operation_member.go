@@ -97,6 +97,21 @@ type ReportLostMemberID struct {
 // Wire implements the canonical encoding.
 func (o *ReportLostMemberID) Wire(c *Codec) { o.LastMemberID.Wire(c) }
 
+// ReportLostRetirement votes to end the root rotation as a dropped branch has ended it. It needs state version 3.
+type ReportLostRetirement struct {
+	controlPriority
+	// NewRootKey identifies the rotation, since both branches may use the same root ID.
+	NewRootKey PublicKey
+	// IsCancelled is set if the new root was retired. Otherwise the old one was.
+	IsCancelled bool
+}
+
+// Wire implements the canonical encoding.
+func (o *ReportLostRetirement) Wire(c *Codec) {
+	o.NewRootKey.Wire(c)
+	c.Bool(&o.IsCancelled)
+}
+
 // RestoreSharing votes to activate a refresh of the shares that an admin recovery has dropped from the log. It needs state version 3.
 type RestoreSharing struct {
 	controlPriority

@@ -51,6 +51,7 @@ func (s *cluster) Wire(c *wire.Codec) {
 			wire.Uint64(c, &s.Replicas[i].RotationSequence)
 			wire.Uint8(c, &s.Replicas[i].RotationPhase)
 			s.Replicas[i].LostMemberID.Wire(c)
+			wire.Uint8(c, (*uint8)(&s.Replicas[i].RetirementVote))
 		}
 		s.Loss.Wire(c)
 	}
@@ -125,6 +126,8 @@ type replica struct {
 	RotationPhase uint8
 	// LostMemberID is the vote of the member's latest ReportLostMemberID, or 0. It is coded like RotationSequence.
 	LostMemberID schema.MemberID
+	// RetirementVote is that of the member's ReportLostRetirement in the current root rotation. It is coded like RotationSequence.
+	RetirementVote retirementVote
 }
 
 func (r *replica) Wire(c *wire.Codec) {

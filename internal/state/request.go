@@ -157,6 +157,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planReportLostLifetime(request, o)
 	case *schema.ReportLostMemberID:
 		return t.planReportLostMemberID(request, o)
+	case *schema.ReportLostRetirement:
+		return t.planReportLostRetirement(request, o)
 	case *schema.RecordLoss:
 		return t.planRecordLoss(request, o)
 	case *schema.PublishAuthority:

@@ -174,6 +174,7 @@ func (t *transaction) retireRoot(id schema.RootID) {
 	}
 	roots.Issuers = slices.DeleteFunc(roots.Issuers, func(issuer schema.Issuer) bool { return issuer.Root == id })
 	roots.Rotation = nil
+	t.cluster.clearRetirementVotes()
 	t.startCeremony()
 }
 

@@ -40,6 +40,7 @@ func (n *Node) handleAppended(batches []*ledger.Batch) {
 		n.names.AddVersion(batch.View.Names())
 		n.raiseLifetimeMark(batch.View)
 		n.raiseMemberIDMark(batch.View)
+		n.updateRetirementMark(batch.View)
 	}
 	n.updateAdminMark()
 	n.committer.AddBatches(batches)

@@ -107,6 +107,7 @@ type Node struct {
 	adminRecovery   adminRecovery
 	lifetimeMark    lifetimeMark
 	memberIDMark    memberIDMark
+	retirementMark  retirementMark
 	diskMaintenance diskMaintenance
 	diskHealth      *diskHealth
 	sizeMarks       *sizeMarks
@@ -143,6 +144,7 @@ func (n *Node) Start() {
 	n.loadAdminMark()
 	n.loadLifetimeMark()
 	n.loadMemberIDMark()
+	n.loadRetirementMark()
 	n.discardLostHeads()
 	n.adoptChain()
 	n.committer.Start()

@@ -64,6 +64,9 @@ func (n *Node) findLossOperation() schema.Operation {
 	if unrecorded := n.adminRecovery.findUnrecordedLoss(); unrecorded != nil {
 		return &schema.RecordLoss{Recovery: *unrecorded}
 	}
+	if n.hasUnreportedRetirement() {
+		return new(n.retirementMark.Retirement)
+	}
 	if mark := &n.lifetimeMark; n.committer.GetView().AcceptsLostLifetime(n.peers.GetSelf(), mark.Lifetime, mark.LogSize) {
 		return &schema.ReportLostLifetime{Lifetime: mark.Lifetime}
 	}
@@ -73,7 +76,7 @@ func (n *Node) findLossOperation() schema.Operation {
 	return nil
 }
 
-// submitRecordLoss requests the next batch of padding or reports the lost lifetime or member ID, unless such a request is unanswered.
+// submitRecordLoss requests the next batch of padding or reports the lost retirement, lifetime or member ID, unless such a request is unanswered.
 func (n *Node) submitRecordLoss() {
 	operation := n.findLossOperation()
 	if operation == nil || n.adminRecovery.isRecordingLoss || !n.startup.isComplete() || !n.peers.IsMember() || n.adminRecovery.mustWithholdRecordLoss() {

@@ -205,7 +205,7 @@ func (n *Node) checkServing() *schema.Refusal {
 	if phase, waitingFor := n.getPhase(); waitingFor != "" {
 		return protocol.RefuseFor(unavailableRetryDelay, schema.Unavailable, "%s is %s and waits for %s", n.config.Name, phase, waitingFor)
 	}
-	if n.adminRecovery.findUnrecordedLoss() != nil {
+	if n.adminRecovery.findUnrecordedLoss() != nil || n.hasUnreportedRetirement() {
 		return protocol.RefuseFor(unavailableRetryDelay, schema.Unavailable, "%s waits until the log records the loss of an admin recovery", n.config.Name)
 	}
 	return nil

@@ -212,6 +212,8 @@ func (d *decoder) readOperation(r *request) {
 		d.readFixed(8)
 	case 57: // ReportLostMemberID
 		d.readFixed(2)
+	case 58: // ReportLostRetirement
+		d.readFixed(33)
 	case tagRecordLoss:
 		r.dropped, r.isTruncating = d.readRecovery()
 	default:
