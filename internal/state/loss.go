@@ -178,6 +178,9 @@ func (t *transaction) advanceLoss() {
 	recorded := &t.editCluster().Loss
 	recorded.Lifetime, recorded.LifetimeVotes = t.computeLastCertificateEnd()-t.seal.Age, nil
 	t.cluster.clearMemberIDVotes()
+	for i := range t.cluster.Replicas { // the recovery completes only with the learners' rotations
+		t.cluster.Replicas[i].Rotations = 0
+	}
 	if !t.haveLostCertificatesExpired() {
 		t.revokeLostSerials()
 	}
