@@ -4,6 +4,7 @@
 
 **Symptoms.**
 - A member with a pending recovery accepted the dropped link of the recovered epoch. It entered the dropped epoch, or exited as if its own log were dropped.
+- Any other dropped head stalled the recovery, since the members waited for its entries.
 - After the recovery, a head from an abandoned member produced evidence against a correct one.
 
 **Cause.** Members identified a dropped head by a time at or before the recovery's, which is the median of the clocks. A leader's clock may be ahead of that
@@ -13,16 +14,24 @@ by `max_clock_skew`. In these seeds the admins signed 2 s after the outage.
 - From state version 3 on, the recovered branch pads that range, so a boundary of the recovered epoch within it counts as lost if the log lacks it.
 - A head within that range and below the record's boundary is no evidence. Such a tree was already exempt with a seal of the recovered epoch.
 
-**Still open.** Any other dropped head that is dated after the recovery stalls it, since the members wait for its entries. Before state version 3 that includes links.
-A recovery that is created at least `max_clock_skew` after the last commit has no such head.
+`septet recover` also chooses a date that separates the branches, if the recovery may lose entries.
+- The size mark of the log holds the latest time of any seal. It is synced before the member signs, so more than f correct members report the time of each committed head.
+- If that time is ahead of the median clock, the command waits for it, and builds the recovery again.
+- It then waits until the slowest clock within `max_clock_skew` has passed the date, so that a correct leader dates the recovered branch after it.
 
 | Option that was not built | Reason |
 |---|---|
 | Ignore every head in the lost range | The padding commits heads in that range. After a truncation, a learner could not fetch one from f or fewer holders. |
 | Date the recovery `max_clock_skew` ahead | Its truncation would cover batches that commit after it. |
-| Wait for `max_clock_skew` in `septet recover` | It adds 30 s to each recovery, since the command does not know when the outage began. It would close the bug. |
+| Always wait for `max_clock_skew` in `septet recover` | It adds 30 s to each recovery, since the command does not know when the outage began. |
 
-**Cost.** None in the request path.
+**Still open.** The command allows for a lead of twice `max_clock_skew`, since clocks that were a year ahead would otherwise block a recovery for a year.
+A dropped head with a larger lead still stalls the recovery.
 
-**Tests.** `PendingRecoveryIgnoresADroppedLinkThatIsDatedAfterIt`, `DroppedHeadThatIsDatedAfterTheRecoveryIsNoEvidence` and
-`KnownBugDroppedHeadThatIsDatedAfterTheRecoveryStallsIt` in `sim`.
+**Cost.** Eight more bytes in a write that each append already made. With synchronized clocks the command waits for milliseconds.
+A liar that reports a slow clock can add `max_clock_skew` to each wait. The stored time never decreases, so after the clocks were set back,
+each recovery with a loss waits for up to twice `max_clock_skew` until they have reached it.
+
+**Tests.** `audit.RecoveryIsDatedAfterTheBatchesOfALeaderWhoseClockWasAhead` on real processes, where the date was 14 s early without the fix, and
+`cli.RecoveryTimeSeparatesTheBranches`. In `sim`: `PendingRecoveryIgnoresADroppedLinkThatIsDatedAfterIt`, `DroppedHeadThatIsDatedAfterTheRecoveryIsNoEvidence`,
+`DroppedHeadDoesNotStallARecoveryThatFollowsThePeakSealTime` and `KnownBugDroppedHeadThatIsDatedAfterTheRecoveryStallsIt`.

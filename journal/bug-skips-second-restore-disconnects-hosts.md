@@ -15,6 +15,8 @@ The second recovery may keep fewer entries than the first, so `FindLoss` reports
 **Still open.** If all data directories are lost after the recovered epoch has ended, and before any member has three endorsements, only pending records survive.
 The members would have to exchange their endorsements again. That was reviewed and not built: a pending record that is sent to peers is offered for acceptance,
 and makes a member vote for its RecordLoss, so reviving a replaced one might revoke kept certificates.
+A separate message for archived endorsements would avoid that, but would only shorten the window, since the loss can precede the third endorsement.
+Endorsing an archived recovery later is unsafe, because the link may then be that of another recovery, which has kept its entries.
 
 **Tests.** `sim.RecordOfARecoverySurvivesASecondRestore`, `recovery.ArchiveListsOnlyValidRecordsOfTheChain`, `evidence.LossStartsAtTheSmallestRecoveredTree`,
 and the expected failure `sim.KnownBugRestoreLosesARecordThatLacksEndorsements`

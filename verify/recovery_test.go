@@ -159,7 +159,8 @@ func TestSwitchBranchRefusesASupersededRecord(t *testing.T) {
 	testutil.ExpectErrorText(t, err, "proof does not show")
 }
 
-// This test is an expected failure. See journal/bug-clock-skew-blocks-chain-repair.md.
+// This test is an expected failure. `septet recover` dates a recovery so early only after the clocks were set back.
+// See journal/bug-clock-skew-blocks-chain-repair.md.
 func TestKnownBugDroppedLinkDatedAfterTheRecoveryIsNotReplaced(t *testing.T) {
 	log := verifytest.NewLog(7)
 	dropped := log.Fork()

@@ -34,9 +34,13 @@ func newRecoverCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&flags.receiptPaths, "receipt", nil, "a receipt `file` whose head must survive (repeatable)")
 	command.Flags().StringSliceVar(&flags.abandoned, "abandon", nil, "recover without these `members`, and lose the entries that only they hold")
 	command.Flags().BoolVar(&flags.acceptsLoss, "accept-loss", false, "delete and lose every entry after the largest head that the members hold")
-	return newSigningCommand(command, signing, func(ctx context.Context, s *session, keys []ed25519.PrivateKey, _ []string) error {
+	return newSigningCommand(command, signing, func(_ context.Context, s *session, keys []ed25519.PrivateKey, _ []string) error {
 		flags.writesFile = signing.requestPath != ""
-		recovery, err := s.buildRecovery(ctx, &flags)
+		recovery, err := buildDatedRecovery(command.Context(), command.ErrOrStderr(), func() (*recoveryPlan, error) {
+			ctx, cancel := s.startTimeout()
+			defer cancel()
+			return s.buildRecovery(ctx, &flags)
+		})
 		if err != nil {
 			return err
 		}

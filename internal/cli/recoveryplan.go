@@ -28,7 +28,7 @@ type recoveryFlags struct {
 
 // buildRecovery returns the recovery that keeps all that any member or receipt proves, except for
 // what flags give up.
-func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*schema.Recovery, error) {
+func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*recoveryPlan, error) {
 	statuses, err := s.GetStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*sch
 		return nil, err
 	}
 	recovery.Terms.Time = max(findMedianTime(statuses), largest.Seal.Time) // a later head is not given up
-	return recovery, nil
+	return &recoveryPlan{recovery, statuses, membership}, nil
 }
 
 // raiseLostSize has recovery cover the entries that the key directories show. If a quorum of learners has held
@@ -108,14 +108,19 @@ func raiseLostSize(recovery *schema.Recovery, statuses []client.MemberStatus, me
 // findPeakLogSize returns the largest size that the logs of more than maxFaulty reachable members have had. A quorum has
 // held every committed or signed entry, and a liar cannot raise the result.
 func findPeakLogSize(statuses []client.MemberStatus, maxFaulty int) int64 {
-	sizes := make([]int64, len(statuses))
+	return findConfirmedMaximum(statuses, maxFaulty, func(status *client.Status) int64 { return status.PeakLogSize })
+}
+
+// findConfirmedMaximum returns the largest value that getValue reaches for more than maxFaulty members. An unreachable one counts as 0.
+func findConfirmedMaximum[T ~int64](statuses []client.MemberStatus, maxFaulty int, getValue func(*client.Status) T) T {
+	values := make([]T, len(statuses))
 	for i, member := range statuses {
 		if member.Status != nil {
-			sizes[i] = member.Status.PeakLogSize
+			values[i] = getValue(member.Status)
 		}
 	}
-	slices.Sort(sizes)
-	return sizes[len(sizes)-1-maxFaulty]
+	slices.Sort(values)
+	return values[len(values)-1-maxFaulty]
 }
 
 // findMedianTime returns the median clock of the reachable members, which are a quorum. A recovery may truncate every

@@ -37,8 +37,8 @@ var ErrUnproven = errors.New("data does not match the committed head")
 // A Ledger is an open data directory.
 type Ledger struct {
 	Log *logstore.Store
-	// OnDurable, unless nil, takes the size of the log after each append and Install, which fail with its error.
-	OnDurable func(size int64) error
+	// OnDurable, unless nil, takes the size of the log and the time of its last seal after each append and Install, which fail with its error.
+	OnDurable func(size int64, sealTime schema.Timestamp) error
 
 	directory, snapshots disk.FS
 	logger               *slog.Logger
@@ -165,7 +165,7 @@ func (l *Ledger) Install(head *schema.Head, edge []byte, machine *state.Machine)
 	if err != nil {
 		return nil, fmt.Errorf("install snapshot: %w", err)
 	}
-	if err := l.reportDurable(); err != nil {
+	if err := l.reportDurable(machine.View()); err != nil {
 		return nil, err
 	}
 	l.machine = machine
@@ -227,17 +227,17 @@ func (l *Ledger) append(entries [][]byte, batches []*Batch) error {
 	if _, err := l.Log.Append(entries); err != nil {
 		return fmt.Errorf("append to the log: %w", err)
 	}
-	if err := l.reportDurable(); err != nil {
+	if err := l.reportDurable(l.machine.View()); err != nil {
 		return err
 	}
 	return l.addTrees(batches)
 }
 
-func (l *Ledger) reportDurable() error {
+func (l *Ledger) reportDurable(view *state.View) error {
 	if l.OnDurable == nil {
 		return nil
 	}
-	return l.OnDurable(l.Log.Size())
+	return l.OnDurable(l.Log.Size(), view.Seal().Time)
 }
 
 // addTrees fills in each batch's tree and seal proof from the log.

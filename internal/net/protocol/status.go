@@ -68,6 +68,8 @@ type Status struct {
 	Size int64 `json:"size"`
 	// PeakLogSize is the largest size that the replica's log has had, in any data directory.
 	PeakLogSize int64 `json:"peak_log_size"`
+	// PeakSealTime is the latest time of a seal that the replica's log has had, in any data directory.
+	PeakSealTime time.Time `json:"peak_seal_time,omitzero"`
 	// CertificateExpiry is zero without a transport certificate.
 	CertificateExpiry time.Time    `json:"certificate_expiry,omitzero"`
 	Peers             []PeerStatus `json:"peers"`

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/schema"
 )
 
 // The files of the size marks.
@@ -23,6 +24,8 @@ type SizeMark struct {
 	// Generation is that of the WAL, whose sizes are comparable only between two rewrites. It is 0 for the log.
 	Generation uint64
 	Size       int64
+	// PeakSealTime is the latest time of a seal that the log has had, in any data directory. It is 0 in the other marks.
+	PeakSealTime schema.Timestamp
 }
 
 // Wire implements the stored encoding, which has a fixed length.
@@ -30,6 +33,7 @@ func (m *SizeMark) Wire(c *wire.Codec) {
 	c.Version(1)
 	wire.Uint64(c, &m.Generation)
 	wire.Int64(c, &m.Size)
+	m.PeakSealTime.Wire(c)
 }
 
 // A SizeFile stores a SizeMark in a key directory. Sync may run concurrently with the other methods.

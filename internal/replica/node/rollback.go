@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wal"
@@ -20,6 +21,8 @@ type sizeMarks struct {
 	// loss of the data directory, and so bounds the branch that a recovery drops.
 	peakLog     keystore.SizeFile
 	peakLogSize int64
+	// peakSealTime is the PeakSealTime of the mark of the log. A recovery with a loss must not be dated before it.
+	peakSealTime atomic.Int64
 }
 
 func newSizeMarks(keyDirectory disk.FS) *sizeMarks {
@@ -32,6 +35,17 @@ func newSizeMarks(keyDirectory disk.FS) *sizeMarks {
 }
 
 func (m *sizeMarks) sync() error { return errors.Join(m.wal.Sync(), m.log.Sync()) }
+
+func (m *sizeMarks) getPeakSealTime() schema.Timestamp {
+	return schema.Timestamp(m.peakSealTime.Load())
+}
+
+// buildLogMark raises peakSealTime to sealTime, and returns the mark of a log with size entries. Calls must not overlap.
+func (m *sizeMarks) buildLogMark(size int64, sealTime schema.Timestamp) keystore.SizeMark {
+	sealTime = max(sealTime, m.getPeakSealTime())
+	m.peakSealTime.Store(int64(sealTime))
+	return keystore.SizeMark{Size: size, PeakSealTime: sealTime}
+}
 
 func (n *Node) readSizeMark(file *keystore.SizeFile) keystore.SizeMark {
 	mark, err := file.Read()
@@ -65,6 +79,7 @@ func (n *Node) readVoterLogSize(mark keystore.DataMark) uint64 {
 // log has passed its check, or before a signed truncation. If it cannot raise the mark, trackSizes tries again.
 func (n *Node) resetLogSizeMark(size int64) error {
 	stored, err := n.sizeMarks.log.Read()
+	mark := n.sizeMarks.buildLogMark(size, stored.PeakSealTime)
 	if err := n.raisePeakLogSize(stored.Size, size); err != nil {
 		return err
 	}
@@ -75,7 +90,7 @@ func (n *Node) resetLogSizeMark(size int64) error {
 	if stored.Size <= size && n.ledger.Log.CheckWritable() != nil {
 		return nil
 	}
-	if err := n.sizeMarks.log.Replace(keystore.SizeMark{Size: size}); err != nil && stored.Size > size {
+	if err := n.sizeMarks.log.Replace(mark); err != nil && stored.Size > size {
 		return err
 	}
 	return nil
@@ -94,8 +109,10 @@ func (n *Node) raisePeakLogSize(markedSize, size int64) error {
 
 // trackSizes advances the marks now and after each append, and returns the first failed write of the WAL, the log
 // or a mark. A learner appends no vote, so the mark of an awaited WAL stays.
-func (n *Node) trackSizes(votes *wal.Log) error {
-	n.ledger.OnDurable = func(size int64) error { return n.sizeMarks.log.Advance(keystore.SizeMark{Size: size}) }
+func (n *Node) trackSizes(votes *wal.Log, lastSealTime schema.Timestamp) error {
+	n.ledger.OnDurable = func(size int64, sealTime schema.Timestamp) error {
+		return n.sizeMarks.log.Advance(n.sizeMarks.buildLogMark(size, sealTime))
+	}
 	votes.OnDurable = func() error {
 		return n.sizeMarks.wal.Advance(keystore.SizeMark{Generation: votes.GetGeneration(), Size: votes.Size()})
 	}
@@ -103,7 +120,7 @@ func (n *Node) trackSizes(votes *wal.Log) error {
 		return err
 	}
 	// The replica signs for what is stored, and the previous process may have ended before it wrote the marks.
-	if err := n.ledger.OnDurable(n.ledger.Log.Size()); err != nil || !n.keys.MayVote() {
+	if err := n.ledger.OnDurable(n.ledger.Log.Size(), lastSealTime); err != nil || !n.keys.MayVote() {
 		return err
 	}
 	return votes.OnDurable()

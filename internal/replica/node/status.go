@@ -84,7 +84,7 @@ func (n *Node) Status() protocol.Status {
 		GroupsWithAbsentHosts: view.ListGroupsWithAbsentHosts(), RootRotation: view.RootRotation(), DistributionPoint: view.DistributionPoint(),
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
-	status.PeakLogSize = max(n.sizeMarks.peakLogSize, n.ledger.Log.Size())
+	status.PeakLogSize, status.PeakSealTime = max(n.sizeMarks.peakLogSize, n.ledger.Log.Size()), n.sizeMarks.getPeakSealTime().Time()
 	status.Backfill, status.IsAdoptingDeadlines = n.syncer.GetBackfillStatus(), n.liveness.IsAdoptingDeadlines()
 	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
 	if n.config.CountRecoveryConnections != nil {

@@ -88,7 +88,7 @@ func (n *Node) openStorage() (err error) {
 		}
 		return dataMark
 	}
-	n.chain, n.openFailure = stored.Chain, n.trackSizes(votes.WAL)
+	n.chain, n.openFailure = stored.Chain, n.trackSizes(votes.WAL, stored.Batches[len(stored.Batches)-1].View.Seal().Time)
 	if err := n.wireComponents(stored, votes); err != nil {
 		return err
 	}

@@ -22,6 +22,12 @@ import (
 // with cosignatures that the recovered chain accepts, and the dropped chain.
 func recoverBeforeRotations(t *testing.T, rotationCount int) (*Workload, *schema.Head, *verify.Chain) {
 	t.Helper()
+	return recoverWithClockOffset(t, rotationCount, 0)
+}
+
+// recoverWithClockOffset is recoverBeforeRotations, and sets the participants' ClockOffset once the recovery is dated.
+func recoverWithClockOffset(t *testing.T, rotationCount int, clockOffset time.Duration) (*Workload, *schema.Head, *verify.Chain) {
+	t.Helper()
 	cluster, workload := bootIdleCluster(t, 2) // in version 3, padding ends the recovered epoch above the dropped head
 	lost, survivors, liars := cluster.Replicas[:4], cluster.Replicas[4:5], cluster.Replicas[5:]
 	survivor := survivors[0]
@@ -52,6 +58,9 @@ func recoverBeforeRotations(t *testing.T, rotationCount int) (*Workload, *schema
 	require(t, cluster.RunFor(2*time.Second))
 	call := buildRecoveryCall(lost, survivors, lostSize)
 	call.Terms.Abandoned = listNames(liars)
+	for _, participant := range slices.Concat(lost, survivors) {
+		participant.ClockOffset += clockOffset
+	}
 	signRecoveryCall(cluster, call)
 	_ = sendRecoveryCall(t, workload.Client, lost, call) // the learners truncate first
 	require(t, cluster.RunFor(time.Second))
@@ -116,7 +125,27 @@ func TestEmptyReplicaReplacesADroppedLinkAndRejoins(t *testing.T) {
 // The offer has the dropped link of the recovered epoch, and then links of the recovered log, which retire the record's endorsing keys.
 func TestEmptyReplicaReplacesADroppedLinkBeforeValidOnes(t *testing.T) {
 	workload, _, dropped := recoverBeforeRotations(t, 1)
+	requireRejoinAfterOffer(t, workload.cluster, appendRecoveredLinks(t, workload.cluster, dropped), false)
+}
+
+// The replica should replace the link, but has no consistency proof. The offset stands for a leader that backdates its batches.
+// See journal/bug-clock-skew-blocks-chain-repair.md.
+func TestKnownBugBackdatedLinksKeepAnEmptyReplicaOnADroppedLink(t *testing.T) {
+	workload, _, dropped := recoverWithClockOffset(t, 1, -20*time.Second)
 	cluster := workload.cluster
+	links, empty := appendRecoveredLinks(t, cluster, dropped), cluster.Replicas[6]
+	empty.WipeData()
+	empty.Start()
+	empty.Node.ReceiveOffer(&protocol.OfferLinks{Links: links})
+	require(t, cluster.RunFor(15*time.Second))
+	if record := &cluster.Replicas[4].Node.BuildRecoveriesReply().Records[0]; !empty.Node.Chain().IsDroppedBy(record) {
+		t.Errorf("%s has no dropped link, %s", empty.Name, bugIsFixed)
+	}
+}
+
+// appendRecoveredLinks waits for the key rotations after recoverBeforeRotations, and returns the links of dropped, followed by theirs.
+func appendRecoveredLinks(t *testing.T, cluster *Cluster, dropped *verify.Chain) []schema.EpochLink {
+	t.Helper()
 	waitForMargin(t, cluster, 0)
 	require(t, cluster.RunFor(5*time.Second))
 	liar := cluster.Replicas[6]
@@ -133,7 +162,7 @@ func TestEmptyReplicaReplacesADroppedLinkBeforeValidOnes(t *testing.T) {
 	})
 	signature := schema.Sign(liarKey, boundary.CosignatureMessage(dropped.Origin(), boundary.Seal.CosignatureTime()))
 	boundary.Cosignatures = slices.Concat(valid, []schema.Cosignature{{Member: dropped.Latest().ByName(liar.Name).ID, Signature: signature}})
-	requireRejoinAfterOffer(t, cluster, links, false)
+	return links
 }
 
 // Otherwise a dropped link could end the current epoch, for which the recovered log has no link to replace it.
