@@ -10,7 +10,7 @@ Found by an independent tester of recovery records.
 
 **Cost.** One more call to each member per 15 recoveries.
 
-**Still open.** Mirrors, log listeners and members with a later key directory lack the evicted records, so an audit that reaches only those
-reports a fork: `audit.KnownBugLossWithAnEvictedRecordIsReportedAsAFork`.
+**Second fix.** An audit that reached only mirrors, log listeners or members with a later key directory still reported a fork. Listeners and mirrors now serve `recoveries.evicted`,
+a separate file since earlier releases cannot decode more than 16 records. The members [exchange those records](bug-evicted-replica-keeps-dropped-branch.md).
 
-**Test.** `logclient.FetchRecoveriesIncludesEvictedRecords`
+**Tests.** `logclient.FetchRecoveriesIncludesEvictedRecords`, `audit.MirrorKeepsTheEvictedRecordOfALoss`

@@ -1,4 +1,4 @@
-# A replica that missed 17 recoveries stayed on a dropped branch (partly open)
+# A replica that missed 17 recoveries stayed on a dropped branch
 
 Found by an independent tester of recovery records.
 
@@ -10,8 +10,15 @@ Found by an independent tester of recovery records.
 
 **Cost.** One more call per chain fetch of such a replica.
 
-**Still open.** The same change was tried on a replica with dropped entries and no dropped link, which kept running. Its chain extends to the latest epoch,
-and its store keeps only the latest 16 records. A replica whose dropped links lead past the epoch of the first of those does not ask either.
-A fix must change the records that `BranchCheck.isInDoubt` consults, which was not built.
+**Failed attempt.** The same change was tried on a replica with dropped entries and no dropped link, which kept running. Its chain extends to the latest epoch,
+and its store keeps only the latest 16 records.
 
-**Tests.** `replica.FetchRecoveriesPrependsEvictedRecordsUpToTheOwnEpoch`. `test/knownbugs/evicted-replica-keeps-dropped-branch.py` shows the case without a dropped link.
+**Fix, for dropped entries.** `sendRecords` adds one page of evicted records, in turn: each second to a peer that lags, and every page once a minute to all. The receiver verifies and archives
+them, so a new or absent member gets them too. `BranchCheck.isInDoubt` consults them. A cluster with at most 16 recoveries sends no more messages than before.
+
+**A wrong guess** was that this covered every case. A real replica with eight dropped links still kept running: they lead past the epoch of the first of the latest 16 records,
+so it asked for no earlier one. `seekFirstContradiction` now fetches earlier pages while the first record contradicts the local chain. That replica then exited.
+
+**An option that lost, on paper.** Evicting records without a loss first only postpones the bug to the 17th loss, and paging by epoch needs the latest records to be contiguous.
+
+**Tests.** `replica.FetchRecoveriesPrependsEvictedRecordsUpToTheOwnEpoch`, `replica.SeekFirstContradictionFindsTheRecordThatDropsTheOwnLinks`, `sim.MemberReceivesAnEvictedRecordAndStopsOnItsDroppedBranch`

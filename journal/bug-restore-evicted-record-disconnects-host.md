@@ -16,7 +16,6 @@ A client sets it only if the first reply has 16 records, and the sender's links 
 
 **Limits.** Agents of earlier releases do not set `EndEpoch`, and need an upgrade. Relays lack the evicted records, so a client gets them from a member.
 
-**Still open.** Mirrors, log listeners and members with a later key directory lack them too, and the auditor does not set `EndEpoch`.
-It reports such a loss as a fork: `audit.KnownBugLossWithAnEvictedRecordIsReportedAsAFork`. A fix needs pages of records in a mirror and between members, which were not built.
+The same cause affected [auditors](bug-evicted-auditor-accuses-members.md) and [replicas](bug-evicted-replica-keeps-dropped-branch.md).
 
 **Tests.** `client.ClientFetchesAnEvictedRecordThatDropsItsLink`, `recovery.ArchiveListsEvictedRecordsBeforeAnEpoch`, `sim.ReplicasServeAnEvictedRecoveryRecord`

@@ -16,7 +16,7 @@ the member submits a ReportLostRetirement, and f+1 equal reports end the rotatio
 the new root's key, since both branches may use one root ID. It also covers a cancelled rotation, and a mirror from before the activation.
 
 The reports follow the batch that closes the loss, whose bundle still has the root. So a member with the mark does not serve until its report has committed,
-and any five serving members include three reports. By reading only: if two members lack the mark and another lies, a client can get that bundle until the remaining reports commit.
+and any five correct serving members include three reports. By reading only: a member that lacks the mark or lies can serve that bundle in the batches before the third report.
 
 **Still open.** State version 2 has no such operation, and its rules are fixed. Only the refusal above would work there.
 

@@ -31,6 +31,9 @@ func (p *process) newLogHandler() http.Handler {
 	mux.HandleFunc("GET /recoveries", func(w http.ResponseWriter, r *http.Request) {
 		p.serveFromLoop(w, r, func() wire.Message { return p.node.BuildRecoveriesReply() })
 	})
+	mux.HandleFunc("GET /recoveries.evicted", func(w http.ResponseWriter, r *http.Request) {
+		p.serveFromLoop(w, r, func() wire.Message { return p.node.ListEvictedRecoveries() })
+	})
 	mux.HandleFunc("GET /crl/{name}", p.serveRevocationList)
 	mux.HandleFunc("GET /first-index", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")

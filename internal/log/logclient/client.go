@@ -35,6 +35,8 @@ const (
 	FirstIndexPath = "first-index"
 	// RecoveriesPath holds a protocol.RecoveriesReply. A mirror of a log without a recovery lacks it.
 	RecoveriesPath = "recoveries"
+	// EvictedRecoveriesPath holds a protocol.EvictedRecoveries. It is read only if RecoveriesPath has protocol.MaxRecoveryRecords records.
+	EvictedRecoveriesPath = "recoveries.evicted"
 	// SnapshotPath holds a snapshot after which no entry is pruned.
 	SnapshotPath = "snapshot"
 	// NextSnapshotPath holds the successor of a mirror's snapshot while the mirror changes its head.

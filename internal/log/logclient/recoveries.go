@@ -37,7 +37,7 @@ func (c *Client) WaitForRecoveries(ctx context.Context, chain *verify.Chain, ski
 	return recoveries
 }
 
-// CollectRecoveries returns the latest distinct records among known and those that a copy of the log needs. It fails
+// CollectRecoveries returns the distinct records among known and those that a copy of the log needs. It fails
 // if neither a source nor the members answer until the timeout.
 func (c *Client) CollectRecoveries(ctx context.Context, chain *verify.Chain, skipMembers bool, known []schema.RecoveryRecord) (records []schema.RecoveryRecord, err error) {
 	records = known
@@ -58,7 +58,7 @@ func (c *Client) CollectRecoveries(ctx context.Context, chain *verify.Chain, ski
 	}
 	slices.SortStableFunc(records, compareRecords)
 	records = slices.CompactFunc(records, func(a, b schema.RecoveryRecord) bool { return compareRecords(a, b) == 0 })
-	return records[max(0, len(records)-protocol.MaxRecoveryRecords):], err
+	return records, err
 }
 
 // FetchRecoveries asks each source once, and each member of the latest epoch of chain unless skipMembers is set.
@@ -126,11 +126,21 @@ type recoveriesResult struct {
 	err   error
 }
 
-// readRecoveries returns an empty reply for a source without the file.
+// readRecoveries returns the unverified records of source, including the evicted ones. A missing file counts as empty.
 func (c *Client) readRecoveries(ctx context.Context, source string) (result recoveriesResult) {
-	data, err := c.read(ctx, source, RecoveriesPath, protocol.MaxReplyLength)
-	if err == nil {
-		err = wire.Unmarshal(data, &result.reply)
+	readMessage := func(path string, message wire.Message) error {
+		data, err := c.read(ctx, source, path, protocol.MaxReplyLength)
+		if err != nil {
+			return err
+		}
+		return wire.Unmarshal(data, message)
+	}
+	err := readMessage(RecoveriesPath, &result.reply)
+	if err == nil && len(result.reply.Records) == protocol.MaxRecoveryRecords {
+		var evicted protocol.EvictedRecoveries
+		if err = readMessage(EvictedRecoveriesPath, &evicted); err == nil {
+			result.reply.Records = slices.Concat(evicted.Records, result.reply.Records)
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		result.err = fmt.Errorf("%w the records of admin recoveries: %s: %w", ErrUnavailable, source, err)

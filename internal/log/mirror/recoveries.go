@@ -12,7 +12,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// copyRecoveries adds the sources' records of admin recoveries to the mirror's, and keeps the latest.
+// copyRecoveries adds the sources' records of admin recoveries to the mirror's.
 func (m *mirror) copyRecoveries(ctx context.Context) error {
 	local, err := openDirectory(m.client.GenesisHash(), m.Directory)
 	if err != nil {
@@ -22,7 +22,18 @@ func (m *mirror) copyRecoveries(ctx context.Context) error {
 	if err != nil || len(records) == 0 {
 		return err
 	}
-	return m.writeFile(logclient.RecoveriesPath, wire.Marshal(&protocol.RecoveriesReply{Records: records}))
+	evicted, latest := splitRecords(records)
+	if len(latest) == protocol.MaxRecoveryRecords { // This write is first, so that an interruption loses no record.
+		if err := m.writeFile(logclient.EvictedRecoveriesPath, wire.Marshal(&protocol.EvictedRecoveries{Records: evicted})); err != nil {
+			return err
+		}
+	}
+	return m.writeFile(logclient.RecoveriesPath, wire.Marshal(&protocol.RecoveriesReply{Records: latest}))
+}
+
+func splitRecords(records []schema.RecoveryRecord) (evicted, latest []schema.RecoveryRecord) {
+	evictedCount := max(0, len(records)-protocol.MaxRecoveryRecords)
+	return records[:evictedCount], records[evictedCount:]
 }
 
 // restoreRecoveries stores the records of the recoveries that precede the head of tree. No peer may have them.
@@ -34,5 +45,6 @@ func restoreRecoveries(ctx context.Context, client *logclient.Client, tree *logc
 	if err != nil || len(records) == 0 {
 		return err
 	}
-	return ledger.SaveRecoveries(dataDirectory, &ledger.RecoveryRecords{Complete: records})
+	_, latest := splitRecords(records) // the key directories have the evicted ones
+	return ledger.SaveRecoveries(dataDirectory, &ledger.RecoveryRecords{Complete: latest})
 }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"math"
+
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 )
@@ -53,3 +55,12 @@ func (m *RecoveriesReply) GetNextEndEpoch(endEpoch uint64) uint64 {
 		return 0 // the sender has ignored endEpoch
 	}
 }
+
+// EvictedRecoveries is what a log listener or a mirror serves of the records before those of its RecoveriesReply.
+type EvictedRecoveries struct {
+	// Records starts with the oldest.
+	Records []schema.RecoveryRecord
+}
+
+// Wire implements wire.Message.
+func (m *EvictedRecoveries) Wire(c *wire.Codec) { wire.List(c, &m.Records, math.MaxInt32) }

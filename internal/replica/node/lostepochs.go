@@ -23,9 +23,9 @@ func (n *Node) saveChainCopy() {
 	n.adminRecovery.archiveRecords()
 }
 
-// archiveRecords only logs a failure, since the next key rotation repeats the write.
-func (a *adminRecovery) archiveRecords() {
-	if err := a.archive.MergeRecords(a.store.Records); err != nil {
+// archiveRecords adds the store's records and the verified evicted ones. It only logs a failure, since the next key rotation repeats the write.
+func (a *adminRecovery) archiveRecords(evicted ...schema.RecoveryRecord) {
+	if err := a.archive.MergeRecords(a.store.Records, evicted...); err != nil {
 		a.Logger.Warn("cannot copy the recovery records to the key directory", "error", err)
 	}
 }

@@ -57,6 +57,8 @@ type adminRecovery struct {
 	// pendingUntil is endorsementTimeout after the start of the replica or of the latest epoch.
 	pendingUntil time.Duration
 	nextSend     time.Duration
+	// intervalCount is how often nextSend has been due.
+	intervalCount int
 	// handled holds the peers whose Recoveries were verified since the last poll.
 	handled []schema.MemberID
 	// isRecordingLoss is set while this member's RecordLoss is unanswered.
@@ -290,8 +292,10 @@ func (a *adminRecovery) spreadRecords() {
 		a.consensus.RequireSurvivors() // a commit may have released them
 		a.peers.Broadcast(&peermsg.Recoveries{Records: a.store.Records})
 	} else if a.IsDue(&a.nextSend, env.MaintenanceInterval) {
+		a.intervalCount++
+		isPageDue := a.isEvictedPageDue()
 		for _, other := range a.peers.List() {
-			if a.peers.IsResponsive(other) && (other.Announced.Epoch < a.GetChain().Epoch() || other.Announced.Size < a.store.GetRecoveredSize()) {
+			if a.peers.IsResponsive(other) && (isPageDue || other.Announced.Epoch < a.GetChain().Epoch() || other.Announced.Size < a.store.GetRecoveredSize()) {
 				a.sendRecords(other)
 			}
 		}
@@ -300,7 +304,7 @@ func (a *adminRecovery) spreadRecords() {
 
 func (a *adminRecovery) sendRecords(to *peers.Peer) {
 	if len(a.store.Complete) > 0 {
-		a.peers.Send(to.ID, &peermsg.Recoveries{Records: recovery.Records{Complete: a.store.Complete}})
+		a.peers.Send(to.ID, &peermsg.Recoveries{Records: recovery.Records{Complete: a.store.Complete}, Evicted: a.getEvictedPage()})
 	}
 }
 
@@ -323,7 +327,7 @@ func (a *adminRecovery) receiveRecords(from *peers.Peer, message *peermsg.Recove
 		a.archiveRecords()
 		a.peers.Broadcast(&peermsg.Recoveries{Records: a.store.Records})
 	}
-	return a.addCompleteRecords(message.Complete)
+	return cmp.Or(a.addCompleteRecords(message.Complete), a.addEvictedRecords(message.Evicted))
 }
 
 func (a *adminRecovery) addCompleteRecords(records []schema.RecoveryRecord) error {

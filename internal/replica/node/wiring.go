@@ -97,7 +97,7 @@ func (n *Node) wireCommit(shared env.Env, stored *ledger.Stored) {
 	}, stored)
 	n.branchCheck.Init(commit.BranchConfig{
 		Env: shared, Peers: &n.peers, Executor: &n.executor, Committer: &n.committer,
-		MayHaveDropped: n.adminRecovery.store.MayHaveDropped, OnTargetDropped: n.handleTargetDropped,
+		MayHaveDropped: n.adminRecovery.mayHaveDropped, OnTargetDropped: n.handleTargetDropped,
 	})
 }
 

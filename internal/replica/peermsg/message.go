@@ -345,4 +345,14 @@ func (m *Prefix) Wire(c *wire.Codec) {
 }
 
 // Recoveries carries the sender's records of admin recoveries.
-type Recoveries struct{ recovery.Records }
+type Recoveries struct {
+	recovery.Records
+	// Evicted is one page of the complete records before those of Records.
+	Evicted []schema.RecoveryRecord
+}
+
+// Wire implements wire.Message.
+func (m *Recoveries) Wire(c *wire.Codec) {
+	m.Records.Wire(c)
+	wire.List(c, &m.Evicted, protocol.MaxRecoveryRecords)
+}

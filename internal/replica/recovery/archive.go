@@ -16,11 +16,12 @@ import (
 // mirror that lacks them. Its records are verified when they are read. It is not safe for concurrent use.
 type Archive struct {
 	stored Store
-	// evicted holds the complete records that no longer fit in stored. Only the clients that ask for them verify them.
+	// evicted holds the complete records that no longer fit in stored.
 	evicted []schema.RecoveryRecord
-	// verified holds the valid records of stored whose link is in verifiedChain.
-	verified      Store
-	verifiedChain *verify.Chain
+	// verified and verifiedEvicted hold the valid records of stored and evicted whose link is in verifiedChain.
+	verified        Store
+	verifiedEvicted []schema.RecoveryRecord
+	verifiedChain   *verify.Chain
 }
 
 type archiveFile struct {
@@ -42,8 +43,8 @@ func OpenArchive(keyDirectory disk.FS, genesis schema.Hash) (*Archive, error) {
 	return &Archive{stored: Store{file.records, keyDirectory, genesis}, evicted: file.evicted}, err
 }
 
-// MergeRecords adds those of records that have a link, and rewrites the file unless the Archive is empty.
-func (a *Archive) MergeRecords(records Records) error {
+// MergeRecords adds those of records that have a link and the complete ones of evicted, and rewrites the file unless the Archive is empty.
+func (a *Archive) MergeRecords(records Records, evicted ...schema.RecoveryRecord) error {
 	added := Store{Records: records, genesis: a.stored.genesis}
 	added.Pending = slices.DeleteFunc(slices.Clone(added.Pending), func(r schema.RecoveryRecord) bool {
 		return r.Link == nil || a.stored.IsComplete(&r.Recovery)
@@ -53,10 +54,10 @@ func (a *Archive) MergeRecords(records Records) error {
 			added.Pending = insertRecord(added.Pending, record)
 		}
 	}
-	known := slices.Concat(a.stored.Complete, records.Complete)
-	a.stored.Records = Records{Complete: added.listCompleteWith(a.stored.Complete), Pending: added.Pending}
+	known := slices.Concat(a.stored.Complete, records.Complete, evicted)
+	a.stored.Records = Records{Complete: added.listCompleteWith(slices.Concat(a.stored.Complete, evicted)), Pending: added.Pending}
 	for _, record := range known {
-		if !a.stored.IsComplete(&record.Recovery) && a.stored.findRecord(a.evicted, &record.Recovery) == nil {
+		if !a.IsComplete(&record.Recovery) {
 			a.evicted = append(a.evicted, record)
 		}
 	}
@@ -74,6 +75,19 @@ func (a *Archive) MergeRecords(records Records) error {
 // ListComplete returns the complete records of store, and those of the Archive whose link is in chain.
 func (a *Archive) ListComplete(chain *verify.Chain, store *Store) []schema.RecoveryRecord {
 	return store.listCompleteWith(a.verifyRecords(chain).Complete)
+}
+
+// IsComplete reports whether recovery has a complete record, which may be evicted.
+func (a *Archive) IsComplete(recovery *schema.Recovery) bool {
+	return a.stored.IsComplete(recovery) || a.stored.findRecord(a.evicted, recovery) != nil
+}
+
+// ListEvicted returns the valid evicted records whose link is in chain. The result is read-only.
+func (a *Archive) ListEvicted(chain *verify.Chain) []schema.RecoveryRecord {
+	if len(a.evicted) > 0 {
+		a.verifyRecords(chain)
+	}
+	return a.verifiedEvicted
 }
 
 // ListBeforeEpoch returns the last records of the epochs before endEpoch, among latest, which is
@@ -99,10 +113,12 @@ func (a *Archive) verifyRecords(chain *verify.Chain) *Store {
 		return &a.verified
 	}
 	a.verifiedChain = chain
-	a.verified.Complete = slices.DeleteFunc(slices.Clone(a.stored.Complete), func(r schema.RecoveryRecord) bool {
+	isInvalid := func(r schema.RecoveryRecord) bool {
 		_, err := chain.ApplyRecovery(&r)
 		return err != nil || lacksLink(chain, &r)
-	})
+	}
+	a.verified.Complete = slices.DeleteFunc(slices.Clone(a.stored.Complete), isInvalid)
+	a.verifiedEvicted = slices.DeleteFunc(slices.Clone(a.evicted), isInvalid)
 	a.verified.Pending = slices.DeleteFunc(slices.Clone(a.stored.Pending), func(r schema.RecoveryRecord) bool {
 		return lacksLink(chain, &r) || verify.CheckApprovals(&r.Admins, r.ApprovalMessage(chain.GenesisHash()), r.Approvals) != nil
 	})

@@ -11,9 +11,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// This is an expected failure: it passes only while the bug shows. The auditor should report a loss, since the mirror
-// has received every record. See journal/bug-restore-evicted-record-disconnects-host.md.
-func TestKnownBugLossWithAnEvictedRecordIsReportedAsAFork(t *testing.T) {
+func TestMirrorKeepsTheEvictedRecordOfALoss(t *testing.T) {
 	t.Parallel()
 	f, dropped := newFixture(t), newFixture(t)
 	dropped.issue("payments", 1)
@@ -33,7 +31,7 @@ func TestKnownBugLossWithAnEvictedRecordIsReportedAsAFork(t *testing.T) {
 	if o := auditAfterRecoveries(protocol.MaxRecoveryRecords); len(selectEvents[*Loss](o)) != 1 {
 		t.Fatalf("error is %v with the events %v, expected a loss before the eviction", o.err, o.events)
 	}
-	if o := auditAfterRecoveries(1); len(selectEvents[*Misbehaviour](o)) == 0 {
-		t.Errorf("error is %v with the events %v, so the bug is fixed: invert this test, and remove the known issue", o.err, o.events)
+	if o := auditAfterRecoveries(1); len(selectEvents[*Misbehaviour](o)) != 0 || len(selectEvents[*Loss](o)) != 1 {
+		t.Errorf("error is %v with the events %v, expected a loss and no misbehaviour after the eviction", o.err, o.events)
 	}
 }
