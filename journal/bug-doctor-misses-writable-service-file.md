@@ -1,0 +1,12 @@
+# `doctor` passes a service file that every user can write
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** With a world-writable `agent.service_directory` or file in it, `doctor` reports `no file is writable by all`. Such a file can set a
+`reload_command`, which the agent runs.
+
+**Cause.** `checkHostModes` in internal/cli/doctor/host.go omits those paths.
+
+**Fix.** None yet.
+
+**Test.** `test/knownbugs/doctor-misses-writable-service-file.py`.

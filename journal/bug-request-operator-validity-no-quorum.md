@@ -1,0 +1,13 @@
+# `request submit` reports no quorum for an operator's request that is valid for over an hour
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** A request file is written without a key and with the default `--valid-for`, and an operator signs it. With seven members serving,
+`request submit` exits with 4 and `no quorum: fewer than 5 of the 7 replicas are available`. The rest of the message names the limit.
+
+**Cause.** `writeRequest` limits the validity only if it has the operator's key. Replicas refuse the expiry as `unavailable`, which the client counts
+as a missing replica.
+
+**Fix.** None yet.
+
+**Test.** `test/knownbugs/request-operator-validity-no-quorum.py`.
