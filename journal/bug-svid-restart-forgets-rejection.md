@@ -14,6 +14,6 @@ A start treats them like instances that a reload adds: callers wait 3 s for them
 Listing certificates that expire in an outage would let the order of the renewals choose the default after a restart.
 
 **Cost.** A listed instance whose certificate takes over 3 s after the start becomes the default only then.
-The list is updated once a second, so an agent that stops within a second of the rejection still forgets it.
+The first version of the list could be [stale](bug-skipped-stale-entry-changes-default.md) and [too long](bug-skipped-rejoin-changes-default.md).
 
 **Test.** `TestRejectionSurvivesRestartsUntilTheNextCertificate` in `internal/agent`.

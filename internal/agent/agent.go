@@ -112,6 +112,7 @@ func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *a
 func (a *agent) run(ctx context.Context) error {
 	defer a.withdrawals.queue.Close()
 	defer a.deliveries.close()
+	defer a.skipped.close()
 	defer a.logger.Info("agent stopped")
 	group, ctx := errgroup.WithContext(ctx)
 	// DNS does not wait for the stored credentials, which take seconds to verify on a large host.

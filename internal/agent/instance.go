@@ -59,6 +59,8 @@ type instance struct {
 	wasUsable atomic.Bool
 	// wasRejected is updated by observeRejection, and also cleared by acceptCredential.
 	wasRejected atomic.Bool
+	// svidRecord is guarded by the mutex of agent.skipped.
+	svidRecord svidRecord
 	// insufficientTrust, unless nil, is what the client held when it could not verify the certificate in the files.
 	insufficientTrust *trustVersion
 	// lateCredential, unless nil, is what a read of the files has found after readTimeout.

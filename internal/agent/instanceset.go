@@ -29,6 +29,8 @@ type instanceSet struct {
 	instances   []*instance
 	workloads   []workloadapi.Instance
 	bindingKeys map[schema.InstanceName][]byte
+	// callers has the index of instances. An element is nil if the Workload API does not serve that instance.
+	callers []*ownership
 	// acmeServer, unless nil, has the certificate of the ACME listener.
 	acmeServer *instance
 	// replaced is closed when a reload has published the next set.
@@ -38,11 +40,12 @@ type instanceSet struct {
 // newInstanceSet reads users, groups and binding keys. An instance is unready if one of its own is unusable.
 func newInstanceSet(instances []*instance) *instanceSet {
 	s := &instanceSet{instances: instances, bindingKeys: map[schema.InstanceName][]byte{}, replaced: make(chan struct{})}
-	for _, i := range instances {
+	s.callers = make([]*ownership, len(instances))
+	for index, i := range instances {
 		if i.isACMEServer() {
 			s.acmeServer = i
 		}
-		err := errors.Join(s.addWorkload(i), s.addBindingKey(i.service))
+		err := errors.Join(s.addWorkload(index), s.addBindingKey(i.service))
 		if err != nil {
 			i.getLogger().Error("cannot apply a setting; correct it and reload the agent", "error", err)
 		}
@@ -53,7 +56,8 @@ func newInstanceSet(instances []*instance) *instanceSet {
 	return s
 }
 
-func (s *instanceSet) addWorkload(i *instance) error {
+func (s *instanceSet) addWorkload(index int) error {
+	i := s.instances[index]
 	if i.service.Workload == nil {
 		return nil
 	}
@@ -61,8 +65,18 @@ func (s *instanceSet) addWorkload(i *instance) error {
 	if err != nil {
 		return fmt.Errorf("service.workload: %w", err)
 	}
+	s.callers[index] = &caller
 	s.workloads = append(s.workloads, workloadapi.Instance{Name: i.service.InstanceName(), UserID: caller.userID, GroupID: caller.groupID, GetState: i.getWorkloadState})
 	return nil
+}
+
+// hasCommonCaller reports whether one caller of the Workload API can match the instances at both indexes.
+func (s *instanceSet) hasCommonCaller(firstIndex, secondIndex int) bool {
+	isOverlapping := func(firstID, secondID int) bool {
+		return firstID == secondID || firstID == workloadapi.AnyID || secondID == workloadapi.AnyID
+	}
+	first, second := s.callers[firstIndex], s.callers[secondIndex]
+	return first != nil && second != nil && isOverlapping(first.userID, second.userID) && isOverlapping(first.groupID, second.groupID)
 }
 
 func (s *instanceSet) addBindingKey(service *config.Service) error {

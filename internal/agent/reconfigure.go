@@ -33,6 +33,7 @@ func (a *agent) followConfigSource(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
+			a.observeRejections()
 			return nil
 		case <-ticker.C:
 			a.observeRejections()

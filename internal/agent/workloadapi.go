@@ -63,6 +63,7 @@ func (i *instance) getWorkloadState() (workloadapi.State, <-chan struct{}) {
 	default: // It may have been a running caller's default SVID before the start.
 		state.IsPending = current.credential != nil || !wasRejected
 	}
+	i.saveSVIDStatus()
 	return state, changed
 }
 
@@ -97,20 +98,18 @@ func (i *instance) observeRejection(current snapshot) bool {
 	return i.wasRejected.Load()
 }
 
-// observeRejections records the rejections that no call of the Workload API has observed, and stores the skipped instances.
-func (a *agent) observeRejections() {
-	var skippedNames []schema.InstanceName
-	for _, i := range a.instanceSet.Load().instances {
-		if i.service.Workload == nil {
-			continue
-		}
-		current := i.getSnapshot()
-		i.observeCredential(current)
-		if (i.observeRejection(current) || i.lacksFirstSVID()) && !isCredentialUsable(current.credential, current.revocationList, time.Now()) {
-			skippedNames = append(skippedNames, i.service.InstanceName())
-		}
+// observeSVIDStatus returns the status of the latest snapshot.
+func (i *instance) observeSVIDStatus() svidStatus {
+	current := i.getSnapshot()
+	i.observeCredential(current)
+	switch wasRejected := i.observeRejection(current); {
+	case isCredentialUsable(current.credential, current.revocationList, time.Now()):
+		return svidUsable
+	case wasRejected || i.lacksFirstSVID():
+		return svidSkippable
+	default:
+		return svidAwaited
 	}
-	a.skipped.storeNames(skippedNames)
 }
 
 // inheritWorkloadState precedes the start of i. predecessor may be nil.
