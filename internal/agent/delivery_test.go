@@ -44,12 +44,13 @@ func waitForFiles(t *testing.T, c *client.Client, directory string, revokedCount
 	t.Helper()
 	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		generation, chain := credentials.ResolveGeneration(directory), c.Chain()
-		if chain == nil {
+		// The first write creates the top-level links after CurrentLink, in the order of their names.
+		if _, err := os.Lstat(filepath.Join(directory, credentials.ReceiptFile)); err != nil || chain == nil {
 			continue
 		}
 		if credential, err := credentials.Load(generation, chain); err == nil && credential.Key != nil {
-			content, _ := os.ReadFile(filepath.Join(generation, credentials.RevocationListFile))
-			if lists, err := credentials.DecodeRevocationLists(content); err == nil && lists[0].CheckSignatureFrom(credential.Root) == nil && len(lists[0].RevokedCertificateEntries) == revokedCount {
+			content, _ := config.ReadRegularText(filepath.Join(generation, credentials.RevocationListFile)) // It may be a FIFO.
+			if lists, err := credentials.DecodeRevocationLists([]byte(content)); err == nil && lists[0].CheckSignatureFrom(credential.Root) == nil && len(lists[0].RevokedCertificateEntries) == revokedCount {
 				return credential
 			}
 		}
