@@ -17,7 +17,7 @@ It copies them only for an instance that passes `CheckChangedServices` individua
 ## Cost and limits
 
 A refused instance that has really moved registers its accepted address, as after a refused reload.
-Two instances whose only fault is that their directories resolve to the same path pass individually, and get their new endpoints.
+That check [refused too much](bug-rejoin-registers-former-address.md) and [missed shared directories](bug-rejoin-shared-directory-gets-endpoints.md), and was replaced.
 An unresponsive file system delays the start with the new key by another 10 s.
 
 ## Tests

@@ -14,26 +14,32 @@ func CheckServices(host *config.Host) error {
 	var problems []error
 	var directories directoryRegistry
 	for _, service := range host.Services {
-		addProblem := func(key string, err error) {
-			if err != nil {
-				problems = append(problems, fmt.Errorf("instance %s: service.%s: %w", service.InstanceName(), key, err))
-			}
-		}
-		if service.Files != nil {
-			addProblem("files", directories.newFileStore(service.Files).checkWritable())
-			if command := service.Files.ReloadCommand; len(command) > 0 {
-				_, err := exec.LookPath(command[0])
-				addProblem("files.reload_command", err)
-			}
-		}
-		if service.Workload != nil {
-			_, err := lookupCaller(service.Workload)
-			addProblem("workload", err)
-		}
-		if service.ACME != nil {
-			_, err := service.ACME.LoadKey()
-			addProblem("acme.key_file", err)
-		}
+		problems = append(problems, checkService(service, &directories)...)
 	}
 	return errors.Join(problems...)
+}
+
+// checkService also reserves the directory of service in directories.
+func checkService(service config.Service, directories *directoryRegistry) (problems []error) {
+	addProblem := func(key string, err error) {
+		if err != nil {
+			problems = append(problems, fmt.Errorf("instance %s: service.%s: %w", service.InstanceName(), key, err))
+		}
+	}
+	if service.Files != nil {
+		addProblem("files", directories.newFileStore(service.Files).checkWritable())
+		if command := service.Files.ReloadCommand; len(command) > 0 {
+			_, err := exec.LookPath(command[0])
+			addProblem("files.reload_command", err)
+		}
+	}
+	if service.Workload != nil {
+		_, err := lookupCaller(service.Workload)
+		addProblem("workload", err)
+	}
+	if service.ACME != nil {
+		_, err := service.ACME.LoadKey()
+		addProblem("acme.key_file", err)
+	}
+	return problems
 }

@@ -6,7 +6,6 @@ import (
 	"os"
 	"reflect"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/internal/config"
@@ -87,28 +86,6 @@ func CheckChangedServices(host config.Host, accepted []config.Service) error {
 	})
 	checkErr, timeoutErr := callWithTimeout(readTimeout, func() error { return CheckServices(&host) })
 	return errors.Join(checkErr, timeoutErr)
-}
-
-// ReplaceEndpoints returns a copy of host in which each instance that services also lists has the endpoint and the health check from there,
-// unless that service fails CheckChangedServices. The checks are concurrent, so that their timeouts do not accumulate.
-func ReplaceEndpoints(host config.Host, services []config.Service) *config.Host {
-	servicesByName := indexServices(services)
-	host.Services = slices.Clone(host.Services)
-	var checks sync.WaitGroup
-	for i := range host.Services {
-		target := &host.Services[i]
-		source, isListed := servicesByName[target.InstanceName()]
-		if !isListed {
-			continue
-		}
-		checks.Go(func() {
-			if CheckChangedServices(config.Host{Services: []config.Service{source}}, []config.Service{*target}) == nil {
-				target.Address, target.Ports, target.Aliases, target.Health = source.Address, source.Ports, source.Aliases, source.Health
-			}
-		})
-	}
-	checks.Wait()
-	return &host
 }
 
 func indexServices(services []config.Service) map[schema.InstanceName]config.Service {

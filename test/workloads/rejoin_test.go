@@ -3,6 +3,7 @@
 package workloads
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -75,4 +76,31 @@ func TestAgentAdoptsANewKeyDespiteAnInvalidConfiguration(t *testing.T) {
 	h.revokeAndJoin("rejoined")
 	h.waitForAgent("not-installed")
 	harness.WaitUntil(t, "the agent registers the accepted address", func() error { return h.runSeptet("name", "lookup", "rejoined").Match(0, "10.1.0.8:80") })
+}
+
+func TestInstancesThatMoveToOneDirectoryKeepTheirEndpointsAfterANewJoin(t *testing.T) {
+	cluster, _ := startCluster(t, time.Hour)
+	h := joinHost(t, cluster, "linked", "dc1")
+	h.configureAgent("service_directory = 'services.d'\n")
+	harness.Check(t, os.Mkdir(h.getPath("services.d"), 0o700))
+	harness.Check(t, os.Mkdir(h.getPath("shared"), 0o700))
+	names := []string{"first", "second"}
+	writeServices := func(address, directoryPrefix string) {
+		for _, name := range names {
+			harness.WriteFile(t, h.getPath("services.d", name+".toml"),
+				fmt.Sprintf("[[service]]\nname = %q\ninstance = 'a'\naddress = %q\nfiles.directory = %q\n", name, address, h.getPath(directoryPrefix+name)))
+		}
+	}
+	writeServices("10.1.0.7:80", "tls-")
+	h.startReadyAgent()
+	for _, name := range names {
+		harness.Check(t, os.Symlink(h.getPath("shared"), h.getPath("link-"+name)))
+	}
+	writeServices("10.1.0.8:80", "link-")
+	h.revokeAndJoin("linked")
+	h.waitForAgent("the directory of another instance")
+	for _, name := range names {
+		harness.WaitUntil(t, "the agent registers an address", func() error { return h.runSeptet("name", "lookup", name).Match(0, "10.1.0.") })
+		harness.Check(t, h.runSeptet("name", "lookup", name).Match(0, "10.1.0.7:80"))
+	}
 }

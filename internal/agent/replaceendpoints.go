@@ -1,0 +1,79 @@
+package agent
+
+import (
+	"path/filepath"
+	"reflect"
+	"slices"
+	"sync"
+
+	"github.com/lomafreight/septet/internal/config"
+)
+
+// ReplaceEndpoints returns a copy of host in which each instance that services also lists has the endpoint and the health check from there,
+// unless a changed setting of that instance fails CheckServices.
+func ReplaceEndpoints(host config.Host, services []config.Service) *config.Host {
+	sourcesByName := indexServices(selectUsableChanges(services, host.Services))
+	host.Services = slices.Clone(host.Services)
+	for index := range host.Services {
+		target := &host.Services[index]
+		if source, isListed := sourcesByName[target.InstanceName()]; isListed {
+			target.Address, target.Ports, target.Aliases, target.Health = source.Address, source.Ports, source.Aliases, source.Health
+		}
+	}
+	return &host
+}
+
+// selectUsableChanges returns the services that differ from those in accepted, and whose change adds no problem.
+// The checks are concurrent, so that their timeouts do not accumulate.
+func selectUsableChanges(services, accepted []config.Service) (selected []config.Service) {
+	acceptedByName := indexServices(accepted)
+	isUsable, resolvedPaths := make([]bool, len(services)), make([]string, len(services))
+	var checks sync.WaitGroup
+	for index, service := range services {
+		previous := acceptedByName[service.InstanceName()]
+		if reflect.DeepEqual(service, previous) {
+			continue
+		}
+		checks.Go(func() {
+			isUsable[index], _ = callWithTimeout(readTimeout, func() bool { return !hasNewProblem(service, previous) })
+		})
+		if service.Files != nil {
+			checks.Go(func() {
+				resolvedPaths[index], _ = callWithTimeout(readTimeout, func() string {
+					path, _ := filepath.EvalSymlinks(service.Files.Directory) // It is "" for an absent directory.
+					return path
+				})
+			})
+		}
+	}
+	checks.Wait()
+	instanceCounts := map[string]int{}
+	for _, path := range resolvedPaths {
+		instanceCounts[path]++
+	}
+	for index, service := range services {
+		path, previousFiles := resolvedPaths[index], acceptedByName[service.InstanceName()].Files
+		hasNewConflict := path != "" && instanceCounts[path] > 1 && (previousFiles == nil || previousFiles.Directory != service.Files.Directory)
+		if isUsable[index] && !hasNewConflict {
+			selected = append(selected, service)
+		}
+	}
+	return selected
+}
+
+// hasNewProblem reports whether checkService finds a problem in service that it does not find in previous.
+// It does not check an unchanged table, whose file system may hang.
+func hasNewProblem(service, previous config.Service) bool {
+	if reflect.DeepEqual(service.Files, previous.Files) {
+		service.Files, previous.Files = nil, nil
+	}
+	if reflect.DeepEqual(service.Workload, previous.Workload) {
+		service.Workload, previous.Workload = nil, nil
+	}
+	if reflect.DeepEqual(service.ACME, previous.ACME) {
+		service.ACME, previous.ACME = nil, nil
+	}
+	return slices.ContainsFunc(checkService(service, new(directoryRegistry)), func(problem error) bool {
+		return !slices.ContainsFunc(checkService(previous, new(directoryRegistry)), func(known error) bool { return known.Error() == problem.Error() })
+	})
+}
