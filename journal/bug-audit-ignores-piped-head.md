@@ -1,0 +1,13 @@
+# `audit --head` ignores a receipt from a pipe
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** With the receipt of a lost certificate as `--head <(cat FILE)`, the audit prints a warning and `verified`, and exits with 0. With
+`--head FILE` it reports the loss and exits with 6.
+
+**Cause.** `checkAuditSettings` in internal/cli/audit.go reads the pipe to its end. `readHeadFiles` then finds it empty, and skips it like any file of
+a directory that is no head.
+
+**Fix.** None yet.
+
+**Test.** `test/knownbugs/audit-ignores-piped-head.py`.
