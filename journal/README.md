@@ -154,6 +154,7 @@ Each bug has a file `bug-*.md`: who found it, how it showed, its cause, the fix 
 - [How many test clusters run at once](test-scheduling.md)
 - [Checking recoveries, hostile hosts and relays from outside](chaos-recovery-and-hostile-hosts.md)
 - [Checking the promises and the upgrade under state version 2](promise-check-version-2.md)
+- [Contradictions between the documents of 17dd522](document-contradictions.md)
 
 ## Measuring
 
