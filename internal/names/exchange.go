@@ -50,7 +50,9 @@ func (r *Resolver) scheduleExchange() {
 	}
 	current := r.view.Load()
 	if !r.config.Continuous && !r.config.Mirror && r.isIdle(current) {
-		r.setRefreshError(nil) // no sync will clear it
+		// No sync will clear these.
+		r.setRefreshError(nil)
+		r.discardInheritedAnswers()
 		return
 	}
 	startAt := max(r.refreshAt, r.nextSyncAt)
@@ -262,6 +264,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	r.publishView(verified)
 	if e.nonce != nil {
 		r.inheritFallbackQueries()
+		r.publishInheritedAnswers()
 		r.closeFallback()
 		if r.config.Heartbeats != nil {
 			r.config.Heartbeats.ObserveSeal(&verified.view.head.Seal)
