@@ -18,8 +18,10 @@ var errNoHead = &schema.Refusal{Code: schema.Unavailable, Reason: "no batch has 
 
 // GetChain asks all members for their epoch chain and returns the longest. It needs no quorum.
 func (c *Client) GetChain(ctx context.Context) (*verify.Chain, error) {
-	if err := c.ensureChain(ctx); err != nil {
-		return nil, err
+	if c.Chain() == nil { // The poll dials every member anyway, so early hedges add no dial.
+		if err := c.runChainCalls(ctx, nil, true); err != nil {
+			return nil, err
+		}
 	}
 	if !c.pollMembers(ctx) {
 		// No member has answered in time: retry until one does.
@@ -143,16 +145,24 @@ func (c *Client) getLargerHead(ctx context.Context, size int64) (*schema.Head, e
 // fetchChain extends the chain and the head from one replica after another, until check, if it is
 // not nil, accepts the result.
 func (c *Client) fetchChain(ctx context.Context, check func() error) error {
+	return c.runChainCalls(ctx, check, false)
+}
+
+// runChainCalls is fetchChain. If hedgesEarly is set, it dials all replicas once f+1 handshakes are unanswered.
+func (c *Client) runChainCalls(ctx context.Context, check func() error, hedgesEarly bool) error {
 	for hasMore := true; hasMore; {
 		message := c.trust.newChainCall()
-		err := newCall(c, message, func(reply *protocol.ChainReply) (err error) {
+		call := newCall(c, message, func(reply *protocol.ChainReply) (err error) {
 			hasMore, err = c.trust.applyChainReply(message, reply)
 			if err != nil || hasMore || check == nil {
 				return err
 			}
 			return check()
-		}).run(ctx)
-		if err != nil {
+		})
+		if hedgesEarly {
+			call.AwaitsHandshake = (*replica).awaitsHandshake
+		}
+		if err := call.run(ctx); err != nil {
 			return err
 		}
 	}

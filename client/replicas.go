@@ -174,6 +174,14 @@ func (r *replica) getConnectionState() calling.ConnectionState {
 	}
 }
 
+// awaitsHandshake reports whether the latest connection, which must exist, lacks its TLS handshake.
+func (r *replica) awaitsHandshake() bool {
+	last := r.getLastConnection()
+	last.mutex.Lock()
+	defer last.mutex.Unlock()
+	return last.socket == nil
+}
+
 // getConnection returns a connection without waiting for it. If it has to dial, a loaded replica may
 // decline a hedge that is not nil. It spends no budget, so a caller that retries must.
 func (r *replica) getConnection(hedge *transport.Hedge) *connection {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -100,7 +101,7 @@ func (c *Client) resolveRevocationAnnouncement(ctx context.Context) (Answer, err
 // revoked, but the replica that supplied it may have withheld any number of newer lists.
 func (c *Client) GetStaleRevocationList(ctx context.Context) (*RevocationList, error) {
 	for {
-		list, err := c.fetchRevocationList(ctx, c.getMinListIndex(), 0)
+		list, err := c.runRevocationListCall(ctx, c.getMinListIndex(), &calling.Call[*replica]{AwaitsHandshake: (*replica).awaitsHandshake})
 		if !errors.Is(err, errBranchDropped) {
 			return list, err
 		}
@@ -115,6 +116,11 @@ func getAnnouncedIndex(answer Answer) int64 {
 // fetchRevocationList gets a CRL with an index of at least minIndex, as a patch to the one that the
 // client holds, and returns the newer of the two.
 func (c *Client) fetchRevocationList(ctx context.Context, minIndex int64, firstRank int) (*RevocationList, error) {
+	return c.runRevocationListCall(ctx, minIndex, &calling.Call[*replica]{FirstRank: firstRank})
+}
+
+// runRevocationListCall is fetchRevocationList with the order and timing of the attempts in schedule.
+func (c *Client) runRevocationListCall(ctx context.Context, minIndex int64, schedule *calling.Call[*replica]) (*RevocationList, error) {
 	query, heldBundle := c.buildRevocationQuery(minIndex)
 	base, _, _ := c.revocations.getState()
 	if base != nil {
@@ -134,7 +140,7 @@ func (c *Client) fetchRevocationList(ctx context.Context, minIndex int64, firstR
 		}
 		return err
 	})
-	call.FirstRank, call.MinTimeout = firstRank, revocationHedgeDelay
+	call.Call, schedule.MinTimeout = schedule, revocationHedgeDelay
 	isBundleIndex := minIndex == c.getMinListIndex()
 	call.isDropped = func() bool { return isBundleIndex && minIndex > c.getMinListIndex() }
 	err := call.run(ctx)

@@ -341,6 +341,32 @@ func TestWaitForCredentialEndsWithoutAQuorumAndResumesWithOne(t *testing.T) {
 	}
 }
 
+// newClientWithLastReplica returns a client of which only the seventh and later dials are answered.
+func newClientWithLastReplica(t *testing.T) *client.Client {
+	_, cluster := startCluster(t)
+	var dialCount atomic.Int32
+	return newClient(t, cluster, func(config *client.Config) {
+		config.Replicas = cluster.Addresses
+		config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if int(dialCount.Add(1)) < len(allMembers) {
+				<-ctx.Done()
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+	})
+}
+
+func TestStaleReadsDialEveryReplicaWithinTheTimeoutOfACommand(t *testing.T) {
+	t.Run("GetStaleRevocationList", func(t *testing.T) {
+		c := newClientWithLastReplica(t)
+		testutil.RequireNoError(t, getError(c.GetStaleRevocationList(newContext(t, 8*time.Second))))
+	})
+	t.Run("GetChain", func(t *testing.T) { // `septet cert root` needs the rest of its 8 s for the CRL.
+		c := newClientWithLastReplica(t)
+		testutil.RequireNoError(t, getError(c.GetChain(newContext(t, 6*time.Second))))
+	})
+}
+
 // A slowConn reads one byte every 10 ms once isSlow is set.
 type slowConn struct {
 	net.Conn

@@ -12,4 +12,4 @@ Data on any attempt deferred each later hedge to 1.5 s.
 
 ## Status
 
-The deferral was undone with the hedge interval of 300 ms. The symptom remains as a case of [the original bug](bug-connectors-stale-crl-times-out.md), which is open.
+The deferral was undone with the hedge interval of 300 ms. The symptom ended with the fix of [the original bug](bug-connectors-stale-crl-times-out.md).

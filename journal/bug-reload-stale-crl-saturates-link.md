@@ -16,7 +16,7 @@ The hedge interval of 300 ms and its deferral were undone.
 
 ## Cost
 
-[The original bug](bug-connectors-stale-crl-times-out.md) is open again.
+[The original bug](bug-connectors-stale-crl-times-out.md) was open again until its later fix.
 
 ## Tests
 

@@ -35,6 +35,10 @@ type Call[K comparable] struct {
 	// GetUrgency, unless nil, returns the Urgency that an optional attempt at replica would have now.
 	// HasDeclined says that the replica has recently declined one.
 	GetUrgency func(replica K, hasDeclined bool) Urgency
+	// AwaitsHandshake is set only for a call that is not redundant and may find all replicas but one unresponsive. Once it has held
+	// for dialCost at over f of the call's replicas, the further attempts are minTimeout apart, as far as the budget allows.
+	// A Connecting replica may have completed its handshake, and be sending a long epoch chain.
+	AwaitsHandshake func(replica K) bool
 	// FirstRank makes the call start at a replica other than the primary.
 	FirstRank int
 
@@ -217,6 +221,8 @@ func (c *Call[K]) scheduleHedge() {
 		return
 	case c.isUrgent():
 		timeout = max(c.HedgeInterval, c.startedAt+c.MinTimeout-caller.getNow())
+	case c.AwaitsHandshake != nil && c.countUnansweredDials() > caller.maxFaulty:
+		timeout = minTimeout
 	case !c.isFannedOut():
 		timeout = max(c.MinTimeout, caller.computeBackoff(caller.getTimeout(), len(c.attempts)))
 	}
@@ -234,6 +240,12 @@ func (c *Call[K]) scheduleHedge() {
 			}
 		})
 	}
+}
+
+func (c *Call[K]) countUnansweredDials() int {
+	return c.caller.countReplicas(func(r *replicaState[K]) bool {
+		return c.findAttempt(r) != nil && c.caller.isDialUnanswered(r) && c.AwaitsHandshake(r.Key)
+	})
 }
 
 // listUsableFallbacks returns the connected Fallback replicas if the call is not urgent, and has over f attempts that all await their dials.

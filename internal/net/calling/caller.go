@@ -307,9 +307,11 @@ func (c *Caller[K]) isConnected(r *replicaState[K]) bool {
 // areDialsUnanswered reports whether no replica is connected, and f+1 dials have been pending for dialCost. A correct
 // replica accepts or declines a hedge sooner, so the addresses are outdated or the host is partitioned.
 func (c *Caller[K]) areDialsUnanswered() bool {
-	return !slices.ContainsFunc(c.replicas, c.isConnected) && c.countReplicas(func(r *replicaState[K]) bool {
-		return !c.needsDial(r) && r.isSilent && c.getNow()-r.silentSince >= dialCost
-	}) > c.maxFaulty
+	return !slices.ContainsFunc(c.replicas, c.isConnected) && c.countReplicas(c.isDialUnanswered) > c.maxFaulty
+}
+
+func (c *Caller[K]) isDialUnanswered(r *replicaState[K]) bool {
+	return c.config.GetConnectionState(r.Key) == Connecting && r.isSilent && c.getNow()-r.silentSince >= dialCost
 }
 
 func (c *Caller[K]) hasEnoughConnections() bool {

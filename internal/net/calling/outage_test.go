@@ -1,6 +1,8 @@
 package calling_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,5 +116,23 @@ func TestCallUsesAConnectedFallbackOnlyIfItsDialsAreUnanswered(t *testing.T) {
 			f.requireResults(1, 4*time.Second)
 			f.expectEqual("attempt count at the fallback", fallback.optionalCount+fallback.requiredCount, testCase.expectedAttemptCount)
 		})
+	}
+}
+
+// Early hedges would share a slow link with the replies that are arriving.
+func TestCallHedgesEarlyOnlyAfterUnansweredHandshakes(t *testing.T) {
+	for _, test := range []struct {
+		handshakeCount    int
+		duration          time.Duration
+		expectedDialCount int
+	}{{0, 4400 * time.Millisecond, 3}, {0, 6 * time.Second, 7}, {1, 7500 * time.Millisecond, 7}, {7, 7 * time.Second, 5}} {
+		f := newFixture(t)
+		for _, r := range f.replicas {
+			r.dropsDials = true
+		}
+		awaitsHandshake := func(r *replica) bool { return slices.Index(f.replicas, r) >= test.handshakeCount }
+		f.startCall(&calling.Call[*replica]{AwaitsHandshake: awaitsHandshake, MinTimeout: 1500 * time.Millisecond})
+		f.RunFor(test.duration)
+		f.expectEqual(fmt.Sprintf("dial count after %v with %d handshakes", test.duration, test.handshakeCount), f.sumCounts().dialCount, test.expectedDialCount)
 	}
 }
