@@ -13,10 +13,10 @@ import (
 
 // Register sets the endpoint of an instance to an IP:port and extends its lease. Its errors are Submit's.
 func (c *Client) Register(ctx context.Context, name schema.InstanceName, address string) (*schema.Receipt, error) {
-	return c.registerEndpoint(ctx, name, address, schema.EndpointOptions{}, isConfirmedSenderLimit)
+	return c.registerEndpoint(ctx, name, address, schema.EndpointOptions{}, commitOnce)
 }
 
-func (c *Client) registerEndpoint(ctx context.Context, name schema.InstanceName, address string, options schema.EndpointOptions, needsFallback func(error) bool) (*schema.Receipt, error) {
+func (c *Client) registerEndpoint(ctx context.Context, name schema.InstanceName, address string, options schema.EndpointOptions, policy commitPolicy) (*schema.Receipt, error) {
 	if address == "" {
 		return nil, invalid.Errorf("address is empty, expected IP:port")
 	}
@@ -27,8 +27,8 @@ func (c *Client) registerEndpoint(ctx context.Context, name schema.InstanceName,
 	if err != nil {
 		return nil, err
 	}
-	return c.executeWithHostFallback(completed, needsFallback, func(options *schema.EndpointOptions) (*schema.Receipt, error) {
-		return c.executeAsHost(ctx, &schema.Register{Name: name, Address: address, Options: options}, checkCommit)
+	return c.executeEndpointRequest(ctx, completed, policy, checkCommit, func(options *schema.EndpointOptions) schema.Operation {
+		return &schema.Register{Name: name, Address: address, Options: options}
 	})
 }
 
@@ -130,12 +130,19 @@ func (c *Client) setHostKey(key ed25519.PrivateKey) {
 }
 
 func (c *Client) executeAsHost(ctx context.Context, operation schema.Operation, check commitCheck) (*schema.Receipt, error) {
+	return c.commitAsHost(func(signers []ed25519.PrivateKey) (*schema.Receipt, error) {
+		return c.execute(ctx, operation, signers, check)
+	})
+}
+
+// commitAsHost calls commit with the host key, and records its receipt.
+func (c *Client) commitAsHost(commit func(signers []ed25519.PrivateKey) (*schema.Receipt, error)) (*schema.Receipt, error) {
 	hostKey := c.getHostKey()
 	if hostKey == nil {
 		return nil, ErrNoHostKey
 	}
 	createdAt := sched.BootTime()
-	receipt, err := c.execute(ctx, operation, []ed25519.PrivateKey{hostKey}, check)
+	receipt, err := commit([]ed25519.PrivateKey{hostKey})
 	if err == nil {
 		c.identities.liveness.recordCommit(receipt.Index, createdAt)
 		c.hasHostCommit.Store(true)

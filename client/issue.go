@@ -43,10 +43,10 @@ type Certificate struct {
 // Issue returns a certificate once its signature and its receipt are verified. It also extends
 // the lease of the instance's endpoint. Its errors are Submit's.
 func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate, error) {
-	return c.issueCertificate(ctx, request, isConfirmedSenderLimit)
+	return c.issueCertificate(ctx, request, commitOnce)
 }
 
-func (c *Client) issueCertificate(ctx context.Context, request IssueRequest, needsFallback func(error) bool) (*Certificate, error) {
+func (c *Client) issueCertificate(ctx context.Context, request IssueRequest, policy commitPolicy) (*Certificate, error) {
 	publicKeyInfo, err := request.encodePublicKey()
 	if err != nil {
 		return nil, err
@@ -68,9 +68,8 @@ func (c *Client) issueCertificate(ctx context.Context, request IssueRequest, nee
 		certificate.Leaf, err = chain.VerifyCertificate(reply.Signed, &reply.Receipt, signed)
 		return err
 	}
-	certificate.Receipt, err = c.executeWithHostFallback(options, needsFallback, func(options *schema.EndpointOptions) (*schema.Receipt, error) {
-		operation := &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address, Options: options, AcceptsTerms: true}
-		return c.executeAsHost(ctx, operation, checkCertificate)
+	certificate.Receipt, err = c.executeEndpointRequest(ctx, options, policy, checkCertificate, func(options *schema.EndpointOptions) schema.Operation {
+		return &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address, Options: options, AcceptsTerms: true}
 	})
 	if err != nil {
 		return nil, err

@@ -203,7 +203,7 @@ func (i *Identity) sendUrgentRequest(timeout time.Duration) (isIdle bool, err er
 	case isRenewalDue:
 		err = i.renewCertificate(ctx, address, isUnhealthy)
 	default:
-		_, err = i.client.registerEndpoint(ctx, i.config.Name, address, i.getOptions(address, false), isAnySenderLimit)
+		_, err = i.client.registerEndpoint(ctx, i.config.Name, address, i.getOptions(address, false), allowDuplicate)
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -228,7 +228,7 @@ func (i *Identity) getOptions(address string, isUnhealthy bool) schema.EndpointO
 // withdrawEndpoint registers address as unhealthy. It deregisters without one, and once the host has lost its grant.
 func (i *Identity) withdrawEndpoint(ctx context.Context, address string) (isDeregistered bool, err error) {
 	if address != "" {
-		_, err = i.client.registerEndpoint(ctx, i.config.Name, address, i.getOptions(address, true), isAnySenderLimit)
+		_, err = i.client.registerEndpoint(ctx, i.config.Name, address, i.getOptions(address, true), allowDuplicate)
 		if rejected := FindRejection(err); rejected == nil || rejected.Refusal.Code != schema.Unauthorized {
 			return false, err
 		}
@@ -243,7 +243,7 @@ func (i *Identity) renewCertificate(ctx context.Context, address string, isUnhea
 		return fmt.Errorf("generate a key: %w", err)
 	}
 	request := IssueRequest{Name: i.config.Name, PublicKey: key.Public(), Address: address, Options: i.getOptions(address, isUnhealthy)}
-	certificate, err := i.client.issueCertificate(ctx, request, isAnySenderLimit)
+	certificate, err := i.client.issueCertificate(ctx, request, allowDuplicate)
 	if err != nil {
 		return err
 	}

@@ -89,14 +89,14 @@ func (c *Client) execute(ctx context.Context, operation schema.Operation, signer
 	if err != nil {
 		return nil, err
 	}
-	request, receipt, err := c.signAndSubmit(ctx, head, operation, signers, check)
+	request, receipt, err := c.signAndSubmit(ctx, head, operation, signers, check, nil)
 	// With either code the request has not committed, and no longer can. Each repetition needs a larger head.
 	for IsRejected(err, schema.Superseded) || IsRejected(err, schema.Expired) {
 		sent := request
 		if head, err = c.getLargerHead(ctx, head.Size); err != nil {
 			return nil, c.newOutcomeUnknownError(sent, err)
 		}
-		request, receipt, err = c.signAndSubmit(ctx, head, operation, signers, check)
+		request, receipt, err = c.signAndSubmit(ctx, head, operation, signers, check, nil)
 		_, isUnavailable := errors.AsType[*UnavailableError](err)
 		if _, isUnknown := errors.AsType[*OutcomeUnknownError](err); isUnavailable && !isUnknown {
 			return nil, c.newOutcomeUnknownError(sent, err)
@@ -105,7 +105,23 @@ func (c *Client) execute(ctx context.Context, operation schema.Operation, signer
 	return receipt, err
 }
 
-func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Request, *schema.Receipt, error) {
+// submitAlternative commits operation only if the request of earlier, which is for the same instance, does not commit.
+// Its error is earlier, unless the outcome of operation is unknown too.
+func (c *Client) submitAlternative(ctx context.Context, earlier *OutcomeUnknownError, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck) (*schema.Receipt, error) {
+	if ctx.Err() != nil { // A request that is sent only to be cancelled would hide that of earlier.
+		return nil, earlier
+	}
+	_, receipt, err := c.signAndSubmit(ctx, c.Head(), operation, signers, check, earlier.Request)
+	if _, isUnknown := errors.AsType[*OutcomeUnknownError](err); err != nil && !isUnknown {
+		return nil, earlier
+	}
+	return receipt, err
+}
+
+// signAndSubmit copies the sequence number and the expiry of excluded, unless that is nil, so that at most one of the two requests commits.
+func (c *Client) signAndSubmit(
+	ctx context.Context, head *schema.Head, operation schema.Operation, signers []ed25519.PrivateKey, check commitCheck, excluded *schema.Request,
+) (*schema.Request, *schema.Receipt, error) {
 	c.redo.startRequest(operation)
 	defer func() {
 		if c.redo.finishRequest(operation) {
@@ -115,6 +131,9 @@ func (c *Client) signAndSubmit(ctx context.Context, head *schema.Head, operation
 	request, err := c.buildRequest(head, adaptToStateVersion(operation, head), c.config.Validity, signers)
 	if err != nil {
 		return nil, nil, err
+	}
+	if excluded != nil {
+		request.Sequence, request.Expiry = excluded.Sequence, excluded.Expiry
 	}
 	if issue, isIssue := operation.(*schema.Issue); isIssue && head.Seal.StateVersion >= 2 {
 		c.requestSigner.signIssue(c.config.GenesisHash, signers[0], request, issue.Name)

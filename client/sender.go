@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -64,13 +66,38 @@ func (c *Client) addUsedSender(sender schema.SenderID) {
 	}
 }
 
-// executeWithHostFallback calls execute with options, and again without the sender ID if needsFallback holds for its error.
-// So an endpoint follows the host's mark when the host has reached its limit of senders.
-func (c *Client) executeWithHostFallback(
-	options *schema.EndpointOptions, needsFallback func(error) bool, execute func(*schema.EndpointOptions) (*schema.Receipt, error),
+// A commitPolicy says whether both a request and its fallback may commit.
+type commitPolicy bool
+
+const (
+	commitOnce commitPolicy = false
+	// allowDuplicate is for an Identity, which also repeats a request with an unknown outcome.
+	allowDuplicate commitPolicy = true
+)
+
+// executeEndpointRequest is executeAsHost with the fallback at the sender limit.
+func (c *Client) executeEndpointRequest(
+	ctx context.Context, options *schema.EndpointOptions, policy commitPolicy, check commitCheck, buildOperation func(*schema.EndpointOptions) schema.Operation,
 ) (*schema.Receipt, error) {
+	var unknown *OutcomeUnknownError
+	return c.executeWithHostFallback(options, func(options *schema.EndpointOptions) (*schema.Receipt, error) {
+		if unknown != nil && policy == commitOnce {
+			return c.commitAsHost(func(signers []ed25519.PrivateKey) (*schema.Receipt, error) {
+				return c.submitAlternative(ctx, unknown, buildOperation(options), signers, check)
+			})
+		}
+		receipt, err := c.executeAsHost(ctx, buildOperation(options), check)
+		unknown, _ = errors.AsType[*OutcomeUnknownError](err)
+		return receipt, err
+	})
+}
+
+// executeWithHostFallback calls execute with options, and again without the sender ID after a SenderLimit.
+// So an endpoint follows the host's mark when the host has reached its limit of senders.
+func (c *Client) executeWithHostFallback(options *schema.EndpointOptions, execute func(*schema.EndpointOptions) (*schema.Receipt, error)) (*schema.Receipt, error) {
 	receipt, err := execute(options)
-	if !c.config.SendHeartbeats || options.Get().Sender == 0 || !needsFallback(err) {
+	rejected := FindRejection(err)
+	if !c.config.SendHeartbeats || options.Get().Sender == 0 || rejected == nil || rejected.Refusal.Code != schema.SenderLimit {
 		return receipt, err
 	}
 	hostOptions := *options
@@ -80,15 +107,6 @@ func (c *Client) executeWithHostFallback(
 		c.addUsedSender(0)
 	}
 	return receipt, err
-}
-
-// isConfirmedSenderLimit is needsFallback for a call that may commit only once.
-func isConfirmedSenderLimit(err error) bool { return IsRejected(err, schema.SenderLimit) }
-
-// isAnySenderLimit is needsFallback for an Identity, which also repeats a request with an unknown outcome.
-func isAnySenderLimit(err error) bool {
-	rejected := FindRejection(err)
-	return rejected != nil && rejected.Refusal.Code == schema.SenderLimit
 }
 
 // lacksEndpointOptions reports whether stateVersion lacks an option of this client's monitored or unhealthy endpoints.

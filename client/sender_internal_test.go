@@ -24,7 +24,7 @@ func TestHostHeartbeatsNeedAFallbackThatMayHaveCommitted(t *testing.T) {
 	} {
 		c := &Client{config: Config{SendHeartbeats: true}, sender: 1}
 		options := &schema.EndpointOptions{Sender: c.chooseEndpointSender(senderStateVersion)}
-		_, _ = c.executeWithHostFallback(options, isAnySenderLimit, func(options *schema.EndpointOptions) (*schema.Receipt, error) {
+		_, _ = c.executeWithHostFallback(options, func(options *schema.EndpointOptions) (*schema.Receipt, error) {
 			if options.Sender != 0 {
 				return nil, test.senderError
 			}

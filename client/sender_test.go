@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -107,15 +109,89 @@ func TestEndpointFollowsItsHostAtTheSenderLimit(t *testing.T) {
 				testutil.RequireNoError(t, getError(c.Issue(ctx, client.IssueRequest{Name: webInstance, PublicKey: client.GenerateSigningKey().Public(), Address: address})))
 			case "Identity":
 				cluster.SetFault(recorder.refuseSenderIDs(protocol.MarkForwarded(refusal)), allMembers...)
-				if _, err := c.Register(ctx, webInstance, address); !errors.As(err, new(*client.OutcomeUnknownError)) {
-					t.Fatalf("error of Register is %v, expected an unknown outcome", err)
-				}
 				identity := testutil.Must(c.NewIdentity(client.IdentityConfig{Name: webInstance, Address: address}))
 				testutil.RequireNoError(t, getError(identity.WaitForCredential(ctx)))
 			}
 			waitUntil(ctx, t, "a heartbeat counts for the host", func() bool { return recorder.heartbeatSender.Load()&uint64(heartbeat.HostFlag) != 0 })
 		})
 	}
+}
+
+// The request with the sender ID may still commit, so the one without it must have the same sequence number and expiry.
+func TestDirectCallFallsBackAfterAnUnconfirmedSenderLimit(t *testing.T) {
+	const address = "192.0.2.1:80"
+	for _, test := range []struct{ isIssue, isSuperseded bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			ctx, cluster := startCluster(t)
+			cluster.EditLog(func(log *verifytest.Log) { log.StateVersion = 3 })
+			var recorder senderRecorder
+			var first atomic.Pointer[schema.Request]
+			refuseSenderIDs := recorder.refuseSenderIDs(protocol.MarkForwarded(schema.Refuse(schema.SenderLimit, "arbitrary reason")))
+			cluster.SetFault(func(call mockcluster.Call) {
+				request := new(schema.Request)
+				if submit, isSubmit := call.Message.(*protocol.Submit); isSubmit && wire.Unmarshal(submit.Request, request) == nil {
+					first.CompareAndSwap(nil, request)
+					if expected := first.Load(); request.Sequence != expected.Sequence || request.Expiry != expected.Expiry {
+						t.Errorf("sequence number and expiry are %d and %v, expected %d and %v", request.Sequence, request.Expiry, expected.Sequence, expected.Expiry)
+					} else if test.isSuperseded && request.Signature != expected.Signature {
+						call.Reply(mockcluster.Refuse(schema.Superseded, "the first request has committed"))
+						return
+					}
+				}
+				refuseSenderIDs(call)
+			}, allMembers...)
+			c := newClient(t, cluster, func(config *client.Config) { config.SendHeartbeats = true })
+			var err error
+			if test.isIssue {
+				_, err = c.Issue(ctx, client.IssueRequest{Name: webInstance, PublicKey: client.GenerateSigningKey().Public(), Address: address})
+			} else {
+				_, err = c.Register(ctx, webInstance, address)
+			}
+			if test.isSuperseded {
+				if unknown, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); !isUnknown || unknown.Request.Signature != first.Load().Signature {
+					t.Fatalf("error is %v, expected an unknown outcome of the first request", err)
+				}
+				return
+			}
+			testutil.RequireNoError(t, err)
+			waitUntil(ctx, t, "a heartbeat counts for the host", func() bool { return recorder.heartbeatSender.Load()&uint64(heartbeat.HostFlag) != 0 })
+		})
+	}
+}
+
+// This is an expected failure: it passes only while the bug shows. No endpoint of the program follows the host's mark,
+// so no heartbeat should count for the host. See journal/bug-sender-limit-keeps-dead-agent.md.
+func TestKnownBugHostHeartbeatsOutliveTheSenderLimit(t *testing.T) {
+	const address = "192.0.2.1:80"
+	ctx, cluster := startCluster(t)
+	cluster.EditLog(func(log *verifytest.Log) { log.StateVersion = 3 })
+	callContext, cancelCall := context.WithCancel(ctx)
+	defer cancelCall()
+	cluster.SetFault(func(call mockcluster.Call) {
+		if _, isSubmit := call.Message.(*protocol.Submit); isSubmit {
+			call.Serve = func(func(protocol.Message)) { cancelCall() } // The fallback does not commit.
+		}
+		new(senderRecorder).refuseSenderIDs(schema.Refuse(schema.SenderLimit, "arbitrary reason"))(call)
+	}, allMembers...)
+	c := newClient(t, cluster, func(config *client.Config) { config.SendHeartbeats = true })
+	if _, err := c.Register(callContext, webInstance, address); !errors.As(err, new(*client.OutcomeUnknownError)) {
+		t.Fatalf("error of Register is %v, expected an unknown outcome", err)
+	}
+	var recorder senderRecorder
+	cluster.SetFault(recorder.recordCall, allMembers...)
+	testutil.RequireNoError(t, getError(c.Register(ctx, webInstance, address)))
+	if recorder.awaitNewHeartbeat(ctx, t)&heartbeat.HostFlag == 0 {
+		t.Error("the heartbeat has no HostFlag, so the bug is fixed: invert this test, and remove the known issue")
+	}
+}
+
+// awaitNewHeartbeat returns the sender field of a heartbeat that was created after the call.
+func (r *senderRecorder) awaitNewHeartbeat(ctx context.Context, t *testing.T) schema.SenderID {
+	for range 2 { // The first heartbeat may have been created earlier.
+		r.heartbeatSender.Store(0)
+		waitUntil(ctx, t, "a heartbeat has a sender ID", func() bool { return r.heartbeatSender.Load() != 0 })
+	}
+	return schema.SenderID(r.heartbeatSender.Load())
 }
 
 func TestConflictCausesNoRequestWithoutSenderID(t *testing.T) {
@@ -151,11 +227,7 @@ func TestUnrelatedConflictStartsNoHeartbeatsForTheHost(t *testing.T) {
 	}
 	var recorder senderRecorder
 	cluster.SetFault(recorder.recordCall, allMembers...)
-	for range 2 { // The first heartbeat may have been created before Register returned.
-		recorder.heartbeatSender.Store(0)
-		waitUntil(ctx, t, "a heartbeat has a sender ID", func() bool { return recorder.heartbeatSender.Load() != 0 })
-	}
-	if sender := schema.SenderID(recorder.heartbeatSender.Load()); sender&heartbeat.HostFlag != 0 {
+	if sender := recorder.awaitNewHeartbeat(ctx, t); sender&heartbeat.HostFlag != 0 {
 		t.Errorf("the heartbeat's sender is %v, expected no HostFlag", sender)
 	}
 }

@@ -27,5 +27,7 @@ The error is true, and the next call succeeds. `client.TestKnownBugStaleReplicaF
 - Polling only the request's f+1 replicas, at once, with dials that they may decline and for at most 250 ms, made that call commit with no further dial.
   On a mock cluster whose remote replies take 20 ms, every new client's first call then took 26 ms instead of 5. One silent replica would add the
   whole 250 ms for hosts with correct clocks, beyond the bound, and declined dials would leave the bug. It was undone.
+- On paper, sending a `GetChain` ahead of the request on each connection, and signing again if one of those heads is past the expiry. It adds no
+  round trip, but another connection may have carried the request earlier, so a client that was paused between the two would commit twice.
 
 **Test.** `client.TestStaleReplicaDoesNotFailAClientWhoseClockIsBehind`.

@@ -16,6 +16,6 @@ the host. The endpoint follows the host's mark, as in 17dd522, and each later re
 | Fall back after any `Conflict` | It [dropped sender IDs](bug-svid-ended-conflict-drops-sender.md) below the limit. |
 
 **Cost.** A program that has fallen back keeps a dead agent's endpoints in DNS until it exits, and an agent keeps its endpoint as it does that of an upgraded program.
-A direct call may commit only once, so it returns a rejection with an unknown outcome instead of falling back. An `Identity` falls back then too.
+A direct call at first [did not fall back after an unknown outcome](bug-sender-limit-fails-direct-call.md).
 
 **Tests.** `TestEndpointFollowsItsHostAtTheSenderLimit` and `TestUnrelatedConflictStartsNoHeartbeatsForTheHost` in `client`.
