@@ -20,6 +20,7 @@ func TestHostHeartbeatsNeedAFallbackThatMayHaveCommitted(t *testing.T) {
 		"timeout after sending":    {senderLimit, &OutcomeUnknownError{Cause: timeout}, true},
 		"timeout before sending":   {senderLimit, timeout, false},
 		"rejection":                {senderLimit, conflict, false},
+		"unconfirmed rejection":    {senderLimit, &OutcomeUnknownError{Cause: timeout, Rejection: conflict}, false},
 		"timeout after a Conflict": {conflict, &OutcomeUnknownError{Cause: timeout}, false},
 	} {
 		c := &Client{config: Config{SendHeartbeats: true}, sender: 1}
