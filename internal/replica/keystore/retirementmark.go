@@ -8,10 +8,11 @@ import (
 
 const retirementMarkFileName = "root-retirement"
 
-// A RetirementMark holds the latest retirement of a root that the replica has seen, and the first log size at which it did.
+// A RetirementMark holds the latest retirement of a root that the replica has seen, and the first log size and seal time at which it did.
 type RetirementMark struct {
 	Retirement schema.ReportLostRetirement
 	LogSize    int64
+	SealTime   schema.Timestamp
 }
 
 // Wire implements the stored encoding.
@@ -19,6 +20,7 @@ func (m *RetirementMark) Wire(c *wire.Codec) {
 	c.Version(1)
 	m.Retirement.Wire(c)
 	wire.Int64(c, &m.LogSize)
+	m.SealTime.Wire(c)
 }
 
 // ReadRetirementMark returns the mark in a key directory, or the zero mark if there is none.

@@ -24,8 +24,12 @@ func (n *Node) loadRetirementMark() {
 // updateRetirementMark runs before the batch of view is cosigned. A replay of earlier rotations leaves the mark unchanged.
 func (n *Node) updateRetirementMark(view *state.View) {
 	mark := &n.retirementMark
-	if retirement, isEnded := view.GetRetirement(); isEnded && retirement != mark.Retirement && view.LogSize() > mark.LogSize {
-		*mark = retirementMark{keystore.RetirementMark{Retirement: retirement, LogSize: view.LogSize()}, markWriteState{isUnsaved: true}}
+	switch retirement, isEnded := view.GetRetirement(); {
+	case isEnded && retirement != mark.Retirement && view.LogSize() > mark.LogSize:
+		*mark = retirementMark{keystore.RetirementMark{Retirement: retirement, LogSize: view.LogSize(), SealTime: view.Seal().Time}, markWriteState{isUnsaved: true}}
+	case !isEnded && mark.LogSize != 0 && view.Seal().StateVersion < 3 && view.Seal().Time > mark.SealTime:
+		// The log continues without the retirement, so a later repetition would invalidate certificates in use.
+		*mark = retirementMark{markWriteState: markWriteState{isUnsaved: true}}
 	}
 	n.saveMark(&mark.markWriteState, "cannot write the root retirement mark", func() error {
 		return keystore.WriteRetirementMark(n.config.KeyDirectory, mark.RetirementMark)

@@ -51,6 +51,28 @@ func TestRecoveryRepeatsADroppedRetirement(t *testing.T) {
 	}
 }
 
+func TestRaisedStateVersionRepeatsNoRetirementOfARootInUse(t *testing.T) {
+	for retiredID := range schema.RootID(2) {
+		t.Run(fmt.Sprint("Root", retiredID), func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, 2)
+			dropRetirement(t, workload, retiredID)
+			waitForMargin(t, cluster, 2)
+			workload.Client = cluster.NewClient()
+			if retiredID == 1 {
+				require(t, workload.Administer(&schema.ActivateRoot{Root: 1}))
+			}
+			parameters := cluster.Genesis.Parameters
+			parameters.StateVersion = 3
+			require(t, workload.Administer(&schema.SetParameters{Parameters: parameters}))
+			require(t, cluster.RunFor(5*time.Second))
+			waitForMargin(t, cluster, 2)
+			if !cluster.Replicas[0].Node.CommittedView().IsRootTrusted(retiredID) {
+				t.Errorf("root %d, which was active after the recovery, is retired", retiredID)
+			}
+		})
+	}
+}
+
 // An expected failure: root 0 should stay retired. See journal/bug-roots-recovery-trusts-retired-root.md.
 func TestKnownBugVersion2RecoveryTrustsARetiredRoot(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, 2)
