@@ -8,6 +8,9 @@
 **Cause.** `checkAuditSettings` in internal/cli/audit.go reads the pipe to its end. `readHeadFiles` then finds it empty, and skips it like any file of
 a directory that is no head.
 
-**Fix.** None yet.
+**Fix.** The command keeps what it has read from a path that is not a regular file, and each pass compares that. A named file that holds no head at a
+later pass makes the pass incomplete, like a missing one. A FIFO inside a directory is still not opened, and now causes a warning.
 
-**Test.** `test/knownbugs/audit-ignores-piped-head.py`.
+**Rejected.** Refusing pipes would fail commands that 17dd522 accepts.
+
+**Tests.** `TestAuditorFollowsTheCluster`, `TestNamedHeadFileWithoutCheckpointMakesThePassIncomplete`, `TestHeadDirectoryIsReadWithItsLinksAndSubdirectories`.

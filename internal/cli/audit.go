@@ -101,11 +101,15 @@ func checkAuditSettings(settings *audit.Config, interval time.Duration) error {
 	if interval <= 0 {
 		return fmt.Errorf("--interval is %v, expected more than 0", interval)
 	}
+	settings.CachedHeads = map[string][]byte{}
 	for _, path := range settings.HeadPaths {
-		if info, err := os.Stat(path); err == nil && info.IsDir() {
-			continue
+		info, err := os.Stat(path)
+		if err == nil && info.Mode().IsRegular() {
+			_, err = audit.ReadHeadFile(path)
+		} else if err == nil && !info.IsDir() {
+			settings.CachedHeads[path], err = audit.ReadHeadFile(path)
 		}
-		if _, err := audit.ReadHeadFile(path); err != nil {
+		if err != nil {
 			return fmt.Errorf("--head %s: %w", path, err)
 		}
 	}

@@ -72,6 +72,8 @@ func TestAuditorFollowsTheCluster(t *testing.T) {
 	harness.WriteFile(t, receiptPath, harness.ReadFile(t, provenPath))
 	cluster.RunSeptet("cert", "verify", filepath.Dir(receiptPath)).Expect(0)
 
+	harness.Run(t, "bash", "-c", `"$@" --head <(cat "$0")`, receiptPath, cluster.Executable, "audit", "--once", "--dir", directory,
+		"--config", cluster.HostConfigPath(), "--log", cluster.LogURL(1)).Expect(0, ", /dev/fd/")
 	run("audit", "--once", "--dir", directory, "--head", cluster.HostConfigPath()).Expect(exitInvalidInput, "--head")
 	runReader(t, cluster, cluster.LogURL(7), "audit", "--once", "--dir", directory, "--timeout", "200ms").Expect(exitUnavailable, "incomplete")
 	harness.Run(t, cluster.Executable, "audit", "--once", "--dir", directory, "--log", cluster.LogURL(1), "--genesis-hash", schema.Hash{1}.String()).

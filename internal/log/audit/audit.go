@@ -41,6 +41,8 @@ type Config struct {
 	Directory string
 	// HeadPaths are checkpoints, receipts and directories of them. Each pass reads them again.
 	HeadPaths []string
+	// CachedHeads has the result of ReadHeadFile for those HeadPaths that can be read only once, such as pipes.
+	CachedHeads map[string][]byte
 	// WatchedServices are patterns of services whose certificates cause an Alert.
 	WatchedServices []string
 	// SkipMembers leaves out the members' heads and attestations, so the audited head may be old.

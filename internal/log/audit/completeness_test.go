@@ -35,11 +35,23 @@ func TestHeadDirectoryIsReadWithItsLinksAndSubdirectories(t *testing.T) {
 	if sources := strings.Join(result.summary.Consistent, " "); strings.Count(sources, "checkpoint") != 1 {
 		t.Errorf("consistent heads are %s, expected the linked checkpoint once", sources)
 	}
+	if warnings := selectEvents[*Warning](result); len(warnings) != 1 || warnings[0].Source != filepath.Join(directory, "fifo") {
+		t.Errorf("warnings are %v, expected one for the FIFO", warnings)
+	}
 
 	text := strings.ReplaceAll(string(testutil.Must(os.ReadFile(fork.writeCheckpoint(fork.GetHead())))), "\n", "\r\n")
 	encoded := testutil.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes([]byte(text)))
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(subdirectory, "receipt"), encoded, 0o600))
 	f.expectProof(f.runAudit(config), evidence.KindFork, "contradicts")
+}
+
+func TestNamedHeadFileWithoutCheckpointMakesThePassIncomplete(t *testing.T) {
+	t.Parallel()
+	f, path := newFixture(t), filepath.Join(t.TempDir(), "receipt")
+	f.issue("web", 1)
+	testutil.RequireNoError(t, os.WriteFile(path, nil, 0o600))
+	f.expectIncomplete(f.runAudit(Config{Directory: t.TempDir(), HeadPaths: []string{path}}), "neither a checkpoint nor a receipt")
+	f.expectSuccess(f.runAudit(Config{Directory: t.TempDir(), HeadPaths: []string{filepath.Dir(path)}}), 0)
 }
 
 func TestAlertThatWasNotWrittenIsRaisedAgain(t *testing.T) {

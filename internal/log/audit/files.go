@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/lomafreight/septet/internal/base/textfile"
@@ -31,7 +32,7 @@ type headFile struct {
 
 var errNoCheckpoint = errors.New("it is neither a checkpoint nor a receipt")
 
-// readHeadFiles skips the files that are no heads. UnreadableErr reports those that may be one.
+// readHeadFiles skips the files of a directory that are no heads. UnreadableErr reports those that may be one.
 func (a *Auditor) readHeadFiles() (files []headFile, unreadableErr, err error) {
 	lister := headLister{visited: map[string]bool{}}
 	for _, path := range a.HeadPaths {
@@ -44,10 +45,17 @@ func (a *Auditor) readHeadFiles() (files []headFile, unreadableErr, err error) {
 	if len(lister.paths) > maxHeadFiles || len(lister.visited) > maxHeadPaths {
 		return nil, nil, fmt.Errorf("there are more than %d checkpoint and receipt files, or more than %d paths", maxHeadFiles, maxHeadPaths)
 	}
+	for _, path := range lister.skippedPaths {
+		a.OnEvent(&Warning{path, "no head: it is not a regular file"})
+	}
 	for _, path := range lister.paths {
+		if text, isCached := a.CachedHeads[path]; isCached {
+			files = append(files, headFile{path, text})
+			continue
+		}
 		text, err := ReadHeadFile(path)
 		switch {
-		case errors.Is(err, errNoCheckpoint):
+		case errors.Is(err, errNoCheckpoint) && !slices.Contains(a.HeadPaths, path):
 			a.OnEvent(&Warning{path, "no head: " + err.Error()})
 		case err != nil:
 			lister.err = fmt.Errorf("head file %s: %w", path, err)
@@ -61,6 +69,8 @@ func (a *Auditor) readHeadFiles() (files []headFile, unreadableErr, err error) {
 // A headLister lists the regular files below directories, each once, without those whose names start with a dot.
 type headLister struct {
 	paths []string
+	// skippedPaths are FIFOs, sockets and devices, on which a read could block.
+	skippedPaths []string
 	// visited holds paths without symbolic links.
 	visited map[string]bool
 	err     error
@@ -81,6 +91,8 @@ func (l *headLister) addPath(path string) {
 		entries, err = os.ReadDir(path)
 	} else if err == nil && info.Mode().IsRegular() {
 		l.paths = append(l.paths, path)
+	} else if err == nil {
+		l.skippedPaths = append(l.skippedPaths, path)
 	}
 	if err != nil {
 		l.err = fmt.Errorf("head file %s: %w", path, err)
