@@ -7,6 +7,7 @@ cert verify` accepts both files.
 
 **Cause.** `main` in tools/verifier/verify_receipt.py passes the text to `verify_receipt` without trimming it.
 
-**Fix.** None yet.
+**Fix.** `verify_receipt` ignores blank lines and white space around lines, as `verify.ParseReceipt` does. Trimming only the ends would still reject
+inserted or removed blank lines, which the Go parser accepts.
 
-**Test.** `test/knownbugs/verifier-rejects-trailing-blank-line.py`.
+**Test.** `TestPythonVerifierChecksReceipts`.

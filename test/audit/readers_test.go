@@ -71,6 +71,9 @@ func TestPythonVerifierChecksReceipts(t *testing.T) {
 	}
 	receipt := harness.ReadFile(t, filepath.Join(after, "receipt.tlog-proof"))
 	verify(strings.ReplaceAll(receipt, "\n", "\r\n")).Expect(0)
+	verify(receipt + "\n").Expect(0)
+	verify("\n" + strings.ReplaceAll(receipt, "\n", " \n\n\t")).Expect(0)
+	verify(strings.TrimSpace(strings.ReplaceAll(receipt, "\n\n", "\n"))).Expect(0)
 	verify(receipt, "--certificate", filepath.Join(before, "cert.pem")).Expect(1, "does not log this certificate")
 	verify(receipt, "--genesis-hash", strings.Repeat("0", 64)).Expect(1, "genesis hash is")
 	verify(strings.Replace(receipt, "\nindex ", "\nindex 1", 1)).Expect(1, "proof does not show")

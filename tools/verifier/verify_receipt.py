@@ -298,8 +298,10 @@ def parse_checkpoint(chain: Chain, note: str, signature_lines: str, seal: Seal, 
 
 
 def verify_receipt(chain: Chain, text: str) -> tuple[int, bytes]:
-    """Returns the index and the entry that a tlog-proof proves."""
-    match = re.fullmatch(r"c2sp\.org/tlog-proof@v1\nextra (\S+)\nindex (\d+)\n((?:\S+\n)*)\n(.+?)\n\n(.+)", text, re.DOTALL)
+    """Returns the index and the entry that a tlog-proof proves. Blank lines and white space around lines are ignored."""
+    text = "".join(line.strip() + "\n" for line in text.split("\n") if line.strip())
+    # The origin line ends the proof, since it is longer than the 44 characters of a hash.
+    match = re.fullmatch(r"c2sp\.org/tlog-proof@v1\nextra (\S+)\nindex (\d+)\n((?:\S{44}\n)*)(\S+\n\S+\n\S+)\n(.+)", text, re.S)
     if match is None:
         raise ValueError("receipt is not a tlog-proof with an extra line")
     extra, index, proof, note, signature_lines = match.groups()
