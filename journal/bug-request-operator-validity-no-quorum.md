@@ -8,6 +8,9 @@
 **Cause.** `writeRequest` limits the validity only if it has the operator's key. Replicas refuse the expiry as `unavailable`, which the client counts
 as a missing replica.
 
-**Fix.** None yet.
+**Fix.** If a quorum gave this refusal, `request submit` names the cause and `--valid-for 1h`, and exits with 3. It keeps exit code 4 if the request's
+last hour starts within a minute of the call's end, since it may have committed. The command still waits for its timeout.
 
-**Test.** `test/knownbugs/request-operator-validity-no-quorum.py`.
+**Rejected.** Another refusal code: a lagging replica gives the same refusal to a valid request, which the client must retry.
+
+**Test.** `TestOperatorRequestWithExcessValidityIsRejected`.

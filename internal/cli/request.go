@@ -3,11 +3,15 @@ package cli
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/schema"
@@ -91,12 +95,38 @@ func newRequestSubmitCommand() *cobra.Command {
 		case file.Recovery != nil:
 			return s.submitRecovery(ctx, file.Recovery)
 		}
+		startedAt := time.Now()
 		receipt, err := s.Submit(ctx, file.Request)
 		if err != nil {
-			return err
+			return explainValidityRefusal(err, file.Request, s.Head(), time.Since(startedAt))
 		}
 		return printCommit(s.command, receipt, summarizeRequest(file).Change)
 	})
+}
+
+// explainValidityRefusal replaces err if a quorum has refused request for exceeding an operator's validity.
+// That refusal has the code Unavailable, which the client counts as a failed replica.
+func explainValidityRefusal(err error, request *schema.Request, head *schema.Head, elapsed time.Duration) error {
+	unavailable, isUnavailable := errors.AsType[*client.UnavailableError](err)
+	if !isUnavailable || head == nil {
+		return err
+	}
+	var members []string
+	for _, failure := range unavailable.Replicas {
+		refusal, isRefusal := errors.AsType[*schema.Refusal](failure.Err)
+		if isRefusal && strings.HasSuffix(refusal.Reason, "after the log's age, expected at most "+schema.MaxValidity.String()) {
+			members = append(members, failure.Replica)
+		}
+	}
+	if members = slices.Compact(members); len(members) < max(unavailable.Quorum, 1) {
+		return err
+	}
+	code, firstValidAge := exitRejected, request.Expiry-schema.MaxValidity
+	if firstValidAge < head.Seal.Age+elapsed+time.Minute { // The request may have become valid during the call.
+		code = exitUnavailable
+	}
+	return &exitError{code, fmt.Errorf("refused by %s: an operator's request can commit only in its last hour, from log age %s; write it with --valid-for 1h",
+		strings.Join(members, ", "), config.FormatDuration(firstValidAge))}
 }
 
 // loadRequestFiles reads copies of one administrative request and merges their signatures.
