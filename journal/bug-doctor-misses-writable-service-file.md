@@ -7,6 +7,7 @@
 
 **Cause.** `checkHostModes` in internal/cli/doctor/host.go omits those paths.
 
-**Fix.** None yet.
+**Fix.** `checkHostModes` checks the directory and the files that the agent loads from it. `checkProtected` alone is insufficient: it accepts a sticky
+directory, in which every user can add a service file.
 
-**Test.** `test/knownbugs/doctor-misses-writable-service-file.py`.
+**Test.** `TestWorldWritableServiceFilesAreReported`.

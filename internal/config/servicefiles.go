@@ -14,23 +14,35 @@ import (
 // LoadServiceFiles appends the services of each *.toml file in Agent.ServiceDirectory, in the order of
 // their names. It is separate from LoadHost, so that an invalid service file stops no other command.
 func (h *Host) LoadServiceFiles() error {
-	if h.Agent.ServiceDirectory == "" {
-		return nil
-	}
-	entries, err := os.ReadDir(h.Agent.ServiceDirectory)
-	if err != nil {
-		return fmt.Errorf("agent.service_directory: %w", err)
+	paths, err := h.ListServiceFiles()
+	if len(paths) == 0 {
+		return err
 	}
 	checker := newServiceChecker(&h.Agent)
 	checker.checkServices(new(document), h.Services) // They are valid, and this records their names.
 	var problems []error
-	for _, entry := range entries {
-		if name := entry.Name(); strings.EqualFold(filepath.Ext(name), ".toml") && !strings.HasPrefix(name, ".") {
-			services, err := checker.loadFile(filepath.Join(h.Agent.ServiceDirectory, name))
-			h.Services, problems = append(h.Services, services...), append(problems, err)
-		}
+	for _, path := range paths {
+		services, err := checker.loadFile(path)
+		h.Services, problems = append(h.Services, services...), append(problems, err)
 	}
 	return errors.Join(problems...)
+}
+
+// ListServiceFiles returns the paths that LoadServiceFiles reads.
+func (h *Host) ListServiceFiles() (paths []string, err error) {
+	if h.Agent.ServiceDirectory == "" {
+		return nil, nil
+	}
+	entries, err := os.ReadDir(h.Agent.ServiceDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("agent.service_directory: %w", err)
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); strings.EqualFold(filepath.Ext(name), ".toml") && !strings.HasPrefix(name, ".") {
+			paths = append(paths, filepath.Join(h.Agent.ServiceDirectory, name))
+		}
+	}
+	return paths, nil
 }
 
 // A serviceChecker validates the services of one host, which may be in several files.

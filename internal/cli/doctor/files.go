@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,17 +32,31 @@ func (r *Report) checkSecret(path string) {
 }
 
 // checkProtected reports a file or directory that every user may change.
-func (r *Report) checkProtected(path string) {
-	if info := r.stat(path); info != nil && info.Mode().Perm()&0o002 != 0 && info.Mode()&fs.ModeSticky == 0 {
+func (r *Report) checkProtected(path string) { r.checkNotWorldWritable(path, fs.ModeSticky) }
+
+// checkNotWorldWritable reports a world-writable path, unless its mode has a bit of exemptMode.
+func (r *Report) checkNotWorldWritable(path string, exemptMode fs.FileMode) {
+	if info := r.stat(path); info != nil && info.Mode().Perm()&0o002 != 0 && info.Mode()&exemptMode == 0 {
 		r.fail(fmt.Sprintf("%s has mode %04o, which lets every user change it", path, info.Mode().Perm()), "Run `chmod o-w %s`.", path)
 	}
 }
 
-// checkOwners reports a file in directory that has another owner, as after one run with sudo.
-func (r *Report) checkOwners(directory string) {
-	info := r.stat(directory)
-	if info != nil && getOwner(info) != 0 {
-		r.checkOwnedBy(directory, getOwner(info), getOwner)
+// checkOwners reports mixed owners in directories, as after one run with sudo. It expects their first owner other than root.
+func (r *Report) checkOwners(getOwner func(fs.FileInfo) uint32, directories ...string) {
+	var expected uint32
+	var resolvedPaths []string
+	for _, directory := range directories {
+		resolved, _ := filepath.EvalSymlinks(directory) // checkDisk reports a lack of access
+		// The replica may use a directory of root, such as a container's volume, through its group.
+		if info := r.stat(resolved); info != nil && (getOwner(info) != 0 || info.Mode().Perm()&0o020 == 0) {
+			expected, resolvedPaths = cmp.Or(expected, getOwner(info)), append(resolvedPaths, resolved)
+		}
+	}
+	if expected == 0 {
+		return
+	}
+	for _, directory := range resolvedPaths {
+		r.checkOwnedBy(directory, expected, getOwner)
 	}
 }
 
@@ -52,7 +67,7 @@ func (r *Report) checkOwnedBy(directory string, expected uint32, getOwner func(f
 		}
 		// A running replica may have removed the file since the listing.
 		if child, err := os.Lstat(path); err == nil && getOwner(child) != expected {
-			r.fail(fmt.Sprintf("%s belongs to user %d, expected %d like its directory", path, getOwner(child), expected),
+			r.fail(fmt.Sprintf("%s belongs to user %d, expected %d like the replica's other files", path, getOwner(child), expected),
 				"Run `chown -R %d %s`, and start the replica only as that user.", expected, directory)
 			return fs.SkipAll
 		}

@@ -1,10 +1,16 @@
 package doctor
 
 import (
+	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
 func TestOnlyTheFileSystemsOwnDirectoryMayHaveAnotherOwner(t *testing.T) {
@@ -23,5 +29,51 @@ func TestOnlyTheFileSystemsOwnDirectoryMayHaveAnotherOwner(t *testing.T) {
 		if report.checkOwnedBy(directory, serviceUser, getOwner); len(report.Findings) != expectedCount {
 			t.Errorf("with %s the findings are %v, expected %d", path, report.Findings, expectedCount)
 		}
+	}
+}
+
+func TestKeyAndDataDirectoriesMustHaveOneOwner(t *testing.T) {
+	for _, test := range []struct {
+		keyOwner, dataOwner uint32
+		dataMode            fs.FileMode
+		expectedCount       int
+	}{
+		{1000, 1000, 0o700, 0}, {0, 0, 0o700, 0}, {1000, 0, 0o770, 0},
+		{1000, 0, 0o755, 1}, {0, 1000, 0o700, 1}, {1000, 1001, 0o700, 1},
+	} {
+		directory, report := t.TempDir(), new(Report)
+		keyPath, dataPath, linkPath := filepath.Join(directory, "keys"), filepath.Join(directory, "data"), filepath.Join(directory, "link")
+		testutil.RequireNoError(t, errors.Join(os.Mkdir(keyPath, 0o700), os.Mkdir(dataPath, 0o700), os.Chmod(dataPath, test.dataMode), os.Symlink(dataPath, linkPath)))
+		owners := map[string]uint32{"keys": test.keyOwner, "data": test.dataOwner}
+		report.checkOwners(func(info fs.FileInfo) uint32 { return owners[info.Name()] }, keyPath, linkPath)
+		if len(report.Findings) != test.expectedCount {
+			t.Errorf("with %+v the findings are %v", test, report.Findings)
+		}
+	}
+}
+
+func TestWorldWritableServiceFilesAreReported(t *testing.T) {
+	for name, isExpected := range map[string]bool{".": true, "web.toml": true, "db.TOML": true, ".web.toml": false, "notes": false} {
+		host, report := new(config.Host), new(Report)
+		host.Agent.ServiceDirectory = t.TempDir()
+		path := filepath.Join(host.Agent.ServiceDirectory, name)
+		if name != "." {
+			testutil.RequireNoError(t, os.WriteFile(path, nil, 0o600))
+		}
+		testutil.RequireNoError(t, os.Chmod(path, 0o777|fs.ModeSticky))
+		report.checkHostModes(filepath.Join(t.TempDir(), "septet.toml"), host)
+		if strings.Contains(fmt.Sprint(report.Findings), "chmod o-w "+path) != isExpected {
+			t.Errorf("findings for %s are %v, expected a failure: %t", name, report.Findings, isExpected)
+		}
+	}
+}
+
+func TestReadableKeyBehindSymbolicLinkIsReported(t *testing.T) {
+	settings, report, target := &config.Replica{KeyDirectory: t.TempDir()}, new(Report), filepath.Join(t.TempDir(), "key")
+	linkPath := filepath.Join(settings.KeyDirectory, "key")
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(target, nil, 0o600), os.Chmod(target, 0o644), os.Symlink(target, linkPath)))
+	report.checkReplicaModes(filepath.Join(t.TempDir(), "replica.toml"), settings)
+	if !strings.Contains(fmt.Sprint(report.Findings), "chmod go= "+linkPath) {
+		t.Errorf("findings are %v, expected a failure for %s", report.Findings, linkPath)
 	}
 }

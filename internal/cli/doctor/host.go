@@ -81,6 +81,11 @@ func (r *Report) checkHostModes(path string, host *config.Host) {
 	for _, protected := range []string{path, filepath.Dir(path), host.StateDirectory} {
 		r.checkProtected(protected)
 	}
+	// The sticky bit does not prevent a new service file.
+	servicePaths, _ := host.ListServiceFiles() // LoadServiceFiles reports the failure
+	for _, servicePath := range append(servicePaths, host.Agent.ServiceDirectory) {
+		r.checkNotWorldWritable(servicePath, 0)
+	}
 	for _, service := range host.Services {
 		if service.ACME != nil {
 			// The group may read it, since the workload's ACME client needs it too.

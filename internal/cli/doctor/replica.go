@@ -80,15 +80,15 @@ func (r *Report) checkReplicaModes(path string, settings *config.Replica) {
 	r.checkSecret(settings.KeyDirectory)
 	keyFiles, _ := os.ReadDir(settings.KeyDirectory) // checkIdentity reports the failure
 	for _, file := range keyFiles {
-		if file.Type().IsRegular() {
-			r.checkSecret(filepath.Join(settings.KeyDirectory, file.Name()))
+		keyPath := filepath.Join(settings.KeyDirectory, file.Name())
+		if info := r.stat(keyPath); info != nil && info.Mode().IsRegular() {
+			r.checkSecret(keyPath)
 		}
 	}
 	for _, protected := range []string{path, filepath.Dir(path), settings.GenesisFile, settings.DataDirectory} {
 		r.checkProtected(protected)
 	}
-	r.checkOwners(settings.KeyDirectory)
-	r.checkOwners(settings.DataDirectory)
+	r.checkOwners(getOwner, settings.KeyDirectory, settings.DataDirectory)
 }
 
 func (r *Report) checkReplicaDisks(settings *config.Replica) {
