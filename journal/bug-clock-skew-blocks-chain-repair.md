@@ -16,11 +16,11 @@ A tolerance on the times was rejected, since the record of a superseded recovery
 
 **Tests.** `client.ClientRepairsAChainDespiteClockSkew`, `verify.SwitchBranchRefusesASupersededRecord`.
 
-**Still open.** `septet recover` [waits out permitted skew](bug-dropped-branch-dated-after-recovery.md) in both directions. Two cases remain.
+**Still open.** `septet recover` [waits out permitted skew](bug-dropped-branch-dated-after-recovery.md) of up to 30 s in both directions. Two cases remain.
 
-- After the clocks were set back, a dropped link may be dated after the recovery. Times alone identify one of a later epoch than the record's,
+- After the clocks were set back, or with a larger skew, a dropped link may be dated after the recovery. Times alone identify one of a later epoch than the record's,
   because a replica's failure to supply a proof shows nothing (`verify.KnownBugDroppedLinkDatedAfterTheRecoveryIsNotReplaced`).
-- A lying leader can backdate the recovered links by `max_clock_skew`. An empty replica repairs its chain without proofs, and relays serve none.
+- A lying leader, or one that is over 30 s behind, can backdate the recovered links by `max_clock_skew`. An empty replica repairs its chain without proofs, and relays serve none.
   In `sim.KnownBugBackdatedLinksKeepAnEmptyReplicaOnADroppedLink` the replica serves, but keeps the dropped link.
   Omitting the condition on the latest link's time was rejected, since retired keys could then forge a record with a future date.
   A fixed wait of `max_clock_skew` before the submission would close this case, and was not built since it lengthens every such outage.

@@ -26,7 +26,7 @@ by `max_clock_skew`. In these seeds the admins signed 2 s after the outage.
 | Always wait for `max_clock_skew` in `septet recover` | It adds 30 s to each recovery, since the command does not know when the outage began. |
 
 **Still open.** The command allows for a lead of twice `max_clock_skew`, since clocks that were a year ahead would otherwise block a recovery for a year.
-A dropped head with a larger lead still stalls the recovery.
+It counts [at most 30 s](bug-recover-waits-for-corrected-clock.md) as that parameter, here and below. A dropped head with a larger lead still stalls the recovery.
 
 **Cost.** Eight more bytes in a write that each append already made. With synchronized clocks the command waits for milliseconds.
 A liar that reports a slow clock can add `max_clock_skew` to each wait. The stored time never decreases, so after the clocks were set back,

@@ -17,6 +17,10 @@ import (
 // from the clocks that accepted it, which are within one of the median. A larger lead follows a correction of the clocks.
 const maxSealLeadSkews = 2
 
+// maxAwaitedClockSkew caps the max_clock_skew that the command allows for at that parameter's default, which limits the
+// waits to two minutes in total. The cluster has no quorum meanwhile, so the admins cannot lower the parameter.
+const maxAwaitedClockSkew = 30 * time.Second
+
 // A recoveryPlan is a recovery, with the statuses and the membership from which it was built.
 type recoveryPlan struct {
 	*schema.Recovery
@@ -25,7 +29,7 @@ type recoveryPlan struct {
 }
 
 // buildDatedRecovery returns the recovery of buildPlan. If that may lose entries, its time is not before any
-// dropped seal, and the clock of every possible leader has passed it. Waits are reported to output.
+// dropped seal, and the clock of every possible leader has passed it, if the offsets are within the limits above. Waits are reported to output.
 func buildDatedRecovery(ctx context.Context, output io.Writer, buildPlan func() (*recoveryPlan, error)) (*schema.Recovery, error) {
 	plan, err := buildPlan()
 	if err != nil {
@@ -46,8 +50,10 @@ func buildDatedRecovery(ctx context.Context, output io.Writer, buildPlan func() 
 	return plan.Recovery, plan.waitForClocks(ctx, output, plan.Terms.Time)
 }
 
+// findMaxClockSkew returns max_clock_skew, up to maxAwaitedClockSkew.
 func (p *recoveryPlan) findMaxClockSkew() time.Duration {
-	return findConfirmedMaximum(p.statuses, p.membership.MaxFaulty(), func(s *client.Status) time.Duration { return s.Parameters.MaxClockSkew })
+	skew := findConfirmedMaximum(p.statuses, p.membership.MaxFaulty(), func(s *client.Status) time.Duration { return s.Parameters.MaxClockSkew })
+	return min(skew, maxAwaitedClockSkew)
 }
 
 // findPeakSealTime returns the latest time of a seal in the logs of more than f members, up to the limit of limitLead.
@@ -60,9 +66,12 @@ func (p *recoveryPlan) limitLead(timestamp schema.Timestamp) schema.Timestamp {
 	return min(timestamp, schema.TimestampOf(findMedianTime(p.statuses).Time().Add(maxSealLeadSkews*p.findMaxClockSkew())))
 }
 
-// waitForClocks waits until the members' clocks are after target. It ignores a clock that
-// is more than max_clock_skew behind the median, since the backups refuse the batches of that member.
+// waitForClocks waits until the members' clocks are after target, unless target exceeds the limit of limitLead.
+// It ignores a clock that is more than findMaxClockSkew behind the median.
 func (p *recoveryPlan) waitForClocks(ctx context.Context, output io.Writer, target schema.Timestamp) error {
+	if target > p.limitLead(target) {
+		return nil
+	}
 	slowestTime := findMedianTime(p.statuses).Time()
 	minTime := slowestTime.Add(-p.findMaxClockSkew())
 	for _, member := range p.statuses {
@@ -70,7 +79,7 @@ func (p *recoveryPlan) waitForClocks(ctx context.Context, output io.Writer, targ
 			slowestTime = member.Status.WallTime
 		}
 	}
-	delay := (p.limitLead(target) + 1).Time().Sub(slowestTime)
+	delay := (target + 1).Time().Sub(slowestTime)
 	if delay >= time.Second {
 		fmt.Fprintf(output, "waiting %v until the members' clocks are past the time of the lost entries\n", delay.Round(time.Second))
 	}

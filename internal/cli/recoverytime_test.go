@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -20,6 +21,8 @@ const testMaxClockSkew = 30 * time.Second
 type clockFixture struct {
 	clockOffsets, sealOffsets [7]int
 	survivors                 []string
+	// maxClockSkew defaults to testMaxClockSkew.
+	maxClockSkew time.Duration
 }
 
 func (f *clockFixture) newPlanBuilder() func() (*recoveryPlan, error) {
@@ -29,7 +32,7 @@ func (f *clockFixture) newPlanBuilder() func() (*recoveryPlan, error) {
 		for i, offset := range f.clockOffsets {
 			statuses = append(statuses, client.MemberStatus{Status: &client.Status{
 				WallTime: time.Now().Add(time.Duration(offset) * time.Second), PeakSealTime: start.Add(time.Duration(f.sealOffsets[i]) * time.Second),
-				Parameters: schema.Parameters{MaxClockSkew: testMaxClockSkew},
+				Parameters: schema.Parameters{MaxClockSkew: cmp.Or(f.maxClockSkew, testMaxClockSkew)},
 			}})
 		}
 		return &recoveryPlan{&schema.Recovery{Terms: &schema.RecoveryTerms{Time: findMedianTime(statuses), Survivors: f.survivors}}, statuses, membership}, nil
@@ -59,6 +62,36 @@ func TestRecoveryTimeSeparatesTheBranches(t *testing.T) {
 			offset, delay := recovery.Terms.Time.Time().Sub(start), time.Since(start)
 			if offset.Truncate(time.Second) != test.expectedOffset || delay.Truncate(time.Second) != test.expectedDelay || (output.Len() > 0) != (test.expectedDelay > 0) {
 				t.Errorf("%s: the time has offset %v after a delay of %v with output %q, expected %v and %v", name, offset, delay, output, test.expectedOffset, test.expectedDelay)
+			}
+		})
+	}
+}
+
+func TestRaisedMaxClockSkewDoesNotProlongARecovery(t *testing.T) {
+	for name, test := range map[string]struct {
+		clockFixture
+		headOffset, expectedDelay time.Duration
+	}{
+		"slow member":           {clockFixture{clockOffsets: [7]int{-3000}}, 0, 0},
+		"known head is ahead":   {clockFixture{sealOffsets: [7]int{3000, 3000, 3000}}, 3000 * time.Second, 0},
+		"known head is near":    {clockFixture{sealOffsets: [7]int{20, 20, 20}}, 20 * time.Second, 20 * time.Second},
+		"dropped seal is ahead": {clockFixture{sealOffsets: [7]int{3000, 3000, 3000}}, 0, time.Minute},
+		"worst case":            {clockFixture{clockOffsets: [7]int{-30, -3000}, sealOffsets: [7]int{3000, 3000, 3000}}, 0, 2 * time.Minute},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			test.maxClockSkew = time.Hour
+			start, buildPlan := time.Now(), test.newPlanBuilder()
+			headTime := schema.TimestampOf(start.Add(test.headOffset))
+			recovery, err := buildDatedRecovery(t.Context(), io.Discard, func() (*recoveryPlan, error) {
+				plan, err := buildPlan()
+				plan.Terms.Time = max(plan.Terms.Time, headTime)
+				return plan, err
+			})
+			if err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+			if delay := time.Since(start); delay.Truncate(time.Second) != test.expectedDelay || recovery.Terms.Time < headTime {
+				t.Errorf("%s: the time is %v after a delay of %v, expected at least %v after %v", name, recovery.Terms.Time, delay, headTime, test.expectedDelay)
 			}
 		})
 	}
