@@ -67,6 +67,11 @@ func (c *Client) GetReceipt(ctx context.Context, index int64) (receipt *schema.R
 // GetConsistencyProof returns a verified proof that older is a prefix of newer. If the trees are
 // inconsistent, no replica can supply one, and the error is a *RejectedError with code Conflict.
 func (c *Client) GetConsistencyProof(ctx context.Context, older, newer schema.Tree) (proof schema.Proof, err error) {
+	return c.fetchConsistencyProof(ctx, older, newer, nil)
+}
+
+// fetchConsistencyProof is GetConsistencyProof with the isDropped of its call.
+func (c *Client) fetchConsistencyProof(ctx context.Context, older, newer schema.Tree, isDropped func() bool) (proof schema.Proof, err error) {
 	if older.Size <= 0 || older.Size >= newer.Size {
 		return nil, verify.CheckConsistency(older, newer, nil)
 	}
@@ -78,6 +83,7 @@ func (c *Client) GetConsistencyProof(ctx context.Context, older, newer schema.Tr
 		}
 		return nil
 	})
+	call.isDropped = isDropped
 	if err := call.run(ctx); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,12 @@
 
 **Cause.** `checkPinnedTree` keeps the head that it read before the recovery dropped it.
 
-**Fix.** None yet. `cert verify`, `cert issue`, `name deregister` and `crl` gave the right result when they waited for the same kind of recovery.
+**Fix.** The check restarts if a verified recovery drops its head. Before state version 3, which pads the log, it could otherwise wait until its timeout.
+The record exists only once the recovered epoch has ended, so after a conflict the check also waits up to 2 s for a larger head, and repeats once if the head has changed.
+A later join would check that head too. Repeating until the head is stable was rejected, since a true conflict would never end on a busy cluster.
 
-**Test.** `test/knownbugs/restore-join-reports-false-conflict.py`, an expected failure.
+**Cost.** A true conflict is reported up to 2 s later. A false one remains possible if the recovered log stalls for those 2 s at exactly the dropped size, before the record exists.
+
+**Other commands.** `cert verify`, `cert issue`, `name deregister` and `crl` gave the right result when they waited for the same kind of recovery.
+
+**Test.** `client.EnrollAcrossARecoveryChecksTheRecoveredLog`, which got the conflict and the timeout without the fix. The tester's script joins.
