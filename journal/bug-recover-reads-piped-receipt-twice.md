@@ -6,6 +6,8 @@
 
 **Cause.** `buildDatedRecovery` builds the plan again after the wait, which loads each receipt again.
 
-**Fix.** None yet.
+**Fix.** `credentials.ReceiptLoader` keeps each receipt's text, and each plan verifies it against the current chain.
 
-**Test.** `test/knownbugs/recover-reads-piped-receipt-twice.py`.
+**Rejected.** Keeping only the heads would leave the second read in `loadWithChain`, which repeats a load after an unknown epoch.
+
+**Test.** `TestReceiptLoaderReadsAPipeOnceAndVerifiesEachLoad`.

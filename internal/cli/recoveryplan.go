@@ -19,9 +19,10 @@ import (
 )
 
 type recoveryFlags struct {
-	receiptPaths []string
-	abandoned    []string
-	acceptsLoss  bool
+	receiptPaths  []string
+	receiptLoader credentials.ReceiptLoader
+	abandoned     []string
+	acceptsLoss   bool
 	// writesFile is set if the admins get a request file, which they read before it is submitted.
 	writesFile bool
 }
@@ -37,7 +38,7 @@ func (s *session) buildRecovery(ctx context.Context, flags *recoveryFlags) (*rec
 	if err != nil {
 		return nil, err
 	}
-	known, err := s.listKnownHeads(statuses, flags.receiptPaths)
+	known, err := s.listKnownHeads(statuses, flags)
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +197,7 @@ func classifyMembers(statuses []client.MemberStatus, abandoned []string, members
 
 // listKnownHeads returns the heads of the receipts, those that members wait for, and the largest that
 // this machine or a member has, by ascending size.
-func (s *session) listKnownHeads(statuses []client.MemberStatus, receiptPaths []string) ([]*schema.Head, error) {
+func (s *session) listKnownHeads(statuses []client.MemberStatus, flags *recoveryFlags) ([]*schema.Head, error) {
 	ctx, cancel := s.startTimeout()
 	defer cancel()
 	head, err := s.GetHead(ctx)
@@ -204,8 +205,8 @@ func (s *session) listKnownHeads(statuses []client.MemberStatus, receiptPaths []
 		return nil, err
 	}
 	heads := append(listAwaitedHeads(s.Chain(), statuses), head)
-	for _, path := range receiptPaths {
-		receipt, err := loadWithChain(ctx, s, path, credentials.LoadReceipt)
+	for _, path := range flags.receiptPaths {
+		receipt, err := loadWithChain(ctx, s, path, flags.receiptLoader.Load)
 		if err != nil {
 			return nil, err
 		}
