@@ -16,6 +16,9 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
+// ErrEvictedRecoveries reports a source that has served its latest records, but not the evicted ones.
+var ErrEvictedRecoveries = errors.New(EvictedRecoveriesPath + " is unreadable")
+
 // Recoveries is what the sources and members say about admin recoveries.
 type Recoveries struct {
 	// Records are verified, and may have duplicates.
@@ -81,8 +84,11 @@ func (c *Client) FetchRecoveries(ctx context.Context, chain *verify.Chain, skipM
 	}
 	recoveries.IsComplete = completeCount > chain.Latest().MaxFaulty()
 	for _, result := range sourceResults {
+		if result.err == nil || errors.Is(result.err, ErrEvictedRecoveries) {
+			replies = append(replies, &result.reply)
+		}
 		if result.err == nil {
-			replies, recoveries.hasSourceAnswered = append(replies, &result.reply), true
+			recoveries.hasSourceAnswered = true
 		} else if !recoveries.IsComplete {
 			recoveries.Err = errors.Join(recoveries.Err, result.err)
 		}
@@ -140,6 +146,8 @@ func (c *Client) readRecoveries(ctx context.Context, source string) (result reco
 		var evicted protocol.EvictedRecoveries
 		if err = readMessage(EvictedRecoveriesPath, &evicted); err == nil {
 			result.reply.Records = slices.Concat(evicted.Records, result.reply.Records)
+		} else {
+			err = fmt.Errorf("%w: %w", ErrEvictedRecoveries, err)
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/disk"
@@ -39,6 +40,9 @@ func splitRecords(records []schema.RecoveryRecord) (evicted, latest []schema.Rec
 // restoreRecoveries stores the records of the recoveries that precede the head of tree. No peer may have them.
 func restoreRecoveries(ctx context.Context, client *logclient.Client, tree *logclient.Tree, dataDirectory disk.FS) error {
 	records, err := client.CollectRecoveries(ctx, tree.Chain, true, nil)
+	if errors.Is(err, logclient.ErrEvictedRecoveries) {
+		err = nil // only the latest records are stored
+	}
 	records = slices.DeleteFunc(records, func(r schema.RecoveryRecord) bool {
 		return r.Link.Boundary.Size > tree.Head.Size || tree.Chain.IsDroppedBy(&r)
 	})

@@ -14,7 +14,9 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 )
 
 func TestLongerDroppedBranchIsNotChosen(t *testing.T) {
@@ -56,14 +58,34 @@ func TestRecoveriesOutliveAFailedRequestAndARestore(t *testing.T) {
 		_, err := Sync(t.Context(), f.NewClient(source), Options{Directory: f.path, SkipMembers: true})
 		testutil.RequireNoError(t, err)
 	})
+	requireRestoredRecords(t, f, 1)
+}
 
+func requireRestoredRecords(t *testing.T, f *fixture, expectedCount int) {
+	t.Helper()
 	data := t.TempDir()
 	_, err := Restore(t.Context(), f.open(f.path), data, slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(t, err)
 	encoded, err := os.ReadFile(filepath.Join(data, ledger.RecoveriesFileName))
 	testutil.RequireNoError(t, err)
 	var records ledger.RecoveryRecords
-	if err := wire.Unmarshal(encoded, &records); err != nil || len(records.Complete) != 1 {
-		t.Errorf("the data directory has %d records and error %v, expected one record", len(records.Complete), err)
+	if err := wire.Unmarshal(encoded, &records); err != nil || len(records.Complete) != expectedCount {
+		t.Errorf("the data directory has %d records and error %v, expected %d", len(records.Complete), err, expectedCount)
+	}
+}
+
+func TestRestoreIgnoresATruncatedFileOfEvictedRecoveries(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for range protocol.MaxRecoveryRecords + 1 {
+		f.Execute(f.Sign("admin", &schema.RequireRotation{Member: "r7"})) // refills the quota of key rotations
+		f.Recover("admin")
+	}
+	testutil.Must(Sync(t.Context(), f.NewClient(f.NewHandler()), Options{Directory: f.path, SkipMembers: true}))
+	testutil.RequireNoError(t, os.Truncate(filepath.Join(f.path, logclient.EvictedRecoveriesPath), 10))
+	requireRestoredRecords(t, f, protocol.MaxRecoveryRecords)
+
+	if _, err := Sync(t.Context(), f.open(f.path), Options{Directory: t.TempDir(), SkipMembers: true}); !errors.Is(err, logclient.ErrUnavailable) {
+		t.Errorf("Sync from the damaged mirror returned %v, expected %v", err, logclient.ErrUnavailable)
 	}
 }
