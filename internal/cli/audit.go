@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"runtime/debug"
 	"strconv"
@@ -79,18 +77,6 @@ func newAuditCommand() *cobra.Command {
 	addDurationFlag(command, &interval, "interval", 10*time.Second, "pause between passes")
 	flags.Lookup("json").Usage = "print each event as one line of JSON"
 	return command
-}
-
-// An errorRecorder keeps the first error of its Writer.
-type errorRecorder struct {
-	io.Writer
-	err error
-}
-
-func (r *errorRecorder) Write(data []byte) (int, error) {
-	count, err := r.Writer.Write(data)
-	r.err = cmp.Or(r.err, err)
-	return count, err
 }
 
 func addSkipMembersFlag(command *cobra.Command, target *bool) {

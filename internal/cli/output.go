@@ -2,10 +2,12 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -42,6 +44,18 @@ func printResult(command *cobra.Command, result any, text string) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprint(table, text)
 	return errors.Join(table.Flush(), output.Flush())
+}
+
+// An errorRecorder keeps the first error of its Writer.
+type errorRecorder struct {
+	io.Writer
+	err error
+}
+
+func (r *errorRecorder) Write(data []byte) (int, error) {
+	count, err := r.Writer.Write(data)
+	r.err = cmp.Or(r.err, err)
+	return count, err
 }
 
 // An existingFileError names a file that a command would have overwritten.

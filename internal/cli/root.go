@@ -8,8 +8,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +24,8 @@ import (
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	root.SetOut(stdout)
+	output := &errorRecorder{Writer: stdout}
+	root.SetOut(output)
 	root.SetErr(stderr)
 	// Cobra's own errors, about commands, flags and arguments, are those before the command starts.
 	started := false
@@ -42,11 +45,15 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if queue, isQueued := stderr.(*logwriter.Writer); isQueued {
 		defer queue.Close()
 	}
+	// A daemon ends with the cancellation of ctx, and the reader of a closed pipe needs no more output.
+	if err == nil && ctx.Err() == nil && !errors.Is(output.err, syscall.EPIPE) {
+		err = output.err
+	}
 	if err == nil {
 		return 0
 	}
 	fmt.Fprintf(stderr, "septet: %v\n", err)
-	if !started {
+	if !started && output.err == nil {
 		fmt.Fprintf(stderr, "Run `%s --help` for usage.\n", command.CommandPath())
 		return exitInvalidInput
 	}
