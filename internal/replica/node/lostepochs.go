@@ -93,7 +93,7 @@ func (n *Node) padSkippedEpochs(request *schema.Recovery, chain *verify.Chain) e
 
 // isSkipped reports whether a recovery has given up head, which may be nil, and kept the link that ends its epoch.
 func (a *adminRecovery) isSkipped(head *schema.Head) bool {
-	for _, records := range [][]schema.RecoveryRecord{a.store.Complete, a.store.Pending} {
+	for _, records := range [][]schema.RecoveryRecord{a.store.Complete, a.store.Pending, a.archive.ListEvicted(a.GetChain())} {
 		for i := range records {
 			if request := &records[i].Recovery; head != nil && request.SkipsHead(head.Seal.Epoch, head.Size) && a.isLostBy(request, head) {
 				return true

@@ -68,3 +68,29 @@ func TestMemberReceivesAnEvictedRecordAndStopsOnItsDroppedBranch(t *testing.T) {
 		t.Errorf("%s has the failure %v and the violations are %v, expected it to stop %s", member.Name, member.Failure, err, expected)
 	}
 }
+
+func TestLaggingMemberIgnoresABoundaryThatAnEvictedRecordSkips(t *testing.T) {
+	workload, call := restoreBeforeRotations(t, 1)
+	cluster := workload.cluster
+	participants, member := cluster.Replicas[:6], cluster.Replicas[6]
+	skippedLinks := participants[0].Node.Chain().LinksFrom(call.Terms.Head.Seal.Epoch)
+	memberData, memberKeys := member.Data.Clone(), member.Keys.Clone()
+	member.isOutOfService = true
+	recoverParticipants := func(call *protocol.Recover) {
+		require(t, submitSignedRecovery(t, workload.Client, participants, call))
+		waitForMargin(t, cluster, 1)
+		require(t, cluster.RunFor(3*time.Second))
+	}
+	recoverParticipants(call)
+	restoreBackup := createLogBackup(t, participants[0])
+	for range protocol.MaxRecoveryRecords {
+		restoreBackup()
+		require(t, cluster.RunFor(3*time.Second))
+		recoverParticipants(buildRestoreCall(getCommittedHead(participants[0]), participants[0].Node.Chain().Epoch(), participants))
+	}
+
+	member.Data, member.Keys, member.isOutOfService = memberData, memberKeys, false
+	member.Start()
+	member.Node.ReceiveOffer(&protocol.OfferLinks{Links: skippedLinks[:1]})
+	waitForMargin(t, cluster, 2)
+}
