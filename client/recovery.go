@@ -253,7 +253,7 @@ func (c *Client) applyLoss(updateTrust func() (logLoss, error)) error {
 		c.config.Logger.Warn("the admins have recovered the log; replacing what it may have lost", "recovered_size", loss.record.Tree.Size, "seen_size", previousHead.Size)
 	}
 	c.trust.notifyChainChange()
-	c.trust.save()
+	c.trust.saveWithTimeout()
 	c.revocations.markLost(loss)
 	if c.redo.markLost(loss) {
 		c.runInBackground(c.repeatLostRequests)

@@ -30,6 +30,9 @@ const headSaveInterval = 10 * time.Minute
 // stateLockTimeout bounds how long a process that was paused during its save delays that of another.
 const stateLockTimeout = time.Second
 
+// stateSaveTimeout bounds how long one write of the state file delays the client's calls.
+const stateSaveTimeout = 5 * time.Second
+
 // A trustStore holds the longest epoch chain and the largest head that the client has verified.
 // Only an admin recovery shrinks them.
 type trustStore struct {
@@ -43,6 +46,8 @@ type trustStore struct {
 	// headSeenAt is the boot time at which a replica last presented head. It is 0 for a stored head.
 	headSeenAt time.Duration
 	savedAt    time.Duration
+	// queuedSave, unless nil, belongs to a save that waits for saveMutex. It is closed when that ends, or after stateSaveTimeout.
+	queuedSave <-chan struct{}
 	// recoveries holds the admin recoveries that have been applied. It only grows.
 	recoveries []*schema.RecoveryRecord
 	// droppedAddresses holds members' addresses that only a dropped link has. It is replaced, and never modified.
@@ -55,6 +60,7 @@ type trustStore struct {
 	bundle      atomic.Pointer[verify.Bundle]
 	notifyRelay atomic.Pointer[func(logLoss)]
 
+	// saveMutex is held during a write, which may hang. A change of savedChain or savedBundle also holds mutex.
 	saveMutex      sync.Mutex
 	savedChain     *verify.Chain
 	savedHead      *schema.Head
@@ -160,7 +166,7 @@ func (t *trustStore) observeHead(head *schema.Head) {
 	}
 	t.mutex.Unlock()
 	if isSaveDue {
-		t.save()
+		t.saveWithTimeout()
 	}
 }
 
@@ -197,7 +203,7 @@ func (t *trustStore) applyChainReply(call *protocol.GetChain, reply *protocol.Ch
 	}
 	hasMore = len(reply.Links) == protocol.MaxLinksPerReply && chain.Epoch() >= call.Epoch+protocol.MaxLinksPerReply
 	if t.isChainSaveDue(chain, hasMore) {
-		t.save()
+		t.saveWithTimeout()
 	}
 	if hasMore {
 		return true, nil
@@ -214,8 +220,8 @@ func (t *trustStore) applyChainReply(call *protocol.GetChain, reply *protocol.Ch
 // isChainSaveDue reports whether chain is unsaved and, if hasMore is set, at least twice as long as the saved one.
 // A download then writes a linear number of bytes, and an interruption loses less than half of it.
 func (t *trustStore) isChainSaveDue(chain *verify.Chain, hasMore bool) bool {
-	t.saveMutex.Lock()
-	defer t.saveMutex.Unlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	return chain != t.savedChain && (!hasMore || t.savedChain == nil || chain.Epoch() >= 2*t.savedChain.Epoch())
 }
 
@@ -258,13 +264,33 @@ func (t *trustStore) adoptStateFile(data []byte) error {
 }
 
 func (t *trustStore) saveChangedBundle() {
-	t.saveMutex.Lock()
+	t.mutex.Lock()
 	bundle := t.bundle.Load()
 	isChanged := bundle != nil && !bytes.Equal(bundle.Encoded, t.savedBundle)
-	t.saveMutex.Unlock()
+	t.mutex.Unlock()
 	if isChanged {
-		t.save()
+		t.saveWithTimeout()
 	}
+}
+
+// saveWithTimeout waits at most stateSaveTimeout for a save, which continues afterwards.
+// Callers share the queued save, so a hung volume blocks two goroutines and causes two waits.
+func (t *trustStore) saveWithTimeout() {
+	if t.config.StateFile == "" {
+		return
+	}
+	t.mutex.Lock()
+	if t.queuedSave == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), stateSaveTimeout)
+		t.queuedSave = ctx.Done()
+		go func() {
+			defer cancel()
+			t.save()
+		}()
+	}
+	saved := t.queuedSave
+	t.mutex.Unlock()
+	<-saved
 }
 
 // save merges the held chain, head and bundle into the state file, unless it is up to date. Processes may share the file.
@@ -274,6 +300,9 @@ func (t *trustStore) save() {
 	}
 	t.saveMutex.Lock()
 	defer t.saveMutex.Unlock()
+	t.mutex.Lock()
+	t.queuedSave = nil // A later change needs another save.
+	t.mutex.Unlock()
 	// The chain is read last, so that it covers the others.
 	bundle := cmp.Or(t.bundle.Load(), new(verify.Bundle))
 	head, _ := t.getHead()
@@ -292,6 +321,8 @@ func (t *trustStore) save() {
 		t.config.Logger.Warn("cannot write the state file", "file", t.config.StateFile, "error", err)
 		return
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	t.savedChain, t.savedHead, t.savedBundle = chain, head, bundle.Encoded
 }
 

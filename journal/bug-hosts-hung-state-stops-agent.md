@@ -8,6 +8,11 @@
 
 **Wrong guess.** The key rotation was expected to stop DNS and renewals too. Both continued for the 40 s of the test.
 
-**Fix.** None was tried.
+**Fix.** `saveWithTimeout` saves on another goroutine and waits at most 5 s. Callers share one queued save, so a hang causes
+at most two such waits. The checks for an unsaved chain or bundle no longer take `saveMutex`.
 
-**Test.** [`hosts-hung-state-stops-agent`](../test/knownbugs/hosts-hung-state-stops-agent.md).
+**Option that lost.** Without any wait, SIGKILL on a healthy disk could lose a recovery or a bundle that a caller had seen.
+
+**Cost.** That can now happen if a write takes over 5 s, as it could after a failed write. `Close` still waits for its write.
+
+**Test.** `TestHungStateFileBlocksNoUpdateAndIsWrittenLater` in `client`.
