@@ -10,6 +10,6 @@
 
 **Option that lost.** With one `directoryRegistry` for the concurrent checks, their timing would select the refused instance.
 
-**Limit.** Like a reload, this compares only changed services, and only directories that exist.
+**Limit.** Like a reload, this compares only directories that exist. [A later fix](bug-reload-accepts-shared-directory.md) added the unchanged services.
 
 **Test.** `TestInstancesThatMoveToOneDirectoryKeepTheirEndpointsAfterANewJoin` in `test/workloads`.

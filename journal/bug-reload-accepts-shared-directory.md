@@ -7,4 +7,9 @@ new address and no more files, and the agent is unready. 17dd522 has it too. A n
 
 **Cause.** `CheckChangedServices` and `selectUsableChanges` compare only the directories of changed services.
 
-**Open.** `test/knownbugs/reload-accepts-shared-directory.py` shows it, and [its description](../test/knownbugs/reload-accepts-shared-directory.md) has a possible fix.
+**Fix.** Both call `checkNewDirectories`, which compares each new directory with those of all services. It follows only
+the links that a write follows, so a workload's link blocks no reload.
+
+**Cost.** If a new directory exists, the hung volume of another service delays the reload by 2 s.
+
+**Test.** `TestMoveToTheDirectoryOfAnUnchangedServiceIsRefused` in `internal/agent`.

@@ -8,3 +8,7 @@
 **Cause.** Since cfb005f1, `recordInstances` stores a rejected instance only if it precedes a usable one in the running order.
 
 **Open.** `test/knownbugs/skipped-reorder-blocks-svids.py` shows it, and [its description](../test/knownbugs/skipped-reorder-blocks-svids.md) has a possible fix.
+
+**Considered, not built.** That fix would also list later instances while the certificates of a rejected host expire one after another.
+Entries stay until a certificate is issued, so after a new join a caller could get an incomplete set of SVIDs, or
+[another default](bug-skipped-rejoin-changes-default.md).

@@ -9,4 +9,12 @@ certificate of `api` on about half of 12 hosts. The agent is unready, and `septe
 
 **Wrong guess.** Restarts with valid stored certificates did not show it.
 
-**Open.** `test/knownbugs/start-reassigns-shared-directory.py` shows it, and [its description](../test/knownbugs/start-reassigns-shared-directory.md) has a possible fix.
+**Fix.** A store does not take a free directory whose certificate names another instance, if the configured directory
+of that instance resolves to the same path. Without such a certificate the first writer still gets it.
+
+**Option that lost.** A reservation during each instance's start would race with the writes of instances that have already started,
+and would miss a volume that is mounted later.
+
+**Cost.** Each instance reads `cert.pem` once more before its first write.
+
+**Test.** `TestSharedDirectoryStaysWithTheInstanceOfItsCertificate` in `internal/agent`.

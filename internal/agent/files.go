@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/schema"
 )
 
 const (
@@ -32,10 +34,12 @@ const (
 )
 
 // A directoryRegistry gives each directory to the first store that opens it, since links can make
-// two configured paths one directory.
+// two configured paths one directory. The instance that the certificate in such a directory names has priority.
 type directoryRegistry struct {
 	// stores maps a path without links to its *fileStore.
 	stores sync.Map
+	// configuredDirectories is nil outside a running agent.
+	configuredDirectories atomic.Pointer[map[schema.InstanceName]string]
 }
 
 // A fileStore replaces the files of one instance in a single atomic step.
@@ -123,12 +127,15 @@ func (s *fileStore) openDirectory(onAbsent func(parent *os.Root, name string) er
 		return nil, err
 	}
 	path := filepath.Clean(root.Name())
+	if s.isReservedByCertificate(root) {
+		return nil, errors.Join(newSharedDirectoryError(s.settings.Directory, path), root.Close())
+	}
 	holder, wasHeld := s.registry.stores.LoadOrStore(path, s)
 	if !wasHeld {
 		s.heldPaths = append(s.heldPaths, path)
 	}
 	if holder != s {
-		err = fmt.Errorf("%s resolves to %s, which is the directory of another instance", s.settings.Directory, path)
+		err = newSharedDirectoryError(s.settings.Directory, path)
 	} else {
 		err = credentials.CheckReplaceable(root, slices.Concat(credentials.IssuedFiles, []string{credentials.RevocationListFile, credentials.CurrentLink}, s.settings.Extra)...)
 	}

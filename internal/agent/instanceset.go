@@ -144,6 +144,7 @@ func (a *agent) applyServices(ctx context.Context, services []config.Service) er
 			delete(outdated, name)
 		}
 	}
+	a.directories.setServices(services)
 	// All stop before any starts, since a directory may pass from one instance to another.
 	a.stopInstances(outdated)
 	// For the same reason, all read their former directories before any writes.

@@ -79,13 +79,17 @@ func (a *agent) checkReloadable(host config.Host) error {
 }
 
 // CheckChangedServices is CheckServices without those in accepted, so that one that is already unusable blocks no other change.
+// It also compares each new directory with those of the unchanged services.
 func CheckChangedServices(host config.Host, accepted []config.Service) error {
-	acceptedByName := indexServices(accepted)
+	services, acceptedByName := host.Services, indexServices(accepted)
 	host.Services = slices.DeleteFunc(slices.Clone(host.Services), func(service config.Service) bool {
 		return reflect.DeepEqual(acceptedByName[service.InstanceName()], service)
 	})
 	checkErr, timeoutErr := callWithTimeout(readTimeout, func() error { return CheckServices(&host) })
-	return errors.Join(checkErr, timeoutErr)
+	if err := errors.Join(checkErr, timeoutErr); err != nil {
+		return err
+	}
+	return errors.Join(checkNewDirectories(services, accepted)...)
 }
 
 func indexServices(services []config.Service) map[schema.InstanceName]config.Service {

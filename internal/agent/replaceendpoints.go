@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"path/filepath"
 	"reflect"
 	"slices"
 	"sync"
@@ -27,7 +26,7 @@ func ReplaceEndpoints(host config.Host, services []config.Service) *config.Host 
 // The checks are concurrent, so that their timeouts do not accumulate.
 func selectUsableChanges(services, accepted []config.Service) (selected []config.Service) {
 	acceptedByName := indexServices(accepted)
-	isUsable, resolvedPaths := make([]bool, len(services)), make([]string, len(services))
+	isUsable := make([]bool, len(services))
 	var checks sync.WaitGroup
 	for index, service := range services {
 		previous := acceptedByName[service.InstanceName()]
@@ -37,24 +36,11 @@ func selectUsableChanges(services, accepted []config.Service) (selected []config
 		checks.Go(func() {
 			isUsable[index], _ = callWithTimeout(readTimeout, func() bool { return !hasNewProblem(service, previous) })
 		})
-		if service.Files != nil {
-			checks.Go(func() {
-				resolvedPaths[index], _ = callWithTimeout(readTimeout, func() string {
-					path, _ := filepath.EvalSymlinks(service.Files.Directory) // It is "" for an absent directory.
-					return path
-				})
-			})
-		}
 	}
+	conflicts := checkNewDirectories(services, accepted)
 	checks.Wait()
-	instanceCounts := map[string]int{}
-	for _, path := range resolvedPaths {
-		instanceCounts[path]++
-	}
 	for index, service := range services {
-		path, previousFiles := resolvedPaths[index], acceptedByName[service.InstanceName()].Files
-		hasNewConflict := path != "" && instanceCounts[path] > 1 && (previousFiles == nil || previousFiles.Directory != service.Files.Directory)
-		if isUsable[index] && !hasNewConflict {
+		if isUsable[index] && conflicts[index] == nil {
 			selected = append(selected, service)
 		}
 	}

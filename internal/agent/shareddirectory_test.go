@@ -1,0 +1,61 @@
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+)
+
+func makeLinkedService(t *testing.T, instanceID string, target config.Service) config.Service {
+	link := filepath.Join(t.TempDir(), "link")
+	testutil.RequireNoError(t, os.Symlink(target.Files.Directory, link))
+	return makeFileService(instanceID, link)
+}
+
+func TestSharedDirectoryStaysWithTheInstanceOfItsCertificate(t *testing.T) {
+	t.Parallel()
+	cluster, hostKey, owner := mockcluster.Start(t, time.Hour), client.GenerateSigningKey(), makeFileService("owner", t.TempDir())
+	linked := makeLinkedService(t, "linked", owner)
+	runAgent := func(name string, expectsConflict bool, services ...config.Service) {
+		t.Run(name, func(t *testing.T) {
+			a := newTestAgent(&config.Host{Services: services}, newTestClient(t, cluster, hostKey))
+			runWithStatusListener(t, a)()
+			first, hasConflict := a.instanceSet.Load().instances[0], false
+			waitUntil(t, "the first instance has attempted a write", func() bool {
+				first.mutex.Lock()
+				defer first.mutex.Unlock()
+				hasConflict = first.deliveryErr != nil && strings.Contains(first.deliveryErr.Error(), "another instance")
+				return hasConflict || first.delivered != certificateSummary{}
+			})
+			if hasConflict != expectsConflict {
+				t.Errorf("the write was refused: %t, expected %t", hasConflict, expectsConflict)
+			}
+		})
+	}
+	runAgent("first start", false, owner)
+	owner.Files.Owner = "absent-owner" // The linked instance is thus the first writer.
+	runAgent("start with both", true, linked, owner)
+	runAgent("start after the owner has moved", false, linked, makeFileService("owner", t.TempDir()))
+}
+
+func TestMoveToTheDirectoryOfAnUnchangedServiceIsRefused(t *testing.T) {
+	unchanged := makeFileService("unchanged", t.TempDir())
+	accepted, moved := []config.Service{unchanged, makeFileService("moved", t.TempDir())}, makeLinkedService(t, "moved", unchanged)
+	alreadyShared := []config.Service{unchanged, moved}
+	moved.Address = "192.0.2.2:80"
+	host := config.Host{Services: []config.Service{unchanged, moved}}
+	expectError(t, CheckChangedServices(host, accepted), "another instance")
+	expectError(t, CheckChangedServices(host, accepted[:1]), "another instance")
+	expectError(t, CheckChangedServices(host, alreadyShared), "")
+	expectError(t, CheckChangedServices(config.Host{Services: host.Services[1:]}, accepted), "")
+	if address := ReplaceEndpoints(config.Host{Services: accepted}, host.Services).Services[1].Address; address != accepted[1].Address {
+		t.Errorf("the address is %q after a new join, expected %q", address, accepted[1].Address)
+	}
+}
