@@ -33,6 +33,7 @@ type binding struct {
 	dnsNames    []string
 	renewalName string
 	directory   disk.FS
+	diskGuard   *diskGuard
 	limiter     *rate.Limiter
 
 	// accounts has the least recently used first, and orders the oldest.
@@ -65,8 +66,8 @@ func hashBindingKey(key []byte) schema.Hash {
 }
 
 // loadBinding sets an undecodable file aside instead of failing, since clients can register again
-// and the agent's other instances must keep renewing.
-func loadBinding(config *Config, name schema.InstanceName, key []byte) (*binding, error) {
+// and the agent's other instances must keep renewing. It runs as an operation of guard.
+func loadBinding(config *Config, guard *diskGuard, name schema.InstanceName, key []byte) (*binding, error) {
 	serviceDNSName := schema.ServiceDNSName(config.Genesis.Domain, name.Service)
 	renewalName := serviceDNSName
 	if pki.NewProfile(config.Genesis).HasBareCommonName(name.Service) {
@@ -77,7 +78,7 @@ func loadBinding(config *Config, name schema.InstanceName, key []byte) (*binding
 		return nil, err
 	}
 	b := &binding{
-		name: name, key: key, renewalName: renewalName, directory: directory, limiter: rate.NewLimiter(changesPerSecond, changeBurst),
+		name: name, key: key, renewalName: renewalName, directory: directory, diskGuard: guard, limiter: rate.NewLimiter(changesPerSecond, changeBurst),
 		dnsNames: normalizeNames([]string{renewalName, serviceDNSName, schema.InstanceDNSName(config.Genesis.Domain, name)}),
 	}
 	data, err := b.directory.ReadFile(b.getFileName())
@@ -93,7 +94,7 @@ func loadBinding(config *Config, name schema.InstanceName, key []byte) (*binding
 	}
 	if file.KeyHash != hashBindingKey(key) {
 		config.Logger.Info("the binding key has changed; deleting its ACME accounts", "instance", name.String())
-		return b, b.storeAccounts(nil)
+		return b, b.prepareWrite(nil)()
 	}
 	b.accounts = file.Accounts
 	return b, nil
@@ -126,8 +127,14 @@ func (b *binding) putAccount(changed *account) error {
 	return b.storeAccounts(accounts[max(0, len(accounts)-maxAccountCount):])
 }
 
+// prepareWrite returns a function that writes the file of accounts and does not need Server.mutex.
+func (b *binding) prepareWrite(accounts []*account) func() error {
+	data := wire.Marshal(&accountFile{hashBindingKey(b.key), accounts})
+	return func() error { return disk.WriteFile(b.directory, b.getFileName(), data, 0o600) }
+}
+
 func (b *binding) storeAccounts(accounts []*account) error {
-	err := disk.WriteFile(b.directory, b.getFileName(), wire.Marshal(&accountFile{hashBindingKey(b.key), accounts}), 0o600)
+	err := b.diskGuard.runOperation(b.prepareWrite(accounts), b.prepareWrite(b.accounts))
 	if err == nil {
 		b.accounts, b.hasUnstoredUse = accounts, false
 	}

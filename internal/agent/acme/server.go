@@ -44,7 +44,8 @@ type Server struct {
 	// lifetime ends the issuances that outlast their request.
 	lifetime context.Context
 	// bindings is keyed by key ID.
-	bindings map[string]*binding
+	bindings  map[string]*binding
+	diskGuard diskGuard
 
 	// mutex guards the accounts and orders of every binding.
 	mutex sync.Mutex
@@ -56,7 +57,7 @@ func FormatKeyID(name schema.InstanceName) string { return name.Instance + "." +
 // NewServer returns a Server that serves no instance before SetBindingKeys. Issuances in progress are
 // cancelled when ctx is done.
 func NewServer(ctx context.Context, config Config) *Server {
-	s := &Server{config: config, routes: http.NewServeMux(), lifetime: ctx}
+	s := &Server{config: config, routes: http.NewServeMux(), lifetime: ctx, diskGuard: diskGuard{logger: config.Logger}}
 	s.routes.HandleFunc("GET /directory", serveDirectory)
 	s.routes.HandleFunc("GET /new-nonce", serveNonce)
 	for pattern, handle := range map[string]handler{
@@ -91,12 +92,16 @@ func (s *Server) SetBindingKeys(keys map[schema.InstanceName][]byte) map[schema.
 	for name, key := range keys {
 		b := s.bindings[FormatKeyID(name)]
 		if b == nil || !bytes.Equal(b.key, key) {
-			var err error
-			b, err = loadBinding(&s.config, name, key)
+			var loaded *binding
+			err := s.diskGuard.runOperation(func() (err error) {
+				loaded, err = loadBinding(&s.config, &s.diskGuard, name, key)
+				return err
+			}, nil)
 			if err != nil {
 				problems[name] = fmt.Errorf("load the accounts: %w", err)
 				continue
 			}
+			b = loaded
 		}
 		bindings[FormatKeyID(name)] = b
 	}
