@@ -172,6 +172,12 @@ func (c *Client) buildRecoveriesReply() *protocol.RecoveriesReply {
 // syncRecoveries applies the recoveries that the replica proves, and reports whether it expects no other.
 func (c *connection) syncRecoveries() (isComplete bool) {
 	reply, err := c.fetchRecoveries(0)
+	// A sync from a dropped head is refused, so a record can be the only sign of a missing epoch.
+	if err == nil && slices.ContainsFunc(reply.Records, c.lacksEpochOfRecord) {
+		if err = c.syncChain(c.ctx); err == nil {
+			reply, err = c.fetchRecoveries(0)
+		}
+	}
 	if err == nil && !c.replica.isRelay {
 		err = c.fetchEvictedRecoveries(reply)
 	}
@@ -180,6 +186,10 @@ func (c *connection) syncRecoveries() (isComplete bool) {
 		return refusal != nil && !refusal.Code.Temporary()
 	}
 	return !reply.IsPending
+}
+
+func (c *connection) lacksEpochOfRecord(record schema.RecoveryRecord) bool {
+	return record.Terms != nil && record.Terms.Epoch > c.client.Chain().Epoch()
 }
 
 // fetchEvictedRecoveries applies the records before page, which holds the latest. It stops at a page
