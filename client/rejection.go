@@ -17,6 +17,9 @@ import (
 // rejectionTimeout is how long a rejected call waits for the other replicas that have received its request.
 const rejectionTimeout = 5 * time.Second
 
+// senderLimitTimeout replaces rejectionTimeout before a fallback, which is safe without a confirmed rejection.
+const senderLimitTimeout = time.Second
+
 // An unconfirmedRejectionError does not wrap its rejection, which would say that the log remains unchanged.
 type unconfirmedRejectionError struct {
 	rejection *RejectedError
@@ -53,7 +56,7 @@ func isPermanentlyInvalid(code schema.RefusalCode) bool {
 func (c *call) confirmRejection(ctx context.Context, rejected *RejectedError) error {
 	_, isSubmit := c.message.(*protocol.Submit)
 	needsConfirmation := isSubmit && !isPermanentlyInvalid(rejected.Refusal.Code)
-	hasResult := needsConfirmation && c.awaitSentExchanges(ctx)
+	hasResult := needsConfirmation && c.awaitSentExchanges(ctx, c.getRejectionTimeout(ctx, rejected.Refusal.Code))
 	c.cancelExchanges()
 	switch {
 	case hasResult || needsConfirmation && c.verifyReplies():
@@ -70,12 +73,23 @@ func (c *call) confirmRejection(ctx context.Context, rejected *RejectedError) er
 	return c.client.newUnavailableError(unconfirmed, nil, 0)
 }
 
-// awaitSentExchanges waits for up to rejectionTimeout, and reports whether an exchange has had a valid result.
-func (c *call) awaitSentExchanges(ctx context.Context) bool {
+// getRejectionTimeout reserves at least half of the remaining time of ctx for the fallback at the sender limit.
+func (c *call) getRejectionTimeout(ctx context.Context, code schema.RefusalCode) time.Duration {
+	if code != schema.SenderLimit || !c.client.config.SendHeartbeats {
+		return rejectionTimeout
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return min(senderLimitTimeout, time.Until(deadline)/2)
+	}
+	return senderLimitTimeout
+}
+
+// awaitSentExchanges waits for up to timeout, and reports whether an exchange has had a valid result.
+func (c *call) awaitSentExchanges(ctx context.Context, timeout time.Duration) bool {
 	for _, e := range c.exchanges {
 		e.cancelIfUnsent()
 	}
-	ctx, cancel := context.WithTimeout(ctx, rejectionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for !c.verifyReplies() {
 		if len(c.exchanges) == 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -230,4 +231,20 @@ func TestUnrelatedConflictStartsNoHeartbeatsForTheHost(t *testing.T) {
 	if sender := recorder.awaitNewHeartbeat(ctx, t); sender&heartbeat.HostFlag != 0 {
 		t.Errorf("the heartbeat's sender is %v, expected no HostFlag", sender)
 	}
+}
+
+func TestSilentReplicaLeavesTimeForTheFallbackAtTheSenderLimit(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	cluster.EditLog(func(log *verifytest.Log) { log.StateVersion = 3 })
+	refuseSenderIDs := new(senderRecorder).refuseSenderIDs(schema.Refuse(schema.SenderLimit, "arbitrary reason"))
+	var hasDroppedSubmit atomic.Bool
+	cluster.SetFault(func(call mockcluster.Call) {
+		if _, isSubmit := call.Message.(*protocol.Submit); !isSubmit || hasDroppedSubmit.Swap(true) {
+			refuseSenderIDs(call)
+		}
+	}, allMembers...)
+	c := newClient(t, cluster, func(config *client.Config) { config.SendHeartbeats = true })
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second) // rejectionTimeout
+	defer cancel()
+	testutil.RequireNoError(t, getError(c.Register(ctx, webInstance, "192.0.2.1:80")))
 }
