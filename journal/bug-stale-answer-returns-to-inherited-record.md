@@ -6,6 +6,10 @@
 
 **Cause.** An inherited record of a lagging replica prevents a sync for its name, and outlives the newer answer that was derived from its service.
 
-**Status.** Open.
+**Status.** Open. Two options were rejected without being built:
+
+- Adding a served query to the next sync without a nonce. `Lookup` takes no lock and starts no sync, so that needs a new trigger. On a slow link
+  the added names could also make that sync time out for the lookups that wait for it.
+- Serving no record that is older than the resolver's own head. A name from a lagging replica would again be uncached in the next outage.
 
 **Test.** `test/knownbugs/stale-answer-returns-to-inherited-record.py` is an expected failure.
