@@ -164,13 +164,27 @@ func (c *Config) validate() error {
 	return nil
 }
 
+// closeSaveTimeout bounds how long Close waits for its writes. It is half of TimeoutStopSec in the systemd units.
+const closeSaveTimeout = 15 * time.Second
+
 // Close ends all calls, closes the connections and writes the state file.
+// It waits at most 15 seconds for its writes, which then continue in the background.
 func (c *Client) Close() {
 	c.mutex.Lock()
 	c.cancel()
 	c.mutex.Unlock()
 	c.background.Wait()
-	c.trust.save()
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		c.trust.save()
+		c.relays.pendingSaves.Wait()
+	}()
+	select {
+	case <-saved:
+	case <-time.After(closeSaveTimeout):
+		c.config.Logger.Warn("a write of the state file or the relay file is still running", "file", c.config.StateFile, "timeout", closeSaveTimeout)
+	}
 }
 
 // Chain returns the epoch chain that the client has verified so far. It is nil before the first

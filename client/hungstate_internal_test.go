@@ -2,10 +2,12 @@ package client
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
@@ -40,4 +42,50 @@ func TestHungStateFileBlocksNoUpdateAndIsWrittenLater(t *testing.T) {
 		}
 	}
 	expectStateFile(t, log, path)
+}
+
+// The test holds a saveMutex, as a write to a hung or slow volume would.
+func TestCloseWaitsForASlowWriteAndNotForAHungOne(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ isRelayFile, isHung bool }{
+		"slow state file": {false, false}, "slow relay file": {true, false}, "hung state file": {false, true}, "hung relay file": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			log, path, relays := verifytest.NewLog(4), filepath.Join(t.TempDir(), "state"), []string{"127.0.0.1:1"}
+			log.RotateKey(1)
+			head := log.Commit()
+			c := testutil.Must(New(Config{GenesisHash: log.Chain.GenesisHash(), Chain: log.Chain, StateFile: path}))
+			c.trust.mutex.Lock()
+			c.trust.head = head // observeHead would save it.
+			c.trust.mutex.Unlock()
+			saveMutex := &c.trust.saveMutex
+			if test.isRelayFile {
+				saveMutex = &c.relays.saveMutex
+			}
+			saveMutex.Lock()
+			if !test.isHung {
+				time.AfterFunc(stateSaveTimeout+time.Second, saveMutex.Unlock)
+			}
+			c.relays.rememberAddresses(relays)
+			closed := make(chan struct{})
+			go func() {
+				defer close(closed)
+				c.Close()
+			}()
+			select {
+			case <-closed:
+			case <-time.After(time.Minute):
+				t.Fatal("Close still waits for the write")
+			}
+			if test.isHung {
+				saveMutex.Unlock()
+				c.Close()
+			}
+			expectStateFile(t, log, path)
+			if stored := c.relays.loadAddresses(); !slices.Equal(stored, relays) {
+				t.Errorf("the relay file has %v, expected %v", stored, relays)
+			}
+		})
+	}
 }

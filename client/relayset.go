@@ -28,6 +28,8 @@ type relaySet struct {
 	// remembered holds the most preferred addresses of the log. With them, a restarted host needs no replica for lookups.
 	remembered atomic.Pointer[[]string]
 	saveMutex  sync.Mutex
+	// pendingSaves is separate from Client.background, since a write may hang. Only a task of that group adds to it.
+	pendingSaves sync.WaitGroup
 }
 
 func newRelaySet(c *Client) *relaySet {
@@ -77,7 +79,7 @@ func (s *relaySet) updateTier(addresses []string) names.Tier {
 func (s *relaySet) rememberAddresses(addresses []string) {
 	previous := s.remembered.Swap(&addresses)
 	if s.client.config.StateFile != "" && !slices.Equal(addresses, *previous) {
-		s.client.runInBackground(s.saveAddresses)
+		s.client.runInBackground(func() { s.pendingSaves.Go(s.saveAddresses) })
 	}
 }
 

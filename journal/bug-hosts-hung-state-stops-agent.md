@@ -13,6 +13,6 @@ at most two such waits. The checks for an unsaved chain or bundle no longer take
 
 **Option that lost.** Without any wait, SIGKILL on a healthy disk could lose a recovery or a bundle that a caller had seen.
 
-**Cost.** That can now happen if a write takes over 5 s, as it could after a failed write. `Close` still waits for its write.
+**Cost.** That can now happen if a write takes over 5 s, as it could after a failed write. `Close` has [its own timeout](bug-hung-state-blocks-close.md).
 
 **Test.** `TestHungStateFileBlocksNoUpdateAndIsWrittenLater` in `client`.
