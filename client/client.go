@@ -102,6 +102,8 @@ type Client struct {
 	onHostKeyChange func()
 	// pendingHostKeys holds the new private key of each RotateHostKey with an unknown outcome, by its schema.PublicKey.
 	pendingHostKeys sync.Map
+	// excludedRequests holds the first *schema.Request of a call, by the ID of its fallback, if both outcomes are unknown.
+	excludedRequests sync.Map
 	// activeRotationCount is the number of calls of RotateHostKey that have not returned.
 	activeRotationCount atomic.Int32
 	// hasHostCommit is set when a request by hostKey commits, and cleared by MaintainEnrolment.

@@ -55,6 +55,13 @@ func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.R
 		return nil, err
 	}
 	receipt, err := c.submit(ctx, head, request, checkCommit)
+	if IsRejected(err, schema.Superseded) {
+		// The excluded request has the same sequence number, so it has committed or is superseded too.
+		if excluded, found := c.excludedRequests.Load(request.ID(c.config.GenesisHash)); found {
+			request = excluded.(*schema.Request)
+			receipt, err = c.submit(ctx, head, request, checkCommit)
+		}
+	}
 	if err == nil {
 		if hostKey := c.getHostKey(); hostKey != nil && request.Author == schema.PublicKeyOf(hostKey) {
 			c.redo.recordInstanceChange(request, receipt)
@@ -112,10 +119,23 @@ func (c *Client) submitAlternative(ctx context.Context, earlier *OutcomeUnknownE
 		return nil, earlier
 	}
 	_, receipt, err := c.signAndSubmit(ctx, c.Head(), operation, signers, check, earlier.Request)
-	if _, isUnknown := errors.AsType[*OutcomeUnknownError](err); err != nil && !isUnknown {
+	if unknown, isUnknown := errors.AsType[*OutcomeUnknownError](err); isUnknown {
+		c.recordExcludedRequest(unknown.Request, earlier.Request)
+	} else if err != nil {
 		return nil, earlier
 	}
 	return receipt, err
+}
+
+// recordExcludedRequest lets a Submit of fallback return the entry of excluded. It deletes the expired records.
+func (c *Client) recordExcludedRequest(fallback, excluded *schema.Request) {
+	age := c.Head().Seal.Age
+	for id, request := range c.excludedRequests.Range {
+		if request.(*schema.Request).Expiry < age {
+			c.excludedRequests.Delete(id)
+		}
+	}
+	c.excludedRequests.Store(fallback.ID(c.config.GenesisHash), excluded)
 }
 
 // signAndSubmit copies the sequence number and the expiry of excluded, unless that is nil, so that at most one of the two requests commits.

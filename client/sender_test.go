@@ -248,3 +248,49 @@ func TestSilentReplicaLeavesTimeForTheFallbackAtTheSenderLimit(t *testing.T) {
 	defer cancel()
 	testutil.RequireNoError(t, getError(c.Register(ctx, webInstance, "192.0.2.1:80")))
 }
+
+// commitFirstRequestAfterFallback cancels a Register during its fallback, and then commits its first request.
+// It returns the client and the error of that call, and the receipt of the first request.
+func commitFirstRequestAfterFallback(ctx context.Context, t *testing.T, cluster *mockcluster.Cluster) (*client.Client, *client.OutcomeUnknownError, *schema.Receipt) {
+	cluster.EditLog(func(log *verifytest.Log) { log.StateVersion = 3 })
+	callContext, cancelCall := context.WithCancel(ctx)
+	defer cancelCall()
+	var firstRequest atomic.Pointer[schema.Request]
+	var isFirstCommitted atomic.Bool
+	refuseSenderIDs := new(senderRecorder).refuseSenderIDs(protocol.MarkForwarded(schema.Refuse(schema.SenderLimit, "arbitrary reason")))
+	cluster.SetFault(func(call mockcluster.Call) {
+		if submit, isSubmit := call.Message.(*protocol.Submit); isSubmit {
+			request := testutil.Must(schema.ParseRequest(submit.Request))
+			if firstRequest.CompareAndSwap(nil, request); request.Signature != firstRequest.Load().Signature {
+				if !isFirstCommitted.Load() {
+					cancelCall() // The fallback does not commit.
+					return
+				}
+			} else if callContext.Err() == nil {
+				refuseSenderIDs(call)
+				return
+			}
+		}
+		call.Serve(call.Reply)
+	}, allMembers...)
+	c := newClient(t, cluster, func(config *client.Config) { config.SendHeartbeats = true })
+	_, err := c.Register(callContext, webInstance, "192.0.2.1:80")
+	unknown, isUnknown := errors.AsType[*client.OutcomeUnknownError](err)
+	if !isUnknown {
+		t.Fatalf("error of Register is %v, expected an unknown outcome", err)
+	}
+	// Another client commits the first request, as a replica that has forwarded it would.
+	receipt := testutil.Must(newClient(t, cluster).Submit(ctx, firstRequest.Load()))
+	isFirstCommitted.Store(true)
+	return c, unknown, receipt
+}
+
+func TestSubmitOfAFallbackReturnsTheEntryOfTheFirstRequest(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c, unknown, expected := commitFirstRequestAfterFallback(ctx, t, cluster)
+	receipt, err := c.Submit(ctx, unknown.Request)
+	testutil.RequireNoError(t, err)
+	if receipt.Index != expected.Index {
+		t.Errorf("index of the receipt is %d, expected %d", receipt.Index, expected.Index)
+	}
+}

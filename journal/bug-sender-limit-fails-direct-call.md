@@ -9,8 +9,8 @@
 **Fix.** It falls back with the sequence number and the expiry of its first request. Either request then supersedes the other.
 If the fallback is rejected or not sent, the call returns the unknown outcome of the first. An `Identity` still signs an independent request.
 
-**Cost.** If the outcome of the fallback is unknown too, the error has only its `Request`. Should the first have committed, `Submit` reports
-that one as superseded and does not return the entry.
+**Cost.** If the outcome of the fallback is unknown too, the error has only its `Request`. Should the first have committed, `Submit` on
+another client [does not return the entry](bug-fallback-hides-first-request.md).
 
 **Test.** `TestDirectCallFallsBackAfterAnUnconfirmedSenderLimit` in `client`. It replaces the assertion of the unknown outcome in
 `TestEndpointFollowsItsHostAtTheSenderLimit`.
