@@ -11,12 +11,8 @@ Each is sent once. Adding all in one sync was not built: on a slow link that rep
 
 **Cost.** The transfer takes a second for 20 names, or [for 120 endpoints](bug-marks-inherited-names-stall-slow-link.md).
 
-**Second fix.** A name was still uncached if the next outage began before or during its refresh. The queued records now answer stale lookups,
-after the resolver's own and a new fallback's, until the fresh sync that follows their refresh. An admin recovery discards them, as does an idle resolver.
-`LookUpBoth` skips them once its two heads differ, since no replica can prove a further record under their head.
+**Still open.** A name is uncached if the next outage begins before its refresh, or if that refresh fails: `names.KnownBugShortQuorumEvictsNamesOfTheFallback`.
+Repeating the query would not cover the outage. The fallback's view would have to outlive the fresh sync.
+fd2bb02a built that, by serving the queued records until their refresh. It was reverted, because [stale answers then went back](bug-stale-answer-returns-to-inherited-record.md).
 
-**Still open.** A name is uncached if its refresh fails and a later one succeeds: `names.KnownBugFailedRefreshEvictsNamesOfTheFallback`.
-Two options lost on paper. Repeating the query could make every refresh on a slow link time out. Keeping the record until it is idle would
-prefer a head that a liar may have chosen to a reachable replica's, even after minutes with a quorum.
-
-**Tests.** `names.NamesOfTheFallbackStayCachedAfterAFreshSync`, `names.NamesOfTheFallbackStayCachedAfterAShortQuorum` and `names.InheritedRecordDoesNotPreventAStalePair`.
+**Test.** `names.NamesOfTheFallbackStayCachedAfterAFreshSync`.

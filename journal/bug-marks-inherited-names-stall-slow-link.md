@@ -9,5 +9,6 @@
 **Fix.** The inherited names of one refresh also have at most 96 leaves in total, as the fallback's records count them. A larger name is the only one of its refresh.
 
 **Cost.** Large services take longer to transfer, also on a fast link: 13 s for 32 services of 48 endpoints, instead of 2 s.
+That widens the window of `names.KnownBugShortQuorumEvictsNamesOfTheFallback` for them.
 
 **Test.** `names.RefreshInheritsABoundedEndpointCount`.

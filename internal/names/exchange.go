@@ -50,9 +50,7 @@ func (r *Resolver) scheduleExchange() {
 	}
 	current := r.view.Load()
 	if !r.config.Continuous && !r.config.Mirror && r.isIdle(current) {
-		// No sync will clear these.
-		r.setRefreshError(nil)
-		r.discardInheritedAnswers()
+		r.setRefreshError(nil) // no sync will clear it
 		return
 	}
 	startAt := max(r.refreshAt, r.nextSyncAt)
@@ -264,7 +262,6 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	r.publishView(verified)
 	if e.nonce != nil {
 		r.inheritFallbackQueries()
-		r.publishInheritedAnswers()
 		r.closeFallback()
 		if r.config.Heartbeats != nil {
 			r.config.Heartbeats.ObserveSeal(&verified.view.head.Seal)

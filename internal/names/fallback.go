@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/calling"
-	"github.com/lomafreight/septet/schema"
 )
 
 // A Resolver's head only grows, so a replica that is behind that head, or behind the latest epoch, cannot serve it.
@@ -24,10 +23,9 @@ const (
 
 // An inheritedQuery was cached by a fallback that a fresh sync has closed. It is idle at expiry.
 type inheritedQuery struct {
-	*Record
-	// head proves the Record. It is nil if the Record may no longer be served.
-	head   *schema.Head
-	expiry time.Duration
+	query     Query
+	expiry    time.Duration
+	leafCount int
 }
 
 // errEarlierEpoch reports a head that the latest known epoch has superseded.
@@ -137,15 +135,7 @@ func (r *Resolver) isFallbackSyncing() bool {
 // lookUpInFallback is Lookup for a query that an expired view cannot answer.
 func (r *Resolver) lookUpInFallback(query Query) (Answer, error) {
 	if fallback := r.fallback.Load(); fallback != nil {
-		if answer, err := fallback.Lookup(query); err == nil {
-			return answer, nil
-		}
-	}
-	if answers := r.inheritedAnswers.Load(); answers != nil && !query.skipsInherited {
-		if answer, isFound := (*answers)[query.normalize()]; isFound {
-			answer.decodeOnce(nil)
-			return answer, nil
-		}
+		return fallback.Lookup(query)
 	}
 	return Answer{}, ErrNotCached
 }
@@ -159,36 +149,10 @@ func (r *Resolver) inheritFallbackQueries() {
 	cached := fallback.view.Load()
 	for _, record := range cached.subscribed {
 		expiry, _ := cached.rankRecord(record)
-		r.inheritedQueries = append(r.inheritedQueries, inheritedQuery{record, cached.head, expiry})
+		r.inheritedQueries = append(r.inheritedQueries, inheritedQuery{record.query, expiry, record.leafCount})
 	}
 	slices.SortStableFunc(r.inheritedQueries, func(a, b inheritedQuery) int { return cmp.Compare(b.expiry, a.expiry) })
 	r.inheritedQueries = r.inheritedQueries[:min(len(r.inheritedQueries), maxCachedNames)]
-}
-
-// publishInheritedAnswers follows each fresh sync. The records that still await a refresh then serve stale lookups until the next one.
-func (r *Resolver) publishInheritedAnswers() {
-	cached := r.view.Load().records
-	r.inheritedQueries = slices.DeleteFunc(r.inheritedQueries, func(inherited inheritedQuery) bool { return cached[inherited.query] != nil })
-	if len(r.inheritedQueries) == 0 {
-		r.discardInheritedAnswers()
-		r.inheritedQueries = nil // Its array retains the records that were taken.
-		return
-	}
-	answers := map[Query]Answer{}
-	for _, inherited := range slices.Backward(r.inheritedQueries) {
-		if inherited.head != nil {
-			answers[inherited.query] = Answer{Record: inherited.Record, Head: inherited.head, Stale: true}
-		}
-	}
-	r.inheritedAnswers.Store(&answers)
-}
-
-// discardInheritedAnswers keeps their queries for takeInheritedQueries.
-func (r *Resolver) discardInheritedAnswers() {
-	r.inheritedAnswers.Store(nil)
-	for index := range r.inheritedQueries {
-		r.inheritedQueries[index].head = nil
-	}
 }
 
 // takeInheritedQueries appends inherited queries that base lacks to added. Each is sent once, so none can make every sync time out.

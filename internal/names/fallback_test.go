@@ -203,49 +203,6 @@ func TestNamesOfTheFallbackStayCachedAfterAFreshSync(t *testing.T) {
 	}
 }
 
-// restoreQuorumForOneSync returns 10 s after a fresh sync, since which all replicas have been down.
-func (f *fixture) restoreQuorumForOneSync() {
-	f.setDown(false, 1, 2, 3, 4, 5, 6, 7)
-	if !f.clock.RunUntil(15*time.Second, func() bool { return f.resolver.Status().TTL > 0 }) {
-		f.Fatal("the resolver is stale 15 s after the quorum has returned")
-	}
-	f.setDown(true, 1, 2, 3, 4, 5, 6, 7)
-	f.clock.RunFor(10 * time.Second)
-}
-
-func TestNamesOfTheFallbackStayCachedAfterAShortQuorum(t *testing.T) {
-	f, _ := newFallbackFixture(t, 1)
-	f.restoreQuorumForOneSync()
-	query := names.Query{Service: "db", AllowStale: true}
-	if answer, err := f.resolve(query); err != nil || !answer.Stale || answer.TTL != 0 || len(answer.Endpoints) != 2 {
-		t.Fatalf("the result is %+v, %v, expected 2 stale endpoints", answer, err)
-	}
-	if _, err := f.resolve(names.Query{Service: "db"}); !errors.Is(err, names.ErrNotFresh) {
-		t.Errorf("without AllowStale the error is %v, expected ErrNotFresh", err)
-	}
-	names.NewBlocking(f.resolver, func(callback func()) { callback() }).DropHead(func(*schema.Head) bool { return true })
-	if _, err := f.resolver.Lookup(query); !errors.Is(err, names.ErrNotCached) {
-		t.Errorf("after a recovery the error is %v, expected ErrNotCached", err)
-	}
-}
-
-func TestInheritedRecordDoesNotPreventAStalePair(t *testing.T) {
-	for _, isInheritedFirst := range []bool{true, false} {
-		f, queries := newFallbackFixture(t, 1)
-		queries = append(queries, names.Query{Service: "db", AllowStale: true})
-		if isInheritedFirst {
-			slices.Reverse(queries)
-		}
-		f.Commit(makeRemoval("db", "i0"))
-		f.restoreQuorumForOneSync()
-		f.setDown(false, 7)
-		first, second, err := names.LookupFunc(f.resolve).LookUpBoth(queries[0], queries[1])
-		if size := f.resolver.Status().Head.Size; err != nil || first.Head.Size != size || second.Head.Size != size {
-			t.Errorf("%+v gives %+v, %+v, %v, expected two answers under the head of size %d", queries, first, second, err, size)
-		}
-	}
-}
-
 // On a slow link, the view would expire during a refresh that adds many large services.
 func TestRefreshInheritsABoundedEndpointCount(t *testing.T) {
 	const serviceCount = 8

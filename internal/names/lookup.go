@@ -47,13 +47,11 @@ type Query struct {
 
 	// prefersFallback takes a stale answer from the fallback, if there is one, even if the resolver's own view proves it.
 	prefersFallback bool
-	// skipsInherited ignores the records of a closed fallback, under whose head no sync can prove another.
-	skipsInherited bool
 }
 
 // normalize returns the key under which the query's Record is cached.
 func (q Query) normalize() Query {
-	q.All, q.AllowStale, q.prefersFallback, q.skipsInherited = q.All && q.Instance == "", false, false, false
+	q.All, q.AllowStale, q.prefersFallback = q.All && q.Instance == "", false, false
 	return q
 }
 

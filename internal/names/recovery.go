@@ -12,7 +12,6 @@ var errHeadDropped = errors.New("an admin recovery has dropped the resolver's he
 // asks for a self-contained proof, and needs no consistency with that head. Cached names and watches stay.
 func (r *Resolver) dropHead(isDropped func(*schema.Head) bool) (wasDropped bool) {
 	r.closeFallback()
-	r.discardInheritedAnswers()
 	next := *r.view.Load()
 	if next.head == nil || !isDropped(next.head) {
 		return false

@@ -110,7 +110,6 @@ type Resolver struct {
 	// a slow link. A suspended fallback still answers from its cache.
 	isSuspended, isRequired bool
 	inheritedQueries        []inheritedQuery
-	inheritedAnswers        atomic.Pointer[map[Query]Answer]
 }
 
 // A waiter is a Resolve call that awaits a sync.

@@ -89,7 +89,6 @@ func (lookup LookupFunc) LookUpBoth(firstQuery, secondQuery Query) (first, secon
 		}
 		// A lagging replica cannot prove a record under the resolver's head, so the fallback must supply both.
 		firstQuery.prefersFallback, secondQuery.prefersFallback = first.Stale, first.Stale
-		firstQuery.skipsInherited, secondQuery.skipsInherited = true, true
 	}
 	if first.Stale {
 		return Answer{}, Answer{}, fmt.Errorf("%w: the stale records have heads of sizes %d and %d", ErrNotFresh, first.Head.Size, second.Head.Size)
