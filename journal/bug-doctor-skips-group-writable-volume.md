@@ -6,6 +6,6 @@
 
 **Cause.** `checkOwners` exempts the content of a group-writable directory of root, and not only the directory.
 
-**Fix.** None yet.
+**Fix.** The exemption applies to each path, so the directory is walked like any other.
 
-**Test.** `test/knownbugs/doctor-skips-group-writable-volume.py`.
+**Test.** `doctor.TestFileOfRootInAGroupWritableDirectoryMustBeGroupWritable`.

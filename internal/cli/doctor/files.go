@@ -47,8 +47,7 @@ func (r *Report) checkOwners(getOwner func(fs.FileInfo) uint32, directories ...s
 	var resolvedPaths []string
 	for _, directory := range directories {
 		resolved, _ := filepath.EvalSymlinks(directory) // checkDisk reports a lack of access
-		// The replica may use a directory of root, such as a container's volume, through its group.
-		if info := r.stat(resolved); info != nil && (getOwner(info) != 0 || info.Mode().Perm()&0o020 == 0) {
+		if info := r.stat(resolved); info != nil {
 			expected, resolvedPaths = cmp.Or(expected, getOwner(info)), append(resolvedPaths, resolved)
 		}
 	}
@@ -65,8 +64,8 @@ func (r *Report) checkOwnedBy(directory string, expected uint32, getOwner func(f
 		if path == filepath.Join(directory, "lost+found") && entry.IsDir() { // It belongs to the file system.
 			return fs.SkipDir
 		}
-		// A running replica may have removed the file since the listing.
-		if child, err := os.Lstat(path); err == nil && getOwner(child) != expected {
+		// A running replica may have removed the file since the listing. It may use a path of root, as in a container's volume, through its group.
+		if child, err := os.Lstat(path); err == nil && getOwner(child) != expected && (getOwner(child) != 0 || child.Mode().Perm()&0o020 == 0) {
 			r.fail(fmt.Sprintf("%s belongs to user %d, expected %d like the replica's other files", path, getOwner(child), expected),
 				"Run `chown -R %d %s`, and start the replica only as that user.", expected, directory)
 			return fs.SkipAll

@@ -52,6 +52,19 @@ func TestKeyAndDataDirectoriesMustHaveOneOwner(t *testing.T) {
 	}
 }
 
+func TestFileOfRootInAGroupWritableDirectoryMustBeGroupWritable(t *testing.T) {
+	for mode, expectedCount := range map[fs.FileMode]int{0o660: 0, 0o644: 1} {
+		keyPath, dataPath, report := filepath.Join(t.TempDir(), "keys"), t.TempDir(), new(Report)
+		path := filepath.Join(dataPath, "checkpoint")
+		testutil.RequireNoError(t, errors.Join(os.Mkdir(keyPath, 0o700), os.Chmod(dataPath, 0o770), os.WriteFile(path, nil, mode), os.Chmod(path, mode)))
+		owners := map[string]uint32{"keys": 1000}
+		report.checkOwners(func(info fs.FileInfo) uint32 { return owners[info.Name()] }, keyPath, dataPath)
+		if len(report.Findings) != expectedCount {
+			t.Errorf("with mode %04o the findings are %v, expected %d", mode, report.Findings, expectedCount)
+		}
+	}
+}
+
 func TestWorldWritableServiceFilesAreReported(t *testing.T) {
 	for name, isExpected := range map[string]bool{".": true, "web.toml": true, "db.TOML": true, ".web.toml": false, "notes": false} {
 		host, report := new(config.Host), new(Report)
