@@ -1,6 +1,11 @@
 package state
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
 
 // An expected failure, which passes only while its bug shows. See journal/bug-lost-certificates-stay-valid.md.
 // The CRL should list every dropped index.
@@ -26,4 +31,17 @@ func TestKnownBugReplacedAddressDoesNotReturnBeforeItsRenewal(t *testing.T) {
 	h.accept(h.signAsSender(secondProgram, "a", "10.0.0.1:2"))
 	h.markSenderDown(secondProgram)
 	h.requireAddresses("web-shop", "10.0.0.9:1")
+}
+
+// An expected failure: an outage should add at most MaxAgeStep to the log age. See journal/bug-log-age-after-a-clock-jump.md.
+func TestKnownBugLeaderSplitsAnOutageIntoSeveralAgeSteps(t *testing.T) {
+	h := newHarness(t)
+	skew, maxStep := toMilliseconds(h.genesis.Parameters.MaxClockSkew), h.genesis.Parameters.MaxAgeStep()
+	wallTime := testStart + toMilliseconds(time.Hour)
+	for _, date := range []schema.Timestamp{wallTime - skew, wallTime, wallTime + skew} {
+		h.machine.Execute(1, date, nil)
+	}
+	if age := h.machine.View().Seal().Age; age <= maxStep {
+		t.Errorf("the log age is %v, so the bug is fixed: invert this test, and remove the known issue", age)
+	}
 }
