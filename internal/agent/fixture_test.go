@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -65,6 +66,10 @@ func runWithStatusListener(t *testing.T, a *agent) (getStatus func() Status) {
 	testutil.RequireNoError(t, err)
 	accepted, err := listener.Accept()
 	testutil.RequireNoError(t, err)
+	// A child that a parallel test has forked would keep the socket listening until it calls exec. Only Linux can shut it down.
+	socket, err := listener.(*net.TCPListener).SyscallConn()
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RD) }))
 	testutil.RequireNoError(t, errors.Join(accepted.Close(), dialed.Close(), listener.Close()))
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan struct{})
