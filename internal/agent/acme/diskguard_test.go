@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -58,9 +57,7 @@ func TestTimedOutAccountChangeIsRolledBack(t *testing.T) {
 	directory.mutex.Unlock()
 	f.expectProblem("serverInternal", err)
 
-	for f.server.Load().diskGuard.isOverdue.Load() {
-		time.Sleep(time.Millisecond)
-	}
+	f.waitForDiskOperation()
 	f.newRegisteredClient(billing)
 	f.restartServer()
 	_, err = f.createOrder(c)

@@ -63,6 +63,7 @@ func newFixture(t testing.TB) *fixture {
 		BindingKeys: map[schema.InstanceName][]byte{wiki: bytes.Repeat([]byte{1}, 32), billing: bytes.Repeat([]byte{2}, 32)},
 	}}
 	f.restartServer()
+	t.Cleanup(f.waitForDiskOperation) // It runs before the removal of the account directory.
 	listener := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, r *http.Request) { f.server.Load().ServeHTTP(writer, r) }))
 	t.Cleanup(listener.Close)
 	f.url = listener.URL
@@ -90,6 +91,13 @@ func (f *fixture) restartServer() {
 		b.limiter.SetLimit(rate.Inf)
 	}
 	f.server.Store(server)
+}
+
+// waitForDiskOperation returns once an operation that has timed out, if any, and its rollback have ended.
+func (f *fixture) waitForDiskOperation() {
+	for f.server.Load().diskGuard.isOverdue.Load() {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func (f *fixture) newClient() *acmeclient.Client {
