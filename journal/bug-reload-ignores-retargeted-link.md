@@ -1,25 +1,39 @@
-# A reload ignores a retargeted link in `files.directory` (open)
+# A reload ignored a retargeted link in `files.directory`
 
 **Found by** an independent tester of the agent.
 
-**How it showed.** Both cases reproduce with seven replica processes and an agent, also with the programs of 17dd522. A restart repairs both.
+**How it showed.** Both cases reproduced with seven replica processes and an agent, also with the programs of 17dd522. A restart repaired both.
 
 1. The directories of `web` and `api` are symbolic links. Their targets are swapped, and the agent gets SIGHUP. `web/cert.pem`
-   now has the certificate of `api` and the reverse, and `/readyz` returns 200. The Go test also shows that the write of the next renewal is refused.
-2. One link gets a new, empty target, and a reload adds an instance whose directory is the former target. Its write fails with
-   "the directory of another instance", so the agent is unready. The former target keeps the first instance's certificate.
-   The reload writes nothing to the new target, and the status reports no problem for that instance.
+   had the certificate of `api` and the reverse, and `/readyz` returned 200. Each renewal's write was refused until both certificates expired.
+2. One link gets a new, empty target, and a reload adds an instance whose directory is the former target. Its write failed with
+   "the directory of another instance". The reload wrote nothing to the new target.
 
-**Cause.** `applyServices` compares only the configured paths, so the instance keeps running, and `delivery.isWritten` compares only
-values in memory, so nothing is written. A `fileStore` keeps each resolved path in `heldPaths` until its instance stops.
+**Cause.** `applyServices` compared only the configured paths, so the instance kept running, and `delivery.isWritten` compares only
+values in memory, so nothing was written. A `fileStore` keeps each resolved path in `heldPaths` until its instance stops.
 
-**Fix.** None. These options were rejected after reading the code; none was implemented.
+**Fix.** A reload resolves the directory of each running instance, and restarts those that have used another path, as it does for a
+changed `files.directory`. `inheritCredential` reads the path of the last write, so the certificate moves without a quorum.
+
+- An absent target counts as new, unless the used path lies below the first absent element. That directory was only removed or unmounted.
+- The reload waits at most 2 s for the checks. `restoreCredentials` applies a later result within a second.
+- An instance has at most one running check, so further reloads neither wait for a hung volume nor block further threads.
+- A link to another instance's directory does not fail the reload, since a refusal would not restore the link. The agent is unready at once.
+
+**Rejected** after reading the code:
 
 - Releasing the former path in `openDirectory` is insufficient, since a reload causes no write of an unchanged instance.
 - Releasing all paths at each reload lets a second store into a directory while a write to it is still running.
 - Forcing a write at each reload touches every volume, reloads every workload, and leaves swapped paths reserved.
-- The likely fix resolves each unchanged directory at a reload, and restarts the instances whose path differs from the held one.
-  A hung volume would then delay every reload by a timeout, and block one more thread for each of its instances.
-  `inheritCredential` would also have to read the former target, or the instance would have no certificate without a quorum.
+- Comparing only `heldPaths` misses an instance that has not written since its start.
 
-**Tests.** `TestKnownBugReloadIgnoresSwappedLinkTargets` and `TestKnownBugFormerLinkTargetStaysReserved` in `internal/agent`.
+**Cost,** measured with an agent that had 20 of 22 instances on a FUSE volume whose daemon was stopped:
+
+- The first reload took 2.0 s instead of 0.1 s, and the next four at most 0.1 s each, with a constant number of threads.
+- A link that is moved off the volume while its check hangs is applied only once the volume answers, or at a restart of the agent.
+- If it is moved before that, the reload waits `readTimeout` for the former target, for each 32 such instances, as it does for a
+  changed setting. One reload took 12.1 s, and the instance got a new certificate.
+
+**Tests.** `TestReloadFollowsSwappedLinkTargetsWithoutAQuorum`, `TestReloadReleasesTheFormerLinkTarget` and
+`TestPendingLinkCheckBlocksNoReload` in `internal/agent` fail without the check, and without the read of the former target.
+`TestHasNewTarget` covers absent and refused paths. With the real programs and all replicas stopped, both cases kept their certificates, and were renewed afterwards.

@@ -59,8 +59,13 @@ type fileStore struct {
 	hasWriteFailed bool
 	// backupPaths has the copies that writes have made of a user's files, until the caller reports them.
 	backupPaths []string
+
+	// mutex guards the remaining fields, which a reload reads. It is never held during a system call.
+	mutex sync.Mutex
 	// heldPaths has the keys of this store in registry.
 	heldPaths []string
+	// credentialPath, unless "", is the directory of the last successful write, or else of the start's read, without links.
+	credentialPath string
 }
 
 func (r *directoryRegistry) newFileStore(settings *config.Files) *fileStore {
@@ -92,6 +97,7 @@ func (s *fileStore) write(files map[string][]byte) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.settings.Directory, err)
 	}
+	s.setCredentialPath(filepath.Clean(directory.root.Name()))
 	return nil
 }
 
@@ -132,7 +138,9 @@ func (s *fileStore) openDirectory(onAbsent func(parent *os.Root, name string) er
 	}
 	holder, wasHeld := s.registry.stores.LoadOrStore(path, s)
 	if !wasHeld {
+		s.mutex.Lock()
 		s.heldPaths = append(s.heldPaths, path)
+		s.mutex.Unlock()
 	}
 	if holder != s {
 		err = newSharedDirectoryError(s.settings.Directory, path)
@@ -147,6 +155,8 @@ func (s *fileStore) openDirectory(onAbsent func(parent *os.Root, name string) er
 
 // releaseDirectories lets other stores open the directories of s, which must not be used afterwards.
 func (s *fileStore) releaseDirectories() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, path := range s.heldPaths {
 		s.registry.stores.Delete(path)
 	}

@@ -65,6 +65,10 @@ type instance struct {
 	insufficientTrust *trustVersion
 	// lateCredential, unless nil, is what a read of the files has found after readTimeout.
 	lateCredential atomic.Pointer[client.Credential]
+	// isRetargeted says that a reload has found a new target of a link in files.directory.
+	isRetargeted atomic.Bool
+	// pendingLinkCheckCount counts the reloads whose check for isRetargeted has not ended.
+	pendingLinkCheckCount atomic.Int64
 
 	renewalCount, deliveryFailureCount atomic.Int64
 

@@ -104,6 +104,11 @@ func (i *instance) hasSettings(service *config.Service) bool {
 	return i != nil && reflect.DeepEqual(i.service, service)
 }
 
+// needsRestart reports whether i must restart although its settings are unchanged.
+func (i *instance) needsRestart(trust trustVersion) bool {
+	return i.mayRestoreCredential(trust) || i.isRetargeted.Load()
+}
+
 // stopInstances waits at most stopTimeout for running writes. A directory stays reserved until its write
 // returns, so a successor there is unready meanwhile.
 func (a *agent) stopInstances(instances map[schema.InstanceName]*instance) {
@@ -121,10 +126,10 @@ func (a *agent) stopInstances(instances map[schema.InstanceName]*instance) {
 
 // restoreCredentials restarts the instances whose files the client could not verify, once it has
 // a longer epoch chain or a later bundle. Its state file may have been absent, damaged or old.
-// It also restarts those whose files have been read only after readTimeout.
+// It also restarts those whose files have been read only after readTimeout, or whose link check has ended after its reload.
 func (a *agent) restoreCredentials(ctx context.Context) error {
 	instances, trust := a.instanceSet.Load().instances, a.getTrustVersion()
-	if !slices.ContainsFunc(instances, func(i *instance) bool { return i.mayRestoreCredential(trust) }) {
+	if !slices.ContainsFunc(instances, func(i *instance) bool { return i.needsRestart(trust) }) {
 		return nil
 	}
 	services := make([]config.Service, len(instances))
@@ -134,12 +139,12 @@ func (a *agent) restoreCredentials(ctx context.Context) error {
 	return a.applyServices(ctx, services)
 }
 
-// applyServices publishes the set for services. An instance whose settings are unchanged keeps running.
+// applyServices publishes the set for services. An instance whose settings are unchanged keeps running, unless it needs a restart.
 func (a *agent) applyServices(ctx context.Context, services []config.Service) error {
 	previous, trust := a.instanceSet.Load(), a.getTrustVersion()
 	outdated, instances := previous.indexByName(), make([]*instance, len(services))
 	for index := range services {
-		if name := services[index].InstanceName(); outdated[name].hasSettings(&services[index]) && !outdated[name].mayRestoreCredential(trust) {
+		if name := services[index].InstanceName(); outdated[name].hasSettings(&services[index]) && !outdated[name].needsRestart(trust) {
 			instances[index] = outdated[name]
 			delete(outdated, name)
 		}

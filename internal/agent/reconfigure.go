@@ -55,6 +55,7 @@ func (a *agent) followConfigSource(ctx context.Context) error {
 			a.configSource.OnAccept(host)
 		}
 		a.staleOverride.setEndTime(host.Agent.ServeStaleUntil, a.logger)
+		a.markRetargetedInstances()
 		if err := a.applyServices(ctx, host.Services); err != nil {
 			return err
 		}

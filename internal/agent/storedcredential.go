@@ -3,10 +3,12 @@ package agent
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/lomafreight/septet/client"
@@ -49,6 +51,8 @@ func (a *agent) getTrustVersion() (version trustVersion) {
 // storedFiles is what a start finds in one directory.
 type storedFiles struct {
 	device deviceID
+	// resolvedPath has no links. It is "" if the directory cannot be opened.
+	resolvedPath string
 	// certificate is set without a credential if it has expired, or if it does not verify.
 	certificate certificateSummary
 	credential  *client.Credential
@@ -61,6 +65,9 @@ func (i *instance) inheritCredential(predecessor *instance) {
 	}
 	// Memory is read first, since a credential leaves it only once it is in the files.
 	inherited := cmp.Or(predecessor.getSnapshot().credential, predecessor.identity.Credential(), predecessor.getLateCredential())
+	if inherited == nil && predecessor.isRetargeted.Load() {
+		inherited = i.readStoredFiles(predecessor.delivery.store.getCredentialPath()).credential
+	}
 	if previous := predecessor.getDirectory(); inherited == nil && previous != i.getDirectory() {
 		inherited = i.readStoredFiles(previous).credential
 	}
@@ -74,6 +81,7 @@ func (i *instance) restoreCredential(ctx context.Context, predecessor *instance)
 	stored := i.readStoredFiles(directory)
 	if i.service.Files != nil {
 		i.delivery = newDelivery(ctx, i, stored.device)
+		i.delivery.store.setCredentialPath(stored.resolvedPath)
 	}
 	switch {
 	case inherited != nil && (stored.credential == nil || inherited.Receipt.Index > stored.certificate.index):
@@ -131,7 +139,11 @@ func (i *instance) readStoredFiles(directory string) storedFiles {
 	}
 	stored, err := callWithTimeout(readTimeout, func() (stored storedFiles) {
 		stored.device = i.agent.findDeviceID(directory)
-		if leaf, err := readDirectory(directory, credentials.ReadUnverifiedCertificate); err == nil {
+		leaf, err := readDirectory(directory, func(root *os.Root) (*x509.Certificate, error) {
+			stored.resolvedPath = filepath.Clean(root.Name())
+			return credentials.ReadUnverifiedCertificate(root)
+		})
+		if err == nil {
 			stored.certificate = certificateSummary{leaf.SerialNumber.Int64(), leaf.NotBefore, leaf.NotAfter}
 		}
 		if i.isReplacedUnread(stored.certificate) {
