@@ -51,11 +51,16 @@ func checkSigningKeys(chain *verify.Chain, terms *schema.RecoveryTerms, head *sc
 	if len(rotated) == 0 {
 		return nil
 	}
+	if !slices.EqualFunc(resumed.Members, latest.Members, func(a, b schema.Member) bool { return a.ID == b.ID }) {
+		return fmt.Errorf("the members have changed after size %d, which has erased the key shares of that log; restore a later log; "+
+			"if no member or mirror has one, the cluster needs a new genesis", head.Size)
+	}
 	formatFlag := func(names []string) string {
 		return "--abandon " + strings.Join(slices.Concat(terms.Abandoned, names), ",")
 	}
+	canSkipEpochs := state.CanSkipEpochs(&head.Seal, resumed, latest)
 	switch {
-	case !state.CanSkipEpochs(&head.Seal, resumed, latest):
+	case !canSkipEpochs:
 	case len(blocking) > spareCount:
 		remedies = append(remedies, fmt.Sprintf("update the mirror, restore the data directories of %s from it, and use --accept-loss", strings.Join(blocking, ",")))
 	case len(blocking) > 0:
@@ -68,6 +73,9 @@ func checkSigningKeys(chain *verify.Chain, terms *schema.RecoveryTerms, head *sc
 	}
 	if len(remedies) == 0 {
 		remedies = append(remedies, "the other participants are no quorum, so restore a later log")
+		if !canSkipEpochs {
+			remedies[0] += fmt.Sprintf("; if none exists and fewer than %d members still have their keys of epoch %d, the cluster needs a new genesis", latest.Quorum(), resumed.Epoch)
+		}
 	}
 	return fmt.Errorf("the signing key of %s came into force after size %d; %s", strings.Join(rotated, ","), head.Size, strings.Join(remedies, "; or "))
 }

@@ -47,3 +47,41 @@ func TestRecoveryAdvisesAbandoningTheSurvivorThatPreventsASkip(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryNamesANewGenesisOnlyIfNoFlagCanHelp(t *testing.T) {
+	rotateKeys := func(rotationCount schema.MemberID) func(*verifytest.Log) {
+		return func(log *verifytest.Log) {
+			for index := range rotationCount {
+				log.RotateKey(index + 1)
+			}
+		}
+	}
+	replaceMember := func(log *verifytest.Log) {
+		log.EndEpoch(func(next *schema.Membership) {
+			next.Members[6].ID, next.Members[6].SigningKey = 8, schema.PublicKeyOf(verifytest.DeriveKey("added member"))
+		})
+	}
+	for name, test := range map[string]struct {
+		stateVersion      uint16
+		endEpochs         func(*verifytest.Log)
+		expectsNewGenesis bool
+	}{
+		"two rotations under version 2":   {2, rotateKeys(2), false},
+		"three rotations under version 2": {2, rotateKeys(3), true},
+		"three rotations under version 3": {3, rotateKeys(3), false},
+		"replaced member":                 {3, replaceMember, true},
+	} {
+		log := verifytest.NewLog(7)
+		held := log.Chain.Latest()
+		test.endEpochs(log)
+		var statuses []client.MemberStatus
+		for _, member := range log.Chain.Latest().Members {
+			statuses = append(statuses, client.MemberStatus{Member: member, Status: &client.Status{Epoch: log.Chain.Epoch()}})
+		}
+		head := &schema.Head{Seal: schema.Seal{StateVersion: test.stateVersion}}
+		message := fmt.Sprint(checkSigningKeys(log.Chain, new(schema.RecoveryTerms), head, held, statuses))
+		if strings.Contains(message, "new genesis") != test.expectsNewGenesis || strings.Contains(message, "use --") == test.expectsNewGenesis {
+			t.Errorf("%s: the error is %q, expected it to name a new genesis instead of a flag: %t", name, message, test.expectsNewGenesis)
+		}
+	}
+}

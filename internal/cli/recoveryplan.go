@@ -178,14 +178,18 @@ func classifyMembers(statuses []client.MemberStatus, abandoned []string, members
 	}
 	// A liar can spread a recovery after the learners' volumes have returned. Only a later one releases its survivors.
 	isSuperseding := slices.ContainsFunc(statuses, func(s client.MemberStatus) bool { return s.Status != nil && s.Status.HasPendingRecovery })
-	switch {
-	case len(participants) == len(unreachable):
+	lostKeysAdvice := fmt.Sprintf("if fewer than %d members still have their key directories, the cluster needs a new genesis", membership.Quorum())
+	switch reachableCount := len(participants) - len(unreachable); {
+	case reachableCount == 0:
 		return nil, nil, &exitError{exitUnavailable, fmt.Errorf("no member is reachable under its key of epoch %d; start them, "+
-			"and if they were restored from a log that precedes their key rotations, restore a later one\n%w", membership.Epoch, errors.Join(failures...))}
+			"and if they were restored from a log that precedes their key rotations, restore a later one; %s\n%w", membership.Epoch, lostKeysAdvice, errors.Join(failures...))}
 	case len(learners) == 0 && !isSuperseding:
 		return nil, nil, errors.New("no reachable member has lost its data, so there is nothing to recover")
 	case len(terms.Survivors) >= membership.Quorum() && !isSuperseding:
 		return nil, nil, fmt.Errorf("%d members have their data, which is a quorum, so %s can rejoin without a recovery", len(terms.Survivors), strings.Join(learners, ", "))
+	case len(unreachable) > 0 && reachableCount < membership.Quorum():
+		return nil, nil, &exitError{exitUnavailable, fmt.Errorf("%d participants are reachable, expected a quorum of %d, so --abandon cannot help; start %s; %s\n%w",
+			reachableCount, membership.Quorum(), strings.Join(unreachable, ","), lostKeysAdvice, errors.Join(failures...))}
 	case len(unreachable) > 0:
 		return nil, nil, &exitError{exitUnavailable, fmt.Errorf("unreachable members may hold the only copy of committed entries; start them, "+
 			"or give up their data with --abandon %s\n%w", strings.Join(unreachable, ","), errors.Join(failures...))}

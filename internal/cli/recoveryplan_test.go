@@ -174,3 +174,21 @@ func TestLostSizeCoversWhatAQuorumOfLearnersHasHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryAdvisesAbandoningUnreachableMembersOnlyIfAQuorumRemains(t *testing.T) {
+	membership := verifytest.NewLog(7).Chain.Latest()
+	for unreachableCount, expectsNewGenesis := range map[int]bool{2: false, 3: true, 7: true} {
+		var statuses []client.MemberStatus
+		for index, member := range membership.Members {
+			status := client.MemberStatus{Member: member, Err: errors.New("connection refused")}
+			if index >= unreachableCount {
+				status.Status, status.Err = &client.Status{LearnerMark: &schema.Hash{byte(index)}}, nil
+			}
+			statuses = append(statuses, status)
+		}
+		_, _, err := classifyMembers(statuses, nil, membership)
+		if message := fmt.Sprint(err); strings.Contains(message, "new genesis") != expectsNewGenesis || strings.Contains(message, "--abandon r1") == expectsNewGenesis {
+			t.Errorf("with %d unreachable members the error is %q, expected it to name a new genesis instead of a flag: %t", unreachableCount, message, expectsNewGenesis)
+		}
+	}
+}

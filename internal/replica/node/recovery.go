@@ -169,7 +169,7 @@ func (a *adminRecovery) acceptRecovery(request *schema.Recovery) *schema.Refusal
 	}
 	if mustTruncate && a.mayHaveResharedAfter(request.Terms.Head) || hasErasedShares && !isRestorable {
 		return schema.Refuse(schema.Conflict, "a resharing after size %d has erased the key shares of %s, so the recovered cluster could not sign; "+
-			"restore a later log unless a member holds one, and recover again without --accept-loss", request.Tree.Size, a.Name)
+			"restore a later log unless a member holds one, and recover again without --accept-loss; if none exists, the cluster needs a new genesis", request.Tree.Size, a.Name)
 	}
 	if a.store.Contains(request) {
 		return nil
