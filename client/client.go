@@ -171,7 +171,10 @@ const closeSaveTimeout = 15 * time.Second
 
 // Close ends all calls, closes the connections and writes the state file.
 // It waits at most 15 seconds for its writes, which then continue in the background.
-func (c *Client) Close() {
+func (c *Client) Close() { c.closeWithTimeout() }
+
+// closeWithTimeout is Close. The result is closed when the writes have ended.
+func (c *Client) closeWithTimeout() <-chan struct{} {
 	c.mutex.Lock()
 	c.cancel()
 	c.mutex.Unlock()
@@ -187,6 +190,7 @@ func (c *Client) Close() {
 	case <-time.After(closeSaveTimeout):
 		c.config.Logger.Warn("a write of the state file or the relay file is still running", "file", c.config.StateFile, "timeout", closeSaveTimeout)
 	}
+	return saved
 }
 
 // Chain returns the epoch chain that the client has verified so far. It is nil before the first

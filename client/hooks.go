@@ -29,6 +29,12 @@ func init() {
 		_ = client.(*Client).revocations.watchState(ctx, func(*RevocationList) { callback() }) // The error is that of ctx.
 	}
 	clienthook.IsHostKeyDenied = func(ctx context.Context, client any) bool { return client.(*Client).isHostKeyDenied(ctx) }
+	clienthook.CloseAndWait = func(ctx context.Context, client any) {
+		select {
+		case <-client.(*Client).closeWithTimeout():
+		case <-ctx.Done():
+		}
+	}
 	clienthook.CopyRelays = func(client, source any) {
 		client.(*Client).relays.remembered.Store(source.(*Client).relays.remembered.Load())
 	}

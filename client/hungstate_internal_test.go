@@ -1,11 +1,13 @@
 package client
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/verify"
@@ -86,6 +88,34 @@ func TestCloseWaitsForASlowWriteAndNotForAHungOne(t *testing.T) {
 			if stored := c.relays.loadAddresses(); !slices.Equal(stored, relays) {
 				t.Errorf("the relay file has %v, expected %v", stored, relays)
 			}
+		})
+	}
+}
+
+// The test holds saveMutex, as a write to a slow volume would.
+func TestCloseOfACommandWaitsForAWriteUntilItsContextEnds(t *testing.T) {
+	t.Parallel()
+	for name, isCancelled := range map[string]bool{"running": false, "cancelled": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			log, path := verifytest.NewLog(4), filepath.Join(t.TempDir(), "state")
+			log.RotateKey(1)
+			head := log.Commit()
+			c := testutil.Must(New(Config{GenesisHash: log.Chain.GenesisHash(), Chain: log.Chain, StateFile: path}))
+			c.trust.mutex.Lock()
+			c.trust.head = head // observeHead would save it.
+			c.trust.mutex.Unlock()
+			c.trust.saveMutex.Lock()
+			if isCancelled {
+				ctx, cancel := context.WithCancel(t.Context())
+				cancel()
+				clienthook.CloseAndWait(ctx, c)
+				c.trust.saveMutex.Unlock()
+			} else {
+				time.AfterFunc(closeSaveTimeout+time.Second, c.trust.saveMutex.Unlock)
+			}
+			clienthook.CloseAndWait(t.Context(), c)
+			expectStateFile(t, log, path)
 		})
 	}
 }

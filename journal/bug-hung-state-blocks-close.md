@@ -11,7 +11,7 @@
 **Options that lost on paper.** The 5 s of `saveWithTimeout` would lose the last save on a slow disk, and a queued save may have used
 them up already. With 30 s, systemd would send SIGKILL first. A timeout for all background tasks would hide a task that ignores `Close`.
 
-**Cost.** A program that exits after `Close` loses a save that takes over 15 s, and keeps the previous file.
+**Cost.** A program that exits after `Close` loses a save that takes over 15 s, and keeps the previous file. [Commands wait longer](bug-command-exits-before-state-file.md).
 A write that the kernel cannot interrupt, as under `fsfreeze`, should still delay the exit of the process. That was not tested.
 
 **Test.** `TestCloseWaitsForASlowWriteAndNotForAHungOne` in `client`.

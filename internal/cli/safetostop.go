@@ -11,6 +11,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/cli/doctor"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 )
@@ -34,7 +35,7 @@ func newSafeToStopCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			defer cluster.Close()
+			defer clienthook.CloseAndWait(command.Context(), cluster)
 			if len(stopping) == 0 && ownName == "" {
 				return invalidInputf("name the member to stop, or give its replica.toml as --config")
 			} else if len(stopping) == 0 {

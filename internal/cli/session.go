@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 )
@@ -70,7 +71,7 @@ func runSession(command *cobra.Command, host *config.Host, key ed25519.PrivateKe
 	s := &session{Client: cluster, command: command, host: host, timeout: time.Duration(*command.Flag("timeout").Value.(*durationValue))}
 	ctx, cancel := s.startTimeout()
 	defer cancel()
-	defer cluster.Close()
+	defer clienthook.CloseAndWait(command.Context(), cluster)
 	return run(ctx, s)
 }
 
