@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -74,6 +75,35 @@ func TestClientRepairsAChainDespiteClockSkew(t *testing.T) {
 				expected = log.Chain
 			})
 			requireChainRepair(ctx, t, cluster, record, mixed, expected.LinksFrom(0))
+		})
+	}
+}
+
+// An expected failure: the client should also replace the dropped link if a leader has backdated the recovered ones, but
+// a relay supplies no consistency proof. See journal/bug-clock-skew-blocks-chain-repair.md.
+func TestKnownBugBackdatedLinksKeepAClientOfARelayOnADroppedLink(t *testing.T) {
+	for name, isBackdated := range map[string]bool{"correct leader": false, "backdating leader": true} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cluster := startCluster(t)
+			var record *schema.RecoveryRecord
+			var mixed *verify.Chain
+			cluster.EditLog(func(log *verifytest.Log) {
+				dropped, recoveryTime := log.Fork(), log.Time+2000
+				dropped.RotateKey(2)
+				record = log.RecoverAtTime(recoveryTime, 0, 3, 4, 5, 6, 7)
+				if !isBackdated {
+					log.Time = recoveryTime + 1
+				}
+				mixed = testutil.Must(dropped.Chain.Extend([]schema.EpochLink{rotateKeyForBothBranches(log, 3), log.RotateKey(4), log.RotateKey(5)}))
+			})
+			c := newClient(t, cluster, func(config *client.Config) { config.Chain = mixed })
+			err := c.RepairChainFromRelay(ctx, cluster.Impersonate(nil), record)
+			_, isProofMissing := errors.AsType[*verify.MissingProofError](err)
+			if isDropped := c.Chain().IsDroppedBy(record); !isBackdated && isDropped {
+				t.Errorf("the repair returned %v, expected it to replace the dropped link", err)
+			} else if isBackdated && (!isDropped || !isProofMissing) {
+				t.Errorf("the repair returned %v and no missing proof, so the bug is fixed: invert this test, and remove the known issue", err)
+			}
 		})
 	}
 }

@@ -65,3 +65,24 @@ func TestEnrollAcrossARecoveryChecksTheRecoveredLog(t *testing.T) {
 		})
 	}
 }
+
+// An expected failure: the recovered log has the token, so Enroll should succeed. See journal/bug-restore-join-reports-false-conflict.md.
+func TestKnownBugEnrollReportsAConflictWhileTheLogStallsAtTheDroppedSize(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	var dropped *verifytest.Log
+	var token *client.Token
+	cluster.EditLog(func(log *verifytest.Log) {
+		dropped, token = log.Fork(), client.NewToken(client.GenerateSigningKey(), log.Chain, log.Head.Tree)
+		log.Append(&schema.PaddingEntry{})
+		log.Commit()
+		commitBatches(dropped, int(log.Size()-dropped.Size())+1) // EditLog adds a batch.
+	})
+	c := newClient(t, cluster, func(config *client.Config) { config.Chain, config.Head = dropped.Chain, dropped.Head })
+	if _, err := c.Enroll(ctx, token, "host"); !client.IsRejected(err, schema.Conflict) {
+		t.Fatalf("Enroll returned %v and no conflict, so the bug is fixed: invert this test, and remove the known issue", err)
+	}
+	cluster.EditLog(func(*verifytest.Log) {})
+	if _, err := c.Enroll(ctx, token, "host"); err != nil {
+		t.Errorf("Enroll returned %v after the log has grown, expected no error", err)
+	}
+}

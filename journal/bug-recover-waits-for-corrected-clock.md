@@ -16,6 +16,7 @@ It skips the last wait if a known head dates the recovery beyond that limit, sin
 | Skip the first wait too if `peak_seal_time` exceeds the limit | That time never decreases, so an old excursion can hide a dropped seal with a small lead. |
 
 **Cost.** With a raised `max_clock_skew`, the date no longer separates the branches if a dropped seal is over a minute ahead or the next leader is
-over 30 s behind. 17dd522 separated them in neither case. The known issue on entries that are dated ahead covers both.
+over 30 s behind. 17dd522 separated them in neither case. The known issue on entries that are dated ahead covers both,
+and `cli.KnownBugRecoveryTimeIgnoresOffsetsWithinARaisedMaxClockSkew` shows them.
 
 **Test.** `cli.RaisedMaxClockSkewDoesNotProlongARecovery`, which waited for 50 minutes without the fix. The tester's script recovers without a wait.

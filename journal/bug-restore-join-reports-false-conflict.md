@@ -10,7 +10,10 @@
 The record exists only once the recovered epoch has ended, so after a conflict the check also waits up to 2 s for a larger head, and repeats once if the head has changed.
 A later join would check that head too. Repeating until the head is stable was rejected, since a true conflict would never end on a busy cluster.
 
-**Cost.** A true conflict is reported up to 2 s later. A false one remains possible if the recovered log stalls for those 2 s at exactly the dropped size, before the record exists.
+**Cost.** A true conflict is reported up to 2 s later.
+
+**Still open.** A false one remains if the recovered log stalls for those 2 s at exactly the dropped size, before the record exists
+(`client.KnownBugEnrollReportsAConflictWhileTheLogStallsAtTheDroppedSize`). Without the record, the client cannot tell which of two heads of one size was dropped.
 
 **Other commands.** `cert verify`, `cert issue`, `name deregister` and `crl` gave the right result when they waited for the same kind of recovery.
 

@@ -1,4 +1,4 @@
-# A recovery makes workloads trust a retired root again (open under state version 2)
+# A recovery makes workloads trust a retired root again (open under state version 2, and briefly under 3)
 
 Found by an independent tester of root rotations. One member was down during `root retire`, and all seven then accepted
 `recover --accept-loss` to an earlier mirror. The root returned to `bundle.pem`, and OpenSSL accepted its certificates again.
@@ -15,9 +15,13 @@ Found by an independent tester of root rotations. One member was down during `ro
 the member submits a ReportLostRetirement, and f+1 equal reports end the rotation. A quorum has the mark, so f+1 correct members do. The report names
 the new root's key, since both branches may use one root ID. It also covers a cancelled rotation, and a mirror from before the activation.
 
-The reports follow the batch that closes the loss, whose bundle still has the root. So a member with the mark does not serve until its report has committed,
-and any five correct serving members include three reports. By reading only: a member that lacks the mark or lies can serve that bundle in the batches before the third report.
+The reports follow the batch that closes the loss, whose bundle still has the root. So a member with the mark admits no request until its report has committed.
 
 **Still open.** State version 2 has no such operation, and its rules are fixed. Only the refusal above would work there.
 
-**Tests.** `sim.RecoveryRepeatsADroppedRetirement`, `state.LostRetirementIsRepeatedOnceACorrectMemberReportsIt`, and the expected failure `sim.KnownBugVersion2RecoveryTrustsARetiredRoot`.
+Under version 3, members serve the bundle with the root until the one after the third report is signed, for 0.4 s in the simulator. The first guess was that only a member
+that lacks the mark or lies does so. All seven did, since `RevocationCache.ServeQuery` requires only that a member votes. A refusal there was not built:
+it would also have to cover the time before the loss is recorded, and would withhold the CRL for as long as a recovery stalls.
+
+**Tests.** `sim.RecoveryRepeatsADroppedRetirement`, `state.LostRetirementIsRepeatedOnceACorrectMemberReportsIt`, and the expected failures `sim.KnownBugVersion2RecoveryTrustsARetiredRoot`
+and `sim.KnownBugMembersServeARetiredRootUntilTheThirdReport`.

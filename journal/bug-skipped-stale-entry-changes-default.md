@@ -13,7 +13,9 @@ If the write fails, a file with a stale entry is removed.
 **Options that lost.** A write at shutdown alone misses SIGKILL. Removing the entry in `acceptCredential` misses rejections.
 
 **Cost.** If the disk hangs, the callers of an instance wait for up to 2 s after it enters or leaves the list, and so does a shutdown.
-The file is still stale if the agent then ends, or if its directory is read-only.
+
+**Still open.** The file is stale if the agent then ends, or if its directory is read-only (`agent.KnownBugUnsavedListChangesTheDefaultSVIDAfterARestart`).
+Withholding the response until the write succeeds was not built, since a failed disk would then stop the Workload API.
 
 **Tests.** `TestChangeOfTheDefaultSVIDIsStoredBeforeTheResponse`, `TestRejectionIsStoredAtShutdown`, `TestUnfinishedSaveDoesNotBlockTheWorkloadAPI`
 and `TestFailedSaveRemovesOnlyAFileWithAStaleEntry` in `internal/agent`.

@@ -10,7 +10,9 @@ certificate of `api` on about half of 12 hosts. The agent is unready, and `septe
 **Wrong guess.** Restarts with valid stored certificates did not show it.
 
 **Fix.** A store does not take a free directory whose certificate names another instance, if the configured directory
-of that instance resolves to the same path. Without such a certificate the first writer still gets it.
+of that instance resolves to the same path.
+
+**Still open.** Without such a certificate the first writer gets it (`agent.KnownBugSharedDirectoryWithoutACertificateGoesToTheFirstWriter`).
 
 **Option that lost.** A reservation during each instance's start would race with the writes of instances that have already started,
 and would miss a volume that is mounted later.

@@ -120,3 +120,26 @@ func TestFailedSaveRemovesOnlyAFileWithAStaleEntry(t *testing.T) {
 		t.Errorf("%s lists %s after its removal", skippedFileName, names[0])
 	}
 }
+
+// An expected failure: the caller's default has been web, so it should not be ledger after the restart. The closed saveTask stands
+// for a hung or read-only state directory. See journal/bug-skipped-stale-entry-changes-default.md.
+func TestKnownBugUnsavedListChangesTheDefaultSVIDAfterARestart(t *testing.T) {
+	f := newWorkloadFixture(t)
+	first, second := f.storeRevokedDefault()
+	first.Files = nil
+	f.refuseSubmissions(schema.Unauthorized)
+	f.startAgent(first, second)
+	f.waitForSkippedFile("web", true)
+	f.agent.skipped.saveTask.Close()
+	f.agent.skipped.path = "" // The shutdown cannot write either.
+	f.setOutage(false)
+	f.waitForHints("web/a", "ledger/a")
+	f.stopAgent()
+
+	f.refuseSubmissions(schema.Unavailable)
+	f.startAgent(first, second)
+	if !f.agent.skipped.initial[first.InstanceName()] {
+		t.Fatal("the restarted agent awaits the first instance, so the bug is fixed: invert this test, and remove the known issue")
+	}
+	f.waitForHints("ledger/a")
+}

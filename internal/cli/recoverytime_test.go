@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
@@ -104,6 +105,27 @@ func TestCancellationEndsTheWaitForTheClocks(t *testing.T) {
 		fixture := clockFixture{sealOffsets: [7]int{20, 20, 20}}
 		if _, err := buildDatedRecovery(ctx, io.Discard, fixture.newPlanBuilder()); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("error is %v, expected %v", err, context.DeadlineExceeded)
+		}
+	})
+}
+
+// An expected failure: both offsets are within max_clock_skew, so the recovery's time should separate the branches. The known bugs
+// in package verify and client show the effect on a chain. See journal/bug-recover-waits-for-corrected-clock.md.
+func TestKnownBugRecoveryTimeIgnoresOffsetsWithinARaisedMaxClockSkew(t *testing.T) {
+	const bugIsFixed = "so the bug is fixed: invert this test, and remove the known issue"
+	buildPlans := func(t *testing.T, fixture clockFixture) (recoveryTime schema.Timestamp, next *recoveryPlan) {
+		fixture.maxClockSkew = 2 * time.Minute
+		buildPlan := fixture.newPlanBuilder()
+		return testutil.Must(buildDatedRecovery(t.Context(), io.Discard, buildPlan)).Terms.Time, testutil.Must(buildPlan())
+	}
+	synctest.Test(t, func(t *testing.T) {
+		recoveryTime, next := buildPlans(t, clockFixture{clockOffsets: [7]int{-31}})
+		if schema.TimestampOf(next.statuses[0].Status.WallTime) > recoveryTime {
+			t.Error("the member that is 31 s behind would date its links after the recovery,", bugIsFixed)
+		}
+		recoveryTime, next = buildPlans(t, clockFixture{sealOffsets: [7]int{61, 61, 61}})
+		if schema.TimestampOf(next.statuses[0].Status.PeakSealTime) <= recoveryTime {
+			t.Error("the recovery is dated after the dropped seal that was 61 s ahead,", bugIsFixed)
 		}
 	})
 }

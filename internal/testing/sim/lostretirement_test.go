@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -80,5 +81,40 @@ func TestKnownBugVersion2RecoveryTrustsARetiredRoot(t *testing.T) {
 	waitForMargin(t, cluster, 2)
 	if !cluster.Replicas[0].Node.CommittedView().IsRootTrusted(0) {
 		t.Errorf("root 0 is not trusted, %s", bugIsFixed)
+	}
+}
+
+// countBundlesWithFirstRoot asks each member for the latest bundle, as a new client does, and counts the replies that trust root 0.
+func countBundlesWithFirstRoot(t *testing.T, cluster *Cluster) (bundleCount int) {
+	t.Helper()
+	replyCount := 0
+	for _, replica := range cluster.Replicas {
+		session := replica.Node.NewSession(schema.PublicKey{1}, func(frame protocol.Frame) {
+			replyCount++
+			if reply, isList := frame.Message.(*protocol.Committed); isList {
+				bundle, err := replica.Node.Chain().VerifyBundle([]byte(reply.Publication.Bundle), &reply.Receipt)
+				require(t, err)
+				if !bundle.IsRetired(0) {
+					bundleCount++
+				}
+			}
+		})
+		// A query without any field would get only the CRL of root 0.
+		session.Handle(protocol.Frame{CallID: 1, Message: &protocol.GetRevocationList{Query: protocol.RevocationListQuery{BundleHash: schema.Hash{1}}}})
+	}
+	require(t, cluster.RunUntil(time.Minute, "each member has replied", func() bool { return replyCount == len(cluster.Replicas) }))
+	return bundleCount
+}
+
+// An expected failure: no quorum should confirm a bundle with root 0. See journal/bug-roots-recovery-trusts-retired-root.md.
+func TestKnownBugMembersServeARetiredRootUntilTheThirdReport(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, 3)
+	dropRetirement(t, workload, 0)
+	if bundleCount := countBundlesWithFirstRoot(t, cluster); bundleCount < cluster.Replicas[0].Node.Chain().Latest().Quorum() {
+		t.Errorf("only %d members serve a bundle with root 0, %s", bundleCount, bugIsFixed)
+	}
+	waitForMargin(t, cluster, 2)
+	if bundleCount := countBundlesWithFirstRoot(t, cluster); bundleCount > 0 {
+		t.Errorf("%d members serve a bundle with root 0 after the reports, expected none", bundleCount)
 	}
 }
