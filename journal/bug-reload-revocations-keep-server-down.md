@@ -8,6 +8,11 @@ At 17dd522 it answered 83 of 150.
 **Cause.** [The fix for late CRLs](bug-crl-delivery-delay.md) shortened the pause between writes from 5 s to 1 s, and starts it at the write
 instead of the end of the reload. A command that takes over 1 s is therefore repeated without a pause.
 
-**Fix.** None yet.
+**Fix.** After a `reload_command` has succeeded, the next write waits 5 s, or a tenth of a shorter certificate lifetime, as at 17dd522.
+Instances with a signal or without a reload keep the pause of 1 s.
 
-**Test.** `test/knownbugs/reload-revocations-keep-server-down.py`.
+**Option that lost.** A pause as long as the command took. `systemctl restart` of a simple unit returns before the server listens.
+
+**Cost.** A second CRL reaches the files of such an instance as late as at 17dd522.
+
+**Test.** `agent.TestRevocationsLeaveAPauseAfterAReloadCommand`.

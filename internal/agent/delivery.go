@@ -28,6 +28,9 @@ const (
 	expiredCertificateDelay = 30 * time.Second
 	// minWriteInterval separates two writes, which bounds the reloads and the retained generations.
 	minWriteInterval = time.Second
+	// reloadCommandPause separates the end of reload_command from the next write, so that a server that it restarts
+	// serves between revocations. A tenth of the certificate lifetime applies if that is shorter.
+	reloadCommandPause = 5 * time.Second
 	// writeMargin is how long before the expiry of the written certificate its successor stops waiting.
 	writeMargin = time.Second
 	// maxWriteDelay is how long the files may lack a certificate or a CRL before the instance is unready.
@@ -98,7 +101,7 @@ func (d *delivery) recordProgress() {
 	}
 }
 
-// computeDelay returns how long current should wait for a newer snapshot or for the end of minWriteInterval.
+// computeDelay returns how long current should wait for a newer snapshot or for nextWriteTime.
 func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 	if d.isWritten(current) {
 		return 0 // only the reload is pending
@@ -163,6 +166,10 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 		d.recordProgress()
 		if d.isReloadPending {
 			err = reloadWorkload(ctx, i.service.Files, &d.signal)
+			if err == nil && len(i.service.Files.ReloadCommand) > 0 {
+				lifetime := current.certificate.notAfter.Sub(current.certificate.notBefore)
+				d.nextWriteTime = time.Now().Add(max(minWriteInterval, min(reloadCommandPause, lifetime/10)))
+			}
 		} else if retryErr := d.signal.sendSignal(i.service.Files, true); retryErr != nil {
 			i.getLogger().Warn("cannot repeat the reload signal", "error", retryErr)
 		}
