@@ -6,6 +6,6 @@
 
 **Cause.** `RefuseLeadingZeros` does not match a `Func` flag.
 
-**Fix.** None yet.
+**Fix.** The flag uses `config.ParseIndex`, as the other indexes do. No other `Func` flag of `septet` takes a bare decimal number.
 
-**Test.** `test/knownbugs/audit-accepts-leading-zero.py`.
+**Test.** `cli.TestNoNumberIsReadAsOctal`.

@@ -6,6 +6,7 @@
 
 **Cause.** `checkDisk` takes a dangling link for a directory that the replica will create, and checks its parent.
 
-**Fix.** None yet.
+**Fix.** The search for an existing parent stops at a dangling link, which then fails the check. A `files.directory` is exempt,
+since the agent creates the target of a link there.
 
-**Test.** `test/knownbugs/doctor-ignores-dangling-data-link.py`.
+**Test.** `doctor.TestDanglingLinkIsNotWritable`.

@@ -6,6 +6,6 @@
 
 **Cause.** `readState` reads the key file a second time.
 
-**Fix.** None yet.
+**Fix.** `signingFlags` keeps the first key for every later session of the command.
 
-**Test.** `test/knownbugs/revoke-piped-key-skips-tokens.py`.
+**Test.** `operations.TestOperatorListsAndRemovesWhatHostsHold`.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,7 +69,7 @@ func newAuditCommand() *cobra.Command {
 	flags.StringArrayVar(&settings.HeadPaths, "head", nil, "a checkpoint, a receipt or a directory of them, whose `path` is read at each pass (repeatable)")
 	flags.StringArrayVar(&settings.WatchedServices, "watch", nil, "alert on certificates and registrations for a service or a `pattern` such as 'billing-*' (repeatable)")
 	flags.Func("accept-gap", "continue from a snapshot, and leave the pruned entries before this `index` unchecked", func(text string) (err error) {
-		settings.AcceptedGapEnd, err = strconv.ParseInt(text, 10, 64)
+		settings.AcceptedGapEnd, err = config.ParseIndex(text)
 		return err
 	})
 	addSkipMembersFlag(command, &settings.SkipMembers)

@@ -33,6 +33,8 @@ type signingFlags struct {
 	validity    time.Duration
 	// rebuildsIfSuperseded is for an operation that is checked against the state, and copies none of it.
 	rebuildsIfSuperseded bool
+	// authorKey is the first key once it has been read, since its file may be a pipe.
+	authorKey ed25519.PrivateKey
 }
 
 // newSigningCommand completes command as a session command that signs with the keys of signing.
@@ -42,6 +44,7 @@ func newSigningCommand(command *cobra.Command, signing *signingFlags, run func(c
 	loadAuthorKey := func(host *config.Host) (author ed25519.PrivateKey, err error) {
 		switch keys, err = loadPrivateKeys(signing.listKeyPaths(host)); {
 		case len(keys) > 0:
+			signing.authorKey = keys[0]
 			return keys[0], nil
 		case err == nil && signing.requestPath == "":
 			return nil, errors.New("no signing key is configured: give --admin-key, or see --help for the alternatives")

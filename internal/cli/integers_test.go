@@ -18,5 +18,6 @@ func TestNoNumberIsReadAsOctal(t *testing.T) {
 	startClusterWithHost(t)
 	runCommandLine(t, "token create web --uses 010", exitInvalidInput, "leading zeros")
 	runCommandLine(t, "cert revoke web --instance a --index 076", exitInvalidInput, "ambiguous")
+	runCommandLine(t, "audit --once --accept-gap 010 --log .", exitInvalidInput, "ambiguous")
 	runCommandLine(t, "log get 0259 --log .", exitInvalidInput, "serial=0259")
 }

@@ -120,11 +120,12 @@ func readState(command *cobra.Command, signing *signingFlags, run func(*state.Re
 	if len(paths) == 0 {
 		return invalidInputf("reading the state needs --operator-key or --admin-key, or operator_key or admin_keys in the configuration")
 	}
-	key, err := config.LoadPrivateKey(paths[0])
-	if err != nil {
-		return invalidInput(err)
+	if signing.authorKey == nil {
+		if signing.authorKey, err = config.LoadPrivateKey(paths[0]); err != nil {
+			return invalidInput(err)
+		}
 	}
-	return runSession(command, host, key, func(ctx context.Context, s *session) error {
+	return runSession(command, host, signing.authorKey, func(ctx context.Context, s *session) error {
 		reader, err := s.openStateReader(ctx)
 		if err != nil {
 			return err

@@ -81,6 +81,9 @@ func TestOperatorListsAndRemovesWhatHostsHold(t *testing.T) {
 	if harness.ReadFile(t, keyPath) == oldKey {
 		t.Fatal("the host has joined again with its revoked key")
 	}
+	// A pipe can be read only once, and both the revocation and the check of the tokens need the first key.
+	harness.Run(t, "bash", "-c", `"$0" host revoke b2 --keep-token --config "$1" --admin-key <(cat "$2") --admin-key "$3"`,
+		cluster.Executable, cluster.HostConfigPath(), cluster.AdminKeyPath(1), cluster.AdminKeyPath(2)).Expect(0, "septet token revoke")
 
 	cluster.KillReplicas(1, 2, 3)
 	run("host", "list", "--timeout", "2s").Expect(4)

@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -154,6 +156,18 @@ func TestImpairedMembersAreReported(t *testing.T) {
 func TestPlacement(t *testing.T) {
 	requireFindings(t, func(r *Report) { r.checkPlacement(newObservation("aabbccd").Membership) }, "ok")
 	requireFindings(t, func(r *Report) { r.checkPlacement(newObservation("aaabbcc").Membership) }, "warning loss of a leaves 4 members")
+}
+
+// The agent creates the target of a link in files.directory. No program does so for another directory.
+func TestDanglingLinkIsNotWritable(t *testing.T) {
+	directory := t.TempDir()
+	link := filepath.Join(directory, "link")
+	testutil.RequireNoError(t, os.Symlink(filepath.Join(directory, "absent"), link))
+	for _, path := range []string{link, filepath.Join(link, "data")} {
+		requireFindings(t, func(r *Report) { r.checkDisk(path, 0) }, "failure "+link+" is not writable")
+	}
+	host := &config.Host{StateDirectory: directory, Services: []config.Service{{Files: &config.Files{Directory: link}}}}
+	requireFindings(t, func(r *Report) { r.checkHostDisks(host) }, "ok")
 }
 
 func TestFileChecks(t *testing.T) {

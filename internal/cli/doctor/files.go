@@ -85,12 +85,18 @@ func (r *Report) stat(path string) fs.FileInfo {
 	return info
 }
 
+// findExistingPath returns path, or its nearest parent that getInfo does not report as absent.
+func findExistingPath(path string, getInfo func(string) (fs.FileInfo, error)) string {
+	if _, err := getInfo(path); errors.Is(err, fs.ErrNotExist) && path != filepath.Dir(path) {
+		return findExistingPath(filepath.Dir(path), getInfo)
+	}
+	return path
+}
+
 // checkDisk checks that directory, or its nearest existing parent, is writable and has free space.
 // It returns that directory, or "" if it is unusable.
 func (r *Report) checkDisk(directory string, lowSpace uint64) (existing string, freeBytes uint64) {
-	for errors.Is(unix.Access(directory, unix.F_OK), fs.ErrNotExist) && directory != filepath.Dir(directory) {
-		directory = filepath.Dir(directory)
-	}
+	directory = findExistingPath(directory, os.Lstat) // A dangling link exists, and is not writable.
 	var fileSystem unix.Statfs_t
 	if err := errors.Join(unix.Statfs(directory, &fileSystem), unix.Access(directory, unix.W_OK)); err != nil {
 		r.fail(fmt.Sprintf("%s is not writable: %v", directory, err), "Run `septet doctor` as the user that runs Septet. If you did, fix the owner or the mount.")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -110,7 +111,7 @@ func (r *Report) checkHostDisks(host *config.Host) {
 	r.checkDisk(host.StateDirectory, smallLowSpace)
 	for _, service := range host.Services {
 		if service.Files != nil {
-			r.checkDisk(service.Files.Directory, smallLowSpace)
+			r.checkDisk(findExistingPath(service.Files.Directory, os.Stat), smallLowSpace) // The agent creates the target of a link.
 		}
 	}
 }
