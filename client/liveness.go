@@ -112,6 +112,7 @@ func (c *Client) clearDownMark(ctx context.Context, query names.Query, sender sc
 		switch rejected := FindRejection(err); {
 		case err == nil:
 			c.config.Logger.Warn("the cluster had marked this host down; its endpoints are restored")
+		case c.lifetime.Err() != nil: // Close ends the call before it cancels ctx.
 		case ctx.Err() == nil && (rejected == nil || rejected.Refusal.Code != schema.Conflict):
 			c.config.Logger.Warn("the cluster has marked this host down, and its endpoints cannot be restored", "error", err)
 			delay = computeBackoff(minUpdateDelay, maxUpdateDelay, attempt)
