@@ -61,16 +61,17 @@ func runWithStatusListener(t *testing.T, a *agent) (getStatus func() Status) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	a.host.Agent.StatusListen = listener.Addr().String()
-	// A connection in TIME_WAIT keeps the kernel from assigning the port again before the agent binds it.
+	// An open connection keeps the kernel from assigning the port again before the agent binds it.
 	dialed, err := net.Dial("tcp", a.host.Agent.StatusListen)
 	testutil.RequireNoError(t, err)
 	accepted, err := listener.Accept()
 	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, errors.Join(accepted.Close(), dialed.Close())) })
 	// A child that a parallel test has forked would keep the socket listening until it calls exec. Only Linux can shut it down.
 	socket, err := listener.(*net.TCPListener).SyscallConn()
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RD) }))
-	testutil.RequireNoError(t, errors.Join(accepted.Close(), dialed.Close(), listener.Close()))
+	testutil.RequireNoError(t, listener.Close())
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan struct{})
 	go func() {
