@@ -22,8 +22,8 @@ func makeLinkedService(t *testing.T, instanceID string, target config.Service) c
 
 // waitForFirstWrite waits until the first instance has written its certificate, or was refused its directory as that of another.
 func waitForFirstWrite(t *testing.T, a *agent) (hasConflict bool) {
-	first := a.instanceSet.Load().instances[0]
 	waitUntil(t, "the first instance has attempted a write", func() bool {
+		first := a.instanceSet.Load().instances[0] // restoreCredentials may replace it before its first certificate.
 		first.mutex.Lock()
 		defer first.mutex.Unlock()
 		hasConflict = first.deliveryErr != nil && strings.Contains(first.deliveryErr.Error(), "another instance")
