@@ -1,0 +1,12 @@
+# A series of revocations keeps a server down that reloads slowly on `reload_signal`
+
+**Found by** an independent tester of [the pause after a reload command](bug-reload-revocations-keep-server-down.md).
+
+**Symptom.** With one revocation a second anywhere in the cluster, gunicorn with an application that loads in 2 s answered nothing for 31 s.
+At 17dd522 it answered every request.
+
+**Cause.** Writes that are followed by a signal are 1 s apart instead of 5 s. At each SIGHUP gunicorn replaces its workers, also those that are still loading.
+
+**Fix.** None yet.
+
+**Test.** `test/knownbugs/reload-signals-keep-server-down.py`.
