@@ -1,0 +1,13 @@
+# A reload drops a certificate while the volume of a link is unmounted (open)
+
+**Found by** an independent tester of [the check for new link targets](bug-reload-ignores-retargeted-link.md), which introduced it.
+
+**How it showed.** A real agent was reloaded without a quorum while the volume with a link of `files.directory` was unmounted.
+After the mount and another reload, it reported "no certificate has been delivered", although the files were valid.
+The script showed it in five of five runs. Its control, the commit before that check and 17dd522 each held in one run.
+
+**Cause.** `hasNewTarget` takes an absent link for a link with an absent new target, and the restart cannot read the former target.
+
+**Fix.** None. The check should stay: without it, swapped targets gave each workload the other's certificate until both expired.
+
+**Test.** [`reload-unmounted-link-drops-certificate.py`](../test/knownbugs/reload-unmounted-link-drops-certificate.md).
