@@ -1,4 +1,4 @@
-# A reload drops a certificate while the volume of a link is unmounted (open)
+# A reload drops a certificate while the volume of a link is unmounted
 
 **Found by** an independent tester of [the check for new link targets](bug-reload-ignores-retargeted-link.md), which introduced it.
 
@@ -8,6 +8,7 @@ The script showed it in five of five runs. Its control, the commit before that c
 
 **Cause.** `hasNewTarget` takes an absent link for a link with an absent new target, and the restart cannot read the former target.
 
-**Fix.** None. The check should stay: without it, swapped targets gave each workload the other's certificate until both expired.
+**Fix.** An absent directory counts as a new target only if its path has a dangling link and the used path still exists.
+So neither an unmounted volume nor a removed link restarts the instance.
 
-**Test.** [`reload-unmounted-link-drops-certificate.py`](../test/knownbugs/reload-unmounted-link-drops-certificate.md).
+**Test.** `agent.TestHasNewTarget`.

@@ -1,11 +1,11 @@
 package agent
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 )
 
@@ -34,26 +34,33 @@ func (a *agent) markRetargetedInstances() {
 }
 
 // hasNewTarget reports whether s has used a path to which its directory no longer resolves.
-// It reports false if pathResolver refuses the directory, or if the used path has only been removed or unmounted.
+// It reports false if pathResolver refuses the directory, or if a used path or a link has only been removed or unmounted.
 func (s *fileStore) hasNewTarget() bool {
-	var absentPath string
-	resolver := pathResolver{onAbsent: func(parent *os.Root, name string) error {
-		absentPath = filepath.Join(parent.Name(), name)
-		return fs.ErrNotExist
-	}}
 	var isCurrent func(path string) bool
-	if directory, err := resolver.openElement(s.settings.Directory, searchFlags); err == nil {
+	if directory, err := new(pathResolver).openElement(s.settings.Directory, searchFlags); err == nil {
 		defer directory.Close()
 		isCurrent = func(path string) bool { return path == directory.Name() }
-	} else if absentPath != "" {
-		isCurrent = func(path string) bool { return strings.HasPrefix(path+"/", absentPath+"/") }
+	} else if errors.Is(err, fs.ErrNotExist) && hasDanglingLink(s.settings.Directory) {
+		isCurrent = func(path string) bool {
+			_, err := os.Lstat(path)
+			return err != nil
+		}
 	} else {
 		return false
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isFormer := func(path string) bool { return path != "" && !isCurrent(path) }
-	return isFormer(s.credentialPath) || slices.ContainsFunc(s.heldPaths, isFormer)
+	usedPaths := append([]string{s.credentialPath}, s.heldPaths...)
+	s.mutex.Unlock()
+	return slices.ContainsFunc(usedPaths, func(path string) bool { return path != "" && !isCurrent(path) })
+}
+
+// hasDanglingLink reports whether the last existing element of the absent path is a link without a target.
+func hasDanglingLink(path string) bool {
+	if _, err := os.Lstat(path); err != nil {
+		return path != filepath.Dir(path) && hasDanglingLink(filepath.Dir(path))
+	}
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *fileStore) setCredentialPath(path string) {

@@ -157,7 +157,9 @@ func TestHasNewTarget(t *testing.T) {
 	t.Parallel()
 	parent := testutil.Must(filepath.EvalSymlinks(t.TempDir()))
 	linked := makeLinkedService(t, "linked", makeFileService("linked", parent))
-	store := new(directoryRegistry).newFileStore(linked.Files)
+	store, sibling := new(directoryRegistry).newFileStore(linked.Files), parent+"/absent-2"
+	testutil.RequireNoError(t, os.Mkdir(sibling, 0o700))
+	testutil.RequireNoError(t, os.Mkdir(parent+"/volume", 0o700))
 	for _, test := range []struct {
 		usedPath, target string
 		expected         bool
@@ -168,7 +170,8 @@ func TestHasNewTarget(t *testing.T) {
 		{parent, parent + "/absent", true},
 		{parent + "/removed", parent + "/removed", false},
 		{parent + "/unmounted/tls", parent + "/unmounted/tls", false},
-		{parent + "/absent-2", parent + "/absent", true},
+		{sibling, parent + "/absent", true},
+		{parent + "/volume/release-1", parent + "/volume/live", false}, // A link on an unmounted volume had the used target.
 		{parent, linked.Files.Directory, false}, // The link is a loop.
 	} {
 		store.setCredentialPath(test.usedPath)
@@ -176,5 +179,9 @@ func TestHasNewTarget(t *testing.T) {
 		if actual := store.hasNewTarget(); actual != test.expected {
 			t.Errorf("the result is %t for used path %q and target %q, expected %t", actual, test.usedPath, test.target, test.expected)
 		}
+	}
+	testutil.RequireNoError(t, os.Remove(linked.Files.Directory))
+	if store.hasNewTarget() {
+		t.Error("the result is true for a removed link, expected false")
 	}
 }
