@@ -15,7 +15,7 @@ API must omit a longer CRL or deliver nothing; the agent is unready from 3.7 MiB
 leaked key would then never expire. `current` and `combined.pem` give a matching pair.
 
 **Cost.** While revocations keep coming, a workload is reloaded with each sync that announces one, at most once a second. That
-[kept restarted servers down](bug-reload-revocations-keep-server-down.md), so the pause after a `reload_command` is 5 s again.
+[kept restarted servers down](bug-reload-revocations-keep-server-down.md), so the pause after a reload is 5 s again.
 
 **Test.** `TestReplacedGenerationOutlastsLaterWritesOfAnyStore` in `internal/agent` shows that readers need no pause. No test
 asserts the delay.

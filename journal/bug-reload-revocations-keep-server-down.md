@@ -9,7 +9,7 @@ At 17dd522 it answered 83 of 150.
 instead of the end of the reload. A command that takes over 1 s is therefore repeated without a pause.
 
 **Fix.** After a `reload_command` has succeeded, the next write waits 5 s, or a tenth of a shorter certificate lifetime, as at 17dd522.
-Instances with a signal or without a reload keep the pause of 1 s.
+Instances without a reload keep the pause of 1 s. Those with a signal kept it too at first, [which was wrong](bug-reload-signals-keep-server-down.md).
 
 **Option that lost.** A pause as long as the command took. `systemctl restart` of a simple unit returns before the server listens.
 

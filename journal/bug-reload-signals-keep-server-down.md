@@ -7,6 +7,8 @@ At 17dd522 it answered every request.
 
 **Cause.** Writes that are followed by a signal are 1 s apart instead of 5 s. At each SIGHUP gunicorn replaces its workers, also those that are still loading.
 
-**Fix.** None yet.
+**Fix.** The pause after a command also follows a signal, as at 17dd522. The first fix had assumed that a signal is cheap.
 
-**Test.** `test/knownbugs/reload-signals-keep-server-down.py`.
+**Cost.** A second CRL reaches the files of such an instance as late as at 17dd522.
+
+**Test.** `agent.TestRevocationsLeaveAPauseAfterAReloadSignal`.

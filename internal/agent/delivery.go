@@ -28,9 +28,9 @@ const (
 	expiredCertificateDelay = 30 * time.Second
 	// minWriteInterval separates two writes, which bounds the reloads and the retained generations.
 	minWriteInterval = time.Second
-	// reloadCommandPause separates the end of reload_command from the next write, so that a server that it restarts
+	// reloadPause separates reload_command or reload_signal from the next write, so that a server that restarts
 	// serves between revocations. A tenth of the certificate lifetime applies if that is shorter.
-	reloadCommandPause = 5 * time.Second
+	reloadPause = 5 * time.Second
 	// writeMargin is how long before the expiry of the written certificate its successor stops waiting.
 	writeMargin = time.Second
 	// maxWriteDelay is how long the files may lack a certificate or a CRL before the instance is unready.
@@ -166,9 +166,9 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 		d.recordProgress()
 		if d.isReloadPending {
 			err = reloadWorkload(ctx, i.service.Files, &d.signal)
-			if err == nil && len(i.service.Files.ReloadCommand) > 0 {
+			if err == nil && (len(i.service.Files.ReloadCommand) > 0 || i.service.Files.PIDFile != "") {
 				lifetime := current.certificate.notAfter.Sub(current.certificate.notBefore)
-				d.nextWriteTime = time.Now().Add(max(minWriteInterval, min(reloadCommandPause, lifetime/10)))
+				d.nextWriteTime = time.Now().Add(max(minWriteInterval, min(reloadPause, lifetime/10)))
 			}
 		} else if retryErr := d.signal.sendSignal(i.service.Files, true); retryErr != nil {
 			i.getLogger().Warn("cannot repeat the reload signal", "error", retryErr)
