@@ -172,7 +172,7 @@ func TestHasNewTarget(t *testing.T) {
 		{parent + "/unmounted/tls", parent + "/unmounted/tls", false},
 		{sibling, parent + "/absent", true},
 		{parent + "/volume/release-1", parent + "/volume/live", false}, // A link on an unmounted volume had the used target.
-		{parent, linked.Files.Directory, false}, // The link is a loop.
+		{parent, linked.Files.Directory, false},                        // The link is a loop.
 	} {
 		store.setCredentialPath(test.usedPath)
 		retargetLink(t, linked, test.target)
