@@ -6,7 +6,7 @@
 
 **Cause.** A call waits 5 s for the write and `Close` 15 s. The exit then aborted it. Only daemons need that bound.
 
-**Fix.** After `Close`, a command waits for the write until SIGINT or SIGTERM. Its output comes first. `septet doctor` keeps the bound, since it
+**Fix.** After `Close`, a command waits for the write until SIGINT or SIGTERM. The output of a success comes first, and an error afterwards. `septet doctor` keeps the bound, since it
 prints its report afterwards and must finish on a hung volume.
 
 **Wrong guess.** A delay of `fsync` alone did not show it, since only the directory is synced with that call.

@@ -7,6 +7,6 @@ The agents of 4f88ff48 and 17dd522 stayed ready, as does the current one with a 
 
 **Cause.** The command and the pause together exceed `maxWriteDelay`.
 
-**Fix.** Open. [The description](../test/knownbugs/reload-slow-command-makes-agent-unready.md) proposes one.
+**Fix.** The pause does not count towards `maxWriteDelay`. Raising that limit would also have delayed the report of a hung volume.
 
-**Test.** `test/knownbugs/reload-slow-command-makes-agent-unready.py`.
+**Test.** `agent.TestReloadPauseDelaysOnlyARevocationList`.

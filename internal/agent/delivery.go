@@ -28,8 +28,8 @@ const (
 	expiredCertificateDelay = 30 * time.Second
 	// minWriteInterval separates two writes, which bounds the reloads and the retained generations.
 	minWriteInterval = time.Second
-	// reloadPause separates reload_command or reload_signal from the next write, so that a server that restarts
-	// serves between revocations. A tenth of the certificate lifetime applies if that is shorter.
+	// reloadPause separates reload_command or reload_signal from the next write for a CRL alone, so that a server that
+	// restarts serves between revocations. A tenth of the certificate lifetime applies if that is shorter.
 	reloadPause = 5 * time.Second
 	// writeMargin is how long before the expiry of the written certificate its successor stops waiting.
 	writeMargin = time.Second
@@ -50,6 +50,7 @@ type delivery struct {
 	isReloadPending bool
 	signal          reloadSignal
 	nextWriteTime   time.Time
+	reloadPauseEnd  time.Time
 	// These end the waits of the next write. Each is zero until its wait begins.
 	successorDeadline, listDeadline time.Time
 	retryDelay                      time.Duration
@@ -101,7 +102,18 @@ func (d *delivery) recordProgress() {
 	}
 }
 
-// computeDelay returns how long current should wait for a newer snapshot or for nextWriteTime.
+// startReloadPause follows a reload. The pause does not count towards maxWriteDelay.
+func (d *delivery) startReloadPause(now time.Time) {
+	i, pause := d.instance, min(reloadPause, d.writtenCertificate.notAfter.Sub(d.writtenCertificate.notBefore)/10)
+	d.reloadPauseEnd = now.Add(pause)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if !i.unwrittenSince.IsZero() {
+		i.unwrittenSince = i.unwrittenSince.Add(pause)
+	}
+}
+
+// computeDelay returns how long current should wait for a newer snapshot, for nextWriteTime or for reloadPauseEnd.
 func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 	if d.isWritten(current) {
 		return 0 // only the reload is pending
@@ -127,6 +139,9 @@ func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 		delay = d.listDeadline.Sub(now)
 	case now.Before(d.nextWriteTime) && now.Before(d.writtenCertificate.notAfter): // an expired one is replaced at once
 		delay = d.nextWriteTime.Sub(now)
+	}
+	if current.certificate == d.writtenCertificate && d.writtenList != nil && d.reloadPauseEnd.Before(d.writtenList.NextUpdate) {
+		delay = max(delay, d.reloadPauseEnd.Sub(now))
 	}
 	if validity := d.writtenCertificate.notAfter.Sub(now); isNew && validity > 0 {
 		return min(delay, max(0, validity-writeMargin))
@@ -167,8 +182,7 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 		if d.isReloadPending {
 			err = reloadWorkload(ctx, i.service.Files, &d.signal)
 			if err == nil && (len(i.service.Files.ReloadCommand) > 0 || i.service.Files.PIDFile != "") {
-				lifetime := current.certificate.notAfter.Sub(current.certificate.notBefore)
-				d.nextWriteTime = time.Now().Add(max(minWriteInterval, min(reloadPause, lifetime/10)))
+				d.startReloadPause(time.Now())
 			}
 		} else if retryErr := d.signal.sendSignal(i.service.Files, true); retryErr != nil {
 			i.getLogger().Warn("cannot repeat the reload signal", "error", retryErr)
