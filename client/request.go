@@ -55,8 +55,9 @@ func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.R
 		return nil, err
 	}
 	receipt, err := c.submit(ctx, head, request, checkCommit)
-	if IsRejected(err, schema.Superseded) {
-		// The excluded request has the same sequence number, so it has committed or is superseded too.
+	if IsRejected(err, schema.Superseded) || IsRejected(err, schema.Unauthorized) || IsRejected(err, schema.Conflict) {
+		// The excluded request may have committed, since replicas check the author and the instance's owner before
+		// the sequence number. Both requests have the same one, so at most one of them commits.
 		if excluded, found := c.excludedRequests.Load(request.ID(c.config.GenesisHash)); found {
 			request = excluded.(*schema.Request)
 			receipt, err = c.submit(ctx, head, request, checkCommit)

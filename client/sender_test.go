@@ -294,3 +294,21 @@ func TestSubmitOfAFallbackReturnsTheEntryOfTheFirstRequest(t *testing.T) {
 		t.Errorf("index of the receipt is %d, expected %d", receipt.Index, expected.Index)
 	}
 }
+
+// Replicas return these codes instead of Superseded after a key rotation, a revocation or a change of the instance's owner.
+func TestSubmitOfARefusedFallbackReturnsTheEntryOfTheFirstRequest(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c, unknown, expected := commitFirstRequestAfterFallback(ctx, t, cluster)
+	for _, code := range []schema.RefusalCode{schema.Unauthorized, schema.Conflict} {
+		cluster.SetFault(func(call mockcluster.Call) {
+			if submit, isSubmit := call.Message.(*protocol.Submit); isSubmit && testutil.Must(schema.ParseRequest(submit.Request)).Signature == unknown.Request.Signature {
+				call.Reply(mockcluster.Refuse(code, "arbitrary reason"))
+			} else {
+				call.Serve(call.Reply)
+			}
+		}, allMembers...)
+		if receipt, err := c.Submit(ctx, unknown.Request); err != nil || receipt.Index != expected.Index {
+			t.Errorf("with the code %v, Submit returned %+v and %v, expected the index %d", code, receipt, err, expected.Index)
+		}
+	}
+}

@@ -8,6 +8,9 @@ After `RotateHostKey` or a revocation of the instance it returned `unauthorized`
 
 **Cause.** [The earlier fix](bug-fallback-hides-first-request.md) applies only to the code `superseded`, which replicas check after authorization.
 
-**Status.** Open. No fix was tried.
+**Fix.** `Submit` also sends the first request after `unauthorized` or `conflict`. Replicas look up a committed request before those checks.
+Both requests have the same sequence number, so at most one commits.
 
-**Test.** [fallback-rotation-hides-commit](../test/knownbugs/fallback-rotation-hides-commit.md).
+**Failed attempt.** A test that called `RotateHostKey` on the mock cluster passed without the fix, since the mock checks no author.
+
+**Test.** `TestSubmitOfARefusedFallbackReturnsTheEntryOfTheFirstRequest` in `client`.
