@@ -25,7 +25,7 @@ type Recoveries struct {
 	Records []schema.RecoveryRecord
 	// IsComplete reports that more than f members have answered, and so a correct one.
 	IsComplete bool
-	// Err matches ErrUnavailable if a source has not answered, unless IsComplete is set.
+	// Err matches ErrUnavailable if a source has not answered or lacks evicted records, unless IsComplete is set.
 	Err error
 
 	isPending, hasSourceAnswered bool
@@ -83,14 +83,15 @@ func (c *Client) FetchRecoveries(ctx context.Context, chain *verify.Chain, skipM
 		}
 	}
 	recoveries.IsComplete = completeCount > chain.Latest().MaxFaulty()
-	for _, result := range sourceResults {
+	for i, result := range sourceResults {
 		if result.err == nil || errors.Is(result.err, ErrEvictedRecoveries) {
 			replies = append(replies, &result.reply)
 		}
 		if result.err == nil {
 			recoveries.hasSourceAnswered = true
-		} else if !recoveries.IsComplete {
-			recoveries.Err = errors.Join(recoveries.Err, result.err)
+		}
+		if !recoveries.IsComplete {
+			recoveries.Err = errors.Join(recoveries.Err, cmp.Or(result.err, result.checkEvicted(chain, c.sources[i])))
 		}
 	}
 	for _, reply := range replies {
@@ -130,6 +131,28 @@ func (c *Client) ListSourcesWithoutLatestRecovery(ctx context.Context, logEnd *L
 type recoveriesResult struct {
 	reply protocol.RecoveriesReply
 	err   error
+	// evicted is the prefix of the records that is from EvictedRecoveriesPath.
+	evicted []schema.RecoveryRecord
+	// isEvictedMissing reports that the source lacks EvictedRecoveriesPath, although RecoveriesPath is full.
+	isEvictedMissing bool
+}
+
+// checkEvicted returns an error that matches ErrUnavailable if the evicted records of source are missing or do not verify under chain.
+func (r *recoveriesResult) checkEvicted(chain *verify.Chain, source string) (err error) {
+	if r.isEvictedMissing {
+		err = fs.ErrNotExist
+	}
+	for i := 0; err == nil && i < len(r.evicted); i++ {
+		_, err = chain.ApplyRecovery(&r.evicted[i])
+	}
+	if err == nil {
+		return nil
+	}
+	return newRecoveriesError(source, fmt.Errorf("%w: %v", ErrEvictedRecoveries, err)) //nolint:errorlint // the error must match no other class
+}
+
+func newRecoveriesError(source string, cause error) error {
+	return fmt.Errorf("%w the records of admin recoveries: %s: %w", ErrUnavailable, source, cause)
 }
 
 // readRecoveries returns the unverified records of source, including the evicted ones. A missing file counts as empty.
@@ -145,13 +168,14 @@ func (c *Client) readRecoveries(ctx context.Context, source string) (result reco
 	if err == nil && len(result.reply.Records) == protocol.MaxRecoveryRecords {
 		var evicted protocol.EvictedRecoveries
 		if err = readMessage(EvictedRecoveriesPath, &evicted); err == nil {
-			result.reply.Records = slices.Concat(evicted.Records, result.reply.Records)
+			result.evicted, result.reply.Records = evicted.Records, slices.Concat(evicted.Records, result.reply.Records)
 		} else {
+			result.isEvictedMissing = errors.Is(err, fs.ErrNotExist)
 			err = fmt.Errorf("%w: %w", ErrEvictedRecoveries, err)
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		result.err = fmt.Errorf("%w the records of admin recoveries: %s: %w", ErrUnavailable, source, err)
+		result.err = newRecoveriesError(source, err)
 	}
 	return result
 }
@@ -168,7 +192,7 @@ func (c *Client) callGetRecoveries(ctx context.Context, chain *verify.Chain, mem
 	for endEpoch := uint64(0); ; {
 		page, err := callMember[*protocol.RecoveriesReply](caller, &protocol.GetRecoveries{EndEpoch: endEpoch})
 		if err != nil {
-			return recoveriesResult{reply, err}
+			return recoveriesResult{reply: reply, err: err}
 		}
 		reply.Records, reply.IsPending = slices.Concat(page.Records, reply.Records), reply.IsPending || page.IsPending
 		isLatest := endEpoch == 0
@@ -177,7 +201,7 @@ func (c *Client) callGetRecoveries(ctx context.Context, chain *verify.Chain, mem
 		}
 		// This bounds the page count of a faulty member. The latest records may have epochs that chain lacks.
 		if _, err := chain.ApplyRecovery(&page.Records[0]); err != nil && !isLatest {
-			return recoveriesResult{reply, err}
+			return recoveriesResult{reply: reply, err: err}
 		}
 	}
 }
