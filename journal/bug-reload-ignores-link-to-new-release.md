@@ -7,7 +7,10 @@ The script showed it in five of five runs, and in one run on 17dd522. Its contro
 
 **Cause.** `hasNewTarget` accepts an absent directory only behind a dangling link.
 
-**Fix.** None yet. One attempt also accepted an absent directory whose last existing element resolves through a link to a path that does not contain the used one.
+**Failed attempt.** A patch also accepted an absent directory whose last existing element resolves through a link to a path that does not contain the used one.
 The script then held, but a link that was removed below another link was again replaced by a directory.
 
-**Test.** `test/knownbugs/reload-ignores-link-to-new-release.py`.
+**Fix.** The store records the links that it followed. An absent directory has a new target if its path now has another link. That replaces two rules that
+guessed from the paths, and restores a row of `TestHasNewTarget` that the second had made less strict.
+
+**Test.** `agent.TestAbsentDirectoryHasANewTargetOnlyIfALinkHas`.

@@ -8,7 +8,8 @@ The script showed it in five of five runs. Its control, the commit before that c
 
 **Cause.** `hasNewTarget` takes an absent link for a link with an absent new target, and the restart cannot read the former target.
 
-**Fix.** An absent directory counts as a new target only if its path has a dangling link and the used path still exists.
-So neither an unmounted volume nor a removed link restarts the instance.
+**Failed attempt.** An absent directory counted only if its path had a dangling link and the used path still existed. That [missed some new targets](bug-reload-ignores-link-to-new-release.md).
 
-**Test.** `agent.TestHasNewTarget`.
+**Fix.** An absent directory counts only if a link on its path differs from those that the store followed. Neither an unmounted volume nor a removed link has one.
+
+**Test.** `agent.TestAbsentDirectoryHasANewTargetOnlyIfALinkHas`.

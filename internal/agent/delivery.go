@@ -28,7 +28,7 @@ const (
 	expiredCertificateDelay = 30 * time.Second
 	// minWriteInterval separates two writes, which bounds the reloads and the retained generations.
 	minWriteInterval = time.Second
-	// reloadPause separates reload_command or reload_signal from the next write for a CRL alone, so that a server that
+	// reloadPause separates reload_command or reload_signal from the write of the next CRL, so that a server that
 	// restarts serves between revocations. A tenth of the certificate lifetime applies if that is shorter.
 	reloadPause = 5 * time.Second
 	// writeMargin is how long before the expiry of the written certificate its successor stops waiting.
@@ -106,6 +106,10 @@ func (d *delivery) recordProgress() {
 func (d *delivery) startReloadPause(now time.Time) {
 	i, pause := d.instance, min(reloadPause, d.writtenCertificate.notAfter.Sub(d.writtenCertificate.notBefore)/10)
 	d.reloadPauseEnd = now.Add(pause)
+	if len(i.service.Files.ReloadCommand) > 0 && d.reloadPauseEnd.After(d.nextWriteTime) {
+		// A certificate waits too. The server may still be reloading and ignore the command, which is not repeated as a signal is.
+		d.nextWriteTime = d.reloadPauseEnd
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if !i.unwrittenSince.IsZero() {

@@ -66,6 +66,8 @@ type fileStore struct {
 	heldPaths []string
 	// credentialPath, unless "", is the directory of the last successful write, or else of the start's read, without links.
 	credentialPath string
+	// credentialLinks has the links that led to credentialPath.
+	credentialLinks []symbolicLink
 }
 
 func (r *directoryRegistry) newFileStore(settings *config.Files) *fileStore {
@@ -97,7 +99,7 @@ func (s *fileStore) write(files map[string][]byte) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.settings.Directory, err)
 	}
-	s.setCredentialPath(filepath.Clean(directory.root.Name()))
+	s.setCredentialPath(filepath.Clean(directory.root.Name()), directory.links...)
 	return nil
 }
 
@@ -128,7 +130,8 @@ func (s *fileStore) openDirectory(onAbsent func(parent *os.Root, name string) er
 	if err := errors.Join(modeErr, ownerErr); err != nil {
 		return nil, err
 	}
-	root, err := (&pathResolver{onAbsent: onAbsent}).openDirectory(s.settings.Directory)
+	resolver := pathResolver{onAbsent: onAbsent}
+	root, err := resolver.openDirectory(s.settings.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -150,7 +153,7 @@ func (s *fileStore) openDirectory(onAbsent func(parent *os.Root, name string) er
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	return &credentialDirectory{root, keyMode, owner}, nil
+	return &credentialDirectory{root, keyMode, owner, resolver.links}, nil
 }
 
 // releaseDirectories lets other stores open the directories of s, which must not be used afterwards.
@@ -167,6 +170,8 @@ type credentialDirectory struct {
 	root    *os.Root
 	keyMode fs.FileMode
 	owner   ownership
+	// links has the links that led to root.
+	links []symbolicLink
 }
 
 func (d *credentialDirectory) replaceGeneration(files map[string][]byte, syncDirectory func(*os.File) error) error {

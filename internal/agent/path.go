@@ -24,9 +24,12 @@ const (
 // opens each element relative to its parent's descriptor, so a concurrent rename cannot redirect it.
 type pathResolver struct {
 	// onAbsent, unless nil, is called for an element that does not exist, and may create it.
-	onAbsent  func(parent *os.Root, name string) error
-	linkCount int
+	onAbsent func(parent *os.Root, name string) error
+	// links has each link that has been followed.
+	links []symbolicLink
 }
+
+type symbolicLink struct{ path, target string }
 
 // openElement opens the target of path with flags. The file's name is a path without links.
 func (r *pathResolver) openElement(path string, flags int) (*os.File, error) {
@@ -52,14 +55,14 @@ func (r *pathResolver) openElement(path string, flags int) (*os.File, error) {
 		}
 		return os.NewFile(uintptr(descriptor), path), nil
 	}
-	r.linkCount++
-	if r.linkCount > maxLinkCount {
+	if len(r.links) >= maxLinkCount {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.ELOOP}
 	}
 	target, err := readTrustedLink(parent, name, int(status.Uid))
 	if err != nil {
 		return nil, err
 	}
+	r.links = append(r.links, symbolicLink{path, target})
 	return r.openElement(target, flags)
 }
 

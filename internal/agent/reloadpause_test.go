@@ -47,7 +47,7 @@ func TestRevocationsLeaveAPauseAfterAReloadSignal(t *testing.T) {
 	}
 }
 
-func TestReloadPauseDelaysOnlyARevocationList(t *testing.T) {
+func TestReloadPauseDelaysACertificateOnlyAfterACommand(t *testing.T) {
 	now := time.Now()
 	makeList := func(validity time.Duration) *client.RevocationList {
 		list := &x509.RevocationList{NextUpdate: now.Add(validity), Signature: []byte(validity.String())}
@@ -55,7 +55,7 @@ func TestReloadPauseDelaysOnlyARevocationList(t *testing.T) {
 	}
 	list := makeList(time.Hour)
 	for lifetime, expectedPause := range map[time.Duration]time.Duration{time.Hour: reloadPause, 20 * time.Second: 2 * time.Second} {
-		d := &delivery{instance: &instance{unwrittenSince: now}, writtenCertificate: certificateSummary{1, now, now.Add(lifetime)}}
+		d := &delivery{instance: &instance{service: &config.Service{Files: new(config.Files)}, unwrittenSince: now}, writtenCertificate: certificateSummary{1, now, now.Add(lifetime)}}
 		d.instance.renewalCount.Add(1)
 		d.startReloadPause(now)
 		for _, d.writtenList = range []*client.RevocationList{nil, makeList(time.Second)} {
@@ -72,6 +72,11 @@ func TestReloadPauseDelaysOnlyARevocationList(t *testing.T) {
 		}
 		if excluded := d.instance.unwrittenSince.Sub(now); excluded != expectedPause {
 			t.Errorf("lifetime %v: %v do not count towards maxWriteDelay, expected %v", lifetime, excluded, expectedPause)
+		}
+		d.instance.service.Files.ReloadCommand = []string{"true"}
+		d.startReloadPause(now)
+		if delay := d.computeDelay(snapshot{certificate: certificateSummary{2, now, now.Add(lifetime)}, revocationList: list}, now); delay != expectedPause {
+			t.Errorf("lifetime %v: a new certificate has a delay of %v after a command, expected %v", lifetime, delay, expectedPause)
 		}
 	}
 }

@@ -3,8 +3,6 @@ package agent
 import (
 	"errors"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 )
@@ -33,40 +31,28 @@ func (a *agent) markRetargetedInstances() {
 	}
 }
 
-// hasNewTarget reports whether s has used a path to which its directory no longer resolves.
-// It reports false if pathResolver refuses the directory, or if a used path or a link has only been removed or unmounted.
+// hasNewTarget reports whether s has used a path to which its directory no longer resolves. An absent directory counts
+// only if a link on its path has changed, and not if an element has been removed or unmounted. A refused one does not count.
 func (s *fileStore) hasNewTarget() bool {
-	var isCurrent func(path string) bool
-	if directory, err := new(pathResolver).openElement(s.settings.Directory, searchFlags); err == nil {
+	var resolver pathResolver
+	directory, err := resolver.openElement(s.settings.Directory, searchFlags)
+	if err == nil {
 		defer directory.Close()
-		isCurrent = func(path string) bool { return path == directory.Name() }
-	} else if errors.Is(err, fs.ErrNotExist) && hasDanglingLink(s.settings.Directory) {
-		isCurrent = func(path string) bool {
-			_, err := os.Lstat(path)
-			return err != nil
-		}
-	} else {
-		return false
 	}
-	s.mutex.Lock()
-	usedPaths := append([]string{s.credentialPath}, s.heldPaths...)
-	s.mutex.Unlock()
-	return slices.ContainsFunc(usedPaths, func(path string) bool { return path != "" && !isCurrent(path) })
-}
-
-// hasDanglingLink reports whether the last existing element of the absent path is a link without a target.
-func hasDanglingLink(path string) bool {
-	if _, err := os.Lstat(path); err != nil {
-		return path != filepath.Dir(path) && hasDanglingLink(filepath.Dir(path))
-	}
-	_, err := os.Stat(path)
-	return errors.Is(err, fs.ErrNotExist)
-}
-
-func (s *fileStore) setCredentialPath(path string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.credentialPath = path
+	if err != nil {
+		isNew := func(link symbolicLink) bool { return !slices.Contains(s.credentialLinks, link) }
+		return errors.Is(err, fs.ErrNotExist) && s.credentialPath != "" && slices.ContainsFunc(resolver.links, isNew)
+	}
+	isFormer := func(path string) bool { return path != "" && path != directory.Name() }
+	return isFormer(s.credentialPath) || slices.ContainsFunc(s.heldPaths, isFormer)
+}
+
+func (s *fileStore) setCredentialPath(path string, links ...symbolicLink) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.credentialPath, s.credentialLinks = path, links
 }
 
 func (s *fileStore) getCredentialPath() string {

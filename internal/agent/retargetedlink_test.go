@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -157,9 +159,7 @@ func TestHasNewTarget(t *testing.T) {
 	t.Parallel()
 	parent := testutil.Must(filepath.EvalSymlinks(t.TempDir()))
 	linked := makeLinkedService(t, "linked", makeFileService("linked", parent))
-	store, sibling := new(directoryRegistry).newFileStore(linked.Files), parent+"/absent-2"
-	testutil.RequireNoError(t, os.Mkdir(sibling, 0o700))
-	testutil.RequireNoError(t, os.Mkdir(parent+"/volume", 0o700))
+	store := new(directoryRegistry).newFileStore(linked.Files)
 	for _, test := range []struct {
 		usedPath, target string
 		expected         bool
@@ -170,18 +170,45 @@ func TestHasNewTarget(t *testing.T) {
 		{parent, parent + "/absent", true},
 		{parent + "/removed", parent + "/removed", false},
 		{parent + "/unmounted/tls", parent + "/unmounted/tls", false},
-		{sibling, parent + "/absent", true},
-		{parent + "/volume/release-1", parent + "/volume/live", false}, // A link on an unmounted volume had the used target.
-		{parent, linked.Files.Directory, false},                        // The link is a loop.
+		{parent + "/absent-2", parent + "/absent", true},
+		{parent, linked.Files.Directory, false}, // The link is a loop.
 	} {
-		store.setCredentialPath(test.usedPath)
+		retargetLink(t, linked, cmp.Or(test.usedPath, parent))
+		var resolver pathResolver
+		if root, err := resolver.openDirectory(linked.Files.Directory); err == nil {
+			testutil.RequireNoError(t, root.Close())
+		}
+		store.setCredentialPath(test.usedPath, resolver.links...)
 		retargetLink(t, linked, test.target)
 		if actual := store.hasNewTarget(); actual != test.expected {
 			t.Errorf("the result is %t for used path %q and target %q, expected %t", actual, test.usedPath, test.target, test.expected)
 		}
 	}
-	testutil.RequireNoError(t, os.Remove(linked.Files.Directory))
-	if store.hasNewTarget() {
-		t.Error("the result is true for a removed link, expected false")
+}
+
+func TestAbsentDirectoryHasANewTargetOnlyIfALinkHas(t *testing.T) {
+	t.Parallel()
+	for script, expected := range map[string]bool{
+		"rm link":                           false,
+		"rm volume/live":                    false,
+		"mv volume unmounted":               false,
+		"rm -r volume/release-1":            false,
+		"ln -sfn release-2 volume/live":     true,
+		"ln -sfn absent volume/live":        true,
+		"rm -r volume; ln -sfn absent link": true,
+	} {
+		parent := t.TempDir()
+		runScript := func(script string) {
+			command := exec.CommandContext(t.Context(), "sh", "-ec", script)
+			command.Dir = parent
+			testutil.RequireNoError(t, command.Run())
+		}
+		runScript("umask 077; mkdir -p volume/release-1 volume/release-2; ln -s release-1 volume/live; ln -s volume/live link")
+		store := new(directoryRegistry).newFileStore(&config.Files{Directory: filepath.Join(parent, "link", "tls")})
+		testutil.RequireNoError(t, store.write(makeGeneration(1)))
+		runScript(script)
+		if actual := store.hasNewTarget(); actual != expected {
+			t.Errorf("the result is %t after %q, expected %t", actual, script, expected)
+		}
 	}
 }

@@ -3,7 +3,6 @@ package agent
 import (
 	"cmp"
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -53,6 +52,7 @@ type storedFiles struct {
 	device deviceID
 	// resolvedPath has no links. It is "" if the directory cannot be opened.
 	resolvedPath string
+	links        []symbolicLink
 	// certificate is set without a credential if it has expired, or if it does not verify.
 	certificate certificateSummary
 	credential  *client.Credential
@@ -81,7 +81,7 @@ func (i *instance) restoreCredential(ctx context.Context, predecessor *instance)
 	stored := i.readStoredFiles(directory)
 	if i.service.Files != nil {
 		i.delivery = newDelivery(ctx, i, stored.device)
-		i.delivery.store.setCredentialPath(stored.resolvedPath)
+		i.delivery.store.setCredentialPath(stored.resolvedPath, stored.links...)
 	}
 	switch {
 	case inherited != nil && (stored.credential == nil || inherited.Receipt.Index > stored.certificate.index):
@@ -139,12 +139,13 @@ func (i *instance) readStoredFiles(directory string) storedFiles {
 	}
 	stored, err := callWithTimeout(readTimeout, func() (stored storedFiles) {
 		stored.device = i.agent.findDeviceID(directory)
-		leaf, err := readDirectory(directory, func(root *os.Root) (*x509.Certificate, error) {
-			stored.resolvedPath = filepath.Clean(root.Name())
-			return credentials.ReadUnverifiedCertificate(root)
-		})
-		if err == nil {
-			stored.certificate = certificateSummary{leaf.SerialNumber.Int64(), leaf.NotBefore, leaf.NotAfter}
+		var resolver pathResolver
+		if root, err := resolver.openDirectory(directory); err == nil {
+			defer root.Close()
+			stored.resolvedPath, stored.links = filepath.Clean(root.Name()), resolver.links
+			if leaf, err := credentials.ReadUnverifiedCertificate(root); err == nil {
+				stored.certificate = certificateSummary{leaf.SerialNumber.Int64(), leaf.NotBefore, leaf.NotAfter}
+			}
 		}
 		if i.isReplacedUnread(stored.certificate) {
 			return stored
