@@ -1,0 +1,11 @@
+# A second reload_signal ends a server that is still restarting
+
+**Found by** an independent tester of the agent's reloads.
+
+**How it showed.** Puma 5.6.5, whose application loads in 2 s, exited after one `cert revoke --keep-instance` in two of two runs. With 17dd522 it served the new certificate.
+
+**Cause.** A new certificate is written a second after the CRL that revokes its predecessor, so the second `reload_signal` reaches a server that is still loading.
+
+**Fix.** None yet. With `nextWriteTime` raised after a signal too, Puma served the new certificate.
+
+**Test.** `test/knownbugs/reload-second-signal-ends-server.py`.
