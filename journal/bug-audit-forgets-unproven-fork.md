@@ -7,6 +7,7 @@ Both lacked `recoveries.evicted`. Without any recovery, one source that is down 
 
 **Cause.** A pass that lacks the records of recoveries ends before `compareHeads`, and does not save the contradicting head.
 
-**Status.** Open.
+**Fix.** The pass saves such a head among the unconfirmed ones, if it is authentic. A first pass replays the log for that, since the state needs a head of its own.
+Boundaries are not saved this way: a later pass would take one that a recovery has skipped for a loss.
 
-**Test.** `test/knownbugs/audit-forgets-unproven-fork.py`.
+**Test.** `audit.TestHeadOfAnUnprovenForkIsKeptForTheNextPass`.

@@ -78,7 +78,7 @@ type Auditor struct {
 	adminTerms []adminTerm
 	// restoreLimit is that of view.
 	restoreLimit restoreLimit
-	// unconfirmed holds heads of a quorum that were larger than any served tree, and those of keepPassedBoundaries.
+	// unconfirmed holds heads of a quorum that were larger than any served tree, and those of keepPassedBoundaries and keepUnexplainedHead.
 	unconfirmed []schema.Head
 	// isCatchingUp is set until a replay first reaches the head of the sources.
 	isCatchingUp bool

@@ -33,6 +33,11 @@ type witness struct {
 	servedHead *schema.Head
 }
 
+// isAuthentic reports whether a chain has verified the head, or more than f members of chain have signed it.
+func (w *witness) isAuthentic(chain *verify.Chain) bool {
+	return w.chain != nil || w.isInternal || evidence.ExceedsFaultBound(chain, w.head)
+}
+
 // collectHeads returns the end of the log, and every head that must be a prefix of its tree.
 func (a *Auditor) collectHeads(ctx context.Context, files []headFile) (*logclient.LogEnd, []witness, error) {
 	logEnd, err := a.Client.FindLogEnd(ctx, logclient.LogEndOptions{Known: a.chain, SkipMembers: a.SkipMembers, GetMinSize: func(chain *verify.Chain) (size int64) {
@@ -123,7 +128,7 @@ func (a *Auditor) compareHeads(ctx context.Context, tree *logclient.Tree, witnes
 			}
 		case witness.isMinority:
 		case witness.head.Size > tree.Head.Size:
-			if witness.chain != nil || witness.isInternal || evidence.ExceedsFaultBound(tree.Chain, witness.head) {
+			if witness.isAuthentic(tree.Chain) {
 				keep(witness.head)
 			}
 			result.unresolvedErr = cmp.Or(result.unresolvedErr,

@@ -101,13 +101,16 @@ func (a *Auditor) checkRecoveries(ctx context.Context, tree *logclient.Tree, wit
 			a.OnEvent(&Warning{witness.source, fmt.Sprintf("the log lacks the end of epoch %d: a later admin recovery has signed the padding that replaces it", witness.head.Seal.Epoch)})
 		case loss == nil && isContradicted && fetchRecords().Err != nil:
 			unavailableErr = fmt.Errorf("the head of %s is not in the log, which is a fork unless an admin recovery has dropped it: %w", witness.source, fetchRecords().Err)
+			if err := a.keepUnexplainedHead(ctx, tree, witness, summary); err != nil {
+				return nil, err
+			}
 		case loss == nil:
 			remaining = append(remaining, witness)
 		case witness.isBoundary && a.isSkipped(tree, witness.head, fetchRecords().Records):
 			a.OnEvent(&Warning{witness.source, fmt.Sprintf("the log lacks the end of epoch %d: %v", witness.head.Seal.Epoch, loss)})
 		case witness.isMinority:
 			a.OnEvent(&Warning{witness.source, "its head is not cosigned by a quorum, and an admin recovery may have dropped it"})
-		case witness.chain != nil || witness.isInternal || evidence.ExceedsFaultBound(tree.Chain, witness.head):
+		case witness.isAuthentic(tree.Chain):
 			if largest == nil || loss.DroppedSize > largest.DroppedSize {
 				largest = &Loss{witness.source, *loss}
 			}
@@ -119,6 +122,23 @@ func (a *Auditor) checkRecoveries(ctx context.Context, tree *logclient.Tree, wit
 		return nil, a.storeLoss(largest)
 	}
 	return remaining, unavailableErr
+}
+
+// keepUnexplainedHead has later passes compare the head of witness, which contradicts tree, even if its source is gone.
+// A boundary is left out, since a recovery can skip it without a loss, and its chain supplies it again.
+func (a *Auditor) keepUnexplainedHead(ctx context.Context, tree *logclient.Tree, witness witness, summary *Summary) error {
+	if witness.isBoundary || witness.servedHead != nil || witness.isMinority || witness.head == a.head || !witness.isAuthentic(tree.Chain) {
+		return nil
+	}
+	a.unconfirmed, a.isDirty = appendUnconfirmed(a.unconfirmed, witness.head), true
+	if a.head != nil {
+		return nil
+	}
+	// The state can be saved only with a head of its own.
+	if err := a.replayAdmins(ctx, tree, summary); !isIncomplete(err) {
+		return err
+	}
+	return nil
 }
 
 // findLoss first replays tree if that tells the Auditor who the admins were.
