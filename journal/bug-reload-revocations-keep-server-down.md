@@ -12,10 +12,10 @@ instead of the end of the reload. A command that takes over 1 s is therefore rep
 Instances without a reload keep the pause of 1 s. Those with a signal kept it too at first, [which was wrong](bug-reload-signals-keep-server-down.md).
 
 **Failed attempt.** The pause first applied to every write. A tester then saw a workload keep a revoked certificate for 5.5 s instead of 1.5 s, and
-one of 10 s for 0.9 s after its expiry. Exempting every new certificate [failed too](bug-reload-command-misses-new-certificate.md). One is now exempt only after a signal.
+one of 10 s for 0.9 s after its expiry. Exempting every new certificate [failed too](bug-reload-command-misses-new-certificate.md). The first rule was restored, with those costs.
 
 **Option that lost.** A pause as long as the command took. `systemctl restart` of a simple unit returns before the server listens.
 
 **Cost.** A second CRL reaches the files of such an instance as late as at 17dd522.
 
-**Test.** `agent.TestRevocationsLeaveAPauseAfterAReloadCommand` and `agent.TestReloadPauseDelaysACertificateOnlyAfterACommand`.
+**Test.** `agent.TestRevocationsLeaveAPauseAfterAReloadCommand` and `agent.TestReloadPauseDelaysACertificateToo`.

@@ -6,6 +6,8 @@
 
 **Cause.** A new certificate is written a second after the CRL that revokes its predecessor, so the second `reload_signal` reaches a server that is still loading.
 
-**Fix.** None yet. With `nextWriteTime` raised after a signal too, Puma served the new certificate.
+**Fix.** Every write waits for the pause after any reload, as at 17dd522. Each of three narrower rules had broken a real server, so the exemptions are deleted.
 
-**Test.** `test/knownbugs/reload-second-signal-ends-server.py`.
+**Cost.** nginx serves a certificate that is revoked with `--keep-instance` for about 6 s instead of 2 s.
+
+**Test.** `agent.TestReloadPauseDelaysACertificateToo`.

@@ -9,4 +9,4 @@ The agents of 4f88ff48 and 17dd522 stayed ready, as does the current one with a 
 
 **Fix.** The pause does not count towards `maxWriteDelay`. Raising that limit would also have delayed the report of a hung volume.
 
-**Test.** `agent.TestReloadPauseDelaysACertificateOnlyAfterACommand`.
+**Test.** `agent.TestReloadPauseDelaysACertificateToo`.

@@ -28,8 +28,8 @@ const (
 	expiredCertificateDelay = 30 * time.Second
 	// minWriteInterval separates two writes, which bounds the reloads and the retained generations.
 	minWriteInterval = time.Second
-	// reloadPause separates reload_command or reload_signal from the write of the next CRL, so that a server that
-	// restarts serves between revocations. A tenth of the certificate lifetime applies if that is shorter.
+	// reloadPause separates reload_command or reload_signal from the next write. A server that is still reloading may
+	// ignore another reload, exit on it, or never serve between them. A tenth of the certificate lifetime applies if that is shorter.
 	reloadPause = 5 * time.Second
 	// writeMargin is how long before the expiry of the written certificate its successor stops waiting.
 	writeMargin = time.Second
@@ -50,7 +50,6 @@ type delivery struct {
 	isReloadPending bool
 	signal          reloadSignal
 	nextWriteTime   time.Time
-	reloadPauseEnd  time.Time
 	// These end the waits of the next write. Each is zero until its wait begins.
 	successorDeadline, listDeadline time.Time
 	retryDelay                      time.Duration
@@ -105,10 +104,8 @@ func (d *delivery) recordProgress() {
 // startReloadPause follows a reload. The pause does not count towards maxWriteDelay.
 func (d *delivery) startReloadPause(now time.Time) {
 	i, pause := d.instance, min(reloadPause, d.writtenCertificate.notAfter.Sub(d.writtenCertificate.notBefore)/10)
-	d.reloadPauseEnd = now.Add(pause)
-	if len(i.service.Files.ReloadCommand) > 0 && d.reloadPauseEnd.After(d.nextWriteTime) {
-		// A certificate waits too. The server may still be reloading and ignore the command, which is not repeated as a signal is.
-		d.nextWriteTime = d.reloadPauseEnd
+	if pauseEnd := now.Add(pause); pauseEnd.After(d.nextWriteTime) {
+		d.nextWriteTime = pauseEnd
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -117,7 +114,7 @@ func (d *delivery) startReloadPause(now time.Time) {
 	}
 }
 
-// computeDelay returns how long current should wait for a newer snapshot, for nextWriteTime or for reloadPauseEnd.
+// computeDelay returns how long current should wait for a newer snapshot or for nextWriteTime.
 func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 	if d.isWritten(current) {
 		return 0 // only the reload is pending
@@ -143,9 +140,6 @@ func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 		delay = d.listDeadline.Sub(now)
 	case now.Before(d.nextWriteTime) && now.Before(d.writtenCertificate.notAfter): // an expired one is replaced at once
 		delay = d.nextWriteTime.Sub(now)
-	}
-	if current.certificate == d.writtenCertificate && d.writtenList != nil && d.reloadPauseEnd.Before(d.writtenList.NextUpdate) {
-		delay = max(delay, d.reloadPauseEnd.Sub(now))
 	}
 	if validity := d.writtenCertificate.notAfter.Sub(now); isNew && validity > 0 {
 		return min(delay, max(0, validity-writeMargin))

@@ -15,7 +15,6 @@ import (
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
-	"github.com/lomafreight/septet/verify"
 )
 
 // revokeAfterFirstWrite starts an agent with files, and returns its client once the cluster has a second CRL.
@@ -47,36 +46,21 @@ func TestRevocationsLeaveAPauseAfterAReloadSignal(t *testing.T) {
 	}
 }
 
-func TestReloadPauseDelaysACertificateOnlyAfterACommand(t *testing.T) {
+func TestReloadPauseDelaysACertificateToo(t *testing.T) {
 	now := time.Now()
-	makeList := func(validity time.Duration) *client.RevocationList {
-		list := &x509.RevocationList{NextUpdate: now.Add(validity), Signature: []byte(validity.String())}
-		return &client.RevocationList{RevocationList: list, Bundle: new(verify.Bundle), Receipt: new(schema.Receipt)}
-	}
-	list := makeList(time.Hour)
+	list := &client.RevocationList{RevocationList: &x509.RevocationList{NextUpdate: now.Add(time.Hour)}, Receipt: new(schema.Receipt)}
 	for lifetime, expectedPause := range map[time.Duration]time.Duration{time.Hour: reloadPause, 20 * time.Second: 2 * time.Second} {
-		d := &delivery{instance: &instance{service: &config.Service{Files: new(config.Files)}, unwrittenSince: now}, writtenCertificate: certificateSummary{1, now, now.Add(lifetime)}}
+		files := &config.Files{ReloadSignal: "HUP", PIDFile: "pid"}
+		d := &delivery{instance: &instance{service: &config.Service{Files: files}, unwrittenSince: now}, writtenCertificate: certificateSummary{1, now, now.Add(lifetime)}}
 		d.instance.renewalCount.Add(1)
 		d.startReloadPause(now)
-		for _, d.writtenList = range []*client.RevocationList{nil, makeList(time.Second)} {
-			if delay := d.computeDelay(snapshot{certificate: d.writtenCertificate, revocationList: list}, now); delay != 0 {
-				t.Errorf("lifetime %v: the successor of an absent or expiring CRL has a delay of %v, expected 0", lifetime, delay)
+		for _, certificate := range []certificateSummary{d.writtenCertificate, {2, now, now.Add(lifetime)}} {
+			if delay := d.computeDelay(snapshot{certificate: certificate, revocationList: list}, now); delay != expectedPause {
+				t.Errorf("lifetime %v: the write of certificate %d has a delay of %v, expected %v", lifetime, certificate.index, delay, expectedPause)
 			}
-		}
-		d.writtenList = makeList(time.Minute)
-		if delay := d.computeDelay(snapshot{certificate: d.writtenCertificate, revocationList: list}, now); delay != expectedPause {
-			t.Errorf("lifetime %v: a CRL has a delay of %v, expected %v", lifetime, delay, expectedPause)
-		}
-		if delay := d.computeDelay(snapshot{certificate: certificateSummary{2, now, now.Add(lifetime)}, revocationList: list}, now); delay != 0 {
-			t.Errorf("lifetime %v: a new certificate has a delay of %v, expected 0", lifetime, delay)
 		}
 		if excluded := d.instance.unwrittenSince.Sub(now); excluded != expectedPause {
 			t.Errorf("lifetime %v: %v do not count towards maxWriteDelay, expected %v", lifetime, excluded, expectedPause)
-		}
-		d.instance.service.Files.ReloadCommand = []string{"true"}
-		d.startReloadPause(now)
-		if delay := d.computeDelay(snapshot{certificate: certificateSummary{2, now, now.Add(lifetime)}, revocationList: list}, now); delay != expectedPause {
-			t.Errorf("lifetime %v: a new certificate has a delay of %v after a command, expected %v", lifetime, delay, expectedPause)
 		}
 	}
 }
