@@ -8,6 +8,6 @@
 
 **Fix.** Every write waits for the pause after any reload, as at 17dd522. Each of three narrower rules had broken a real server, so the exemptions are deleted.
 
-**Cost.** nginx serves a certificate that is revoked with `--keep-instance` for about 6 s instead of 2 s.
+**Cost.** nginx serves a certificate that is revoked with `--keep-instance` for about 6 s instead of 2 s. The successor of an absent or expiring CRL can wait 5 s too.
 
 **Test.** `agent.TestReloadPauseDelaysACertificateToo`.

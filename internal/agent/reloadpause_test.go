@@ -50,17 +50,18 @@ func TestReloadPauseDelaysACertificateToo(t *testing.T) {
 	now := time.Now()
 	list := &client.RevocationList{RevocationList: &x509.RevocationList{NextUpdate: now.Add(time.Hour)}, Receipt: new(schema.Receipt)}
 	for lifetime, expectedPause := range map[time.Duration]time.Duration{time.Hour: reloadPause, 20 * time.Second: 2 * time.Second} {
-		files := &config.Files{ReloadSignal: "HUP", PIDFile: "pid"}
-		d := &delivery{instance: &instance{service: &config.Service{Files: files}, unwrittenSince: now}, writtenCertificate: certificateSummary{1, now, now.Add(lifetime)}}
-		d.instance.renewalCount.Add(1)
-		d.startReloadPause(now)
-		for _, certificate := range []certificateSummary{d.writtenCertificate, {2, now, now.Add(lifetime)}} {
-			if delay := d.computeDelay(snapshot{certificate: certificate, revocationList: list}, now); delay != expectedPause {
-				t.Errorf("lifetime %v: the write of certificate %d has a delay of %v, expected %v", lifetime, certificate.index, delay, expectedPause)
+		for _, files := range []*config.Files{{ReloadSignal: "HUP", PIDFile: "pid"}, {ReloadCommand: []string{"true"}}} {
+			d := &delivery{instance: &instance{service: &config.Service{Files: files}, unwrittenSince: now}, writtenCertificate: certificateSummary{1, now, now.Add(lifetime)}}
+			d.instance.renewalCount.Add(1)
+			d.startReloadPause(now)
+			for _, certificate := range []certificateSummary{d.writtenCertificate, {2, now, now.Add(lifetime)}} {
+				if delay := d.computeDelay(snapshot{certificate: certificate, revocationList: list}, now); delay != expectedPause {
+					t.Errorf("lifetime %v: the write of certificate %d has a delay of %v, expected %v", lifetime, certificate.index, delay, expectedPause)
+				}
 			}
-		}
-		if excluded := d.instance.unwrittenSince.Sub(now); excluded != expectedPause {
-			t.Errorf("lifetime %v: %v do not count towards maxWriteDelay, expected %v", lifetime, excluded, expectedPause)
+			if excluded := d.instance.unwrittenSince.Sub(now); excluded != expectedPause {
+				t.Errorf("lifetime %v: %v do not count towards maxWriteDelay, expected %v", lifetime, excluded, expectedPause)
+			}
 		}
 	}
 }

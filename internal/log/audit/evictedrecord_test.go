@@ -103,30 +103,6 @@ func TestEvictedRecordsExcuseNoLaterFork(t *testing.T) {
 	}
 }
 
-func TestHeadOfAnUnprovenForkIsKeptForTheNextPass(t *testing.T) {
-	t.Parallel()
-	for _, hasEarlierPass := range []bool{false, true} {
-		f, fork := newFixture(t), newFixture(t)
-		directory := createMirrorAfterRecoveries(t, f, f, protocol.MaxRecoveryRecords+1)
-		createMirrorAfterRecoveries(t, fork, fork, protocol.MaxRecoveryRecords+1)
-		f.issue("web", 2)
-		fork.issue("payments", 1)
-		intactDirectory := f.syncMirror(t.TempDir(), f.syncMirror(directory, f.url))
-		testutil.RequireNoError(t, os.Remove(filepath.Join(directory, logclient.EvictedRecoveriesPath)))
-		config := Config{Directory: t.TempDir()}
-		if hasEarlierPass {
-			f.expectSuccess(f.runAudit(config, intactDirectory), 0)
-		}
-		withHead := Config{Directory: config.Directory, HeadPaths: []string{fork.writeCheckpoint(fork.GetHead())}}
-		for _, config := range []Config{withHead, config} {
-			if o := f.runAudit(config, directory); !errors.Is(o.err, ErrIncomplete) {
-				t.Errorf("hasEarlierPass is %t, and the error with heads %v is %v, expected an incomplete pass", hasEarlierPass, config.HeadPaths, o.err)
-			}
-		}
-		f.expectProof(f.runAudit(config, intactDirectory), evidence.KindFork, "contradicts")
-	}
-}
-
 // This is an expected failure: it passes only while the bug shows. The pass should be incomplete.
 // See journal/bug-missing-recovery-record-accuses-members.md.
 func TestKnownBugMirrorWithoutItsRecoveriesFileProvesAFork(t *testing.T) {

@@ -16,6 +16,9 @@ import (
 // maxUnconfirmedHeads bounds the heads that are kept until the log reaches their size.
 const maxUnconfirmedHeads = 64
 
+// earlierPassSource names the source of an unconfirmed head.
+const earlierPassSource = "an earlier pass"
+
 // A witness is a head that someone has seen. Only its tree and signatures are reliable.
 type witness struct {
 	source string
@@ -76,7 +79,7 @@ func (a *Auditor) listWitnesses(chain *verify.Chain, claims []logclient.Claim, f
 	}
 	for _, head := range a.unconfirmed {
 		isPassedBoundary := head.Size <= a.getSize() && slices.ContainsFunc(chain.LinksFrom(0), func(link schema.EpochLink) bool { return link.Boundary.Tree == head.Tree })
-		witnesses = append(witnesses, witness{source: "an earlier pass", head: &head, isInternal: true, isBoundary: isPassedBoundary})
+		witnesses = append(witnesses, witness{source: earlierPassSource, head: &head, isInternal: true, isBoundary: isPassedBoundary})
 	}
 	for _, link := range chain.LinksFrom(0) {
 		if link.Boundary.Size > a.getSize() {
@@ -134,6 +137,9 @@ func (a *Auditor) compareHeads(ctx context.Context, tree *logclient.Tree, witnes
 			result.unresolvedErr = cmp.Or(result.unresolvedErr,
 				fmt.Errorf("%s has a head of size %d, but the sources serve only %d entries", witness.source, witness.head.Size, tree.Head.Size))
 		default:
+			if witness.source == earlierPassSource && witness.isInternal { // The chain that verified it is gone.
+				keep(witness.head)
+			}
 			result.unresolvedErr = fmt.Errorf("%s has a head of size %d that is not in the log, with signatures that no known key verifies: "+
 				"it is damaged, forged, or from a fork that has rotated its keys", witness.source, witness.head.Size)
 		}

@@ -127,11 +127,12 @@ func (a *Auditor) checkRecoveries(ctx context.Context, tree *logclient.Tree, wit
 // keepUnexplainedHead has later passes compare the head of witness, which contradicts tree, even if its source is gone.
 // A boundary is left out, since a recovery can skip it without a loss, and its chain supplies it again.
 func (a *Auditor) keepUnexplainedHead(ctx context.Context, tree *logclient.Tree, witness witness, summary *Summary) error {
-	if witness.isBoundary || witness.servedHead != nil || witness.isMinority || witness.head == a.head || !witness.isAuthentic(tree.Chain) {
+	if witness.isBoundary || witness.servedHead != nil || witness.isMinority || !witness.isAuthentic(tree.Chain) {
 		return nil
 	}
 	a.unconfirmed, a.isDirty = appendUnconfirmed(a.unconfirmed, witness.head), true
 	if a.head != nil {
+		a.unconfirmed = appendUnconfirmed(a.unconfirmed, tree.Head) // the next pass may get only the branch of witness
 		return nil
 	}
 	// The state can be saved only with a head of its own.
