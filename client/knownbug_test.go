@@ -12,7 +12,7 @@ import (
 )
 
 // This is an expected failure: it passes only while the bug shows. The call should commit, since six replicas are
-// current. See journal/bug-requests-wrong-clock-stale-head.md.
+// current. See journal/bugs/client/requests-wrong-clock-stale-head.md.
 func TestKnownBugStaleReplicaFailsANewClientWhoseClockIsBehind(t *testing.T) {
 	const validity = time.Hour // the head matches the wall clock for the whole test
 	ctx, cluster := startCluster(t)
@@ -30,7 +30,7 @@ func TestKnownBugStaleReplicaFailsANewClientWhoseClockIsBehind(t *testing.T) {
 }
 
 // This is an expected failure: it passes only while the bug shows. Every CRL should list serial number 1.
-// See journal/bug-liar-replays-dropped-receipt.md.
+// See journal/bugs/recovery/liar-replays-dropped-receipt.md.
 func TestKnownBugDroppedRevocationListIsAcceptedWithoutAnAnnouncement(t *testing.T) {
 	const attemptCount = 20 // In one attempt, the five correct members may reply first.
 	for name, hasHostKey := range map[string]bool{"state version 1": true, "no host key": false} {
@@ -57,7 +57,7 @@ func TestKnownBugDroppedRevocationListIsAcceptedWithoutAnAnnouncement(t *testing
 }
 
 // This is an expected failure: it passes only while the bug shows. Submit should return the entry of the call's
-// first request. See journal/bug-fallback-hides-first-request.md.
+// first request. See journal/bugs/endpoints/fallback-hides-first-request.md.
 func TestKnownBugAnotherClientMissesTheRequestBeforeAFallback(t *testing.T) {
 	ctx, cluster := startCluster(t)
 	_, unknown, _ := commitFirstRequestAfterFallback(ctx, t, cluster)

@@ -80,7 +80,7 @@ func TestClientRepairsAChainDespiteClockSkew(t *testing.T) {
 }
 
 // An expected failure: the client should also replace the dropped link if a leader has backdated the recovered ones, but
-// a relay supplies no consistency proof. See journal/bug-clock-skew-blocks-chain-repair.md.
+// a relay supplies no consistency proof. See journal/bugs/recovery/clock-skew-blocks-chain-repair.md.
 func TestKnownBugBackdatedLinksKeepAClientOfARelayOnADroppedLink(t *testing.T) {
 	for name, isBackdated := range map[string]bool{"correct leader": false, "backdating leader": true} {
 		t.Run(name, func(t *testing.T) {

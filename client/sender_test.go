@@ -161,7 +161,7 @@ func TestDirectCallFallsBackAfterAnUnconfirmedSenderLimit(t *testing.T) {
 }
 
 // This is an expected failure: it passes only while the bug shows. No endpoint of the program follows the host's mark,
-// so no heartbeat should count for the host. See journal/bug-sender-limit-keeps-dead-agent.md.
+// so no heartbeat should count for the host. See journal/bugs/endpoints/sender-limit-keeps-dead-agent.md.
 func TestKnownBugHostHeartbeatsOutliveTheSenderLimit(t *testing.T) {
 	const address = "192.0.2.1:80"
 	ctx, cluster := startCluster(t)

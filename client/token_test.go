@@ -66,7 +66,7 @@ func TestEnrollAcrossARecoveryChecksTheRecoveredLog(t *testing.T) {
 	}
 }
 
-// An expected failure: the recovered log has the token, so Enroll should succeed. See journal/bug-restore-join-reports-false-conflict.md.
+// An expected failure: the recovered log has the token, so Enroll should succeed. See journal/bugs/recovery/restore-join-reports-false-conflict.md.
 func TestKnownBugEnrollReportsAConflictWhileTheLogStallsAtTheDroppedSize(t *testing.T) {
 	ctx, cluster := startCluster(t)
 	var dropped *verifytest.Log

@@ -4,8 +4,7 @@ One file per design decision: the problem, the options with their numbers, what 
 choice. Entries record what was true when they were written. Current figures are in
 [docs/performance.md](../docs/performance.md).
 
-Each bug has a file `bug-*.md`: who found it, how it showed, its cause, the fix or the failed attempts, and its test.
-`grep -m 1 '^# ' journal/bug-*.md` lists their titles. The open ones are in the [known issues](../README.md#known-issues).
+[bugs/](bugs/README.md) has one file per bug, by component.
 
 ## Consensus and the replica
 

@@ -16,7 +16,7 @@ process. A FIFO named `cert.pem` blocked the agent's start, and one unknown owne
 | Open each element through its parent's `os.Root`, and follow a link only where no other user can write | Needs read permission on each ancestor, so an agent that is not root failed below a directory of mode 0711. |
 | The same with `openat` and `O_PATH`, then `os.OpenRoot` on the resolved path, which must be the same inode | Chosen. |
 
-Stored credentials and the reload command [use the same resolver](bug-files-reload-command-follows-link.md), and only regular
+Stored credentials and the reload command [use the same resolver](bugs/agent/files-reload-command-follows-link.md), and only regular
 files are opened.
 
 ## Signals

@@ -18,5 +18,5 @@ second after boot, and the survivors had no checkpoint at all.
 
 ## Choice
 
-Option 4 (92a1b66), with option 2 for batches that hold no certificate, [until their replies waited too](bug-core-checkpoint-omits-committed.md). It adds about a tenth to the
+Option 4 (92a1b66), with option 2 for batches that hold no certificate, [until their replies waited too](bugs/storage/core-checkpoint-omits-committed.md). It adds about a tenth to the
 messages at 270 requests a second. Receivers keep only each peer's latest and verify it every 100 ms.

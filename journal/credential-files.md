@@ -22,7 +22,7 @@ after the swap, the link has a visible name (`current`) for readers that poll, a
 generation is kept for a reader that has already resolved it.
 
 **Choice.** The agent uses generations. `septet cert issue` leaves regular files instead: people copy those files and
-run `stat` on them, which links would break. It [uses links only during the switch](bug-core-cert-issue-crash-mismatch.md).
+run `stat` on them, which links would break. It [uses links only during the switch](bugs/commands/core-cert-issue-crash-mismatch.md).
 
 **What failed.** The first version used the general durable-write helper for each of the five files: ten
 syncs in sequence before the swap. With many test clusters on one disk and a 10-second lifetime, a

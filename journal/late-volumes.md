@@ -41,5 +41,5 @@ the returned volume, and voted from an empty WAL. The ID is now part of the WAL'
 A backup has the ID of its original. One that is restored without a start on an empty directory in between meets only the peers'
 rollback check, and so does any directory once `data-mark` is lost. If no peer holds a later signature, that replica counts as one of the f faults.
 
-Later fixes [record exact sizes](bug-core-restored-data-forks-log.md), [pin every process](bug-core-late-volume-after-restart.md) and
-[move a voter's data](bug-restore-volumes-mounted-together.md).
+Later fixes [record exact sizes](bugs/storage/core-restored-data-forks-log.md), [pin every process](bugs/storage/core-late-volume-after-restart.md) and
+[move a voter's data](bugs/recovery/restore-volumes-mounted-together.md).

@@ -29,7 +29,7 @@ since released agents parse them.
 
 ## Limits
 
-The first is an [open bug](bug-lost-certificates-stay-valid.md).
+The first is an [open bug](bugs/recovery/lost-certificates-stay-valid.md).
 
 - The CRL lists at most the last 165,000 dropped indexes, for the certificate lifetime of the kept state. A CRL cannot name a range, the
   Workload API carries about 4 MB, and nothing says which dropped indexes were certificates, so no larger bound covers every loss.

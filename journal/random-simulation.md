@@ -78,8 +78,8 @@ Ten of about 100,000 seeds from 7,007,000 on failed.
 | 7090096 | A short pause inside a long one ends the pause for the checker, but not for the replica's timer. | the checker |
 
 13a370f and 3851dcc made nine of them pass, mostly by exempting those situations from the checks. They are reverted, because the checks
-became less strict. The first row was fixed by [a new member that replays instead of skipping](bug-new-member-skips-bundles.md), and the second by
-[the lower margin of the two memberships](bug-margin-ignores-pending-membership.md). After that, 480 seeds from 8,100,000 and 8,200,000 had no failure.
+became less strict. The first row was fixed by [a new member that replays instead of skipping](bugs/membership/new-member-skips-bundles.md), and the second by
+[the lower margin of the two memberships](bugs/commands/margin-ignores-pending-membership.md). After that, 480 seeds from 8,100,000 and 8,200,000 had no failure.
 
-The last three rows were [fixed later](bug-simulator-wrong-seeds.md), and 7324083 turned out to be the product's fault.
-Two of the 54 seeded bugs also [passed their named test](bug-seeded-bugs-survive.md).
+The last three rows were [fixed later](bugs/testing/simulator-wrong-seeds.md), and 7324083 turned out to be the product's fault.
+Two of the 54 seeded bugs also [passed their named test](bugs/testing/seeded-bugs-survive.md).

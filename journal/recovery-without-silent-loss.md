@@ -130,9 +130,9 @@ A third reading found that the catch-up itself damaged logs before any recovery 
 - A faulty survivor blocks the recovery until the admins abandon it.
 - Dropped batches and snapshots from a liar still halted a recovery. [A truncation](truncation-at-a-recovery.md) now undoes them, and replaces the limit of 256 slots.
 - A survivor that lags by more than the retention cannot catch up from only f holders. It must be abandoned or emptied.
-- A batch that no WAL holds [stalls the recovery](bug-leader-replaces-executed-batch.md) if a faulty member or a survivor's certificates contradict it.
+- A batch that no WAL holds [stalls the recovery](bugs/consensus/leader-replaces-executed-batch.md) if a faulty member or a survivor's certificates contradict it.
   Only the last 256 uncommitted batches of a log can be proposed again.
-- Until the first rotation ends the recovered epoch, a faulty leader can keep the log's time from advancing [for a minute](bug-recovery-stopped-log-time.md), or count the outage
+- Until the first rotation ends the recovered epoch, a faulty leader can keep the log's time from advancing [for a minute](bugs/recovery/recovery-stopped-log-time.md), or count the outage
   as log age, by two heartbeat intervals per executed slot until it is replaced.
 - A batch that corrected the clock backwards, and that only logs hold, can be proposed again only if a quorum holds it.
 - A recovery without terms, from the first release's command, reaches no survivor, so its view changes still reserve slots.

@@ -96,9 +96,9 @@ The first four end with a step of the [runbook](../docs/runbooks/recovery.md#a-r
 - Members that have accepted a truncation ignore a resharing or rotation for which the others refuse it, and must be emptied
   (`sim.SecondRecoveryAfterOnlyLearnersAcceptATruncation`).
 - A liar that obtains a recovery with `--accept-loss` can cause the signed loss until a later batch is executed, or until the members
-  [hear that a volume has returned](bug-known-k9-loss-after-volumes-return.md).
+  [hear that a volume has returned](bugs/recovery/known-k9-loss-after-volumes-return.md).
 - If every correct member is a learner that lacks tiles, a liar chooses the head. The command cannot tell that from learners with a liar's
   snapshot and one correct survivor, so it only shows the range.
 - A member whose rotation is in lost entries has erased its earlier key. Without five others, no recovery is possible.
-  A restore from a mirror [skips the lost epochs](bug-known-k10-mirror-before-rotation.md) instead.
-- A link that ends a later dropped epoch may verify under the recovered chain. Clients [replace it](bug-recovery-reused-epoch-numbers.md). So do [replicas](bug-dropped-link-blocks-empty-replica.md).
+  A restore from a mirror [skips the lost epochs](bugs/recovery/known-k10-mirror-before-rotation.md) instead.
+- A link that ends a later dropped epoch may verify under the recovered chain. Clients [replace it](bugs/recovery/recovery-reused-epoch-numbers.md). So do [replicas](bugs/recovery/dropped-link-blocks-empty-replica.md).

@@ -160,7 +160,7 @@ func TestSwitchBranchRefusesASupersededRecord(t *testing.T) {
 }
 
 // This test is an expected failure. `septet recover` dates a recovery so early only after the clocks were set back.
-// See journal/bug-clock-skew-blocks-chain-repair.md.
+// See journal/bugs/recovery/clock-skew-blocks-chain-repair.md.
 func TestKnownBugDroppedLinkDatedAfterTheRecoveryIsNotReplaced(t *testing.T) {
 	log := verifytest.NewLog(7)
 	dropped := log.Fork()

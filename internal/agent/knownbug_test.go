@@ -10,7 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
-// This is an expected failure: it passes only while the bug shows. See journal/bug-top-level-files-mismatch.md.
+// This is an expected failure: it passes only while the bug shows. See journal/bugs/agent/top-level-files-mismatch.md.
 // A reader opens the top-level cert.pem before a renewal and key.pem after it. They should belong together.
 func TestKnownBugTopLevelFilesMismatchDuringARenewal(t *testing.T) {
 	store := newTestStore(t, config.Files{})

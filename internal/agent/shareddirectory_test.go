@@ -66,7 +66,7 @@ func TestMoveToTheDirectoryOfAnUnchangedServiceIsRefused(t *testing.T) {
 	}
 }
 
-// An expected failure: the directory should never have the certificate of linked. See journal/bug-start-reassigns-shared-directory.md.
+// An expected failure: the directory should never have the certificate of linked. See journal/bugs/agent/start-reassigns-shared-directory.md.
 func TestKnownBugSharedDirectoryWithoutACertificateGoesToTheFirstWriter(t *testing.T) {
 	t.Parallel()
 	cluster, owner := mockcluster.Start(t, time.Hour), makeFileService("owner", t.TempDir())

@@ -122,7 +122,7 @@ func TestFailedSaveRemovesOnlyAFileWithAStaleEntry(t *testing.T) {
 }
 
 // An expected failure: the caller's default has been web, so it should not be ledger after the restart. The closed saveTask stands
-// for a hung or read-only state directory. See journal/bug-skipped-stale-entry-changes-default.md.
+// for a hung or read-only state directory. See journal/bugs/connectors/skipped-stale-entry-changes-default.md.
 func TestKnownBugUnsavedListChangesTheDefaultSVIDAfterARestart(t *testing.T) {
 	f := newWorkloadFixture(t)
 	first, second := f.storeRevokedDefault()

@@ -11,7 +11,7 @@ import (
 )
 
 // Members and clients assign a head to the dropped branch if it is dated at or before the recovery. A leader's clock may differ
-// from the median, so the command waits until the date separates the branches. See journal/bug-dropped-branch-dated-after-recovery.md.
+// from the median, so the command waits until the date separates the branches. See journal/bugs/recovery/dropped-branch-dated-after-recovery.md.
 
 // maxSealLeadSkews bounds, in units of max_clock_skew, how far a seal is ahead of the median clock: by one
 // from the clocks that accepted it, which are within one of the median. A larger lead follows a correction of the clocks.

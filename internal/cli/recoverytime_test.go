@@ -110,7 +110,7 @@ func TestCancellationEndsTheWaitForTheClocks(t *testing.T) {
 }
 
 // An expected failure: both offsets are within max_clock_skew, so the recovery's time should separate the branches. The known bugs
-// in package verify and client show the effect on a chain. See journal/bug-recover-waits-for-corrected-clock.md.
+// in package verify and client show the effect on a chain. See journal/bugs/recovery/recover-waits-for-corrected-clock.md.
 func TestKnownBugRecoveryTimeIgnoresOffsetsWithinARaisedMaxClockSkew(t *testing.T) {
 	const bugIsFixed = "so the bug is fixed: invert this test, and remove the known issue"
 	buildPlans := func(t *testing.T, fixture clockFixture) (recoveryTime schema.Timestamp, next *recoveryPlan) {

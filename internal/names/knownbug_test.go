@@ -8,7 +8,7 @@ import (
 )
 
 // This is an expected failure: it passes only while the bug shows. In a burst from 40,000 hosts some syncs wait 3 s at
-// correct replicas. Each reply is still fresh, so no lookup should be refused. See journal/bug-burst-refuses-lookups.md.
+// correct replicas. Each reply is still fresh, so no lookup should be refused. See journal/bugs/names/burst-refuses-lookups.md.
 func TestKnownBugBurstKeepsAResolverStale(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, names.ResolverConfig{})
@@ -21,7 +21,7 @@ func TestKnownBugBurstKeepsAResolverStale(t *testing.T) {
 }
 
 // This is an expected failure: it passes only while the bug shows. A resolver should stay fresh, since six replicas
-// are correct and keep their own resolvers fresh. See journal/bug-liar-holds-hosts-under-load.md.
+// are correct and keep their own resolvers fresh. See journal/bugs/names/liar-holds-hosts-under-load.md.
 func TestKnownBugLiarKeepsItsResolverStaleUnderHeavyLoad(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, names.ResolverConfig{})
@@ -35,7 +35,7 @@ func TestKnownBugLiarKeepsItsResolverStaleUnderHeavyLoad(t *testing.T) {
 }
 
 // This is an expected failure: it passes only while the bug shows. A cached name should need no replica.
-// See journal/bug-hosts-fresh-sync-evicts-stale-names.md.
+// See journal/bugs/names/hosts-fresh-sync-evicts-stale-names.md.
 func TestKnownBugShortQuorumEvictsNamesOfTheFallback(t *testing.T) {
 	t.Parallel()
 	f, _ := newFallbackFixture(t, 1)

@@ -9,7 +9,7 @@ import (
 )
 
 // A restored log may end in an epoch whose keys are erased. The members then keep the epoch chain, pad the log to its
-// last boundary without consensus, and resume in its latest epoch. See journal/bug-known-k10-mirror-before-rotation.md.
+// last boundary without consensus, and resume in its latest epoch. See journal/bugs/recovery/known-k10-mirror-before-rotation.md.
 
 // CanSkipEpochs reports whether a log that ends with seal, and has earlier in force, can resume under later.
 // The two memberships may differ only in their signing keys.

@@ -10,7 +10,7 @@ import (
 
 // From state version 3 on, the record of a retired host key or of a join token leaves a 64-bit fingerprint when it
 // expires, so the key is never registered again. The fingerprints are in a tree of pages. A full page has 16 children,
-// which the next four bits of a fingerprint select. See journal/bug-retired-key-forgotten.md.
+// which the next four bits of a fingerprint select. See journal/bugs/authorization/retired-key-forgotten.md.
 const fingerprintsPerPage = 512
 
 type retiredKeyPage struct{ Fingerprints []uint64 }

@@ -10,7 +10,7 @@ import (
 )
 
 // From state version 3 on, an endpoint follows the heartbeats of its sender, which has registered it last, and of its
-// standbys. It is down while all are marked. The sender 0 is the host. See journal/bug-senders-dropped-standbys.md.
+// standbys. It is down while all are marked. The sender 0 is the host. See journal/bugs/endpoints/senders-dropped-standbys.md.
 
 const (
 	// maxSenders is per host, and excludes the sender 0.

@@ -12,7 +12,7 @@ import (
 )
 
 // A member erases its earlier shares when a sharing activates. If a recovery drops that activation, the key
-// directories hold the only description of the sharing. See journal/bug-known-k10-mirror-before-resharing.md.
+// directories hold the only description of the sharing. See journal/bugs/recovery/known-k10-mirror-before-resharing.md.
 
 // maxDroppedCeremonies bounds how far the vote of one member, which may be faulty, advances the ceremony IDs.
 const maxDroppedCeremonies = 1 << 16

@@ -12,7 +12,7 @@ import (
 )
 
 // This is an expected failure: it passes only while the bug shows. A workload should get a CRL of any length.
-// See journal/bug-workload-api-omits-long-crl.md.
+// See journal/bugs/connectors/workload-api-omits-long-crl.md.
 func TestKnownBugResponsesOmitALongRevocationList(t *testing.T) {
 	cluster := mockcluster.Start(t, time.Hour)
 	c := testutil.Must(client.New(client.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey()}))

@@ -104,7 +104,7 @@ func TestEvictedRecordsExcuseNoLaterFork(t *testing.T) {
 }
 
 // This is an expected failure: it passes only while the bug shows. The pass should be incomplete.
-// See journal/bug-missing-recovery-record-accuses-members.md.
+// See journal/bugs/audit/missing-recovery-record-accuses-members.md.
 func TestKnownBugMirrorWithoutItsRecoveriesFileProvesAFork(t *testing.T) {
 	t.Parallel()
 	f, dropped := newFixture(t), newFixture(t)

@@ -8,7 +8,7 @@ import (
 )
 
 // This is an expected failure: it passes only while the bug shows. The request should commit soon, but replicas whose
-// syncs are late decline even its late dials. See journal/bug-liar-holds-hosts-under-load.md.
+// syncs are late decline even its late dials. See journal/bugs/names/liar-holds-hosts-under-load.md.
 func TestKnownBugLiarHoldsARequestWhileSyncsAreLate(t *testing.T) {
 	f := newFixture(t)
 	f.replicas[0].behaviour = discardAttempt
@@ -21,7 +21,7 @@ func TestKnownBugLiarHoldsARequestWhileSyncsAreLate(t *testing.T) {
 }
 
 // This is an expected failure: it passes only while the bug shows. The call has the schedule of a stale CRL, and should reach
-// the last replica within the 8 s of a command. See journal/bug-connectors-stale-crl-times-out.md.
+// the last replica within the 8 s of a command. See journal/bugs/connectors/connectors-stale-crl-times-out.md.
 func TestKnownBugStalledRepliesDelayTheLastReplica(t *testing.T) {
 	f := newFixture(t)
 	setBehaviour(f.replicas[:2], ignoreAttempt)

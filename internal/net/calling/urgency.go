@@ -7,7 +7,7 @@ import "time"
 const lateRequestTimeout = minTimeout + 2*stallTimeout
 
 // An Urgency selects the load from which a replica declines an optional attempt. So a decline says nothing
-// about an attempt with a higher Urgency. See journal/bug-liar-holds-hosts-under-load.md.
+// about an attempt with a higher Urgency. See journal/bugs/names/liar-holds-hosts-under-load.md.
 type Urgency uint8
 
 const (

@@ -10,7 +10,7 @@ import (
 )
 
 // This is an expected failure: it passes only while the bug shows. An invalid heartbeat should not extend a deadline
-// with any number of hosts. See journal/bug-rotation-accepts-invalid-heartbeats.md.
+// with any number of hosts. See journal/bugs/endpoints/rotation-accepts-invalid-heartbeats.md.
 func TestKnownBugInvalidHeartbeatCountsAfterARotationInALargeFleet(t *testing.T) {
 	d, _, _ := newRotatedDetector(t)
 	var heartbeats []heartbeat.Heartbeat

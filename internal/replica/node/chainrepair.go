@@ -9,7 +9,7 @@ import (
 )
 
 // Both branches of a recovery use the same epoch numbers, so a replica that lacks the record may take links of both.
-// This file replaces the dropped ones. See journal/bug-dropped-link-blocks-empty-replica.md.
+// This file replaces the dropped ones. See journal/bugs/recovery/dropped-link-blocks-empty-replica.md.
 
 // keepUnappliedRecord takes a record that ApplyRecovery has refused. It keeps one that is valid in its own epoch.
 func (a *adminRecovery) keepUnappliedRecord(record schema.RecoveryRecord) {

@@ -13,7 +13,7 @@ import (
 )
 
 // A mirror may precede the members' signing keys. Their key directories hold the links that lead to those keys, and a
-// recovery then skips the epochs in between. See journal/bug-known-k10-mirror-before-rotation.md.
+// recovery then skips the epochs in between. See journal/bugs/recovery/known-k10-mirror-before-rotation.md.
 
 // saveChainCopy must precede the erasure of a signing key. A failure must not delay that erasure.
 func (n *Node) saveChainCopy() {

@@ -10,7 +10,7 @@ import (
 )
 
 // The entries that a recovery gives up without a truncation may return before it has committed a batch. The members then
-// fetch them, and the recovery that replaces it keeps them. See journal/bug-loss-replaced-recovery-revokes-kept.md.
+// fetch them, and the recovery that replaces it keeps them. See journal/bugs/recovery/loss-replaced-recovery-revokes-kept.md.
 
 // stalledRecoveryTimeout is how long a recovery has to commit a batch while its members ignore the abandoned ones, which may lie.
 const stalledRecoveryTimeout = 10 * time.Second

@@ -8,7 +8,7 @@ import (
 )
 
 // This is an expected failure: it passes only while the bug shows. Six members should complete a resharing.
-// See journal/bug-absent-member-blocks-ceremonies.md.
+// See journal/bugs/roots/absent-member-blocks-ceremonies.md.
 func TestKnownBugAbsentMemberBlocksAResharing(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	crashAll(cluster.Replicas[6])

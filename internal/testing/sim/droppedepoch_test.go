@@ -129,7 +129,7 @@ func TestEmptyReplicaReplacesADroppedLinkBeforeValidOnes(t *testing.T) {
 }
 
 // The replica should replace the link, but has no consistency proof. The offset stands for a leader that backdates its batches.
-// See journal/bug-clock-skew-blocks-chain-repair.md.
+// See journal/bugs/recovery/clock-skew-blocks-chain-repair.md.
 func TestKnownBugBackdatedLinksKeepAnEmptyReplicaOnADroppedLink(t *testing.T) {
 	workload, _, dropped := recoverWithClockOffset(t, 1, -20*time.Second)
 	cluster := workload.cluster

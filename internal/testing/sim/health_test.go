@@ -150,7 +150,7 @@ func TestPendingNamesakeDoesNotAffectTheHealthOfAMember(t *testing.T) {
 	}
 }
 
-// `septet status` takes this growth as proof of a quorum. See journal/bug-status-under-one-way-cuts.md.
+// `septet status` takes this growth as proof of a quorum. See journal/bugs/commands/status-under-one-way-cuts.md.
 func TestIdleLogGrowsUnderOneWayCutsThatAllowWrites(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	unheardMembers := map[string][]string{"r1": {"r2", "r5", "r7"}, "r5": {"r2", "r4"}, "r6": {"r2", "r4"}}

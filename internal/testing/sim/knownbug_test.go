@@ -26,7 +26,7 @@ func TestKnownBugClonedHostReplacesTheEndpointOfTheOriginal(t *testing.T) {
 	}
 }
 
-// The members should fetch the rotation too, so that another recovery can keep it. See journal/bug-loss-pending-recovery-blocks-next.md.
+// The members should fetch the rotation too, so that another recovery can keep it. See journal/bugs/recovery/loss-pending-recovery-blocks-next.md.
 func TestKnownBugStalledRecoveryFetchesNoReturnedEpoch(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, 3)
 	lost, abandoned, survivors := cluster.Replicas[:3], cluster.Replicas[3:5], cluster.Replicas[5:]

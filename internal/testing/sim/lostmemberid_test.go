@@ -86,7 +86,7 @@ func TestWaitForTheReportsOfLostMemberIDsTimesOut(t *testing.T) {
 	require(t, submitRequest())
 }
 
-// This is an expected failure: it passes only while the bug shows. See journal/bug-marks-early-addition-reuses-member-id.md.
+// This is an expected failure: it passes only while the bug shows. See journal/bugs/recovery/marks-early-addition-reuses-member-id.md.
 func TestKnownBugEntryReplicaWithoutAMarkReusesAMemberID(t *testing.T) {
 	cluster, droppedID := dropMemberAddition(t, 4, 2*time.Second)
 	if id := addMemberAndGetID(t, cluster); id != droppedID {

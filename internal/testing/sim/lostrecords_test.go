@@ -112,7 +112,7 @@ func createBackupWithoutRecords(t *testing.T, source *Replica) (restoreBackup fu
 	}
 }
 
-// The members should complete the record from their key directories. See journal/bug-skips-second-restore-disconnects-hosts.md.
+// The members should complete the record from their key directories. See journal/bugs/recovery/skips-second-restore-disconnects-hosts.md.
 func TestKnownBugRestoreLosesARecordThatLacksEndorsements(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, 3)
 	restoreBackup := createLogBackup(t, cluster.Replicas[0])

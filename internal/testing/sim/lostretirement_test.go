@@ -74,7 +74,7 @@ func TestRaisedStateVersionRepeatsNoRetirementOfARootInUse(t *testing.T) {
 	}
 }
 
-// An expected failure: root 0 should stay retired. See journal/bug-roots-recovery-trusts-retired-root.md.
+// An expected failure: root 0 should stay retired. See journal/bugs/roots/roots-recovery-trusts-retired-root.md.
 func TestKnownBugVersion2RecoveryTrustsARetiredRoot(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, 2)
 	dropRetirement(t, workload, 0)
@@ -106,7 +106,7 @@ func countBundlesWithFirstRoot(t *testing.T, cluster *Cluster) (bundleCount int)
 	return bundleCount
 }
 
-// An expected failure: no quorum should confirm a bundle with root 0. See journal/bug-roots-recovery-trusts-retired-root.md.
+// An expected failure: no quorum should confirm a bundle with root 0. See journal/bugs/roots/roots-recovery-trusts-retired-root.md.
 func TestKnownBugMembersServeARetiredRootUntilTheThirdReport(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, 3)
 	dropRetirement(t, workload, 0)

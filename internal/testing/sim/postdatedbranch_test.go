@@ -125,7 +125,7 @@ func TestDroppedHeadDoesNotStallARecoveryThatFollowsThePeakSealTime(t *testing.T
 }
 
 // The recovery should complete. `septet recover` dates one so early only after the clocks were set back.
-// See journal/bug-dropped-branch-dated-after-recovery.md.
+// See journal/bugs/recovery/dropped-branch-dated-after-recovery.md.
 func TestKnownBugDroppedHeadThatIsDatedAfterTheRecoveryStallsIt(t *testing.T) {
 	branch := dropPostdatedBranch(t, 3, true)
 	sendHead(branch.head, branch.lost[0])
