@@ -49,7 +49,7 @@ func (v *View) ListGroupsWithAbsentHosts() (names []string) {
 }
 
 func (t *transaction) planRenewEnrolment(request *VerifiedRequest) (effect, *schema.Refusal) {
-	if t.isVersion1() {
+	if !t.rules.ExpiresHosts {
 		return nil, schema.Refuse(schema.Conflict, "renewing an enrolment needs state version 2, and the cluster has version 1")
 	}
 	record, grant, refusal := t.loadAuthorHost(request)
@@ -90,7 +90,7 @@ func (t *transaction) checkAbsence(record *host) {
 	case maxAbsence != 0 && absence > maxAbsence:
 		t.endEnrolment(record)
 		// Nobody has distrusted the host, so its token may admit it again.
-		if record.IsAbsent = !t.isBeforeVersion3(); !record.IsAbsent {
+		if record.IsAbsent = t.rules.TracksHostTokens; !record.IsAbsent {
 			record.Token = schema.PublicKey{}
 		}
 	case maxAbsence != 0:

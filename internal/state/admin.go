@@ -108,14 +108,9 @@ func (t *transaction) storeAdmins(admins schema.Admins) {
 func (t *transaction) planSetParameters(request *VerifiedRequest, o *schema.SetParameters) (effect, *schema.Refusal) {
 	return func() {
 			cluster := t.editCluster()
-			if cluster.Parameters.StateVersion == 1 && o.Parameters.StateVersion > 1 {
-				t.upgradeNames(o.Parameters.StateVersion)
-			}
-			if cluster.Parameters.StateVersion < 3 && o.Parameters.StateVersion >= 3 { // earlier versions did not record activations
-				t.supersedeMemberRequests(cluster.Replicas)
-				cluster.Loss.UpgradeIndex = t.getNextIndex()
-			}
-			if o.Parameters.StateVersion > 1 && o.Parameters.CertificateLifetime < cluster.Parameters.CertificateLifetime {
+			next := GetRules(o.Parameters.StateVersion)
+			t.migrateState(cluster.getRules(), next)
+			if next.RotatesRoots && o.Parameters.CertificateLifetime < cluster.Parameters.CertificateLifetime {
 				t.editRoots().LongerLifetimeEnd = t.computeLastCertificateEnd()
 			}
 			cluster.Parameters, cluster.ParametersSequence = o.Parameters, t.computeLastSequence(request)
@@ -128,7 +123,7 @@ func (t *transaction) planSetParameters(request *VerifiedRequest, o *schema.SetP
 func (t *transaction) checkRetention(retention time.Duration) *schema.Refusal {
 	current := &t.cluster.Parameters
 	switch remaining := t.cluster.getRoots().LongerLifetimeEnd - t.seal.Age; {
-	case retention >= current.Retention || !t.appliesVersion3Refusals():
+	case retention >= current.Retention || !t.enforces(t.rules.RetainsValidCertificates):
 		return nil
 	case retention < current.CertificateLifetime:
 		return schema.Refuse(schema.Conflict, "retention is %v, expected at least the lifetime %v of the valid certificates: lower the lifetime first, and the retention once they have expired",

@@ -36,7 +36,7 @@ func listChangedNames(previous, next *instance) []string {
 
 func (t *transaction) checkAliasVersion(patterns []string) *schema.Refusal {
 	for _, pattern := range patterns {
-		if t.isVersion1() && strings.HasPrefix(pattern, schema.AliasPrefix) {
+		if !t.rules.HasAliases && strings.HasPrefix(pattern, schema.AliasPrefix) {
 			return schema.Refuse(schema.Conflict, "alias %s needs state version 2, and the cluster has version 1", pattern)
 		}
 	}

@@ -147,15 +147,14 @@ func (t *transaction) planKeyCeremony(request *VerifiedRequest, o *schema.KeyCer
 
 // AcceptsResharingRequest reports whether the state version lets a member, or else a pending member, request a resharing.
 func (v *View) AcceptsResharingRequest(isMember bool) bool {
-	version := v.cluster.Parameters.StateVersion
-	return version >= 3 || version == 2 && isMember
+	return v.Rules().PendingMembersRequestResharing || v.Rules().MembersRequestResharing && isMember
 }
 
 // planRequestResharing lets only a recipient replace a pending ceremony, which it could stall
 // anyway. A member therefore cannot delay its own removal.
 func (t *transaction) planRequestResharing(request *VerifiedRequest, o *schema.RequestResharing) (effect, *schema.Refusal) {
 	member, quota, position := t.cluster.findPendingMember(request.Author), t.ceremony.Activation.Resharings, -1
-	if member == nil || t.isBeforeVersion3() {
+	if member == nil || !t.rules.PendingMembersRequestResharing {
 		var refusal *schema.Refusal
 		if position, refusal = t.findAuthorMember(request); refusal != nil {
 			return nil, refusal
@@ -166,7 +165,7 @@ func (t *transaction) planRequestResharing(request *VerifiedRequest, o *schema.R
 		return nil, refusal
 	}
 	switch pending := t.ceremony.Pending; {
-	case t.isVersion1():
+	case !t.rules.MembersRequestResharing:
 		return nil, schema.Refuse(schema.Unauthorized, "at state version 1 only the admins start a resharing, with `septet shares refresh`")
 	case o.LastCeremony != t.ceremony.LastID:
 		return nil, schema.Refuse(schema.Superseded, "request follows key ceremony %d, and the last is %d", o.LastCeremony, t.ceremony.LastID)
@@ -199,7 +198,7 @@ func (t *transaction) advanceCeremony() {
 	if t.ceremony == t.base.ceremony {
 		return
 	}
-	if !t.isBeforeVersion3() && !t.cluster.Pending.isEmpty() {
+	if t.rules.BoundsActivationRounds && !t.cluster.Pending.isEmpty() {
 		t.advanceRound()
 	}
 	if sharing := t.ceremony.Pending.Complete(); sharing != nil {

@@ -41,12 +41,12 @@ func (s *cluster) Wire(c *wire.Codec) {
 	s.Parameters.Wire(c)
 	s.Admins.Wire(c)
 	wire.List(c, &s.Replicas, schema.MaxMembers)
-	if s.Parameters.StateVersion > 1 {
+	if s.getRules().MembersRequestResharing {
 		for i := range s.Replicas {
 			s.Replicas[i].Resharings.Wire(c)
 		}
 	}
-	if s.Parameters.StateVersion > 2 {
+	if s.getRules().SequencesMemberRequests {
 		for i := range s.Replicas {
 			wire.Uint64(c, &s.Replicas[i].RotationSequence)
 			wire.Uint8(c, &s.Replicas[i].RotationPhase)

@@ -23,7 +23,7 @@ func (v *View) IsCostly(request *VerifiedRequest) bool {
 // planWithinCostLimit is planOperation under MaxCostlyRefusals.
 func (t *transaction) planWithinCostLimit(request *VerifiedRequest, target *instance) (effect, Outcome) {
 	isCostly := t.base.IsCostly(request)
-	if isCostly && !t.isBeforeVersion3() && t.costlyRefusalCounts[request.Author] == MaxCostlyRefusals {
+	if isCostly && t.rules.BoundsExpensiveRefusals && t.costlyRefusalCounts[request.Author] == MaxCostlyRefusals {
 		return nil, Outcome{Refusal: schema.Refuse(schema.Overloaded, "the batch has already refused %d requests of this member", MaxCostlyRefusals)}
 	}
 	apply, refusal := t.planOperation(request, target)

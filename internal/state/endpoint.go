@@ -48,16 +48,16 @@ func (c *endpointCounts) countMembers() familyCounts {
 	return c[statusUp]
 }
 
-func (c *endpointCounts) getLayout(stateVersion uint16) serviceLayout {
+func (c *endpointCounts) getLayout(rules *Rules) serviceLayout {
 	return serviceLayout{
 		keepsDownHosts: c.countMembers() != c[statusUp],
-		isLarge:        stateVersion > 1 && c.countMembers().getTotal() > nametrie.SampleSize,
+		isLarge:        rules.SamplesLargeServices && c.countMembers().getTotal() > nametrie.SampleSize,
 	}
 }
 
 // isListedAsDualStack reports whether nametrie.DualStackService lists the service.
-func (c *endpointCounts) isListedAsDualStack(stateVersion uint16) bool {
-	return c.getLayout(stateVersion).isLarge && c.countMembers().ipv4 > 0 && c.countMembers().ipv6 > 0
+func (c *endpointCounts) isListedAsDualStack(rules *Rules) bool {
+	return c.getLayout(rules).isLarge && c.countMembers().ipv4 > 0 && c.countMembers().ipv6 > 0
 }
 
 // listLeaves returns the leaves of an instance whose host is in datacenter, under the service or alias name.
@@ -93,7 +93,7 @@ func (i *instance) listLeaves(name, datacenter string, layout serviceLayout) (le
 // setEndpoint gives target, which owner holds, an address, options and standbys. The caller stores both before it
 // changes another endpoint.
 func (t *transaction) setEndpoint(target *instance, owner *host, address string, options *schema.EndpointOptions, standbys standbyList) {
-	previous, stateVersion := *target, t.cluster.Parameters.StateVersion
+	previous, rules := *target, t.cluster.getRules()
 	target.Address, target.Options, target.Standbys = address, options, standbys
 	if options.Get().Sender != previous.Options.Get().Sender || standbys != previous.Standbys {
 		t.countSenderEndpoints(owner, target.subtractSenderIDs(&previous.instanceExtension), 1)
@@ -102,11 +102,11 @@ func (t *transaction) setEndpoint(target *instance, owner *host, address string,
 	target.IsHostDown = owner.isEndpointDown(target)
 	for _, name := range listChangedNames(&previous, target) {
 		before, after := t.indexes.services.replaceEndpoint(name, &previous, target)
-		oldLayout, newLayout := before.getLayout(stateVersion), after.getLayout(stateVersion)
+		oldLayout, newLayout := before.getLayout(rules), after.getLayout(rules)
 		t.replaceLeaves(previous.listLeaves(name, owner.Datacenter, oldLayout), target.listLeaves(name, owner.Datacenter, newLayout))
 		t.changeLayout(name, target.Name, oldLayout, newLayout)
 		if name == target.Name.Service {
-			t.updateDualStackList(name, before.isListedAsDualStack(stateVersion), after.isListedAsDualStack(stateVersion))
+			t.updateDualStackList(name, before.isListedAsDualStack(rules), after.isListedAsDualStack(rules))
 		}
 	}
 	t.updateRelayRecord(target)
@@ -178,10 +178,10 @@ func (t *transaction) updateDualStackList(service string, wasListed, isListed bo
 	}
 }
 
-// upgradeNames adds the leaves of large services when state version 1 gives way to stateVersion.
-func (t *transaction) upgradeNames(stateVersion uint16) {
+// upgradeNames adds the leaves of large services when rules replace those of state version 1.
+func (t *transaction) upgradeNames(rules *Rules) {
 	for name, service := range t.indexes.services.byName { // the trie does not record the order
-		t.changeLayout(name, schema.InstanceName{}, service.counts.getLayout(1), service.counts.getLayout(stateVersion))
-		t.updateDualStackList(name, false, service.counts.isListedAsDualStack(stateVersion))
+		t.changeLayout(name, schema.InstanceName{}, service.counts.getLayout(GetRules(1)), service.counts.getLayout(rules))
+		t.updateDualStackList(name, false, service.counts.isListedAsDualStack(rules))
 	}
 }

@@ -34,7 +34,7 @@ func loadDeadline(key trie.Key, value []byte) time.Duration {
 func (t *transaction) expireRecords() {
 	budget := baseExpiryBudget + 2*len(t.entries)
 	t.expireRequests(budget)
-	if !t.isVersion1() {
+	if t.rules.ExpiresHosts {
 		t.indexes.resumeDeferredTimers()
 	}
 	for budget > 0 {
@@ -42,7 +42,7 @@ func (t *transaction) expireRecords() {
 		if !found {
 			return
 		}
-		if t.isVersion1() && recordKind(timer.key[0]) == kindHost {
+		if !t.rules.ExpiresHosts && recordKind(timer.key[0]) == kindHost {
 			t.indexes.deferred = append(t.indexes.deferred, timer)
 			continue
 		}

@@ -55,7 +55,7 @@ func (t *transaction) storeGroup(name string, record *group) {
 func (t *transaction) planSetGroup(request *VerifiedRequest, scope scope, o *schema.SetGroup) (effect, *schema.Refusal) {
 	current, _ := loadGroup(t.records, o.Group)
 	next := &group{Grant: o.Grant, Sequence: t.computeLastSequence(request)}
-	if !t.isVersion1() {
+	if t.rules.TracksGroupGenerations {
 		next.groupExtension = groupExtension{Generation: current.Generation, Operator: loadPrincipal(t.records, request.Author).Name, Name: o.Group}
 		if current.Deleted {
 			next.Generation = t.getNextIndex()
@@ -77,7 +77,7 @@ func checkSubjectChange(name string, current, next *group) *schema.Refusal {
 }
 
 func (t *transaction) checkGrantVersion(grant *schema.Grant) *schema.Refusal {
-	if t.isVersion1() && grant.IsExtended() {
+	if !t.rules.HasExtendedGrants && grant.IsExtended() {
 		return schema.Refuse(schema.Conflict, "max_absence, organization and organizational_unit need state version 2, and the cluster has version 1")
 	}
 	return nil
@@ -87,7 +87,7 @@ func (t *transaction) checkGrantVersion(grant *schema.Grant) *schema.Refusal {
 // an operator that has taken the name first.
 func (t *transaction) checkTakeover(name string, current, next *group) *schema.Refusal {
 	// State version 1 stored neither the name of a group nor who set it.
-	if len(current.Services) > 0 && current.Name == "" && !current.Deleted && !t.isVersion1() && t.appliesVersion3Refusals() &&
+	if len(current.Services) > 0 && current.Name == "" && !current.Deleted && t.rules.TracksGroupGenerations && t.enforces(t.rules.DistrustsUnknownAuthors) &&
 		t.records.Count(kindOperator.prefix()) > 0 && scope(current.Services).checkPatterns(next.Services...) != nil {
 		return schema.Refuse(schema.Conflict, "an operator may have set group %s under state version 1, and its hosts would gain services: "+
 			"delete the group to start without them, or first set it with its present services %v to keep them", name, current.Services)

@@ -107,7 +107,7 @@ func (t *transaction) storeHostWithTimer(record *host) {
 
 // computeTombstoneEnd returns 0 under state version 1, which makes a tombstone permanent.
 func (t *transaction) computeTombstoneEnd(retention time.Duration) time.Duration {
-	if t.isVersion1() {
+	if !t.rules.ExpiresHosts {
 		return 0
 	}
 	return t.seal.Age + retention
@@ -159,7 +159,7 @@ func (t *transaction) chargeHost(record *host, grant *parsedGrant) *schema.Refus
 	if wait := record.Operations.takeToken(t.seal.Age, time.Minute/time.Duration(rate), rate); wait > 0 {
 		return refuseRate(wait, "host %s exceeds the %d operations per minute of group %s", record.Name, rate, record.Group)
 	}
-	if !t.isVersion1() {
+	if t.rules.ExpiresHosts {
 		record.LastRequestAge = t.seal.Age
 	}
 	return nil
@@ -199,7 +199,7 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 			Name: o.Host, Group: token.Group, Datacenter: o.Datacenter, Key: o.HostKey,
 			RevocationSequence: previous.RevocationSequence, hostExtension: hostExtension{GroupGeneration: token.GroupGeneration}, recordKey: previous.recordKey,
 		}
-		if !t.isVersion1() { // a delayed revocation of an earlier host of this name may outlast its tombstone
+		if t.rules.ExpiresHosts { // a delayed revocation of an earlier host of this name may outlast its tombstone
 			record.RevocationSequence = computeMaxSequenceBefore(t.getNextIndex())
 			record.LastRequestAge, record.Deadline, record.Token = t.seal.Age, t.seal.Age+enrolmentCheckInterval, request.Author
 		}
@@ -213,7 +213,7 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 func (t *transaction) planEnrollWithoutToken(request *VerifiedRequest, o *schema.Enroll) (effect, *schema.Refusal) {
 	record, found := loadHost(t.records, o.Host)
 	isRepeated := found && !record.Revoked && record.Key == o.HostKey && record.Datacenter == o.Datacenter
-	if t.isVersion1() || !isRepeated || t.loadHostGrant(record).Deleted {
+	if !t.rules.TracksTokenSources || !isRepeated || t.loadHostGrant(record).Deleted {
 		return nil, schema.Refuse(schema.Unauthorized, "key %s is not the key of a join token, or the token has ended", request.Author)
 	}
 	if record.Token != request.Author {
@@ -234,10 +234,10 @@ func (t *transaction) planRepeatedEnroll(request *VerifiedRequest, o *schema.Enr
 	grant := t.loadHostGrant(record)
 	rateRefusal := t.chargeHost(record, grant)
 	var limitRefusal *schema.Refusal
-	if !t.isVersion1() && (tokenRefusal == nil || !t.isTokenUsable(record.Token)) { // an ended token must not hide a usable one
+	if t.rules.TracksTokenSources && (tokenRefusal == nil || !t.isTokenUsable(record.Token)) { // an ended token must not hide a usable one
 		limitRefusal = t.replaceHostToken(record, request.Author)
 	}
-	if t.isVersion1() || record.GroupGeneration == token.GroupGeneration && !grant.Deleted {
+	if !t.rules.TracksGroupGenerations || record.GroupGeneration == token.GroupGeneration && !grant.Deleted {
 		return func() { t.storeHost(record) }, cmp.Or(limitRefusal, rateRefusal)
 	}
 	return func() {
@@ -266,7 +266,7 @@ func (t *transaction) planRotateHostKey(request *VerifiedRequest, o *schema.Rota
 
 // chargeHostRotation takes one rotation from the bucket in record, which only an effect stores.
 func (t *transaction) chargeHostRotation(record *host) *schema.Refusal {
-	if t.isVersion1() {
+	if !t.rules.LimitsHostRotations {
 		return nil
 	}
 	wait := record.KeyRotations.takeToken(t.seal.Age, hostRotationInterval, hostRotationBurst)

@@ -44,7 +44,7 @@ func (h *host) listTokens() []schema.PublicKey {
 
 // replaceHostToken makes key the latest token of record.
 func (t *transaction) replaceHostToken(record *host, key schema.PublicKey) *schema.Refusal {
-	if !t.isBeforeVersion3() && key != record.Token {
+	if t.rules.TracksHostTokens && key != record.Token {
 		earlier := slices.DeleteFunc(record.listTokens(), func(other schema.PublicKey) bool { return other == key || !t.isTokenUsable(other) })
 		if len(earlier) > maxEarlierTokens {
 			return schema.Refuse(schema.Conflict, "host %s is enrolled and has presented %d usable tokens, which is the limit: use one of them, or revoke token %s",

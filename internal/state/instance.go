@@ -160,7 +160,7 @@ func (t *transaction) storeInstance(record *instance) {
 
 // planLease plans an Issue or a Register. Address may be empty, and options nil.
 func (t *transaction) planLease(request *VerifiedRequest, target *instance, address string, options *schema.EndpointOptions) (effect, *schema.Refusal) {
-	if options != nil && t.isVersion1() {
+	if options != nil && !t.rules.HasEndpointOptions {
 		return nil, schema.Refuse(schema.Conflict, "endpoint options need state version 2, and the cluster has version 1")
 	}
 	host, grant, refusal := t.loadAuthorHost(request)
@@ -196,7 +196,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 		}
 		if changesEndpoint || address != "" && standbys != target.Standbys {
 			t.setEndpoint(target, host, address, options, standbys)
-		} else if address == "" && target.Address != "" && !t.isVersion1() && cmp.Or(grant.checkAddress(target.Address), grant.checkAliases(target.Options)) != nil {
+		} else if address == "" && target.Address != "" && t.rules.EndsAuthorityWithGrant && cmp.Or(grant.checkAddress(target.Address), grant.checkAliases(target.Options)) != nil {
 			t.setEndpoint(target, host, "", nil, standbyList{}) // or the extended lease would outlast its grant
 		}
 		t.recordInstanceRequest(request, target)
@@ -211,7 +211,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, addr
 
 // planDeregister leaves a tombstone even for an unknown instance, whose Register may be delayed.
 func (t *transaction) planDeregister(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
-	if !t.isVersion1() && t.isOperatorRequest(request) {
+	if t.rules.HasRelease && t.isOperatorRequest(request) {
 		return func() {
 			t.withdrawEndpoint(target)
 			t.recordInstanceRequest(request, target)
@@ -229,7 +229,7 @@ func (t *transaction) planDeregister(request *VerifiedRequest, target *instance)
 		return nil, refusal
 	}
 	return func() {
-		if target.Host == "" && !t.isVersion1() {
+		if target.Host == "" && t.rules.ExpiresHosts {
 			target.LastHost = host.Name
 		}
 		t.storeHost(host)
@@ -246,7 +246,7 @@ func (t *transaction) checkInstance(request *VerifiedRequest, target *instance, 
 		return schema.Refuse(schema.Unauthorized, "instance %s is revoked: use another instance ID", target.Name)
 	case target.Host != "" && target.Host != host.Name:
 		return schema.Refuse(schema.Conflict, "instance %s belongs to host %s until its lease lapses at log age %v", target.Name, target.Host, target.LeaseEnd)
-	case changesEndpoint && !t.isVersion1():
+	case changesEndpoint && t.rules.SequencesByLogSize:
 		return checkSequence(request, computeMaxSequenceBefore(target.LatestIndex), "instance", &target.Name)
 	default:
 		return checkSequence(request, target.Sequence, "instance", &target.Name)
@@ -256,7 +256,7 @@ func (t *transaction) checkInstance(request *VerifiedRequest, target *instance, 
 // checkRemoval is checkInstance for a Deregister or a Release, which the holder of a revoked instance may still make.
 func (t *transaction) checkRemoval(request *VerifiedRequest, target *instance, host *host, changesEndpoint bool) *schema.Refusal {
 	checked := *target
-	checked.Revoked = target.Revoked && (target.Host != host.Name || t.isBeforeVersion3())
+	checked.Revoked = target.Revoked && (target.Host != host.Name || !t.rules.RemovesRevokedInstances)
 	return t.checkInstance(request, &checked, host, changesEndpoint)
 }
 
@@ -276,7 +276,7 @@ func (t *transaction) addCertificate(target *instance, certificate issuedCertifi
 	target.Certificates = slices.DeleteFunc(target.Certificates, func(c issuedCertificate) bool { return c.EndAge < t.seal.Age })
 	if len(target.Certificates) == certificatesPerPage {
 		movedCount := certificatesPerPage - unchargedCertificates // chargeSurplusCertificate reads no page
-		if t.isVersion1() {
+		if !t.rules.BoundsCertificatesPerHost {
 			movedCount = certificatesPerPage
 		}
 		t.storeCertificatePage(target.key, &certificatePage{Certificates: target.Certificates[:movedCount]})
@@ -319,7 +319,7 @@ func (t *transaction) endLease(target *instance) {
 		host.InstanceCount--
 		t.storeHost(host)
 		t.indexes.removeOwnership(target.Host)
-		if !t.isVersion1() {
+		if t.rules.ExpiresHosts {
 			target.LastHost = target.Host
 		}
 		t.withdrawEndpoint(target)

@@ -156,7 +156,7 @@ func (r *Reader) readAuthorScopes() (map[schema.PublicKey]scope, error) {
 		for _, key := range record.Admins.Keys {
 			scopes[key] = scope{"*"}
 		}
-		if record.Parameters.StateVersion == 1 {
+		if !record.getRules().TracksTokenSources {
 			scopes[schema.PublicKey{}] = scope{"*"}
 		}
 	})

@@ -60,7 +60,7 @@ func (t *transaction) checkSilenceVotes(o *schema.MarkHostsDown) *schema.Refusal
 	if o.Poll.Epoch != membership.Epoch {
 		return schema.Refuse(schema.Superseded, "poll is of epoch %d, expected %d", o.Poll.Epoch, membership.Epoch)
 	}
-	if t.isBeforeVersion3() && slices.ContainsFunc(o.Poll.Hosts, func(name string) bool { return len(name) > schema.MaxLabelLength }) {
+	if !t.rules.HasSenders && slices.ContainsFunc(o.Poll.Hosts, func(name string) bool { return len(name) > schema.MaxLabelLength }) {
 		return refuseSenderVersion()
 	}
 	for index := range o.Votes {
@@ -112,7 +112,7 @@ func (t *transaction) planMarkHostUp(request *VerifiedRequest) (effect, *schema.
 // It clears a mark that the request has seen, so an agent that restarts needs no MarkHostUp.
 func (t *transaction) monitorHost(request *VerifiedRequest, record *host) {
 	record.IsMonitored = true
-	if !t.isBeforeVersion3() {
+	if t.rules.HasSenders {
 		record.MonitoredRequestAge = t.seal.Age
 	}
 	if record.DownIndex != 0 && request.Sequence > computeMaxSequenceBefore(record.DownIndex) {

@@ -145,7 +145,7 @@ func TestSectionsMatchTheirModel(t *testing.T) {
 			h.accept(signRegister(number))
 		}
 		counts := h.machine.indexes.services.byName["web-shop"].counts
-		seenLayouts[counts.getLayout(2)] = true
+		seenLayouts[counts.getLayout(GetRules(2))] = true
 	}
 	requireEqual(t, "number of layouts", len(seenLayouts), 4)
 	h.requireModelAgrees()

@@ -92,7 +92,7 @@ func (l *loss) isPaddingFor(recovery *schema.Recovery) bool {
 // retired admins have signed, or one that was signed and never applied.
 func (s *cluster) checkRecovery(base *View, records recordSource, recovery *schema.Recovery) (needsVotes bool, refusal *schema.Refusal) {
 	switch terms := recovery.Terms; {
-	case base.seal.StateVersion < 3:
+	case !base.Rules().TalliesLosses:
 		return false, schema.Refuse(schema.Conflict, "recording a loss needs state version 3, and the cluster has version %d", base.seal.StateVersion)
 	case terms == nil || terms.LostSize <= recovery.Tree.Size || len(recovery.Marks) == 0:
 		return false, schema.Refuse(schema.Conflict, "the recovery to size %d has lost no entry", recovery.Tree.Size)

@@ -14,7 +14,7 @@ import (
 // CanSkipEpochs reports whether a log that ends with seal, and has earlier in force, can resume under later.
 // The two memberships may differ only in their signing keys.
 func CanSkipEpochs(seal *schema.Seal, earlier, later *schema.Membership) bool {
-	if seal.StateVersion < 3 || later.Epoch <= earlier.Epoch || len(later.Members) != len(earlier.Members) {
+	if !GetRules(seal.StateVersion).TalliesLosses || later.Epoch <= earlier.Epoch || len(later.Members) != len(earlier.Members) {
 		return false
 	}
 	expected := schema.Membership{Epoch: later.Epoch, Members: slices.Clone(earlier.Members), Authority: earlier.Authority}

@@ -73,7 +73,7 @@ func (t *transaction) planRotateSigningKey(request *VerifiedRequest, o *schema.R
 	name, updated := t.cluster.Membership.Members[position].Name, t.cluster.Replicas[position]
 	// A member that has not seen the requirement may have generated the key before the leak that caused it.
 	// Such a rotation neither clears the requirement nor is free because of it.
-	remainsRequired := updated.RotationRequired && !t.isBeforeVersion3() && request.Sequence <= updated.RotationSequence
+	remainsRequired := updated.RotationRequired && t.rules.SequencesMemberRequests && request.Sequence <= updated.RotationSequence
 	updated.RotationRequired = updated.RotationRequired && !remainsRequired
 	wait := t.chargeRotation(position, &updated)
 	if wait > 0 {
@@ -93,7 +93,7 @@ func (t *transaction) planRotateSigningKey(request *VerifiedRequest, o *schema.R
 func (t *transaction) chargeRotation(position int, member *replica) (wait time.Duration) {
 	parameters := &t.cluster.Parameters
 	switch {
-	case t.isVersion1():
+	case !t.rules.LimitsUnscheduledRotations:
 		return member.Rotations.takeToken(t.seal.Age, min(10*time.Minute, parameters.KeyRotationInterval/2, parameters.CertificateLifetime/2), 4)
 	case member.RotationRequired || t.cluster.isRotationScheduled(position, t.seal.Age):
 		return 0

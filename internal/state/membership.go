@@ -44,7 +44,7 @@ func (t *transaction) activatePendingChange() {
 		return
 	}
 	membership, cluster := t.editMembership(), t.editCluster()
-	if !t.isBeforeVersion3() {
+	if t.rules.StaggersKeyRotations {
 		cluster.storeRotationPhases()
 	}
 	for _, id := range change.Remove {
@@ -59,7 +59,7 @@ func (t *transaction) activatePendingChange() {
 		t.addMember(member)
 	}
 	cluster.Pending = membershipChange{}
-	if !t.isBeforeVersion3() {
+	if t.rules.SequencesMemberRequests {
 		t.supersedeMemberRequests(cluster.Replicas[len(cluster.Replicas)-len(change.Add):])
 	}
 }
@@ -109,7 +109,7 @@ func (t *transaction) planChangeMembership(request *VerifiedRequest, o *schema.C
 // member that it keeps runs, so it must be able to remove all that a quorum can lack.
 func (t *transaction) getMaxChangeSize() int {
 	membership := &t.cluster.Membership
-	if t.isVersion1() {
+	if !t.rules.RemovesAllSpareMembers {
 		return max(2, membership.MaxFaulty())
 	}
 	return max(2, len(membership.Members)-membership.Quorum())
@@ -186,13 +186,13 @@ func (t *transaction) planSetMemberAddress(request *VerifiedRequest, o *schema.S
 // planRequireRotation also refills the member's rotation bucket, so that it can comply at once.
 func (t *transaction) planRequireRotation(request *VerifiedRequest, o *schema.RequireRotation) (effect, *schema.Refusal) {
 	position, refusal := t.findMemberByName(o.Member)
-	if refusal == nil && !t.isBeforeVersion3() {
+	if refusal == nil && t.rules.SequencesMemberRequests {
 		refusal = checkSequence(request, t.cluster.Replicas[position].RotationSequence, "the rotation of member", o.Member)
 	}
 	return func() {
 		replica := &t.editCluster().Replicas[position]
 		replica.RotationRequired, replica.Rotations = true, 0
-		if !t.isBeforeVersion3() {
+		if t.rules.SequencesMemberRequests {
 			replica.RotationSequence = t.computeLastSequence(request)
 		}
 	}, refusal

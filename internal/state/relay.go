@@ -47,7 +47,7 @@ func (g *parsedGrant) checkName(author *host, name schema.InstanceName) *schema.
 }
 
 func (t *transaction) checkRelayGrant(next *group) *schema.Refusal {
-	if t.isVersion1() && next.hasRelayGrant() {
+	if !t.rules.HasRelays && next.hasRelayGrant() {
 		return schema.Refuse(schema.Conflict, "service %s needs state version 2, and the cluster has version 1", schema.RelayGrant)
 	}
 	return nil

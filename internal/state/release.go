@@ -12,7 +12,7 @@ import (
 // still lists them. See journal/instance-release.md.
 
 func (t *transaction) planRelease(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
-	if t.isVersion1() {
+	if !t.rules.HasRelease {
 		return nil, schema.Refuse(schema.Conflict, "releasing an instance needs state version 2, and the cluster has version 1")
 	}
 	if t.isOperatorRequest(request) {
@@ -52,7 +52,7 @@ func (t *transaction) releaseLease(request *VerifiedRequest, target *instance) {
 	if target.Host != "" {
 		for certificates := range slices.Chunk(t.listLeaseCertificates(target), certificatesPerPage) {
 			page := &certificatePage{Certificates: certificates}
-			if !t.isBeforeVersion3() {
+			if t.rules.ScopesReleasedCertificates {
 				page.Service = target.Name.Service
 			}
 			t.storeCertificatePage(kindHost.nameKey(target.Host), page)

@@ -81,7 +81,7 @@ func (t *transaction) planRequest(request *VerifiedRequest) (effect, Outcome) {
 
 // checkEnvelope applies the rules that do not depend on the operation's fields.
 func (t *transaction) checkEnvelope(request *VerifiedRequest) *schema.Refusal {
-	if request.Path != nil && t.isVersion1() {
+	if request.Path != nil && !t.rules.HasSharedSignatures {
 		return schema.Refuse(schema.Conflict, "a shared signature needs state version 2, and the cluster has version 1")
 	}
 	// The state forgets a committed request at its expiry, and any other code would say that it has not committed.
@@ -116,7 +116,7 @@ func (t *transaction) isAdminRequest(request *VerifiedRequest) bool {
 }
 
 func (t *transaction) planOperation(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
-	if t.isBeforeVersion3() && getRequestSender(request) != 0 {
+	if !t.rules.HasSenders && getRequestSender(request) != 0 {
 		return nil, refuseSenderVersion()
 	}
 	switch o := request.Operation.(type) {
@@ -180,7 +180,7 @@ func checkSequence(request *VerifiedRequest, last uint64, kind string, name any)
 // computeLastSequence returns the sequence number to store in a record that request replaces. It is
 // the highest of any author who has not seen the new entry, so that none overwrites it unknowingly.
 func (t *transaction) computeLastSequence(request *VerifiedRequest) uint64 {
-	if t.isVersion1() {
+	if !t.rules.SequencesByLogSize {
 		return request.Sequence
 	}
 	return computeMaxSequenceBefore(t.getNextIndex())
@@ -221,7 +221,7 @@ func (t *transaction) checkUnregisteredKey(key schema.PublicKey) *schema.Refusal
 		return schema.Refuse(schema.Conflict, "key %s is retired and cannot be registered again: generate a new key", key)
 	case role != 0:
 		return schema.Refuse(schema.Conflict, "key %s is already registered: generate a new key", key)
-	case isToken && t.appliesVersion3Refusals():
+	case isToken && t.enforces(t.rules.ReservesTokenKeys):
 		return schema.Refuse(schema.Conflict, "key %s is the key of a join token: generate a new key", key)
 	default:
 		return nil

@@ -37,7 +37,7 @@ func findRetiredKeyPage(records recordSource, fingerprint uint64) (key trie.Key,
 // expireKeyRecord replaces a principal or token record by its fingerprint.
 func (t *transaction) expireKeyRecord(recordKey trie.Key) {
 	t.records.Delete(recordKey)
-	if t.isBeforeVersion3() {
+	if !t.rules.KeepsKeyFingerprints {
 		return
 	}
 	fingerprint := computeFingerprint(recordKey)

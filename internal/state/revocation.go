@@ -74,7 +74,7 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 	}
 	leases := t.listLeases(o.Host)
 	for _, target := range leases {
-		if !t.isVersion1() { // the host may hold leases from a wider grant
+		if t.rules.EndsAuthorityWithGrant { // the host may hold leases from a wider grant
 			refusal = cmp.Or(refusal, scope.checkPatterns(target.Name.Service))
 		}
 	}
@@ -88,7 +88,7 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 				t.countRevokedHost(key)
 			}
 		}
-		if !t.isBeforeVersion3() && (isFirstRevocation || record.RevocationIndex == 0) {
+		if t.rules.TracksHostTokens && (isFirstRevocation || record.RevocationIndex == 0) {
 			record.RevocationIndex = t.getNextIndex()
 		}
 		record.IsAbsent = false
@@ -102,7 +102,7 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 }
 
 func (t *transaction) planRevokeHostAndTokens(request *VerifiedRequest, scope scope, o *schema.RevokeHostAndTokens) (effect, *schema.Refusal) {
-	if t.isBeforeVersion3() {
+	if !t.rules.TracksHostTokens {
 		return nil, schema.Refuse(schema.Conflict, "revoking a host together with its tokens needs state version 3")
 	}
 	revokeHost, refusal := t.planRevokeHost(request, scope, &o.RevokeHost)
@@ -168,7 +168,7 @@ func (t *transaction) revokeCertificate(certificate issuedCertificate) {
 		return
 	}
 	revocationTime := t.makeIssuance().NotBefore // no later than the CRL's thisUpdate
-	if t.isVersion1() {
+	if !t.rules.BackdatesRevocations {
 		revocationTime = truncateToSecond(t.seal.Time)
 	}
 	t.storeRecord(key, &revocation{certificate, revocationTime})
@@ -199,7 +199,9 @@ func (t *transaction) publishRevocationList() {
 
 // announcesRevocationLists already holds in the batch that ends state version 1, so that every seal
 // of a later version names its CRL.
-func (t *transaction) announcesRevocationLists() bool { return t.cluster.Parameters.StateVersion > 1 }
+func (t *transaction) announcesRevocationLists() bool {
+	return t.cluster.getRules().AnnouncesRevocationLists
+}
 
 func (t *transaction) isRevocationListDue() bool {
 	if t.revocationsChanged || t.cluster.RevocationList == nil {
@@ -215,7 +217,7 @@ func (t *transaction) isRevocationListDue() bool {
 	last := &t.cluster.RevocationList.Entry
 	lifetime := last.NotAfter - last.NotBefore
 	// A CRL outlasts the renewal, at up to 60% of its lifetime, of every certificate that is delivered with it.
-	if !t.isBeforeVersion3() && t.makeIssuance().NotBefore >= last.NotBefore+lifetime/4 {
+	if t.rules.RenewsRevocationListEarly && t.makeIssuance().NotBefore >= last.NotBefore+lifetime/4 {
 		return true
 	}
 	return t.seal.Time < last.NotBefore || t.seal.Time >= last.NotBefore+lifetime/2

@@ -84,7 +84,7 @@ func (s *rootSet) listKeyedRoots() (ids []schema.RootID) {
 }
 
 func (t *transaction) planRootRequest(request *VerifiedRequest) (apply effect, refusal *schema.Refusal) {
-	if t.isVersion1() {
+	if !t.rules.RotatesRoots {
 		return nil, schema.Refuse(schema.Conflict, "a change of the roots or the distribution point needs state version 2, and the cluster has version 1")
 	}
 	if t.cluster.Membership.Authority == nil {
@@ -131,7 +131,7 @@ func (t *transaction) planSetExtraRoot(o *schema.SetExtraRoot) (effect, *schema.
 // checkTerms refuses an Issue whose author could not verify the certificate.
 func (t *transaction) checkTerms(o *schema.Issue, host *host) *schema.Refusal {
 	switch root := t.cluster.getRoots().getActiveIssuer().Root; {
-	case o.AcceptsTerms && t.isVersion1():
+	case o.AcceptsTerms && !t.rules.RotatesRoots:
 		return schema.Refuse(schema.Unavailable, "certificate terms need state version 2, and the log has version 1")
 	case !o.AcceptsTerms && root != 0:
 		return schema.Refuse(schema.Conflict, "this program cannot verify a certificate of root %d: upgrade it on host %s", root, host.Name)

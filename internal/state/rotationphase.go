@@ -13,7 +13,7 @@ const rotationPhaseCount = 7
 // backup can restore the cluster only while a quorum has not rotated since.
 func (s *cluster) isRotationScheduled(position int, age time.Duration) bool {
 	interval, keyAge := s.Parameters.KeyRotationInterval, s.Replicas[position].KeyAge
-	if s.Parameters.StateVersion < 3 {
+	if !s.getRules().StaggersKeyRotations {
 		return age-keyAge >= interval
 	}
 	offset := interval / rotationPhaseCount * time.Duration(s.computeRotationPhases()[position]-1)
@@ -25,7 +25,7 @@ func (s *cluster) isRotationScheduled(position int, age time.Duration) bool {
 func (s *cluster) isRotationDeferred(position int, age time.Duration) bool {
 	interval, keyAge := s.Parameters.KeyRotationInterval, s.Replicas[position].KeyAge
 	spareCount := len(s.Replicas) - s.Membership.Quorum()
-	if s.Parameters.StateVersion >= 3 || spareCount == 0 || (age-keyAge)/interval >= 3 {
+	if s.getRules().StaggersKeyRotations || spareCount == 0 || (age-keyAge)/interval >= 3 {
 		return false
 	}
 	spacing := interval / time.Duration((rotationPhaseCount-1)*spareCount)

@@ -214,7 +214,7 @@ func refuseSenderVersion() *schema.Refusal {
 // It never drops a program that is up. A marked one may be only paused, and the host's heartbeats may be those of
 // an unrelated process, so these stay until their LeaseEnd.
 func (t *transaction) chooseStandbys(target *instance, owner *host, address string, options *schema.EndpointOptions) standbyList {
-	if t.isBeforeVersion3() || address != target.Address {
+	if !t.rules.HasSenders || address != target.Address {
 		return standbyList{}
 	}
 	// A request of a client without heartbeats, such as the command line, replaces the host's registration only if it is unhealthy.

@@ -49,7 +49,7 @@ func (v *View) AcceptsSharing(later *dkg.Sharing) bool {
 }
 
 // CanRestoreSharing reports whether the state version of a log that ends with seal has RestoreSharing.
-func CanRestoreSharing(seal *schema.Seal) bool { return seal.StateVersion >= 3 }
+func CanRestoreSharing(seal *schema.Seal) bool { return GetRules(seal.StateVersion).TalliesLosses }
 
 // SharesRetiredKey reports whether the active sharing still has the key of a retired root, which the pending ceremony erases.
 func (v *View) SharesRetiredKey() bool {
@@ -84,7 +84,7 @@ func (t *transaction) planRestoreSharing(request *VerifiedRequest, o *schema.Res
 	}
 	member, votes, sharing := &t.cluster.Membership.Members[position], t.ceremony.listSharingVotes(), new(dkg.Sharing)
 	switch {
-	case t.isBeforeVersion3():
+	case !t.rules.TalliesLosses:
 		return nil, schema.Refuse(schema.Conflict, "restoring a sharing needs state version 3")
 	case t.ceremony.hasSharingVote(member.ID):
 		return nil, schema.Refuse(schema.Superseded, "member %s has already voted to restore a sharing", member.Name)

@@ -22,7 +22,7 @@ const (
 // chargeSurplusCertificate takes a token from the bucket in record, which only an effect stores, if
 // the next certificate of target is surplus.
 func (t *transaction) chargeSurplusCertificate(record *host, grant *parsedGrant, target *instance) *schema.Refusal {
-	if t.isVersion1() || t.countLeaseCertificates(target) < unchargedCertificates {
+	if !t.rules.BoundsCertificatesPerHost || t.countLeaseCertificates(target) < unchargedCertificates {
 		return nil
 	}
 	return t.takeSurplusToken(record, grant, target)

@@ -53,7 +53,7 @@ func (k *token) getDeadline() time.Duration {
 
 // storeToken ends the lifetime of a token that is revoked or used up.
 func (t *transaction) storeToken(key schema.PublicKey, record *token) {
-	if !t.isVersion1() && (record.Revoked || record.RemainingUses == 0) {
+	if t.rules.TracksTokenSources && (record.Revoked || record.RemainingUses == 0) {
 		record.ExpiryAge = min(record.ExpiryAge, t.seal.Age)
 		t.indexes.addTimer(record.getDeadline(), makeTokenKey(key))
 	}
@@ -78,7 +78,7 @@ func (t *transaction) checkTokenSources(record *token, grant *parsedGrant) *sche
 	if grant.Deleted {
 		return schema.Refuse(schema.Unauthorized, "group %s of the join token has been deleted", record.Group)
 	}
-	if record.Author == (schema.PublicKey{}) && !t.isVersion1() && t.appliesVersion3Refusals() {
+	if record.Author == (schema.PublicKey{}) && t.rules.TracksTokenSources && t.enforces(t.rules.DistrustsUnknownAuthors) {
 		return schema.Refuse(schema.Unauthorized, "join token was created under state version 1, which did not record its author: create a new token")
 	}
 	if record.Author != (schema.PublicKey{}) && t.loadScope(loadPrincipal(t.records, record.Author)).checkPatterns(grant.Services...) != nil {
@@ -120,10 +120,10 @@ func (t *transaction) planCreateToken(request *VerifiedRequest, scope scope, o *
 	}
 	return func() {
 		key, record := makeTokenKey(o.TokenKey), &token{Group: o.Group, ExpiryAge: t.seal.Age + o.Lifetime, RemainingUses: o.MaxUses}
-		if !t.isVersion1() {
+		if t.rules.TracksTokenSources {
 			record.tokenExtension = tokenExtension{GroupGeneration: group.Generation, Author: request.Author, RequestExpiry: request.Expiry, Key: o.TokenKey}
 		}
-		if !t.isBeforeVersion3() {
+		if t.rules.TracksHostTokens {
 			record.CreationIndex = t.getNextIndex()
 		}
 		t.storeRecord(key, record)

@@ -19,6 +19,8 @@ const maxBatchTime schema.Timestamp = 221845392000000
 // A transaction builds the state after one batch. It never modifies the View that it starts from.
 type transaction struct {
 	base *View
+	// rules are those of base: a new version takes effect with the batch after the one that sets it.
+	rules *Rules
 	// indexes is nil in a dry run, which applies no effect.
 	indexes *indexes
 	cache   recordCache
@@ -61,7 +63,7 @@ type recordStore interface {
 
 func newTransaction(base *View, indexes *indexes, cache recordCache, records recordStore, names leafWriter) *transaction {
 	return &transaction{
-		base: base, indexes: indexes, cache: cache, seal: base.seal,
+		base: base, rules: base.Rules(), indexes: indexes, cache: cache, seal: base.seal,
 		records: records, names: names, cluster: base.cluster, ceremony: base.ceremony, publication: base.publication,
 	}
 }
@@ -107,18 +109,9 @@ func (t *transaction) beginSlot(proposer schema.MemberID, proposed schema.Timest
 	}
 }
 
-// isVersion1 reports whether the batch runs under the rules of state version 1. A new version takes
-// effect with the batch after the one that sets it.
-func (t *transaction) isVersion1() bool { return t.base.seal.StateVersion == 1 }
-
-// isBeforeVersion3 reports whether the batch runs under the rules of state version 1 or 2.
-func (t *transaction) isBeforeVersion3() bool { return t.isVersion1() || t.base.seal.StateVersion == 2 }
-
-// appliesVersion3Refusals also holds in the dry run of an earlier version. So a correct replica admits no request
-// that such a refusal covers, and one that is logged all the same replays under the rules of its version.
-func (t *transaction) appliesVersion3Refusals() bool {
-	return !t.isBeforeVersion3() || t.indexes == nil
-}
+// enforces reports whether to apply a refusal that rule has added. The dry run of an earlier version applies it too.
+// So a correct replica admits no request that it covers, and one that is logged all the same replays under its own rules.
+func (t *transaction) enforces(rule bool) bool { return rule || t.indexes == nil }
 
 // storeSingletons stores the cluster and ceremony records, if they have changed.
 func (t *transaction) storeSingletons() {

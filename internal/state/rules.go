@@ -1,0 +1,134 @@
+package state
+
+import (
+	"fmt"
+	"reflect"
+	"strconv"
+)
+
+// Rules says which rules of the state machine a state version has. The tag `since` of a field is the first version
+// with that rule, and `until`, if there is one, the first later version without it.
+//
+// A stored log replays under the rules of its own version, so the rows of a released version never change. Execution
+// tests a rule, and never the number of a version. See journal/rules-table.md.
+type Rules struct {
+	// Grants may name aliases, relays, an absence limit and a subject.
+	HasAliases        bool `since:"2"`
+	HasRelays         bool `since:"2"`
+	HasExtendedGrants bool `since:"2"`
+	// An endpoint may have options, and a large service has the leaves that a resolver needs to sample it.
+	HasEndpointOptions   bool `since:"2"`
+	SamplesLargeServices bool `since:"2"`
+	// Hosts and operators may release an instance, and operators may deregister one.
+	HasRelease bool `since:"2"`
+	// The certificate requests of one author may share a signature.
+	HasSharedSignatures bool `since:"2"`
+	// The state records each host's last request. Absent hosts and tombstones expire.
+	ExpiresHosts bool `since:"2"`
+	// A group that is created again inherits neither hosts nor tokens, and records the operator that set it.
+	TracksGroupGenerations bool `since:"2"`
+	// A token records its author, and a host the token of its enrolment.
+	TracksTokenSources bool `since:"2"`
+	// An endpoint ends with the grant of its address, and an operator revokes only leases in its scope.
+	EndsAuthorityWithGrant bool `since:"2"`
+	// A change supersedes every request whose author has not seen its entry.
+	SequencesByLogSize bool `since:"2"`
+	// A host has a quota of unexpired certificates, and one of key rotations.
+	BoundsCertificatesPerHost bool `since:"2"`
+	LimitsHostRotations       bool `since:"2"`
+	// Only the rotations that neither the schedule nor the admins demand draw on a member's quota.
+	LimitsUnscheduledRotations bool `since:"2"`
+	// A member may start a resharing without the admins.
+	MembersRequestResharing bool `since:"2"`
+	// One membership change may remove as many members as a quorum can lack.
+	RemovesAllSpareMembers bool `since:"2"`
+	// The admins may change the roots, and a certificate entry has terms.
+	RotatesRoots bool `since:"2"`
+	// The name trie has the index of the latest CRL.
+	AnnouncesRevocationLists bool `since:"2"`
+	// A revocation is dated at the start of the first CRL that lists it.
+	BackdatesRevocations bool `since:"2"`
+
+	// A host's revocation bars every token that it has presented, or that precedes it.
+	TracksHostTokens bool `since:"3"`
+	// A token or group of state version 1, which did not record the author, conveys no new authority.
+	DistrustsUnknownAuthors bool `since:"3"`
+	// The key of a join token cannot be registered in another role, and no expired key can be registered again.
+	ReservesTokenKeys    bool `since:"3"`
+	KeepsKeyFingerprints bool `since:"3"`
+	// An endpoint follows the heartbeats of the process that has registered it.
+	HasSenders bool `since:"3"`
+	// The holder of a revoked instance may still deregister or release it.
+	RemovesRevokedInstances bool `since:"3"`
+	// A released certificate records its service, so that only an operator with that scope revokes it.
+	ScopesReleasedCertificates bool `since:"3"`
+	// The retention cannot fall below the remaining lifetime of a certificate.
+	RetainsValidCertificates bool `since:"3"`
+	// A CRL is renewed after a quarter of its lifetime.
+	RenewsRevocationListEarly bool `since:"3"`
+	// Unless the genesis has state version 1, a host that does not accept terms cannot postpone a new root.
+	IgnoresHostsWithoutTerms bool `since:"3"`
+	// An activation or a required rotation supersedes the earlier requests about that member.
+	SequencesMemberRequests bool `since:"3"`
+	// The members rotate their signing keys at different times of the interval.
+	StaggersKeyRotations bool `since:"3"`
+	// All members of a pending membership must acknowledge it within one window, and each may request a resharing.
+	BoundsActivationRounds         bool `since:"3"`
+	PendingMembersRequestResharing bool `since:"3"`
+	// A batch examines a bounded number of one member's requests whose refusal needs curve operations.
+	BoundsExpensiveRefusals bool `since:"3"`
+	// After an admin recovery, the members log the loss and vote on what the dropped branch had changed.
+	TalliesLosses bool `since:"3"`
+
+	// State version 4: recovery and roots.
+
+	// State version 4: hosts and endpoints.
+}
+
+// rulesByVersion has no rule at index 0, which is the version of the state before the genesis.
+var rulesByVersion = buildRulesTable()
+
+// GetRules returns the rules of a state version, or of MaxStateVersion if that is lower. The caller must not modify them.
+func GetRules(version uint16) *Rules { return &rulesByVersion[min(version, MaxStateVersion)] }
+
+// Rules returns the rules of the next batch.
+func (v *View) Rules() *Rules { return GetRules(v.seal.StateVersion) }
+
+// getRules differs from the rules of a transaction in the rest of the batch that raises the version. It decides the
+// form of what that batch leaves in the state.
+func (s *cluster) getRules() *Rules { return GetRules(s.Parameters.StateVersion) }
+
+// migrateState converts the state in the batch that replaces the rules previous with next, before the parameters change.
+func (t *transaction) migrateState(previous, next *Rules) {
+	cluster := t.editCluster()
+	if next.SamplesLargeServices && !previous.SamplesLargeServices {
+		t.upgradeNames(next)
+	}
+	if next.SequencesMemberRequests && !previous.SequencesMemberRequests { // earlier versions did not record activations
+		t.supersedeMemberRequests(cluster.Replicas)
+	}
+	if next.TalliesLosses && !previous.TalliesLosses {
+		cluster.Loss.UpgradeIndex = t.getNextIndex()
+	}
+}
+
+func buildRulesTable() (table [MaxStateVersion + 1]Rules) {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[Rules]()) {
+		endVersion := len(table)
+		if field.Tag.Get("until") != "" {
+			endVersion = parseVersionTag(&field, "until")
+		}
+		for version := parseVersionTag(&field, "since"); version < endVersion; version++ {
+			reflect.ValueOf(&table[version]).Elem().FieldByIndex(field.Index).SetBool(true)
+		}
+	}
+	return table
+}
+
+func parseVersionTag(field *reflect.StructField, key string) int {
+	version, err := strconv.Atoi(field.Tag.Get(key))
+	if err != nil || version < 1 || version > MaxStateVersion {
+		panic(fmt.Sprintf("state: tag %s of rule %s is %q, expected 1 to %d", key, field.Name, field.Tag.Get(key), MaxStateVersion))
+	}
+	return version
+}
