@@ -88,6 +88,20 @@ linters:
             - github.com/lomafreight/septet/internal/names
             - github.com/lomafreight/septet/schema
             - github.com/lomafreight/septet/verify
+        host:
+          files: ["**/internal/host/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/lomafreight/septet/internal/base
+            - github.com/lomafreight/septet/internal/crypto
+            - github.com/lomafreight/septet/internal/host
+            - github.com/lomafreight/septet/internal/net
+            - github.com/lomafreight/septet/internal/state/trie
+            - github.com/lomafreight/septet/internal/state/nametrie
+            - github.com/lomafreight/septet/internal/names
+            - github.com/lomafreight/septet/schema
+            - github.com/lomafreight/septet/verify
         config:
           files: ["**/internal/config/*.go", "!$test"]
           list-mode: lax

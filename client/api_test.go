@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -122,6 +123,26 @@ func TestInvalidInputMatchesErrInvalid(t *testing.T) {
 		}
 		if err != nil && errors.Is(err, verify.ErrInvalid) == errors.Is(err, verify.ErrUnknownEpoch) {
 			t.Errorf("error for byte %d is %v, expected one that matches either ErrInvalid or ErrUnknownEpoch", index, err)
+		}
+	}
+}
+
+// Go's documentation tools show no members of an alias, so its comment must list them.
+func TestCommentOfEachAliasNamesItsMembers(t *testing.T) {
+	var source []byte
+	for _, filePath := range testutil.Must(filepath.Glob("*.go")) {
+		source = append(source, testutil.Must(os.ReadFile(filePath))...)
+	}
+	for _, value := range []any{
+		client.Certificate{}, client.Credential{}, client.RevocationList{}, client.Token{}, client.MemberStatus{}, client.RejectedError{},
+		client.UnavailableError{}, client.ReplicaError{}, client.OutcomeUnknownError{}, client.EndpointConflictError{},
+	} {
+		aliased := reflect.TypeOf(value)
+		comment := regexp.MustCompile(`(?m)(^//.*\n)+type ` + aliased.Name() + ` = `).Find(source)
+		for field := range aliased.Fields() {
+			if field.IsExported() && !bytes.Contains(comment, []byte(field.Name)) {
+				t.Errorf("the comment of %s omits the field %s", aliased.Name(), field.Name)
+			}
 		}
 	}
 }

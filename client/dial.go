@@ -30,7 +30,7 @@ var ErrNoEndpoints = errors.New("service has no registered endpoint")
 // Dial opens a TCP connection to an instance of service. It tries up to 8 fresh endpoints in the
 // order of OrderEndpoints. If those are drawn from the local subset of a large service, it then tries up to 4 remote ones.
 func (c *Client) Dial(ctx context.Context, service string) (net.Conn, error) {
-	return c.dialService(ctx, service, c.config.DialContext)
+	return c.dialService(ctx, service, c.inner.GetConfig().DialContext)
 }
 
 // DialContext is Dial for http.Transport. The address is <service> or <service>.svc.<domain>, with
@@ -42,7 +42,7 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 	if host, _, err := net.SplitHostPort(address); err == nil {
 		address = host
 	}
-	if err := c.ensureChain(ctx); err != nil {
+	if err := c.inner.EnsureChain(ctx); err != nil {
 		return nil, err
 	}
 	name := strings.ToLower(strings.TrimSuffix(address, "."))
@@ -53,7 +53,7 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 func (c *Client) OrderEndpoints(endpoints []schema.Endpoint) []schema.Endpoint {
 	var local, remote []schema.Endpoint
 	for _, i := range rand.Perm(len(endpoints)) {
-		if endpoints[i].Datacenter == c.config.Datacenter {
+		if endpoints[i].Datacenter == c.inner.GetConfig().Datacenter {
 			local = append(local, endpoints[i])
 		} else {
 			remote = append(remote, endpoints[i])
@@ -67,19 +67,17 @@ func (c *Client) OrderEndpoints(endpoints []schema.Endpoint) []schema.Endpoint {
 func (c *Client) lookUpNearby(ctx context.Context, service string) (nearby, fallback []schema.Endpoint, err error) {
 	answer, err := c.Lookup(ctx, service)
 	// No endpoint is in a datacenter that is not a label.
-	if err != nil || answer.Complete || schema.ValidateLabel("datacenter", c.config.Datacenter) != nil {
+	if err != nil || answer.Complete || schema.ValidateLabel("datacenter", c.inner.GetConfig().Datacenter) != nil {
 		return answer.Endpoints, nil, err
 	}
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	lookup := names.LookupFunc(func(query names.Query) (names.Answer, error) { return c.resolver.Load().Resolve(ctx, query) })
-	nearby, _, err = lookup.LookUpNearby(names.Query{Service: service}, c.config.Datacenter)
+	lookup := names.LookupFunc(func(query names.Query) (names.Answer, error) { return c.inner.ResolveRecord(ctx, query) })
+	nearby, _, err = lookup.LookUpNearby(names.Query{Service: service}, c.inner.GetConfig().Datacenter)
 	if err != nil {
-		return nil, nil, c.addClosure(err)
+		return nil, nil, err
 	}
 	// LookUpNearby omits the remote endpoints if there are many local ones, all of which may be unreachable.
 	fallback = slices.DeleteFunc(slices.Clone(answer.Endpoints), func(endpoint schema.Endpoint) bool {
-		return endpoint.Datacenter == c.config.Datacenter || slices.Contains(nearby, endpoint)
+		return endpoint.Datacenter == c.inner.GetConfig().Datacenter || slices.Contains(nearby, endpoint)
 	})
 	return nearby, fallback, nil
 }

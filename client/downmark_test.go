@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/clienthook"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
@@ -33,7 +33,7 @@ func TestMarkThatAnotherRequestHasClearedGivesNoWarning(t *testing.T) {
 	var output bytes.Buffer
 	config := client.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: hostKey, SendHeartbeats: true}
 	config.Logger = slog.New(slog.NewTextHandler(&output, nil))
-	c := testutil.Must(clienthook.NewAgentClient(config)).(*client.Client)
+	c := testutil.Must(blocking.NewForAgent(blocking.Config(config)))
 	defer c.Close()
 	select {
 	case <-repeated:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -34,7 +33,7 @@ func serveRecovery(record *schema.RecoveryRecord) mockcluster.Fault {
 func waitForRecovery(ctx context.Context, t *testing.T, c *client.Client) {
 	waitUntil(ctx, t, "the client has applied the recovery", func() bool {
 		_, err := c.GetHead(ctx)
-		return err == nil && len(clienthook.ListRecoveries(c).Records) > 0
+		return err == nil && len(c.GetInner().BuildRecoveriesReply().Records) > 0
 	})
 }
 

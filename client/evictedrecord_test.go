@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/schema"
@@ -69,9 +68,9 @@ func TestClientAppliesEvictedRecordsWithoutADroppedLink(t *testing.T) {
 	c := newClient(t, cluster)
 	waitUntil(ctx, t, "the client has applied every record", func() bool {
 		_, err := c.GetHead(ctx)
-		return err == nil && c.CountRecoveries() == len(records)
+		return err == nil && c.GetInner().CountRecoveries() == len(records)
 	})
-	if !slices.EqualFunc(clienthook.ListRecoveries(c).Records, records[len(records)-protocol.MaxRecoveryRecords:],
+	if !slices.EqualFunc(c.GetInner().BuildRecoveriesReply().Records, records[len(records)-protocol.MaxRecoveryRecords:],
 		func(a, b schema.RecoveryRecord) bool { return a.Terms.Epoch == b.Terms.Epoch }) {
 		t.Error("ListRecoveries differs from the latest MaxRecoveryRecords records")
 	}

@@ -2,14 +2,10 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
-	"fmt"
-	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -24,9 +20,6 @@ var (
 	// ErrInvalidName reports a name that cannot be registered.
 	ErrInvalidName = names.ErrInvalidName
 )
-
-// firstContactTimeout is the time after which a Watch reports that the resolver cannot start.
-const firstContactTimeout = 3 * time.Second
 
 // A Query names a set of endpoints.
 type Query struct {
@@ -74,153 +67,26 @@ func (c *Client) LookupAll(ctx context.Context, service string) (Answer, error) 
 // cached and up to date until it is idle, and a lookup is a memory read. An empty answer is not older
 // than this client's own registration of the service.
 func (c *Client) Resolve(ctx context.Context, query Query) (Answer, error) {
-	answer, err := c.resolveQuery(ctx, query)
-	// The bound applies if an admin recovery has dropped the registration.
-	for waited := time.Duration(0); err == nil && waited < names.MaxStaleness && c.registrations.isMissingFrom(query.Service, &answer); waited += lookupPollInterval {
-		select {
-		case <-ctx.Done():
-			return Answer{}, ctx.Err()
-		case <-time.After(lookupPollInterval):
-			answer, err = c.resolveQuery(ctx, query)
-		}
-	}
-	return answer, err
-}
-
-func (c *Client) resolveQuery(ctx context.Context, query Query) (Answer, error) {
-	if answer, err := c.ResolveCached(query); !errors.Is(err, ErrNotCached) {
-		return answer, err
-	}
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	resolver, err := c.startResolver(ctx)
-	if _, isUnavailable := errors.AsType[*UnavailableError](err); isUnavailable && !errors.Is(ctx.Err(), context.Canceled) {
-		return Answer{}, fmt.Errorf("%w: %w", ErrNotFresh, err)
-	} else if err != nil {
-		return Answer{}, err
-	}
-	answer, err := resolver.Resolve(ctx, convertQuery(query))
-	return convertAnswer(answer), c.addClosure(err)
+	answer, err := c.inner.Resolve(ctx, blocking.Query(query))
+	return Answer(answer), err
 }
 
 // ResolveCached is Resolve without waiting. It returns ErrNotCached where Resolve would wait.
 func (c *Client) ResolveCached(query Query) (Answer, error) {
-	answer, err := names.Answer{}, ErrNotCached
-	if resolver := c.resolver.Load(); resolver != nil {
-		answer, err = resolver.Lookup(convertQuery(query))
-	}
-	if err != nil && c.lifetime.Err() != nil { // A closed resolver keeps the error of its last sync, which callers would retry.
-		return Answer{}, ErrClosed
-	}
-	return convertAnswer(answer), err
+	answer, err := c.inner.ResolveCached(blocking.Query(query))
+	return Answer(answer), err
 }
 
 // Watch calls callback, on the calling goroutine, with the answer to query and then with each
 // change, including ErrNotFresh. A slow callback misses intermediate answers. Watch returns when
 // ctx ends or the client is closed.
 func (c *Client) Watch(ctx context.Context, query Query, callback func(Answer, error)) error {
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	var resolver *names.Blocking
-	started := make(chan error, 1)
-	go func() {
-		var err error
-		resolver, err = c.startResolver(ctx)
-		started <- err
-	}()
-	var err error
-	select {
-	case err = <-started:
-	case <-time.After(firstContactTimeout):
-		callback(Answer{}, fmt.Errorf("%w: no replica has supplied the epoch chain within %v", ErrNotFresh, firstContactTimeout))
-		err = <-started
-	}
-	if err != nil {
-		return err
-	}
-	return c.addClosure(resolver.Watch(ctx, convertQuery(query), func(answer names.Answer, err error) { callback(convertAnswer(answer), err) }))
-}
-
-// addClosure makes an error of the resolver match ErrClosed if the client is closed.
-func (c *Client) addClosure(err error) error {
-	if err == nil || c.lifetime.Err() == nil {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrClosed, err)
-}
-
-func convertAnswer(answer names.Answer) Answer {
-	if answer.Record == nil {
-		return Answer{}
-	}
-	return Answer{Endpoints: answer.Endpoints, Complete: answer.Complete, Head: answer.Head, TTL: answer.TTL, Stale: answer.Stale}
+	return c.inner.Watch(ctx, blocking.Query(query), func(answer blocking.Answer, err error) { callback(Answer(answer), err) })
 }
 
 // StartResolver starts the resolver, as the first lookup would. It contacts a replica only if the
 // client has no epoch chain.
 func (c *Client) StartResolver(ctx context.Context) error {
-	_, err := c.startResolver(ctx)
+	_, err := c.inner.StartResolver(ctx)
 	return err
 }
-
-func (c *Client) startResolver(ctx context.Context) (*names.Blocking, error) {
-	if c.getHostKey() == nil {
-		return nil, ErrNoHostKey
-	}
-	if err := c.ensureChain(ctx); err != nil {
-		return nil, err
-	}
-	c.resolverMutex.Lock()
-	defer c.resolverMutex.Unlock()
-	if resolver := c.resolver.Load(); resolver != nil {
-		return resolver, nil
-	}
-	loop := c.replicas.loop
-	config := names.ResolverConfig{
-		Scheduler: loop, Cluster: c.replicas.newResolverCluster(), Random: rand.Reader,
-		Continuous: c.config.KeepNamesFresh, Mirror: c.config.MirrorNames,
-		MayBeDropped: func(head *schema.Head) bool {
-			return slices.ContainsFunc(c.trust.listRecoveries(), func(record *schema.RecoveryRecord) bool { return logLoss{record: record}.containsHead(head) })
-		},
-	}
-	if c.config.SendHeartbeats {
-		config.Heartbeats = &heartbeat.Emitter{Genesis: c.config.GenesisHash, GetKey: c.getHostKey, GetSender: c.getHeartbeatSender, GetLastCommit: c.identities.liveness.getLastCommit}
-	}
-	var resolver *names.Resolver
-	err := ErrClosed
-	c.replicas.runOnLoop(func() {
-		resolver, err = names.NewResolver(config)
-		if err == nil {
-			err = c.relays.attachResolver(resolver, schema.PublicKeyOf(c.getHostKey()))
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	if !c.runInBackground(func() { <-c.replicas.loopLifetime.Done(); resolver.Close() }) {
-		return nil, ErrClosed
-	}
-	c.resolver.Store(names.NewBlocking(resolver, loop.Post))
-	return c.resolver.Load(), nil
-}
-
-// startResolverEarly starts the resolver before the first lookup needs it.
-func (c *Client) startResolverEarly() {
-	for failureCount := 1; ; failureCount++ {
-		_, err := c.startResolver(c.lifetime)
-		if err == nil {
-			return
-		}
-		select {
-		case <-time.After(computeBackoff(minUpdateDelay, maxUpdateDelay, failureCount)):
-		case <-c.lifetime.Done():
-			return
-		}
-	}
-}
-
-func convertQuery(q Query) names.Query {
-	return names.Query{Service: q.Service, Instance: q.Instance, All: q.All, AllowStale: q.AllowStale, Port: q.Port, Datacenter: q.Datacenter, Withdrawn: q.Withdrawn}
-}
-
-var revocationListQuery = Query{Service: names.RevocationListQuery.Service, All: names.RevocationListQuery.All}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
@@ -102,7 +101,7 @@ func TestResolveOnceLeavesOnlyUsedNamesCached(t *testing.T) {
 	}
 	_, err := c.Lookup(ctx, "used")
 	testutil.RequireNoError(t, err)
-	resolver, err := clienthook.StartResolver(ctx, c)
+	resolver, err := c.GetInner().StartResolver(ctx)
 	testutil.RequireNoError(t, err)
 	expectedCount := resolver.Status().CachedNames
 	for _, service := range []string{"used", "unused"} {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -27,7 +26,7 @@ func TestStaleReplicaCannotAdmitAKeyToARelay(t *testing.T) {
 	setReply(schema.Hash{1}, time.Minute, allMembers[:5])
 	setReply(schema.Hash{}, time.Hour, allMembers[5:])
 	loop := sched.NewLoop()
-	upstream, err := clienthook.NewUpstream(ctx, newClient(t, cluster), loop)
+	upstream, err := newClient(t, cluster).GetInner().NewUpstream(ctx, loop)
 	testutil.RequireNoError(t, err)
 	go loop.Run(ctx)
 

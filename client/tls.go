@@ -4,13 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
-	"fmt"
 	"net"
-	"slices"
-	"strings"
 
-	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -21,26 +17,13 @@ import (
 // Neither this configuration nor ClientTLSConfig resumes sessions: a peer would keep seeing the certificate
 // of the first handshake, also after its revocation.
 func (i *Identity) ServerTLSConfig(allowedServices ...string) *tls.Config {
-	allowedServices = slices.Clone(allowedServices)
-	return &tls.Config{
-		MinVersion:             tls.VersionTLS12,
-		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
-		ClientAuth:             tls.RequireAnyClientCert,
-		SessionTicketsDisabled: true,
-		VerifyConnection:       i.newPeerVerifier(x509.ExtKeyUsageClientAuth, allowedServices),
-	}
+	return i.inner.ServerTLSConfig(allowedServices...)
 }
 
 // ClientTLSConfig returns a configuration that presents the identity's latest certificate and
 // accepts a server only with a valid, unrevoked certificate for service, whatever address is dialled.
 func (i *Identity) ClientTLSConfig(service string) *tls.Config {
-	return &tls.Config{
-		MinVersion:             tls.VersionTLS12,
-		GetClientCertificate:   func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
-		SessionTicketsDisabled: true,
-		InsecureSkipVerify:     true, // VerifyConnection checks the chain and the service name.
-		VerifyConnection:       i.newPeerVerifier(x509.ExtKeyUsageServerAuth, []string{service}),
-	}
+	return i.inner.ClientTLSConfig(service)
 }
 
 // DialTLS connects to an instance of service, as Client.Dial does, with mutual TLS. It tries
@@ -48,7 +31,7 @@ func (i *Identity) ClientTLSConfig(service string) *tls.Config {
 func (i *Identity) DialTLS(ctx context.Context, service string) (net.Conn, error) {
 	config := i.ClientTLSConfig(service)
 	return i.client.dialService(ctx, service, func(ctx context.Context, network, address string) (net.Conn, error) {
-		socket, err := i.client.config.DialContext(ctx, network, address)
+		socket, err := i.client.inner.GetConfig().DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -64,69 +47,5 @@ func (i *Identity) DialTLS(ctx context.Context, service string) (net.Conn, error
 // ParseInstanceName returns the instance that a Septet service certificate names. It verifies
 // nothing: pass it the peer certificate of a connection that an Identity has accepted.
 func ParseInstanceName(certificate *x509.Certificate) (schema.InstanceName, error) {
-	for names := certificate.DNSNames; len(names) >= 2; names = names[1:] { // Aliases may precede the two.
-		instance, serviceName, _ := strings.Cut(names[1], ".")
-		service, zone, _ := strings.Cut(names[0], ".")
-		if serviceName == names[0] && strings.HasPrefix(zone, "svc.") {
-			return schema.InstanceName{Service: service, Instance: instance}, nil
-		}
-	}
-	return schema.InstanceName{}, invalid.Errorf("certificate for %q is not a service certificate", certificate.DNSNames)
-}
-
-func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
-	credential, err := i.requireCredential()
-	if err != nil {
-		return nil, err
-	}
-	if list, _, _ := i.client.revocations.getState(); list.IsRevoked(credential.Leaf) {
-		return nil, errors.Join(fmt.Errorf("certificate %d of %s is %w", credential.Leaf.SerialNumber, i.config.Name, ErrRevoked), i.Err())
-	}
-	return &tls.Certificate{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}, nil
-}
-
-func (i *Identity) requireCredential() (*Credential, error) {
-	if credential := i.Credential(); credential != nil {
-		return credential, nil
-	}
-	return nil, errors.Join(fmt.Errorf("%s has %w", i.config.Name, ErrNoCredential), i.Err())
-}
-
-// newPeerVerifier returns a tls.Config.VerifyConnection. It does
-// not trust extra roots, since no grant limits the service names in their certificates.
-func (i *Identity) newPeerVerifier(usage x509.ExtKeyUsage, allowedServices []string) func(tls.ConnectionState) error {
-	return func(state tls.ConnectionState) error {
-		credential, err := i.requireCredential()
-		if err != nil {
-			return err
-		}
-		if len(state.PeerCertificates) == 0 {
-			return invalid.Errorf("peer presented no certificate")
-		}
-		peer, roots := state.PeerCertificates[0], x509.NewCertPool()
-		for _, root := range i.selectBundle(credential).ListTrustedRoots() {
-			roots.AddCert(root.Certificate)
-		}
-		if _, err := peer.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
-			return invalid.Errorf("verify peer certificate: %w", err)
-		}
-		name, err := ParseInstanceName(peer)
-		if err != nil {
-			return err
-		}
-		if list, _, _ := i.client.revocations.getState(); list.IsRevoked(peer) {
-			return fmt.Errorf("certificate %d of %s is %w", peer.SerialNumber, name, ErrRevoked)
-		}
-		if !slices.ContainsFunc(allowedServices, func(pattern string) bool { return matchesService(pattern, name.Service) }) {
-			return invalid.Errorf("peer is service %q, expected one of %q", name.Service, allowedServices)
-		}
-		return nil
-	}
-}
-
-func matchesService(pattern, service string) bool {
-	if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
-		return strings.HasPrefix(service, prefix)
-	}
-	return pattern == service
+	return blocking.ParseInstanceName(certificate)
 }

@@ -22,7 +22,7 @@ func Load(path string) (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
-	clientConfig := clientconfig.Build(host, nil)
+	clientConfig := client.Config(clientconfig.Build(host, nil))
 	if host.HostKeyFile != "" {
 		clientConfig.HostKey, err = config.LoadPrivateKey(host.HostKeyFile)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/client/hostconfig"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/testing/fleet"
 )
 
@@ -59,7 +60,8 @@ services command with the same counts. The summarize command reads the records o
 				return err
 			}
 			options.Agent = host.Agent
-			options.Client, err = hostconfig.Load(configPath)
+			loaded, err := hostconfig.Load(configPath)
+			options.Client = blocking.Config(loaded)
 			if err != nil {
 				return err
 			}

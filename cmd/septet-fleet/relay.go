@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client/hostconfig"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/relay"
 )
 
@@ -21,7 +22,8 @@ func newCorruptRelayCommand() *cobra.Command {
 		Short: "Run a relay that flips a bit in each reply after SIGUSR1",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			settings.Client, err = hostconfig.Load(configPath)
+			loaded, err := hostconfig.Load(configPath)
+			settings.Client = blocking.Config(loaded)
 			if err != nil {
 				return err
 			}

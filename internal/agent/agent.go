@@ -19,12 +19,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/program"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
@@ -34,7 +33,7 @@ type agent struct {
 	// host is the first configuration. The current services are in instanceSet.
 	host            *config.Host
 	hostKey         ed25519.PrivateKey
-	client          *client.Client
+	client          *blocking.Client
 	logger          *slog.Logger
 	registry        *prometheus.Registry
 	configSource    ConfigSource
@@ -77,16 +76,15 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 
 	settings := clientconfig.Build(host, hostKey)
 	settings.Logger, settings.KeepNamesFresh, settings.SendHeartbeats, settings.MirrorNames = logger, true, true, host.Agent.MirrorNames
-	created, err := clienthook.NewAgentClient(settings)
+	cluster, err := blocking.NewForAgent(settings)
 	if err != nil {
 		return err
 	}
-	cluster := created.(*client.Client)
 	defer cluster.Close()
 	a := newAgent(host, cluster, logger)
 	a.configSource, a.hostKey = source, hostKey
 	initial := a.instanceSet.Load()
-	clienthook.OnDownMark(cluster, func(ctx context.Context) { a.handleDownMark(ctx, initial) })
+	cluster.OnDownMark(func(ctx context.Context) { a.handleDownMark(ctx, initial) })
 	return a.run(ctx)
 }
 
@@ -96,7 +94,7 @@ func (a *agent) handleDownMark(ctx context.Context, initial *instanceSet) {
 	a.withdrawals.commitDeregistrations(ctx)
 }
 
-func newAgent(host *config.Host, cluster *client.Client, logger *slog.Logger) *agent {
+func newAgent(host *config.Host, cluster *blocking.Client, logger *slog.Logger) *agent {
 	a := &agent{
 		host: host, client: cluster, logger: logger, registry: program.NewMetricsRegistry(), resolverStarted: make(chan struct{}),
 		deliveries: newDeliveryQueues(), findDeviceID: findDeviceID, endpoints: newEndpointMonitor(),

@@ -13,14 +13,15 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
 // startTestAgent runs an agent without listeners, with an instance for the files in each directory.
-func startTestAgent(t *testing.T, directories ...string) (*mockcluster.Cluster, *client.Client) {
+func startTestAgent(t *testing.T, directories ...string) (*mockcluster.Cluster, *blocking.Client) {
 	cluster := mockcluster.Start(t, time.Hour)
-	c, err := client.New(client.Config{
+	c, err := blocking.New(blocking.Config{
 		GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey(), RevocationInterval: 20 * time.Millisecond,
 	})
 	testutil.RequireNoError(t, err)
@@ -40,7 +41,7 @@ func startTestAgent(t *testing.T, directories ...string) (*mockcluster.Cluster, 
 }
 
 // waitForFiles returns the credential in directory, once the CRL beside it has revokedCount entries.
-func waitForFiles(t *testing.T, c *client.Client, directory string, revokedCount int) *client.Credential {
+func waitForFiles(t *testing.T, c *blocking.Client, directory string, revokedCount int) *client.Credential {
 	t.Helper()
 	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		generation, chain := credentials.ResolveGeneration(directory), c.Chain()

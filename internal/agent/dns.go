@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lomafreight/septet/internal/agent/dnsserver"
-	"github.com/lomafreight/septet/internal/clienthook"
 )
 
 // firstContactTimeout is how often an agent without an epoch chain logs why it has none.
@@ -42,7 +41,7 @@ func (a *agent) serveNames(ctx context.Context) error {
 func (a *agent) startResolver(ctx context.Context) {
 	for ctx.Err() == nil && a.resolver.Load() == nil {
 		attempt, cancel := context.WithTimeout(ctx, firstContactTimeout)
-		if resolver, err := clienthook.StartResolver(attempt, a.client); err == nil {
+		if resolver, err := a.client.StartResolver(attempt); err == nil {
 			a.resolver.Store(resolver)
 			close(a.resolverStarted)
 		} else if <-attempt.Done(); ctx.Err() == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -21,7 +22,7 @@ type cloneFixture struct {
 	*testing.T
 	service   config.Service
 	agent     *agent
-	clone     *client.Client
+	clone     *blocking.Client
 	getStatus func() Status
 }
 

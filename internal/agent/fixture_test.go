@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
@@ -49,8 +49,8 @@ func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
 	}
 }
 
-func newTestClient(t *testing.T, cluster *mockcluster.Cluster, hostKey []byte) *client.Client {
-	c, err := client.New(client.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: hostKey, KeepNamesFresh: true})
+func newTestClient(t *testing.T, cluster *mockcluster.Cluster, hostKey []byte) *blocking.Client {
+	c, err := blocking.New(blocking.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: hostKey, KeepNamesFresh: true})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(c.Close)
 	return c
@@ -95,6 +95,6 @@ func runWithStatusListener(t *testing.T, a *agent) (getStatus func() Status) {
 	}
 }
 
-func newTestAgent(host *config.Host, c *client.Client) *agent {
+func newTestAgent(host *config.Host, c *blocking.Client) *agent {
 	return newAgent(host, c, slog.New(slog.DiscardHandler))
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/names"
 )
 
@@ -30,7 +29,7 @@ func (i *instance) followHealthCheck(ctx context.Context) {
 func (i *instance) getProbeCredential() (_ *client.Credential, isFinal bool) {
 	isRejected := client.FindRejection(i.identity.Err()) != nil
 	credential := i.identity.Credential()
-	return credential, isRejected || !clienthook.IsRenewalPending(i.identity, credential)
+	return credential, isRejected || !i.identity.IsRenewalPending(credential)
 }
 
 // setHealth changes the endpoint. The caller holds healthMutex.

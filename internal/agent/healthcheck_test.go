@@ -16,6 +16,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
@@ -118,7 +119,7 @@ func TestExpiredCredentialExcusesFailuresOnlyWhileItsRenewalIsPending(t *testing
 	defer server.Close()
 	cluster := mockcluster.Start(t, time.Hour)
 	c, i := newTestClient(t, cluster, client.GenerateSigningKey()), new(instance)
-	settings := client.IdentityConfig{Name: schema.InstanceName{Service: "web", Instance: "w1"}}
+	settings := blocking.IdentityConfig{Name: schema.InstanceName{Service: "web", Instance: "w1"}}
 	i.identity = testutil.Must(c.NewIdentity(settings))
 	waitUntil(t, "a certificate is issued", func() bool { return i.identity.Credential() != nil })
 	expired := new(*i.identity.Credential())

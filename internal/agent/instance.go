@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/verify"
 )
 
@@ -43,7 +43,7 @@ type snapshot struct {
 type instance struct {
 	agent    *agent
 	service  *config.Service
-	identity *client.Identity
+	identity *blocking.Identity
 	// delivery is nil if the instance has no files.
 	delivery *delivery
 	// cancel ends the health check and the reload command.
@@ -100,7 +100,7 @@ func (i *instance) start(ctx context.Context, predecessor *instance) error {
 	i.startedAt = time.Now()
 	ctx, i.cancel = context.WithCancel(ctx)
 	isACMEServer := i.isACMEServer()
-	settings := client.IdentityConfig{
+	settings := blocking.IdentityConfig{
 		Name:              service.InstanceName(),
 		GenerateKey:       func() (crypto.Signer, error) { return client.GenerateKey(service.KeyType) },
 		Ports:             service.ListPorts(),
@@ -202,7 +202,7 @@ func (i *instance) readSnapshot() snapshot { return i.completeSnapshot(i.storedB
 // completeSnapshot adds the CRL to the current snapshot. storedBundle may be nil. The caller holds the mutex.
 func (i *instance) completeSnapshot(storedBundle *verify.Bundle) snapshot {
 	current := i.current
-	current.isConfirmingList = clienthook.IsConfirmingList(i.agent.client) // A confirmation covers only a list that is read after it.
+	current.isConfirmingList = i.agent.client.IsConfirmingList() // A confirmation covers only a list that is read after it.
 	current.revocationList, _ = i.agent.client.RevocationList()
 	switch list := current.revocationList; {
 	case list == nil:

@@ -12,16 +12,17 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
 
 // revokeAfterFirstWrite starts an agent with files, and returns its client once the cluster has a second CRL.
-func revokeAfterFirstWrite(t *testing.T, files *config.Files) *client.Client {
+func revokeAfterFirstWrite(t *testing.T, files *config.Files) *blocking.Client {
 	host := &config.Host{Services: []config.Service{{Name: "web", Instance: "w1", KeyType: "p256", Files: files}}}
 	cluster := mockcluster.Start(t, time.Hour)
-	c, err := client.New(client.Config{
+	c, err := blocking.New(blocking.Config{
 		GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey(), RevocationInterval: 20 * time.Millisecond,
 	})
 	testutil.RequireNoError(t, err)

@@ -18,7 +18,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
-	"github.com/lomafreight/septet/internal/clienthook"
+	"github.com/lomafreight/septet/internal/host/blocking"
 )
 
 // maxRevocationFileSize is above the PEM of the longest two CRLs that a replica can send.
@@ -56,7 +56,7 @@ func (f *revocationFiles) encodeList(list *client.RevocationList) []byte {
 }
 
 // restoreList gives cluster the CRLs in root, and returns them.
-func (f *revocationFiles) restoreList(cluster *client.Client, root *os.Root) ([]*x509.RevocationList, error) {
+func (f *revocationFiles) restoreList(cluster *blocking.Client, root *os.Root) ([]*x509.RevocationList, error) {
 	file, err := credentials.OpenRegularFile(root, credentials.RevocationListFile)
 	if err != nil {
 		return nil, err
@@ -129,7 +129,7 @@ func (a *agent) distributeRevocationLists(ctx context.Context) error {
 		case <-set.replaced:
 		}
 	}
-	clienthook.WatchListState(ctx, a.client, func() {
+	a.client.WatchListState(ctx, func() {
 		for _, instance := range a.instanceSet.Load().instances {
 			instance.updateSnapshot(func(*snapshot) {})
 			instance.scheduleDelivery()
@@ -149,7 +149,7 @@ type RevocationListStatus struct {
 
 // getRevocationListStatus returns an error if workloads that check the CRL would reject every peer, or may get none.
 func (a *agent) getRevocationListStatus() (status RevocationListStatus, err error) {
-	if clienthook.IsConfirmingList(a.client) {
+	if a.client.IsConfirmingList() {
 		err = errors.New("no quorum has confirmed the CRL since the start")
 	}
 	list, isCurrent := a.client.RevocationList()

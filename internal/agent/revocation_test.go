@@ -16,6 +16,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -34,8 +35,8 @@ func TestRestartedAgentUsesTheStoredRevocationList(t *testing.T) {
 		Agent:    config.Agent{WorkloadSocket: filepath.Join(directory, "socket")},
 		Services: []config.Service{{Name: "web", Instance: "a", KeyType: "p256", Files: files, Workload: new(config.Workload)}},
 	}
-	startAgent := func() (c *client.Client, stopAgent func()) {
-		c, err := client.New(client.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: hostKey, StateFile: filepath.Join(directory, "chain")})
+	startAgent := func() (c *blocking.Client, stopAgent func()) {
+		c, err := blocking.New(blocking.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: hostKey, StateFile: filepath.Join(directory, "chain")})
 		testutil.RequireNoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
 		result := make(chan error)
@@ -78,7 +79,7 @@ func TestRevocationListIsEncodedOnceAndItsExpiryIsReported(t *testing.T) {
 	cluster := mockcluster.Start(t, time.Hour)
 	cluster.EditLog(func(log *verifytest.Log) { log.Time = schema.TimestampOf(time.Now().Add(-2 * time.Hour)) })
 	cluster.Revoke()
-	c, err := client.New(client.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey()})
+	c, err := blocking.New(blocking.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey()})
 	testutil.RequireNoError(t, err)
 	defer c.Close()
 	list, err := c.GetRevocationList(t.Context())

@@ -13,6 +13,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -50,7 +51,7 @@ func checkRestartWithAnotherRoot(t *testing.T, isAuthentic bool) {
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, bundleMACFile), formatBundleMAC(nil, 1, macRoots), 0o644))
 	testutil.RequireNoError(t, os.WriteFile(bundlePath, laterBundle, 0o644))
 	cluster.SetFault(func(call mockcluster.Call) { call.Reply(mockcluster.Refuse(schema.Unavailable, "no quorum")) }, members...)
-	c := testutil.Must(client.New(client.Config{
+	c := testutil.Must(blocking.New(blocking.Config{
 		GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey(), Chain: first.Chain(), RevocationInterval: 20 * time.Millisecond,
 	}))
 	t.Cleanup(c.Close)

@@ -18,6 +18,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/workqueue"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -31,7 +32,7 @@ const (
 // A withdrawalQueue deregisters the endpoints that a reload has removed, releases the removed instances,
 // and retries until the cluster answers, also after a restart.
 type withdrawalQueue struct {
-	client *client.Client
+	client *blocking.Client
 	logger *slog.Logger
 	queue  *workqueue.Queue
 	// path, unless empty, is the file of the pending withdrawals. Only saveTask writes it.
@@ -58,7 +59,7 @@ type withdrawal struct {
 }
 
 // newWithdrawalQueue stores nothing if stateDirectory is empty.
-func newWithdrawalQueue(cluster *client.Client, stateDirectory string, logger *slog.Logger) *withdrawalQueue {
+func newWithdrawalQueue(cluster *blocking.Client, stateDirectory string, logger *slog.Logger) *withdrawalQueue {
 	w := &withdrawalQueue{client: cluster, logger: logger, queue: workqueue.New(maxConcurrentWithdrawals), pending: map[schema.InstanceName]*withdrawal{}}
 	if stateDirectory != "" {
 		w.path = filepath.Join(stateDirectory, withdrawalFileName)

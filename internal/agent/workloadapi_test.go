@@ -17,6 +17,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -53,7 +54,7 @@ func (f *workloadFixture) makeServiceWithFiles(name string) config.Service {
 
 func (f *workloadFixture) startAgent(services ...config.Service) {
 	host := &config.Host{StateDirectory: f.directory, Agent: config.Agent{WorkloadSocket: filepath.Join(f.directory, "socket")}, Services: services}
-	c := testutil.Must(client.New(client.Config{GenesisHash: f.cluster.GenesisHash, Replicas: f.cluster.Addresses, HostKey: f.hostKey, StateFile: filepath.Join(f.directory, "chain")}))
+	c := testutil.Must(blocking.New(blocking.Config{GenesisHash: f.cluster.GenesisHash, Replicas: f.cluster.Addresses, HostKey: f.hostKey, StateFile: filepath.Join(f.directory, "chain")}))
 	a, result := newTestAgent(host, c), make(chan error)
 	f.agent, f.reloadServices = a, addConfigSource(a)
 	ctx, cancel := context.WithCancel(f.t.Context())
@@ -240,7 +241,7 @@ func TestExpiredDefaultSVIDStaysPendingAfterATransientError(t *testing.T) {
 	service := f.makeServiceWithFiles("web")
 	f.startAgent(service)
 	stored := waitForFiles(t, f.agent.client, service.Files.Directory, 0)
-	identity := testutil.Must(f.agent.client.NewIdentity(client.IdentityConfig{
+	identity := testutil.Must(f.agent.client.NewIdentity(blocking.IdentityConfig{
 		Name:        schema.InstanceName{Service: "web", Instance: "b"},
 		GenerateKey: func() (crypto.Signer, error) { return nil, context.DeadlineExceeded },
 	}))

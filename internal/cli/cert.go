@@ -17,6 +17,7 @@ import (
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -39,7 +40,7 @@ func newCertIssueCommand() *cobra.Command {
 			"  septet cert issue billing --instance b2 --out ./b2 --csr b2.csr --address 10.1.0.7:8443",
 		Args: cobra.ExactArgs(1),
 	}, loadHostKey, func(_ context.Context, s *session, arguments []string) error {
-		var request client.IssueRequest
+		var request blocking.IssueRequest
 		var credential client.Credential
 		var err error
 		request.Name, err = parseInstanceName(arguments[0], instance)

@@ -15,7 +15,6 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/disk"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/schema"
 )
@@ -57,7 +56,7 @@ func enrollHost(command *cobra.Command, configPath string, host *config.Host, to
 		})
 		if isRejectedAsRetired(err) { // An enrolment with an unknown outcome has left no marker.
 			_ = runSession(command, host, key, func(ctx context.Context, s *session) error { // If this fails, the rejection is the result.
-				isRetired = clienthook.IsHostKeyDenied(ctx, s.Client)
+				isRetired = s.IsHostKeyDenied(ctx)
 				return nil
 			})
 		}

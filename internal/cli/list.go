@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -136,7 +135,7 @@ func readState(command *cobra.Command, signing *signingFlags, run func(*state.Re
 
 // openStateReader returns a Reader of states that are no older than a fresh lookup. --timeout applies to each chunk.
 func (s *session) openStateReader(ctx context.Context) (*state.Reader, error) {
-	if err := s.StartResolver(ctx); err != nil {
+	if _, err := s.StartResolver(ctx); err != nil {
 		return nil, err
 	}
 	query := names.Query{Service: s.Chain().Latest().Members[0].Name + schema.ReplicaSuffix}
@@ -147,6 +146,6 @@ func (s *session) openStateReader(ctx context.Context) (*state.Reader, error) {
 	return &state.Reader{FetchChunk: func(cursor state.SnapshotCursor, accept func(*schema.Seal, []byte) error) error {
 		ctx, cancel := s.startTimeout()
 		defer cancel()
-		return clienthook.GetStateChunk(ctx, s.Client, &protocol.GetStateChunk{Cursor: wire.Marshal(&cursor), MinSize: answer.Head.Size}, accept)
+		return s.GetStateChunk(ctx, &protocol.GetStateChunk{Cursor: wire.Marshal(&cursor), MinSize: answer.Head.Size}, accept)
 	}}, nil
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
@@ -55,14 +55,14 @@ func newNameRegisterCommand() *cobra.Command {
 }
 
 func newNameDeregisterCommand() *cobra.Command {
-	return newNameRemovalCommand("deregister", "Remove an instance's endpoint", (*client.Client).Deregister)
+	return newNameRemovalCommand("deregister", "Remove an instance's endpoint", (*blocking.Client).Deregister)
 }
 
 func newNameReleaseCommand() *cobra.Command {
-	return newNameRemovalCommand("release", "Remove an instance's endpoint and end this host's lease on it", (*client.Client).Release)
+	return newNameRemovalCommand("release", "Remove an instance's endpoint and end this host's lease on it", (*blocking.Client).Release)
 }
 
-func newNameRemovalCommand(verb, summary string, remove func(*client.Client, context.Context, schema.InstanceName) (*schema.Receipt, error)) *cobra.Command {
+func newNameRemovalCommand(verb, summary string, remove func(*blocking.Client, context.Context, schema.InstanceName) (*schema.Receipt, error)) *cobra.Command {
 	var instance string
 	command := newSessionCommand(&cobra.Command{
 		Use:     verb + " SERVICE --instance ID",
@@ -103,7 +103,7 @@ func newNameLookupCommand() *cobra.Command {
 		Example: "  septet name lookup billing\n  septet name lookup r1.replica --allow-stale",
 		Args:    cobra.ExactArgs(1),
 	}, loadReaderKey, func(ctx context.Context, s *session, arguments []string) error {
-		if err := s.StartResolver(ctx); err != nil {
+		if _, err := s.StartResolver(ctx); err != nil {
 			return err
 		}
 		query.Service, query.Instance = parseLookupName(arguments[0], query.Instance, s.Chain().Genesis().Domain)
@@ -130,8 +130,8 @@ func newNameLookupCommand() *cobra.Command {
 }
 
 // resolveUntilFresh ends early if the members reject the session's key, which a resolver reports only as not fresh.
-func (s *session) resolveUntilFresh(ctx context.Context, query names.Query) (client.Answer, error) {
-	return names.RetryUntilFresh(ctx, resolvePollInterval, func() (client.Answer, error) {
+func (s *session) resolveUntilFresh(ctx context.Context, query names.Query) (blocking.Answer, error) {
+	return names.RetryUntilFresh(ctx, resolvePollInterval, func() (blocking.Answer, error) {
 		answer, err := resolveName(ctx, s.Client, query)
 		if errors.Is(err, client.ErrNotFresh) {
 			ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -154,17 +154,17 @@ func (s *session) checkReaderKey(ctx context.Context) error {
 }
 
 // resolveName finds a withdrawn instance by its own name, as DNS does.
-func resolveName(ctx context.Context, cluster *client.Client, query names.Query) (client.Answer, error) {
-	resolver, err := clienthook.StartResolver(ctx, cluster)
+func resolveName(ctx context.Context, cluster *blocking.Client, query names.Query) (blocking.Answer, error) {
+	resolver, err := cluster.StartResolver(ctx)
 	if err != nil {
-		return client.Answer{}, err
+		return blocking.Answer{}, err
 	}
 	lookup := names.LookupFunc(func(query names.Query) (names.Answer, error) { return resolver.Resolve(ctx, query) })
 	answer, err := lookup.LookUpName(query)
 	if err != nil {
-		return client.Answer{}, err
+		return blocking.Answer{}, err
 	}
-	return client.Answer{Endpoints: answer.Endpoints, Head: answer.Head, Stale: answer.Stale}, nil
+	return blocking.Answer{Endpoints: answer.Endpoints, Head: answer.Head, Stale: answer.Stale}, nil
 }
 
 // parseLookupName accepts a service name, <member>.replica, @<alias>, and their DNS names and those of instances.

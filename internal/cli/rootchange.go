@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/state"
@@ -117,7 +116,7 @@ func (s *session) readLatestPublication(ctx context.Context) (*client.Revocation
 	}
 	s.readLogSize = head.Size
 	// With a key the publication is as recent as the resolver's head. Without one a quorum supplies it.
-	resolver, err := clienthook.StartResolver(ctx, s.Client)
+	resolver, err := s.StartResolver(ctx)
 	if errors.Is(err, client.ErrNoHostKey) {
 		return s.getPublication(ctx, false)
 	} else if err != nil {

@@ -9,11 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/cli/doctor"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
+	"github.com/lomafreight/septet/internal/host/blocking"
 )
 
 const observationInterval = 250 * time.Millisecond
@@ -35,7 +34,7 @@ func newSafeToStopCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			defer clienthook.CloseAndWait(command.Context(), cluster)
+			defer cluster.CloseAndWait(command.Context())
 			if len(stopping) == 0 && ownName == "" {
 				return invalidInputf("name the member to stop, or give its replica.toml as --config")
 			} else if len(stopping) == 0 {
@@ -64,7 +63,7 @@ func newSafeToStopCommand() *cobra.Command {
 }
 
 // openAnonymousClient accepts either kind of --config. MemberName is empty for a host's.
-func openAnonymousClient(command *cobra.Command) (cluster *client.Client, memberName string, err error) {
+func openAnonymousClient(command *cobra.Command) (cluster *blocking.Client, memberName string, err error) {
 	if path := getHostConfigPath(command); config.IsReplicaFile(path) {
 		settings, signed, err := loadReplicaAndGenesis(path)
 		if err != nil {
@@ -77,13 +76,13 @@ func openAnonymousClient(command *cobra.Command) (cluster *client.Client, member
 	if err != nil {
 		return nil, "", err
 	}
-	cluster, err = client.New(clientconfig.Build(host, nil))
+	cluster, err = blocking.New(clientconfig.Build(host, nil))
 	return cluster, "", invalidInput(err)
 }
 
 // waitUntilSafeToStop returns the first positive verdict, or the last one before timeout. The
 // timeout never interrupts an observation, which would make healthy members look unreachable.
-func waitUntilSafeToStop(ctx context.Context, cluster *client.Client, stopping []string, spareCount int, timeout time.Duration) (*doctor.StopVerdict, error) {
+func waitUntilSafeToStop(ctx context.Context, cluster *blocking.Client, stopping []string, spareCount int, timeout time.Duration) (*doctor.StopVerdict, error) {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(observationInterval) {
 		observationContext, cancel := context.WithTimeout(ctx, max(defaultTimeout, time.Until(deadline)))
 		observation, err := doctor.ObserveCluster(observationContext, cluster)

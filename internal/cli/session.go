@@ -12,10 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
+	"github.com/lomafreight/septet/internal/host/blocking"
 )
 
 const (
@@ -26,7 +25,7 @@ const (
 
 // A session is one command's access to the cluster.
 type session struct {
-	*client.Client
+	*blocking.Client
 	command *cobra.Command
 	host    *config.Host
 	timeout time.Duration
@@ -64,14 +63,14 @@ func addSessionFlags(command *cobra.Command) {
 
 // runSession calls run with a client that authenticates with key.
 func runSession(command *cobra.Command, host *config.Host, key ed25519.PrivateKey, run func(context.Context, *session) error) error {
-	cluster, err := client.New(clientconfig.Build(host, key))
+	cluster, err := blocking.New(clientconfig.Build(host, key))
 	if err != nil {
 		return invalidInput(err)
 	}
 	s := &session{Client: cluster, command: command, host: host, timeout: time.Duration(*command.Flag("timeout").Value.(*durationValue))}
 	ctx, cancel := s.startTimeout()
 	defer cancel()
-	defer clienthook.CloseAndWait(command.Context(), cluster)
+	defer cluster.CloseAndWait(command.Context())
 	return run(ctx, s)
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/clienthook"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -47,12 +47,12 @@ type keyPermits struct {
 	permits map[*permit]struct{}
 }
 
-// checkFunc is clienthook.Upstream.CheckKeys without its minAge.
+// checkFunc is blocking.Upstream.CheckKeys without its minAge.
 type checkFunc func(keys []schema.PublicKey, done func(accounts []schema.Hash, err error))
 
 // newKeyCheck returns a checkFunc that ignores the replicas that are behind the mirror's head. Those may lack a
 // revocation that precedes the names which the relay serves.
-func newKeyCheck(upstream clienthook.Upstream, getHead func() *schema.Head) checkFunc {
+func newKeyCheck(upstream blocking.Upstream, getHead func() *schema.Head) checkFunc {
 	return func(keys []schema.PublicKey, done func([]schema.Hash, error)) {
 		if head := getHead(); head != nil {
 			upstream.CheckKeys(keys, head.Seal.Age-maxReplicaLag, done)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -27,7 +28,7 @@ var errNotGranted = errors.New("the host's group is not granted service " + sche
 
 // A registration keeps a granted relay's endpoint in the log, where hosts discover it.
 type registration struct {
-	client  *client.Client
+	client  *blocking.Client
 	hostKey ed25519.PrivateKey
 	logger  *slog.Logger
 	// advertised may have the unspecified IP address.

@@ -21,9 +21,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/clienthook"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
@@ -35,7 +34,7 @@ const firstContactTimeout = 10 * time.Second
 // Config configures Run. Every field but Advertise, StatusListen and AlterReply is required.
 type Config struct {
 	// Client is that of an enrolled host.
-	Client client.Config
+	Client blocking.Config
 	// Listen serves resolvers, and StatusListen the health endpoints and the metrics over HTTP.
 	Listen, StatusListen string
 	// Advertise is the address that a granted relay registers. The default is that of the listener.
@@ -48,7 +47,7 @@ type Config struct {
 // A process is one running relay.
 type process struct {
 	config       Config
-	client       *client.Client
+	client       *blocking.Client
 	loop         *sched.Loop
 	registration *registration
 	// service is nil until a replica or the state file has supplied the epoch chain.
@@ -68,7 +67,7 @@ type service struct {
 // Run runs a relay until ctx is done. It fails only for a local cause, such as a port in use.
 func Run(ctx context.Context, config Config) error {
 	config.Client.Logger = config.Logger
-	cluster, err := client.New(config.Client)
+	cluster, err := blocking.New(config.Client)
 	if err != nil {
 		return err
 	}
@@ -140,11 +139,11 @@ func (p *process) serveNames(ctx context.Context, listener net.Listener) (err er
 }
 
 // awaitUpstream returns nil only once ctx is done.
-func (p *process) awaitUpstream(ctx context.Context) (upstream clienthook.Upstream) {
+func (p *process) awaitUpstream(ctx context.Context) (upstream blocking.Upstream) {
 	for ctx.Err() == nil && upstream == nil {
 		attempt, cancel := context.WithTimeout(ctx, firstContactTimeout)
 		var err error
-		upstream, err = clienthook.NewUpstream(attempt, p.client, p.loop)
+		upstream, err = p.client.NewUpstream(attempt, p.loop)
 		if err != nil {
 			<-attempt.Done()
 			if ctx.Err() == nil {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/clienthook"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
@@ -60,7 +59,7 @@ func (s *session) handleFrame(payload []byte) {
 		s.handleGetChain(frame.CallID, call)
 	case *protocol.GetRecoveries:
 		if s.admitChainCall(frame.CallID) {
-			s.sendReply(frame.CallID, clienthook.ListRecoveries(s.service.client), fairshare.PriorityQuery)
+			s.sendReply(frame.CallID, s.service.client.BuildRecoveriesReply(), fairshare.PriorityQuery)
 		}
 	default:
 		s.sendRefusal(frame.CallID, schema.Refuse(schema.Malformed, "a relay serves only Sync, GetChain and GetRecoveries, not %T", call))

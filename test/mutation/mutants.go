@@ -156,9 +156,9 @@ var mutants = []mutant{
 		"internal/state", "TestOutdatedProgramPostponesTheActivation",
 	},
 	{
-		"a replica can omit the bundle", "client/bundle.go",
+		"a replica can omit the bundle", "internal/host/blocking/bundle.go",
 		"parsed.Number.Int64() != receipt.Index", "false",
-		"client", "TestPublicationMustBeCompleteAndUnchanged",
+		"internal/host/blocking", "TestPublicationMustBeCompleteAndUnchanged",
 	},
 	{
 		"a sharing activates with five acknowledgements", "internal/crypto/dkg/ceremony.go",

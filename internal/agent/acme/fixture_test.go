@@ -25,6 +25,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
@@ -70,7 +71,7 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
-func issueTestCertificate(_ context.Context, request client.IssueRequest) (*client.Certificate, error) {
+func issueTestCertificate(_ context.Context, request blocking.IssueRequest) (*client.Certificate, error) {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	template.Subject.CommonName, template.DNSNames = request.Name.String(), request.Options.Aliases
 	if request.Options.IsAliasSubject {

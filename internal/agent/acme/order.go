@@ -15,6 +15,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/crypto/pkcs10"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -276,7 +277,7 @@ func (s *Server) chooseAliases(b *binding, o *order, commonName string) schema.E
 func (s *Server) completeOrder(b *binding, o *order, csr *x509.CertificateRequest) {
 	ctx, cancel := context.WithTimeout(s.lifetime, issueTimeout)
 	defer cancel()
-	certificate, err := s.config.Issue(ctx, client.IssueRequest{Name: b.name, PublicKey: csr.PublicKey, Options: s.chooseAliases(b, o, csr.Subject.CommonName)})
+	certificate, err := s.config.Issue(ctx, blocking.IssueRequest{Name: b.name, PublicKey: csr.PublicKey, Options: s.chooseAliases(b, o, csr.Subject.CommonName)})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
@@ -183,7 +184,7 @@ func TestRestartKeepsTheEvictionOrderOfAccounts(t *testing.T) {
 func TestSlowIssuanceIsPolledAndItsFailureIsReported(t *testing.T) {
 	f := newFixture(t)
 	release := make(chan struct{})
-	f.config.Issue = func(context.Context, client.IssueRequest) (*client.Certificate, error) {
+	f.config.Issue = func(context.Context, blocking.IssueRequest) (*client.Certificate, error) {
 		<-release
 		return nil, client.ErrNoQuorum
 	}
@@ -238,7 +239,7 @@ func TestDirectoryAndNonceAllowPostAsGet(t *testing.T) {
 
 func TestRejectionWithAnUnknownOutcomeIsUnauthorized(t *testing.T) {
 	f := newFixture(t)
-	f.config.Issue = func(context.Context, client.IssueRequest) (*client.Certificate, error) {
+	f.config.Issue = func(context.Context, blocking.IssueRequest) (*client.Certificate, error) {
 		rejection := &client.RejectedError{Refusal: *schema.Refuse(schema.Unauthorized, "the group does not grant the service")}
 		return nil, &client.OutcomeUnknownError{Request: new(schema.Request), Cause: new(client.UnavailableError), Rejection: rejection}
 	}

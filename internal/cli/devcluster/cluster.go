@@ -268,5 +268,5 @@ func (c *Cluster) NewClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(clientconfig.Build(host, key))
+	return client.New(client.Config(clientconfig.Build(host, key)))
 }

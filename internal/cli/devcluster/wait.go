@@ -98,7 +98,7 @@ func (c *Cluster) getStatuses(ctx context.Context) ([]client.MemberStatus, *sche
 	if err != nil {
 		return nil, nil, err
 	}
-	observer, err := client.New(settings)
+	observer, err := client.New(client.Config(settings))
 	if err != nil {
 		return nil, nil, err
 	}

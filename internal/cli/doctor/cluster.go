@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
 // checkCluster runs the checks that every machine shares. It returns nil if no replica answers.
-func (r *Report) checkCluster(ctx context.Context, cluster *client.Client) *Observation {
+func (r *Report) checkCluster(ctx context.Context, cluster *blocking.Client) *Observation {
 	observation, err := ObserveCluster(ctx, cluster)
 	if err != nil {
 		r.lacksQuorum = true

@@ -15,6 +15,7 @@ import (
 	"github.com/lomafreight/septet/internal/agent"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -35,7 +36,7 @@ func CheckHost(ctx context.Context, path string, host *config.Host) *Report {
 		r.checkAgent(ctx, host)
 	}
 	end := r.beginCheck("genesis")
-	cluster, err := client.New(clientconfig.Build(host, hostKey))
+	cluster, err := blocking.New(clientconfig.Build(host, hostKey))
 	if err != nil {
 		r.fail(err.Error(), "Correct %s.", path)
 		return r
@@ -155,7 +156,7 @@ func getAgentStatus(ctx context.Context, address string) (*agent.Status, error) 
 }
 
 // checkEnrolment makes a read that only an enrolled key may make.
-func (r *Report) checkEnrolment(ctx context.Context, cluster *client.Client, index int64) {
+func (r *Report) checkEnrolment(ctx context.Context, cluster *blocking.Client, index int64) {
 	defer r.beginCheck("enrolment")("the cluster accepts the host key")
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()

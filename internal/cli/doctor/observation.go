@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
@@ -20,7 +21,7 @@ type Observation struct {
 }
 
 // ObserveCluster asks all members. It fails only if no replica has ever supplied the epoch chain.
-func ObserveCluster(ctx context.Context, cluster *client.Client) (*Observation, error) {
+func ObserveCluster(ctx context.Context, cluster *blocking.Client) (*Observation, error) {
 	members, err := cluster.GetStatus(ctx)
 	if err != nil {
 		return nil, err

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/schema"
@@ -43,7 +43,7 @@ func CheckReplica(ctx context.Context, path string, settings *config.Replica) *R
 }
 
 // NewReplicaClient returns an anonymous client that trusts the replica's genesis.
-func NewReplicaClient(settings *config.Replica, genesis *schema.Genesis) (*client.Client, error) {
+func NewReplicaClient(settings *config.Replica, genesis *schema.Genesis) (*blocking.Client, error) {
 	chain, err := verify.NewChain(genesis, genesis.Hash())
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func NewReplicaClient(settings *config.Replica, genesis *schema.Genesis) (*clien
 	if keys, err := keystore.Open(disk.Directory(settings.KeyDirectory), nil); err == nil {
 		addresses = append(addresses, keys.PeerAddresses...)
 	}
-	return client.New(client.Config{GenesisHash: genesis.Hash(), Chain: chain, Replicas: append(addresses, getDialAddress(settings.Listen))})
+	return blocking.New(blocking.Config{GenesisHash: genesis.Hash(), Chain: chain, Replicas: append(addresses, getDialAddress(settings.Listen))})
 }
 
 // checkGenesisFile returns nil unless the genesis is valid.

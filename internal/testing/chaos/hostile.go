@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/testing/fleet"
 )
 
@@ -19,7 +20,7 @@ func (e *episode) runHostileHosts(ctx context.Context) error {
 	adminKeys, err := e.loadAdminKeys()
 	if err == nil && e.hostileHosts == nil {
 		adminConfig := client.Config{GenesisHash: e.Genesis.Hash(), Chain: e.observer.Chain(), HostKey: adminKeys[0]}
-		e.hostileHosts, err = fleet.EnrollHostileHosts(ctx, adminConfig, adminKeys, "hostile", hostileOptions)
+		e.hostileHosts, err = fleet.EnrollHostileHosts(ctx, blocking.Config(adminConfig), adminKeys, "hostile", hostileOptions)
 	}
 	if err != nil {
 		return err

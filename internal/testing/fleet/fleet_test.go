@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/schema"
@@ -90,7 +91,7 @@ func TestCheckAnswerDetectsWrongAnswers(t *testing.T) {
 
 	var last checkedAnswer
 	check := func(size int64, elapsed time.Duration, endpoints ...schema.Endpoint) error {
-		return r.checkAnswer(0, &client.Answer{Endpoints: endpoints, Complete: true, Head: newHead(size)}, r.getMinSize(elapsed), &last)
+		return r.checkAnswer(0, &blocking.Answer{Endpoints: endpoints, Complete: true, Head: newHead(size)}, r.getMinSize(elapsed), &last)
 	}
 	if err := errors.Join(check(12, time.Hour, registered), check(10, 5*time.Second)); err != nil {
 		t.Fatal(err)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -92,21 +93,21 @@ type HostileHosts []*hostileHost
 
 type hostileHost struct {
 	name, behaviour string
-	config          client.Config
+	config          blocking.Config
 	instanceCount   int
 
 	// client makes the correct calls that prepare a round.
-	client   *client.Client
+	client   *blocking.Client
 	sequence uint64
 }
 
 // EnrollHostileHosts creates a group and enrols hosts in it, whose names and services start with its
 // name. The adminKeys must reach the admins' threshold.
-func EnrollHostileHosts(ctx context.Context, adminConfig client.Config, adminKeys []ed25519.PrivateKey, group string, options HostileOptions) (HostileHosts, error) {
+func EnrollHostileHosts(ctx context.Context, adminConfig blocking.Config, adminKeys []ed25519.PrivateKey, group string, options HostileOptions) (HostileHosts, error) {
 	if options.HostCount == 0 {
 		return nil, nil
 	}
-	admin, err := client.New(adminConfig)
+	admin, err := blocking.New(adminConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -125,9 +126,9 @@ func EnrollHostileHosts(ctx context.Context, adminConfig client.Config, adminKey
 		members := chain.Latest().Members
 		hosts[i] = &hostileHost{
 			name: group + "-" + strconv.Itoa(i), behaviour: options.Behaviours[i%len(options.Behaviours)], instanceCount: options.InstancesPerHost,
-			config: client.Config{GenesisHash: chain.GenesisHash(), Chain: chain, DialContext: adminConfig.DialContext, HostKey: client.GenerateSigningKey(), Datacenter: members[i%len(members)].Datacenter},
+			config: blocking.Config{GenesisHash: chain.GenesisHash(), Chain: chain, DialContext: adminConfig.DialContext, HostKey: client.GenerateSigningKey(), Datacenter: members[i%len(members)].Datacenter},
 		}
-		cluster, err := client.New(hosts[i].config)
+		cluster, err := blocking.New(hosts[i].config)
 		if err != nil {
 			return err
 		}
@@ -164,7 +165,7 @@ func (hosts HostileHosts) Start(ctx context.Context, addresses []string) (stop f
 }
 
 func (h *hostileHost) run(ctx context.Context, addresses []string) (_ HostileCounts, err error) {
-	h.client, err = client.New(h.config)
+	h.client, err = blocking.New(h.config)
 	if err != nil {
 		return HostileCounts{}, err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -68,7 +69,7 @@ type HostOptions struct {
 	// StartTime is the start of the first phase in Schedule. It may be in the past.
 	StartTime time.Time
 	// Client has the host's key.
-	Client client.Config
+	Client blocking.Config
 	Domain string
 	Agent  config.Agent
 	// AgentPID is the process whose peak memory is recorded.
@@ -79,7 +80,7 @@ type HostOptions struct {
 type hostLoad struct {
 	HostOptions
 	plan     *plan
-	client   *client.Client
+	client   *blocking.Client
 	recorder *hostRecorder
 	// origin is schedule time 0, on the monotonic clock.
 	origin time.Time
@@ -96,7 +97,7 @@ func RunHost(ctx context.Context, options HostOptions, output io.Writer) error {
 		return err
 	}
 	h.Client.StateFile = "" // The agent owns that file.
-	h.client, err = client.New(h.Client)
+	h.client, err = blocking.New(h.Client)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/names"
 )
 
@@ -167,16 +167,16 @@ func (s *storm) fillCache(ctx context.Context, h *resolvingHost) error {
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
 	return runConcurrently(ctx, min(len(h.dependencies), names.MaxSelectors), names.MaxChanges, func(ctx context.Context, i int) error {
-		return cacheName(ctx, h.Client, client.Query{Service: s.plan.serviceNames[h.dependencies[i].service]})
+		return cacheName(ctx, h.Client, blocking.Query{Service: s.plan.serviceNames[h.dependencies[i].service]})
 	})
 }
 
 // cacheName uses a watch, which outlasts refusals and also caches an absence that the resolver can already prove.
-func cacheName(ctx context.Context, reader *client.Client, query client.Query) error {
+func cacheName(ctx context.Context, reader *blocking.Client, query blocking.Query) error {
 	ctx, stopWatch := context.WithCancel(ctx)
 	defer stopWatch()
 	isCached := false
-	err := reader.Watch(ctx, query, func(_ client.Answer, err error) {
+	err := reader.Watch(ctx, query, func(_ blocking.Answer, err error) {
 		if err == nil {
 			isCached = true
 			stopWatch()
@@ -194,7 +194,7 @@ func (s *storm) keepCachesWarm(ctx context.Context, hosts []*resolvingHost) {
 	for ctx.Err() == nil {
 		for _, h := range hosts {
 			for i := range h.dependencies {
-				_, _ = h.ResolveCached(client.Query{Service: s.plan.serviceNames[h.dependencies[i].service]})
+				_, _ = h.ResolveCached(blocking.Query{Service: s.plan.serviceNames[h.dependencies[i].service]})
 			}
 		}
 		sleepUntil(ctx, time.Now().Add(keepWarmInterval))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 )
 
 const (
@@ -24,7 +25,7 @@ var errTooManyWaiting = fmt.Errorf("more than %d lookups are waiting", maxWaitin
 type lookup struct {
 	host *host
 	// client is the one that the host ran at the start.
-	client *client.Client
+	client *blocking.Client
 	*dependency
 	scheduled, started time.Duration
 	// minSize is the size of the smallest head that is fresh at the lookup's start.
@@ -34,7 +35,7 @@ type lookup struct {
 // A lookupResult is a lookup with its outcome.
 type lookupResult struct {
 	lookup
-	answer client.Answer
+	answer blocking.Answer
 	err    error
 	ended  time.Duration
 }
@@ -91,7 +92,7 @@ func (w *lookupWorker) run(ctx context.Context, stop <-chan struct{}) {
 // not delay the others.
 func (w *lookupWorker) lookUp(ctx context.Context, l lookup) {
 	l.started = time.Since(w.start)
-	answer, err := l.client.ResolveCached(client.Query{Service: w.registry.plan.serviceNames[l.service]})
+	answer, err := l.client.ResolveCached(blocking.Query{Service: w.registry.plan.serviceNames[l.service]})
 	if errors.Is(err, client.ErrNotCached) {
 		if w.waitingCount < maxWaitingLookups {
 			w.waitingCount++
@@ -130,7 +131,7 @@ func (w *lookupWorker) selectHostCounts(l *lookup) *LookupCounts {
 	}
 }
 
-func (w *lookupWorker) recordResult(l *lookup, answer *client.Answer, err error, ended time.Duration) {
+func (w *lookupWorker) recordResult(l *lookup, answer *blocking.Answer, err error, ended time.Duration) {
 	if err != nil && l.client != l.host.getClient() {
 		return // the restart has ended the caller too
 	}

@@ -58,7 +58,7 @@ type Options struct {
 	RunID string
 	// Renew renews the instances of an earlier run with the same RunID and counts.
 	Renew bool
-	// Heartbeats sets client.Config.SendHeartbeats for every host.
+	// Heartbeats sets blocking.Config.SendHeartbeats for every host.
 	Heartbeats bool
 	// ColdStart starts timing with no connections and no cached names on any host.
 	ColdStart bool

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
@@ -99,7 +100,7 @@ func (r *registry) getMinSize(elapsed time.Duration) int64 {
 
 // checkAnswer checks that an answer is fresh, that each endpoint is as planned and, if it claims to
 // be complete, that it has every verified registration under its head.
-func (r *registry) checkAnswer(service int, answer *client.Answer, minSize int64, last *checkedAnswer) error {
+func (r *registry) checkAnswer(service int, answer *blocking.Answer, minSize int64, last *checkedAnswer) error {
 	if answer.Stale || answer.Head.Size < minSize {
 		return fmt.Errorf("answer has a head of size %d, although size %d was committed %v earlier", answer.Head.Size, minSize, names.MaxStaleness)
 	}

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 )
 
 // maxErrorSamples bounds the error messages of each kind in a Report.
@@ -63,7 +63,7 @@ type Report struct {
 	Hostile HostileCounts `json:"hostile,omitzero"`
 
 	// Stats is the sum over all hosts while timing.
-	client.Stats
+	blocking.Stats
 	// CPUSeconds is the generator's own processor time while timing.
 	CPUSeconds   float64  `json:"generator_cpu_seconds"`
 	Errors       []string `json:"errors,omitempty"`
@@ -284,7 +284,7 @@ func toMilliseconds(duration time.Duration) float64 {
 }
 
 // addStats adds factor times stats to sum.
-func addStats(sum *client.Stats, stats client.Stats, factor int64) {
+func addStats(sum *blocking.Stats, stats blocking.Stats, factor int64) {
 	sum.Dials += factor * stats.Dials
 	sum.DeclinedDials += factor * stats.DeclinedDials
 	sum.Submits += factor * stats.Submits

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/schema"
@@ -57,7 +57,7 @@ func TestCheckAnswerExpectsTheAddressUnderItsHead(t *testing.T) {
 	var last checkedAnswer
 	expectResult := func(size int64, endpoints []schema.Endpoint, isCorrect bool) {
 		t.Helper()
-		answer := &client.Answer{Endpoints: endpoints, Head: &schema.Head{Tree: schema.Tree{Size: size}}}
+		answer := &blocking.Answer{Endpoints: endpoints, Head: &schema.Head{Tree: schema.Tree{Size: size}}}
 		if err := r.checkAnswer(0, answer, 0, &last); (err == nil) != isCorrect {
 			t.Errorf("%v under a head of size %d: error is %v", endpoints, size, err)
 		}

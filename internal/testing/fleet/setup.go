@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/clienthook"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -52,13 +52,13 @@ func (s *storm) setUp(ctx context.Context) error {
 	return err
 }
 
-func (s *storm) getAdminConfig() client.Config {
-	return client.Config{GenesisHash: s.GenesisHash, Replicas: s.Replicas, HostKey: s.AdminKeys[0], DialContext: s.Dialer}
+func (s *storm) getAdminConfig() blocking.Config {
+	return blocking.Config{GenesisHash: s.GenesisHash, Replicas: s.Replicas, HostKey: s.AdminKeys[0], DialContext: s.Dialer}
 }
 
 // setUpHosts creates this shard's hosts, and enrols them unless they renew.
 func (s *storm) setUpHosts(ctx context.Context) error {
-	admin, err := client.New(s.getAdminConfig())
+	admin, err := blocking.New(s.getAdminConfig())
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (s *storm) setUpHosts(ctx context.Context) error {
 		}
 		if s.LookupRate > 0 && s.hosts[i].number < s.ResolverCount {
 			// A host has discovered its relays before it restarts.
-			err := cacheName(ctx, s.hosts[i].Client, client.Query{Service: nametrie.GetRelayService(s.hosts[i].datacenter), All: true})
+			err := cacheName(ctx, s.hosts[i].Client, blocking.Query{Service: nametrie.GetRelayService(s.hosts[i].datacenter), All: true})
 			if err != nil {
 				return fmt.Errorf("look up the relays of host %s: %w", name, err)
 			}
@@ -110,20 +110,20 @@ func (s *storm) setUpHosts(ctx context.Context) error {
 }
 
 // newClient returns a client for h, which starts with the chain, the head and the relays of informed.
-func (s *storm) newClient(h *host, informed *client.Client) (*client.Client, error) {
-	created, err := client.New(client.Config{
+func (s *storm) newClient(h *host, informed *blocking.Client) (*blocking.Client, error) {
+	created, err := blocking.New(blocking.Config{
 		GenesisHash: s.GenesisHash, Replicas: s.Replicas, Relays: s.Relays, Chain: informed.Chain(), Head: informed.Head(),
 		HostKey: s.deriveHostKey(h.number), Datacenter: h.datacenter, DialContext: h.newCountingDialer(s.Dialer),
 		SendHeartbeats: s.Heartbeats && (s.Renew || h.Client != nil), // A host that is not yet enrolled cannot sync.
 	})
 	if err == nil {
-		clienthook.CopyRelays(created, informed)
+		created.CopyRelays(informed)
 	}
 	return created, err
 }
 
 // createToken creates the shard's group and a token for it. For a renewal it only fetches the head.
-func (s *storm) createToken(ctx context.Context, admin *client.Client) (*client.Token, error) {
+func (s *storm) createToken(ctx context.Context, admin *blocking.Client) (*client.Token, error) {
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
 	if _, err := admin.GetHead(ctx); err != nil || s.Renew {
@@ -138,7 +138,7 @@ func (s *storm) createToken(ctx context.Context, admin *client.Client) (*client.
 }
 
 // createGroupToken creates group, and a token with which hostCount hosts can join it.
-func createGroupToken(ctx context.Context, admin *client.Client, adminKeys []ed25519.PrivateKey, hostCount int, group *schema.SetGroup) (*client.Token, error) {
+func createGroupToken(ctx context.Context, admin *blocking.Client, adminKeys []ed25519.PrivateKey, hostCount int, group *schema.SetGroup) (*client.Token, error) {
 	if _, err := admin.Execute(ctx, group, adminKeys[0], adminKeys[1:]...); err != nil {
 		return nil, fmt.Errorf("create group %s: %w", group.Group, err)
 	}

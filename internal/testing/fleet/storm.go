@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
@@ -121,7 +122,7 @@ func (s *storm) measureUsage() func(*Report) {
 	}
 }
 
-func (s *storm) sumStats() (sum client.Stats) {
+func (s *storm) sumStats() (sum blocking.Stats) {
 	for _, h := range s.hosts {
 		for _, hostClient := range h.listClients() {
 			addStats(&sum, hostClient.Stats(), 1)
@@ -214,8 +215,8 @@ func (s *storm) issueAll(ctx context.Context, lookups lookupLoad) []outcome {
 }
 
 // issueCertificate relies on the client for the certificate's signature and receipt, and checks its name.
-func (p *plan) issueCertificate(ctx context.Context, cluster *client.Client, instance int, address string, key crypto.PublicKey) (*client.Certificate, error) {
-	request := client.IssueRequest{Name: p.getName(instance), PublicKey: key, Address: address}
+func (p *plan) issueCertificate(ctx context.Context, cluster *blocking.Client, instance int, address string, key crypto.PublicKey) (*client.Certificate, error) {
+	request := blocking.IssueRequest{Name: p.getName(instance), PublicKey: key, Address: address}
 	certificate, err := cluster.Issue(ctx, request)
 	if err != nil {
 		return nil, err

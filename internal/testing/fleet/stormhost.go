@@ -6,18 +6,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/transport"
 )
 
 // A host is one simulated machine.
 type host struct {
-	*client.Client
+	*blocking.Client
 	number     int
 	datacenter string
 
 	// successor, unless nil, replaces Client at restartTime.
-	successor    *client.Client
+	successor    *blocking.Client
 	restartTime  time.Duration
 	hasRestarted atomic.Bool
 
@@ -26,7 +26,7 @@ type host struct {
 }
 
 // getClient returns the client that is running.
-func (h *host) getClient() *client.Client {
+func (h *host) getClient() *blocking.Client {
 	if h.hasRestarted.Load() {
 		return h.successor
 	}
@@ -40,11 +40,11 @@ func (h *host) restartOnce() {
 	}
 }
 
-func (h *host) listClients() []*client.Client {
+func (h *host) listClients() []*blocking.Client {
 	if h.successor == nil {
-		return []*client.Client{h.Client}
+		return []*blocking.Client{h.Client}
 	}
-	return []*client.Client{h.Client, h.successor}
+	return []*blocking.Client{h.Client, h.successor}
 }
 
 // newCountingDialer returns dialer with connections that count their bytes in h.

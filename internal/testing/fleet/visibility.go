@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/names"
 )
 
@@ -24,7 +24,7 @@ type changeObserver struct {
 type observation struct {
 	reader   *host
 	instance int
-	query    client.Query
+	query    blocking.Query
 	address  string
 	// seenAt is zero until a fresh answer has had the address.
 	seenAt time.Time
@@ -44,7 +44,7 @@ func (s *storm) newChangeObserver(readers []*resolvingHost) *changeObserver {
 		instance, reader := changed[i*len(changed)/count], readers[readerIndex].host
 		if name := s.plan.getName(instance); reader != s.getHost(instance) {
 			observer.observations = append(observer.observations, &observation{
-				reader: reader, instance: instance, query: client.Query{Service: name.Service, Instance: name.Instance}, address: s.getRequestedAddress(instance),
+				reader: reader, instance: instance, query: blocking.Query{Service: name.Service, Instance: name.Instance}, address: s.getRequestedAddress(instance),
 			})
 		}
 	}
@@ -70,7 +70,7 @@ func (o *observation) watchUntilSeen(ctx context.Context) {
 			return
 		}
 		// The watch ends early if the reader restarts. After any other failure, the change counts as unseen.
-		_ = reader.Watch(ctx, o.query, func(answer client.Answer, _ error) {
+		_ = reader.Watch(ctx, o.query, func(answer blocking.Answer, _ error) {
 			if o.seenAt.IsZero() && len(answer.Endpoints) == 1 && answer.Endpoints[0].Address == o.address {
 				o.seenAt = time.Now()
 				stopWatch()

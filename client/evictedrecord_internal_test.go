@@ -1,4 +1,0 @@
-package client
-
-// CountRecoveries returns the number of applied recovery records.
-func (c *Client) CountRecoveries() int { return len(c.trust.listRecoveries()) }

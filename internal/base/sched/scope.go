@@ -1,0 +1,114 @@
+package sched
+
+import (
+	"context"
+	"time"
+)
+
+// A Scope is the loop's context.Context: it cancels an operation and all that the operation has started.
+// Use it only on the loop. A parent retains a child until either is cancelled, so close each child.
+type Scope struct {
+	scheduler Scheduler
+	cause     error
+	// deadline is a time of Scheduler.Now, if hasDeadline is set.
+	deadline     time.Duration
+	hasDeadline  bool
+	cancellation Event[error]
+	// detach is nil for a root.
+	detach func()
+}
+
+// NewScope returns a root, which ends only when it is cancelled.
+func NewScope(scheduler Scheduler) *Scope { return &Scope{scheduler: scheduler} }
+
+// NewChild returns a Scope that is cancelled with s, and with the same cause.
+func (s *Scope) NewChild() *Scope {
+	child := &Scope{scheduler: s.scheduler, cause: s.cause, deadline: s.deadline, hasDeadline: s.hasDeadline}
+	if s.cause == nil {
+		child.detach = s.cancellation.Subscribe(child.Cancel)
+	}
+	return child
+}
+
+// WithTimeout returns a child that is cancelled with context.DeadlineExceeded after timeout.
+func (s *Scope) WithTimeout(timeout time.Duration) *Scope {
+	child := s.WithExpectedTimeout(timeout)
+	child.After(timeout, func() { child.Cancel(context.DeadlineExceeded) })
+	return child
+}
+
+// WithExpectedTimeout returns a child that has a deadline and no timer, because the caller cancels it then.
+func (s *Scope) WithExpectedTimeout(timeout time.Duration) *Scope {
+	child := s.NewChild()
+	if deadline := s.scheduler.Now() + timeout; !s.hasDeadline || deadline < s.deadline {
+		child.deadline, child.hasDeadline = deadline, true
+	}
+	return child
+}
+
+// GetRemainingTime returns the time until the earliest deadline of s and its ancestors, if there is one.
+func (s *Scope) GetRemainingTime() (remaining time.Duration, hasDeadline bool) {
+	return s.deadline - s.scheduler.Now(), s.hasDeadline
+}
+
+// Err returns the cause of the cancellation, or nil before it.
+func (s *Scope) Err() error { return s.cause }
+
+// Cancel sets cause, which is not nil, and then cancels the children and runs the callbacks of OnCancel,
+// in the order of their creation. Only the first call has an effect.
+func (s *Scope) Cancel(cause error) {
+	if s.cause != nil {
+		return
+	}
+	s.cause = cause
+	if s.detach != nil {
+		s.detach()
+	}
+	for front := s.cancellation.subscriptions.Front(); front != nil; front = s.cancellation.subscriptions.Front() {
+		pending := s.cancellation.subscriptions.Remove(front).(*subscription[error])
+		callback := pending.callback
+		pending.callback = nil
+		callback(cause)
+	}
+}
+
+// Close cancels s with context.Canceled.
+func (s *Scope) Close() { s.Cancel(context.Canceled) }
+
+// OnCancel calls callback when s is cancelled, unless remove has been called. If s is already cancelled,
+// callback runs on the loop after OnCancel has returned.
+func (s *Scope) OnCancel(callback func()) (remove func()) {
+	if s.cause == nil {
+		return s.cancellation.Subscribe(func(error) { callback() })
+	}
+	isRemoved := false
+	s.scheduler.After(0, func() {
+		if !isRemoved {
+			callback()
+		}
+	})
+	return func() { isRemoved = true }
+}
+
+// After runs callback once delay has passed, unless s is cancelled before. The timer then no longer retains callback.
+func (s *Scope) After(delay time.Duration, callback func()) {
+	if s.cause != nil {
+		return
+	}
+	pending := new(func())
+	remove := s.cancellation.Subscribe(func(error) { *pending = nil })
+	*pending = func() {
+		remove()
+		if s.cause == nil {
+			callback()
+		}
+	}
+	s.scheduler.After(delay, func() {
+		if *pending != nil {
+			(*pending)()
+		}
+	})
+}
+
+// Sleep calls done once, when delay has passed or s is cancelled.
+func (s *Scope) Sleep(delay time.Duration, done func()) { s.WithTimeout(delay).OnCancel(done) }

@@ -1,0 +1,103 @@
+package blocking
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lomafreight/septet/internal/base/invalid"
+)
+
+var (
+	// ErrRevoked matches a TLS handshake in which either certificate is revoked.
+	ErrRevoked = errors.New("revoked")
+	// ErrNoCredential matches a TLS handshake of an Identity before its first certificate.
+	ErrNoCredential = errors.New("no certificate yet")
+)
+
+// ServerTLSConfig is that of client.Identity, which documents it.
+//
+// Neither this configuration nor ClientTLSConfig resumes sessions: a peer would keep seeing the certificate
+// of the first handshake, also after its revocation.
+func (i *Identity) ServerTLSConfig(allowedServices ...string) *tls.Config {
+	allowedServices = slices.Clone(allowedServices)
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS12,
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		VerifyConnection:       i.newPeerVerifier(x509.ExtKeyUsageClientAuth, allowedServices),
+	}
+}
+
+// ClientTLSConfig returns a configuration that presents the identity's latest certificate and
+// accepts a server only with a valid, unrevoked certificate for service, whatever address is dialled.
+func (i *Identity) ClientTLSConfig(service string) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS12,
+		GetClientCertificate:   func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // VerifyConnection checks the chain and the service name.
+		VerifyConnection:       i.newPeerVerifier(x509.ExtKeyUsageServerAuth, []string{service}),
+	}
+}
+
+func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
+	credential, err := i.requireCredential()
+	if err != nil {
+		return nil, err
+	}
+	if i.client.GetHeldRevocationList().IsRevoked(credential.Leaf) {
+		return nil, errors.Join(fmt.Errorf("certificate %d of %s is %w", credential.Leaf.SerialNumber, i.config.Name, ErrRevoked), i.Err())
+	}
+	return &tls.Certificate{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}, nil
+}
+
+func (i *Identity) requireCredential() (*Credential, error) {
+	if credential := i.Credential(); credential != nil {
+		return credential, nil
+	}
+	return nil, errors.Join(fmt.Errorf("%s has %w", i.config.Name, ErrNoCredential), i.Err())
+}
+
+// newPeerVerifier returns a tls.Config.VerifyConnection. It does
+// not trust extra roots, since no grant limits the service names in their certificates.
+func (i *Identity) newPeerVerifier(usage x509.ExtKeyUsage, allowedServices []string) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		credential, err := i.requireCredential()
+		if err != nil {
+			return err
+		}
+		if len(state.PeerCertificates) == 0 {
+			return invalid.Errorf("peer presented no certificate")
+		}
+		peer, roots := state.PeerCertificates[0], x509.NewCertPool()
+		for _, root := range i.SelectBundle(credential).ListTrustedRoots() {
+			roots.AddCert(root.Certificate)
+		}
+		if _, err := peer.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+			return invalid.Errorf("verify peer certificate: %w", err)
+		}
+		name, err := ParseInstanceName(peer)
+		if err != nil {
+			return err
+		}
+		if i.client.GetHeldRevocationList().IsRevoked(peer) {
+			return fmt.Errorf("certificate %d of %s is %w", peer.SerialNumber, name, ErrRevoked)
+		}
+		if !slices.ContainsFunc(allowedServices, func(pattern string) bool { return matchesService(pattern, name.Service) }) {
+			return invalid.Errorf("peer is service %q, expected one of %q", name.Service, allowedServices)
+		}
+		return nil
+	}
+}
+
+func matchesService(pattern, service string) bool {
+	if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
+		return strings.HasPrefix(service, prefix)
+	}
+	return pattern == service
+}
