@@ -1,11 +1,14 @@
 package test
 
 import (
+	"context"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	// The go command caches a test's result by its imports, and cannot see what `go build` compiles.
 	_ "github.com/lomafreight/septet/internal/testing/chaos"
@@ -13,9 +16,10 @@ import (
 	"github.com/lomafreight/septet/test/harness"
 )
 
-// prepareChaosRun returns the path of septet-fleet and that of a new directory.
+// prepareChaosRun makes the test parallel, and returns the path of septet-fleet and that of a new directory.
 func prepareChaosRun(t *testing.T) (fleet, directory string) {
 	t.Helper()
+	t.Parallel()
 	testutil.SkipIfShort(t, "a chaos run takes about a minute")
 	if runtime.GOOS != "linux" {
 		testutil.SkipForMissingRequirement(t, "a chaos run needs Linux")
@@ -25,9 +29,18 @@ func prepareChaosRun(t *testing.T) (fleet, directory string) {
 	return fleet, directory
 }
 
+// runChaos allows harness.Timeout for the cluster's start and for each scenario. The run's checker
+// has the limits that the product promises.
+func runChaos(t *testing.T, fleet, directory string, scenarios []string, flags ...string) harness.Result {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(1+len(scenarios))*harness.Timeout)
+	defer cancel()
+	arguments := append([]string{"chaos", "--seed=1", "--scenario", strings.Join(scenarios, ","), "--dir", directory}, flags...)
+	return harness.RunCommand(t, exec.CommandContext(ctx, fleet, arguments...))
+}
+
 func TestChaosRunKeepsEveryPromise(t *testing.T) {
 	fleet, directory := prepareChaosRun(t)
-	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=disk-loss,minority-partition,cold-restart", "--cert-lifetime=15s", "--dir", directory)
+	result := runChaos(t, fleet, directory, []string{"disk-loss", "minority-partition", "cold-restart"}, "--cert-lifetime=15s")
 	harness.Check(t, result.Match(0, "1 outages", "\nPASS\n"))
 
 	records, err := filepath.Glob(filepath.Join(directory, "*.jsonl.gz"))
@@ -44,13 +57,13 @@ func TestChaosRunKeepsEveryPromise(t *testing.T) {
 
 func TestChaosRunCoversRecoveriesHostileHostsAndRelays(t *testing.T) {
 	fleet, directory := prepareChaosRun(t)
-	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=relay-faults,recovery,recovery-with-loss,hostile-hosts", "--dir", directory)
+	result := runChaos(t, fleet, directory, []string{"relay-faults", "recovery", "recovery-with-loss", "hostile-hosts"})
 	harness.Check(t, result.Match(0, "2 outages", "1 signed losses", "\nPASS\n"))
 }
 
 func TestChaosRunChecksTheOutcomesOfShortLivedClients(t *testing.T) {
 	fleet, directory := prepareChaosRun(t)
-	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=short-lived-clients", "--dir", directory)
+	result := runChaos(t, fleet, directory, []string{"short-lived-clients"})
 	harness.Check(t, result.Match(0, "\nPASS\n"))
 	if !regexp.MustCompile(`\noutcomes +[1-9]`).MatchString(result.Stdout) {
 		t.Errorf("the run has checked no outcome:\n%s", result.Stdout)
@@ -59,7 +72,7 @@ func TestChaosRunChecksTheOutcomesOfShortLivedClients(t *testing.T) {
 
 func TestChaosRunCoversMemberReplacementAndRootRotation(t *testing.T) {
 	fleet, directory := prepareChaosRun(t)
-	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=member-replacement,root-rotation", "--dir", directory)
+	result := runChaos(t, fleet, directory, []string{"member-replacement", "root-rotation"})
 	harness.Check(t, result.Match(0, "\nPASS\n"))
 	if !regexp.MustCompile(`(?s)\nrevoke +[1-9].*\nrevocation +[1-9]`).MatchString(result.Stdout) {
 		t.Errorf("the run has checked no revocation:\n%s", result.Stdout)
@@ -67,15 +80,13 @@ func TestChaosRunCoversMemberReplacementAndRootRotation(t *testing.T) {
 }
 
 func TestChaosRunCoversChurn(t *testing.T) {
-	t.Parallel()
 	fleet, directory := prepareChaosRun(t)
-	result := harness.Run(t, fleet, "chaos", "--seed=1", "--scenario=churn", "--dir", directory)
+	result := runChaos(t, fleet, directory, []string{"churn"})
 	harness.Check(t, result.Match(0, "\nPASS\n"))
 }
 
 func TestChaosRunOfNineReplicasCoversALostQuorumAndLiars(t *testing.T) {
-	t.Parallel()
 	fleet, directory := prepareChaosRun(t)
-	result := harness.Run(t, fleet, "chaos", "--seed=1", "--nine", "--scenario=quorum-loss,liars", "--dir", directory)
+	result := runChaos(t, fleet, directory, []string{"quorum-loss", "liars"}, "--nine")
 	harness.Check(t, result.Match(0, "1 outages", "\nPASS\n"))
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +15,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/internal/testing/sim"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -33,10 +33,7 @@ const (
 	maxSettledLatency = 200 * time.Millisecond
 )
 
-func TestMain(m *testing.M) {
-	debug.SetGCPercent(400) // a run allocates much and keeps little
-	m.Run()
-}
+func TestMain(m *testing.M) { testutil.RunSimulations(m) }
 
 func isShortened() bool { return sim.HasRaceDetector || testing.Short() }
 

@@ -3,11 +3,11 @@ package sim
 import (
 	"flag"
 	"os"
-	"runtime/debug"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
 var (
@@ -17,10 +17,7 @@ var (
 
 const requestInterval = 200 * time.Millisecond
 
-func TestMain(m *testing.M) {
-	debug.SetGCPercent(400) // a run allocates much and keeps little
-	m.Run()
-}
+func TestMain(m *testing.M) { testutil.RunSimulations(m) }
 
 func isShortened() bool { return HasRaceDetector || testing.Short() }
 
