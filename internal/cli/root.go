@@ -17,6 +17,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/logwriter"
 	"github.com/lomafreight/septet/internal/base/program"
+	"github.com/lomafreight/septet/internal/base/redact"
 	"github.com/lomafreight/septet/internal/config"
 )
 
@@ -52,7 +53,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(stderr, "septet: %v\n", err)
+	fmt.Fprintln(stderr, "septet:", redact.MaskURLs(err.Error()))
 	if !started && output.err == nil {
 		fmt.Fprintf(stderr, "Run `%s --help` for usage.\n", command.CommandPath())
 		return exitInvalidInput

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -13,13 +14,21 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-// FetchCheckpoints asks every source once for its checkpoint, and returns the unverified texts.
-// A Tree that is opened afterwards covers those of the correct sources.
-func (c *Client) FetchCheckpoints(ctx context.Context) [][]byte {
-	return mapConcurrently(c.sources, func(source string) []byte {
-		text, _ := c.read(ctx, source, CheckpointPath, verify.MaxTextLength) // SelectCheckpoint skips an empty text
-		return text
+// FetchCheckpoints asks every source for its checkpoint, again while all fail temporarily, and returns
+// the unverified texts. A Tree that is opened afterwards covers those of the correct sources.
+func (c *Client) FetchCheckpoints(ctx context.Context) (texts [][]byte) {
+	c.Retry(ctx, func() bool {
+		var isAnswered atomic.Bool
+		texts = mapConcurrently(c.sources, func(source string) []byte {
+			text, err := c.read(ctx, source, CheckpointPath, verify.MaxTextLength) // SelectCheckpoint skips an empty text
+			if !isTemporary(err) {
+				isAnswered.Store(true)
+			}
+			return text
+		})
+		return isAnswered.Load()
 	})
+	return texts
 }
 
 // SelectCheckpoint returns the largest prefix of the tree among texts that is committed and has the

@@ -3,7 +3,8 @@
 //
 // Invariants: every head that it returns is committed under the genesis hash, and every hash and
 // entry is verified against such a head. A source that lies is treated like one that is down: no
-// unverified answer of one source decides what is accepted from another.
+// unverified answer of one source decides what is accepted from another. A URL may stand for a
+// cache or for several servers, so no two responses are assumed to come from the same one.
 package logclient
 
 import (
@@ -12,12 +13,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"net"
 	"net/http"
 	"net/url"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -94,8 +91,9 @@ type Client struct {
 	DialMember func(context.Context, schema.Member) (Caller, error)
 
 	genesisHash schema.Hash
-	// sources holds URLs and directory paths.
+	// sources holds directory paths, and the names of URLs, which are the keys of urls.
 	sources []string
+	urls    map[string]*url.URL
 	timeout time.Duration
 	// charges holds the nanoseconds that each source has cost. The cheapest is asked first, so a slow
 	// source takes no more than its share of the time.
@@ -107,37 +105,15 @@ type Client struct {
 // New returns a Client. Each source is a URL, a directory or a host:port. Timeout bounds each
 // request, and the time for which a failed one is retried. Without a source, it can only fetch recoveries.
 func New(genesisHash schema.Hash, sources []string, timeout time.Duration) (*Client, error) {
-	// Compression would cost the replica more than reading the entries does.
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: Concurrency, IdleConnTimeout: time.Minute, DisableCompression: true}
-	c := &Client{genesisHash: genesisHash, timeout: timeout, charges: make([]atomic.Int64, len(sources))}
-	c.HTTP, c.DialMember = &http.Client{Transport: transport}, dialMember
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: Concurrency, IdleConnTimeout: time.Minute}
+	c := &Client{genesisHash: genesisHash, urls: map[string]*url.URL{}, timeout: timeout, charges: make([]atomic.Int64, len(sources))}
+	c.HTTP, c.DialMember = &http.Client{Transport: transport, CheckRedirect: prepareRedirect}, dialMember
 	for _, source := range sources {
-		normalized, err := normalizeSource(source)
-		if err != nil {
+		if err := c.addSource(source); err != nil {
 			return nil, err
 		}
-		c.sources = append(c.sources, normalized)
 	}
 	return c, nil
-}
-
-func normalizeSource(source string) (string, error) {
-	if parsed, err := url.Parse(source); err == nil && isURL(source) && parsed.Host != "" {
-		return strings.TrimRight(source, "/"), nil
-	}
-	if info, err := os.Stat(source); err == nil && info.IsDir() {
-		return source, nil
-	}
-	if host, port, err := net.SplitHostPort(source); err == nil && host != "" {
-		if _, err := strconv.ParseUint(port, 10, 16); err == nil {
-			return "http://" + source, nil
-		}
-	}
-	return "", fmt.Errorf("source %q is not an HTTP URL, a host:port or an existing directory", source)
-}
-
-func isURL(source string) bool {
-	return strings.HasPrefix(source, "http://") || strings.HasPrefix(source, "https://")
 }
 
 // GenesisHash returns the trust anchor.
@@ -145,34 +121,6 @@ func (c *Client) GenesisHash() schema.Hash { return c.genesisHash }
 
 // Close closes the idle connections.
 func (c *Client) Close() { c.HTTP.CloseIdleConnections() }
-
-// open returns the content at path. The error matches fs.ErrNotExist if the source lacks it.
-// A prefixLength other than 0 lets the source omit the bytes after it.
-func (c *Client) open(ctx context.Context, source, path string, prefixLength int) (io.ReadCloser, error) {
-	if !isURL(source) {
-		return os.Open(filepath.Join(source, path))
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, source+"/"+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	if prefixLength > 0 {
-		request.Header.Set("Range", fmt.Sprint("bytes=0-", prefixLength-1))
-	}
-	response, err := c.HTTP.Do(request)
-	if err != nil {
-		return nil, temporaryError{errors.Unwrap(err)} // without the URL, which the caller names
-	}
-	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
-		return response.Body, nil
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusGone {
-		return nil, fmt.Errorf("HTTP status %d: %w", response.StatusCode, fs.ErrNotExist)
-	}
-	text, _ := io.ReadAll(io.LimitReader(response.Body, 200))
-	return nil, temporaryError{fmt.Errorf("HTTP status %d: %q", response.StatusCode, strings.TrimSpace(string(text)))}
-}
 
 func (c *Client) read(ctx context.Context, source, path string, maxLength int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
@@ -194,20 +142,30 @@ func (c *Client) read(ctx context.Context, source, path string, maxLength int) (
 
 // trySources calls attempt for each source until one succeeds, and starts again after a temporary
 // failure until the timeout. The error matches ErrUnavailable and the error of each source.
-func (c *Client) trySources(ctx context.Context, subject string, attempt func(source string) error) (err error) {
-	c.Retry(ctx, func() (isDone bool) {
+// Only the first round accepts cached tiles, since a cache may hold an absence or a dropped branch.
+func (c *Client) trySources(ctx context.Context, subject string, attempt func(ctx context.Context, source string) error) (err error) {
+	runRound := func(ctx context.Context) {
 		var failures []error
 		for _, index := range c.rankSources() {
 			startedAt := time.Now()
-			err = attempt(c.sources[index])
+			err = attempt(ctx, c.sources[index])
 			if err == nil {
 				c.charges[index].Add(int64(time.Since(startedAt)))
-				return true
+				return
 			}
 			c.charges[index].Add(failureWeight * int64(time.Since(startedAt)))
 			failures = append(failures, fmt.Errorf("%s: %w", c.sources[index], err))
 		}
 		err = fmt.Errorf("%w %s: %w", ErrUnavailable, subject, errors.Join(failures...))
+	}
+	c.Retry(ctx, func() (isDone bool) {
+		if err == nil {
+			runRound(context.WithValue(ctx, cachedCopiesKey{}, true))
+			if err == nil || isTemporary(err) {
+				return err == nil
+			}
+		}
+		runRound(ctx)
 		return !isTemporary(err)
 	})
 	return err

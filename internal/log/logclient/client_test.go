@@ -61,7 +61,17 @@ func TestClient(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, history) }) })
 	}
+	for name, test := range map[string]func(*testing.T, *audittest.History){
+		"IntermediaryServesTheLog":        testIntermediaryServesTheLog,
+		"IntermediaryServesASnapshot":     testIntermediaryServesASnapshot,
+		"UnusableResponseIsExplained":     testUnusableResponseIsExplained,
+		"CredentialsReachOnlyTheirServer": testCredentialsReachOnlyTheirServer,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, history) })
+	}
 }
+
+func getNoMinSize(*verify.Chain) int64 { return 0 }
 
 func testOnlyGenuineTilesAreReturned(t *testing.T, h *audittest.History) {
 	for name, edit := range map[string]func(*httptest.ResponseRecorder){
@@ -168,7 +178,7 @@ func testLogEndToleratesTwoFalseAttestations(t *testing.T, h *audittest.History)
 					return own(call)
 				}, err
 			}
-			logEnd, err := client.FindLogEnd(t.Context(), logclient.LogEndOptions{GetMinSize: func(*verify.Chain) int64 { return 0 }})
+			logEnd, err := client.FindLogEnd(t.Context(), logclient.LogEndOptions{GetMinSize: getNoMinSize})
 			testutil.RequireNoError(t, err)
 			if !errors.Is(logEnd.FreshnessErr, expected) {
 				t.Errorf("%s by %d members: FreshnessErr is %v, expected %v", name, liarCount, logEnd.FreshnessErr, expected)

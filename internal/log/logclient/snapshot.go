@@ -81,22 +81,25 @@ func (t *Tree) readSnapshotHead(ctx context.Context, source, path string) (*sche
 	return head, nil
 }
 
-// LoadSnapshot downloads an offer, if replay may start from it in a log that is pruned before firstIndex.
-func (t *Tree) LoadSnapshot(ctx context.Context, offer SnapshotOffer, firstIndex int64) (*state.Machine, error) {
-	if offer.Head.Size < firstIndex {
-		return nil, fmt.Errorf("%s: it has size %d, expected at least %d", offer.source, offer.Head.Size, firstIndex)
+// LoadSnapshot downloads the snapshot at the path of an offer, if replay may start from it in a log that is
+// pruned before firstIndex. Its head differs from the offer's if the source has replaced it or is several servers.
+func (t *Tree) LoadSnapshot(ctx context.Context, offer SnapshotOffer, firstIndex int64) (head *schema.Head, machine *state.Machine, err error) {
+	if head = offer.Head; head.Size >= firstIndex {
+		head, machine, err = t.downloadSnapshot(ctx, offer)
 	}
-	machine, err := t.downloadSnapshot(ctx, offer)
+	if err == nil && head.Size < firstIndex {
+		err = fmt.Errorf("it has size %d, expected at least %d", head.Size, firstIndex)
+	}
 	if err == nil && firstIndex > 0 {
 		err = t.CheckRetention(ctx, machine.View())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", offer.source, err)
+		return nil, nil, fmt.Errorf("%s: %w", offer.source, err)
 	}
-	return machine, nil
+	return head, machine, nil
 }
 
-func (t *Tree) downloadSnapshot(ctx context.Context, offer SnapshotOffer) (*state.Machine, error) {
+func (t *Tree) downloadSnapshot(ctx context.Context, offer SnapshotOffer) (*schema.Head, *state.Machine, error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	// The usual timeout applies until the content starts.
@@ -104,14 +107,14 @@ func (t *Tree) downloadSnapshot(ctx context.Context, offer SnapshotOffer) (*stat
 	body, err := t.client.open(ctx, offer.source, offer.Path, 0)
 	timer.Stop()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer body.Close()
 	head, machine, err := ledger.ReadSnapshot(bufio.NewReader(body), t.Chain)
-	if err == nil && head.Tree != offer.Head.Tree {
+	if err == nil && head.Tree != offer.Head.Tree && t.CheckPrefix(ctx, head.Tree) != nil {
 		err = temporaryError{fmt.Errorf("it has replaced its snapshot of size %d", offer.Head.Size)}
 	}
-	return machine, err
+	return head, machine, err
 }
 
 // ReadSnapshot returns the oldest snapshot that LoadSnapshot accepts for firstIndex. A Tree takes
@@ -138,11 +141,13 @@ func (t *Tree) readSnapshot(ctx context.Context, firstIndex int64, reorder func(
 				failures = errors.Join(failures, fmt.Errorf("%s: it has replaced its snapshot of size %d", offer.source, size))
 				continue
 			}
-			machine, err = t.LoadSnapshot(ctx, offer, firstIndex)
+			head, machine, err = t.LoadSnapshot(ctx, offer, firstIndex)
 			if err == nil {
-				head = offer.Head
-				t.snapshotSizes.Store([2]string{offer.source, offer.Path}, head.Size)
-				return true
+				size, _ := t.snapshotSizes.LoadOrStore([2]string{offer.source, offer.Path}, head.Size)
+				if size == head.Size {
+					return true
+				}
+				err = fmt.Errorf("%s: it has replaced its snapshot of size %d", offer.source, size)
 			}
 			failures = errors.Join(failures, err)
 		}

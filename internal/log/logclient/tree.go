@@ -62,7 +62,7 @@ func (c *Client) openTree(ctx context.Context, chain *verify.Chain, head *schema
 		return nil, fmt.Errorf("head has size %d, expected at most %d", head.Size, int64(logstore.MaxSize))
 	}
 	t := c.newTree(chain, head)
-	err := c.trySources(ctx, fmt.Sprintf("the tree of size %d", head.Size), func(source string) error {
+	err := c.trySources(ctx, fmt.Sprintf("the tree of size %d", head.Size), func(ctx context.Context, source string) error {
 		for _, tile := range listPartialTiles(head.Size) {
 			data, err := c.fetchTile(ctx, source, tile)
 			if err != nil {
@@ -110,14 +110,6 @@ func (c *Client) fetchTile(ctx context.Context, source string, tile tlog.Tile) (
 	return data, err
 }
 
-// classifyAbsence makes the absence of a tile temporary if source may be behind the source of the head.
-func (c *Client) classifyAbsence(source string, err error) error {
-	if errors.Is(err, fs.ErrNotExist) && isURL(source) && len(c.sources) > 1 {
-		return temporaryError{err}
-	}
-	return err
-}
-
 // isOutdated reports whether the head of source is too old for a source that follows the log, so that no retry should wait for it.
 func (t *Tree) isOutdated(source string) bool {
 	head, parameters := t.client.findSourceHead(source), &t.Chain.Genesis().Parameters
@@ -156,7 +148,7 @@ func (t *Tree) ReadTile(ctx context.Context, tile tlog.Tile) ([]byte, error) {
 		return nil, err
 	}
 	var data []byte
-	err = t.client.trySources(ctx, tiles.FormatPath(tile), func(source string) (err error) {
+	err = t.client.trySources(ctx, tiles.FormatPath(tile), func(ctx context.Context, source string) (err error) {
 		data, err = t.client.fetchTile(ctx, source, tile)
 		if err == nil && !check(data) {
 			return errors.New("its content does not match the head")

@@ -35,9 +35,8 @@ func (m *mirror) copySnapshot(ctx context.Context) (isStored bool, err error) {
 		if offer.Head.Size <= ownSize {
 			break
 		}
-		machine, err := m.tree.LoadSnapshot(ctx, offer, m.firstIndex)
-		if err == nil {
-			return true, m.writeSnapshot(logclient.NextSnapshotPath, offer.Head, machine.View())
+		if head, machine, err := m.tree.LoadSnapshot(ctx, offer, m.firstIndex); err == nil && head.Size > ownSize {
+			return true, m.writeSnapshot(logclient.NextSnapshotPath, head, machine.View())
 		}
 	}
 	if ownSize > 0 || m.firstIndex == 0 {
@@ -71,11 +70,11 @@ func (m *mirror) copyFirstSnapshot(ctx context.Context, offers []logclient.Snaps
 		if offer.Head.Size >= earliestSize {
 			break
 		}
-		if machine, err := m.tree.LoadSnapshot(ctx, offer, m.firstIndex); err == nil {
+		if head, machine, err := m.tree.LoadSnapshot(ctx, offer, m.firstIndex); err == nil && head.Size < earliestSize {
 			if err := m.archiveFirstSnapshot(); err != nil {
 				return err
 			}
-			return m.writeSnapshot(logclient.FirstSnapshotPath, offer.Head, machine.View())
+			return m.writeSnapshot(logclient.FirstSnapshotPath, head, machine.View())
 		}
 	}
 	if earliestPath == "" || earliestPath == logclient.FirstSnapshotPath {
@@ -114,7 +113,7 @@ func (m *mirror) finishSnapshot(ctx context.Context, local *logclient.Client) er
 		if offer.Path != logclient.NextSnapshotPath {
 			continue
 		}
-		if _, err := tree.LoadSnapshot(ctx, offer, m.previousFirstIndex); err == nil {
+		if _, _, err := tree.LoadSnapshot(ctx, offer, m.previousFirstIndex); err == nil {
 			return m.promoteNextSnapshot()
 		}
 	}
