@@ -27,7 +27,8 @@ func TestCompromisedHostRunbook(t *testing.T) {
 	harness.Check(t, runbook.MatchOutput("report", runbook.Run("report", "LOG_URL="+cluster.LogURL(1)).Stdout))
 	run("host", "join", "--config", getPath("web-19", "septet.toml"), "--token", getPath("token"), "--name", "web-19", "--datacenter", "ams").Expect(3, "revoked")
 	run("log", "search", "--operation", "RevokeHost", "--dir", getPath("septet-audit")).Expect(0, `revoke host "web-17" and its join tokens`)
-	run("log", "search", "--operation", "SetGroup", "--dir", getPath("septet-audit")).Expect(0, `set group "web"`)
+	run("log", "search", "--operation", "SetGroup", "--dir", getPath("septet-audit")).Expect(0, `set group "web"`, "admin:"+cluster.Genesis.Admins.Keys[0].String())
+	run("log", "search", "--operation", "Enroll", "--json", "--dir", getPath("septet-audit")).Expect(0, `"token:`)
 	run("log", "search", "--all", "--limit", "1000000", "--dir", getPath("septet-audit")).Expect(0, "for 10 hosts of group", `revoke host "web-17"`, "RenewTransport")
 	run("audit", "--once", "--log", cluster.LogURL(1), "--dir", getPath("watch"), "--watch", "web-*").Expect(exitAlert, "host web-17 registered 10.1.0.7:8443")
 	lineCount := 0

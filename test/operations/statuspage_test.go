@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -104,15 +105,26 @@ func TestStatusPageSearchAndEvidence(t *testing.T) {
 	waitForText(t, getSearchURL("billing"), row)
 	for query, expected := range map[string]string{
 		"billing/b1": row, "B1.Billing.svc.septet.internal.": row, "spiffe://septet.internal/svc/billing": row,
-		"unregistered": "Issue unregistered/u1", "unregistered/u1": "unregistered/u1 – – dev-host", "absent": "No endpoint has this name",
+		"unregistered": "Issue unregistered/u1", "unregistered.svc": "unregistered/u1 – – dev-host", "DEV-HOST": row, "unregistered/u1": "unregistered/u1 – – dev-host", "absent": "No instance has this name or host",
 		"r1.replica": cluster.ReplicaAddress(1), devcluster.HostName: "Enroll dev-host", "": "Register billing/b1",
 		fmt.Sprint(commit.Index): "Register Name billing/b1 Address 10.1.0.7:8443", "0": "Entry 0: Genesis",
 		"-1": "not in the log", "9223372036854775807": "not in the log", "a\x00b\xff": "not a DNS label", strings.Repeat("a", 5000): "expected at most 300",
 	} {
 		requireFragments(t, extractText(getBody(t, getSearchURL(query))), expected)
 	}
+	requireFragments(t, extractText(getBody(t, getSearchURL(devcluster.HostName))), "unregistered/u1 – – dev-host", "Issue unregistered/u1", "Register billing/b1")
 	for index := range commit.Index {
 		requireFragments(t, getBody(t, getSearchURL(fmt.Sprint(index))), "LeafHash")
+	}
+
+	load := cluster.StartPacedLoad(0)
+	load.WaitForProgress(101)
+	load.Stop()
+	waitForText(t, getSearchURL("load"), "next page")
+	firstPage, secondPage := getBody(t, getSearchURL("load")), getBody(t, getSearchURL("load")+"&offset=100")
+	rows := regexp.MustCompile(`<th scope="row"><a href="search\?q=load[^>]*>`)
+	if first, second := rows.FindAllString(firstPage, -1), rows.FindAllString(secondPage, -1); len(first) != 100 || len(second) == 0 || slices.Contains(first, second[0]) {
+		t.Errorf("the pages have the rows %q and %q, expected 100 and then others", first, second)
 	}
 
 	page := sendRequest(t, http.MethodGet, base+"/")

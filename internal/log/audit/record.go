@@ -49,8 +49,8 @@ type Record struct {
 type RecordDetails struct {
 	// Expiry is the end of a certificate, or the estimated end of a registration's lease.
 	Expiry time.Time `json:"expiry,omitzero"`
-	// Signer and Request are set unless a host signed a request about an instance. Signer names
-	// the author, and is empty for the admins and for a token. Request is encoded.
+	// Signer and Request are set unless a host signed a request about an instance. Signer names the author.
+	// The admins and tokens have no name, so Search fills in their keys. Request is encoded.
 	Signer  string `json:"signer,omitempty"`
 	Request string `json:"-"`
 	LeaseDetails
@@ -68,6 +68,18 @@ type LeaseDetails struct {
 func (r *Record) ParseRequest() *schema.Request {
 	request, _ := schema.ParseRequest([]byte(r.Request))
 	return request
+}
+
+// formatSignerKeys returns the key of the token, or of each admin, that has signed request.
+func formatSignerKeys(request *schema.Request) string {
+	if _, isEnrolment := request.Operation.(*schema.Enroll); isEnrolment {
+		return "token:" + request.Author.String() // the approval is by the new host key
+	}
+	var keys []string
+	for _, key := range request.Signers() {
+		keys = append(keys, "admin:"+key.String())
+	}
+	return strings.Join(keys, ",")
 }
 
 func joinAliases(options *schema.EndpointOptions) string {

@@ -71,6 +71,11 @@ func Search(ctx context.Context, directory string, query Query) (*SearchResult, 
 			break
 		}
 	}
+	for i := range result.Records {
+		if record := &result.Records[i]; record.Signer == "" && record.ParseRequest() != nil {
+			record.Signer = formatSignerKeys(record.ParseRequest())
+		}
+	}
 	return result, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"embed"
 	"html/template"
 	"net/http"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -66,7 +67,8 @@ func New(log Log, getSnapshot func(context.Context) (*Snapshot, error)) *Page {
 		return buildOverview(snapshot, p.history.listSamples(newSample(snapshot)), !request.URL.Query().Has("paused"))
 	})
 	p.addView("GET /search", "search.html", func(snapshot *Snapshot, request *http.Request) any {
-		return runSearch(snapshot, p.log, request.URL.Query().Get("q"))
+		offset, _ := strconv.ParseUint(request.URL.Query().Get("offset"), 10, 32) // only the page's own link sets it
+		return runSearch(snapshot, p.log, request.URL.Query().Get("q"), uint32(offset))
 	})
 	for _, name := range []string{"style.css", "icon.svg"} {
 		p.routes.HandleFunc("GET /"+name, func(response http.ResponseWriter, request *http.Request) {

@@ -1,6 +1,7 @@
 package statuspage
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -31,9 +32,9 @@ type search struct {
 	Errors []string
 	// Entry is set if the query is an index.
 	Entry *entryView
-	// Instances is the first part of the service's EndpointCount endpoints.
-	Instances     []instanceRow
-	EndpointCount int64
+	// Instances is the page that starts at Offset, of InstanceCount matches.
+	Instances             []instanceRow
+	Offset, InstanceCount int64
 	// Entries holds the matches among the last ScannedCount entries, latest first.
 	Entries      []*entryView
 	ScannedCount int64
@@ -51,8 +52,8 @@ type instanceRow struct {
 var indexPattern = regexp.MustCompile(`(?i)^(#?-?[0-9][0-9,]*|(serial=|0x)[0-9a-f]+|[0-9a-f]{2}(:[0-9a-f]{2})+)$`)
 
 // runSearch finds an index or a name. An empty query lists the latest entries.
-func runSearch(snapshot *Snapshot, log Log, query string) *search {
-	s := &search{Snapshot: snapshot}
+func runSearch(snapshot *Snapshot, log Log, query string, offset uint32) *search {
+	s := &search{Snapshot: snapshot, Offset: int64(offset)}
 	if len(query) > maxQueryLength {
 		s.addError("The query has %d bytes, expected at most %d.", len(query), maxQueryLength)
 		return s
@@ -71,7 +72,7 @@ func runSearch(snapshot *Snapshot, log Log, query string) *search {
 	}
 	name := parseName(snapshot.Chain.Genesis().Domain, s.Query)
 	if s.Query != "" {
-		if err := (names.Query{Service: name.Service, Instance: name.Instance}).Validate(); err != nil {
+		if err := (names.Query{Service: strings.TrimPrefix(name.Service, schema.AliasPrefix), Instance: name.Instance}).Validate(); err != nil {
 			s.addError("%v. Enter a log index, or a name such as billing, billing/b1 or b1.billing.svc.", err)
 			return s
 		}
@@ -111,35 +112,49 @@ func (s *search) findEntry(log Log, index int64) {
 	}
 }
 
+// findInstances lists one instance, or a page of those of a service, an alias, a member or a host.
 func (s *search) findInstances(name schema.InstanceName) {
-	if name.Instance != "" {
-		endpoint := schema.Endpoint{InstanceName: name}
-		value, isRegistered := s.View.Names().Get(nametrie.Key(name))
-		if _, isLeased := s.View.FindInstance(name); isRegistered && wire.Unmarshal(value, &endpoint) == nil || isLeased {
-			s.addInstance(endpoint)
-		}
-		return
+	matches := []schema.InstanceName{name}
+	if name.Instance == "" {
+		matches = s.View.ListInstanceNames(name.Service)
 	}
-	subtree := s.View.Names().Subtree(nametrie.ServicePrefix(name.Service))
-	s.EndpointCount = int64(subtree.Len())
-	for _, value := range subtree.All() {
-		if len(s.Instances) == maxInstanceRows {
-			break
-		}
-		if endpoint := new(schema.Endpoint); wire.Unmarshal(value, endpoint) == nil {
-			s.addInstance(*endpoint)
+	// Only the name trie has aliases and members.
+	leaves := map[schema.InstanceName]schema.Endpoint{}
+	if strings.HasPrefix(name.Service, schema.AliasPrefix) || strings.HasSuffix(name.Service, schema.ReplicaSuffix) {
+		for _, value := range s.View.Names().Subtree(nametrie.ServicePrefix(name.Service)).All() {
+			if leaf := new(nametrie.Leaf); wire.Unmarshal(value, leaf) == nil && name.Instance == "" {
+				matches, leaves[leaf.InstanceName] = append(matches, leaf.InstanceName), leaf.Endpoint
+			}
 		}
 	}
-	slices.SortFunc(s.Instances, func(a, b instanceRow) int { return strings.Compare(a.Instance, b.Instance) })
+	slices.SortFunc(matches, func(a, b schema.InstanceName) int {
+		return cmp.Or(strings.Compare(a.Service, b.Service), strings.Compare(a.Instance, b.Instance))
+	})
+	s.InstanceCount, s.Offset = int64(len(matches)), min(s.Offset, int64(len(matches)))
+	for _, match := range matches[s.Offset:min(s.Offset+maxInstanceRows, s.InstanceCount)] {
+		row := instanceRow{Endpoint: leaves[match]}
+		if status, found := s.View.FindInstance(match); found {
+			row = instanceRow{Endpoint: s.View.GetEndpoint(match), Host: status.Host, CertificateIndex: status.CertificateIndex}
+			row.Certificate = describeExpiry(status.CertificateExpiry.Time(), s.WallTime)
+		}
+		if row.Service != "" {
+			s.Instances = append(s.Instances, row)
+		}
+	}
 }
 
-func (s *search) addInstance(endpoint schema.Endpoint) {
-	row := instanceRow{Endpoint: endpoint}
-	if status, found := s.View.FindInstance(endpoint.InstanceName); found {
-		row.Host, row.CertificateIndex = status.Host, status.CertificateIndex
-		row.Certificate = describeExpiry(status.CertificateExpiry.Time(), s.WallTime)
+// GetNextOffset returns the Offset of the next page of instances, or 0 on the last page.
+func (s *search) GetNextOffset() int64 {
+	if next := s.Offset + maxInstanceRows; next < s.InstanceCount {
+		return next
 	}
-	s.Instances = append(s.Instances, row)
+	return 0
+}
+
+// isAuthoredBy reports whether the host, operator or member with name has signed the entry's request.
+func (s *search) isAuthoredBy(entry *entryView, name schema.InstanceName) bool {
+	request := schema.RequestOf(entry.entry)
+	return request != nil && name.Instance == "" && s.View.GetKeyOwner(request.Author) == strings.TrimSuffix(name.Service, schema.ReplicaSuffix)
 }
 
 // scanLog reads backwards from the committed head, for entries about name or, if it is zero, for any.
@@ -158,7 +173,7 @@ func (s *search) scanLog(log Log, name schema.InstanceName) {
 			if schema.IsSeal(encoded) {
 				continue
 			}
-			if entry, err := parseEntryView(start+int64(offset), encoded); err == nil && entry.isAbout(name) {
+			if entry, err := parseEntryView(start+int64(offset), encoded); err == nil && (entry.isAbout(name) || s.isAuthoredBy(entry, name)) {
 				s.Entries = append(s.Entries, entry)
 				if len(s.Entries) == maxEntryRows {
 					return

@@ -61,7 +61,7 @@ func FuzzSearch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, query string, entry []byte) {
 		log := &repeatingLog{entry: entry}
 		var document strings.Builder
-		if err := templates.ExecuteTemplate(&document, "search.html", runSearch(snapshot, log, query)); err != nil {
+		if err := templates.ExecuteTemplate(&document, "search.html", runSearch(snapshot, log, query, 0)); err != nil {
 			t.Fatal(err)
 		}
 		if strings.Contains(document.String(), "<script") || log.readCount > maxScannedCount {
