@@ -56,19 +56,21 @@ func testOpenSSLVerifiesEveryKeyType(t *testing.T, cluster *harness.Cluster) {
 func testOpenSSLRequestIsCertified(t *testing.T, cluster *harness.Cluster) {
 	harness.RequirePrograms(t, "openssl")
 	keyPath, requestPath := filepath.Join(t.TempDir(), "key.pem"), filepath.Join(t.TempDir(), "request.csr")
-	createRequest := func(keyType string) {
-		harness.Run(t, "openssl", "req", "-new", "-text", "-nodes", "-newkey", keyType, "-subj", "/CN=other.example", "-keyout", keyPath, "-out", requestPath).Expect(0)
+	createRequest := func(keyType, subject string) {
+		harness.Run(t, "openssl", "req", "-new", "-text", "-nodes", "-newkey", keyType, "-subj", subject, "-keyout", keyPath, "-out", requestPath).Expect(0)
 	}
-	createRequest("rsa:2048")
+	createRequest("rsa:2048", "/CN=other.example")
+	cluster.RunSeptet("cert", "issue", "billing", "--instance", "own-key", "--out", t.TempDir(), "--csr", requestPath).Expect(exitInvalidInput, `"other.example"`)
+	createRequest("rsa:2048", "/CN=placeholder")
 	directory := cluster.IssueCertificate("billing", "own-key", "--csr", requestPath)
 	if _, err := os.Stat(filepath.Join(directory, "key.pem")); err == nil {
 		t.Error("cert issue --csr wrote key.pem")
 	}
 	harness.Check(t, os.Rename(keyPath, filepath.Join(directory, "key.pem")))
-	if result := cluster.RunSeptet("cert", "verify", directory).Expect(0); strings.Contains(result.Stdout, "other.example") {
+	if result := cluster.RunSeptet("cert", "verify", directory).Expect(0); strings.Contains(result.Stdout, "placeholder") {
 		t.Errorf("the certificate has a name from the request:\n%s", result.Stdout)
 	}
-	createRequest("rsa:1024")
+	createRequest("rsa:1024", "/CN=placeholder")
 	cluster.RunSeptet("cert", "issue", "billing", "--instance", "weak", "--out", t.TempDir(), "--csr", requestPath).Expect(exitInvalidInput, "1024")
 }
 

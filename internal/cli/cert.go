@@ -16,6 +16,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/crypto/pkcs10"
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/schema"
@@ -33,8 +34,9 @@ func newCertIssueCommand() *cobra.Command {
 		Use:   "issue SERVICE --instance ID --out DIR",
 		Short: "Issue one certificate, with its receipt",
 		Long: "Issue writes cert.pem, key.pem (mode 0600), bundle.pem and receipt.tlog-proof to DIR, after it has\n" +
-			"verified the certificate and the receipt. With --csr it takes only the public key from the request\n" +
-			"and writes no key.pem. It replaces no private key that it did not generate, and keeps a copy of any\n" +
+			"verified the certificate and the receipt. With --csr it certifies the key of the request, writes no\n" +
+			"key.pem, and refuses a name or a usage that the certificate would lack. The subject is the service's.\n" +
+			"It replaces no private key that it did not generate, and keeps a copy of any\n" +
 			"other file that it did not write. It does not renew: `septet agent` does.",
 		Example: "  septet cert issue billing --instance b1 --out ./b1\n" +
 			"  septet cert issue billing --instance b2 --out ./b2 --csr b2.csr --address 10.1.0.7:8443",
@@ -69,6 +71,11 @@ func newCertIssueCommand() *cobra.Command {
 		}
 		ctx, cancel := s.startTimeout() // Generating an RSA key can take seconds.
 		defer cancel()
+		if request.CSR != nil {
+			if err := checkCSRContents(ctx, s, request); err != nil {
+				return err
+			}
+		}
 		certificate, err := s.Issue(ctx, request)
 		if err != nil {
 			return err
@@ -105,6 +112,19 @@ func loadCSR(path string) (*x509.CertificateRequest, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return request, nil
+}
+
+func checkCSRContents(ctx context.Context, s *session, request blocking.IssueRequest) error {
+	chain, err := s.GetChain(ctx)
+	if err != nil {
+		return err
+	}
+	domain, name := chain.Genesis().Domain, request.Name
+	dnsNames := []string{schema.ServiceDNSName(domain, name.Service), schema.InstanceDNSName(domain, name)}
+	if err := pkcs10.CheckContents(request.CSR, dnsNames, pki.FormatSPIFFEID(domain, name.Service)); err != nil {
+		return invalidInput(err)
+	}
+	return nil
 }
 
 // prepareOutputDirectory creates directory, and refuses one in which `cert issue` would destroy a

@@ -1,0 +1,90 @@
+package pkcs10
+
+import (
+	"crypto/x509"
+	"encoding/asn1"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+var (
+	oidAltNames         = asn1.ObjectIdentifier{2, 5, 29, 17}
+	oidBasicConstraints = asn1.ObjectIdentifier{2, 5, 29, 19}
+	oidExtendedKeyUsage = asn1.ObjectIdentifier{2, 5, 29, 37}
+	oidServerAuth       = asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 3, 1}
+	oidClientAuth       = asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 3, 2}
+)
+
+// The tags of the GeneralName types that crypto/x509 parses.
+const tagEmail, tagDNSName, tagURI, tagIPAddress = 1, 2, 6, 7
+
+// CheckContents returns an error that lists what request asks for, and a TLS leaf certificate with dnsNames and uri lacks.
+// A common name counts as a name only if it has a dot, since tools require one and people enter any word.
+func CheckContents(request *x509.CertificateRequest, dnsNames []string, uri string) error {
+	var missing []string
+	isCertified := func(name string) bool {
+		return slices.Contains(dnsNames, strings.ToLower(strings.TrimSuffix(name, ".")))
+	}
+	if name := request.Subject.CommonName; strings.Contains(name, ".") && !strings.Contains(name, " ") && !isCertified(name) && name != uri {
+		missing = append(missing, fmt.Sprintf("the common name %q", name))
+	}
+	for _, name := range request.DNSNames {
+		if !isCertified(name) {
+			missing = append(missing, fmt.Sprintf("the DNS name %q", name))
+		}
+	}
+	for _, address := range request.IPAddresses {
+		missing = append(missing, fmt.Sprint("the IP address ", address))
+	}
+	for _, address := range request.EmailAddresses {
+		missing = append(missing, fmt.Sprintf("the email address %q", address))
+	}
+	for _, requested := range request.URIs {
+		if requested.String() != uri {
+			missing = append(missing, fmt.Sprintf("the URI %q", requested))
+		}
+	}
+	for _, extension := range request.Extensions {
+		unsupported, err := listUnsupportedValues(extension.Id, extension.Value)
+		if err != nil {
+			return fmt.Errorf("extension %v of the CSR is malformed: %w", extension.Id, err)
+		}
+		missing = append(missing, unsupported...)
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the CSR asks for %s, but the certificate would be a TLS leaf with only the names %s and %s",
+		strings.Join(missing, ", "), strings.Join(dnsNames, ", "), uri)
+}
+
+// listUnsupportedValues describes the parts of an extension that crypto/x509 does not parse and that no leaf has.
+func listUnsupportedValues(id asn1.ObjectIdentifier, der []byte) (unsupported []string, err error) {
+	switch {
+	case id.Equal(oidAltNames):
+		var names []asn1.RawValue
+		_, err = asn1.Unmarshal(der, &names)
+		for _, name := range names {
+			if !slices.Contains([]int{tagEmail, tagDNSName, tagURI, tagIPAddress}, name.Tag) {
+				unsupported = append(unsupported, fmt.Sprint("an alternative name of type ", name.Tag))
+			}
+		}
+	case id.Equal(oidBasicConstraints):
+		var constraints struct {
+			IsCA bool `asn1:"optional"`
+		}
+		if _, err = asn1.Unmarshal(der, &constraints); constraints.IsCA {
+			unsupported = append(unsupported, "a CA certificate")
+		}
+	case id.Equal(oidExtendedKeyUsage):
+		var usages []asn1.ObjectIdentifier
+		_, err = asn1.Unmarshal(der, &usages)
+		for _, usage := range usages {
+			if !usage.Equal(oidServerAuth) && !usage.Equal(oidClientAuth) {
+				unsupported = append(unsupported, fmt.Sprint("the extended key usage ", usage))
+			}
+		}
+	}
+	return unsupported, err
+}
