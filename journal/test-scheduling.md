@@ -68,3 +68,22 @@ Both were faults of the system: see [voting-after-a-recovery.md](voting-after-a-
 [flooding-peers.md](flooding-peers.md). In the second run the backlog test, now at 20 s, shared its 2 cores with three
 clusters and drained about 60 requests a second. The replicas renewed in time and the agent did not, so that test
 now takes every slot of a small machine.
+
+## One command for every package
+
+At 846c52b0 the README's `go test ./...` failed on an idle 32-core machine, and CI did not notice, since it ran the unit packages,
+the process packages and the backlog test one after another. `internal/testing/sim` and `test` ran into Go's limit of 10 minutes, and a chaos run of
+four scenarios was killed at the harness's limit of 2 minutes, which is meant for one wait.
+
+| Option | Verdict |
+|---|---|
+| Split packages until each takes under 10 minutes | A package's time includes its waits for slots, so it follows the total work and the machine, not the package's size. |
+| Raise the timeout in `TestMain` | The go command kills the binary one minute after its own timeout. |
+| Let the simulators take slots | The clusters mostly wait for certificates to expire, so the cores would idle. |
+| **`-timeout 2h` in the README; simulators at the lowest priority on half of the cores** | They fill the idle time. |
+| **Four serial chaos runs made parallel**, each with the harness's limit per scenario | They had preceded every parallel test of their package. The checker's limits are unchanged. |
+| **One process and namespace per top-level test of `test/workloads`** | The tests share port 53 and had run in sequence. This replaces three hand-kept `-run` patterns in CI. |
+| Name the longest packages first in the README's command | Not done: with 32 cores all have started within the first minute, and with 2 the total is the sum. |
+
+Together, the whole command passed in 5.5 minutes on 32 cores that other builds were using too (load average 35 to 90): `sim` took 284 s,
+`test` 186 s, and the longest, `test/audit`, 311 s. The changes were not timed apart.

@@ -52,8 +52,12 @@ func TestReadme(t *testing.T) {
 	harness.RequirePrograms(t, "bash", "dig")
 	readme := harness.LoadManual(t, "../README.md")
 	// The test runs the same program on its own ports, so that it can run beside a real `septet dev`.
-	if block := readme.GetBlock("quick-start"); !strings.HasPrefix(block, "go run ./cmd/septet dev ") || !strings.Contains(block, "\ngo test ./... ") {
+	const testCommand = "go test -timeout 2h ./..."
+	if block := readme.GetBlock("quick-start"); !strings.HasPrefix(block, "go run ./cmd/septet dev ") || !strings.Contains(block, "\n"+testCommand+" ") {
 		t.Fatalf("the README starts with other commands:\n%s", block)
+	}
+	if !strings.Contains(harness.ReadFile(t, "../.ci/run"), "\trun_step "+testCommand+"\n") {
+		t.Errorf(".ci/run does not run %q", testCommand)
 	}
 	directory := t.TempDir()
 	startDev(t, filepath.Join(directory, "septet-dev"), "--base-port", strconv.Itoa(harness.ReservePorts(t)))

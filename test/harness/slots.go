@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -21,10 +22,13 @@ const maxProcessorCount = 4
 var SlotCount = computeSlotCount()
 
 func computeSlotCount() int {
+	if count, err := strconv.Atoi(os.Getenv("SEPTET_TEST_SLOTS")); err == nil {
+		return max(4, count)
+	}
 	if RaceEnabled() {
 		return max(2, runtime.NumCPU()/5)
 	}
-	// On 2 cores go test runs two tests in each of two packages, and a wait would count towards its timeout.
+	// On 2 cores go test runs two tests in each of two packages.
 	return max(4, runtime.NumCPU()/4)
 }
 
