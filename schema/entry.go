@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
@@ -11,7 +12,7 @@ import (
 const MaxEntryLength = 65535
 
 // An Entry is a leaf of the log: a *Genesis, *Seal, *CertificateEntry, *ChangeEntry, *RootEntry,
-// *RevocationListEntry, *BundleEntry, *PaddingEntry or *LostEpochsEntry. Its encoding is the format version, a type tag and the fields.
+// *RevocationListEntry, *BundleEntry, *RecoveryEntry, *PaddingEntry or *LostEpochsEntry. Its encoding is the format version, a type tag and the fields.
 type Entry interface {
 	Wire(*Codec)
 	isEntry()
@@ -22,7 +23,7 @@ const sealTag = 2
 // The tags are part of the log format: never renumber them.
 var entries = wire.NewUnion(map[uint8]Entry{
 	1: &Genesis{}, sealTag: &Seal{}, 3: &CertificateEntry{}, 4: &ChangeEntry{}, 5: &RootEntry{}, 6: &RevocationListEntry{}, 7: &BundleEntry{},
-	8: &PaddingEntry{}, 9: &LostEpochsEntry{},
+	8: &PaddingEntry{}, 9: &LostEpochsEntry{}, 10: &RecoveryEntry{},
 })
 
 func (*Genesis) isEntry()             {}
@@ -34,6 +35,7 @@ func (*RevocationListEntry) isEntry() {}
 func (*BundleEntry) isEntry()         {}
 func (*PaddingEntry) isEntry()        {}
 func (*LostEpochsEntry) isEntry()     {}
+func (*RecoveryEntry) isEntry()       {}
 
 type versionedEntry struct{ entry Entry }
 
@@ -71,6 +73,8 @@ func RequestOf(entry Entry) *Request {
 
 // A Seal is the last entry of every batch. Heads are signed only at seals.
 type Seal struct {
+	// Generation is that of the last recovery in the log, or 0.
+	Generation   uint64 `json:"generation,omitempty"`
 	StateVersion uint16 `json:"state_version"`
 	// Epoch is the epoch whose members decided the batch and sign its head.
 	Epoch uint64 `json:"epoch"`
@@ -89,6 +93,7 @@ type Seal struct {
 
 // Wire implements the canonical encoding.
 func (s *Seal) Wire(c *Codec) {
+	codeOptionalNumber(c, "generation", &s.Generation) // no state version starts with 0xff
 	wire.Uint16(c, &s.StateVersion)
 	wire.Uint64(c, &s.Epoch)
 	wire.Uint64(c, &s.Slot)
@@ -98,6 +103,19 @@ func (s *Seal) Wire(c *Codec) {
 	s.MembershipDigest.Wire(c)
 	s.NameRoot.Wire(c)
 	s.StateRoot.Wire(c)
+}
+
+// codeOptionalNumber codes nothing for zero. The next field must not start with 0xff.
+func codeOptionalNumber(c *Codec, name string, number *uint64) {
+	isPresent := *number != 0
+	if c.Marker(&isPresent, "\xff"); isPresent {
+		wire.Uint64(c, number)
+	} else if c.Decoding() {
+		*number = 0
+	}
+	if isPresent && *number == 0 {
+		c.Fail(fmt.Errorf("%s is 0, expected it to be omitted", name))
+	}
 }
 
 // An Issuance holds what the state machine chose for an object that the CA key signs.
@@ -181,7 +199,7 @@ func (e *BundleEntry) Wire(c *Codec) {
 	wire.List(c, &e.ListHashes, MaxSigningRoots)
 }
 
-// A PaddingEntry occupies an index that an admin recovery has dropped. It follows a RecordLoss.
+// A PaddingEntry occupies an index that an admin recovery has dropped.
 type PaddingEntry struct{}
 
 // Wire implements the canonical encoding.

@@ -69,16 +69,45 @@ func (h *Head) Wire(c *Codec) {
 	wire.Optional(c, &h.OriginSignature)
 }
 
-// An EpochLink is the last head of an epoch and the membership that its seal puts in force.
+// An EpochLink ends an epoch and names the next membership. An ordinary link has the last head of the epoch, whose
+// seal puts that membership in force.
 type EpochLink struct {
+	// Boundary is zero if Recovery is set.
 	Boundary Head
 	Next     Membership
+	Recovery *SignedRecovery
 }
 
 // Wire implements the canonical encoding.
 func (l *EpochLink) Wire(c *Codec) {
-	l.Boundary.Wire(c)
-	l.Next.Wire(c)
+	isRecovery := l.Recovery != nil
+	c.Marker(&isRecovery, "\xff") // no head has that format version
+	if !isRecovery {
+		l.Boundary.Wire(c)
+		l.Next.Wire(c)
+	} else if c.Decoding() {
+		recovery := new(SignedRecovery)
+		recovery.Wire(c)
+		*l = NewRecoveryLink(recovery)
+	} else {
+		l.Recovery.Wire(c)
+	}
+}
+
+// GetEndedEpoch returns the number of the epoch that the link ends.
+func (l *EpochLink) GetEndedEpoch() uint64 {
+	if l.Recovery != nil {
+		return l.Recovery.Plan.Epoch
+	}
+	return l.Boundary.Seal.Epoch
+}
+
+// GetStartSize returns the size of the log before the first batch of the next epoch.
+func (l *EpochLink) GetStartSize() int64 {
+	if l.Recovery != nil {
+		return l.Recovery.Plan.GetStartSize()
+	}
+	return l.Boundary.Size
 }
 
 // A Receipt proves that Entry stands at Index in a committed head.

@@ -28,7 +28,7 @@ var ErrUnknownEpoch = errors.New("epoch is not in the local epoch chain")
 // maxLinks bounds an encoded chain. Seven members that rotate weekly add 365 links a year.
 const maxLinks = 1 << 24
 
-// A Chain is a verified epoch chain: a genesis and the boundary of every epoch that has ended.
+// A Chain is a verified epoch chain: a genesis and the link of every epoch that has ended.
 //
 // A Chain is immutable and safe for concurrent use. Callers must not modify the values that they
 // pass to it or that it returns.
@@ -39,6 +39,8 @@ type Chain struct {
 	// links[i] ends epochs[i] and starts epochs[i+1].
 	links  []schema.EpochLink
 	epochs []epoch
+	// recoveries holds the Recovery of each link that has one.
+	recoveries []*schema.SignedRecovery
 	// root is nil until an epoch has an Authority.
 	root *x509.Certificate
 	// signatures is shared by all chains that extend the same NewChain.
@@ -48,6 +50,7 @@ type Chain struct {
 type epoch struct {
 	membership *schema.Membership
 	digest     schema.Hash
+	generation uint64
 }
 
 // NewChain returns the chain of epoch 0, if genesis is valid and has expectedHash.
@@ -63,7 +66,7 @@ func NewChain(genesis *schema.Genesis, expectedHash schema.Hash) (*Chain, error)
 		genesis:     genesis,
 		genesisHash: expectedHash,
 		origin:      genesis.Origin(),
-		epochs:      []epoch{{membership, membership.Digest(expectedHash)}},
+		epochs:      []epoch{{membership: membership, digest: membership.Digest(expectedHash)}},
 		signatures:  new(signatureCache),
 	}, nil
 }
@@ -103,7 +106,7 @@ func (c *Chain) LinksFrom(epoch uint64) []schema.EpochLink {
 // has, and returns the receiver itself if there is no other. A gap gives ErrUnknownEpoch.
 func (c *Chain) Extend(links []schema.EpochLink) (*Chain, error) {
 	extended := *c
-	extended.links, extended.epochs = slices.Clip(c.links), slices.Clip(c.epochs)
+	extended.links, extended.epochs, extended.recoveries = slices.Clip(c.links), slices.Clip(c.epochs), slices.Clip(c.recoveries)
 	if err := extended.appendLinks(links); err != nil {
 		return nil, err
 	}
@@ -115,13 +118,16 @@ func (c *Chain) Extend(links []schema.EpochLink) (*Chain, error) {
 
 // checkLink checks that link ends the latest epoch, or that the chain already has it.
 func (c *Chain) checkLink(link *schema.EpochLink) error {
-	seal := &link.Boundary.Seal
-	if seal.Epoch < c.Epoch() {
-		if known := &c.links[seal.Epoch].Boundary; link.Boundary.Tree != known.Tree {
-			return invalid.Errorf("tree of size %d differs from the known boundary of size %d", link.Boundary.Size, known.Size)
+	if epoch := link.GetEndedEpoch(); epoch < c.Epoch() {
+		if known := &c.links[epoch]; !isSameLink(link, known) {
+			return invalid.Errorf("link at size %d differs from the known boundary of size %d", link.GetStartSize(), known.GetStartSize())
 		}
 		return nil
 	}
+	if link.Recovery != nil {
+		return c.checkRecoveryLink(link)
+	}
+	seal := &link.Boundary.Seal
 	if link.Next.Epoch != seal.Epoch+1 {
 		return invalid.Errorf("next membership has epoch %d, expected %d", link.Next.Epoch, seal.Epoch+1)
 	}
@@ -150,8 +156,12 @@ func (c *Chain) adoptLink(link schema.EpochLink) (err error) {
 			return invalid.Errorf("parse root certificate: %w", err)
 		}
 	}
-	c.links = append(c.links, link)
-	c.epochs = append(c.epochs, epoch{&link.Next, link.Boundary.Seal.MembershipDigest})
+	started := epoch{&link.Next, link.Boundary.Seal.MembershipDigest, c.Generation()}
+	if link.Recovery != nil {
+		started.digest, started.generation = link.Next.Digest(c.genesisHash), link.Recovery.Plan.Generation
+		c.recoveries = append(c.recoveries, link.Recovery)
+	}
+	c.links, c.epochs = append(c.links, link), append(c.epochs, started)
 	return nil
 }
 
@@ -166,7 +176,7 @@ func (c *Chain) appendLinks(links []schema.EpochLink) error {
 				prefix.signatures = nil // Results are cached by digest, which an unchecked membership may not match.
 			}
 			var err error
-			if link.Boundary.Seal.Epoch == c.Epoch() {
+			if link.GetEndedEpoch() == c.Epoch() {
 				err = c.adoptLink(link)
 			}
 			if !yield(func() error { return cmp.Or(prefix.checkLink(&link), err) }, nil) || err != nil {
@@ -178,7 +188,7 @@ func (c *Chain) appendLinks(links []schema.EpochLink) error {
 	checkedCount := 0
 	for _, err := range pipeline.MapOrdered(context.Background(), 4*runtime.GOMAXPROCS(0), checks, runCheck) {
 		if err != nil {
-			return fmt.Errorf("link that ends epoch %d: %w", links[checkedCount].Boundary.Seal.Epoch, err)
+			return fmt.Errorf("link that ends epoch %d: %w", links[checkedCount].GetEndedEpoch(), err)
 		}
 		checkedCount++
 	}

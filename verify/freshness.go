@@ -29,13 +29,14 @@ func (a *Attestation) Wire(c *schema.Codec) {
 }
 
 // AttestationMessage returns what a member signs to attest size for the nonces under nonceRoot.
-func AttestationMessage(genesis schema.Hash, nonceRoot tlog.Hash, size int64) []byte {
-	return schema.SignedMessage("attestation", genesis, binary.BigEndian.AppendUint64(nonceRoot[:], uint64(size)))
+// Domain is the result of Chain.GetSigningDomain.
+func AttestationMessage(domain schema.Hash, nonceRoot tlog.Hash, size int64) []byte {
+	return schema.SignedMessage("attestation", domain, binary.BigEndian.AppendUint64(nonceRoot[:], uint64(size)))
 }
 
 // IsSignedBy reports whether key signed the attestation for nonceRoot.
-func (a *Attestation) IsSignedBy(key schema.PublicKey, genesis schema.Hash, nonceRoot tlog.Hash) bool {
-	return ed25519.Verify(key[:], AttestationMessage(genesis, nonceRoot, a.Size), a.Signature[:])
+func (a *Attestation) IsSignedBy(key schema.PublicKey, domain schema.Hash, nonceRoot tlog.Hash) bool {
+	return ed25519.Verify(key[:], AttestationMessage(domain, nonceRoot, a.Size), a.Signature[:])
 }
 
 // A FreshnessProof shows that a quorum of members attested after a nonce was created.
@@ -96,9 +97,10 @@ func (c *Chain) VerifyFreshness(head *schema.Head, nonce schema.Hash, proof *Fre
 	if err != nil {
 		return invalid.MarkError(err)
 	}
+	domain := c.GetSigningDomain()
 	input = append(binary.BigEndian.AppendUint64(input, uint64(head.Size)), c.epochs[membership.Epoch].digest[:]...)
-	return c.signatures.verifyOnce(sha256.Sum256(schema.SignedMessage("attestation", c.genesisHash, input)), func() error {
-		return CheckAttestations(c.genesisHash, membership, proof.Nonces.Root, head.Size, proof.Attestations)
+	return c.signatures.verifyOnce(sha256.Sum256(schema.SignedMessage("attestation", domain, input)), func() error {
+		return CheckAttestations(domain, membership, proof.Nonces.Root, head.Size, proof.Attestations)
 	})
 }
 
@@ -112,7 +114,7 @@ func (c *Chain) findAttesters(head *schema.Head) (*schema.Membership, error) {
 }
 
 // CheckAttestations checks that a quorum of membership attests at most size for the nonces under nonceRoot.
-func CheckAttestations(genesis schema.Hash, membership *schema.Membership, nonceRoot tlog.Hash, size int64, attestations []Attestation) error {
+func CheckAttestations(domain schema.Hash, membership *schema.Membership, nonceRoot tlog.Hash, size int64, attestations []Attestation) error {
 	if len(attestations) < membership.Quorum() {
 		return invalid.Errorf("%d attestations, expected at least %d", len(attestations), membership.Quorum())
 	}
@@ -125,7 +127,7 @@ func CheckAttestations(genesis schema.Hash, membership *schema.Membership, nonce
 			return invalid.Errorf("attester with ID %d is not a member of epoch %d", attestation.Member, membership.Epoch)
 		case attestation.Size > size:
 			return invalid.Errorf("%s attests size %d, expected at most the head's %d", member.Name, attestation.Size, size)
-		case !attestation.IsSignedBy(member.SigningKey, genesis, nonceRoot):
+		case !attestation.IsSignedBy(member.SigningKey, domain, nonceRoot):
 			return invalid.Errorf("attestation of %s is invalid under its key of epoch %d", member.Name, membership.Epoch)
 		}
 		previous = attestation.Member

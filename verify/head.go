@@ -110,12 +110,20 @@ func (c *Chain) verifyHead(head *schema.Head, authority *schema.Authority) error
 // checkEpochRange keeps the keys of an epoch from signing for any tree outside that epoch.
 func (c *Chain) checkEpochRange(head *schema.Head) error {
 	epoch := head.Seal.Epoch
-	if epoch > 0 {
-		if start := c.links[epoch-1].Boundary.Size; head.Size <= start {
-			return invalid.Errorf("epoch %d starts after size %d", epoch, start)
-		}
+	switch generation := c.epochs[epoch].generation; {
+	case head.Seal.Generation > c.Generation():
+		return fmt.Errorf("%w: generation %d is after generation %d", ErrUnknownEpoch, head.Seal.Generation, c.Generation())
+	case head.Seal.Generation != generation:
+		return invalid.Errorf("seal has generation %d, expected %d in epoch %d", head.Seal.Generation, generation, epoch)
+	case epoch > 0 && head.Size <= c.GetStartSize(epoch):
+		return invalid.Errorf("epoch %d starts after size %d", epoch, c.GetStartSize(epoch))
+	case epoch == c.Epoch():
+		return nil
 	}
-	if epoch == c.Epoch() {
+	if recovery := c.FindDroppingRecovery(epoch, head.Size); recovery != nil {
+		return fmt.Errorf("%w, and has continued from size %d", ErrDropped, recovery.Plan.Kept.Size)
+	}
+	if c.links[epoch].Recovery != nil {
 		return nil
 	}
 	end := c.links[epoch].Boundary.Tree

@@ -10,20 +10,11 @@ import (
 
 // Truncate returns the chain without the links whose boundary has more than size entries.
 func (c *Chain) Truncate(size int64) *Chain {
-	index := slices.IndexFunc(c.links, func(link schema.EpochLink) bool { return link.Boundary.Size > size })
+	index := slices.IndexFunc(c.links, func(link schema.EpochLink) bool { return link.GetStartSize() > size })
 	if index < 0 {
 		return c
 	}
 	return c.truncateToEpoch(uint64(index))
-}
-
-func (c *Chain) truncateToEpoch(epoch uint64) *Chain {
-	truncated := *c
-	truncated.links, truncated.epochs = c.links[:epoch], c.epochs[:epoch+1]
-	if truncated.Latest().Authority == nil {
-		truncated.root = nil
-	}
-	return &truncated
 }
 
 // IsDroppedBy reports whether the chain ends the epoch of record with a link other than record.Link,

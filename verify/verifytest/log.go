@@ -140,7 +140,7 @@ func (l *Log) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 func (l *Log) seal(after *schema.Membership) *schema.Head {
 	membership := l.Chain.Latest()
 	head := &schema.Head{Seal: schema.Seal{
-		StateVersion: l.StateVersion, Epoch: membership.Epoch, Slot: l.slot, Time: l.Time, Age: l.Age,
+		Generation: l.Chain.Generation(), StateVersion: l.StateVersion, Epoch: membership.Epoch, Slot: l.slot, Time: l.Time, Age: l.Age,
 		MembershipDigest: after.Digest(l.Chain.GenesisHash()), NameRoot: l.NameRoot,
 	}}
 	l.slot++

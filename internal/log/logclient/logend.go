@@ -74,7 +74,7 @@ func listAttestations(chain *verify.Chain, nonce schema.Hash, members []Claim) (
 			continue
 		}
 		member := chain.Latest().ByID(claim.attestation.Member)
-		if member != nil && claim.attestation.IsSignedBy(member.SigningKey, chain.GenesisHash(), tlog.RecordHash(nonce[:])) {
+		if member != nil && claim.attestation.IsSignedBy(member.SigningKey, chain.GetSigningDomain(), tlog.RecordHash(nonce[:])) {
 			valid = append(valid, *claim.attestation)
 		}
 	}

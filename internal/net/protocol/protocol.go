@@ -20,7 +20,7 @@ const (
 	MaxCallLength    = 128 << 10
 	MaxReplyLength   = 16 << 20
 	MaxLinksPerReply = 64
-	// MaxLinksPerOffer links of any size fit in MaxCallLength.
+	// MaxLinksPerOffer ordinary links of any size fit in MaxCallLength.
 	MaxLinksPerOffer = 8
 	MaxKeysPerCheck  = 512
 )
@@ -33,12 +33,12 @@ var messages = wire.NewUnion(map[uint8]Message{
 	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{}, 10: &Cancel{},
 	11: &CheckKeys{}, 12: &Hedge{}, 13: &GetKeyAccounts{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
-	20: &OfferHead{}, 21: &GetRecoveries{}, 24: &OfferLinks{},
+	20: &OfferHead{}, 21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{}, 136: &KeysReply{}, 137: &KeyAccountsReply{},
 	144: &AttestationReply{}, 145: &CheckpointReply{}, 146: &StateChunkReply{},
-	150: &RecoveriesReply{}, 154: &EpochReply{},
+	150: &RecoveriesReply{}, 151: &RecoveryStatus{}, 152: &RecoverySignature{}, 154: &EpochReply{},
 })
 
 // A Frame is a message with the ID of its call. ID 0 refuses a frame that could not be decoded.
@@ -61,7 +61,7 @@ type Refused struct {
 // GetChain asks for the epoch chain and the latest head. It needs neither enrolment nor a quorum.
 type GetChain struct {
 	WithGenesis bool
-	// Epoch is the caller's newest epoch. The reply starts with the link that ends it.
+	// Epoch is the result of the caller's Chain.GetSyncEpoch. The reply starts with the link that ends it.
 	Epoch uint64
 }
 
@@ -95,7 +95,7 @@ type OfferLinks struct {
 // Wire implements wire.Message.
 func (m *OfferLinks) Wire(c *wire.Codec) { wire.List(c, &m.Links, MaxLinksPerOffer) }
 
-// EpochReply answers OfferLinks with the replica's latest epoch afterwards.
+// EpochReply answers OfferLinks with the result of the replica's Chain.GetSyncEpoch afterwards.
 type EpochReply struct {
 	Epoch uint64
 }

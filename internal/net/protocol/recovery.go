@@ -1,66 +1,95 @@
 package protocol
 
 import (
-	"math"
-
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
 )
 
-// MaxRecoveryRecords is the number of records of admin recoveries in a reply or a data directory.
-const MaxRecoveryRecords = 16
+// A RecoveryPhase is a member's position in an admin recovery.
+type RecoveryPhase string
 
-// OfferHead gives a replica a committed head that it may have missed. The replica takes it only if its
-// log holds that tree. The reply is a ChainReply with the replica's head and no links. It needs neither
-// enrolment nor a quorum.
-type OfferHead struct {
-	schema.Head
-}
+// The phases, in order.
+const (
+	RecoveryIdle     RecoveryPhase = ""
+	RecoveryPromised RecoveryPhase = "promised" // has signed a plan, and votes no more until its link arrives
+	RecoveryApplying RecoveryPhase = "applying" // has the link, and fetches the kept entries or pads the log
+	RecoveryResuming RecoveryPhase = "resuming" // votes in the new generation, which has no head yet
+)
 
-// GetRecoveries asks for the records of admin recoveries. It needs neither enrolment nor a quorum.
-type GetRecoveries struct {
-	// EndEpoch, unless 0, asks for the latest records of the epochs before it. Relays ignore it, and earlier releases refuse it.
-	EndEpoch uint64
-}
-
-// Wire implements wire.Message.
-func (m *GetRecoveries) Wire(c *wire.Codec) { wire.Extension(c, &m.EndEpoch, wire.Uint64) }
-
-// RecoveriesReply answers GetRecoveries.
-type RecoveriesReply struct {
-	// Records starts with the oldest.
-	Records []schema.RecoveryRecord
-	// IsPending says that the record of a further recovery still lacks its link or endorsements.
-	IsPending bool
+// PrepareRecovery asks for a RecoveryStatus. It needs neither enrolment nor a quorum.
+type PrepareRecovery struct {
+	// Kept, unless nil, is a tree that the member then fetches from its peers.
+	Kept *schema.TreeProof
 }
 
 // Wire implements wire.Message.
-func (m *RecoveriesReply) Wire(c *wire.Codec) {
-	wire.List(c, &m.Records, MaxRecoveryRecords)
-	c.Bool(&m.IsPending)
+func (m *PrepareRecovery) Wire(c *wire.Codec) { wire.Optional(c, &m.Kept) }
+
+// A RecoveryStatus is what one member contributes to a plan. Only its heads and its Report can be verified.
+type RecoveryStatus struct {
+	// Epoch and Generation are the latest of its chain. SignedGeneration is the highest that it has signed.
+	Epoch, Generation, SignedGeneration uint64
+	// LearnerNonce is zero unless it has lost its data.
+	LearnerNonce schema.Hash
+	// ExecutedSize is the largest size that its log has had in this generation, in any data directory. Unless
+	// IsExecutedSizeKnown, it is only a lower bound.
+	ExecutedSize        int64
+	IsExecutedSizeKnown bool
+	// Report is signed by the member's key. Its Member is 0 if that key is not of the latest epoch.
+	Report schema.ExecutionReport
+	// LogSize is the size of its log, whose state it holds. LacksTiles reports gaps in that log, as after a snapshot.
+	LogSize    int64
+	LacksTiles bool
+	// Head is its committed head, and AwaitedHead a larger one whose entries it lacks. Either may be nil.
+	Head, AwaitedHead *schema.Head
+	// Control is its latest control record, which it first saw in force at ControlSize.
+	Control     schema.ControlRecord
+	ControlSize int64
 }
 
-// GetNextEndEpoch returns the EndEpoch that asks for the records before m, which is the reply to endEpoch, or 0 if there
-// are none. The result is below a nonzero endEpoch. Pages overlap, since an epoch can have several records.
-func (m *RecoveriesReply) GetNextEndEpoch(endEpoch uint64) uint64 {
-	if len(m.Records) < MaxRecoveryRecords || m.Records[0].Terms == nil {
-		return 0
+// Wire implements wire.Message.
+func (m *RecoveryStatus) Wire(c *wire.Codec) {
+	wire.Uint64(c, &m.Epoch)
+	wire.Uint64(c, &m.Generation)
+	wire.Uint64(c, &m.SignedGeneration)
+	m.LearnerNonce.Wire(c)
+	wire.Int64(c, &m.ExecutedSize)
+	c.Bool(&m.IsExecutedSizeKnown)
+	m.Report.Wire(c)
+	wire.Int64(c, &m.LogSize)
+	c.Bool(&m.LacksTiles)
+	wire.Optional(c, &m.Head)
+	wire.Optional(c, &m.AwaitedHead)
+	m.Control.Wire(c)
+	wire.Int64(c, &m.ControlSize)
+}
+
+// SignRecovery asks a member to sign a plan that the admins have approved. It needs neither enrolment nor a quorum.
+type SignRecovery struct {
+	Plan      schema.RecoveryPlan
+	Approvals []schema.Approval
+	// Kept proves Plan.Kept.
+	Kept schema.TreeProof
+}
+
+// Wire implements wire.Message.
+func (m *SignRecovery) Wire(c *wire.Codec) {
+	m.Plan.Wire(c)
+	wire.List(c, &m.Approvals, 2*schema.MaxAdmins)
+	m.Kept.Wire(c)
+}
+
+// RecoverySignature answers SignRecovery.
+type RecoverySignature struct {
+	schema.Cosignature
+}
+
+// NewOffer returns as many of the first links as fit in one call.
+func NewOffer(links []schema.EpochLink) *OfferLinks {
+	const frameOverhead = 64
+	offer := &OfferLinks{Links: links[:min(len(links), MaxLinksPerOffer)]}
+	for len(wire.Marshal(offer)) > MaxCallLength-frameOverhead {
+		offer.Links = offer.Links[:len(offer.Links)-1]
 	}
-	switch firstEpoch := m.Records[0].Terms.Epoch; {
-	case endEpoch == 0:
-		return firstEpoch + 1
-	case firstEpoch < endEpoch:
-		return min(firstEpoch+1, endEpoch-1)
-	default:
-		return 0 // the sender has ignored endEpoch
-	}
+	return offer
 }
-
-// EvictedRecoveries is what a log listener or a mirror serves of the records before those of its RecoveriesReply.
-type EvictedRecoveries struct {
-	// Records starts with the oldest.
-	Records []schema.RecoveryRecord
-}
-
-// Wire implements wire.Message.
-func (m *EvictedRecoveries) Wire(c *wire.Codec) { wire.List(c, &m.Records, math.MaxInt32) }

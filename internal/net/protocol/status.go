@@ -62,8 +62,11 @@ type Status struct {
 	Margin   int       `json:"margin"`
 	WallTime time.Time `json:"wall_time"`
 	Epoch    uint64    `json:"epoch"`
-	View     uint64    `json:"view"`
-	Leader   string    `json:"leader"`
+	// Generation is that of the last recovery in the replica's chain, or 0.
+	Generation    uint64        `json:"generation,omitempty"`
+	RecoveryPhase RecoveryPhase `json:"recovery_phase,omitempty"`
+	View          uint64        `json:"view"`
+	Leader        string        `json:"leader"`
 	// Size is that of the replica's latest committed head.
 	Size int64 `json:"size"`
 	// PeakLogSize is the largest size that the replica's log has had, in any data directory.
