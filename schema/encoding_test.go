@@ -50,7 +50,7 @@ var sampleOperations = []Operation{
 var optionalFields = []string{
 	"EndpointOptions.Sender",
 	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
-	"ChangeMembership.AcceptsLogLoss",
+	"ChangeMembership.AcceptsLogLoss", "Seal.Generation", "EpochLink.Recovery",
 }
 
 // fillFields gives every exported field a distinct value, so a field that Wire omits or swaps shows.
@@ -106,7 +106,7 @@ func makeSamples() (samples []namedMessage) {
 	for _, operation := range sampleOperations {
 		samples = append(samples, namedMessage{fmt.Sprintf("request %T", operation), &Request{Operation: makeFilled(operation)}})
 	}
-	for _, entry := range []Entry{&Genesis{}, &Seal{}, &CertificateEntry{}, &ChangeEntry{}, &RootEntry{}, &RevocationListEntry{}, &BundleEntry{}, &PaddingEntry{}, &LostEpochsEntry{}} {
+	for _, entry := range []Entry{&Genesis{}, &Seal{}, &CertificateEntry{}, &ChangeEntry{}, &RootEntry{}, &RevocationListEntry{}, &BundleEntry{}, &PaddingEntry{}, &LostEpochsEntry{}, &RecoveryEntry{}} {
 		samples = append(samples, namedMessage{fmt.Sprintf("entry %T", entry), &versionedEntry{makeFilled(entry)}})
 	}
 	for _, message := range []wire.Message{&SignedGenesis{}, &Membership{}, &Endpoint{}, &Head{}, &EpochLink{}, &Receipt{}, &RecoveryRecord{}, &Refusal{}} {
@@ -121,6 +121,10 @@ func makeSamples() (samples []namedMessage) {
 	version1Group := makeFilled(&SetGroup{})
 	version1Group.Grant.MaxAbsence, version1Group.Grant.Subject = 0, Subject{}
 	samples = append(samples, makeSamplesWithRoots()...)
+	recoveredSeal := makeFilled(&Seal{})
+	recoveredSeal.Generation = 1
+	samples = append(samples, namedMessage{"Seal with a generation", recoveredSeal}, namedMessage{"*schema.TreeProof", makeFilled(&TreeProof{})},
+		namedMessage{"recovery link", new(NewRecoveryLink(makeFilled(&SignedRecovery{})))})
 	samples = append(samples, namedMessage{"request *schema.SetGroup", &Request{Operation: version1Group}})
 	return append(samples, namedMessage{"*schema.Recovery", makeVersion1Recovery()})
 }

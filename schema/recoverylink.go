@@ -74,6 +74,8 @@ type RecoveryPlan struct {
 	Kept Tree `json:"kept"`
 	// LostSize is 0 if no entry after Kept was confirmed. Otherwise the admins accept the loss of the entries below it.
 	LostSize int64 `json:"lost_size"`
+	// LostTime is not before the time of any lost batch. Lost certificates stay revoked for a lifetime after it.
+	LostTime Timestamp `json:"lost_time"`
 	// ReplacesRoot retires every root, in place of a revocation of the lost serial numbers.
 	ReplacesRoot bool          `json:"replaces_root"`
 	Control      ControlRecord `json:"control"`
@@ -92,6 +94,7 @@ func (p *RecoveryPlan) Wire(c *Codec) {
 	wire.Uint64(c, &p.Epoch)
 	p.Kept.Wire(c)
 	wire.Int64(c, &p.LostSize)
+	p.LostTime.Wire(c)
 	c.Bool(&p.ReplacesRoot)
 	p.Control.Wire(c)
 	wire.Int64(c, &p.ControlSize)

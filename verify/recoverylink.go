@@ -128,6 +128,11 @@ func (c *Chain) CheckRecoveryPlan(plan *schema.RecoveryPlan, approvals []schema.
 	case plan.GetMaxSize() < startSize:
 		return invalid.Errorf("recovery covers %d entries, expected at least the %d with which epoch %d starts", plan.GetMaxSize(), startSize, plan.Epoch)
 	}
+	for _, earlier := range c.recoveries {
+		if earlier.Plan.ReplacesRoot && plan.Kept.Size < earlier.Plan.GetStartSize() && !plan.ReplacesRoot {
+			return invalid.Errorf("recovery keeps the root, and drops the entries with which generation %d has replaced it", earlier.Plan.Generation)
+		}
+	}
 	if err := errors.Join(plan.Validate(), c.checkAuthority(plan.Control.Authority)); err != nil {
 		return err
 	}

@@ -35,6 +35,8 @@ type RecoveryStatus struct {
 	// IsExecutedSizeKnown, it is only a lower bound.
 	ExecutedSize        int64
 	IsExecutedSizeKnown bool
+	// ExecutedTime is the latest time of a seal in those logs.
+	ExecutedTime schema.Timestamp
 	// Report is signed by the member's key. Its Member is 0 if that key is not of the latest epoch.
 	Report schema.ExecutionReport
 	// LogSize is the size of its log, whose state it holds. LacksTiles reports gaps in that log, as after a snapshot.
@@ -55,6 +57,7 @@ func (m *RecoveryStatus) Wire(c *wire.Codec) {
 	m.LearnerNonce.Wire(c)
 	wire.Int64(c, &m.ExecutedSize)
 	c.Bool(&m.IsExecutedSizeKnown)
+	m.ExecutedTime.Wire(c)
 	m.Report.Wire(c)
 	wire.Int64(c, &m.LogSize)
 	c.Bool(&m.LacksTiles)
