@@ -86,8 +86,8 @@ func (s *Server) paceBatch(batch []*pendingSync) {
 	}
 	for _, pending := range batch {
 		pending.pace = pace{
-			interval:    s.pacer.reserveRefresh(now, pending.cohortAt, s.sessionCount) + pending.phaseShift,
-			isCongested: s.pacer.isCongested(now), isLinkCongested: isLinkCongested,
+			interval:       s.pacer.reserveRefresh(now, pending.cohortAt, s.sessionCount) + pending.phaseShift,
+			isCongested:    s.pacer.isCongested(now),
 			maxDeltaLength: s.reserveDelta(pending, isLinkCongested || now-settledAt > maxWorkerWait && s.pacer.isCongested(now)),
 		}
 	}
@@ -95,9 +95,9 @@ func (s *Server) paceBatch(batch []*pendingSync) {
 
 // A pace is what a worker needs of the server's load.
 type pace struct {
-	interval                     time.Duration
-	isCongested, isLinkCongested bool
-	maxDeltaLength               int
+	interval       time.Duration
+	isCongested    bool
+	maxDeltaLength int
 }
 
 // reserveDelta returns the limit of a settled sync's delta. It is low if the resolver could evict names, and the
@@ -143,9 +143,5 @@ var errMustReduce = protocol.RefuseFor(time.Millisecond, schema.NotFound, "delta
 // setPace sets the reply's interval and load.
 func (p *pendingSync) setPace(reply *SyncReply) {
 	reply.RefreshInterval = min(p.interval, maxRefreshInterval)
-	if p.IsCompact {
-		reply.IsOverloaded = p.isCongested
-	} else if p.isLinkCongested && p.isExpensive {
-		reply.RefreshInterval = MaxStaleness // A resolver of the first release takes this for overload.
-	}
+	reply.IsOverloaded = p.IsCompact && p.isCongested
 }

@@ -44,7 +44,7 @@ type SyncRequest struct {
 	SyncOptions
 }
 
-// SyncOptions extend a SyncRequest. A resolver of the first release sends none.
+// SyncOptions extend a SyncRequest.
 type SyncOptions struct {
 	// IsCompact asks for a header that needs ExpandHeader, and for a delta in nametrie.CompactFormat.
 	IsCompact bool

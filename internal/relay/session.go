@@ -46,6 +46,12 @@ func (s *session) handleFrame(payload []byte) {
 		s.sendRefusal(frame.CallID, schema.Refuse(schema.Malformed, "%v", err))
 		return
 	}
+	if head := s.service.names.Status().Head; head != nil {
+		if refusal := s.conn.CheckStateVersion(head.Seal.StateVersion); refusal != nil {
+			s.sendRefusal(frame.CallID, refusal)
+			return
+		}
+	}
 	switch call := frame.Message.(type) {
 	case *protocol.Sync:
 		s.conn.StartSync()

@@ -80,7 +80,9 @@ func (p *process) Collect(metrics chan<- prometheus.Metric) {
 	if head := s.names.Status().Head; head != nil {
 		emit("log_size", "Size of the mirror's tree head.", prometheus.GaugeValue, float64(head.Size))
 	}
-	emit("connections", "Open client connections.", prometheus.GaugeValue, float64(s.server.GetCounters().ClientsOpen))
+	counters := s.server.GetCounters()
+	emit("connections", "Open client connections.", prometheus.GaugeValue, float64(counters.ClientsOpen))
+	emit("outdated_connections", "Open connections of programs that the latest state version refuses.", prometheus.GaugeValue, float64(counters.OutdatedClientsOpen))
 	var stats names.ServerStats
 	var deniedCount uint64
 	if s.loop.Call(s.ctx, func() { stats, deniedCount = s.names.Stats(), s.admission.deniedCount }) != nil {

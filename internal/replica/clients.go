@@ -86,8 +86,12 @@ func (c *clientConnection) handleCall(call protocol.Frame, decodeErr error) {
 	if c.isClosed {
 		return
 	}
-	if decodeErr != nil {
-		c.sendReply(protocol.Frame{CallID: call.CallID, Message: &protocol.Refused{Refusal: *schema.Refuse(schema.Malformed, "%v", decodeErr)}})
+	refusal := c.conn.CheckStateVersion(c.network.node.CommittedView().Seal().StateVersion)
+	if refusal == nil && decodeErr != nil {
+		refusal = schema.Refuse(schema.Malformed, "%v", decodeErr)
+	}
+	if refusal != nil {
+		c.sendReply(protocol.Frame{CallID: call.CallID, Message: &protocol.Refused{Refusal: *refusal}})
 		return
 	}
 	if _, isSync := call.Message.(*protocol.Sync); isSync {

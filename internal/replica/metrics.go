@@ -90,6 +90,7 @@ func (r *report) Collect(metrics chan<- prometheus.Metric) {
 	counter("snapshots_installed", "Snapshots fetched from peers.", r.Stats.SnapshotsInstalled)
 
 	gauge("client_connections", "Open client connections.", float64(r.Transport.ClientsOpen))
+	gauge("outdated_client_connections", "Open connections of programs that the latest state version refuses.", float64(r.Transport.OutdatedClientsOpen))
 	gauge("recovery_connections", "Open connections on the recovery channel.", float64(r.Transport.RecoveryOpen))
 	counter("recovery_connections_opened", "Connections opened on the recovery channel.", uint64(r.Transport.RecoveryOpened))
 	counter("peer_sent_bytes", "Payload bytes sent to peers.", uint64(r.Transport.BytesSent))

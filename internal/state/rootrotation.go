@@ -118,8 +118,8 @@ func (t *transaction) computeLastCertificateEnd() time.Duration {
 
 // postponeActivation keeps a pending root from issuing during the lifetime of a certificate whose holder lacks it.
 func (t *transaction) postponeActivation(hostName string) {
-	if t.rules.IgnoresHostsWithoutTerms && GetRules(t.base.origin.genesis.Parameters.StateVersion).RotatesRoots {
-		return // the programs that lack it cannot read this genesis
+	if t.rules.RefusesOutdatedPrograms || t.rules.IgnoresHostsWithoutTerms && GetRules(t.base.origin.genesis.Parameters.StateVersion).RotatesRoots {
+		return // the programs that lack it are refused, or cannot read this genesis
 	}
 	if roots := t.cluster.getRoots(); roots.getStatus(roots.LastRootID) != schema.RootPending {
 		return

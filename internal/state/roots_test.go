@@ -87,6 +87,19 @@ func TestHostDoesNotPostponeTheActivationUnderALaterGenesis(t *testing.T) {
 	h.requireRoots("0 retiring, 1 active")
 }
 
+func TestHostDoesNotPostponeTheActivationUnderVersion4(t *testing.T) {
+	h := newServingHarness(t, useVersion1)
+	parameters := *h.getView().Parameters()
+	parameters.StateVersion = 4
+	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: parameters}))
+	h.publishNextRoot(0)
+	for range 2 {
+		h.accept(h.sign("h2", makeIssue("b", "")))
+		h.advanceWithRenewals(testLifetime * 3 / 5)
+	}
+	h.requireRoots("0 retiring, 1 active")
+}
+
 func TestOutdatedProgramPostponesTheActivation(t *testing.T) {
 	h := newServingHarness(t, useVersion1)
 	parameters := *h.getView().Parameters()

@@ -80,6 +80,9 @@ type Rules struct {
 	// After an admin recovery, the members log the loss and vote on what the dropped branch had changed.
 	TalliesLosses bool `since:"3"`
 
+	// A host that does not accept terms cannot postpone a new root, whatever the genesis. Its program would be refused.
+	RefusesOutdatedPrograms bool `since:"4"`
+
 	// State version 4: recovery and roots.
 
 	// State version 4: hosts and endpoints.

@@ -5,7 +5,7 @@
 // any number of Accepted. Calls are concurrent, and replies come in any order.
 //
 // Invariant: a client verifies every reply against the genesis hash, except for Accepted, Refused,
-// EpochReply, EstimateReply, KeyAccountsReply, KeysReply and StatusReply, which are one replica's word.
+// EpochReply, KeyAccountsReply and StatusReply, which are one replica's word.
 package protocol
 
 import (
@@ -28,15 +28,16 @@ const (
 // A Message is a call or a reply.
 type Message wire.Message
 
+// Released programs have used the codes 9, 11, 135 and 136, which are not used again.
 var messages = wire.NewUnion(map[uint8]Message{
 	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
-	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 9: &GetEstimate{}, 10: &Cancel{},
-	11: &CheckKeys{}, 12: &Hedge{}, 13: &GetKeyAccounts{},
+	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 10: &Cancel{},
+	12: &Hedge{}, 13: &GetKeyAccounts{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
 	20: &OfferHead{}, 21: &GetRecoveries{}, 24: &OfferLinks{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
-	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{}, 136: &KeysReply{}, 137: &KeyAccountsReply{},
+	133: &SyncReply{}, 134: &ConsistencyReply{}, 137: &KeyAccountsReply{},
 	144: &AttestationReply{}, 145: &CheckpointReply{}, 146: &StateChunkReply{},
 	150: &RecoveriesReply{}, 154: &EpochReply{},
 })
@@ -127,31 +128,10 @@ type Cancel struct{}
 func (*Cancel) Wire(*wire.Codec) {}
 
 // Accepted says that a Submit is queued.
-type Accepted struct {
-	// EstimatedWait is for clients of the first release.
-	EstimatedWait time.Duration
-}
+type Accepted struct{}
 
-// Wire implements wire.Message.
-func (m *Accepted) Wire(c *wire.Codec) { schema.WireDuration(c, &m.EstimatedWait) }
-
-// GetEstimate asks how long a Submit would wait now. Only clients of the first release do. It needs
-// no enrolment, and is refused as Unavailable whenever a Submit would be.
-type GetEstimate struct{}
-
-// Wire implements wire.Message.
-func (*GetEstimate) Wire(*wire.Codec) {}
-
-// EstimateReply answers GetEstimate.
-type EstimateReply struct {
-	EstimatedWait time.Duration
-}
-
-// Wire implements wire.Message. It ends with an empty list, in which the first release had other members' estimates.
-func (m *EstimateReply) Wire(c *wire.Codec) {
-	schema.WireDuration(c, &m.EstimatedWait)
-	wire.List(c, new([]schema.MemberID), schema.MaxMembers)
-}
+// Wire implements wire.Message. Programs of state version 3 expect a duration, and ignore it.
+func (*Accepted) Wire(c *wire.Codec) { schema.WireDuration(c, new(time.Duration)) }
 
 // Committed answers Submit, GetReceipt and GetRevocationList.
 type Committed struct {
@@ -197,7 +177,7 @@ type SyncReply struct {
 // Wire implements wire.Message.
 func (m *SyncReply) Wire(c *wire.Codec) { c.Bytes(&m.Payload, MaxReplyLength) }
 
-// CheckKeys asks, for a relay of an earlier release, which of Keys may read names. It needs an enrolled key.
+// CheckKeys holds the keys of a GetKeyAccounts.
 type CheckKeys struct {
 	Keys []schema.PublicKey
 }
@@ -205,16 +185,7 @@ type CheckKeys struct {
 // Wire implements wire.Message.
 func (m *CheckKeys) Wire(c *wire.Codec) { wire.List(c, &m.Keys, MaxKeysPerCheck) }
 
-// KeysReply answers CheckKeys.
-type KeysReply struct {
-	// Denied holds the keys that may not read names.
-	Denied []schema.PublicKey
-}
-
-// Wire implements wire.Message.
-func (m *KeysReply) Wire(c *wire.Codec) { wire.List(c, &m.Denied, MaxKeysPerCheck) }
-
-// GetKeyAccounts is CheckKeys for a relay that also needs to know which keys belong to one host.
+// GetKeyAccounts asks, for a relay, which keys may read names and which belong to one host. It needs an enrolled key.
 type GetKeyAccounts struct{ CheckKeys }
 
 // KeyAccountsReply answers GetKeyAccounts.

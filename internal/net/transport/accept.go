@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
+	"github.com/lomafreight/septet/schema"
 )
 
 // acceptRetryInterval is the pause after a failed accept, as when the process is out of files.
@@ -125,6 +126,7 @@ func (h *inboundHandshake) admitClient(hello *tls.ClientHelloInfo, source string
 	}
 	client := &Conn{server: s, socket: h.socket, source: source, account: source, cancelHandshake: h.cancel, isReaderBusy: true}
 	client.acceptsCompression = slices.Contains(hello.SupportedProtos, alpnCompression)
+	client.stateVersion = parseStateVersion(hello.SupportedProtos)
 	release := s.admission.clients.TryAdd(h.socket.RemoteAddr(), s.admission.maxClients, client.evict)
 	if release == nil {
 		return fmt.Errorf("replica has its maximum of %d client connections", s.admission.maxClients)
@@ -146,6 +148,9 @@ func (s *Server) startClient(conn *Conn) error {
 	}
 	s.clients[conn] = struct{}{}
 	s.counters.ClientsOpened++
+	if conn.stateVersion < schema.LatestStateVersion {
+		s.counters.OutdatedClientsOpen++
+	}
 	s.goroutines.Add(1) // until removeClient
 	s.mutex.Unlock()
 	conn.startReader(s.config.AcceptClient(conn))
@@ -157,5 +162,8 @@ func (s *Server) removeClient(conn *Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.clients, conn)
+	if conn.stateVersion < schema.LatestStateVersion {
+		s.counters.OutdatedClientsOpen--
+	}
 	s.goroutines.Done()
 }

@@ -34,6 +34,8 @@ type Conn struct {
 	finishedSyncCount  atomic.Uint32
 	discardedSyncCount atomic.Uint32
 	acceptsCompression bool
+	// stateVersion is the latest that the client implements.
+	stateVersion uint16
 
 	// Only the job that has set isReaderBusy uses handlers and partial.
 	handlers Handlers

@@ -34,7 +34,7 @@ func (d Dialer) DialHedge(ctx context.Context, address string, hostKey ed25519.P
 	}
 	socket := &socket{Conn: tcp}
 	config := newTLSConfig(alpnClient, nil, checkOptionalCertificate)
-	config.NextProtos = append(config.NextProtos, alpnCompression)
+	config.NextProtos = append(config.NextProtos, alpnCompression, alpnStateVersion)
 	if hedge != nil {
 		config.NextProtos = append(config.NextProtos, hedge.listProtocols()...)
 	}

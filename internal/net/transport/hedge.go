@@ -9,8 +9,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// These ALPN protocols are offered beside alpnClient and never selected. They encode a Hedge, of which a
-// client of the first release sends only alpnHedge.
+// These ALPN protocols are offered beside alpnClient and never selected. They encode a Hedge.
 const (
 	alpnHedge         = "septet-speculative"
 	alpnSync          = "septet-sync"

@@ -83,6 +83,8 @@ var defaultTimeouts = timeouts{
 type Counters struct {
 	// Connections that are open now. A healthy replica has four normal ones per peer.
 	NormalOpen, RecoveryOpen, ClientsOpen int64
+	// OutdatedClientsOpen counts the clients that do not implement schema.LatestStateVersion.
+	OutdatedClientsOpen int64
 	// Connections that were ever established, in either direction.
 	NormalOpened, RecoveryOpened, ClientsOpened int64
 	// HandshakesFailed counts the inbound connections that were refused or abandoned.

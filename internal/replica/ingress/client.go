@@ -77,7 +77,7 @@ func (c *Client) Submit(id uint64, encoded []byte, reply func(protocol.Message))
 	if refusal == nil {
 		c.submissionCount++
 		c.awaited[id] = true
-		reply(&protocol.Accepted{EstimatedWait: c.intake.EstimateWait()})
+		reply(&protocol.Accepted{})
 	}
 	return refusal
 }

@@ -74,8 +74,8 @@ func (i *Intake) IsBusy() bool {
 	return i.hasBacklog() || i.EstimateWait() >= minBusyWait
 }
 
-// EstimateWait is what clients of the first release are told. All replicas share the signing, so in a busy cluster one
-// with a short queue has no capacity to spare, and must not attract hedges.
+// EstimateWait also considers the peers. All replicas share the signing, so in a busy cluster one
+// with a short queue has no capacity to spare.
 func (i *Intake) EstimateWait() time.Duration {
 	return max(i.EstimateOwnWait(), i.Peers.GetCommonWait())
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,7 +23,7 @@ const (
 	// One connection may make queryBurst calls at once and queryRate per second, of those that
 	// cost the replica more than they cost the caller.
 	queryRate, queryBurst = 200, 1000
-	// keysPerQuery keys in a CheckKeys count as one further query.
+	// keysPerQuery keys in a GetKeyAccounts count as one further query.
 	keysPerQuery = 64
 	// maxLogReads bounds the calls that read the log at one time. One account gets at most half.
 	maxLogReads = 128
@@ -88,12 +87,6 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return nil
 	case *protocol.Sync:
 		return s.syncNames(call.Payload, reply)
-	case *protocol.GetEstimate:
-		refusal := n.checkServing()
-		if refusal == nil {
-			reply(&protocol.EstimateReply{EstimatedWait: n.intake.EstimateWait()})
-		}
-		return refusal
 	}
 	if !s.queries.AllowN(time.Time{}.Add(n.scheduler.Now()), 1) {
 		return protocol.RefuseFor(time.Second, schema.Overloaded, "more than %d queries per second on one connection", queryRate)
@@ -126,10 +119,8 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return s.getCheckpoint(reply)
 	case *protocol.GetStateChunk:
 		return s.serveRead(reply, func() *schema.Refusal { return s.getStateChunk(call, reply) })
-	case *protocol.CheckKeys:
-		return s.checkKeys(call.Keys, listDeniedKeys, reply)
 	case *protocol.GetKeyAccounts:
-		return s.checkKeys(call.Keys, listKeyAccounts, reply)
+		return s.checkKeys(call.Keys, reply)
 	case *protocol.GetReceipt:
 		return s.serveRead(reply, func() *schema.Refusal { return s.getReceipt(call.Index, reply) })
 	case *protocol.GetRevocationList:
@@ -193,17 +184,13 @@ func (s *Session) syncNames(payload []byte, reply func(protocol.Message)) *schem
 	return nil
 }
 
-func (s *Session) checkKeys(keys []schema.PublicKey, buildReply func(*state.View, []schema.PublicKey) protocol.Message, reply func(protocol.Message)) *schema.Refusal {
+func (s *Session) checkKeys(keys []schema.PublicKey, reply func(protocol.Message)) *schema.Refusal {
 	if refusal := s.checkEnrolled(); refusal != nil {
 		return refusal
 	}
 	s.queries.ReserveN(time.Time{}.Add(s.node.scheduler.Now()), len(keys)/keysPerQuery)
-	reply(buildReply(s.node.executor.GetView(), keys))
+	reply(listKeyAccounts(s.node.executor.GetView(), keys))
 	return nil
-}
-
-func listDeniedKeys(view *state.View, keys []schema.PublicKey) protocol.Message {
-	return &protocol.KeysReply{Denied: slices.DeleteFunc(slices.Clone(keys), view.MayReadNames)}
 }
 
 func listKeyAccounts(view *state.View, keys []schema.PublicKey) protocol.Message {

@@ -7,8 +7,8 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A Format is an encoding of the nodes of a delta. The zero value is the plain format, which snapshots and
-// the first release use. One with Leaves is packed.
+// A Format is an encoding of the nodes of a delta. The zero value is the plain format, which snapshots
+// use. One with Leaves is packed.
 type Format struct {
 	Leaves LeafCodec
 	// GroupBits is the length of the key prefix within which values are alike.

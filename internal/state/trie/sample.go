@@ -17,7 +17,7 @@ type Sample struct {
 	MaxLeaves uint16
 	// ByRank chooses two thirds of MaxLeaves consecutive leaves, from the rank that Path gives as a
 	// fraction of their number. Every leaf is then equally likely, whoever has chosen the keys.
-	// Otherwise the sample is the first small enough subtree along Path, as the first release asks.
+	// Otherwise the sample is the first small enough subtree along Path.
 	ByRank bool
 }
 

@@ -90,10 +90,10 @@ var behaviours = map[string]*behaviour{
 	"slow-names":       {summary: "delay name updates by more each time, to stay ahead of a resolver's hedge", onReply: forFrame((*Session).delayNames)},
 	"forge-receipts":   {summary: "answer with altered certificates and the receipts of others", onReply: forFrame((*Session).forgeReceipt)},
 	"false-refusals":   {summary: "refuse valid requests, and submit them later", onCall: forFrame((*Session).refuseFalsely)},
-	"discard-requests": {summary: "accept requests with a true estimate, and discard them", onCall: forFrame((*Session).discardRequest)},
+	"discard-requests": {summary: "accept requests, and discard them", onCall: forFrame((*Session).discardRequest)},
 	"false-estimates": {
-		summary: "give clients and peers false wait estimates, and discard accepted requests",
-		onCall:  (*Session).estimateFalsely, onSend: forMessage(announceLongWait),
+		summary: "give peers false wait estimates, and discard accepted requests",
+		onCall:  forFrame((*Session).discardRequest), onSend: forMessage(announceLongWait),
 	},
 }
 

@@ -276,13 +276,7 @@ func checkBehaviour(s *scenario, behaviour string) {
 // checkHonestAnswers checks the answers that clients cannot verify or that stock clients read.
 func (s *scenario) checkHonestAnswers() {
 	replica := s.honest[len(s.honest)-1]
-	pendingCount := 2
-	s.workload.Call(replica, &protocol.GetEstimate{}, func(reply protocol.Message, err error) {
-		if estimate, isEstimate := reply.(*protocol.EstimateReply); !isEstimate || estimate.EstimatedWait > time.Second {
-			s.Errorf("the estimate of an idle replica is %v, with error %v", reply, err)
-		}
-		pendingCount--
-	})
+	pendingCount := 1
 	s.workload.Call(replica, &protocol.GetReceipt{}, func(reply protocol.Message, err error) {
 		if committed, isCommitted := reply.(*protocol.Committed); isCommitted {
 			err = replica.Node.Chain().VerifyHead(&committed.Receipt.Head)

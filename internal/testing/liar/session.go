@@ -174,27 +174,9 @@ func (s *Session) refuseFalsely(f *frame, _ *protocol.Submit) bool {
 	return f.drop()
 }
 
-func (s *Session) estimateFalsely(f *frame) bool {
-	switch f.Message.(type) {
-	case *protocol.Submit:
-		estimates := []time.Duration{0, time.Second, time.Hour}
-		s.send(protocol.Frame{CallID: f.CallID, Message: &protocol.Accepted{EstimatedWait: estimates[s.liar.random.IntN(len(estimates))]}})
-	case *protocol.GetEstimate:
-		s.send(protocol.Frame{CallID: f.CallID, Message: &protocol.EstimateReply{}})
-	default:
-		return false
-	}
-	return f.drop()
-}
-
-// discardRequest passes for an honest replica: the node's own estimate and reports answer every probe.
+// discardRequest passes for an honest replica, since the node's own reports answer every probe.
 func (s *Session) discardRequest(f *frame, _ *protocol.Submit) bool {
-	s.liar.Node.NewSession(s.key, func(reply protocol.Frame) {
-		if estimate, isEstimate := reply.Message.(*protocol.EstimateReply); isEstimate {
-			reply.Message = &protocol.Accepted{EstimatedWait: estimate.EstimatedWait}
-		}
-		s.send(reply)
-	}).Handle(protocol.Frame{CallID: f.CallID, Message: &protocol.GetEstimate{}})
+	s.send(protocol.Frame{CallID: f.CallID, Message: &protocol.Accepted{}})
 	return f.drop()
 }
 

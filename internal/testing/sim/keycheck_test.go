@@ -9,7 +9,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// Relays of release 17dd522 send CheckKeys. Both calls need no quorum, so that relays serve stale lookups in an outage.
+// The call needs no quorum, so that relays serve stale lookups in an outage.
 func TestReplicaChecksKeysForRelaysWithoutAQuorum(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	relay, revoked, token := enrollHostileHosts(t, workload, 1)[0], cluster.GenerateKey(), cluster.GenerateKey()
@@ -25,14 +25,11 @@ func TestReplicaChecksKeysForRelaysWithoutAQuorum(t *testing.T) {
 		cluster.Replicas[0].Node.NewSession(key, func(frame protocol.Frame) { reply = frame.Message }).Handle(protocol.Frame{Message: call})
 		return reply
 	}
-	check := protocol.CheckKeys{Keys: keys}
-	if reply, _ := sendCall(keys[0], &check).(*protocol.KeysReply); reply == nil || !slices.Equal(reply.Denied, keys[1:]) {
-		t.Errorf("reply is %v, expected the denial of %v", reply, keys[1:])
-	}
+	check := protocol.GetKeyAccounts{CheckKeys: protocol.CheckKeys{Keys: keys}}
 	if refused, _ := sendCall(keys[1], &check).(*protocol.Refused); refused == nil || refused.Code != schema.Unauthorized {
 		t.Errorf("the refusal of a revoked relay is %v, expected Unauthorized", refused)
 	}
-	reply, _ := sendCall(keys[0], &protocol.GetKeyAccounts{CheckKeys: check}).(*protocol.KeyAccountsReply)
+	reply, _ := sendCall(keys[0], &check).(*protocol.KeyAccountsReply)
 	age := cluster.Replicas[0].Node.CommittedView().Seal().Age
 	if reply == nil || reply.Age < age || reply.Accounts[0] == (schema.Hash{}) || !slices.Equal(reply.Accounts[1:], make([]schema.Hash, 2)) {
 		t.Errorf("reply is %v, expected an account for the first key only, and an age of at least %v", reply, age)

@@ -1,4 +1,4 @@
-# Partly open: one host keeps a new root pending
+# One host keeps a new root pending
 
 Found by an independent tester of the known bugs (K19).
 
@@ -14,9 +14,9 @@ Such a program cannot learn a new root, so the rotation waits until its certific
 
 Those programs cannot read a genesis of state version 2 or later. From state version 3 on, such a cluster therefore does not wait.
 
-A cluster whose genesis has version 1 still does. A bound on the total was the proposed fix, but the activation ends the certificates of every real program of
+A cluster whose genesis has version 1 waited until state version 4, which [refuses those programs](../../refusing-earlier-programs.md). A bound on the total was the proposed fix, but the activation ends the certificates of every real program of
 ef92d7e, and the state cannot tell those from a host that pretends. Remembering that a host has sent the later format does not help: a hostile one never
-sends it, and an honest one may run both programs. So there the admins decide: `root list` names the hosts, and `root activate` ends the wait.
+sends it, and an honest one may run both programs. So under version 3 the admins decide: `root list` names the hosts, and `root activate` ends the wait.
 
 ## Cost
 
@@ -25,4 +25,4 @@ None.
 ## Tests
 
 `state.HostDoesNotPostponeTheActivationUnderALaterGenesis`. `OutdatedProgramPostponesTheActivation` now starts from a genesis of version 1.
-Expected failure: `test/knownbugs/known-k19-host-postpones-root.py`.
+`HostDoesNotPostponeTheActivationUnderVersion4` raises such a cluster to version 4.
