@@ -32,7 +32,7 @@ var operations = wire.NewUnion(map[uint8]Operation{
 
 	32: &SetOperator{}, 33: &SetAdmins{}, 34: &SetParameters{}, 35: &ChangeMembership{},
 	36: &SetMemberAddress{}, 37: &RefreshShares{}, 38: &RequireRotation{},
-	39: &RotateRoot{}, 40: &ActivateRoot{}, 41: &RetireRoot{}, 42: &SetExtraRoot{}, 43: &SetDistributionPoint{},
+	39: &RotateRoot{}, 40: &ActivateRoot{}, 41: &RetireRoot{}, 42: &SetExtraRoot{}, 43: &SetDistributionPoint{}, 44: &ReplaceRoot{},
 
 	48: &RenewTransport{}, 49: &RotateSigningKey{}, 50: &KeyCeremony{}, 51: &PublishAuthority{}, 52: &RequestResharing{}, 53: &RecordLoss{},
 	54: &RestoreSharing{}, 55: &ReportLostLifetime{}, 56: &MarkHostsDown{}, 57: &ReportLostMemberID{}, 58: &ReportLostRetirement{},

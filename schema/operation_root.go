@@ -32,6 +32,13 @@ type RetireRoot struct {
 // Wire implements the canonical encoding.
 func (o *RetireRoot) Wire(c *Codec) { o.Root.Wire(c) }
 
+// ReplaceRoot retires every root at once, and so ends every certificate and empties the CRL. The next root has the newest
+// unretired key under a new name. It needs state version 4.
+type ReplaceRoot struct{ controlPriority }
+
+// Wire implements the canonical encoding.
+func (*ReplaceRoot) Wire(*Codec) {}
+
 // SetExtraRoot adds or replaces the extra root with a name. Without a certificate it removes it.
 type SetExtraRoot struct {
 	controlPriority

@@ -25,7 +25,7 @@ const publicationPollInterval = 50 * time.Millisecond
 
 func newRootsCommand() *cobra.Command {
 	return newCommandGroup("root", "List and rotate the roots, and trust those of another CA",
-		newRootListCommand(), newRootRotateCommand(), newRootActivateCommand(), newRootRetireCommand(),
+		newRootListCommand(), newRootRotateCommand(), newRootActivateCommand(), newRootRetireCommand(), newRootReplaceCommand(),
 		newRootAddCommand(), newRootRemoveCommand(), newDistributionPointCommand())
 }
 
@@ -33,7 +33,7 @@ func newRootRotateCommand() *cobra.Command {
 	operation := new(schema.RotateRoot)
 	command := newChangeCommand(&cobra.Command{
 		Use:   "rotate",
-		Short: "Replace the root with one that has a new threshold key",
+		Short: "Change to a root with a new threshold key, without an interruption",
 		Long: "Every member takes part in generating the key. The new root enters every bundle, and issues once every\n" +
 			"valid certificate was delivered with it. The old root retires after its last certificate. Each of\n" +
 			"those two steps takes one certificate lifetime; `septet root list` shows the progress.",
@@ -69,6 +69,18 @@ func newRootRetireCommand() *cobra.Command {
 		id, err := parseRootID(arguments[0])
 		return &schema.RetireRoot{Root: id}, err
 	})
+}
+
+func newRootReplaceCommand() *cobra.Command {
+	return newChangeCommand(&cobra.Command{
+		Use:   "replace",
+		Short: "Distrust every certificate at once, and empty the CRL",
+		Long: "Retires every root, and issues from one that has the newest unretired key under a new name. Every instance\n" +
+			"renews, and handshakes fail until it has. Each trust store that no agent updates needs the new root. The key\n" +
+			"stays the same, so after a leak of key shares use `septet root rotate`.",
+		Example: "  septet root replace\n  septet root replace --out replace.pem",
+		Args:    cobra.NoArgs,
+	}, adminRole, func([]string) (schema.Operation, error) { return new(schema.ReplaceRoot), nil })
 }
 
 func parseRootID(text string) (schema.RootID, error) {
@@ -223,6 +235,8 @@ func describeRootOperation(operation schema.Operation) (string, bool) {
 		return fmt.Sprintf("activate root %d at once", o.Root), true
 	case *schema.RetireRoot:
 		return fmt.Sprintf("retire root %d at once", o.Root), true
+	case *schema.ReplaceRoot:
+		return "retire every root at once, which ends every certificate, and issue from a new one", true
 	case *schema.SetExtraRoot:
 		if len(o.Certificate) == 0 {
 			return fmt.Sprintf("remove extra root %q", o.Name), true

@@ -49,7 +49,7 @@ func (t *transaction) planAdminRequest(request *VerifiedRequest) (effect, *schem
 			t.editCluster().RefreshSequence = request.Sequence
 			t.startCeremony()
 		}, checkSequence(request, t.cluster.RefreshSequence, "the", "share refresh")
-	case *schema.RotateRoot, *schema.ActivateRoot, *schema.RetireRoot, *schema.SetExtraRoot, *schema.SetDistributionPoint:
+	case *schema.RotateRoot, *schema.ActivateRoot, *schema.RetireRoot, *schema.ReplaceRoot, *schema.SetExtraRoot, *schema.SetDistributionPoint:
 		return t.planRootRequest(request)
 	case *schema.RequireRotation:
 		return t.planRequireRotation(request, o)
@@ -90,15 +90,15 @@ func (t *transaction) planSetAdmins(request *VerifiedRequest, o *schema.SetAdmin
 		}
 	}
 	return func() {
-		for _, key := range current {
-			t.storePrincipal(key, roleRetired, "")
-		}
-		t.storeAdmins(o.Admins)
+		t.replaceAdmins(o.Admins)
 		t.editCluster().AdminsSequence = t.computeLastSequence(request)
 	}, refusal
 }
 
-func (t *transaction) storeAdmins(admins schema.Admins) {
+func (t *transaction) replaceAdmins(admins schema.Admins) {
+	for _, key := range t.cluster.Admins.Keys {
+		t.storePrincipal(key, roleRetired, "")
+	}
 	t.editCluster().Admins = admins
 	for _, key := range admins.Keys {
 		t.storePrincipal(key, roleAdmin, "")
@@ -107,15 +107,19 @@ func (t *transaction) storeAdmins(admins schema.Admins) {
 
 func (t *transaction) planSetParameters(request *VerifiedRequest, o *schema.SetParameters) (effect, *schema.Refusal) {
 	return func() {
-			cluster := t.editCluster()
-			next := GetRules(o.Parameters.StateVersion)
-			t.migrateState(cluster.getRules(), next)
-			if next.RotatesRoots && o.Parameters.CertificateLifetime < cluster.Parameters.CertificateLifetime {
-				t.editRoots().LongerLifetimeEnd = t.computeLastCertificateEnd()
-			}
-			cluster.Parameters, cluster.ParametersSequence = o.Parameters, t.computeLastSequence(request)
+			t.setParameters(o.Parameters)
+			t.cluster.ParametersSequence = t.computeLastSequence(request)
 		}, cmp.Or(checkSequence(request, t.cluster.ParametersSequence, "the", "parameters"), t.checkStateVersion(o.Parameters.StateVersion),
 			t.checkRetention(o.Parameters.Retention))
+}
+
+func (t *transaction) setParameters(parameters schema.Parameters) {
+	cluster, next := t.editCluster(), GetRules(parameters.StateVersion)
+	t.migrateState(cluster.getRules(), next)
+	if next.RotatesRoots && parameters.CertificateLifetime < cluster.Parameters.CertificateLifetime {
+		t.editRoots().LongerLifetimeEnd = t.computeLastCertificateEnd()
+	}
+	cluster.Parameters = parameters
 }
 
 // checkRetention keeps the entry of every valid certificate. The current retention covers their lifetimes, and

@@ -204,7 +204,7 @@ func (t *transaction) advanceCeremony() {
 	if sharing := t.ceremony.Pending.Complete(); sharing != nil {
 		t.ceremony = &ceremony{Active: sharing, ActivationAge: t.seal.Age, LastID: t.ceremony.LastID}
 		t.activatePendingChange()
-		t.appendRootIfDue()
+		t.recordGeneratedRoot()
 	}
 }
 

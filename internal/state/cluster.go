@@ -22,9 +22,10 @@ type cluster struct {
 	Pending  membershipChange
 	// LastMemberID is the highest ID ever assigned.
 	LastMemberID schema.MemberID
-	// Root is the newest root's entry. It is nil until the first sharing activates.
+	// Root is the newest root's entry. It is nil until the first sharing activates. After a recovery or a
+	// replacement it may have only the root's ID and key, and the index 0.
 	Root *LoggedRoot
-	// RevocationList is the first of the latest Publication. It is nil until the authority is published.
+	// RevocationList is the first of the latest Publication. It is nil whenever the View has none.
 	RevocationList *LoggedRevocationList
 
 	AdminsSequence, ParametersSequence, MembershipSequence, RefreshSequence uint64
@@ -50,10 +51,18 @@ func (s *cluster) Wire(c *wire.Codec) {
 		for i := range s.Replicas {
 			wire.Uint64(c, &s.Replicas[i].RotationSequence)
 			wire.Uint8(c, &s.Replicas[i].RotationPhase)
-			s.Replicas[i].LostMemberID.Wire(c)
-			wire.Uint8(c, (*uint8)(&s.Replicas[i].RetirementVote))
+			if s.getRules().TalliesLosses {
+				s.Replicas[i].LostMemberID.Wire(c)
+				wire.Uint8(c, (*uint8)(&s.Replicas[i].RetirementVote))
+			}
 		}
-		s.Loss.Wire(c)
+	}
+	if s.getRules().TalliesLosses {
+		s.Loss.wireWithTally(c)
+	}
+	if s.getRules().RecoversByLink {
+		wire.Int64(c, &s.Loss.KeptSize)
+		wire.Int64(c, &s.Loss.LostSize)
 	}
 	s.Pending.Wire(c)
 	s.LastMemberID.Wire(c)
@@ -124,9 +133,9 @@ type replica struct {
 	RotationSequence uint64
 	// RotationPhase is the member's phase before the last change of the members, or 0. It is coded like RotationSequence.
 	RotationPhase uint8
-	// LostMemberID is the vote of the member's latest ReportLostMemberID, or 0. It is coded like RotationSequence.
+	// LostMemberID is the vote of the member's latest ReportLostMemberID, or 0. Only state version 3 codes it.
 	LostMemberID schema.MemberID
-	// RetirementVote is that of the member's ReportLostRetirement in the current root rotation. It is coded like RotationSequence.
+	// RetirementVote is that of the member's ReportLostRetirement in the current root rotation. Only state version 3 codes it.
 	RetirementVote retirementVote
 }
 

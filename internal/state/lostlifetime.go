@@ -63,15 +63,3 @@ func (t *transaction) planReportLostLifetime(request *VerifiedRequest, o *schema
 		}
 	}, t.cluster.Loss.checkLifetimeVote(vote, t.seal.Time)
 }
-
-// extendRevocation keeps the serial number of certificate in the CRL until it expires, if it is there.
-func (t *transaction) extendRevocation(certificate issuedCertificate) (isRevoked bool) {
-	key := kindRevocation.orderedKey(certificate.Index)
-	value, found := t.records.Get(key)
-	if found {
-		record := decodeRecord[revocation](value)
-		record.NotAfter, record.EndAge = max(record.NotAfter, certificate.NotAfter), max(record.EndAge, certificate.EndAge)
-		t.storeRecord(key, record)
-	}
-	return found
-}

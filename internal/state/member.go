@@ -40,7 +40,7 @@ func (t *transaction) planRenewTransport(request *VerifiedRequest, o *schema.Ren
 		return nil, schema.Refuse(schema.Unavailable, "the root certificate is not yet published")
 	}
 	updated := t.cluster.Replicas[position]
-	if refusal := checkSequence(request, updated.RenewalSequence, "the certificate of member", o.Member); refusal != nil {
+	if refusal := cmp.Or(checkSequence(request, updated.RenewalSequence, "the certificate of member", o.Member), t.cluster.getRoots().checkNotReplacing()); refusal != nil {
 		return nil, refusal
 	}
 	if wait := updated.Renewals.takeToken(t.seal.Age, t.cluster.Parameters.HeartbeatInterval(), renewalBurst); wait > 0 {

@@ -15,7 +15,7 @@ func (t *transaction) applyGenesis() {
 	t.appendEntry(genesis)
 	cluster := t.editCluster()
 	cluster.Parameters = genesis.Parameters
-	t.storeAdmins(genesis.Admins)
+	t.replaceAdmins(genesis.Admins)
 	for _, member := range genesis.Members {
 		t.addMember(member)
 		cluster.LastMemberID = member.ID
@@ -30,6 +30,12 @@ func (t *transaction) addMember(member schema.Member) {
 	cluster.Replicas = append(cluster.Replicas, replica{MaxStateVersion: cluster.Parameters.StateVersion, KeyAge: t.seal.Age})
 	t.storePrincipal(member.SigningKey, roleMember, member.Name)
 	t.storeEndpoint(makeReplicaEndpoint(&member))
+}
+
+// retireMember retires the key and removes the endpoint of member.
+func (t *transaction) retireMember(member *schema.Member) {
+	t.storePrincipal(member.SigningKey, roleRetired, member.Name)
+	t.names.Delete(nametrie.Key(makeReplicaEndpoint(member).InstanceName))
 }
 
 func makeReplicaEndpoint(member *schema.Member) *schema.Endpoint {
@@ -49,9 +55,7 @@ func (t *transaction) activatePendingChange() {
 	}
 	for _, id := range change.Remove {
 		position := cluster.findMember(id)
-		member := &membership.Members[position]
-		t.storePrincipal(member.SigningKey, roleRetired, member.Name)
-		t.names.Delete(nametrie.Key(makeReplicaEndpoint(member).InstanceName))
+		t.retireMember(&membership.Members[position])
 		membership.Members = slices.Delete(membership.Members, position, position+1)
 		cluster.Replicas = slices.Delete(cluster.Replicas, position, position+1)
 	}

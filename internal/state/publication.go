@@ -25,7 +25,8 @@ type PublishedList struct {
 	TBS []byte
 }
 
-// Publication returns the latest Publication, or nil until the authority is published.
+// Publication returns the latest Publication, or nil until the authority is published. It is also nil from a recovery
+// until the next batch, and during the replacement of the root.
 func (v *View) Publication() *Publication { return v.publication }
 
 // derivePublication returns the Publication whose first CRL has index and the validity of issuance.

@@ -151,16 +151,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planKeyCeremony(request, o)
 	case *schema.RequestResharing:
 		return t.planRequestResharing(request, o)
-	case *schema.RestoreSharing:
-		return t.planRestoreSharing(request, o)
-	case *schema.ReportLostLifetime:
-		return t.planReportLostLifetime(request, o)
-	case *schema.ReportLostMemberID:
-		return t.planReportLostMemberID(request, o)
-	case *schema.ReportLostRetirement:
-		return t.planReportLostRetirement(request, o)
-	case *schema.RecordLoss:
-		return t.planRecordLoss(request, o)
+	case *schema.RecordLoss, *schema.RestoreSharing, *schema.ReportLostLifetime, *schema.ReportLostMemberID, *schema.ReportLostRetirement:
+		return t.planLegacyRequest(request)
 	case *schema.PublishAuthority:
 		return t.planPublishAuthority(request, o)
 	default:

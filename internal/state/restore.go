@@ -218,7 +218,7 @@ func (v *View) checkCluster() error {
 	if (c.Root == nil) != (v.ceremony.Active == nil) {
 		return errors.New("only one of the root entry and the active sharing exists")
 	}
-	if roots := c.getRoots(); !roots.isConsistent() || roots.Rotation != nil && (c.Root == nil || c.Membership.Authority == nil) {
+	if roots := c.getRoots(); !roots.isConsistent() || (roots.Bundle.Version == 0) != (len(roots.Bundle.Roots) == 0) || roots.Rotation != nil && (c.Root == nil || c.Membership.Authority == nil) {
 		return errors.New("the roots, their statuses and the rotation do not match")
 	}
 	pending := schema.Membership{Members: c.Pending.applyTo(c.Membership.Members)}

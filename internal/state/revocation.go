@@ -178,7 +178,7 @@ func (t *transaction) revokeCertificate(certificate issuedCertificate) {
 // publishRevocationList appends a CRL entry if one is due. Revocation records change only in a
 // batch that does so, which is why the latest CRL can be derived from any later state.
 func (t *transaction) publishRevocationList() {
-	if t.cluster.Membership.Authority == nil || !t.isRevocationListDue() {
+	if t.cluster.Membership.Authority == nil || t.cluster.getRoots().isReplacing() || !t.isRevocationListDue() {
 		return
 	}
 	var expired []trie.Key
@@ -230,4 +230,16 @@ func listRevocations(records recordStore) []pki.Revocation {
 		revocations = append(revocations, pki.Revocation{Index: record.Index, Time: record.Time})
 	}
 	return revocations
+}
+
+// extendRevocation keeps the serial number of certificate in the CRL until it expires, if it is there.
+func (t *transaction) extendRevocation(certificate issuedCertificate) (isRevoked bool) {
+	key := kindRevocation.orderedKey(certificate.Index)
+	value, found := t.records.Get(key)
+	if found {
+		record := decodeRecord[revocation](value)
+		record.NotAfter, record.EndAge = max(record.NotAfter, certificate.NotAfter), max(record.EndAge, certificate.EndAge)
+		t.storeRecord(key, record)
+	}
+	return found
 }

@@ -54,24 +54,34 @@ func (t *transaction) planRotateRoot(o *schema.RotateRoot) (effect, *schema.Refu
 	}, nil
 }
 
-// appendRootIfDue logs the certificate of the newest root, once the active sharing has its key. That never
+// recordGeneratedRoot follows the activation of a sharing, which may be the first with the key of a new root.
+func (t *transaction) recordGeneratedRoot() {
+	if id := slices.Max(t.ceremony.Active.Roots); t.cluster.Root == nil || t.cluster.Root.Entry.Root < id {
+		t.editCluster().Root = &LoggedRoot{Entry: schema.RootEntry{Root: id, CAKey: t.ceremony.Active.FindRootGroup(id).PublicKey}}
+	}
+}
+
+// appendRootIfDue logs the certificate of the newest root, unless that is published or logged. A root's key never
 // changes, so it does not expire, and it starts before the genesis too in case this batch's time is far ahead.
 func (t *transaction) appendRootIfDue() {
-	id := slices.Max(t.ceremony.Active.Roots)
-	if t.cluster.Root != nil && t.cluster.Root.Entry.Root >= id {
+	if !t.cluster.awaitsPublishAuthority() || t.cluster.Root.Index != 0 {
 		return
 	}
+	root := t.editCluster().Root
 	notBefore := truncateToSecond(min(t.seal.Time, t.base.origin.genesis.Time) - toMilliseconds(24*time.Hour))
-	root := &LoggedRoot{t.getNextIndex(), schema.RootEntry{
-		Root: id, CAKey: t.ceremony.Active.FindRootGroup(id).PublicKey, Issuance: schema.Issuance{NotBefore: notBefore, NotAfter: pki.MaxTime},
-	}}
+	root.Index, root.Entry.Issuance = t.getNextIndex(), schema.Issuance{NotBefore: notBefore, NotAfter: pki.MaxTime}
 	root.Entry.TBSHash = hashTBS(t.base.origin.profile.EncodeRootTBS(root.Index, &root.Entry))
-	t.editCluster().Root = root
 	t.appendEntry(&root.Entry)
 }
 
+// awaitsPublishAuthority reports whether the members hold the key of a root that has no certificate yet.
+func (s *cluster) awaitsPublishAuthority() bool {
+	roots := s.getRoots()
+	return s.Root != nil && (s.Membership.Authority == nil || roots.isReplacing() || roots.isGenerating() && s.Root.Entry.Root == roots.LastRootID)
+}
+
 func (s *cluster) findUnpublishedRoot() *LoggedRoot {
-	if roots := s.getRoots(); s.Membership.Authority == nil || roots.isGenerating() && s.Root.Entry.Root == roots.LastRootID {
+	if s.awaitsPublishAuthority() && s.Root.Index != 0 {
 		return s.Root
 	}
 	return nil
@@ -83,7 +93,7 @@ func (t *transaction) planPublishAuthority(request *VerifiedRequest, o *schema.P
 	switch refusal = cmp.Or(refusal, checkNoApprovals(request)); {
 	case refusal != nil:
 		return nil, refusal
-	case root == nil && t.cluster.Membership.Authority != nil && !t.cluster.getRoots().isGenerating():
+	case root == nil && t.cluster.Membership.Authority != nil && !t.cluster.getRoots().isGenerating() && !t.cluster.getRoots().isReplacing():
 		return nil, schema.Refuse(schema.Superseded, "the root certificate is already published")
 	case root == nil:
 		return nil, schema.Refuse(schema.Unavailable, "the root certificate is not yet logged")
@@ -101,12 +111,17 @@ func (t *transaction) publishRoot(entry *schema.RootEntry, certificate []byte) {
 		t.editMembership().Authority = &schema.Authority{RootCertificate: certificate, LogKey: t.ceremony.Active.GetLogGroup().PublicKey}
 		return
 	}
+	isReplacement := t.cluster.getRoots().isReplacing()
 	bundle, roots := t.editBundle(), t.editRoots()
 	if len(bundle.Roots) == schema.MaxRoots {
 		oldest := slices.IndexFunc(bundle.Roots, func(root schema.Root) bool { return root.Status == schema.RootRetired })
 		bundle.Roots = slices.Delete(bundle.Roots, oldest, oldest+1)
 	}
 	bundle.Roots = append(bundle.Roots, schema.Root{ID: entry.Root, Status: schema.RootPending, Certificate: certificate})
+	if isReplacement {
+		t.finishReplacement(bundle.FindRoot(entry.Root))
+		return
+	}
 	roots.Issuers = append(roots.Issuers, schema.Issuer{Root: entry.Root, Key: entry.CAKey})
 	roots.Rotation.Deadline = max(t.computeLastCertificateEnd(), t.seal.Age+roots.Rotation.Delay)
 }
@@ -178,7 +193,7 @@ func (t *transaction) retireRoot(id schema.RootID) {
 	t.startCeremony()
 }
 
-// isConsistent reports whether the roots are in a state that a rotation can reach.
+// isConsistent reports whether the roots are in a state that a rotation or a replacement can reach.
 func (s *rootSet) isConsistent() bool {
 	var ids []schema.RootID
 	var statuses []schema.RootStatus
@@ -190,8 +205,16 @@ func (s *rootSet) isConsistent() bool {
 			ids, statuses = append(ids, root.ID), append(statuses, root.Status)
 		}
 	}
-	if s.Bundle.Version == 0 {
+	switch {
+	case s.Alias.Key >= s.Alias.Root && s.Alias != keyAlias{} || s.Alias.Root > s.LastRootID:
+		return false
+	case len(s.Bundle.Roots) == 0:
 		ids, statuses = append(ids, 0), append(statuses, schema.RootActive)
+	case len(ids) == 0:
+		return len(s.Issuers) == 1 && s.Issuers[0].Root == s.LastRootID && s.isReplacing() && s.Alias.Root == s.LastRootID && s.Rotation == nil
+	}
+	if len(ids) > 1 && ids[1] == s.Alias.Root {
+		return false
 	}
 	if !slices.EqualFunc(ids, s.Issuers, func(id schema.RootID, issuer schema.Issuer) bool { return id == issuer.Root }) {
 		return false

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"encoding/asn1"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 type rootSet struct {
 	// Bundle has no roots until its first change.
 	Bundle schema.Bundle
-	// Issuers has one element for each root of Bundle that is not retired.
+	// Issuers has one element for each root of Bundle that is not retired, or that of the replacement if all are.
 	Issuers    []schema.Issuer
 	LastRootID schema.RootID
 	// Rotation is nil unless LastRootID is replacing another root.
@@ -22,6 +23,8 @@ type rootSet struct {
 	// LongerLifetimeEnd is the log age by which the certificates from before a reduction of the lifetime have expired.
 	LongerLifetimeEnd time.Duration
 	Sequence          uint64
+	// Alias is zero until a root is replaced.
+	Alias keyAlias
 }
 
 func (s *rootSet) Wire(c *wire.Codec) {
@@ -32,6 +35,10 @@ func (s *rootSet) Wire(c *wire.Codec) {
 	c.String(&s.DistributionPoint, schema.MaxURLLength)
 	schema.WireDuration(c, &s.LongerLifetimeEnd)
 	wire.Uint64(c, &s.Sequence)
+	wire.Extension(c, &s.Alias, func(c *wire.Codec, alias *keyAlias) {
+		alias.Root.Wire(c)
+		alias.Key.Wire(c)
+	})
 }
 
 // initialRoots stands for a cluster record without a rootSet. It is never modified.
@@ -49,12 +56,16 @@ func (t *transaction) editRoots() *rootSet {
 
 // editBundle returns the next version of the bundle, which the batch publishes with new CRLs.
 func (t *transaction) editBundle() *schema.Bundle {
-	bundle := &t.editRoots().Bundle
-	if bundle.Version == 0 {
-		bundle.Roots = []schema.Root{{Status: schema.RootActive, Certificate: t.cluster.Membership.Authority.RootCertificate}}
+	roots := t.editRoots()
+	roots.initializeBundle(t.cluster.Membership.Authority)
+	roots.Bundle.Version, t.revocationsChanged = t.getNextIndex(), true
+	return &roots.Bundle
+}
+
+func (s *rootSet) initializeBundle(authority *schema.Authority) {
+	if len(s.Bundle.Roots) == 0 {
+		s.Bundle.Roots = []schema.Root{{Status: schema.RootActive, Certificate: authority.RootCertificate}}
 	}
-	bundle.Version, t.revocationsChanged = t.getNextIndex(), true
-	return bundle
 }
 
 // getStatus returns 0 for a root that is not in the bundle.
@@ -72,10 +83,10 @@ func (s *rootSet) getActiveIssuer() schema.Issuer {
 	return s.Issuers[0]
 }
 
-// listKeyedRoots returns the roots whose keys the next ceremony shares.
+// listKeyedRoots returns the IDs of the root keys that the next ceremony shares.
 func (s *rootSet) listKeyedRoots() (ids []schema.RootID) {
 	for _, issuer := range s.Issuers {
-		ids = append(ids, issuer.Root)
+		ids = append(ids, s.getKeyID(issuer.Root))
 	}
 	if s.isGenerating() {
 		ids = append(ids, s.LastRootID)
@@ -90,7 +101,12 @@ func (t *transaction) planRootRequest(request *VerifiedRequest) (apply effect, r
 	if t.cluster.Membership.Authority == nil {
 		return nil, schema.Refuse(schema.Unavailable, "the root certificate is not yet published")
 	}
+	if refusal := t.cluster.getRoots().checkNotReplacing(); refusal != nil {
+		return nil, refusal
+	}
 	switch o := request.Operation.(type) {
+	case *schema.ReplaceRoot:
+		apply, refusal = t.planReplaceRoot()
 	case *schema.RotateRoot:
 		apply, refusal = t.planRotateRoot(o)
 	case *schema.ActivateRoot:
@@ -136,7 +152,7 @@ func (t *transaction) checkTerms(o *schema.Issue, host *host) *schema.Refusal {
 	case !o.AcceptsTerms && root != 0:
 		return schema.Refuse(schema.Conflict, "this program cannot verify a certificate of root %d: upgrade it on host %s", root, host.Name)
 	default:
-		return nil
+		return t.cluster.getRoots().checkNotReplacing()
 	}
 }
 
@@ -156,6 +172,9 @@ func (v *View) DistributionPoint() string { return v.cluster.getRoots().Distribu
 
 // ListBundledRoots returns the DER certificates of the roots that are not retired, or nil while the Authority has the only one.
 func (v *View) ListBundledRoots() (certificates [][]byte) {
+	if v.cluster.getRoots().isReplacing() {
+		return [][]byte{}
+	}
 	for _, root := range v.cluster.getRoots().Bundle.Roots {
 		if root.Status != schema.RootRetired {
 			certificates = append(certificates, root.Certificate)
@@ -166,5 +185,37 @@ func (v *View) ListBundledRoots() (certificates [][]byte) {
 
 // IsRootTrusted reports whether the root with id is published and not retired.
 func (v *View) IsRootTrusted(id schema.RootID) bool {
-	return slices.ContainsFunc(v.cluster.getRoots().Issuers, func(issuer schema.Issuer) bool { return issuer.Root == id })
+	roots := v.cluster.getRoots()
+	return !roots.isReplacing() && slices.ContainsFunc(roots.Issuers, func(issuer schema.Issuer) bool { return issuer.Root == id })
+}
+
+// listRootSerials returns the serial numbers of the published roots that are not retired.
+func (s *cluster) listRootSerials() []int64 {
+	if roots := s.getRoots(); len(roots.Bundle.Roots) > 0 {
+		return roots.listBundledSerials()
+	}
+	return appendSerial(nil, s.Membership.Authority.RootCertificate)
+}
+
+func (s *rootSet) listBundledSerials() (serials []int64) {
+	for _, root := range s.Bundle.Roots {
+		if root.Status != schema.RootRetired {
+			serials = appendSerial(serials, root.Certificate)
+		}
+	}
+	return serials
+}
+
+// appendSerial takes a certificate that the state has encoded, so every Go version parses it.
+func appendSerial(serials []int64, der []byte) []int64 {
+	var certificate struct {
+		TBS struct {
+			Version      int `asn1:"explicit,tag:0"`
+			SerialNumber int64
+		}
+	}
+	if _, err := asn1.Unmarshal(der, &certificate); err != nil {
+		return serials
+	}
+	return append(serials, certificate.TBS.SerialNumber)
 }

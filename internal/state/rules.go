@@ -78,12 +78,16 @@ type Rules struct {
 	// A batch examines a bounded number of one member's requests whose refusal needs curve operations.
 	BoundsExpensiveRefusals bool `since:"3"`
 	// After an admin recovery, the members log the loss and vote on what the dropped branch had changed.
-	TalliesLosses bool `since:"3"`
+	TalliesLosses bool `since:"3" until:"4"`
 
 	// A host that does not accept terms cannot postpone a new root, whatever the genesis. Its program would be refused.
 	RefusesOutdatedPrograms bool `since:"4"`
 
 	// State version 4: recovery and roots.
+	// The cluster record has the range of the latest loss, which a recovery entry sets.
+	RecoversByLink bool `since:"4"`
+	// The admins may retire every root at once.
+	ReplacesRoots bool `since:"4"`
 
 	// State version 4: hosts and endpoints.
 }
@@ -112,6 +116,9 @@ func (t *transaction) migrateState(previous, next *Rules) {
 	}
 	if next.TalliesLosses && !previous.TalliesLosses {
 		cluster.Loss.UpgradeIndex = t.getNextIndex()
+	}
+	if previous.TalliesLosses && !next.TalliesLosses {
+		cluster.clearLossTallies()
 	}
 }
 

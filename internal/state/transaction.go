@@ -81,6 +81,7 @@ func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, r
 	t.advanceLoss()
 	t.expireRecords()
 	t.advanceCeremony()
+	t.appendRootIfDue()
 	t.advanceRootRotation()
 	if !t.cluster.Loss.IsOpen || t.revocationsChanged { // a scheduled CRL waits for an unused number
 		t.publishRevocationList()

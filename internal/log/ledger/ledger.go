@@ -6,7 +6,7 @@
 //
 // Invariants: a batch is durable when the method that returns it does; the state is always the
 // replay of a prefix of the log; and Open costs the size of the state plus the entries since the
-// last snapshot. Execute, Replay and Install must not overlap, and neither must SaveSnapshot,
+// last snapshot. Execute, ExecuteRecovery, Replay and Install must not overlap, and neither must SaveSnapshot,
 // Prune, AbandonBundles, ScrubSnapshot and ListSnapshotNeeds; all else is safe alongside them.
 package ledger
 
@@ -37,8 +37,8 @@ var ErrUnproven = errors.New("data does not match the committed head")
 // A Ledger is an open data directory.
 type Ledger struct {
 	Log *logstore.Store
-	// OnDurable, unless nil, takes the size of the log and the time of its last seal after each append and Install, which fail with its error.
-	OnDurable func(size int64, sealTime schema.Timestamp) error
+	// OnDurable, unless nil, takes the log's tree and its state after each append and Install, which fail with its error.
+	OnDurable func(tree schema.Tree, view *state.View) error
 
 	directory, snapshots disk.FS
 	logger               *slog.Logger
@@ -237,7 +237,7 @@ func (l *Ledger) reportDurable(view *state.View) error {
 	if l.OnDurable == nil {
 		return nil
 	}
-	return l.OnDurable(l.Log.Size(), view.Seal().Time)
+	return l.OnDurable(fromTlog(l.Log.Tree()), view)
 }
 
 // addTrees fills in each batch's tree and seal proof from the log.

@@ -176,7 +176,7 @@ func (l *Ledger) SaveChain(chain *verify.Chain) error {
 }
 
 func (l *Ledger) reportLoadError(file string, err error) {
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, verify.ErrUnknownEpoch) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, verify.ErrUnknownEpoch) && !errors.Is(err, verify.ErrDropped) {
 		l.ReportDamage(file, err)
 	}
 }
@@ -224,13 +224,17 @@ func (l *Ledger) SaveHeads(heads *Heads) error {
 	return disk.WriteFile(l.directory, headsName, wire.Marshal(heads), 0o600)
 }
 
-func (l *Ledger) loadHeads(stored *Stored) error {
+func (l *Ledger) readHeads() (heads Heads, err error) {
 	data, err := l.directory.ReadFile(headsName)
-	if err != nil {
-		return err
+	if err == nil {
+		err = wire.Unmarshal(data, &heads)
 	}
-	var heads Heads
-	if err := wire.Unmarshal(data, &heads); err != nil {
+	return heads, err
+}
+
+func (l *Ledger) loadHeads(stored *Stored) error {
+	heads, err := l.readHeads()
+	if err != nil {
 		return err
 	}
 	for _, head := range []*schema.Head{heads.Committed, heads.Published} {

@@ -46,7 +46,7 @@ func (l *Ledger) SavePublication(publication *SignedPublication) error {
 	return disk.WriteFile(l.directory, publicationName, append(data, checksum[:]...), 0o600)
 }
 
-// loadPublication sets stored.Publication, unless an admin recovery or a loss of data has removed its head from the log.
+// loadPublication sets stored.Publication, unless it precedes an admin recovery, or a loss of data has removed its head from the log.
 func (l *Ledger) loadPublication(stored *Stored) error {
 	file, err := l.directory.Open(publicationName)
 	if err != nil {
@@ -65,7 +65,7 @@ func (l *Ledger) loadPublication(stored *Stored) error {
 	if err := wire.Unmarshal(data, publication); err != nil {
 		return err
 	}
-	if l.containsHead(stored.Chain, &publication.Head) {
+	if publication.Head.Seal.Generation == stored.Chain.Generation() && l.containsHead(stored.Chain, &publication.Head) {
 		stored.Publication = publication
 	}
 	return nil

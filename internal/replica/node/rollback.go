@@ -9,6 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wal"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -110,8 +111,8 @@ func (n *Node) raisePeakLogSize(markedSize, size int64) error {
 // trackSizes advances the marks now and after each append, and returns the first failed write of the WAL, the log
 // or a mark. A learner appends no vote, so the mark of an awaited WAL stays.
 func (n *Node) trackSizes(votes *wal.Log, lastSealTime schema.Timestamp) error {
-	n.ledger.OnDurable = func(size int64, sealTime schema.Timestamp) error {
-		return n.sizeMarks.log.Advance(n.sizeMarks.buildLogMark(size, sealTime))
+	n.ledger.OnDurable = func(tree schema.Tree, view *state.View) error {
+		return n.sizeMarks.log.Advance(n.sizeMarks.buildLogMark(tree.Size, view.Seal().Time))
 	}
 	votes.OnDurable = func() error {
 		return n.sizeMarks.wal.Advance(keystore.SizeMark{Generation: votes.GetGeneration(), Size: votes.Size()})
@@ -120,7 +121,7 @@ func (n *Node) trackSizes(votes *wal.Log, lastSealTime schema.Timestamp) error {
 		return err
 	}
 	// The replica signs for what is stored, and the previous process may have ended before it wrote the marks.
-	if err := n.ledger.OnDurable(n.ledger.Log.Size(), lastSealTime); err != nil || !n.keys.MayVote() {
+	if err := n.sizeMarks.log.Advance(n.sizeMarks.buildLogMark(n.ledger.Log.Size(), lastSealTime)); err != nil || !n.keys.MayVote() {
 		return err
 	}
 	return votes.OnDurable()

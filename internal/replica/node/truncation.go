@@ -94,7 +94,7 @@ func (n *Node) applyTruncation(stored *ledger.Stored) (*ledger.Stored, error) {
 	n.logger.Warn("truncating the log by admin recovery", "size", n.ledger.Log.Size(), "new_size", record.Tree.Size)
 	err = n.resetLogSizeMark(0) // the truncation may empty the log
 	if err == nil {
-		err = n.ledger.Truncate(record.Terms.Head, selectKeptChain(&record.Recovery, stored.Chain))
+		err = n.ledger.Truncate(record.Terms.Head.Size, selectKeptChain(&record.Recovery, stored.Chain))
 	}
 	err = errors.Join(err, n.ledger.Close())
 	if err == nil && skipsEpochs(&record.Recovery, stored.Chain) {

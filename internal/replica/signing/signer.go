@@ -171,25 +171,25 @@ func (s *Signer) loadMessage(origin string, target issuer.Target) (content issue
 
 // deriveTBS returns what a root's key signs for the log entry at index. It runs off the loop.
 func (s *Signer) deriveTBS(index int64, encoded []byte) (tbs issuer.Content, err error) {
+	view := s.Executor.GetView()
 	if cached, found := s.tbsCache.findCertificate(index, encoded); found {
-		return issuer.Content{Bytes: cached.TBS, Key: issuer.KeyID(cached.Root), IsControl: cached.IsControl}, nil
+		return issuer.Content{Bytes: cached.TBS, Key: issuer.KeyID(view.GetKeyID(cached.Root)), IsControl: cached.IsControl}, nil
 	}
 	parsed, err := schema.ParseEntry(encoded)
 	if err != nil {
 		return tbs, err
 	}
-	view := s.Executor.GetView()
 	var logged schema.Issuance
 	switch entry := parsed.(type) {
 	case *schema.CertificateEntry:
 		logged, tbs.IsControl = entry.Issuance, entry.Request.Operation.Priority() == schema.PriorityControl
-		tbs.Key = issuer.KeyID(entry.Terms.Issuer.Root)
+		tbs.Key = issuer.KeyID(view.GetKeyID(entry.Terms.Issuer.Root))
 		tbs.Bytes, err = view.Profile().EncodeCertificateTBS(index, entry)
 	case *schema.RootEntry:
-		logged, tbs.Key, tbs.IsControl = entry.Issuance, issuer.KeyID(entry.Root), true
+		logged, tbs.Key, tbs.IsControl = entry.Issuance, issuer.KeyID(view.GetKeyID(entry.Root)), true
 		tbs.Bytes, err = view.Profile().EncodeRootTBS(index, entry)
 	case *schema.RevocationListEntry:
-		logged, tbs.Key, tbs.Bytes = entry.Issuance, issuer.KeyID(entry.Issuer.Root), s.history.findTBS(entry.TBSHash)
+		logged, tbs.Key, tbs.Bytes = entry.Issuance, issuer.KeyID(view.GetKeyID(entry.Issuer.Root)), s.history.findTBS(entry.TBSHash)
 		if tbs.Bytes == nil {
 			err = errRevocationListReplaced
 		}

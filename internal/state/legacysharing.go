@@ -84,8 +84,6 @@ func (t *transaction) planRestoreSharing(request *VerifiedRequest, o *schema.Res
 	}
 	member, votes, sharing := &t.cluster.Membership.Members[position], t.ceremony.listSharingVotes(), new(dkg.Sharing)
 	switch {
-	case !t.rules.TalliesLosses:
-		return nil, schema.Refuse(schema.Conflict, "restoring a sharing needs state version 3")
 	case t.ceremony.hasSharingVote(member.ID):
 		return nil, schema.Refuse(schema.Superseded, "member %s has already voted to restore a sharing", member.Name)
 	case wire.Unmarshal(o.Sharing, sharing) != nil || !isRefreshOf(sharing, t.ceremony.Active, t.cluster.getRoots().listKeyedRoots()):

@@ -34,27 +34,10 @@ func (m *Machine) ExecuteLostEpochs(entry *schema.LostEpochsEntry) *Result {
 	return m.commit(m.runTransaction(func(t *transaction) { t.runLostEpochs(entry) }))
 }
 
-// replayBatch executes a logged batch, whose last entry is seal, up to that seal.
-func (t *transaction) replayBatch(batch *SealedBatch, seal *schema.Seal) {
-	if entry, isLostEpochs := batch.entries[0].(*schema.LostEpochsEntry); isLostEpochs && t.base.AcceptsLostEpochs(entry) {
-		t.runLostEpochs(entry)
-	} else {
-		t.runSlot(seal.Proposer, seal.Time, batch.requests)
-	}
-}
-
 // runLostEpochs pads toward the boundary of entry. The batch that reaches its size takes its slot and membership.
 func (t *transaction) runLostEpochs(entry *schema.LostEpochsEntry) {
 	t.beginSlot(0, 0)
-	endSize := min(entry.Boundary.Size, t.base.logSize+MaxBatchEntries)
-	if endSize == entry.Boundary.Size-1 {
-		endSize-- // the last batch needs two entries
-	}
-	t.appendEntry(entry)
-	for t.getNextIndex() < endSize-1 {
-		t.appendEntry(&schema.PaddingEntry{})
-	}
-	if endSize < entry.Boundary.Size {
+	if !t.padLog(entry, entry.Boundary.Size) {
 		return
 	}
 	t.seal.Epoch, t.seal.Slot = entry.Next.Epoch-1, entry.Slot

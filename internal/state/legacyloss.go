@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"encoding/asn1"
 	"slices"
 	"time"
 
@@ -10,9 +9,9 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// Serial numbers, CRL numbers, bundle versions and sequence numbers all derive from log indexes. After a recovery
-// with a loss, the log is therefore padded to the size of the dropped branch before it takes another request, so that
-// none of them is used twice. See journal/padding-after-a-loss.md.
+// Under state version 3 a recovery was outside the log. The members then logged its loss, and voted on what the dropped
+// branch had changed. The files named legacy replay those requests, which no program submits any more.
+// See journal/padding-after-a-loss.md.
 
 // A loss revokes its last MinLostSerials indexes, and earlier ones while the CRL has at most MaxLostSerials entries.
 // That CRL has about 3.7 MB, which every consumer accepts.
@@ -21,14 +20,13 @@ const (
 	MaxLostSerials = 165_000
 )
 
-// A loss is the part of the cluster record about RecordLoss requests.
-type loss struct {
-	// Time is that of the latest recorded recovery, and LostSize that of the largest dropped branch.
-	Time     schema.Timestamp
-	LostSize int64
+// A lossTally is the part of the cluster record about RecordLoss requests. It is zero in every other state version.
+type lossTally struct {
+	// Time is that of the latest recorded recovery.
+	Time schema.Timestamp
 	// IsOpen holds until the log is padded to LostSize, and the indexes from KeptSize to EndIndex-1 are revoked.
-	IsOpen             bool
-	KeptSize, EndIndex int64
+	IsOpen   bool
+	EndIndex int64
 	// RevokesAll is set if the recovery has continued a log of state version 3. A certificate that the log has at
 	// a dropped index is then revoked too, since a lost one may have the same serial number.
 	RevokesAll bool
@@ -41,7 +39,7 @@ type loss struct {
 	LifetimeVotes []lifetimeVote
 }
 
-func (l *loss) Wire(c *wire.Codec) {
+func (l *loss) wireWithTally(c *wire.Codec) {
 	l.Time.Wire(c)
 	wire.Int64(c, &l.LostSize)
 	c.Bool(&l.IsOpen)
@@ -85,6 +83,43 @@ func (v *View) HasOpenedLoss(recovery *schema.Recovery) bool {
 // isPaddingFor reports whether a RecordLoss for recovery only requests the next batch of padding.
 func (l *loss) isPaddingFor(recovery *schema.Recovery) bool {
 	return l.IsOpen && recovery.Terms.Time == l.Time && recovery.Tree.Size >= l.KeptSize && recovery.Terms.LostSize <= l.EndIndex
+}
+
+// planLegacyRequest plans the operations that exist only in state version 3.
+func (t *transaction) planLegacyRequest(request *VerifiedRequest) (effect, *schema.Refusal) {
+	if !t.rules.TalliesLosses {
+		return nil, schema.Refuse(schema.Conflict, "operation %T exists only in state version 3, and the cluster has version %d", request.Operation, t.base.seal.StateVersion)
+	}
+	switch o := request.Operation.(type) {
+	case *schema.RecordLoss:
+		return t.planRecordLoss(request, o)
+	case *schema.RestoreSharing:
+		return t.planRestoreSharing(request, o)
+	case *schema.ReportLostLifetime:
+		return t.planReportLostLifetime(request, o)
+	case *schema.ReportLostMemberID:
+		return t.planReportLostMemberID(request, o)
+	case *schema.ReportLostRetirement:
+		return t.planReportLostRetirement(request, o)
+	default:
+		return nil, schema.Refuse(schema.Malformed, "operation %T reports no loss", o)
+	}
+}
+
+func (s *cluster) clearLossTallies() {
+	s.Loss.lossTally = lossTally{}
+	s.clearMemberIDVotes()
+	s.clearRetirementVotes()
+}
+
+// closeLegacyLoss revokes the serial numbers below maxSize of a loss whose padding a recovery has interrupted.
+func (t *transaction) closeLegacyLoss(maxSize int64) {
+	if t.cluster.Loss.IsOpen {
+		recorded := &t.editCluster().Loss
+		recorded.LostSize, recorded.EndIndex = min(recorded.LostSize, maxSize), min(recorded.EndIndex, maxSize)
+		recorded.Lifetime = t.computeLastCertificateEnd() - t.seal.Age
+		t.revokeLostSerials()
+	}
 }
 
 // checkRecovery accepts a recovery that is not yet recorded, and the recorded one while its loss is open. It needs votes
@@ -148,22 +183,6 @@ func (t *transaction) revokesLoggedCertificate(recovery *schema.Recovery) bool {
 	return false
 }
 
-// checkLoss refuses a request that may have been made for a dropped branch, and any other while a loss is open.
-func (t *transaction) checkLoss(request *VerifiedRequest) *schema.Refusal {
-	recorded := &t.cluster.Loss
-	switch _, isRecordLoss := request.Operation.(*schema.RecordLoss); {
-	case isRecordLoss || recorded.LostSize == 0:
-		return nil
-	case recorded.IsOpen:
-		return schema.Refuse(schema.Unavailable, "the log is being padded to the %d entries that it had before an admin recovery", recorded.LostSize)
-	case schema.SequenceLogSize(request.Sequence) <= recorded.LostSize:
-		return schema.Refuse(schema.Superseded, "the request was made at log size %d, and an admin recovery has since dropped the entries %d to %d",
-			schema.SequenceLogSize(request.Sequence), recorded.KeptSize, recorded.LostSize-1)
-	default:
-		return nil
-	}
-}
-
 // advanceLoss pads the log while a loss is open. The batch that reaches its size revokes the lost serial numbers.
 func (t *transaction) advanceLoss() {
 	if !t.cluster.Loss.IsOpen {
@@ -200,7 +219,10 @@ func (t *transaction) revokeLostSerials() {
 	if !recorded.RevokesAll {
 		isKept = t.findCertificatesFrom(firstIndex)
 	}
-	for _, index := range t.cluster.listRootIndexes() {
+	if t.cluster.Root != nil {
+		isKept[t.cluster.Root.Index] = true
+	}
+	for _, index := range t.cluster.getRoots().listBundledSerials() {
 		isKept[index] = true
 	}
 	// The last lost certificate was issued before the recovery, and the log's time may still precede that.
@@ -213,26 +235,6 @@ func (t *transaction) revokeLostSerials() {
 			revokedCount++
 		}
 	}
-}
-
-// listRootIndexes returns the serial numbers of the newest root and of those that are not retired.
-func (s *cluster) listRootIndexes() (indexes []int64) {
-	if s.Root != nil {
-		indexes = append(indexes, s.Root.Index)
-	}
-	for _, root := range s.getRoots().Bundle.Roots {
-		var certificate struct {
-			TBS struct {
-				Version      int `asn1:"explicit,tag:0"`
-				SerialNumber int64
-			}
-		}
-		// The state has encoded the certificate, so every Go version parses it.
-		if _, err := asn1.Unmarshal(root.Certificate, &certificate); err == nil && root.Status != schema.RootRetired {
-			indexes = append(indexes, certificate.TBS.SerialNumber)
-		}
-	}
-	return indexes
 }
 
 // findCertificatesFrom returns the indexes of the members' certificates and, from firstIndex on, of the instances' that may
