@@ -102,6 +102,14 @@ linters:
             - github.com/lomafreight/septet/internal/names
             - github.com/lomafreight/septet/schema
             - github.com/lomafreight/septet/verify
+        planner:
+          files: ["**/internal/planner/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/lomafreight/septet/internal/net/protocol
+            - github.com/lomafreight/septet/schema
+            - github.com/lomafreight/septet/verify
         config:
           files: ["**/internal/config/*.go", "!$test"]
           list-mode: lax

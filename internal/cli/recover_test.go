@@ -1,41 +1,27 @@
 package cli
 
 import (
-	"context"
-	"errors"
+	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
 )
 
-func TestMemberCallIsRetriedUntilItsAnswerIsFinal(t *testing.T) {
-	retiredKey := &client.ReplicaError{Err: errors.New("cannot authenticate")}
-	lagging := &client.ReplicaError{Err: schema.Refuse(schema.Unavailable, "has not caught up")}
-	conflict := &client.ReplicaError{Err: schema.Refuse(schema.Conflict, "another tree")}
-	for name, test := range map[string]struct {
-		// results are those of consecutive calls; the last one repeats.
-		results  []error
-		expected error
-	}{
-		"key rotation":   {[]error{lagging, retiredKey, nil}, nil},
-		"final refusal":  {[]error{retiredKey, conflict, nil}, conflict},
-		"unknown member": {[]error{client.ErrInvalid, nil}, client.ErrInvalid},
-		"timeout":        {[]error{retiredKey}, retiredKey},
+func TestDescriptionOfARecoveryNamesEachLoss(t *testing.T) {
+	log := verifytest.NewLog(7)
+	for expected, edit := range map[string]func(*schema.RecoveryPlan){
+		"keep every confirmed entry":            func(*schema.RecoveryPlan) {},
+		"LOSE the entries 2 to 9":               func(p *schema.RecoveryPlan) { p.LostSize = 10 },
+		"LOSE any entry from index 2 on":        func(p *schema.RecoveryPlan) { p.LostSize = 2 },
+		"REPLACE THE ROOT":                      func(p *schema.RecoveryPlan) { p.LostSize, p.ReplacesRoot = 10, true },
+		"continue without: r6, former member 9": func(p *schema.RecoveryPlan) { p.Abandoned = []schema.MemberID{6, 9} },
+		"let these vote again: r2":              func(p *schema.RecoveryPlan) { p.Learners = []schema.RecoveredLearner{{Member: 2}} },
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			callCount := 0
-			err := retryMemberCall(ctx, func() error {
-				callCount++
-				return test.results[min(callCount, len(test.results))-1]
-			})
-			if !errors.Is(err, test.expected) {
-				t.Errorf("%s: error is %v after %d calls, expected %v", name, err, callCount, test.expected)
-			}
-		})
+		plan := log.PlanRecovery(0)
+		edit(plan)
+		if text := describeRecovery(plan); !strings.Contains(text, expected) || strings.Contains(text, "LOSE") != plan.AcceptsLoss() {
+			t.Errorf("the description is %q, expected %q, and LOSE only for a loss", text, expected)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/planner"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -93,7 +94,7 @@ func newRequestSubmitCommand() *cobra.Command {
 		case len(file.ListSigners()) == 0:
 			return invalidInputf("%s: request has no signature; add one with `septet request sign`", paths[0])
 		case file.Recovery != nil:
-			return s.submitRecovery(ctx, file.Recovery)
+			return s.runPlanner(ctx, func(p *planner.Planner) error { return s.submitRecovery(p, file.Recovery) })
 		}
 		startedAt := time.Now()
 		receipt, err := s.Submit(ctx, file.Request)
@@ -193,8 +194,8 @@ type requestSummary struct {
 func summarizeRequest(file *config.RequestFile) requestSummary {
 	summary := requestSummary{GenesisHash: file.GenesisHash, Signers: file.ListSigners()}
 	if recovery := file.Recovery; recovery != nil {
-		summary.Change = describeRecovery(recovery)
-		summary.LogSize = recovery.Tree.Size
+		summary.Change = describeRecovery(&recovery.Plan)
+		summary.LogSize = recovery.Plan.Kept.Size
 		return summary
 	}
 	summary.Change, _ = describeOperation(file.Request.Operation)
@@ -204,7 +205,7 @@ func summarizeRequest(file *config.RequestFile) requestSummary {
 
 func (s requestSummary) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "change     %s\ngenesis    %s\nlog size   %d\n", s.Change, s.GenesisHash, s.LogSize)
+	fmt.Fprintf(&text, "change     %s\ngenesis    %s\nlog size   %d\n", strings.ReplaceAll(s.Change, "\n", "\n           "), s.GenesisHash, s.LogSize)
 	if s.Expiry != "" {
 		fmt.Fprintf(&text, "expires    at log age %s\n", s.Expiry)
 	}

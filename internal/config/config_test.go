@@ -10,14 +10,17 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
 )
 
 var hostPrefix = `genesis_hash = "` + strings.Repeat("ab", 32) + `"` + "\nreplicas = [\"R1.example.net:7700\"]\n"
@@ -185,7 +188,7 @@ func TestLoadCSRChecksProofOfPossession(t *testing.T) {
 func TestRequestFileCollectsSignatures(t *testing.T) {
 	for _, original := range []*RequestFile{
 		{GenesisHash: schema.Hash{1}, Request: &schema.Request{Sequence: 1, Operation: &schema.RefreshShares{}}},
-		{GenesisHash: schema.Hash{1}, Recovery: &schema.Recovery{Marks: []schema.Hash{{2}}}},
+		{GenesisHash: schema.Hash{1}, Recovery: &RecoveryRequest{Plan: *verifytest.NewLog(7).PlanRecovery(0)}},
 	} {
 		signCopy := func(file *RequestFile, seed byte) *RequestFile {
 			duplicate := testutil.Must(LoadRequestFile(writeTestFile(t, t.TempDir(), string(testutil.Must(file.Encode("summary"))))))
@@ -208,6 +211,13 @@ func TestRequestFileCollectsSignatures(t *testing.T) {
 	}
 }
 
+func TestRecoveryOfAnEarlierReleaseIsRefused(t *testing.T) {
+	encoded := slices.Concat([]byte{schema.FormatVersion}, make([]byte, len(schema.Hash{})), []byte{0, 1}, wire.Marshal(new(schema.Recovery)))
+	if err := wire.Unmarshal(encoded, new(RequestFile)); err == nil || !strings.Contains(err.Error(), "create another") {
+		t.Errorf("the error is %v, expected one that names the next step", err)
+	}
+}
+
 func TestDurationRoundTrip(t *testing.T) {
 	for _, text := range []string{"0s", "1.5s", "10s", "1m", "1m30s", "1h30m", "6h", "25h", "90d"} {
 		if formatted := FormatDuration(testutil.Must(ParseDuration(text))); formatted != text {
@@ -220,7 +230,7 @@ func FuzzLoadFiles(f *testing.F) {
 	f.Add(hostPrefix + serviceTables)
 	f.Add("[[group]]\nname = 'a'\nservices = ['a-*']\nnetworks = ['::/0']\n")
 	f.Add(string(testutil.Must(EncodeGenesis(newTestGenesis()))))
-	f.Add(string(testutil.Must((&RequestFile{Recovery: new(schema.Recovery)}).Encode(""))))
+	f.Add(string(testutil.Must((&RequestFile{Recovery: &RecoveryRequest{Plan: *verifytest.NewLog(7).PlanRecovery(0)}}).Encode(""))))
 	directory := f.TempDir()
 	f.Fuzz(func(t *testing.T, text string) {
 		path := writeTestFile(t, directory, text)

@@ -21,7 +21,26 @@ type RequestFile struct {
 	GenesisHash schema.Hash
 	// Exactly one of Request and Recovery is set.
 	Request  *schema.Request
-	Recovery *schema.Recovery
+	Recovery *RecoveryRequest
+}
+
+// A RecoveryRequest has the fields of the call that asks a member to sign a recovery.
+type RecoveryRequest struct {
+	Plan      schema.RecoveryPlan
+	Approvals []schema.Approval
+	Kept      schema.TreeProof
+}
+
+// Wire implements wire.Message.
+func (r *RecoveryRequest) Wire(c *wire.Codec) {
+	r.Plan.Wire(c)
+	wire.List(c, &r.Approvals, 2*schema.MaxAdmins)
+	r.Kept.Wire(c)
+	if c.Decoding() {
+		if err := r.Plan.Validate(); err != nil {
+			c.Fail(err)
+		}
+	}
 }
 
 // Wire implements wire.Message.
@@ -29,11 +48,11 @@ func (f *RequestFile) Wire(c *wire.Codec) {
 	c.Version(schema.FormatVersion)
 	f.GenesisHash.Wire(c)
 	wire.Optional(c, &f.Request)
-	recovery := (*schema.SubmittedRecovery)(f.Recovery)
-	wire.Optional(c, &recovery)
-	if c.Decoding() {
-		f.Recovery = (*schema.Recovery)(recovery)
+	var isEarlierRecovery bool
+	if c.Bool(&isEarlierRecovery); isEarlierRecovery {
+		c.Fail(errors.New("an earlier release has written this recovery; create another with `septet recover`"))
 	}
+	wire.Extension(c, &f.Recovery, wire.Optional)
 	if (f.Request == nil) == (f.Recovery == nil) {
 		c.Fail(errors.New("expected exactly one of a request and a recovery"))
 	}
@@ -111,7 +130,7 @@ func (f *RequestFile) listSignatures() []schema.Approval {
 
 func (f *RequestFile) buildSignedMessage() []byte {
 	if f.Recovery != nil {
-		return f.Recovery.ApprovalMessage(f.GenesisHash)
+		return f.Recovery.Plan.ApprovalMessage(f.GenesisHash)
 	}
 	return schema.RequestMessage(f.GenesisHash, f.Request.ID(f.GenesisHash))
 }

@@ -203,29 +203,6 @@ func LoadReceipt(path string, chain *verify.Chain) (*schema.Receipt, error) {
 	return loadReceipt(config.ReadText, path, chain)
 }
 
-// A ReceiptLoader reads each path once, so that it may be a pipe. The zero value is ready for use.
-type ReceiptLoader struct{ texts map[string]string }
-
-// Load is LoadReceipt with the first text that was read from path.
-func (l *ReceiptLoader) Load(path string, chain *verify.Chain) (*schema.Receipt, error) {
-	return loadReceipt(l.readText, path, chain)
-}
-
-func (l *ReceiptLoader) readText(path string) (string, error) {
-	if text, isCached := l.texts[path]; isCached {
-		return text, nil
-	}
-	text, err := config.ReadText(path)
-	if err != nil {
-		return "", err
-	}
-	if l.texts == nil {
-		l.texts = map[string]string{}
-	}
-	l.texts[path] = text
-	return text, nil
-}
-
 func loadReceipt(readText textReader, path string, chain *verify.Chain) (*schema.Receipt, error) {
 	text, err := readText(path)
 	if err != nil {

@@ -29,6 +29,7 @@ func (m *PrepareRecovery) Wire(c *wire.Codec) { wire.Optional(c, &m.Kept) }
 type RecoveryStatus struct {
 	// Epoch and Generation are the latest of its chain. SignedGeneration is the highest that it has signed.
 	Epoch, Generation, SignedGeneration uint64
+	Phase                               RecoveryPhase
 	// LearnerNonce is zero unless it has lost its data.
 	LearnerNonce schema.Hash
 	// ExecutedSize is the largest size that its log has had in this generation, in any data directory. Unless
@@ -54,6 +55,7 @@ func (m *RecoveryStatus) Wire(c *wire.Codec) {
 	wire.Uint64(c, &m.Epoch)
 	wire.Uint64(c, &m.Generation)
 	wire.Uint64(c, &m.SignedGeneration)
+	c.String((*string)(&m.Phase), schema.MaxLabelLength)
 	m.LearnerNonce.Wire(c)
 	wire.Int64(c, &m.ExecutedSize)
 	c.Bool(&m.IsExecutedSizeKnown)

@@ -166,9 +166,9 @@ func loadRecoveryEvent(requestPath string) (*history.Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	signed := file.Recovery
+	plan := &file.Recovery.Plan
 	return &history.Event{
-		Kind: history.KindRecovery, Start: history.Now(), KeptSize: signed.Tree.Size, LostSize: signed.Terms.LostSize, Truncating: signed.Terms.Head != nil,
+		Kind: history.KindRecovery, Start: history.Now(), KeptSize: plan.Kept.Size, LostSize: plan.LostSize, Truncating: plan.AcceptsLoss(),
 	}, nil
 }
 

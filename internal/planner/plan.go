@@ -1,0 +1,249 @@
+package planner
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A plan also covers the members whose numbers exceed those of a quorum by at most these amounts. They can then sign in
+// place of a liar, and a liar's claim costs little.
+const (
+	sizeTolerance       = 4096
+	generationTolerance = 1024
+)
+
+// Options hold what the operator knows and what the admins permit. A plan uses a permission only if it must.
+type Options struct {
+	// Heads are those of receipts and of the operator's machine. The plan keeps each that verifies under GetChain, or declares its loss.
+	Heads []*schema.Head
+	// Abandoned names the members that take no part.
+	Abandoned []string
+	// AcceptsLoss permits the loss of confirmed entries, and MayReplaceRoot one that no CRL can list.
+	AcceptsLoss, MayReplaceRoot bool
+	// ControlMember, unless empty, names the member whose control record the plan takes on that member's word.
+	ControlMember string
+}
+
+// A draft is the result of one survey. It has either a request or an error.
+type draft struct {
+	request *protocol.SignRecovery
+	err     *Error
+	// claimed is the tree that the members are asked to fetch next, or nil.
+	claimed *schema.TreeProof
+	// isOptimal is set if every member can sign the request, and none has more to offer.
+	isOptimal bool
+}
+
+// Plan returns the request for the admins' approvals. It changes nothing at the members, except that they catch up.
+// An error that is no cancellation is an *Error.
+func (p *Planner) Plan(options Options) (*protocol.SignRecovery, error) {
+	for _, head := range options.Heads {
+		p.addHead(head)
+	}
+	var last draft
+	var progress int64
+	progressTime := p.network.Now()
+	err := p.poll(func() bool {
+		s := p.runSurvey(last.claimed, func(m schema.Member) bool { return slices.Contains(options.Abandoned, m.Name) })
+		last = p.buildDraft(s, &options)
+		if current := s.measureProgress(); current != progress {
+			progress, progressTime = current, p.network.Now()
+		}
+		switch {
+		case last.isOptimal, last.err != nil && (last.err.Cause == InvalidOptions || last.err.Cause == Unnecessary):
+			return true
+		case last.err != nil && (last.err.Cause == Unreachable || last.err.Cause == Lagging):
+			return false
+		default:
+			return p.network.Now().Sub(progressTime) >= settleTimeout
+		}
+	})
+	if err == nil && last.err != nil {
+		err = last.err
+	}
+	return last.request, err
+}
+
+// measureProgress returns a number that changes when a member joins or its log grows.
+func (s *survey) measureProgress() (sum int64) {
+	for _, member := range s.listParticipants() {
+		sum += 1 + member.status.LogSize
+	}
+	return sum
+}
+
+func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
+	plan := &schema.RecoveryPlan{ParentGeneration: s.chain.Generation(), Epoch: s.chain.Epoch()}
+	var held *schema.TreeProof
+	d.claimed, held = s.findTrees(s.listProofs(p.heads))
+	if d.err = cmp.Or(s.checkNames(options), s.checkParticipants(), s.checkNecessity()); d.err != nil {
+		return d
+	}
+	if held == nil {
+		d.err = s.explainUnconfirmedTree(d.claimed)
+		return d
+	}
+	plan.Kept = held.Tree
+	if d.err = s.selectControl(plan, options.ControlMember); d.err != nil {
+		return d
+	}
+	p.addMemberAddresses(plan.Control.Members)
+	s.addMembership(plan.BuildMembership())
+	if d.err = cmp.Or(s.checkParticipants(), s.selectGeneration(plan, p.network.Now()), s.checkKeptAndControl(plan)); d.err != nil {
+		return d
+	}
+	s.listMembers(plan)
+	if knownSize := p.findKnownSize(plan); knownSize > plan.Kept.Size || !s.isQuorum(s.listSigners(plan)) {
+		if d.claimed != held {
+			d.err = s.explainUnconfirmedTree(d.claimed)
+			return d
+		}
+		if d.err = s.declareLoss(plan, knownSize, p.findLostTime(s), options); d.err != nil {
+			return d
+		}
+	}
+	if signers := s.listSigners(plan); !s.isQuorum(signers) {
+		others := s.selectMembers(func(m *member) bool { return !m.isAbandoned && !slices.Contains(signers, m) })
+		d.err = newError(Implausible, others, "only %s could sign a recovery to size %d; start or repair %s", formatNames(signers), plan.Kept.Size, formatNames(others))
+		return d
+	}
+	d.request = &protocol.SignRecovery{Plan: *plan, Kept: *held}
+	d.isOptimal = d.claimed == held && len(s.listSigners(plan)) == len(s.selectMembers(func(m *member) bool { return !m.isAbandoned }))
+	return d
+}
+
+// checkNames accepts the name of a member of the latest epoch, or of a participant's control record.
+func (s *survey) checkNames(options *Options) *Error {
+	for _, name := range options.Abandoned {
+		isListed := func(status *protocol.RecoveryStatus) bool {
+			return slices.ContainsFunc(status.Control.Members, func(m schema.Member) bool { return m.Name == name })
+		}
+		if s.chain.Latest().ByName(name) == nil && len(s.selectParticipants(isListed)) == 0 {
+			return newError(InvalidOptions, nil, "--abandon: epoch %d has no member named %q", s.chain.Epoch(), name)
+		}
+	}
+	if name := options.ControlMember; name != "" && (s.chain.Latest().ByName(name) == nil || slices.Contains(options.Abandoned, name)) {
+		return newError(InvalidOptions, nil, "--control-from: epoch %d has no participant named %q", s.chain.Epoch(), name)
+	}
+	return nil
+}
+
+// checkNecessity refuses to interrupt a quorum of voters.
+func (s *survey) checkNecessity() *Error {
+	voters := s.selectMembers(func(m *member) bool {
+		return m.isParticipant() && !m.isLearner() && m.status.Phase == protocol.RecoveryIdle
+	})
+	if !s.isQuorum(voters) {
+		return nil
+	}
+	if learners := s.selectMembers((*member).isLearner); len(learners) > 0 {
+		return newError(Unnecessary, nil, "%d members have their data, which is a quorum, so %s can rejoin without a recovery", len(voters), formatNames(learners))
+	}
+	return newError(Unnecessary, nil, "no reachable member has lost its data, so there is nothing to recover")
+}
+
+// selectControl takes the latest control record that more than f participants report, unless controlMember is set.
+func (s *survey) selectControl(plan *schema.RecoveryPlan, controlMember string) *Error {
+	getControlSize := func(status *protocol.RecoveryStatus) int64 { return status.ControlSize }
+	var selected *protocol.RecoveryStatus
+	for _, member := range s.listParticipants() {
+		group := s.selectParticipants(func(other *protocol.RecoveryStatus) bool { return other.Control.Equal(&member.status.Control) })
+		switch size := findConfirmedValue(s, group, getControlSize); {
+		case member.Name == controlMember:
+			selected, plan.ControlSize = member.status, member.status.ControlSize
+		case controlMember == "" && len(group) > s.getMaxFaulty() && (selected == nil || size > plan.ControlSize):
+			selected, plan.ControlSize = member.status, size
+		}
+	}
+	switch {
+	case selected == nil && controlMember != "":
+		return newError(Unreachable, s.selectMembers(func(m *member) bool { return m.Name == controlMember }), "--control-from: %s takes no part; start it", controlMember)
+	case selected == nil:
+		return s.explainUnconfirmedControl(s.listParticipants())
+	}
+	plan.Control = selected.Control
+	if err := errors.Join(plan.BuildMembership().Validate(), plan.Control.Admins.Validate(), plan.Control.Parameters.Validate()); err != nil {
+		return newError(InvalidOptions, nil, "the selected control record is invalid: %v; name another member with --control-from", err)
+	}
+	return nil
+}
+
+func (s *survey) explainUnconfirmedControl(members []*member) *Error {
+	latest := slices.MaxFunc(members, func(a, b *member) int { return cmp.Compare(a.status.ControlSize, b.status.ControlSize) })
+	return newError(ControlNotConfirmed, members, "the members, admins, parameters or keys that %s have stored differ from those that %d members confirm, and the others are no quorum; "+
+		"start every member, or take the latest record with --control-from %s and check it with `septet request show`", formatNames(members), s.getMaxFaulty()+1, latest.Name)
+}
+
+// selectGeneration exceeds what a quorum has signed. No cluster signs one generation per second, so a report above the Unix time
+// is false. Unlike a constant limit, that one cannot be exhausted by a liar whose claim the plan must cover.
+func (s *survey) selectGeneration(plan *schema.RecoveryPlan, now time.Time) *Error {
+	getGeneration := func(status *protocol.RecoveryStatus) uint64 {
+		return max(status.SignedGeneration, s.chain.Generation())
+	}
+	limit := max(uint64(max(0, now.Unix())), s.chain.Generation()+generationTolerance)
+	bound, _ := findQuorumBound(s, s.listParticipants(), getGeneration)
+	if bound > limit {
+		claimants := s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return getGeneration(status) > limit })
+		return newError(Implausible, claimants, "%s claim to have signed a generation above %d, and the others are no quorum; start every member, and check this machine's clock",
+			formatNames(claimants), limit)
+	}
+	plan.Generation = 1 + extendBound(bound, min(bound+generationTolerance, limit), s.listParticipants(), getGeneration)
+	return nil
+}
+
+func acceptsControl(plan *schema.RecoveryPlan, status *protocol.RecoveryStatus) bool {
+	return plan.ControlSize > status.ControlSize || plan.Control.Equal(&status.Control)
+}
+
+// checkKeptAndControl requires that a quorum holds the kept tree, and that one accepts the control record.
+func (s *survey) checkKeptAndControl(plan *schema.RecoveryPlan) *Error {
+	if !s.isQuorum(selectHolders(s.listParticipants(), plan.Kept)) {
+		lagging := s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return status.LogSize < plan.Kept.Size })
+		return newError(Lagging, lagging, "%s have not caught up with the log of size %d; repeat the command once they have, or give it a longer --timeout", formatNames(lagging), plan.Kept.Size)
+	}
+	if !s.isQuorum(s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return acceptsControl(plan, status) })) {
+		return s.explainUnconfirmedControl(s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return !acceptsControl(plan, status) }))
+	}
+	return nil
+}
+
+// listMembers sets the learners of plan, and the members that take no part.
+func (s *survey) listMembers(plan *schema.RecoveryPlan) {
+	for _, member := range s.members {
+		if !member.isParticipant() {
+			plan.Abandoned = append(plan.Abandoned, member.ID)
+		} else if member.isLearner() {
+			plan.Learners = append(plan.Learners, schema.RecoveredLearner{Member: member.ID, Nonce: member.status.LearnerNonce})
+		}
+	}
+}
+
+// listSigners returns the participants that, by their own reports, can sign plan.
+func (s *survey) listSigners(plan *schema.RecoveryPlan) []*member {
+	return s.selectParticipants(func(status *protocol.RecoveryStatus) bool {
+		return status.SignedGeneration < plan.Generation && status.LogSize >= plan.Kept.Size && acceptsControl(plan, status) &&
+			status.ExecutedSize <= plan.GetMaxSize() && (status.IsExecutedSizeKnown || plan.AcceptsLoss())
+	})
+}
+
+// findKnownSize returns a size that the log has certainly had.
+func (p *Planner) findKnownSize(plan *schema.RecoveryPlan) int64 {
+	size := max(plan.Kept.Size, plan.ControlSize, p.chain.GetStartSize(plan.Epoch))
+	if head := p.getLargestHead(); head != nil {
+		size = max(size, head.Size)
+	}
+	return size
+}
+
+func (p *Planner) findLostTime(s *survey) schema.Timestamp {
+	lostTime := findConfirmedValue(s, s.listParticipants(), func(status *protocol.RecoveryStatus) schema.Timestamp { return status.ExecutedTime })
+	for _, head := range p.heads {
+		lostTime = max(lostTime, head.Seal.Time)
+	}
+	return max(lostTime, schema.TimestampOf(p.network.Now()))
+}

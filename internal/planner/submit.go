@@ -1,0 +1,160 @@
+package planner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+const replanAdvice = "create another with `septet recover`"
+
+// Submit has the members sign request, gives them the link, and returns that once the new generation has a head.
+// It may be repeated. An error that is no cancellation is an *Error.
+func (p *Planner) Submit(request *protocol.SignRecovery) (*schema.SignedRecovery, error) {
+	plan := &request.Plan
+	p.SyncChain()
+	if p.findRecovery(plan) == nil {
+		if plan.Epoch != p.chain.Epoch() || plan.ParentGeneration != p.chain.Generation() {
+			return nil, newError(Rejected, nil, "the recovery is for epoch %d of generation %d, and the cluster is in epoch %d of generation %d; if it still has no quorum, %s",
+				plan.Epoch, plan.ParentGeneration, p.chain.Epoch(), p.chain.Generation(), replanAdvice)
+		}
+		if err := p.chain.CheckRecoveryPlan(plan, request.Approvals); err != nil {
+			return nil, newError(Rejected, nil, "the recovery lacks approvals or is invalid: %v; admins add theirs with `septet request sign`", err)
+		}
+		p.addMemberAddresses(plan.Control.Members)
+		if err := p.collectSignatures(request); err != nil {
+			return nil, err
+		}
+	}
+	return p.findRecovery(plan), p.waitForHead(plan)
+}
+
+// findRecovery returns the chain's link of plan, or nil.
+func (p *Planner) findRecovery(plan *schema.RecoveryPlan) *schema.SignedRecovery {
+	for _, recovery := range p.chain.ListRecoveries() {
+		if recovery.Plan.Digest() == plan.Digest() {
+			return recovery
+		}
+	}
+	return nil
+}
+
+// collectSignatures adds the link of request to the chain.
+func (p *Planner) collectSignatures(request *protocol.SignRecovery) error {
+	plan, signatures := &request.Plan, map[schema.MemberID]schema.Cosignature{}
+	var failure *Error
+	err := p.poll(func() bool {
+		s := p.runSurvey(&request.Kept, func(m schema.Member) bool { return plan.IsAbandoned(m.ID) })
+		if p.findRecovery(plan) != nil { // another submission has completed it
+			failure = nil
+			return true
+		}
+		s.addMembership(plan.BuildMembership())
+		if failure = p.checkPlanIsCurrent(s, plan); failure == nil {
+			failure = p.requestSignatures(s, request, signatures)
+		}
+		return failure == nil || failure.Cause == Rejected
+	})
+	if err == nil && failure != nil {
+		err = failure
+	}
+	return err
+}
+
+// checkPlanIsCurrent precedes each request for signatures, since a member that signs stops voting. The admins may
+// have taken hours, in which a volume or a member has returned.
+func (p *Planner) checkPlanIsCurrent(s *survey, plan *schema.RecoveryPlan) *Error {
+	if err := cmp.Or(s.checkParticipants(), s.checkNecessity()); err != nil {
+		if err.Cause != Unreachable {
+			err.Cause = Rejected
+		}
+		return err
+	}
+	_, held := s.findTrees(s.listProofs(p.heads))
+	switch {
+	case plan.Epoch != s.chain.Epoch() || plan.ParentGeneration != s.chain.Generation() || p.findKnownSize(plan) > plan.GetMaxSize():
+		return newError(Rejected, nil, "the log has gone beyond the %d entries that the recovery covers; %s", plan.GetMaxSize(), replanAdvice)
+	case !plan.AcceptsLoss():
+		return nil
+	case held != nil && held.Tree.Size > plan.Kept.Size:
+		return newError(Rejected, nil, "the members now hold %d entries, and the recovery keeps only %d; %s", held.Tree.Size, plan.Kept.Size, replanAdvice)
+	}
+	if missing := s.selectMembers((*member).isMissing); len(missing) > 0 {
+		return newError(Unreachable, missing, "%s may hold entries that the recovery loses; start them and submit it again, or %s %s",
+			formatNames(missing), replanAdvice, s.formatAbandonFlag(missing))
+	}
+	changed := s.selectMembers(func(m *member) bool {
+		return m.isParticipant() && slices.ContainsFunc(plan.Learners, func(l schema.RecoveredLearner) bool { return l.Member == m.ID && l.Nonce != m.status.LearnerNonce })
+	})
+	if len(changed) > 0 {
+		return newError(Rejected, changed, "%s have other data directories than when the loss was planned; %s", formatNames(changed), replanAdvice)
+	}
+	return nil
+}
+
+// requestSignatures asks each participant that signatures lacks. It returns nil once the chain has the link.
+func (p *Planner) requestSignatures(s *survey, request *protocol.SignRecovery, signatures map[schema.MemberID]schema.Cosignature) *Error {
+	hasSigned := func(m *member) bool { return signatures[m.ID].Member == m.ID }
+	asked := s.selectMembers(func(m *member) bool { return m.isParticipant() && !hasSigned(m) })
+	calls := make([]Call, len(asked))
+	for i, member := range asked {
+		calls[i] = Call{member.answeredAddress, request}
+	}
+	for i, reply := range p.callAll(calls) {
+		signature, err := getMessage[*protocol.RecoverySignature](reply)
+		if err == nil && signature.Member != asked[i].ID {
+			err = fmt.Errorf("its signature names the member ID %d, expected %d", signature.Member, asked[i].ID)
+		}
+		if err == nil {
+			err = p.chain.VerifyRecoverySignature(&request.Plan, signature.Cosignature)
+		}
+		if asked[i].failure = err; err == nil {
+			signatures[asked[i].ID] = signature.Cosignature
+		}
+	}
+	signers := s.selectMembers(hasSigned)
+	if !s.isQuorum(signers) {
+		return s.explainMissingSignatures(signers)
+	}
+	recovery := &schema.SignedRecovery{Plan: request.Plan, Approvals: request.Approvals}
+	for _, signer := range signers {
+		recovery.Signatures = append(recovery.Signatures, signatures[signer.ID])
+	}
+	extended, err := p.chain.Extend([]schema.EpochLink{schema.NewRecoveryLink(recovery)})
+	if err != nil {
+		return newError(Rejected, nil, "the signed recovery is invalid: %v; %s", err, replanAdvice)
+	}
+	p.setChain(extended)
+	return nil
+}
+
+func (s *survey) explainMissingSignatures(signers []*member) *Error {
+	others := s.selectMembers(func(m *member) bool { return !m.isAbandoned && !slices.Contains(signers, m) })
+	undecided := slices.DeleteFunc(slices.Clone(others), func(m *member) bool {
+		refusal, isRefused := errors.AsType[*schema.Refusal](m.failure)
+		return m.isParticipant() && isRefused && !refusal.Code.Temporary()
+	})
+	summary := fmt.Sprintf("%d members have signed the recovery, expected a quorum of %d", len(signers), s.chain.Latest().Quorum())
+	if s.isQuorum(slices.Concat(signers, undecided)) {
+		return newError(Incomplete, others, "%s; submit it again, or %s, and --abandon a member that does not sign", summary, replanAdvice)
+	}
+	return newError(Rejected, others, "%s; remove the causes below and submit it again, or %s, and --abandon a member that refuses wrongly", summary, replanAdvice)
+}
+
+// waitForHead offers the chain until the generation of plan, or a later one, has a head.
+func (p *Planner) waitForHead(plan *schema.RecoveryPlan) error {
+	hasHead := func() bool { return p.getLargestHead() != nil && p.getLargestHead().Seal.Generation >= plan.Generation }
+	err := p.poll(func() bool {
+		p.offerChain()
+		p.SyncChain()
+		return hasHead()
+	})
+	if err != nil || hasHead() {
+		return err
+	}
+	return newError(Incomplete, nil, "a quorum has signed the recovery, and the log has not resumed within %v; follow it with `septet status`, and if it stalls, %s", p.timeout, replanAdvice)
+}
