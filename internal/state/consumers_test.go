@@ -17,11 +17,15 @@ func (h *harness) checkConsumers(before *View) {
 		_, err := schema.ParseEntry(entry)
 		h.requireNoError(err)
 	}
-	if sharing := view.Sharing(); sharing != before.Sharing() {
+	if sharing := view.Sharing(); sharing != before.Sharing() && sharing != nil {
 		for _, group := range []*frost.Group{&sharing.Groups[0], &sharing.Groups[1]} {
 			_, err := frost.NewKey(group)
 			h.requireNoError(err)
 		}
+	}
+	if view.MayDifferInControl(before) && view.Seal().StateVersion <= MaxStateVersion {
+		_, err := CheckControl(h.genesis, view.BuildControl())
+		h.requireNoError(err)
 	}
 	if !view.EndsEpoch() {
 		return

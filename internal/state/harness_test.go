@@ -91,6 +91,7 @@ func (h *harness) loadGenesis() {
 
 func useVersion1(parameters *schema.Parameters) { parameters.StateVersion = 1 }
 func useVersion2(parameters *schema.Parameters) { parameters.StateVersion = 2 }
+func useVersion3(parameters *schema.Parameters) { parameters.StateVersion = 3 }
 
 // newServingHarness adds the authority, transport certificates, group "web" and hosts h1 and h2.
 func newServingHarness(t testing.TB, edits ...func(*schema.Parameters)) *harness {
@@ -316,7 +317,7 @@ func (h *harness) makePublication() *schema.PublishAuthority {
 	root := h.getView().UnpublishedRoot()
 	tbs, err := h.getView().Profile().EncodeRootTBS(root.Index, &root.Entry)
 	h.requireNoError(err)
-	return &schema.PublishAuthority{RootSignature: h.signWithCAKey(root.Entry.Root, tbs)}
+	return &schema.PublishAuthority{RootSignature: h.signWithCAKey(h.getView().GetKeyID(root.Entry.Root), tbs)}
 }
 
 // requireAddresses requires that service has exactly the expected addresses, in sorted order.

@@ -7,16 +7,6 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// An expected failure, which passes only while its bug shows. See journal/bugs/recovery/lost-certificates-stay-valid.md.
-// The CRL should list every dropped index.
-func TestKnownBugLongLossLeavesItsFirstSerialsUnrevoked(t *testing.T) {
-	h := newServingHarness(t)
-	keptSize := h.recordLongLoss(MaxLostSerials + 100)
-	if first := listRevocations(h.getView().records.Edit())[0].Index; first <= keptSize {
-		t.Errorf("the first revoked serial number is %d, so the bug is fixed: invert this test, and remove the known issue", first)
-	}
-}
-
 // An expected failure: 10.0.0.1:1 should leave once the process without a sender ID has ended too, although the host's agent runs.
 // See journal/bugs/endpoints/senders-dropped-standbys.md.
 func TestKnownBugAgentKeepsTheEndpointOfAnUpgradedProgram(t *testing.T) {

@@ -44,7 +44,7 @@ func (h *harness) recordLoss(operation *schema.RecordLoss) {
 }
 
 func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	keptIndex := h.accept(h.sign("h1", makeIssue("kept", "")))
 	keptSize := h.getView().LogSize()
 	lostSize := keptSize + 2*MaxBatchRequests
@@ -75,7 +75,7 @@ func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
 
 // A client takes Superseded as proof that its request has not committed, and signs another.
 func TestCommittedRequestIsNeverSupersededByALoss(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	requests := []*schema.Request{h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.SetGroup{Group: "kept", Grant: makeGrant("kept")})}
 	h.accept(requests...)
 	h.accept(h.sign("h1", makeIssue("a", "")))
@@ -90,7 +90,7 @@ func TestCommittedRequestIsNeverSupersededByALoss(t *testing.T) {
 }
 
 func TestRecordLossNeedsTheAdminsAMemberAndVersion3(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	size := h.getView().LogSize()
 	h.refuse(schema.Unauthorized, "1 admins have signed", h.sign("r1", h.signRecovery(size, size+99, "admin1")))
 	h.refuse(schema.Unauthorized, "not the key of an admin", h.sign("r1", h.signRecovery(size, size+99, "admin1", "r1")))
@@ -142,7 +142,7 @@ func TestUpgradeRevokesNothingOnceTheLostCertificatesHaveExpired(t *testing.T) {
 
 // A view change can carry a batch over a truncation, to other indexes than it had on the dropped branch.
 func TestTruncationRevokesACertificateAtADroppedIndex(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	operation := h.signTruncation(h.getView().LogSize() + 100)
 	index := h.accept(h.sign("h1", makeIssue("carried", "")))
 	h.recordLoss(operation)
@@ -150,7 +150,7 @@ func TestTruncationRevokesACertificateAtADroppedIndex(t *testing.T) {
 }
 
 func TestTruncationThatWasNeverAppliedRevokesNoCertificate(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	operation := h.signTruncation(h.getView().LogSize() + 2)
 	index := h.accept(h.sign("h1", makeIssue("kept", "")))
 	h.accept(h.sign("r1", operation))
@@ -161,7 +161,7 @@ func TestTruncationThatWasNeverAppliedRevokesNoCertificate(t *testing.T) {
 func TestCertificateBeforeRecordLossKeepsNoLostSerialValid(t *testing.T) {
 	for _, isTruncating := range []bool{false, true} {
 		for _, lostCount := range []int64{100, 2} { // the leader's batch has 2 entries
-			dropped, h := newServingHarness(t), newServingHarness(t)
+			dropped, h := newServingHarness(t, useVersion3), newServingHarness(t, useVersion3)
 			lostIndex := dropped.accept(dropped.sign("h1", makeIssue("lost", "")))
 			operation := h.signRecovery(h.getView().LogSize(), lostIndex+lostCount, "admin1", "admin2")
 			if isTruncating {
@@ -188,7 +188,7 @@ func TestLossRightAfterTheUpgradeRevokesEveryDroppedIndex(t *testing.T) {
 func TestOneMemberRevokesNoCertificateWithALossThatWasNeverApplied(t *testing.T) {
 	for _, isTruncating := range []bool{false, true} {
 		for _, isSameBatch := range []bool{false, true} {
-			h := newServingHarness(t)
+			h := newServingHarness(t, useVersion3)
 			index := h.getView().LogSize()
 			operation := h.signRecovery(index, index+100, "admin1", "admin2")
 			if isTruncating {
@@ -211,7 +211,7 @@ func TestOneMemberRevokesNoCertificateWithALossThatWasNeverApplied(t *testing.T)
 
 func TestOneVoteOpensANonTruncatingLossThatRevokesNoLoggedCertificate(t *testing.T) {
 	for _, hasEntryInLostRange := range []bool{false, true} {
-		h := newServingHarness(t)
+		h := newServingHarness(t, useVersion3)
 		keptIndex := h.accept(h.sign("h1", makeIssue("kept", "")))
 		keptSize := h.getView().LogSize()
 		operation := h.signRecovery(keptSize, keptSize+100, "admin1", "admin2")
@@ -228,7 +228,7 @@ func TestOneVoteOpensANonTruncatingLossThatRevokesNoLoggedCertificate(t *testing
 }
 
 func TestLossVoteUsesNoDroppedCRLNumber(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	operation := h.signTruncation(h.getView().LogSize() + 100)
 	h.accept(h.sign("h1", makeIssue("carried", "")))
 	listIndex := h.getView().Publication().Index
@@ -241,7 +241,7 @@ func TestLossVoteUsesNoDroppedCRLNumber(t *testing.T) {
 
 func TestVoteFromBeforeTheReturnedEntriesCountsOnlyOnceRepeated(t *testing.T) {
 	for _, lostCount := range []int64{100, 2} { // the returned batch has 2 entries
-		h := newServingHarness(t)
+		h := newServingHarness(t, useVersion3)
 		operation := h.signRecovery(h.getView().LogSize(), h.getView().LogSize()+lostCount, "admin1", "admin2")
 		queued := []*schema.Request{h.sign("r1", operation), h.sign("r2", operation), h.sign("r3", operation)}
 		index := h.accept(h.sign("h1", makeIssue("returned", "")))
@@ -268,7 +268,7 @@ func (h *harness) recordLongLoss(lostCount int64) int64 {
 // 160,000 certificates are one renewal of the largest supported fleet. Their batches add seals.
 func TestLossOfARenewalStormRevokesEverySerial(t *testing.T) {
 	const lostCount = 162_000
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	firstIndex := h.recordLongLoss(lostCount)
 	revocations := listRevocations(h.getView().records.Edit())
 	requireEqual(t, "revoked serial numbers", len(revocations), lostCount)
@@ -276,7 +276,7 @@ func TestLossOfARenewalStormRevokesEverySerial(t *testing.T) {
 }
 
 func TestLongLossCountsEarlierRevocationsTowardsItsLimit(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	h.recordLongLoss(30_000)
 	h.recordLongLoss(140_000)
 	requireEqual(t, "revoked serial numbers", len(listRevocations(h.getView().records.Edit())), MaxLostSerials)

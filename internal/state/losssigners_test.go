@@ -81,7 +81,7 @@ func TestLossVotesOfAFaultyMemberAreBoundedAndSupersedeNothing(t *testing.T) {
 }
 
 func TestLaterLossDoesNotEndTheVoteOnAnEarlierOne(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	earlier := h.signTruncation(h.getView().LogSize() + 2)
 	lostIndex, keptIndex := h.accept(h.sign("h1", makeIssue("other", ""))), h.accept(h.sign("h1", makeIssue("kept", "")))
 	h.advanceAge(time.Second)

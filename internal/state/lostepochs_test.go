@@ -19,7 +19,7 @@ func buildLostEpochsEntry(view *View, lostCount int64) *schema.LostEpochsEntry {
 
 func TestLostEpochsEndAtTheSizeAndSlotOfTheBoundary(t *testing.T) {
 	for _, lostCount := range []int64{2, MaxBatchEntries, MaxBatchEntries + 1, 2*MaxBatchEntries + 2} {
-		h := newServingHarness(t)
+		h := newServingHarness(t, useVersion3)
 		machine, follower, entry := h.restoreMachine(), h.restoreMachine(), buildLostEpochsEntry(h.getView(), lostCount)
 		for machine.View().AcceptsLostEpochs(entry) {
 			entries := machine.ExecuteLostEpochs(entry).Entries
@@ -36,7 +36,7 @@ func TestLostEpochsEndAtTheSizeAndSlotOfTheBoundary(t *testing.T) {
 }
 
 func TestLostEpochsChangeOnlySigningKeys(t *testing.T) {
-	view := newServingHarness(t).getView()
+	view := newServingHarness(t, useVersion3).getView()
 	for name, editEntry := range map[string]func(*schema.LostEpochsEntry){
 		"another address":  func(e *schema.LostEpochsEntry) { e.Next.Members[1].Address = "other.invalid:7700" },
 		"another member":   func(e *schema.LostEpochsEntry) { e.Next.Members[1].ID += 10 },

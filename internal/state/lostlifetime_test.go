@@ -8,7 +8,7 @@ import (
 )
 
 func TestLostSerialsStayRevokedForTheLifetimeThatACorrectMemberReports(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	lifetime, lostIndex := h.getView().Parameters().CertificateLifetime, h.getView().LogSize()+5
 	signReport := func(author string, reported time.Duration) *schema.Request {
 		return h.sign(author, &schema.ReportLostLifetime{Lifetime: reported})

@@ -8,7 +8,7 @@ import (
 )
 
 func TestMemberIDsContinueAfterTheLostIDThatACorrectMemberReports(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	signReport := func(author string, lostID schema.MemberID) *schema.Request {
 		return h.sign(author, &schema.ReportLostMemberID{LastMemberID: lostID})
 	}

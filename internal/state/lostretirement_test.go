@@ -11,7 +11,7 @@ func TestLostRetirementIsRepeatedOnceACorrectMemberReportsIt(t *testing.T) {
 	for isCancelled, expected := range map[bool]string{false: "0 retired, 1 active", true: "0 active, 1 retired"} {
 		for isActivated, recovered := range map[bool]string{false: "0 active, 1 pending", true: "0 retiring, 1 active"} {
 			t.Run(fmt.Sprint(recovered, " to ", expected), func(t *testing.T) {
-				h := newServingHarness(t)
+				h := newServingHarness(t, useVersion3)
 				h.publishNextRoot(0)
 				if isActivated {
 					h.accept(h.signAsAdmins(&schema.ActivateRoot{Root: 1}))

@@ -75,3 +75,21 @@ func TestQuorumOfKeysOutlastsADayBeforeVersion3(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersRotateTheirKeysOneAtATime(t *testing.T) {
+	const interval = 70 * time.Second
+	h := newServingHarness(t, func(p *schema.Parameters) { p.KeyRotationInterval = interval })
+	for previousCount := 0; previousCount < 4; {
+		h.advanceAge(time.Second)
+		dueCount := 0
+		for _, member := range h.getView().Membership().Members {
+			if h.getView().IsRotationDue(member.ID) {
+				dueCount++
+			}
+		}
+		if age := h.getView().Seal().Age; dueCount > previousCount+1 || age > interval {
+			t.Fatalf("%d members are due at age %v after %d, expected one more at a time and all within %v", dueCount, age, previousCount, interval)
+		}
+		previousCount = dueCount
+	}
+}

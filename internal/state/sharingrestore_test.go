@@ -3,7 +3,6 @@ package state
 import (
 	"math"
 	"testing"
-	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/dkg"
@@ -12,7 +11,7 @@ import (
 )
 
 func TestSharingIsRestoredOnlyByMoreThanFEqualVotes(t *testing.T) {
-	h, dropped := newServingHarness(t), newServingHarness(t)
+	h, dropped := newServingHarness(t, useVersion3), newServingHarness(t, useVersion3)
 	first := h.getView().Sharing()
 	dropped.accept(dropped.signAsAdmins(&schema.RefreshShares{}))
 	dropped.runCeremony()
@@ -39,33 +38,15 @@ func TestSharingIsRestoredOnlyByMoreThanFEqualVotes(t *testing.T) {
 }
 
 func TestOneSharingVoteCannotExhaustTheCeremonyIDs(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	active := h.getView().Sharing()
 	h.accept(h.sign("r1", &schema.RestoreSharing{Sharing: wire.Marshal(&dkg.Sharing{ID: math.MaxUint64, Roots: active.Roots, Groups: active.Groups})}))
 	requireEqual(t, "last ceremony ID", h.getView().LastCeremonyID(), active.ID+maxDroppedCeremonies)
 }
 
-func TestMembersRotateTheirKeysOneAtATime(t *testing.T) {
-	const interval = 70 * time.Second
-	h := newServingHarness(t, func(p *schema.Parameters) { p.KeyRotationInterval = interval })
-	for previousCount := 0; previousCount < 4; {
-		h.advanceAge(time.Second)
-		dueCount := 0
-		for _, member := range h.getView().Membership().Members {
-			if h.getView().IsRotationDue(member.ID) {
-				dueCount++
-			}
-		}
-		if age := h.getView().Seal().Age; dueCount > previousCount+1 || age > interval {
-			t.Fatalf("%d members are due at age %v after %d, expected one more at a time and all within %v", dueCount, age, previousCount, interval)
-		}
-		previousCount = dueCount
-	}
-}
-
 func TestSharingWithoutARootIsRestoredOnlyAfterItsRetirement(t *testing.T) {
 	for retiredRoot := range schema.RootID(2) {
-		h, dropped := newServingHarness(t), newServingHarness(t)
+		h, dropped := newServingHarness(t, useVersion3), newServingHarness(t, useVersion3)
 		for _, branch := range []*harness{h, dropped} {
 			branch.publishNextRoot(0)
 			if retiredRoot == 0 {
