@@ -169,7 +169,7 @@ func TestRecoveryAfterThreeLostDisks(t *testing.T) {
 	cluster.RunSeptet("recover", "--receipt", filepath.Join(issued, "receipt.tlog-proof"), "--admin-key", cluster.AdminKeyPath(1), "--out", requestPath).Expect(0)
 	cluster.RunSeptet("request", "submit", requestPath).Expect(exitRejected)
 	cluster.RunSeptet("request", "sign", requestPath, "--admin-key", cluster.AdminKeyPath(3)).Expect(0)
-	cluster.RunSeptet("request", "submit", requestPath).Expect(0, "r1, r4, r6 accepted")
+	cluster.RunSeptet("request", "submit", requestPath, "--timeout", harness.Timeout.String()).Expect(0, "accepted", "keep every confirmed entry")
 	cluster.IssueCertificate("billing", "after")
 	cluster.WaitForStatus("all members serve", func(status harness.Status) bool { return status.Serving == devcluster.ReplicaCount })
 	cluster.CheckReceipts(2, certificates)

@@ -27,7 +27,7 @@ func restoreAllReplicas(t *testing.T, cluster *harness.Cluster, source string) {
 	})
 }
 
-// recoverWithFile follows the runbook. Without a file, the command refuses if the members had executed a batch when they were killed.
+// recoverWithFile follows the runbook. The flags permit a loss, in case the members had executed a batch when they were killed.
 func recoverWithFile(t *testing.T, cluster *harness.Cluster, flags ...string) {
 	harness.WaitUntil(t, "the recovery is accepted", func() error {
 		requestPath := filepath.Join(t.TempDir(), "recovery.pem")
@@ -55,7 +55,7 @@ func TestClusterIsRestoredFromAMirror(t *testing.T) {
 	runReader(t, cluster, mirrorPath, "log", "restore", cluster.Path("r1", "data")).Expect(exitInvalidInput, "not empty")
 
 	restoreAllReplicas(t, cluster, serveDirectory(t, mirrorPath))
-	recoverWithFile(t, cluster, "--receipt", receiptPath)
+	recoverWithFile(t, cluster, "--receipt", receiptPath, "--accept-loss")
 	cluster.IssueCertificate("billing", "after")
 	waitUntilAllServe(cluster)
 	cluster.RunSeptet("name", "lookup", "orders").Expect(0, "192.0.2.1:8443")

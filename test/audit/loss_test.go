@@ -39,7 +39,7 @@ func eraseData(t *testing.T, cluster *harness.Cluster, numbers ...int) {
 	}
 }
 
-func TestRecoveryKeepsTheNewestReceiptAndNeedsEveryMember(t *testing.T) {
+func TestRecoveryKeepsTheNewestReceipt(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
 	load := cluster.StartLoad()
@@ -49,8 +49,7 @@ func TestRecoveryKeepsTheNewestReceiptAndNeedsEveryMember(t *testing.T) {
 	eraseData(t, cluster, 1, 2, 3)
 	cluster.StartReplicas(1, 2, 3, 4, 5)
 	waitForLearners(cluster, 1, 2, 3)
-	cluster.RunSeptet("recover").Expect(exitUnavailable, "--abandon r6,r7")
-	cluster.RunSeptet("recover", "--abandon", "R6").Expect(exitUnavailable, "--abandon r7")
+	cluster.RunSeptet("recover", "--abandon", "R5").Expect(exitUnavailable, "start r6, r7")
 	cluster.RunSeptet("recover", "--abandon", "r9").Expect(exitInvalidInput, "no member named")
 	cluster.RunSeptet("recover", "--abandon", "r5,r6,r7").Expect(exitInvalidInput, "quorum")
 
@@ -58,7 +57,7 @@ func TestRecoveryKeepsTheNewestReceiptAndNeedsEveryMember(t *testing.T) {
 	cluster.WaitForStatus("r6 and r7 answer", func(status harness.Status) bool {
 		return status.Replicas[5].Status != nil && status.Replicas[6].Status != nil
 	})
-	cluster.RunSeptet("recover", "--receipt", receiptPath, "--timeout", harness.Timeout.String()).Expect(0, "r1, r2, r3 accepted")
+	cluster.RunSeptet("recover", "--receipt", receiptPath, "--timeout", harness.Timeout.String()).Expect(0, "accepted", "keep every confirmed entry")
 	waitUntilAllServe(cluster)
 	cluster.CheckReceipts(1, load.Stop())
 }
@@ -69,7 +68,7 @@ func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
 	for _, test := range []struct {
 		stateVersion uint16
 		dropsEpoch   bool
-	}{{2, false}, {2, true}, {3, false}, {3, true}} {
+	}{{3, false}, {3, true}, {4, false}, {4, true}} {
 		t.Run(fmt.Sprintf("stateVersion=%d,dropsEpoch=%v", test.stateVersion, test.dropsEpoch), func(t *testing.T) {
 			t.Parallel()
 			cluster, mirrorPath, auditPath := harness.StartCluster(t, devcluster.Options{StateVersion: test.stateVersion}), t.TempDir(), t.TempDir()
@@ -77,7 +76,6 @@ func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
 			arguments := []string{"recover", "--timeout", harness.Timeout.String()}
 			if test.dropsEpoch {
 				rotateKey(cluster, 7)
-				arguments = append(arguments, "--abandon", "r7")
 			}
 			growLog(cluster)
 			lostDirectory := cluster.IssueCertificate("billing", "lost")
@@ -131,10 +129,7 @@ func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
 			cluster.CheckReceipts(1, []*client.Certificate{&identity.Credential().Certificate})
 			list, err := goClient.GetRevocationList(harness.NewContext(t))
 			harness.Check(t, err)
-			if test.stateVersion < 3 && list.Receipt.Index >= lostList.Receipt.Index {
-				t.Errorf("the CRL has index %d, expected less than the dropped index %d", list.Receipt.Index, lostList.Receipt.Index)
-			}
-			if test.stateVersion >= 3 && (list.Receipt.Index <= lostList.Receipt.Index || !list.IsRevoked(lost.Leaf)) {
+			if list.Receipt.Index <= lostList.Receipt.Index || !list.IsRevoked(lost.Leaf) {
 				t.Errorf("the CRL has index %d, expected one after the dropped index %d that lists the lost certificate", list.Receipt.Index, lostList.Receipt.Index)
 			}
 			cluster.RunSeptet("cert", "verify", cluster.IssueCertificate("billing", "after")).Expect(0, "verified")
@@ -156,13 +151,14 @@ func waitForRelayedRecovery(t *testing.T, relayAddress string) {
 	conn, err := transport.Dial(harness.NewContext(t), relayAddress, nil)
 	harness.Check(t, err)
 	defer conn.Close()
-	harness.WaitUntil(t, "the relay serves the record of the recovery", func() error {
-		harness.Check(t, conn.Send(wire.Marshal(&protocol.Frame{CallID: 1, Message: &protocol.GetRecoveries{}})))
+	isRecovery := func(link schema.EpochLink) bool { return link.Recovery != nil }
+	harness.WaitUntil(t, "the relay serves the link of the recovery", func() error {
+		harness.Check(t, conn.Send(wire.Marshal(&protocol.Frame{CallID: 1, Message: &protocol.GetChain{}})))
 		payload, err := conn.Receive()
 		harness.Check(t, err)
 		var frame protocol.Frame
 		harness.Check(t, wire.Unmarshal(payload, &frame))
-		if reply, isReply := frame.Message.(*protocol.RecoveriesReply); !isReply || len(reply.Records) != 1 {
+		if reply, isReply := frame.Message.(*protocol.ChainReply); !isReply || !slices.ContainsFunc(reply.Links, isRecovery) {
 			return fmt.Errorf("its reply is %+v", frame.Message)
 		}
 		return nil
@@ -228,20 +224,16 @@ func TestRepeatedWithdrawalKeepsALaterRegistrationOfAnotherProgram(t *testing.T)
 	})
 }
 
-// checkLossIsNoFork obtains evidence of a fork from a mirror that withholds the recovery, and has it refuted.
+// checkLossIsNoFork compares the mirrors of both branches without asking a member. The chain alone must explain the difference.
 func checkLossIsNoFork(t *testing.T, cluster *harness.Cluster, droppedMirrorPath string) {
 	mirrorPath, auditPath := t.TempDir(), t.TempDir()
 	runReader(t, cluster, cluster.LogURL(1), "log", "mirror", mirrorPath).Expect(0)
-	auditMirrors := func(directory, expectedText string) {
-		runReader(t, cluster, mirrorPath, "audit", "--once", "--skip-members", "--dir", directory, "--log", droppedMirrorPath).Expect(exitMisbehaviour, expectedText)
+	harness.Check(t, os.RemoveAll(filepath.Join(mirrorPath, "recoveries")))
+	runReader(t, cluster, mirrorPath, "audit", "--once", "--skip-members", "--dir", auditPath, "--log", droppedMirrorPath).
+		Expect(exitMisbehaviour, "loss: an admin recovery dropped entries")
+	if names, _ := os.ReadDir(filepath.Join(auditPath, "evidence")); len(names) > 0 {
+		t.Errorf("the evidence directory has %v, expected no evidence against correct members", names)
 	}
-	auditMirrors(t.TempDir(), "loss: an admin recovery dropped entries")
-	harness.Check(t, os.Remove(filepath.Join(mirrorPath, "recoveries")))
-	auditMirrors(auditPath, "misbehaviour: fork")
-	path := filepath.Join(auditPath, "evidence", "fork")
-	cluster.RunSeptet("evidence", "verify", path).Expect(exitFailure, "proves no misbehaviour: an admin recovery dropped entries")
-	cluster.RunSeptet("evidence", "verify", path, "--skip-members", "--log", cluster.LogURL(1)).Expect(exitFailure, "an admin recovery dropped entries")
-	cluster.RunSeptet("evidence", "verify", path, "--skip-members").Expect(0, "too few members answered")
 }
 
 func waitForReadiness(t *testing.T, address string, expectedStatusCode int) {

@@ -70,7 +70,7 @@ func TestRetentionPrunesBodiesAndKeepsProofs(t *testing.T) {
 	cluster.KillReplicas(1, 2, 3, 4)
 	runReader(t, cluster, serveDirectory(t, lateMirror), "log", "get", "2").Expect(exitNotFound, "entry 2 is pruned")
 	restoreAllReplicas(t, cluster, lateMirror)
-	recoverWithFile(t, cluster)
+	recoverWithFile(t, cluster, "--accept-loss")
 	cluster.IssueCertificate("billing", "new")
 	run("audit", "--once", "--dir", auditPath, "--head", receiptPath).Expect(0, "entries 0 to")
 }

@@ -167,12 +167,13 @@ func TestAdminsRecoverFromThreeLostDataDirectories(t *testing.T) {
 	}
 	runbook.Run("request", "RECEIPT="+filepath.Join(issued, credentials.ReceiptFile))
 	runbook.Try("submit").Expect(3)
-	runbook.Run("sign")
-	harness.Check(t, runbook.MatchOutput("submit", runbook.Run("submit").Stdout))
+	harness.Check(t, runbook.MatchOutput("sign", runbook.Run("sign").Stdout))
+	runbook.WaitForOutput("submit")
+	runbook.Run("submit")
 	cluster.EndOutage(scenario.AllReplicas...)
 	runbook.WaitForOutput("result")
 	for _, number := range lost {
-		cluster.WaitForReplica(number, "rotates its key", func(*client.Status) bool { return cluster.ReadKeys(number).Learner == nil })
+		cluster.WaitForReplica(number, "is no learner", func(*client.Status) bool { return cluster.ReadKeys(number).Learner == nil })
 	}
 	cluster.Verify()
 }

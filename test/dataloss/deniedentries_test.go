@@ -30,7 +30,7 @@ func TestRecoveryDoesNotForkWhenLiarsDenyCommittedEntries(t *testing.T) {
 		harness.Check(t, os.Rename(filepath.Join(backupDirectory, name), cluster.Path(name)))
 	}
 	for _, number := range learners {
-		harness.Check(t, os.RemoveAll(cluster.Path(devcluster.ReplicaName(number), "data")))
+		harness.Check(t, os.RemoveAll(getDataPath(cluster, number)))
 	}
 	cluster.StartReplicas(slices.Concat(learners, liars, lagging)...)
 
@@ -43,7 +43,7 @@ func TestRecoveryDoesNotForkWhenLiarsDenyCommittedEntries(t *testing.T) {
 		}
 		return result.Match(1, "r1, r2, r3", "--accept-loss")
 	})
-	cluster.RunSeptet("recover", "--accept-loss", "--timeout", harness.Timeout.String()).Expect(0, "LOSE")
+	cluster.RunSeptet("recover", "--accept-loss", timeoutFlag).Expect(0, "LOSE")
 	cluster.IssueCertificate("billing", "after")
 	cluster.RunSeptet("cert", "verify", filepath.Dir(receiptPath)).Expect(1)
 	cluster.RunSeptet("audit", "--once", "--dir", t.TempDir(), "--log", cluster.LogURL(6), "--head", receiptPath).Expect(6, "loss: an admin recovery dropped")

@@ -15,17 +15,19 @@ import (
 type storedCluster struct {
 	name     string
 	basePort int
+	// recordsLogSize says whether the key directories of its release bound a loss.
+	recordsLogSize bool
 }
 
-var storedClusters = []storedCluster{{"ef92d7e", 20000}, {"17dd522", 20100}, {"846c52b0", 20200}, {"846c52b0-recovered", 20300}}
+var storedClusters = []storedCluster{{"ef92d7e", 20000, false}, {"17dd522", 20100, false}, {"846c52b0", 20200, true}, {"846c52b0-recovered", 20300, true}}
 
 // runForEachCluster runs test on a copy of each stored cluster, of which no process runs yet.
-func runForEachCluster(t *testing.T, test func(t *testing.T, options devcluster.Options)) {
+func runForEachCluster(t *testing.T, test func(*testing.T, storedCluster, *harness.Cluster)) {
 	for _, stored := range storedClusters {
 		t.Run(stored.name, func(t *testing.T) {
 			t.Parallel()
 			harness.ReserveFixedPorts(t, stored.basePort)
-			test(t, devcluster.Options{Directory: extractCluster(t, stored.name), BasePort: stored.basePort})
+			test(t, stored, harness.OpenCluster(t, devcluster.Options{Directory: extractCluster(t, stored.name), BasePort: stored.basePort}))
 		})
 	}
 }
@@ -39,27 +41,6 @@ func extractCluster(t *testing.T, name string) (directory string) {
 	for _, file := range archive.File {
 		harness.Check(t, os.Chmod(filepath.Join(directory, filepath.FromSlash(file.Name)), file.Mode()&fs.ModePerm))
 	}
-	harness.WriteFile(t, filepath.Join(directory, "env"), "") // devcluster then knows that the host is enrolled
 	return directory
 }
 
-// checkHistory requires that the running cluster issues, and that its log has each of the stored certificates.
-func checkHistory(t *testing.T, cluster *harness.Cluster, certificateNames ...string) {
-	waitUntilAllServe(cluster)
-	cluster.RunSeptet("cert", "verify", cluster.IssueCertificate("billing", "new")).Expect(0, "verified")
-	arguments := []string{"audit", "--once", "--dir", t.TempDir(), "--log", cluster.LogURL(4)}
-	for _, name := range certificateNames {
-		arguments = append(arguments, "--head", cluster.Path(name, "receipt.tlog-proof"))
-	}
-	cluster.RunSeptet(arguments...).Expect(0, "entries 0 to")
-}
-
-func TestStoredClustersResume(t *testing.T) {
-	t.Parallel()
-	runForEachCluster(t, func(t *testing.T, options devcluster.Options) {
-		cluster := harness.StartCluster(t, options)
-		checkHistory(t, cluster, "kept", "revoked", "last")
-		cluster.RunSeptet("audit", "--once", "--dir", cluster.Path("audit"), "--log", cluster.LogURL(1)).Expect(0)
-		cluster.RunSeptet("log", "mirror", cluster.Path("mirror"), "--log", cluster.LogURL(1)).Expect(0)
-	})
-}

@@ -23,6 +23,14 @@ type Cluster struct {
 // the options that are zero; the default certificate lifetime is 6 hours.
 func StartCluster(t testing.TB, options devcluster.Options) *Cluster {
 	t.Helper()
+	cluster := OpenCluster(t, options)
+	Check(t, cluster.Start(NewContext(t)))
+	return cluster
+}
+
+// OpenCluster is StartCluster, but starts no process and enrols no host.
+func OpenCluster(t testing.TB, options devcluster.Options) *Cluster {
+	t.Helper()
 	options.Executable = cmp.Or(options.Executable, BuildProgram(t, "septet"))
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
 	options.CertificateLifetime = cmp.Or(options.CertificateLifetime, 6*time.Hour)
@@ -39,7 +47,6 @@ func StartCluster(t testing.TB, options devcluster.Options) *Cluster {
 		}
 		inspectLogs(t, processes...)
 	})
-	Check(t, cluster.Start(NewContext(t)))
 	return &Cluster{cluster, t}
 }
 
