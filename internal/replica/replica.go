@@ -86,7 +86,7 @@ func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.Sign
 	defer data.close()
 	for {
 		err := runProcess(ctx, settings, genesis, logger, options, data)
-		if err != nil && !errors.Is(err, errSpaceFreed) && !errors.Is(err, errVolumeMounted) && !errors.Is(err, node.ErrTruncationDue) {
+		if err != nil && !errors.Is(err, errSpaceFreed) && !errors.Is(err, errVolumeMounted) && !errors.Is(err, node.ErrReopenDue) {
 			return err
 		}
 		// A clean stop switches too, since the next process cannot reach a directory that a mount hides.

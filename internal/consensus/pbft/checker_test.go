@@ -17,8 +17,6 @@ type checker struct {
 	signed          map[voteKey]schema.Hash
 	authentic       map[Vote]bool
 	newestVotes     map[schema.MemberID]Vote
-	// lost holds the votes that are no longer in their signers' WALs.
-	lost map[Vote]bool
 }
 
 type voteKey struct {
@@ -31,18 +29,6 @@ func newChecker(c *cluster) checker {
 	return checker{
 		cluster: c, decided: map[uint64]schema.Hash{}, committers: map[Statement]uint{},
 		signed: map[voteKey]schema.Hash{}, newestVotes: map[schema.MemberID]Vote{}, authentic: map[Vote]bool{},
-		lost: map[Vote]bool{},
-	}
-}
-
-// markVotesLost exempts member's votes so far from the checks of durability. Later ones must still
-// not conflict with them.
-func (k *checker) markVotesLost(member schema.MemberID) {
-	delete(k.newestVotes, member)
-	for vote := range k.authentic {
-		if vote.Member == member {
-			k.lost[vote] = true
-		}
 	}
 }
 
@@ -77,7 +63,7 @@ func (k *checker) checkReady(n *node, ready Ready) {
 		}
 		for _, vote := range listVotes(envelope.Message) {
 			// A relayed NewView may hold forged certificates that its plan does not select.
-			if vote.Member == n.config.Self && vote.Phase != PhaseComplaint && !k.lost[vote] && k.isAuthentic(&vote) {
+			if vote.Member == n.config.Self && vote.Phase != PhaseComplaint && k.isAuthentic(&vote) {
 				k.checkOwnVote(n, vote)
 			}
 		}

@@ -61,6 +61,7 @@ func (Ed25519) Verify(key schema.PublicKey, message []byte, signature schema.Sig
 
 // Config describes one member's Core for one epoch.
 type Config struct {
+	// Genesis is signed in every vote. After an admin recovery it is the signing domain of the generation.
 	Genesis schema.Hash
 	Epoch   uint64
 	// Members is in leader order: Members[v mod n] leads view v. An epoch starts in view 0.
@@ -70,11 +71,6 @@ type Config struct {
 	// StartSlot is the epoch's starting checkpoint, which needs no proof. It must be the same on
 	// every member and at every restart; report later checkpoints with SetCheckpoint.
 	StartSlot uint64
-	// HasLostVotes says that Signer's key may have signed votes that the WAL lacks, in views up to
-	// LastLostView. The member sends no vote but a complaint in those views. In case LastLostView is
-	// too low, it then signs no prepare or commit until it has helped to start a view.
-	HasLostVotes bool
-	LastLostView uint64
 	// FirstView is the lowest view in which this member makes or prepares a fresh proposal. It complains
 	// about the earlier ones. Members may differ in it.
 	FirstView uint64
@@ -83,18 +79,9 @@ type Config struct {
 	// offered again every StatusInterval and by RetryProposals, and so is one that waits for the slot
 	// before it. Payloads carried over by a view change are exempt.
 	ValidateProposal func(leader schema.MemberID, proposal Batch) error
-	// ValidateCarried is optional, and does the same for those payloads after RequireSurvivors.
-	ValidateCarried func(carried Batch) error
 	// VerifyCheckpoint returns the slot of a checkpoint that a quorum of this epoch has signed.
 	// Its result must depend only on proof and the epoch. Neither callback may call the Core.
 	VerifyCheckpoint func(proof []byte) (slot uint64, err error)
-	// IsCheckpointLost, unless nil, reports whether a recovery has given up the batches of a checkpoint.
-	// A member whose WAL ends with such a checkpoint discards its votes, and starts as with HasLostVotes.
-	IsCheckpointLost func(proof []byte) bool
-	// AreLaterEpochsLost says that a recovery has resumed Epoch. Records of a later one then count as such a checkpoint.
-	AreLaterEpochsLost bool
-	// MayRepeatDroppedEpoch, unless nil, reports whether certificates of an epoch that a recovery has dropped may verify in Epoch.
-	MayRepeatDroppedEpoch func() bool
 
 	// Window bounds the leader's proposals above its stable checkpoint. The default is 8.
 	Window int

@@ -1,7 +1,6 @@
 package pbft
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -28,17 +27,6 @@ type Core struct {
 	delivered uint64
 	// payloadSource is the last peer that supplied a missing payload.
 	payloadSource *peer
-
-	// isAbstaining starts as Config.HasLostVotes. It ends with a view above LastLostView whose
-	// NewView is this Core's, or holds lastViewChange, which this Core signed.
-	isAbstaining   bool
-	lastViewChange Vote
-	// survivors is the argument of RequireSurvivors.
-	survivors []schema.MemberID
-	// awaitedSurvivors is the result of ListAwaitedSurvivors.
-	awaitedSurvivors []schema.MemberID
-	// hasRecovery is set by RequireSurvivors.
-	hasRecovery bool
 
 	wal     walState
 	monitor monitor
@@ -90,35 +78,16 @@ func New(config Config, records [][]byte) (*Core, error) {
 		checkpoint: Checkpoint{Slot: config.StartSlot},
 		delivered:  config.StartSlot,
 		monitor:    monitor{timeout: config.Timeout},
-
-		isAbstaining: config.HasLostVotes,
 	}
 	for index, member := range config.Members {
 		c.peers = append(c.peers, &peer{Member: member, index: index})
 	}
 	c.self = c.findPeer(config.Self)
 	c.refillBudgets()
-	err := c.restoreRecords(records)
-	hasLostEpoch := config.AreLaterEpochsLost && errors.Is(err, errLaterEpoch)
-	if err != nil && !hasLostEpoch {
+	if err := c.restoreRecords(records); err != nil {
 		return nil, err
 	}
-	if !hasLostEpoch && !c.HasLostCheckpoint() {
-		return c, nil
-	}
-	// The lost checkpoint or epoch has replaced the votes for slots that will be decided again.
-	records = [][]byte{c.encodeRecord(&resetRecord{})}
-	reset, err := New(config, records)
-	if err != nil {
-		return nil, err
-	}
-	reset.ready.Records = records
-	return reset, nil
-}
-
-// HasLostCheckpoint reports whether Config.IsCheckpointLost holds for the stable checkpoint.
-func (c *Core) HasLostCheckpoint() bool {
-	return c.config.IsCheckpointLost != nil && len(c.checkpoint.Proof) > 0 && c.config.IsCheckpointLost(c.checkpoint.Proof)
+	return c, nil
 }
 
 // Step handles one message from an authenticated member and retains data. It ignores messages that
@@ -154,7 +123,7 @@ func (c *Core) dispatchMessage(sender *peer, message Message) error {
 		if message.Phase == PhaseComplaint {
 			return c.handleComplaints(message)
 		}
-		return c.handleDecision(sender, message)
+		return c.handleDecision(message)
 	case *ViewChange:
 		return c.handleViewChange(sender, message)
 	case *NewView:
@@ -244,11 +213,6 @@ func (c *Core) findPeer(id schema.MemberID) *peer {
 func (c *Core) getLeader(view uint64) *peer { return c.peers[view%uint64(len(c.peers))] }
 
 func (c *Core) isLeader() bool { return c.getLeader(c.view.number) == c.self }
-
-// isLostView reports whether this member may have signed votes in view that its WAL lacks.
-func (c *Core) isLostView(view uint64) bool {
-	return c.config.HasLostVotes && view <= c.config.LastLostView
-}
 
 // mutePeer also complains if p is the leader, whose proposals are then ignored.
 func (c *Core) mutePeer(p *peer) {

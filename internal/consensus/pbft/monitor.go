@@ -103,10 +103,9 @@ func (c *Core) shouldComplain() bool {
 	// Only the leader itself can see that its disk hangs or that it receives nothing.
 	hasResigned := leader != c.self && leader.complaint.isInView(c.view.number)
 	isStalled := c.clock-m.progressAt >= 2*m.timeout
-	cannotVote := c.isSkippedView() || c.isLostView(c.view.number) || (c.isAbstaining && c.view.isActive)
 	// A successor that failed together with the leader has missed a Status by now. No pipeline is lost by skipping it.
 	isAbsent := !c.view.isActive && m.viewChangeCount <= c.maxFaulty && leader != c.self && c.clock-leader.heardAt > c.config.StatusInterval*5/4
-	return m.isSuspected || isAbsent || cannotVote || hasResigned || isStalled || leader.hasEquivocated || c.isSilent(leader)
+	return m.isSuspected || isAbsent || c.isSkippedView() || hasResigned || isStalled || leader.hasEquivocated || c.isSilent(leader)
 }
 
 // restartMonitor runs when a view ends. Up to f leaders in a row may be faulty, so only further

@@ -61,15 +61,12 @@ func (c *Core) assembleNewView() {
 			usable = append(usable, *viewChange)
 		}
 	}
-	c.recordAwaitedSurvivors(usable)
-	usable = c.selectViewChanges(usable)
-	if usable == nil || c.isLostView(c.view.number) {
+	if len(usable) < c.quorumSize {
 		return
 	}
-	newView := &NewView{ViewChanges: usable}
+	newView := &NewView{ViewChanges: usable[:c.quorumSize]}
 	newView.Vote = *c.signVote(PhaseNewView, 0, newView.HashBody())
 	c.persistVote(&newViewRecord{*newView}, &newView.Vote)
-	c.isAbstaining = false
 	c.activateView(newView, computePlan(newView.ViewChanges))
 	c.advanceSlots()
 }
@@ -82,9 +79,6 @@ func (c *Core) handleNewView(newView *NewView) error {
 	}
 	if err := c.verifyNewView(newView); err != nil {
 		return err
-	}
-	if c.selectViewChanges(newView.ViewChanges) == nil {
-		return nil // a correct leader may not know of the recovery yet
 	}
 	p := computePlan(newView.ViewChanges)
 	for _, prepared := range p.prepared {
@@ -99,10 +93,6 @@ func (c *Core) handleNewView(newView *NewView) error {
 		return err
 	}
 	c.appendRecord(&newViewRecord{*newView})
-	hasOwnViewChange := slices.ContainsFunc(newView.ViewChanges, func(v ViewChange) bool { return v.Vote == c.lastViewChange })
-	if hasOwnViewChange && !c.isLostView(newView.Vote.View) {
-		c.isAbstaining = false
-	}
 	c.activateView(newView, p)
 	c.advanceSlots()
 	return nil
@@ -137,7 +127,6 @@ func (c *Core) verifyNewView(newView *NewView) error {
 // activateView requires this member's checkpoint to be at least the plan's.
 func (c *Core) activateView(newView *NewView, p plan) {
 	c.enterView(viewState{number: newView.Vote.View, isActive: true, newView: newView, plan: p})
-	c.awaitedSurvivors = nil
 	c.getSlot(p.getLastSlot()) // allocates the carried-over slots
 	for _, s := range c.slots {
 		c.prunePayloads(s)

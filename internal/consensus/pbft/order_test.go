@@ -50,24 +50,6 @@ func TestReservationReplacesNoCertificate(t *testing.T) {
 	}
 }
 
-func TestNewViewWithAReservationIsRefusedDuringARecovery(t *testing.T) {
-	c := newCluster(t, 4, 1)
-	reservation := *c.makeCertificate(Statement{PhasePrepare, testEpoch, 0, 1, nullDigest})
-	newView := c.makeNewView(2, 1, c.makeViewChange(3, 1, Checkpoint{}, reservation))
-	for _, survivors := range [][]schema.MemberID{{1}, {}, nil} { // nil means no recovery
-		core, _ := New(c.getNode(4).config, nil)
-		expectedView := 1
-		if survivors != nil {
-			core.RequireSurvivors(survivors)
-			expectedView = 0
-		}
-		err := core.Step(2, EncodeMessage(testEpoch, newView))
-		if core.View() != uint64(expectedView) {
-			t.Errorf("with survivors %v the view is %d and the error is %v, expected view %d", survivors, core.View(), err, expectedView)
-		}
-	}
-}
-
 func TestFirstProposalOfAViewWaitsForNoReservedSlot(t *testing.T) {
 	c := startCluster(t, 4)
 	c.checkpointsEnabled = false
@@ -87,5 +69,15 @@ func TestFirstProposalOfAViewWaitsForNoReservedSlot(t *testing.T) {
 	c.propose(leader, "fresh")
 	if leader.core.CanPropose() || !c.runUntil(time.Second, func() bool { return c.hasExecuted(SlotCapacity) }) {
 		t.Errorf("expected exactly one proposal beyond the window, in slot %d:\n%s", SlotCapacity, c.describeNodes())
+	}
+}
+
+func (c *cluster) deliverMessage(from schema.MemberID, message Message, recipients ...schema.MemberID) {
+	for _, id := range recipients {
+		n := c.getNode(id)
+		if err := n.core.Step(from, EncodeMessage(testEpoch, message)); err != nil {
+			c.t.Fatal(err)
+		}
+		c.handleReady(n)
 	}
 }

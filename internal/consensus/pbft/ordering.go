@@ -13,7 +13,7 @@ func (c *Core) CanPropose() bool {
 	if next == c.view.plan.getLastSlot()+1 {
 		window = SlotCapacity
 	}
-	return c.view.isActive && c.isLeader() && !c.isAbstaining && !c.isSkippedView() && next-c.checkpoint.Slot <= window
+	return c.view.isActive && c.isLeader() && !c.isSkippedView() && next-c.checkpoint.Slot <= window
 }
 
 // Propose assigns payload, which it retains, to the next slot. A view change may drop the proposal.
@@ -132,9 +132,9 @@ func (c *Core) exposeConflicts(s *slot, sender *peer, vote *Vote) {
 	}
 }
 
-func (c *Core) handleDecision(sender *peer, certificate *Certificate) error {
+func (c *Core) handleDecision(certificate *Certificate) error {
 	s := c.getSlot(certificate.Slot)
-	if s == nil || s.decision != nil || !c.confirmDecision(s, sender, certificate.Digest) {
+	if s == nil || s.decision != nil {
 		return nil
 	}
 	if err := c.verifyCertificate(certificate, PhaseCommit); err != nil {
@@ -165,7 +165,7 @@ func (c *Core) advanceSlots() {
 // has decided, because its peers may need the vote.
 func (c *Core) advanceSlot(s *slot) {
 	wasPrepared := s.hasPreparedIn(c.view.number)
-	if c.view.isActive && !c.isAbstaining {
+	if c.view.isActive {
 		c.prepareSlot(s)
 		c.commitSlot(s)
 	}
@@ -207,8 +207,6 @@ func (c *Core) prepareSlot(s *slot) {
 			return
 		}
 		c.relayProposal(s, leader, payload)
-	} else if !c.mayPrepareCarried(s, Batch{c.view.number, s.number, digest, payload}) {
-		return
 	}
 	c.signPrepare(s, digest, payload)
 }

@@ -65,17 +65,22 @@ type newViewRecord struct {
 	NewView
 }
 
-// A resetRecord voids all earlier records, even of later epochs, except for their high-water mark.
+// A resetRecord voids all earlier records, and has their high-water mark. Only recoveries before state version 4 wrote one.
 type resetRecord struct{}
 
 func (*resetRecord) Wire(*wire.Codec) {}
 
 func decodeRecords(encoded [][]byte) ([]record, error) {
-	records := make([]record, len(encoded))
+	records := make([]record, 0, len(encoded))
 	for i, data := range encoded {
-		if err := wire.Unmarshal(data, &records[i]); err != nil {
+		var decoded record
+		if err := wire.Unmarshal(data, &decoded); err != nil {
 			return nil, fmt.Errorf("consensus record %d: %w", i, err)
 		}
+		if _, isReset := decoded.Body.(*resetRecord); isReset {
+			records = records[:0]
+		}
+		records = append(records, decoded)
 	}
 	return records, nil
 }

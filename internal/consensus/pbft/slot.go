@@ -28,8 +28,6 @@ type slot struct {
 	updatedAt    time.Duration
 	requestCount int
 	nextRequest  time.Duration
-	// claimedDigests belongs to confirmDecision.
-	claimedDigests map[schema.MemberID]schema.Hash
 }
 
 func (s *slot) getBallots(phase Phase) []ballot {

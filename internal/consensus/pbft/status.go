@@ -114,7 +114,7 @@ func (c *Core) retransmitView(to *peer, status *Status) {
 	if status.View < view.number {
 		c.sendMessage(to, view.complaints)
 	}
-	if to == c.getLeader(view.number) && c.isReleased(&view.viewChange.Vote) && !c.isLostView(view.number) {
+	if to == c.getLeader(view.number) && c.isReleased(&view.viewChange.Vote) {
 		c.sendMessage(to, view.viewChange)
 	}
 }

@@ -95,14 +95,13 @@ func (c *Core) startViewChange(complaints *Certificate) {
 	for _, s := range c.slots {
 		if s.prepared != nil {
 			viewChange.Prepared, reservation = append(viewChange.Prepared, *s.prepared), nil
-		} else if s.ownPrepare != nil && !c.isRecovering() {
+		} else if s.ownPrepare != nil {
 			reservation = []Certificate{{Statement: s.ownPrepare.Statement}}
 		}
 	}
 	viewChange.Prepared = append(viewChange.Prepared, reservation...)
 	c.enterView(viewState{number: complaints.View + 1, complaints: complaints, viewChange: viewChange})
 	viewChange.Vote = *c.signVote(PhaseViewChange, c.checkpoint.Slot, viewChange.HashBody())
-	c.lastViewChange = viewChange.Vote
 	c.persistVote(&viewChangeRecord{*complaints, *viewChange}, &viewChange.Vote)
 }
 
@@ -119,11 +118,9 @@ func (c *Core) enterView(view viewState) {
 
 // releaseViewChange hands this member's view change, which is now durable, to the leader.
 func (c *Core) releaseViewChange() {
-	switch {
-	case c.isLostView(c.view.number):
-	case c.isLeader():
+	if c.isLeader() {
 		c.collectViewChange(c.view.viewChange)
-	default:
+	} else {
 		c.sendMessage(c.getLeader(c.view.number), c.view.viewChange)
 	}
 }

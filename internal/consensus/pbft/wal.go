@@ -1,7 +1,6 @@
 package pbft
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -18,8 +17,6 @@ type walState struct {
 	held []*Vote
 	// checkpointSlot is the checkpoint in the records so far.
 	checkpointSlot uint64
-	// wasReset reports that the records hold a resetRecord of this epoch.
-	wasReset bool
 }
 
 func (c *Core) signVote(phase Phase, slot uint64, digest schema.Hash) *Vote {
@@ -82,11 +79,7 @@ func (c *Core) isReleased(vote *Vote) bool {
 // CompactRecords returns records that can atomically replace all Records so far, durable or not.
 // They keep the high-water mark, and are also the input of New for the next epoch.
 func (c *Core) CompactRecords() [][]byte {
-	var records [][]byte
-	if c.wal.wasReset {
-		records = append(records, c.encodeRecord(&resetRecord{}))
-	}
-	records = append(records, c.encodeRecord(&c.checkpoint))
+	records := [][]byte{c.encodeRecord(&c.checkpoint)}
 	if c.view.newView != nil {
 		records = append(records, c.encodeRecord(&newViewRecord{*c.view.newView}))
 	} else if !c.view.isActive {
@@ -123,20 +116,8 @@ func FindStoredCheckpoint(encoded [][]byte) (last *Checkpoint, err error) {
 // HasLaterEpoch reports whether the records of a WAL hold votes of an epoch after epoch, so that no core of epoch may start.
 func HasLaterEpoch(encoded [][]byte, epoch uint64) (bool, error) {
 	records, err := decodeRecords(encoded)
-	return slices.ContainsFunc(records[findFirstValidRecord(records, epoch):], func(r record) bool { return r.Epoch > epoch }), err
+	return slices.ContainsFunc(records, func(r record) bool { return r.Epoch > epoch }), err
 }
-
-// findFirstValidRecord returns the index after the last reset that applies in epoch.
-func findFirstValidRecord(records []record, epoch uint64) (index int) {
-	for i, r := range records {
-		if _, isReset := r.Body.(*resetRecord); isReset && r.Epoch <= epoch {
-			index = i + 1
-		}
-	}
-	return index
-}
-
-var errLaterEpoch = errors.New("the consensus WAL is ahead of the epoch chain")
 
 // restoreRecords replays the WAL. Replay never moves state backwards, so a record that follows a
 // compaction which already covers it is harmless.
@@ -145,19 +126,14 @@ func (c *Core) restoreRecords(encoded [][]byte) error {
 	if err != nil {
 		return err
 	}
-	firstIndex := findFirstValidRecord(records, c.config.Epoch)
-	for _, r := range records {
-		c.wal.serial = max(c.wal.serial, r.Serial)
-		if _, isReset := r.Body.(*resetRecord); isReset && r.Epoch == c.config.Epoch {
-			c.wal.wasReset, c.config.HasLostVotes, c.isAbstaining = true, true, true
-		}
-	}
 	for i, r := range records {
-		if r.Epoch < c.config.Epoch || i < firstIndex {
+		c.wal.serial = max(c.wal.serial, r.Serial)
+		if r.Epoch < c.config.Epoch {
 			continue
 		}
 		if r.Epoch > c.config.Epoch {
-			return fmt.Errorf("%w: record %d is of epoch %d, expected at most %d; move the data directory aside to rejoin as a learner", errLaterEpoch, i, r.Epoch, c.config.Epoch)
+			return fmt.Errorf("the consensus WAL is ahead of the epoch chain: record %d is of epoch %d, expected at most %d; "+
+				"move the data directory aside to rejoin as a learner", i, r.Epoch, c.config.Epoch)
 		}
 		if err := c.restoreRecord(r.Body); err != nil {
 			return fmt.Errorf("consensus record %d: %w", i, err)

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,11 @@ import (
 	"github.com/lomafreight/septet/internal/replica/peers"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
+
+// ErrContradictedLog is part of the failure of a replica whose log contradicts a committed head.
+var ErrContradictedLog = errors.New("move the data directory aside to rejoin as a learner")
 
 // maxEarlyCosigns bounds one peer's cosignatures of trees that this replica has not executed yet.
 const maxEarlyCosigns = pbft.SlotCapacity
@@ -32,8 +37,6 @@ type Config struct {
 	Executor interface{ GetSize() int64 }
 	// MayVote reports whether the replica may sign votes and cosignatures.
 	MayVote func() bool
-	// IsLost reports whether an admin recovery has given up the entries of a head.
-	IsLost func(*schema.Head) bool
 	// GetCatchUpGoal returns a verified head at or below the target, or nil.
 	GetCatchUpGoal func() *schema.Head
 	// OnTarget takes each larger committed head, whether or not it is executed here.
@@ -99,7 +102,7 @@ func (c *Committer) GetTarget() *schema.Head { return c.target }
 // Start commits the stored heads. The boundary may be newer than the head that was saved last.
 func (c *Committer) Start() {
 	c.commitIfExecuted(c.target)
-	c.LearnHead(ledger.GetLastBoundary(c.GetChain()))
+	c.LearnHead(c.GetChain().GetLastBoundary())
 }
 
 // GetSize returns the size of the committed head, or 0.
@@ -202,17 +205,13 @@ func (c *Committer) findPending(size int64) *pendingHead {
 	return c.pending[index]
 }
 
-// FindPendingSlot returns the first index and the head of slot if it is executed and not committed.
-// Otherwise head is nil.
-func (c *Committer) FindPendingSlot(slot uint64) (start int64, head *schema.Head) {
-	previous := c.view
-	for _, pending := range c.pending {
-		if pending.Seal.Slot == slot && previous.Seal().Slot+1 == slot {
-			return previous.LogSize(), &pending.Head
-		}
-		previous = pending.view
+// ListPendingTrees returns the trees of the batches that are executed and not committed, in order.
+func (c *Committer) ListPendingTrees() []schema.Tree {
+	trees := make([]schema.Tree, len(c.pending))
+	for index, pending := range c.pending {
+		trees[index] = pending.Tree
 	}
-	return 0, nil
+	return trees
 }
 
 // IsPending reports whether tree ends a batch that is executed and not committed.
@@ -226,8 +225,20 @@ func (c *Committer) GetNewestCosigned(member schema.MemberID) *schema.Head {
 	return c.newestCosigned[member]
 }
 
-// DiscardTarget forgets a target that an admin recovery has dropped.
-func (c *Committer) DiscardTarget() { c.target = c.head }
+// CheckExtension fails if the log contradicts boundary, the first that extended adds to the chain. It discards a target
+// that extended refutes: any peer can send a head that a recovery before state version 4 has dropped.
+func (c *Committer) CheckExtension(extended *verify.Chain, boundary *schema.Head) (isTargetDropped bool, err error) {
+	tree, err := c.Ledger.Log.TreeAt(boundary.Size)
+	if err == nil && tree.Hash != boundary.Root || c.head != nil && extended.VerifyHead(c.head) != nil {
+		return false, fmt.Errorf("the log of %d entries is on a branch that an admin recovery has dropped: it contradicts the committed head of size %d; "+
+			"%w, and keep it, since it holds the dropped entries", c.Executor.GetSize(), boundary.Size, ErrContradictedLog)
+	}
+	if c.target == nil || extended.VerifyHead(c.target) == nil {
+		return false, nil
+	}
+	c.target = c.head
+	return true, nil
+}
 
 // checkQuorum verifies cosignatures only once they could make a quorum, and no more than it needs.
 func (c *Committer) checkQuorum(pending *pendingHead) {
@@ -255,7 +266,7 @@ func (c *Committer) checkQuorum(pending *pendingHead) {
 
 // LearnHead takes a verified head, or nil.
 func (c *Committer) LearnHead(head *schema.Head) {
-	if head == nil || c.IsLost(head) {
+	if head == nil {
 		return
 	}
 	if head.Size <= c.GetTargetSize() {

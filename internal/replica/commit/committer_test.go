@@ -26,8 +26,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{Replica: envtest.NewReplica(t), mayVote: true}
 	f.committer.Init(commit.Config{
-		IsLost: func(*schema.Head) bool { return false },
-		Env:    f.Env, Keys: f.Keys, Peers: &f.Peers, Executor: f,
+		Env: f.Env, Keys: f.Keys, Peers: &f.Peers, Executor: f,
 		MayVote: func() bool { return f.mayVote }, GetCatchUpGoal: func() *schema.Head { return nil },
 		OnTarget: func(head *schema.Head) { f.target = head },
 		OnCommit: func(head *schema.Head, _ []*state.View) { f.committed = head },

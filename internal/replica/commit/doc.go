@@ -1,6 +1,6 @@
 // Package commit turns executed batches into committed heads. The Committer collects cosignatures and the
-// Publisher keeps the origin-signed checkpoint. The BranchCheck and the EvidenceStore handle heads
-// that contradict the log.
+// Publisher keeps the origin-signed checkpoint. The EvidenceStore keeps the heads that
+// contradict the log.
 //
 // Invariants:
 //   - A replica cosigns only durable batches of the latest epoch, and only while it may vote.

@@ -98,7 +98,7 @@ func (p *Publisher) AdoptFromPeers() {
 		if head.Size > p.Committer.GetSize() {
 			continue
 		}
-		// A head that an admin recovery has dropped verifies too.
+		// A head that a recovery before state version 4 has dropped verifies too.
 		if tree, err := p.Ledger.Log.TreeAt(head.Size); err == nil && tree.Hash == head.Root {
 			p.head = head
 		}

@@ -59,8 +59,6 @@ type Config struct {
 	CheckQuorum func() *schema.Refusal
 	// CheckServing returns a refusal unless service requests are admitted.
 	CheckServing func() *schema.Refusal
-	// CheckOperation, unless nil, returns a refusal if this replica does not yet admit an operation that the state accepts.
-	CheckOperation func(schema.Operation) *schema.Refusal
 	// ConfirmHead calls done, with nil once a quorum has confirmed that the Executor's view holds every
 	// entry that was committed before the call.
 	ConfirmHead func(done func(*schema.Refusal))
@@ -285,9 +283,6 @@ func computeUrgency(view *state.View, operation schema.Operation) time.Duration 
 func (i *Intake) admitSubmission(s *submission, refusal *schema.Refusal) {
 	if refusal == nil && !s.IsControl() {
 		refusal = i.CheckServing()
-	}
-	if refusal == nil && i.CheckOperation != nil {
-		refusal = i.CheckOperation(s.Verified.Operation)
 	}
 	if refusal == nil {
 		refusal = i.chargeAuthor(s)

@@ -48,7 +48,7 @@ func (m DataMark) FollowsOtherDirectory(id schema.Hash) bool {
 
 // ReadDataMark returns the mark in a key directory, or the zero mark if there is none.
 func ReadDataMark(directory disk.FS) (DataMark, error) {
-	return readMark[DataMark](directory, dataMarkFileName)
+	return readFile[DataMark](directory, dataMarkFileName)
 }
 
 // WriteDataMark replaces the mark durably. It may run concurrently with the methods of a Store.
@@ -56,21 +56,25 @@ func WriteDataMark(directory disk.FS, mark DataMark) error {
 	return disk.WriteFile(directory, dataMarkFileName, appendChecksum(wire.Marshal(&mark)), 0o600)
 }
 
-// readMark decodes a checksummed file. It returns the zero mark if the file is absent or on an error.
-func readMark[M any, P interface {
-	*M
-	Wire(*wire.Codec)
-}](directory disk.FS, name string) (M, error) {
-	var mark, zero M
+// readFile decodes a checksummed file. It returns the zero value if the file is absent or on an error.
+func readFile[T any, P wire.Pointer[T]](directory disk.FS, name string) (value T, err error) {
+	if err := decodeFile(directory, name, P(&value)); err != nil {
+		return *new(T), err
+	}
+	return value, nil
+}
+
+// decodeFile leaves message unchanged if the file is absent.
+func decodeFile(directory disk.FS, name string, message wire.Message) error {
 	data, err := directory.ReadFile(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return zero, nil
+		return nil
 	}
 	if err != nil {
-		return zero, fmt.Errorf("read %q in the key directory: %w", name, err)
+		return fmt.Errorf("read %q in the key directory: %w", name, err)
 	}
-	if encoded, isIntact := splitChecksum(data); !isIntact || wire.Unmarshal(encoded, P(&mark)) != nil {
-		return zero, fmt.Errorf("file %q in the key directory is corrupt", name)
+	if encoded, isIntact := splitChecksum(data); !isIntact || wire.Unmarshal(encoded, message) != nil {
+		return fmt.Errorf("file %q in the key directory is corrupt", name)
 	}
-	return mark, nil
+	return nil
 }

@@ -26,15 +26,15 @@ func FuzzKeyDirectory(f *testing.F) {
 	}
 	f.Add(wire.Marshal(&store.Keys))
 	f.Add(wire.Marshal(&Keys{Signing: store.Signing[:ed25519.SeedSize]}))
-	f.Add(wire.Marshal(&ViewMark{Epoch: 1, View: 2}))
+	f.Add(wire.Marshal(&Record{Promise: Promise{Generation: 1, MaxSize: 2}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		directory, data := memdisk.New(1), appendChecksum(slices.Clone(encoded))
-		err := errors.Join(disk.WriteFile(directory, fileName, data, 0o600), disk.WriteFile(directory, viewMarkFileName, data, 0o600))
+		err := errors.Join(disk.WriteFile(directory, fileName, data, 0o600), disk.WriteFile(directory, RecordFileName, data, 0o600))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if mark, err := ReadViewMark(directory); err == nil && !bytes.Equal(wire.Marshal(&mark), encoded) {
-			t.Fatalf("view mark %+v does not encode as %x", mark, encoded)
+		if loaded := (&Store{directory: directory}); loaded.LoadRecord() == nil && !bytes.Equal(wire.Marshal(&loaded.Record), encoded) {
+			t.Fatalf("record %+v does not encode as %x", loaded.Record, encoded)
 		}
 		opened, err := Open(directory, rand.Reader)
 		if err != nil {

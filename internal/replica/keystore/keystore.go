@@ -1,9 +1,8 @@
-// Package keystore holds a replica's secrets in its key directory.
+// Package keystore holds what a replica keeps in its key directory: its secrets, and all that must survive the loss
+// of its data directory. That is the epoch chain, the Record, and the sizes of the log and the WAL.
 //
 // Invariants: all secrets are in one file that is replaced atomically, so a key and the facts
-// about it never disagree; and a change is durable before the caller can act on it. The learner
-// mark and the view mark are kept here, not in the data directory, because they must survive that
-// directory's loss.
+// about it never disagree; and a change is durable before the caller can act on it.
 package keystore
 
 import (
@@ -30,7 +29,7 @@ type Keys struct {
 	Signing  ed25519.PrivateKey
 	// Next is the key of a rotation that may already have been requested, or nil.
 	Next ed25519.PrivateKey
-	// Learner is set from a loss of data until a key generated afterwards is in force, or the data is back.
+	// Learner is set from a loss of data until a key generated afterwards is in force, the data is back, or a recovery names it.
 	Learner   *Learner
 	Threshold dkg.Secrets
 	// PeerAddresses are the members' last known addresses, from which a replica without data
@@ -44,15 +43,15 @@ type Learner struct {
 	Mark schema.Hash
 	// NextIsNewer reports that Keys.Next was generated after the mark.
 	NextIsNewer bool
-	// Recovered reports that the admins have allowed voting with the current key.
-	Recovered bool
+	// wasRecovered is ignored. A recovery before state version 4 let such a learner vote.
+	wasRecovered bool
 }
 
 // Wire implements the stored encoding.
 func (l *Learner) Wire(c *wire.Codec) {
 	l.Mark.Wire(c)
 	c.Bool(&l.NextIsNewer)
-	c.Bool(&l.Recovered)
+	c.Bool(&l.wasRecovered)
 }
 
 // Wire implements the stored encoding.
@@ -70,9 +69,8 @@ func (k *Keys) Wire(c *wire.Codec) {
 	k.Threshold.WireSuperseded(c)
 }
 
-// MayVote reports whether the replica remembers everything that its signing key has signed, or
-// has the admins' permission to vote regardless.
-func (k *Keys) MayVote() bool { return k.Learner == nil || k.Learner.Recovered }
+// MayVote reports whether the replica remembers every vote of its signing key in the latest generation.
+func (k *Keys) MayVote() bool { return k.Learner == nil }
 
 // GetLearnerMark returns the Mark of Learner, or zero without one.
 func (k *Keys) GetLearnerMark() (mark schema.Hash) {
@@ -84,8 +82,9 @@ func (k *Keys) GetLearnerMark() (mark schema.Hash) {
 
 // A Store is an open key directory. It is not safe for concurrent use.
 type Store struct {
-	// Keys is read-only. The Store's methods replace it.
+	// Keys and Record are read-only. The Store's methods replace them.
 	Keys
+	Record     Record
 	directory  disk.FS
 	random     io.Reader
 	suspectKey []byte
@@ -129,13 +128,14 @@ func HasKeys(directory disk.FS) bool { return disk.Exists(directory, fileName) }
 // Rewrite stores the keys in memory again.
 func (s *Store) Rewrite() error { return s.save(s.Keys) }
 
-// Scrub rewrites each file that differs from the keys in memory.
+// Scrub rewrites each file that differs from the keys and the Record in memory.
 func (s *Store) Scrub() (wasDamaged bool, err error) {
 	data := s.encodeFile()
 	defer clear(data)
 	wasDamaged, err = disk.ScrubFile(s.directory, fileName, data, 0o600)
 	wasSuspectKeyDamaged, suspectKeyErr := s.scrubSuspectKey()
-	return wasDamaged || wasSuspectKeyDamaged, errors.Join(err, suspectKeyErr)
+	wasRecordDamaged, recordErr := s.scrubRecord()
+	return wasDamaged || wasSuspectKeyDamaged || wasRecordDamaged, errors.Join(err, suspectKeyErr, recordErr)
 }
 
 // Close overwrites the threshold secrets in memory. The Store must not be used afterwards.
@@ -161,17 +161,10 @@ func (s *Store) MarkLearner() error {
 	return s.save(keys)
 }
 
-// UnmarkLearner undoes MarkLearner. Call it only if the data directory holds every vote of the signing key.
+// UnmarkLearner undoes MarkLearner. Call it only if the data directory holds every vote of the signing key in the latest generation.
 func (s *Store) UnmarkLearner() error {
 	keys := s.Keys
 	keys.Learner = nil
-	return s.save(keys)
-}
-
-// MarkRecovered lets a learner vote with its current key until that key has rotated.
-func (s *Store) MarkRecovered() error {
-	keys, learner := s.Keys, *s.Learner
-	learner.Recovered, keys.Learner = true, &learner
 	return s.save(keys)
 }
 

@@ -1,11 +1,14 @@
 package keystore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 	"sync/atomic"
+
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -16,24 +19,49 @@ import (
 const (
 	LogSizeFileName = "log-size"
 	WALSizeFileName = "wal-size"
+	// PeakLogSizeFileName has the mark of the largest log that the replica has lost. It is never lowered.
+	PeakLogSizeFileName = "peak-log-size"
 )
 
 // A SizeMark is a size that was durable in the data directory. A directory that holds less has been
 // rolled back or damaged, and lacks something that the replica may have signed.
 type SizeMark struct {
-	// Generation is that of the WAL, whose sizes are comparable only between two rewrites. It is 0 for the log.
+	// Generation is that of the log's last seal, or of the WAL. Sizes are comparable only within one.
 	Generation uint64
 	Size       int64
-	// PeakSealTime is the latest time of a seal that the log has had, in any data directory. It is 0 in the other marks.
+	// PeakSealTime is the latest time of a seal that the log has had, in any data directory. It is 0 for the WAL.
 	PeakSealTime schema.Timestamp
+	// Root is that of the log's tree. It is zero for the WAL, and in a mark of an earlier release.
+	Root tlog.Hash
+}
+
+// GetTree returns the tree of a log's mark.
+func (m SizeMark) GetTree() schema.Tree { return schema.Tree{Size: m.Size, Root: m.Root} }
+
+// IsAfter reports whether a log's mark is of a later generation than other, or of a larger size in the same one.
+func (m SizeMark) IsAfter(other SizeMark) bool {
+	return cmp.Or(cmp.Compare(m.Generation, other.Generation), cmp.Compare(m.Size, other.Size)) > 0
 }
 
 // Wire implements the stored encoding, which has a fixed length.
 func (m *SizeMark) Wire(c *wire.Codec) {
-	c.Version(1)
+	c.Version(2)
+	m.wireSizes(c)
+	c.Fixed(m.Root[:])
+}
+
+func (m *SizeMark) wireSizes(c *wire.Codec) {
 	wire.Uint64(c, &m.Generation)
 	wire.Int64(c, &m.Size)
 	m.PeakSealTime.Wire(c)
+}
+
+// A rootlessMark is the encoding of earlier releases.
+type rootlessMark struct{ *SizeMark }
+
+func (m rootlessMark) Wire(c *wire.Codec) {
+	c.Version(1)
+	m.wireSizes(c)
 }
 
 // A SizeFile stores a SizeMark in a key directory. Sync may run concurrently with the other methods.
@@ -45,8 +73,10 @@ type SizeFile struct {
 	// SyncsEachAdvance makes Advance durable without a Sync.
 	SyncsEachAdvance bool
 
-	unsynced atomic.Pointer[SizeMark]
-	failure  atomic.Pointer[error]
+	// isRootless is set from a Read of the shorter encoding until the next Replace. An overwrite would damage both of its copies.
+	isRootless bool
+	unsynced   atomic.Pointer[SizeMark]
+	failure    atomic.Pointer[error]
 }
 
 func (m *SizeMark) encode() []byte { return appendChecksum(wire.Marshal(m)) }
@@ -57,9 +87,12 @@ func (f *SizeFile) Read() (mark SizeMark, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return mark, nil
 	}
-	for stored := range slices.Chunk(data, len(mark.encode())) {
-		if encoded, isIntact := splitChecksum(stored); isIntact && wire.Unmarshal(encoded, &mark) == nil {
-			return mark, nil
+	for _, format := range []wire.Message{&mark, rootlessMark{&mark}} {
+		for stored := range slices.Chunk(data, len(appendChecksum(wire.Marshal(format)))) {
+			if encoded, isIntact := splitChecksum(stored); isIntact && wire.Unmarshal(encoded, format) == nil {
+				f.isRootless = format != wire.Message(&mark)
+				return mark, nil
+			}
 		}
 	}
 	return SizeMark{}, errors.Join(fmt.Errorf("file %q in the key directory is corrupt", f.Name), err)
@@ -67,12 +100,17 @@ func (f *SizeFile) Read() (mark SizeMark, err error) {
 
 // Replace stores mark atomically and durably.
 func (f *SizeFile) Replace(mark SizeMark) error {
-	return disk.WriteFile(f.Directory, f.Name, slices.Repeat(mark.encode(), 2), 0o600)
+	err := disk.WriteFile(f.Directory, f.Name, slices.Repeat(mark.encode(), 2), 0o600)
+	f.isRootless = f.isRootless && err != nil
+	return err
 }
 
 // Advance overwrites the mark, which survives the process at once and a power loss after Sync.
 // If that fails it replaces the file, and fails only if the mark is not stored.
 func (f *SizeFile) Advance(mark SizeMark) error {
+	if f.isRootless {
+		return f.Replace(mark)
+	}
 	if err := f.overwrite(mark.encode(), 0, f.SyncsEachAdvance); err != nil {
 		f.failure.Store(&err)
 		if replaceErr := f.Replace(mark); replaceErr != nil {

@@ -51,7 +51,7 @@ func CheckSameReplica(first, second disk.FS) error {
 
 // ListDataNames returns the files and subdirectories that a replica keeps in its data directory. The WAL is the first.
 func ListDataNames() []string {
-	return append([]string{walName, recovery.FileName, recovery.TruncationFileName, droppedBranchFileName, commit.EvidenceDirectory}, ledger.ListNames()...)
+	return append([]string{walName, recovery.LegacyFileName, droppedBranchFileName, commit.EvidenceDirectory}, ledger.ListNames()...)
 }
 
 // HasWAL reports whether a replica has initialized or opened dataDirectory.
@@ -84,7 +84,7 @@ func (n *Node) markDirectoryAbsent(cause string, mark *keystore.DataMark) error 
 }
 
 // identifyDataDirectory records the id of the open data directory in mark, and lets the replica vote only if that holds its votes.
-func (n *Node) identifyDataDirectory(id schema.Hash, mark *keystore.DataMark) (err error) {
+func (n *Node) identifyDataDirectory(id schema.Hash, stored *ledger.Stored, mark *keystore.DataMark) (err error) {
 	if n.keys.MayVote() && mark.FollowsOtherDirectory(id) {
 		err = n.markDirectoryAbsent("the data directory is not that of the previous start", mark)
 	}
@@ -94,7 +94,10 @@ func (n *Node) identifyDataDirectory(id schema.Hash, mark *keystore.DataMark) (e
 	}
 	size := n.ledger.Log.Size()
 	if err == nil {
-		err = n.resetLogSizeMark(size)
+		err = n.recordUnknownSize(stored, mark)
+	}
+	if err == nil {
+		err = n.resetLogSizeMark(n.describeLog(stored))
 	}
 	if err != nil || !n.isAwaited(id, *mark) {
 		return err

@@ -2,28 +2,30 @@ package node
 
 import (
 	"errors"
-	"io/fs"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
 
+// ErrReopenDue is the failure of a Node that has stored the link of a recovery, and must be opened again. No component
+// can undo a batch in memory.
+var ErrReopenDue = errors.New("an admin recovery starts a new generation")
+
 // ReceiveChain handles the reply to a Network.FetchChain. It is untrusted, and ignored if invalid.
 func (n *Node) ReceiveChain(reply *protocol.ChainReply) {
-	n.adminRecovery.replaceDroppedLinks(reply.Links)
 	if n.failed {
 		return
 	}
-	if len(reply.Links) == protocol.MaxLinksPerReply && reply.Links[0].Boundary.Seal.Epoch == n.chain.Epoch() {
-		n.peers.RequestChainFetch() // more may follow
-	}
+	epoch := n.chain.Epoch()
 	if err := n.receiveHeadUpdate(&peermsg.HeadUpdate{Links: reply.Links, Head: reply.Head}); err != nil {
 		n.logger.Debug("fetched epoch chain is unusable", "error", err)
+	}
+	if len(reply.Links) == protocol.MaxLinksPerReply && n.chain.Epoch() > epoch {
+		n.peers.RequestChainFetch() // more may follow
 	}
 }
 
@@ -33,17 +35,18 @@ func (n *Node) ReceiveOffer(offer *protocol.OfferLinks) *protocol.EpochReply {
 	if len(offer.Links) > 0 && !n.hasQuorum() {
 		n.ReceiveChain(&protocol.ChainReply{Links: offer.Links})
 	}
-	return &protocol.EpochReply{Epoch: n.chain.Epoch()}
+	return &protocol.EpochReply{Epoch: n.getSyncEpoch()}
 }
 
-// BuildOffer returns the links that follow a replica's epoch, or nil if chain has none.
+// BuildOffer returns the links that follow the epoch of a replica's EpochReply, or nil if chain has none.
 func BuildOffer(chain *verify.Chain, epoch uint64) *protocol.OfferLinks {
 	if epoch >= chain.Epoch() {
 		return nil
 	}
-	links := chain.LinksFrom(epoch)
-	return &protocol.OfferLinks{Links: links[:min(len(links), protocol.MaxLinksPerOffer)]}
+	return protocol.NewOffer(chain.LinksFrom(epoch))
 }
+
+func (n *Node) getSyncEpoch() uint64 { return n.chain.GetSyncEpoch(n.committer.GetTarget()) }
 
 // buildHeadUpdate returns the committed head with the first links from epoch on.
 func (n *Node) buildHeadUpdate(epoch uint64) *peermsg.HeadUpdate {
@@ -51,50 +54,75 @@ func (n *Node) buildHeadUpdate(epoch uint64) *peermsg.HeadUpdate {
 }
 
 func (n *Node) receiveHeadUpdate(update *peermsg.HeadUpdate) error {
-	if n.findLostBoundary(update.Links) != nil && !n.provesLaterEpoch(update) {
-		return nil
-	}
-	if err := n.extendChain(update.Links); err != nil {
+	if err := n.mergeLinks(update.Links); err != nil || update.Head == nil || n.failed {
 		return err
-	}
-	if update.Head == nil || n.adminRecovery.isLost(update.Head) {
-		return nil
 	}
 	if update.Head.Size <= n.committer.GetTargetSize() {
 		n.evidence.InspectHead(update.Head)
 		return nil
 	}
-	if err := n.chain.VerifyHead(update.Head); err != nil {
+	err := n.chain.VerifyHead(update.Head)
+	if err == nil {
+		n.committer.LearnHead(update.Head)
+	}
+	if errors.Is(err, verify.ErrDropped) {
+		return nil // the sender lacks the link of the recovery
+	}
+	return err
+}
+
+// followPeerHead fetches what a peer holds while the entries of the target may be lost. Nothing waits for that head, since the peer may lie.
+func (n *Node) followPeerHead(from schema.MemberID, head *schema.Head) {
+	if size := ledger.GetHeadSize(head); size <= n.committer.GetSize() || size == ledger.GetHeadSize(n.syncer.GetGoal()) || !n.syncer.IsGoalUnconfirmed() {
+		return
+	}
+	if !n.legacyRecords.MayHaveDropped(head) && n.chain.VerifyHead(head) == nil {
+		n.syncer.FetchTreeFrom(from, head.Tree)
+		n.committer.LearnHead(head)
+	}
+}
+
+// mergeLinks verifies links, makes them durable and moves to the epoch that they start. The key directory is first,
+// since a member must remember each epoch in which it has voted.
+func (n *Node) mergeLinks(links []schema.EpochLink) error {
+	merged, err := n.chain.Merge(links, n.committer.GetTarget())
+	if err != nil || merged == n.chain {
 		return err
 	}
-	n.committer.LearnHead(update.Head)
+	if merged.Generation() > n.chain.Generation() {
+		if !n.stopOnError(n.keys.WriteChain(merged)) {
+			n.logger.Warn("received the link of an admin recovery", "generation", merged.Generation(), "epoch", merged.Epoch())
+			n.stopOnError(ErrReopenDue)
+		}
+		return nil
+	}
+	if !n.checkExtension(merged) || n.stopOnError(n.keys.WriteChain(merged)) || n.stopOnError(n.ledger.SaveChain(merged)) {
+		return nil
+	}
+	n.chain = merged
+	n.logger.Info("entered epoch", "epoch", merged.Epoch())
+	n.adoptChain()
+	n.committer.LearnHead(n.chain.GetLastBoundary())
+	n.consensus.Reconcile()
 	return nil
 }
 
-// extendChain verifies links, makes them durable and moves to the epoch that they start.
-func (n *Node) extendChain(links []schema.EpochLink) error {
-	extended, err := n.chain.Extend(links)
-	if err != nil || extended == n.chain || !n.branchCheck.CheckExtension(extended) || n.stopOnError(n.ledger.SaveChain(extended)) {
-		return err
+// checkExtension reports whether the ordinary links that extended adds fit the log, and stops the replica otherwise.
+func (n *Node) checkExtension(extended *verify.Chain) bool {
+	boundary := &extended.LinksFrom(n.chain.Epoch())[0].Boundary
+	isTargetDropped, err := n.committer.CheckExtension(extended, boundary)
+	if isTargetDropped {
+		n.syncer.ReplaceGoal(boundary)
+		n.startup.limitRequiredSize(boundary.Size)
 	}
-	n.chain = extended
-	n.logger.Info("entered epoch", "epoch", extended.Epoch())
-	n.adoptChain()
-	n.committer.LearnHead(ledger.GetLastBoundary(n.chain))
-	n.consensus.Reconcile()
-	return nil
+	return !n.stopAndMarkBranch(err)
 }
 
 // adoptChain brings the keys and the connections in line with the durable chain. It also runs at
 // every start, which completes a rotation that a crash interrupted.
 func (n *Node) adoptChain() {
-	n.startup.observeChain(n.adminRecovery.store.IsPendingIn(n.chain.Epoch()))
-	if !n.adminRecovery.endorseLinks() {
-		return
-	}
-	latest := n.chain.Latest()
-	if n.keys.Next != nil && latest.ByKey(schema.PublicKeyOf(n.keys.Next)) != nil {
-		n.saveChainCopy()
+	n.startup.observeChain()
+	if n.keys.Next != nil && n.chain.Latest().ByKey(schema.PublicKeyOf(n.keys.Next)) != nil {
 		if n.stopOnError(n.keys.CompleteRotation()) {
 			return
 		}
@@ -102,17 +130,6 @@ func (n *Node) adoptChain() {
 	}
 	n.peers.Update()
 	n.peers.StoreAddresses()
-}
-
-// repairChainCopy replaces a member's damaged copy of the epoch chain, which a later restore would need.
-func (n *Node) repairChainCopy() {
-	if n.failed || !n.peers.IsMember() {
-		return
-	}
-	if _, err := keystore.ReadChain(n.config.KeyDirectory, n.chain.GenesisHash()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.logger.Warn("replacing the epoch chain of the key directory", "error", err)
-		n.saveChainCopy()
-	}
 }
 
 // isRetired reports whether the signing key was a member's in an earlier epoch and no longer is.

@@ -29,7 +29,6 @@ type diskMaintenance struct {
 	keys        *keystore.Store
 	isBusy      func() bool
 	executor    *ordering.Executor
-	consensus   *ordering.Consensus
 	committer   *commit.Committer
 	publisher   *commit.Publisher
 	evidence    *commit.EvidenceStore
@@ -125,5 +124,5 @@ func (c *diskMaintenance) scrubSmallFiles() {
 	c.areHeadsDue = true
 	err := errors.Join(c.Ledger.ScrubChain(c.GetChain()), c.evidence.Scrub())
 	c.StopOnError(errors.Join(err, c.Ledger.RunScrub("secrets in the key directory", c.keys.Scrub)))
-	c.StopOnError(c.consensus.ScrubViewMark())
+	c.StopOnError(c.Ledger.RunScrub("chain in the key directory", func() (bool, error) { return c.keys.ScrubChain(c.GetChain()) }))
 }

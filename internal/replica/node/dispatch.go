@@ -37,9 +37,18 @@ func (n *Node) dispatchMessage(from *peers.Peer, message peermsg.Message) error 
 	case *peermsg.Announce:
 		n.receiveAnnounce(from, message)
 	case *peermsg.HeadUpdate:
-		n.adminRecovery.recordPeerHead(from.ID, message.Head)
-		n.followPeerHead(from.ID, message)
+		n.followPeerHead(from.ID, message.Head)
 		return peers.IgnoreUnknownEpoch(n.receiveHeadUpdate(message))
+	default:
+		if from.Announced.Generation == n.chain.Generation() { // the others do not verify, and their sender is not at fault
+			return n.dispatchWithinGeneration(from, message)
+		}
+	}
+	return nil
+}
+
+func (n *Node) dispatchWithinGeneration(from *peers.Peer, message peermsg.Message) error {
+	switch message := message.(type) {
 	case *peermsg.Published:
 		n.publisher.ReceivePublished(from.ID, &message.Head)
 	case *peermsg.Cosign:
@@ -66,18 +75,12 @@ func (n *Node) dispatchMessage(from *peers.Peer, message peermsg.Message) error 
 		n.evidence.ServeFile(from, message)
 	case *peermsg.Evidence:
 		n.evidence.ReceiveFile(from, message)
-	case *peermsg.Recoveries:
-		return n.adminRecovery.receiveRecords(from, message)
-	case *peermsg.FetchPrefix:
-		n.branchCheck.ServePrefix(from, message)
-	case *peermsg.Prefix:
-		return n.branchCheck.ReceivePrefix(from, message)
 	case *peermsg.Fragment:
 		reply, err := from.AddFragment(message)
 		if reply == nil {
 			return err
 		}
-		return n.dispatchMessage(from, reply)
+		return n.dispatchWithinGeneration(from, reply)
 	default:
 		return n.syncer.Receive(from.ID, message)
 	}
@@ -106,7 +109,7 @@ func (n *Node) SetChannel(id schema.MemberID, channel protocol.Channel) {
 	case channel == protocol.ChannelDown:
 		n.consensus.ReportPeerDown(id)
 	case wasDown:
-		n.startup.sendHello(changed)
 		n.announceTo(id)
+		n.startup.sendHello(changed)
 	}
 }

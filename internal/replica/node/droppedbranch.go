@@ -22,14 +22,14 @@ type branchStatus struct {
 
 // IsOnDroppedBranch reports whether the log has contradicted a committed head, in this process or an
 // earlier one. It is safe for concurrent use.
-func (n *Node) IsOnDroppedBranch() bool { return n.adminRecovery.branchStatus.isDropped.Load() }
+func (n *Node) IsOnDroppedBranch() bool { return n.branchStatus.isDropped.Load() }
 
 // GetCatchUpSignal returns a channel that is closed once the replica has caught up with a quorum. It is safe for concurrent use.
-func (n *Node) GetCatchUpSignal() <-chan struct{} { return n.adminRecovery.branchStatus.caughtUp }
+func (n *Node) GetCatchUpSignal() <-chan struct{} { return n.branchStatus.caughtUp }
 
 func (n *Node) loadBranchStatus() {
-	n.adminRecovery.branchStatus.caughtUp = make(chan struct{})
-	n.adminRecovery.branchStatus.isDropped.Store(disk.Exists(n.config.DataDirectory, droppedBranchFileName))
+	n.branchStatus.caughtUp = make(chan struct{})
+	n.branchStatus.isDropped.Store(disk.Exists(n.config.DataDirectory, droppedBranchFileName))
 }
 
 // stopAndMarkBranch is stopOnError, and first marks the data directory if failure is a contradiction.
@@ -37,7 +37,7 @@ func (n *Node) stopAndMarkBranch(failure error) bool {
 	if !errors.Is(failure, commit.ErrContradictedLog) {
 		return n.stopOnError(failure)
 	}
-	n.adminRecovery.branchStatus.isDropped.Store(true)
+	n.branchStatus.isDropped.Store(true)
 	if err := disk.WriteFile(n.config.DataDirectory, droppedBranchFileName, []byte(failure.Error()+"\n"), 0o600); err != nil {
 		n.logger.Warn("cannot mark the data directory as dropped", "error", err)
 	}
@@ -46,7 +46,7 @@ func (n *Node) stopAndMarkBranch(failure error) bool {
 
 // updateBranchStatus removes the mark once this process has a transport certificate, which a quorum has logged in its log.
 func (n *Node) updateBranchStatus() {
-	status := &n.adminRecovery.branchStatus
+	status := &n.branchStatus
 	if !status.isCaughtUp && n.startup.isComplete() {
 		status.isCaughtUp = true
 		close(status.caughtUp)

@@ -34,21 +34,21 @@ func (n *Node) handleExecuted(batch *ordering.Batch, executed *ledger.Batch) {
 }
 
 func (n *Node) handleAppended(batches []*ledger.Batch) {
+	if n.stopOnError(n.recovery.StoreControl()) {
+		return
+	}
 	n.proposer.ObserveExecution(n.executor.GetSlot())
 	n.signer.RecordBatches(batches)
 	for _, batch := range batches {
 		n.names.AddVersion(batch.View.Names())
-		n.raiseLifetimeMark(batch.View)
-		n.raiseMemberIDMark(batch.View)
-		n.updateRetirementMark(batch.View)
 	}
-	n.updateAdminMark()
 	n.committer.AddBatches(batches)
 	n.signer.ObserveAppend()
 }
 
 // handleProgress runs whenever the replica may have become able to fetch or to vote.
 func (n *Node) handleProgress() {
+	n.recovery.Continue()
 	n.syncer.ContinueCatchUp()
 	n.consensus.Reconcile()
 	n.updateBranchStatus()
@@ -59,19 +59,14 @@ func (n *Node) handleTarget(target *schema.Head) {
 	n.syncer.ContinueCatchUp()
 }
 
-func (n *Node) handleTargetDropped(goal *schema.Head) {
-	n.syncer.ReplaceGoal(goal)
-	n.startup.limitRequiredSize(ledger.GetHeadSize(goal))
-}
-
 // handleCommit makes the link of a boundary durable before any client sees its head.
 func (n *Node) handleCommit(head *schema.Head, views []*state.View) {
 	n.syncer.ObserveCommit(views)
 	n.executor.ObserveCommit(head.Seal.Slot)
 	n.publisher.ObserveCommit(head)
 	if view := n.committer.GetView(); view.EndsEpoch() {
-		err := n.extendChain([]schema.EpochLink{{Boundary: *head, Next: *view.Membership()}})
-		if n.stopOnError(err) {
+		err := n.mergeLinks([]schema.EpochLink{{Boundary: *head, Next: *view.Membership()}})
+		if n.stopOnError(err) || n.failed {
 			return
 		}
 	}
@@ -79,7 +74,5 @@ func (n *Node) handleCommit(head *schema.Head, views []*state.View) {
 	n.names.SetHead(head, n.committer.GetView().Names())
 	n.revocations.SignCommitted()
 	n.intake.ObserveCommit(head)
-	n.updateMemberIDReportDeadline()
-	n.submitRecordLoss()
 	n.renewer.RequestRun()
 }

@@ -23,7 +23,7 @@ func (l *lagDetector) isLagging(committedSize int64) bool { return committedSize
 func (n *Node) getImpairments() health.Impairments {
 	return health.Unconfirmed.If(n.isUnheard()) |
 		health.CannotVote.If(!n.mayVote()) |
-		health.CannotAttest.If(!n.mayAttest()) |
+		health.CannotAttest.If(!n.mayVote()) |
 		health.LacksShares.If(n.peers.IsMember() && !n.signer.HoldsShares() || n.renewer.NeedsNewCeremony()) |
 		health.LacksCertificate.If(!n.renewer.HasCertificate()) |
 		health.Lagging.If(n.lag.isLagging(n.committer.GetSize())) |

@@ -14,7 +14,7 @@ func (n *Node) startLiveness() *liveness.Detector {
 		Scheduler: n.scheduler, Logger: n.logger, Random: n.config.Random, Genesis: n.chain.GenesisHash(),
 		GetView: n.committer.GetView, Submit: n.intake.SubmitOwn,
 		GetSigningKey: func() ed25519.PrivateKey { return n.keys.Signing },
-		IsInQuorum:    func() bool { return n.mayAttest() && n.hasQuorum() },
+		IsInQuorum:    func() bool { return n.mayVote() && n.hasQuorum() },
 		Send: func(to schema.MemberID, payload []byte) {
 			n.peers.SendOn(transport.LaneBulk, to, &peermsg.Liveness{Payload: payload})
 		},

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"io"
@@ -25,6 +26,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/replica/peers"
+	"github.com/lomafreight/septet/internal/replica/recovery"
 	"github.com/lomafreight/septet/internal/replica/renewal"
 	"github.com/lomafreight/septet/internal/replica/signing"
 	"github.com/lomafreight/septet/internal/replica/statesync"
@@ -39,7 +41,7 @@ type Network interface {
 	Send(to schema.MemberID, lane transport.Lane, payload []byte)
 	// Update says whom to connect to, and with which credentials.
 	Update(directory transport.Directory)
-	// FetchChain asks whoever is at address, without authentication, for the links that follow chain. A reply
+	// FetchChain asks whoever is at address, without authentication, for the links from chain.GetSyncEpoch(nil) on. A reply
 	// goes to Node.ReceiveChain. If that replica's chain is shorter, it gets the result of BuildOffer.
 	FetchChain(address string, chain *verify.Chain)
 	// IsCongested reports whether replies to clients are queueing in the network.
@@ -83,6 +85,8 @@ type Node struct {
 	failed    bool
 	// failure is the error that has set failed.
 	failure error
+	// isKeyChainStale is set until Start has stored chain in the key directory.
+	isKeyChainStale bool
 	// openFailure is set if a full disk has left the storage only readable.
 	openFailure error
 
@@ -94,7 +98,6 @@ type Node struct {
 	executor    ordering.Executor
 	committer   commit.Committer
 	publisher   commit.Publisher
-	branchCheck commit.BranchCheck
 	evidence    commit.EvidenceStore
 	signer      signing.Signer
 	revocations signing.RevocationCache
@@ -104,10 +107,9 @@ type Node struct {
 	liveness    *liveness.Detector
 
 	startup         startup
-	adminRecovery   adminRecovery
-	lifetimeMark    lifetimeMark
-	memberIDMark    memberIDMark
-	retirementMark  retirementMark
+	recovery        recovery.Participant
+	legacyRecords   *recovery.LegacyRecords
+	branchStatus    branchStatus
 	diskMaintenance diskMaintenance
 	diskHealth      *diskHealth
 	sizeMarks       *sizeMarks
@@ -140,16 +142,12 @@ func Open(config Config) (*Node, error) {
 func (n *Node) Start() {
 	n.liveness = n.startLiveness()
 	n.names = n.newNameServer()
-	n.consensus.ListBatchHolders = n.adminRecovery.listBatchHolders
-	n.loadAdminMark()
-	n.loadLifetimeMark()
-	n.loadMemberIDMark()
-	n.loadRetirementMark()
-	n.discardLostHeads()
+	if n.isKeyChainStale {
+		n.openFailure = cmp.Or(n.openFailure, n.keys.WriteChain(n.chain))
+	}
+	n.openFailure = cmp.Or(n.openFailure, n.recovery.StoreControl()) // a crash may have followed an append
 	n.adoptChain()
 	n.committer.Start()
-	n.loadChainCopy()
-	n.repairChainCopy()
 	n.consensus.ReportStoredCheckpoint()
 	n.startup.drawNonce()
 	n.stopOnError(n.openFailure)
@@ -194,8 +192,7 @@ func (n *Node) runTickTasks() {
 func (n *Node) runPollTasks() {
 	n.peers.BroadcastAnnounce(n.buildAnnounce())
 	n.startup.repeatHellos()
-	n.adminRecovery.spreadRecords()
-	n.submitRecordLoss()
+	n.recovery.Continue()
 	n.consensus.Reconcile()
 	n.committer.RepeatCosignature()
 	n.publisher.RefreshCheckpoint()
@@ -213,7 +210,6 @@ func (n *Node) runMaintenanceTasks() {
 	n.recordLogSources()
 	n.diskHealth.checkFiles(n.keys, n.sizeMarks)
 	n.revocations.Refresh()
-	n.branchCheck.FetchPrefix()
 	n.syncer.MaintainSnapshots()
 	n.diskMaintenance.maintainLog()
 	n.syncer.ReleaseIdleOffers()
@@ -221,11 +217,8 @@ func (n *Node) runMaintenanceTasks() {
 
 // mayVote reports whether the Node may sign votes, cosignatures and attestations.
 func (n *Node) mayVote() bool {
-	return n.startup.isComplete() && n.keys.MayVote() && n.peers.IsMember()
+	return n.startup.isComplete() && n.keys.MayVote() && n.peers.IsMember() && n.recovery.MayVote()
 }
-
-// mayAttest is false after an admin recovery, since the old key may have cosigned heads that the log lacks.
-func (n *Node) mayAttest() bool { return n.mayVote() && n.keys.Learner == nil }
 
 // stopOnError stops the Node if err is not nil, and reports whether it was not. No later callback runs.
 func (n *Node) stopOnError(err error) bool {
@@ -242,11 +235,11 @@ func (n *Node) newNameServer() *names.Server {
 		DeclinesHedge: n.config.DeclinesHedge,
 
 		Scheduler:  n.scheduler,
-		Genesis:    n.chain.GenesisHash(),
+		Genesis:    n.chain.GetSigningDomain(),
 		Self:       func() schema.MemberID { return n.peers.GetSelf() },
 		Membership: func() *schema.Membership { return n.committer.GetView().Membership() },
 		Attest: func() (int64, ed25519.PrivateKey) {
-			if !n.mayAttest() {
+			if !n.mayVote() {
 				return 0, nil
 			}
 			// Every cosigned head is in the durable log, so its size is never too small.

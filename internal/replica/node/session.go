@@ -98,19 +98,16 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return s.replyWithStatus(reply)
 	case *protocol.OfferLinks:
 		reply(n.ReceiveOffer(call))
-	case *protocol.OfferHead:
-		reply(n.adminRecovery.offerHead(&call.Head))
 	case *protocol.GetRecoveries:
-		recoveries := n.BuildRecoveriesReply()
-		if call.EndEpoch > 0 {
-			recoveries.Records = n.adminRecovery.archive.ListBeforeEpoch(n.chain, recoveries.Records, call.EndEpoch)
-		}
-		reply(recoveries)
-	case *protocol.Recover:
-		if refusal := n.adminRecovery.resumeVoting(&call.Recovery); refusal != nil {
+		reply(n.legacyRecords.ListLatest(call.EndEpoch))
+	case *protocol.PrepareRecovery:
+		reply(n.recovery.Prepare(call))
+	case *protocol.SignRecovery:
+		signature, refusal := n.recovery.Sign(call)
+		if refusal != nil {
 			return refusal
 		}
-		return s.replyWithStatus(reply)
+		reply(signature)
 	case *protocol.GetConsistency:
 		return s.proveConsistency(call, reply)
 	case *protocol.GetAttestation:

@@ -33,8 +33,8 @@ type startup struct {
 	committer         *commit.Committer
 	receiveHeadUpdate func(*peermsg.HeadUpdate) error
 	markLearner       func(cause string) error
-	// isGivenUp reports whether an admin recovery may have truncated the entries of a head.
-	isGivenUp func(*schema.Head) bool
+	// getDroppedSize returns the size up to which this replica may have cosigned a tree that it knows to be lost.
+	getDroppedSize func() int64
 	// onHeard is called at the end of step 2.
 	onHeard func()
 
@@ -45,7 +45,7 @@ type startup struct {
 	// heard is set when step 2 is over, and requiredSize is then the goal of step 3.
 	heard        bool
 	requiredSize int64
-	// hasLaterVotes is set while the WAL holds votes of a later epoch than the chain, unless a recovery is pending.
+	// hasLaterVotes is set while the WAL holds votes of a later epoch than the chain.
 	hasLaterVotes bool
 }
 
@@ -55,28 +55,14 @@ func (s *startup) drawNonce() {
 }
 
 func (s *startup) isComplete() bool {
-	return s.heard && s.executor.GetSize() >= s.requiredSize && !s.Ledger.NeedsSnapshot() && !s.isChainIncomplete()
+	return s.heard && s.executor.GetSize() >= s.requiredSize && !s.Ledger.NeedsSnapshot() && !s.hasLaterVotes
 }
 
-// isChainIncomplete reports whether the chain has lost the link to an epoch in which the replica has voted. A quorum of
-// such members would otherwise resume an epoch that has ended. If a quorum votes in this one, a recovery has dropped the later one.
-func (s *startup) isChainIncomplete() bool {
-	if !s.hasLaterVotes {
-		return false
-	}
-	voterCount := 0
-	for _, other := range s.peers.ListResponsiveMembers() {
-		if other.Announced.Voting && other.Announced.Epoch == s.GetChain().Epoch() {
-			voterCount++
-		}
-	}
-	return voterCount < s.GetChain().Latest().Quorum()
-}
-
-// observeChain must follow each change of the chain, and each recovery, which drops the epochs after its own.
-func (s *startup) observeChain(isRecoveryPending bool) {
+// observeChain must follow each change of the chain. If both directories have lost the link to an epoch in which the
+// replica has voted, a quorum of such members would otherwise resume an epoch that has ended.
+func (s *startup) observeChain() {
 	hasLaterVotes, err := pbft.HasLaterEpoch(s.consensus.GetRecords(), s.GetChain().Epoch())
-	s.hasLaterVotes = hasLaterVotes && !isRecoveryPending
+	s.hasLaterVotes = hasLaterVotes
 	s.StopOnError(err)
 }
 
@@ -97,7 +83,7 @@ func (s *startup) repeatHellos() {
 // sendHello asks a peer that has not replied yet. A late reply can still prove a rollback.
 func (s *startup) sendHello(to *peers.Peer) {
 	if !slices.Contains(s.replied, to.ID) {
-		s.peers.Send(to.ID, &peermsg.Hello{Nonce: s.nonce, Epoch: s.GetChain().Epoch()})
+		s.peers.Send(to.ID, &peermsg.Hello{Nonce: s.nonce, Epoch: s.GetChain().GetSyncEpoch(s.committer.GetTarget())})
 	}
 }
 
@@ -105,7 +91,7 @@ func (s *startup) receiveHelloReply(from *peers.Peer, reply *peermsg.HelloReply)
 	if reply.Nonce != s.nonce || slices.Contains(s.replied, from.ID) {
 		return nil
 	}
-	if err := s.receiveHeadUpdate(&reply.HeadUpdate); err != nil {
+	if err := s.receiveHeadUpdate(&reply.HeadUpdate); err != nil || s.IsStopped() {
 		return peers.IgnoreUnknownEpoch(err)
 	}
 	if s.keys.Learner == nil && s.provesRollback(reply) {
@@ -127,9 +113,9 @@ func (s *startup) provesRollback(reply *peermsg.HelloReply) bool {
 	if s.StopOnError(err) {
 		return false
 	}
-	return pbft.ProvesRollback(s.GetChain().GenesisHash(), ownKey, pbft.Ed25519{}, reply.NewestVote, highWaterMark) ||
+	return pbft.ProvesRollback(s.GetChain().GetSigningDomain(), ownKey, pbft.Ed25519{}, reply.NewestVote, highWaterMark) ||
 		slices.ContainsFunc([]*schema.Head{reply.Head, reply.NewestCosigned}, func(head *schema.Head) bool {
-			return head != nil && head.Size > s.Ledger.Log.Size() && !s.isGivenUp(head) && isCosignedBy(s.GetChain(), head, ownKey)
+			return head != nil && head.Size > max(s.Ledger.Log.Size(), s.getDroppedSize()) && isCosignedBy(s.GetChain(), head, ownKey)
 		})
 }
 

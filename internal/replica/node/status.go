@@ -8,7 +8,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/histogram"
 	"github.com/lomafreight/septet/internal/base/program"
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/names"
@@ -84,20 +83,14 @@ func (n *Node) Status() protocol.Status {
 		GroupsWithAbsentHosts: view.ListGroupsWithAbsentHosts(), RootRotation: view.RootRotation(), DistributionPoint: view.DistributionPoint(),
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
-	status.PeakLogSize, status.PeakSealTime = max(n.sizeMarks.peakLogSize, n.ledger.Log.Size()), n.sizeMarks.getPeakSealTime().Time()
 	status.Backfill, status.IsAdoptingDeadlines = n.syncer.GetBackfillStatus(), n.liveness.IsAdoptingDeadlines()
 	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
 	if n.config.CountRecoveryConnections != nil {
 		status.Recovery = n.config.CountRecoveryConnections()
 	}
-	status.CertificateExpiry, status.HasPendingRecovery = n.renewer.GetCertificateExpiry(), n.adminRecovery.isAwaitingCommit()
+	status.CertificateExpiry, status.Generation, status.RecoveryPhase = n.renewer.GetCertificateExpiry(), n.chain.Generation(), n.recovery.GetPhase()
 	if !n.keys.MayVote() {
 		status.LearnerMark = &n.keys.Learner.Mark
-	} else if n.keys.Learner != nil {
-		status.RecoveredMark = &n.keys.Learner.Mark
-	}
-	if n.committer.GetTargetSize() > n.executor.GetSize() && (!n.hasQuorum() || n.syncer.IsGoalUnconfirmed()) {
-		status.AwaitedHead = wire.Marshal(n.committer.GetTarget())
 	}
 	for _, other := range n.peers.List() {
 		described := protocol.PeerStatus{Name: other.Name, Channel: other.Channel, Voting: n.peers.IsVoter(other), Size: other.Announced.Size}
@@ -127,10 +120,14 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 		return protocol.PhaseLearner, "a membership change that adds its key " + schema.PublicKeyOf(n.keys.Signing).String()
 	case !n.startup.heard:
 		return protocol.PhaseStarting, n.startup.describeMissingQuorum()
-	case n.startup.isChainIncomplete():
+	case n.startup.hasLaterVotes:
 		return protocol.PhaseStarting, fmt.Sprintf("a member with an intact epoch chain; its own ends at epoch %d, and it has voted in a later one", latest.Epoch)
+	case n.recovery.IsPromised():
+		return protocol.PhaseStarting, fmt.Sprintf("the link of the admin recovery of generation %d, which it has signed", n.keys.Record.Promise.Generation)
 	case !n.startup.isComplete():
 		return protocol.PhaseStarting, fmt.Sprintf("catch-up from size %d to %d", n.executor.GetSize(), n.committer.GetTargetSize())
+	case !n.recovery.MayVote():
+		return protocol.PhaseStarting, fmt.Sprintf("the %d entries that an admin recovery keeps; it has %d", n.chain.GetLastRecovery().Plan.Kept.Size, n.executor.GetSize())
 	case isAdded && !n.hearsPendingQuorum():
 		return protocol.PhaseLearner, "a quorum of the pending membership that has its data"
 	case isAdded && n.awaitsBackfill():
@@ -153,10 +150,8 @@ func (n *Node) getPhase() (phase protocol.Phase, waitingFor string) {
 		waitingFor = n.describeQuorum()
 	case n.isUnheard():
 		waitingFor = "a quorum that hears it; its messages do not reach " + strings.Join(n.peers.ListUnreachedVoters(), ", ")
-	case n.adminRecovery.describeAbsentSurvivors() != "":
-		waitingFor = n.adminRecovery.describeAbsentSurvivors()
-	case n.adminRecovery.describeBatchHolders() != "":
-		waitingFor = n.adminRecovery.describeBatchHolders()
+	case !n.recovery.IsResumed():
+		waitingFor = "the first head after an admin recovery"
 	case n.committer.GetView().Sharing() == nil:
 		waitingFor = "the first key generation, which waits for " + strings.Join(n.listCeremonyLaggards(), ", ")
 	}
@@ -204,9 +199,6 @@ func (n *Node) checkQuorum() *schema.Refusal {
 func (n *Node) checkServing() *schema.Refusal {
 	if phase, waitingFor := n.getPhase(); waitingFor != "" {
 		return protocol.RefuseFor(unavailableRetryDelay, schema.Unavailable, "%s is %s and waits for %s", n.config.Name, phase, waitingFor)
-	}
-	if n.adminRecovery.findUnrecordedLoss() != nil || n.hasUnreportedRetirement() {
-		return protocol.RefuseFor(unavailableRetryDelay, schema.Unavailable, "%s waits until the log records the loss of an admin recovery", n.config.Name)
 	}
 	return nil
 }

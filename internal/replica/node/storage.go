@@ -47,11 +47,10 @@ func (n *Node) openStorage() (err error) {
 	if err != nil {
 		return err
 	}
-	var votes ordering.StoredVotes
-	votes.ViewMark, err = keystore.ReadViewMark(n.config.KeyDirectory)
-	if err != nil {
-		n.logger.Warn("continuing without the view mark, which the next vote after a view change replaces", "error", err)
+	if err := n.keys.LoadRecord(); err != nil {
+		n.logger.Warn("continuing without the record of the key directory, which the executed state replaces", "error", err)
 	}
+	var votes ordering.StoredVotes
 	dataMark, err := keystore.ReadDataMark(n.config.KeyDirectory)
 	if err != nil {
 		n.logger.Warn("continuing without the data mark, which the next probe of the key directory replaces", "error", err)
@@ -73,13 +72,17 @@ func (n *Node) openStorage() (err error) {
 			return errors.Join(err, n.ledger.Close())
 		}
 	}
-	err = n.identifyDataDirectory(getDirectoryID(votes.WAL.Header()), &dataMark)
+	err = n.identifyDataDirectory(getDirectoryID(votes.WAL.Header()), stored, &dataMark)
 	if err != nil {
 		return errors.Join(err, votes.WAL.Close(), n.ledger.Close())
 	}
-	stored, err = n.applyTruncation(stored)
+	stored, err = n.adoptStoredChain(stored, &votes)
 	if err != nil {
-		return errors.Join(fmt.Errorf("truncate log: %w", err), votes.WAL.Close())
+		return errors.Join(err, votes.WAL.Close())
+	}
+	n.chain = stored.Chain
+	if err := n.settleLearner(); err != nil {
+		return errors.Join(err, votes.WAL.Close(), n.ledger.Close())
 	}
 	n.ledger.AllocateServedHead()
 	n.diskHealth.getDataMark = func() keystore.DataMark {
@@ -88,7 +91,7 @@ func (n *Node) openStorage() (err error) {
 		}
 		return dataMark
 	}
-	n.chain, n.openFailure = stored.Chain, n.trackSizes(votes.WAL, stored.Batches[len(stored.Batches)-1].View.Seal().Time)
+	n.openFailure = n.trackSizes(votes.WAL, stored)
 	if err := n.wireComponents(stored, votes); err != nil {
 		return err
 	}

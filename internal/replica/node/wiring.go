@@ -8,12 +8,12 @@ import (
 	"github.com/lomafreight/septet/internal/replica/ingress"
 	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/internal/replica/peers"
+	"github.com/lomafreight/septet/internal/replica/recovery"
 	"github.com/lomafreight/septet/internal/replica/renewal"
 	"github.com/lomafreight/septet/internal/replica/signing"
 	"github.com/lomafreight/septet/internal/replica/statesync"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
-	"github.com/lomafreight/septet/verify"
 )
 
 // wireComponents gives each component its inputs. The components are fields of the Node, so one can
@@ -35,28 +35,22 @@ func (n *Node) wireLifecycle(shared env.Env) {
 		Env: shared, Keys: n.keys, Executor: &n.executor, Committer: &n.committer,
 		MayVote: n.mayVote, IsStarted: n.startup.isComplete,
 		Network: n.config.Network, PeerHints: n.config.PeerHints, GetCredentials: n.renewer.GetCredentials,
-		HasSlotsInFlight: n.executor.HasSlotsInFlight, OnUpdate: n.signer.Reconcile, FindReliablePrefix: n.adminRecovery.findReliablePrefix,
+		HasSlotsInFlight: n.executor.HasSlotsInFlight, OnUpdate: n.signer.Reconcile,
 	})
 	n.startup = startup{
 		Env: shared, keys: n.keys, peers: &n.peers, executor: &n.executor, consensus: &n.consensus, committer: &n.committer,
 		receiveHeadUpdate: n.receiveHeadUpdate, markLearner: n.markLearner, onHeard: n.handleProgress,
-		isGivenUp: func(head *schema.Head) bool { return n.adminRecovery.store.MayHaveTruncated(head) },
+		getDroppedSize: n.getDroppedSize,
 	}
-	n.adminRecovery = adminRecovery{
-		Env: shared, keys: n.keys, peers: &n.peers, executor: &n.executor, consensus: &n.consensus, committer: &n.committer,
-		sizeMarks:    n.sizeMarks,
-		keyDirectory: n.config.KeyDirectory,
-		replaceChain: func(chain *verify.Chain) { n.chain = chain },
-		startup:      &n.startup, discardLostHeads: n.discardLostHeads,
-		extendChain: n.extendChain, stopOnDroppedBranch: n.branchCheck.StopOnDroppedBranch,
-	}
-	n.adminRecovery.openStore(n.config.DataDirectory)
+	n.recovery.Init(recovery.Config{
+		Env: shared, Keys: n.keys, Executor: &n.executor, Committer: &n.committer, LegacyRecords: n.legacyRecords,
+		GetLargestLog: n.sizeMarks.getLargestLog, MayAppend: n.mayAppend, FetchTree: n.syncer.FetchTree, OnPromised: n.consensus.Reconcile,
+	})
 	n.loadBranchStatus()
 	n.renewer.Init(renewal.Config{
-		Env: shared, Keys: n.keys, Peers: &n.peers, Intake: &n.intake, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
-		IsStarted: func() bool { return n.startup.isComplete() && n.adminRecovery.findUnrecordedLoss() == nil },
+		Env: shared, Keys: n.keys, Peers: &n.peers, Intake: &n.intake, Committer: &n.committer, Signer: &n.signer,
+		IsStarted: func() bool { return n.startup.isComplete() && n.recovery.IsResumed() },
 		OnRenewed: n.peers.Update, MayAdvanceCeremony: n.mayAdvanceCeremony, HasPassedRecovery: n.hasPassedRecovery,
-		HasSignedLoss: n.adminRecovery.store.IsLatestTruncating, MustRetireKey: n.adminRecovery.mustRetireKey,
 	})
 }
 
@@ -65,7 +59,7 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 		AreNamesBehind: func() bool { return n.names.IsBehind() },
 		Env:            shared, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		ConfirmHead: func(done func(*schema.Refusal)) { n.names.ConfirmHead(done) },
-		CheckQuorum: n.checkQuorum, CheckServing: n.checkServing, CheckOperation: n.checkMemberAddition, SetBacklogged: n.config.SetBacklogged,
+		CheckQuorum: n.checkQuorum, CheckServing: n.checkServing, SetBacklogged: n.config.SetBacklogged,
 	})
 	n.bundles.Init(bundle.Config{Env: shared, Peers: &n.peers, GetRoundTrip: n.consensus.GetQuorumRoundTrip, OnProposable: n.proposer.ReceiveBundle})
 	n.proposer.Init(ordering.ProposerConfig{
@@ -74,8 +68,7 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 	})
 	n.consensus.Init(ordering.ConsensusConfig{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Bundles: &n.bundles, Executor: &n.executor, Committer: &n.committer,
-		IsRecovering: n.adminRecovery.isRecovering, FindAwaitedLoss: n.adminRecovery.findAwaitedLoss, IsLost: n.adminRecovery.isLost, MayVote: n.mayVote,
-		KeyDirectory: n.config.KeyDirectory, ListSurvivors: n.adminRecovery.listSurvivors, MayRepeatDroppedEpoch: n.adminRecovery.mayRepeatDroppedEpoch,
+		MayVote:       n.mayVote,
 		OnCoreStarted: n.committer.CosignPending, OnAccepted: n.handleAccepted, OnEquivocation: n.evidence.SaveEquivocation,
 	}, votes)
 	n.executor.Init(ordering.ExecutorConfig{
@@ -88,54 +81,52 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 func (n *Node) wireCommit(shared env.Env, stored *ledger.Stored) {
 	n.committer.Init(commit.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Executor: &n.executor,
-		MayVote: n.mayVote, IsLost: n.adminRecovery.isLost,
+		MayVote:        n.mayVote,
 		GetCatchUpGoal: n.syncer.GetGoal, OnTarget: n.handleTarget, OnCommit: n.handleCommit,
 	}, stored)
 	n.publisher.Init(commit.PublisherConfig{
 		Env: shared, Peers: &n.peers, Committer: &n.committer, Signer: &n.signer,
 		HasQuorum: n.hasQuorum,
 	}, stored)
-	n.branchCheck.Init(commit.BranchConfig{
-		Env: shared, Peers: &n.peers, Executor: &n.executor, Committer: &n.committer,
-		MayHaveDropped: n.adminRecovery.mayHaveDropped, OnTargetDropped: n.handleTargetDropped,
-	})
 }
 
 func (n *Node) wireSigning(shared env.Env, stored *ledger.Stored) {
 	n.signer.Init(signing.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Executor: &n.executor, Committer: &n.committer,
-		IsBusy: n.intake.IsBusy, OnHeadSigned: n.publisher.ObserveSigned,
+		IsBusy: n.intake.IsBusy, IsPromised: n.recovery.IsPromised, OnHeadSigned: n.publisher.ObserveSigned,
 	})
 	n.signer.RecordBatches(stored.Batches)
 	n.revocations.Init(signing.RevocationConfig{
 		Env: shared, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
-		MayVote: n.mayVote, HasQuorum: n.hasQuorum,
+		MayVote: n.mayVote, IsResumed: n.recovery.IsResumed, HasQuorum: n.hasQuorum,
 	}, stored.Publication)
 }
 
 func (n *Node) wireStorage(shared env.Env, stored *ledger.Stored) error {
 	n.syncer.Init(statesync.Config{
-		Env: shared, Peers: &n.peers, GetProgress: n.getProgress, AppendFetched: n.appendFetched, IsLost: n.adminRecovery.isLost,
+		Env: shared, Peers: &n.peers, GetProgress: n.getProgress, AppendFetched: n.appendFetched,
 		GetCommitted: func() (*schema.Head, *state.View) { return n.committer.GetHead(), n.committer.GetView() },
 		IsBusy:       n.intake.IsBusy, OnScrubPass: n.diskMaintenance.scrubSmallFiles,
 		HasWaitingClients: func() bool { return n.intake.CountForwardable() > 0 || n.config.Network.IsCongested() },
 	}, stored)
 	n.diskMaintenance = diskMaintenance{
-		Env: shared, keys: n.keys, isBusy: n.intake.IsBusy, executor: &n.executor, consensus: &n.consensus,
+		Env: shared, keys: n.keys, isBusy: n.intake.IsBusy, executor: &n.executor,
 		committer: &n.committer, publisher: &n.publisher, evidence: &n.evidence, revocations: &n.revocations,
 		savedHead: stored.Head, savedPublished: stored.Published, savedPublication: stored.Publication,
 	}
 	return n.evidence.Open(commit.EvidenceConfig{
 		Env: shared, Peers: &n.peers, Committer: &n.committer,
-		EnqueueReply: n.syncer.EnqueueReply, ExplainsCosignatures: n.adminRecovery.store.ExplainsCosignatures,
+		EnqueueReply: n.syncer.EnqueueReply, ExplainsCosignatures: n.explainsCosignatures,
 	}, n.config.DataDirectory)
 }
+
+func (n *Node) mayAppend() bool { return n.startup.mayFetch() && !n.executor.IsBusy() }
 
 func (n *Node) getProgress() statesync.Progress {
 	return statesync.Progress{
 		Size: n.executor.GetSize(), Target: n.committer.GetTarget(),
-		MayAppend: n.startup.mayFetch() && !n.executor.IsBusy(), IsNextSlotDecided: n.executor.IsNextSlotDecided(),
-		IsLearner: n.keys.Learner != nil, MustKeepLog: n.mustKeepLog(), RecoveredSize: n.adminRecovery.store.GetRecoveredSize(),
+		MayAppend: n.mayAppend(), IsNextSlotDecided: n.executor.IsNextSlotDecided(),
+		IsLearner: n.keys.Learner != nil, MustKeepLog: n.mustKeepLog(), RecoveredSize: n.getRecoveredSize(), MinSnapshotSize: n.legacyRecords.GetRecoveredSize(),
 	}
 }
 

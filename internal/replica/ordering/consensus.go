@@ -1,12 +1,10 @@
 package ordering
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wal"
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -17,6 +15,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
 
 const (
@@ -47,26 +46,12 @@ type ConsensusConfig struct {
 	Bundles   *bundle.Exchange
 	Executor  *Executor
 	Committer interface {
-		FindPendingSlot(slot uint64) (start int64, head *schema.Head)
+		IsPending(tree schema.Tree) bool
 		GetTarget() *schema.Head
 		LearnHead(head *schema.Head)
 	}
-	// IsRecovering reports whether an admin recovery has resumed the current epoch.
-	IsRecovering func() bool
-	// FindAwaitedLoss is optional. It returns a recovery whose RecordLoss must precede every other request after the executed state, or nil.
-	FindAwaitedLoss func() *schema.Recovery
-	// IsLost reports whether an admin recovery has given up the entries of a head.
-	IsLost func(*schema.Head) bool
-	// MayRepeatDroppedEpoch is that of pbft.Config.
-	MayRepeatDroppedEpoch func() bool
 	// MayVote reports whether the replica may sign votes and cosignatures.
 	MayVote func() bool
-	// KeyDirectory holds the view mark.
-	KeyDirectory disk.FS
-	// ListSurvivors returns the members whose votes a pending admin recovery requires.
-	ListSurvivors func() (survivors []schema.MemberID, isPending bool)
-	// ListBatchHolders is optional. It returns the peers that have executed slot, if a pending admin recovery keeps their batch.
-	ListBatchHolders func(slot uint64) []BatchHolder
 	// OnCoreStarted is called when the replica starts to vote in an epoch.
 	OnCoreStarted func()
 	// OnAccepted takes each proposal that the core has accepted. It may never be decided.
@@ -88,21 +73,14 @@ type Consensus struct {
 	boundaryTerm term
 	// hasRefusedTime is set if the time of a proposal has been refused since the last retry.
 	hasRefusedTime bool
-	// reproposalDeadline is 0 until the current term has had a proposal during an admin recovery.
-	reproposalDeadline time.Duration
-	// reproposalDigests caches the last announced PayloadDigests, by the tree after each batch.
-	reproposalDigests map[schema.Tree]schema.Hash
 
 	wal *wal.Log
 	// unwrittenBytes is the size of all records since the last write. Above compactionThreshold, unwritten is empty.
 	unwrittenBytes  int
 	unwritten       [][]byte
 	unwrittenSerial uint64
-	unwrittenView   keystore.ViewMark
 	writing         bool
 	writeStartedAt  time.Duration
-	// viewMark is in the key directory, or is written ahead of the records that are being written.
-	viewMark keystore.ViewMark
 
 	// early holds messages that overtook the boundary head of their epoch.
 	early      []earlyMessage
@@ -116,14 +94,13 @@ type earlyMessage struct {
 
 // StoredVotes is the durable state of a Consensus.
 type StoredVotes struct {
-	WAL      *wal.Log
-	Records  [][]byte
-	ViewMark keystore.ViewMark
+	WAL     *wal.Log
+	Records [][]byte
 }
 
 // Init takes ownership of the WAL. The first Reconcile that may vote starts the core.
 func (c *Consensus) Init(config ConsensusConfig, votes StoredVotes) {
-	c.ConsensusConfig, c.wal, c.idleRecords, c.viewMark = config, votes.WAL, votes.Records, votes.ViewMark
+	c.ConsensusConfig, c.wal, c.idleRecords = config, votes.WAL, votes.Records
 }
 
 // Close closes the WAL.
@@ -149,21 +126,12 @@ func (c *Consensus) stopCore() {
 
 func (c *Consensus) startCore() {
 	c.epoch = c.GetChain().Epoch()
-	_, hasPendingRecovery := c.ListSurvivors()
 	config := pbft.Config{
-		Genesis: c.GetChain().GenesisHash(), Epoch: c.epoch, Self: c.Peers.GetSelf(), Signer: &voteSigner{Ed25519: pbft.Ed25519{Key: c.Keys.Signing}},
-		ValidateProposal: c.validateProposal, VerifyCheckpoint: c.verifyCheckpoint, Window: pipelineDepth, MayRepeatDroppedEpoch: c.MayRepeatDroppedEpoch,
-		HasLostVotes: c.Keys.Learner != nil, // an admin recovery lets it vote
-		LastLostView: c.viewMark.GetView(c.epoch), IsCheckpointLost: c.isCheckpointLost, AreLaterEpochsLost: hasPendingRecovery,
-		ValidateCarried: c.validateCarriedBatch,
+		Genesis: c.GetChain().GetSigningDomain(), Epoch: c.epoch, Self: c.Peers.GetSelf(), Signer: &voteSigner{Ed25519: pbft.Ed25519{Key: c.Keys.Signing}},
+		ValidateProposal: c.validateProposal, VerifyCheckpoint: c.verifyCheckpoint, Window: pipelineDepth,
 	}
-	members := c.GetChain().Latest().Members
-	if boundary := ledger.GetLastBoundary(c.GetChain()); boundary != nil {
-		// The leader carries across the boundary. If it has left, the next ID takes over.
-		config.StartSlot = boundary.Seal.Slot
-		first := max(0, slices.IndexFunc(members, func(m schema.Member) bool { return m.ID >= boundary.Seal.Proposer }))
-		members = slices.Concat(members[first:], members[:first])
-	}
+	var members []schema.Member
+	config.StartSlot, members = findEpochStart(c.GetChain())
 	for _, member := range members {
 		config.Members = append(config.Members, pbft.Member{ID: member.ID, Key: member.SigningKey})
 	}
@@ -176,7 +144,6 @@ func (c *Consensus) startCore() {
 		return
 	}
 	c.core, c.idleRecords, c.leaderOrder = core, nil, config.Members
-	c.RequireSurvivors()
 	core.Tick(c.Scheduler.Now())
 	c.SetCheckpoint(c.Committer.GetTarget())
 
@@ -189,6 +156,22 @@ func (c *Consensus) startCore() {
 	c.requestDrain()
 }
 
+// findEpochStart returns the slot before the first of the latest epoch, and its members in leader order.
+func findEpochStart(chain *verify.Chain) (slot uint64, members []schema.Member) {
+	members = chain.Latest().Members
+	if chain.Epoch() == 0 {
+		return 0, members
+	}
+	link := &chain.LinksFrom(chain.Epoch() - 1)[0]
+	// The leader carries across a boundary. If it has left, the next ID takes over.
+	slot, mayLead := link.Boundary.Seal.Slot, func(m schema.Member) bool { return m.ID >= link.Boundary.Seal.Proposer }
+	if link.Recovery != nil {
+		slot, mayLead = uint64(link.GetStartSize()), func(m schema.Member) bool { return !link.Recovery.Plan.IsAbandoned(m.ID) }
+	}
+	first := max(0, slices.IndexFunc(members, mayLead))
+	return slot, slices.Concat(members[first:], members[:first])
+}
+
 // validateProposal checks all that a backup checks before it votes. It refuses a proposal while its
 // requests are being verified. What depends on the state is checked at execution.
 func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch) error {
@@ -196,34 +179,14 @@ func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch
 	if batch.err != nil {
 		return batch.err
 	}
-	executed, err := c.buildReproposal(proposal.Slot)
-	if err != nil {
-		return err
-	}
-	if executed != nil && pbft.HashPayload(executed) != proposal.Digest {
-		return fmt.Errorf("batch differs from the one that this member has executed in slot %d", proposal.Slot)
-	}
-	// A batch that is proposed again after a recovery keeps its proposer and its time.
-	mayBeReproposal := executed != nil || c.mayBeExecutedElsewhere(batch)
-	if batch.proposer != leader && !mayBeReproposal {
+	if batch.proposer != leader {
 		return fmt.Errorf("batch names proposer %d, expected %d", batch.proposer, leader)
 	}
-	if executed == nil {
-		if err := cmp.Or(c.checkKeptBatch(leader, proposal), c.checkLossComesFirst(batch)); err != nil {
-			return err
-		}
-	}
 	maxSkew, dates := c.Executor.GetView().Parameters().MaxClockSkew, c.Executor.computeDateRange(c.Scheduler.WallTime())
-	skew := batch.time.Time().Sub(dates.center)
-	if !mayBeReproposal {
-		skew = skew.Abs()
-	}
+	skew := batch.time.Time().Sub(dates.center).Abs()
 	if skew > maxSkew && !c.Executor.continuesLogTime(batch) && !c.raisesMaxClockSkew(batch, skew) {
 		c.hasRefusedTime = true
 		return fmt.Errorf("batch time differs from the local clock by %v, expected at most %v", skew, maxSkew)
-	}
-	if mayBeReproposal {
-		return nil
 	}
 	return c.checkDateLag(leader, batch, dates.minimum)
 }
@@ -254,16 +217,7 @@ func (c *Consensus) verifyCheckpoint(proof []byte) (uint64, error) {
 	if head.Seal.Epoch != c.epoch {
 		return 0, fmt.Errorf("checkpoint is of epoch %d, expected %d", head.Seal.Epoch, c.epoch)
 	}
-	if c.IsLost(&head) {
-		return 0, fmt.Errorf("an admin recovery has given up the checkpoint of size %d", head.Size)
-	}
 	return head.Seal.Slot, c.GetChain().VerifyHead(&head)
-}
-
-func (c *Consensus) isCheckpointLost(proof []byte) bool {
-	var head schema.Head
-	err := wire.Unmarshal(proof, &head)
-	return err == nil && c.IsLost(&head)
 }
 
 // ReportStoredCheckpoint commits the WAL's checkpoint if it is executed here. The stored head may be older,
@@ -274,16 +228,8 @@ func (c *Consensus) ReportStoredCheckpoint() {
 	if c.StopOnError(err) || checkpoint == nil || wire.Unmarshal(checkpoint.Proof, head) != nil {
 		return
 	}
-	_, executed := c.Committer.FindPendingSlot(checkpoint.Slot)
-	if executed != nil && executed.Tree == head.Tree && c.GetChain().VerifyHead(head) == nil {
+	if c.Committer.IsPending(head.Tree) && c.GetChain().VerifyHead(head) == nil {
 		c.Committer.LearnHead(head)
-	}
-}
-
-// DiscardLostCheckpoint stops a core whose checkpoint is lost. The next Reconcile starts one without it.
-func (c *Consensus) DiscardLostCheckpoint() {
-	if c.core != nil && c.core.HasLostCheckpoint() {
-		c.stopCore()
 	}
 }
 
@@ -352,7 +298,7 @@ func (c *Consensus) handleReady() {
 	}
 	if len(ready.Records) > 0 {
 		c.queueRecords(ready.Records)
-		c.unwrittenSerial, c.unwrittenView = ready.Serial, keystore.ViewMark{Epoch: c.epoch, View: c.core.View()}
+		c.unwrittenSerial = ready.Serial
 		c.writeRecords()
 	}
 	c.Proposer.ObserveView()
@@ -401,10 +347,6 @@ func (c *Consensus) writeRecords() {
 		compacted := c.GetRecords()
 		write = func() error { return c.wal.Rewrite(compacted) }
 	}
-	if !c.viewMark.Covers(c.unwrittenView) {
-		c.viewMark = c.viewMark.Merge(c.unwrittenView)
-		write = c.prependViewMark(c.viewMark, write)
-	}
 	c.unwritten, c.unwrittenBytes, c.writing = nil, 0, true
 	c.writeStartedAt = c.Scheduler.Now()
 	var err error
@@ -420,17 +362,6 @@ func (c *Consensus) writeRecords() {
 		c.writeRecords()
 		c.Reconcile()
 	})
-}
-
-// prependViewMark returns a job that stores mark before it runs writeWAL. The key directory outlives
-// the WAL, so the mark tells a recovered member in which views it may have voted.
-func (c *Consensus) prependViewMark(mark keystore.ViewMark, writeWAL func() error) func() error {
-	return func() error {
-		if err := keystore.WriteViewMark(c.KeyDirectory, mark); err != nil {
-			return err
-		}
-		return writeWAL()
-	}
 }
 
 // GetRecords returns records that are equivalent to the whole WAL, unwritten ones included.
@@ -463,23 +394,10 @@ func (c *Consensus) ObserveExecution(batch *Batch, executed *ledger.Batch) {
 	if executed.View.EndsEpoch() {
 		c.boundaryTerm = batch.term
 	}
-	if c.IsRecovering() || c.hasRefusedTime {
+	if c.hasRefusedTime {
 		c.hasRefusedTime = false
 		c.RetryProposals()
 	}
-}
-
-// RequireSurvivors passes the result of ListSurvivors to the core.
-func (c *Consensus) RequireSurvivors() {
-	survivors, isPending := c.ListSurvivors()
-	if c.core != nil && isPending {
-		c.core.RequireSurvivors(survivors)
-	}
-}
-
-// IsSurvivorAwaited reports whether this member could not start a view for lack of the view change of survivor.
-func (c *Consensus) IsSurvivorAwaited(survivor schema.MemberID) bool {
-	return c.core != nil && slices.Contains(c.core.ListAwaitedSurvivors(), survivor)
 }
 
 // GetRoundTrip returns the measured round trip time to member, or zero.
@@ -496,12 +414,4 @@ func (c *Consensus) GetQuorumRoundTrip() time.Duration {
 		return 0
 	}
 	return c.core.QuorumRoundTripTime()
-}
-
-// ScrubViewMark restores the stored view mark from memory, unless a write may be replacing it.
-func (c *Consensus) ScrubViewMark() error {
-	if c.writing {
-		return nil
-	}
-	return c.Ledger.RunScrub("view in the key directory", func() (bool, error) { return keystore.ScrubViewMark(c.KeyDirectory, c.viewMark) })
 }

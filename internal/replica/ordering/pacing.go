@@ -30,9 +30,6 @@ func (p *Proposer) isExecutable(sender schema.MemberID, r *Request, expiryMargin
 	if r.Verified.Expiry < view.Seal().Age+min(now-p.executedAt, view.Parameters().MaxAgeStep())+expiryMargin {
 		return false
 	}
-	if !isRecordLoss(r) && p.Consensus.getAwaitedLoss() != nil {
-		return false
-	}
 	if nextSlot := view.Seal().Slot + 1; r.checkedForSlot != nextSlot {
 		isCostly := sender != 0 && sender != p.Peers.GetSelf() && view.IsCostly(&r.Verified)
 		if isCostly && !p.waste.AdmitCostly(now, sender) {
@@ -62,13 +59,9 @@ func (p *Proposer) isRecentlyExecuted(digest schema.Hash) bool {
 	return slices.ContainsFunc(p.recentSlots, func(slot executedSlot) bool { return slices.Contains(slot.digests, digest) })
 }
 
-// takeBatch returns false if this leader must hold its pool, since it is paced or waits for a RecordLoss.
+// takeBatch returns false if this leader must hold its pool, since it is paced.
 func (p *Proposer) takeBatch() (requests [][]byte, isDue bool) {
 	now := p.Scheduler.Now()
-	if p.Consensus.getAwaitedLoss() != nil {
-		requests = p.takeRecordLoss()
-		return requests, len(requests) > 0 || now >= p.lastActivity+p.Executor.GetView().Parameters().HeartbeatInterval()
-	}
 	if !p.seals.IsPaced(now) || now >= p.lastActivity+admission.MaxHoldDuration {
 		return p.pool.TakeBatch(maxBatchRequests, maxBatchBytes), true
 	}

@@ -132,7 +132,6 @@ func (p *Proposer) startTerm(next term) {
 		p.OnLeaderReplaced(p.term.leader)
 	}
 	p.term, p.isTermActive, p.isComplaining = next, false, false
-	p.Consensus.reproposalDeadline = 0
 	p.monitor.EnterView(p.Scheduler.Now(), next.view)
 	if next.leader == 0 {
 		return
@@ -214,10 +213,13 @@ func (p *Proposer) proposeBatch() {
 	core, view, now := p.Consensus.core, p.Executor.GetView(), p.Scheduler.Now()
 	// Until the core is drained, the pool may hold the requests that a new view has carried over. The drain asks again.
 	isDrained := core != nil && p.isTermActive && p.term.view == core.View()
-	if !isDrained || !core.CanPropose() || p.reproposeExecuted() || view.Membership().Epoch != p.Consensus.epoch {
+	if !isDrained || !core.CanPropose() || view.Membership().Epoch != p.Consensus.epoch {
 		return
 	}
-	if p.pool.Len() == 0 && now < p.lastActivity+view.Parameters().HeartbeatInterval() {
+	// The first batch after a recovery commits the kept entries, and the members admit no request until then.
+	recovery := p.GetChain().GetLastRecovery()
+	isFirstBatch := recovery != nil && core.NextSlot() == uint64(recovery.Plan.GetStartSize())+1
+	if p.pool.Len() == 0 && now < p.lastActivity+view.Parameters().HeartbeatInterval() && !isFirstBatch {
 		return
 	}
 	if core.UndecidedCount() > 0 && now < p.nextProposal {
@@ -250,16 +252,6 @@ func (p *Proposer) ProposeRequests(requests [][]byte) bool {
 		p.Consensus.handleReady()
 	}
 	return err == nil
-}
-
-// reproposeExecuted reports whether the next slot is reserved for a batch that this leader has executed.
-func (p *Proposer) reproposeExecuted() bool {
-	payload, err := p.Consensus.buildReproposal(p.Consensus.core.NextSlot())
-	if payload != nil {
-		_, err = p.Consensus.core.Propose(payload)
-		p.Consensus.handleReady()
-	}
-	return p.StopOnError(err) || payload != nil
 }
 
 // ObserveCommit measures how long this leader's slots take to commit.

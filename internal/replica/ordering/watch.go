@@ -186,7 +186,7 @@ func (p *Proposer) monitorLeader() {
 		IsCatchingUp:       p.Executor.GetSize() < p.Committer.GetTargetSize() && !p.Executor.IsNextSlotDecided(),
 	}
 	conditions.MaySendBundles = conditions.QueueLength >= bundle.MinRequests
-	if core == nil || core.IsIsolated() || p.Consensus.isReproposing(p.term.leader) {
+	if core == nil || core.IsIsolated() {
 		p.monitor.RestartTimers(now)
 	}
 	p.monitor.Tick(conditions)

@@ -12,7 +12,6 @@ import (
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
-	"github.com/lomafreight/septet/internal/replica/recovery"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -28,7 +27,6 @@ var Messages = wire.NewUnion(map[uint8]Message{
 	8: &Consensus{}, 9: &Signing{}, 10: &Freshness{}, 70: &Liveness{},
 	11: &FetchEntries{}, 12: &Entries{}, 13: &FetchSnapshot{}, 14: &SnapshotPart{}, 15: &FetchTiles{}, 16: &Tiles{},
 	17: &Published{}, 18: &Fragment{}, 19: &FetchStoredSnapshot{}, 20: &FetchEvidence{}, 21: &Evidence{},
-	40: &Recoveries{}, 41: &FetchPrefix{}, 42: &Prefix{},
 })
 
 // Limits of one message.
@@ -46,6 +44,7 @@ const (
 // Hello starts step 2 of the start path.
 type Hello struct {
 	Nonce schema.Hash
+	// Epoch is that of the first link that the reply needs.
 	Epoch uint64
 }
 
@@ -75,28 +74,17 @@ func (m *HelloReply) Wire(c *wire.Codec) {
 
 // Announce is sent periodically, also when idle. A peer that is ahead answers with a HeadUpdate.
 type Announce struct {
-	// Epoch is the latest in the sender's chain, and Size is that of its committed head.
-	Epoch       uint64
+	// Generation and Epoch are the latest in the sender's chain. A recovery may replace its links from SyncEpoch on.
+	Generation, Epoch, SyncEpoch uint64
+	// Size is that of its committed head.
 	Size        int64
 	Voting      bool
 	Impairments health.Impairments
 	// HasLostVotes reports that the sender cannot vote, in any membership, until its signing key has rotated.
 	HasLostVotes bool
-	// LearnerMark is zero unless the sender has lost data since its signing key last rotated.
-	LearnerMark schema.Hash
-	// LostLogSize is the largest size of a log that the sender has lost or truncated, or 0.
-	LostLogSize int64
 	// UnheardPeers names the peers that the sender does not hear vote.
 	UnheardPeers []string
 	WallTime     schema.Timestamp
-	// ExecutedSharingID is that of the active sharing at the end of the sender's log, committed or not.
-	ExecutedSharingID uint64
-	// ExecutedSlot is the slot of the last batch in that log.
-	ExecutedSlot uint64
-	// Proposers and PayloadDigests describe the uncommitted batches, from ExecutedSlot backwards. PayloadDigests
-	// are those of their reproposals, and empty unless an admin recovery keeps them.
-	Proposers      []schema.MemberID
-	PayloadDigests []schema.Hash
 	// FirstIndex is that of the first entry that the sender has not pruned. MissingEnd follows its last missing bundle, or is 0.
 	FirstIndex, MissingEnd int64
 	// Backfill is for operators. It is nil if the sender holds the retained log.
@@ -109,19 +97,15 @@ type Announce struct {
 
 // Wire implements wire.Message.
 func (m *Announce) Wire(c *wire.Codec) {
+	wire.Uint64(c, &m.Generation)
 	wire.Uint64(c, &m.Epoch)
+	wire.Uint64(c, &m.SyncEpoch)
 	wire.Int64(c, &m.Size)
 	c.Bool(&m.Voting)
 	wire.Uint16(c, &m.Impairments)
 	c.Bool(&m.HasLostVotes)
-	m.LearnerMark.Wire(c)
-	wire.Int64(c, &m.LostLogSize)
 	wire.Strings(c, &m.UnheardPeers, 2*schema.MaxMembers, schema.MaxLabelLength)
 	m.WallTime.Wire(c)
-	wire.Uint64(c, &m.ExecutedSharingID)
-	wire.Uint64(c, &m.ExecutedSlot)
-	wire.List(c, &m.Proposers, ledger.MaxRecentBatches)
-	wire.List(c, &m.PayloadDigests, ledger.MaxRecentBatches)
 	wire.Int64(c, &m.FirstIndex)
 	wire.Int64(c, &m.MissingEnd)
 	wire.Optional(c, &m.Backfill)
@@ -323,36 +307,3 @@ type Evidence struct{ Data []byte }
 
 // Wire implements wire.Message.
 func (m *Evidence) Wire(c *wire.Codec) { c.Bytes(&m.Data, MaxFetchBytes) }
-
-// FetchPrefix asks for the root that the recipient's committed log has at Size.
-type FetchPrefix struct{ Size int64 }
-
-// Wire implements wire.Message.
-func (m *FetchPrefix) Wire(c *wire.Codec) { wire.Int64(c, &m.Size) }
-
-// Prefix answers FetchPrefix. Proof shows that Tree is a prefix of Head.
-type Prefix struct {
-	Tree  schema.Tree
-	Head  schema.Head
-	Proof schema.Proof
-}
-
-// Wire implements wire.Message.
-func (m *Prefix) Wire(c *wire.Codec) {
-	m.Tree.Wire(c)
-	m.Head.Wire(c)
-	m.Proof.Wire(c)
-}
-
-// Recoveries carries the sender's records of admin recoveries.
-type Recoveries struct {
-	recovery.Records
-	// Evicted is one page of the complete records before those of Records.
-	Evicted []schema.RecoveryRecord
-}
-
-// Wire implements wire.Message.
-func (m *Recoveries) Wire(c *wire.Codec) {
-	m.Records.Wire(c)
-	wire.List(c, &m.Evicted, protocol.MaxRecoveryRecords)
-}

@@ -35,7 +35,6 @@ func newDeferralFixture(t *testing.T) *deferralFixture {
 		Env: f.Env, Keys: f.Keys, Executor: f, Committer: f, Network: f, HasSlotsInFlight: func() bool { return !f.isIdle },
 		MayVote: func() bool { return true }, IsStarted: func() bool { return true },
 		GetCredentials: func() ([]byte, ed25519.PrivateKey) { return nil, nil }, OnUpdate: func() {},
-		FindReliablePrefix: f.findReliablePrefix,
 	})
 	f.table.Update()
 	return f

@@ -15,13 +15,11 @@ import (
 // chain, and sends them its own: over the peer channel if that is up, and as an unauthenticated offer.
 const chainFetchInterval = time.Second
 
-// fetchChains asks for the epoch chain wherever a missing link may be the reason for silence. If the chain
-// may have a dropped link, it asks one address in turn for the links that could replace it.
+// fetchChains asks for the epoch chain wherever a missing link may be the reason for silence.
 func (t *Table) fetchChains() {
 	var addresses []string
-	prefix := t.FindReliablePrefix()
 	for _, other := range t.list {
-		if prefix != nil || !t.IsResponsive(other) {
+		if !t.IsResponsive(other) {
 			addresses = append(addresses, other.addresses...)
 		}
 	}
@@ -29,14 +27,8 @@ func (t *Table) fetchChains() {
 		addresses = slices.AppendSeq(append(addresses, t.Keys.PeerAddresses...), maps.Values(t.PeerHints))
 	}
 	slices.Sort(addresses)
-	addresses = slices.Compact(addresses)
-	t.chainFetchCount++
-	for index, address := range addresses {
-		if prefix != nil && index == t.chainFetchCount%len(addresses) {
-			t.Network.FetchChain(address, prefix)
-		} else {
-			t.Network.FetchChain(address, t.GetChain())
-		}
+	for _, address := range slices.Compact(addresses) {
+		t.Network.FetchChain(address, t.GetChain())
 	}
 }
 
@@ -48,7 +40,7 @@ func (t *Table) RequestChainFetch() { t.nextChainFetch = 0 }
 func (t *Table) pushChains() {
 	for _, other := range t.list {
 		if t.IsResponsive(other) || other.Channel == protocol.ChannelDown {
-			other.nextPushedEpoch = other.Announced.Epoch
+			other.nextPushedEpoch = other.Announced.SyncEpoch
 			continue
 		}
 		if other.nextPushedEpoch >= t.GetChain().Epoch() {

@@ -53,8 +53,6 @@ type Config struct {
 		Update(directory transport.Directory)
 		FetchChain(address string, chain *verify.Chain)
 	}
-	// FindReliablePrefix returns the chain without the links that an admin recovery may have dropped, or nil if there are none.
-	FindReliablePrefix func() *verify.Chain
 	// PeerHints maps member names to untrusted addresses.
 	PeerHints map[string]string
 	// GetCredentials returns the transport certificate and its key, or nil.
@@ -73,7 +71,6 @@ type Table struct {
 	list     []*Peer
 
 	nextChainFetch   time.Duration
-	chainFetchCount  int
 	faultCount       uint64
 	isFlushScheduled bool
 	// storedAddresses is nil until the first findStoredAddress.
@@ -245,9 +242,13 @@ func (t *Table) BroadcastAnnounce(announce *peermsg.Announce) {
 	t.StoreAddresses()
 }
 
-// RecordAnnounce makes from responsive for SilenceTimeout.
+// RecordAnnounce makes from responsive for SilenceTimeout. A peer of another generation is neither a voter nor a source.
 func (t *Table) RecordAnnounce(from *Peer, announce *peermsg.Announce) {
 	from.Announced, from.silentAt = *announce, t.Scheduler.Now()+SilenceTimeout
+	if announce.Generation != t.GetChain().Generation() {
+		from.Announced.Voting, from.Announced.Size = false, 0
+		from.Announced.Impairments |= health.CannotVote
+	}
 	from.clockOffset = announce.WallTime.Time().Sub(t.Scheduler.WallTime())
 }
 

@@ -32,15 +32,12 @@ func (f *fixture) FetchChain(address string, _ *verify.Chain) {
 	f.fetchedAddresses = append(f.fetchedAddresses, address)
 }
 
-func (*fixture) findReliablePrefix() *verify.Chain { return nil }
-
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{Replica: envtest.NewReplica(t)}
 	f.table.Init(peers.Config{
 		Env: f.Env, Keys: f.Keys, Executor: f, Committer: f, Network: f, HasSlotsInFlight: func() bool { return false },
 		MayVote: func() bool { return true }, IsStarted: func() bool { return true },
 		GetCredentials: func() ([]byte, ed25519.PrivateKey) { return nil, nil }, OnUpdate: func() {},
-		FindReliablePrefix: f.findReliablePrefix,
 	})
 	f.table.Update()
 	return f

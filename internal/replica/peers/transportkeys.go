@@ -17,7 +17,7 @@ const rotationGracePeriod = 10 * time.Second
 func IsRequestedByRetiredKey(chain *verify.Chain, member schema.MemberID, index int64) bool {
 	current, requesters := chain.Latest().ByID(member), chain.Genesis().Membership()
 	for _, link := range slices.Backward(chain.LinksFrom(0)) {
-		if link.Boundary.Size <= index {
+		if link.GetStartSize() <= index {
 			requesters = &link.Next
 			break
 		}

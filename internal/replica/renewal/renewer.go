@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/dkg"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -49,7 +48,6 @@ type Config struct {
 	Intake interface {
 		SubmitOwn(encoded []byte, reply func(protocol.Message))
 	}
-	Executor  interface{ GetSharingID() uint64 }
 	Committer interface {
 		GetView() *state.View
 		GetTarget() *schema.Head
@@ -65,10 +63,6 @@ type Config struct {
 	MayAdvanceCeremony func() bool
 	// HasPassedRecovery reports whether the committed state follows an admin recovery, and is the latest that a quorum has shown.
 	HasPassedRecovery func() bool
-	// HasSignedLoss reports whether the admins have given up entries in the latest recovery.
-	HasSignedLoss func() bool
-	// MustRetireKey reports whether the signing key's signatures on a dropped branch could still count toward a quorum.
-	MustRetireKey func() bool
 	// OnRenewed is called when the result of GetCredentials has changed.
 	OnRenewed func()
 }
@@ -139,9 +133,6 @@ func (r *Renewer) RunDueTasks() {
 		return
 	}
 	if r.StopOnError(r.markSuspectKey()) || now < r.busyUntil {
-		return
-	}
-	if r.restoreSharing() {
 		return
 	}
 	tasks := [taskCount]func() bool{r.renewTransport, r.publishAuthority, r.postCeremonyStep, r.rotateSigningKey, r.requestResharing}
@@ -258,19 +249,6 @@ func (r *Renewer) discardDroppedCeremony() {
 	}
 }
 
-// restoreSharing reports whether this member has yet to vote for the sharing of its shares, which a recovery has
-// dropped. The other tasks wait, since nothing can be signed without that sharing.
-func (r *Renewer) restoreSharing() bool {
-	view, sharing := r.Committer.GetView(), r.Keys.Threshold.GetSharing()
-	if !r.Peers.IsMember() || !view.AcceptsSharing(sharing) || sharing.ID <= r.Executor.GetSharingID() || view.HasSharingVote(r.Peers.GetSelf()) || !r.HasSignedLoss() {
-		return false
-	}
-	if !r.unanswered[taskCeremony] && r.Scheduler.Now() >= r.notBefore[taskCeremony] {
-		r.submitOperation(taskCeremony, &schema.RestoreSharing{Sharing: wire.Marshal(sharing)}, nil, nil)
-	}
-	return true
-}
-
 func (r *Renewer) postCeremonyStep() bool {
 	return r.ceremonyPayload != nil && r.MayAdvanceCeremony() && r.submitOperation(taskCeremony, &schema.KeyCeremony{Payload: r.ceremonyPayload}, nil, nil)
 }
@@ -295,14 +273,9 @@ func (r *Renewer) markSuspectKey() error {
 	return nil
 }
 
-// rotateSigningKey rotates on schedule, on command, after a loss, and to end the life of a learner's key. It does
-// not rotate in a log whose shares this member has erased: the admins can restore a later log only
-// while the old key exists.
+// rotateSigningKey rotates on schedule, on command, and to end the life of a learner's key.
 func (r *Renewer) rotateSigningKey() bool {
-	if r.Keys.Threshold.HasErasedShares(r.Executor.GetSharingID()) {
-		return false
-	}
-	isDue := r.Keys.Next != nil || r.Keys.IsSigningSuspect() || r.Keys.Learner != nil || r.MustRetireKey() || r.Committer.GetView().IsRotationDue(r.Peers.GetSelf())
+	isDue := r.Keys.Next != nil || r.Keys.IsSigningSuspect() || r.Keys.Learner != nil || r.Committer.GetView().IsRotationDue(r.Peers.GetSelf())
 	return isDue && r.Peers.IsMember() && !r.StopOnError(r.Keys.PrepareRotation()) &&
 		r.submitOperation(taskRotation, &schema.RotateSigningKey{NewKey: schema.PublicKeyOf(r.Keys.Next)}, r.Keys.Next, nil)
 }

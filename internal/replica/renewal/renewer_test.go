@@ -26,8 +26,6 @@ type fixture struct {
 func (*fixture) GetMemberID() schema.MemberID { return 1 }
 func (*fixture) GetTarget() *schema.Head      { return new(schema.Head) }
 func (*fixture) Reconcile()                   {}
-func (f *fixture) GetSharingID() uint64       { return f.GetView().Sharing().ID }
-
 func (*fixture) Sign([]issuer.Target, issuer.Lane, time.Duration, func(issuer.Target, schema.Signature, error)) {
 }
 
@@ -40,8 +38,8 @@ func (f *fixture) SubmitOwn(encoded []byte, reply func(protocol.Message)) {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{Replica: envtest.NewReplica(t), isStarted: true}
 	f.renewer.Init(renewal.Config{
-		HasPassedRecovery: func() bool { return false }, MustRetireKey: func() bool { return false },
-		Env: f.Env, Keys: f.Keys, Peers: &f.Peers, Intake: f, Executor: f, Committer: f, Signer: f,
+		HasPassedRecovery: func() bool { return false },
+		Env:               f.Env, Keys: f.Keys, Peers: &f.Peers, Intake: f, Committer: f, Signer: f,
 		IsStarted: func() bool { return f.isStarted }, MayAdvanceCeremony: func() bool { return true }, OnRenewed: func() {},
 	})
 	sched.Every(f.Clock, time.Second, f.renewer.RunDueTasks)

@@ -31,6 +31,8 @@ type RevocationConfig struct {
 	Signer *Signer
 	// MayVote reports whether the replica may sign votes and cosignatures.
 	MayVote func() bool
+	// IsResumed is false until the committed state follows the last recovery, which may have retired a root or revoked certificates.
+	IsResumed func() bool
 	// HasQuorum reports whether a quorum of voters is responsive.
 	HasQuorum func() bool
 }
@@ -101,7 +103,7 @@ func (r *RevocationCache) mayHaveMissedPublication() bool {
 }
 
 func (r *RevocationCache) recordStartIndex() {
-	if r.hasCaughtUp || !r.MayVote() {
+	if r.hasCaughtUp || !r.MayVote() || !r.IsResumed() {
 		return
 	}
 	r.hasCaughtUp = true
@@ -138,6 +140,8 @@ func (r *RevocationCache) canAnswerWaiter(waiter *revocationWaiter) bool {
 func (r *RevocationCache) ServeQuery(account string, query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
 	executed, isForFirstRoot := r.Executor.GetView().Publication(), query == protocol.RevocationListQuery{}
 	switch {
+	case !r.IsResumed():
+		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "%s waits for the first head after an admin recovery", r.Name)
 	case executed == nil:
 		return protocol.RefuseFor(time.Second, schema.Unavailable, "the log holds no revocation list yet")
 	case executed.Index < query.MinIndex:
@@ -170,7 +174,7 @@ func (r *RevocationCache) Refresh() {
 func (r *RevocationCache) SignCommitted() {
 	r.recordStartIndex()
 	publication, head := r.Committer.GetView().Publication(), r.Committer.GetHead()
-	if r.isSigning || publication == nil || publication.Index <= r.getSignedIndex() || !r.HasQuorum() {
+	if r.isSigning || publication == nil || publication.Index <= r.getSignedIndex() || !r.HasQuorum() || !r.IsResumed() {
 		return
 	}
 	r.isSigning = true

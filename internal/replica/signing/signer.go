@@ -49,6 +49,8 @@ type Config struct {
 		GetView() *state.View
 	}
 	Committer interface{ GetView() *state.View }
+	// IsPromised reports whether the replica has signed a recovery, and so releases no share.
+	IsPromised func() bool
 	// IsBusy reports whether background work would delay requests.
 	IsBusy func() bool
 	// OnHeadSigned takes each head with a new origin signature, before the caller of SignHead does.
@@ -125,7 +127,7 @@ func (s *Signer) newIssuer() *issuer.Issuer {
 		Send: s.sendPayload,
 		IsAvailable: func(target issuer.Target) bool {
 			size := s.Executor.GetSize()
-			return target.Index < size || target.Kind == issuer.Head && target.Index == size
+			return !s.IsPromised() && (target.Index < size || target.Kind == issuer.Head && target.Index == size)
 		},
 		LoadMessage:   func(target issuer.Target) (issuer.Content, error) { return s.loadMessage(origin, target) },
 		ReportCulprit: func(member schema.MemberID, err error) { s.Peers.ReportFault(member, err) },

@@ -28,9 +28,9 @@ type catchUp struct {
 	// onInstall is called when a snapshot has replaced the state.
 	onInstall func()
 	// goal stays fixed until it is reached, so that the committed head advances under load too.
-	goal            *schema.Head
-	goalSince       time.Duration
-	peerHeadFetches map[schema.MemberID]peerHeadFetch
+	goal        *schema.Head
+	goalSince   time.Duration
+	treeFetches map[schema.MemberID]treeFetch
 
 	source  schema.MemberID
 	request peermsg.FetchEntries
@@ -47,7 +47,7 @@ type catchUp struct {
 
 func newCatchUp(config *Config, onInstall func()) *catchUp {
 	return &catchUp{
-		Config: config, onInstall: onInstall, refusals: map[schema.MemberID]bool{}, peerHeadFetches: map[schema.MemberID]peerHeadFetch{},
+		Config: config, onInstall: onInstall, refusals: map[schema.MemberID]bool{}, treeFetches: map[schema.MemberID]treeFetch{},
 		downloader: snapshotDownloader{Config: config, class: sched.Urgent},
 	}
 }
@@ -55,13 +55,12 @@ func newCatchUp(config *Config, onInstall func()) *catchUp {
 // continueCatchUp takes the next step toward the goal.
 func (c *catchUp) continueCatchUp() {
 	progress, now := c.GetProgress(), c.Scheduler.Now()
-	isAtGoal := ledger.GetHeadSize(c.goal) <= progress.Size || c.goal != progress.Target && c.goal.Seal.Epoch < c.GetChain().Epoch() && c.IsLost(c.goal)
+	// The log may lack the head of an ended epoch, if a recovery before state version 4 has dropped it.
+	isAtGoal := ledger.GetHeadSize(c.goal) <= progress.Size || progress.Target != nil && c.goal.Seal.Epoch < progress.Target.Seal.Epoch
 	if isAtGoal {
 		c.goal, c.goalSince = progress.Target, now
 		clear(c.refusals)
 		c.downloader.endDownload()
-	} else if links := c.GetChain().LinksFrom(c.goal.Seal.Epoch); len(links) > 0 {
-		c.goal = &links[0].Boundary // any other head of an ended epoch may be of a dropped branch
 	}
 	if isAtGoal || progress.Size != c.stalledSize {
 		c.stalledSize, c.stalledSince = progress.Size, now
@@ -73,7 +72,7 @@ func (c *catchUp) continueCatchUp() {
 		c.installSnapshot(fetched)
 		return
 	}
-	if c.needsSnapshotFor(progress.Target, progress) {
+	if c.needsSnapshotFor(progress.Target.Size, progress) {
 		c.requestSnapshot(progress)
 		return
 	}
@@ -95,8 +94,8 @@ func (c *catchUp) continueCatchUp() {
 	c.Peers.Send(c.source, &c.request)
 }
 
-func (c *catchUp) needsSnapshotFor(head *schema.Head, progress Progress) bool {
-	return c.Ledger.NeedsSnapshot() || head.Size-progress.Size > maxReplayGap && c.maySkipEntries(progress)
+func (c *catchUp) needsSnapshotFor(size int64, progress Progress) bool {
+	return c.Ledger.NeedsSnapshot() || size-progress.Size > maxReplayGap && c.maySkipEntries(progress)
 }
 
 // areEntriesUnavailable reports whether each of sources has had a turn and more than f have refused.
@@ -116,7 +115,7 @@ func (c *catchUp) areEntriesUnavailable(sources []schema.MemberID) bool {
 }
 
 func (c *catchUp) receiveEntries(from schema.MemberID, reply *peermsg.Entries) {
-	if c.receivePeerHeadEntries(from, reply) {
+	if c.receiveTreeEntries(from, reply) {
 		return
 	}
 	if !c.timer.isRunning || from != c.source || reply.FetchEntries != c.request {
@@ -127,21 +126,23 @@ func (c *catchUp) receiveEntries(from schema.MemberID, reply *peermsg.Entries) {
 		c.refusals[from] = c.refusals[from] || slices.Contains(c.listSourcesWithSize(c.goal.Size), from)
 		return // the next poll tries another source
 	}
-	c.replayEntries(from, reply, c.goal)
+	if c.goal != nil {
+		c.replayEntries(from, reply, c.goal.Tree)
+	}
 }
 
 // replayEntries appends the entries of reply that the log lacks, if they are proven against goal.
-func (c *catchUp) replayEntries(from schema.MemberID, reply *peermsg.Entries, goal *schema.Head) {
+func (c *catchUp) replayEntries(from schema.MemberID, reply *peermsg.Entries, goal schema.Tree) {
 	progress := c.GetProgress()
 	// Consensus may have delivered some of the entries meanwhile.
 	skipCount := progress.Size - reply.Start
-	if reply.Goal != ledger.GetHeadSize(goal) || !progress.MayAppend || skipCount >= int64(len(reply.Entries)) {
+	if reply.Goal != goal.Size || !progress.MayAppend || skipCount >= int64(len(reply.Entries)) {
 		c.continueCatchUp()
 		return
 	}
 	var proofErr error
 	c.AppendFetched(func() ([]*ledger.Batch, error) {
-		batches, err := c.Ledger.Replay(reply.Entries[skipCount:], reply.Proof, goal.Tree)
+		batches, err := c.Ledger.Replay(reply.Entries[skipCount:], reply.Proof, goal)
 		if errors.Is(err, ledger.ErrUnproven) {
 			proofErr = err
 			return nil, nil
@@ -162,8 +163,8 @@ func (c *catchUp) requestSnapshot(progress Progress) {
 	if !c.maySkipEntries(progress) || progress.forbidsSnapshot(progress.Target) || c.downloader.isActive() && !c.downloader.isRefusedByLaterSources() {
 		return
 	}
-	minSize := max(progress.Size+1, c.Ledger.GetMinSnapshotSize(), progress.RecoveredSize)
-	recentSize := max(progress.Target.Size-maxReplayGap/2, ledger.GetHeadSize(ledger.GetLastBoundary(c.GetChain())))
+	minSize := max(progress.Size+1, c.Ledger.GetMinSnapshotSize(), progress.MinSnapshotSize)
+	recentSize := max(progress.Target.Size-maxReplayGap/2, ledger.GetHeadSize(c.GetChain().GetLastBoundary()))
 	if !c.isSizeUnconfirmed(max(recentSize, c.goal.Size)) {
 		minSize = max(minSize, recentSize)
 	}

@@ -28,8 +28,6 @@ type Config struct {
 	AppendFetched func(job func() ([]*ledger.Batch, error), done func(hasAppended bool))
 	// GetCommitted returns the committed head, which is nil before the first, and its state.
 	GetCommitted func() (*schema.Head, *state.View)
-	// IsLost reports whether an admin recovery has given up the entries of a head, which may be nil.
-	IsLost func(*schema.Head) bool
 	// IsBusy reports a backlog of requests, and HasWaitingClients any unanswered request or queued replies.
 	IsBusy, HasWaitingClients func() bool
 	// OnScrubPass is called after the last snapshot of each scrub pass.
@@ -47,8 +45,10 @@ type Progress struct {
 	IsLearner bool
 	// MustKeepLog forbids a snapshot that would leave part of the log to the backfill.
 	MustKeepLog bool
-	// RecoveredSize is that of the boundary after the last admin recovery, or 0. A smaller head may be dropped.
+	// RecoveredSize is that of the log after the last admin recovery, or 0.
 	RecoveredSize int64
+	// MinSnapshotSize excludes the heads that a recovery before state version 4 may have dropped.
+	MinSnapshotSize int64
 }
 
 // A Syncer fetches, serves and stores entries, tiles and snapshots.
@@ -107,9 +107,18 @@ func (s *Syncer) GetGoal() *schema.Head { return s.catchUp.goal }
 // IsGoalUnconfirmed reports whether the log is behind a goal whose entries no correct peer may hold.
 func (s *Syncer) IsGoalUnconfirmed() bool { return s.catchUp.isGoalUnconfirmed() }
 
-// FetchTowardPeerHead asks source for the next entries toward a verified head that it has sent.
-func (s *Syncer) FetchTowardPeerHead(source schema.MemberID, head *schema.Head) {
-	s.catchUp.fetchTowardPeerHead(source, head)
+// FetchTreeFrom asks source for the next entries toward a tree that consensus has decided.
+func (s *Syncer) FetchTreeFrom(source schema.MemberID, tree schema.Tree) {
+	s.catchUp.fetchTree(source, tree)
+}
+
+// FetchTree is FetchTreeFrom for each responsive member of the latest generation.
+func (s *Syncer) FetchTree(tree schema.Tree) {
+	for _, source := range s.config.Peers.ListResponsiveMembers() {
+		if source.Announced.Generation == s.config.GetChain().Generation() {
+			s.catchUp.fetchTree(source.ID, tree)
+		}
+	}
 }
 
 // ReplaceGoal replaces a goal that an admin recovery has dropped.

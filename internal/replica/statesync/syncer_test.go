@@ -33,7 +33,6 @@ func newFixture(t *testing.T) *fixture {
 		GetProgress: func() statesync.Progress {
 			return statesync.Progress{Size: f.Ledger.Log.Size(), Target: f.target, MayAppend: f.mayAppend, IsLearner: true, RecoveredSize: f.recoveredSize}
 		},
-		IsLost:       func(*schema.Head) bool { return false },
 		GetCommitted: func() (*schema.Head, *state.View) { return f.Stored.Head, f.GetView() },
 		AppendFetched: func(job func() ([]*ledger.Batch, error), done func(bool)) {
 			batches, err := job()

@@ -243,7 +243,7 @@ func (s *snapshotDownloader) receiveOffer(d *download, from schema.MemberID, off
 	s.Scheduler.Go(s.class, func() { offered, err = verifyOffer(offer, chain, d.checkOffer) }, func() {
 		s.Peers.ReportFault(from, peers.IgnoreUnknownEpoch(err))
 		d.uncheckedOfferCount--
-		if offered != nil && d.sources == nil && !s.IsLost(offered.head) {
+		if offered != nil && d.sources == nil {
 			d.offeredSizes[from] = offered.head.Size
 			// Only more than f offers include a correct one, and so a state that the other sources keep.
 			if len(d.offeredSizes) > s.getMaxFaulty() {

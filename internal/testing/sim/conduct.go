@@ -100,7 +100,7 @@ func (k *checker) checkVoter(sender *process, subject string) {
 	if r.forgetfulKey != schema.PublicKeyOf(sender.directory.SigningKey) {
 		return
 	}
-	if keys, err := keystore.Open(r.Keys, nil); err == nil && (keys.Learner == nil || !keys.Learner.Recovered) {
+	if keys, err := keystore.Open(r.Keys, nil); err == nil && keys.Learner == nil {
 		k.cluster.violate("%s signs a %s with the key whose votes it has lost", r.Name, subject)
 	}
 }

@@ -148,15 +148,12 @@ func (p *process) FetchChain(address string, chain *verify.Chain) {
 	for _, other := range n.cluster.Replicas {
 		if source := other.process; other.Address == address && source != nil && !n.isLost(p.replica, other) && !n.isLost(other, p.replica) {
 			source.After(n.drawDelay(), func() {
-				if reply := source.node.BuildRecoveriesReply(); len(reply.Records) > 0 {
-					p.After(n.drawDelay(), func() { p.node.ReceiveRecoveries(reply) })
-				}
 				source.inbox.NewSession(schema.PublicKey{}, func(frame protocol.Frame) {
 					if reply, isChain := frame.Message.(*protocol.ChainReply); isChain {
 						p.After(n.drawDelay(), func() { p.node.ReceiveChain(reply) })
 					}
-				}).Handle(protocol.Frame{Message: &protocol.GetChain{Epoch: chain.Epoch()}})
-				if offer := node.BuildOffer(chain, source.node.Chain().Epoch()); offer != nil {
+				}).Handle(protocol.Frame{Message: &protocol.GetChain{Epoch: chain.GetSyncEpoch(nil)}})
+				if offer := node.BuildOffer(chain, source.node.Chain().GetSyncEpoch(nil)); offer != nil {
 					source.After(2*n.MaxDelay, func() {
 						source.inbox.NewSession(schema.PublicKey{}, func(protocol.Frame) {}).Handle(protocol.Frame{Message: offer})
 					})

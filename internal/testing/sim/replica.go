@@ -100,7 +100,7 @@ func (r *Replica) Start() {
 
 // fail stops a replica that has reported an error. Only an injected fault or a dropped branch may cause one.
 func (r *Replica) fail(err error) {
-	if errors.Is(err, node.ErrTruncationDue) { // a process then restarts by itself
+	if errors.Is(err, node.ErrReopenDue) { // a process then restarts by itself
 		r.Crash()
 		r.cosignedSize = 0
 		r.cluster.After(time.Millisecond, r.Start)

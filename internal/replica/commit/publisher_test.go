@@ -4,26 +4,9 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/internal/replica/commit"
-	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/envtest"
 	"github.com/lomafreight/septet/schema"
 )
-
-func (f *fixture) GetTree() schema.Tree { return f.next.Tree }
-
-func TestDroppedHeadDoesNotProveThatTheLogIsDropped(t *testing.T) {
-	f := newFixture(t)
-	f.committer.AddBatches(f.ReplaySource())
-	f.committer.LearnHead(f.CommitEnrolment("later-host"))
-	var check commit.BranchCheck
-	check.Init(commit.BranchConfig{
-		Env: f.Env, Peers: &f.Peers, Executor: f, Committer: &f.committer,
-		MayHaveDropped: func(_ uint64, tree schema.Tree) bool { return tree.Size > f.Stored.Head.Size },
-	})
-	dropped := envtest.NewReplica(t).CommitEnrolment("another-host")
-	f.RequireNoError(check.ReceivePrefix(f.Peers.List()[0], &peermsg.Prefix{Tree: dropped.Tree, Head: *dropped}))
-	f.RequireNoError(f.Failure)
-}
 
 func TestPublishedHeadOfAnotherBranchIsNotServed(t *testing.T) {
 	f := newFixture(t)

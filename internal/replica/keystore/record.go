@@ -1,0 +1,82 @@
+package keystore
+
+import (
+	"fmt"
+
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+// RecordFileName is that of the Record in a key directory.
+const RecordFileName = "record"
+
+// A Record holds the public facts that an admin recovery needs from a member that may have lost its log.
+type Record struct {
+	Control StoredControl
+	Promise Promise
+	// UnknownSize is set if a loss of data has also lost the size of the log.
+	UnknownSize UnknownSize
+}
+
+// StoredControl is the latest control record that the member has executed or signed for.
+type StoredControl struct {
+	// Record is nil until the first start.
+	Record *schema.ControlRecord
+	// Generation and Size are those of the first log in which the member saw Record in force.
+	Generation uint64
+	Size       int64
+}
+
+// A Promise holds what the member has given up by signing recovery plans.
+type Promise struct {
+	// Generation and PlanDigest are those of the last plan. They are zero if it has signed none.
+	Generation uint64
+	PlanDigest schema.Hash
+	// MaxSize is the largest of the plans that it has signed since it last voted.
+	MaxSize int64
+	// ChangesMembers is set if one of those plans has other members than the epoch that it ends.
+	ChangesMembers bool
+}
+
+// UnknownSize identifies the signing key and the generation in which the member may have cosigned a head of any size.
+type UnknownSize struct {
+	Key        schema.PublicKey
+	Generation uint64
+}
+
+// Wire implements the stored encoding.
+func (r *Record) Wire(c *wire.Codec) {
+	c.Version(1)
+	wire.Optional(c, &r.Control.Record)
+	wire.Uint64(c, &r.Control.Generation)
+	wire.Int64(c, &r.Control.Size)
+	wire.Uint64(c, &r.Promise.Generation)
+	r.Promise.PlanDigest.Wire(c)
+	wire.Int64(c, &r.Promise.MaxSize)
+	c.Bool(&r.Promise.ChangesMembers)
+	r.UnknownSize.Key.Wire(c)
+	wire.Uint64(c, &r.UnknownSize.Generation)
+}
+
+// LoadRecord reads the Record of the Store. That stays zero if the file is absent, or with an error.
+func (s *Store) LoadRecord() (err error) {
+	s.Record, err = readFile[Record](s.directory, RecordFileName)
+	return err
+}
+
+// SetRecord replaces the Record durably.
+func (s *Store) SetRecord(record Record) error {
+	if err := disk.WriteFile(s.directory, RecordFileName, appendChecksum(wire.Marshal(&record)), 0o600); err != nil {
+		return fmt.Errorf("store %q in the key directory: %w", RecordFileName, err)
+	}
+	s.Record = record
+	return nil
+}
+
+func (s *Store) scrubRecord() (wasDamaged bool, err error) {
+	if s.Record == (Record{}) {
+		return false, nil
+	}
+	return disk.ScrubFile(s.directory, RecordFileName, appendChecksum(wire.Marshal(&s.Record)), 0o600)
+}

@@ -1,0 +1,65 @@
+package recovery
+
+import (
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/state"
+)
+
+// StoreControl makes the control record of the executed state durable, if that is later than the stored one. It must
+// precede the cosignatures and shares of each batch, and an error must stop the replica.
+func (p *Participant) StoreControl() error {
+	view, record := p.Executor.GetView(), p.Keys.Record
+	stored, generation := &record.Control, p.GetChain().Generation()
+	// A replica that replays its log passes through earlier records.
+	isEarlier := stored.Generation == generation && view.LogSize() <= stored.Size
+	if !p.isApplied(view) || p.arePromisedMembersFixed() && stored.Generation < generation || isEarlier {
+		return nil
+	}
+	if view.MayDifferInControl(p.observedView) {
+		if control := view.BuildControl(); stored.Record == nil || stored.Generation < generation || !control.Equal(stored.Record) {
+			*stored = keystore.StoredControl{Record: control, Generation: generation, Size: view.LogSize()}
+			if err := p.Keys.SetRecord(record); err != nil {
+				return err
+			}
+		}
+		p.observedView = view
+	}
+	p.removeLegacyControl(view)
+	return nil
+}
+
+// arePromisedMembersFixed reports whether this member has signed a plan that changes the members. If its link exists, only
+// a quorum of those members knows whether its epoch has a head, so every later plan must need their signatures too.
+func (p *Participant) arePromisedMembersFixed() bool {
+	return p.IsPromised() && p.Keys.Record.Promise.ChangesMembers
+}
+
+// getControl returns the latest control record that this member knows, from the key directory or the chain.
+func (p *Participant) getControl() keystore.StoredControl {
+	chain, known := p.GetChain(), p.Keys.Record.Control
+	if p.arePromisedMembersFixed() {
+		return known
+	}
+	if last := chain.GetLastRecovery(); last != nil && known.Generation < chain.Generation() {
+		known = keystore.StoredControl{Record: &last.Plan.Control, Generation: chain.Generation(), Size: last.Plan.ControlSize}
+	}
+	known = p.mergeLegacyControl(known)
+	// The size stays, since the other fields may be older than the link.
+	if known.Size < chain.GetStartSize(chain.Epoch()) {
+		control := *known.Record
+		control.Members, control.Authority = chain.Latest().Members, chain.Latest().Authority
+		known.Record = &control
+	}
+	return known
+}
+
+// removeLegacyControl only logs a failure, since the values of files that remain are earlier than view.
+func (p *Participant) removeLegacyControl(view *state.View) {
+	if p.legacyControl == nil || view.Seal().Generation == 0 && view.LogSize() < p.legacyControl.GetLogSize() {
+		return
+	}
+	p.legacyControl = nil
+	if err := p.Keys.RemoveLegacyFiles(); err != nil {
+		p.Logger.Warn("cannot remove the files of an earlier release from the key directory", "error", err)
+	}
+}

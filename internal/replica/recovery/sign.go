@@ -1,0 +1,166 @@
+package recovery
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// Sign answers a SignRecovery. The promise is durable before the signature exists, and a repeated call returns the same one.
+func (p *Participant) Sign(call *protocol.SignRecovery) (*protocol.RecoverySignature, *schema.Refusal) {
+	plan := &call.Plan
+	if refusal := p.checkPlanFitsChain(call); refusal != nil {
+		return nil, refusal
+	}
+	self := p.findSelf(plan)
+	if self == nil {
+		return nil, schema.Refuse(schema.NotFound, "the signing key of %s is a member's neither before nor after the recovery", p.Name)
+	}
+	if p.Keys.Record.Promise.PlanDigest != plan.Digest() {
+		if refusal := p.checkNewPlan(call, self.ID); refusal != nil {
+			return nil, refusal
+		}
+		if err := p.storePromise(plan); p.StopOnError(err) {
+			return nil, schema.Refuse(schema.Unavailable, "%s cannot store its promise: %v", p.Name, err)
+		}
+		p.Logger.Warn("signed an admin recovery; not voting until its link arrives", "generation", plan.Generation, "kept_size", plan.Kept.Size, "lost_size", plan.LostSize)
+		p.OnPromised()
+	}
+	signature := schema.Sign(p.Keys.Signing, plan.SignatureMessage(p.GetChain().GenesisHash()))
+	return &protocol.RecoverySignature{Cosignature: schema.Cosignature{Member: self.ID, Signature: signature}}, nil
+}
+
+func (p *Participant) checkPlanFitsChain(call *protocol.SignRecovery) *schema.Refusal {
+	chain, plan := p.GetChain(), &call.Plan
+	switch err := chain.CheckRecoveryPlan(plan, call.Approvals); {
+	case err == nil:
+		return nil
+	case plan.ParentGeneration < chain.Generation() || plan.ParentGeneration == chain.Generation() && plan.Epoch < chain.Epoch():
+		return schema.Refuse(schema.Superseded, "%s has a later epoch chain: %v", p.Name, err)
+	case errors.Is(err, verify.ErrUnknownEpoch):
+		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "%s lacks links of the epoch chain: %v", p.Name, err)
+	case plan.Validate() == nil && chain.CheckPlanApprovals(plan, &plan.Control.Admins, call.Approvals) != nil:
+		return schema.Refuse(schema.Unauthorized, "recovery: %v", err)
+	default:
+		return schema.Refuse(schema.Malformed, "%v", err)
+	}
+}
+
+// findSelf returns the member as which this replica signs plan, or nil.
+func (p *Participant) findSelf(plan *schema.RecoveryPlan) *schema.Member {
+	ownKey := schema.PublicKeyOf(p.Keys.Signing)
+	for _, member := range slices.Concat(p.GetChain().Latest().Members, plan.Control.Members) {
+		if signer := p.GetChain().FindRecoverySigner(plan, member.ID); signer.SigningKey == ownKey {
+			return signer
+		}
+	}
+	return nil
+}
+
+// checkNewPlan checks the control record last, since the kept entries may change this member's own.
+func (p *Participant) checkNewPlan(call *protocol.SignRecovery, self schema.MemberID) *schema.Refusal {
+	plan := &call.Plan
+	if signed := p.Keys.Record.Promise.Generation; plan.Generation <= signed {
+		return schema.Refuse(schema.Superseded, "%s has signed a recovery of generation %d, and this one has generation %d", p.Name, signed, plan.Generation)
+	}
+	if refusal := p.checkLoss(plan, self); refusal != nil {
+		return refusal
+	}
+	if call.Kept.Tree != plan.Kept {
+		return schema.Refuse(schema.Malformed, "the proof is of a tree of size %d, expected the kept tree of size %d", call.Kept.Tree.Size, plan.Kept.Size)
+	}
+	if refusal := p.checkKept(&call.Kept); refusal != nil {
+		return refusal
+	}
+	if size := p.Executor.GetSize(); size < plan.Kept.Size {
+		p.fetchKept(&call.Kept)
+		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "%s has %d entries and has not caught up with %d", p.Name, size, plan.Kept.Size)
+	}
+	return p.checkControl(call, self)
+}
+
+// checkLoss refuses a plan that loses more than it says, or whose reason for a loss has ended.
+func (p *Participant) checkLoss(plan *schema.RecoveryPlan, self schema.MemberID) *schema.Refusal {
+	isOtherLoss := func(learner schema.RecoveredLearner) bool {
+		return learner.Member == self && learner.Nonce != p.Keys.GetLearnerMark()
+	}
+	switch size := p.getLargestLog().Size; {
+	case size > plan.GetMaxSize():
+		return schema.Refuse(schema.Conflict, "the log of %s has had %d entries, and the recovery covers %d, so it may lose a confirmed entry; create another recovery",
+			p.Name, size, plan.GetMaxSize())
+	case !plan.AcceptsLoss() && !p.isExecutedSizeKnown():
+		return schema.Refuse(schema.Conflict, "the key directory of %s lacks the size of its lost log, so it signs only a recovery with --accept-loss", p.Name)
+	case plan.AcceptsLoss() && slices.ContainsFunc(plan.Learners, isOtherLoss):
+		return schema.Refuse(schema.Conflict, "the data directory of %s has changed since the admins accepted the loss; create another recovery", p.Name)
+	default:
+		return nil
+	}
+}
+
+// checkKept requires that consensus has decided the tree of proof, on the branch of this member's log and chain.
+func (p *Participant) checkKept(proof *schema.TreeProof) *schema.Refusal {
+	if err := p.GetChain().VerifyTreeProof(proof); err != nil {
+		return schema.Refuse(schema.Conflict, "kept tree: %v", err)
+	}
+	if proof.Head != nil && p.LegacyRecords.HasDropped(proof.Head) {
+		return schema.Refuse(schema.Conflict, "the file %s of %s shows that an earlier recovery has dropped the log of size %d; restore a mirror of the recovered log",
+			LegacyFileName, p.Name, proof.Tree.Size)
+	}
+	// A log that lacks the tile is emptied when the link arrives, and fetched again.
+	if stored, err := p.Ledger.Log.TreeAt(proof.Tree.Size); err == nil && stored.Hash != proof.Tree.Root {
+		return schema.Refuse(schema.Conflict, "the log of %s does not contain the recovery's tree of size %d", p.Name, proof.Tree.Size)
+	}
+	return nil
+}
+
+// checkControl refuses a plan that undoes a change of the control record, or with which the cluster could not sign.
+func (p *Participant) checkControl(call *protocol.SignRecovery, self schema.MemberID) *schema.Refusal {
+	chain, plan, own := p.GetChain(), &call.Plan, p.getControl()
+	if err := chain.CheckPlanApprovals(plan, &own.Record.Admins, call.Approvals); err != nil {
+		return schema.Refuse(schema.Unauthorized, "recovery: the admins that %s has seen in force at size %d must sign: %v", p.Name, own.Size, err)
+	}
+	sharing, err := state.CheckControl(chain.Genesis(), &plan.Control)
+	switch {
+	case err != nil:
+		return schema.Refuse(schema.Malformed, "%v", err)
+	case plan.ControlSize < own.Size && !plan.Control.Equal(own.Record):
+		return schema.Refuse(schema.Conflict, "%s has a control record of size %d, and the recovery returns to that of size %d; create another recovery", p.Name, own.Size, plan.ControlSize)
+	case plan.ControlSize < chain.GetStartSize(chain.Epoch()) && p.changesMembers(plan) && !plan.Control.Equal(own.Record):
+		return schema.Refuse(schema.Conflict, "the recovery returns to members from before epoch %d; create another recovery", chain.Epoch())
+	case p.arePromisedMembersFixed() && !slices.Equal(plan.Control.Members, own.Record.Members):
+		return schema.Refuse(schema.Conflict, "%s has signed a recovery with other members; create one with its control record", p.Name)
+	case sharing != nil && slices.Contains(sharing.Holders(), self) && p.Keys.Threshold.HasErasedShares(sharing.ID):
+		return schema.Refuse(schema.Conflict, "a resharing has erased the shares of %s in sharing %d, so the recovered cluster could not sign; restore a later log; "+
+			"if none exists, the cluster needs a new genesis", p.Name, sharing.ID)
+	case sharing != nil && slices.Contains(sharing.Holders(), self) && !plan.Control.Equal(own.Record) && sharing.CheckShares(p.Keys.Threshold.GetShares(sharing)) != nil:
+		return schema.Refuse(schema.Conflict, "%s holds no shares of sharing %d, which only the recovery names", p.Name, sharing.ID)
+	default:
+		return nil
+	}
+}
+
+func (p *Participant) changesMembers(plan *schema.RecoveryPlan) bool {
+	return !slices.Equal(plan.Control.Members, p.GetChain().Latest().Members)
+}
+
+// storePromise also stores the plan's control record, since its link may exist from now on.
+func (p *Participant) storePromise(plan *schema.RecoveryPlan) error {
+	record, own := p.Keys.Record, p.getControl()
+	promise := keystore.Promise{Generation: plan.Generation, PlanDigest: plan.Digest(), MaxSize: plan.GetMaxSize(), ChangesMembers: p.changesMembers(plan)}
+	if p.IsPromised() {
+		promise.MaxSize, promise.ChangesMembers = max(promise.MaxSize, record.Promise.MaxSize), promise.ChangesMembers || record.Promise.ChangesMembers
+	}
+	if !plan.Control.Equal(own.Record) {
+		own.Size = plan.ControlSize
+	}
+	// The plan aliases the call's buffer, which is not reused.
+	record.Promise, record.Control = promise, keystore.StoredControl{Record: &plan.Control, Generation: p.GetChain().Generation(), Size: own.Size}
+	p.observedView = nil
+	return p.Keys.SetRecord(record)
+}
