@@ -291,8 +291,8 @@ func (r *replicaStatus) listRemarks(start, now time.Time) []string {
 	if status.LearnerMark != nil {
 		remarks = append(remarks, "has lost its data and does not vote; learner mark "+status.LearnerMark.String())
 	}
-	if status.HasPendingRecovery {
-		remarks = append(remarks, "an admin recovery is pending; if the size does not grow, see runbooks/recovery.md#a-recovery-that-does-not-complete")
+	if status.RecoveryPhase != protocol.RecoveryIdle {
+		remarks = append(remarks, fmt.Sprintf("an admin recovery is in the state %s; if that lasts, see runbooks/recovery.md#states", status.RecoveryPhase))
 	}
 	if len(status.PendingMembers) > 0 {
 		var memberNames []string

@@ -54,7 +54,7 @@ func TestMirrorFromBeforeChangesOfMembersRootAndAdminsRestoresTheCluster(t *test
 	waitForOutput(t, cluster, "", "root", "activate", "1")
 	waitForOutput(t, cluster, "", "root", "retire", "0")
 	lostDirectory := cluster.IssueCertificate("billing", "lost")
-	cluster.RunSeptet("admin", "set", "--threshold=1", strings.TrimSuffix(cluster.AdminKeyPath(3), ".key")+".pub", timeoutFlag).Expect(0)
+	cluster.RunSeptet("admin", "set", "--threshold=1", "--admin", strings.TrimSuffix(cluster.AdminKeyPath(3), ".key")+".pub", timeoutFlag).Expect(0)
 
 	restoreReplicas(t, cluster, mirrorPath, 1, 2, 3, 4, 5, 6, 8)
 	cluster.RunSeptet("recover", "--accept-loss", timeoutFlag).Expect(3, "lacks approvals")

@@ -192,7 +192,7 @@ func (e *episode) rejoinAbandoned(ctx context.Context, name string) error {
 // waitUntilSettled waits until the named replicas have finished the key rotations of rejoining.
 func (c *cluster) waitUntilSettled(ctx context.Context, names []string) error {
 	return c.waitForStatuses(ctx, names, func(status *client.Status) bool {
-		return status.LearnerMark == nil && status.RecoveredMark == nil &&
+		return status.LearnerMark == nil && status.RecoveryPhase == "" &&
 			!slices.ContainsFunc(status.CeremonyWaitingFor, func(name string) bool { return slices.Contains(names, name) })
 	})
 }
