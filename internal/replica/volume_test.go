@@ -36,7 +36,7 @@ func TestVoterCarriesItsDataToAVolume(t *testing.T) {
 		testutil.RequireNoError(t, os.Chtimes(string(data.path)+"/log/"+name, time.Time{}, time.Unix(1, 0)))
 	}
 	testutil.RequireNoError(t, errors.Join(os.Symlink(otherVolume, string(data.path)+"/snapshots"), os.WriteFile(otherVolume+"/1", []byte("linked"), 0o600)))
-	testutil.RequireNoError(t, errors.Join(os.WriteFile(volume+"/truncation", []byte("earlier"), 0o600), os.WriteFile(volume+"/notes", []byte("unrelated"), 0o600)))
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(volume+"/dropped-branch", []byte("earlier"), 0o600), os.WriteFile(volume+"/notes", []byte("unrelated"), 0o600)))
 	mountVolume()
 	if !data.prepareSwitch() || data.getFault() == nil {
 		t.Fatalf("prepareSwitch failed or left no fault; the fault is %v", data.getFault())
@@ -48,7 +48,7 @@ func TestVoterCarriesItsDataToAVolume(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(data.switchToVolume(), data.getFault()))
 	for pattern, expected := range map[string]string{
 		"log/kept": "old", "log/overwritten": "new", "log/replaced": "new", "log/removed": "", "snapshots/1": "linked",
-		"truncation": "", replacedPrefix + "*/truncation": "earlier", "notes": "unrelated", stagingName: "",
+		"dropped-branch": "", replacedPrefix + "*/dropped-branch": "earlier", "notes": "unrelated", stagingName: "",
 	} {
 		var content []byte
 		for _, path := range testutil.Must(filepath.Glob(filepath.Join(string(data.path), pattern))) {

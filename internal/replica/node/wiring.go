@@ -126,7 +126,7 @@ func (n *Node) getProgress() statesync.Progress {
 	return statesync.Progress{
 		Size: n.executor.GetSize(), Target: n.committer.GetTarget(),
 		MayAppend: n.mayAppend(), IsNextSlotDecided: n.executor.IsNextSlotDecided(),
-		IsLearner: n.keys.Learner != nil, MustKeepLog: n.mustKeepLog(), RecoveredSize: n.getRecoveredSize(), MinSnapshotSize: n.legacyRecords.GetRecoveredSize(),
+		IsLearner: n.keys.Learner != nil, MustKeepLog: n.mustKeepLog(), RecoveredSize: n.getRecoveredSize(), MinReliableSize: n.legacyRecords.GetRecoveredSize(),
 	}
 }
 

@@ -55,12 +55,13 @@ func newCatchUp(config *Config, onInstall func()) *catchUp {
 // continueCatchUp takes the next step toward the goal.
 func (c *catchUp) continueCatchUp() {
 	progress, now := c.GetProgress(), c.Scheduler.Now()
-	// The log may lack the head of an ended epoch, if a recovery before state version 4 has dropped it.
-	isAtGoal := ledger.GetHeadSize(c.goal) <= progress.Size || progress.Target != nil && c.goal.Seal.Epoch < progress.Target.Seal.Epoch
+	isAtGoal := ledger.GetHeadSize(c.goal) <= progress.Size || c.goal.Size < min(progress.MinReliableSize, ledger.GetHeadSize(progress.Target))
 	if isAtGoal {
 		c.goal, c.goalSince = progress.Target, now
 		clear(c.refusals)
 		c.downloader.endDownload()
+	} else if boundary := c.findKeptBoundary(c.goal.Seal.Epoch); boundary != nil {
+		c.goal = boundary // a recovery before state version 4 may have dropped any other head of an ended epoch
 	}
 	if isAtGoal || progress.Size != c.stalledSize {
 		c.stalledSize, c.stalledSince = progress.Size, now
@@ -92,6 +93,15 @@ func (c *catchUp) continueCatchUp() {
 	}
 	c.timer.recordRequest(now)
 	c.Peers.Send(c.source, &c.request)
+}
+
+// findKeptBoundary returns the head that has ended epoch, or nil if there is none or a recovery has dropped it.
+func (c *catchUp) findKeptBoundary(epoch uint64) *schema.Head {
+	links := c.GetChain().LinksFrom(epoch)
+	if len(links) == 0 || links[0].Recovery != nil || c.GetChain().FindDroppingRecovery(epoch, links[0].Boundary.Size) != nil {
+		return nil
+	}
+	return &links[0].Boundary
 }
 
 func (c *catchUp) needsSnapshotFor(size int64, progress Progress) bool {
@@ -163,7 +173,7 @@ func (c *catchUp) requestSnapshot(progress Progress) {
 	if !c.maySkipEntries(progress) || progress.forbidsSnapshot(progress.Target) || c.downloader.isActive() && !c.downloader.isRefusedByLaterSources() {
 		return
 	}
-	minSize := max(progress.Size+1, c.Ledger.GetMinSnapshotSize(), progress.MinSnapshotSize)
+	minSize := max(progress.Size+1, c.Ledger.GetMinSnapshotSize(), progress.MinReliableSize)
 	recentSize := max(progress.Target.Size-maxReplayGap/2, ledger.GetHeadSize(c.GetChain().GetLastBoundary()))
 	if !c.isSizeUnconfirmed(max(recentSize, c.goal.Size)) {
 		minSize = max(minSize, recentSize)

@@ -47,8 +47,8 @@ type Progress struct {
 	MustKeepLog bool
 	// RecoveredSize is that of the log after the last admin recovery, or 0.
 	RecoveredSize int64
-	// MinSnapshotSize excludes the heads that a recovery before state version 4 may have dropped.
-	MinSnapshotSize int64
+	// MinReliableSize excludes the heads that a recovery before state version 4 may have dropped.
+	MinReliableSize int64
 }
 
 // A Syncer fetches, serves and stores entries, tiles and snapshots.

@@ -31,7 +31,7 @@ func newFixture(t *testing.T) *fixture {
 	f.syncer.Init(statesync.Config{
 		Env: f.Env, Peers: &f.Peers, IsBusy: func() bool { return false }, HasWaitingClients: func() bool { return false },
 		GetProgress: func() statesync.Progress {
-			return statesync.Progress{Size: f.Ledger.Log.Size(), Target: f.target, MayAppend: f.mayAppend, IsLearner: true, RecoveredSize: f.recoveredSize}
+			return statesync.Progress{Size: f.Ledger.Log.Size(), Target: f.target, MayAppend: f.mayAppend, IsLearner: true, MinReliableSize: f.recoveredSize}
 		},
 		GetCommitted: func() (*schema.Head, *state.View) { return f.Stored.Head, f.GetView() },
 		AppendFetched: func(job func() ([]*ledger.Batch, error), done func(bool)) {
