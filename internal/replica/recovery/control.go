@@ -10,12 +10,12 @@ import (
 func (p *Participant) StoreControl() error {
 	view, record := p.Executor.GetView(), p.Keys.Record
 	stored, generation := &record.Control, p.GetChain().Generation()
-	// A replica that replays its log passes through earlier records.
-	isEarlier := stored.Generation == generation && view.LogSize() <= stored.Size
-	if !p.isApplied(view) || p.arePromisedMembersFixed() && stored.Generation < generation || isEarlier {
+	if !p.isApplied(view) || p.arePromisedMembersFixed() && stored.Generation < generation {
 		return nil
 	}
-	if view.MayDifferInControl(p.observedView) {
+	// A replica that replays its log passes through earlier records.
+	isLater := stored.Generation < generation || view.LogSize() > stored.Size
+	if isLater && view.MayDifferInControl(p.observedView) {
 		if control := view.BuildControl(); stored.Record == nil || stored.Generation < generation || !control.Equal(stored.Record) {
 			*stored = keystore.StoredControl{Record: control, Generation: generation, Size: view.LogSize()}
 			if err := p.Keys.SetRecord(record); err != nil {

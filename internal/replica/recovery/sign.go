@@ -159,7 +159,6 @@ func (p *Participant) storePromise(plan *schema.RecoveryPlan) error {
 	if !plan.Control.Equal(own.Record) {
 		own.Size = plan.ControlSize
 	}
-	// The plan aliases the call's buffer, which is not reused.
 	record.Promise, record.Control = promise, keystore.StoredControl{Record: &plan.Control, Generation: p.GetChain().Generation(), Size: own.Size}
 	p.observedView = nil
 	return p.Keys.SetRecord(record)

@@ -28,8 +28,10 @@ func (p *Participant) Prepare(call *protocol.PrepareRecovery) *protocol.Recovery
 }
 
 func (p *Participant) fetchKept(proof *schema.TreeProof) {
-	p.fetchGoal = proof.Tree
-	p.Continue()
+	if proof.Tree.Size > p.Executor.GetSize() {
+		p.fetchGoal = proof.Tree
+		p.Continue()
+	}
 }
 
 // getLargestLog returns the largest log of the chain's generation. A recovery has kept all that matters of the earlier ones.

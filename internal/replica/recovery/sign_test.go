@@ -1,0 +1,180 @@
+package recovery_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
+)
+
+func TestSignatureStopsVotingAcrossARestartAndIsRepeatable(t *testing.T) {
+	f := newFixture(t)
+	call := f.approve(f.planRecovery())
+	f.requirePhase(protocol.RecoveryIdle, true)
+	f.requireSignature(call)
+	f.restart()
+	f.requirePhase(protocol.RecoveryPromised, false)
+	f.requireSignature(call)
+}
+
+func TestEachGenerationIsSignedOnceInAscendingOrder(t *testing.T) {
+	f := newFixture(t)
+	first, second, rival := f.planRecovery(), f.planRecovery(), f.planRecovery()
+	second.Plan.Generation, rival.Plan.Generation, rival.Plan.LostSize = 2, 2, f.head.Size+5
+	f.requireSignature(f.approve(second))
+	f.restart()
+	f.requireRefusal(f.approve(first), schema.Superseded)
+	f.requireRefusal(f.approve(rival), schema.Superseded)
+	f.requireSignature(f.approve(f.planRecovery()))
+}
+
+func TestPlanNeedsTheAdmins(t *testing.T) {
+	f := newFixture(t)
+	call := f.planRecovery()
+	f.requireRefusal(call, schema.Unauthorized)
+	call.Plan.Control.Admins.Keys = []schema.PublicKey{schema.PublicKeyOf(verifytest.DeriveKey("intruder"))}
+	call.Plan.ControlSize = f.head.Size
+	f.requireRefusal(f.approve(call, "intruder"), schema.Unauthorized)
+}
+
+// Two liars deny the batch that three learners have lost, so only the learners' key directories show it.
+func TestLosslessPlanMustKeepEveryExecutedEntry(t *testing.T) {
+	f := newFixture(t)
+	f.largestLog.Size += 10
+	call := f.planRecovery()
+	f.requireRefusal(f.approve(call), schema.Conflict)
+	call.Plan.LostSize = f.largestLog.Size - 1
+	f.requireRefusal(f.approve(call), schema.Conflict)
+	call.Plan.LostSize++
+	f.requireSignature(f.approve(call))
+}
+
+func TestLearnerWithoutASizeSignsOnlyALoss(t *testing.T) {
+	f := newFixture(t)
+	keys := f.Participant.Keys
+	f.RequireNoError(keys.MarkLearner())
+	record := keys.Record
+	record.UnknownSize = keystore.UnknownSize{Key: schema.PublicKeyOf(keys.Signing)}
+	f.RequireNoError(keys.SetRecord(record))
+	call := f.planRecovery()
+	if f.getStatus().IsExecutedSizeKnown {
+		t.Error("the status has a known size")
+	}
+	f.requireRefusal(f.approve(call), schema.Conflict)
+	call.Plan.LostSize = f.head.Size
+	f.requireSignature(f.approve(call))
+}
+
+func TestLossIsRefusedOnceTheLearnerHasItsDataAgain(t *testing.T) {
+	f := newFixture(t)
+	f.RequireNoError(f.Participant.Keys.MarkLearner())
+	call := f.planRecovery()
+	call.Plan.LostSize, call.Plan.Learners = f.head.Size+5, []schema.RecoveredLearner{{Member: 1, Nonce: f.getStatus().LearnerNonce}}
+	f.RequireNoError(f.Participant.Keys.UnmarkLearner())
+	f.requireRefusal(f.approve(call), schema.Conflict)
+}
+
+func TestKeptTreeNeedsAHeadOrMoreThanFReportsAndIsFetchedFirst(t *testing.T) {
+	f := newFixture(t)
+	call, tree := f.planRecovery(), f.CommitEnrolment("host").Tree
+	call.Plan.Kept = tree
+	f.requireRefusal(f.approve(call), schema.Malformed)
+	call.Kept = f.reportTree(tree, 2)
+	f.requireRefusal(call, schema.Conflict)
+	if len(f.fetchedTrees) > 0 {
+		t.Fatal("a tree without a proof is fetched")
+	}
+	call.Kept = f.reportTree(tree, 3)
+	f.requireRefusal(call, schema.Unavailable)
+	if !slices.Equal(f.fetchedTrees, []schema.Tree{tree}) {
+		t.Fatalf("the fetched trees are %v, expected %v", f.fetchedTrees, tree)
+	}
+	f.executeSource()
+	f.requireSignature(call)
+}
+
+func TestReportListsThePendingTreesAndTheLostOne(t *testing.T) {
+	f := newFixture(t)
+	pending, lost := f.CommitEnrolment("host").Tree, f.CommitEnrolment("other-host").Tree
+	f.pendingTrees, f.largestLog = []schema.Tree{pending}, keystore.SizeMark{Size: lost.Size, Root: lost.Root}
+	report := f.getStatus().Report
+	f.RequireNoError(f.chain.VerifyExecutionReport(&report))
+	if !slices.Equal(report.Trees, []schema.Tree{pending, lost}) {
+		t.Errorf("the report has %v, expected %v and %v", report.Trees, pending, lost)
+	}
+	f.largestLog = keystore.SizeMark{Size: lost.Size} // as an earlier release has stored it
+	if trees := f.getStatus().Report.Trees; !slices.Equal(trees, []schema.Tree{pending}) {
+		t.Errorf("the report has %v, expected only %v", trees, pending)
+	}
+}
+
+func TestLossDoesNotUndoAChangeOfTheControlRecord(t *testing.T) {
+	f := newFixture(t)
+	call, keptView := f.planRecovery(), f.view
+	f.Source.Execute(f.Source.Sign("admin", &schema.SetAdmins{Admins: schema.Admins{Threshold: 1, Keys: []schema.PublicKey{schema.PublicKeyOf(verifytest.DeriveKey("successor"))}}}))
+	f.Source.Publish()
+	f.executeSource()
+	f.view = keptView // the data directory is restored from a mirror
+	f.restart()
+
+	call.Plan.LostSize = f.largestLog.Size
+	f.requireRefusal(f.approve(call), schema.Unauthorized)
+	f.requireRefusal(f.approve(call, "admin", "successor"), schema.Conflict)
+	call = f.planRecovery()
+	call.Plan.LostSize = f.largestLog.Size
+	f.requireSignature(f.approve(call, "successor"))
+}
+
+func TestPlanForAnEndedEpochIsRefused(t *testing.T) {
+	f := newFixture(t)
+	call := f.planRecovery()
+	f.Source.RotateKey(1)
+	call.Plan.LostSize, f.chain = f.Source.GetHead().Size, f.Source.GetChain()
+	f.requireRefusal(f.approve(call), schema.Superseded)
+
+	call.Plan.Epoch++ // with the key that member 2 has erased
+	f.requireRefusal(f.approve(call), schema.Conflict)
+	call.Plan.Control = f.getStatus().Control
+	f.requireSignature(f.approve(call))
+}
+
+func TestHeadAboveEveryPromisedPlanReleasesThePromise(t *testing.T) {
+	f := newFixture(t)
+	larger := f.planRecovery()
+	inside, above := f.CommitEnrolment("host"), f.CommitEnrolment("other-host")
+	larger.Plan.LostSize = inside.Size
+	f.requireSignature(f.approve(larger))
+	f.requireSignature(f.approve(f.planRecovery()))
+
+	f.target = inside
+	f.requirePhase(protocol.RecoveryPromised, false)
+	earlierVersion := *above // its cosigners may have stored no size
+	earlierVersion.Seal.StateVersion, f.target = 3, &earlierVersion
+	f.requirePhase(protocol.RecoveryPromised, false)
+	f.target = above
+	f.requirePhase(protocol.RecoveryIdle, true)
+}
+
+// The link of the second plan may exist, and only a quorum of its members knows whether it has a head.
+func TestPromisedMembersOutlastALowerLink(t *testing.T) {
+	f := newFixture(t)
+	withheld, keptView := f.approve(f.planRecovery()), f.view
+	f.requireSignature(withheld)
+	f.Source.RotateKey(1)
+	f.executeSource()
+	changing := f.planRecovery()
+	changing.Plan.LostSize = f.largestLog.Size
+	f.requireSignature(f.approve(changing))
+
+	f.chain, f.view = f.buildChain(withheld), keptView
+	f.restart()
+	third := f.planRecovery()
+	third.Plan.LostSize = f.chain.GetStartSize(f.chain.Epoch()) + 10
+	third.Plan.Control, third.Plan.ControlSize = withheld.Plan.Control, third.Plan.LostSize
+	f.requireRefusal(f.approve(third), schema.Conflict)
+	third.Plan.Control = changing.Plan.Control
+	f.requireSignature(f.approve(third))
+}
