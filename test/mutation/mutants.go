@@ -121,7 +121,7 @@ var mutants = []mutant{
 	},
 	{
 		"a peer's head is adopted unverified", "internal/replica/node/chain.go",
-		"if err := n.chain.VerifyHead(update.Head); err != nil {", "if err := error(nil); err != nil {",
+		"err := n.chain.VerifyHead(update.Head)", "err := error(nil)",
 		"internal/testing/liar", "ColdRestart",
 	},
 	{
@@ -191,19 +191,24 @@ var mutants = []mutant{
 		"internal/testing/liar", "SlowLeadersAreReplaced",
 	},
 	{
-		"a recovered member votes in the view of its lost votes", "internal/replica/ordering/consensus.go",
-		"HasLostVotes: c.Keys.Learner != nil,", "",
-		"internal/testing/sim", "RecoveredLeader",
+		"a member signs a recovery below its executed size", "internal/replica/recovery/sign.go",
+		"case size > plan.GetMaxSize():", "case size < 0:",
+		"internal/replica/recovery", "LosslessPlanMustKeep",
 	},
 	{
-		"a recovered member ignores its view mark", "internal/replica/ordering/consensus.go",
-		"LastLostView: c.viewMark.GetView(c.epoch),", "",
-		"internal/testing/sim", "DoesNotStartItsViewAgain",
+		"a member signs a recovery with an earlier control record", "internal/replica/recovery/sign.go",
+		"case plan.ControlSize < own.Size &&", "case false &&",
+		"internal/replica/recovery", "LossDoesNotUndo",
 	},
 	{
-		"a view starts without a recovery's survivors", "internal/consensus/pbft/survivors.go",
-		" || len(required) < min(len(c.survivors), c.quorumSize)", "",
-		"internal/testing/sim", "LaterRecoveryAbandonsASurvivor",
+		"a member votes after it has signed a recovery", "internal/replica/recovery/participant.go",
+		"return !p.IsPromised() && p.isApplied", "return p.isApplied",
+		"internal/replica/recovery", "SignatureStopsVoting",
+	},
+	{
+		"a recovery needs only a quorum of the ended epoch", "verify/recoverylink.go",
+		"{c.Latest(), &link.Next}", "{c.Latest()}",
+		"verify", "InvalidRecoveryLinks",
 	},
 	{
 		"a membership activates without the log", "internal/replica/node/activation.go",

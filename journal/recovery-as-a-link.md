@@ -1,0 +1,87 @@
+# A recovery is a link of the epoch chain
+
+## Problem
+
+Twelve of the 33 known issues came from admin recovery, and `journal/bugs/recovery` has over 90 entries. Four attempts to fix them one by one each left a narrower remainder.
+A thirteenth was worse: if three data directories were lost and two liars denied committed entries, a recovery without flags forked the log, although the learners' own key directories showed the larger size
+([recovery-planner.md](recovery-planner.md) has the reproduction).
+
+They had one cause. A recovery resumed the old epoch, under the old epoch number and the old keys, and was proven only afterwards, by endorsements outside the chain. So both branches verified under one chain, and everything else told them apart by guessing:
+
+| Question | Earlier answer | How it failed |
+|---|---|---|
+| Is this head or link of the dropped branch? | its date, against that of the recovery | a leader may date ahead or back |
+| May a learner vote in a view in which it has voted? | a view mark, abstention, required survivors, batches proposed again | five rules in consensus, each with its own liveness bugs |
+| What did the lost entries change? | five tallies of reports, after the restart | the wrong state was served until the third report |
+| How does a client learn of it? | record archives, with eviction and paging | a missing file turned a loss into a fork |
+
+## The starting design
+
+A recovery becomes one numbered link that the admins and a quorum sign before anybody votes. The first draft had fresh signing keys in the link, and made every change of a *control record* (members, admins, parameters, roots, sharing) end an epoch, so that the chain would carry it.
+An exhaustive model of three of its rules passed with 189,946 states, and a second reading found four holes. I kept the link, the generations and the key directory's log size, and replaced the rest.
+
+## Choices
+
+### Fresh keys, or a generation in each signature
+
+| Option | Result |
+|---|---|
+| Fresh random keys in the link | The planner must collect them, each with a proof by the old key. A member must keep every key that it has offered, and its old one, until a head exists: with a withheld link, two liars could otherwise make two correct members erase the key that the next link lists, and the cluster would never have a quorum again. An abandoned member keeps its old key in any case, so its votes in a dropped epoch with the same number still verify. |
+| Keys derived from the current key and the generation | No stored offers, but the same erasure problem and the same abandoned member. |
+| **The same keys, and the generation in seals, votes and attestations** | Chosen. Votes and attestations already took the genesis hash as their domain, so the change is one argument. It is the genesis hash in generation 0, so no byte changes before a recovery. Keys still change only through the log. |
+
+A learner may vote with its old key because it has cast no vote in the new generation. The link names its random nonce, so that it does not excuse a later loss.
+
+My first version put the generation only in the membership. A host with the ordinary link of the same epoch number would then have taken a head of the new generation for a boundary, recorded a head in its epoch, and refused the recovery for good. It is in the seal.
+
+### An epoch for each control change, or a record in the key directory
+
+| Option | Result |
+|---|---|
+| Every change ends an epoch | The record certifies itself. But each resharing adds a link for good, and two liars may request 105,000 a year; commands must wait for the next epoch's head; `Membership` changes its encoding; and logs of state versions 1 to 3 need a second mechanism, since their links have no record. |
+| **A member stores the record before it cosigns, and signs no plan with an earlier one** | Chosen. A committed change is in a quorum of key directories, so every quorum of signers has it. Normal operation gains one file write for each change, and all state versions take one path. |
+
+The price is one case of liveness. If a change was decided and not committed, at most two correct members have it, its entries are lost, and the liars do not sign, then nobody can prove or refute it. The admins must name the member whose record they accept. Signers still require their own shares of its sharing, so a liar's record cannot make them erase the CA key.
+
+This also closes the hole of the membership change. A member that cosigned the boundary has the new members in its record, so the plan must name them, and a link needs a quorum of its own members too. One of those knows whether the new epoch has begun.
+
+### Batches after the last head
+
+A lossless plan must cover what its signers have executed, which may be more than any known head. A liar's log could then end in batches that nobody voted for.
+
+| Option | Result |
+|---|---|
+| Commit certificates | They sign the payload's digest, and the log omits refused requests, so a member without its WAL cannot match them. |
+| Each signer validates the tail as a proposal | Needs a scratch state machine, and a liar makes every attempt fail by claiming the longest log. |
+| **Signed reports of more than f members that have executed the tree** | Chosen. A correct member executes only decided batches, so the others fetch the tree as they would a head. |
+
+With a decided tree, sizes suffice to compare logs. The root in the key directory only lets a learner report a tree whose entries it has lost.
+If too few members report the last batch, the recovery is a signed loss of that batch. That is truthful, since the same reports arise when liars hide a committed head.
+
+### A boundary head in the link
+
+A recovery link with a cosigned boundary would have left every reader of the chain unchanged. But signers would compute the padded tree on a copy of the state, and a withheld link would leave a quorum-signed head that no later head extends. The link has no boundary, and the first head of the new epoch commits the padding.
+
+### Undoing state in memory
+
+A member that receives a link stores it and reopens, as it did for a truncation. Every component then sees one generation, and truncation, the empty WAL and the end of the learner's status are a function of the two directories. That removed each `IsLost` callback.
+
+## What the model found in my version
+
+| Execution | Rule |
+|---|---|
+| A member signs two plans, and a head exceeds only the second one's size. It votes again while the first link exists. | The promise keeps the largest size. |
+| A member signs a plan that changes the members, adopts a withheld lower link, forgets that plan, and signs a third on top. The second link had a head. | A promise to other members outlasts lower links. |
+| After a loss without a head, a second plan keeps the same tree and calls itself lossless, so the lost indexes are used again. | A plan covers the start of the epoch that it ends, and inherits a replacement of the root. |
+| A liar shows an unused request file to a lagging member, which signs and never votes again. | A head above the plan's size releases it. That head must be of state version 4, since earlier programs cosigned without storing their size. |
+
+## Rejected
+
+- **No padding.** A generation in every serial number and sequence number would affect up to 176 size comparisons, and padding caused none of these bugs.
+- **A new root after every loss.** It interrupts all workloads, for losses that a CRL can list.
+- **Truncating an abandoned member's log.** It may hold the only copy of the lost entries, so it stops and the operator decides.
+
+## What was deleted
+
+The view mark, survivors, abstention, confirmed decisions and batches proposed again in consensus; endorsements and their archives; every rule on dates; the tallies of lost values; and five files of the key directory. The records of earlier recoveries stay readable, since their branches still verify under the chain.
+[voting-after-a-recovery.md](voting-after-a-recovery.md), [truncation-at-a-recovery.md](truncation-at-a-recovery.md) and [recovery-without-silent-loss.md](recovery-without-silent-loss.md) describe the earlier mechanism.
