@@ -20,6 +20,8 @@ const (
 	// watched requests costs it watchWasteInterval, and beyond watchWasteBurst its next ones are deferred.
 	watchWasteInterval = 20 * time.Millisecond
 	watchWasteBurst    = time.Second
+	// firstBatchTimeout replaces the heartbeat's after a recovery, since no member has a request to time until the first head.
+	firstBatchTimeout = time.Second
 )
 
 // A watchedRequest is another member's request.
@@ -184,6 +186,9 @@ func (p *Proposer) monitorLeader() {
 		MaxIdleDuration:    2 * p.Executor.GetView().Parameters().HeartbeatInterval(),
 		MaxFaulty:          p.GetChain().Latest().MaxFaulty(),
 		IsCatchingUp:       p.Executor.GetSize() < p.Committer.GetTargetSize() && !p.Executor.IsNextSlotDecided(),
+	}
+	if p.Committer.GetView().Seal().Generation < p.GetChain().Generation() {
+		conditions.MaxIdleDuration = firstBatchTimeout
 	}
 	conditions.MaySendBundles = conditions.QueueLength >= bundle.MinRequests
 	if core == nil || core.IsIsolated() {

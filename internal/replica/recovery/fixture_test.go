@@ -44,7 +44,7 @@ func newFixture(t *testing.T) *fixture {
 // restart loses all that is not durable in the key directory.
 func (f *fixture) restart() {
 	f.keyDirectory.Crash()
-	keys, env := testutil.Must(keystore.Open(f.keyDirectory, rand.Reader)), f.Replica.Env
+	keys, env := testutil.Must(keystore.Open(f.keyDirectory, rand.Reader)), f.Env
 	f.RequireNoError(keys.LoadRecord())
 	keys.Signing, env.GetChain = verifytest.DeriveKey("r1"), func() *verify.Chain { return f.chain }
 	f.Participant = recovery.Participant{}

@@ -78,7 +78,8 @@ func (p *Participant) checkNewPlan(call *protocol.SignRecovery, self schema.Memb
 	if refusal := p.checkKept(&call.Kept); refusal != nil {
 		return refusal
 	}
-	if size := p.Executor.GetSize(); size < plan.Kept.Size {
+	// A member that only the plan names may have no connection to the others, and their quorum checks the control record.
+	if size := p.Executor.GetSize(); size < plan.Kept.Size && p.GetChain().Latest().ByID(self) != nil {
 		p.fetchKept(&call.Kept)
 		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "%s has %d entries and has not caught up with %d", p.Name, size, plan.Kept.Size)
 	}
