@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/lomafreight/septet/internal/log/ledger"
@@ -112,11 +113,11 @@ func (f *fixture) requireSignature(call *protocol.SignRecovery) {
 	f.RequireNoError(f.chain.VerifyRecoverySignature(&call.Plan, signature.Cosignature))
 }
 
-func (f *fixture) requireRefusal(call *protocol.SignRecovery, expected schema.RefusalCode) {
+func (f *fixture) requireRefusal(call *protocol.SignRecovery, expected schema.RefusalCode, reason string) {
 	f.t.Helper()
 	promise := f.Participant.Keys.Record.Promise
-	if _, refusal := f.Sign(call); refusal == nil || refusal.Code != expected || f.Participant.Keys.Record.Promise != promise {
-		f.t.Fatalf("generation %d gives the refusal %v, expected the code %q and no promise", call.Plan.Generation, refusal, expected)
+	if _, refusal := f.Sign(call); refusal == nil || refusal.Code != expected || !strings.Contains(refusal.Reason, reason) || f.Participant.Keys.Record.Promise != promise {
+		f.t.Fatalf("generation %d gives the refusal %v, expected %q with %q, and no promise", call.Plan.Generation, refusal, expected, reason)
 	}
 }
 

@@ -26,18 +26,18 @@ func TestEachGenerationIsSignedOnceInAscendingOrder(t *testing.T) {
 	second.Plan.Generation, rival.Plan.Generation, rival.Plan.LostSize = 2, 2, f.head.Size+5
 	f.requireSignature(f.approve(second))
 	f.restart()
-	f.requireRefusal(f.approve(first), schema.Superseded)
-	f.requireRefusal(f.approve(rival), schema.Superseded)
+	f.requireRefusal(f.approve(first), schema.Superseded, "has signed a recovery")
+	f.requireRefusal(f.approve(rival), schema.Superseded, "has signed a recovery")
 	f.requireSignature(f.approve(f.planRecovery()))
 }
 
 func TestPlanNeedsTheAdmins(t *testing.T) {
 	f := newFixture(t)
 	call := f.planRecovery()
-	f.requireRefusal(call, schema.Unauthorized)
+	f.requireRefusal(call, schema.Unauthorized, "0 admins")
 	call.Plan.Control.Admins.Keys = []schema.PublicKey{schema.PublicKeyOf(verifytest.DeriveKey("intruder"))}
 	call.Plan.ControlSize = f.head.Size
-	f.requireRefusal(f.approve(call, "intruder"), schema.Unauthorized)
+	f.requireRefusal(f.approve(call, "intruder"), schema.Unauthorized, "has seen in force")
 }
 
 // Two liars deny the batch that three learners have lost, so only the learners' key directories show it.
@@ -45,9 +45,9 @@ func TestLosslessPlanMustKeepEveryExecutedEntry(t *testing.T) {
 	f := newFixture(t)
 	f.largestLog.Size += 10
 	call := f.planRecovery()
-	f.requireRefusal(f.approve(call), schema.Conflict)
+	f.requireRefusal(f.approve(call), schema.Conflict, "may lose a confirmed")
 	call.Plan.LostSize = f.largestLog.Size - 1
-	f.requireRefusal(f.approve(call), schema.Conflict)
+	f.requireRefusal(f.approve(call), schema.Conflict, "may lose a confirmed")
 	call.Plan.LostSize++
 	f.requireSignature(f.approve(call))
 }
@@ -63,7 +63,7 @@ func TestLearnerWithoutASizeSignsOnlyALoss(t *testing.T) {
 	if f.getStatus().IsExecutedSizeKnown {
 		t.Error("the status has a known size")
 	}
-	f.requireRefusal(f.approve(call), schema.Conflict)
+	f.requireRefusal(f.approve(call), schema.Conflict, "lacks the size")
 	call.Plan.LostSize = f.head.Size
 	f.requireSignature(f.approve(call))
 }
@@ -74,21 +74,21 @@ func TestLossIsRefusedOnceTheLearnerHasItsDataAgain(t *testing.T) {
 	call := f.planRecovery()
 	call.Plan.LostSize, call.Plan.Learners = f.head.Size+5, []schema.RecoveredLearner{{Member: 1, Nonce: f.getStatus().LearnerNonce}}
 	f.RequireNoError(f.Participant.Keys.UnmarkLearner())
-	f.requireRefusal(f.approve(call), schema.Conflict)
+	f.requireRefusal(f.approve(call), schema.Conflict, "has changed")
 }
 
 func TestKeptTreeNeedsAHeadOrMoreThanFReportsAndIsFetchedFirst(t *testing.T) {
 	f := newFixture(t)
 	call, tree := f.planRecovery(), f.CommitEnrolment("host").Tree
 	call.Plan.Kept = tree
-	f.requireRefusal(f.approve(call), schema.Malformed)
+	f.requireRefusal(f.approve(call), schema.Malformed, "expected the kept tree")
 	call.Kept = f.reportTree(tree, 2)
-	f.requireRefusal(call, schema.Conflict)
+	f.requireRefusal(call, schema.Conflict, "expected more than 2")
 	if len(f.fetchedTrees) > 0 {
 		t.Fatal("a tree without a proof is fetched")
 	}
 	call.Kept = f.reportTree(tree, 3)
-	f.requireRefusal(call, schema.Unavailable)
+	f.requireRefusal(call, schema.Unavailable, "not caught up")
 	if !slices.Equal(f.fetchedTrees, []schema.Tree{tree}) {
 		t.Fatalf("the fetched trees are %v, expected %v", f.fetchedTrees, tree)
 	}
@@ -121,11 +121,19 @@ func TestLossDoesNotUndoAChangeOfTheControlRecord(t *testing.T) {
 	f.restart()
 
 	call.Plan.LostSize = f.largestLog.Size
-	f.requireRefusal(f.approve(call), schema.Unauthorized)
-	f.requireRefusal(f.approve(call, "admin", "successor"), schema.Conflict)
+	f.requireRefusal(f.approve(call), schema.Unauthorized, "has seen in force")
+	f.requireRefusal(f.approve(call, "admin", "successor"), schema.Conflict, "returns to that of size")
 	call = f.planRecovery()
 	call.Plan.LostSize = f.largestLog.Size
 	f.requireSignature(f.approve(call, "successor"))
+}
+
+// A liar's record could otherwise make the members erase their shares for a sharing that nobody holds.
+func TestUnknownControlRecordNeedsSharesOfItsSharing(t *testing.T) {
+	f := newFixture(t)
+	call := f.planRecovery()
+	call.Plan.Control.LastMemberID++
+	f.requireRefusal(f.approve(call), schema.Conflict, "holds no shares")
 }
 
 func TestPlanForAnEndedEpochIsRefused(t *testing.T) {
@@ -133,10 +141,10 @@ func TestPlanForAnEndedEpochIsRefused(t *testing.T) {
 	call := f.planRecovery()
 	f.Source.RotateKey(1)
 	call.Plan.LostSize, f.chain = f.Source.GetHead().Size, f.Source.GetChain()
-	f.requireRefusal(f.approve(call), schema.Superseded)
+	f.requireRefusal(f.approve(call), schema.Superseded, "later epoch chain")
 
 	call.Plan.Epoch++ // with the key that member 2 has erased
-	f.requireRefusal(f.approve(call), schema.Conflict)
+	f.requireRefusal(f.approve(call), schema.Conflict, "returns to members")
 	call.Plan.Control = f.getStatus().Control
 	f.requireSignature(f.approve(call))
 }
@@ -174,7 +182,7 @@ func TestPromisedMembersOutlastALowerLink(t *testing.T) {
 	third := f.planRecovery()
 	third.Plan.LostSize = f.chain.GetStartSize(f.chain.Epoch()) + 10
 	third.Plan.Control, third.Plan.ControlSize = withheld.Plan.Control, third.Plan.LostSize
-	f.requireRefusal(f.approve(third), schema.Conflict)
+	f.requireRefusal(f.approve(third), schema.Conflict, "other members")
 	third.Plan.Control = changing.Plan.Control
 	f.requireSignature(f.approve(third))
 }
