@@ -1,6 +1,8 @@
 package dataloss
 
 import (
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -8,7 +10,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/miekg/dns"
+
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -110,4 +116,44 @@ func TestRecoveryNeedsNoFlagForStoppedMembersIfNothingIsLost(t *testing.T) {
 	cluster.Replica(7).Resume()
 	waitUntilAllServe(cluster)
 	cluster.RunSeptet("cert", "verify", issuedDirectory).Expect(0, "verified")
+}
+
+// verifyAgentCertificate checks the agent's files as a workload would, and returns the certificate and the roots.
+func verifyAgentCertificate(t *testing.T, cluster *harness.Cluster) (*x509.Certificate, *x509.CertPool, error) {
+	block, _ := pem.Decode([]byte(harness.ReadFile(t, cluster.Path("hello", "cert.pem"))))
+	leaf, err := x509.ParseCertificate(block.Bytes)
+	harness.Check(t, err)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(harness.ReadFile(t, cluster.Path("hello", "bundle.pem"))))
+	_, err = leaf.Verify(x509.VerifyOptions{Roots: roots})
+	return leaf, roots, err
+}
+
+// The size marks stand for a dropped branch of 70,000 entries.
+func TestLossThatNoCRLCanListEndsEveryEarlierCertificate(t *testing.T) {
+	t.Parallel()
+	cluster, mirrorPath, allReplicas := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), []int{1, 2, 3, 4, 5, 6, 7}
+	cluster.StartReadyAgent()
+	earlier, _, err := verifyAgentCertificate(t, cluster)
+	harness.Check(t, err)
+	cluster.RunSeptet("log", "mirror", mirrorPath, "--log", cluster.LogURL(1)).Expect(0)
+	cluster.KillReplicas()
+	for _, number := range allReplicas {
+		file := keystore.SizeFile{Directory: disk.Directory(cluster.Path(devcluster.ReplicaName(number), "keys")), Name: keystore.LogSizeFileName}
+		mark, err := file.Read()
+		mark.Size += 70_000
+		harness.Check(t, errors.Join(err, file.Replace(mark)))
+	}
+	restoreReplicas(t, cluster, mirrorPath, allReplicas...)
+	cluster.RunSeptet("recover", "--accept-loss", timeoutFlag).Expect(1, "a CRL lists at most 65536", "--replace-root")
+	cluster.RunSeptet("recover", "--accept-loss", "--replace-root", timeoutFlag).Expect(0, "REPLACE THE ROOT")
+	harness.WaitUntil(t, "the agent has a certificate of the new root, and trusts no other", func() error {
+		_, roots, err := verifyAgentCertificate(t, cluster)
+		if _, earlierErr := earlier.Verify(x509.VerifyOptions{Roots: roots}); earlierErr == nil {
+			return errors.New("its bundle still accepts the earlier certificate")
+		}
+		return err
+	})
+	cluster.WaitForDNS("hello.svc", dns.RcodeSuccess)
+	cluster.RunSeptet("audit", "--once", "--dir", t.TempDir(), "--log", cluster.LogURL(1)).Expect(0, "entries 0 to")
 }
