@@ -138,7 +138,7 @@ func TestCommentOfEachAliasNamesItsMembers(t *testing.T) {
 		client.UnavailableError{}, client.ReplicaError{}, client.OutcomeUnknownError{}, client.EndpointConflictError{},
 	} {
 		aliased := reflect.TypeOf(value)
-		comment := regexp.MustCompile(`(?m)(^//.*\n)+type ` + aliased.Name() + ` = `).Find(source)
+		comment := regexp.MustCompile(`(?m)(^//.*\n)+type \w+ = ` + aliased.String() + `$`).Find(source)
 		for field := range aliased.Fields() {
 			if field.IsExported() && !bytes.Contains(comment, []byte(field.Name)) {
 				t.Errorf("the comment of %s omits the field %s", aliased.Name(), field.Name)

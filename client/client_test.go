@@ -92,7 +92,7 @@ func TestIssueFromKeyOrCSR(t *testing.T) {
 	for _, keyType := range []string{"p256", "p384", "rsa2048", "ed25519"} {
 		key, err := client.GenerateKey(keyType)
 		testutil.RequireNoError(t, err)
-		der, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"ignored.test"}}, key)
+		der, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, key)
 		testutil.RequireNoError(t, err)
 		csr, err := x509.ParseCertificateRequest(der)
 		testutil.RequireNoError(t, err)
@@ -106,7 +106,10 @@ func TestIssueFromKeyOrCSR(t *testing.T) {
 		_, err = c.Issue(ctx, client.IssueRequest{Name: webInstance, CSR: csr})
 		testutil.ExpectErrorText(t, err, "does not prove possession")
 	}
-	_, err := c.Issue(ctx, client.IssueRequest{Name: webInstance})
+	foreign := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"foreign.test"}}, client.GenerateSigningKey()))
+	_, err := c.Issue(ctx, client.IssueRequest{Name: webInstance, CSR: testutil.Must(x509.ParseCertificateRequest(foreign))})
+	testutil.ExpectErrorText(t, err, `the DNS name "foreign.test"`)
+	_, err = c.Issue(ctx, client.IssueRequest{Name: webInstance})
 	testutil.ExpectErrorText(t, err, "exactly one of")
 	_, err = issue(ctx, c, schema.InstanceName{Service: "Web_", Instance: "a"})
 	testutil.ExpectErrorText(t, err, "not a DNS label")

@@ -33,7 +33,7 @@ func serveRecovery(record *schema.RecoveryRecord) mockcluster.Fault {
 func waitForRecovery(ctx context.Context, t *testing.T, c *client.Client) {
 	waitUntil(ctx, t, "the client has applied the recovery", func() bool {
 		_, err := c.GetHead(ctx)
-		return err == nil && len(c.GetInner().BuildRecoveriesReply().Records) > 0
+		return err == nil && len(c.GetInner().Core().Trust.BuildRecoveriesReply().Records) > 0
 	})
 }
 

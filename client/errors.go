@@ -2,6 +2,8 @@ package client
 
 import (
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -33,17 +35,17 @@ var (
 //	Refusal schema.Refusal // the one that most of the members gave
 //	Members []string
 //	Reasons []string       // their distinct reasons, at least one of which is an honest member's
-type RejectedError = blocking.RejectedError
+type RejectedError = peers.RejectedError
 
 // IsRejected reports whether err is a RejectedError with code.
 func IsRejected(err error, code schema.RefusalCode) bool {
-	return blocking.IsRejected(err, code)
+	return peers.IsRejected(err, code)
 }
 
 // FindRejection returns the *RejectedError in err, or the Rejection of its *OutcomeUnknownError, or nil.
 // It is for callers that need the cluster's reason, and not the request's outcome.
 func FindRejection(err error) *RejectedError {
-	return blocking.FindRejection(err)
+	return submit.FindRejection(err)
 }
 
 // An UnavailableError says that a call's context ended before any replica gave a valid result.
@@ -55,7 +57,7 @@ func FindRejection(err error) *RejectedError {
 //	FailedCount int            // the members that were unreachable, silent or unavailable
 //	MemberCount int            // zero if no replica has supplied the genesis
 //	Quorum      int
-type UnavailableError = blocking.UnavailableError
+type UnavailableError = peers.UnavailableError
 
 // A ReplicaError is one replica's failure to serve a call. A call to one named member returns a *ReplicaError.
 //
@@ -63,7 +65,7 @@ type UnavailableError = blocking.UnavailableError
 //
 //	Replica string // a member's name, or an address that no member has
 //	Err     error
-type ReplicaError = blocking.ReplicaError
+type ReplicaError = peers.ReplicaError
 
 // An OutcomeUnknownError says that a request was sent and did not get a result. It may have
 // committed, or may still commit until the log's age passes Request.Expiry. Passing Request to
@@ -75,4 +77,4 @@ type ReplicaError = blocking.ReplicaError
 //	Request   *schema.Request
 //	Cause     error // is, or wraps, an *UnavailableError
 //	Rejection *RejectedError
-type OutcomeUnknownError = blocking.OutcomeUnknownError
+type OutcomeUnknownError = submit.OutcomeUnknownError

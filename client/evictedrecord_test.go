@@ -68,9 +68,9 @@ func TestClientAppliesEvictedRecordsWithoutADroppedLink(t *testing.T) {
 	c := newClient(t, cluster)
 	waitUntil(ctx, t, "the client has applied every record", func() bool {
 		_, err := c.GetHead(ctx)
-		return err == nil && c.GetInner().CountRecoveries() == len(records)
+		return err == nil && c.CountRecoveries() == len(records)
 	})
-	if !slices.EqualFunc(c.GetInner().BuildRecoveriesReply().Records, records[len(records)-protocol.MaxRecoveryRecords:],
+	if !slices.EqualFunc(c.GetInner().Core().Trust.BuildRecoveriesReply().Records, records[len(records)-protocol.MaxRecoveryRecords:],
 		func(a, b schema.RecoveryRecord) bool { return a.Terms.Epoch == b.Terms.Epoch }) {
 		t.Error("ListRecoveries differs from the latest MaxRecoveryRecords records")
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto"
 
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -14,7 +15,7 @@ import (
 //
 //	Certificate
 //	Key crypto.Signer
-type Credential = blocking.Credential
+type Credential = renewal.Credential
 
 // IdentityConfig configures an Identity. Only Name is required.
 type IdentityConfig struct {

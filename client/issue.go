@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -15,7 +16,7 @@ type IssueRequest struct {
 	Name schema.InstanceName
 	// PublicKey is a P-256, P-384, Ed25519 or RSA key that the caller knows the instance to hold.
 	PublicKey crypto.PublicKey
-	// CSR supplies the key with a proof of possession. Its names and extensions are ignored.
+	// CSR supplies the key with a proof of possession. It must ask for no name or extension that the certificate lacks.
 	CSR *x509.CertificateRequest
 	// Address, unless empty, is an IP:port that the same request registers for the instance.
 	Address string
@@ -30,7 +31,7 @@ type IssueRequest struct {
 //	Leaf, Root *x509.Certificate
 //	Receipt    *schema.Receipt
 //	Bundle     *verify.Bundle // the roots that the holder must trust to accept its peers until Leaf expires
-type Certificate = blocking.Certificate
+type Certificate = renewal.Certificate
 
 // Issue returns a certificate once its signature and its receipt are verified. It also extends
 // the lease of the instance's endpoint. Its errors are Submit's.

@@ -97,7 +97,7 @@ func TestKnownBugBackdatedLinksKeepAClientOfARelayOnADroppedLink(t *testing.T) {
 				mixed = testutil.Must(dropped.Chain.Extend([]schema.EpochLink{rotateKeyForBothBranches(log, 3), log.RotateKey(4), log.RotateKey(5)}))
 			})
 			c := newClient(t, cluster, func(config *client.Config) { config.Chain = mixed })
-			err := c.GetInner().RepairChainFromRelay(ctx, cluster.Impersonate(nil), record)
+			err := c.RepairChainFromRelay(ctx, cluster.Impersonate(nil), record)
 			_, isProofMissing := errors.AsType[*verify.MissingProofError](err)
 			if isDropped := c.Chain().IsDroppedBy(record); !isBackdated && isDropped {
 				t.Errorf("the repair returned %v, expected it to replace the dropped link", err)

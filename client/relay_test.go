@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -25,17 +24,15 @@ func TestStaleReplicaCannotAdmitAKeyToARelay(t *testing.T) {
 	}
 	setReply(schema.Hash{1}, time.Minute, allMembers[:5])
 	setReply(schema.Hash{}, time.Hour, allMembers[5:])
-	loop := sched.NewLoop()
-	upstream, err := newClient(t, cluster).GetInner().NewUpstream(ctx, loop)
-	testutil.RequireNoError(t, err)
-	go loop.Run(ctx)
+	c := newClient(t, cluster).GetInner()
+	testutil.RequireNoError(t, c.EnsureChain(ctx))
 
 	for _, minAge := range []time.Duration{time.Minute, time.Hour} {
 		var accounts []schema.Hash
 		waitUntil(ctx, t, "a check succeeds", func() bool {
 			results := make(chan []schema.Hash, 1)
-			loop.Post(func() {
-				upstream.CheckKeys([]schema.PublicKey{{1}}, minAge, func(accounts []schema.Hash, _ error) { results <- accounts })
+			c.Post(func() {
+				c.Core().NewUpstream().CheckKeys([]schema.PublicKey{{1}}, minAge, func(accounts []schema.Hash, _ error) { results <- accounts })
 			})
 			select {
 			case accounts = <-results:

@@ -57,6 +57,6 @@ func TestClientFetchesTheEpochOfARelaysRecovery(t *testing.T) {
 	})
 	waitUntil(ctx, t, "the client has applied the record", func() bool {
 		_, _ = c.Resolve(ctx, client.Query{Service: "web"})
-		return c.GetInner().CountRecoveries() == 1
+		return c.CountRecoveries() == 1
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 
-	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/revocation"
 	"github.com/lomafreight/septet/verify"
 )
 
@@ -20,7 +20,7 @@ import (
 //	IsRevoked(*x509.Certificate) bool  // a nil list names no certificate
 //	IsSerialRevoked(serial int64) bool // a serial number is the certificate's log index
 //	ListAll() []*x509.RevocationList   // the CRL of every root of Bundle that has one, the extra roots included
-type RevocationList = blocking.RevocationList
+type RevocationList = revocation.List
 
 // RevocationList returns the CRL that the client holds, or nil. It is current if a quorum has
 // confirmed that it is at most 5 seconds behind, which never happens under state version 1.

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/read"
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
@@ -39,7 +39,7 @@ type (
 //	RoundTrip  time.Duration // the member read its clock within RoundTrip after SentAt
 //	Err        error
 //	AddressErr error // set beside Status if the member has answered at another address, and does not at Member.Address
-type MemberStatus = blocking.MemberStatus
+type MemberStatus = read.MemberStatus
 
 // GetStatus asks each member of the latest epoch for its status. It needs no quorum, and fails
 // only if the client has no epoch chain and no replica supplies one.

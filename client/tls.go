@@ -6,7 +6,7 @@ import (
 	"crypto/x509"
 	"net"
 
-	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -47,5 +47,5 @@ func (i *Identity) DialTLS(ctx context.Context, service string) (net.Conn, error
 // ParseInstanceName returns the instance that a Septet service certificate names. It verifies
 // nothing: pass it the peer certificate of a connection that an Identity has accepted.
 func ParseInstanceName(certificate *x509.Certificate) (schema.InstanceName, error) {
-	return blocking.ParseInstanceName(certificate)
+	return renewal.ParseInstanceName(certificate)
 }

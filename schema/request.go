@@ -35,12 +35,17 @@ func NextSequence(previous uint64, logSize int64) uint64 {
 // and the second would get the receipt of the first. The expiry is early by up to a sixteenth of validity, and by
 // at most a minute.
 func DrawSequenceAndExpiry(previous uint64, logSize int64, seal *Seal, validity time.Duration) (sequence uint64, expiry time.Duration) {
+	return DrawSequenceAndExpiryFrom(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), previous, logSize, seal, validity)
+}
+
+// DrawSequenceAndExpiryFrom is DrawSequenceAndExpiry with the caller's random source.
+func DrawSequenceAndExpiryFrom(random *rand.Rand, previous uint64, logSize int64, seal *Seal, validity time.Duration) (sequence uint64, expiry time.Duration) {
 	sequence = NextSequence(previous, logSize)
 	// Under state version 1, only an equal sequence number keeps a withheld request from undoing a later one with the same head.
 	if sequence == NextSequence(0, logSize) && seal.StateVersion > 1 {
-		sequence += rand.Uint64N(1 << (sequenceCounterBits - 1))
+		sequence += random.Uint64N(1 << (sequenceCounterBits - 1))
 	}
-	return sequence, (seal.Age + validity - rand.N(min(max(validity, 0)/16, time.Minute)+1)).Truncate(time.Millisecond)
+	return sequence, (seal.Age + validity - time.Duration(random.Int64N(int64(min(max(validity, 0)/16, time.Minute)+1)))).Truncate(time.Millisecond)
 }
 
 // SequenceLogSize returns the log size that the author of sequence claims to have seen.

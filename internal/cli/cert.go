@@ -16,7 +16,6 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/crypto/pkcs10"
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/schema"
@@ -71,13 +70,10 @@ func newCertIssueCommand() *cobra.Command {
 		}
 		ctx, cancel := s.startTimeout() // Generating an RSA key can take seconds.
 		defer cancel()
-		if request.CSR != nil {
-			if err := checkCSRContents(ctx, s, request); err != nil {
-				return err
-			}
-		}
 		certificate, err := s.Issue(ctx, request)
-		if err != nil {
+		if errors.Is(err, blocking.ErrInvalid) {
+			return invalidInput(err)
+		} else if err != nil {
 			return err
 		}
 		credential.Certificate = *certificate
@@ -112,19 +108,6 @@ func loadCSR(path string) (*x509.CertificateRequest, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return request, nil
-}
-
-func checkCSRContents(ctx context.Context, s *session, request blocking.IssueRequest) error {
-	chain, err := s.GetChain(ctx)
-	if err != nil {
-		return err
-	}
-	domain, name := chain.Genesis().Domain, request.Name
-	dnsNames := []string{schema.ServiceDNSName(domain, name.Service), schema.InstanceDNSName(domain, name)}
-	if err := pkcs10.CheckContents(request.CSR, dnsNames, pki.FormatSPIFFEID(domain, name.Service)); err != nil {
-		return invalidInput(err)
-	}
-	return nil
 }
 
 // prepareOutputDirectory creates directory, and refuses one in which `cert issue` would destroy a

@@ -8,9 +8,9 @@ import (
 
 var errHeadDropped = errors.New("an admin recovery has dropped the resolver's head")
 
-// dropHead ends the freshness of a head that an admin recovery may have dropped. The next sync then
+// DropHead ends the freshness of a head that an admin recovery may have dropped. The next sync then
 // asks for a self-contained proof, and needs no consistency with that head. Cached names and watches stay.
-func (r *Resolver) dropHead(isDropped func(*schema.Head) bool) (wasDropped bool) {
+func (r *Resolver) DropHead(isDropped func(*schema.Head) bool) (wasDropped bool) {
 	r.closeFallback()
 	next := *r.view.Load()
 	if next.head == nil || !isDropped(next.head) {
@@ -34,12 +34,7 @@ func (v *view) getSyncBase() *view {
 	return &base
 }
 
-// DropHead makes the resolver start again from the latest head, if isDropped holds for its own.
-func (b *Blocking) DropHead(isDropped func(*schema.Head) bool) {
-	b.post(func() { b.resolver.dropHead(isDropped) })
-}
-
 // DropHead makes the mirror start again from the latest head, if isDropped holds for its own.
 func (r *Relay) DropHead(isDropped func(*schema.Head) bool) {
-	r.isHeadDropped = r.mirror.dropHead(isDropped) || r.isHeadDropped
+	r.isHeadDropped = r.mirror.DropHead(isDropped) || r.isHeadDropped
 }

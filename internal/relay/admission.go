@@ -6,7 +6,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -47,12 +46,17 @@ type keyPermits struct {
 	permits map[*permit]struct{}
 }
 
-// checkFunc is blocking.Upstream.CheckKeys without its minAge.
+// A keyChecker is a *host.Upstream.
+type keyChecker interface {
+	CheckKeys(keys []schema.PublicKey, minAge time.Duration, done func(accounts []schema.Hash, err error))
+}
+
+// checkFunc is CheckKeys without its minAge.
 type checkFunc func(keys []schema.PublicKey, done func(accounts []schema.Hash, err error))
 
 // newKeyCheck returns a checkFunc that ignores the replicas that are behind the mirror's head. Those may lack a
 // revocation that precedes the names which the relay serves.
-func newKeyCheck(upstream blocking.Upstream, getHead func() *schema.Head) checkFunc {
+func newKeyCheck(upstream keyChecker, getHead func() *schema.Head) checkFunc {
 	return func(keys []schema.PublicKey, done func([]schema.Hash, error)) {
 		if head := getHead(); head != nil {
 			upstream.CheckKeys(keys, head.Seal.Age-maxReplicaLag, done)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -153,7 +152,6 @@ func TestClosedPermitsLeaveNoAccount(t *testing.T) {
 
 // A recordingUpstream records the minAge of each check.
 type recordingUpstream struct {
-	blocking.Upstream
 	minAges []time.Duration
 }
 

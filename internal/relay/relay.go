@@ -23,6 +23,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
@@ -78,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer listener.Close()
 
-	p := &process{config: config, client: cluster, loop: sched.NewLoop()}
+	p := &process{config: config, client: cluster, loop: cluster.GetLoop()}
 	p.registration = &registration{
 		client: cluster, hostKey: config.Client.HostKey, logger: config.Logger, findAddress: p.findAddress,
 		advertised: cmp.Or(config.Advertise, netip.MustParseAddrPort(listener.Addr().String())),
@@ -88,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// The relay serves until it has withdrawn its endpoint.
 	servingCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
-	context.AfterFunc(servingCtx, cluster.Close) // ends the upstream calls that the loop waits for
+	context.AfterFunc(servingCtx, cluster.Close) // stops the loop
 	group.Go(func() error {
 		defer stopServing()
 		p.registration.maintainEndpoint(ctx)
@@ -109,10 +110,17 @@ func (p *process) findAddress(name schema.InstanceName) (string, error) {
 }
 
 func (p *process) serveNames(ctx context.Context, listener net.Listener) (err error) {
-	upstream := p.awaitUpstream(ctx)
-	if upstream == nil {
-		return nil
+	p.awaitChain(ctx)
+	if ctx.Err() != nil || p.client.RunOnLoop(func() { err = p.startService(ctx, listener) }) != nil || err != nil {
+		return err
 	}
+	<-ctx.Done()
+	return p.service.Load().server.Close()
+}
+
+// startService runs on the loop, so no session sees the service before it is complete.
+func (p *process) startService(ctx context.Context, listener net.Listener) (err error) {
+	upstream := p.client.Core().NewUpstream()
 	s := &service{process: p, ctx: ctx}
 	s.admission = newAdmission(p.loop, newKeyCheck(upstream, func() *schema.Head { return s.names.Status().Head }))
 	s.names, err = names.NewRelay(p.loop, upstream, rand.Reader, func() bool { return s.server.IsCongested() }, func(names.Hedge) bool {
@@ -121,7 +129,7 @@ func (p *process) serveNames(ctx context.Context, listener net.Listener) (err er
 	if err != nil {
 		return err
 	}
-	upstream.WatchRecoveries(s.names.DropHead)
+	p.client.Core().Trust.Losses.Subscribe(func(loss trust.Loss) { s.names.DropHead(loss.ContainsHead) })
 	// Resolvers do not authenticate a relay, so its TLS key is not the host key and is not stored.
 	_, tlsKey, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
@@ -134,17 +142,14 @@ func (p *process) serveNames(ctx context.Context, listener net.Listener) (err er
 		return err
 	}
 	p.service.Store(s)
-	p.loop.Run(ctx)
-	return s.server.Close()
+	return nil
 }
 
-// awaitUpstream returns nil only once ctx is done.
-func (p *process) awaitUpstream(ctx context.Context) (upstream blocking.Upstream) {
-	for ctx.Err() == nil && upstream == nil {
+// awaitChain returns once the client has an epoch chain, or ctx is done.
+func (p *process) awaitChain(ctx context.Context) {
+	for ctx.Err() == nil && p.client.Chain() == nil {
 		attempt, cancel := context.WithTimeout(ctx, firstContactTimeout)
-		var err error
-		upstream, err = p.client.NewUpstream(attempt, p.loop)
-		if err != nil {
+		if err := p.client.EnsureChain(attempt); err != nil {
 			<-attempt.Done()
 			if ctx.Err() == nil {
 				p.config.Logger.Warn("cannot fetch the epoch chain", "error", err)
@@ -152,5 +157,4 @@ func (p *process) awaitUpstream(ctx context.Context) (upstream blocking.Upstream
 		}
 		cancel()
 	}
-	return upstream
 }

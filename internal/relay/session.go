@@ -65,7 +65,7 @@ func (s *session) handleFrame(payload []byte) {
 		s.handleGetChain(frame.CallID, call)
 	case *protocol.GetRecoveries:
 		if s.admitChainCall(frame.CallID) {
-			s.sendReply(frame.CallID, s.service.client.BuildRecoveriesReply(), fairshare.PriorityQuery)
+			s.sendReply(frame.CallID, s.service.client.Core().Trust.BuildRecoveriesReply(), fairshare.PriorityQuery)
 		}
 	default:
 		s.sendRefusal(frame.CallID, schema.Refuse(schema.Malformed, "a relay serves only Sync, GetChain and GetRecoveries, not %T", call))

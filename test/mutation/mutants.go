@@ -156,9 +156,9 @@ var mutants = []mutant{
 		"internal/state", "TestOutdatedProgramPostponesTheActivation",
 	},
 	{
-		"a replica can omit the bundle", "internal/host/blocking/bundle.go",
+		"a replica can omit the bundle", "internal/host/revocation/list.go",
 		"parsed.Number.Int64() != receipt.Index", "false",
-		"internal/host/blocking", "TestPublicationMustBeCompleteAndUnchanged",
+		"internal/host/revocation", "TestPublicationMustBeCompleteAndUnchanged",
 	},
 	{
 		"a sharing activates with five acknowledgements", "internal/crypto/dkg/ceremony.go",

@@ -4,15 +4,22 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lomafreight/septet/internal/host"
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/host/statefile"
+	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/internal/names/heartbeat"
+
 	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -40,56 +47,55 @@ type Config struct {
 	Logger             *slog.Logger
 }
 
-// A Client is safe for concurrent use. Its calls retry until they succeed, f+1 replicas reject
-// them or their context ends, so give each context a deadline.
+// A Client is safe for concurrent use. Its calls retry until they succeed, f+1 replicas reject them or their context ends.
 type Client struct {
-	config        Config
-	trust         *trustStore
-	replicas      *replicaSet
-	quorumProbe   quorumProbe
-	relays        *relaySet
-	revocations   *revocationTracker
-	identities    *identitySet
-	registrations ownRegistrations
-	redo          redoLog
-	// resolverMutex serializes the start of resolver.
-	resolverMutex sync.Mutex
+	config Config
+	core   *host.Host
+	loop   *sched.Loop
+	// resolver wraps that of core, and is nil until a goroutine has needed it.
 	resolver      atomic.Pointer[names.Blocking]
-	// requestSlots is the semaphore of the requests in flight.
-	requestSlots  chan struct{}
-	requestSigner requestSigner
-	headCheck     headCheck
-	// sender is 0 for an agent.
-	sender schema.SenderID
+	listChanges   notifier
+	registrations ownRegistrations
+	endpointState
 
-	counters struct{ dials, declinedDials, submits, hedges, probes atomic.Int64 }
-
-	// lifetime ends with Close, which then waits for background.
+	// lifetime ends with Close, which holds closeMutex, and then waits for tasks.
 	lifetime   context.Context
-	cancel     context.CancelFunc
-	background sync.WaitGroup
-
-	mutex    sync.Mutex
-	hostKey  ed25519.PrivateKey
-	sequence uint64
-	// usedSenders holds the results of chooseEndpointSender. It is replaced, and never modified.
-	usedSenders []schema.SenderID
-	// onHostKeyChange may be nil. It is also called when the result of listSenders changes.
-	onHostKeyChange func()
-	// pendingHostKeys holds the new private key of each RotateHostKey with an unknown outcome, by its schema.PublicKey.
-	pendingHostKeys sync.Map
-	// excludedRequests holds the first *schema.Request of a call, by the ID of its fallback, if both outcomes are unknown.
-	excludedRequests sync.Map
-	// activeRotationCount is the number of calls of RotateHostKey that have not returned.
-	activeRotationCount atomic.Int32
-	// hasHostCommit is set when a request by hostKey commits, and cleared by MaintainEnrolment.
-	hasHostCommit atomic.Bool
+	cancel     context.CancelCauseFunc
+	closeMutex sync.RWMutex
+	tasks      sync.WaitGroup
+	// stopped is closed when all calls have ended, and saved when the files are written and the loop has stopped.
+	stopped, saved chan struct{}
 }
 
 // New returns a Client. It reads the state file but does not connect, unless MirrorNames or SendHeartbeats is set.
-func New(config Config) (*Client, error) { return newForSender(config, generateProgramSender()) }
+func New(config Config) (*Client, error) {
+	return newClient(config, options{sender: generateProgramSender()})
+}
 
-func newForSender(config Config, sender schema.SenderID) (*Client, error) {
+// NewWithRelaysOf is New for a client that starts with the relays that source has discovered, as with a shared state file.
+func NewWithRelaysOf(config Config, source *Client) (*Client, error) {
+	settings := options{sender: generateProgramSender()}
+	source.readAfterLoop(func() { settings.relays = source.core.Peers.ListRememberedRelays() })
+	return newClient(config, settings)
+}
+
+// readAfterLoop runs read on the loop, or after the loop has stopped.
+func (c *Client) readAfterLoop(read func()) {
+	if c.RunOnLoop(read) != nil {
+		<-c.saved
+		read()
+	}
+}
+
+// options are the settings that Config lacks.
+type options struct {
+	sender schema.SenderID
+	relays []string
+	// storage, unless nil, replaces Config.StateFile.
+	storage statefile.Storage
+}
+
+func newClient(config Config, options options) (*Client, error) {
 	config.Validity = cmp.Or(config.Validity, DefaultValidity)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.DialContext == nil {
@@ -98,22 +104,51 @@ func newForSender(config Config, sender schema.SenderID) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
-	trust, err := newTrustStore(&config)
-	if err != nil {
+	c := &Client{config: config, loop: sched.NewLoop(), stopped: make(chan struct{}), saved: make(chan struct{})}
+	sockets := &network{loop: c.loop, dialer: config.DialContext}
+	settings := host.Config{
+		Scheduler: c.loop, Network: sockets, Storage: options.storage, Entropy: rand.Reader, Logger: config.Logger,
+		GenesisHash: config.GenesisHash, Replicas: config.Replicas, Relays: config.Relays, HostKey: config.HostKey, Datacenter: config.Datacenter,
+		Chain: config.Chain, Head: config.Head, Validity: config.Validity, RevocationInterval: config.RevocationInterval,
+		KeepNamesFresh: config.KeepNamesFresh, MirrorNames: config.MirrorNames,
+	}
+	if config.StateFile != "" && options.storage == nil {
+		settings.Storage = fileStorage(config.StateFile)
+	}
+	if c.sender = options.sender; config.SendHeartbeats {
+		settings.Heartbeats = &heartbeat.Emitter{GetSender: c.getHeartbeatSender}
+	}
+	var err error
+	if c.core, err = host.New(settings); err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
-	c := &Client{config: config, trust: trust, hostKey: config.HostKey, sender: sender, requestSlots: make(chan struct{}, maxRequestsInFlight)}
-	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.replicas, c.relays = startReplicaSet(c), newRelaySet(c)
-	trust.notifyChainChange = func() { c.replicas.loop.Post(c.replicas.updateReplicas) }
-	c.identities = &identitySet{client: c}
-	c.revocations = &revocationTracker{client: c, changed: make(chan struct{})}
-	if config.SendHeartbeats && config.HostKey != nil {
-		c.runInBackground(c.maintainLiveness)
-	} else if config.MirrorNames && config.HostKey != nil {
-		c.runInBackground(c.startResolverEarly)
+	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
+	if options.relays != nil {
+		c.core.Peers.RememberRelays(options.relays)
 	}
+	c.core.Revocations.Changes.Subscribe(func(struct{}) { c.listChanges.notifyAll() })
+	c.core.Submitter.Commits.Subscribe(func(result *submit.Result) {
+		c.registrations.recordCommit(result.Request.Operation, result.Receipt.Index)
+	})
+	c.startEndpointTasks()
+	go c.runLoop(sockets)
 	return c, nil
+}
+
+// runLoop returns once the client is closed, its calls have ended and its files are written.
+func (c *Client) runLoop(sockets *network) {
+	defer close(c.saved)
+	loopContext, stopLoop := context.WithCancel(context.Background())
+	context.AfterFunc(c.lifetime, func() {
+		renewalsEnded := make(chan struct{})
+		c.loop.Post(func() { c.core.Stop(func() { close(renewalsEnded) }) })
+		<-renewalsEnded
+		c.tasks.Wait()
+		close(c.stopped)
+		c.loop.Post(func() { c.core.SaveFiles(false, func(error) { stopLoop() }) }) // The core has logged the error.
+	})
+	c.loop.Run(loopContext)
+	sockets.readers.Wait()
 }
 
 func (c *Config) validate() error {
@@ -146,101 +181,41 @@ func (c *Config) validate() error {
 const closeSaveTimeout = 15 * time.Second
 
 // Close ends all calls, closes the connections and writes the state file.
-// It waits at most 15 seconds for its writes, which then continue in the background.
-func (c *Client) Close() { c.closeWithTimeout() }
-
-// closeWithTimeout is Close. The result is closed when the writes have ended.
-func (c *Client) closeWithTimeout() <-chan struct{} {
-	c.mutex.Lock()
-	c.cancel()
-	c.mutex.Unlock()
-	c.background.Wait()
-	saved := make(chan struct{})
-	go func() {
-		defer close(saved)
-		c.trust.save()
-		c.relays.pendingSaves.Wait()
-	}()
+// It waits at most closeSaveTimeout for its writes, which then continue in the background.
+func (c *Client) Close() {
+	c.closeMutex.Lock()
+	c.cancel(ErrClosed)
+	c.closeMutex.Unlock()
+	<-c.stopped
 	select {
-	case <-saved:
+	case <-c.saved:
 	case <-time.After(closeSaveTimeout):
 		c.config.Logger.Warn("a write of the state file or the relay file is still running", "file", c.config.StateFile, "timeout", closeSaveTimeout)
 	}
-	return saved
 }
 
-// Chain returns the epoch chain that the client has verified so far. It is nil before the first
-// contact, and covers every receipt that the client has returned.
-func (c *Client) Chain() *verify.Chain { return c.trust.getChain() }
-
-// Head returns the largest committed head that the client has seen so far, or nil.
-func (c *Client) Head() *schema.Head {
-	head, _ := c.trust.getHead()
-	return head
-}
-
-// Stats counts what a client has done since New.
-type Stats struct {
-	// DeclinedDials counts the optional Dials that a loaded replica refused before the key exchange.
-	Dials         int64 `json:"dials"`
-	DeclinedDials int64 `json:"declined_dials"`
-	// Submits counts the transmissions of a request that a replica must queue, and Hedges the optional
-	// ones, each of which can cost the cluster a further signature.
-	Submits int64 `json:"submits"`
-	Hedges  int64 `json:"hedges"`
-	// Probes counts the Hedges that a loaded replica declined.
-	Probes int64 `json:"probes"`
-}
-
-// Stats returns the counters.
-func (c *Client) Stats() Stats {
-	return Stats{c.counters.dials.Load(), c.counters.declinedDials.Load(), c.counters.submits.Load(), c.counters.hedges.Load(), c.counters.probes.Load()}
-}
-
-// runInBackground starts a task that Close waits for. It returns false if the client is closed.
-func (c *Client) runInBackground(task func()) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.lifetime.Err() != nil {
-		return false
-	}
-	c.background.Go(task)
-	return true
-}
-
-func (c *Client) getHostKey() ed25519.PrivateKey {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.hostKey
-}
-
-// bindContext returns a context that also ends, with the cause ErrClosed, when the client is closed.
-func (c *Client) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	stop := context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })
-	return ctx, func() {
-		stop()
-		cancel(nil)
-	}
-}
-
-// addJitter returns a random duration within 20% of duration.
-func addJitter(duration time.Duration) time.Duration {
-	return time.Duration(float64(duration) * (0.8 + 0.4*rand.Float64()))
-}
-
-// computeBackoff returns initial, doubled for each failure after the first, at most maximum, with jitter.
-func computeBackoff(initial, maximum time.Duration, failureCount int) time.Duration {
-	return addJitter(min(maximum, initial<<min(max(failureCount-1, 0), 16)))
-}
-
-// CloseAndWait is Close, except that it waits for the remaining writes until ctx ends. A command needs that, since its exit would abort them.
+// CloseAndWait is Close, and then waits for the remaining writes until ctx ends. A command needs that, since its exit would abort them.
 func (c *Client) CloseAndWait(ctx context.Context) {
+	c.Close()
 	select {
-	case <-c.closeWithTimeout():
+	case <-c.saved:
 	case <-ctx.Done():
 	}
 }
 
 // GetConfig returns the configuration with its defaults. The caller must not modify it.
 func (c *Client) GetConfig() *Config { return &c.config }
+
+// Chain returns the epoch chain that the client has verified so far, or nil.
+func (c *Client) Chain() *verify.Chain { return c.core.Trust.GetChain() }
+
+// Head returns the largest committed head that the client has seen so far, or nil.
+func (c *Client) Head() *schema.Head { return c.core.Trust.GetHead() }
+
+// Stats is client.Stats, which documents it.
+type Stats = peers.Stats
+
+// Stats returns the counters.
+func (c *Client) Stats() Stats { return c.core.Peers.GetStats() }
+
+func (c *Client) getHostKey() ed25519.PrivateKey { return c.core.Submitter.GetHostKey() }

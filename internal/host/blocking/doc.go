@@ -1,6 +1,7 @@
-// Package blocking gives the goroutines of a process access to a Septet cluster. The agent, the relay and the
-// commands use it directly, and package client is its public facade.
+// Package blocking runs a host.Host in a process: on an event loop of its own, with real sockets and files, and with
+// methods that goroutines call with a context. The agent, the relay and the commands use it, and package client is
+// its public facade, which documents the methods that it shares.
 //
-// Invariants: no result is returned before package verify has accepted it, except for status
-// reports. Fewer than f+1 replicas can neither make a call fail nor make the client sign a request again.
+// Invariants: the loop never waits for a goroutine, and runs no code of the program. A method that reads held
+// state, such as a cached name or a credential, does not touch the loop.
 package blocking

@@ -102,7 +102,7 @@ func (i *Identity) lookUpUnlessMarked(lookup names.LookupFunc, query names.Query
 		return lookup(query)
 	}
 	i.client.mutex.Lock()
-	hostKey, senders := schema.PublicKeyOf(i.client.hostKey), i.client.listSenders()
+	hostKey, senders := schema.PublicKeyOf(i.client.getHostKey()), i.client.listSenders()
 	i.client.mutex.Unlock()
 	for _, sender := range senders {
 		var mark names.Answer
@@ -115,10 +115,7 @@ func (i *Identity) lookUpUnlessMarked(lookup names.LookupFunc, query names.Query
 
 // RestoreEndpoint repeats the Identity's latest registration or withdrawal in the background.
 func (i *Identity) RestoreEndpoint() {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.isAddressPending = i.isAddressManaged
-	i.task.Schedule()
+	i.markPendingIf(func() bool { return i.isAddressManaged })
 }
 
 // A registration is what an Identity has done to its endpoint.
@@ -134,7 +131,7 @@ type registration struct {
 func (i *Identity) getRegistration() registration {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	isSettled := !i.isAddressPending && !i.isRenewalDue(nil) && sched.BootTime()-i.addressCommitTime > names.MaxStaleness
+	isSettled := !i.isAddressPending && !i.renewal.IsRenewalDue() && sched.BootTime()-i.addressCommitTime > names.MaxStaleness
 	current := registration{i.address, i.addressCommitTime, i.isAddressManaged, i.isUnhealthy, isSettled}
 	if i.isDeregistered {
 		current.address = ""

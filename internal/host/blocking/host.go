@@ -8,6 +8,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -27,9 +28,9 @@ func (c *Client) registerEndpoint(ctx context.Context, name schema.InstanceName,
 	if err != nil {
 		return nil, err
 	}
-	return c.executeEndpointRequest(ctx, completed, policy, checkCommit, func(options *schema.EndpointOptions) schema.Operation {
+	return getReceipt(c.executeEndpointRequest(ctx, completed, policy, func(options *schema.EndpointOptions) schema.Operation {
 		return &schema.Register{Name: name, Address: address, Options: options}
-	})
+	}))
 }
 
 // Deregister removes the endpoint of an instance, if it has one. Its errors are Submit's.
@@ -37,7 +38,7 @@ func (c *Client) Deregister(ctx context.Context, name schema.InstanceName) (*sch
 	if err := name.Validate(); err != nil {
 		return nil, err
 	}
-	return c.executeAsHost(ctx, &schema.Deregister{Name: name}, checkCommit)
+	return c.executeAsHost(ctx, &schema.Deregister{Name: name})
 }
 
 // Release removes the endpoint of an instance and ends its lease, so that it no longer counts toward the host's
@@ -46,7 +47,7 @@ func (c *Client) Release(ctx context.Context, name schema.InstanceName) (*schema
 	if err := name.Validate(); err != nil {
 		return nil, err
 	}
-	return c.executeAsHost(ctx, &schema.Release{Name: name}, checkCommit)
+	return c.executeAsHost(ctx, &schema.Release{Name: name})
 }
 
 // Enroll adds the client's host key to the token's group, under a host name and the client's
@@ -63,91 +64,37 @@ func (c *Client) Enroll(ctx context.Context, token *Token, host string) (*schema
 	if err := errors.Join(schema.ValidateLabel("host name", host), schema.ValidateLabel("datacenter", c.config.Datacenter)); err != nil {
 		return nil, err
 	}
-	if err := c.checkPinnedTree(ctx, token.Tree); err != nil {
+	if err := AwaitError(ctx, c, func(scope *sched.Scope, done func(error)) { c.core.Reader.CheckPinnedTree(scope, token.Tree, done) }); err != nil {
 		return nil, fmt.Errorf("check the head that the token pins: %w", err)
 	}
 	operation := &schema.Enroll{Host: host, Datacenter: c.config.Datacenter, HostKey: schema.PublicKeyOf(hostKey)}
-	return c.execute(ctx, operation, []ed25519.PrivateKey{token.Key, hostKey}, checkCommit)
+	return getReceipt(c.execute(ctx, submit.Request{Build: submit.Fixed(operation), Signers: []ed25519.PrivateKey{token.Key, hostKey}}))
 }
 
 // RotateHostKey replaces the host key in the log and in the client. Store newKey durably first,
 // and keep both keys after an *OutcomeUnknownError, since either may be in force. If Submit
 // returns a receipt for its Request, the client uses newKey.
 func (c *Client) RotateHostKey(ctx context.Context, newKey ed25519.PrivateKey) (*schema.Receipt, error) {
-	oldKey := c.getHostKey()
-	if oldKey == nil {
-		return nil, ErrNoHostKey
-	}
-	if len(newKey) != ed25519.PrivateKeySize {
-		return nil, invalid.Errorf("new key has %d bytes, expected %d", len(newKey), ed25519.PrivateKeySize)
-	}
 	c.activeRotationCount.Add(1)
 	defer c.activeRotationCount.Add(-1)
-	receipt, err := c.Execute(ctx, &schema.RotateHostKey{NewKey: schema.PublicKeyOf(newKey)}, oldKey, newKey)
-	if err == nil {
-		c.setHostKey(newKey)
-	} else if _, isUnknown := errors.AsType[*OutcomeUnknownError](err); isUnknown {
-		c.pendingHostKeys.Store(schema.PublicKeyOf(newKey), newKey)
-	}
-	return receipt, err
+	return getReceipt(c.awaitCommit(ctx, nil, func(scope *sched.Scope, done func(*submit.Result, error)) {
+		c.core.Submitter.RotateHostKey(scope, newKey, done)
+	}))
 }
 
-// completeRotation adopts the new key if request, which has committed, is that of a RotateHostKey with an unknown outcome.
-func (c *Client) completeRotation(request *schema.Request, receipt *schema.Receipt) {
-	rotation, isRotation := request.Operation.(*schema.RotateHostKey)
-	if !isRotation {
-		return
+// MaintainEnrolment keeps the host from counting as absent until ctx is done, and then returns nil, or until Close, and then returns ErrClosed.
+func (c *Client) MaintainEnrolment(ctx context.Context) error {
+	if c.getHostKey() == nil {
+		return ErrNoHostKey
 	}
-	pending, _ := c.pendingHostKeys.Load(rotation.NewKey)
-	oldKey := c.getHostKey()
-	if newKey, isPending := pending.(ed25519.PrivateKey); isPending && request.Author == schema.PublicKeyOf(oldKey) {
-		c.redo.recordRotation(request, []ed25519.PrivateKey{oldKey, newKey}, receipt)
-		c.setHostKey(newKey)
-	}
-}
-
-// mayHaveRotated reports whether a RotateHostKey of this client may have retired key, a result of getHostKey.
-// The checks follow the order of a rotation's states, so they miss no concurrent transition.
-func (c *Client) mayHaveRotated(ctx context.Context, key ed25519.PrivateKey) bool {
-	if c.activeRotationCount.Load() > 0 {
-		return true
-	}
-	hasUnknownOutcome := false
-	for range c.pendingHostKeys.Range {
-		hasUnknownOutcome = true
-	}
-	return hasUnknownOutcome && (c.IsHostKeyDenied(ctx) || ctx.Err() != nil) || !key.Equal(c.getHostKey())
-}
-
-func (c *Client) setHostKey(key ed25519.PrivateKey) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.pendingHostKeys.Clear()
-	c.hostKey = key
-	if c.onHostKeyChange != nil {
-		c.onHostKeyChange()
-	}
-}
-
-func (c *Client) executeAsHost(ctx context.Context, operation schema.Operation, check commitCheck) (*schema.Receipt, error) {
-	return c.commitAsHost(func(signers []ed25519.PrivateKey) (*schema.Receipt, error) {
-		return c.execute(ctx, operation, signers, check)
+	_ = AwaitError(ctx, c, func(scope *sched.Scope, done func(error)) { // It ends only with ctx or the client.
+		c.core.Submitter.MaintainEnrolment(scope)
+		scope.OnCancel(func() { done(nil) })
 	})
-}
-
-// commitAsHost calls commit with the host key, and records its receipt.
-func (c *Client) commitAsHost(commit func(signers []ed25519.PrivateKey) (*schema.Receipt, error)) (*schema.Receipt, error) {
-	hostKey := c.getHostKey()
-	if hostKey == nil {
-		return nil, ErrNoHostKey
+	if ctx.Err() == nil {
+		return ErrClosed
 	}
-	createdAt := sched.BootTime()
-	receipt, err := commit([]ed25519.PrivateKey{hostKey})
-	if err == nil {
-		c.identities.liveness.recordCommit(receipt.Index, createdAt)
-		c.hasHostCommit.Store(true)
-	}
-	return receipt, err
+	return nil
 }
 
 // validateEndpoint checks a name, and an address unless it is empty.

@@ -1,74 +1,92 @@
 package blocking
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/statefile"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
-// The test holds saveMutex, as a write to a hung volume would.
+// A hangingStorage blocks the writes of one file while its mutex is held, as a hung volume would.
+type hangingStorage struct {
+	fileStorage
+	sync.Mutex
+	hungSuffix string
+}
+
+func (s *hangingStorage) Update(suffix string, update func() []byte) error {
+	if suffix == s.hungSuffix {
+		s.Lock()
+		defer s.Unlock()
+	}
+	return s.fileStorage.Update(suffix, update)
+}
+
+var rememberedRelays = []string{"127.0.0.1:1"}
+
+// startHungClient returns a client with the chain and a new head of log, and with rememberedRelays. The storage is locked.
+func startHungClient(t *testing.T, log *verifytest.Log, hungSuffix string) (*Client, *hangingStorage) {
+	storage := &hangingStorage{fileStorage: fileStorage(filepath.Join(t.TempDir(), "state")), hungSuffix: hungSuffix}
+	storage.Lock()
+	config := Config{GenesisHash: log.Chain.GenesisHash(), Head: log.Commit(), Chain: log.Chain}
+	return testutil.Must(newClient(config, options{storage: storage, relays: rememberedRelays})), storage
+}
+
+// hasCurrentFiles reports whether a restarted client has the head of log and rememberedRelays.
+func hasCurrentFiles(log *verifytest.Log, storage *hangingStorage) bool {
+	restarted := testutil.Must(New(Config{GenesisHash: log.Chain.GenesisHash(), Replicas: []string{"127.0.0.1:1"}, StateFile: string(storage.fileStorage)}))
+	restarted.Close()
+	return restarted.Head() != nil && restarted.Head().Tree == log.Head.Tree && restarted.Chain().Epoch() == log.Chain.Epoch() &&
+		slices.Equal(restarted.core.Peers.ListRememberedRelays(), rememberedRelays)
+}
+
 func TestHungStateFileBlocksNoUpdateAndIsWrittenLater(t *testing.T) {
 	t.Parallel()
-	log, path := verifytest.NewLog(4), filepath.Join(t.TempDir(), "state")
-	trust := openTrustStore(t, log, path)
+	log := verifytest.NewLog(4)
+	c, storage := startHungClient(t, log, "")
+	defer c.Close()
 	log.RotateKey(1)
-	reply := &protocol.ChainReply{Genesis: log.Chain.Genesis(), Links: log.Chain.LinksFrom(0), Head: log.Commit()}
-	trust.saveMutex.Lock()
-	results := make(chan error, 1)
-	go func() {
-		_, err := trust.applyChainReply(trust.newChainCall(), reply)
-		trust.bundle.Store(&verify.Bundle{Encoded: []byte("changed")})
-		trust.saveChangedBundle()
-		results <- err
-	}()
-	select {
-	case err := <-results:
-		if err != nil {
-			t.Fatal(err)
-		}
-	case <-time.After(30 * time.Second):
-		t.Fatal("the updates still wait for the state file")
-	}
-	trust.saveMutex.Unlock()
-	for deadline := time.Now().Add(2 * time.Minute); trust.isChainSaveDue(trust.getChain(), false); time.Sleep(10 * time.Millisecond) {
+	reply := &protocol.ChainReply{Links: log.Chain.LinksFrom(0), Head: log.Commit()}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	testutil.RequireNoError(t, AwaitError(ctx, c, func(scope *sched.Scope, done func(error)) {
+		c.core.Trust.ApplyChainReply(scope, c.core.Trust.NewChainCall(), reply, func(_ bool, err error) {
+			c.core.Trust.SetBundle(&verify.Bundle{Encoded: []byte("changed")})
+			c.core.Trust.SaveChangedBundle(scope, func() { done(cmp.Or(err, scope.Err())) })
+		})
+	}))
+	storage.Unlock()
+	for deadline := time.Now().Add(2 * time.Minute); !hasCurrentFiles(log, storage); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the state file is not written after the hang")
 		}
 	}
-	expectStateFile(t, log, path)
 }
 
-// The test holds a saveMutex, as a write to a hung or slow volume would.
 func TestCloseWaitsForASlowWriteAndNotForAHungOne(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ isRelayFile, isHung bool }{
-		"slow state file": {false, false}, "slow relay file": {true, false}, "hung state file": {false, true}, "hung relay file": {true, true},
-	} {
+	for name, test := range map[string]struct {
+		suffix string
+		isHung bool
+	}{"slow state file": {"", false}, "slow relay file": {".relays", false}, "hung state file": {"", true}, "hung relay file": {".relays", true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			log, path, relays := verifytest.NewLog(4), filepath.Join(t.TempDir(), "state"), []string{"127.0.0.1:1"}
+			log := verifytest.NewLog(4)
 			log.RotateKey(1)
-			head := log.Commit()
-			c := testutil.Must(New(Config{GenesisHash: log.Chain.GenesisHash(), Chain: log.Chain, StateFile: path}))
-			c.trust.mutex.Lock()
-			c.trust.head = head // observeHead would save it.
-			c.trust.mutex.Unlock()
-			saveMutex := &c.trust.saveMutex
-			if test.isRelayFile {
-				saveMutex = &c.relays.saveMutex
-			}
-			saveMutex.Lock()
+			c, storage := startHungClient(t, log, test.suffix)
 			if !test.isHung {
-				time.AfterFunc(stateSaveTimeout+time.Second, saveMutex.Unlock)
+				time.AfterFunc(statefile.WaitTimeout+time.Second, storage.Unlock)
 			}
-			c.relays.rememberAddresses(relays)
 			closed := make(chan struct{})
 			go func() {
 				defer close(closed)
@@ -80,41 +98,36 @@ func TestCloseWaitsForASlowWriteAndNotForAHungOne(t *testing.T) {
 				t.Fatal("Close still waits for the write")
 			}
 			if test.isHung {
-				saveMutex.Unlock()
+				storage.Unlock()
 				c.Close()
 			}
-			expectStateFile(t, log, path)
-			if stored := c.relays.loadAddresses(); !slices.Equal(stored, relays) {
-				t.Errorf("the relay file has %v, expected %v", stored, relays)
+			if !hasCurrentFiles(log, storage) {
+				t.Error("the files are out of date after Close")
 			}
 		})
 	}
 }
 
-// The test holds saveMutex, as a write to a slow volume would.
 func TestCloseOfACommandWaitsForAWriteUntilItsContextEnds(t *testing.T) {
 	t.Parallel()
 	for name, isCancelled := range map[string]bool{"running": false, "cancelled": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			log, path := verifytest.NewLog(4), filepath.Join(t.TempDir(), "state")
+			log := verifytest.NewLog(4)
 			log.RotateKey(1)
-			head := log.Commit()
-			c := testutil.Must(New(Config{GenesisHash: log.Chain.GenesisHash(), Chain: log.Chain, StateFile: path}))
-			c.trust.mutex.Lock()
-			c.trust.head = head // observeHead would save it.
-			c.trust.mutex.Unlock()
-			c.trust.saveMutex.Lock()
+			c, storage := startHungClient(t, log, "")
 			if isCancelled {
 				ctx, cancel := context.WithCancel(t.Context())
 				cancel()
 				c.CloseAndWait(ctx)
-				c.trust.saveMutex.Unlock()
+				storage.Unlock()
 			} else {
-				time.AfterFunc(closeSaveTimeout+time.Second, c.trust.saveMutex.Unlock)
+				time.AfterFunc(closeSaveTimeout+time.Second, storage.Unlock)
 			}
 			c.CloseAndWait(t.Context())
-			expectStateFile(t, log, path)
+			if !hasCurrentFiles(log, storage) {
+				t.Error("the files are out of date after CloseAndWait")
+			}
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package blocking
 
 import (
-	"cmp"
 	"context"
 	"crypto"
 	"crypto/ecdsa"
@@ -10,13 +9,15 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"errors"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/crypto/pkcs10"
 	"github.com/lomafreight/septet/internal/crypto/pki"
-	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/host/renewal"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/schema"
-	"github.com/lomafreight/septet/verify"
 )
 
 // IssueRequest is client.IssueRequest, which documents it.
@@ -28,70 +29,67 @@ type IssueRequest struct {
 	Options   schema.EndpointOptions
 }
 
-// A Certificate is an issued certificate with the proof that it is in the log.
-type Certificate struct {
-	Leaf, Root *x509.Certificate
-	Receipt    *schema.Receipt
-	// Bundle has the roots that the holder must trust to accept its peers until Leaf expires.
-	Bundle *verify.Bundle
-}
-
-// Issue returns a certificate once its signature and its receipt are verified. It also extends
-// the lease of the instance's endpoint. Its errors are Submit's.
-func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate, error) {
-	return c.issueCertificate(ctx, request, commitOnce)
-}
-
-func (c *Client) issueCertificate(ctx context.Context, request IssueRequest, policy commitPolicy) (*Certificate, error) {
+// Issue returns a certificate once its signature and its receipt are verified.
+func (c *Client) Issue(ctx context.Context, request IssueRequest) (*renewal.Certificate, error) {
 	publicKeyInfo, err := request.encodePublicKey()
+	if err == nil {
+		err = validateEndpoint(request.Name, request.Address)
+	}
+	if err == nil && request.CSR != nil {
+		err = c.checkCSRContents(ctx, &request)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := validateEndpoint(request.Name, request.Address); err != nil {
-		return nil, err
-	}
-	options, err := c.completeOptions(ctx, request.Address, request.Options)
+	return c.issueCertificate(ctx, request.Name, publicKeyInfo, request.Address, request.Options, commitOnce)
+}
+
+func (c *Client) issueCertificate(
+	ctx context.Context, name schema.InstanceName, publicKeyInfo []byte, address string, options schema.EndpointOptions, policy commitPolicy,
+) (*renewal.Certificate, error) {
+	completed, err := c.completeOptions(ctx, address, options)
 	if err != nil {
 		return nil, err
 	}
-	certificate := new(Certificate)
-	var committed *schema.Request
-	checkCertificate := func(chain *verify.Chain, signed *schema.Request, reply *protocol.Committed) (err error) {
-		if reply.Receipt.Head.OriginSignature == nil {
-			return invalid.Errorf("receipt lacks the origin signature")
-		}
-		committed = signed
-		certificate.Leaf, err = chain.VerifyCertificate(reply.Signed, &reply.Receipt, signed)
-		return err
-	}
-	certificate.Receipt, err = c.executeEndpointRequest(ctx, options, policy, checkCertificate, func(options *schema.EndpointOptions) schema.Operation {
-		return &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address, Options: options, AcceptsTerms: true}
+	result, err := c.executeEndpointRequest(ctx, completed, policy, func(options *schema.EndpointOptions) schema.Operation {
+		return &schema.Issue{Name: name, PublicKeyInfo: publicKeyInfo, Address: address, Options: options, AcceptsTerms: true}
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(c.attachBundle(ctx, certificate), c.checkSerialIsKept(certificate.Receipt.Index)); err != nil {
-		return nil, c.newOutcomeUnknownError(committed, err)
+	certificate, err := Await(ctx, c, func(scope *sched.Scope, done func(*renewal.Certificate, error)) {
+		c.core.Renewals.CompleteCertificate(scope, result, done)
+	})
+	if _, isUnknown := errors.AsType[*submit.OutcomeUnknownError](err); err != nil && !isUnknown { // The client is closed.
+		err = c.core.Submitter.NewOutcomeUnknownError(result.Request, err)
 	}
-	return certificate, nil
+	return certificate, err
 }
 
 func (r *IssueRequest) encodePublicKey() ([]byte, error) {
-	publicKey := r.PublicKey
-	if (publicKey == nil) == (r.CSR == nil) {
+	if (r.PublicKey == nil) == (r.CSR == nil) {
 		return nil, invalid.Errorf("an IssueRequest needs exactly one of PublicKey and CSR")
 	}
-	if r.CSR != nil {
-		if err := pkcs10.CheckSignature(r.CSR); err != nil {
-			return nil, invalid.Errorf("CSR does not prove possession of its key: %w", err)
-		}
-		publicKey = r.CSR.PublicKey
+	if r.CSR == nil {
+		return renewal.EncodePublicKey(r.PublicKey)
 	}
-	der, err := x509.MarshalPKIXPublicKey(publicKey)
-	if err != nil {
-		return nil, invalid.Errorf("encode public key: %w", err)
+	if err := pkcs10.CheckSignature(r.CSR); err != nil {
+		return nil, invalid.Errorf("CSR does not prove possession of its key: %w", err)
 	}
-	return der, invalid.MarkError(pki.CheckPublicKeyInfo(der))
+	return renewal.EncodePublicKey(r.CSR.PublicKey)
+}
+
+// checkCSRContents refuses a CSR that asks for a name or an extension that the certificate would lack.
+func (c *Client) checkCSRContents(ctx context.Context, request *IssueRequest) error {
+	if err := c.EnsureChain(ctx); err != nil {
+		return err
+	}
+	domain, name := c.Chain().Genesis().Domain, request.Name
+	dnsNames := []string{schema.ServiceDNSName(domain, name.Service), schema.InstanceDNSName(domain, name)}
+	for _, alias := range request.Options.Aliases {
+		dnsNames = append(dnsNames, schema.AliasDNSName(domain, alias))
+	}
+	return invalid.MarkError(pkcs10.CheckContents(request.CSR, dnsNames, pki.FormatSPIFFEID(domain, name.Service)))
 }
 
 // GenerateKey returns a leaf key of type p256, p384, rsa2048, rsa4096 or ed25519. The empty type is p256.
@@ -117,14 +115,4 @@ func GenerateSigningKey() ed25519.PrivateKey {
 	seed := make([]byte, ed25519.SeedSize)
 	rand.Read(seed)
 	return ed25519.NewKeyFromSeed(seed)
-}
-
-// adaptToStateVersion returns operation without the fields that the state version of head lacks.
-func adaptToStateVersion(operation schema.Operation, head *schema.Head) schema.Operation {
-	if issue, isIssue := operation.(*schema.Issue); isIssue && head.Seal.StateVersion == 1 {
-		adapted := *issue
-		adapted.AcceptsTerms = false
-		return &adapted
-	}
-	return operation
 }

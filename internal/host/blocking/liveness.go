@@ -5,11 +5,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/backoff"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
 
 const (
+	// markUpTimeout doubles with each failure.
+	markUpTimeout = 30 * time.Second
 	// markCheckTimeout bounds the wait of a registration for the first lookup of the host's mark.
 	markCheckTimeout = 3 * time.Second
 	// withdrawalWaitTimeout bounds the wait of a MarkHostUp for pending withdrawals.
@@ -22,21 +27,6 @@ type livenessState struct {
 	onDownMark func(context.Context)
 	// markChecked, unless nil, is closed once a request may clear a mark from before the client's start.
 	markChecked chan struct{}
-	// commitIndex is that of the host's latest request, which was created after the boot time commitCreatedAt.
-	commitIndex     int64
-	commitCreatedAt time.Duration
-}
-
-func (s *livenessState) recordCommit(index int64, createdAt time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.commitIndex, s.commitCreatedAt = index, createdAt
-}
-
-func (s *livenessState) getLastCommit() (index int64, createdAt time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.commitIndex, s.commitCreatedAt
 }
 
 func (s *livenessState) getMarkCheck() (onDownMark func(context.Context), markChecked <-chan struct{}) {
@@ -56,7 +46,6 @@ func (s *livenessState) endMarkCheck() {
 
 // maintainLiveness clears each mark that the cluster puts on this host, until the client is closed.
 func (c *Client) maintainLiveness() {
-	c.startResolverEarly()
 	for c.lifetime.Err() == nil {
 		c.watchDownMark()
 	}
@@ -67,7 +56,7 @@ func (c *Client) watchDownMark() {
 	ctx, cancel := context.WithCancel(c.lifetime)
 	defer cancel()
 	c.mutex.Lock()
-	hostKey, senders := schema.PublicKeyOf(c.hostKey), c.listSenders()
+	hostKey, senders := schema.PublicKeyOf(c.getHostKey()), c.listSenders()
 	c.onHostKeyChange = cancel
 	c.mutex.Unlock()
 	var watches sync.WaitGroup
@@ -79,7 +68,7 @@ func (c *Client) watchDownMark() {
 		})
 	}
 	watches.Wait()
-	sleepUnlessDone(c.lifetime, minUpdateDelay)
+	sleepUnlessDone(c.lifetime, env.MinRetryDelay)
 }
 
 // clearDownMark repeats MarkHostUp or MarkSenderUp while a fresh answer to query has the mark.
@@ -93,19 +82,19 @@ func (c *Client) clearDownMark(ctx context.Context, query names.Query, sender sc
 			c.identities.liveness.endMarkCheck()
 			return
 		}
-		c.trust.observeHead(answer.Head)
+		c.loop.Post(func() { c.core.Trust.ObserveHead(answer.Head) })
 		c.commitWithdrawals(ctx)
-		callCtx, cancel := context.WithTimeout(ctx, computeBackoff(updateTimeout, DefaultValidity, attempt))
-		_, err = c.executeAsHost(callCtx, schema.NewMarkUp(sender), checkCommit)
+		callCtx, cancel := context.WithTimeout(ctx, backoff.Compute(nil, markUpTimeout, DefaultValidity, attempt))
+		_, err = c.executeAsHost(callCtx, schema.NewMarkUp(sender))
 		cancel()
 		delay := names.MaxStaleness // after which a fresh answer reflects the request
-		switch rejected := FindRejection(err); {
+		switch rejected := submit.FindRejection(err); {
 		case err == nil:
 			c.config.Logger.Warn("the cluster had marked this host down; its endpoints are restored")
 		case c.lifetime.Err() != nil: // Close ends the call before it cancels ctx.
 		case ctx.Err() == nil && (rejected == nil || rejected.Refusal.Code != schema.Conflict):
 			c.config.Logger.Warn("the cluster has marked this host down, and its endpoints cannot be restored", "error", err)
-			delay = computeBackoff(minUpdateDelay, maxUpdateDelay, attempt)
+			delay = backoff.Compute(nil, env.MinRetryDelay, env.MaxRetryDelay, attempt)
 		}
 		sleepUnlessDone(ctx, delay)
 	}

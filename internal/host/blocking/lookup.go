@@ -2,14 +2,14 @@ package blocking
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/host/lookup"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -79,24 +79,13 @@ func (c *Client) resolveQuery(ctx context.Context, query Query) (Answer, error) 
 	if answer, err := c.ResolveCached(query); !errors.Is(err, ErrNotCached) {
 		return answer, err
 	}
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	resolver, err := c.StartResolver(ctx)
-	if _, isUnavailable := errors.AsType[*UnavailableError](err); isUnavailable && !errors.Is(ctx.Err(), context.Canceled) {
-		return Answer{}, fmt.Errorf("%w: %w", ErrNotFresh, err)
-	} else if err != nil {
-		return Answer{}, err
-	}
-	answer, err := resolver.Resolve(ctx, convertQuery(query))
-	return convertAnswer(answer), c.addClosure(err)
+	answer, err := c.ResolveRecord(ctx, convertQuery(query))
+	return convertAnswer(answer), err
 }
 
 // ResolveCached is Resolve without waiting. It returns ErrNotCached where Resolve would wait.
 func (c *Client) ResolveCached(query Query) (Answer, error) {
-	answer, err := names.Answer{}, ErrNotCached
-	if resolver := c.resolver.Load(); resolver != nil {
-		answer, err = resolver.Lookup(convertQuery(query))
-	}
+	answer, err := c.core.Lookups.Lookup(convertQuery(query))
 	if err != nil && c.lifetime.Err() != nil { // A closed resolver keeps the error of its last sync, which callers would retry.
 		return Answer{}, ErrClosed
 	}
@@ -146,66 +135,25 @@ func convertAnswer(answer names.Answer) Answer {
 
 // StartResolver starts the resolver, as the first lookup would, and returns it.
 func (c *Client) StartResolver(ctx context.Context) (*names.Blocking, error) {
-	if c.getHostKey() == nil {
-		return nil, ErrNoHostKey
-	}
-	if err := c.EnsureChain(ctx); err != nil {
-		return nil, err
-	}
-	c.resolverMutex.Lock()
-	defer c.resolverMutex.Unlock()
 	if resolver := c.resolver.Load(); resolver != nil {
 		return resolver, nil
 	}
-	loop := c.replicas.loop
-	config := names.ResolverConfig{
-		Scheduler: loop, Cluster: c.replicas.newResolverCluster(), Random: rand.Reader,
-		Continuous: c.config.KeepNamesFresh, Mirror: c.config.MirrorNames,
-		MayBeDropped: func(head *schema.Head) bool {
-			return slices.ContainsFunc(c.trust.listRecoveries(), func(record *schema.RecoveryRecord) bool { return logLoss{record: record}.containsHead(head) })
-		},
-	}
-	if c.config.SendHeartbeats {
-		config.Heartbeats = &heartbeat.Emitter{Genesis: c.config.GenesisHash, GetKey: c.getHostKey, GetSender: c.getHeartbeatSender, GetLastCommit: c.identities.liveness.getLastCommit}
-	}
-	var resolver *names.Resolver
-	err := ErrClosed
-	c.replicas.runOnLoop(func() {
-		resolver, err = names.NewResolver(config)
-		if err == nil {
-			err = c.relays.attachResolver(resolver, schema.PublicKeyOf(c.getHostKey()))
-		}
+	return Await(ctx, c, func(scope *sched.Scope, done func(*names.Blocking, error)) {
+		c.core.Lookups.StartResolver(scope, env.Then(done, func(resolver *names.Resolver) { done(c.wrapResolver(resolver), nil) }))
 	})
-	if err != nil {
-		return nil, err
-	}
-	if !c.runInBackground(func() { <-c.replicas.loopLifetime.Done(); resolver.Close() }) {
-		return nil, ErrClosed
-	}
-	c.resolver.Store(names.NewBlocking(resolver, loop.Post))
-	return c.resolver.Load(), nil
 }
 
-// startResolverEarly starts the resolver before the first lookup needs it.
-func (c *Client) startResolverEarly() {
-	for failureCount := 1; ; failureCount++ {
-		_, err := c.StartResolver(c.lifetime)
-		if err == nil {
-			return
-		}
-		select {
-		case <-time.After(computeBackoff(minUpdateDelay, maxUpdateDelay, failureCount)):
-		case <-c.lifetime.Done():
-			return
-		}
+// wrapResolver runs on the loop.
+func (c *Client) wrapResolver(resolver *names.Resolver) *names.Blocking {
+	if c.resolver.Load() == nil {
+		c.resolver.Store(names.NewBlocking(resolver, c.loop.Post))
 	}
+	return c.resolver.Load()
 }
 
 func convertQuery(q Query) names.Query {
 	return names.Query{Service: q.Service, Instance: q.Instance, All: q.All, AllowStale: q.AllowStale, Port: q.Port, Datacenter: q.Datacenter, Withdrawn: q.Withdrawn}
 }
-
-var revocationListQuery = Query{Service: names.RevocationListQuery.Service, All: names.RevocationListQuery.All}
 
 // ResolveRecord is Resolve with the resolver's own types.
 func (c *Client) ResolveRecord(ctx context.Context, query names.Query) (names.Answer, error) {
@@ -213,7 +161,7 @@ func (c *Client) ResolveRecord(ctx context.Context, query names.Query) (names.An
 	defer cancel()
 	resolver, err := c.StartResolver(ctx)
 	if err != nil {
-		return names.Answer{}, err
+		return names.Answer{}, lookup.DescribeStartFailure(err)
 	}
 	answer, err := resolver.Resolve(ctx, query)
 	return answer, c.addClosure(err)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -40,7 +41,7 @@ type redoEntry struct {
 	// signers is nil for a withdrawal, which the current host key signs.
 	signers []ed25519.PrivateKey
 	// position, sequence and entryHash, a SHA-256, identify the latest commit of operation.
-	position  logPosition
+	position  trust.Position
 	sequence  uint64
 	entryHash schema.Hash
 	// laterAddress is the endpoint that this client's later committed requests have left, or empty. lastSequence is that of the last.
@@ -49,21 +50,21 @@ type redoEntry struct {
 	// lostBy, unless nil, may have dropped that commit.
 	lostBy *schema.RecoveryRecord
 	// resolvedAt is the part of the log because of which the request needs no repetition, unless isDue is set.
-	resolvedAt logPosition
+	resolvedAt trust.Position
 	isDue      bool
 }
 
 func (e *redoEntry) setCommit(request *schema.Request, receipt *schema.Receipt) {
 	e.sequence, e.lastSequence, e.entryHash = request.Sequence, request.Sequence, sha256.Sum256(receipt.Entry)
-	e.markKept(getReceiptPosition(receipt))
+	e.markKept(trust.GetReceiptPosition(receipt))
 }
 
-func (e *redoEntry) markKept(position logPosition) {
+func (e *redoEntry) markKept(position trust.Position) {
 	e.position, e.lostBy = position, nil
 	e.markResolved(position)
 }
 
-func (e *redoEntry) markResolved(position logPosition) { e.resolvedAt, e.isDue = position, false }
+func (e *redoEntry) markResolved(position trust.Position) { e.resolvedAt, e.isDue = position, false }
 
 // precedesCommit orders two requests on one instance. Before state version 3, a recovery sets their sequence numbers back.
 func (e *redoEntry) precedesCommit(request *schema.Request, receipt *schema.Receipt) bool {
@@ -188,14 +189,14 @@ func (l *redoLog) recordInstanceChange(request *schema.Request, receipt *schema.
 }
 
 // markLost reports whether the caller must start repeatLostRequests.
-func (l *redoLog) markLost(loss logLoss) (mustStart bool) {
+func (l *redoLog) markLost(loss trust.Loss) (mustStart bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for element := l.entries.Front(); element != nil; element = element.Next() {
 		entry := element.Value.(*redoEntry)
-		if loss.containsPosition(entry.position) {
-			entry.lostBy = loss.record
-		} else if !loss.containsPosition(entry.resolvedAt) {
+		if loss.ContainsPosition(entry.position) {
+			entry.lostBy = loss.Record
+		} else if !loss.ContainsPosition(entry.resolvedAt) {
 			continue
 		}
 		entry.isDue, mustStart = true, !l.isRepeating

@@ -9,11 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
-	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
@@ -54,6 +55,10 @@ func newRedoFixture(ctx context.Context, t *testing.T) *redoFixture {
 	_, err = f.Release(ctx, schema.InstanceName{Service: "web", Instance: "a"})
 	testutil.RequireNoError(t, err)
 	return f
+}
+
+func (f *redoFixture) applyRecovery(t *testing.T, record *schema.RecoveryRecord) {
+	testutil.RequireNoError(t, AwaitError(t.Context(), f.Client, func(_ *sched.Scope, done func(error)) { f.core.Trust.ApplyRecovery(record, done) }))
 }
 
 func TestWithdrawalIsRepeatedOnlyIfTheRecoveredLogLacksIt(t *testing.T) {
@@ -106,7 +111,7 @@ func TestWithdrawalIsRepeatedOnlyIfTheRecoveredLogLacksIt(t *testing.T) {
 				record = log.Recover(4, 5, 6)
 			})
 			f.cluster.RotateKey(1)
-			testutil.RequireNoError(t, f.applyRecovery(record))
+			f.applyRecovery(t, record)
 			for isRepeating := true; isRepeating; time.Sleep(time.Millisecond) {
 				testutil.RequireNoError(t, ctx.Err())
 				f.redo.mutex.Lock()
@@ -128,7 +133,7 @@ func (f *redoFixture) loseWithdrawal(t *testing.T) {
 	var record *schema.RecoveryRecord
 	f.cluster.EditLog(func(log *verifytest.Log) { record = log.Recover(4, 5, 6) })
 	f.cluster.RotateKey(1)
-	testutil.RequireNoError(t, f.applyRecovery(record))
+	f.applyRecovery(t, record)
 }
 
 func TestUnauthorizedRepetitionIsRetriedOnlyAfterAHostKeyRotation(t *testing.T) {
@@ -207,7 +212,7 @@ func TestUnauthorizedRepetitionIsRetriedOnlyAfterAHostKeyRotation(t *testing.T) 
 			}
 			releaseReceipt()
 			err := waitForRotation()
-			if unknown, isUnknown := errors.AsType[*OutcomeUnknownError](err); isUnknown {
+			if unknown, isUnknown := errors.AsType[*submit.OutcomeUnknownError](err); isUnknown {
 				_, err = f.Submit(ctx, unknown.Request)
 			}
 			testutil.RequireNoError(t, err)
@@ -229,10 +234,13 @@ func TestWithdrawalIsRecordedIfItsReceiptFollowsAHostKeyRotation(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	t.Cleanup(c.Close)
 	name := schema.InstanceName{Service: "web", Instance: "a"}
-	_, err = c.executeAsHost(ctx, &schema.Release{Name: name}, func(chain *verify.Chain, request *schema.Request, reply *protocol.Committed) error {
-		c.setHostKey(GenerateSigningKey())
-		return checkCommit(chain, request, reply)
-	})
+	cluster.SetFault(func(call mockcluster.Call) {
+		if _, isSubmit := call.Message.(*protocol.Submit); isSubmit {
+			c.Post(func() { c.core.Submitter.SetHostKey(GenerateSigningKey()) })
+		}
+		call.Serve(call.Reply)
+	}, 1, 2, 3, 4, 5, 6, 7)
+	_, err = c.Release(ctx, name)
 	testutil.RequireNoError(t, err)
 	c.redo.mutex.Lock()
 	defer c.redo.mutex.Unlock()

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -66,12 +68,12 @@ func (m *redoModel) getLargerHead(context.Context, int64) (*schema.Head, error) 
 
 func (m *redoModel) listRecoveries() []*schema.RecoveryRecord { return m.recoveries[:m.knownCount] }
 
-func (m *redoModel) resolveAddress(context.Context, schema.InstanceName, int64) (string, logPosition, error) {
+func (m *redoModel) resolveAddress(context.Context, schema.InstanceName, int64) (string, trust.Position, error) {
 	address := replayModelEntries(m.entries).address
 	if intended := replayModelEntries(m.confirmed); address != "" && address == intended.address {
 		m.reinstated = intended
 	}
-	return address, getPosition(m.getHead()), nil
+	return address, trust.GetPosition(m.getHead()), nil
 }
 
 func (m *redoModel) signRepetition(_ *schema.Head, operation schema.Operation, _ []ed25519.PrivateKey, sequence uint64) (*schema.Request, error) {
@@ -79,10 +81,10 @@ func (m *redoModel) signRepetition(_ *schema.Head, operation schema.Operation, _
 }
 
 // submit takes a repetition, and sometimes drops it or its reply.
-func (m *redoModel) submit(_ context.Context, _ *schema.Head, request *schema.Request, _ commitCheck) (*schema.Receipt, error) {
+func (m *redoModel) submitRequest(_ context.Context, request *schema.Request) (*schema.Receipt, error) {
 	size := schema.SequenceLogSize(request.Sequence)
 	if size <= m.recoveries[len(m.recoveries)-1].Terms.LostSize || slices.ContainsFunc(m.entries[size:], func(e modelEntry) bool { return e.request != nil }) {
-		return nil, &RejectedError{Refusal: *schema.Refuse(schema.Superseded, "the instance has a later entry")}
+		return nil, &peers.RejectedError{Refusal: *schema.Refuse(schema.Superseded, "the instance has a later entry")}
 	}
 	if m.random.IntN(8) == 0 {
 		return nil, context.DeadlineExceeded
@@ -207,7 +209,7 @@ func (m *redoModel) loseEntries() {
 func (m *redoModel) applyRecoveries() {
 	for _, record := range m.recoveries[m.knownCount:] {
 		m.knownCount++
-		m.isRunning = m.redo.markLost(logLoss{record: record}) || m.isRunning
+		m.isRunning = m.redo.markLost(trust.Loss{Record: record}) || m.isRunning
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -20,7 +21,7 @@ type redoSearch struct {
 	// A view change may have carried over the entries before carriedEnd. Those before carriedIndex have been read.
 	carriedIndex, carriedEnd int64
 	// carriedPositions holds them by their SHA-256.
-	carriedPositions map[schema.Hash]logPosition
+	carriedPositions map[schema.Hash]trust.Position
 	carriedRequests  map[schema.InstanceName][]loggedRequest
 
 	// laterRequests holds the first request of each kind that has committed since the recovery, and before nextIndex. A repetition has
@@ -33,7 +34,7 @@ type redoSearch struct {
 type loggedRequest struct {
 	setsEndpoint bool
 	sequence     uint64
-	position     logPosition
+	position     trust.Position
 }
 
 // parseLoggedRequest ignores a Deregister, which ends no lease, and which no repetition undoes.
@@ -43,7 +44,7 @@ func parseLoggedRequest(entry schema.Entry, receipt *schema.Receipt) (_ schema.I
 		return schema.InstanceName{}, loggedRequest{}, false
 	}
 	change, isInstanceChange := getInstanceChange(request.Operation)
-	logged := loggedRequest{change.isRelease || change.address != "", request.Sequence, getReceiptPosition(receipt)}
+	logged := loggedRequest{change.isRelease || change.address != "", request.Sequence, trust.GetReceiptPosition(receipt)}
 	return change.name, logged, isInstanceChange && (change.isRelease || !change.isWithdrawal)
 }
 
@@ -58,20 +59,20 @@ func newRedoSearch(cluster redoCluster, record *schema.RecoveryRecord, head *sch
 	}
 	return &redoSearch{
 		cluster: cluster, record: record, carriedIndex: record.Tree.Size, carriedEnd: record.Link.Boundary.Size, nextIndex: nextIndex,
-		carriedPositions: map[schema.Hash]logPosition{}, carriedRequests: map[schema.InstanceName][]loggedRequest{},
+		carriedPositions: map[schema.Hash]trust.Position{}, carriedRequests: map[schema.InstanceName][]loggedRequest{},
 		laterRequests: map[schema.InstanceName][]loggedRequest{},
 	}
 }
 
 // findKeptEntry looks for the entry with entryHash at index, and then among those that precede the recovery.
-func (s *redoSearch) findKeptEntry(ctx context.Context, index int64, entryHash schema.Hash) (_ logPosition, isKept bool, _ error) {
+func (s *redoSearch) findKeptEntry(ctx context.Context, index int64, entryHash schema.Hash) (_ trust.Position, isKept bool, _ error) {
 	if index < s.record.Link.Boundary.Size {
 		receipt, _, err := s.cluster.GetReceipt(ctx, index)
 		if err != nil {
-			return logPosition{}, false, err
+			return trust.Position{}, false, err
 		}
 		if sha256.Sum256(receipt.Entry) == entryHash {
-			return getReceiptPosition(receipt), true, nil
+			return trust.GetReceiptPosition(receipt), true, nil
 		}
 	}
 	for ; ; s.carriedIndex++ {
@@ -80,9 +81,9 @@ func (s *redoSearch) findKeptEntry(ctx context.Context, index int64, entryHash s
 		}
 		receipt, entry, err := s.cluster.GetReceipt(ctx, s.carriedIndex)
 		if err != nil {
-			return logPosition{}, false, err
+			return trust.Position{}, false, err
 		}
-		s.carriedPositions[sha256.Sum256(receipt.Entry)] = getReceiptPosition(receipt)
+		s.carriedPositions[sha256.Sum256(receipt.Entry)] = trust.GetReceiptPosition(receipt)
 		if name, request, isRelevant := parseLoggedRequest(entry, receipt); isRelevant {
 			s.carriedRequests[name] = append(s.carriedRequests[name], request)
 		}
@@ -95,7 +96,7 @@ func (s *redoSearch) findKeptEntry(ctx context.Context, index int64, entryHash s
 
 // findMissingOperation returns the part of a lost withdrawal that no later request in the log has superseded.
 // If that is nil, the log up to resolvedAt shows why. findKeptEntry must have missed the withdrawal.
-func (s *redoSearch) findMissingOperation(ctx context.Context, withdrawal *redoEntry) (_ schema.Operation, resolvedAt logPosition, _ error) {
+func (s *redoSearch) findMissingOperation(ctx context.Context, withdrawal *redoEntry) (_ schema.Operation, resolvedAt trust.Position, _ error) {
 	operation := withdrawal.operation
 	change, _ := getInstanceChange(operation)
 	carried := slices.DeleteFunc(slices.Clone(s.carriedRequests[change.name]), func(r loggedRequest) bool { return r.sequence <= withdrawal.sequence })
@@ -113,7 +114,7 @@ func (s *redoSearch) findMissingOperation(ctx context.Context, withdrawal *redoE
 			return nil, position, err
 		}
 	}
-	return operation, logPosition{}, nil
+	return operation, trust.Position{}, nil
 }
 
 // readLaterRequests reads up to the latest head, and at least one entry.

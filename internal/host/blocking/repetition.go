@@ -1,6 +1,7 @@
 package blocking
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"crypto/ed25519"
@@ -8,6 +9,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/backoff"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
@@ -23,9 +30,9 @@ type redoCluster interface {
 	GetReceipt(ctx context.Context, index int64) (*schema.Receipt, schema.Entry, error)
 	getLargerHead(ctx context.Context, size int64) (*schema.Head, error)
 	listRecoveries() []*schema.RecoveryRecord
-	resolveAddress(ctx context.Context, name schema.InstanceName, minSize int64) (string, logPosition, error)
+	resolveAddress(ctx context.Context, name schema.InstanceName, minSize int64) (string, trust.Position, error)
 	signRepetition(head *schema.Head, operation schema.Operation, signers []ed25519.PrivateKey, sequence uint64) (*schema.Request, error)
-	submit(ctx context.Context, head *schema.Head, request *schema.Request, check commitCheck) (*schema.Receipt, error)
+	submitRequest(ctx context.Context, request *schema.Request) (*schema.Receipt, error)
 }
 
 // A redoClient serves one attempt, at whose start the client had initialHostKey.
@@ -36,8 +43,8 @@ type redoClient struct {
 
 // translateRefusal returns errHostKeyRotated, which leaves the entry due, if a rotation may have caused err, and otherwise err.
 func (c redoClient) translateRefusal(ctx context.Context, err error) error {
-	refusal := getRefusal(err)
-	if rejected := FindRejection(err); rejected != nil {
+	refusal := peers.GetRefusal(err)
+	if rejected := submit.FindRejection(err); rejected != nil {
 		refusal = &rejected.Refusal
 	}
 	if refusal != nil && refusal.Code == schema.Unauthorized && c.mayHaveRotated(ctx, c.initialHostKey) {
@@ -51,8 +58,10 @@ func (c redoClient) GetReceipt(ctx context.Context, index int64) (*schema.Receip
 	return receipt, entry, c.translateRefusal(ctx, err)
 }
 
-func (c redoClient) submit(ctx context.Context, head *schema.Head, request *schema.Request, check commitCheck) (*schema.Receipt, error) {
-	receipt, err := c.Client.submit(ctx, head, request, check)
+func (c redoClient) submitRequest(ctx context.Context, request *schema.Request) (*schema.Receipt, error) {
+	receipt, err := getReceipt(Await(ctx, c.Client, func(scope *sched.Scope, done func(*submit.Result, error)) {
+		c.core.Submitter.Execute(scope, submit.Request{Signed: request}, done)
+	}))
 	if _, isRotation := request.Operation.(*schema.RotateHostKey); isRotation { // A retry would have the same signers.
 		return receipt, err
 	}
@@ -70,7 +79,7 @@ func (c *Client) repeatLostRequests() {
 		c.config.Logger.Warn("cannot repeat a request that an admin recovery has lost", "error", err)
 		if !errors.Is(err, errSearchRefused) {
 			failureCount++
-			sleepUnlessDone(c.lifetime, computeBackoff(minUpdateDelay, maxUpdateDelay, failureCount))
+			sleepUnlessDone(c.lifetime, backoff.Compute(nil, env.MinRetryDelay, env.MaxRetryDelay, failureCount))
 		}
 	}
 }
@@ -93,28 +102,34 @@ func (c *Client) repeatLostRequest(isRetry bool) (isDone bool, err error) {
 	return false, next.run(ctx)
 }
 
-func (c *Client) listRecoveries() []*schema.RecoveryRecord { return c.trust.listRecoveries() }
+func (c *Client) listRecoveries() []*schema.RecoveryRecord { return c.core.Trust.ListRecoveries() }
+
+func (c *Client) getLargerHead(ctx context.Context, size int64) (*schema.Head, error) {
+	return Await(ctx, c, func(scope *sched.Scope, done func(*schema.Head, error)) {
+		c.core.Reader.GetLargerHead(scope, size, done)
+	})
+}
 
 // resolveAddress returns the instance's address, even if it is unhealthy, under a head of at least minSize entries that no
 // recovery has dropped. The address is empty if there is none, or if the host may not look it up.
-func (c redoClient) resolveAddress(ctx context.Context, name schema.InstanceName, minSize int64) (string, logPosition, error) {
+func (c redoClient) resolveAddress(ctx context.Context, name schema.InstanceName, minSize int64) (string, trust.Position, error) {
 	resolver, err := c.StartResolver(ctx)
 	if err != nil {
-		return "", logPosition{}, err
+		return "", trust.Position{}, err
 	}
 	lookup := names.LookupFunc(func(query names.Query) (names.Answer, error) { return resolver.Resolve(ctx, query) })
 	answer, err := lookup.LookUpName(names.Query{Service: name.Service, Instance: name.Instance})
 	err = c.translateRefusal(ctx, err)
-	switch refusal := getRefusal(err); {
+	switch refusal := peers.GetRefusal(err); {
 	case refusal != nil && refusal.Code == schema.Unauthorized:
 	case err != nil:
-		return "", logPosition{}, err
-	case answer.Head.Size < minSize || c.mayBeDropped(answer.Head, answer.Head.Size):
-		return "", logPosition{}, fmt.Errorf("the lookup of %s has a head of size %d from before the recovery", name, answer.Head.Size)
+		return "", trust.Position{}, err
+	case answer.Head.Size < minSize || c.core.Trust.MayBeDropped(answer.Head, answer.Head.Size):
+		return "", trust.Position{}, fmt.Errorf("the lookup of %s has a head of size %d from before the recovery", name, answer.Head.Size)
 	case len(answer.Endpoints) > 0:
-		return answer.Endpoints[0].Address, getPosition(answer.Head), nil
+		return answer.Endpoints[0].Address, trust.GetPosition(answer.Head), nil
 	}
-	return "", logPosition{}, nil
+	return "", trust.Position{}, nil
 }
 
 // signRepetition signs with the host key if signers is nil, and draws the sequence number if that is 0.
@@ -122,15 +137,12 @@ func (c *Client) signRepetition(head *schema.Head, operation schema.Operation, s
 	if signers == nil {
 		signers = []ed25519.PrivateKey{c.getHostKey()}
 	}
-	request, err := c.buildRequest(head, operation, c.config.Validity, signers)
-	if err != nil {
-		return nil, err
+	drawn, expiry := schema.DrawSequenceAndExpiry(0, head.Size, &head.Seal, c.config.Validity)
+	request, err := schema.NewRequest(c.config.GenesisHash, signers[0], cmp.Or(sequence, drawn), expiry, operation)
+	for i := 1; err == nil && i < len(signers); i++ {
+		request.Approve(c.config.GenesisHash, signers[i])
 	}
-	if sequence != 0 {
-		request.Sequence = sequence
-	}
-	schema.SignRequests(c.config.GenesisHash, signers[0], request)
-	return request, nil
+	return request, err
 }
 
 // A repetition is one attempt to resolve a due entry. It never signs twice, since a registration may have superseded its request.
@@ -176,8 +188,8 @@ func (r *repetition) run(ctx context.Context) error {
 	if r.entry.signers != nil {
 		return r.submitOperation(ctx, r.entry.operation, 0)
 	}
-	position, isKept, err := r.search.findKeptEntry(ctx, r.entry.position.size-1, r.entry.entryHash)
-	if err != nil && FindRejection(err) == nil { // An entry that the replicas refuse to serve, such as a pruned one, counts as missing.
+	position, isKept, err := r.search.findKeptEntry(ctx, r.entry.position.Size-1, r.entry.entryHash)
+	if err != nil && submit.FindRejection(err) == nil { // An entry that the replicas refuse to serve, such as a pruned one, counts as missing.
 		return err
 	}
 	if isKept {
@@ -192,10 +204,10 @@ func (r *repetition) run(ctx context.Context) error {
 		r.updateEntry(func(entry *redoEntry) { entry.markResolved(position) })
 		return nil
 	}
-	if err = r.submitOperation(ctx, operation, schema.NextSequence(0, r.search.nextIndex)); !IsRejected(err, schema.Superseded) {
+	if err = r.submitOperation(ctx, operation, schema.NextSequence(0, r.search.nextIndex)); !peers.IsRejected(err, schema.Superseded) {
 		return err
 	}
-	if err = r.search.readLaterRequests(ctx); FindRejection(err) == nil {
+	if err = r.search.readLaterRequests(ctx); submit.FindRejection(err) == nil {
 		return err
 	}
 	r.updateEntry(func(*redoEntry) { r.log.removeLocked(r.element) })
@@ -212,8 +224,8 @@ func (r *repetition) submitOperation(ctx context.Context, operation schema.Opera
 	if request == nil {
 		return err
 	}
-	receipt, err := r.cluster.submit(ctx, r.head, request, checkCommit)
-	if err != nil && (FindRejection(err) == nil || IsRejected(err, schema.Expired) || IsRejected(err, schema.Superseded)) {
+	receipt, err := r.cluster.submitRequest(ctx, request)
+	if err != nil && (submit.FindRejection(err) == nil || peers.IsRejected(err, schema.Expired) || peers.IsRejected(err, schema.Superseded)) {
 		return err
 	}
 	r.updateEntry(func(entry *redoEntry) {
@@ -223,7 +235,7 @@ func (r *repetition) submitOperation(ctx context.Context, operation schema.Opera
 		case operation == entry.operation:
 			entry.setCommit(request, receipt)
 		default:
-			entry.markResolved(getReceiptPosition(receipt))
+			entry.markResolved(trust.GetReceiptPosition(receipt))
 		}
 	})
 	return nil

@@ -2,11 +2,11 @@ package blocking
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/schema"
 )
@@ -72,36 +72,36 @@ const (
 
 // executeEndpointRequest is executeAsHost with the fallback at the sender limit.
 func (c *Client) executeEndpointRequest(
-	ctx context.Context, options *schema.EndpointOptions, policy commitPolicy, check commitCheck, buildOperation func(*schema.EndpointOptions) schema.Operation,
-) (*schema.Receipt, error) {
-	var unknown *OutcomeUnknownError
-	return c.executeWithHostFallback(options, func(options *schema.EndpointOptions) (*schema.Receipt, error) {
+	ctx context.Context, options *schema.EndpointOptions, policy commitPolicy, buildOperation func(*schema.EndpointOptions) schema.Operation,
+) (*submit.Result, error) {
+	var unknown *submit.OutcomeUnknownError
+	return c.executeWithHostFallback(options, func(options *schema.EndpointOptions) (*submit.Result, error) {
+		operation := buildOperation(options)
 		if unknown != nil && policy == commitOnce {
-			return c.commitAsHost(func(signers []ed25519.PrivateKey) (*schema.Receipt, error) {
-				return c.submitAlternative(ctx, unknown, buildOperation(options), signers, check)
-			})
+			return c.submitAlternative(ctx, unknown, operation)
 		}
-		receipt, err := c.executeAsHost(ctx, buildOperation(options), check)
-		unknown, _ = errors.AsType[*OutcomeUnknownError](err)
-		return receipt, err
+		_, isIssue := operation.(*schema.Issue)
+		result, err := c.execute(ctx, submit.Request{Build: submit.Fixed(operation), NeedsCertificate: isIssue, HasSenderFallback: c.config.SendHeartbeats})
+		unknown, _ = errors.AsType[*submit.OutcomeUnknownError](err)
+		return result, err
 	})
 }
 
 // executeWithHostFallback calls execute with options, and again without the sender ID after a SenderLimit.
 // So an endpoint follows the host's mark when the host has reached its limit of senders.
-func (c *Client) executeWithHostFallback(options *schema.EndpointOptions, execute func(*schema.EndpointOptions) (*schema.Receipt, error)) (*schema.Receipt, error) {
-	receipt, err := execute(options)
-	rejected := FindRejection(err)
+func (c *Client) executeWithHostFallback(options *schema.EndpointOptions, execute func(*schema.EndpointOptions) (*submit.Result, error)) (*submit.Result, error) {
+	result, err := execute(options)
+	rejected := submit.FindRejection(err)
 	if !c.config.SendHeartbeats || options.Get().Sender == 0 || rejected == nil || rejected.Refusal.Code != schema.SenderLimit {
-		return receipt, err
+		return result, err
 	}
 	hostOptions := *options
 	hostOptions.Sender = 0
-	receipt, err = execute(&hostOptions)
-	if unknown, isUnknown := errors.AsType[*OutcomeUnknownError](err); err == nil || isUnknown && unknown.Rejection == nil {
+	result, err = execute(&hostOptions)
+	if unknown, isUnknown := errors.AsType[*submit.OutcomeUnknownError](err); err == nil || isUnknown && unknown.Rejection == nil {
 		c.addUsedSender(0)
 	}
-	return receipt, err
+	return result, err
 }
 
 // lacksEndpointOptions reports whether stateVersion lacks an option of this client's monitored or unhealthy endpoints.
@@ -110,4 +110,4 @@ func (c *Client) lacksEndpointOptions(stateVersion uint16) bool {
 }
 
 // NewForAgent is New without a sender ID, so that the endpoints outlast a restart, a reboot or a move of the agent.
-func NewForAgent(config Config) (*Client, error) { return newForSender(config, 0) }
+func NewForAgent(config Config) (*Client, error) { return newClient(config, options{}) }

@@ -5,27 +5,29 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/schema"
 )
 
 func TestHostHeartbeatsNeedAFallbackThatMayHaveCommitted(t *testing.T) {
-	senderLimit := &RejectedError{Refusal: schema.Refusal{Code: schema.SenderLimit}}
-	conflict := &RejectedError{Refusal: schema.Refusal{Code: schema.Conflict}}
-	timeout := &UnavailableError{Cause: context.DeadlineExceeded}
+	senderLimit := &peers.RejectedError{Refusal: schema.Refusal{Code: schema.SenderLimit}}
+	conflict := &peers.RejectedError{Refusal: schema.Refusal{Code: schema.Conflict}}
+	timeout := &peers.UnavailableError{Cause: context.DeadlineExceeded}
 	for name, test := range map[string]struct {
 		senderError, hostError error
 		expectsHostHeartbeats  bool
 	}{
 		"commit":                   {senderLimit, nil, true},
-		"timeout after sending":    {senderLimit, &OutcomeUnknownError{Cause: timeout}, true},
+		"timeout after sending":    {senderLimit, &submit.OutcomeUnknownError{Cause: timeout}, true},
 		"timeout before sending":   {senderLimit, timeout, false},
 		"rejection":                {senderLimit, conflict, false},
-		"unconfirmed rejection":    {senderLimit, &OutcomeUnknownError{Cause: timeout, Rejection: conflict}, false},
-		"timeout after a Conflict": {conflict, &OutcomeUnknownError{Cause: timeout}, false},
+		"unconfirmed rejection":    {senderLimit, &submit.OutcomeUnknownError{Cause: timeout, Rejection: conflict}, false},
+		"timeout after a Conflict": {conflict, &submit.OutcomeUnknownError{Cause: timeout}, false},
 	} {
-		c := &Client{config: Config{SendHeartbeats: true}, sender: 1}
+		c := &Client{config: Config{SendHeartbeats: true}, endpointState: endpointState{sender: 1}}
 		options := &schema.EndpointOptions{Sender: c.chooseEndpointSender(senderStateVersion)}
-		_, _ = c.executeWithHostFallback(options, func(options *schema.EndpointOptions) (*schema.Receipt, error) {
+		_, _ = c.executeWithHostFallback(options, func(options *schema.EndpointOptions) (*submit.Result, error) {
 			if options.Sender != 0 {
 				return nil, test.senderError
 			}

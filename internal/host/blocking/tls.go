@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/host/renewal"
 )
 
 var (
@@ -56,7 +57,7 @@ func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
 	return &tls.Certificate{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}, nil
 }
 
-func (i *Identity) requireCredential() (*Credential, error) {
+func (i *Identity) requireCredential() (*renewal.Credential, error) {
 	if credential := i.Credential(); credential != nil {
 		return credential, nil
 	}
@@ -81,7 +82,7 @@ func (i *Identity) newPeerVerifier(usage x509.ExtKeyUsage, allowedServices []str
 		if _, err := peer.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
 			return invalid.Errorf("verify peer certificate: %w", err)
 		}
-		name, err := ParseInstanceName(peer)
+		name, err := renewal.ParseInstanceName(peer)
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
 	"strings"
 	"time"
 
@@ -21,9 +20,6 @@ const (
 	tokenChecksumLength = 4
 	maxTokenLength      = 8 << 10
 )
-
-// nextHeadTimeout bounds the wait for a later head after one has contradicted a token.
-const nextHeadTimeout = 2 * time.Second
 
 // A Token lets new hosts enrol in a group. It is a secret, and is never sent to a replica.
 type Token struct {
@@ -109,37 +105,4 @@ func ParseToken(text string) (*Token, error) {
 func computeTokenChecksum(body []byte) []byte {
 	hash := sha256.Sum256(body)
 	return hash[:tokenChecksumLength]
-}
-
-// checkPinnedTree checks that the log which the client follows extends pinned.
-func (c *Client) checkPinnedTree(ctx context.Context, pinned schema.Tree) error {
-	head, err := c.checkHeadExtends(ctx, pinned)
-	if _, isUnavailable := errors.AsType[*UnavailableError](err); err == nil || head == nil || isUnavailable {
-		return err
-	}
-	// A recovery may have dropped head. Its record exists only once the recovered epoch has ended, and until then only a larger head replaces head.
-	pollContext, cancel := context.WithTimeout(ctx, nextHeadTimeout)
-	defer cancel()
-	_, _ = c.getLargerHead(pollContext, head.Size) // If this fails, a record may still have supplied a smaller head.
-	if ctx.Err() == nil && c.Head().Tree != head.Tree {
-		_, err = c.checkHeadExtends(ctx, pinned)
-	}
-	return err
-}
-
-// checkHeadExtends checks that a recent head extends pinned. It returns that head, also if the check fails.
-func (c *Client) checkHeadExtends(ctx context.Context, pinned schema.Tree) (*schema.Head, error) {
-	for {
-		head, err := c.getRecentHead(ctx)
-		if err == nil && head.Size < pinned.Size {
-			head, err = c.getLargerHead(ctx, pinned.Size-1)
-		}
-		if err != nil {
-			return nil, err
-		}
-		_, err = c.fetchConsistencyProof(ctx, pinned, head.Tree, func() bool { return c.mayBeDropped(head, head.Size) })
-		if !errors.Is(err, errBranchDropped) {
-			return head, err
-		}
-	}
 }

@@ -111,15 +111,11 @@ func (s *storm) setUpHosts(ctx context.Context) error {
 
 // newClient returns a client for h, which starts with the chain, the head and the relays of informed.
 func (s *storm) newClient(h *host, informed *blocking.Client) (*blocking.Client, error) {
-	created, err := blocking.New(blocking.Config{
+	return blocking.NewWithRelaysOf(blocking.Config{
 		GenesisHash: s.GenesisHash, Replicas: s.Replicas, Relays: s.Relays, Chain: informed.Chain(), Head: informed.Head(),
 		HostKey: s.deriveHostKey(h.number), Datacenter: h.datacenter, DialContext: h.newCountingDialer(s.Dialer),
 		SendHeartbeats: s.Heartbeats && (s.Renew || h.Client != nil), // A host that is not yet enrolled cannot sync.
-	})
-	if err == nil {
-		created.CopyRelays(informed)
-	}
-	return created, err
+	}, informed)
 }
 
 // createToken creates the shard's group and a token for it. For a renewal it only fetches the head.

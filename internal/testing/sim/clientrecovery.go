@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -63,7 +62,7 @@ func (w *Workload) switchChain(chain *verify.Chain, record *schema.RecoveryRecor
 	if isDropped(w.head) {
 		w.head = &record.Link.Boundary
 	}
-	names.NewBlocking(w.resolver, func(callback func()) { callback() }).DropHead(isDropped)
+	w.resolver.DropHead(isDropped)
 }
 
 // discardReceipts exempts the receipts from firstIndex on from the checks of lookUp and Drain.

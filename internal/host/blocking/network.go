@@ -1,0 +1,70 @@
+package blocking
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"sync"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/transport"
+)
+
+// maxPostedByteCount bounds what one connection queues on the loop. Each frame counts as frameOverhead bytes more.
+const maxPostedByteCount, frameOverhead = 256 << 10, 256
+
+// A network implements peers.Network with one goroutine for each connection, which dials and decodes frames.
+type network struct {
+	loop    *sched.Loop
+	dialer  transport.Dialer
+	readers sync.WaitGroup
+}
+
+// A socket implements peers.Socket.
+type socket struct {
+	// ReplicaConn is set before HandleOpen.
+	*transport.ReplicaConn
+	cancel context.CancelFunc
+}
+
+func (s *socket) Close() { s.cancel() }
+
+func (n *network) Dial(address string, hostKey ed25519.PrivateKey, hedge *transport.Hedge, handler peers.Handler) peers.Socket {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &socket{cancel: cancel}
+	n.readers.Go(func() {
+		conn, err := n.dialer.DialHedge(ctx, address, hostKey, hedge)
+		if err == nil {
+			s.ReplicaConn = conn
+			context.AfterFunc(ctx, conn.Close)
+			n.loop.Post(func() { handler.HandleOpen(conn.PeerKey()) })
+			err = n.readFrames(ctx, conn, handler)
+		}
+		n.loop.Post(func() { handler.HandleClose(err) })
+	})
+	return s
+}
+
+func (n *network) readFrames(ctx context.Context, conn *transport.ReplicaConn, handler peers.Handler) error {
+	for postedByteCount := 0; ; {
+		payload, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		frame := new(protocol.Frame)
+		if err := wire.Unmarshal(payload, frame); err != nil {
+			return fmt.Errorf("%w: %w", calling.ErrInvalidReply, err)
+		}
+		n.loop.Post(func() { handler.HandleFrame(frame) })
+		if postedByteCount += len(payload) + frameOverhead; postedByteCount > maxPostedByteCount {
+			if err := n.loop.Call(ctx, func() {}); err != nil {
+				return err
+			}
+			postedByteCount = 0
+		}
+	}
+}

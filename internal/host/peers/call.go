@@ -1,0 +1,213 @@
+package peers
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/host/trust"
+	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/transport"
+)
+
+// Options vary a call. The zero value asks the primary replica, and others after a timeout.
+type Options struct {
+	// IsRedundant sends a request to f+1 replicas at once.
+	IsRedundant bool
+	// HedgesEarly dials all replicas once f+1 handshakes are unanswered.
+	HedgesEarly bool
+	// FirstRank and MinTimeout are those of calling.Call.
+	FirstRank  int
+	MinTimeout time.Duration
+	// IsDropped, unless nil, is called after each admin recovery. If it holds, the call fails with trust.ErrBranchDropped.
+	IsDropped func() bool
+	// OnSent, unless nil, precedes the end of a call whose message any replica may have received.
+	OnSent func()
+	// HasSenderFallback shortens the confirmation of a SenderLimit, whose fallback is safe without one.
+	HasSenderFallback bool
+}
+
+// Call obtains one valid reply of type R from any replica. Verify runs off the loop, for one reply at a time and never
+// after done. A *schema.Refusal from it counts as the replica's refusal, and any other error as its lie.
+// The error of the call is a *RejectedError or an *UnavailableError.
+func Call[R protocol.Message, T any](s *Set, scope *sched.Scope, options Options, message protocol.Message, verify func(R) (T, error), done func(T, error)) {
+	class := sched.Urgent
+	if options.IsRedundant { // Only requests come in thousands.
+		class = sched.Bulk
+	}
+	CallWithAccept(s, scope, options, message, func(reply R, done func(T, error)) {
+		env.Compute(s.env, class, func() (T, error) { return verify(reply) }, done)
+	}, done)
+}
+
+// CallWithAccept is Call with a verification that is an operation on the loop.
+func CallWithAccept[R protocol.Message, T any](s *Set, scope *sched.Scope, options Options, message protocol.Message, accept func(R, func(T, error)), done func(T, error)) {
+	var result T
+	c := &call{set: s, options: options, message: message, scope: scope.NewChild(), startedAt: s.env.Now()}
+	c.done = env.ThenRun(done, func() { done(result, nil) })
+	c.accept = func(message protocol.Message, done func(error)) {
+		reply, err := trust.CastReply[R](message)
+		if err != nil {
+			done(err)
+			return
+		}
+		accept(reply, func(accepted T, err error) {
+			result = accepted
+			done(err)
+		})
+	}
+	c.start()
+}
+
+type callState uint8
+
+const (
+	// attempting lasts while the calling policy starts attempts.
+	attempting callState = iota
+	// confirming follows a rejection. See rejection.go.
+	confirming
+	ended
+)
+
+// A call verifies the replies to the attempts that package calling chooses.
+type call struct {
+	set     *Set
+	options Options
+	message protocol.Message
+	accept  func(protocol.Message, func(error))
+	done    func(error)
+	// scope is cancelled at the end of the call, or to end it.
+	scope     *sched.Scope
+	startedAt time.Duration
+
+	// policy is a separate allocation, since its timers outlive the call and must not retain the reply.
+	policy      *calling.Call[*Peer]
+	state       callState
+	isVerifying bool
+	// exchanges holds those whose end has not been handled.
+	exchanges []*exchange
+	asked     []*Peer
+	wasSent   bool
+	// failures are those of the replicas at the cancellation.
+	failures []calling.Failure[*Peer]
+	// rejection is set in the state confirming. The replicas of unrefused may have forwarded the request.
+	rejection *RejectedError
+	unrefused []*Peer
+}
+
+func (c *call) start() {
+	c.policy = &calling.Call[*Peer]{
+		Send: c.sendAttempt, Reject: c.startConfirmation, IsRedundant: c.options.IsRedundant, FirstRank: c.options.FirstRank, MinTimeout: c.options.MinTimeout,
+	}
+	if c.options.HedgesEarly {
+		c.policy.AwaitsHandshake = (*Peer).awaitsHandshake
+	}
+	c.set.getCaller().Start(c.policy)
+	if c.scope.Err() != nil { // No attempt may start before the callback of OnCancel.
+		c.handleCancellation()
+		return
+	}
+	c.scope.OnCancel(c.handleCancellation)
+	if c.options.IsDropped != nil {
+		c.scope.OnCancel(c.set.config.Trust.Losses.Subscribe(func(trust.Loss) {
+			if c.state == attempting && c.options.IsDropped() {
+				c.scope.Cancel(trust.ErrBranchDropped)
+			}
+		}))
+	}
+	if c.options.IsRedundant {
+		c.set.ScheduleQuorumProbe(c.scope, func(p *Peer) bool { return slices.Contains(c.asked, p) })
+	}
+}
+
+func (c *call) sendAttempt(attempt *calling.Attempt[*Peer]) (cancel func()) {
+	message := c.message
+	var hedge *transport.Hedge
+	if attempt.IsOptional {
+		hedge = &transport.Hedge{IsLate: attempt.Urgency == calling.Late}
+		if primary := c.set.caller.GetPrimary().getMember(); primary != nil {
+			hedge.Primary = primary.ID
+		}
+		if request, isSubmit := message.(*protocol.Submit); isSubmit {
+			message = (*protocol.Hedge)(request)
+		}
+	}
+	started := attempt.Replica.getConnection(hedge).startExchange(message, attempt, c.advance)
+	c.exchanges = append(c.exchanges, started)
+	if !slices.Contains(c.asked, attempt.Replica) {
+		c.asked = append(c.asked, attempt.Replica)
+	}
+	if !started.isSubmit && !started.isHedge {
+		return started.cancel
+	}
+	// A request that was sent stays pending until the call ends, since the confirmation of a rejection needs its reply.
+	return started.cancelIfUnsent
+}
+
+// handleCancellation withdraws the attempts. A verification that is running may still end the call with its result.
+func (c *call) handleCancellation() {
+	if c.state == attempting {
+		c.failures = c.policy.Cancel()
+	}
+	c.cancelExchanges()
+	c.advance()
+}
+
+func (c *call) cancelExchanges() {
+	for _, e := range c.exchanges {
+		e.cancel()
+		c.wasSent = c.wasSent || e.wasSent
+	}
+}
+
+// advance handles the next exchange that has ended, or ends the call if it has nothing left to wait for.
+func (c *call) advance() {
+	if c.state == ended || c.isVerifying {
+		return
+	}
+	switch index, cause := slices.IndexFunc(c.exchanges, func(e *exchange) bool { return e.hasEnded }), c.scope.Err(); {
+	case c.state == attempting && errors.Is(cause, trust.ErrBranchDropped): // Its failures precede the recovery.
+		c.endCall(c.set.NewUnavailableError(cause))
+	case c.state == attempting && cause != nil:
+		c.endCall(c.set.describeFailures(cause, c.failures, c.startedAt))
+	case index >= 0:
+		e := c.exchanges[index]
+		c.exchanges = slices.Delete(c.exchanges, index, index+1)
+		c.verifyReply(e)
+	case c.state == confirming && len(c.exchanges) == 0:
+		c.endCall(c.getConfirmedError())
+	}
+}
+
+func (c *call) verifyReply(e *exchange) {
+	c.isVerifying, c.wasSent = true, c.wasSent || e.wasSent
+	if e.mayBeForwarded() {
+		c.unrefused = append(c.unrefused, e.attempt.Replica)
+	}
+	finishAttempt := func(err error) {
+		e.attempt.Finish(e.connection.getCurrentMemberID(), err)
+		if c.isVerifying = false; err == nil {
+			c.endCall(nil)
+		} else {
+			c.advance()
+		}
+	}
+	if e.err != nil {
+		finishAttempt(e.err)
+	} else {
+		c.accept(e.reply, func(err error) { finishAttempt(calling.ClassifyVerification(err)) })
+	}
+}
+
+func (c *call) endCall(err error) {
+	c.state = ended
+	c.cancelExchanges()
+	c.scope.Close()
+	if c.wasSent && c.options.OnSent != nil {
+		c.options.OnSent()
+	}
+	c.done(err)
+}

@@ -1,0 +1,231 @@
+package peers
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/backoff"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/trust"
+	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// silenceTimeout closes a connection on which a message has been followed by no frame at all. It also
+	// bounds a dial and a sync.
+	silenceTimeout = 10 * time.Second
+	// A connection is closed after lossTimeout of silence if TCP has retransmitted minLossCount times, since TCP's
+	// backoff would then notice the end of an outage later than a dial. From then on it is checked every lossCheckInterval.
+	lossTimeout, lossCheckInterval = 3 * time.Second, 250 * time.Millisecond
+	minLossCount                   = 3
+	// idleCheckInterval is the period of the checks that close silent and unneeded connections.
+	idleCheckInterval = 3 * time.Second
+	// standbyTimeout is how long an unused connection to a relay or to one of the first f+1 replicas stays open. So a
+	// busy host keeps f+1 connections and an idle host one. See journal/calling-policy.md.
+	standbyTimeout = 30 * time.Second
+)
+
+var (
+	errPacketsLost    = fmt.Errorf("%w: its packets are lost", calling.ErrNoResponse)
+	errConnectionIdle = errors.New("connection was closed while idle")
+)
+
+// A connectionState is the furthest stage that a connection has reached.
+type connectionState uint8
+
+const (
+	dialing connectionState = iota
+	// authenticating lasts until the key of a replica is in the epoch chain.
+	authenticating
+	established
+)
+
+// A Connection carries concurrent exchanges with one peer. It holds back each message that needs authentication
+// until it is established. It implements trust.Peer and Handler.
+type Connection struct {
+	// Session extends the host's trusted state from this connection.
+	Session *trust.Session
+
+	peer    *Peer
+	set     *Set
+	hostKey ed25519.PrivateKey
+	// hedge, unless nil, lets a loaded replica decline the dial.
+	hedge *transport.Hedge
+	// scope is cancelled with the reason for which the connection closes.
+	scope  *sched.Scope
+	socket Socket
+	state  connectionState
+	// member is nil until a replica has authenticated, and has the key that it used.
+	member *schema.Member
+	// settled is published when the connection is established, or with its failure.
+	settled sched.Event[error]
+
+	lastID  uint64
+	pending map[uint64]*exchange
+	held    []*exchange
+	// usedAt is the time of the last exchange's start.
+	usedAt time.Duration
+	// unansweredSince is the time of the first message since the last frame, if isUnanswered is set.
+	unansweredSince time.Duration
+	isUnanswered    bool
+}
+
+func openConnection(p *Peer, hedge *transport.Hedge) *Connection {
+	s := p.set
+	c := &Connection{peer: p, set: s, hedge: hedge, hostKey: s.config.GetHostKey(), scope: s.env.Lifetime.NewChild(), pending: map[uint64]*exchange{}}
+	var previous *trust.Session
+	if p.connection != nil {
+		previous = p.connection.Session
+	}
+	c.Session = s.config.Trust.NewSession(c.scope, c, previous)
+	if c.scope.Err() != nil {
+		return c
+	}
+	s.counters.dials.Add(1)
+	c.socket = s.config.Network.Dial(p.address, c.hostKey, hedge, c)
+	c.scope.OnCancel(c.releaseSocket)
+	c.scope.After(silenceTimeout, func() {
+		if c.state == dialing {
+			c.HandleClose(context.DeadlineExceeded)
+		}
+	})
+	return c
+}
+
+// releaseSocket ends every exchange with the cause of the closure.
+func (c *Connection) releaseSocket() {
+	c.socket.Close()
+	c.held = nil
+	for _, id := range slices.Sorted(maps.Keys(c.pending)) {
+		c.pending[id].finish(nil, c.scope.Err())
+	}
+	c.settled.Publish(c.scope.Err())
+}
+
+// IsRelay implements trust.Peer.
+func (c *Connection) IsRelay() bool { return c.peer.isRelay }
+
+// GetName implements trust.Peer.
+func (c *Connection) GetName() string { return c.peer.getName() }
+
+// getCurrentMemberID returns 0 unless the replica has authenticated with a key of the latest epoch.
+func (c *Connection) getCurrentMemberID() schema.MemberID {
+	if c.member != nil && c.set.config.Trust.GetChain().Latest().ByKey(c.member.SigningKey) != nil {
+		return c.member.ID
+	}
+	return 0
+}
+
+// isUsable reports whether the connection is open and both ends' keys are still the current ones.
+func (c *Connection) isUsable() bool {
+	return c.scope.Err() == nil && (c.member == nil || c.getCurrentMemberID() != 0) && bytes.Equal(c.hostKey, c.set.config.GetHostKey())
+}
+
+// HandleOpen implements Handler. A replica with an unknown key may supply the epochs that introduce it.
+func (c *Connection) HandleOpen(peerKey schema.PublicKey) {
+	if c.scope.Err() != nil {
+		return
+	}
+	c.state = authenticating
+	c.scope.After(backoff.AddJitter(c.set.env.Random, idleCheckInterval), c.closeIfUnneeded)
+	if c.tryAuthenticate(peerKey) {
+		return
+	}
+	c.sendHeldMessages()
+	c.Session.SyncChain(c.scope, func(err error) {
+		if c.scope.Err() == nil && !c.tryAuthenticate(peerKey) {
+			// A refusal by an unauthenticated replica is only text.
+			c.scope.Cancel(fmt.Errorf("cannot authenticate: %s", cmp.Or(err, trust.ErrNotMember).Error()))
+		}
+	})
+}
+
+// tryAuthenticate establishes the connection if it leads to a relay, or if key is a member's in the latest known epoch.
+func (c *Connection) tryAuthenticate(key schema.PublicKey) bool {
+	if chain := c.set.config.Trust.GetChain(); chain != nil && !c.peer.isRelay {
+		c.member = chain.Latest().ByKey(key)
+	}
+	if c.member == nil && !c.peer.isRelay {
+		return false
+	}
+	c.state = established
+	c.sendHeldMessages()
+	c.settled.Publish(nil)
+	return true
+}
+
+// HandleClose implements Handler.
+func (c *Connection) HandleClose(err error) {
+	switch {
+	case c.scope.Err() != nil:
+	case c.state != dialing:
+		c.scope.Cancel(fmt.Errorf("connection failed: %w", err))
+	case c.hedge == nil || !errors.Is(err, transport.ErrHandshakeRefused):
+		c.scope.Cancel(fmt.Errorf("unreachable: %w", err))
+	case c.hedge.IsSync:
+		c.set.counters.declinedDials.Add(1)
+		c.scope.Cancel(calling.ErrSaturated)
+	default:
+		c.set.counters.declinedDials.Add(1)
+		c.scope.Cancel(calling.ErrDialDeclined)
+	}
+}
+
+// HandleFrame implements Handler.
+func (c *Connection) HandleFrame(frame *protocol.Frame) {
+	c.isUnanswered = false
+	if e := c.pending[frame.CallID]; e != nil { // Otherwise the exchange was cancelled.
+		e.handleReply(frame.Message)
+	}
+}
+
+// closeIfUnneeded closes the connection if it is silent, or if it is idle and not the primary
+// replica's. Otherwise it schedules itself again.
+func (c *Connection) closeIfUnneeded() {
+	if c.state == established {
+		c.Session.Poll()
+	}
+	c.closeIfIdle(c.getIdleTimeout())
+	switch silence := c.set.env.Now() - c.unansweredSince; {
+	case !c.isUnanswered:
+		c.scope.After(idleCheckInterval, c.closeIfUnneeded)
+	case silence >= lossTimeout && c.socket.CountRetransmissions() >= minLossCount:
+		c.scope.Cancel(errPacketsLost)
+	case silence > silenceTimeout:
+		c.scope.Cancel(calling.ErrNoResponse)
+	default:
+		c.scope.After(max(lossTimeout-silence, lossCheckInterval), c.closeIfUnneeded)
+	}
+}
+
+func (c *Connection) getIdleTimeout() time.Duration {
+	if c.peer.isRelay {
+		return standbyTimeout
+	}
+	switch rank := slices.Index(c.set.RankReplicas(), c.peer); {
+	case rank < 0 || !c.isUsable():
+	case c.set.caller.GetPrimary() == c.peer:
+		return math.MaxInt64
+	case c.member != nil && rank <= c.set.config.Trust.GetChain().Latest().MaxFaulty():
+		return standbyTimeout
+	}
+	return idleCheckInterval
+}
+
+// closeIfIdle closes the connection if it has no pending exchange, and has started none for timeout.
+func (c *Connection) closeIfIdle(timeout time.Duration) {
+	if len(c.pending) == 0 && c.set.env.Now()-c.usedAt >= timeout {
+		c.scope.Cancel(errConnectionIdle)
+	}
+}

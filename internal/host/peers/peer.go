@@ -1,0 +1,92 @@
+package peers
+
+import (
+	"errors"
+
+	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/schema"
+)
+
+var errDialBudget = errors.New("budget for dials is spent")
+
+// A Peer is one address, with the host's connection to it.
+type Peer struct {
+	set     *Set
+	address string
+	// isRelay is set for a relay's address, which is not authenticated.
+	isRelay bool
+	// loggedMember is the latest epoch's member with this address, or nil.
+	loggedMember *schema.Member
+	// connection is the latest, which may have failed, or nil.
+	connection *Connection
+}
+
+// NewRelay returns a Peer for a relay that the Set does not choose by itself.
+func (s *Set) NewRelay(address string) *Peer { return &Peer{set: s, address: address, isRelay: true} }
+
+// GetAddress returns the peer's host:port.
+func (p *Peer) GetAddress() string { return p.address }
+
+// getMember returns the member that has this address or has authenticated at it, or nil.
+func (p *Peer) getMember() *schema.Member {
+	if p.loggedMember == nil && p.connection != nil {
+		return p.connection.member
+	}
+	return p.loggedMember
+}
+
+func (p *Peer) getName() string {
+	if member := p.getMember(); member != nil {
+		return member.Name
+	}
+	return p.address
+}
+
+func (p *Peer) getConnectionState() calling.ConnectionState {
+	switch {
+	case p.connection == nil || !p.connection.isUsable():
+		return calling.Disconnected
+	case p.connection.state != established:
+		return calling.Connecting
+	default:
+		return calling.Connected
+	}
+}
+
+// awaitsHandshake reports whether the latest connection, which must exist, lacks its TLS handshake.
+func (p *Peer) awaitsHandshake() bool { return p.connection.state == dialing }
+
+// getConnection returns a connection without waiting for it. If it has to dial, a loaded replica may
+// decline a hedge that is not nil. It spends no budget, so a caller that retries must.
+func (p *Peer) getConnection(hedge *transport.Hedge) *Connection {
+	if p.connection == nil || !p.connection.isUsable() {
+		p.connection = openConnection(p, hedge)
+	}
+	return p.connection
+}
+
+// Connect returns a connection for a single call to this peer.
+func (p *Peer) Connect() *Connection { return p.getConnection(nil) }
+
+// connectWithinBudget dials only if the budget allows it. Otherwise it returns the failure of the last
+// connection, or errDialBudget.
+func (p *Peer) connectWithinBudget() (*Connection, error) {
+	if p.getConnectionState() != calling.Disconnected || p.set.getCaller().SpendDial() {
+		return p.Connect(), nil
+	}
+	if p.connection != nil && p.connection.scope.Err() != nil && !errors.Is(p.connection.scope.Err(), errConnectionIdle) {
+		return nil, p.connection.scope.Err()
+	}
+	return nil, errDialBudget
+}
+
+// isConnectedTo reports whether member has authenticated on an open connection.
+func (p *Peer) isConnectedTo(member *schema.Member) bool {
+	return p.getConnectionState() == calling.Connected && p.connection.getCurrentMemberID() == member.ID
+}
+
+// hasUnloggedMember reports whether a member has authenticated on the last connection, and the log gives it another address.
+func (p *Peer) hasUnloggedMember() bool {
+	return p.connection != nil && p.connection.member != nil && (p.loggedMember == nil || p.loggedMember.ID != p.connection.member.ID)
+}

@@ -1,0 +1,46 @@
+package peers
+
+import (
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/host/trust"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// A syncCluster implements names.Cluster.
+type syncCluster struct {
+	names.Tier
+	store *trust.Store
+}
+
+// NewSyncCluster returns a resolver's access to the replicas.
+func (s *Set) NewSyncCluster() names.Cluster {
+	return syncCluster{names.NewTier(syncTransport(s.getCaller)), s.config.Trust}
+}
+
+func (c syncCluster) Chain() *verify.Chain { return c.store.GetChain() }
+
+// A syncTransport implements names.Transport for the peers of the Caller that it returns.
+type syncTransport func() *calling.Caller[*Peer]
+
+func (t syncTransport) GetCaller() *calling.Caller[*Peer] { return t() }
+
+func (syncTransport) GetMember(server *Peer) *schema.Member { return server.getMember() }
+
+func (syncTransport) ExtendChain(server *Peer, done func(error)) {
+	server.Connect().Session.SyncChain(server.set.env.Lifetime, done)
+}
+
+func (syncTransport) Sync(server *Peer, payload []byte, hedge *names.Hedge, done func([]byte, error)) {
+	var dialHedge *transport.Hedge
+	if hedge != nil {
+		dialHedge = &transport.Hedge{Primary: hedge.Primary, IsSync: true, IsOverdue: hedge.IsOverdue, IsLate: hedge.IsLate}
+	}
+	scope := server.set.env.Lifetime.WithTimeout(silenceTimeout)
+	done = env.CloseBefore(scope, done)
+	trust.CallPeer(scope, server.getConnection(dialHedge), &protocol.Sync{Payload: payload}, env.Then(done, func(reply *protocol.SyncReply) { done(reply.Payload, nil) }))
+}

@@ -1,0 +1,104 @@
+package renewal
+
+import (
+	"cmp"
+	"crypto"
+	"crypto/x509"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// A Certificate is an issued certificate with the proof that it is in the log.
+type Certificate struct {
+	Leaf, Root *x509.Certificate
+	Receipt    *schema.Receipt
+	// Bundle has the roots that the holder must trust to accept its peers until Leaf expires.
+	Bundle *verify.Bundle
+}
+
+// A Credential is a certificate with its private key.
+type Credential struct {
+	Certificate
+	Key crypto.Signer
+}
+
+// Issue commits request, which is for a schema.Issue, and returns the certificate once its signature and its receipt are verified.
+func (s *Set) Issue(scope *sched.Scope, request submit.Request, done func(*Certificate, error)) {
+	request.NeedsCertificate = true
+	s.config.Submitter.Execute(scope, request, env.Then(done, func(result *submit.Result) { s.CompleteCertificate(scope, result, done) }))
+}
+
+// CompleteCertificate adds the root and the bundle to the result of a request with NeedsCertificate. A rotation relies on
+// this: it activates a root once every valid certificate was issued with a bundle that has that root.
+func (s *Set) CompleteCertificate(scope *sched.Scope, result *submit.Result, done func(*Certificate, error)) {
+	index := result.Receipt.Index
+	finish := func(err error) {
+		bundle := s.config.Trust.GetBundle()
+		root := bundle.FindIssuer(result.Leaf)
+		if err != nil {
+			err = fmt.Errorf("get the roots for the certificate at index %d: %w", index, err)
+		} else if root == nil {
+			err = fmt.Errorf("bundle %d lacks the root of the certificate at index %d", bundle.Version, index)
+		}
+		if err = cmp.Or(err, s.config.Trust.CheckSerialIsKept(index)); err != nil {
+			done(nil, s.config.Submitter.NewOutcomeUnknownError(result.Request, err))
+		} else {
+			done(&Certificate{Leaf: result.Leaf, Root: root.Certificate, Receipt: result.Receipt, Bundle: bundle}, nil)
+		}
+	}
+	entry, err := schema.ParseEntry(result.Receipt.Entry)
+	if logged, isCertificate := entry.(*schema.CertificateEntry); isCertificate {
+		s.config.Revocations.EnsureBundle(scope, logged.Terms.BundleVersion, finish)
+	} else {
+		finish(err)
+	}
+}
+
+// SelectBundle returns the roots that the holder of credential must trust. It may be called from any goroutine.
+func (s *Set) SelectBundle(credential *Credential) *verify.Bundle {
+	return cmp.Or(s.config.Revocations.SelectBundle(credential.Leaf, credential.Bundle), credential.Bundle, &verify.Bundle{Roots: []verify.Root{{Certificate: credential.Root}}})
+}
+
+// EncodePublicKey returns the SubjectPublicKeyInfo of a key that the cluster certifies.
+func EncodePublicKey(publicKey crypto.PublicKey) ([]byte, error) {
+	der, err := x509.MarshalPKIXPublicKey(publicKey)
+	if err != nil {
+		return nil, invalid.Errorf("encode public key: %w", err)
+	}
+	return der, invalid.MarkError(pki.CheckPublicKeyInfo(der))
+}
+
+// ParseInstanceName returns the instance that a service certificate names. It verifies nothing.
+func ParseInstanceName(certificate *x509.Certificate) (schema.InstanceName, error) {
+	for names := certificate.DNSNames; len(names) >= 2; names = names[1:] { // Aliases may precede the two.
+		instance, serviceName, _ := strings.Cut(names[1], ".")
+		service, zone, _ := strings.Cut(names[0], ".")
+		if serviceName == names[0] && strings.HasPrefix(zone, "svc.") {
+			return schema.InstanceName{Service: service, Instance: instance}, nil
+		}
+	}
+	return schema.InstanceName{}, invalid.Errorf("certificate for %q is not a service certificate", certificate.DNSNames)
+}
+
+func (c *Credential) matchesName(name schema.InstanceName) bool {
+	if c.Leaf == nil || c.Root == nil || c.Key == nil {
+		return false
+	}
+	certifiedName, err := ParseInstanceName(c.Leaf)
+	publicKey, isComparable := c.Key.Public().(interface{ Equal(crypto.PublicKey) bool })
+	return err == nil && certifiedName == name && isComparable && publicKey.Equal(c.Leaf.PublicKey)
+}
+
+// hasAliases requires that c matches some instance.
+func (c *Credential) hasAliases(aliases []string) bool {
+	return slices.EqualFunc(c.Leaf.DNSNames[2:], aliases, func(name, alias string) bool { return strings.HasPrefix(name, alias+".") })
+}

@@ -1,0 +1,226 @@
+package renewal
+
+import (
+	"container/list"
+	"crypto"
+	"crypto/x509"
+	"sync/atomic"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/host/revocation"
+	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/internal/host/trust"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A certificate is renewed at a uniformly random fraction of its lifetime within these bounds.
+// Each renewal draws again, so instances that started together spread out further every time.
+const minRenewalFraction, maxRenewalFraction = 0.4, 0.6
+
+// IdentityConfig configures an Identity. Name and GenerateKey are required.
+type IdentityConfig struct {
+	Name    schema.InstanceName
+	Aliases []string
+	// GenerateKey runs off the loop, and returns the key for each certificate.
+	GenerateKey func() (crypto.Signer, error)
+	// Stored is a verified credential from an earlier run. It is ignored if it is for another name or key.
+	Stored *Credential
+	// DiscardCredential gives each credential only to OnIssue.
+	DiscardCredential bool
+	// Issue obtains each certificate, and may add the instance's endpoint to the request. If it is nil, the request has
+	// none. An error that matches context.Canceled starts the update again, without a backoff.
+	Issue func(scope *sched.Scope, publicKeyInfo []byte, done func(*Certificate, error))
+	// UpdateEndpoint, unless nil, is called at the start of each update. If it starts a request, that replaces the renewal.
+	UpdateEndpoint func(scope *sched.Scope, isRenewalDue bool, done func(error)) (isStarted bool)
+	// OnIssue, unless nil, gets each new credential. The next update waits for done. The use of the credential,
+	// and the closing of the Identity or the host, wait for at most onIssueTimeout.
+	OnIssue func(credential *Credential, done func())
+	// OnChange, unless nil, follows each change of the credential or of the error, and Close.
+	OnChange func()
+}
+
+type identityState uint8
+
+const (
+	// idle lasts until the renewal is due.
+	idle identityState = iota
+	queued
+	// requesting covers the generation of the key and the request.
+	requesting
+	// delivering lasts while OnIssue has the new credential.
+	delivering
+	backingOff
+	closed
+)
+
+// An Identity keeps one instance's certificate renewed. Its getters and predicates may be called from any goroutine.
+type Identity struct {
+	set     *Set
+	config  IdentityConfig
+	current atomic.Pointer[snapshot]
+
+	state identityState
+	// scope belongs to the current state, and is cancelled when that ends. It is nil in a state without a timer or a request.
+	scope              *sched.Scope
+	member, queueEntry *list.Element
+	failureCount       int
+	// onClosed holds the callbacks of Close that wait for the running update.
+	onClosed []func()
+}
+
+// A snapshot is the state of an Identity that other goroutines read. It is never modified.
+type snapshot struct {
+	credential *Credential
+	// err is that of the latest update.
+	err      error
+	isClosed bool
+
+	// position, root and lifetime are those of the latest certificate, whose serial is position.Size-1. Without one, lifetime is 0.
+	position trust.Position
+	root     schema.RootID
+	lifetime time.Duration
+	// Renewal is due at this time of the scheduler, or at this time of a seal.
+	renewAt     time.Duration
+	renewalTime time.Time
+	// It is also due at a later seal that is dated before notBefore, since the clocks were then set back.
+	notBefore time.Time
+}
+
+// Add starts an Identity, and the tracking of the CRL. No callback of config runs before Add has returned.
+func (s *Set) Add(config IdentityConfig) *Identity {
+	i, stored := &Identity{set: s, config: config}, config.Stored
+	i.config.Stored = nil
+	initial := new(snapshot)
+	if stored != nil && stored.matchesName(config.Name) {
+		i.setCredential(initial, stored)
+		i.trackCertificate(initial, stored, s.env.WallTime())
+		if !stored.hasAliases(config.Aliases) || s.config.Trust.ContainsLost(initial.position) {
+			initial.renewAt = 0
+		}
+	}
+	i.current.Store(initial)
+	s.startScanning()
+	i.member = s.members.PushBack(i)
+	i.queueUpdate()
+	return i
+}
+
+// GetCredential returns the latest credential, which may be expired or revoked, or nil before the first.
+func (i *Identity) GetCredential() *Credential { return i.current.Load().credential }
+
+// Err returns the error of the latest update, or nil if it succeeded.
+func (i *Identity) Err() error { return i.current.Load().err }
+
+// GetUsableCredential returns a credential that is not expired, revoked or of a retired root, once the wait for the
+// host's first CRL has ended. Without one it returns a rejection or env.ErrClosed, or else two nil results.
+func (i *Identity) GetUsableCredential() (*Credential, error) {
+	current := i.current.Load()
+	held, isConfirming := i.set.config.Revocations.GetState()
+	if c := current.credential; c != nil && i.set.env.WallTime().Before(c.Leaf.NotAfter) && !held.IsRevoked(c.Leaf) && !revocation.IsIssuerRetired(held, c.Leaf) {
+		if !isConfirming {
+			return c, nil
+		}
+	} else if submit.FindRejection(current.err) != nil {
+		return nil, current.err
+	}
+	if current.isClosed {
+		return nil, env.ErrClosed
+	}
+	return nil, nil
+}
+
+// IsRenewalDue also holds without a certificate, and if the CRL names it or retires its root.
+func (i *Identity) IsRenewalDue() bool {
+	current, head, held := i.current.Load(), i.set.config.Trust.GetHead(), i.set.config.Revocations.GetList()
+	isDueAtHead := head != nil && (head.Seal.Time.Time().After(current.renewalTime) || head.Size >= current.position.Size && head.Seal.Time.Time().Before(current.notBefore))
+	return i.set.env.Now() >= current.renewAt || isDueAtHead || held.IsSerialRevoked(current.position.Size-1) || held != nil && held.Bundle.IsRetired(current.root)
+}
+
+// IsRenewalPending reports whether the Identity is due to replace credential, which may be nil, or has replaced it.
+// It compares the serial numbers because a certificate is tracked before OnIssue, and published after it.
+func (i *Identity) IsRenewalPending(credential *Credential) bool {
+	return credential == nil || i.IsRenewalDue() || credential.Leaf.SerialNumber.Int64() != i.current.Load().position.Size-1
+}
+
+// Renew makes the renewal due now.
+func (i *Identity) Renew() {
+	if i.current.Load().renewAt != 0 {
+		i.makeRenewalDue()
+		i.queueUpdate()
+	}
+}
+
+// Interrupt starts an update now. It abandons a pending request, which cannot undo the next, since that has a higher sequence number.
+func (i *Identity) Interrupt() {
+	if i.state == requesting {
+		i.scope.Close()
+	} else {
+		i.queueUpdate()
+	}
+}
+
+// Close stops renewal, and calls done once no update is running.
+func (i *Identity) Close(done func()) {
+	i.publishSnapshot(func(next *snapshot) { next.isClosed = true })
+	i.set.members.Remove(i.member)
+	switch i.state {
+	case requesting, delivering:
+		i.onClosed = append(i.onClosed, done)
+		i.scope.Close()
+		return
+	case queued:
+		i.set.queue.Remove(i.queueEntry)
+	}
+	i.setState(closed, nil)
+	done()
+}
+
+func (i *Identity) setState(state identityState, scope *sched.Scope) {
+	previous := i.scope
+	if i.state, i.scope = state, scope; previous != nil {
+		previous.Close()
+	}
+}
+
+func (i *Identity) editSnapshot(edit func(next *snapshot)) {
+	next := *i.current.Load()
+	edit(&next)
+	i.current.Store(&next)
+}
+
+func (i *Identity) publishSnapshot(edit func(next *snapshot)) {
+	if i.editSnapshot(edit); i.config.OnChange != nil {
+		i.config.OnChange()
+	}
+}
+
+func (i *Identity) makeRenewalDue() { i.editSnapshot(func(next *snapshot) { next.renewAt = 0 }) }
+
+func (i *Identity) setCredential(next *snapshot, credential *Credential) {
+	if !i.config.DiscardCredential {
+		next.credential = credential
+	}
+}
+
+// trackCertificate makes the next renewal depend on the certificate of credential.
+func (i *Identity) trackCertificate(next *snapshot, credential *Credential, now time.Time) {
+	next.position.Size = credential.Leaf.SerialNumber.Int64() + 1
+	if root := i.set.SelectBundle(credential).FindIssuer(credential.Leaf); root != nil {
+		next.root = root.ID
+	}
+	if credential.Receipt != nil {
+		next.position.Epoch = credential.Receipt.Head.Seal.Epoch
+	}
+	next.scheduleRenewal(i.set.env, credential.Leaf, now)
+}
+
+// scheduleRenewal converts the renewal time to the scheduler's clock, given the current time. For a new
+// certificate that is the cluster's time, so a wrong local clock neither delays nor repeats renewal.
+func (s *snapshot) scheduleRenewal(e *env.Env, leaf *x509.Certificate, now time.Time) {
+	s.lifetime = leaf.NotAfter.Sub(leaf.NotBefore)
+	offset := time.Duration(float64(s.lifetime) * (minRenewalFraction + (maxRenewalFraction-minRenewalFraction)*e.Random.Float64()))
+	s.notBefore, s.renewalTime = leaf.NotBefore, leaf.NotBefore.Add(offset)
+	s.renewAt = e.Now() + min(s.renewalTime.Sub(now), offset)
+}

@@ -1,0 +1,151 @@
+package submit
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+
+	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// An execution is one call of Execute that holds a slot.
+type execution struct {
+	*Submitter
+	scope   *sched.Scope
+	request Request
+	done    func(*Result, error)
+	// refused is the latest signed request that the members have refused as superseded or expired, or nil.
+	refused *schema.Request
+}
+
+// startAttempt sends the request, which head dates unless it is already signed.
+func (e *execution) startAttempt(head *schema.Head) {
+	if e.request.Signed != nil {
+		e.sendRequest(head, e.request.Signed, nil, e.done)
+		return
+	}
+	operation, signers := e.request.Build(head), e.request.Signers
+	if operation == nil {
+		e.done(nil, ErrObsolete)
+		return
+	}
+	if signers == nil {
+		signers = []ed25519.PrivateKey{e.GetHostKey()}
+	}
+	request, err := e.buildRequest(head, adaptToStateVersion(operation, head), cmp.Or(e.request.Validity, e.config.Validity), signers)
+	if err != nil {
+		e.done(nil, err)
+		return
+	}
+	issue, isShared := operation.(*schema.Issue)
+	isShared = isShared && len(signers) == 1 && head.Seal.StateVersion >= 2
+	sendSigned := func() {
+		e.sendRequest(head, request, signers, func(result *Result, err error) {
+			if isShared {
+				e.signer.finishRequest()
+			}
+			e.finishAttempt(head, request, result, err)
+		})
+	}
+	if isShared {
+		e.signer.signIssue(request, signers[0], issue.Name, sendSigned)
+	} else {
+		e.signer.signAlone(request, signers, sendSigned)
+	}
+}
+
+func (e *execution) finishAttempt(head *schema.Head, request *schema.Request, result *Result, err error) {
+	_, isUnknown := errors.AsType[*OutcomeUnknownError](err)
+	switch {
+	case peers.IsRejected(err, schema.Superseded) || peers.IsRejected(err, schema.Expired):
+		// With either code the request has not committed, and no longer can. Each repetition needs a larger head.
+		e.refused = request
+		e.config.Reader.GetLargerHead(e.scope, head.Size, func(larger *schema.Head, err error) {
+			if err != nil {
+				e.done(nil, e.NewOutcomeUnknownError(request, err))
+			} else {
+				e.startAttempt(larger)
+			}
+		})
+	case e.refused != nil && peers.IsUnavailable(err) && !isUnknown:
+		e.done(nil, e.NewOutcomeUnknownError(e.refused, err))
+	default:
+		e.done(result, err)
+	}
+}
+
+// sendRequest commits one signed request. The host has verified head before the request could leave it.
+func (e *execution) sendRequest(head *schema.Head, request *schema.Request, signers []ed25519.PrivateKey, done func(*Result, error)) {
+	encoded, err := encodeRequest(request)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	store, hostKey := e.config.Trust, e.GetHostKey() // A rotation may complete before the receipt arrives.
+	sent := Result{Request: request, Signers: signers, IsByHost: hostKey != nil && request.Author == schema.PublicKeyOf(hostKey)}
+	mayBePublished := request.Path != nil // Another request may have published a shared signature.
+	options := peers.Options{
+		IsRedundant: true, HasSenderFallback: e.request.HasSenderFallback, OnSent: func() { mayBePublished = true },
+		// Under state version 3 the log is padded beyond the request, which is then superseded.
+		IsDropped: func() bool {
+			return schema.SequenceLogSize(request.Sequence) > store.GetHead().Size && store.MayBeDropped(head, head.Size)
+		},
+	}
+	e.checkClockSkew(e.scope, request.Operation, env.ThenRun(done, func() {
+		sentEpoch, needsCertificate := store.GetChain().Epoch(), e.request.NeedsCertificate
+		peers.Call(e.config.Peers, e.scope, options, &protocol.Submit{Request: encoded}, func(reply *protocol.Committed) (*Result, error) {
+			result, err := verifyCommit(store.GetChain(), sent, reply, needsCertificate)
+			return result, cmp.Or(err, store.CheckReceiptIsKept(&reply.Receipt), store.CheckHeadEpoch(&reply.Receipt.Head, sentEpoch))
+		}, func(result *Result, err error) {
+			switch {
+			case mayBePublished && peers.IsUnavailable(err):
+				done(nil, e.NewOutcomeUnknownError(request, err))
+			case peers.IsRejected(err, schema.Expired):
+				e.resolveExpiry(head, sent, err, done)
+			default:
+				done(result, err)
+			}
+		})
+	}))
+}
+
+// verifyCommit completes sent from the reply that claims to commit its request.
+func verifyCommit(chain *verify.Chain, sent Result, reply *protocol.Committed, needsCertificate bool) (_ *Result, err error) {
+	switch sent.Receipt = &reply.Receipt; {
+	case !needsCertificate:
+		err = chain.VerifyCommit(sent.Receipt, sent.Request)
+	case sent.Receipt.Head.OriginSignature == nil:
+		err = invalid.Errorf("receipt lacks the origin signature")
+	default:
+		sent.Leaf, err = chain.VerifyCertificate(reply.Signed, sent.Receipt, sent.Request)
+	}
+	return &sent, err
+}
+
+func encodeRequest(request *schema.Request) ([]byte, error) {
+	encoded, err := wire.Encode(request)
+	if err == nil && len(encoded) > schema.MaxRequestLength {
+		err = invalid.Errorf("%d bytes exceed the maximum of %d", len(encoded), schema.MaxRequestLength)
+	}
+	if err != nil {
+		return nil, invalid.Errorf("encode request: %w", err)
+	}
+	return encoded, nil
+}
+
+// adaptToStateVersion returns operation without the fields that the state version of head lacks.
+func adaptToStateVersion(operation schema.Operation, head *schema.Head) schema.Operation {
+	if issue, isIssue := operation.(*schema.Issue); isIssue && head.Seal.StateVersion == 1 {
+		adapted := *issue
+		adapted.AcceptsTerms = false
+		return &adapted
+	}
+	return operation
+}

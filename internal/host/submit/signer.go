@@ -1,0 +1,102 @@
+package submit
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/state/nametrie"
+	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// minBacklog is the number of unanswered requests from which further ones wait to share a signature.
+	minBacklog = 8
+	// The wait ends when the backlog has drained below minBacklog, or after delayPerRequest for each of its
+	// requests, up to maxSigningDelay.
+	delayPerRequest, maxSigningDelay = 5 * time.Millisecond, 250 * time.Millisecond
+)
+
+// A requestSigner signs requests off the loop. It signs the certificate requests behind a backlog together, which
+// saves every replica most of their signature checks. See journal/shared-signatures.md.
+type requestSigner struct {
+	env     *env.Env
+	genesis schema.Hash
+	// unansweredCount excludes the requests of pending.
+	unansweredCount int
+	// pending is nil while unansweredCount is below minBacklog.
+	pending *signingRound
+}
+
+// A signingRound collects the requests of one author.
+type signingRound struct {
+	author   ed25519.PrivateKey
+	requests []unsignedRequest
+}
+
+type unsignedRequest struct {
+	*schema.Request
+	nameKey trie.Key
+	done    func()
+}
+
+// signAlone gives request the signatures of signers, the first of which is its author.
+func (s *requestSigner) signAlone(request *schema.Request, signers []ed25519.PrivateKey, done func()) {
+	s.env.Go(sched.Urgent, func() {
+		for _, key := range signers[1:] {
+			request.Approve(s.genesis, key)
+		}
+		schema.SignRequests(s.genesis, signers[0], request)
+	}, done)
+}
+
+// signIssue signs the request for the instance name. The caller must call finishRequest when it is answered.
+func (s *requestSigner) signIssue(request *schema.Request, author ed25519.PrivateKey, name schema.InstanceName, done func()) {
+	if s.pending != nil && !s.pending.author.Equal(author) {
+		s.signPending()
+	}
+	if s.pending == nil {
+		s.pending = &signingRound{author: author}
+	}
+	round := s.pending
+	round.requests = append(round.requests, unsignedRequest{request, nametrie.Key(name), done})
+	if s.unansweredCount < minBacklog {
+		s.signPending()
+	} else if len(round.requests) == 1 {
+		s.env.After(min(time.Duration(s.unansweredCount)*delayPerRequest, maxSigningDelay), func() {
+			if s.pending == round {
+				s.signPending()
+			}
+		})
+	}
+}
+
+func (s *requestSigner) finishRequest() {
+	if s.unansweredCount--; s.unansweredCount < minBacklog && s.pending != nil {
+		s.signPending()
+	}
+}
+
+// signPending sorts the requests as replicas order a backlog. The entries of one signature are then
+// adjacent, and compression stores it once.
+func (s *requestSigner) signPending() {
+	round := s.pending
+	s.pending, s.unansweredCount = nil, s.unansweredCount+len(round.requests)
+	s.env.Go(sched.Urgent, func() {
+		slices.SortStableFunc(round.requests, func(a, b unsignedRequest) int { return bytes.Compare(a.nameKey[:], b.nameKey[:]) })
+		requests := make([]*schema.Request, len(round.requests))
+		for i, unsigned := range round.requests {
+			requests[i] = unsigned.Request
+		}
+		schema.SignRequests(s.genesis, round.author, requests...)
+	}, func() {
+		for _, signed := range round.requests {
+			signed.done()
+		}
+		round.requests = nil
+	})
+}

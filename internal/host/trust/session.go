@@ -1,0 +1,139 @@
+package trust
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// callTimeout bounds a Session's download of the chain, and each of its other calls.
+const callTimeout = 10 * time.Second
+
+// ErrNotMember reports a peer that has not supplied an epoch with its key.
+var ErrNotMember = errors.New("replica's key is not that of a current member")
+
+// A Peer is one connection to a replica or a relay. Nothing that it says is trusted.
+type Peer interface {
+	// Call passes each reply through Session.PrepareReply. The error of a refusal is its *schema.Refusal.
+	Call(scope *sched.Scope, message protocol.Message, done func(protocol.Message, error))
+	IsRelay() bool
+	GetName() string
+}
+
+// CallPeer is Peer.Call for a reply of type R.
+func CallPeer[R protocol.Message](scope *sched.Scope, peer Peer, message protocol.Message, done func(R, error)) {
+	peer.Call(scope, message, env.Then(done, func(reply protocol.Message) { done(CastReply[R](reply)) }))
+}
+
+// CastReply fails unless message is of type R.
+func CastReply[R protocol.Message](message protocol.Message) (R, error) {
+	reply, isExpected := message.(R)
+	if !isExpected {
+		return reply, fmt.Errorf("reply is a %T, expected a %T", message, reply)
+	}
+	return reply, nil
+}
+
+// NeedsAuthentication is false for the calls by which a replica proves its key. Their replies verify themselves.
+func NeedsAuthentication(message protocol.Message) bool {
+	switch message.(type) {
+	case *protocol.GetChain, *protocol.GetRecoveries:
+		return false
+	default:
+		return true
+	}
+}
+
+// A Session extends the Store from one Peer.
+type Session struct {
+	store *Store
+	// scope ends with the connection.
+	scope *sched.Scope
+	peer  Peer
+	// epochWaiters share the next download of the chain. One is running while isSyncingForWaiters is set.
+	epochWaiters        []epochWaiter
+	isSyncingForWaiters bool
+	recoverySession
+}
+
+type epochWaiter struct {
+	head *schema.Head
+	done func(error)
+}
+
+// NewSession returns the Session of a connection that lasts for scope. Previous is that of the last connection to the same address, or nil.
+func (s *Store) NewSession(scope *sched.Scope, peer Peer, previous *Session) *Session {
+	return &Session{store: s, scope: scope, peer: peer, recoverySession: newRecoverySession(previous)}
+}
+
+// SyncChain extends the chain and the head with the peer's.
+func (s *Session) SyncChain(scope *sched.Scope, done func(error)) {
+	scope = scope.WithTimeout(callTimeout)
+	var fetchPage func(hasMore bool, err error)
+	fetchPage = func(hasMore bool, err error) {
+		if err != nil || !hasMore {
+			scope.Close()
+			done(err)
+			return
+		}
+		call := s.store.NewChainCall()
+		CallPeer(scope, s.peer, call, env.Then(fetchPage, func(reply *protocol.ChainReply) { s.store.ApplyChainReply(scope, call, reply, fetchPage) }))
+	}
+	fetchPage(true, nil)
+}
+
+// PrepareReply calls done once the peer has had the chance to supply what the verification of reply needs. Meanwhile
+// the caller goes on hedging, so a peer that invents an epoch delays nothing. After an error, reply cannot be verified.
+func (s *Session) PrepareReply(reply protocol.Message, done func(error)) {
+	switch reply := reply.(type) {
+	case *protocol.Committed:
+		s.FetchEpochOf(&reply.Receipt.Head, done)
+	case *protocol.ChainReply:
+		s.fetchRecoveriesBefore(reply, func() { done(nil) })
+	case *protocol.Refused:
+		s.observeRefusal(&reply.Refusal)
+		done(nil)
+	default:
+		done(nil)
+	}
+}
+
+// FetchEpochOf downloads the peer's chain if the Store lacks the epoch of head. It fails only if the Store then has no chain.
+func (s *Session) FetchEpochOf(head *schema.Head, done func(error)) {
+	if !s.store.LacksEpochOf(head) {
+		done(nil)
+		return
+	}
+	s.epochWaiters = append(s.epochWaiters, epochWaiter{head, done})
+	s.syncForWaiters()
+}
+
+// syncForWaiters serves a waiter only with a download that starts after its reply, or that has supplied its epoch.
+func (s *Session) syncForWaiters() {
+	if s.isSyncingForWaiters || len(s.epochWaiters) == 0 {
+		return
+	}
+	waiters := s.epochWaiters
+	s.epochWaiters, s.isSyncingForWaiters = nil, true
+	s.SyncChain(s.scope, func(error) { // If this fails, so does the verification of the replies.
+		var err error
+		if s.store.GetChain() == nil {
+			err = ErrNotMember
+		}
+		for _, waiter := range waiters {
+			waiter.done(err)
+		}
+		later := s.epochWaiters
+		s.epochWaiters = nil
+		for _, waiter := range later {
+			s.FetchEpochOf(waiter.head, waiter.done)
+		}
+		s.isSyncingForWaiters = false
+		s.syncForWaiters()
+	})
+}
