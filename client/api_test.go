@@ -103,7 +103,7 @@ func TestInvalidInputMatchesErrInvalid(t *testing.T) {
 		getError(c.Issue(ctx, client.IssueRequest{Name: webInstance, PublicKey: "key"})), getError(issue(ctx, c, schema.InstanceName{})),
 		getError(c.Register(ctx, webInstance, "address")), getError(c.Prepare(ctx, &schema.RefreshShares{}, 0, key)),
 		getError(c.Execute(ctx, &schema.RefreshShares{}, key[1:])), getError(c.Enroll(ctx, &client.Token{}, "host")),
-		getError(c.DialContext(ctx, "udp", "web")), getError(c.Lookup(ctx, "Web!")), getError(c.OfferHead(ctx, "r9", c.Head())),
+		getError(c.DialContext(ctx, "udp", "web")), getError(c.Lookup(ctx, "Web!")),
 		getError(schema.ParseRequest(nil)), getError(schema.ParseEntry(nil)), new(schema.Hash).UnmarshalText(bytes.Repeat([]byte("z"), 64)),
 		getError(verify.ParseChain(nil, cluster.GenesisHash)), getError(verify.ParseCheckpoint(nil)),
 	} {

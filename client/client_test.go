@@ -213,9 +213,6 @@ func TestGetStatusReportsEachMember(t *testing.T) {
 			t.Errorf("status of %s is %+v with error %v", status.Member.Name, status.Status, status.Err)
 		}
 	}
-	if status, err := c.Recover(ctx, "r5", &schema.Recovery{}); err != nil || status.Name != "r5" {
-		t.Errorf("Recover gives %+v and %v, expected the status of r5", status, err)
-	}
 }
 
 func TestEnrollChecksThePinnedTree(t *testing.T) {

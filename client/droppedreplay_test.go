@@ -26,33 +26,29 @@ func replaceReply[M protocol.Message](reply protocol.Message, next mockcluster.F
 	}
 }
 
-func serveRecovery(record *schema.RecoveryRecord) mockcluster.Fault {
-	return replaceReply[*protocol.GetRecoveries](&protocol.RecoveriesReply{Records: []schema.RecoveryRecord{*record}}, serveCall)
-}
-
 func waitForRecovery(ctx context.Context, t *testing.T, c *client.Client) {
 	waitUntil(ctx, t, "the client has applied the recovery", func() bool {
 		_, err := c.GetHead(ctx)
-		return err == nil && len(c.GetInner().Core().Trust.BuildRecoveriesReply().Records) > 0
+		return err == nil && c.Chain().Generation() > 0
 	})
 }
 
-// dropRequest returns the receipt of request on a branch that the returned recovery drops. The receipt still verifies.
-func dropRequest(cluster *mockcluster.Cluster, request *schema.Request) (reply *protocol.Committed, record *schema.RecoveryRecord) {
+// dropRequest returns the receipt of request on a branch that a recovery drops.
+func dropRequest(cluster *mockcluster.Cluster, request *schema.Request) (reply *protocol.Committed) {
 	cluster.EditLog(func(log *verifytest.Log) {
 		dropped := log.Fork()
 		index := dropped.Append(&schema.ChangeEntry{Request: *request})
 		dropped.Commit()
-		reply, record = &protocol.Committed{Receipt: *dropped.BuildReceipt(index)}, log.RecoverWithPadding(dropped.Size(), 3, 4, 5)
+		reply = &protocol.Committed{Receipt: *dropped.BuildReceipt(index)}
+		log.DropBranch(dropped)
 	})
-	return reply, record
+	return reply
 }
 
-// The client has the recovery's link from a state file, and not its record.
 func TestResubmissionIgnoresAReceiptOfADroppedBranch(t *testing.T) {
 	ctx, cluster := startCluster(t)
 	request := testutil.Must(newClient(t, cluster).Prepare(ctx, &schema.RenewEnrolment{}, time.Hour, client.GenerateSigningKey()))
-	dropped, _ := dropRequest(cluster, request)
+	dropped := dropRequest(cluster, request)
 	cluster.SetFault(replaceReply[*protocol.Submit](dropped, serveCall), 1, 2)
 	cluster.SetFault(func(call mockcluster.Call) {
 		if _, isSubmit := call.Message.(*protocol.Submit); isSubmit {
@@ -77,8 +73,7 @@ func TestCallAcrossARecoveryIgnoresAReceiptOfTheDroppedBranch(t *testing.T) {
 		receipts <- receipt
 	}()
 	waitUntil(ctx, t, "the request is sent", func() bool { return countSubmissions(cluster) > 0 })
-	dropped, record := dropRequest(cluster, request)
-	cluster.SetFault(replaceReply[*protocol.Submit](unavailable, serveRecovery(record)), allMembers...)
+	dropped := dropRequest(cluster, request)
 	waitForRecovery(ctx, t, c)
 
 	cluster.SetFault(replaceReply[*protocol.Submit](dropped, serveCall), 2, 3)
@@ -127,22 +122,44 @@ func TestDroppedRevocationListDoesNotReplaceTheAnnouncedOne(t *testing.T) {
 	}
 }
 
-// The reply precedes the recovery's record, which exists only after a key rotation. The record and the CRL each suffice.
-func TestIdentityReplacesACertificateThatALaterRecoveryRevokes(t *testing.T) {
-	for name, servesRecord := range map[string]bool{"record": true, "CRL": false} {
+// No sync announces the CRL to a client without a key, so it takes the largest index among a quorum's.
+func TestDroppedRevocationListIsNotTheLatestWithoutAnAnnouncement(t *testing.T) {
+	const attemptCount = 20 // In one attempt, the five correct members may reply first.
+	ctx, cluster := startCluster(t)
+	var fault mockcluster.Fault
+	cluster.EditLog(func(log *verifytest.Log) {
+		dropped := log.Fork()
+		commitBatches(dropped, 10)
+		index, der := dropped.AppendRevocationList()
+		dropped.Commit()
+		fault = serveRevocationList(dropped.BuildReceipt(index), der)
+		log.DropBranch(dropped)
+	})
+	cluster.SetFault(fault, 1, 2)
+	cluster.Revoke(1)
+	for range attemptCount {
+		list, err := newClient(t, cluster, func(config *client.Config) { config.HostKey = nil }).GetRevocationList(ctx)
+		testutil.RequireNoError(t, err)
+		if !list.IsSerialRevoked(1) {
+			t.Fatalf("the CRL at index %d lacks the revoked serial number 1", list.Receipt.Index)
+		}
+	}
+}
+
+// The link and the CRL each suffice.
+func TestIdentityReplacesACertificateThatARecoveryDrops(t *testing.T) {
+	for name, hasLink := range map[string]bool{"link": true, "CRL": false} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cluster := startCluster(t)
-			var keptHead *schema.Head
-			cluster.EditLog(func(log *verifytest.Log) { keptHead = log.Head })
+			var kept *verifytest.Log
+			cluster.EditLog(func(log *verifytest.Log) { kept = log.Fork() })
 			identity := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: webInstance})
 			first := identity.Credential()
-			var record *schema.RecoveryRecord
-			cluster.EditLog(func(log *verifytest.Log) {
-				log.Head = keptHead // The later entries remain, as if the members had committed them again.
-				record = log.Recover(3, 4, 5)
-			})
-			if servesRecord {
-				cluster.SetFault(serveRecovery(record), allMembers...)
+			if hasLink {
+				cluster.EditLog(func(log *verifytest.Log) {
+					kept.DropBranch(log)
+					*log = *kept
+				})
 			} else {
 				cluster.Revoke(first.Receipt.Index)
 			}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
@@ -26,33 +25,6 @@ func TestKnownBugStaleReplicaFailsANewClientWhoseClockIsBehind(t *testing.T) {
 	_, err := c.Register(ctx, webInstance, "192.0.2.1:80")
 	if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); !isUnknown {
 		t.Errorf("the error is %v and no unknown outcome, so the bug is fixed: invert this test, and remove the known issue", err)
-	}
-}
-
-// This is an expected failure: it passes only while the bug shows. Every CRL should list serial number 1.
-// See journal/bugs/recovery/liar-replays-dropped-receipt.md.
-func TestKnownBugDroppedRevocationListIsAcceptedWithoutAnAnnouncement(t *testing.T) {
-	const attemptCount = 20 // In one attempt, the five correct members may reply first.
-	for name, hasHostKey := range map[string]bool{"state version 1": true, "no host key": false} {
-		t.Run(name, func(t *testing.T) {
-			ctx, cluster := startCluster(t)
-			if hasHostKey {
-				cluster.OmitAnnouncements()
-			}
-			replayDroppedRevocationList(cluster)
-			for range attemptCount {
-				list, err := newClient(t, cluster, func(config *client.Config) {
-					if !hasHostKey {
-						config.HostKey = nil
-					}
-				}).GetRevocationList(ctx)
-				testutil.RequireNoError(t, err)
-				if !list.IsSerialRevoked(1) {
-					return
-				}
-			}
-			t.Error("every CRL lists serial number 1, so the bug is fixed: invert this test, and remove the known issue")
-		})
 	}
 }
 

@@ -34,9 +34,3 @@ func (c *Client) GetReceipt(ctx context.Context, index int64) (receipt *schema.R
 func (c *Client) GetConsistencyProof(ctx context.Context, older, newer schema.Tree) (proof schema.Proof, err error) {
 	return c.inner.GetConsistencyProof(ctx, older, newer)
 }
-
-// OfferHead gives the named member a committed head, which it takes if its log holds that tree, and
-// returns the member's verified head afterwards, or nil if it has none. It needs no quorum.
-func (c *Client) OfferHead(ctx context.Context, memberName string, head *schema.Head) (*schema.Head, error) {
-	return c.inner.OfferHead(ctx, memberName, head)
-}

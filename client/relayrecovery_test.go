@@ -13,41 +13,30 @@ import (
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
-// r3 serves as the relay, since it answers the same calls.
-func TestClientAsksItsRelayForRecoveries(t *testing.T) {
+// A relay refuses every sync from a dropped head. r3 serves as the relay, since it answers the same calls. The links
+// after the recovery are dated before the dropped ones.
+func TestClientOfARelayLeavesADroppedBranch(t *testing.T) {
 	ctx, cluster := startCluster(t)
-	c := newClient(t, cluster, func(config *client.Config) { config.Relays = cluster.Addresses[2:3] })
-	waitUntil(ctx, t, "the relay has answered a sync", func() bool {
-		_, err := c.Resolve(ctx, client.Query{Service: "web"})
-		return err == nil && cluster.CountCalls(&protocol.Sync{}, 3) > 0
-	})
-	cluster.RotateKey(5)
-	earlierCount := cluster.CountCalls(&protocol.GetRecoveries{}, 3)
-	waitUntil(ctx, t, "the relay is asked after the next epoch", func() bool {
-		_, err := c.Resolve(ctx, client.Query{Service: "web"})
-		return err == nil && cluster.CountCalls(&protocol.GetRecoveries{}, 3) > earlierCount
-	})
-}
-
-// A relay refuses every sync from a dropped head, so only the record shows that the client lacks an epoch.
-func TestClientFetchesTheEpochOfARelaysRecovery(t *testing.T) {
-	ctx, cluster := startCluster(t)
-	var earlier *verifytest.Log
-	var record *schema.RecoveryRecord
+	var dropped *verifytest.Log
+	var expectedEpoch uint64
 	cluster.EditLog(func(log *verifytest.Log) {
-		earlier = log.Fork()
-		log.RotateKey(2)
-		record = log.Recover(3, 4, 5)
+		dropped = log.Fork()
+		dropped.Time += 60_000
+		dropped.RotateKey(2) // The recovery's members have not seen this link.
+		log.DropBranch(dropped)
+		log.RotateKey(4)
+		log.RotateKey(5)
+		expectedEpoch = log.Chain.Epoch()
 	})
 	cluster.SetFault(func(call mockcluster.Call) {
 		if _, isSync := call.Message.(*protocol.Sync); isSync {
 			call.Reply(mockcluster.Refuse(schema.Unavailable, "the client's head is unknown"))
 		} else {
-			serveRecordPages([]schema.RecoveryRecord{*record})(call)
+			serveCall(call)
 		}
 	}, 3)
 	c := newClient(t, cluster, func(config *client.Config) {
-		config.Chain, config.Relays = earlier.Chain, cluster.Addresses[2:3]
+		config.Chain, config.Head, config.Relays = dropped.Chain, dropped.Head, cluster.Addresses[2:3]
 		config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			if address != cluster.Addresses[2] {
 				return nil, errors.New("connection refused")
@@ -55,8 +44,8 @@ func TestClientFetchesTheEpochOfARelaysRecovery(t *testing.T) {
 			return new(net.Dialer).DialContext(ctx, network, address)
 		}
 	})
-	waitUntil(ctx, t, "the client has applied the record", func() bool {
+	waitUntil(ctx, t, "the client has the recovered chain", func() bool {
 		_, _ = c.Resolve(ctx, client.Query{Service: "web"})
-		return c.CountRecoveries() == 1
+		return c.Chain().Generation() == 1 && c.Chain().Epoch() == expectedEpoch && c.Head().Tree != dropped.Head.Tree
 	})
 }

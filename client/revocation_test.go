@@ -155,7 +155,7 @@ func TestCurrentRevocationListIsNotFetchedAgain(t *testing.T) {
 
 func isServedToARevokedHost(message protocol.Message) bool {
 	switch message.(type) {
-	case *protocol.GetRevocationList, *protocol.GetChain, *protocol.GetRecoveries:
+	case *protocol.GetRevocationList, *protocol.GetChain:
 		return true
 	default:
 		return false

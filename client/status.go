@@ -6,7 +6,6 @@ import (
 	"github.com/lomafreight/septet/internal/host/read"
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/schema"
 )
 
 // Status is what one replica says about itself. Only its sender is verified.
@@ -45,10 +44,4 @@ type MemberStatus = read.MemberStatus
 // only if the client has no epoch chain and no replica supplies one.
 func (c *Client) GetStatus(ctx context.Context) ([]MemberStatus, error) {
 	return c.inner.GetStatus(ctx)
-}
-
-// Recover hands an admin-approved recovery to the named member and returns its status. It makes
-// one attempt, and the *ReplicaError of a refusal wraps a *schema.Refusal.
-func (c *Client) Recover(ctx context.Context, memberName string, recovery *schema.Recovery) (*Status, error) {
-	return c.inner.Recover(ctx, memberName, recovery)
 }

@@ -63,12 +63,8 @@ func (s *session) handleFrame(payload []byte) {
 		})
 	case *protocol.GetChain:
 		s.handleGetChain(frame.CallID, call)
-	case *protocol.GetRecoveries:
-		if s.admitChainCall(frame.CallID) {
-			s.sendReply(frame.CallID, s.service.client.Core().Trust.BuildRecoveriesReply(), fairshare.PriorityQuery)
-		}
 	default:
-		s.sendRefusal(frame.CallID, schema.Refuse(schema.Malformed, "a relay serves only Sync, GetChain and GetRecoveries, not %T", call))
+		s.sendRefusal(frame.CallID, schema.Refuse(schema.Malformed, "a relay serves only Sync and GetChain, not %T", call))
 	}
 }
 
@@ -104,18 +100,10 @@ func (s *session) handleSync(callID uint64, call *protocol.Sync) {
 	})
 }
 
-// admitChainCall refuses a call beyond chainRate, and reports whether it may be served.
-func (s *session) admitChainCall(callID uint64) bool {
-	isAllowed := s.chainCalls.Allow()
-	if !isAllowed {
-		s.sendRefusal(callID, schema.Refuse(schema.Overloaded, "more than %d GetChain or GetRecoveries calls per second on one connection", chainRate))
-	}
-	return isAllowed
-}
-
 // handleGetChain needs no enrolment, as at a replica. The reply has no head.
 func (s *session) handleGetChain(callID uint64, call *protocol.GetChain) {
-	if !s.admitChainCall(callID) {
+	if !s.chainCalls.Allow() {
+		s.sendRefusal(callID, schema.Refuse(schema.Overloaded, "more than %d GetChain calls per second on one connection", chainRate))
 		return
 	}
 	chain := s.service.client.Chain()

@@ -81,3 +81,6 @@ func (l *Log) ApplyRecovery(plan *schema.RecoveryPlan) schema.EpochLink {
 	})
 	return link
 }
+
+// DropBranch applies a recovery that loses the further entries of dropped, which is a fork of the log.
+func (l *Log) DropBranch(dropped *Log) { l.ApplyRecovery(l.PlanRecovery(dropped.Size())) }

@@ -58,13 +58,6 @@ func (c *Client) GetStatus(ctx context.Context) ([]read.MemberStatus, error) {
 	return Await(ctx, c, c.core.Reader.GetStatus)
 }
 
-// OfferHead gives the named member a committed head, and returns the member's verified head afterwards.
-func (c *Client) OfferHead(ctx context.Context, memberName string, head *schema.Head) (*schema.Head, error) {
-	return Await(ctx, c, func(scope *sched.Scope, done func(*schema.Head, error)) {
-		c.core.Reader.OfferHead(scope, memberName, head, done)
-	})
-}
-
 // CallMember makes one attempt to get a reply of type R from the named member of the client's latest epoch.
 // Only the reply's sender is verified. The *peers.ReplicaError of a refusal wraps a *schema.Refusal.
 func CallMember[R protocol.Message](ctx context.Context, c *Client, memberName string, message protocol.Message) (R, error) {
@@ -73,22 +66,6 @@ func CallMember[R protocol.Message](ctx context.Context, c *Client, memberName s
 			trust.CallPeer(scope, connection, message, done)
 		}, done)
 	})
-}
-
-// Recover hands an admin-approved recovery to the named member and returns its status.
-func (c *Client) Recover(ctx context.Context, memberName string, recovery *schema.Recovery) (*protocol.Status, error) {
-	if _, err := c.GetChain(ctx); err != nil {
-		return nil, err
-	}
-	reply, err := CallMember[*protocol.StatusReply](ctx, c, memberName, &protocol.Recover{Recovery: *recovery})
-	if err != nil {
-		return nil, err
-	}
-	status, err := read.DecodeStatus(reply)
-	if err != nil {
-		return nil, &peers.ReplicaError{Replica: memberName, Err: err}
-	}
-	return status, nil
 }
 
 // IsHostKeyDenied reports whether f+1 members confirm that the host key is not enrolled.

@@ -3,7 +3,6 @@ package blocking
 import (
 	"container/list"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"slices"
 	"sync"
 
@@ -28,7 +27,7 @@ type redoLog struct {
 	pendingRegistrations map[schema.InstanceName]int
 	isRepeating          bool
 	// searches is cleared by each loss, which may have dropped the entries that they have read.
-	searches map[*schema.RecoveryRecord]*redoSearch
+	searches map[*schema.RecoveryPlan]*redoSearch
 }
 
 type withdrawalKey struct {
@@ -40,36 +39,24 @@ type redoEntry struct {
 	operation schema.Operation
 	// signers is nil for a withdrawal, which the current host key signs.
 	signers []ed25519.PrivateKey
-	// position, sequence and entryHash, a SHA-256, identify the latest commit of operation.
-	position  trust.Position
-	sequence  uint64
-	entryHash schema.Hash
+	// position is that of the latest commit of operation.
+	position trust.Position
 	// laterAddress is the endpoint that this client's later committed requests have left, or empty. lastSequence is that of the last.
 	laterAddress string
 	lastSequence uint64
-	// lostBy, unless nil, may have dropped that commit.
-	lostBy *schema.RecoveryRecord
+	// lostBy, unless nil, has dropped that commit.
+	lostBy *schema.RecoveryPlan
 	// resolvedAt is the part of the log because of which the request needs no repetition, unless isDue is set.
 	resolvedAt trust.Position
 	isDue      bool
 }
 
 func (e *redoEntry) setCommit(request *schema.Request, receipt *schema.Receipt) {
-	e.sequence, e.lastSequence, e.entryHash = request.Sequence, request.Sequence, sha256.Sum256(receipt.Entry)
-	e.markKept(trust.GetReceiptPosition(receipt))
-}
-
-func (e *redoEntry) markKept(position trust.Position) {
-	e.position, e.lostBy = position, nil
-	e.markResolved(position)
+	e.lastSequence, e.position, e.lostBy = request.Sequence, trust.GetReceiptPosition(receipt), nil
+	e.markResolved(e.position)
 }
 
 func (e *redoEntry) markResolved(position trust.Position) { e.resolvedAt, e.isDue = position, false }
-
-// precedesCommit orders two requests on one instance. Before state version 3, a recovery sets their sequence numbers back.
-func (e *redoEntry) precedesCommit(request *schema.Request, receipt *schema.Receipt) bool {
-	return e.lastSequence < request.Sequence || receipt.Head.Seal.StateVersion < 3 && e.lostBy != nil && receipt.Index >= e.lostBy.Link.Boundary.Size
-}
 
 // An instanceChange describes a host's operation on an instance.
 type instanceChange struct {
@@ -170,7 +157,7 @@ func (l *redoLog) recordInstanceChange(request *schema.Request, receipt *schema.
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	elements := l.listWithdrawalsLocked(change.name)
-	if slices.ContainsFunc(elements, func(e *list.Element) bool { return !e.Value.(*redoEntry).precedesCommit(request, receipt) }) {
+	if slices.ContainsFunc(elements, func(e *list.Element) bool { return e.Value.(*redoEntry).lastSequence >= request.Sequence }) {
 		return
 	}
 	for _, element := range elements {
@@ -195,7 +182,7 @@ func (l *redoLog) markLost(loss trust.Loss) (mustStart bool) {
 	for element := l.entries.Front(); element != nil; element = element.Next() {
 		entry := element.Value.(*redoEntry)
 		if loss.ContainsPosition(entry.position) {
-			entry.lostBy = loss.Record
+			entry.lostBy = loss.Plan
 		} else if !loss.ContainsPosition(entry.resolvedAt) {
 			continue
 		}

@@ -4,17 +4,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
@@ -57,72 +56,14 @@ func newRedoFixture(ctx context.Context, t *testing.T) *redoFixture {
 	return f
 }
 
-func (f *redoFixture) applyRecovery(t *testing.T, record *schema.RecoveryRecord) {
-	testutil.RequireNoError(t, AwaitError(t.Context(), f.Client, func(_ *sched.Scope, done func(error)) { f.core.Trust.ApplyRecovery(record, done) }))
-}
-
-func TestWithdrawalIsRepeatedOnlyIfTheRecoveredLogLacksIt(t *testing.T) {
-	for _, test := range []struct {
-		name string
-		// layout lists the entries after the recovery's tree: s is a seal, p is padding, and w is the withdrawal, whose receipt has offset 3.
-		layout               string
-		servesDroppedReceipt bool
-		isPruned             bool
-	}{
-		{name: "committed after the padding", layout: "ppsw"},
-		{name: "carried over at its index", layout: "sssw"},
-		{name: "carried over to another index", layout: "swspp"},
-		{name: "lost", layout: "ppppp"},
-		{name: "lost above the recovered size"},
-		{name: "lost, and two liars serve its receipt", layout: "ppppp", servesDroppedReceipt: true},
-		{name: "lost, and its index is pruned", layout: "ppppp", isPruned: true},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			f := newRedoFixture(ctx, t)
-			for id := schema.MemberID(1); id <= mockcluster.MemberCount; id++ {
-				f.cluster.SetFault(func(call mockcluster.Call) {
-					switch message := call.Message.(type) {
-					case *protocol.Submit:
-						if bytes.Equal(message.Request, f.entry.Request.Marshal()) {
-							return // A delayed copy of the original request.
-						}
-					case *protocol.GetReceipt:
-						if test.isPruned {
-							call.Reply(mockcluster.Refuse(schema.NotFound, "the entry is older than the retention period"))
-							return
-						}
-						if test.servesDroppedReceipt && id <= 2 && message.Index == f.receipt.Index {
-							call.Reply(&protocol.Committed{Receipt: *f.receipt})
-							return
-						}
-					}
-					call.Serve(call.Reply)
-				}, id)
-			}
-			var record *schema.RecoveryRecord
-			f.cluster.EditLog(func(log *verifytest.Log) {
-				keptHead := log.Head
-				for _, kind := range test.layout {
-					log.Append(map[rune]schema.Entry{'s': &keptHead.Seal, 'p': &schema.PaddingEntry{}, 'w': f.entry}[kind])
-				}
-				record = log.Recover(4, 5, 6)
-			})
-			f.cluster.RotateKey(1)
-			f.applyRecovery(t, record)
-			for isRepeating := true; isRepeating; time.Sleep(time.Millisecond) {
-				testutil.RequireNoError(t, ctx.Err())
-				f.redo.mutex.Lock()
-				isRepeating = f.redo.isRepeating
-				f.redo.mutex.Unlock()
-			}
-			if count, expectedCount := f.cluster.CountRequests(), 1-strings.Count(test.layout, "w"); count != expectedCount {
-				t.Errorf("the client has repeated the withdrawal %d times, expected %d", count, expectedCount)
-			}
-		})
-	}
+// applyRecovery gives the client the link of a recovery that loses the withdrawal.
+func (f *redoFixture) applyRecovery(t *testing.T) {
+	var chain *verify.Chain
+	f.cluster.EditLog(func(log *verifytest.Log) {
+		log.ApplyRecovery(log.PlanRecovery(f.receipt.Head.Size))
+		chain = log.Chain
+	})
+	testutil.RequireNoError(t, f.RunOnLoop(func() { f.core.Trust.ObserveChain(chain) }))
 }
 
 // loseWithdrawal applies a recovery that drops the withdrawal. The caller runs each attempt with repeatLostRequest.
@@ -130,10 +71,7 @@ func (f *redoFixture) loseWithdrawal(t *testing.T) {
 	f.redo.mutex.Lock()
 	f.redo.isRepeating = true
 	f.redo.mutex.Unlock()
-	var record *schema.RecoveryRecord
-	f.cluster.EditLog(func(log *verifytest.Log) { record = log.Recover(4, 5, 6) })
-	f.cluster.RotateKey(1)
-	f.applyRecovery(t, record)
+	f.applyRecovery(t)
 }
 
 func TestUnauthorizedRepetitionIsRetriedOnlyAfterAHostKeyRotation(t *testing.T) {

@@ -36,7 +36,7 @@ type redoModel struct {
 	redo    redoLog
 	entries []modelEntry
 	// The client has applied the first knownCount recoveries. Each has ended an epoch.
-	recoveries []*schema.RecoveryRecord
+	recoveries []*schema.SignedRecovery
 	knownCount int
 	callCount  int
 	isRunning  bool
@@ -66,7 +66,7 @@ func (m *redoModel) getLargerHead(context.Context, int64) (*schema.Head, error) 
 	return m.getHead(), nil
 }
 
-func (m *redoModel) listRecoveries() []*schema.RecoveryRecord { return m.recoveries[:m.knownCount] }
+func (m *redoModel) listRecoveries() []*schema.SignedRecovery { return m.recoveries[:m.knownCount] }
 
 func (m *redoModel) resolveAddress(context.Context, schema.InstanceName, int64) (string, trust.Position, error) {
 	address := replayModelEntries(m.entries).address
@@ -83,7 +83,7 @@ func (m *redoModel) signRepetition(_ *schema.Head, operation schema.Operation, _
 // submit takes a repetition, and sometimes drops it or its reply.
 func (m *redoModel) submitRequest(_ context.Context, request *schema.Request) (*schema.Receipt, error) {
 	size := schema.SequenceLogSize(request.Sequence)
-	if size <= m.recoveries[len(m.recoveries)-1].Terms.LostSize || slices.ContainsFunc(m.entries[size:], func(e modelEntry) bool { return e.request != nil }) {
+	if size <= m.recoveries[len(m.recoveries)-1].Plan.LostSize || slices.ContainsFunc(m.entries[size:], func(e modelEntry) bool { return e.request != nil }) {
 		return nil, &peers.RejectedError{Refusal: *schema.Refuse(schema.Superseded, "the instance has a later entry")}
 	}
 	if m.random.IntN(8) == 0 {
@@ -184,32 +184,22 @@ func (m *redoModel) resubmitCall() {
 	}
 }
 
-// loseEntries drops a suffix of the epoch's entries, of which a view change may carry some over.
+// loseEntries drops a suffix of the epoch's entries.
 func (m *redoModel) loseEntries() {
 	head, epochStart := m.getHead(), int64(1)
 	if len(m.recoveries) > 0 {
-		epochStart = m.recoveries[len(m.recoveries)-1].Link.Boundary.Size
+		epochStart = m.recoveries[len(m.recoveries)-1].Plan.GetStartSize()
 	}
-	record := &schema.RecoveryRecord{Link: new(schema.EpochLink)}
-	record.Tree.Size = epochStart + m.random.Int64N(head.Size-epochStart+1)
-	record.Terms = &schema.RecoveryTerms{Epoch: head.Seal.Epoch, LostSize: head.Size + 1}
-	m.addTrace("recovery to size %d", record.Tree.Size)
-	dropped, carriesEntries := slices.Clone(m.entries[record.Tree.Size:]), m.random.IntN(2) == 0
-	m.entries = m.entries[:record.Tree.Size]
-	for _, entry := range dropped {
-		if carriesEntries && m.random.IntN(2) == 0 {
-			m.appendRequest(entry)
-		}
-	}
-	m.entries = append(m.entries, make([]modelEntry, int(record.Terms.LostSize)+1-len(m.entries))...)
-	record.Link.Boundary = *m.getHead()
-	m.recoveries = append(m.recoveries, record)
+	plan := schema.RecoveryPlan{Kept: schema.Tree{Size: epochStart + m.random.Int64N(head.Size-epochStart+1)}, LostSize: head.Size + 1}
+	m.addTrace("recovery to size %d", plan.Kept.Size)
+	m.entries = append(m.entries[:plan.Kept.Size], make([]modelEntry, plan.GetStartSize()-plan.Kept.Size)...)
+	m.recoveries = append(m.recoveries, &schema.SignedRecovery{Plan: plan})
 }
 
 func (m *redoModel) applyRecoveries() {
-	for _, record := range m.recoveries[m.knownCount:] {
+	for _, recovery := range m.recoveries[m.knownCount:] {
 		m.knownCount++
-		m.isRunning = m.redo.markLost(trust.Loss{Record: record}) || m.isRunning
+		m.isRunning = m.redo.markLost(trust.Loss{Plan: &recovery.Plan}) || m.isRunning
 	}
 }
 

@@ -29,7 +29,7 @@ var errHostKeyRotated = errors.New("the replicas refuse a host key that RotateHo
 type redoCluster interface {
 	GetReceipt(ctx context.Context, index int64) (*schema.Receipt, schema.Entry, error)
 	getLargerHead(ctx context.Context, size int64) (*schema.Head, error)
-	listRecoveries() []*schema.RecoveryRecord
+	listRecoveries() []*schema.SignedRecovery
 	resolveAddress(ctx context.Context, name schema.InstanceName, minSize int64) (string, trust.Position, error)
 	signRepetition(head *schema.Head, operation schema.Operation, signers []ed25519.PrivateKey, sequence uint64) (*schema.Request, error)
 	submitRequest(ctx context.Context, request *schema.Request) (*schema.Receipt, error)
@@ -102,7 +102,7 @@ func (c *Client) repeatLostRequest(isRetry bool) (isDone bool, err error) {
 	return false, next.run(ctx)
 }
 
-func (c *Client) listRecoveries() []*schema.RecoveryRecord { return c.core.Trust.ListRecoveries() }
+func (c *Client) listRecoveries() []*schema.SignedRecovery { return c.Chain().ListRecoveries() }
 
 func (c *Client) getLargerHead(ctx context.Context, size int64) (*schema.Head, error) {
 	return Await(ctx, c, func(scope *sched.Scope, done func(*schema.Head, error)) {
@@ -124,7 +124,7 @@ func (c redoClient) resolveAddress(ctx context.Context, name schema.InstanceName
 	case refusal != nil && refusal.Code == schema.Unauthorized:
 	case err != nil:
 		return "", trust.Position{}, err
-	case answer.Head.Size < minSize || c.core.Trust.MayBeDropped(answer.Head, answer.Head.Size):
+	case answer.Head.Size < minSize || c.core.Trust.IsHeadDropped(answer.Head):
 		return "", trust.Position{}, fmt.Errorf("the lookup of %s has a head of size %d from before the recovery", name, answer.Head.Size)
 	case len(answer.Endpoints) > 0:
 		return answer.Endpoints[0].Address, trust.GetPosition(answer.Head), nil
@@ -167,10 +167,10 @@ func (l *redoLog) selectRepetition(cluster redoCluster, head *schema.Head) *repe
 	}
 	entry := element.Value.(*redoEntry)
 	if l.searches == nil {
-		l.searches = map[*schema.RecoveryRecord]*redoSearch{}
+		l.searches = map[*schema.RecoveryPlan]*redoSearch{}
 	}
 	if l.searches[entry.lostBy] == nil {
-		l.searches[entry.lostBy] = newRedoSearch(cluster, entry.lostBy, head)
+		l.searches[entry.lostBy] = newRedoSearch(cluster, entry.lostBy)
 	}
 	return &repetition{l, cluster, head, l.searches[entry.lostBy], element, *entry}
 }
@@ -187,14 +187,6 @@ func (r *repetition) updateEntry(update func(*redoEntry)) {
 func (r *repetition) run(ctx context.Context) error {
 	if r.entry.signers != nil {
 		return r.submitOperation(ctx, r.entry.operation, 0)
-	}
-	position, isKept, err := r.search.findKeptEntry(ctx, r.entry.position.Size-1, r.entry.entryHash)
-	if err != nil && submit.FindRejection(err) == nil { // An entry that the replicas refuse to serve, such as a pruned one, counts as missing.
-		return err
-	}
-	if isKept {
-		r.updateEntry(func(entry *redoEntry) { entry.markKept(position) })
-		return nil
 	}
 	operation, position, err := r.search.findMissingOperation(ctx, &r.entry)
 	if err != nil {

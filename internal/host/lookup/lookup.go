@@ -17,7 +17,6 @@ import (
 	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/schema"
 )
 
 // Config configures a Service.
@@ -82,7 +81,7 @@ func (s *Service) ensureResolver() (*names.Resolver, error) {
 	}
 	config, store := s.config.Resolver, s.config.Trust
 	config.Scheduler, config.Cluster = s.env.Scheduler, s.config.Peers.NewSyncCluster()
-	config.MayBeDropped = func(head *schema.Head) bool { return store.ContainsLost(trust.GetPosition(head)) }
+	config.MayBeDropped = store.IsHeadDropped
 	resolver, err := names.NewResolver(config)
 	if err != nil {
 		return nil, err

@@ -84,11 +84,7 @@ type Connection struct {
 func openConnection(p *Peer, hedge *transport.Hedge) *Connection {
 	s := p.set
 	c := &Connection{peer: p, set: s, hedge: hedge, hostKey: s.config.GetHostKey(), scope: s.env.Lifetime.NewChild(), pending: map[uint64]*exchange{}}
-	var previous *trust.Session
-	if p.connection != nil {
-		previous = p.connection.Session
-	}
-	c.Session = s.config.Trust.NewSession(c.scope, c, previous)
+	c.Session = s.config.Trust.NewSession(c.scope, c)
 	if c.scope.Err() != nil {
 		return c
 	}

@@ -160,7 +160,7 @@ func (s *Set) updateReplicas() {
 			addReplica(chain.Latest().Members[i].Address, &chain.Latest().Members[i])
 		}
 	}
-	for _, address := range slices.Concat(s.config.Trust.ListDroppedAddresses(), s.config.Replicas) {
+	for _, address := range s.config.Replicas {
 		addReplica(address, nil)
 	}
 	s.caller.SetReplicas(destinations, maxFaulty)

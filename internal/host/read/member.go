@@ -9,7 +9,6 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/host/peers"
-	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -111,21 +110,4 @@ func UseMember[T any](r *Reader, scope *sched.Scope, name string, use func(*peer
 		}
 		r.peers.ConnectToMember(scope, member, env.Then(finish, func(connection *peers.Connection) { use(connection, finish) }))
 	}))
-}
-
-// OfferHead gives the named member a committed head, which it takes if its log holds that tree, and
-// returns the member's verified head afterwards, or nil if it has none. It needs no quorum.
-func (r *Reader) OfferHead(scope *sched.Scope, memberName string, head *schema.Head, done func(*schema.Head, error)) {
-	UseMember(r, scope, memberName, func(connection *peers.Connection, done func(*schema.Head, error)) {
-		trust.CallPeer(scope, connection, &protocol.OfferHead{Head: *head}, env.Then(done, func(reply *protocol.ChainReply) {
-			switch {
-			case reply.Head == nil:
-				done(nil, nil)
-			case r.trust.LacksEpochOf(reply.Head):
-				connection.Session.SyncChain(scope, func(error) { r.verifyHead(reply.Head, done) }) // If this fails, so does the verification.
-			default:
-				r.verifyHead(reply.Head, done)
-			}
-		}))
-	}, done)
 }

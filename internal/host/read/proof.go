@@ -1,9 +1,7 @@
 package read
 
 import (
-	"cmp"
 	"errors"
-	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -14,9 +12,6 @@ import (
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
-
-// nextHeadTimeout bounds the wait for a later head after one has contradicted a pinned tree.
-const nextHeadTimeout = 2 * time.Second
 
 // An Entry is a log entry with its verified receipt.
 type Entry struct {
@@ -35,7 +30,7 @@ func (r *Reader) GetReceipt(scope *sched.Scope, index int64, done func(Entry, er
 			return Entry{}, invalid.Errorf("receipt has index %d, expected %d", reply.Receipt.Index, index)
 		}
 		entry, err := r.trust.GetChain().VerifyReceipt(&reply.Receipt)
-		return Entry{&reply.Receipt, entry}, cmp.Or(err, r.trust.CheckReceiptIsKept(&reply.Receipt))
+		return Entry{&reply.Receipt, entry}, err
 	}, env.Then(done, func(entry Entry) {
 		r.trust.ObserveHead(&entry.Receipt.Head)
 		done(entry, nil)
@@ -70,7 +65,7 @@ func (r *Reader) VerifyStateHead(head *schema.Head, minSize int64) error {
 	if head.Size < minSize {
 		return invalid.Errorf("head has size %d, expected at least %d", head.Size, minSize)
 	}
-	return r.trust.CheckHeadIsKept(head)
+	return nil
 }
 
 // GetStateChunk calls accept off the loop with replies to message, whose heads it has verified, until accept returns nil.
@@ -136,13 +131,12 @@ func (r *Reader) CheckPinnedTree(scope *sched.Scope, pinned schema.Tree, done fu
 			done(err)
 			return
 		}
-		// A recovery may have dropped head. Its record exists only once the recovered epoch has ended, and until then only a larger head replaces head.
-		pollScope := scope.WithTimeout(nextHeadTimeout)
-		r.GetLargerHead(pollScope, head.Size, func(*schema.Head, error) { // If this fails, a record may still have supplied a smaller head.
-			if pollScope.Close(); scope.Err() != nil || r.trust.GetHead().Tree == head.Tree {
-				done(err)
+		// A correct member has contradicted head, so if a recovery has dropped that, any quorum's chains include its link.
+		r.GetChain(scope, func(*verify.Chain, error) {
+			if r.trust.IsHeadDropped(head) {
+				r.CheckPinnedTree(scope, pinned, done)
 			} else {
-				r.checkHeadExtends(scope, pinned, func(_ *schema.Head, err error) { done(err) })
+				done(err)
 			}
 		})
 	})
@@ -151,7 +145,7 @@ func (r *Reader) CheckPinnedTree(scope *sched.Scope, pinned schema.Tree, done fu
 // checkHeadExtends checks that a recent head extends pinned. It returns that head, also if the check fails.
 func (r *Reader) checkHeadExtends(scope *sched.Scope, pinned schema.Tree, done func(*schema.Head, error)) {
 	checkHead := func(head *schema.Head) {
-		options := peers.Options{IsDropped: func() bool { return r.trust.MayBeDropped(head, head.Size) }}
+		options := peers.Options{IsDropped: func() bool { return r.trust.IsHeadDropped(head) }}
 		r.fetchConsistencyProof(scope, options, pinned, head.Tree, func(_ schema.Proof, err error) {
 			if errors.Is(err, trust.ErrBranchDropped) {
 				r.checkHeadExtends(scope, pinned, done)

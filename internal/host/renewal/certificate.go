@@ -48,8 +48,10 @@ func (s *Set) CompleteCertificate(scope *sched.Scope, result *submit.Result, don
 			err = fmt.Errorf("get the roots for the certificate at index %d: %w", index, err)
 		} else if root == nil {
 			err = fmt.Errorf("bundle %d lacks the root of the certificate at index %d", bundle.Version, index)
+		} else if s.config.Trust.IsHeadDropped(&result.Receipt.Head) {
+			err = fmt.Errorf("an admin recovery has dropped the receipt of the certificate at index %d", index)
 		}
-		if err = cmp.Or(err, s.config.Trust.CheckSerialIsKept(index)); err != nil {
+		if err != nil {
 			done(nil, s.config.Submitter.NewOutcomeUnknownError(result.Request, err))
 		} else {
 			done(&Certificate{Leaf: result.Leaf, Root: root.Certificate, Receipt: result.Receipt, Bundle: bundle}, nil)

@@ -210,9 +210,6 @@ func (i *Identity) trackCertificate(next *snapshot, credential *Credential, now 
 	if root := i.set.SelectBundle(credential).FindIssuer(credential.Leaf); root != nil {
 		next.root = root.ID
 	}
-	if credential.Receipt != nil {
-		next.position.Epoch = credential.Receipt.Head.Seal.Epoch
-	}
 	next.scheduleRenewal(i.set.env, credential.Leaf, now)
 }
 

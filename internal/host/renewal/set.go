@@ -70,14 +70,9 @@ func (s *Set) startScanning() {
 	scanPeriodically()
 	s.config.Revocations.Changes.Subscribe(func(struct{}) { s.scanMembers() })
 	s.config.Trust.Losses.Subscribe(func(loss trust.Loss) {
-		areRequestsVoid := s.config.Submitter.HasDroppedSequence()
 		for element := s.members.Front(); element != nil; element = element.Next() {
-			i := element.Value.(*Identity)
-			isLost := loss.ContainsPosition(i.current.Load().position)
-			if isLost {
+			if i := element.Value.(*Identity); loss.ContainsPosition(i.current.Load().position) {
 				i.makeRenewalDue()
-			}
-			if isLost || areRequestsVoid {
 				i.Interrupt()
 			}
 		}

@@ -40,7 +40,7 @@ func (t *Tracker) SelectBundle(leaf *x509.Certificate, own *verify.Bundle) *veri
 	case held == nil:
 	case own == nil && (held.FindIssuer(leaf) != nil || held.Version > leaf.SerialNumber.Int64()):
 		return held
-	case own != nil && (held.Version >= own.Version || t.hasFetchedListSince(own.Version) || t.mayBeDroppedBundle(own)):
+	case own != nil && (held.Version >= own.Version || t.hasFetchedListSince(own.Version)):
 		return held
 	}
 	return nil
@@ -48,15 +48,10 @@ func (t *Tracker) SelectBundle(leaf *x509.Certificate, own *verify.Bundle) *veri
 
 // getMinListIndex returns the lowest index of a CRL that would not bring back an earlier bundle.
 func (t *Tracker) getMinListIndex() int64 {
-	if bundle := t.config.Trust.GetBundle(); bundle != nil && !t.mayBeDroppedBundle(bundle) {
+	if bundle := t.config.Trust.GetBundle(); bundle != nil {
 		return max(1, bundle.Version)
 	}
 	return 1
-}
-
-// mayBeDroppedBundle reports whether an applied recovery may have dropped the change that made bundle.
-func (t *Tracker) mayBeDroppedBundle(bundle *verify.Bundle) bool {
-	return bundle.Receipt != nil && t.config.Trust.MayBeDropped(&bundle.Receipt.Head, bundle.Version+1)
 }
 
 // hasFetchedListSince reports whether a replica has supplied the held CRL, and its index is at least minIndex.

@@ -75,13 +75,7 @@ func (t *Tracker) resolveAnnouncement(scope, retryScope *sched.Scope, lastError 
 
 // FetchStale returns a verified CRL without a quorum. The replica that supplied it may have withheld any number of newer lists.
 func (t *Tracker) FetchStale(scope *sched.Scope, done func(*List, error)) {
-	t.fetchList(scope, t.getMinListIndex(), peers.Options{HedgesEarly: true}, func(list *List, err error) {
-		if errors.Is(err, trust.ErrBranchDropped) {
-			t.FetchStale(scope, done)
-		} else {
-			done(list, err)
-		}
-	})
+	t.fetchList(scope, t.getMinListIndex(), peers.Options{HedgesEarly: true}, done)
 }
 
 // buildQuery returns the query for a CRL, and the encoded bundle that the reply may omit.
@@ -95,8 +89,8 @@ func (t *Tracker) buildQuery(minIndex int64) (query protocol.RevocationListQuery
 // fetchList gets a CRL with an index of at least minIndex, as a patch to the held one, and returns the newer of the two.
 func (t *Tracker) fetchList(scope *sched.Scope, minIndex int64, options peers.Options, done func(*List, error)) {
 	query, heldBundle := t.buildQuery(minIndex)
-	base, isBundleIndex := t.GetList(), minIndex == t.getMinListIndex()
-	options.MinTimeout, options.IsDropped = hedgeDelay, func() bool { return isBundleIndex && minIndex > t.getMinListIndex() }
+	base := t.GetList()
+	options.MinTimeout = hedgeDelay
 	env.Compute(t.env, sched.Urgent, func() (*protocol.GetRevocationList, error) {
 		if base != nil {
 			query.BaseHash = sha256.Sum256(base.RawTBSRevocationList)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/crypto/pki"
-	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -58,13 +57,6 @@ func (l *List) getIndex() int64 {
 		return 0
 	}
 	return l.Number.Int64()
-}
-
-func (l *List) isLostIn(loss trust.Loss) bool {
-	if l.Receipt == nil {
-		return loss.ContainsRestoredList(l.RevocationList)
-	}
-	return loss.ContainsPosition(trust.GetReceiptPosition(l.Receipt))
 }
 
 // IsIssuerRetired reports whether the bundle of l, which may be nil, has retired the root of leaf.

@@ -3,7 +3,7 @@
 // Each name sync proves the index of the latest CRL, so the host fetches only when that changes. While no sync
 // does, it asks one replica after another.
 //
-// Invariants: the held CRL is replaced only by a later one, unless an admin recovery has dropped it. It counts as
+// Invariants: the held CRL is replaced only by a later one. A recovery pads the log, so that also replaces a dropped one. It counts as
 // current only while a fresh name sync announces no later one.
 package revocation
 
@@ -57,10 +57,7 @@ type Tracker struct {
 
 // A snapshot is the state that other goroutines read. It is never modified.
 type snapshot struct {
-	list       *List
-	receivedAt time.Duration
-	// isDropped says that an admin recovery may have dropped list.
-	isDropped bool
+	list *List
 	// wasConfirmed is set once a quorum has confirmed a held list as the latest. Until then list may be of any age.
 	wasConfirmed bool
 	// confirmationTimerCount counts the running timers, the last of which ends the wait for wasConfirmed.
@@ -73,11 +70,6 @@ func (s *snapshot) isConfirming() bool { return !s.wasConfirmed && s.confirmatio
 func New(e *env.Env, config Config) *Tracker {
 	t := &Tracker{env: e, config: config, bundleFetches: map[int64]*env.SharedOperation{}}
 	t.current.Store(new(snapshot))
-	config.Trust.Losses.Subscribe(func(loss trust.Loss) {
-		if list := t.GetList(); list != nil && list.isLostIn(loss) {
-			t.editSnapshot(func(next *snapshot) { next.isDropped = true })
-		}
-	})
 	return t
 }
 
@@ -94,7 +86,7 @@ func (t *Tracker) GetState() (list *List, isConfirming bool) {
 func (t *Tracker) GetCurrentList() (list *List, isCurrent bool) {
 	index, _ := t.lookUpAnnouncedIndex()
 	current := t.current.Load()
-	return current.list, index > 0 && current.list.getIndex() >= index && !t.isListLost(current)
+	return current.list, index > 0 && current.list.getIndex() >= index
 }
 
 func (t *Tracker) editSnapshot(edit func(next *snapshot)) {
@@ -108,12 +100,12 @@ func (t *Tracker) editSnapshot(edit func(next *snapshot)) {
 }
 
 func (t *Tracker) setList(list *List) {
-	t.editSnapshot(func(next *snapshot) { next.list, next.receivedAt, next.isDropped = list, t.env.Now(), false })
+	t.editSnapshot(func(next *snapshot) { next.list = list })
 }
 
-// Restore makes the host hold a result of VerifyStored, unless it has a newer list or a recovery has dropped this one.
+// Restore makes the host hold a result of VerifyStored, unless it has a newer list.
 func (t *Tracker) Restore(restored *List) {
-	if restored.getIndex() > t.GetList().getIndex() && !t.config.Trust.HasLoss(restored.isLostIn) {
+	if restored.getIndex() > t.GetList().getIndex() {
 		t.setList(restored)
 	}
 }
@@ -121,7 +113,7 @@ func (t *Tracker) Restore(restored *List) {
 // observeFetch takes a verified list unless it is older, and returns the held list.
 func (t *Tracker) observeFetch(scope *sched.Scope, list *List, done func(*List, error)) {
 	t.config.Trust.ObserveHead(&list.Receipt.Head)
-	if held := t.current.Load(); t.isListLost(held) || list.getIndex() > held.list.getIndex() || list.getIndex() == held.list.getIndex() && held.list.Receipt == nil {
+	if held := t.current.Load(); list.getIndex() > held.list.getIndex() || list.getIndex() == held.list.getIndex() && held.list.Receipt == nil {
 		t.config.Trust.SetBundle(list.Bundle)
 		t.setList(list)
 	}
@@ -158,12 +150,4 @@ func getAnnouncedIndex(answer names.Answer) int64 {
 		return 0
 	}
 	return answer.GetRevocationListIndex()
-}
-
-// isListLost reports whether a head that was the latest after the list arrived lacks it, as after a
-// recovery that lost entries.
-func (t *Tracker) isListLost(held *snapshot) bool {
-	age := t.env.Now() - held.receivedAt
-	index, _ := t.lookUpAnnouncedIndex()
-	return held.isDropped || age > names.MaxStaleness && index > 0 && index < held.list.getIndex()
 }

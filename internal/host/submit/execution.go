@@ -93,16 +93,12 @@ func (e *execution) sendRequest(head *schema.Head, request *schema.Request, sign
 	mayBePublished := request.Path != nil // Another request may have published a shared signature.
 	options := peers.Options{
 		IsRedundant: true, HasSenderFallback: e.request.HasSenderFallback, OnSent: func() { mayBePublished = true },
-		// Under state version 3 the log is padded beyond the request, which is then superseded.
-		IsDropped: func() bool {
-			return schema.SequenceLogSize(request.Sequence) > store.GetHead().Size && store.MayBeDropped(head, head.Size)
-		},
 	}
 	e.checkClockSkew(e.scope, request.Operation, env.ThenRun(done, func() {
 		sentEpoch, needsCertificate := store.GetChain().Epoch(), e.request.NeedsCertificate
 		peers.Call(e.config.Peers, e.scope, options, &protocol.Submit{Request: encoded}, func(reply *protocol.Committed) (*Result, error) {
 			result, err := verifyCommit(store.GetChain(), sent, reply, needsCertificate)
-			return result, cmp.Or(err, store.CheckReceiptIsKept(&reply.Receipt), store.CheckHeadEpoch(&reply.Receipt.Head, sentEpoch))
+			return result, cmp.Or(err, store.CheckHeadEpoch(&reply.Receipt.Head, sentEpoch))
 		}, func(result *Result, err error) {
 			switch {
 			case mayBePublished && peers.IsUnavailable(err):

@@ -171,18 +171,9 @@ func (s *Submitter) buildRequest(head *schema.Head, operation schema.Operation, 
 	if _, err := wire.Encode(request); err != nil {
 		return nil, invalid.Errorf("encode %T: %w", operation, err)
 	}
-	if s.HasDroppedSequence() {
-		s.sequence = 0
-	}
 	s.sequence, request.Expiry = schema.DrawSequenceAndExpiryFrom(s.env.Random, s.sequence, head.Size, &head.Seal, validity)
 	request.Sequence = s.sequence
 	return request, nil
-}
-
-// HasDroppedSequence reports whether the last sequence number claims more entries than the log has since a recovery.
-// Replicas refuse such a request and its successors.
-func (s *Submitter) HasDroppedSequence() bool {
-	return s.sequence > 0 && schema.SequenceLogSize(s.sequence) > s.config.Trust.GetHead().Size
 }
 
 func (s *Submitter) acquireSlot(scope *sched.Scope, done func(error)) {

@@ -3,6 +3,7 @@ package trust
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -13,6 +14,9 @@ import (
 
 // callTimeout bounds a Session's download of the chain, and each of its other calls.
 const callTimeout = 10 * time.Second
+
+// droppedBranchCodes are those with which a peer refuses a head or a host key that a recovery has dropped.
+var droppedBranchCodes = []schema.RefusalCode{schema.Unavailable, schema.Unauthorized, schema.Conflict}
 
 // ErrNotMember reports a peer that has not supplied an epoch with its key.
 var ErrNotMember = errors.New("replica's key is not that of a current member")
@@ -39,14 +43,10 @@ func CastReply[R protocol.Message](message protocol.Message) (R, error) {
 	return reply, nil
 }
 
-// NeedsAuthentication is false for the calls by which a replica proves its key. Their replies verify themselves.
+// NeedsAuthentication is false for the call by which a replica proves its key. Its reply verifies itself.
 func NeedsAuthentication(message protocol.Message) bool {
-	switch message.(type) {
-	case *protocol.GetChain, *protocol.GetRecoveries:
-		return false
-	default:
-		return true
-	}
+	_, isChainCall := message.(*protocol.GetChain)
+	return !isChainCall
 }
 
 // A Session extends the Store from one Peer.
@@ -58,7 +58,8 @@ type Session struct {
 	// epochWaiters share the next download of the chain. One is running while isSyncingForWaiters is set.
 	epochWaiters        []epochWaiter
 	isSyncingForWaiters bool
-	recoverySession
+	// mayBeAhead is set by a refusal that may be due to a recovery which the Store lacks, until the next Poll.
+	mayBeAhead bool
 }
 
 type epochWaiter struct {
@@ -66,9 +67,9 @@ type epochWaiter struct {
 	done func(error)
 }
 
-// NewSession returns the Session of a connection that lasts for scope. Previous is that of the last connection to the same address, or nil.
-func (s *Store) NewSession(scope *sched.Scope, peer Peer, previous *Session) *Session {
-	return &Session{store: s, scope: scope, peer: peer, recoverySession: newRecoverySession(previous)}
+// NewSession returns the Session of a connection that lasts for scope.
+func (s *Store) NewSession(scope *sched.Scope, peer Peer) *Session {
+	return &Session{store: s, scope: scope, peer: peer}
 }
 
 // SyncChain extends the chain and the head with the peer's.
@@ -93,13 +94,20 @@ func (s *Session) PrepareReply(reply protocol.Message, done func(error)) {
 	switch reply := reply.(type) {
 	case *protocol.Committed:
 		s.FetchEpochOf(&reply.Receipt.Head, done)
-	case *protocol.ChainReply:
-		s.fetchRecoveriesBefore(reply, func() { done(nil) })
 	case *protocol.Refused:
-		s.observeRefusal(&reply.Refusal)
+		s.mayBeAhead = s.mayBeAhead || slices.Contains(droppedBranchCodes, reply.Refusal.Code)
 		done(nil)
 	default:
 		done(nil)
+	}
+}
+
+// Poll is called every few seconds on an established connection. A call that names a dropped head is refused, and a
+// refusal shows no generation, so Poll then asks for the chain.
+func (s *Session) Poll() {
+	if s.mayBeAhead {
+		s.mayBeAhead = false
+		s.SyncChain(s.scope, func(error) {}) // The next refusal repeats it.
 	}
 }
 

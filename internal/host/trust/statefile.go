@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io/fs"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -80,7 +79,6 @@ func (s *Store) loadStateFile() snapshot {
 	if saved.chain != nil {
 		s.file.nextHeadSaveAt = s.env.Now() + headSaveInterval
 	}
-	saved.droppedAddresses = statefile.ReadAddresses(storage, droppedAddressFileSuffix, s.env.Logger)
 	return saved.snapshot
 }
 
@@ -97,11 +95,12 @@ func (c *Config) parseStateFile(data []byte) (parsed snapshot, err error) {
 	if err != nil {
 		return parsed, err
 	}
-	parsed.chain, parsed.head = chain, stored.head
+	parsed.chain, parsed.head, parsed.latestHead = chain, stored.head, stored.head
 	if stored.bundle == nil {
 		return parsed, nil
 	}
-	bundle, err := chain.VerifyBundle(stored.bundle.encoded, &stored.bundle.receipt)
+	// The bundle stays in force until a later one replaces it, also if a recovery has dropped its entry.
+	bundle, err := chain.Truncate(stored.bundle.receipt.Head.Size).VerifyBundle(stored.bundle.encoded, &stored.bundle.receipt)
 	if err == nil {
 		parsed.bundle = bundle
 	}
@@ -159,10 +158,6 @@ func (s *Store) prepareWrite() (write, finish func()) {
 // writeFiles runs off the loop, and updates saved.
 func (s *Store) writeFiles(current *snapshot, saved *savedState) error {
 	storage := s.config.Storage
-	if !slices.Equal(current.droppedAddresses, saved.droppedAddresses) { // before the chain that lacks them
-		statefile.WriteAddresses(storage, droppedAddressFileSuffix, current.droppedAddresses, s.env.Logger)
-		saved.droppedAddresses = current.droppedAddresses
-	}
 	if current.chain == saved.chain && current.head == saved.head && current.hasSameBundle(&saved.snapshot) {
 		return nil
 	}
@@ -171,13 +166,10 @@ func (s *Store) writeFiles(current *snapshot, saved *savedState) error {
 		if data, err := storage.Read(""); err == nil && sha256.Sum256(data) != saved.ownDigest {
 			other, _ = s.config.parseStateFile(data) // What does not verify is replaced.
 		}
-		if other.chain == nil || current.dropsChain(other.chain) {
+		if other.chain == nil {
 			data := s.config.encodeStateFile(current)
 			saved.ownDigest = sha256.Sum256(data)
 			return data
-		}
-		if !isSameBranch(current.chain, other.chain) {
-			return nil // The other process has applied a recovery that this one has not seen.
 		}
 		return s.config.encodeStateFile(mergeSnapshots(*current, &other))
 	})
@@ -189,9 +181,9 @@ func (s *Store) writeFiles(current *snapshot, saved *savedState) error {
 	return nil
 }
 
-// mergeSnapshots returns the later chain, head and bundle of two snapshots of one branch.
+// mergeSnapshots returns the later chain, head and bundle of two snapshots.
 func mergeSnapshots(own snapshot, other *snapshot) *snapshot {
-	if other.chain.Epoch() > own.chain.Epoch() {
+	if isLaterChain(other.chain, own.chain) {
 		own.chain = other.chain
 	}
 	// The chain rejects a head or a bundle that a recovery has dropped.
@@ -212,16 +204,13 @@ func mergeSnapshots(own snapshot, other *snapshot) *snapshot {
 }
 
 func (c *Config) encodeStateFile(state *snapshot) []byte {
-	stored := &storedTrust{head: state.head}
+	stored := new(storedTrust)
+	if state.head != nil && state.chain.VerifyHead(state.head) == nil {
+		stored.head = state.head
+	}
 	if state.bundle != nil && state.bundle.Receipt != nil {
 		stored.bundle = &storedBundle{state.bundle.Encoded, *state.bundle.Receipt}
 	}
 	stored.chain, stored.chainMAC = state.chain.MarshalWithMAC(c.MACKey)
 	return wire.Marshal(stored)
-}
-
-// isSameBranch reports whether one chain is a prefix of the other.
-func isSameBranch(a, b *verify.Chain) bool {
-	epoch := min(a.Epoch(), b.Epoch())
-	return epoch == 0 || a.LinksFrom(epoch - 1)[0].Boundary.Tree == b.LinksFrom(epoch - 1)[0].Boundary.Tree
 }

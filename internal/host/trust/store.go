@@ -2,10 +2,12 @@
 // extends them from the replies of its peers.
 //
 // Invariants: nothing is adopted before package verify has accepted it under the chain that the Store holds at the
-// adoption. The chain and the head only grow, except in an admin recovery, which Losses announces.
+// adoption. The chain changes only to a longer one or to a higher generation, and never drops an epoch in which the
+// Store has verified a head. The head only grows, unless a recovery drops it.
 package trust
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"math"
@@ -41,7 +43,7 @@ type Store struct {
 	// ChainChanges and HeadChanges are published after each change.
 	ChainChanges sched.Event[*verify.Chain]
 	HeadChanges  sched.Event[*schema.Head]
-	// Losses is published after a recovery has replaced the chain and the head.
+	// Losses is published for each rise of the generation, after the chain and the head have changed.
 	Losses sched.Event[Loss]
 
 	env     *env.Env
@@ -59,25 +61,23 @@ type snapshot struct {
 	head  *schema.Head
 	// bundle is that of the held CRL or of the state file, or nil.
 	bundle *verify.Bundle
-	// droppedAddresses holds members' addresses that only a dropped link has.
-	droppedAddresses []string
-	recoveryState
+	// latestHead is the verified head of the latest epoch, also if a recovery has dropped it.
+	latestHead *schema.Head
 }
 
 // New returns a Store. It reads the state file, so call it before the loop runs.
 func New(e *env.Env, config Config) (*Store, error) {
 	s := &Store{env: e, config: config}
 	initial := s.loadStateFile()
-	if config.Chain != nil && (initial.chain == nil || config.Chain.Epoch() > initial.chain.Epoch()) {
-		initial.chain = config.Chain
+	if config.Chain != nil && isLaterChain(config.Chain, initial.chain) {
+		initial.setChain(config.Chain)
 	}
-	initial.droppedAddresses = selectUnloggedAddresses(initial.droppedAddresses, initial.chain)
 	s.current.Store(&initial)
 	if config.Head != nil {
 		if config.Chain == nil {
 			return nil, invalid.Errorf("a Head needs a Chain")
 		}
-		if err := initial.chain.VerifyHead(config.Head); err != nil {
+		if err := initial.chain.VerifyHead(config.Head); err != nil && !errors.Is(err, verify.ErrDropped) {
 			return nil, err
 		}
 		s.ObserveHead(config.Head)
@@ -88,7 +88,7 @@ func New(e *env.Env, config Config) (*Store, error) {
 // GetGenesisHash returns the trust anchor.
 func (s *Store) GetGenesisHash() schema.Hash { return s.config.GenesisHash }
 
-// GetChain returns the longest verified chain, or nil before the first contact.
+// GetChain returns the latest verified chain, or nil before the first contact.
 func (s *Store) GetChain() *verify.Chain { return s.current.Load().chain }
 
 // GetHead returns the largest verified head, or nil.
@@ -122,20 +122,57 @@ func (s *Store) SetBundle(bundle *verify.Bundle) {
 	s.editSnapshot(func(next *snapshot) { next.bundle = bundle })
 }
 
-// ObserveChain adopts a verified chain if it is longer than the current one.
+// isLaterChain orders verified chains by generation, and then by length. Held may be nil.
+func isLaterChain(chain, held *verify.Chain) bool {
+	return held == nil || cmp.Or(cmp.Compare(chain.Generation(), held.Generation()), cmp.Compare(chain.Epoch(), held.Epoch())) > 0
+}
+
+// setChain also replaces a head that chain contradicts, by its last boundary. Without one the head stays until
+// a larger one arrives, since callers rely on a head once there has been one.
+func (s *snapshot) setChain(chain *verify.Chain) {
+	s.chain = chain
+	if s.head != nil && chain.VerifyHead(s.head) != nil {
+		s.head = cmp.Or(chain.GetLastBoundary(), s.head)
+	}
+}
+
+// ObserveChain adopts chain if it is later than the current one. The caller has verified it as a successor of that.
 func (s *Store) ObserveChain(chain *verify.Chain) {
-	if held := s.GetChain(); held == nil || chain.Epoch() > held.Epoch() {
-		s.editSnapshot(func(next *snapshot) { next.setChain(chain, false) })
-		s.ChainChanges.Publish(chain)
+	previous := s.current.Load()
+	if !isLaterChain(chain, previous.chain) {
+		return
+	}
+	s.editSnapshot(func(next *snapshot) { next.setChain(chain) })
+	isHeadDropped := previous.head != nil && chain.VerifyHead(previous.head) != nil
+	if isHeadDropped {
+		s.wasHeadSeen = false
+		s.env.Logger.Warn("the admins have recovered the log; replacing what it has lost", "generation", chain.Generation(), "seen_size", previous.head.Size)
+	}
+	s.ChainChanges.Publish(chain)
+	for _, recovery := range chain.ListRecoveries() {
+		if previous.chain == nil || recovery.Plan.Generation > previous.chain.Generation() {
+			s.Losses.Publish(Loss{&recovery.Plan})
+		}
+	}
+	if s.GetHead() != previous.head {
+		s.HeadChanges.Publish(s.GetHead())
 	}
 }
 
 // ObserveHead adopts a verified head unless it is smaller than the current one, or a recovery has dropped it since.
 func (s *Store) ObserveHead(head *schema.Head) {
-	current := s.current.Load()
-	isLarger := current.head == nil || head.Size > current.head.Size && !current.isDroppedHead(head)
+	if s.IsHeadDropped(head) {
+		return
+	}
+	held := s.GetHead()
+	isLarger := held == nil || head.Size > held.Size
 	if isLarger {
-		s.editSnapshot(func(next *snapshot) { next.head = new(*head) }) // a pointer into a receipt would keep the whole receipt alive
+		s.editSnapshot(func(next *snapshot) {
+			next.head = new(*head) // a pointer into a receipt would keep the whole receipt alive
+			if next.latestHead == nil || head.Seal.Epoch >= next.latestHead.Seal.Epoch {
+				next.latestHead = next.head
+			}
+		})
 	}
 	if head.Size == s.GetHead().Size {
 		s.headSeenAt, s.wasHeadSeen = s.env.Now(), true
@@ -149,11 +186,11 @@ func (s *Store) ObserveHead(head *schema.Head) {
 	}
 }
 
-// verifyAndApply runs check off the loop, and then apply. It repeats check if the chain or its recoveries have changed meanwhile.
+// verifyAndApply runs check off the loop, and then apply. It repeats check if the chain has changed meanwhile.
 func verifyAndApply[T any](s *Store, check func(*snapshot) (T, error), apply func(T, error)) {
 	base := s.current.Load()
 	env.Compute(s.env, sched.Urgent, func() (T, error) { return check(base) }, func(result T, err error) {
-		if current := s.current.Load(); current.chain != base.chain || !current.hasSameRecoveries(base) {
+		if s.GetChain() != base.chain {
 			verifyAndApply(s, check, apply)
 		} else {
 			apply(result, err)
@@ -161,10 +198,10 @@ func verifyAndApply[T any](s *Store, check func(*snapshot) (T, error), apply fun
 	})
 }
 
-// NewChainCall returns the call that asks for what follows the current chain.
+// NewChainCall returns the call that asks for the links that may extend the chain, or replace its end.
 func (s *Store) NewChainCall() *protocol.GetChain {
-	if chain := s.GetChain(); chain != nil {
-		return &protocol.GetChain{Epoch: chain.Epoch()}
+	if current := s.current.Load(); current.chain != nil {
+		return &protocol.GetChain{Epoch: current.chain.GetSyncEpoch(current.latestHead)}
 	}
 	return &protocol.GetChain{WithGenesis: true}
 }
@@ -179,7 +216,7 @@ type chainUpdate struct {
 // ApplyChainReply verifies and adopts the reply to call, and reports whether more links may follow.
 func (s *Store) ApplyChainReply(scope *sched.Scope, call *protocol.GetChain, reply *protocol.ChainReply, done func(hasMore bool, err error)) {
 	verifyAndApply(s, func(base *snapshot) (chainUpdate, error) {
-		return verifyChainReply(base.chain, s.config.GenesisHash, call, reply)
+		return verifyChainReply(base, s.config.GenesisHash, call, reply)
 	}, func(update chainUpdate, err error) {
 		if update.chain != nil {
 			s.ObserveChain(update.chain)
@@ -192,7 +229,8 @@ func (s *Store) ApplyChainReply(scope *sched.Scope, call *protocol.GetChain, rep
 }
 
 // verifyChainReply returns the extended chain even if the reply's head is invalid.
-func verifyChainReply(chain *verify.Chain, genesisHash schema.Hash, call *protocol.GetChain, reply *protocol.ChainReply) (update chainUpdate, err error) {
+func verifyChainReply(base *snapshot, genesisHash schema.Hash, call *protocol.GetChain, reply *protocol.ChainReply) (update chainUpdate, err error) {
+	chain := base.chain
 	if chain == nil {
 		if reply.Genesis == nil {
 			return update, errors.New("reply lacks the genesis")
@@ -204,25 +242,27 @@ func verifyChainReply(chain *verify.Chain, genesisHash schema.Hash, call *protoc
 	if chain.Epoch() < call.Epoch {
 		return chainUpdate{hasMore: true}, nil // a recovery has shortened the chain since call was made
 	}
-	if chain, err = chain.Extend(reply.Links); err != nil {
+	if chain, err = chain.Merge(reply.Links, base.latestHead); err != nil {
 		return update, err
 	}
 	update.chain = chain
-	update.hasMore = len(reply.Links) == protocol.MaxLinksPerReply && chain.Epoch() >= call.Epoch+protocol.MaxLinksPerReply
+	update.hasMore = len(reply.Links) == protocol.MaxLinksPerReply && chain.Epoch() >= call.Epoch+protocol.MaxLinksPerReply && chain.GetSyncEpoch(base.latestHead) > call.Epoch
 	if !update.hasMore && reply.Head != nil {
 		if err = chain.VerifyHead(reply.Head); err == nil {
 			update.head = reply.Head
+		} else if errors.Is(err, verify.ErrDropped) {
+			err = schema.Refuse(schema.Unavailable, "it has not learned of generation %d: %v", chain.Generation(), err)
 		}
 	}
 	return update, err
 }
 
-// LacksEpochOf reports whether head shows an epoch that the chain does not have.
+// LacksEpochOf reports whether head shows an epoch or a generation that the chain does not have.
 func (s *Store) LacksEpochOf(head *schema.Head) bool {
 	chain := s.GetChain()
 	if chain == nil {
 		return true
 	}
 	_, err := chain.MembershipAfter(head)
-	return err != nil
+	return err != nil || head.Seal.Generation > chain.Generation()
 }

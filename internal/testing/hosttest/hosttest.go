@@ -17,7 +17,6 @@ import (
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/testing/testutil"
-	"github.com/lomafreight/septet/schema"
 )
 
 // A Host is a host whose dials are refused.
@@ -49,12 +48,6 @@ func (h *Host) Run(start func(done func(error))) {
 	if !h.Clock.RunUntil(time.Hour, func() bool { return hasEnded }) {
 		h.t.Fatal("the operation has not ended within an hour")
 	}
-}
-
-// ApplyRecovery gives the host a valid record.
-func (h *Host) ApplyRecovery(record *schema.RecoveryRecord) {
-	h.t.Helper()
-	h.Run(func(done func(error)) { h.Trust.ApplyRecovery(record, done) })
 }
 
 type refusingNetwork struct{ clock *sched.Virtual }

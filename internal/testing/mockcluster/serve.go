@@ -45,10 +45,8 @@ func (c *Cluster) serveCall(id schema.MemberID, session *names.Session, message 
 			chain.Genesis = c.log.Chain.Genesis()
 		}
 		reply(chain)
-	case *protocol.GetStatus, *protocol.Recover:
+	case *protocol.GetStatus:
 		reply(&protocol.StatusReply{JSON: fmt.Appendf(nil, `{"name":"r%d","size":%d}`, id, c.log.Head.Size)})
-	case *protocol.GetRecoveries:
-		reply(&protocol.RecoveriesReply{})
 	case *protocol.Submit:
 		reply(&protocol.Accepted{})
 		reply(c.submit(call.Request))
