@@ -14,6 +14,8 @@ type Status = protocol.Status
 type (
 	// Phase is the stage of a replica's start.
 	Phase = protocol.Phase
+	// RecoveryPhase is the state of an admin recovery at a replica. It is empty without one.
+	RecoveryPhase = protocol.RecoveryPhase
 	// Channel is the kind of connection to a peer.
 	Channel = protocol.Channel
 	// ConnectionCounts counts the recovery channel's connections.

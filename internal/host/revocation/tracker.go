@@ -3,8 +3,8 @@
 // Each name sync proves the index of the latest CRL, so the host fetches only when that changes. While no sync
 // does, it asks one replica after another.
 //
-// Invariants: the held CRL is replaced only by a later one. A recovery pads the log, so that also replaces a dropped one. It counts as
-// current only while a fresh name sync announces no later one.
+// Invariants: the held CRL is replaced only by a later one, or by the announced one. A recovery pads the log, so the next CRL
+// follows a dropped one. It counts as current only while a fresh name sync announces no later one.
 package revocation
 
 import (
@@ -57,7 +57,8 @@ type Tracker struct {
 
 // A snapshot is the state that other goroutines read. It is never modified.
 type snapshot struct {
-	list *List
+	list       *List
+	receivedAt time.Duration
 	// wasConfirmed is set once a quorum has confirmed a held list as the latest. Until then list may be of any age.
 	wasConfirmed bool
 	// confirmationTimerCount counts the running timers, the last of which ends the wait for wasConfirmed.
@@ -86,7 +87,7 @@ func (t *Tracker) GetState() (list *List, isConfirming bool) {
 func (t *Tracker) GetCurrentList() (list *List, isCurrent bool) {
 	index, _ := t.lookUpAnnouncedIndex()
 	current := t.current.Load()
-	return current.list, index > 0 && current.list.getIndex() >= index
+	return current.list, index > 0 && current.list.getIndex() >= index && !t.isListLost(current)
 }
 
 func (t *Tracker) editSnapshot(edit func(next *snapshot)) {
@@ -100,7 +101,7 @@ func (t *Tracker) editSnapshot(edit func(next *snapshot)) {
 }
 
 func (t *Tracker) setList(list *List) {
-	t.editSnapshot(func(next *snapshot) { next.list = list })
+	t.editSnapshot(func(next *snapshot) { next.list, next.receivedAt = list, t.env.Now() })
 }
 
 // Restore makes the host hold a result of VerifyStored, unless it has a newer list.
@@ -113,7 +114,7 @@ func (t *Tracker) Restore(restored *List) {
 // observeFetch takes a verified list unless it is older, and returns the held list.
 func (t *Tracker) observeFetch(scope *sched.Scope, list *List, done func(*List, error)) {
 	t.config.Trust.ObserveHead(&list.Receipt.Head)
-	if held := t.current.Load(); list.getIndex() > held.list.getIndex() || list.getIndex() == held.list.getIndex() && held.list.Receipt == nil {
+	if held := t.current.Load(); t.isListLost(held) || list.getIndex() > held.list.getIndex() || list.getIndex() == held.list.getIndex() && held.list.Receipt == nil {
 		t.config.Trust.SetBundle(list.Bundle)
 		t.setList(list)
 	}
@@ -150,4 +151,11 @@ func getAnnouncedIndex(answer names.Answer) int64 {
 		return 0
 	}
 	return answer.GetRevocationListIndex()
+}
+
+// isListLost reports whether a head that was the latest after the list arrived lacks it. A stored CRL may be of a branch that a
+// recovery has dropped under state version 1 or 2, which did not pad the log.
+func (t *Tracker) isListLost(held *snapshot) bool {
+	index, _ := t.lookUpAnnouncedIndex()
+	return t.env.Now()-held.receivedAt > names.MaxStaleness && index > 0 && index < held.list.getIndex()
 }

@@ -18,8 +18,8 @@ the receipt of its CRL across epochs, so the first two rules do not suit CRLs.
 
 **Cost.** A replica that has missed an epoch cannot confirm a resubmitted request until it catches up.
 
-**Still open.** Where no sync announces the CRL, under state version 1 or without a key, only the [padding](../../padding-after-a-loss.md) of state version 3
-ranks the recovered CRL above the dropped ones: `client.KnownBugDroppedRevocationListIsAcceptedWithoutAnAnnouncement`. Two fixes were reviewed and not built.
+**The remainder.** Where no sync announces the CRL, under state version 1 or without a key, only [padding](../../padding-after-a-loss.md) ranks the recovered CRL above the dropped ones.
+Every recovery now pads and is [a link](../../hosts-after-a-recovery.md), so a dropped CRL no longer verifies (`client.DroppedRevocationListIsNotTheLatestWithoutAnAnnouncement`). Two earlier fixes were reviewed and not built.
 Refusing a CRL that is dated before the recovery could refuse the recovered one, since a leader's clock may be behind.
 A consistency proof for each CRL of an ended epoch would add a call to the poll, the fetch and the background refresh.
 

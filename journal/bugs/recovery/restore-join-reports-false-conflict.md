@@ -12,8 +12,8 @@ A later join would check that head too. Repeating until the head is stable was r
 
 **Cost.** A true conflict is reported up to 2 s later.
 
-**Still open.** A false one remains if the recovered log stalls for those 2 s at exactly the dropped size, before the record exists
-(`client.KnownBugEnrollReportsAConflictWhileTheLogStallsAtTheDroppedSize`). Without the record, the client cannot tell which of two heads of one size was dropped.
+**The remainder.** A false one remained if the recovered log stalled for those 2 s at exactly the dropped size, before the record existed. Now that a recovery is
+[a link](../../hosts-after-a-recovery.md), every member that contradicts the head has it. The check asks for the chain once and needs no wait (`client.EnrollWithADroppedHeadReportsNoConflict`).
 
 **Other commands.** `cert verify`, `cert issue`, `name deregister` and `crl` gave the right result when they waited for the same kind of recovery.
 
