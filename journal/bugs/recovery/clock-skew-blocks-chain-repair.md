@@ -22,6 +22,6 @@ A tolerance on the times was rejected, since the record of a superseded recovery
   because a replica's failure to supply a proof shows nothing (`verify.KnownBugDroppedLinkDatedAfterTheRecoveryIsNotReplaced`).
 - A lying leader, or one that is over 30 s behind, can backdate the recovered links by `max_clock_skew`. An empty replica repairs its chain without proofs, and relays serve none.
   In `sim.KnownBugBackdatedLinksKeepAnEmptyReplicaOnADroppedLink` the replica serves, but keeps the dropped link.
-  `client.KnownBugBackdatedLinksKeepAClientOfARelayOnADroppedLink` shows the same for a client.
+  A client of a relay had the same fault, until [generations replaced the dates](../../hosts-after-a-recovery.md) (`client.ClientOfARelayLeavesADroppedBranch`).
   Omitting the condition on the latest link's time was rejected, since retired keys could then forge a record with a future date.
   A fixed wait of `max_clock_skew` before the submission would close this case, and was not built since it lengthens every such outage.

@@ -1,6 +1,6 @@
 # An agent of 17dd522 is late to repeat an address change of a skipped epoch
 
-Open. Found by an independent tester of the recovery across key rotations.
+Closed by [refusing earlier programs](../../refusing-earlier-programs.md): a recovery raises the state version, and that agent is then told to upgrade. Found by an independent tester of the recovery across key rotations.
 
 **Symptom.** The former address resolves until the agent's next endpoint check, 16 to 28 s in the tester's runs. The agent then repairs it and reports a clone.
 
@@ -16,4 +16,4 @@ Open. Found by an independent tester of the recovery across key rotations.
 
 Without the skip, such a mirror restores nothing after three rotations, so the skip stays.
 
-**Test.** `test/knownbugs/epochs-earlier-agent-loses-address.py`
+**Test.** `test.StateVersion4RefusesEarlierPrograms`, and `audit.MirrorFromBeforeThreeKeyRotationsRestoresTheCluster` for a current client.
