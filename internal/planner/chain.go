@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -11,7 +12,7 @@ import (
 
 // SyncChain merges the chains and heads of all replicas that answer. Both verify themselves, so it asks abandoned members too.
 func (p *Planner) SyncChain() {
-	clear(p.failures)
+	maps.DeleteFunc(p.failures, func(address string, _ Reply) bool { return !slices.Contains(p.abandonedAddresses, address) })
 	for previous := (*verify.Chain)(nil); p.chain != previous; {
 		previous = p.chain
 		for _, reply := range p.callEveryAddress(&protocol.GetChain{Epoch: p.chain.GetSyncEpoch(p.getLargestHead())}) {

@@ -69,6 +69,8 @@ type Planner struct {
 	heads []*schema.Head
 	// failures holds the failed reply of each address that has not answered since the start of the last SyncChain.
 	failures map[string]Reply
+	// abandonedAddresses keep their failures during a Submit, which needs no answer from them.
+	abandonedAddresses []string
 }
 
 // New returns a Planner that has made no call yet.

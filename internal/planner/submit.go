@@ -16,6 +16,12 @@ const replanAdvice = "create another with `septet recover`"
 // It may be repeated. An error that is no cancellation is an *Error.
 func (p *Planner) Submit(request *protocol.SignRecovery) (*schema.SignedRecovery, error) {
 	plan := &request.Plan
+	for _, member := range plan.Control.Members {
+		if plan.IsAbandoned(member.ID) {
+			p.abandonedAddresses = append(p.abandonedAddresses, member.Address)
+		}
+	}
+	defer func() { p.abandonedAddresses = nil }()
 	p.SyncChain()
 	if p.findRecovery(plan) == nil {
 		if plan.Epoch != p.chain.Epoch() || plan.ParentGeneration != p.chain.Generation() {

@@ -55,3 +55,13 @@ func TestOutdatedOrUnapprovedPlanStopsNoMember(t *testing.T) {
 	f.replicas[3].chain = f.log.Chain
 	f.requireUnsigned(request, Rejected, "the cluster is in epoch 2")
 }
+
+func TestAbandonedMemberThatIsDownCostsASubmissionOneTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.stopReplicas(7)
+	request := f.requirePlan(Options{})
+	start := f.now
+	if _, err := f.newPlanner().Submit(request); err != nil || f.now.Sub(start) >= 2*testCallTimeout {
+		t.Errorf("Submit returned %v after %v of virtual time, expected success after one timeout", err, f.now.Sub(start))
+	}
+}
