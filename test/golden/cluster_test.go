@@ -43,4 +43,3 @@ func extractCluster(t *testing.T, name string) (directory string) {
 	}
 	return directory
 }
-

@@ -95,7 +95,7 @@ func (s *Session) PrepareReply(reply protocol.Message, done func(error)) {
 	case *protocol.Committed:
 		s.FetchEpochOf(&reply.Receipt.Head, done)
 	case *protocol.Refused:
-		s.mayBeAhead = s.mayBeAhead || slices.Contains(droppedBranchCodes, reply.Refusal.Code)
+		s.mayBeAhead = s.mayBeAhead || slices.Contains(droppedBranchCodes, reply.Code)
 		done(nil)
 	default:
 		done(nil)
