@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Checks each model exhaustively with spin, and checks that spin rejects each of its mutants.
-# Requires spin and a C compiler.
+# Checks each model exhaustively, and checks that each of its mutants fails.
+# Requires spin, a C compiler and Go.
 set -euo pipefail
 
 model_directory=$(cd "$(dirname "$0")" && pwd)
@@ -40,3 +40,4 @@ check_model() {
 
 check_model epoch IGNORE_PREPARED LOWEST_VIEW_WINS CERTIFICATE_WITHOUT_EPOCH EXECUTE_PAST_BOUNDARY
 check_model freshness ATTEST_COMMITTED MEMBERSHIP_BEFORE WITHOUT_NONCE
+go -C "$model_directory" run ./recovery
