@@ -90,7 +90,7 @@ func listChecks(isDeep bool) []check {
 		{keys, controlNotStored, blockedRecovery},
 		{keys, acceptsOlderControl, undoneControl},
 		{keys, erasesAtLink, blockedRecovery},
-		{members, withoutControlQuorum, droppedEpoch},
+		{members, withoutControlQuorum, undoneControl},
 		{members, withoutEndedQuorum, unorderedChains},
 		{members, promisesNoMembers, droppedEpoch},
 		{overtaking, adoptionForgetsMembers, droppedEpoch},
