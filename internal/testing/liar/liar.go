@@ -150,7 +150,7 @@ func (l *Liar) listHonestMembers() (honest []schema.MemberID) {
 // signVote makes vote this member's.
 func (l *Liar) signVote(vote pbft.Vote) *pbft.Vote {
 	vote.Member = l.directory.Self
-	vote.Sign(l.genesis, pbft.Ed25519{Key: l.getKey()})
+	vote.Sign(l.Node.Chain().GetSigningDomain(), pbft.Ed25519{Key: l.getKey()})
 	return &vote
 }
 

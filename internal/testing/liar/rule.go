@@ -24,8 +24,10 @@ type rule struct {
 
 // DescribeRules returns the manual of what Plan.Behaviours accepts beyond ListBehaviours.
 func DescribeRules() (text string) {
-	for _, name := range slices.Sorted(maps.Keys(auxiliaryBehaviours)) {
-		text += fmt.Sprintf("  %-21s %s\n", name, auxiliaryBehaviours[name].summary)
+	for _, group := range []map[string]*behaviour{auxiliaryBehaviours, recoveryBehaviours} {
+		for _, name := range slices.Sorted(maps.Keys(group)) {
+			text += fmt.Sprintf("  %-21s %s\n", name, group[name].summary)
+		}
 	}
 	return text + `  drop=KINDS            withhold those messages
   delay=KINDS           send them late by the option "for", or else when the active part of "duty" ends
@@ -68,6 +70,8 @@ func parseRule(text string) (_ *rule, err error) {
 		r.behaviour = behaviours[fields[0]]
 	case auxiliaryBehaviours[fields[0]] != nil:
 		r.behaviour = auxiliaryBehaviours[fields[0]]
+	case recoveryBehaviours[fields[0]] != nil:
+		r.behaviour = recoveryBehaviours[fields[0]]
 	default:
 		err = fmt.Errorf("name is unknown, expected drop=KINDS, delay=KINDS or one of %v", ListBehaviours())
 	}

@@ -63,7 +63,7 @@ func (l *Liar) corruptAttestation(_ *packet, message *names.PeerMessage) bool {
 	attestation := message.Attestation
 	attest := func(size int64) func() {
 		return func() {
-			attestation.Size, attestation.Signature = size, schema.Sign(l.getKey(), verify.AttestationMessage(l.genesis, message.NonceRoot, size))
+			attestation.Size, attestation.Signature = size, schema.Sign(l.getKey(), verify.AttestationMessage(l.Node.Chain().GetSigningDomain(), message.NonceRoot, size))
 		}
 	}
 	return attestation != nil && l.runOneOf(attest(0), attest(math.MaxInt64), func() { l.flipBit(attestation.Signature[:]) })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/net/health"
+	"github.com/lomafreight/septet/internal/planner"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
@@ -212,7 +213,7 @@ func TestBackfillEndsAfterARecoveryWithTwoSurvivors(t *testing.T) {
 	absent.WipeData()
 	restartAsLearners(t, cluster, present)
 	require(t, cluster.RunFor(10*time.Second))
-	recoverWithTerms(t, workload.Client, present, survivors)
+	recoverCluster(t, cluster, planner.Options{})
 	require(t, cluster.WaitUntilServing(time.Minute, present...))
 	require(t, cluster.RunFor(3*time.Second))
 	if firstIndex := present[0].Node.Log().FirstIndex(); firstIndex != 0 {
@@ -248,7 +249,7 @@ func TestRestoredMembersSkipAGapThatTwoSurvivorsHavePruned(t *testing.T) {
 	if firstIndex := lost[0].Node.Log().FirstIndex(); firstIndex != 0 {
 		t.Fatalf("the first index is %d before the recovery, expected 0", firstIndex)
 	}
-	recoverWithTerms(t, workload.Client, lost, survivors)
+	recoverCluster(t, cluster, planner.Options{})
 	require(t, cluster.WaitUntilServing(time.Minute, lost...))
 	for _, replica := range lost {
 		waitForBackfill(t, replica)
@@ -284,7 +285,7 @@ func TestLyingSurvivorsCannotMakeMembersPruneRetainedEntries(t *testing.T) {
 	})
 	restartAsLearners(t, cluster, lost)
 	require(t, cluster.RunFor(10*time.Second))
-	recoverWithTerms(t, workload.Client, lost, survivors)
+	recoverCluster(t, cluster, planner.Options{})
 	require(t, cluster.WaitUntilServing(time.Minute, lost...))
 	require(t, cluster.RunFor(initialRetention+10*time.Second))
 	for _, replica := range lost {

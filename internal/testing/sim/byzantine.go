@@ -36,7 +36,7 @@ func (r *Replica) CountLies(behaviour string) int {
 func (r *Replica) AddTwin() *Replica {
 	r.Crash()
 	r.plan.Behaviours = append(slices.Clip(r.plan.Behaviours), "deny-rollback")
-	twin := &Replica{Member: r.Member, Keys: r.Keys.Clone(), Data: r.Data.Clone(), IsFaulty: true, cluster: r.cluster, plan: r.plan}
+	twin := &Replica{Member: r.Member, Keys: r.Keys.Clone(), Data: r.Data.Clone(), IsFaulty: true, cluster: r.cluster, plan: r.plan, branch: r.branch}
 	twin.unreachable = slices.Clone(r.cluster.Replicas)
 	r.IsFaulty, r.cluster.Replicas = true, append(r.cluster.Replicas, twin)
 	r.Start()

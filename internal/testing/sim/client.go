@@ -40,6 +40,7 @@ type Client struct {
 	connections map[*Replica]*clientConnection
 	// preferred replicas are the first choice of its calls and its resolver, and avoided ones the last.
 	preferred, avoided []*Replica
+	onRecovery         func(isDropped func(*schema.Head) bool)
 }
 
 // NewClient returns a client with a new key, which is not enrolled.
@@ -141,7 +142,7 @@ func (c *Client) findMachine(address string) *Replica {
 
 // refresh extends the chain and the head from one replica.
 func (c *Client) refresh(from *Replica, done func(error)) {
-	c.Call(from, &protocol.GetChain{Epoch: c.chain.Epoch()}, func(message protocol.Message, err error) {
+	c.Call(from, &protocol.GetChain{Epoch: c.chain.GetSyncEpoch(c.head)}, func(message protocol.Message, err error) {
 		if err == nil {
 			err = c.acceptChain(message)
 		}
@@ -154,13 +155,16 @@ func (c *Client) acceptChain(message protocol.Message) error {
 	if !isChain {
 		return fmt.Errorf("reply is a %T, expected a %T", message, reply)
 	}
-	extended, err := c.chain.Extend(reply.Links)
+	extended, err := c.chain.Merge(reply.Links, c.head)
 	if err != nil {
 		return err
 	}
-	if extended.Epoch() > c.chain.Epoch() {
+	if previous := c.chain; extended != previous {
 		c.chain = extended
 		c.updateReplicas()
+		if extended.Generation() != previous.Generation() {
+			c.forgetDroppedHeads()
+		}
 	}
 	if reply.Head != nil && c.chain.VerifyHead(reply.Head) == nil {
 		c.acceptHead(reply.Head)
@@ -180,7 +184,7 @@ func (c *Client) fetchHead(size int64, done func()) {
 	call := &calling.Call[string]{Reject: func(refusals []calling.Failure[string]) {
 		c.cluster.violate("GetChain was rejected: %w", refusals[0].Err)
 	}}
-	c.callAnyReplica(call, &protocol.GetChain{Epoch: c.chain.Epoch()}, func(reply protocol.Message) error {
+	c.callAnyReplica(call, &protocol.GetChain{Epoch: c.chain.GetSyncEpoch(c.head)}, func(reply protocol.Message) error {
 		err := c.acceptChain(reply)
 		if err == nil && (c.head == nil || c.head.Size <= size) {
 			return schema.Refuse(schema.Unavailable, "expected a head of more than %d entries", size)

@@ -2,13 +2,13 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/log/evidence"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
@@ -16,6 +16,7 @@ import (
 // A voteKey is a position at which a key may sign one digest.
 type voteKey struct {
 	signer schema.PublicKey
+	domain schema.Hash
 	pbft.Statement
 }
 
@@ -50,14 +51,14 @@ func (k *checker) checkMessage(sender *process, payload []byte) {
 		if size := sender.node.Log().Size(); message.Size > size {
 			k.cluster.violate("%s cosigns size %d with %d durable entries", name, message.Size, size)
 		}
-		sender.replica.cosignedSize = max(sender.replica.cosignedSize, message.Size)
+		sender.replica.observeCosignature(message.Size)
 	case *peermsg.Freshness:
 		var inner names.PeerMessage
 		if k.cluster.require(wire.Unmarshal(message.Payload, &inner)) && inner.Attestation != nil {
 			k.checkVoter(sender, "attestation")
 			// A key attests only for heads from the boundary that put it in force.
 			attested := max(inner.Attestation.Size, findFirstSizeOfKey(sender))
-			if cosigned := sender.replica.cosignedSize; attested < cosigned {
+			if cosigned := sender.replica.cosignedSize; attested < cosigned && sender.replica.cosignedGeneration == sender.node.Chain().Generation() {
 				k.cluster.violate("%s attests size %d after it has cosigned size %d", name, inner.Attestation.Size, cosigned)
 			}
 		}
@@ -68,7 +69,7 @@ func findFirstSizeOfKey(p *process) int64 {
 	key, chain := schema.PublicKeyOf(p.directory.SigningKey), p.node.Chain()
 	for _, link := range chain.LinksFrom(0) {
 		if link.Next.ByKey(key) != nil && chain.Genesis().Membership().ByKey(key) == nil {
-			return link.Boundary.Size
+			return link.GetStartSize()
 		}
 	}
 	return 0
@@ -83,24 +84,42 @@ func (k *checker) checkVote(sender *process, vote *pbft.Vote) {
 	if !k.cluster.require(err) {
 		return
 	}
-	key := voteKey{membership.ByID(vote.Member).SigningKey, vote.Statement}
+	key := voteKey{membership.ByID(vote.Member).SigningKey, sender.node.Chain().GetSigningDomainAt(vote.Epoch), vote.Statement}
 	key.Digest = schema.Hash{}
 	if digest, found := k.votes[key]; found && digest != vote.Digest {
 		k.cluster.violate("%s signs a second %v for slot %d in view %d of epoch %d", sender.replica.Name, vote.Phase, vote.Slot, vote.View, vote.Epoch)
 	}
-	if k.votes == nil {
-		k.votes = map[voteKey]schema.Hash{}
-	}
 	k.votes[key] = vote.Digest
 }
 
-// checkVoter checks that a replica whose disk was wiped has since rotated its key, or has an admin recovery.
-func (k *checker) checkVoter(sender *process, subject string) {
-	r := sender.replica
-	if r.forgetfulKey != schema.PublicKeyOf(sender.directory.SigningKey) {
-		return
+func (r *Replica) observeCosignature(size int64) {
+	if generation := r.Node.Chain().Generation(); generation != r.cosignedGeneration {
+		r.cosignedGeneration, r.cosignedSize = generation, 0
 	}
-	if keys, err := keystore.Open(r.Keys, nil); err == nil && keys.Learner == nil {
+	r.cosignedSize = max(r.cosignedSize, size)
+}
+
+// observePromise records that replica has signed plan.
+func (k *checker) observePromise(replica *Replica, plan *schema.RecoveryPlan) {
+	replica.signedPlans = append(replica.signedPlans, plan)
+}
+
+// checkVoter checks that a replica keeps its promises, and that after a wipe of its disk it has rotated its key or is named by a later recovery.
+func (k *checker) checkVoter(sender *process, subject string) {
+	r, chain := sender.replica, sender.node.Chain()
+	for _, plan := range r.signedPlans {
+		if plan.Generation > chain.Generation() && k.getCommittedSize(k.cluster.Now()) <= plan.GetMaxSize() {
+			if k.checkLogs(); k.getCommittedSize(k.cluster.Now()) <= plan.GetMaxSize() {
+				k.cluster.violate("%s signs a %s in generation %d after it has signed generation %d", r.Name, subject, chain.Generation(), plan.Generation)
+			}
+		}
+	}
+	isRecovered := func(recovery *schema.SignedRecovery) bool {
+		approval := k.findApproval(&recovery.Plan)
+		return approval != nil && approval.approvedAt >= r.wipedAt &&
+			slices.ContainsFunc(approval.Learners, func(l schema.RecoveredLearner) bool { return l.Member == sender.directory.Self })
+	}
+	if r.forgetfulKey == schema.PublicKeyOf(sender.directory.SigningKey) && !slices.ContainsFunc(chain.ListRecoveries(), isRecovered) {
 		k.cluster.violate("%s signs a %s with the key whose votes it has lost", r.Name, subject)
 	}
 }

@@ -2,17 +2,11 @@ package sim
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/consensus/pbft"
-	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
-	"github.com/lomafreight/septet/schema"
 )
 
 // requireRejoin starts a replica that has lost data. It must not serve until its key has rotated.
@@ -92,106 +86,4 @@ func TestDiskErrorStopsTheReplica(t *testing.T) {
 		}
 	}
 	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
-}
-
-func TestThreeLostDataDirectoriesNeedTheAdmins(t *testing.T) {
-	cluster, workload := bootCluster(t)
-	lost := cluster.Replicas[:3]
-	restartAsLearners(t, cluster, lost)
-	issued := len(workload.Issued)
-	require(t, cluster.RunFor(10*time.Second))
-	if len(workload.Issued) != issued {
-		t.Fatal("certificates were issued with three learners")
-	}
-	tree := workload.head.Tree
-	for name, errs := range map[string][]error{
-		"one admin":       submitRecovery(t, workload, lost, tree, 1),
-		"missing entries": submitRecovery(t, workload, lost, schema.Tree{Size: tree.Size + 1000, Root: tree.Root}, 2),
-		"another tree":    submitRecovery(t, workload, lost, schema.Tree{Size: tree.Size}, 2),
-	} {
-		if errs[0] == nil {
-			t.Errorf("a recovery with %s was accepted", name)
-		}
-	}
-	requireRecovery(t, workload, lost)
-}
-
-// The leader has forgotten its proposals, which the survivors have executed and nobody has committed.
-func TestRecoveredLeaderDoesNotProposeForASlotAgain(t *testing.T) {
-	for _, lostCount := range []int{3, 4} {
-		t.Run(fmt.Sprint(lostCount), func(t *testing.T) {
-			cluster, workload := bootCluster(t)
-			dropMessages(cluster, func(_ *Replica, outer peermsg.Message, _ pbft.Message) bool { return isType[*peermsg.Cosign](outer) })
-			require(t, cluster.RunFor(2*requestInterval))
-			cluster.Network.Intercept = nil
-			restartAsLearners(t, cluster, cluster.Replicas[:lostCount])
-			requireRecovery(t, workload, cluster.Replicas[:lostCount])
-		})
-	}
-}
-
-// Members 1 to 5 have voted in view 1, whose NewView the other two have missed. Those two and the
-// three recovered members are a quorum, in which nobody remembers that the view has started.
-func TestRecoveredLeaderDoesNotStartItsViewAgain(t *testing.T) {
-	cluster, workload := bootCluster(t)
-	require(t, workload.Drain(time.Second))
-	lost, lagging := cluster.Replicas[1:4], cluster.Replicas[5:]
-	dropMessages(cluster, func(to *Replica, _ peermsg.Message, inner pbft.Message) bool {
-		return slices.Contains(lagging, to) && isType[*pbft.NewView](inner) || isCommitMessage(inner)
-	})
-	cluster.Replicas[0].Pause(700 * time.Millisecond)
-	require(t, cluster.RunFor(750*time.Millisecond))
-	workload.FloodRegistrations(lost[0], 1)
-	require(t, cluster.RunFor(100*time.Millisecond))
-	if status := lost[0].Node.Status(); status.View != 1 || status.Leader != lost[0].Name {
-		t.Fatalf("view %d has leader %q, expected view 1 and %s", status.View, status.Leader, lost[0].Name)
-	}
-	crashAll(cluster.Replicas[0], cluster.Replicas[4])
-	cluster.Network.Intercept = nil
-	restartAsLearners(t, cluster, lost)
-	cluster.After(time.Second, func() { startAll(cluster.Replicas...) })
-	requireRecovery(t, workload, lost)
-}
-
-func restartAsLearners(t *testing.T, cluster *Cluster, lost []*Replica) {
-	t.Helper()
-	for _, replica := range lost {
-		replica.WipeData()
-	}
-	startAll(lost...)
-	require(t, cluster.RunFor(time.Second))
-}
-
-// submitRecovery returns the reply of each lost replica to a recovery that approverCount admins have signed.
-func submitRecovery(t *testing.T, w *Workload, lost []*Replica, tree schema.Tree, approverCount int) (errs []error) {
-	t.Helper()
-	terms := &schema.RecoveryTerms{Epoch: lost[0].Node.Status().Epoch, Time: schema.TimestampOf(lost[0].getWallTime())}
-	for _, replica := range w.cluster.Replicas {
-		if replica.Node != nil && replica.Node.Status().LearnerMark == nil {
-			terms.Survivors = append(terms.Survivors, replica.Name)
-		}
-	}
-	call := &protocol.Recover{Recovery: schema.Recovery{Tree: tree, Terms: terms}}
-	for _, replica := range lost {
-		call.Marks = append(call.Marks, *replica.Node.Status().LearnerMark)
-	}
-	for _, key := range w.cluster.AdminKeys[:approverCount] {
-		call.Approvals = append(call.Approvals, schema.Approval{Key: schema.PublicKeyOf(key), Signature: schema.Sign(key, call.ApprovalMessage(w.cluster.Genesis.Hash()))})
-	}
-	for _, replica := range lost {
-		w.Call(replica, call, func(_ protocol.Message, err error) { errs = append(errs, err) })
-	}
-	require(t, w.cluster.RunUntil(2*time.Second, "the learners reply", func() bool { return len(errs) == len(lost) }))
-	return errs
-}
-
-// requireRecovery requires that a valid recovery ends the halt, and that the lost replicas rotate their keys.
-func requireRecovery(t *testing.T, w *Workload, lost []*Replica) {
-	t.Helper()
-	require(t, errors.Join(submitRecovery(t, w, lost, w.head.Tree, 2)...))
-	require(t, w.Drain(30*time.Second, w.cluster.Replicas...))
-	require(t, w.cluster.RunUntil(10*time.Second, "the recovered members have rotated", func() bool {
-		latest := w.cluster.getLatestMembership()
-		return !slices.ContainsFunc(lost, func(r *Replica) bool { return latest.ByKey(r.SigningKey) != nil })
-	}))
 }

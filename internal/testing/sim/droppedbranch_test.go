@@ -1,163 +1,136 @@
 package sim
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/replica/peermsg"
-	"github.com/lomafreight/septet/internal/state"
+	replicacommit "github.com/lomafreight/septet/internal/replica/commit"
 	"github.com/lomafreight/septet/schema"
 )
 
-// bootIdleCluster returns a cluster that has saved its heads and whose workload makes no lookups.
-func bootIdleCluster(t *testing.T, stateVersion uint16) (*Cluster, *Workload) {
+// requireStopOnDroppedBranch starts replica twice. It must keep its entries, which may be their only copy.
+func requireStopOnDroppedBranch(t *testing.T, replica *Replica) {
 	t.Helper()
-	cluster := newCluster(t)
-	cluster.Genesis.Parameters.StateVersion = stateVersion
-	workload, err := cluster.Boot(0)
-	require(t, err)
-	require(t, cluster.RunFor(2*time.Second))
-	workload.resolver.Close() // the checker must see no answer from a dropped branch
-	return cluster, workload
-}
-
-// resetChecker makes entries the canonical log.
-func resetChecker(cluster *Cluster, entries [][]byte) {
-	cluster.checker = checker{cluster: cluster}
-	for _, entry := range entries {
-		cluster.checker.appendEntry(entry)
-	}
-}
-
-// createLogBackup returns a function that restarts every replica as a learner with the present log of source.
-func createLogBackup(t *testing.T, source *Replica) (restoreBackup func()) {
-	cluster := source.cluster
-	data, entries := source.Data.Clone(), slices.Clone(cluster.Entries()[:source.Node.Log().Size()])
-	require(t, data.Remove("wal"))
-	return func() {
-		for _, replica := range cluster.Replicas {
-			replica.WipeData()
-			replica.Data, replica.cosignedSize = data.Clone(), 0
+	for range 2 {
+		replica.Start()
+		require(t, replica.cluster.RunUntil(5*time.Second, replica.Name+" stops", func() bool { return replica.Failure != nil }))
+		if !errors.Is(replica.Failure, replicacommit.ErrContradictedLog) {
+			t.Fatalf("%s stops with %v, expected %v", replica.Name, replica.Failure, replicacommit.ErrContradictedLog)
 		}
-		resetChecker(cluster, entries)
-		startAll(cluster.Replicas...)
-		require(t, cluster.RunFor(time.Second))
 	}
 }
 
-// In the restored log, one more acknowledgement activates a ceremony that six members have left since.
-func TestRecoveryToASupersededCeremonyKeepsTheCAKey(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, 1) // in version 2, a request for a resharing may overtake the acknowledgement
-	stallCeremony(t, workload, &schema.RefreshShares{}, cluster.Replicas[6])
-	restoreBackup := createLogBackup(t, cluster.Replicas[0])
-	require(t, workload.Administer(&schema.RefreshShares{}))
-	require(t, cluster.RunFor(time.Second))
+// No rule depends on dates, so neither a dropped branch that is dated after its recovery nor a backdated recovered one is special.
+func TestDroppedBranchDisturbsNobody(t *testing.T) {
+	for name, test := range map[string]struct {
+		requestCount, rotationCount int
+		// leaderOffset applies to the dropped branch, and recoveredOffset to all clocks after it.
+		leaderOffset, recoveredOffset time.Duration
+	}{
+		"short":            {},
+		"long":             {requestCount: 200},
+		"two later epochs": {requestCount: 20, rotationCount: 2},
+		"postdated":        {requestCount: 20, rotationCount: 1, leaderOffset: 20 * time.Second},
+		"backdated":        {requestCount: 20, rotationCount: 1, recoveredOffset: -20 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLossFixture(t, func(f *lossFixture) {
+				leader := findLeader(t, f.cluster)
+				leader.ClockOffset = test.leaderOffset
+				defer func() { leader.ClockOffset = 0 }()
+				rotate(t, f.Workload, slices.Repeat(f.abandoned[:1], test.rotationCount)...)
+				f.FloodRegistrations(f.lost[0], test.requestCount)
+				require(t, f.cluster.RunFor(time.Second))
+			})
+			cluster, participants := f.cluster, f.listParticipants()
+			cluster.ClockOffset = test.recoveredOffset
+			f.startParticipants(t)
+			sendDroppedChain := func(replicas ...*Replica) {
+				for _, replica := range replicas {
+					if replica.Node != nil {
+						replica.Node.ReceiveChain(f.droppedChain)
+					}
+				}
+			}
+			request := planRecovery(t, cluster, acceptLoss(f.abandoned...))
+			sendDroppedChain(participants...)
+			link := collectSignatures(t, request, participants...)
+			sendDroppedChain(participants...)
+			offerLinks([]schema.EpochLink{link}, participants[0])
+			for delay := range 20 {
+				cluster.After(time.Duration(delay)*50*time.Millisecond, func() { sendDroppedChain(participants...) })
+			}
+			requireRecovered(t, f.Workload, 0)
+			rotate(t, f.Workload, f.lost[0])
 
-	restoreBackup()
-	recoverWithTerms(t, workload.Client, cluster.Replicas, cluster.Replicas[:1])
-	require(t, cluster.RunFor(5*time.Second))
-	for _, replica := range cluster.Replicas {
-		waitUntilHoldsShares(t, replica)
+			for _, abandoned := range f.abandoned {
+				requireStopOnDroppedBranch(t, abandoned)
+			}
+			empty := f.abandoned[0]
+			empty.WipeData()
+			empty.Start()
+			sendDroppedChain(empty)
+			empty.Crash()
+			requireRejoin(t, f.Workload, empty)
+			sendDroppedChain(cluster.Replicas...)
+			requireRecovered(t, f.Workload, 1)
+			if findings := cluster.CheckEvidence(); len(findings) > 0 {
+				t.Errorf("the recovery has left evidence: %s", findings[0].Summary)
+			}
+		})
 	}
-}
-
-// A survivor's false claim gets a recovery to before a resharing accepted. The later log must stay restorable.
-func TestRecoveryWithoutSharesErasesNoSigningKey(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
-	correct, liars := cluster.Replicas[:6], cluster.Replicas[6:]
-	restoreOldBackup := createLogBackup(t, correct[0])
-	refreshShares(t, workload)
-	require(t, cluster.RunFor(2*time.Second))
-	restoreNewBackup := createLogBackup(t, correct[0])
-
-	cluster.Network.Intercept = func(_, _ *Replica, payload []byte) [][]byte {
-		message, _ := decodePayload(payload)
-		if announce, isAnnounce := message.(*peermsg.Announce); isAnnounce {
-			announce.ExecutedSharingID++ // the liar accepts the recovery too
-			payload = peermsg.Messages.Marshal(announce)
-		}
-		return [][]byte{payload}
-	}
-	restoreOldBackup()
-	call := buildRecoveryCall(cluster.Replicas, slices.Concat(correct[:1], liars), 0)
-	require(t, submitSignedRecovery(t, workload.Client, cluster.Replicas, coverDroppedBranch(cluster, call)))
-	require(t, cluster.RunFor(15*time.Second))
-	if epoch := correct[0].Node.Chain().Epoch(); correct[0].Node.Status().RecoveredMark == nil {
-		t.Errorf("%s has rotated its signing key by epoch %d, in a log for which it has no shares", correct[0].Name, epoch)
-	}
-
-	cluster.Network.Intercept = nil
-	restoreNewBackup()
-	call = buildRecoveryCall(cluster.Replicas, correct[:1], 0)
-	require(t, submitSignedRecovery(t, workload.Client, cluster.Replicas, coverDroppedBranch(cluster, call)))
-	waitForMargin(t, cluster, 2)
-}
-
-// requireRejoinWithDroppedChain recovers to the entries kept, then restarts rejoining without data
-// and sends it the chain of the dropped branch.
-func requireRejoinWithDroppedChain(t *testing.T, workload *Workload, kept [][]byte, lost, survivors []*Replica, rejoining *Replica) {
-	t.Helper()
-	cluster := workload.cluster
-	require(t, cluster.RunFor(3*time.Second))
-	droppedChain := rejoining.Node.BuildChainReply(&protocol.GetChain{})
-	recoverWithLoss(t, workload.Client, kept, lost, survivors)
-	waitForMargin(t, cluster, 0)
-
-	rejoining.WipeData()
-	rejoining.cosignedSize = 0
-	rejoining.Start()
-	rejoining.Node.ReceiveChain(droppedChain)
-	requireRejoin(t, workload, rejoining)
-}
-
-func TestDroppedLinksDoNotStopAnEmptyReplica(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
-	lost, rejoining, survivors := cluster.Replicas[:3], cluster.Replicas[3], cluster.Replicas[5:]
-	kept := slices.Clone(cluster.Entries())
-	crashAll(survivors...)
-	rotate(t, workload, cluster.Replicas[4])
-	requireRejoinWithDroppedChain(t, workload, kept, lost, survivors, rejoining)
 }
 
 // For a second, the empty replica reaches only an abandoned member, which knows nothing of the recovery.
-func TestDroppedEntriesDoNotStopAnEmptyReplica(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
-	lost, abandoned, survivors := cluster.Replicas[:3], cluster.Replicas[3:5], cluster.Replicas[5:]
-	kept := slices.Clone(cluster.Entries())
-	crashAll(survivors...)
-	workload.FloodRegistrations(lost[0], 200)
-	require(t, cluster.RunFor(3*time.Second))
-	recoverWithLoss(t, workload.Client, kept, lost, survivors)
-	waitForMargin(t, cluster, 0)
+func TestDroppedEntriesDoNotStopAnEmptyReplicaForever(t *testing.T) {
+	f := newLossFixture(t, func(f *lossFixture) { f.FloodRegistrations(f.lost[0], 200) })
+	f.startParticipants(t)
+	cluster, rejoining, source := f.cluster, f.abandoned[0], f.abandoned[1]
+	recoverCluster(t, cluster, acceptLoss(f.abandoned...))
+	requireRecovered(t, f.Workload, 0)
 
-	rejoining, source := abandoned[0], abandoned[1]
-	rejoining.WipeData()
-	rejoining.cosignedSize = 0
 	crashAll(cluster.Replicas...)
-	startAll(abandoned...)
-	source.process.checkedSize = source.Node.Log().Size() // its log is known to differ
-	commits := slices.Clone(cluster.checker.commits)
+	rejoining.WipeData()
+	startAll(rejoining, source)
 	require(t, cluster.RunFor(time.Second))
 	source.Crash()
-	cluster.checker.commits = commits
-	startAll(slices.Concat(lost, survivors)...)
-	requireRejoin(t, workload, rejoining)
+	startAll(f.listParticipants()...)
+	requireRejoin(t, f.Workload, rejoining)
 }
 
-// The dropped branch has a view change in the recovered epoch, and another in the next.
-func TestRecoveryToAnEarlierEpochRepeatsNoView(t *testing.T) {
-	for _, isDroppedLinkKnown := range []bool{false, true} {
-		t.Run(fmt.Sprint("isDroppedLinkKnown=", isDroppedLinkKnown), func(t *testing.T) { recoverToAnEarlierEpoch(t, isDroppedLinkKnown) })
+// A member that has the link stays with it, however long the dropped branch is offered without the recovered one.
+func TestPartitionedMemberFetchesNoDroppedBranch(t *testing.T) {
+	f := newLossFixture(t, func(f *lossFixture) { f.FloodRegistrations(f.lost[0], 200) })
+	cluster, partitioned, abandoned := f.cluster, f.abandoned[0], f.abandoned[1]
+	partitioned.WipeData()
+	f.lost = append(slices.Clone(f.lost), partitioned)
+	f.startParticipants(t)
+	request := planRecovery(t, cluster, acceptLoss(abandoned))
+	link := collectSignatures(t, request, f.listParticipants()...)
+	cluster.Network.IsBlocked = func(from, to *Replica) bool {
+		return slices.Contains(f.abandoned, from) != slices.Contains(f.abandoned, to) || to == abandoned
 	}
+	offerLinks([]schema.EpochLink{link}, f.listParticipants()...)
+	abandoned.Start()
+	for range 10 {
+		callReplicas(&protocol.PrepareRecovery{Kept: schema.NewHeadProof(f.droppedChain.Head)}, partitioned)
+		sendHead(f.droppedChain.Head, partitioned)
+		require(t, cluster.RunFor(time.Second))
+	}
+	if size := partitioned.Node.Log().Size(); size != request.Plan.GetStartSize() || partitioned.branch.plan == nil {
+		t.Fatalf("%s has %d entries, expected the %d of the padded log", partitioned.Name, size, request.Plan.GetStartSize())
+	}
+	abandoned.Crash()
+	cluster.Network.IsBlocked = nil
+	requireRecovered(t, f.Workload, 1)
 }
 
-// recoverToAnEarlierEpoch keeps the checker's votes across the recovery. With isDroppedLinkKnown, the abandoned member
-// runs after the restore and spreads the link from its key directory, so the recovery needs --accept-loss.
-func recoverToAnEarlierEpoch(t *testing.T, isDroppedLinkKnown bool) {
-	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
+// The dropped branch has a view change in the kept epoch, and another in the next. The checker compares all votes.
+func TestRecoveryAcrossViewsAndEpochsRepeatsNoVote(t *testing.T) {
+	cluster, workload := bootForRecovery(t)
 	participants, abandoned := cluster.Replicas[:6], cluster.Replicas[6]
 	restoreBackup := createLogBackup(t, participants[0])
 	commitInNextView := func() {
@@ -168,19 +141,29 @@ func recoverToAnEarlierEpoch(t *testing.T, isDroppedLinkKnown bool) {
 	commitInNextView()
 	rotate(t, workload, abandoned)
 	commitInNextView()
+	restoreBackup(participants...)
+	recoverCluster(t, cluster, acceptLoss(abandoned))
+	commitInNextView()
+	requireRecovered(t, workload, 1)
+}
 
-	abandoned.isOutOfService = !isDroppedLinkKnown
-	votes := cluster.checker.votes
-	restoreBackup()
-	cluster.checker.votes = votes
-	abandoned.Crash()
-	call := buildRecoveryCall(participants, participants[:1], 0)
-	if isKnown := participants[0].Node.Chain().Epoch() > call.Terms.Epoch; isKnown != isDroppedLinkKnown {
-		t.Fatalf("isDroppedLinkKnown is %t, expected %t", isKnown, isDroppedLinkKnown)
+// One abandoned member has the restored log. The other is empty, and first gets a chain that ends with a lost boundary.
+func TestAbandonedMembersRejoinAcrossLostEpochs(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	participants, restored, empty := cluster.Replicas[:5], cluster.Replicas[5], cluster.Replicas[6]
+	restoreBackup := createLogBackup(t, participants[0])
+	rotate(t, workload, cluster.Replicas...)
+	lostLinks := participants[0].Node.Chain().LinksFrom(0)
+	restoreBackup(cluster.Replicas...)
+	crashAll(restored, empty)
+	recoverCluster(t, cluster, acceptLoss(restored, empty))
+	for _, link := range lostLinks {
+		sendHead(&link.Boundary, participants...)
 	}
-	if isDroppedLinkKnown {
-		call.Terms.Head, call.Terms.Survivors, call.Terms.Abandoned = getCommittedHead(participants[0]), nil, []string{abandoned.Name}
-	}
-	require(t, submitSignedRecovery(t, workload.Client, participants, coverDroppedBranch(cluster, call)))
-	waitForMargin(t, cluster, 1)
+	requireRecovered(t, workload, 0)
+
+	empty.WipeData()
+	startAll(restored, empty)
+	empty.Node.ReceiveOffer(protocol.NewOffer(lostLinks))
+	requireRecovered(t, workload, 2)
 }

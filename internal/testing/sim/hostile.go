@@ -46,7 +46,8 @@ func (c *Client) MakeHostileCall(to *Replica) {
 		&protocol.GetReceipt{Index: drawInteger()},
 		&protocol.GetConsistency{OldSize: drawInteger(), NewSize: drawInteger()},
 		&protocol.GetRevocationList{},
-		&protocol.Recover{Recovery: schema.Recovery{Tree: schema.Tree{Size: drawInteger()}}},
+		&protocol.PrepareRecovery{Kept: &schema.TreeProof{Tree: schema.Tree{Size: drawInteger()}}},
+		&protocol.SignRecovery{Plan: schema.RecoveryPlan{Generation: 1, Epoch: c.chain.Epoch(), Kept: schema.Tree{Size: drawInteger()}}},
 		&protocol.Cancel{},
 		&protocol.Accepted{},
 	)

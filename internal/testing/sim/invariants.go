@@ -15,10 +15,9 @@ const retiredKeyTimeout = 11 * time.Second
 
 // An invariantChecker follows the committed log. It checks that a membership activates only with
 // the retained log, that authority ends with its source, and that log age does not gain on real time.
+// It starts again with each recovery.
 type invariantChecker struct {
-	cluster *Cluster
-	// isSuspended is set while a recovery may replace the log.
-	isSuspended bool
+	cluster     *Cluster
 	checkedSize int64
 	membership  *schema.Membership
 	// unverifiedMembers have joined, and have not been running since.
@@ -51,18 +50,15 @@ func newInvariantChecker(c *Cluster) *invariantChecker {
 
 func (k *invariantChecker) checkInvariants() {
 	c := k.cluster
-	if k.isSuspended {
-		return
-	}
 	k.observeClocks()
 	for _, replica := range c.Replicas {
-		if replica.Node != nil && !replica.process.isOnDroppedBranch {
+		if replica.Node != nil && replica.Node.Chain().Generation() == c.checker.getGeneration() {
 			k.minRetention = min(k.minRetention, replica.Node.CommittedView().Parameters().Retention)
 			k.observeEpochs(replica)
 			k.checkTransportKeys(replica.process)
 		}
 	}
-	for size := min(c.checker.getCommittedSize(c.Now()), int64(len(c.checker.entries))); k.checkedSize < size; k.checkedSize++ {
+	for size := min(c.checker.committedSize, int64(len(c.checker.entries))); k.checkedSize < size; k.checkedSize++ {
 		entry, err := schema.ParseEntry(c.checker.entries[k.checkedSize])
 		c.require(err)
 		switch entry := entry.(type) {
@@ -104,7 +100,7 @@ func (k *invariantChecker) observeEpochs(observer *Replica) {
 	for _, link := range chain.LinksFrom(k.membership.Epoch) {
 		for _, member := range k.membership.Members {
 			if link.Next.ByKey(member.SigningKey) == nil {
-				k.authorityEnds[member.SigningKey] = link.Boundary.Size
+				k.authorityEnds[member.SigningKey] = link.GetStartSize()
 			}
 		}
 		for _, replica := range k.cluster.Replicas {

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/planner"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
+	"github.com/lomafreight/septet/schema"
 )
 
 // unmountVolumes crashes replicas and gives each an empty data directory. The result crashes them
@@ -74,11 +76,13 @@ func TestOnlyTheAbsentDataDirectoryEndsALearner(t *testing.T) {
 		requireLearnerAtStart(t, replica, true)
 	})
 	t.Run("after an admin recovery and another loss", func(t *testing.T) {
-		cluster, workload := bootCluster(t)
+		cluster, _ := bootCluster(t)
 		late := cluster.Replicas[:4]
 		mountVolumes := unmountVolumes(late...)
 		restartAsLearners(t, cluster, late)
-		require(t, submitRecovery(t, workload, late[:1], workload.head.Tree, 2)[0])
+		link := collectSignatures(t, planRecovery(t, cluster, planner.Options{}), cluster.Replicas...)
+		isolateReplicas(cluster)
+		offerLinks([]schema.EpochLink{link}, late[0])
 		restartAsLearners(t, cluster, late)
 		mountVolumes()
 		requireLearnerAtStart(t, late[0], true)

@@ -7,24 +7,22 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/schema"
 )
 
-// Each case falsifies the checker's record of one history that has passed.
+// Each case falsifies the checker's record of one recovery that has passed.
 func TestLossCheckerFindsEachViolation(t *testing.T) {
-	r, err := bootRecoveryRun(newCluster(t))
-	require(t, err)
-	for range 4 {
-		if len(r.checker.branches) == 0 { // not every outage loses entries
-			require(t, r.runLoss())
-		}
-	}
-	require(t, r.RunFor(names.MaxStaleness))
-	r.checker.checkLogs()
-	k, observer := &r.checker, r.listMembers()[0].Node
-	original, view := r.checker, observer.CommittedView()
-	branch, recovery := k.branches[0], k.recoveries[0]
+	f := newLossFixture(t, func(f *lossFixture) { rotate(t, f.Workload, f.lost[0]) })
+	f.startParticipants(t)
+	cluster, observer := f.cluster, f.lost[0]
+	plan := recoverCluster(t, cluster, acceptLoss(f.abandoned...))
+	requireRecovered(t, f.Workload, 0)
+	require(t, cluster.RunFor(names.MaxStaleness))
+	k, original, view := &cluster.checker, cluster.checker, observer.Node.CommittedView()
 	markEntriesAsDropped := func() {
-		k.branches = []*droppedBranch{{checker: original, forkIndex: recovery.Terms.LostSize, committedSize: view.LogSize()}}
+		dropped := &branch{entries: slices.Clone(k.entries), committedSize: view.LogSize()}
+		dropped.entries[plan.GetStartSize()] = k.entries[0]
+		k.branches = []*branch{dropped, k.branch}
 	}
 	for expected, falsifyRecord := range map[string]func(){
 		"no signed recovery covers it":       markEntriesAsDropped,
@@ -32,31 +30,42 @@ func TestLossCheckerFindsEachViolation(t *testing.T) {
 		"is used as a serial number":         markEntriesAsDropped,
 		"is used as a CRL number":            markEntriesAsDropped,
 		"repeats a *schema.Issue":            markEntriesAsDropped,
-		"repeats a *schema.KeyCeremony":      markEntriesAsDropped,
-		"that the admins have not signed":    func() { k.recoveries = nil },
+		"that the admins have not signed":    func() { k.approvals = nil; k.addBranch(plan) },
+		"that no replica had":                func() { k.addBranch(&schema.RecoveryPlan{Kept: schema.Tree{Size: 2}}) },
+		"keeps or gives up only":             func() { k.addBranch(&schema.RecoveryPlan{Generation: 1, Kept: plan.Kept}) },
+		"generation 2 replaces it": func() {
+			k.branches = append(k.branches[:2:2], &branch{plan: &schema.RecoveryPlan{Generation: 2}})
+			k.checkCommittedBranches()
+		},
+		"undoes a committed change": func() { k.checkControl(&schema.RecoveryPlan{Control: *k.controls[0]}) },
 		"the CRL lists the kept certificate": func() {
-			k.checkRevocationsAreSigned(k.parseEntries(k.entries), map[int64]bool{r.workload.Issued[len(r.workload.Issued)-1].Receipt.Index: true})
+			k.checkRevocationsAreSigned(k.parseEntries(k.entries), map[int64]bool{f.Issued[len(f.Issued)-1].Receipt.Index: true})
 		},
-		"does not replay": func() { k.entries = slices.Concat(branch.entries[:branch.forkIndex+1], k.entries[branch.forkIndex+1:]) },
-		"keeps the dropped link": func() {
-			k.hashes = slices.Repeat(k.hashes[:1], len(k.hashes))
-			k.checkChain("r1", observer.Chain())
+		"does not replay": func() {
+			k.branch = &branch{entries: slices.Concat(k.branches[0].entries[:f.keptSize+1], k.entries[f.keptSize+1:])}
 		},
-		"was dropped at": func() {
-			k.branches = []*droppedBranch{{checker: original}}
-			k.checkFreshness(names.Answer{Head: r.workload.head})
+		"disagree on whether the boundary": func() {
+			k.branch = k.branches[0]
+			k.checkChain("r1", observer.Node.Chain())
+			k.branch = original.branch
 		},
+		"stale lookup": func() { k.checkFreshness(names.Answer{Head: f.droppedChain.Head}) },
+		"after it has signed generation 2": func() {
+			k.observePromise(observer, &schema.RecoveryPlan{Generation: 2, LostSize: 1 << 20})
+			k.checkVoter(observer.process, "vote")
+		},
+		"whose votes it has lost": func() { k.approvals = nil; k.checkVoter(f.lost[1].process, "vote") },
 		"fork:": func() {
-			k.recoveries = []signedRecovery{{recovery.Recovery, recovery.minKeptSize, view.LogSize()}}
-			k.entries = slices.Concat(k.entries[:recovery.minKeptSize-1], k.entries[:1], k.entries[recovery.minKeptSize:])
-			r.listMembers()[0].process.checkedSize = 0
+			k.branch = &branch{plan: plan, entries: slices.Concat(k.entries[:3], k.entries[:1], k.entries[4:])}
+			k.branches, observer.process.checkedSize = []*branch{k.branches[0], k.branch}, 0
 			k.checkLogs()
 		},
 	} {
-		r.checker, r.violations = original, nil
+		cluster.checker, cluster.violations = original, nil
+		k.branches = slices.Clip(k.branches)
 		falsifyRecord()
 		k.checkLosses(view)
-		if err := r.Err(); !strings.Contains(fmt.Sprint(err), expected) {
+		if err := cluster.Err(); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("violations are %v, expected one with %q", err, expected)
 		}
 	}

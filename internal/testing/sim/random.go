@@ -173,9 +173,7 @@ func (r *randomRun) injectFaults(duration time.Duration) error {
 			return err
 		}
 	}
-	r.logf("heal")
-	r.isHealed = true
-	r.Network.LossRate, r.Network.Reorder, r.Network.IsBlocked, r.Network.Intercept = 0, false, nil, nil
+	r.healNetwork()
 	if err := r.RunFor(0); err != nil { // a crash may be due now
 		return err
 	}
@@ -183,6 +181,12 @@ func (r *randomRun) injectFaults(duration time.Duration) error {
 		replica.cancelDiskFaults()
 	}
 	return r.RunFor(0)
+}
+
+func (r *randomRun) healNetwork() {
+	r.logf("heal")
+	r.isHealed = true
+	r.Network.LossRate, r.Network.Reorder, r.Network.IsBlocked, r.Network.Intercept = 0, false, nil, nil
 }
 
 // undoAfter runs undo after a random delay of at most maxDelay, unless everything is healed by then.

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
 	replicacommit "github.com/lomafreight/septet/internal/replica/commit"
@@ -45,9 +46,15 @@ type Replica struct {
 	isOutOfService, isDecommissioned bool
 	// unreachable lists the replicas that are connected to its twin instead.
 	unreachable []*Replica
-	// For the checker: the largest size that it has cosigned, and its signing key when it was last wiped.
+	// For the checker: the largest size that it has cosigned in a generation, its signing key when it was last wiped,
+	// the recoveries that it has signed, and the last log that it was seen with.
+	cosignedGeneration          uint64
 	cosignedSize                int64
 	forgetfulKey                schema.PublicKey
+	wipedAt                     time.Duration
+	signedPlans                 []*schema.RecoveryPlan
+	branch                      *branch
+	logSize                     int64
 	hasLostData, hasBeenLearner bool
 	// isBacklogged and declinesHedges replace the admission of package transport.
 	isBacklogged, declinesHedges bool
@@ -56,7 +63,7 @@ type Replica struct {
 // AddReplica initializes a machine, as `septet replica init` does.
 func (c *Cluster) AddReplica() *Replica {
 	number := len(c.Replicas) + 1
-	r := &Replica{cluster: c, Keys: memdisk.New(c.Random.Uint64()), Data: memdisk.New(c.Random.Uint64())}
+	r := &Replica{cluster: c, branch: c.checker.branch, Keys: memdisk.New(c.Random.Uint64()), Data: memdisk.New(c.Random.Uint64())}
 	key, err := node.Init(r.Keys, r.Data, c.entropy)
 	c.require(err)
 	r.Member = schema.Member{Name: fmt.Sprint("r", number), SigningKey: key, Datacenter: getDatacenterName(number % 3), Address: fmt.Sprintf("r%d.test:7000", number)}
@@ -101,13 +108,12 @@ func (r *Replica) Start() {
 // fail stops a replica that has reported an error. Only an injected fault or a dropped branch may cause one.
 func (r *Replica) fail(err error) {
 	if errors.Is(err, node.ErrReopenDue) { // a process then restarts by itself
-		r.Crash()
-		r.cosignedSize = 0
+		killProcess(r)
 		r.cluster.After(time.Millisecond, r.Start)
 		return
 	}
 	r.cluster.checker.checkLogs()
-	isDropped := errors.Is(err, replicacommit.ErrContradictedLog) && r.process.isOnDroppedBranch
+	isDropped := errors.Is(err, replicacommit.ErrContradictedLog) && r.cluster.checker.isDroppedBySignedLoss(r.branch.getGeneration(), r.logSize)
 	if !isDropped && !errors.Is(err, memdisk.ErrPowerLoss) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EIO) {
 		r.cluster.violate("%s stopped: %w", r.Name, err)
 	}
@@ -142,18 +148,27 @@ func (r *Replica) Pause(duration time.Duration) {
 // WipeData crashes the replica and gives it an empty data directory.
 func (r *Replica) WipeData() {
 	r.Crash()
-	r.Data, r.hasLostData = memdisk.New(r.cluster.Random.Uint64()), true
+	r.Data, r.hasLostData, r.wipedAt = memdisk.New(r.cluster.Random.Uint64()), true, r.cluster.Now()
 	if keys, err := keystore.Open(r.Keys, nil); r.cluster.require(err) {
 		r.forgetfulKey = schema.PublicKeyOf(keys.Signing)
 	}
 }
 
+// LoseWAL crashes the replica and deletes its votes. Its log stays.
+func (r *Replica) LoseWAL() {
+	r.Crash()
+	data := r.Data
+	r.WipeData()
+	r.Data = data
+	r.cluster.require(errors.Join(disk.RemoveIfExists(data, "wal"), data.Sync()))
+}
+
 // cancelDiskFaults drops the faults that have not happened yet. It also ends a process that has
 // outlived a power loss, which happens if that hit a write whose failure is not fatal.
 func (r *Replica) cancelDiskFaults() {
-	for _, disk := range []*memdisk.Disk{r.Keys, r.Data} {
-		disk.FailAt(math.MaxInt32, memdisk.PowerLoss)
-		if _, err := disk.ReadFile("absent"); errors.Is(err, memdisk.ErrPowerLoss) {
+	for _, directory := range []*memdisk.Disk{r.Keys, r.Data} {
+		directory.FailAt(math.MaxInt32, memdisk.PowerLoss)
+		if _, err := directory.ReadFile("absent"); errors.Is(err, memdisk.ErrPowerLoss) {
 			r.Crash()
 		}
 	}
@@ -192,9 +207,8 @@ type process struct {
 	connections
 	processor
 	// checkedSize is how much of its log the checker has seen.
-	checkedSize       int64
-	isOnDroppedBranch bool
-	lastPayload       []byte
+	checkedSize int64
+	lastPayload []byte
 	// signingKeyTimes holds when the checker first saw each signing key in its directory.
 	signingKeyTimes map[schema.PublicKey]time.Duration
 }

@@ -16,7 +16,7 @@ func (r *randomRun) revokeCertificate() {
 	if registered := r.workload.registered[service]; len(registered) > 0 {
 		revoked := drawElement(r, registered)
 		name := schema.InstanceName{Service: fmt.Sprint("service-", service), Instance: revoked.instance}
-		r.administer(&schema.RevokeCertificate{Name: name, Index: revoked.index, KeepInstance: true})
+		r.administer(&schema.RevokeCertificate{Name: name, Index: revoked.receipt.Index, KeepInstance: true})
 	}
 }
 

@@ -3,8 +3,6 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,65 +88,6 @@ func TestRestoreOfAllDataDirectoriesHaltsTheCluster(t *testing.T) {
 			for _, replica := range cluster.Replicas {
 				requireLearnerAtStart(t, replica, true)
 			}
-		})
-	}
-}
-
-func TestRecoveryWithoutTermsIsRefused(t *testing.T) {
-	cluster, workload := bootCluster(t)
-	lost := cluster.Replicas[:3]
-	restartAsLearners(t, cluster, lost)
-	call := buildRecoveryCall(lost, cluster.Replicas[3:], 0)
-	call.Terms = nil
-	signRecoveryCall(cluster, call)
-	for _, learner := range lost {
-		err := sendRecoveryCall(t, workload.Client, []*Replica{learner}, call)
-		if !strings.Contains(fmt.Sprint(err), "upgrade the septet command") || learner.Node.Status().LearnerMark == nil {
-			t.Errorf("%s returned %v, expected a learner that asks for an upgrade", learner.Name, err)
-		}
-	}
-}
-
-// The admins sign a loss while five volumes are absent. It is submitted and spread after two have returned.
-func TestSignedLossIsRefusedOnceAVolumeHasReturned(t *testing.T) {
-	for name, areHoldersStopped := range map[string]bool{"holders run": false, "holders stop and the others restart": true} {
-		t.Run(name, func(t *testing.T) {
-			cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
-			lost, holders, survivors := cluster.Replicas[:3], cluster.Replicas[3:5], cluster.Replicas[5:]
-			require(t, cluster.RunFor(2*time.Second))
-			crashAll(survivors...)
-			commitOneBatch(t, workload, holders[0])
-			require(t, cluster.RunFor(2*time.Second))
-			size := holders[0].Node.CommittedSize()
-			unmountVolumes(lost...)
-			mountVolumes := unmountVolumes(holders...)
-			startAll(cluster.Replicas...)
-			require(t, cluster.RunFor(2*time.Second))
-			call := buildRecoveryCall(cluster.Replicas[:5], survivors, largeLostSize)
-
-			mountVolumes()
-			startAll(holders...)
-			require(t, cluster.RunFor(2*time.Second))
-			if areHoldersStopped {
-				crashAll(cluster.Replicas...)
-				startAll(lost...)
-				startAll(survivors...)
-				require(t, cluster.RunFor(2*time.Second))
-			}
-			if err := submitSignedRecovery(t, workload.Client, lost, call); !strings.Contains(fmt.Sprint(err), "3 of the recovery's 5 learners") {
-				t.Errorf("the recovery returned %v, expected a refusal that counts the learners", err)
-			}
-			spreadRecovery(call, lost[0], slices.Concat(lost[1:], survivors)...)
-			require(t, cluster.RunFor(time.Second))
-			for _, replica := range cluster.Replicas {
-				if replica.Node != nil && (replica.Node.Log().Size() < size || replica.Node.BuildRecoveriesReply().IsPending) {
-					t.Fatalf("%s has %d entries, expected at least %d and no pending recovery", replica.Name, replica.Node.Log().Size(), size)
-				}
-			}
-			startAll(holders...)
-			require(t, cluster.RunFor(time.Second))
-			recoverWithTerms(t, workload.Client, lost, cluster.Replicas[3:])
-			waitForMargin(t, cluster, 2)
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/crypto/dkg"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/planner"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -50,7 +51,7 @@ var rotationFaults = map[string]func(*testing.T, *Workload) []*Replica{
 	"admin recovery": func(t *testing.T, w *Workload) []*Replica {
 		lost := w.cluster.Replicas[4:]
 		restartAsLearners(t, w.cluster, lost)
-		recoverWithTerms(t, w.Client, lost, w.cluster.Replicas[:4])
+		recoverCluster(t, w.cluster, planner.Options{})
 		return w.cluster.Replicas
 	},
 }

@@ -68,7 +68,7 @@ func New(options Options) *Cluster {
 	c := &Cluster{options: options, entropy: rand.NewChaCha8(seed), clock: &sched.Virtual{Origin: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}}
 	c.Random = rand.New(c.entropy)
 	c.Network = Network{cluster: c, MinDelay: time.Millisecond, MaxDelay: 10 * time.Millisecond, cutLinks: map[[2]int]bool{}}
-	c.checker.cluster = c
+	c.checker = newChecker(c)
 
 	c.Genesis = &schema.Genesis{Domain: "sim.test", Time: schema.TimestampOf(c.clock.Origin), Parameters: options.Parameters}
 	c.Genesis.Admins.Threshold = 2

@@ -63,7 +63,7 @@ func (s *twinsScenario) recordVote(from *Replica, vote *pbft.Vote) {
 	if vote.Member != from.process.directory.Self {
 		return // relayed
 	}
-	key := voteKey{from.SigningKey, vote.Statement}
+	key := voteKey{signer: from.SigningKey, Statement: vote.Statement}
 	key.Digest = schema.Hash{}
 	if digest, found := s.firstDigests[key]; !found {
 		s.firstDigests[key] = vote.Digest

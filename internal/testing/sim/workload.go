@@ -40,16 +40,13 @@ type Workload struct {
 	// lookupSize is that of the head of the latest answer.
 	lookupSize int64
 	floodCount int
-	// discardedCount counts the receipts that a recovery has removed from Issued. recoveryTime is that of the latest verified one.
-	discardedCount int
-	recoveryTime   schema.Timestamp
-	// registered holds each service's endpoints with the log index that added them.
+	// registered holds each service's endpoints with the entries that added them.
 	registered [workloadServiceCount][]registration
 }
 
 type registration struct {
 	instance string
-	index    int64
+	receipt  *schema.Receipt
 }
 
 // Boot starts the seven replicas, waits until they serve, and enrols a host that makes a request
@@ -89,6 +86,7 @@ func (c *Cluster) StartWorkload(interval time.Duration) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
+	w.onRecovery = w.dropResolverHead
 	w.issuePeriodically()
 	sched.Every(c.clock, lookupInterval, w.lookUp)
 	return w, nil
@@ -159,7 +157,7 @@ func (w *Workload) Issue() {
 			return
 		}
 		w.Issued, w.MaxLatency = append(w.Issued, s.Committed), max(w.MaxLatency, w.cluster.Now()-start)
-		w.registered[service] = append(w.registered[service], registration{operation.Name.Instance, s.Committed.Receipt.Index})
+		w.registered[service] = append(w.registered[service], registration{operation.Name.Instance, &s.Committed.Receipt})
 	})
 }
 
@@ -182,8 +180,9 @@ func (w *Workload) lookUp() {
 			listed[endpoint.Instance] = true
 		}
 		for _, r := range w.registered[service] {
-			if listed[r.instance] != (r.index < answer.Head.Size) {
-				w.cluster.violate("instance %s of entry %d: listed is %v under a head of size %d", r.instance, r.index, listed[r.instance], answer.Head.Size)
+			index, branch := r.receipt.Index, w.cluster.checker.findBranch(answer.Head.Seal.Generation)
+			if branch != nil && listed[r.instance] != (index < answer.Head.Size && branch.containsEntry(index, r.receipt.Entry)) {
+				w.cluster.violate("instance %s of entry %d: listed is %v under a head of size %d", r.instance, index, listed[r.instance], answer.Head.Size)
 			}
 		}
 	})
@@ -199,7 +198,7 @@ func (w *Workload) Drain(timeout time.Duration, replicas ...*Replica) error {
 func (w *Workload) drain(timeout time.Duration, listReplicas func() []*Replica) error {
 	c := w.cluster
 	w.Interval = 0
-	if err := c.RunUntil(timeout, "every request has its certificate", func() bool { return len(w.Issued)+w.discardedCount == w.StartedCount }); err != nil {
+	if err := c.RunUntil(timeout, "every request has its certificate", func() bool { return len(w.Issued) == w.StartedCount }); err != nil {
 		return err
 	}
 	size := int64(len(c.Entries()))
@@ -213,7 +212,7 @@ func (w *Workload) drain(timeout time.Duration, listReplicas func() []*Replica) 
 			if err != nil {
 				return err
 			}
-			if index := issued.Receipt.Index; index >= replica.Node.Log().FirstIndex() {
+			if index := issued.Receipt.Index; index >= replica.Node.Log().FirstIndex() && !c.checker.isReceiptLost(&issued.Receipt) {
 				var entry []byte
 				entry, err = replica.Node.Log().ReadEntry(index)
 				if err == nil && !slices.Equal(entry, issued.Receipt.Entry) {
