@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,6 +72,14 @@ func newAuditCommand() *cobra.Command {
 	flags.Func("accept-gap", "continue from a snapshot, and leave the pruned entries before this `index` unchecked", func(text string) (err error) {
 		settings.AcceptedGapEnd, err = config.ParseIndex(text)
 		return err
+	})
+	flags.Func("accept-recovery", "take the signers of the recovery with this `generation` for the admins, although the log before it has others (repeatable)", func(text string) error {
+		generation, err := strconv.ParseUint(text, 10, 64)
+		if err != nil || generation == 0 {
+			return fmt.Errorf("generation is %q, expected the number that the audit has printed", text)
+		}
+		settings.AcceptedRecoveries = append(settings.AcceptedRecoveries, generation)
+		return nil
 	})
 	addSkipMembersFlag(command, &settings.SkipMembers)
 	addDurationFlag(command, &interval, "interval", 10*time.Second, "pause between passes")

@@ -27,8 +27,8 @@ func newEvidenceVerifyCommand() *cobra.Command {
 		Short: "Check a proof of misbehaviour, and name the faulty members",
 		Long: "Replicas keep such files in the evidence directory of their data directory, and `septet status`\n" +
 			"lists them. The exit code is 0 if the file proves misbehaviour, and 1 if it does not.\n\n" +
-			"Two heads also contradict each other if an admin recovery has dropped one, so for those the members\n" +
-			"and each --log are asked for recoveries. The exit code is 4 if the signers of one cannot be verified.",
+			"Two heads also contradict each other if an admin recovery has dropped one. Unless the file excludes that, the\n" +
+			"members and each --log are asked for recoveries. The exit code is 4 if the signers of one cannot be verified.",
 		Example: "  septet evidence verify /var/lib/septet/data/evidence/r3.equivocation",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -86,7 +86,7 @@ func (c *lossCheck) verifyEvidence(ctx context.Context, data []byte, genesis sch
 	}
 	finding, err := proof.Verify(chain)
 	conflict, isConflict := proof.(*evidence.Conflict)
-	if err != nil || !isConflict {
+	if err != nil || !isConflict || evidence.ExcludesUnknownRecovery(&conflict.Committed, &conflict.Other) {
 		return &checkedFinding{Finding: finding}, err
 	}
 	source, err := logclient.New(genesis, c.sources, c.timeout)
@@ -94,21 +94,34 @@ func (c *lossCheck) verifyEvidence(ctx context.Context, data []byte, genesis sch
 		return nil, invalidInput(err)
 	}
 	defer source.Close()
-	recoveries := source.WaitForRecoveries(ctx, chain, c.skipMembers)
-	loss := evidence.FindLoss(chain, &conflict.Committed, &conflict.Other, recoveries.Records, func(record *schema.RecoveryRecord) *schema.Admins {
-		if admins := &chain.Genesis().Admins; verify.CheckApprovals(admins, record.ApprovalMessage(genesis), record.Approvals) == nil {
-			return admins
-		}
-		return nil // only a replay shows later admins
-	})
+	loss, isComplete := c.findLoss(ctx, source, chain, conflict)
 	switch {
 	case loss == nil:
-		return &checkedFinding{finding, !recoveries.IsComplete}, nil
+		return &checkedFinding{finding, !isComplete}, nil
 	case loss.AreAdminsVerified:
 		return nil, errors.New(loss.String())
 	default:
 		return nil, &exitError{exitUnavailable, errors.New(loss.String())}
 	}
+}
+
+// findLoss looks for a recovery that chain lacks. It knows only the genesis admins, since later ones need a replay.
+func (c *lossCheck) findLoss(ctx context.Context, source *logclient.Client, chain *verify.Chain, conflict *evidence.Conflict) (loss *evidence.Loss, isComplete bool) {
+	admins := &chain.Genesis().Admins
+	latest, isChainComplete := source.FetchLatestChain(ctx, chain, c.skipMembers)
+	for _, head := range []*schema.Head{&conflict.Committed, &conflict.Other} {
+		recovery := evidence.FindExplainingRecovery(latest, head)
+		if recovery != nil && recovery.Plan.Kept.Size < min(conflict.Committed.Size, conflict.Other.Size) {
+			return evidence.NewLoss(latest, recovery, head.Size, admins), true
+		}
+	}
+	recoveries := source.WaitForRecoveries(ctx, chain, c.skipMembers)
+	return evidence.FindLegacyLoss(chain, &conflict.Committed, &conflict.Other, recoveries.Records, func(record *schema.RecoveryRecord) *schema.Admins {
+		if verify.CheckApprovals(admins, record.ApprovalMessage(chain.GenesisHash()), record.Approvals) == nil {
+			return admins
+		}
+		return nil
+	}), isChainComplete && recoveries.IsComplete
 }
 
 func readEvidence(path string) ([]byte, error) {

@@ -49,6 +49,8 @@ type Config struct {
 	SkipMembers bool
 	// AcceptedGapEnd is an index before which the operator lets pruned entries go unchecked.
 	AcceptedGapEnd int64
+	// AcceptedRecoveries holds the generations of recoveries whose signers the operator knows to have been the admins.
+	AcceptedRecoveries []uint64
 	// OnEvent gets an Alert, Gap, Progress, Warning, Loss or Misbehaviour. Calls do not overlap.
 	OnEvent func(Event)
 	// GetOutputError, if not nil, reports an event that OnEvent could not deliver. No state is saved after that,
@@ -76,8 +78,6 @@ type Auditor struct {
 	unexpiredGapAge time.Duration
 	// adminTerms ends at view. Only the last one is saved.
 	adminTerms []adminTerm
-	// restoreLimit is that of view.
-	restoreLimit restoreLimit
 	// unconfirmed holds heads of a quorum that were larger than any served tree, and those of keepPassedBoundaries and keepUnexplainedHead.
 	unconfirmed []schema.Head
 	// isCatchingUp is set until a replay first reaches the head of the sources.
@@ -135,7 +135,7 @@ func (a *Auditor) RunPass(ctx context.Context) (*Summary, error) {
 		err = a.auditLatest(ctx, summary)
 		return !logclient.IsPruned(err)
 	})
-	if errors.Is(err, logclient.ErrUnavailable) {
+	if errors.Is(err, logclient.ErrUnavailable) && !errors.Is(err, ErrIncomplete) {
 		err = fmt.Errorf("%w after %d entries: %w", ErrIncomplete, a.getSize(), err)
 	}
 	if saveErr := a.saveIfDue(); saveErr != nil {
@@ -160,7 +160,7 @@ func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
 	if err != nil {
 		return err
 	}
-	defer a.warnAboutOldSources(ctx, logEnd) // after the replay, even one that fails
+	a.warnAboutOldSources(logEnd)
 	remaining, err := a.checkRecoveries(ctx, logEnd.Tree, witnesses, summary)
 	if err != nil {
 		a.keepPassedBoundaries(ctx, logEnd.Tree, witnesses)

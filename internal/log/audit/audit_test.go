@@ -512,3 +512,9 @@ func TestPruningMustRespectARetentionThatWasRaisedBeforeExpiry(t *testing.T) {
 		f.expectSuccess(f.runAudit(config), snapshotSize)
 	}
 }
+
+func (f *fixture) replaceAdmin(current, next string) {
+	admins := schema.Admins{Threshold: 1, Keys: []schema.PublicKey{schema.PublicKeyOf(verifytest.DeriveKey(next))}}
+	f.Execute(f.Sign(current, &schema.SetAdmins{Admins: admins}))
+	f.Publish()
+}

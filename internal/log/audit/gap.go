@@ -10,6 +10,9 @@ import (
 
 // replayRetained adopts tree, which extends the Auditor's head, and replays it, from a snapshot if the next entry is pruned.
 func (a *Auditor) replayRetained(ctx context.Context, tree *logclient.Tree, summary *Summary) error {
+	if err := a.checkKeptTrees(ctx, tree); err != nil {
+		return err
+	}
 	a.chain, a.head = tree.Chain, tree.Head
 	for {
 		replayErr := a.replay(ctx, tree, summary)
@@ -28,7 +31,7 @@ func (a *Auditor) replayRetained(ctx context.Context, tree *logclient.Tree, summ
 		}
 		a.OnEvent(&Gap{Start: a.getSize(), End: head.Size})
 		a.machine, a.view, a.firstIndex, a.isDirty = machine, machine.View(), head.Size, true
-		a.adminTerms, a.restoreLimit, a.unexpiredGapAge = nil, newRestoreLimit(a.view), head.Seal.Age
+		a.adminTerms, a.unexpiredGapAge = nil, head.Seal.Age
 		a.recordAdmins()
 	}
 }

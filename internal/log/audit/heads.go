@@ -82,7 +82,8 @@ func (a *Auditor) listWitnesses(chain *verify.Chain, claims []logclient.Claim, f
 		witnesses = append(witnesses, witness{source: earlierPassSource, head: &head, isInternal: true, isBoundary: isPassedBoundary})
 	}
 	for _, link := range chain.LinksFrom(0) {
-		if link.Boundary.Size > a.getSize() {
+		// The chain keeps the links of the epochs that a recovery has lost.
+		if link.Boundary.Size > a.getSize() && chain.FindDroppingRecovery(link.GetEndedEpoch(), link.Boundary.Size) == nil {
 			witnesses = append(witnesses, witness{source: "the epoch chain", head: &link.Boundary, isInternal: true, isBoundary: true})
 		}
 	}
@@ -94,7 +95,11 @@ func (a *Auditor) listWitnesses(chain *verify.Chain, claims []logclient.Claim, f
 func findUnknownBoundary(reference, own *verify.Chain) *schema.Head {
 	known, links := reference.LinksFrom(0), own.LinksFrom(0)
 	for epoch := range links {
-		if boundary := &links[epoch].Boundary; epoch == len(known) || boundary.Tree != known[epoch].Boundary.Tree {
+		switch boundary := &links[epoch].Boundary; {
+		case epoch < len(known) && boundary.Tree == known[epoch].Boundary.Tree:
+		case links[epoch].Recovery != nil:
+			return nil
+		default:
 			return boundary
 		}
 	}
@@ -140,8 +145,8 @@ func (a *Auditor) compareHeads(ctx context.Context, tree *logclient.Tree, witnes
 			if witness.source == earlierPassSource && witness.isInternal { // The chain that verified it is gone.
 				keep(witness.head)
 			}
-			result.unresolvedErr = fmt.Errorf("%s has a head of size %d that is not in the log, with signatures that no known key verifies: "+
-				"it is damaged, forged, or from a fork that has rotated its keys", witness.source, witness.head.Size)
+			result.unresolvedErr = fmt.Errorf("%s has a head of size %d that is not in the log, with signatures that prove no fork: "+
+				"it is damaged, forged, from a fork that has rotated its keys, or was never committed before a recovery", witness.source, witness.head.Size)
 		}
 	}
 	a.isDirty = a.isDirty || len(unconfirmed)+len(a.unconfirmed) > 0
@@ -190,7 +195,7 @@ func (a *Auditor) compareHead(ctx context.Context, tree *logclient.Tree, witness
 // signed both of its heads, and that one has the most keys in common with other.
 func selectNearestHead(ctx context.Context, tree *logclient.Tree, other *schema.Head) *schema.Head {
 	for _, link := range tree.Chain.LinksFrom(0) {
-		if link.Boundary.Size >= other.Size && tree.CheckPrefix(ctx, link.Boundary.Tree) == nil {
+		if link.Recovery == nil && link.Boundary.Size >= other.Size && tree.CheckPrefix(ctx, link.Boundary.Tree) == nil {
 			return &link.Boundary
 		}
 	}

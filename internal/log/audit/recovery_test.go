@@ -2,343 +2,193 @@ package audit
 
 import (
 	"errors"
-	"net/http"
-	"net/http/httptest"
+	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/log/evidence"
-	"github.com/lomafreight/septet/internal/log/logclient"
-	"github.com/lomafreight/septet/internal/log/mirror"
-	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/testing/audittest"
-	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
-	"github.com/lomafreight/septet/verify/verifytest"
 )
 
-func (f *fixture) replaceAdmin(current, next string) {
-	admins := schema.Admins{Threshold: 1, Keys: []schema.PublicKey{schema.PublicKeyOf(verifytest.DeriveKey(next))}}
-	f.Execute(f.Sign(current, &schema.SetAdmins{Admins: admins}))
-	f.Publish()
-}
-
-// recoverAfter continues the log with a recovery that follows every batch of dropped.
-func (f *fixture) recoverAfter(dropped *fixture, admin string) {
-	f.Time = dropped.Time + 1000
-	f.Recover(admin)
+// recoverFrom continues the log after a recovery that loses the further entries of lost.
+func (f *fixture) recoverFrom(lost *fixture, admins ...string) {
+	f.ApplyRecovery(f.PlanRecovery(lost.Log), admins...)
 	f.issue("web", 30)
 }
 
-func TestSignedLossAccusesNobody(t *testing.T) {
+func (f *fixture) expectLoss(o outcome, keptSize, droppedSize int64, areAdminsVerified bool) {
+	f.t.Helper()
+	losses := selectEvents[*Loss](o)
+	if !errors.Is(o.err, ErrMisbehaviour) || len(losses) != 1 || len(selectEvents[*Misbehaviour](o)) > 0 {
+		f.t.Fatalf("error is %v with the events %v, expected only a loss", o.err, o.events)
+	}
+	if loss := losses[0]; loss.KeptSize != keptSize || loss.DroppedSize != droppedSize || loss.AreAdminsVerified != areAdminsVerified || loss.Generation != 1 {
+		f.t.Errorf("loss is %+v, expected one from %d to %d with AreAdminsVerified = %t", loss, keptSize, droppedSize, areAdminsVerified)
+	}
+}
+
+func hasWarning(o outcome, fragment string) bool {
+	return slices.ContainsFunc(selectEvents[*Warning](o), func(w *Warning) bool { return strings.Contains(w.Message, fragment) })
+}
+
+func TestAuditFollowsLosslessRecoveries(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]func(f, dropped *fixture, config Config) outcome{
-		"SavedHead": func(f, dropped *fixture, config Config) outcome {
-			dropped.expectSuccess(dropped.runAudit(config), 0)
-			f.recoverAfter(dropped, "second")
-			return f.runAudit(config)
+	for version := uint16(1); version <= schema.LatestStateVersion; version++ {
+		f, config := newFixtureOfVersion(t, version), Config{Directory: t.TempDir()}
+		config.HeadPaths = []string{f.writeCheckpoint(f.GetHead())}
+		for range 2 {
+			f.expectSuccess(f.runAudit(config), 0)
+			f.recoverFrom(f, "admin")
+			f.RotateKey(1)
+		}
+		o := f.runAuditWithMembers(7, config)
+		if f.expectSuccess(o, 0); len(o.events) > 0 {
+			t.Errorf("events after state version %d are %v, expected none", version, o.events)
+		}
+	}
+}
+
+func TestSignedLossAccusesNobodyAndIsReportedAgain(t *testing.T) {
+	t.Parallel()
+	for name, compare := range map[string]func(f, dropped *fixture, config *Config) (sources []string){
+		"SavedHead": func(_, dropped *fixture, config *Config) []string {
+			dropped.expectSuccess(dropped.runAudit(*config), 0)
+			return nil
 		},
-		"NewAuditor": func(f, dropped *fixture, config Config) outcome {
-			f.recoverAfter(dropped, "second")
-			f.replaceAdmin("second", "third")
-			return f.runAudit(config, f.url, dropped.url)
-		},
-		"LongerDroppedBranch": func(f, dropped *fixture, config Config) outcome {
-			dropped.RotateKey(5)
-			dropped.issue("web", 100)
-			f.recoverAfter(dropped, "second")
-			return f.runAudit(config, f.url, dropped.url)
-		},
-		"ReceiptOfADroppedEpoch": func(f, dropped *fixture, config Config) outcome {
-			dropped.RotateKey(4)
-			dropped.issue("web", 1)
+		"Source": func(f, dropped *fixture, _ *Config) []string { return []string{f.url, dropped.url} },
+		"Checkpoint": func(_, dropped *fixture, config *Config) []string {
 			config.HeadPaths = []string{dropped.writeCheckpoint(dropped.GetHead())}
-			f.recoverAfter(dropped, "second")
-			return f.runAudit(config)
-		},
-		"Mirror": func(f, dropped *fixture, config Config) outcome {
-			f.recoverAfter(dropped, "second")
-			source, err := logclient.New(f.GenesisHash(), []string{f.url}, time.Minute)
-			testutil.RequireNoError(f.t, err)
-			defer source.Close()
-			options := mirror.Options{Directory: f.t.TempDir(), SkipMembers: true}
-			_, err = mirror.Sync(f.t.Context(), source, options)
-			testutil.RequireNoError(f.t, err)
-			return f.runAudit(config, options.Directory, dropped.url)
+			return nil
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f, dropped := newFixture(t), newFixture(t)
-			f.replaceAdmin("admin", "second")
-			dropped.replaceAdmin("admin", "second")
-			keptSize := f.GetHead().Size
-			dropped.issue("payments", 1)
-			o := test(f, dropped, Config{Directory: t.TempDir()})
-			losses := selectEvents[*Loss](o)
-			if !errors.Is(o.err, ErrMisbehaviour) || len(losses) != 1 || len(selectEvents[*Misbehaviour](o)) > 0 {
-				t.Fatalf("error is %v with the events %v, expected only a loss", o.err, o.events)
-			}
-			if losses[0].KeptSize != keptSize || strings.Contains(losses[0].String(), "fork") {
-				t.Errorf("loss is %q, expected a verified one after %d entries", losses[0], keptSize)
-			}
-		})
+		for _, lostEpochCount := range []int{0, 2} {
+			t.Run(fmt.Sprint(name, lostEpochCount), func(t *testing.T) {
+				t.Parallel()
+				f, dropped, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
+				f.replaceAdmin("admin", "second")
+				dropped.replaceAdmin("admin", "second")
+				for position := range lostEpochCount {
+					dropped.RotateKey(position)
+				}
+				dropped.issue("payments", 1)
+				keptSize, sources := f.GetHead().Size, compare(f, dropped, &config)
+				f.recoverFrom(dropped, "second")
+				f.replaceAdmin("second", "third")
+				f.expectLoss(f.runAudit(config, sources...), keptSize, dropped.GetHead().Size, true)
+				f.expectLoss(f.runAudit(Config{Directory: config.Directory}), keptSize, dropped.GetHead().Size, true)
+
+				o := f.runAudit(Config{Directory: t.TempDir()}, f.syncMirror(t.TempDir(), f.url))
+				if f.expectSuccess(o, 0); !hasWarning(o, fmt.Sprint("dropped entries ", keptSize)) {
+					t.Errorf("events of a new auditor are %v, expected a warning about the loss", o.events)
+				}
+			})
+		}
 	}
 }
 
-func TestRecoveryByOtherKeysExcusesNoFork(t *testing.T) {
-	t.Parallel()
-	for _, signer := range []string{"stranger", "admin"} {
-		f, fork := newFixture(t), newFixture(t)
-		f.replaceAdmin("admin", "second")
-		fork.replaceAdmin("admin", "second")
-		fork.issue("payments", 1)
-		f.recoverAfter(fork, signer)
-		f.expectProof(f.runAudit(Config{Directory: t.TempDir()}, f.url, fork.url), evidence.KindFork, "contradicts")
-	}
-}
-
-func TestRecoveryExcusesNoLaterFork(t *testing.T) {
-	t.Parallel()
-	f, fork := newFixture(t), newFixture(t)
-	f.Recover("admin")
-	fork.Recover("admin")
-	f.issue("web", 1)
-	fork.issue("payments", 1)
-	f.expectProof(f.runAudit(Config{Directory: t.TempDir()}, f.url, fork.url), evidence.KindFork, "contradicts")
-}
-
-func TestLossUnderFormerAdminsIsReportedAsUnverified(t *testing.T) {
+// The log looks the same if five members have made up the admins, so only the operator can tell.
+func TestRecoveryByOtherAdminsStopsTheAuditUntilItIsAccepted(t *testing.T) {
 	t.Parallel()
 	f, dropped, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
-	dropped.issue("payments", 1)
-	f.recoverAfter(dropped, "admin")
-	f.replaceAdmin("admin", "second")
+	dropped.replaceAdmin("admin", "second")
+	keptSize := f.GetHead().Size
+	f.recoverFrom(dropped, "second")
+	f.expectLoss(f.runAudit(Config{Directory: t.TempDir()}, f.url, dropped.url), keptSize, dropped.GetHead().Size, false)
+	for _, config.AcceptedRecoveries = range [][]uint64{nil, {2}} {
+		f.expectIncomplete(f.runAudit(config), "--accept-recovery 1")
+	}
+	config.AcceptedRecoveries = []uint64{1}
 	f.expectSuccess(f.runAudit(config), 0)
-	o := f.runAudit(config, f.url, dropped.url)
-	if losses := selectEvents[*Loss](o); !errors.Is(o.err, ErrMisbehaviour) || len(losses) != 1 || !strings.Contains(losses[0].String(), "fork") {
-		t.Fatalf("error is %v with the events %v, expected a loss that may be a fork", o.err, o.events)
-	}
+	f.expectSuccess(f.runAudit(Config{Directory: config.Directory}), 0)
 }
 
-func TestDroppedHeadWithTwoCosignaturesAccusesNobody(t *testing.T) {
+func TestRecoveryByBothSetsOfAdminsNeedsNoAcceptance(t *testing.T) {
 	t.Parallel()
 	f, dropped := newFixture(t), newFixture(t)
-	dropped.issue("payments", 1)
-	head := *dropped.GetHead()
-	head.Cosignatures, head.OriginSignature = head.Cosignatures[:2], nil
-	f.recoverAfter(dropped, "admin")
-	o := f.runAudit(Config{Directory: t.TempDir(), HeadPaths: []string{dropped.writeCheckpoint(&head)}})
-	f.expectSuccess(o, 0)
-	if len(selectEvents[*Misbehaviour](o)) > 0 || len(selectEvents[*Warning](o)) != 1 {
-		t.Fatalf("events are %v, expected only a warning", o.events)
-	}
+	dropped.replaceAdmin("admin", "second")
+	f.recoverFrom(dropped, "second", "admin")
+	f.expectSuccess(f.runAudit(Config{Directory: t.TempDir()}), 0)
 }
 
-func TestLossCoversTheSignedSizeAndEveryHeadAndIsReportedAgain(t *testing.T) {
+func TestRecoveryExcusesNoForkOutsideItsLoss(t *testing.T) {
 	t.Parallel()
-	for _, signedSize := range []int64{0, 5000} {
-		f, dropped, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
-		for range 2 {
-			dropped.issue("payments", 1)
-			config.HeadPaths = append(config.HeadPaths, dropped.writeCheckpoint(dropped.GetHead()))
+	for _, isForkEarlier := range []bool{false, true} {
+		f, fork := newFixture(t), newFixture(t)
+		if !isForkEarlier {
+			f.recoverFrom(f, "admin")
+			fork.recoverFrom(fork, "admin")
 		}
-		f.Time = dropped.Time + 1000
-		f.RecoverWithLostSize("admin", signedSize)
-		f.issue("web", 30)
-		for _, pass := range []string{"with the heads", "without them"} {
-			o, expected := f.runAudit(config), max(signedSize, dropped.GetHead().Size)
-			if losses := selectEvents[*Loss](o); !errors.Is(o.err, ErrMisbehaviour) || len(losses) != 1 || losses[0].DroppedSize != expected {
-				t.Errorf("the pass %s has error %v and the events %v, expected a loss up to size %d", pass, o.err, o.events, expected)
-			}
-			config.HeadPaths = nil
+		f.issue("web", 2)
+		fork.issue("payments", 1)
+		if isForkEarlier {
+			plan := f.PlanRecovery(f.Log)
+			plan.LostSize = plan.Kept.Size + 100
+			f.ApplyRecovery(plan, "admin")
 		}
+		f.expectProof(f.runAudit(Config{Directory: t.TempDir()}, f.url, fork.url), evidence.KindFork, "contradicts")
+		f.expectProof(f.runAudit(Config{Directory: t.TempDir(), HeadPaths: []string{fork.writeCheckpoint(fork.GetHead())}}), evidence.KindFork, "contradicts")
 	}
 }
 
-func TestUnavailableRecoveriesProveNoFork(t *testing.T) {
+// Members that did not sign a lossless recovery may have executed a batch after its kept tree.
+func TestUncommittedHeadFromBeforeARecoveryAccusesNobody(t *testing.T) {
 	t.Parallel()
 	f, dropped := newFixture(t), newFixture(t)
-	dropped.issue("payments", 1)
-	f.recoverAfter(dropped, "admin")
-	var failureCount atomic.Int64
-	f.intercept = func(w http.ResponseWriter, r *http.Request) bool {
-		isFailing := r.URL.Path == "/recoveries" && failureCount.Add(-1) >= 0
-		if isFailing {
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-		return isFailing
-	}
-	config := Config{Directory: t.TempDir(), SkipMembers: true, HeadPaths: []string{dropped.writeCheckpoint(dropped.GetHead())}}
-	failureCount.Store(1 << 30)
-	if o := f.runAuditWithTimeout(time.Second, config); !errors.Is(o.err, ErrIncomplete) || len(selectEvents[*Misbehaviour](o)) > 0 {
-		t.Errorf("error is %v with the events %v, expected an incomplete pass", o.err, o.events)
-	}
-	failureCount.Store(1)
-	if o := f.runAudit(config); len(selectEvents[*Loss](o)) != 1 || len(selectEvents[*Misbehaviour](o)) > 0 {
-		t.Errorf("error is %v with the events %v, expected only a loss", o.err, o.events)
-	}
-}
-
-func TestSourceThatCanNoLongerRestoreTheClusterIsReported(t *testing.T) {
-	t.Parallel()
-	f, backup := newFixtureOfVersion(t, 2), newFixtureOfVersion(t, 2)
-	for rotatedCount := 1; rotatedCount <= 3; rotatedCount++ {
-		f.RotateKey(rotatedCount)
-		o := f.runAudit(Config{Directory: t.TempDir()}, f.url, backup.url)
-		isReported := slices.ContainsFunc(selectEvents[*Warning](o), func(w *Warning) bool { return strings.Contains(w.String(), "can no longer restore") })
-		if o.err != nil || isReported != (rotatedCount == 3) {
-			t.Errorf("after %d rotations, error is %v with the events %v, expected a warning only after 3", rotatedCount, o.err, o.events)
+	dropped.issue("payments", 5)
+	f.recoverFrom(f, "admin")
+	for cosignerCount, expected := range map[int]error{2: nil, 4: ErrIncomplete} {
+		head := *dropped.GetHead()
+		head.Cosignatures, head.OriginSignature = head.Cosignatures[:cosignerCount], nil
+		o := f.runAudit(Config{Directory: t.TempDir(), HeadPaths: []string{dropped.writeCheckpoint(&head)}})
+		if !errors.Is(o.err, expected) || len(selectEvents[*Misbehaviour](o)) > 0 {
+			t.Errorf("with %d cosigners, error is %v with the events %v, expected %v without misbehaviour", cosignerCount, o.err, o.events, expected)
 		}
 	}
 }
 
-func TestKeyRotationsDoNotOutdateASourceOfStateVersion3(t *testing.T) {
+func TestPaddingThatDiffersFromItsLinkIsMisbehaviour(t *testing.T) {
 	t.Parallel()
-	f, backup := newFixture(t), newFixture(t)
-	for position := range 7 {
-		f.RotateKey(position)
-	}
-	f.expectBackupWarning(Config{Directory: t.TempDir()}, backup, "")
-}
-
-func TestOnlyTheAdminsCanSkipEpochs(t *testing.T) {
-	t.Parallel()
-	for _, test := range []struct {
-		signer     string
-		keepsChain bool
-	}{{"admin", true}, {"stranger", true}, {"", true}, {"", false}} {
-		f, lost := newFixture(t), newFixture(t)
-		lost.issue("web", 5)
-		lost.RotateKey(1)
-		f.SkipEpochs(lost.Log, test.keepsChain)
-		if test.signer != "" {
-			f.recoverAfter(lost, test.signer)
-		}
-		f.issue("web", 5)
-		if o := f.runAudit(Config{Directory: t.TempDir()}); test.signer == "admin" && o.err != nil || test.signer != "admin" && !errors.Is(o.err, ErrMisbehaviour) {
-			t.Errorf("%+v: error is %v, expected ErrMisbehaviour unless the admin has signed", test, o.err)
-		}
-	}
-}
-
-// A restore from a mirror loses a record that was pending. The admins then sign a tree that contains its padding.
-func TestLaterRecoveryApprovesASkipThatHasNoRecord(t *testing.T) {
-	t.Parallel()
-	for _, signer := range []string{"admin", "stranger"} {
-		f, lost := newFixture(t), newFixture(t)
-		lost.RotateKey(1)
-		lost.issue("web", 5)
-		lost.RotateKey(2)
-		f.SkipEpochs(lost.Log, true)
-		f.issue("web", 1)
-		f.recoverAfter(lost, signer)
-		if o := f.runAudit(Config{Directory: t.TempDir()}); signer == "admin" && o.err != nil || signer != "admin" && !errors.Is(o.err, ErrMisbehaviour) {
-			t.Errorf("signer %s: error is %v, expected ErrMisbehaviour unless the admin has signed", signer, o.err)
-		}
-	}
-}
-
-// An abandoned member that was restored from a mirror serves a kept head, and the dropped link of its key directory.
-func TestDroppedLinkOfASourceWithAKeptHeadIsAWarning(t *testing.T) {
-	t.Parallel()
-	for _, signer := range []string{"admin", "stranger"} {
+	for fragment, pad := range map[string]func(*fixture, schema.RecoveryPlan){
+		"not in the epoch chain": func(f *fixture, plan schema.RecoveryPlan) {
+			f.AddRecoveryLink(&plan, "admin")
+			plan.Control.LastMemberID++
+			f.ExecuteRecoveryBatch(&plan)
+		},
+		"lacks the tree": func(f *fixture, plan schema.RecoveryPlan) {
+			plan.Kept.Root[0]++
+			f.AddRecoveryLink(&plan, "admin")
+			f.ExecuteRecoveryBatch(&plan)
+		},
+		"interrupts the padding": func(f *fixture, plan schema.RecoveryPlan) {
+			plan.LostSize = plan.Kept.Size + 10_000
+			f.AddRecoveryLink(&plan, "admin")
+			f.ExecuteRecoveryBatch(&plan)
+			f.Execute()
+			f.ExecuteRecoveryBatch(&plan)
+		},
+	} {
 		f := newFixture(t)
-		restoredURL := f.recoverWithoutRotation(signer)
-		o := f.runAudit(Config{Directory: t.TempDir()}, f.url, restoredURL)
-		isWarned := slices.ContainsFunc(selectEvents[*Warning](o), func(w *Warning) bool { return strings.Contains(w.String(), "dropped link") })
-		if signer == "admin" && (o.err != nil || !isWarned) || signer != "admin" && !errors.Is(o.err, ErrMisbehaviour) {
-			t.Errorf("signer %s: error is %v with the events %v, expected a warning if the admin has signed, and otherwise ErrMisbehaviour", signer, o.err, o.events)
+		pad(f, *f.PlanRecovery(f.Log))
+		f.Execute()
+		f.Publish()
+		if o := f.runAudit(Config{Directory: t.TempDir()}); !errors.Is(o.err, ErrMisbehaviour) || !strings.Contains(o.err.Error(), fragment) {
+			t.Errorf("error is %v, expected misbehaviour with %q", o.err, fragment)
 		}
 	}
 }
 
-// recoverWithoutRotation drops a key rotation, and returns the URL of a source that serves its link with a kept head.
-func (f *fixture) recoverWithoutRotation(signer string) string {
-	dropped, restored := newFixture(f.t), newFixture(f.t)
-	dropped.RotateKey(6)
-	restored.intercept = func(w http.ResponseWriter, r *http.Request) bool {
-		isChain := strings.HasPrefix(r.URL.Path, "/chain/")
-		if isChain {
-			recorder, reply := httptest.NewRecorder(), new(protocol.ChainReply)
-			dropped.NewHandler().ServeHTTP(recorder, r)
-			if err := wire.Unmarshal(recorder.Body.Bytes(), reply); err != nil {
-				f.t.Error(err)
-			}
-			reply.Head = restored.GetHead()
-			_, _ = w.Write(wire.Marshal(reply))
-		}
-		return isChain
-	}
-	f.recoverAfter(dropped, signer)
-	return restored.url
-}
-
-// pruneEntries prunes every entry that precedes the call, and returns the size of the replay start.
-func (f *fixture) pruneEntries() int64 {
-	f.issue("web", 300)
-	f.SaveSnapshot()
-	snapshotSize := f.GetHead().Size
-	f.advanceAge(testRetention + time.Minute)
-	testutil.RequireNoError(f.t, f.Store.Prune(snapshotSize))
-	return snapshotSize
-}
-
-func TestLaterRecoveryApprovesPrunedPadding(t *testing.T) {
+func TestSourceIsReportedOnceARestoreFromItWouldReplaceTheRoot(t *testing.T) {
 	t.Parallel()
-	for _, lostCertificateCount := range []int{0, 5} { // with 0, only a LostEpochsEntry precedes the seal
-		f, lost := newFixture(t), newFixture(t)
-		for range lostCertificateCount {
-			lost.issue("web", 1)
-		}
-		lost.RotateKey(1)
-		f.SkipEpochs(lost.Log, true)
-		f.issue("web", 1)
-		f.recoverAfter(lost, "admin")
-		snapshotSize := f.pruneEntries()
-		f.expectSuccess(f.runAudit(Config{Directory: t.TempDir()}), snapshotSize)
-	}
-}
-
-func TestLaterRecoveryExcusesNoPrunedFork(t *testing.T) {
-	t.Parallel()
-	f, fork := newFixture(t), newFixture(t)
-	fork.issue("payments", 1)
-	fork.RotateKey(1)
-	f.issue("web", 1)
-	f.RotateKey(1)
-	f.ForgetEpochs(fork.GetChain())
-	f.issue("web", 1)
-	f.recoverAfter(fork, "admin")
-	f.pruneEntries()
-	if o := f.runAudit(Config{Directory: t.TempDir()}); !errors.Is(o.err, ErrMisbehaviour) || len(selectEvents[*Misbehaviour](o)) != 1 {
-		t.Errorf("error is %v with the events %v, expected a fork", o.err, o.events)
-	}
-}
-
-// The first pass replays the padding, and stops before the tree of the later recovery.
-func TestIncompletePassKeepsAnUnapprovedSkip(t *testing.T) {
-	t.Parallel()
-	for _, signer := range []string{"admin", "stranger"} {
-		f, lost, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
-		lost.RotateKey(1)
-		f.SkipEpochs(lost.Log, true)
-		f.issue("web", 600)
-		f.recoverAfter(lost, signer)
-		config.Client = f.NewClient(audittest.EditResponses(f.NewHandler(), func(request *http.Request, response *httptest.ResponseRecorder) {
-			if request.URL.Path == "/tile/entries/004" {
-				response.Code = http.StatusNotFound
-			}
-		}))
-		for range 2 {
-			f.expectIncomplete(runSimulatedAudit(t, config), "")
-		}
-		if o := f.runAudit(config); signer == "admin" && o.err != nil || signer != "admin" && !errors.Is(o.err, ErrMisbehaviour) {
-			t.Errorf("signer %s: error is %v, expected ErrMisbehaviour unless the admin has signed", signer, o.err)
+	f, backup, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
+	f.Execute(f.Sign("admin", &schema.ChangeMembership{Remove: []string{"r7"}}))
+	f.CompleteCeremony()
+	for _, isReported := range []bool{false, true} {
+		plan := f.PlanRecovery(f.Log)
+		plan.LostSize = plan.Kept.Size + schema.MaxListedLoss/2
+		f.ApplyRecovery(plan, "admin")
+		if o := f.runAudit(config, f.url, backup.url); o.err != nil || hasWarning(o, "replaces the root") != isReported {
+			t.Errorf("error is %v with the events %v, expected a warning: %t", o.err, o.events, isReported)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -49,7 +50,7 @@ func (a *Auditor) replay(ctx context.Context, tree *logclient.Tree, summary *Sum
 			return err // it follows everything that the machine has executed
 		}
 		invalid, err := replayer.Finish(group, func(batch *state.SealedBatch, view *state.View) error {
-			if err := a.checkLostEpochs(tree.Chain, batch); err != nil {
+			if err := cmp.Or(a.checkLostEpochs(tree.Chain, batch), a.checkRecoveryBatch(tree.Chain, batch, view)); err != nil {
 				return err
 			}
 			return a.acceptBatch(batch, view, summary)
@@ -123,9 +124,6 @@ func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summar
 		}
 	}
 	summary.ReplayedCount += int64(len(batch.Entries()))
-	if view.Sharing() != a.view.Sharing() && !a.view.AcceptsSharing(view.Sharing()) || view.SharesRetiredKey() && !a.view.SharesRetiredKey() {
-		a.restoreLimit = newRestoreLimit(view)
-	}
 	if view.Seal().Age-a.unexpiredGapAge >= view.Parameters().Retention {
 		a.unexpiredGapAge = 0
 	}

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -39,8 +38,8 @@ type savedProgress struct {
 	pendingAlertCount int64
 	// adminsStartSize starts the last adminTerm.
 	adminsStartSize int64
-	restoreLimit    restoreLimit
-	// unexpiredGapAge is 0 unless restoreLimit is set.
+	// reserved is ignored. It is not zero if unexpiredGapAge is set.
+	reserved        [16]byte
 	unexpiredGapAge time.Duration
 }
 
@@ -48,7 +47,7 @@ func codeProgress(c *wire.Codec, p *savedProgress) {
 	c.Bool(&p.isCatchingUp)
 	wire.Int64(c, &p.pendingAlertCount)
 	wire.Int64(c, &p.adminsStartSize)
-	wire.Extension(c, &p.restoreLimit, codeRestoreLimit)
+	wire.Extension(c, &p.reserved, func(c *wire.Codec, reserved *[16]byte) { c.Fixed(reserved[:]) })
 	wire.Extension(c, &p.unexpiredGapAge, schema.WireDuration)
 }
 
@@ -105,7 +104,7 @@ func (a *Auditor) save() error {
 
 func (a *Auditor) encodeState() ([]byte, error) {
 	saved := &savedState{chain: a.chain.Marshal(), head: *a.head, unconfirmed: a.unconfirmed, firstIndex: a.firstIndex}
-	saved.progress = savedProgress{isCatchingUp: a.isCatchingUp, pendingAlertCount: a.pendingAlertCount, restoreLimit: a.restoreLimit, unexpiredGapAge: a.unexpiredGapAge}
+	saved.progress = savedProgress{isCatchingUp: a.isCatchingUp, pendingAlertCount: a.pendingAlertCount, reserved: [16]byte{15: 1}, unexpiredGapAge: a.unexpiredGapAge}
 	estimatedLength := len(saved.chain) + 1<<16
 	if a.view != nil {
 		image, err := a.view.BuildImage()
@@ -173,7 +172,6 @@ func (a *Auditor) decodeState(data []byte) error {
 			return err
 		}
 		a.view, a.unexpiredGapAge = a.machine.View(), saved.progress.unexpiredGapAge
-		a.restoreLimit = cmp.Or(saved.progress.restoreLimit, newRestoreLimit(a.view))
 		if startSize := saved.progress.adminsStartSize; startSize > 0 {
 			a.adminTerms = []adminTerm{{startSize, a.view.Admins()}}
 		}

@@ -21,7 +21,7 @@ type branch struct {
 
 // createBranch calls extend after the recoveries, which are the same on every branch.
 func createBranch(t *testing.T, extend func(*fixture)) branch {
-	f := newFixture(t)
+	f := newLegacyFixture(t)
 	directory := createMirrorAfterRecoveries(t, f, f, protocol.MaxRecoveryRecords+1)
 	extend(f)
 	intactMirror := f.syncMirror(t.TempDir(), f.syncMirror(directory, f.url))
@@ -55,7 +55,7 @@ func TestHeadOfAnUnprovenForkIsKeptForTheNextPass(t *testing.T) {
 		withHead := Config{Directory: config.Directory, HeadPaths: []string{shorter.writeCheckpoint(shorter.GetHead())}}
 		requireIncompletePass(t, longer.runAudit(withHead, longer.incompleteMirror))
 		requireIncompletePass(t, longer.runAudit(config, longer.incompleteMirror))
-		longer.expectProof(longer.runAudit(config, longer.intactMirror), evidence.KindFork, "contradicts")
+		longer.expectProof(longer.runAuditWithMembers(7, config, longer.intactMirror), evidence.KindFork, "contradicts")
 	}
 }
 
@@ -78,6 +78,6 @@ func TestUnprovenForkWithARotatedKeyIsKept(t *testing.T) {
 	})
 	requireIncompletePass(t, longer.runAudit(config, longer.incompleteMirror, rotated.incompleteMirror))
 	for range 2 {
-		requireIncompletePass(t, longer.runAudit(config, longer.intactMirror))
+		requireIncompletePass(t, longer.runAuditWithMembers(7, config, longer.intactMirror))
 	}
 }

@@ -39,6 +39,12 @@ func (p *Conflict) Verify(chain *verify.Chain) (*Finding, error) {
 	if err := chain.VerifyHead(&p.Committed); err != nil {
 		return nil, err
 	}
+	if recovery := FindExplainingRecovery(chain, &p.Other); recovery != nil {
+		return nil, fmt.Errorf("the head of size %d may precede recovery %d, which keeps only %d entries", p.Other.Size, recovery.Plan.Generation, recovery.Plan.Kept.Size)
+	}
+	if HasProvenSeal(&p.Other) && p.Other.Seal.Generation > chain.Generation() {
+		return nil, fmt.Errorf("the head of size %d follows recovery %d, which the epoch chain lacks", p.Other.Size, p.Other.Seal.Generation)
+	}
 	finding := &Finding{Kind: KindFalseCosignature, Epoch: p.Other.Seal.Epoch, Culprits: ListCosigners(chain, &p.Other)}
 	subject := "a cosigned tree"
 	if ExceedsFaultBound(chain, &p.Other) {

@@ -2,7 +2,7 @@
 //
 // Invariants: a file holds the genesis and the epoch chain, so its check needs only the genesis
 // hash; and while at most f members of an epoch are faulty, no file names an honest member's key.
-// An admin recovery follows more than f faults, and no file can show that none took place: see FindLoss.
+// A recovery in that chain is no misbehaviour. One that the chain lacks can explain a Conflict, unless ExcludesUnknownRecovery holds.
 package evidence
 
 import (
@@ -122,7 +122,7 @@ func (e *Equivocation) Verify(chain *verify.Chain) (*Finding, error) {
 	if member == nil {
 		return nil, fmt.Errorf("voter with ID %d is not a member of epoch %d", vote.Member, vote.Epoch)
 	}
-	if err := e.Equivocation.Verify(chain.GenesisHash(), member.SigningKey, pbft.Ed25519{}); err != nil {
+	if err := e.Equivocation.Verify(chain.GetSigningDomainAt(vote.Epoch), member.SigningKey, pbft.Ed25519{}); err != nil {
 		return nil, err
 	}
 	return &Finding{

@@ -14,7 +14,7 @@ import (
 )
 
 // A Claim is what one party says the log is: a committed head and the epoch chain that verifies it.
-// The Claims of two parties can contradict each other only if more than f members are faulty.
+// The Claims of two parties can contradict each other only after a recovery, or if more than f members are faulty.
 type Claim struct {
 	// Source is a source of the Client or the name of a member.
 	Source string
@@ -138,10 +138,10 @@ func (c *Claim) getSize() int64 {
 
 // getProvenSize also counts the boundaries in the Claim's chain, which may be after its head.
 func (c *Claim) getProvenSize() int64 {
-	if c.Chain == nil || c.Chain.Epoch() == 0 || c.isDropped {
+	if c.Chain == nil || c.Chain.GetLastBoundary() == nil || c.isDropped {
 		return c.getSize()
 	}
-	return max(c.Head.Size, c.Chain.LinksFrom(c.Chain.Epoch() - 1)[0].Boundary.Size)
+	return max(c.Head.Size, c.Chain.GetLastBoundary().Size)
 }
 
 // OpenLatest returns the largest Tree that a source serves. Until the timeout it waits for one of

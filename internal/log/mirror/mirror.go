@@ -104,6 +104,9 @@ func Sync(ctx context.Context, client *logclient.Client, options Options) (*Resu
 func (m *mirror) copyTree(ctx context.Context, tree *logclient.Tree) error {
 	m.tree = tree
 	if m.previous.Head != nil {
+		if err := tree.Chain.VerifyHead(m.previous.Head); errors.Is(err, verify.ErrDropped) {
+			return fmt.Errorf("the mirror has entries that the log has lost, and is unchanged; keep it, and mirror the recovered log into a new directory: %w", err)
+		}
 		if err := m.tree.CheckPrefix(ctx, m.previous.Head.Tree); err != nil {
 			return fmt.Errorf("the source does not extend the mirror, which is unchanged; `septet audit` with both as --log checks for a fork: %w", err)
 		}
@@ -167,7 +170,7 @@ func openDirectory(genesisHash schema.Hash, directory string) (*logclient.Client
 func (m *mirror) writeChain() error {
 	chain, first := m.tree.Chain, uint64(0)
 	if m.previous.Chain != nil && !m.Repair {
-		first = logclient.GetPageStart(min(m.previous.Chain.Epoch(), chain.Epoch()))
+		first = logclient.GetPageStart(min(m.previous.Chain.GetSyncEpoch(m.previous.Head), chain.Epoch())) // a recovery may replace any later link
 	}
 	for start := logclient.GetPageStart(chain.Epoch()); ; start -= protocol.MaxLinksPerReply {
 		links := chain.LinksFrom(start)

@@ -29,9 +29,11 @@ type fixture struct {
 	withheldPath atomic.Value
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureOfVersion(t, schema.LatestStateVersion) }
+
+func newFixtureOfVersion(t *testing.T, stateVersion uint16) *fixture {
 	parameters := schema.DefaultParameters(time.Hour)
-	parameters.Retention = time.Hour
+	parameters.Retention, parameters.StateVersion = time.Hour, stateVersion
 	f := &fixture{Log: audittest.NewLog(disk.Directory(t.TempDir()), parameters), t: t, path: t.TempDir()}
 	handler := f.NewHandler()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

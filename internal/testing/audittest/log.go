@@ -207,7 +207,7 @@ func (l *Log) NewHandler() http.Handler {
 		epoch, _ := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
 		_, _ = w.Write(wire.Marshal(buildChainReply(chain, head, epoch)))
 	})
-	mux.HandleFunc("/recoveries", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(wire.Marshal(l.buildRecoveriesReply())) })
+	mux.HandleFunc("/recoveries", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(wire.Marshal(l.buildRecoveriesReply(0))) })
 	mux.HandleFunc("/first-index", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, l.Store.FirstIndex()) })
 	mux.HandleFunc("/snapshot", func(w http.ResponseWriter, r *http.Request) {
 		if _, _, snapshot := getPublished(); snapshot != nil {

@@ -58,10 +58,12 @@ func (l *Log) NewMemberDialer(reachableCount int) func(context.Context, schema.M
 				return buildChainReply(l.chain, l.head, call.Epoch), nil
 			case *protocol.GetAttestation:
 				key := l.keys[l.chain.Latest().ByID(member.ID).SigningKey]
-				signature := schema.Sign(key, verify.AttestationMessage(l.hash, tlog.RecordHash(call.Nonce[:]), l.head.Size))
+				signature := schema.Sign(key, verify.AttestationMessage(l.chain.GetSigningDomain(), tlog.RecordHash(call.Nonce[:]), l.head.Size))
 				return &protocol.AttestationReply{Attestation: verify.Attestation{Member: member.ID, Size: l.head.Size, Signature: signature}}, nil
+			case *protocol.GetRecoveries:
+				return l.buildRecoveriesReply(call.EndEpoch), nil
 			default:
-				return nil, fmt.Errorf("call is a %T, expected a GetChain or a GetAttestation", call)
+				return nil, fmt.Errorf("call is a %T, expected a GetChain, a GetAttestation or a GetRecoveries", call)
 			}
 		}, nil
 	}

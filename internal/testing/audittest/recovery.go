@@ -3,53 +3,55 @@ package audittest
 import (
 	"maps"
 
-	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
-// Recover has the key of admin approve a recovery to the last Publish. It ends the epoch by rotating
-// the key of r7, and serves a record that three members endorse.
-func (l *Log) Recover(admin string) { l.RecoverWithLostSize(admin, 0) }
-
-// RecoverWithLostSize is Recover with a signed size of the dropped branch. It does not pad the log.
-func (l *Log) RecoverWithLostSize(admin string, lostSize int64) {
-	adminKey, endorsers := verifytest.DeriveKey(admin), l.chain.Latest().Members[:3]
-	record := schema.RecoveryRecord{Admins: schema.Admins{Threshold: 1, Keys: []schema.PublicKey{schema.PublicKeyOf(adminKey)}}}
-	record.Recovery = schema.Recovery{Tree: l.head.Tree, Terms: &schema.RecoveryTerms{Epoch: l.chain.Epoch(), Time: l.Time, LostSize: lostSize}}
-	if len(l.unstored) > 0 { // SkipEpochs has padded the log
-		record.Terms.Head = l.head
+// PlanRecovery returns the plan that keeps the last Publish, and takes the chain, the keys and the control record of
+// lost. The plan is lossless if lost is l.
+func (l *Log) PlanRecovery(lost *Log) *schema.RecoveryPlan {
+	view := lost.Machine.View()
+	plan := &schema.RecoveryPlan{
+		Generation: lost.chain.Generation() + 1, ParentGeneration: lost.chain.Generation(), Epoch: lost.chain.Epoch(),
+		Kept: l.head.Tree, Control: *view.BuildControl(), ControlSize: view.LogSize(),
 	}
-	record.Approvals = []schema.Approval{{Key: schema.PublicKeyOf(adminKey), Signature: schema.Sign(adminKey, record.ApprovalMessage(l.hash))}}
-	l.Time += 1000
-	l.RotateKey(6)
-	record.Link = &l.chain.LinksFrom(record.Terms.Epoch)[0]
-	for _, member := range endorsers {
-		signature := schema.Sign(l.keys[member.SigningKey], record.EndorsementMessage(l.hash))
-		record.Endorsements = append(record.Endorsements, schema.Approval{Key: member.SigningKey, Signature: signature})
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.recoveries = append(l.recoveries, record)
-}
-
-func (l *Log) buildRecoveriesReply() *protocol.RecoveriesReply {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return &protocol.RecoveriesReply{Records: l.recoveries[max(0, len(l.recoveries)-protocol.MaxRecoveryRecords):]}
-}
-
-// SkipEpochs resumes the log in the latest epoch of lost, with its keys. Unless keepsChain is set, the
-// members cosign the padding as a boundary instead, which correct ones never do.
-func (l *Log) SkipEpochs(lost *Log, keepsChain bool) {
-	entry := schema.NewLostEpochsEntry(lost.chain.LinksFrom(0), lost.chain.Epoch())
-	for l.Machine.View().AcceptsLostEpochs(entry) {
-		l.unstored = append(l.unstored, l.Machine.ExecuteLostEpochs(entry).Entries...)
-	}
-	maps.Copy(l.keys, lost.keys)
-	if keepsChain {
+	if lost != l {
+		plan.LostSize, plan.LostTime = view.LogSize(), view.Seal().Time
+		maps.Copy(l.keys, lost.keys)
+		l.secrets, l.Time = maps.Clone(lost.secrets), max(l.Time, lost.Time)
 		l.ForgetEpochs(lost.chain)
-	} else {
-		l.Publish()
 	}
+	return plan
+}
+
+// AddRecoveryLink extends the chain by plan, which every member signs and the keys of admins approve.
+func (l *Log) AddRecoveryLink(plan *schema.RecoveryPlan, admins ...string) {
+	recovery := &schema.SignedRecovery{Plan: *plan}
+	for _, admin := range admins {
+		key := verifytest.DeriveKey(admin)
+		recovery.Approvals = append(recovery.Approvals, schema.Approval{Key: schema.PublicKeyOf(key), Signature: schema.Sign(key, plan.ApprovalMessage(l.hash))})
+	}
+	for _, member := range l.chain.Latest().Members {
+		signature := schema.Sign(l.keys[member.SigningKey], plan.SignatureMessage(l.hash))
+		recovery.Signatures = append(recovery.Signatures, schema.Cosignature{Member: member.ID, Signature: signature})
+	}
+	l.ForgetEpochs(testutil.Must(l.chain.Extend([]schema.EpochLink{schema.NewRecoveryLink(recovery)})))
+}
+
+// ExecuteRecoveryBatch runs the next batch of plan, and reports whether that was its last.
+func (l *Log) ExecuteRecoveryBatch(plan *schema.RecoveryPlan) bool {
+	result := l.Machine.ExecuteRecovery(plan)
+	l.unstored = append(l.unstored, result.Entries...)
+	return result.View.EndsEpoch()
+}
+
+// ApplyRecovery adds the link of plan, pads the log, and publishes the first head of the new generation.
+func (l *Log) ApplyRecovery(plan *schema.RecoveryPlan, admins ...string) {
+	l.AddRecoveryLink(plan, admins...)
+	for isLast := false; !isLast; {
+		isLast = l.ExecuteRecoveryBatch(plan)
+	}
+	l.RenewMembers()
+	l.Publish()
 }

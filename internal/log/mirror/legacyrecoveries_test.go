@@ -22,13 +22,13 @@ import (
 func TestLongerDroppedBranchIsNotChosen(t *testing.T) {
 	t.Parallel()
 	for _, dropsEpoch := range []bool{false, true} {
-		f, dropped := newFixture(t), newFixture(t)
+		f, dropped := newFixtureOfVersion(t, 3), newFixtureOfVersion(t, 3)
 		if dropsEpoch {
 			dropped.RotateKey(5)
 		}
 		dropped.grow(10 * time.Minute)
 		f.Time = dropped.Time + 1000
-		f.Recover("admin")
+		f.RecoverByRecord("admin")
 		result, err := Sync(t.Context(), f.NewClient(dropped.NewHandler(), f.NewHandler()), Options{Directory: f.path})
 		if err != nil || result.Tree != f.GetHead().Tree {
 			t.Errorf("with dropsEpoch = %v, Sync returned %+v and %v, expected the recovered size %d", dropsEpoch, result, err, f.GetHead().Size)
@@ -38,8 +38,8 @@ func TestLongerDroppedBranchIsNotChosen(t *testing.T) {
 
 func TestRecoveriesOutliveAFailedRequestAndARestore(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.Recover("admin")
+	f := newFixtureOfVersion(t, 3)
+	f.RecoverByRecord("admin")
 	var failureCount atomic.Int64
 	handler := f.NewHandler()
 	source := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -51,7 +51,9 @@ func TestRecoveriesOutliveAFailedRequestAndARestore(t *testing.T) {
 	})
 	synctest.Test(t, func(t *testing.T) {
 		failureCount.Store(1 << 30)
-		if _, err := Sync(t.Context(), f.NewClient(source), Options{Directory: f.path}); !errors.Is(err, logclient.ErrUnavailable) {
+		client := f.NewClient(source)
+		client.DialMember = f.NewMemberDialer(0)
+		if _, err := Sync(t.Context(), client, Options{Directory: f.path}); !errors.Is(err, logclient.ErrUnavailable) {
 			t.Errorf("Sync returned %v, expected %v", err, logclient.ErrUnavailable)
 		}
 		failureCount.Store(1)
@@ -76,10 +78,10 @@ func requireRestoredRecords(t *testing.T, f *fixture, expectedCount int) {
 
 func TestRestoreIgnoresATruncatedFileOfEvictedRecoveries(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, 3)
 	for range protocol.MaxRecoveryRecords + 1 {
 		f.Execute(f.Sign("admin", &schema.RequireRotation{Member: "r7"})) // refills the quota of key rotations
-		f.Recover("admin")
+		f.RecoverByRecord("admin")
 	}
 	testutil.Must(Sync(t.Context(), f.NewClient(f.NewHandler()), Options{Directory: f.path, SkipMembers: true}))
 	testutil.RequireNoError(t, os.Truncate(filepath.Join(f.path, logclient.EvictedRecoveriesPath), 10))

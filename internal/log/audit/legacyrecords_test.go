@@ -18,7 +18,7 @@ import (
 
 func TestMirrorKeepsTheEvictedRecordOfALoss(t *testing.T) {
 	t.Parallel()
-	f, dropped := newFixture(t), newFixture(t)
+	f, dropped := newLegacyFixture(t), newLegacyFixture(t)
 	dropped.issue("payments", 1)
 	headPaths := []string{dropped.writeCheckpoint(dropped.GetHead())}
 	options := mirror.Options{Directory: t.TempDir(), SkipMembers: true}
@@ -64,7 +64,7 @@ func (f *fixture) syncMirror(directory, source string) string {
 
 func TestDamagedEvictedRecordsProveNoFork(t *testing.T) {
 	t.Parallel()
-	f, dropped := newFixture(t), newFixture(t)
+	f, dropped := newLegacyFixture(t), newLegacyFixture(t)
 	dropped.issue("payments", 1)
 	headPaths := []string{dropped.writeCheckpoint(dropped.GetHead())}
 	directory := createMirrorAfterRecoveries(t, f, dropped, protocol.MaxRecoveryRecords+1)
@@ -93,26 +93,50 @@ func TestDamagedEvictedRecordsProveNoFork(t *testing.T) {
 func TestEvictedRecordsExcuseNoLaterFork(t *testing.T) {
 	t.Parallel()
 	for _, recoveryCount := range []int{protocol.MaxRecoveryRecords, protocol.MaxRecoveryRecords + 1} {
-		f, fork := newFixture(t), newFixture(t)
+		f, fork := newLegacyFixture(t), newLegacyFixture(t)
 		directory := createMirrorAfterRecoveries(t, f, f, recoveryCount)
 		createMirrorAfterRecoveries(t, fork, fork, recoveryCount)
 		f.issue("web", 2)
 		fork.issue("payments", 1)
 		config := Config{Directory: t.TempDir(), HeadPaths: []string{fork.writeCheckpoint(fork.GetHead())}}
-		f.expectProof(f.runAudit(config, f.syncMirror(directory, f.url)), evidence.KindFork, "contradicts")
+		f.expectProof(f.runAuditWithMembers(7, config, f.syncMirror(directory, f.url)), evidence.KindFork, "contradicts")
 	}
 }
 
-// This is an expected failure: it passes only while the bug shows. The pass should be incomplete.
-// See journal/bugs/audit/missing-recovery-record-accuses-members.md.
-func TestKnownBugMirrorWithoutItsRecoveriesFileProvesAFork(t *testing.T) {
+func TestMirrorWithoutItsRecoveriesFileProvesNoFork(t *testing.T) {
 	t.Parallel()
-	f, dropped := newFixture(t), newFixture(t)
+	f, dropped := newLegacyFixture(t), newLegacyFixture(t)
 	dropped.issue("payments", 1)
-	config := Config{Directory: t.TempDir(), HeadPaths: []string{dropped.writeCheckpoint(dropped.GetHead())}}
+	minority := *dropped.GetHead()
+	minority.Cosignatures, minority.OriginSignature = minority.Cosignatures[:2], nil
+	config := Config{Directory: t.TempDir(), HeadPaths: []string{dropped.writeCheckpoint(dropped.GetHead()), dropped.writeCheckpoint(&minority)}}
 	directory := createMirrorAfterRecoveries(t, f, dropped, 1)
 	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, logclient.RecoveriesPath)))
-	if o := f.runAudit(config, directory); len(selectEvents[*Misbehaviour](o)) == 0 {
-		t.Errorf("error is %v without misbehaviour, so the bug is fixed: invert this test, and remove the known issue", o.err)
+	for _, o := range []outcome{f.runAudit(config, directory), f.runAuditWithMembers(0, config, directory)} {
+		if f.expectIncomplete(o, "the answers of 3 members"); len(selectEvents[*Misbehaviour](o)) > 0 {
+			t.Errorf("events are %v, expected no misbehaviour", o.events)
+		}
 	}
+	if o := f.runAuditWithMembers(3, config, directory); len(selectEvents[*Loss](o)) != 1 || len(selectEvents[*Misbehaviour](o)) > 0 {
+		t.Errorf("error is %v with the events %v, expected only a loss once members answer", o.err, o.events)
+	}
+}
+
+func TestForkBeforeVersion4IsProvenOnceThreeMembersAnswer(t *testing.T) {
+	t.Parallel()
+	f, fork, config := newLegacyFixture(t), newLegacyFixture(t), Config{Directory: t.TempDir()}
+	f.issue("web", 2)
+	fork.issue("payments", 1)
+	f.expectIncomplete(f.runAuditWithMembers(2, config, f.url, fork.url), "the answers of 3 members")
+	f.expectProof(f.runAuditWithMembers(3, config), evidence.KindFork, "contradicts")
+}
+
+func TestForkAfterAnUpgradeToVersion4NeedsNoMember(t *testing.T) {
+	t.Parallel()
+	f, fork := newLegacyFixture(t), newLegacyFixture(t)
+	f.ApplyRecovery(f.PlanRecovery(f.Log), "admin")
+	fork.ApplyRecovery(fork.PlanRecovery(fork.Log), "admin")
+	f.issue("web", 2)
+	fork.issue("payments", 1)
+	f.expectProof(f.runAudit(Config{Directory: t.TempDir()}, f.url, fork.url), evidence.KindFork, "contradicts")
 }

@@ -12,9 +12,17 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
+
+// Before state version 4 a recovery was not in the epoch chain. Members and mirrors serve a record of each.
+
+// MayHaveLegacyRecoveries reports whether the log of chain starts before state version 4.
+func MayHaveLegacyRecoveries(chain *verify.Chain) bool {
+	return !state.GetRules(chain.Genesis().Parameters.StateVersion).RecoversByLink
+}
 
 // ErrEvictedRecoveries reports a source that has served its latest records, but not the evicted ones.
 var ErrEvictedRecoveries = errors.New(EvictedRecoveriesPath + " is unreadable")
@@ -66,6 +74,9 @@ func (c *Client) CollectRecoveries(ctx context.Context, chain *verify.Chain, ski
 
 // FetchRecoveries asks each source once, and each member of the latest epoch of chain unless skipMembers is set.
 func (c *Client) FetchRecoveries(ctx context.Context, chain *verify.Chain, skipMembers bool) (recoveries Recoveries) {
+	if !MayHaveLegacyRecoveries(chain) {
+		return Recoveries{IsComplete: true}
+	}
 	var sourceResults, memberResults []recoveriesResult
 	var replies []*protocol.RecoveriesReply
 	var group sync.WaitGroup
@@ -103,29 +114,6 @@ func (c *Client) FetchRecoveries(ctx context.Context, chain *verify.Chain, skipM
 		}
 	}
 	return recoveries
-}
-
-// ListSourcesWithoutLatestRecovery returns the sources that serve a prefix of the log, and lack the latest record that another serves.
-func (c *Client) ListSourcesWithoutLatestRecovery(ctx context.Context, logEnd *LogEnd) (sources []string) {
-	claims := slices.DeleteFunc(slices.Clone(logEnd.Claims), func(claim Claim) bool { return claim.Err != nil || !slices.Contains(c.sources, claim.Source) })
-	if len(claims) < 2 {
-		return nil
-	}
-	results := mapConcurrently(claims, func(claim Claim) recoveriesResult { return c.readRecoveries(ctx, claim.Source) })
-	latestTimes, tree := make([]schema.Timestamp, len(claims)), logEnd.Tree
-	for i, result := range results {
-		for _, record := range result.reply.Records {
-			if applied, err := tree.Chain.ApplyRecovery(&record); err == nil && applied == tree.Chain {
-				latestTimes[i] = max(latestTimes[i], record.Terms.Time)
-			}
-		}
-	}
-	for i, claim := range claims {
-		if results[i].err == nil && !results[i].reply.IsPending && latestTimes[i] < slices.Max(latestTimes) && tree.CheckPrefix(ctx, claim.Head.Tree) == nil {
-			sources = append(sources, claim.Source)
-		}
-	}
-	return sources
 }
 
 type recoveriesResult struct {
@@ -206,18 +194,13 @@ func (c *Client) callGetRecoveries(ctx context.Context, chain *verify.Chain, mem
 	}
 }
 
-// markDroppedClaims sets isDropped in each claim whose head is on a branch that an admin recovery has dropped. It asks for
-// records only if another claim's chain ends an epoch elsewhere. A dropped head that passes that check is the smaller one.
-func (c *Client) markDroppedClaims(ctx context.Context, claims []Claim) {
-	for i := range claims {
-		claim := &claims[i]
-		if claim.Err != nil || !slices.ContainsFunc(claims, func(other Claim) bool { return other.Err == nil && claim.contradictsChain(other.Chain) }) {
-			continue
-		}
-		claim.isDropped = slices.ContainsFunc(c.WaitForRecoveries(ctx, claim.Chain, true).Records, func(record schema.RecoveryRecord) bool {
+// isDroppedByLegacyRecovery asks for records only if the chain of one of claims ends an epoch elsewhere. A dropped head
+// that passes that check is the smaller one.
+func (c *Client) isDroppedByLegacyRecovery(ctx context.Context, claim *Claim, claims []Claim) bool {
+	return slices.ContainsFunc(claims, func(other Claim) bool { return other.Err == nil && claim.contradictsChain(other.Chain) }) &&
+		slices.ContainsFunc(c.WaitForRecoveries(ctx, claim.Chain, true).Records, func(record schema.RecoveryRecord) bool {
 			return claim.Chain.IsDroppedBy(&record) || claim.exceedsBoundary(record.Link)
 		})
-	}
 }
 
 func (c *Claim) contradictsChain(other *verify.Chain) bool {
@@ -232,5 +215,5 @@ func (c *Claim) contradictsChain(other *verify.Chain) bool {
 
 // exceedsBoundary reports whether the head continues the epoch that link ends.
 func (c *Claim) exceedsBoundary(link *schema.EpochLink) bool {
-	return c.Head.Seal.Epoch == link.Boundary.Seal.Epoch && c.Head.Size >= link.Boundary.Size && c.Head.Tree != link.Boundary.Tree
+	return link.Recovery == nil && c.Head.Seal.Epoch == link.Boundary.Seal.Epoch && c.Head.Size >= link.Boundary.Size && c.Head.Tree != link.Boundary.Tree
 }

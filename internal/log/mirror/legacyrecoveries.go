@@ -13,7 +13,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// copyRecoveries adds the sources' records of admin recoveries to the mirror's.
+// copyRecoveries adds the sources' records of recoveries from before state version 4 to the mirror's.
 func (m *mirror) copyRecoveries(ctx context.Context) error {
 	local, err := openDirectory(m.client.GenesisHash(), m.Directory)
 	if err != nil {
