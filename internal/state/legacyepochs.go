@@ -8,12 +8,12 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A restored log may end in an epoch whose keys are erased. The members then keep the epoch chain, pad the log to its
-// last boundary without consensus, and resume in its latest epoch. See journal/bugs/recovery/known-k10-mirror-before-rotation.md.
+// Under state version 3, members that had erased the keys of a restored log kept the epoch chain, padded the log to its last
+// boundary without consensus, and resumed in its latest epoch. See journal/bugs/recovery/known-k10-mirror-before-rotation.md.
 
-// CanSkipEpochs reports whether a log that ends with seal, and has earlier in force, can resume under later.
+// canSkipEpochs reports whether a log that ends with seal, and has earlier in force, can resume under later.
 // The two memberships may differ only in their signing keys.
-func CanSkipEpochs(seal *schema.Seal, earlier, later *schema.Membership) bool {
+func canSkipEpochs(seal *schema.Seal, earlier, later *schema.Membership) bool {
 	if !GetRules(seal.StateVersion).TalliesLosses || later.Epoch <= earlier.Epoch || len(later.Members) != len(earlier.Members) {
 		return false
 	}
@@ -26,10 +26,10 @@ func CanSkipEpochs(seal *schema.Seal, earlier, later *schema.Membership) bool {
 
 // AcceptsLostEpochs reports whether the next batch may start with entry. That and a seal must fit below its boundary.
 func (v *View) AcceptsLostEpochs(entry *schema.LostEpochsEntry) bool {
-	return CanSkipEpochs(&v.seal, v.Membership(), &entry.Next) && entry.Boundary.Size-2 >= v.logSize && entry.Slot > v.seal.Slot
+	return canSkipEpochs(&v.seal, v.Membership(), &entry.Next) && entry.Boundary.Size-2 >= v.logSize && entry.Slot > v.seal.Slot
 }
 
-// ExecuteLostEpochs runs the next batch of padding. AcceptsLostEpochs must hold for entry.
+// ExecuteLostEpochs runs the next batch of padding, for tests of stored logs. AcceptsLostEpochs must hold for entry.
 func (m *Machine) ExecuteLostEpochs(entry *schema.LostEpochsEntry) *Result {
 	return m.commit(m.runTransaction(func(t *transaction) { t.runLostEpochs(entry) }))
 }

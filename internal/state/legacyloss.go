@@ -13,11 +13,11 @@ import (
 // branch had changed. The files named legacy replay those requests, which no program submits any more.
 // See journal/padding-after-a-loss.md.
 
-// A loss revokes its last MinLostSerials indexes, and earlier ones while the CRL has at most MaxLostSerials entries.
+// A loss revokes its last minLostSerials indexes, and earlier ones while the CRL has at most maxLostSerials entries.
 // That CRL has about 3.7 MB, which every consumer accepts.
 const (
-	MinLostSerials = 1 << 17
-	MaxLostSerials = 165_000
+	minLostSerials = 1 << 17
+	maxLostSerials = 165_000
 )
 
 // A lossTally is the part of the cluster record about RecordLoss requests. It is zero in every other state version.
@@ -62,22 +62,6 @@ func (l *loss) addRecovery(recovery *schema.Recovery) {
 	l.KeptSize, l.EndIndex = min(l.KeptSize, keptSize), max(l.EndIndex, terms.LostSize)
 	l.RevokesAll = l.RevokesAll || keptSize > l.UpgradeIndex
 	l.Votes = slices.DeleteFunc(l.Votes, func(vote lossVote) bool { return vote.isFor(recovery) })
-}
-
-// NeedsRecordLoss reports whether the loss of recovery, whose signatures are valid, is yet to be closed.
-func (v *View) NeedsRecordLoss(recovery *schema.Recovery) bool {
-	_, refusal := v.cluster.checkRecovery(v, v.records, recovery)
-	return refusal == nil
-}
-
-// AcceptsRecordLoss is NeedsRecordLoss, unless only the votes of other members than id are missing.
-func (v *View) AcceptsRecordLoss(id schema.MemberID, recovery *schema.Recovery) bool {
-	return v.NeedsRecordLoss(recovery) && (v.cluster.Loss.isPaddingFor(recovery) || v.cluster.checkLossVote(id, recovery) == nil)
-}
-
-// HasOpenedLoss reports whether the loss of recovery, which has Terms, or of a later one has been opened.
-func (v *View) HasOpenedLoss(recovery *schema.Recovery) bool {
-	return v.cluster.Loss.Time >= recovery.Terms.Time
 }
 
 // isPaddingFor reports whether a RecordLoss for recovery only requests the next batch of padding.
@@ -127,8 +111,6 @@ func (t *transaction) closeLegacyLoss(maxSize int64) {
 // retired admins have signed, or one that was signed and never applied.
 func (s *cluster) checkRecovery(base *View, records recordSource, recovery *schema.Recovery) (needsVotes bool, refusal *schema.Refusal) {
 	switch terms := recovery.Terms; {
-	case !base.Rules().TalliesLosses:
-		return false, schema.Refuse(schema.Conflict, "recording a loss needs state version 3, and the cluster has version %d", base.seal.StateVersion)
 	case terms == nil || terms.LostSize <= recovery.Tree.Size || len(recovery.Marks) == 0:
 		return false, schema.Refuse(schema.Conflict, "the recovery to size %d has lost no entry", recovery.Tree.Size)
 	case (terms.Time < s.Loss.Time || terms.Time == s.Loss.Time && !s.Loss.IsOpen) && !s.hasLossVotes(recovery):
@@ -215,7 +197,7 @@ func (t *transaction) haveLostCertificatesExpired() bool {
 
 func (t *transaction) revokeLostSerials() {
 	recorded := &t.cluster.Loss
-	firstIndex, isKept := max(recorded.KeptSize, recorded.EndIndex-MaxLostSerials, 1), map[int64]bool{}
+	firstIndex, isKept := max(recorded.KeptSize, recorded.EndIndex-maxLostSerials, 1), map[int64]bool{}
 	if !recorded.RevokesAll {
 		isKept = t.findCertificatesFrom(firstIndex)
 	}
@@ -230,7 +212,7 @@ func (t *transaction) revokeLostSerials() {
 	lost := issuedCertificate{NotAfter: truncateToSecond(max(t.seal.Time, recorded.Time) + toMilliseconds(lifetime)), EndAge: t.seal.Age + lifetime}
 	revokedCount := t.records.Count(kindRevocation.prefix())
 	for lost.Index = recorded.EndIndex - 1; lost.Index >= firstIndex; lost.Index-- {
-		if !isKept[lost.Index] && !t.extendRevocation(lost) && (revokedCount < MaxLostSerials || lost.Index >= recorded.EndIndex-MinLostSerials) {
+		if !isKept[lost.Index] && !t.extendRevocation(lost) && (revokedCount < maxLostSerials || lost.Index >= recorded.EndIndex-minLostSerials) {
 			t.revokeCertificate(lost)
 			revokedCount++
 		}

@@ -40,23 +40,6 @@ func (s *ceremony) hasSharingVote(id schema.MemberID) bool {
 	return slices.ContainsFunc(s.listSharingVotes(), func(vote sharingVote) bool { return vote.Member == id })
 }
 
-// HasSharingVote reports whether the member has voted to replace the active sharing.
-func (v *View) HasSharingVote(id schema.MemberID) bool { return v.ceremony.hasSharingVote(id) }
-
-// AcceptsSharing reports whether the members can replace the active sharing with later, which may be nil.
-func (v *View) AcceptsSharing(later *dkg.Sharing) bool {
-	return CanRestoreSharing(&v.seal) && isRefreshOf(later, v.ceremony.Active, v.cluster.getRoots().listKeyedRoots())
-}
-
-// CanRestoreSharing reports whether the state version of a log that ends with seal has RestoreSharing.
-func CanRestoreSharing(seal *schema.Seal) bool { return GetRules(seal.StateVersion).TalliesLosses }
-
-// SharesRetiredKey reports whether the active sharing still has the key of a retired root, which the pending ceremony erases.
-func (v *View) SharesRetiredKey() bool {
-	keyedRoots := v.cluster.getRoots().listKeyedRoots()
-	return v.Sharing() != nil && slices.ContainsFunc(v.Sharing().Roots, func(id schema.RootID) bool { return !slices.Contains(keyedRoots, id) })
-}
-
 // isRefreshOf reports whether later shares the keys of active among the same members. It may lack a root that is not in keyedRoots.
 func isRefreshOf(later, active *dkg.Sharing, keyedRoots []schema.RootID) bool {
 	if later == nil || active == nil || later.ID <= active.ID || !slices.Equal(later.Holders(), active.Holders()) {

@@ -23,6 +23,7 @@ SEAL_LENGTH = 132
 ISSUE_TAG = 1
 CERTIFICATE_TAG = 3
 ENTRY_TYPES = {1: "genesis", 2: "seal", 3: "certificate", 4: "change", 5: "root", 6: "revocation list", 7: "bundle"}
+ENTRY_TYPES |= {8: "padding", 9: "lost epochs", 10: "recovery"}
 
 
 def require(condition: bool, message: str) -> None:
@@ -34,8 +35,12 @@ def hash_bytes(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()
 
 
+def build_message(tag: bytes, genesis_hash: bytes, body: bytes) -> bytes:
+    return b"septet/v1/" + tag + b"\0" + genesis_hash + body
+
+
 def hash_message(tag: bytes, genesis_hash: bytes, body: bytes) -> bytes:
-    return hash_bytes(b"septet/v1/" + tag + b"\0" + genesis_hash + body)
+    return hash_bytes(build_message(tag, genesis_hash, body))
 
 
 class Reader:
@@ -118,6 +123,7 @@ class Genesis:
 @dataclass
 class Seal:
     encoded: bytes
+    generation: int
     epoch: int
     unix_seconds: int
     membership_digest: bytes
@@ -131,6 +137,27 @@ class Head:
     seal_proof: list[bytes]
     cosignatures: list[tuple[int, bytes]]
     origin_signature: bytes | None
+
+
+@dataclass
+class Recovery:
+    encoded_plan: bytes
+    generation: int
+    parent_generation: int
+    kept_size: int
+    max_size: int
+    following: Membership
+    admin_threshold: int
+    admin_keys: list[bytes]
+    approvals: list[tuple[bytes, bytes]]
+    signatures: list[tuple[int, bytes]]
+
+
+@dataclass
+class Epoch:
+    membership: Membership
+    generation: int
+    start_size: int
 
 
 def read_member(reader: Reader) -> Member:
@@ -166,9 +193,15 @@ def read_membership(reader: Reader) -> Membership:
 
 
 def read_seal(reader: Reader) -> Seal:
+    start = reader.offset
+    generation = reader.read_integer(8) if reader.read_marker(b"\xff") else 0
     fields = Reader(reader.read_fixed(SEAL_LENGTH))
     _, epoch, _, _, time, _ = (fields.read_integer(length) for length in (2, 8, 8, 2, 8, 8))
-    return Seal(fields.data, epoch, time // 1000, fields.read_fixed(32))
+    return Seal(reader.data[start : reader.offset], generation, epoch, time // 1000, fields.read_fixed(32))
+
+
+def read_cosignature(reader: Reader) -> tuple[int, bytes]:
+    return reader.read_integer(2), reader.read_fixed(64)
 
 
 def read_head(reader: Reader) -> Head:
@@ -178,9 +211,32 @@ def read_head(reader: Reader) -> Head:
         root=reader.read_fixed(32),
         seal=read_seal(reader),
         seal_proof=reader.read_proof(),
-        cosignatures=reader.read_list(16, lambda fields: (fields.read_integer(2), fields.read_fixed(64))),
+        cosignatures=reader.read_list(16, read_cosignature),
         origin_signature=reader.read_optional(lambda fields: fields.read_fixed(64)),
     )
+
+
+def read_recovery(reader: Reader) -> Recovery:
+    start = reader.offset
+    reader.read_version()
+    generation, parent_generation, epoch, kept_size = (reader.read_integer(8) for _ in range(4))
+    reader.read_fixed(32)  # root of the kept tree
+    max_size = max(kept_size, reader.read_integer(8))
+    reader.read_fixed(8 + 1)  # lost_time, replaces_root
+    members_start = reader.offset
+    reader.read_list(16, read_member)
+    reader.read_optional(lambda authority: (authority.read_bytes(4096), authority.read_fixed(32)))
+    following = read_membership(Reader(b"\1" + (epoch + 1).to_bytes(8, "big") + reader.data[members_start : reader.offset]))
+    threshold, admin_keys = reader.read_integer(1), reader.read_list(32, lambda keys: keys.read_fixed(32))
+    reader.read_fixed(2 + 5 * 8 + 2)  # parameters, last_member_id
+    reader.read_bytes(32768)  # key_state
+    reader.read_integer(8)  # control_size
+    reader.read_list(32, lambda learner: learner.read_fixed(2 + 32))
+    reader.read_list(32, lambda abandoned: abandoned.read_fixed(2))
+    plan = reader.data[start : reader.offset]
+    approvals = reader.read_list(64, lambda fields: (fields.read_fixed(32), fields.read_fixed(64)))
+    signatures = reader.read_list(32, read_cosignature)
+    return Recovery(plan, generation, parent_generation, kept_size, max_size, following, threshold, admin_keys, approvals, signatures)
 
 
 def verify_inclusion(entry: bytes, index: int, proof: list[bytes], head: Head) -> None:
@@ -201,7 +257,7 @@ def verify_inclusion(entry: bytes, index: int, proof: list[bytes], head: Head) -
 
 
 class Chain:
-    """A verified epoch chain. boundaries[e] ends the epoch of memberships[e]."""
+    """A verified epoch chain. links[e] ends epochs[e]."""
 
     def __init__(self, genesis: Genesis, genesis_hash: bytes) -> None:
         actual_hash = hash_message(b"genesis", bytes(32), genesis.encoded)
@@ -209,24 +265,53 @@ class Chain:
         self.genesis_hash = genesis_hash
         self.domain = genesis.domain
         self.origin = f"{genesis.domain}/septet/{genesis_hash.hex()}"
-        self.memberships = [read_membership(Reader(b"\1" + bytes(8) + genesis.encoded_members + b"\0"))]
-        self.boundaries: list[Head] = []
+        self.epochs = [Epoch(read_membership(Reader(b"\1" + bytes(8) + genesis.encoded_members + b"\0")), 0, 0)]
+        self.links: list[Head | Recovery] = []
+
+    def get_authority(self) -> Authority | None:
+        return self.epochs[-1].membership.authority
 
     def get_membership(self, epoch: int) -> Membership:
-        require(epoch < len(self.memberships), f"epoch {epoch} is not in the epoch chain")
-        return self.memberships[epoch]
+        require(epoch < len(self.epochs), f"epoch {epoch} is not in the epoch chain")
+        return self.epochs[epoch].membership
 
     def hash_membership(self, membership: Membership) -> bytes:
         return hash_message(b"membership", self.genesis_hash, membership.encoded)
 
-    def append_link(self, boundary: Head, following: Membership) -> None:
-        latest = self.memberships[-1]
-        require(boundary.seal.epoch == latest.epoch == following.epoch - 1, f"link does not end epoch {latest.epoch}")
-        require(latest.authority in (None, following.authority), "link changes the authority")
-        require(self.hash_membership(following) == boundary.seal.membership_digest, "link has another membership")
-        self.verify_head(boundary, following.authority)
-        self.boundaries.append(boundary)
-        self.memberships.append(following)
+    def read_link(self, reader: Reader) -> None:
+        latest = self.epochs[-1]
+        link: Head | Recovery
+        if reader.read_marker(b"\xff"):
+            link = read_recovery(reader)
+            self.verify_recovery(link)
+            started = Epoch(link.following, link.generation, link.max_size + 2)
+        else:
+            link = read_head(reader)
+            started = Epoch(read_membership(reader), latest.generation, link.size)
+            require(link.seal.epoch == latest.membership.epoch, f"boundary is not of epoch {latest.membership.epoch}")
+            require(self.hash_membership(started.membership) == link.seal.membership_digest, "link has another membership")
+            self.verify_head(link, started.membership.authority)
+        require(started.membership.epoch == len(self.epochs), f"link does not end epoch {latest.membership.epoch}")
+        require(self.get_authority() in (None, started.membership.authority), "link changes the authority")
+        self.links.append(link)
+        self.epochs.append(started)
+
+    def verify_recovery(self, recovery: Recovery) -> None:
+        latest = self.epochs[-1]
+        require(recovery.generation > recovery.parent_generation == latest.generation, "recovery has another generation")
+        require(recovery.max_size >= latest.start_size, "recovery ends before the start of its epoch")
+        message = build_message(b"recovery-approval", self.genesis_hash, recovery.encoded_plan)
+        approvers = {key for key, signature in recovery.approvals if ed25519.verify(key, message, signature)}
+        require(len(approvers & set(recovery.admin_keys)) >= max(1, recovery.admin_threshold), "too few admins approve the recovery")
+
+        message = build_message(b"recovery-link", self.genesis_hash, recovery.encoded_plan)
+        keys = {member.member_id: member.signing_key for member in recovery.following.members + latest.membership.members}
+        for member_id, signature in recovery.signatures:
+            is_valid = member_id in keys and ed25519.verify(keys[member_id], message, signature)
+            require(is_valid, f"recovery signature of member {member_id} is invalid")
+        for membership in (latest.membership, recovery.following):
+            signers = {member.member_id for member in membership.members} & {member_id for member_id, _ in recovery.signatures}
+            require(len(signers) >= membership.get_quorum(), f"too few members of epoch {membership.epoch} have signed the recovery")
 
     def verify_head(self, head: Head, authority: Authority | None) -> None:
         epoch = head.seal.epoch
@@ -245,9 +330,11 @@ class Chain:
             is_valid = authority is not None and ed25519.verify(authority.log_key, note, head.origin_signature)
             require(is_valid, "origin signature is invalid")
 
-        require(epoch == 0 or head.size > self.boundaries[epoch - 1].size, f"head is before the start of epoch {epoch}")
-        if epoch < len(self.boundaries):
-            end = self.boundaries[epoch]
+        require(head.seal.generation == self.epochs[epoch].generation, f"head has another generation than epoch {epoch}")
+        require(head.size > self.epochs[epoch].start_size, f"head is before the start of epoch {epoch}")
+        for link in self.links[epoch:]:
+            require(isinstance(link, Head) or head.size <= link.kept_size, "an admin recovery has dropped the head")
+        if epoch < len(self.links) and isinstance(end := self.links[epoch], Head):
             is_inside = head.size < end.size and head.seal.membership_digest == self.hash_membership(membership)
             require(is_inside or (head.size, head.root) == (end.size, end.root), f"epoch {epoch} ends with another tree")
 
@@ -262,8 +349,7 @@ def parse_chain(pages: list[bytes], genesis_hash: bytes) -> Chain:
             chain = Chain(genesis, genesis_hash)
         if chain is None:
             break
-        for boundary, following in reader.read_list(64, lambda link: (read_head(link), read_membership(link))):
-            chain.append_link(boundary, following)
+        reader.read_list(64, chain.read_link)
         reader.read_optional(read_head)
         reader.require_end()
     if chain is None:
@@ -292,7 +378,7 @@ def parse_checkpoint(chain: Chain, note: str, signature_lines: str, seal: Seal, 
         if data := find_signature(f"{member.name}.replica.{chain.domain}", b"\4", member.signing_key):
             require(int.from_bytes(data[:8], "big") == seal.unix_seconds, f"{member.name} did not cosign the seal's time")
             head.cosignatures.append((member.member_id, data[8:]))
-    if authority := chain.memberships[-1].authority:
+    if authority := chain.get_authority():
         head.origin_signature = find_signature(origin, b"\1", authority.log_key)
     return head
 
@@ -310,7 +396,7 @@ def verify_receipt(chain: Chain, text: str) -> tuple[int, bytes]:
     entry, seal, seal_proof = reader.read_bytes(65535), read_seal(reader), reader.read_proof()
     reader.require_end()
     head = parse_checkpoint(chain, note, signature_lines, seal, seal_proof)
-    chain.verify_head(head, chain.memberships[-1].authority)
+    chain.verify_head(head, chain.get_authority())
     verify_inclusion(entry, int(index), [decode_base64(line) for line in proof.split()], head)
     require(len(entry) > 2 and entry[0] == 1 and entry[1] in ENTRY_TYPES, "entry has an unknown version or tag")
     return int(index), entry
@@ -369,7 +455,7 @@ def read_certificate_entry(entry: bytes) -> tuple[bytes, bytes | None]:
 
 def verify_certificate(chain: Chain, entry: bytes, pem: str) -> None:
     match = re.search(r"-----BEGIN CERTIFICATE-----(.*?)-----END", pem, re.DOTALL)
-    authority = chain.memberships[-1].authority
+    authority = chain.get_authority()
     if match is None or authority is None:
         raise ValueError("the file has no certificate, or the chain has no root")
     tbs, _, signature = split_der_sequence(decode_base64("".join(match[1].split())))

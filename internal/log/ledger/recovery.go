@@ -11,22 +11,10 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-// CanTruncate reports whether the log holds the right edge of the tree of size.
-func (l *Ledger) CanTruncate(size int64) bool {
-	_, err := l.Log.ExportEdge(size)
-	return err == nil
-}
 
-// CanReplayTo reports whether the log can be truncated to size, and its state then be rebuilt without a peer.
-func (l *Ledger) CanReplayTo(size int64) bool {
-	intact, _, _, err := l.classifySnapshots()
-	firstIndex := l.Log.FindReadableStart()
-	return err == nil && l.CanTruncate(size) &&
-		(firstIndex == 0 || slices.ContainsFunc(intact, func(name snapshotName) bool { return firstIndex <= name.size && name.size <= size }))
-}
 
-// Truncate removes the entries, snapshots and heads beyond size, and the stored CRL. If the log is longer and
-// CanTruncate does not hold, it empties the log. It stores chain last. Repeat it after a crash, and open the Ledger again afterwards.
+// Truncate removes the entries, snapshots and heads beyond size, and the stored CRL. It empties a longer log that lacks the
+// right edge of that tree. It stores chain last. Repeat it after a crash, and open the Ledger again afterwards.
 func (l *Ledger) Truncate(size int64, chain *verify.Chain) error {
 	names, err := l.listSnapshots()
 	if err != nil {

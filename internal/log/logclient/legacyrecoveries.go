@@ -41,6 +41,9 @@ type Recoveries struct {
 
 // WaitForRecoveries is FetchRecoveries, and until the timeout retries after an Err, and waits for a record that is reported as pending.
 func (c *Client) WaitForRecoveries(ctx context.Context, chain *verify.Chain, skipMembers bool) (recoveries Recoveries) {
+	if !MayHaveLegacyRecoveries(chain) {
+		return Recoveries{IsComplete: true}
+	}
 	c.Retry(ctx, func() bool {
 		recoveries = c.FetchRecoveries(ctx, chain, skipMembers)
 		return !recoveries.isPending && !isTemporary(recoveries.Err)
@@ -51,6 +54,9 @@ func (c *Client) WaitForRecoveries(ctx context.Context, chain *verify.Chain, ski
 // CollectRecoveries returns the distinct records among known and those that a copy of the log needs. It fails
 // if neither a source nor the members answer until the timeout.
 func (c *Client) CollectRecoveries(ctx context.Context, chain *verify.Chain, skipMembers bool, known []schema.RecoveryRecord) (records []schema.RecoveryRecord, err error) {
+	if !MayHaveLegacyRecoveries(chain) {
+		return nil, nil
+	}
 	records = known
 	c.Retry(ctx, func() bool {
 		recoveries := c.FetchRecoveries(ctx, chain, true)
@@ -74,9 +80,6 @@ func (c *Client) CollectRecoveries(ctx context.Context, chain *verify.Chain, ski
 
 // FetchRecoveries asks each source once, and each member of the latest epoch of chain unless skipMembers is set.
 func (c *Client) FetchRecoveries(ctx context.Context, chain *verify.Chain, skipMembers bool) (recoveries Recoveries) {
-	if !MayHaveLegacyRecoveries(chain) {
-		return Recoveries{IsComplete: true}
-	}
 	var sourceResults, memberResults []recoveriesResult
 	var replies []*protocol.RecoveriesReply
 	var group sync.WaitGroup

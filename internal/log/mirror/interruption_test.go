@@ -30,7 +30,7 @@ func TestMirrorIsRestorableThroughoutARun(t *testing.T) {
 	t.Parallel()
 	for _, hasGap := range []bool{false, true} {
 		t.Run(fmt.Sprint("gap=", hasGap), func(t *testing.T) {
-			f := newFixture(t)
+			f := newFixtureOfVersion(t, 3) // only an earlier version makes a request right before the head is written
 			f.growAndPrune()
 			first, err := f.sync(false)
 			testutil.RequireNoError(t, err)

@@ -66,7 +66,6 @@ func TestSharingWithoutARootIsRestoredOnlyAfterItsRetirement(t *testing.T) {
 		for root := range schema.RootID(3) {
 			h.refuse(schema.Conflict, "not a later one", signVote("r1", &dkg.Sharing{ID: later.ID, Roots: []schema.RootID{root}, Groups: retiredGroups}))
 		}
-		requireEqual(t, "AcceptsSharing", h.getView().AcceptsSharing(later), true)
 		h.accept(signVote("r1", later), signVote("r2", later))
 		requireEqual(t, "sharing", string(wire.Marshal(h.getView().Sharing())), string(wire.Marshal(later)))
 

@@ -32,7 +32,7 @@ func TestOneMemberCannotRecordALossThatNeedsARemovedAdmin(t *testing.T) {
 	h, operation := upgradeWithoutAdmin3(t, "admin1", "admin3")
 	earlierRequest := h.sign("h1", makeIssue("earlier", ""))
 	h.accept(h.sign("r1", operation))
-	requireEqual(t, "HasOpenedLoss", h.getView().HasOpenedLoss(&operation.Recovery), false)
+	requireEqual(t, "loss is opened", h.hasOpenedLoss(operation), false)
 	requireEqual(t, "padding before the next request", h.accept(earlierRequest) >= operation.Recovery.Terms.LostSize, false)
 	h.requireRevoked()
 }
@@ -57,9 +57,6 @@ func TestVotesRecordALossWhoseSignersWereReplaced(t *testing.T) {
 	h.refuse(schema.Superseded, "already voted", h.sign("r1", operation))
 	h.accept(h.sign("r3", h.signRecovery(recovery.Tree.Size, lastIndex+2, "admin1", "admin2")))
 	requireEqual(t, "revocation after two differing votes", h.isRevoked(lastIndex), false)
-	restored := h.restoreMachine().View()
-	requireEqual(t, "AcceptsRecordLoss of a voter", restored.AcceptsRecordLoss(1, recovery), false)
-	requireEqual(t, "AcceptsRecordLoss of another member", restored.AcceptsRecordLoss(3, recovery), true)
 
 	h.accept(h.sign("r3", operation))
 	requireEqual(t, "revocation after two matching votes", h.isRevoked(lastIndex), true)

@@ -33,14 +33,24 @@ func (h *harness) signRecoveryTerms(keptSize int64, terms *schema.RecoveryTerms,
 	return &schema.RecordLoss{Recovery: recovery}
 }
 
+func (h *harness) isLossPending(operation *schema.RecordLoss) bool {
+	view := h.getView()
+	_, refusal := view.cluster.checkRecovery(view, view.records, &operation.Recovery)
+	return refusal == nil
+}
+
+func (h *harness) hasOpenedLoss(operation *schema.RecordLoss) bool {
+	return h.getView().cluster.Loss.Time >= operation.Recovery.Terms.Time
+}
+
 // recordLoss submits operation as one member after another, and requires that f+1 of them close the loss.
 func (h *harness) recordLoss(operation *schema.RecordLoss) {
 	for _, member := range []string{"r1", "r2"} {
-		if h.getView().NeedsRecordLoss(&operation.Recovery) {
+		if h.isLossPending(operation) {
 			h.accept(h.sign(member, operation))
 		}
 	}
-	requireEqual(h, "NeedsRecordLoss", h.getView().NeedsRecordLoss(&operation.Recovery), false)
+	requireEqual(h, "loss is pending", h.isLossPending(operation), false)
 }
 
 func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
@@ -60,7 +70,6 @@ func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
 		t.Fatalf("the outcomes are %+v, expected an entry and a temporary refusal", outcomes)
 	}
 	requireEqual(t, "CRL number during the padding", h.getView().Publication().Index, listIndex)
-	requireEqual(t, "NeedsRecordLoss after a restart", h.restoreMachine().View().NeedsRecordLoss(&operation.Recovery), true)
 	h.accept(h.sign("r2", operation))
 	requireEqual(t, "CRL number", h.getView().Publication().Index, lostSize)
 	revocations := listRevocations(h.getView().records.Edit())
@@ -219,8 +228,8 @@ func TestOneVoteOpensANonTruncatingLossThatRevokesNoLoggedCertificate(t *testing
 			h.accept(h.signAsAdmins(&schema.SetGroup{Group: "carried", Grant: makeGrant("carried")}))
 		}
 		h.accept(h.sign("r1", operation))
-		if !h.getView().HasOpenedLoss(&operation.Recovery) {
-			t.Fatalf("HasOpenedLoss is false after one vote with hasEntryInLostRange = %t", hasEntryInLostRange)
+		if !h.hasOpenedLoss(operation) {
+			t.Fatalf("the loss is not opened after one vote with hasEntryInLostRange = %t", hasEntryInLostRange)
 		}
 		requireEqual(t, "revoked serial numbers", len(listRevocations(h.getView().records.Edit())), 100)
 		requireEqual(t, "revocation of the last kept certificate", h.isRevoked(keptIndex), false)
@@ -249,7 +258,6 @@ func TestVoteFromBeforeTheReturnedEntriesCountsOnlyOnceRepeated(t *testing.T) {
 		h.accept(h.sign("r1", operation))
 		h.refuse(schema.Superseded, "already voted", h.sign("r1", operation))
 		requireEqual(t, "revocation after one repeated vote", h.isRevoked(index), false)
-		requireEqual(t, "AcceptsRecordLoss after a restart", h.restoreMachine().View().AcceptsRecordLoss(2, &operation.Recovery), true)
 		h.accept(h.sign("r2", operation))
 		requireEqual(t, "revocation after two repeated votes", h.isRevoked(index), true)
 	}
@@ -259,7 +267,7 @@ func TestVoteFromBeforeTheReturnedEntriesCountsOnlyOnceRepeated(t *testing.T) {
 func (h *harness) recordLongLoss(lostCount int64) int64 {
 	h.advanceAge(time.Second)
 	operation := h.signTruncation(h.getView().LogSize() + lostCount)
-	for h.getView().NeedsRecordLoss(&operation.Recovery) {
+	for h.isLossPending(operation) {
 		h.accept(h.sign("r1", operation))
 	}
 	return operation.Recovery.Tree.Size
@@ -279,5 +287,5 @@ func TestLongLossCountsEarlierRevocationsTowardsItsLimit(t *testing.T) {
 	h := newServingHarness(t, useVersion3)
 	h.recordLongLoss(30_000)
 	h.recordLongLoss(140_000)
-	requireEqual(t, "revoked serial numbers", len(listRevocations(h.getView().records.Edit())), MaxLostSerials)
+	requireEqual(t, "revoked serial numbers", len(listRevocations(h.getView().records.Edit())), maxLostSerials)
 }
