@@ -58,16 +58,7 @@ func (t *RecoveryTerms) Wire(c *Codec) {
 }
 
 // Wire implements the canonical encoding.
-func (r *Recovery) Wire(c *Codec) { r.wireFields(c, MaxAdmins) }
-
-// A SubmittedRecovery is a Recovery in a request file or a call. If it drops a change of the admins, it has the
-// approvals of two sets of admins. Its RecoveryRecord and its RecordLoss hold those of one.
-type SubmittedRecovery Recovery
-
-// Wire implements the canonical encoding.
-func (r *SubmittedRecovery) Wire(c *Codec) { (*Recovery)(r).wireFields(c, 2*MaxAdmins) }
-
-func (r *Recovery) wireFields(c *Codec, maxApprovalCount int) {
+func (r *Recovery) Wire(c *Codec) {
 	version := uint8(FormatVersion)
 	if r.Terms != nil {
 		version = recoveryTermsVersion
@@ -78,7 +69,7 @@ func (r *Recovery) wireFields(c *Codec, maxApprovalCount int) {
 	}
 	r.Tree.Wire(c)
 	wire.List(c, &r.Marks, MaxMembers)
-	wire.List(c, &r.Approvals, maxApprovalCount)
+	wire.List(c, &r.Approvals, MaxAdmins)
 	if version == recoveryTermsVersion {
 		if c.Decoding() {
 			r.Terms = new(RecoveryTerms)

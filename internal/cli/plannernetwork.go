@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
@@ -70,7 +69,7 @@ func (n *plannerNetwork) makeCall(ctx context.Context, call planner.Call) planne
 		}
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	message, err := exchangeMessages(conn, call.Message)
+	message, err := conn.Call(call.Message)
 	if err != nil {
 		conn.Close()
 		return planner.Reply{Key: conn.PeerKey(), Err: err}
@@ -80,19 +79,4 @@ func (n *plannerNetwork) makeCall(ctx context.Context, call planner.Call) planne
 		return planner.Reply{Key: conn.PeerKey(), Err: &refused.Refusal}
 	}
 	return planner.Reply{Key: conn.PeerKey(), Message: message}
-}
-
-// exchangeMessages makes the only call in progress on conn.
-func exchangeMessages(conn *transport.ReplicaConn, call protocol.Message) (protocol.Message, error) {
-	frame := protocol.Frame{CallID: 1, Message: call}
-	if err := conn.Send(wire.Marshal(&frame)); err != nil {
-		return nil, err
-	}
-	payload, err := conn.Receive()
-	if err != nil {
-		return nil, err
-	}
-	var reply protocol.Frame
-	err = wire.Unmarshal(payload, &reply)
-	return reply.Message, err
 }

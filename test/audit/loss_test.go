@@ -14,7 +14,6 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
@@ -153,13 +152,10 @@ func waitForRelayedRecovery(t *testing.T, relayAddress string) {
 	defer conn.Close()
 	isRecovery := func(link schema.EpochLink) bool { return link.Recovery != nil }
 	harness.WaitUntil(t, "the relay serves the link of the recovery", func() error {
-		harness.Check(t, conn.Send(wire.Marshal(&protocol.Frame{CallID: 1, Message: &protocol.GetChain{}})))
-		payload, err := conn.Receive()
+		message, err := conn.Call(&protocol.GetChain{})
 		harness.Check(t, err)
-		var frame protocol.Frame
-		harness.Check(t, wire.Unmarshal(payload, &frame))
-		if reply, isReply := frame.Message.(*protocol.ChainReply); !isReply || !slices.ContainsFunc(reply.Links, isRecovery) {
-			return fmt.Errorf("its reply is %+v", frame.Message)
+		if reply, isReply := message.(*protocol.ChainReply); !isReply || !slices.ContainsFunc(reply.Links, isRecovery) {
+			return fmt.Errorf("its reply is %+v", message)
 		}
 		return nil
 	})

@@ -72,7 +72,9 @@ func TestMirrorFromBeforeChangesOfMembersRootAndAdminsRestoresTheCluster(t *test
 		t.Error("the bundle has the retired root again")
 	}
 	cluster.RunSeptet("cert", "verify", lostDirectory).Expect(1)
-	cluster.RunSeptet("audit", "--once", "--dir", t.TempDir(), "--log", cluster.LogURL(8)).Expect(0, "entries 0 to")
+	audit := []string{"audit", "--once", "--dir", t.TempDir(), "--log", cluster.LogURL(8)}
+	cluster.RunSeptet(audit...).Expect(4, "--accept-recovery 1")
+	cluster.RunSeptet(append(audit, "--accept-recovery=1")...).Expect(0, "verified")
 }
 
 func TestSignedLossIsRefusedOnceTheVolumesHaveReturned(t *testing.T) {

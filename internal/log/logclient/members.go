@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
@@ -22,20 +21,7 @@ func dialMember(ctx context.Context, member schema.Member) (Caller, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, conn.Close)
-	var callID uint64
-	return func(call protocol.Message) (protocol.Message, error) {
-		callID++
-		if err := conn.Send(wire.Marshal(&protocol.Frame{CallID: callID, Message: call})); err != nil {
-			return nil, err
-		}
-		payload, err := conn.Receive()
-		if err != nil {
-			return nil, err
-		}
-		var reply protocol.Frame
-		err = wire.Unmarshal(payload, &reply)
-		return reply.Message, err
-	}, nil
+	return conn.Call, nil
 }
 
 func callMember[Reply protocol.Message](caller Caller, call protocol.Message) (reply Reply, err error) {

@@ -28,13 +28,13 @@ const (
 // A Message is a call or a reply.
 type Message wire.Message
 
-// Released programs have used the codes 9, 11, 135 and 136, which are not used again.
+// Released programs have used the codes 8, 9, 11, 20, 135 and 136, which are not used again.
 var messages = wire.NewUnion(map[uint8]Message{
 	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
-	6: &GetConsistency{}, 7: &GetRevocationList{}, 8: &Recover{}, 10: &Cancel{},
+	6: &GetConsistency{}, 7: &GetRevocationList{}, 10: &Cancel{},
 	12: &Hedge{}, 13: &GetKeyAccounts{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
-	20: &OfferHead{}, 21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{},
+	21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 137: &KeyAccountsReply{},
@@ -255,11 +255,3 @@ type RevocationListQuery struct {
 	// BundleHash is the SHA-256 of the encoded schema.Bundle that the caller has, which may be empty.
 	BundleHash schema.Hash
 }
-
-// Recover hands an admin-approved recovery to a learner. The reply is a StatusReply.
-type Recover struct {
-	schema.Recovery
-}
-
-// Wire implements wire.Message.
-func (m *Recover) Wire(c *wire.Codec) { (*schema.SubmittedRecovery)(&m.Recovery).Wire(c) }

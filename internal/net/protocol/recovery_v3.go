@@ -10,13 +10,6 @@ import (
 // MaxRecoveryRecords is the number of records of admin recoveries in a reply or a data directory.
 const MaxRecoveryRecords = 16
 
-// OfferHead gives a replica a committed head that it may have missed. The replica takes it only if its
-// log holds that tree. The reply is a ChainReply with the replica's head and no links. It needs neither
-// enrolment nor a quorum.
-type OfferHead struct {
-	schema.Head
-}
-
 // GetRecoveries asks for the records of admin recoveries. It needs neither enrolment nor a quorum.
 type GetRecoveries struct {
 	// EndEpoch, unless 0, asks for the latest records of the epochs before it. Relays ignore it, and earlier releases refuse it.

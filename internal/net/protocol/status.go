@@ -69,10 +69,6 @@ type Status struct {
 	Leader        string        `json:"leader"`
 	// Size is that of the replica's latest committed head.
 	Size int64 `json:"size"`
-	// PeakLogSize is the largest size that the replica's log has had, in any data directory.
-	PeakLogSize int64 `json:"peak_log_size"`
-	// PeakSealTime is the latest time of a seal that the replica's log has had, in any data directory.
-	PeakSealTime time.Time `json:"peak_seal_time,omitzero"`
 	// CertificateExpiry is zero without a transport certificate.
 	CertificateExpiry time.Time    `json:"certificate_expiry,omitzero"`
 	Peers             []PeerStatus `json:"peers"`
@@ -87,14 +83,8 @@ type Status struct {
 	PendingMembers []schema.Member `json:"pending_members,omitempty"`
 	// MayActivateSoon reports that the margin covers PendingMembers too, since all of them have joined the key ceremony.
 	MayActivateSoon bool `json:"may_activate_soon,omitempty"`
-	// RecoveredMark replaces LearnerMark from an admin recovery until the member's key has rotated.
-	RecoveredMark *schema.Hash `json:"recovered_mark,omitempty"`
-	// HasPendingRecovery reports an admin recovery after which the log has not continued.
-	HasPendingRecovery bool `json:"has_pending_recovery,omitempty"`
 	// IsAdoptingDeadlines is set while a member that has just started learns from the others when each host is due.
 	IsAdoptingDeadlines bool `json:"is_adopting_deadlines,omitempty"`
-	// AwaitedHead is the encoding of a committed head whose entries the member lacks and that may be lost.
-	AwaitedHead []byte `json:"awaited_head,omitempty"`
 	// Backfill is set while the replica does not hold the retained log.
 	Backfill *BackfillStatus `json:"backfill,omitempty"`
 	// LearnerMark is set on a member that has lost its data.

@@ -51,7 +51,7 @@ func FuzzReplicaInput(f *testing.F) {
 		f.Add(peermsg.Messages.Marshal(message))
 	}
 	for _, call := range []protocol.Message{
-		&protocol.GetChain{}, &protocol.GetReceipt{}, &protocol.GetConsistency{OldSize: 2, NewSize: 9}, &protocol.Recover{}, &protocol.Sync{}, &protocol.Submit{}, &protocol.Hedge{},
+		&protocol.GetChain{}, &protocol.GetReceipt{}, &protocol.GetConsistency{OldSize: 2, NewSize: 9}, &protocol.PrepareRecovery{}, &protocol.SignRecovery{}, &protocol.Sync{}, &protocol.Submit{}, &protocol.Hedge{},
 	} {
 		f.Add(wire.Marshal(&protocol.Frame{Message: call}))
 	}
