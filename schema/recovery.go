@@ -42,11 +42,6 @@ type RecoveryTerms struct {
 	Head *Head
 }
 
-// MayLoseEntries reports whether the admins give up data, or a quorum of membership can consist of members that are no survivors.
-func (t *RecoveryTerms) MayLoseEntries(membership *Membership) bool {
-	return t.Head != nil || len(t.Abandoned) > 0 || len(membership.Members)-len(t.Survivors) >= membership.Quorum()
-}
-
 // Wire implements the canonical encoding.
 func (t *RecoveryTerms) Wire(c *Codec) {
 	wire.Uint64(c, &t.Epoch)

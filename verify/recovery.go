@@ -69,103 +69,16 @@ func (c *Chain) applyRecovery(record *schema.RecoveryRecord) (*Chain, error) {
 	}
 }
 
-// MayHaveDroppedLink reports whether IsDroppedBy holds, or a link after that of record is dated before the
-// recovery. Both branches use the same epoch numbers and mostly the same keys, so a link of one may verify after a link of the other.
-func (c *Chain) MayHaveDroppedLink(record *schema.RecoveryRecord) bool {
-	if record.Terms == nil || record.Link == nil || record.Terms.Epoch >= c.Epoch() {
-		return false
-	}
-	return c.IsDroppedBy(record) || slices.ContainsFunc(c.LinksFrom(record.Terms.Epoch+1), func(link schema.EpochLink) bool { return IsLinkSuspect(&link, record) })
-}
-
-// IsLinkSuspect reports whether link ends the epoch of a complete record or a later one, differs from record.Link, and is
-// dated before the recovery. It is then a dropped link, unless the clocks were corrected.
-func IsLinkSuspect(link *schema.EpochLink, record *schema.RecoveryRecord) bool {
-	return link.Boundary.Seal.Epoch >= record.Terms.Epoch && link.Boundary.Tree != record.Link.Boundary.Tree && !followsRecovery(link, record)
-}
-
-// SwitchBranch is ApplyRecovery for a chain that may mix links of both branches. The argument links follows the link
-// of record. It returns the receiver itself unless one of those contradicts it.
-//
-// The first replaced link must be dated before the recovery, and its replacement must be record.Link or dated after it.
-// The result either keeps the receiver's latest link, or needs endorsing keys that are in force after that link.
-// The error wraps a *MissingProofError if SwitchBranchWithProof may succeed.
-func (c *Chain) SwitchBranch(record *schema.RecoveryRecord, links []schema.EpochLink) (*Chain, error) {
-	return c.SwitchBranchWithProof(record, links, nil)
-}
-
-// A MissingProofError reports that the times of the links do not identify their branch, which clock skew can cause.
-// A consistency proof from OldSize to NewSize identifies it.
-type MissingProofError struct{ OldSize, NewSize int64 }
-
-func (e *MissingProofError) Error() string {
-	return fmt.Sprintf("a consistency proof from size %d to size %d is required", e.OldSize, e.NewSize)
-}
-
-// SwitchBranchWithProof is SwitchBranch without the conditions on times, if proof shows that the receiver's latest link
-// descends from record.Link, and the result keeps that latest link. An empty proof is ignored.
-func (c *Chain) SwitchBranchWithProof(record *schema.RecoveryRecord, links []schema.EpochLink, proof schema.Proof) (*Chain, error) {
-	switched, err := c.switchBranch(record, links, proof)
-	if err != nil {
-		return nil, fmt.Errorf("links after the recovery to size %d: %w", record.Tree.Size, err)
-	}
-	return switched, nil
-}
-
-func (c *Chain) switchBranch(record *schema.RecoveryRecord, links []schema.EpochLink, proof schema.Proof) (*Chain, error) {
-	other, err := c.verifyRecord(record)
-	if err == nil {
-		other, err = other.Extend(links)
-	}
-	if err != nil {
-		return nil, err
-	}
-	epoch, end := record.Terms.Epoch, min(c.Epoch(), other.Epoch())
-	for epoch < end && c.links[epoch].Boundary.Tree == other.links[epoch].Boundary.Tree {
-		epoch++
-	}
-	if epoch == end {
-		return c, nil
-	}
-	switched, err := c.switchBranchByTime(record, other, epoch, end)
-	older, newer := record.Link.Boundary.Tree, c.links[c.Epoch()-1].Boundary.Tree
-	if err == nil || !c.IsDroppedBy(record) || c.links[end-1].Boundary.Tree != other.links[end-1].Boundary.Tree {
-		return switched, err
-	}
-	if len(proof) == 0 {
-		return nil, fmt.Errorf("%w; %w", err, &MissingProofError{older.Size, newer.Size})
-	}
-	if err := CheckConsistency(older, newer, proof); err != nil {
-		return nil, err
-	}
-	return other.Extend(c.LinksFrom(end))
-}
-
-// switchBranchByTime decides between the receiver and other, which first differ at the link index epoch. Both have at least end links.
-func (c *Chain) switchBranchByTime(record *schema.RecoveryRecord, other *Chain, epoch, end uint64) (*Chain, error) {
-	if followsRecovery(&c.links[epoch], record) || epoch > record.Terms.Epoch && !followsRecovery(&other.links[epoch], record) {
-		return nil, invalid.Errorf("the recovery has not dropped the known link that ends epoch %d", epoch)
-	}
-	if last := &c.links[end-1]; last.Boundary.Tree == other.links[end-1].Boundary.Tree && followsRecovery(last, record) {
-		return other.Extend(c.LinksFrom(end))
-	}
-	return other, c.checkEndorsements(record, c.Latest())
-}
-
-func followsRecovery(link *schema.EpochLink, record *schema.RecoveryRecord) bool {
-	return link.Boundary.Seal.Time > record.Terms.Time
-}
-
 func (c *Chain) checkEndorsements(record *schema.RecoveryRecord, membership *schema.Membership) error {
-	if count := len(c.ListEndorsements(record, membership)); count <= membership.MaxFaulty() {
+	if count := len(c.listEndorsements(record, membership)); count <= membership.MaxFaulty() {
 		return invalid.Errorf("%d members of epoch %d endorse it, expected more than %d", count, membership.Epoch, membership.MaxFaulty())
 	}
 	return nil
 }
 
-// ListEndorsements returns the first endorsement in record by each key of membership, if it is valid.
+// listEndorsements returns the first endorsement in record by each key of membership, if it is valid.
 // The record's Link must not be nil.
-func (c *Chain) ListEndorsements(record *schema.RecoveryRecord, membership *schema.Membership) (valid []schema.Approval) {
+func (c *Chain) listEndorsements(record *schema.RecoveryRecord, membership *schema.Membership) (valid []schema.Approval) {
 	message := record.EndorsementMessage(c.genesisHash)
 	for _, member := range membership.Members {
 		index := slices.IndexFunc(record.Endorsements, func(e schema.Approval) bool { return e.Key == member.SigningKey })
