@@ -4,7 +4,7 @@ An independent reader found them while listing the promises. Each was compared w
 
 | | Subject | Result | Evidence |
 |---|---|---|---|
-| 8 | No valid certificate is missing from the log, but a lost one stayed valid | Broken promise, fixed under state version 3: a loss revokes the dropped indexes. **Open** beyond 131,072 lost entries if the CRL would exceed 165,000. | `sim.RestoreUsesNoDroppedIndexAndRevokesTheLostCertificates`, `state.KnownBugLongLossLeavesItsFirstSerialsUnrevoked` |
+| 8 | No valid certificate is missing from the log, but a lost one stayed valid | Broken promise, fixed under state version 3: a loss revokes the dropped indexes. A loss that no CRL can list replaces the root. | `sim.RestoreUsesNoDroppedIndexAndRevokesTheLostCertificates`, `sim.LossThatNoCRLCanListReplacesTheRoot` |
 | 9 | Stale names only on request, but `serve_stale_until` | Slip. Promise 3 had the exception, and promise 5 now names it too. | `agent.StaleNamesReplaceOnlyRefusalsAndOnlyUntilTheEndTime` |
 | 10 | Dead hosts leave within 30 s, but a member did not vote for 42 s after a start or rotation | Broken promise, [fixed](bugs/names/names-restarts-keep-dead-host.md). **Open** with two liars and over 1,024 hosts after a key rotation. | `sim.RollingRestartWithoutPausesDelaysNoWithdrawal`, `liveness.KnownBugInvalidHeartbeatCountsAfterARotationInALargeFleet` |
 | 11 | Pruning does not use wall time, but batch dates drive the log age | Slip in the clocks runbook, corrected. A replica's own clock is a second condition, so it can only delay pruning. | `state.ClockJumpAndReturnLosesNothing` |

@@ -16,7 +16,7 @@ A tolerance on the times was rejected, since the record of a superseded recovery
 
 **Tests.** `client.ClientRepairsAChainDespiteClockSkew`, `verify.SwitchBranchRefusesASupersededRecord`.
 
-**Still open.** `septet recover` [waits out permitted skew](dropped-branch-dated-after-recovery.md) of up to 30 s in both directions. Two cases remain.
+**Left open then.** `septet recover` [waits out permitted skew](dropped-branch-dated-after-recovery.md) of up to 30 s in both directions. Two cases remain.
 
 - After the clocks were set back, or with a larger skew, a dropped link may be dated after the recovery. Times alone identify one of a later epoch than the record's,
   because a replica's failure to supply a proof shows nothing (`verify.KnownBugDroppedLinkDatedAfterTheRecoveryIsNotReplaced`).
@@ -25,3 +25,5 @@ A tolerance on the times was rejected, since the record of a superseded recovery
   A client of a relay had the same fault, until [generations replaced the dates](../../hosts-after-a-recovery.md) (`client.ClientOfARelayLeavesADroppedBranch`).
   Omitting the condition on the latest link's time was rejected, since retired keys could then forge a record with a future date.
   A fixed wait of `max_clock_skew` before the submission would close this case, and was not built since it lengthens every such outage.
+
+**Closed** by [recovery links](../../recovery-as-a-link.md). Every holder of a chain prefers the higher generation, whatever the dates (`sim.HigherGenerationReplacesAWithheldLink`). The tests above were deleted with the mechanism.

@@ -25,7 +25,7 @@ by `max_clock_skew`. In these seeds the admins signed 2 s after the outage.
 | Date the recovery `max_clock_skew` ahead | Its truncation would cover batches that commit after it. |
 | Always wait for `max_clock_skew` in `septet recover` | It adds 30 s to each recovery, since the command does not know when the outage began. |
 
-**Still open.** The command allows for a lead of twice `max_clock_skew`, since clocks that were a year ahead would otherwise block a recovery for a year.
+**Left open then.** The command allows for a lead of twice `max_clock_skew`, since clocks that were a year ahead would otherwise block a recovery for a year.
 It counts [at most 30 s](recover-waits-for-corrected-clock.md) as that parameter, here and below. A dropped head with a larger lead still stalls the recovery.
 
 **Cost.** Eight more bytes in a write that each append already made. With synchronized clocks the command waits for milliseconds.
@@ -35,3 +35,5 @@ each recovery with a loss waits for up to twice `max_clock_skew` until they have
 **Tests.** `audit.RecoveryIsDatedAfterTheBatchesOfALeaderWhoseClockWasAhead` on real processes, where the date was 14 s early without the fix, and
 `cli.RecoveryTimeSeparatesTheBranches`. In `sim`: `PendingRecoveryIgnoresADroppedLinkThatIsDatedAfterIt`, `DroppedHeadThatIsDatedAfterTheRecoveryIsNoEvidence`,
 `DroppedHeadDoesNotStallARecoveryThatFollowsThePeakSealTime` and `KnownBugDroppedHeadThatIsDatedAfterTheRecoveryStallsIt`.
+
+**Closed** by [recovery links](../../recovery-as-a-link.md). A head names its generation, so its date decides nothing. The tests above were deleted with the mechanism.

@@ -10,7 +10,7 @@
 
 **Cost.** An abandoned liar can then feed a part of its branch to a stalled member, as it could before the recovery. `--accept-loss` undoes that.
 The members fetch no boundary of an epoch this way, since the learners would vote in the next epoch without a recovery. Returned entries that end an epoch therefore still
-block the replacement, until the learners are emptied again. That is **open** (`sim.KnownBugStalledRecoveryFetchesNoReturnedEpoch`).
+block the replacement, until the learners are emptied again. That stayed open (`sim.KnownBugStalledRecoveryFetchesNoReturnedEpoch`).
 
 **Reverted attempt.** In 5e3062a a member fetched the boundary and deleted the recovery before it endorsed the link, and a learner took a new mark.
 Each member decided that alone, and an independent tester made them disagree in both directions:
@@ -22,3 +22,5 @@ Each member decided that alone, and an independent tester made them disagree in 
 It also did not help if every returning member had rotated its key, since no participant accepted their connections. A fix needs the members to agree on the cancellation.
 
 **Test.** `sim.ReplacementOfAStalledRecoveryKeepsTheReturnedCertificates`.
+
+**Closed** by [recovery links](../../recovery-as-a-link.md). A higher generation replaces a stalled one (`sim.ReturnedEntriesReplaceAnIncompleteLoss`). The tests above were deleted with the mechanism.

@@ -1,6 +1,6 @@
 # A long loss leaves certificates valid
 
-**Found by** a review of [the padding after a loss](../../padding-after-a-loss.md). It is **open**. Retiring the root ends it.
+**Found by** a review of [the padding after a loss](../../padding-after-a-loss.md).
 
 The last 131,072 dropped indexes are revoked, and earlier ones only up to a CRL of 165,000 entries (`state.KnownBugLongLossLeavesItsFirstSerialsUnrevoked`).
 
@@ -31,3 +31,5 @@ of a trusted root only if a CRL lists it, at 22 bytes each. So one of these must
 
 No command told the operator that a loss was this long. `septet request show` now names the serial numbers that the CRL may omit before the admins sign, and the
 submission repeats that as a warning (`cli.RecoveryDescriptionNamesTheSerialsThatTheCRLMayOmit`). That is no fix. The range is an upper bound, since the command does not know the other revocations.
+
+**Closed** by [recovery links](../../recovery-as-a-link.md). A loss that no CRL can list replaces the root (`sim.LossThatNoCRLCanListReplacesTheRoot`). The tests above were deleted with the mechanism.

@@ -20,3 +20,5 @@ over 30 s behind. 17dd522 separated them in neither case. The known issue on ent
 and `cli.KnownBugRecoveryTimeIgnoresOffsetsWithinARaisedMaxClockSkew` shows them.
 
 **Test.** `cli.RaisedMaxClockSkewDoesNotProlongARecovery`, which waited for 50 minutes without the fix. The tester's script recovers without a wait.
+
+**Closed** by [recovery links](../../recovery-as-a-link.md). The command no longer waits for any clock. The tests above were deleted with the mechanism.

@@ -1,6 +1,6 @@
 # A second restore lost the record that lets hosts drop an epoch link
 
-Found by an independent tester of restores that skip epochs. Open only for a record that no member had completed.
+Found by an independent tester of restores that skip epochs.
 
 **Symptom.** A machine had stored a dropped link, and had not fetched the first record. After a second restore of the same mirror it failed with
 `cosignature of r2 is invalid under its key of epoch 2` until its state directory was deleted.
@@ -12,7 +12,7 @@ The second recovery may keep fewer entries than the first, so `FindLoss` reports
 
 **Cost.** One write to the key directory per recovery, and one verification of at most 32 archived records per epoch.
 
-**Still open.** If all data directories are lost after the recovered epoch has ended, and before any member has three endorsements, only pending records survive.
+**Left open then.** If all data directories are lost after the recovered epoch has ended, and before any member has three endorsements, only pending records survive.
 The members would have to exchange their endorsements again. That was reviewed and not built: a pending record that is sent to peers is offered for acceptance,
 and makes a member vote for its RecordLoss, so reviving a replaced one might revoke kept certificates.
 A separate message for archived endorsements would avoid that, but would only shorten the window, since the loss can precede the third endorsement.
@@ -20,3 +20,5 @@ Endorsing an archived recovery later is unsafe, because the link may then be tha
 
 **Tests.** `sim.RecordOfARecoverySurvivesASecondRestore`, `recovery.ArchiveListsOnlyValidRecordsOfTheChain`, `evidence.LossStartsAtTheSmallestRecoveredTree`,
 and the expected failure `sim.KnownBugRestoreLosesARecordThatLacksEndorsements`
+
+**Closed** by [recovery links](../../recovery-as-a-link.md). A link is complete, and in the key directory, before anybody votes (`sim.RepeatedRestoresKeepEveryRecovery`). The tests above were deleted with the mechanism.

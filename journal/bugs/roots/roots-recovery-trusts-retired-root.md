@@ -1,4 +1,4 @@
-# A recovery makes workloads trust a retired root again (open under state version 2, and briefly under 3)
+# A recovery makes workloads trust a retired root again
 
 Found by an independent tester of root rotations. One member was down during `root retire`, and all seven then accepted
 `recover --accept-loss` to an earlier mirror. The root returned to `bundle.pem`, and OpenSSL accepted its certificates again.
@@ -17,7 +17,7 @@ the new root's key, since both branches may use one root ID. It also covers a ca
 
 The reports follow the batch that closes the loss, whose bundle still has the root. So a member with the mark admits no request until its report has committed.
 
-**Still open.** State version 2 has no such operation, and its rules are fixed. Only the refusal above would work there.
+**Left open then.** State version 2 has no such operation, and its rules are fixed. Only the refusal above would work there.
 
 Under version 3, members serve the bundle with the root until the one after the third report is signed, for 0.4 s in the simulator. The first guess was that only a member
 that lacks the mark or lies does so. All seven did, since `RevocationCache.ServeQuery` requires only that a member votes. A refusal there was not built:
@@ -25,3 +25,5 @@ it would also have to cover the time before the loss is recorded, and would with
 
 **Tests.** `sim.RecoveryRepeatsADroppedRetirement`, `state.LostRetirementIsRepeatedOnceACorrectMemberReportsIt`, and the expected failures `sim.KnownBugVersion2RecoveryTrustsARetiredRoot`
 and `sim.KnownBugMembersServeARetiredRootUntilTheThirdReport`.
+
+**Closed** by [recovery links](../../recovery-as-a-link.md). The link carries the latest roots under every state version (`sim.RecoveryKeepsTheRetirementOfARoot`). The tests above were deleted with the mechanism.
