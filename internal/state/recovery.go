@@ -33,9 +33,9 @@ func (v *View) parseRecovery(plan *schema.RecoveryPlan) (*keyState, error) {
 	}
 	isFirst := v.logSize == plan.Kept.Size && v.seal.Generation < plan.Generation
 	isPadding := plan.Kept.Size < v.logSize && v.logSize <= plan.GetMaxSize() && v.seal.Generation == plan.Generation
-	if !isFirst && !isPadding || v.Membership().Epoch > plan.Epoch {
+	if !isFirst && !isPadding || v.seal.Epoch > plan.Epoch {
 		return nil, fmt.Errorf("recovery %d pads from size %d to %d and ends epoch %d, but the log has size %d, epoch %d and generation %d",
-			plan.Generation, plan.Kept.Size, plan.GetStartSize(), plan.Epoch, v.logSize, v.Membership().Epoch, v.seal.Generation)
+			plan.Generation, plan.Kept.Size, plan.GetStartSize(), plan.Epoch, v.logSize, v.seal.Epoch, v.seal.Generation)
 	}
 	return parseControl(&plan.Control)
 }
@@ -73,6 +73,9 @@ func (t *transaction) runRecovery(plan *schema.RecoveryPlan, keys *keyState) {
 	if t.seal.Generation != plan.Generation {
 		t.seal.Generation = plan.Generation
 		t.adoptPlan(plan, keys)
+		// The kept tree may end with a boundary of plan.Epoch whose link no member has. The recovery's link replaces that.
+		t.seal.Epoch = min(t.seal.Epoch, plan.Epoch)
+		t.cluster.Membership.Epoch = t.seal.Epoch
 	}
 	if isLast {
 		t.seal.Epoch, t.seal.Slot = plan.Epoch, uint64(plan.GetStartSize())

@@ -446,3 +446,16 @@ func FuzzRecoveryKeyState(f *testing.F) {
 		}
 	})
 }
+
+// Consensus has decided the boundary, and no member has its link, so the recovery ends the same epoch.
+func TestRecoveryKeepsABoundaryWithoutALink(t *testing.T) {
+	for _, lostCount := range []int64{0, 2 * MaxBatchEntries} {
+		h := newServingHarness(t)
+		h.accept(h.signRotation("r2", "next"))
+		plan := h.planRecovery(h)
+		plan.Epoch, plan.LostSize = h.getView().Seal().Epoch, plan.Kept.Size+lostCount
+		h.applyRecovery(plan)
+		h.resume()
+		requireEqual(t, "epoch", h.getView().Seal().Epoch, plan.Epoch+1)
+	}
+}

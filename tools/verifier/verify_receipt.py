@@ -219,7 +219,7 @@ def read_head(reader: Reader) -> Head:
 def read_recovery(reader: Reader) -> Recovery:
     start = reader.offset
     reader.read_version()
-    generation, parent_generation, epoch, kept_size = (reader.read_integer(8) for _ in range(4))
+    generation, parent, epoch, kept_size = (reader.read_integer(8) for _ in range(4))
     reader.read_fixed(32)  # root of the kept tree
     max_size = max(kept_size, reader.read_integer(8))
     reader.read_fixed(8 + 1)  # lost_time, replaces_root
@@ -236,7 +236,7 @@ def read_recovery(reader: Reader) -> Recovery:
     plan = reader.data[start : reader.offset]
     approvals = reader.read_list(64, lambda fields: (fields.read_fixed(32), fields.read_fixed(64)))
     signatures = reader.read_list(32, read_cosignature)
-    return Recovery(plan, generation, parent_generation, kept_size, max_size, following, threshold, admin_keys, approvals, signatures)
+    return Recovery(plan, generation, parent, kept_size, max_size, following, threshold, admin_keys, approvals, signatures)
 
 
 def verify_inclusion(entry: bytes, index: int, proof: list[bytes], head: Head) -> None:
@@ -302,7 +302,7 @@ class Chain:
         require(recovery.max_size >= latest.start_size, "recovery ends before the start of its epoch")
         message = build_message(b"recovery-approval", self.genesis_hash, recovery.encoded_plan)
         approvers = {key for key, signature in recovery.approvals if ed25519.verify(key, message, signature)}
-        require(len(approvers & set(recovery.admin_keys)) >= max(1, recovery.admin_threshold), "too few admins approve the recovery")
+        require(len(approvers & set(recovery.admin_keys)) >= max(1, recovery.admin_threshold), "too few admins approve it")
 
         message = build_message(b"recovery-link", self.genesis_hash, recovery.encoded_plan)
         keys = {member.member_id: member.signing_key for member in recovery.following.members + latest.membership.members}
@@ -311,7 +311,7 @@ class Chain:
             require(is_valid, f"recovery signature of member {member_id} is invalid")
         for membership in (latest.membership, recovery.following):
             signers = {member.member_id for member in membership.members} & {member_id for member_id, _ in recovery.signatures}
-            require(len(signers) >= membership.get_quorum(), f"too few members of epoch {membership.epoch} have signed the recovery")
+            require(len(signers) >= membership.get_quorum(), f"no quorum of epoch {membership.epoch} has signed the recovery")
 
     def verify_head(self, head: Head, authority: Authority | None) -> None:
         epoch = head.seal.epoch
