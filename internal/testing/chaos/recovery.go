@@ -110,7 +110,6 @@ func (e *episode) loseDataAndRecover(ctx context.Context, abandoned []string) (k
 	if _, err := e.waitUntilHealthy(ctx, participants); err != nil {
 		return keptSize, err
 	}
-	signed.Applied = true
 	e.printProgress("  the replicas serve %.1f s after the recovery to size %d; the receipt has size %d", time.Since(submitTime).Seconds(), keptSize, receipt.Head.Size)
 	return keptSize, e.waitUntilSettled(ctx, participants)
 }
@@ -167,9 +166,7 @@ func loadRecoveryEvent(requestPath string) (*history.Event, error) {
 		return nil, err
 	}
 	plan := &file.Recovery.Plan
-	return &history.Event{
-		Kind: history.KindRecovery, Start: history.Now(), KeptSize: plan.Kept.Size, LostSize: plan.LostSize, Truncating: plan.AcceptsLoss(),
-	}, nil
+	return &history.Event{Kind: history.KindRecovery, Start: history.Now(), KeptSize: plan.Kept.Size, LostSize: plan.LostSize}, nil
 }
 
 // rejoinAbandoned starts a replica that holds dropped entries, and empties its data once it has exited.

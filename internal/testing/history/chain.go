@@ -13,12 +13,15 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 )
 
-// A chain is the verified epoch chain. boundaries[e] ends epoch e.
+// A chain is the verified epoch chain. links[e] ends epoch e.
 type chain struct {
 	genesisHash tlog.Hash
 	genesis     genesis
 	memberships []*membership
-	boundaries  []*head
+	links       []epochLink
+	recoveries  []*signedRecovery
+	// endSizes[e] is the size of the log at the end of epoch e, without the entries that recoveries have dropped.
+	endSizes []int64
 	// verifiedHeads holds the hashes of the encoded heads whose signatures are valid.
 	verifiedHeads map[tlog.Hash]bool
 }
@@ -41,7 +44,7 @@ func (c *chain) mergeChain(data []byte) error {
 	}
 	for epoch, link := range decoded.links {
 		if err := c.mergeLink(uint64(epoch), link); err != nil {
-			return fmt.Errorf("boundary of epoch %d: %w", epoch, err)
+			return fmt.Errorf("end of epoch %d: %w", epoch, err)
 		}
 	}
 	return nil
@@ -50,10 +53,8 @@ func (c *chain) mergeChain(data []byte) error {
 func (c *chain) mergeLink(epoch uint64, link epochLink) error {
 	current := c.memberships[epoch]
 	switch {
-	case link.boundary.seal.epoch != epoch || link.next.epoch != epoch+1:
-		return fmt.Errorf("link leads from epoch %d to epoch %d", link.boundary.seal.epoch, link.next.epoch)
-	case link.boundary.seal.membershipDigest != c.hashMembership(link.next):
-		return errors.New("the seal does not hold the digest of the next membership")
+	case link.next.epoch != epoch+1:
+		return fmt.Errorf("link leads to epoch %d", link.next.epoch)
 	case current.rootCertificate != nil && (!bytes.Equal(current.rootCertificate, link.next.rootCertificate) || current.logKey != link.next.logKey):
 		return errors.New("the authority changes")
 	}
@@ -64,13 +65,45 @@ func (c *chain) mergeLink(epoch uint64, link epochLink) error {
 	if len(keys) < max(4, len(link.next.members)) {
 		return fmt.Errorf("%d members have %d distinct keys", len(link.next.members), len(keys))
 	}
-	if err := c.verifySignatures(link.boundary, current, link.next); err != nil {
+	if err := c.verifyLink(link, current); err != nil {
 		return err
 	}
-	if epoch == uint64(len(c.boundaries)) {
-		c.boundaries, c.memberships = append(c.boundaries, link.boundary), append(c.memberships, link.next)
+	if epoch == uint64(len(c.links)) {
+		c.appendLink(link)
+	} else if !isSameLink(link, c.links[epoch]) {
+		return errors.New("another link ends the same epoch")
 	}
-	return c.verifyHead(link.boundary)
+	return nil
+}
+
+func (c *chain) verifyLink(link epochLink, current *membership) error {
+	switch {
+	case link.recovery != nil:
+		return c.verifyRecovery(link.recovery, current)
+	case link.boundary.seal.epoch != current.epoch || current.epoch > 0 && link.boundary.N <= c.links[current.epoch-1].getEndSize():
+		return fmt.Errorf("the boundary has epoch %d and size %d", link.boundary.seal.epoch, link.boundary.N)
+	case link.boundary.seal.membershipDigest != c.hashMembership(link.next):
+		return errors.New("the seal does not hold the digest of the next membership")
+	default:
+		return c.verifySignatures(link.boundary, current, link.next)
+	}
+}
+
+func isSameLink(a, b epochLink) bool {
+	if a.recovery != nil && b.recovery != nil {
+		return bytes.Equal(a.recovery.encoded, b.recovery.encoded)
+	}
+	return a.recovery == b.recovery && a.boundary.Tree == b.boundary.Tree
+}
+
+func (c *chain) appendLink(link epochLink) {
+	if link.recovery != nil {
+		c.recoveries = append(c.recoveries, link.recovery)
+		for epoch, size := range c.endSizes {
+			c.endSizes[epoch] = min(size, link.recovery.keptSize)
+		}
+	}
+	c.links, c.memberships, c.endSizes = append(c.links, link), append(c.memberships, link.next), append(c.endSizes, link.getEndSize())
 }
 
 func (c *chain) hashMembership(m *membership) tlog.Hash {
@@ -81,18 +114,35 @@ func (c *chain) getLatest() *membership { return c.memberships[len(c.memberships
 
 // findEpoch returns the epoch whose members cosign a tree of the given size.
 func (c *chain) findEpoch(size int64) int {
-	epoch, _ := slices.BinarySearchFunc(c.boundaries, size, func(boundary *head, size int64) int { return int(boundary.N - size) })
+	epoch, _ := slices.BinarySearch(c.endSizes, size)
 	return epoch
+}
+
+// findNextMembership returns the membership in force after s. The last slot that a recovery keeps may be a boundary without a link.
+func (c *chain) findNextMembership(s slot) *membership {
+	if s.recovery != nil {
+		return s.recovery.next
+	}
+	epoch := c.findEpoch(s.size)
+	if epoch < len(c.links) && (s.size == c.links[epoch].getEndSize() ||
+		c.links[epoch].recovery != nil && s.size == c.links[epoch].recovery.keptSize && s.seal.membershipDigest == c.hashMembership(c.links[epoch].next)) {
+		epoch++
+	}
+	return c.memberships[epoch]
 }
 
 func (c *chain) verifyHead(h *head) error {
 	epoch := c.findEpoch(h.N)
-	if h.seal.epoch != uint64(epoch) {
-		return fmt.Errorf("head of size %d has epoch %d, expected %d from the chain", h.N, h.seal.epoch, epoch)
+	if generation := c.findGeneration(uint64(epoch)); h.seal.epoch != uint64(epoch) || h.seal.generation != generation {
+		return fmt.Errorf("head of size %d has epoch %d and generation %d, expected %d and %d from the chain", h.N, h.seal.epoch, h.seal.generation, epoch, generation)
 	}
-	if epoch < len(c.boundaries) && h.Tree != c.boundaries[epoch].Tree &&
-		(h.N == c.boundaries[epoch].N || h.seal.membershipDigest != c.hashMembership(c.memberships[epoch])) {
-		return fmt.Errorf("head of size %d is a second boundary of epoch %d", h.N, epoch)
+	if epoch < len(c.links) {
+		switch link := c.links[epoch]; {
+		case link.recovery != nil && h.N > link.recovery.keptSize:
+			return fmt.Errorf("recovery %d has dropped the head of size %d", link.recovery.generation, h.N)
+		case link.recovery == nil && h.Tree != link.boundary.Tree && (h.N == link.boundary.N || h.seal.membershipDigest != c.hashMembership(c.memberships[epoch])):
+			return fmt.Errorf("head of size %d is a second boundary of epoch %d", h.N, epoch)
+		}
 	}
 	return c.verifySignatures(h, c.memberships[epoch], c.getLatest())
 }

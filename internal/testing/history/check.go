@@ -107,7 +107,7 @@ func Check(records []*Record, options Options) (*Report, error) {
 	c.report.EpochCount = len(c.chain.memberships)
 	c.checkWrites()
 	c.checkOutcomes()
-	c.checkLoggedLosses()
+	c.checkRecoveryLinks()
 	c.checkRevocationLists()
 	c.checkCheckpoints()
 	c.checkConsistencyProofs()

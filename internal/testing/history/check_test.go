@@ -33,7 +33,8 @@ func recordLoss(f *fixture) (loss, droppedLookup *Event) {
 		droppedLookup = f.lookUp()
 	})
 	delete(f.endpoints, "b")
-	f.log, loss.KeptSize = log, int64(len(log))
+	loss.KeptSize = int64(len(log))
+	f.commitRecovery(log, int64(len(f.log)), adminKey, 1, 2, 3, 4, 5)
 	f.issueCertificate("c", "10.0.0.3:1")
 	return loss, droppedLookup
 }
@@ -86,14 +87,14 @@ func recordCRL(f *fixture, serials ...int) *Event {
 	}
 	der := requireValue(x509.CreateRevocationList(nil, template, &x509.Certificate{KeyUsage: x509.KeyUsageCRLSign, SubjectKeyId: []byte{1}}, getPrivateKey(rootKey)))
 	tbsHash := sha256.Sum256(requireValue(x509.ParseRevocationList(der)).RawTBSRevocationList)
+	f.revocationListIndex = int64(len(f.log))
 	return f.addEvent(&Event{Kind: KindCRL, CRL: der, Data: f.commitEntry(encode(1, tagRevocationList, int64(0), int64(0), tbsHash))})
 }
 
-// recordCRLAfterLoss records a CRL of state version 3, which lists the lost certificate if isListed.
+// recordCRLAfterLoss records a CRL, which lists the lost certificate if isListed.
 func recordCRLAfterLoss(f *fixture, isListed bool) {
 	loss, _ := recordLoss(f)
 	f.advanceTime(6 * time.Second)
-	f.sealVersion = 3
 	if isListed {
 		recordCRL(f, int(loss.KeptSize))
 	} else {
@@ -101,29 +102,11 @@ func recordCRLAfterLoss(f *fixture, isListed bool) {
 	}
 }
 
-// recordCRLAfterCarryOver records a certificate on either side of a RecordLoss and one below its tree, all during the loss.
-// The CRL lists that of listedInstance.
-func recordCRLAfterCarryOver(f *fixture, listedInstance string, isTruncating bool) (signed *Event) {
-	serials := map[string]int{}
-	issueCertificate := func(instance string) {
-		serials[instance] = len(f.log)
-		f.issueCertificate(instance, "10.0.0.2:1")
-	}
-	loss := f.addInterval(KindLoss, func() {
-		issueCertificate("kept")
-		keptSize, optionalHead := int64(len(f.log)), encode(0)
-		if isTruncating {
-			optionalHead = encode(1, f.head)
-		}
-		issueCertificate("carried")
-		signed = f.addInterval(KindRecovery, func() {})
-		signed.KeptSize, signed.LostSize, signed.Truncating, signed.Applied = keptSize, int64(len(f.log)), isTruncating, true
-		recovery := encode(2, keptSize, make([]byte, 32), 0, 0, make([]byte, 8+8), 0, 0, int64(len(f.log)), optionalHead)
-		f.commitSlot(encode(1, tagChange, f.signRequest(1, encode(tagRecordLoss, recovery))))
-		issueCertificate("later")
-	})
-	loss.KeptSize = int64(serials["carried"])
-	recordCRL(f, serials[listedInstance])
+// recordLosslessRecovery records a recovery that keeps the log, and a certificate after it.
+func recordLosslessRecovery(f *fixture, approver byte, signerKeys ...byte) (signed *Event) {
+	signed = f.addEvent(&Event{Kind: KindRecovery, KeptSize: int64(len(f.log))})
+	f.commitRecovery(f.log, 0, approver, signerKeys...)
+	f.issueCertificate("b", "10.0.0.2:1")
 	return signed
 }
 
@@ -263,37 +246,25 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"signed loss", func(f *fixture) { recordLoss(f) }, nil, nil},
 		{"CRL with a lost certificate", func(f *fixture) { recordCRLAfterLoss(f, true) }, nil, nil},
 		{"CRL that omits a lost certificate", func(f *fixture) { recordCRLAfterLoss(f, false) }, expected{Revocation}, expected{Revocation}},
-		{"CRL with a certificate that is carried over a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", true) }, nil, nil},
-		{"CRL with a certificate that is carried over without a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", false) }, nil, nil},
-		{"CRL with a certificate below a loss without a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "kept", false) }, expected{Revocation}, expected{Revocation}},
-		{"CRL with a certificate after a loss without a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "later", false) }, expected{Revocation}, nil},
-		{"CRL with a certificate below a truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "kept", true) }, expected{Revocation}, expected{Revocation}},
-		{"CRL with a certificate after the lost size", func(f *fixture) { recordCRLAfterCarryOver(f, "later", true) }, expected{Revocation}, nil},
-		{"CRL with a certificate after the signed lost size", func(f *fixture) {
-			signed := recordCRLAfterCarryOver(f, "carried", true)
-			signed.LostSize = signed.KeptSize
-		}, expected{Revocation}, nil},
-		{"CRL with a kept certificate of an unapplied truncation", func(f *fixture) {
-			recordCRLAfterCarryOver(f, "carried", true).Applied = false
-		}, expected{Revocation}, nil},
-		{"CRL with a kept certificate of an unapplied recovery without a truncation", func(f *fixture) {
-			recordCRLAfterCarryOver(f, "carried", false).Applied = false
-		}, expected{Revocation}, nil},
-		{"CRL with a certificate that the replacement of a stalled recovery keeps", func(f *fixture) {
-			stalled := recordCRLAfterCarryOver(f, "carried", false)
-			stalled.Applied = false
-			f.addEvent(&Event{Kind: KindRecovery, KeptSize: stalled.LostSize, Applied: true})
-		}, expected{Revocation}, nil},
-		{"CRL with a kept certificate of a RecordLoss without a recorded recovery or loss", func(f *fixture) {
-			recordCRLAfterCarryOver(f, "carried", false)
-			f.events = slices.DeleteFunc(f.events, func(event *Event) bool { return event.Kind == KindRecovery || event.Kind == KindLoss })
+		{"CRL with a certificate after a loss", func(f *fixture) {
+			recordLoss(f)
+			recordCRL(f, len(f.log)-2)
 		}, expected{Revocation}, expected{Revocation}},
-		{"RecordLoss with a larger size than was signed", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", true).LostSize-- }, expected{Revocation}, nil},
-		{"RecordLoss with an unsigned truncation", func(f *fixture) { recordCRLAfterCarryOver(f, "carried", true).Truncating = false }, expected{Revocation}, nil},
+		{"lossless recovery", func(f *fixture) { recordLosslessRecovery(f, adminKey, 3, 4, 5, 6, 7) }, nil, nil},
+		{"recovery that four members sign", func(f *fixture) { recordLosslessRecovery(f, adminKey, 4, 5, 6, 7) }, expected{QuorumHeads, KeyChanges}, expected{QuorumHeads, KeyChanges}},
+		{"recovery without the admins", func(f *fixture) { recordLosslessRecovery(f, hostKey, 3, 4, 5, 6, 7) }, expected{QuorumHeads, KeyChanges}, expected{QuorumHeads, KeyChanges}},
+		{"recovery with other sizes than were signed", func(f *fixture) { recordLosslessRecovery(f, adminKey, 3, 4, 5, 6, 7).KeptSize-- }, expected{KeyChanges}, expected{KeyChanges}},
+		{"lossless recovery that drops a receipt", func(f *fixture) {
+			log := f.log
+			f.issueCertificate("b", "10.0.0.2:1")
+			delete(f.endpoints, "b")
+			f.commitRecovery(log, 0, adminKey, 3, 4, 5, 6, 7)
+			f.lookUp()
+		}, expected{QuorumHeads}, expected{QuorumHeads}},
 		{"loss of more than was signed for", func(f *fixture) {
 			loss, _ := recordLoss(f)
 			loss.KeptSize++
-		}, expected{StableIndex}, expected{StableIndex}},
+		}, expected{QuorumHeads}, expected{QuorumHeads}},
 		{"fork after a signed loss", func(f *fixture) { recordLoss(f); forkLog(f) }, expected{StableIndex, Prefix}, expected{StableIndex, Prefix}},
 		{"answer from a dropped branch after the recovery", func(f *fixture) {
 			_, lookup := recordLoss(f)

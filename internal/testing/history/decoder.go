@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -78,6 +79,12 @@ func (d *decoder) readLength(maxLength uint64) int {
 		return 0
 	}
 	return int(length)
+}
+
+// readMarker consumes the byte 0xff if it is next.
+func (d *decoder) readMarker() (isPresent bool) {
+	d.input, isPresent = bytes.CutPrefix(d.input, []byte{0xff})
+	return isPresent
 }
 
 // readPresence reads the first byte of an optional value.

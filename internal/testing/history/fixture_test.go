@@ -18,7 +18,7 @@ const (
 	testDomain   = "test.internal"
 	testLifetime = 60_000
 	// Keys 1 to 7 are those of the genesis members.
-	hostKey, rootKey, logKey, leafKey, rotatedKey = 20, 21, 22, 23, 24
+	hostKey, rootKey, logKey, leafKey, rotatedKey, adminKey = 20, 21, 22, 23, 24, 30
 )
 
 func getPrivateKey(number byte) ed25519.PrivateKey {
@@ -59,19 +59,20 @@ type fixture struct {
 	// memberKeys is the membership after the next seal, and signingKeys the one that cosigns it.
 	memberKeys, signingKeys []byte
 	cosignatureCount        int
-	sealVersion             uint16
-	links                   [][]byte
-	log                     [][]byte
-	endpoints               map[string]string
-	head                    []byte
-	events                  []*Event
+	// generation is 0 until commitRecovery. revocationListIndex is that which the names announce from then on.
+	generation, revocationListIndex int64
+	links                           [][]byte
+	log                             [][]byte
+	endpoints                       map[string]string
+	head                            []byte
+	events                          []*Event
 }
 
 // newFixture returns a history in which a host has enrolled, got a certificate and looked it up.
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, now: 1e15, memberKeys: []byte{1, 2, 3, 4, 5, 6, 7}, cosignatureCount: 5, sealVersion: 1, endpoints: map[string]string{}}
+	f := &fixture{t: t, now: 1e15, memberKeys: []byte{1, 2, 3, 4, 5, 6, 7}, cosignatureCount: 5, endpoints: map[string]string{}}
 	f.signingKeys = slices.Clone(f.memberKeys)
-	f.genesis = encode(1, testDomain, int64(0), f.encodeMembers(), 1, 1, getPublicKey(30), uint16(1), int64(testLifetime), make([]byte, 32))
+	f.genesis = encode(1, testDomain, int64(0), f.encodeMembers(), 1, 1, getPublicKey(adminKey), uint16(1), int64(testLifetime), make([]byte, 32))
 	f.genesisHash = hashMessage("genesis", tlog.Hash{}, f.genesis)
 	f.log = [][]byte{encode(1, tagGenesis, f.genesis)}
 	f.commitSlot()
@@ -131,8 +132,11 @@ func (f *fixture) sealSlot(entries [][]byte, nextEpoch int) {
 	for instance, address := range f.endpoints {
 		*names.getLease(instanceName{"web", instance}) = lease{holder: &host{datacenter: "dc"}, address: address, endAge: 1}
 	}
-	next := f.encodeMembership(nextEpoch)
-	seal := encode(f.sealVersion, int64(len(f.links)), make([]byte, 8+2+8+8), hashMessage("membership", f.genesisHash, next),
+	next, version := f.encodeMembership(nextEpoch), encode(uint16(1))
+	if f.generation > 0 {
+		names.revocationListIndex, version = f.revocationListIndex, encode(0xff, f.generation, uint16(recoveryStateVersion))
+	}
+	seal := encode(version, int64(len(f.links)), make([]byte, 8+2+8+8), hashMessage("membership", f.genesisHash, next),
 		names.computeRoot(requireValue(decode(next, (*decoder).readMembership))), tlog.Hash{})
 	f.log = slices.Concat(f.log, entries, [][]byte{encode(1, tagSeal, seal)})
 	tree := hashEntries(f.log).getTree(int64(len(f.log)))
@@ -156,6 +160,22 @@ func (f *fixture) commitBoundary(entries ...[]byte) {
 	f.sealSlot(entries, len(f.links)+1)
 	f.links = append(f.links, encode(f.head, f.encodeMembership(len(f.links)+1)))
 	f.signingKeys = slices.Clone(f.memberKeys)
+}
+
+// commitRecovery continues the log from keptLog, with a link that approver and the members with signerKeys sign.
+func (f *fixture) commitRecovery(keptLog [][]byte, lostSize int64, approver byte, signerKeys ...byte) {
+	keptSize, next := int64(len(keptLog)), f.encodeMembership(0)[1+8:]
+	plan := encode(1, f.generation+1, f.generation, int64(len(f.links)), keptSize, hashEntries(keptLog).getTree(keptSize).Hash, lostSize, int64(0), 0,
+		next, 1, 1, getPublicKey(adminKey), uint16(1), int64(testLifetime), make([]byte, 32), uint16(7), uint16(0), keptSize, 0, 0)
+	link := encode(0xff, plan, 1, getPublicKey(approver), ed25519.Sign(getPrivateKey(approver), buildMessage("recovery-approval", f.genesisHash, plan)), len(signerKeys))
+	for _, key := range signerKeys {
+		link = encode(link, uint16(key), ed25519.Sign(getPrivateKey(key), buildMessage("recovery-link", f.genesisHash, plan)))
+	}
+	entries := append([][]byte{encode(1, tagRecovery, plan)}, slices.Repeat([][]byte{encode(1, tagPadding)}, int(max(0, lostSize-keptSize)))...)
+	f.log, f.generation, f.revocationListIndex = keptLog, f.generation+1, keptSize+int64(len(entries))
+	f.sealSlot(entries, len(f.links)+1)
+	f.links = append(f.links, link)
+	f.commitSlot()
 }
 
 // addEvent records event as taking the next 10 ms.

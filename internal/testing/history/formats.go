@@ -3,6 +3,7 @@ package history
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -19,6 +20,7 @@ const (
 	tagRevocationList
 	tagBundle
 	tagPadding
+	tagRecovery = 10
 )
 
 // maxTreeSize is the documented limit of the log.
@@ -48,9 +50,13 @@ func (d *decoder) readMember() member {
 	return member{id: d.readUnsigned(2), name: d.readLabel(), key: d.readKey(), datacenter: d.readLabel(), address: d.readString(255)}
 }
 
-func (d *decoder) skipAdmins() {
-	d.readUnsigned(1)
-	readList(d, 32, (*decoder).readKey)
+type admins struct {
+	threshold int
+	keys      []publicKey
+}
+
+func (d *decoder) readAdmins() admins {
+	return admins{int(d.readUnsigned(1)), readList(d, 32, (*decoder).readKey)}
 }
 
 type parameters struct {
@@ -79,7 +85,7 @@ func (d *decoder) readGenesis() (g genesis) {
 	membersStart := d.input
 	readList(d, 16, (*decoder).readMember)
 	g.encodedMembers = d.getBytesSince(membersStart)
-	d.skipAdmins()
+	d.readAdmins()
 	g.parameters = d.readParameters()
 	g.encoded = d.getBytesSince(start)
 	return g
@@ -95,13 +101,17 @@ type membership struct {
 }
 
 func (d *decoder) readMembership() *membership {
-	start := d.input
 	d.readVersion()
-	m := &membership{epoch: d.readUnsigned(8), members: readList(d, 16, (*decoder).readMember)}
+	return d.readMembersAndAuthority(d.readUnsigned(8))
+}
+
+func (d *decoder) readMembersAndAuthority(epoch uint64) *membership {
+	start := d.input
+	m := &membership{epoch: epoch, members: readList(d, 16, (*decoder).readMember)}
 	if d.readPresence() {
 		m.rootCertificate, m.logKey = d.readBytes(4096), d.readKey()
 	}
-	m.encoded = d.getBytesSince(start)
+	m.encoded = append(binary.BigEndian.AppendUint64([]byte{1}, epoch), d.getBytesSince(start)...)
 	return m
 }
 
@@ -119,14 +129,17 @@ func (m *membership) findMember(id uint64) (member, bool) {
 
 // A seal has its time and age in milliseconds.
 type seal struct {
-	encoded                    []byte
-	stateVersion, epoch        uint64
-	time, age                  int64
-	membershipDigest, nameRoot tlog.Hash
+	encoded                         []byte
+	generation, stateVersion, epoch uint64
+	time, age                       int64
+	membershipDigest, nameRoot      tlog.Hash
 }
 
 func (d *decoder) readSeal() (s seal) {
 	start := d.input
+	if d.readMarker() {
+		s.generation = d.readUnsigned(8)
+	}
 	s.stateVersion, s.epoch, _ = d.readUnsigned(2), d.readUnsigned(8), d.readFixed(8+2)
 	s.time, s.age, s.membershipDigest, s.nameRoot, _ = d.readInt64(), d.readInt64(), d.readHash(), d.readHash(), d.readHash()
 	s.encoded = d.getBytesSince(start)
@@ -135,11 +148,12 @@ func (d *decoder) readSeal() (s seal) {
 
 type entry struct {
 	// index is set by decodeSlots.
-	index   int64
-	tag     uint64
-	request *request
-	seal    seal
-	tbsHash tlog.Hash
+	index    int64
+	tag      uint64
+	request  *request
+	seal     seal
+	recovery *recoveryPlan
+	tbsHash  tlog.Hash
 	// listHashes holds the tbsHash of each CRL of a bundle entry.
 	listHashes []tlog.Hash
 	// root signs the entry. rootKey is set in a root entry, and otherwise unless root is 0.
@@ -158,6 +172,8 @@ func (d *decoder) readEntry() (e entry) {
 		e.request = d.readRequest()
 	case tagRoot:
 		e.rootKey = d.readKey()
+	case tagRecovery:
+		e.recovery = d.readRecoveryPlan()
 	case tagRevocationList, tagPadding:
 	case tagBundle:
 		_, e.listHashes = d.readHash(), readList(d, 2, (*decoder).readHash)
@@ -188,6 +204,10 @@ type cosignature struct {
 	signature []byte
 }
 
+func (d *decoder) readCosignature() cosignature {
+	return cosignature{d.readUnsigned(2), d.readSignature()}
+}
+
 type head struct {
 	tlog.Tree
 	encoded         []byte
@@ -204,7 +224,7 @@ func (d *decoder) readHead() *head {
 	if h.N > maxTreeSize {
 		d.setError(fmt.Errorf("tree size is %d, expected at most %d", h.N, maxTreeSize))
 	}
-	h.cosignatures = readList(d, 16, func(d *decoder) cosignature { return cosignature{d.readUnsigned(2), d.readSignature()} })
+	h.cosignatures = readList(d, 16, (*decoder).readCosignature)
 	if d.readPresence() {
 		h.originSignature = d.readSignature()
 	}
@@ -212,9 +232,27 @@ func (d *decoder) readHead() *head {
 	return h
 }
 
+// An epochLink has either a boundary or a recovery.
 type epochLink struct {
 	boundary *head
+	recovery *signedRecovery
 	next     *membership
+}
+
+func (d *decoder) readEpochLink() epochLink {
+	if d.readMarker() {
+		recovery := d.readSignedRecovery()
+		return epochLink{recovery: recovery, next: recovery.next}
+	}
+	return epochLink{boundary: d.readHead(), next: d.readMembership()}
+}
+
+// getEndSize returns the size of the log before the first slot of the next epoch.
+func (l epochLink) getEndSize() int64 {
+	if l.recovery != nil {
+		return l.recovery.getStartSize()
+	}
+	return l.boundary.N
 }
 
 type encodedChain struct {
@@ -224,7 +262,7 @@ type encodedChain struct {
 
 func (d *decoder) readChain() encodedChain {
 	d.readVersion()
-	return encodedChain{d.readGenesis(), readList(d, 1<<24, func(d *decoder) epochLink { return epochLink{d.readHead(), d.readMembership()} })}
+	return encodedChain{d.readGenesis(), readList(d, 1<<24, (*decoder).readEpochLink)}
 }
 
 type receipt struct {

@@ -47,9 +47,9 @@ func (c *checker) checkLog() {
 	log = log[:min(int64(len(log)), c.report.TreeSize)]
 	size, stored := int64(len(log)), c.logHashes
 	sightings := slices.Clone(c.sightings)
-	for _, boundary := range c.chain.boundaries {
-		if boundary.N <= c.report.TreeSize {
-			sightings = append(sightings, sighting{Tree: boundary.Tree})
+	for epoch, link := range c.chain.links {
+		if link.boundary != nil && link.boundary.N == c.chain.endSizes[epoch] && link.boundary.N <= c.report.TreeSize {
+			sightings = append(sightings, sighting{Tree: link.boundary.Tree})
 		}
 	}
 	for _, s := range sightings {
@@ -86,7 +86,12 @@ func (c *checker) replayLog(log [][]byte) {
 			return
 		}
 		c.recordResult(Issuance, nil, roots.applySlot(s, root))
-		c.recordResult(KeyChanges, nil, members.applySlot(s.size, s.requests, s.seal))
+		c.recordResult(KeyChanges, nil, members.applySlot(s))
+		if s.recovery != nil {
+			version := max(names.stateVersion, s.recovery.parameters.stateVersion, recoveryStateVersion)
+			names.parameters = s.recovery.parameters
+			names.stateVersion = version
+		}
 		names.applySlot(s, c.chain.memberships[c.chain.findEpoch(s.size)].getQuorum())
 		isRootChecked := names.isExact()
 		// A large trie is sampled, at the cost of about one leaf per entry.
@@ -94,7 +99,7 @@ func (c *checker) replayLog(log [][]byte) {
 			nextSampleSize, isRootChecked = s.size+int64(names.instanceCount), !names.hasOptionalEndpoint()
 		}
 		if isRootChecked {
-			c.recordResult(Answers, nil, names.verifyRoot(s, c.chain.memberships[c.chain.findEpoch(s.size+1)]))
+			c.recordResult(Answers, nil, names.verifyRoot(s, c.chain.findNextMembership(s)))
 		}
 		for _, o := range lookups[s.size] {
 			c.recordResult(Answers, o, names.verifyAnswer(o))

@@ -14,31 +14,24 @@ func (c *checker) findLoss(source *observation, tree tlog.Tree) *observation {
 		return nil
 	}
 	for _, loss := range c.losses {
-		if tree.N > loss.KeptSize && c.overlaps(source, loss) {
+		coversTree := func(r *signedRecovery) bool {
+			return r.keptSize == loss.KeptSize && r.keptSize < tree.N && tree.N <= r.lostSize
+		}
+		if c.overlaps(source, loss) && slices.ContainsFunc(c.chain.recoveries, coversTree) {
 			return loss
 		}
 	}
 	return nil
 }
 
-// isIndexDropped reports whether the admins have signed a recovery that gives up index, and the cluster has resumed under it.
-func (c *checker) isIndexDropped(index int64) bool {
-	return slices.ContainsFunc(c.recoveries, func(signed *Event) bool { return signed.Applied && signed.KeptSize <= index && index < signed.LostSize })
-}
-
-// checkLoggedLosses requires that each RecordLoss of the final log has the values of a recovery that the admins have signed.
-func (c *checker) checkLoggedLosses() {
+// checkRecoveryLinks requires that each recovery in the chain has the sizes of one that the admins have signed.
+func (c *checker) checkRecoveryLinks() {
 	if len(c.recoveries) == 0 {
-		return // The log may have a recovery from before the records.
+		return // The chain may have a recovery from before the records.
 	}
-	for s := range decodeSlots(c.Log) { // checkLog reports an error.
-		for _, r := range s.requests {
-			if r.tag == tagRecordLoss && !slices.ContainsFunc(c.recoveries, func(signed *Event) bool {
-				return r.dropped == indexRange{signed.KeptSize, signed.LostSize} && r.isTruncating == signed.Truncating
-			}) {
-				c.recordResult(Revocation, nil, fmt.Errorf("entry %d is a RecordLoss with kept_size %d, lost_size %d and truncating %t, which no signed recovery has",
-					r.index, r.dropped.start, r.dropped.end, r.isTruncating))
-			}
+	for _, r := range c.chain.recoveries {
+		if !slices.ContainsFunc(c.recoveries, func(signed *Event) bool { return r.keptSize == signed.KeptSize && r.lostSize == signed.LostSize }) {
+			c.recordResult(KeyChanges, nil, fmt.Errorf("recovery %d has kept_size %d and lost_size %d, which no signed recovery has", r.generation, r.keptSize, r.lostSize))
 		}
 	}
 }

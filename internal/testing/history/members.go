@@ -21,14 +21,21 @@ func newMemberModel(c *chain) *memberModel {
 	return m
 }
 
-// applySlot checks the slot whose seal s ends the tree of the given size.
-func (m *memberModel) applySlot(size int64, requests []*request, s seal) error {
+// applySlot checks the membership after slot. That of a recovery needs no entries, since a quorum has signed it.
+func (m *memberModel) applySlot(slot slot) error {
+	if slot.recovery != nil {
+		for _, member := range slot.recovery.next.members {
+			m.usedKeys[member.key] = true
+		}
+		return m.chain.verifyRecoverySlot(slot)
+	}
+	size, requests, s := slot.size, slot.requests, slot.seal
 	for _, r := range requests {
 		if r.tag == tagChangeMembership {
 			m.pendingChange = r
 		}
 	}
-	current, next := m.chain.memberships[m.chain.findEpoch(size)], m.chain.memberships[m.chain.findEpoch(size+1)]
+	current, next := m.chain.memberships[m.chain.findEpoch(size)], m.chain.findNextMembership(slot)
 	if s.epoch != current.epoch {
 		return fmt.Errorf("seal at index %d has epoch %d, expected %d", size-1, s.epoch, current.epoch)
 	}

@@ -55,7 +55,7 @@ const (
 	KindOutage   Kind = "outage"   // no quorum could communicate
 	KindDegraded Kind = "degraded" // calls may fail: all calls, or those of Recorder
 	KindLoss     Kind = "loss"     // the admins gave up the entries from KeptSize on, which clients held in the interval
-	KindRecovery Kind = "recovery" // the admins signed a recovery with KeptSize, LostSize and Truncating
+	KindRecovery Kind = "recovery" // the admins signed a recovery with KeptSize and LostSize
 	KindFault    Kind = "fault"    // a fault was injected; this excuses nothing
 	KindStall    Kind = "stall"    // the machine delayed a timer or an fsync; this excuses nothing
 	KindFailure  Kind = "failure"  // a replica exited by itself or did not recover
@@ -96,11 +96,8 @@ type Event struct {
 	Readable bool `json:"readable,omitempty"`
 	// KeptSize is the size of the tree in the recovery that the admins signed.
 	KeptSize int64 `json:"kept_size,omitempty"`
-	// LostSize is the signed size of the dropped branch, or 0. Truncating is set for --accept-loss.
-	LostSize   int64 `json:"lost_size,omitempty"`
-	Truncating bool  `json:"truncating,omitempty"`
-	// Applied is set if the cluster resumed under that recovery, and unset if it was not submitted, was refused or stalled.
-	Applied bool `json:"applied,omitempty"`
+	// LostSize is the signed size of the dropped branch, or 0.
+	LostSize int64 `json:"lost_size,omitempty"`
 }
 
 // A Header is the first line of a record.

@@ -31,8 +31,8 @@ const (
 	tagChangeMembership    = 35
 	tagSetMemberAddress    = 36
 	tagRetireRoot          = 41
+	tagReplaceRoot         = 44
 	tagRotateSigningKey    = 49
-	tagRecordLoss          = 53
 	tagMarkHostsDown       = 56
 )
 
@@ -46,6 +46,8 @@ type approval struct {
 	key       publicKey
 	signature []byte
 }
+
+func (d *decoder) readApproval() approval { return approval{d.readKey(), d.readSignature()} }
 
 // A request holds the fields of all the operations that the checker interprets.
 type request struct {
@@ -67,8 +69,6 @@ type request struct {
 	options                      endpointOptions
 	silentHosts                  []string
 	votes                        []silenceVote
-	dropped                      indexRange
-	isTruncating                 bool
 	// index is that of the entry, and seenSize the log size that the sequence number claims.
 	index, seenSize int64
 }
@@ -82,7 +82,7 @@ func (d *decoder) readRequest() *request {
 	d.readOperation(r)
 	r.body, r.signature = d.getBytesSince(start), d.readSignature()
 	r.path = d.readSignaturePath()
-	r.approvals = readList(d, 32, func(d *decoder) approval { return approval{d.readKey(), d.readSignature()} })
+	r.approvals = readList(d, 32, (*decoder).readApproval)
 	return r
 }
 
@@ -192,8 +192,9 @@ func (d *decoder) readOperation(r *request) {
 	case 32: // SetOperator
 		_, _, _ = d.readLabel(), d.readKey(), readList(d, 255, (*decoder).readPattern)
 	case 33: // SetAdmins
-		d.skipAdmins()
+		d.readAdmins()
 	case 6, 37: // RenewEnrolment, RefreshShares
+	case tagReplaceRoot:
 	case 39, 55: // RotateRoot, ReportLostLifetime
 		d.readInt64()
 	case tagRetireRoot, 40: // ActivateRoot
@@ -214,24 +215,19 @@ func (d *decoder) readOperation(r *request) {
 		d.readFixed(2)
 	case 58: // ReportLostRetirement
 		d.readFixed(33)
-	case tagRecordLoss:
-		r.dropped, r.isTruncating = d.readRecovery()
+	case 53: // RecordLoss
+		d.skipLegacyRecovery()
 	default:
 		d.setError(fmt.Errorf("unknown operation tag %d", r.tag))
 	}
 }
 
-// An indexRange holds the log indexes from start to end-1.
-type indexRange struct{ start, end int64 }
-
-// readRecovery reads a Recovery of format version 2.
-func (d *decoder) readRecovery() (dropped indexRange, isTruncating bool) {
-	_, dropped.start, _, _ = d.readFixed(1), d.readInt64(), d.readHash(), readList(d, 16, (*decoder).readHash)
-	readList(d, 32, func(d *decoder) []byte { return d.readFixed(32 + 64) })
-	_, _, _, dropped.end = d.readFixed(8+8), readList(d, 16, (*decoder).readLabel), readList(d, 16, (*decoder).readLabel), d.readInt64()
-	if !d.readPresence() {
-		return dropped, false
+// skipLegacyRecovery reads a Recovery of format version 2, from before state version 4.
+func (d *decoder) skipLegacyRecovery() {
+	_, _ = d.readFixed(1+8+32), readList(d, 16, (*decoder).readHash)
+	readList(d, 32, (*decoder).readApproval)
+	_, _, _, _ = d.readFixed(8+8), readList(d, 16, (*decoder).readLabel), readList(d, 16, (*decoder).readLabel), d.readInt64()
+	if d.readPresence() {
+		d.readHead()
 	}
-	d.readHead()
-	return dropped, true
 }

@@ -16,15 +16,9 @@ type recordedCertificate struct {
 	revocation *observation
 	// loss, unless nil, has dropped the certificate's entry. The cluster then revokes it.
 	loss *observation
-	// isMissing is set if the final log lacks the certificate, so no view change has carried it over the loss.
-	isMissing bool
-	// isDropped is set if an applied recovery has given up its index. The cluster revokes that even if a view change carries the
-	// certificate over, since the dropped branch may have another with the same serial number.
-	isDropped bool
 }
 
-// listCertificates returns the recorded certificates by serial number. A signed loss lets a number recur,
-// and then its latest revocation counts.
+// listCertificates returns the recorded certificates by serial number.
 func (c *checker) listCertificates() map[int64]recordedCertificate {
 	certificates := map[int64]recordedCertificate{}
 	for _, o := range c.listObservations(KindIssue, KindRevoke) {
@@ -33,11 +27,9 @@ func (c *checker) listCertificates() map[int64]recordedCertificate {
 			continue // The call has failed, or verifyWrite reports it.
 		}
 		serial := leaf.SerialNumber.Int64()
-		earlier := certificates[serial]
-		certificate := recordedCertificate{notAfter: leaf.NotAfter, loss: earlier.loss, isMissing: earlier.isMissing}
-		certificate.isDropped = c.isIndexDropped(serial)
+		certificate := recordedCertificate{notAfter: leaf.NotAfter, loss: certificates[serial].loss}
 		if o.Kind == KindIssue && o.loss != nil && serial >= o.loss.KeptSize {
-			certificate.loss, certificate.isMissing = o.loss, earlier.isMissing || !c.isCertificateLogged(leaf)
+			certificate.loss = o.loss
 		}
 		if o.Kind == KindRevoke {
 			certificate.revocation = o
@@ -47,19 +39,10 @@ func (c *checker) listCertificates() map[int64]recordedCertificate {
 	return certificates
 }
 
-func (c *checker) isCertificateLogged(leaf *x509.Certificate) bool {
-	serial := leaf.SerialNumber.Int64()
-	if serial < 0 || serial >= int64(len(c.Log)) {
-		return false
-	}
-	e, err := decode(c.Log[serial], (*decoder).readEntry)
-	return err == nil && e.tbsHash == sha256.Sum256(leaf.RawTBSCertificate)
-}
-
-// checkLostSerials requires each lost certificate on a CRL of state version 3 that a client has requested after the loss.
+// checkLostSerials requires each lost certificate on a CRL that a client has requested after the loss.
 func (c *checker) checkLostSerials(o *observation, list *x509.RevocationList, isListed map[int64]bool, certificates map[int64]recordedCertificate) {
 	for serial, certificate := range certificates {
-		if certificate.isMissing && !isListed[serial] && o.Start.Sub(certificate.loss.End) > maxStaleness+c.ClockTolerance && !certificate.notAfter.Before(list.ThisUpdate) {
+		if certificate.loss != nil && !isListed[serial] && o.Start.Sub(certificate.loss.End) > maxStaleness+c.ClockTolerance && !certificate.notAfter.Before(list.ThisUpdate) {
 			c.recordResult(Revocation, o, fmt.Errorf("CRL %v omits serial number %d, whose certificate a recovery has lost", list.Number, serial))
 		}
 	}
@@ -84,7 +67,7 @@ func (c *checker) checkRevocationLists() {
 				isListed[listed.SerialNumber.Int64()] = true
 			}
 			c.checkListedSerials(o, list, isListed, certificates)
-			if r.head.seal.stateVersion >= 3 && o.loss == nil {
+			if o.loss == nil && !slices.ContainsFunc(c.chain.recoveries, func(r *signedRecovery) bool { return r.replacesRoot }) {
 				c.checkLostSerials(o, list, isListed, certificates)
 			}
 		}
@@ -106,7 +89,7 @@ func verifyListIsLogged(list *x509.RevocationList, r receipt) error {
 func (c *checker) checkListedSerials(o *observation, list *x509.RevocationList, isListed map[int64]bool, certificates map[int64]recordedCertificate) {
 	for serial, certificate := range certificates {
 		switch revocation := certificate.revocation; {
-		case revocation == nil && certificate.loss == nil && !certificate.isDropped && isListed[serial]:
+		case revocation == nil && certificate.loss == nil && isListed[serial]:
 			c.recordResult(Revocation, o, fmt.Errorf("CRL %v lists serial number %d, which no client has revoked", list.Number, serial))
 		case revocation == nil || revocation.Error != "" || revocation.loss != nil:
 		case o.Start.Sub(revocation.End) <= maxStaleness+c.ClockTolerance || certificate.notAfter.Before(list.ThisUpdate):

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// A rootModel holds the key of each root that is logged, until a RetireRoot names it.
+// A rootModel holds the key of each root that is logged, until it is retired or replaced.
 type rootModel map[uint64]publicKey
 
 // applySlot checks the root entries of s, and that a root of the model signs each certificate and CRL.
@@ -25,6 +25,12 @@ func (m rootModel) applySlot(s slot, firstRoot *x509.Certificate) (err error) {
 		case tagChange:
 			if e.request.tag == tagRetireRoot {
 				delete(m, e.request.root)
+			} else if e.request.tag == tagReplaceRoot {
+				clear(m)
+			}
+		case tagRecovery:
+			if e.recovery.replacesRoot {
+				clear(m)
 			}
 		}
 	}

@@ -10,6 +10,8 @@ type slot struct {
 	entries  []entry
 	requests []*request
 	seal     seal
+	// recovery is nil unless the slot pads the log after an admin recovery.
+	recovery *recoveryPlan
 	// size is that of the tree that ends with seal. revocationListIndex is the number of the slot's CRLs, or 0.
 	size, revocationListIndex int64
 }
@@ -31,6 +33,8 @@ func decodeSlots(log [][]byte) iter.Seq2[slot, error] {
 				e.request.index, s.requests = e.index, append(s.requests, e.request)
 			case tagRevocationList, tagBundle:
 				s.revocationListIndex = e.index
+			case tagRecovery: // It announces a CRL at an index that has none.
+				s.recovery, s.revocationListIndex = e.recovery, e.recovery.getStartSize()-1
 			case tagSeal:
 				s.seal, s.size = e.seal, e.index+1
 				if !yield(s, nil) {

@@ -1,0 +1,110 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// recoveryStateVersion is the lowest state version after a recovery.
+const recoveryStateVersion = 4
+
+// A recoveryPlan holds the fields of a RecoveryPlan that the checker interprets.
+type recoveryPlan struct {
+	encoded                      []byte
+	generation, parentGeneration uint64
+	keptSize, lostSize           int64
+	replacesRoot                 bool
+	next                         *membership
+	admins                       admins
+	parameters                   parameters
+}
+
+func (d *decoder) readRecoveryPlan() *recoveryPlan {
+	start := d.input
+	d.readVersion()
+	p := &recoveryPlan{generation: d.readUnsigned(8), parentGeneration: d.readUnsigned(8)}
+	epoch := d.readUnsigned(8)
+	p.keptSize, _, p.lostSize, _, p.replacesRoot = d.readInt64(), d.readHash(), d.readInt64(), d.readInt64(), d.readPresence()
+	p.next, p.admins, p.parameters = d.readMembersAndAuthority(epoch+1), d.readAdmins(), d.readParameters()
+	_, _, _ = d.readFixed(2), d.readBytes(32768), d.readInt64()
+	readList(d, 32, func(d *decoder) []byte { return d.readFixed(2 + 32) })
+	readList(d, 32, func(d *decoder) []byte { return d.readFixed(2) })
+	if max(p.keptSize, p.lostSize) > maxTreeSize {
+		d.setError(fmt.Errorf("recovery keeps %d of %d entries, expected at most %d", p.keptSize, p.lostSize, maxTreeSize))
+	}
+	p.encoded = d.getBytesSince(start)
+	return p
+}
+
+// getStartSize returns the size of the padded log.
+func (p *recoveryPlan) getStartSize() int64 { return max(p.keptSize, p.lostSize) + 2 }
+
+type signedRecovery struct {
+	*recoveryPlan
+	approvals  []approval
+	signatures []cosignature
+}
+
+func (d *decoder) readSignedRecovery() *signedRecovery {
+	return &signedRecovery{d.readRecoveryPlan(), readList(d, 64, (*decoder).readApproval), readList(d, 32, (*decoder).readCosignature)}
+}
+
+// verifyRecovery checks the signatures of the link that ends the epoch of current.
+func (c *chain) verifyRecovery(r *signedRecovery, current *membership) error {
+	if parent := c.findGeneration(current.epoch); r.parentGeneration != parent || r.generation <= parent {
+		return fmt.Errorf("recovery leads from generation %d to %d, expected from %d to a higher one", r.parentGeneration, r.generation, parent)
+	}
+	approvalMessage, approvalCount := buildMessage("recovery-approval", c.genesisHash, r.encoded), 0
+	for _, key := range r.admins.keys {
+		if slices.ContainsFunc(r.approvals, func(a approval) bool { return a.key == key && key.verifySignature(approvalMessage, a.signature) }) {
+			approvalCount++
+		}
+	}
+	if approvalCount < max(1, r.admins.threshold) {
+		return fmt.Errorf("%d admins approve the recovery, expected at least %d", approvalCount, r.admins.threshold)
+	}
+	message := buildMessage("recovery-link", c.genesisHash, r.encoded)
+	for _, signers := range []*membership{current, r.next} {
+		signerCount := 0
+		for _, signer := range signers.members {
+			if earlier, remains := current.findMember(signer.id); remains {
+				signer = earlier
+			}
+			if slices.ContainsFunc(r.signatures, func(s cosignature) bool {
+				return s.memberID == signer.id && signer.key.verifySignature(message, s.signature)
+			}) {
+				signerCount++
+			}
+		}
+		if signerCount < signers.getQuorum() {
+			return fmt.Errorf("%d members of epoch %d have signed the recovery, expected at least %d", signerCount, signers.epoch, signers.getQuorum())
+		}
+	}
+	return nil
+}
+
+// findGeneration returns that of the last recovery before epoch, or 0.
+func (c *chain) findGeneration(epoch uint64) (generation uint64) {
+	for _, r := range c.recoveries {
+		if r.next.epoch <= epoch {
+			generation = r.generation
+		}
+	}
+	return generation
+}
+
+// verifyRecoverySlot requires a link with the plan of s, and that s only pads the log within the range of that plan.
+func (c *chain) verifyRecoverySlot(s slot) error {
+	switch plan := s.recovery; {
+	case !slices.ContainsFunc(c.recoveries, func(r *signedRecovery) bool { return bytes.Equal(r.encoded, plan.encoded) }):
+		return fmt.Errorf("the chain has no link for the recovery at index %d", s.entries[0].index)
+	case s.entries[0].index < plan.keptSize || s.size > plan.getStartSize() || s.seal.generation != plan.generation:
+		return fmt.Errorf("the slot that ends at size %d is not one of recovery %d", s.size, plan.generation)
+	case slices.ContainsFunc(s.entries[1:len(s.entries)-1], func(e entry) bool { return e.tag != tagPadding }):
+		return errors.New("the slot of a recovery holds more than padding")
+	default:
+		return nil
+	}
+}
