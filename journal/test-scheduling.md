@@ -87,3 +87,7 @@ four scenarios was killed at the harness's limit of 2 minutes, which is meant fo
 
 Together, the whole command passed in 5.5 minutes on 32 cores that other builds were using too (load average 35 to 90): `sim` took 284 s,
 `test` 186 s, and the longest, `test/audit`, 311 s. The changes were not timed apart.
+
+Pinned to 2 cores and without root, it failed four tests. One needs root for a socket filter and is now skipped without it, and one took a message of Chromium's
+own pages for the status page's. The other two were my mistake: with two slots each, two chaos runs shared the 2 cores, and one missed the checker's availability
+limit while the other never became healthy. A chaos run now takes the slots of four cores, which is all of them on a small machine.

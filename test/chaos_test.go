@@ -25,7 +25,8 @@ func prepareChaosRun(t *testing.T) (fleet, directory string) {
 		testutil.SkipForMissingRequirement(t, "a chaos run needs Linux")
 	}
 	fleet, directory = harness.BuildProgram(t, "septet-fleet"), filepath.Join(t.TempDir(), "run")
-	harness.AcquireSlots(t, 2)
+	// The checker bounds the time of each request, so a run needs about four cores.
+	harness.AcquireSlots(t, min(harness.SlotCount, max(2, 4*harness.SlotCount/runtime.NumCPU())))
 	return fleet, directory
 }
 

@@ -50,7 +50,8 @@ func renderPage(t *testing.T, name, address string) (document string, red, green
 		arguments = append(arguments, "--no-sandbox")
 	}
 	result := harness.Run(t, "chromium", arguments...).Expect(0)
-	if strings.Contains(result.Stderr, ":CONSOLE") {
+	// The browser's own pages have a chrome:// source.
+	if strings.Contains(regexp.MustCompile(`.*source: chrome://.*`).ReplaceAllString(result.Stderr, ""), ":CONSOLE") {
 		t.Errorf("%s wrote to the console, as a violation of its policy does:\n%s", address, result.Stderr)
 	}
 	screenshot, err := png.Decode(strings.NewReader(harness.ReadFile(t, screenshotPath)))

@@ -26,6 +26,9 @@ func dropIncomingPackets(t *testing.T, conn syscall.Conn) {
 	testutil.RequireNoError(t, raw.Control(func(descriptor uintptr) {
 		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}})
 	}))
+	if errors.Is(err, unix.EPERM) {
+		testutil.SkipForMissingRequirement(t, "this kernel lets only root filter a TCP socket")
+	}
 	testutil.RequireNoError(t, err)
 }
 
