@@ -21,6 +21,8 @@ files are opened.
 
 ## Signals
 
+These rules went [with `reload_signal`](agent-refusals.md).
+
 The process must have the pid file's owner, unless that is root, and its group if the group can write the file. A
 stale file is the other way to hit a stranger, so a process that started after the file was written is refused. The
 two times come from different clocks: a forward step makes a running workload look younger. The check therefore allows

@@ -14,7 +14,7 @@ Only the last was built, and none was timed.
 | Compare the services, and replace only those that differ | The listeners must follow a changing set, and their own keys still need a restart. |
 
 The instances are an immutable set behind one pointer, and the first start is a reload from the empty set. Everything that can
-refuse a configuration runs before the first instance stops.
+refuse a configuration runs before the first instance stops. [A registry](instance-registry.md) has since replaced that set.
 
 ## Smaller decisions
 

@@ -15,4 +15,4 @@ mapped user has its own budget, and all unmapped ones share one.
 
 A caller's default SVID is the first in the response. If the response left out an instance whose first
 certificate was still being issued, the default would depend on which reply came first. Such a call gets
-`Unavailable`. An instance that has failed, expired or been revoked is left out, so it cannot block the others.
+`Unavailable`. An instance that had failed, expired or been revoked was left out at first. [That was a guess](agent-refusals.md), and now only later instances are.

@@ -3,7 +3,8 @@
 //
 // Invariants: it trusts no replica, since package client verifies everything that it delivers. It
 // needs only its host key to recover, so it starts without the cluster and never gives up. A
-// service that cannot be served stops no other, and no workload borrows the agent's privileges. Its
+// service that cannot be served stops no other, and no workload borrows the agent's privileges. It refuses
+// what its configuration leaves ambiguous, and creates again what is deleted from the file system. Its
 // readiness is computed at each request from what it could serve at that moment. Stopping it
 // withdraws no endpoint, so a restart is invisible; the cluster withdraws them once its heartbeats end.
 package agent
@@ -12,15 +13,15 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/agent/workloadapi"
 	"github.com/lomafreight/septet/internal/base/program"
+	"github.com/lomafreight/septet/internal/base/workqueue"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/internal/host/blocking"
@@ -30,31 +31,33 @@ import (
 
 // An agent is the state that its components share.
 type agent struct {
-	// host is the first configuration. The current services are in instanceSet.
+	// host is the first configuration. The current services are in instances.
 	host            *config.Host
 	hostKey         ed25519.PrivateKey
 	client          *blocking.Client
 	logger          *slog.Logger
 	registry        *prometheus.Registry
 	configSource    ConfigSource
-	instanceSet     atomic.Pointer[instanceSet]
+	instances       *instanceRegistry
+	workloads       workloadapi.Index
+	acmeBindings    acmeBindings
+	endpointSet     endpointSet
 	withdrawals     *withdrawalQueue
-	skipped         *skippedInstances
-	directories     directoryRegistry
+	directories     directoryClaims
 	endpoints       *endpointMonitor
 	revocationFiles revocationFiles
 	staleOverride   staleOverride
 	deliveries      *deliveryQueues
 	// findDeviceID is replaced in tests.
 	findDeviceID func(path string) deviceID
-	// acmeErrors has the reason for each instance that the ACME listener cannot serve.
-	acmeErrors atomic.Pointer[map[schema.InstanceName]error]
+	// stateDirectory is nil in tests that store nothing.
+	stateDirectory *stateDirectory
 	// resolver is nil until a replica or the state file has supplied the epoch chain.
 	resolver atomic.Pointer[names.Blocking]
 	// resolverStarted is closed when resolver is set.
 	resolverStarted chan struct{}
-	// reloadErr, unless nil, is why the latest configuration was refused.
-	reloadErr atomic.Pointer[error]
+	// reloadProblem is why the latest configuration was refused.
+	reloadProblem, socketProblem, stateProblem resourceProblem
 }
 
 // A component runs until ctx is done and then returns nil. An error stops the agent.
@@ -64,17 +67,13 @@ type component func(ctx context.Context) error
 
 // Run runs the agent until ctx is done. It fails only for a local cause, such as a port in use.
 func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, source ConfigSource, logger *slog.Logger) error {
-	stateDirectory, err := disk.MakeDirectory(host.StateDirectory)
-	if err != nil {
+	settings := clientconfig.Build(host, hostKey)
+	state := &stateDirectory{path: host.StateDirectory, stateFile: settings.StateFile}
+	if err := state.ensureLock(); err != nil {
 		return err
 	}
-	lock, err := stateDirectory.Lock()
-	if err != nil {
-		return fmt.Errorf("another agent may be running: %w", err)
-	}
-	defer lock.Close()
+	defer state.close()
 
-	settings := clientconfig.Build(host, hostKey)
 	settings.Logger, settings.KeepNamesFresh, settings.SendHeartbeats, settings.MirrorNames = logger, true, true, host.Agent.MirrorNames
 	cluster, err := blocking.NewForAgent(settings)
 	if err != nil {
@@ -82,15 +81,14 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 	}
 	defer cluster.Close()
 	a := newAgent(host, cluster, logger)
-	a.configSource, a.hostKey = source, hostKey
-	initial := a.instanceSet.Load()
-	cluster.OnDownMark(func(ctx context.Context) { a.handleDownMark(ctx, initial) })
+	a.configSource, a.hostKey, a.stateDirectory = source, hostKey, state
+	cluster.OnDownMark(a.handleDownMark)
 	return a.run(ctx)
 }
 
 // handleDownMark withdraws the endpoints that the clearing of the host's mark must not restore.
-func (a *agent) handleDownMark(ctx context.Context, initial *instanceSet) {
-	a.withdrawUncheckedEndpoints(ctx, initial)
+func (a *agent) handleDownMark(ctx context.Context) {
+	a.withdrawUncheckedEndpoints(ctx)
 	a.withdrawals.commitDeregistrations(ctx)
 }
 
@@ -100,17 +98,18 @@ func newAgent(host *config.Host, cluster *blocking.Client, logger *slog.Logger) 
 		deliveries: newDeliveryQueues(), findDeviceID: findDeviceID, endpoints: newEndpointMonitor(),
 		revocationFiles: revocationFiles{restored: map[[sha256.Size]byte]bool{}},
 		withdrawals:     newWithdrawalQueue(cluster, host.StateDirectory, logger),
-		skipped:         loadSkippedInstances(host.StateDirectory, logger),
 	}
-	a.instanceSet.Store(newInstanceSet(nil))
+	a.instances, a.endpointSet = newInstanceRegistry(a), a.withdrawals
+	if host.Agent.ACMEListen != "" {
+		a.acmeBindings.task, a.acmeBindings.changedNames = workqueue.New(1).NewTask(a.applyBindingKeys), map[schema.InstanceName]struct{}{}
+	}
 	a.staleOverride.setEndTime(host.Agent.ServeStaleUntil, logger)
 	return a
 }
 
 func (a *agent) run(ctx context.Context) error {
 	defer a.withdrawals.queue.Close()
-	defer a.deliveries.close()
-	defer a.skipped.close()
+	defer a.closeDeliveries()
 	defer a.logger.Info("agent stopped")
 	group, ctx := errgroup.WithContext(ctx)
 	// DNS does not wait for the stored credentials, which take seconds to verify on a large host.
@@ -120,14 +119,24 @@ func (a *agent) run(ctx context.Context) error {
 	return group.Wait()
 }
 
+// closeDeliveries waits for the running writes, but lets no hung volume keep the agent from ending.
+func (a *agent) closeDeliveries() {
+	if _, err := callWithTimeout(readTimeout, func() any { a.deliveries.close(); return nil }); err != nil {
+		a.logger.Warn("an operation on the files of an instance is still running", "error", err)
+	}
+}
+
 // startComponents starts the instances, and then runs in group every component that uses them.
 func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) error {
 	a.withdrawals.resumeWithdrawals(ctx, a.host.Services)
 	if err := a.applyServices(ctx, a.host.Services); err != nil {
 		return err
 	}
+	a.endpointSet.markComplete()
 	a.logger.Info("agent started", "instances", len(a.host.Services), "dns", a.host.Agent.DNSListen, "status", a.host.Agent.StatusListen)
-	components := []component{a.serveStatus, a.serveWorkloadAPI, a.serveACME, a.monitorEndpoints, a.distributeRevocationLists, a.followConfigSource}
+	components := []component{
+		a.serveStatus, a.serveWorkloadAPI, a.serveACME, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials, a.followConfigSource,
+	}
 	for _, runComponent := range components {
 		group.Go(func() error { return runComponent(ctx) })
 	}

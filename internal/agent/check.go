@@ -11,23 +11,27 @@ import (
 // CheckServices returns an error for each setting of host.Services that an agent with the caller's
 // user could not apply on this machine. It changes nothing.
 func CheckServices(host *config.Host) error {
+	return errors.Join(checkEachService(host.Services), errors.Join(checkNewDirectories(host.Services, nil)...))
+}
+
+func checkEachService(services []config.Service) error {
 	var problems []error
-	var directories directoryRegistry
-	for _, service := range host.Services {
-		problems = append(problems, checkService(service, &directories)...)
+	for _, service := range services {
+		problems = append(problems, checkService(service)...)
 	}
 	return errors.Join(problems...)
 }
 
-// checkService also reserves the directory of service in directories.
-func checkService(service config.Service, directories *directoryRegistry) (problems []error) {
+// checkService does not compare the directory of service with those of others.
+func checkService(service config.Service) (problems []error) {
 	addProblem := func(key string, err error) {
 		if err != nil {
 			problems = append(problems, fmt.Errorf("instance %s: service.%s: %w", service.InstanceName(), key, err))
 		}
 	}
 	if service.Files != nil {
-		addProblem("files", directories.newFileStore(service.Files).checkWritable())
+		addProblem("files", new(directoryClaims).newFileStore(service.InstanceName(), service.Files).checkWritable())
+		addProblem("files", service.Files.CheckRemovedKeys())
 		if command := service.Files.ReloadCommand; len(command) > 0 {
 			_, err := exec.LookPath(command[0])
 			addProblem("files.reload_command", err)

@@ -16,9 +16,7 @@ import (
 
 func TestUnusableServiceIsReportedAndStopsNoOther(t *testing.T) {
 	t.Parallel()
-	directory, err := os.MkdirTemp("", "septet") // The path of t.TempDir is too long for a Unix socket.
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { os.RemoveAll(directory) })
+	directory := makeShortDirectory(t)
 	getPath := func(name string) string { return filepath.Join(directory, name) }
 	testutil.RequireNoError(t, os.WriteFile(getPath("file"), nil, 0o644))
 	tests := []struct {
@@ -30,6 +28,8 @@ func TestUnusableServiceIsReportedAndStopsNoOther(t *testing.T) {
 		{config.Service{Files: &config.Files{Directory: getPath("a"), Owner: "absent-owner"}}, "absent-owner"},
 		{config.Service{Files: &config.Files{Directory: getPath("b"), Group: "absent-group"}}, "absent-group"},
 		{config.Service{Files: &config.Files{Directory: getPath("c"), ReloadCommand: []string{"absent-program"}}}, "absent-program"},
+		{config.Service{Files: &config.Files{Directory: getPath("d"), RemovedReloadSignal: "HUP", RemovedPIDFile: "pid"}}, "replace them with a reload_command"},
+		{config.Service{Files: &config.Files{Directory: getPath("e"), RemovedPIDFile: "pid"}}, "pid_file have been removed"},
 		{config.Service{Workload: &config.Workload{User: "absent-user"}}, "absent-user"},
 		{config.Service{ACME: &config.ACME{KeyFile: getPath("absent.key")}}, "absent.key"},
 	}
@@ -44,7 +44,7 @@ func TestUnusableServiceIsReportedAndStopsNoOther(t *testing.T) {
 	}
 
 	getStatus := runWithStatusListener(t, newTestAgent(host, newTestClient(t, mockcluster.Start(t, time.Hour), client.GenerateSigningKey())))
-	waitForProblem := func(index int, expected string) {
+	waitForInstanceProblem := func(index int, expected string) {
 		waitUntil(t, "instance "+strconv.Itoa(index)+" reports "+strconv.Quote(expected), func() bool {
 			status := getStatus()
 			problems := strings.Join(status.Instances[index].Problems, "; ")
@@ -52,8 +52,8 @@ func TestUnusableServiceIsReportedAndStopsNoOther(t *testing.T) {
 		})
 	}
 	for i, test := range tests {
-		waitForProblem(i, test.expectedProblem)
+		waitForInstanceProblem(i, test.expectedProblem)
 	}
 	testutil.RequireNoError(t, os.Remove(getPath("file")))
-	waitForProblem(0, "")
+	waitForInstanceProblem(0, "")
 }

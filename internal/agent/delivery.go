@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/lomafreight/septet/client"
@@ -28,7 +29,7 @@ const (
 	expiredCertificateDelay = 30 * time.Second
 	// minWriteInterval separates two writes, which bounds the reloads and the retained generations.
 	minWriteInterval = time.Second
-	// reloadPause separates reload_command or reload_signal from the next write. A server that is still reloading may
+	// reloadPause separates reload_command from the next write. A server that is still reloading may
 	// ignore another reload, exit on it, or never serve between them. A tenth of the certificate lifetime applies if that is shorter.
 	reloadPause = 5 * time.Second
 	// writeMargin is how long before the expiry of the written certificate its successor stops waiting.
@@ -41,38 +42,47 @@ const (
 type delivery struct {
 	instance *instance
 	store    *fileStore
-	task     *workqueue.Task
+	// task is set by startTask.
+	task *workqueue.Task
+	// isReloadCheckDue is set by each reload of the agent.
+	isReloadCheckDue atomic.Bool
 
 	// Only task uses the remaining fields.
 	writtenCertificate certificateSummary
 	writtenList        *client.RevocationList
 	// isReloadPending is set from a write until a reload succeeds.
 	isReloadPending bool
-	signal          reloadSignal
-	nextWriteTime   time.Time
+	// isDamaged is set from the check that finds a file missing until a write succeeds.
+	isDamaged     bool
+	check         fileCheck
+	nextWriteTime time.Time
 	// These end the waits of the next write. Each is zero until its wait begins.
 	successorDeadline, listDeadline time.Time
 	retryDelay                      time.Duration
 }
 
-func newDelivery(ctx context.Context, i *instance, device deviceID) *delivery {
-	d := &delivery{instance: i, store: i.agent.directories.newFileStore(i.service.Files), retryDelay: minDeliveryDelay}
-	d.task = i.agent.deliveries.newTask(deliveryClass{device, len(i.service.Files.ReloadCommand) > 0}, func() { d.deliverWhenDue(ctx) })
-	return d
+func newDelivery(i *instance) *delivery {
+	return &delivery{instance: i, store: i.agent.directories.newFileStore(i.service.InstanceName(), i.service.Files), retryDelay: minDeliveryDelay}
+}
+
+func (d *delivery) startTask(ctx context.Context, device deviceID) {
+	class := deliveryClass{device, len(d.store.settings.ReloadCommand) > 0}
+	d.task = d.instance.agent.deliveries.newTask(class, func() { d.deliverWhenDue(ctx) })
 }
 
 // close waits for a running write, which may never return. Another instance can then have the directory.
 func (d *delivery) close() {
 	d.task.Close()
-	d.store.releaseDirectories()
+	d.store.releaseDirectory()
 }
 
 func (d *delivery) deliverWhenDue(ctx context.Context) {
 	if ctx.Err() != nil {
 		return
 	}
+	d.checkFiles()
 	current := d.instance.getSnapshot()
-	if current.certificate == (certificateSummary{}) || (d.isWritten(current) && !d.isReloadPending && !d.signal.isPending) {
+	if current.certificate == (certificateSummary{}) || (d.isWritten(current) && !d.isReloadPending) {
 		d.recordProgress()
 		return
 	}
@@ -81,9 +91,6 @@ func (d *delivery) deliverWhenDue(ctx context.Context) {
 		d.task.ScheduleAfter(delay)
 	case d.deliverSnapshot(ctx, current):
 		d.retryDelay = minDeliveryDelay
-		if d.signal.isPending { // The polling interval grows with the time since the write.
-			d.task.ScheduleAfter(min(max(time.Since(d.nextWriteTime)/4, minDeliveryDelay), maxDeliveryDelay))
-		}
 	default:
 		d.task.ScheduleAfter(d.retryDelay/2 + rand.N(d.retryDelay/2))
 		d.retryDelay = min(2*d.retryDelay, maxDeliveryDelay)
@@ -154,13 +161,13 @@ func isListSuperseded(list *client.RevocationList, certificate certificateSummar
 }
 
 func (d *delivery) isWritten(current snapshot) bool {
-	return current.certificate == d.writtenCertificate && isSameList(current.revocationList, d.writtenList)
+	return !d.isDamaged && current.certificate == d.writtenCertificate && isSameList(current.revocationList, d.writtenList)
 }
 
 // deliverSnapshot writes current unless it is in the files, reloads the workload and reports success.
 func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 	i := d.instance
-	var err error
+	var err, damageErr error
 	if d.writtenList == nil { // The start reads the stored CRL only beside a usable credential.
 		i.restoreRevocationList(i.service.Files.Directory)
 		current = i.getSnapshot()
@@ -171,20 +178,17 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 		if err == nil {
 			d.writtenCertificate, d.writtenList = current.certificate, current.revocationList
 			d.successorDeadline, d.listDeadline, d.nextWriteTime = time.Time{}, time.Time{}, time.Now().Add(minWriteInterval)
-			d.signal = reloadSignal{}
+			d.isDamaged = false
 			i.releaseCredential(current.credential)
 		}
 	}
 	if err == nil {
 		d.recordProgress()
-		if d.isReloadPending {
-			err = reloadWorkload(ctx, i.service.Files, &d.signal)
-			if err == nil && (len(i.service.Files.ReloadCommand) > 0 || i.service.Files.PIDFile != "") {
-				d.startReloadPause(time.Now())
-			}
-		} else if retryErr := d.signal.sendSignal(i.service.Files, true); retryErr != nil {
-			i.getLogger().Warn("cannot repeat the reload signal", "error", retryErr)
+		err = runReloadCommand(ctx, i.service.Files)
+		if err == nil && len(i.service.Files.ReloadCommand) > 0 {
+			d.startReloadPause(time.Now())
 		}
+		d.check.statusHash, damageErr = d.inspectFiles()
 	}
 	d.isReloadPending = err != nil
 	if err != nil && ctx.Err() == nil {
@@ -193,7 +197,7 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.delivered, i.deliveryErr = d.writtenCertificate, err
+	i.delivered, i.deliveryErr, i.damageErr = d.writtenCertificate, err, damageErr
 	return err == nil
 }
 

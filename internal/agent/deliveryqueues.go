@@ -23,12 +23,23 @@ const (
 // A deviceID identifies a file system. It is 0 for one that does not answer.
 type deviceID uint64
 
+// A fileID identifies a file, by whichever path or mount it is reached.
+type fileID struct {
+	device deviceID
+	inode  uint64
+}
+
+func getFileID(path string) (fileID, error) {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	return fileID{deviceID(status.Dev), status.Ino}, err
+}
+
 // findDeviceID returns the file system of path, or that on which it would be created.
 func findDeviceID(path string) deviceID {
 	for ; ; path = filepath.Dir(path) {
-		var status unix.Stat_t
-		if err := unix.Stat(path, &status); err == nil || path == filepath.Dir(path) {
-			return deviceID(status.Dev)
+		if id, err := getFileID(path); err == nil || path == filepath.Dir(path) {
+			return id.device
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (a *agent) monitorEndpoints(ctx context.Context) error {
 		case <-time.After(a.endpoints.interval/2 + rand.N(a.endpoints.interval)):
 		}
 		if len(unchecked) == 0 {
-			unchecked = slices.DeleteFunc(slices.Clone(a.instanceSet.Load().instances), func(i *instance) bool { return i.service.Address == "" })
+			unchecked = slices.DeleteFunc(a.instances.listInstances(), func(i *instance) bool { return i.service.Address == "" || !i.getLifecycle().isRunning() })
 		}
 		batchSize := min(len(unchecked), endpointBatchSize)
 		var checks sync.WaitGroup
@@ -73,7 +73,7 @@ func (m *endpointMonitor) checkInstance(ctx context.Context, i *instance) {
 	err := i.identity.CheckEndpoint(ctx)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if i.isStopped.Load() {
+	if i.getLifecycle() == stopped {
 		return
 	}
 	previous := m.conflicts[i]

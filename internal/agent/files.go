@@ -12,8 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,15 +31,6 @@ const (
 	generationRetention = 5 * time.Second
 )
 
-// A directoryRegistry gives each directory to the first store that opens it, since links can make
-// two configured paths one directory. The instance that the certificate in such a directory names has priority.
-type directoryRegistry struct {
-	// stores maps a path without links to its *fileStore.
-	stores sync.Map
-	// configuredDirectories is nil outside a running agent.
-	configuredDirectories atomic.Pointer[map[schema.InstanceName]string]
-}
-
 // A fileStore replaces the files of one instance in a single atomic step.
 //
 // Each set of files is an immutable generation directory. The link "current" selects one, and each
@@ -51,27 +40,22 @@ type directoryRegistry struct {
 //
 // Each write resolves the owner and the directory again, so it succeeds once they are usable.
 type fileStore struct {
+	name     schema.InstanceName
 	settings *config.Files
-	registry *directoryRegistry
+	claims   *directoryClaims
+	claim    directoryClaim
 	// syncDirectory makes the links durable.
 	syncDirectory func(*os.File) error
 	// hasWriteFailed says that the files may look current and yet not be durable.
 	hasWriteFailed bool
 	// backupPaths has the copies that writes have made of a user's files, until the caller reports them.
 	backupPaths []string
-
-	// mutex guards the remaining fields, which a reload reads. It is never held during a system call.
-	mutex sync.Mutex
-	// heldPaths has the keys of this store in registry.
-	heldPaths []string
-	// credentialPath, unless "", is the directory of the last successful write, or else of the start's read, without links.
-	credentialPath string
-	// credentialLinks has the links that led to credentialPath.
-	credentialLinks []symbolicLink
+	// generation is the one that the last successful write has made or found current.
+	generation string
 }
 
-func (r *directoryRegistry) newFileStore(settings *config.Files) *fileStore {
-	return &fileStore{settings: settings, registry: r, syncDirectory: (*os.File).Sync}
+func (c *directoryClaims) newFileStore(name schema.InstanceName, settings *config.Files) *fileStore {
+	return &fileStore{name: name, settings: settings, claims: c, syncDirectory: (*os.File).Sync}
 }
 
 // write makes files, keyed by name, the current generation. A crash leaves either generation whole.
@@ -95,11 +79,13 @@ func (s *fileStore) write(files map[string][]byte) error {
 	if err == nil {
 		err = directory.restrictPreviousKeys(files)
 	}
+	if err == nil {
+		s.generation, err = directory.root.Readlink(credentials.CurrentLink)
+	}
 	s.hasWriteFailed = err != nil
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.settings.Directory, err)
 	}
-	s.setCredentialPath(filepath.Clean(directory.root.Name()), directory.links...)
 	return nil
 }
 
@@ -130,39 +116,17 @@ func (s *fileStore) openDirectory(onAbsent func(parent *os.Root, name string) er
 	if err := errors.Join(modeErr, ownerErr); err != nil {
 		return nil, err
 	}
-	resolver := pathResolver{onAbsent: onAbsent}
-	root, err := resolver.openDirectory(s.settings.Directory)
+	root, err := (&pathResolver{onAbsent: onAbsent}).openDirectory(s.settings.Directory)
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Clean(root.Name())
-	if s.isReservedByCertificate(root) {
-		return nil, errors.Join(newSharedDirectoryError(s.settings.Directory, path), root.Close())
-	}
-	holder, wasHeld := s.registry.stores.LoadOrStore(path, s)
-	if !wasHeld {
-		s.mutex.Lock()
-		s.heldPaths = append(s.heldPaths, path)
-		s.mutex.Unlock()
-	}
-	if holder != s {
-		err = newSharedDirectoryError(s.settings.Directory, path)
-	} else {
+	if err = s.checkOwner(root); err == nil {
 		err = credentials.CheckReplaceable(root, slices.Concat(credentials.IssuedFiles, []string{credentials.RevocationListFile, credentials.CurrentLink}, s.settings.Extra)...)
 	}
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	return &credentialDirectory{root, keyMode, owner, resolver.links}, nil
-}
-
-// releaseDirectories lets other stores open the directories of s, which must not be used afterwards.
-func (s *fileStore) releaseDirectories() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, path := range s.heldPaths {
-		s.registry.stores.Delete(path)
-	}
+	return &credentialDirectory{root, keyMode, owner}, nil
 }
 
 // A credentialDirectory is the directory of a fileStore during one write. No link in it leads outside.
@@ -170,8 +134,6 @@ type credentialDirectory struct {
 	root    *os.Root
 	keyMode fs.FileMode
 	owner   ownership
-	// links has the links that led to root.
-	links []symbolicLink
 }
 
 func (d *credentialDirectory) replaceGeneration(files map[string][]byte, syncDirectory func(*os.File) error) error {

@@ -19,7 +19,7 @@ import (
 func newTestStore(t *testing.T, settings config.Files) *fileStore {
 	settings.Directory = filepath.Join(t.TempDir(), "tls")
 	testutil.RequireNoError(t, os.Mkdir(settings.Directory, directoryMode))
-	return new(directoryRegistry).newFileStore(&settings)
+	return newUnsharedStore(&settings)
 }
 
 func makeGeneration(number int) map[string][]byte {
@@ -102,7 +102,7 @@ func TestFailedWriteKeepsTheCurrentGeneration(t *testing.T) {
 
 func TestFailedDirectorySyncIsNotForgotten(t *testing.T) {
 	store := newTestStore(t, config.Files{})
-	restarted := new(directoryRegistry).newFileStore(store.settings)
+	restarted := newUnsharedStore(store.settings)
 	for _, failing := range []*fileStore{store, store, restarted} {
 		failing.syncDirectory = func(*os.File) error { return syscall.EIO }
 		expectError(t, failing.write(makeGeneration(1)), syscall.EIO.Error())
@@ -144,7 +144,7 @@ func TestReplacedGenerationOutlastsLaterWritesOfAnyStore(t *testing.T) {
 	testutil.RequireNoError(t, os.Chtimes(resolved, time.Time{}, time.Now().Add(-time.Hour)))
 	startedAt := time.Now()
 	testutil.RequireNoError(t, store.write(makeGeneration(2)))
-	testutil.RequireNoError(t, new(directoryRegistry).newFileStore(store.settings).write(makeGeneration(3)))
+	testutil.RequireNoError(t, newUnsharedStore(store.settings).write(makeGeneration(3)))
 	if _, err := os.Stat(filepath.Join(resolved, credentials.KeyFile)); err != nil && time.Since(startedAt) < 5*time.Second {
 		t.Errorf("a generation was removed within 5 s of its replacement: %v", err)
 	}

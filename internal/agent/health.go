@@ -45,15 +45,15 @@ func (i *instance) setHealth(isHealthy bool) {
 }
 
 // withdrawUncheckedEndpoints runs before the host's down mark is cleared, which would otherwise restore each
-// endpoint with the health that it had before the agent started. Initial is the set that precedes the first.
-func (a *agent) withdrawUncheckedEndpoints(ctx context.Context, initial *instanceSet) {
+// endpoint with the health that it had before the agent started.
+func (a *agent) withdrawUncheckedEndpoints(ctx context.Context) {
 	select {
-	case <-initial.replaced:
+	case <-a.withdrawals.isComplete:
 	case <-ctx.Done():
 	}
-	for _, i := range a.instanceSet.Load().instances {
+	for _, i := range a.instances.listInstances() {
 		i.healthMutex.Lock()
-		if i.service.Health != nil && !i.hasHealthResult {
+		if i.service.Health != nil && !i.hasHealthResult && i.getLifecycle().isRunning() {
 			i.setHealth(false)
 		}
 		i.healthMutex.Unlock()

@@ -54,7 +54,7 @@ func TestHungVolumeDelaysNoOtherInstanceAndIsReported(t *testing.T) {
 	waitForFiles(t, a.client, healthy.Files.Directory, 2)
 
 	isPending := func(index int) bool {
-		problems := a.instanceSet.Load().instances[index].getStatus(time.Now().Add(maxWriteDelay + time.Second)).Problems
+		problems := a.instances.listInstances()[index].getStatus(time.Now().Add(maxWriteDelay + time.Second)).Problems
 		return slices.ContainsFunc(problems, func(problem string) bool { return strings.Contains(problem, "pending since") })
 	}
 	waitUntil(t, "only the hung write is reported", func() bool { return !isPending(0) && isPending(1) })

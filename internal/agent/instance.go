@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -39,99 +40,159 @@ type snapshot struct {
 	bundle *verify.Bundle
 }
 
-// An instance is one configured service instance. Only a health check gives it a goroutine.
+// A lifecycle is the state of an instance. It only increases, and may skip states.
+type lifecycle uint8
+
+const (
+	// starting: the instance is in the registry, its files are being read, and it has no Identity.
+	starting lifecycle = iota
+	// awaitingCertificate: its Identity is requesting the first certificate.
+	awaitingCertificate
+	// active: it has a certificate, which may have expired or been revoked, and its Identity renews it.
+	active
+	// failed: the client has refused its settings, so it has no Identity.
+	failed
+	// stopped: an update has replaced or removed it.
+	stopped
+)
+
+// isRunning reports whether the instance has an Identity that is not closed, and a delivery task if it has files.
+func (l lifecycle) isRunning() bool { return l == awaitingCertificate || l == active }
+
+// An instance is one service instance with one set of settings. Only a health check gives it a goroutine.
 type instance struct {
-	agent    *agent
-	service  *config.Service
-	identity *blocking.Identity
+	agent   *agent
+	service *config.Service
+	source  sourceID
+	// index orders the instances of source. The mutex of the registry guards it.
+	index uint32
+	// listeners is nil if service names neither the Workload API nor ACME.
+	listeners atomic.Pointer[listenerSettings]
 	// delivery is nil if the instance has no files.
 	delivery *delivery
+
+	// The start sets the next five fields, which others may read once lifecycle is not starting.
+	identity *blocking.Identity
+	// startErr is why identity is nil.
+	startErr error
 	// cancel ends the health check and the reload command.
-	cancel    context.CancelFunc
-	isStopped atomic.Bool
-	startedAt time.Time
-	// isRestored says that the start found a credential, and with it the roots that the workload had last.
-	isRestored bool
-	// isAdded says that the instance was no caller's default SVID before its start:
-	// a reload has added it, or the agent's previous run has skipped it.
-	isAdded bool
-	// wasUsable is set by observeCredential.
-	wasUsable atomic.Bool
-	// wasRejected is updated by observeRejection, and also cleared by acceptCredential.
-	wasRejected atomic.Bool
-	// svidRecord is guarded by the mutex of agent.skipped.
-	svidRecord svidRecord
+	cancel context.CancelFunc
+	// hasRestoredRoots says that the start found a credential, and with it the roots that the workload had last.
+	hasRestoredRoots bool
 	// insufficientTrust, unless nil, is what the client held when it could not verify the certificate in the files.
 	insufficientTrust *trustVersion
-	// lateCredential, unless nil, is what a read of the files has found after readTimeout.
-	lateCredential atomic.Pointer[client.Credential]
-	// isRetargeted says that a reload has found a new target of a link in files.directory.
-	isRetargeted atomic.Bool
-	// pendingLinkCheckCount counts the reloads whose check for isRetargeted has not ended.
-	pendingLinkCheckCount atomic.Int64
 
+	// lateCredential, unless nil, is what a read of the files has found after readTimeout.
+	lateCredential                     atomic.Pointer[client.Credential]
 	renewalCount, deliveryFailureCount atomic.Int64
 
 	// healthMutex orders the changes of the endpoint by the health check. hasHealthResult is set by the first.
 	healthMutex     sync.Mutex
 	hasHealthResult bool
 
-	mutex   sync.Mutex
-	current snapshot
+	mutex     sync.Mutex
+	lifecycle lifecycle
+	current   snapshot
 	// storedBundles are those that the start has found in the files.
 	storedBundles storedBundles
-	// changed, unless nil, is closed when current changes.
+	// changed, unless nil, is closed when current or lifecycle changes.
 	changed chan struct{}
 	// delivered is the certificate in the files, and deliveryErr the result of the last write and reload.
 	delivered   certificateSummary
 	deliveryErr error
+	// damageErr is how the files differ from those that were written.
+	damageErr error
 	// unwrittenSince, unless zero, is since when a snapshot has waited for its write.
 	unwrittenSince time.Time
-	// settingsErr is why a listener does not serve the instance.
-	settingsErr error
+	// acmeErr is why the ACME listener cannot serve the instance.
+	acmeErr error
 	// healthErr is why the health check has withdrawn the endpoint.
 	healthErr error
 }
 
+func newInstance(a *agent, source sourceID, settings upsert) *instance {
+	i := &instance{agent: a, service: settings.service, source: source, index: settings.index}
+	i.listeners.Store(settings.listeners)
+	if i.service.Files != nil {
+		i.delivery = newDelivery(i)
+	}
+	return i
+}
+
+// getOrder returns the sort key of i. The caller holds the mutex of the registry.
+func (i *instance) getOrder() uint64 { return uint64(i.source)<<32 | uint64(i.index) }
+
+func (i *instance) getLifecycle() lifecycle {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.lifecycle
+}
+
 // start starts renewal and registration, which end when the client is closed, and delivery,
 // which ends with ctx. Predecessor, unless nil, is the stopped instance with the same name.
-func (i *instance) start(ctx context.Context, predecessor *instance) error {
+func (i *instance) start(ctx context.Context, predecessor *instance) {
 	service := i.service
-	i.startedAt = time.Now()
 	ctx, i.cancel = context.WithCancel(ctx)
-	isACMEServer := i.isACMEServer()
 	settings := blocking.IdentityConfig{
 		Name:              service.InstanceName(),
 		GenerateKey:       func() (crypto.Signer, error) { return client.GenerateKey(service.KeyType) },
 		Ports:             service.ListPorts(),
 		Aliases:           service.Aliases,
 		OnIssue:           i.acceptCredential,
-		DiscardCredential: !isACMEServer && !usesTLS(service.Health),
+		DiscardCredential: !i.isACMEServer() && !usesTLS(service.Health),
 	}
 	if service.Health == nil {
 		settings.Address = service.Address
 	}
 	settings.Stored = i.restoreCredential(ctx, predecessor)
-	var err error
-	i.identity, err = i.agent.client.NewIdentity(settings)
-	if err != nil {
-		return err
+	i.identity, i.startErr = i.agent.client.NewIdentity(settings)
+	i.updateSnapshot(func(current *snapshot) {
+		switch {
+		case i.startErr != nil:
+			i.lifecycle = failed
+		case current.certificate == certificateSummary{}:
+			i.lifecycle = awaitingCertificate
+		default:
+			i.lifecycle = active
+		}
+	})
+	if err := errors.Join(i.startErr, i.checkSettings()); err != nil {
+		i.getLogger().Error("cannot apply a setting; correct it and reload the agent", "error", err)
 	}
 	// This applies new owners and modes to a stored credential, and repeats a reload that a crash lost.
 	i.scheduleDelivery()
-	if service.Health != nil {
+	if service.Health != nil && i.startErr == nil {
 		go i.followHealthCheck(ctx)
 	}
-	return nil
 }
 
-// stop leaves the files and the endpoint as they are. The caller closes the delivery.
+// stop leaves the files and the endpoint as they are. The start has ended, and the caller closes the delivery.
 func (i *instance) stop() {
-	i.isStopped.Store(true)
 	i.cancel()
-	i.updateSnapshot(func(*snapshot) {}) // This ends the wait in acceptCredential.
-	i.identity.Close()
+	i.updateSnapshot(func(*snapshot) { i.lifecycle = stopped }) // This ends the wait in acceptCredential.
+	if i.identity != nil {
+		i.identity.Close()
+	}
 	i.agent.endpoints.forgetInstance(i)
+}
+
+// checkSettings returns why a setting of i has no effect, or nil.
+func (i *instance) checkSettings() (err error) {
+	if i.service.Files != nil {
+		err = i.service.Files.CheckRemovedKeys()
+	}
+	if listeners := i.listeners.Load(); listeners != nil {
+		err = errors.Join(err, listeners.err)
+	}
+	return err
+}
+
+// getRequestError returns the error of the latest renewal or registration. The start has ended.
+func (i *instance) getRequestError() error {
+	if i.identity == nil {
+		return i.startErr
+	}
+	return i.identity.Err()
 }
 
 func (i *instance) isACMEServer() bool {
@@ -147,8 +208,10 @@ func (i *instance) acceptCredential(credential *client.Credential) {
 	i.getLogger().Info("certificate issued", "index", credential.Receipt.Index, "not_after", credential.Leaf.NotAfter)
 	i.updateSnapshot(func(current *snapshot) {
 		current.certificate, current.credential = summarizeCertificate(credential), credential
+		if i.lifecycle == awaitingCertificate {
+			i.lifecycle = active
+		}
 	})
-	i.wasRejected.Store(false)
 	if i.delivery == nil {
 		i.releaseCredential(credential)
 		return
@@ -156,8 +219,8 @@ func (i *instance) acceptCredential(credential *client.Credential) {
 	i.scheduleDelivery()
 	// Waiting for the write slows issuance to the disk's rate, which bounds the credentials in memory.
 	for timeout := time.After(writeWaitTimeout); i.service.Workload == nil; {
-		current, changed := i.watchSnapshot()
-		if current.credential != credential || i.isStopped.Load() {
+		current, lifecycle, changed := i.watchSnapshot()
+		if current.credential != credential || lifecycle == stopped {
 			return
 		}
 		select {
@@ -216,22 +279,25 @@ func (i *instance) completeSnapshot(storedBundle *verify.Bundle) snapshot {
 	return current
 }
 
-// watchSnapshot returns the snapshot for the Workload API and a channel that is closed when there is a newer one.
-func (i *instance) watchSnapshot() (snapshot, <-chan struct{}) {
+// watchSnapshot returns the snapshot for the Workload API, the lifecycle, and a channel that is closed when either changes.
+func (i *instance) watchSnapshot() (snapshot, lifecycle, <-chan struct{}) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.changed == nil {
 		i.changed = make(chan struct{})
 	}
-	return i.completeSnapshot(i.storedBundles.verified), i.changed
+	return i.completeSnapshot(i.storedBundles.verified), i.lifecycle, i.changed
 }
 
+// scheduleDelivery does nothing while i is starting, since the start ends with a call.
 func (i *instance) scheduleDelivery() {
-	if i.delivery == nil {
-		return
-	}
 	i.mutex.Lock()
-	i.unwrittenSince = cmp.Or(i.unwrittenSince, time.Now())
+	isDue := i.delivery != nil && i.lifecycle.isRunning()
+	if isDue {
+		i.unwrittenSince = cmp.Or(i.unwrittenSince, time.Now())
+	}
 	i.mutex.Unlock()
-	i.delivery.task.Schedule()
+	if isDue {
+		i.delivery.task.Schedule()
+	}
 }

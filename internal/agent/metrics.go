@@ -33,7 +33,7 @@ var instanceMetrics = []instanceMetric{
 // readiness endpoint. A registry holds all its series in memory, so each instanceMetric has its own.
 // See journal/agent-memory.md.
 func (a *agent) handleMetrics(response http.ResponseWriter, _ *http.Request) {
-	instances := a.instanceSet.Load().instances
+	instances := a.instances.listInstances()
 	status := a.getStatus(instances)
 	registries := []*prometheus.Registry{a.registry, newRegistry(status.collectMetrics)}
 	for _, metric := range instanceMetrics {

@@ -18,23 +18,29 @@ func getOwnership(info fs.FileInfo) ownership {
 }
 
 // isPrivileged reports whether userID can already do all that the agent can.
-func isPrivileged(userID int) bool { return userID == 0 || userID == os.Geteuid() }
+func isPrivileged(userID int) bool {
+	return userID == 0 || userID == os.Geteuid() && !getUserNamespace().users.isAmbiguous(userID)
+}
 
 // lookupOwnership resolves a user and a group, each a name or a numeric ID. An empty one has its default.
 func lookupOwnership(userName, groupName string, defaults ownership) (ownership, error) {
 	result := defaults
 	var userErr, groupErr error
 	if userName != "" {
-		result.userID, userErr = lookupUserID(userName)
+		if result.userID, userErr = lookupUserID(userName); userErr == nil {
+			userErr = getUserNamespace().users.checkMapped("user", result.userID)
+		}
 	}
 	if groupName != "" {
-		result.groupID, groupErr = lookupGroupID(groupName)
+		if result.groupID, groupErr = lookupGroupID(groupName); groupErr == nil {
+			groupErr = getUserNamespace().groups.checkMapped("group", result.groupID)
+		}
 	}
 	return result, errors.Join(userErr, groupErr)
 }
 
 func lookupUserID(name string) (int, error) {
-	if id, err := strconv.ParseUint(name, 10, 31); err == nil {
+	if id, err := strconv.ParseUint(name, 10, 32); err == nil {
 		return int(id), nil
 	}
 	account, err := user.Lookup(name)
@@ -45,7 +51,7 @@ func lookupUserID(name string) (int, error) {
 }
 
 func lookupGroupID(name string) (int, error) {
-	if id, err := strconv.ParseUint(name, 10, 31); err == nil {
+	if id, err := strconv.ParseUint(name, 10, 32); err == nil {
 		return int(id), nil
 	}
 	group, err := user.LookupGroup(name)

@@ -25,11 +25,9 @@ const (
 type pathResolver struct {
 	// onAbsent, unless nil, is called for an element that does not exist, and may create it.
 	onAbsent func(parent *os.Root, name string) error
-	// links has each link that has been followed.
-	links []symbolicLink
+	// linkCount counts the links that have been followed.
+	linkCount int
 }
-
-type symbolicLink struct{ path, target string }
 
 // openElement opens the target of path with flags. The file's name is a path without links.
 func (r *pathResolver) openElement(path string, flags int) (*os.File, error) {
@@ -55,14 +53,14 @@ func (r *pathResolver) openElement(path string, flags int) (*os.File, error) {
 		}
 		return os.NewFile(uintptr(descriptor), path), nil
 	}
-	if len(r.links) >= maxLinkCount {
+	if r.linkCount >= maxLinkCount {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.ELOOP}
 	}
 	target, err := readTrustedLink(parent, name, int(status.Uid))
 	if err != nil {
 		return nil, err
 	}
-	r.links = append(r.links, symbolicLink{path, target})
+	r.linkCount++
 	return r.openElement(target, flags)
 }
 
@@ -111,18 +109,6 @@ func reopenAsRoot(directory *os.File) (*os.Root, error) {
 	return root, nil
 }
 
-func (r *pathResolver) openRegularFile(path string) (*os.File, fs.FileInfo, error) {
-	file, err := r.openElement(path, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOCTTY)
-	if err != nil {
-		return nil, nil, err
-	}
-	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
-		return nil, nil, errors.Join(fmt.Errorf("%s is not a regular file", path), err, file.Close())
-	}
-	return file, info, nil
-}
-
 // readTrustedLink returns the absolute target of the link name, unless an unprivileged user can replace it.
 func readTrustedLink(parent *os.File, name string, linkOwnerID int) (string, error) {
 	directory, err := parent.Stat()
@@ -130,6 +116,10 @@ func readTrustedLink(parent *os.File, name string, linkOwnerID int) (string, err
 		return "", err
 	}
 	path := filepath.Join(parent.Name(), name)
+	if isProcessFileSystem(parent) {
+		// The text of /proc/PID/root is a path in the mount namespace of that process, which would be looked up in the agent's.
+		return "", fmt.Errorf("%s is a link into the mount namespace of a process; configure a directory that is mounted into the container instead", path)
+	}
 	isProtectedByStickyBit := directory.Mode()&fs.ModeSticky != 0 && isPrivileged(linkOwnerID)
 	if !isPrivileged(getOwnership(directory).userID) || (directory.Mode()&0o022 != 0 && !isProtectedByStickyBit) {
 		return "", fmt.Errorf("%s is a symbolic link in a directory that another user can write; configure its target instead", path)
@@ -139,11 +129,15 @@ func readTrustedLink(parent *os.File, name string, linkOwnerID int) (string, err
 	if err != nil {
 		return "", &fs.PathError{Op: "readlink", Path: path, Err: err}
 	}
-	target := string(buffer[:length])
+	return joinLinkTarget(parent.Name(), string(buffer[:length])), nil
+}
+
+// joinLinkTarget returns the absolute path of target, which is that of a link in directory.
+func joinLinkTarget(directory, target string) string {
 	if filepath.IsAbs(target) {
-		return target, nil
+		return target
 	}
-	return filepath.Join(parent.Name(), target), nil
+	return filepath.Join(directory, target)
 }
 
 // createDirectory durably creates name. After an error it removes it, so that a retry repeats every step.

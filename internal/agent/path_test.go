@@ -9,6 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 )
 
 func expectGeneration(t *testing.T, store *fileStore, number int) {
@@ -33,7 +34,7 @@ func TestWriteDoesNotFollowALinkThatAWorkloadCanReplace(t *testing.T) {
 			testutil.RequireNoError(t, os.Symlink(other.settings.Directory, filepath.Join(parent, "last")))
 			testutil.RequireNoError(t, os.Symlink(filepath.Dir(other.settings.Directory), filepath.Join(parent, "ancestor")))
 			for _, path := range []string{"last", "ancestor/tls"} {
-				store := new(directoryRegistry).newFileStore(&config.Files{Directory: filepath.Join(parent, path)})
+				store := newUnsharedStore(&config.Files{Directory: filepath.Join(parent, path)})
 				expectError(t, store.write(makeGeneration(2)), "symbolic link")
 			}
 			expectGeneration(t, other, 1)
@@ -43,7 +44,7 @@ func TestWriteDoesNotFollowALinkThatAWorkloadCanReplace(t *testing.T) {
 
 func TestWriteFollowsATrustedLinkUnlessItLeadsToAnotherInstance(t *testing.T) {
 	first := newTestStore(t, config.Files{})
-	second := first.registry.newFileStore(&config.Files{Directory: t.TempDir() + "/"})
+	second := first.claims.newFileStore(schema.InstanceName{Service: "web", Instance: "b"}, &config.Files{Directory: t.TempDir() + "/"})
 	testutil.RequireNoError(t, os.Chmod(filepath.Dir(first.settings.Directory), 0o755))
 	testutil.RequireNoError(t, os.Rename(first.settings.Directory, first.settings.Directory+".moved"))
 	testutil.RequireNoError(t, os.Symlink("tls.moved", first.settings.Directory))
@@ -73,7 +74,7 @@ func TestLinksInTheDirectoryDoNotLeadOutside(t *testing.T) {
 }
 
 func TestModesDoNotDependOnTheUmask(t *testing.T) {
-	store := new(directoryRegistry).newFileStore(&config.Files{Directory: filepath.Join(t.TempDir(), "billing", "tls"), KeyMode: "0640"})
+	store := newUnsharedStore(&config.Files{Directory: filepath.Join(t.TempDir(), "billing", "tls"), KeyMode: "0640"})
 	defer syscall.Umask(syscall.Umask(0o077))
 	testutil.RequireNoError(t, store.write(makeGeneration(1)))
 	for name, expected := range map[string]os.FileMode{"..": 0o755, ".": 0o755, credentials.CurrentLink: 0o755, credentials.CertificateFile: 0o644, credentials.KeyFile: 0o640} {

@@ -27,70 +27,94 @@ type ConfigSource struct {
 // followConfigSource is the component that applies each new configuration entirely or not at all.
 // See journal/agent-reload.md.
 func (a *agent) followConfigSource(ctx context.Context) error {
-	ticker := time.NewTicker(restoreInterval)
-	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
-			a.observeRejections()
 			return nil
-		case <-ticker.C:
-			a.observeRejections()
-			if err := a.restoreCredentials(ctx); err != nil {
-				return err
-			}
-			continue
 		case <-a.configSource.ReloadSignals:
 		}
-		host, err := a.configSource.LoadHost()
-		if err == nil {
-			err = a.checkReloadable(*host)
+		err := a.reloadConfiguration(ctx)
+		a.reloadProblem.err.Store(&err)
+		instances := a.instances.listInstances()
+		for _, i := range instances {
+			i.scheduleFileCheck(true)
 		}
 		if err != nil {
 			a.logger.Error("cannot reload; keeping the previous configuration", "error", err)
-			a.reloadErr.Store(&err)
-			continue
+		} else {
+			a.logger.Info("configuration reloaded", "instances", len(instances))
 		}
-		if a.configSource.OnAccept != nil {
-			a.configSource.OnAccept(host)
-		}
-		a.staleOverride.setEndTime(host.Agent.ServeStaleUntil, a.logger)
-		a.markRetargetedInstances()
-		if err := a.applyServices(ctx, host.Services); err != nil {
-			return err
-		}
-		a.reloadErr.Store(nil)
-		a.logger.Info("configuration reloaded", "instances", len(host.Services))
 	}
+}
+
+func (a *agent) reloadConfiguration(ctx context.Context) error {
+	host, err := a.configSource.LoadHost()
+	if err != nil {
+		return err
+	}
+	if err := a.checkReloadable(*host); err != nil {
+		return err
+	}
+	if err := a.applyServices(ctx, host.Services); err != nil {
+		return err
+	}
+	a.staleOverride.setEndTime(host.Agent.ServeStaleUntil, a.logger)
+	if a.configSource.OnAccept != nil {
+		a.configSource.OnAccept(host)
+	}
+	return nil
+}
+
+// applyServices makes services the instances of configurationSource.
+func (a *agent) applyServices(ctx context.Context, services []config.Service) error {
+	update, isListed := a.instances.newUpdate(configurationSource), make(map[schema.InstanceName]bool, len(services))
+	for index, service := range services {
+		update.Upsert(service, uint32(index))
+		isListed[service.InstanceName()] = true
+	}
+	for _, service := range a.listConfiguredServices() {
+		if !isListed[service.InstanceName()] {
+			update.Remove(service.InstanceName())
+		}
+	}
+	return update.Commit(ctx)
+}
+
+func (a *agent) listConfiguredServices() (services []config.Service) {
+	for _, i := range a.instances.listInstances() {
+		if i.source == configurationSource {
+			services = append(services, *i.service)
+		}
+	}
+	return services
+}
+
+// restoreCredentials is the component that adopts the stored credentials which a start could not use.
+func (a *agent) restoreCredentials(ctx context.Context) error {
+	repeatUntilDone(ctx, restoreInterval, func() { a.instances.restoreCredentials(ctx) })
+	return nil
 }
 
 // checkReloadable returns an error unless the agent can apply host without a restart.
 func (a *agent) checkReloadable(host config.Host) error {
-	var running []config.Service
-	for _, i := range a.instanceSet.Load().indexByName() {
-		running = append(running, *i.service)
-	}
 	services := host.Services
 	host.Services, host.Agent.ServeStaleUntil = a.host.Services, a.host.Agent.ServeStaleUntil
 	if !reflect.DeepEqual(&host, a.host) {
 		return errors.New("a key outside [[service]] has changed, which needs a restart")
 	}
 	host.Services = services
-	return CheckChangedServices(host, running)
+	return CheckChangedServices(host, a.listConfiguredServices())
 }
 
 // CheckChangedServices is CheckServices without those in accepted, so that one that is already unusable blocks no other change.
 // It also compares each new directory with those of the unchanged services.
 func CheckChangedServices(host config.Host, accepted []config.Service) error {
-	services, acceptedByName := host.Services, indexServices(accepted)
-	host.Services = slices.DeleteFunc(slices.Clone(host.Services), func(service config.Service) bool {
+	acceptedByName := indexServices(accepted)
+	changed := slices.DeleteFunc(slices.Clone(host.Services), func(service config.Service) bool {
 		return reflect.DeepEqual(acceptedByName[service.InstanceName()], service)
 	})
-	checkErr, timeoutErr := callWithTimeout(readTimeout, func() error { return CheckServices(&host) })
-	if err := errors.Join(checkErr, timeoutErr); err != nil {
-		return err
-	}
-	return errors.Join(checkNewDirectories(services, accepted)...)
+	checkErr, timeoutErr := callWithTimeout(readTimeout, func() error { return checkEachService(changed) })
+	return errors.Join(checkErr, timeoutErr, errors.Join(checkNewDirectories(host.Services, accepted)...))
 }
 
 func indexServices(services []config.Service) map[schema.InstanceName]config.Service {

@@ -3,55 +3,25 @@ package agent
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/lomafreight/septet/internal/config"
 )
 
-const (
-	reloadTimeout = 30 * time.Second
-	// maxClockStep is how much younger than its pid file a process may appear, since the two times
-	// come from different clocks.
-	maxClockStep = time.Minute
-)
+const reloadTimeout = 30 * time.Second
 
-// A reloadSignal is the state of the signal for one write of the files.
-type reloadSignal struct {
-	// isPending is set while the signalled process may have discarded the signal, as HAProxy does during a reload.
-	isPending bool
-	// signalledPID and startedAt identify that process.
-	signalledPID int
-	startedAt    time.Duration
-}
-
-// A signalTarget describes a process with respect to one signal.
-type signalTarget struct {
-	// startedAt distinguishes processes with the same ID.
-	startedAt time.Duration
-	// isBlocked refers to the main thread.
-	isCaught, isBlocked bool
-}
-
-func (t signalTarget) isHandled() bool { return t.isCaught && !t.isBlocked }
-
-// reloadWorkload tells a workload that its files have changed.
-func reloadWorkload(ctx context.Context, settings *config.Files, signal *reloadSignal) error {
-	return errors.Join(runReloadCommand(ctx, settings), signal.sendSignal(settings, false))
-}
-
+// runReloadCommand tells a workload that its files have changed.
 func runReloadCommand(ctx context.Context, settings *config.Files) error {
 	arguments := settings.ReloadCommand
 	if len(arguments) == 0 {
 		return nil
 	}
+	commandMutex.RLock()
+	defer commandMutex.RUnlock()
 	ctx, cancel := context.WithTimeout(ctx, reloadTimeout)
 	defer cancel()
 	// The command starts from the descriptor, since the workload may replace the directory with a link at any time.
@@ -89,89 +59,4 @@ func startGroupLeader() (groupID int, stopLeader func()) {
 		return 0, func() {}
 	}
 	return leader.Process.Pid, func() { _, _ = leader.Process.Kill(), leader.Wait() }
-}
-
-// sendSignal succeeds if the workload is not running. With isRetry, it signals only the process that has survived
-// the first signal. The masks do not show that another would: the Go runtime and bash catch HUP, and exit on it.
-func (s *reloadSignal) sendSignal(settings *config.Files, isRetry bool) error {
-	if settings.PIDFile == "" {
-		return nil
-	}
-	pid, pidFile, err := readPIDFile(settings.PIDFile)
-	if err != nil || pid == 0 {
-		return err
-	}
-	// On Linux this holds a pidfd, so the process that is checked is the one that is signalled.
-	process, err := os.FindProcess(pid)
-	if err != nil {
-		return err
-	}
-	defer process.Release() //nolint:errcheck // It cannot fail on Unix.
-	// A reload that begins after this inspection reads the new files.
-	target, err := inspectSignalTarget(pid, settings.ParseReloadSignal())
-	if err == nil {
-		if isRetry {
-			s.isPending = pid == s.signalledPID && target.startedAt == s.startedAt
-			if !s.isPending || !target.isHandled() {
-				return nil
-			}
-		}
-		err = checkSignalTarget(pid, pidFile)
-	}
-	if err == nil {
-		err = process.Signal(settings.ParseReloadSignal())
-	}
-	if err == nil {
-		*s = reloadSignal{isPending: !target.isHandled(), signalledPID: pid, startedAt: target.startedAt}
-	} else if !errors.Is(process.Signal(syscall.Signal(0)), os.ErrProcessDone) {
-		return fmt.Errorf("%s: signal %s was not sent to process %d: %w", settings.PIDFile, settings.ReloadSignal, pid, err)
-	}
-	return nil
-}
-
-// readPIDFile returns pid 0 if the file is absent or blank, as it is while a workload starts.
-func readPIDFile(path string) (pid int, info fs.FileInfo, err error) {
-	file, info, err := new(pathResolver).openRegularFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil, nil
-	} else if err != nil {
-		return 0, nil, err
-	}
-	defer file.Close()
-	text, err := config.ReadTextFrom(path, file)
-	if err != nil || strings.TrimSpace(text) == "" {
-		return 0, nil, err
-	}
-	pid, ok := parsePID(text)
-	if !ok {
-		return 0, nil, fmt.Errorf("%s: the first line is not a positive process ID", path)
-	}
-	return pid, info, nil
-}
-
-// parsePID parses the first line. It rejects zero and negative IDs, which would signal whole process groups.
-func parsePID(text string) (pid int, ok bool) {
-	line, _, _ := strings.Cut(strings.TrimSpace(text), "\n")
-	parsed, err := strconv.ParseInt(strings.TrimSpace(line), 10, 32)
-	return int(parsed), err == nil && parsed > 0
-}
-
-// checkSignalTarget fails unless the process belongs to whoever can write pidFile, and was running
-// when it was written. The agent thus lends no workload its right to signal.
-func checkSignalTarget(pid int, pidFile fs.FileInfo) error {
-	process, startTime, err := inspectProcess(pid)
-	switch file := getOwnership(pidFile); {
-	case err != nil:
-		return err
-	case pidFile.Mode()&0o002 != 0:
-		return errors.New("every user can write the file")
-	case pidFile.Mode()&0o020 != 0 && file.groupID != process.groupID:
-		return fmt.Errorf("group %d can write the file, but the process has group %d", file.groupID, process.groupID)
-	case !isPrivileged(file.userID) && file.userID != process.userID:
-		return fmt.Errorf("user %d owns the file, but the process has user %d", file.userID, process.userID)
-	case startTime.Sub(pidFile.ModTime()) > maxClockStep:
-		return fmt.Errorf("it started %v after the file was written; remove the file if it is stale, or else touch it", startTime.Sub(pidFile.ModTime()).Round(time.Second))
-	default:
-		return nil
-	}
 }

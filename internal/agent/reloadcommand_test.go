@@ -1,18 +1,56 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
+
+func TestReloadCommandReportsItsFailure(t *testing.T) {
+	settings := &config.Files{Directory: t.TempDir(), ReloadCommand: []string{"sh", "-c", "echo invalid configuration; exit 3"}}
+	expectError(t, runReloadCommand(t.Context(), settings), "exit status 3: invalid configuration")
+}
+
+// The server reads its CRL, a revocation is delivered while it starts, and only then can it be reloaded.
+func TestStartingServerGetsTheFilesThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	files := &config.Files{Directory: filepath.Join(directory, "tls"), ReloadCommand: []string{"sh", "-c", "test -e ../started && cp crl.pem ../loaded.pem"}}
+	waitForFiles(t, revokeAfterFirstWrite(t, files), files.Directory, 1)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "started"), nil, 0o644))
+	waitUntil(t, "the server has the latest CRL", func() bool {
+		loaded, _ := os.ReadFile(filepath.Join(directory, "loaded.pem"))
+		return bytes.Equal(loaded, testutil.Must(os.ReadFile(filepath.Join(files.Directory, credentials.RevocationListFile))))
+	})
+}
+
+func TestInstanceWithAReloadSignalGetsItsFilesAndNoSignal(t *testing.T) {
+	t.Parallel()
+	service, pidPath := makeFileService("a", t.TempDir()), filepath.Join(t.TempDir(), "pid")
+	service.Files.RemovedReloadSignal, service.Files.RemovedPIDFile = "USR1", pidPath
+	workload := exec.CommandContext(t.Context(), "sleep", "600")
+	testutil.RequireNoError(t, workload.Start())
+	testutil.RequireNoError(t, os.WriteFile(pidPath, []byte(strconv.Itoa(workload.Process.Pid)), 0o600))
+	a := newTestAgent(&config.Host{Services: []config.Service{service}}, newTestClient(t, mockcluster.Start(t, time.Hour), client.GenerateSigningKey()))
+	getStatus := runWithStatusListener(t, a)
+	waitUntil(t, "the files are delivered", func() bool { return getStatus().Instances[0].Index != 0 })
+	waitForProblem(t, getStatus, "replace them with a reload_command")
+	testutil.RequireNoError(t, workload.Process.Signal(syscall.SIGUSR2)) // Either signal ends it, and the first is its exit status.
+	expectError(t, workload.Wait(), syscall.SIGUSR2.String())
+}
 
 func TestDaemonOfAReloadCommandCanWriteToItsOutput(t *testing.T) {
 	t.Parallel()

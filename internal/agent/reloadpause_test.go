@@ -3,7 +3,6 @@ package agent
 import (
 	"crypto/x509"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -32,37 +31,20 @@ func revokeAfterFirstWrite(t *testing.T, files *config.Files) *blocking.Client {
 	return c
 }
 
-func TestRevocationsLeaveAPauseAfterAReloadSignal(t *testing.T) {
-	t.Parallel()
-	directory := t.TempDir()
-	files := &config.Files{Directory: filepath.Join(directory, "tls"), ReloadSignal: "WINCH", PIDFile: filepath.Join(directory, "pid")}
-	workload := exec.CommandContext(t.Context(), "sleep", "600") // SIGWINCH does not end it.
-	testutil.RequireNoError(t, workload.Start())
-	t.Cleanup(func() { _ = workload.Wait() })
-	testutil.RequireNoError(t, os.WriteFile(files.PIDFile, []byte(strconv.Itoa(workload.Process.Pid)), 0o600))
-	start := time.Now()
-	waitForFiles(t, revokeAfterFirstWrite(t, files), files.Directory, 1)
-	if elapsed := time.Since(start); elapsed < reloadPause {
-		t.Errorf("the second write came after %v, expected at least %v", elapsed, reloadPause)
-	}
-}
-
 func TestReloadPauseDelaysACertificateToo(t *testing.T) {
 	now := time.Now()
 	list := &client.RevocationList{RevocationList: &x509.RevocationList{NextUpdate: now.Add(time.Hour)}, Receipt: new(schema.Receipt)}
 	for lifetime, expectedPause := range map[time.Duration]time.Duration{time.Hour: reloadPause, 20 * time.Second: 2 * time.Second} {
-		for _, files := range []*config.Files{{ReloadSignal: "HUP", PIDFile: "pid"}, {ReloadCommand: []string{"true"}}} {
-			d := &delivery{instance: &instance{service: &config.Service{Files: files}, unwrittenSince: now}, writtenCertificate: certificateSummary{1, now, now.Add(lifetime)}}
-			d.instance.renewalCount.Add(1)
-			d.startReloadPause(now)
-			for _, certificate := range []certificateSummary{d.writtenCertificate, {2, now, now.Add(lifetime)}} {
-				if delay := d.computeDelay(snapshot{certificate: certificate, revocationList: list}, now); delay != expectedPause {
-					t.Errorf("lifetime %v: the write of certificate %d has a delay of %v, expected %v", lifetime, certificate.index, delay, expectedPause)
-				}
+		d := &delivery{instance: &instance{unwrittenSince: now}, writtenCertificate: certificateSummary{1, now, now.Add(lifetime)}}
+		d.instance.renewalCount.Add(1)
+		d.startReloadPause(now)
+		for _, certificate := range []certificateSummary{d.writtenCertificate, {2, now, now.Add(lifetime)}} {
+			if delay := d.computeDelay(snapshot{certificate: certificate, revocationList: list}, now); delay != expectedPause {
+				t.Errorf("lifetime %v: the write of certificate %d has a delay of %v, expected %v", lifetime, certificate.index, delay, expectedPause)
 			}
-			if excluded := d.instance.unwrittenSince.Sub(now); excluded != expectedPause {
-				t.Errorf("lifetime %v: %v do not count towards maxWriteDelay, expected %v", lifetime, excluded, expectedPause)
-			}
+		}
+		if excluded := d.instance.unwrittenSince.Sub(now); excluded != expectedPause {
+			t.Errorf("lifetime %v: %v do not count towards maxWriteDelay, expected %v", lifetime, excluded, expectedPause)
 		}
 	}
 }

@@ -59,7 +59,7 @@ func hasNewProblem(service, previous config.Service) bool {
 	if reflect.DeepEqual(service.ACME, previous.ACME) {
 		service.ACME, previous.ACME = nil, nil
 	}
-	return slices.ContainsFunc(checkService(service, new(directoryRegistry)), func(problem error) bool {
-		return !slices.ContainsFunc(checkService(previous, new(directoryRegistry)), func(known error) bool { return known.Error() == problem.Error() })
+	return slices.ContainsFunc(checkService(service), func(problem error) bool {
+		return !slices.ContainsFunc(checkService(previous), func(known error) bool { return known.Error() == problem.Error() })
 	})
 }

@@ -122,15 +122,13 @@ func (i *instance) getStoredBundles() storedBundles {
 
 func (a *agent) distributeRevocationLists(ctx context.Context) error {
 	// An agent without instances fetches no CRL.
-	for set := a.instanceSet.Load(); len(set.instances) == 0; set = a.instanceSet.Load() {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-set.replaced:
-		}
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-a.instances.hasInstances:
 	}
 	a.client.WatchListState(ctx, func() {
-		for _, instance := range a.instanceSet.Load().instances {
+		for _, instance := range a.instances.listInstances() {
 			instance.updateSnapshot(func(*snapshot) {})
 			instance.scheduleDelivery()
 		}
@@ -156,16 +154,26 @@ func (a *agent) getRevocationListStatus() (status RevocationListStatus, err erro
 	if list == nil {
 		return status, errors.New("no replica has supplied a CRL")
 	}
-	totalSize := 0
 	for _, part := range list.ListAll() {
-		totalSize += len(part.Raw)
 		if err == nil && !part.NextUpdate.IsZero() && time.Now().After(part.NextUpdate) {
 			err = fmt.Errorf("the CRL expired at %s; its issuer is %q", part.NextUpdate.Format(time.RFC3339), part.Issuer)
 		}
 	}
-	if err == nil && a.host.Agent.WorkloadSocket != "" && totalSize > workloadapi.MaxRevocationListSize {
-		err = fmt.Errorf("the CRL has %d bytes, and the Workload API may omit one of more than %d; its callers must read %s",
-			totalSize, workloadapi.MaxRevocationListSize, credentials.RevocationListFile)
-	}
 	return RevocationListStatus{list.Number.Int64(), list.ThisUpdate, list.NextUpdate, isCurrent}, err
+}
+
+// checkWorkloadListSize fails from shortly before the size at which the Workload API refuses the callers of i. List may be nil.
+func (i *instance) checkWorkloadListSize(list *client.RevocationList) error {
+	if list == nil || i.service.Workload == nil || i.service.Workload.OmitCRL {
+		return nil
+	}
+	totalSize := 0
+	for _, part := range list.ListAll() {
+		totalSize += len(part.Raw)
+	}
+	if totalSize <= workloadapi.MaxRevocationListSize {
+		return nil
+	}
+	return fmt.Errorf("the CRL has %d bytes, and the Workload API may refuse callers from %d; set service.workload.omit_crl, and read %s instead",
+		totalSize, workloadapi.MaxRevocationListSize, credentials.RevocationListFile)
 }

@@ -2,8 +2,8 @@ package agent
 
 import (
 	"context"
+	"crypto/x509"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -21,14 +21,13 @@ import (
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
 func TestRestartedAgentUsesTheStoredRevocationList(t *testing.T) {
 	t.Parallel()
-	directory, err := os.MkdirTemp("", "septet") // t.TempDir exceeds the length of a socket path
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { os.RemoveAll(directory) })
+	directory := makeShortDirectory(t)
 	cluster, hostKey, members := mockcluster.Start(t, time.Hour), client.GenerateSigningKey(), []schema.MemberID{1, 2, 3, 4, 5, 6, 7}
 	files := &config.Files{Directory: filepath.Join(directory, "tls")}
 	host := &config.Host{
@@ -64,6 +63,7 @@ func TestRestartedAgentUsesTheStoredRevocationList(t *testing.T) {
 
 	cluster.SetFault(func(call mockcluster.Call) { call.Reply(mockcluster.Refuse(schema.Unavailable, "no quorum")) }, members...)
 	startAgent()
+	var err error
 	code := codes.Unavailable // until the socket is open
 	for deadline := time.Now().Add(time.Minute); code == codes.Unavailable && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		_, err = workloadapi.FetchX509SVID(t.Context(), workloadapi.WithAddr("unix://"+host.Agent.WorkloadSocket))
@@ -94,16 +94,9 @@ func TestRevocationListIsEncodedOnceAndItsExpiryIsReported(t *testing.T) {
 	}
 }
 
-func TestRevocationListThatTheWorkloadAPIOmitsIsReported(t *testing.T) {
-	t.Parallel()
-	c := newTestClient(t, mockcluster.Start(t, time.Hour), client.GenerateSigningKey())
-	list, err := c.GetRevocationList(t.Context())
-	testutil.RequireNoError(t, err)
-	list.Raw = make([]byte, 4<<20)
-	a := newTestAgent(new(config.Host), c)
-	for socketPath, expectedText := range map[string]string{"": "", "workload.sock": "Workload API"} {
-		a.host.Agent.WorkloadSocket = socketPath
-		_, err = a.getRevocationListStatus()
-		expectError(t, err, expectedText)
+func TestRevocationListThatTheWorkloadAPIRefusesIsReported(t *testing.T) {
+	list := &client.RevocationList{RevocationList: &x509.RevocationList{Raw: make([]byte, 4<<20)}, Bundle: new(verify.Bundle)}
+	for workload, expectedText := range map[*config.Workload]string{nil: "", {OmitCRL: true}: "", {}: "omit_crl"} {
+		expectError(t, (&instance{service: &config.Service{Workload: workload}}).checkWorkloadListSize(list), expectedText)
 	}
 }

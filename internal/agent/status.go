@@ -63,9 +63,14 @@ func (a *agent) getStatus(instances []*instance) Status {
 		}
 		status.Problems = append(status.Problems, effect+": "+cause.Error())
 	}
-	if err := a.reloadErr.Load(); err != nil {
-		status.Problems = append(status.Problems, fmt.Sprintf("the new configuration was refused: %v", *err))
+	addProblem := func(effect string, problem *resourceProblem) {
+		if err := problem.getError(); err != nil {
+			status.Problems = append(status.Problems, effect+": "+err.Error())
+		}
 	}
+	addProblem("the new configuration was refused", &a.reloadProblem)
+	addProblem("the Workload API has no socket", &a.socketProblem)
+	addProblem("the state directory cannot be restored", &a.stateProblem)
 	if head := a.client.Head(); head != nil {
 		status.LogSize = head.Size
 	}
@@ -91,7 +96,11 @@ func (i *instance) getStatus(now time.Time) InstanceStatus {
 	addProblem := func(format string, arguments ...any) {
 		status.Problems = append(status.Problems, fmt.Sprintf(format, arguments...))
 	}
-	if err := i.identity.Err(); err != nil {
+	if i.getLifecycle() == starting {
+		addProblem("the instance is starting")
+		return status
+	}
+	if err := i.getRequestError(); err != nil {
 		addProblem("renewal or registration failed: %v", err)
 	}
 	if err := i.agent.endpoints.getConflict(i); err != nil {
@@ -99,7 +108,7 @@ func (i *instance) getStatus(now time.Time) InstanceStatus {
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	certificate := i.current.certificate
+	certificate, list := i.current.certificate, i.readSnapshot().revocationList
 	if i.delivery != nil {
 		certificate = i.delivered
 	}
@@ -113,12 +122,18 @@ func (i *instance) getStatus(now time.Time) InstanceStatus {
 		if now.Before(certificate.notBefore) {
 			addProblem("by the local clock the certificate is not valid before %s", certificate.notBefore.Format(time.RFC3339))
 		}
-		if i.readSnapshot().revocationList.IsSerialRevoked(certificate.index) {
+		if list.IsSerialRevoked(certificate.index) {
 			addProblem("the certificate is revoked")
 		}
 	}
-	if i.settingsErr != nil {
-		addProblem("%v; correct it and reload the agent", i.settingsErr)
+	if err := i.checkSettings(); err != nil {
+		addProblem("%v; correct it and reload the agent", err)
+	}
+	if err := i.checkWorkloadListSize(list); err != nil {
+		addProblem("%v", err)
+	}
+	if i.damageErr != nil {
+		addProblem("the files are damaged: %v", i.damageErr)
 	}
 	if i.deliveryErr != nil {
 		addProblem("delivery failed: %v", i.deliveryErr)
@@ -126,8 +141,8 @@ func (i *instance) getStatus(now time.Time) InstanceStatus {
 	if i.deliveryErr == nil && !i.unwrittenSince.IsZero() && now.Sub(i.unwrittenSince) > maxWriteDelay {
 		addProblem("a write to %s has been pending since %s", i.getDirectory(), i.unwrittenSince.Format(time.RFC3339))
 	}
-	if acmeErrors := i.agent.acmeErrors.Load(); acmeErrors != nil && (*acmeErrors)[status.InstanceName] != nil {
-		addProblem("ACME is unavailable: %v", (*acmeErrors)[status.InstanceName])
+	if i.acmeErr != nil {
+		addProblem("ACME is unavailable: %v", i.acmeErr)
 	}
 	if i.healthErr != nil {
 		status.Withdrawn = i.healthErr.Error()
@@ -156,7 +171,7 @@ func (a *agent) serveStatus(ctx context.Context) error {
 }
 
 func (a *agent) handleReadiness(response http.ResponseWriter, _ *http.Request) {
-	status := a.getStatus(a.instanceSet.Load().instances)
+	status := a.getStatus(a.instances.listInstances())
 	response.Header().Set("Content-Type", "application/json")
 	if !status.Ready {
 		response.WriteHeader(http.StatusServiceUnavailable)

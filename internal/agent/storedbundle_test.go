@@ -89,7 +89,7 @@ func TestFilesWithoutAMACKeepTheirRootsUntilAReplicaAnswers(t *testing.T) {
 			if !slices.Equal(testutil.Must(os.ReadFile(bundlePath)), expected) {
 				t.Error("bundle.pem has lost a root")
 			}
-			if state, _ := a.instanceSet.Load().instances[0].getWorkloadState(); len(state.Bundle.ListCertificates()) != 1 {
+			if state, _ := a.instances.listInstances()[0].getWorkloadState(); len(state.Bundle.ListCertificates()) != 1 {
 				t.Errorf("the Workload API has %d roots, expected only the verified one", len(state.Bundle.ListCertificates()))
 			}
 			if name == "second start" {

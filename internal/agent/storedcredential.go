@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/lomafreight/septet/client"
@@ -50,9 +49,6 @@ func (a *agent) getTrustVersion() (version trustVersion) {
 // storedFiles is what a start finds in one directory.
 type storedFiles struct {
 	device deviceID
-	// resolvedPath has no links. It is "" if the directory cannot be opened.
-	resolvedPath string
-	links        []symbolicLink
 	// certificate is set without a credential if it has expired, or if it does not verify.
 	certificate certificateSummary
 	credential  *client.Credential
@@ -64,9 +60,9 @@ func (i *instance) inheritCredential(predecessor *instance) {
 		return
 	}
 	// Memory is read first, since a credential leaves it only once it is in the files.
-	inherited := cmp.Or(predecessor.getSnapshot().credential, predecessor.identity.Credential(), predecessor.getLateCredential())
-	if inherited == nil && predecessor.isRetargeted.Load() {
-		inherited = i.readStoredFiles(predecessor.delivery.store.getCredentialPath()).credential
+	inherited := cmp.Or(predecessor.getSnapshot().credential, predecessor.getLateCredential())
+	if inherited == nil && predecessor.identity != nil {
+		inherited = predecessor.identity.Credential()
 	}
 	if previous := predecessor.getDirectory(); inherited == nil && previous != i.getDirectory() {
 		inherited = i.readStoredFiles(previous).credential
@@ -74,14 +70,13 @@ func (i *instance) inheritCredential(predecessor *instance) {
 	i.updateSnapshot(func(current *snapshot) { current.credential = inherited })
 }
 
-// restoreCredential creates the delivery, and adopts the newest credential of the files and of inheritCredential.
+// restoreCredential starts the delivery task, and adopts the newest credential of the files and of inheritCredential.
 // Restarting every agent in a datacenter thus issues nothing.
 func (i *instance) restoreCredential(ctx context.Context, predecessor *instance) *client.Credential {
 	trust, directory, inherited := i.agent.getTrustVersion(), i.getDirectory(), i.getSnapshot().credential
 	stored := i.readStoredFiles(directory)
-	if i.service.Files != nil {
-		i.delivery = newDelivery(ctx, i, stored.device)
-		i.delivery.store.setCredentialPath(stored.resolvedPath, stored.links...)
+	if i.delivery != nil {
+		i.delivery.startTask(ctx, stored.device)
 	}
 	switch {
 	case inherited != nil && (stored.credential == nil || inherited.Receipt.Index > stored.certificate.index):
@@ -89,14 +84,14 @@ func (i *instance) restoreCredential(ctx context.Context, predecessor *instance)
 		i.updateSnapshot(func(current *snapshot) {
 			*current, i.storedBundles = snapshot{certificate: summarizeCertificate(inherited), credential: inherited}, bundles
 		})
-		i.isRestored = predecessor.isRestored || predecessor.delivery != nil
+		i.hasRestoredRoots = predecessor.hasRestoredRoots || predecessor.delivery != nil
 		return inherited
 	case stored.credential != nil:
 		i.updateSnapshot(func(current *snapshot) {
 			*current = snapshot{certificate: stored.certificate, credential: stored.credential}
 		})
 		i.releaseCredential(stored.credential)
-		i.isRestored = true
+		i.hasRestoredRoots = true
 	case i.isReplacedUnread(stored.certificate):
 		i.updateSnapshot(func(current *snapshot) { current.certificate = stored.certificate })
 	case stored.certificate != certificateSummary{}:
@@ -107,7 +102,7 @@ func (i *instance) restoreCredential(ctx context.Context, predecessor *instance)
 
 // mayRestoreCredential reports whether a restart of i could now find a certificate, which i lacks.
 func (i *instance) mayRestoreCredential(trust trustVersion) bool {
-	return i.insufficientTrust != nil && *i.insufficientTrust != trust && i.renewalCount.Load() == 0 || i.getLateCredential() != nil
+	return i.insufficientTrust != nil && *i.insufficientTrust != trust || i.getLateCredential() != nil
 }
 
 // getLateCredential returns nil if i has a certificate.
@@ -139,13 +134,8 @@ func (i *instance) readStoredFiles(directory string) storedFiles {
 	}
 	stored, err := callWithTimeout(readTimeout, func() (stored storedFiles) {
 		stored.device = i.agent.findDeviceID(directory)
-		var resolver pathResolver
-		if root, err := resolver.openDirectory(directory); err == nil {
-			defer root.Close()
-			stored.resolvedPath, stored.links = filepath.Clean(root.Name()), resolver.links
-			if leaf, err := credentials.ReadUnverifiedCertificate(root); err == nil {
-				stored.certificate = certificateSummary{leaf.SerialNumber.Int64(), leaf.NotBefore, leaf.NotAfter}
-			}
+		if leaf, err := readDirectory(directory, credentials.ReadUnverifiedCertificate); err == nil {
+			stored.certificate = certificateSummary{leaf.SerialNumber.Int64(), leaf.NotBefore, leaf.NotAfter}
 		}
 		if i.isReplacedUnread(stored.certificate) {
 			return stored

@@ -3,8 +3,10 @@ package agent
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,7 +40,7 @@ func makeFileService(instance, directory string) config.Service {
 	return config.Service{Name: "web", Instance: instance, KeyType: "p256", Files: &config.Files{Directory: directory}}
 }
 
-// addConfigSource returns a function that makes a reload its configuration with other services.
+// addConfigSource returns a function that makes a reload its configuration with other services. It returns before the reload ends.
 func addConfigSource(a *agent) (reloadServices func(...config.Service)) {
 	signals, hosts := make(chan os.Signal, 1), make(chan *config.Host, 1)
 	a.configSource = ConfigSource{ReloadSignals: signals, LoadHost: func() (*config.Host, error) { return <-hosts, nil }}
@@ -47,6 +49,20 @@ func addConfigSource(a *agent) (reloadServices func(...config.Service)) {
 		host.Services = services
 		hosts <- &host
 		signals <- nil
+	}
+}
+
+// addSynchronousConfigSource is addConfigSource with a function that returns once the reload has ended. It replaces the logger.
+func addSynchronousConfigSource(a *agent) (applyReload func(...config.Service)) {
+	reloadServices, ended := addConfigSource(a), make(chan struct{})
+	a.logger = slog.New(messageHandler(func(message string) {
+		if message == "configuration reloaded" || strings.HasPrefix(message, "cannot reload") {
+			ended <- struct{}{}
+		}
+	}))
+	return func(services ...config.Service) {
+		reloadServices(services...)
+		<-ended
 	}
 }
 
@@ -64,7 +80,7 @@ func TestChangedInstanceKeepsItsCertificateWithoutAQuorum(t *testing.T) {
 	}
 	reloadServices(config.Service{Name: "web", Instance: "a", KeyType: "p256", Workload: new(config.Workload)})
 	waitUntil(t, "the Workload API has the certificate", func() bool {
-		i := a.instanceSet.Load().instances[0]
+		i := a.instances.listInstances()[0]
 		state, _ := i.getWorkloadState()
 		return i.delivery == nil && state.Credential != nil && state.Credential.Leaf.Equal(expected.Leaf)
 	})
@@ -98,14 +114,10 @@ func TestInstanceWithoutFilesIsNotServedWithTheRootsOfTheStateFile(t *testing.T)
 	a := newTestAgent(host, newTestClient(t, cluster, client.GenerateSigningKey()))
 	getStatus := runWithStatusListener(t, a)
 	waitUntil(t, "the certificate is issued", func() bool { return getStatus().Instances[0].Index != 0 })
-	i := a.instanceSet.Load().instances[0]
+	i := a.instances.listInstances()[0]
 	if state, _ := i.getWorkloadState(); state.Credential != nil {
 		t.Fatal("the certificate is served before a replica has supplied the roots")
 	}
-	waitUntil(t, "the caller's other instances need not wait", func() bool {
-		state, _ := i.getWorkloadState()
-		return state.Err != nil
-	})
 	refuseCalls(cluster, func(protocol.Message) bool { return false })
 	waitUntil(t, "the certificate is served", func() bool {
 		state, _ := i.getWorkloadState()
@@ -175,7 +187,7 @@ func TestCredentialIsAdoptedWhenAHungReadReturns(t *testing.T) {
 		return findDeviceID(path)
 	}
 	getStatus := runWithStatusListener(t, a)
-	waitUntil(t, "the read has timed out", func() bool { return len(a.instanceSet.Load().instances) == 1 })
+	waitUntil(t, "the read has timed out", func() bool { return len(getStatus().Instances) == 1 })
 	unblockRead()
 	waitUntil(t, "the stored credential is in use", func() bool { return getStatus().Instances[0].Index == expected.Receipt.Index })
 }

@@ -38,6 +38,8 @@ type withdrawalQueue struct {
 	// path, unless empty, is the file of the pending withdrawals. Only saveTask writes it.
 	path     string
 	saveTask *workqueue.Task
+	// isComplete is closed when the instances of the first configuration have started.
+	isComplete chan struct{}
 
 	mutex   sync.Mutex
 	pending map[schema.InstanceName]*withdrawal
@@ -60,7 +62,7 @@ type withdrawal struct {
 
 // newWithdrawalQueue stores nothing if stateDirectory is empty.
 func newWithdrawalQueue(cluster *blocking.Client, stateDirectory string, logger *slog.Logger) *withdrawalQueue {
-	w := &withdrawalQueue{client: cluster, logger: logger, queue: workqueue.New(maxConcurrentWithdrawals), pending: map[schema.InstanceName]*withdrawal{}}
+	w := &withdrawalQueue{client: cluster, logger: logger, queue: workqueue.New(maxConcurrentWithdrawals), pending: map[schema.InstanceName]*withdrawal{}, isComplete: make(chan struct{})}
 	if stateDirectory != "" {
 		w.path = filepath.Join(stateDirectory, withdrawalFileName)
 	}

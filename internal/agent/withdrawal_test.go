@@ -43,10 +43,9 @@ func TestDownMarkIsClearedOnlyAfterAPendingWithdrawal(t *testing.T) {
 	defer a.withdrawals.queue.Close()
 	a.withdrawals.queue.NewTask(func() { time.Sleep(100 * time.Millisecond) }).Schedule()
 	a.withdrawals.startWithdrawal(t.Context(), schema.InstanceName{Service: "web", Instance: "a"}, false)
-	initial := newInstanceSet(nil)
-	close(initial.replaced)
+	a.endpointSet.markComplete()
 
-	a.handleDownMark(t.Context(), initial)
+	a.handleDownMark(t.Context())
 	if count := cluster.CountRequests(); count != 1 {
 		t.Errorf("request count is %d, expected 1", count)
 	}

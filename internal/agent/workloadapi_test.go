@@ -2,11 +2,10 @@ package agent
 
 import (
 	"context"
-	"crypto"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -26,20 +26,18 @@ import (
 
 // A workloadFixture runs a restartable agent with a Workload API.
 type workloadFixture struct {
-	t              *testing.T
-	cluster        *mockcluster.Cluster
-	directory      string
-	hostKey        []byte
-	agent          *agent
-	stopAgent      func()
-	reloadServices func(...config.Service)
+	t           *testing.T
+	cluster     *mockcluster.Cluster
+	directory   string
+	hostKey     []byte
+	agent       *agent
+	stopAgent   func()
+	applyReload func(...config.Service)
 }
 
 func newWorkloadFixture(t *testing.T) *workloadFixture {
 	t.Parallel()
-	directory := testutil.Must(os.MkdirTemp("", "septet")) // t.TempDir exceeds the length of a socket path
-	t.Cleanup(func() { os.RemoveAll(directory) })
-	return &workloadFixture{t: t, cluster: mockcluster.Start(t, time.Hour), directory: directory, hostKey: client.GenerateSigningKey()}
+	return &workloadFixture{t: t, cluster: mockcluster.Start(t, time.Hour), directory: makeShortDirectory(t), hostKey: client.GenerateSigningKey()}
 }
 
 func makeWorkloadService(name string) config.Service {
@@ -56,7 +54,7 @@ func (f *workloadFixture) startAgent(services ...config.Service) {
 	host := &config.Host{StateDirectory: f.directory, Agent: config.Agent{WorkloadSocket: filepath.Join(f.directory, "socket")}, Services: services}
 	c := testutil.Must(blocking.New(blocking.Config{GenesisHash: f.cluster.GenesisHash, Replicas: f.cluster.Addresses, HostKey: f.hostKey, StateFile: filepath.Join(f.directory, "chain")}))
 	a, result := newTestAgent(host, c), make(chan error)
-	f.agent, f.reloadServices = a, addConfigSource(a)
+	f.agent, f.applyReload = a, addSynchronousConfigSource(a)
 	ctx, cancel := context.WithCancel(f.t.Context())
 	go func() { result <- a.run(ctx) }()
 	f.stopAgent = sync.OnceFunc(func() {
@@ -130,54 +128,10 @@ func TestRestartDuringAnOutageKeepsTheDefaultSVID(t *testing.T) {
 	f.stopAgent()
 
 	f.startAgent(withoutFiles, withFiles)
-	waitUntil(t, "the wait for a quorum ends", func() bool { return !f.agent.instanceSet.Load().instances[0].getSnapshot().isConfirmingList })
+	waitUntil(t, "the wait for a quorum ends", func() bool { return !f.agent.instances.listInstances()[0].getSnapshot().isConfirmingList })
 	f.expectResponse(codes.Unavailable)
 	f.setOutage(false)
 	f.waitForHints("web/a", "ledger/a")
-}
-
-func TestDefaultSVIDThatExpiredWhileTheAgentWasStoppedIsAwaited(t *testing.T) {
-	f := newWorkloadFixture(t)
-	service := f.makeServiceWithFiles("web")
-	f.startAgent(service)
-	stored := waitForFiles(t, f.agent.client, service.Files.Directory, 0)
-	for startOffset, expected := range map[time.Duration]bool{-time.Second: false, time.Second: true} {
-		restarted := &instance{
-			agent: f.agent, identity: f.agent.instanceSet.Load().instances[0].identity, isRestored: true,
-			current: snapshot{credential: stored}, startedAt: stored.Leaf.NotAfter.Add(startOffset),
-		}
-		if state, _ := restarted.getWorkloadState(); state.IsPending != expected {
-			t.Errorf("IsPending is %t for a start at NotAfter + %v, expected %t", state.IsPending, startOffset, expected)
-		}
-	}
-}
-
-func TestInstanceThatAReloadAddsDuringAnOutageDoesNotBlockLaterOnes(t *testing.T) {
-	f := newWorkloadFixture(t)
-	f.startAgent(makeWorkloadService("ledger"))
-	f.waitForHints("ledger/a")
-	f.setOutage(true)
-	replaced := f.agent.instanceSet.Load().replaced
-	f.reloadServices(makeWorkloadService("web"), makeWorkloadService("ledger"))
-	<-replaced
-	f.waitForHints("ledger/a")
-}
-
-func TestRejectedInstanceDoesNotBlockLaterOnesDuringAnOutage(t *testing.T) {
-	f := newWorkloadFixture(t)
-	rejected, granted := makeWorkloadService("web"), f.makeServiceWithFiles("ledger")
-	f.startAgent(granted)
-	waitForFiles(t, f.agent.client, granted.Files.Directory, 0)
-	f.stopAgent()
-	f.refuseSubmissions(schema.Unauthorized)
-	f.startAgent(rejected, granted)
-	waitUntil(t, "the rejection is recorded without a caller", f.agent.instanceSet.Load().instances[0].wasRejected.Load)
-	f.setOutage(true)
-	replaced := f.agent.instanceSet.Load().replaced
-	rejected.KeyType = "ed25519" // The new Identity has no error.
-	f.reloadServices(rejected, granted)
-	<-replaced
-	f.expectResponse(codes.OK, "ledger/a")
 }
 
 func (f *workloadFixture) refuseSubmissions(code schema.RefusalCode) {
@@ -210,88 +164,12 @@ func TestRevokedDefaultSVIDIsPendingUntilRenewal(t *testing.T) {
 	f.waitForHints("web/a", "ledger/a")
 }
 
-func TestRevokedDefaultSVIDIsPendingUntilRejection(t *testing.T) {
-	f := newWorkloadFixture(t)
-	first, second := f.storeRevokedDefault()
-	f.startAgent(first, second)
-	f.expectResponse(codes.PermissionDenied)
-	f.refuseSubmissions(schema.Unauthorized)
-	f.waitForHints("ledger/a")
-
-	f.setOutage(true)
-	replaced := f.agent.instanceSet.Load().replaced
-	first.Address = "192.0.2.1:80" // The new Identity has no error.
-	f.reloadServices(first, second)
-	<-replaced
-	f.expectResponse(codes.OK, "ledger/a")
-}
-
-func TestRevokedSVIDThatAReloadAddsDoesNotBlockLaterOnes(t *testing.T) {
-	f := newWorkloadFixture(t)
-	first, second := f.storeRevokedDefault()
-	f.startAgent(second)
-	replaced := f.agent.instanceSet.Load().replaced
-	f.reloadServices(first, second)
-	<-replaced
-	f.waitForHints("ledger/a")
-}
-
-func TestExpiredDefaultSVIDStaysPendingAfterATransientError(t *testing.T) {
-	f := newWorkloadFixture(t)
-	service := f.makeServiceWithFiles("web")
-	f.startAgent(service)
-	stored := waitForFiles(t, f.agent.client, service.Files.Directory, 0)
-	identity := testutil.Must(f.agent.client.NewIdentity(blocking.IdentityConfig{
-		Name:        schema.InstanceName{Service: "web", Instance: "b"},
-		GenerateKey: func() (crypto.Signer, error) { return nil, context.DeadlineExceeded },
-	}))
-	waitUntil(t, "the renewal fails", func() bool { return identity.Err() != nil })
-	restarted := &instance{
-		agent: f.agent, identity: identity, isRestored: true,
-		current: snapshot{credential: stored}, startedAt: stored.Leaf.NotAfter.Add(time.Second),
-	}
-	if state, _ := restarted.getWorkloadState(); !state.IsPending {
-		t.Errorf("IsPending is false after the error %v, expected true", state.Err)
-	}
-}
-
-func (f *workloadFixture) waitForSkippedFile(service string, isListed bool) {
-	f.t.Helper()
-	waitUntil(f.t, "the skipped instances are stored", func() bool {
-		data, err := os.ReadFile(filepath.Join(f.directory, skippedFileName))
-		return err == nil && strings.Contains(string(data), service) == isListed
-	})
-}
-
-func TestRejectionSurvivesRestartsUntilTheNextCertificate(t *testing.T) {
-	f := newWorkloadFixture(t)
-	first, second := f.storeRevokedDefault()
-	f.refuseSubmissions(schema.Unauthorized)
-	f.startAgent(first, second)
-	f.waitForSkippedFile("web", true)
-	f.refuseSubmissions(schema.Unavailable)
-	for range 2 {
-		f.stopAgent()
-		f.startAgent(first, second)
-		f.waitForHints("ledger/a")
-	}
-	f.setOutage(false)
-	f.waitForHints("web/a", "ledger/a")
-	f.waitForSkippedFile("web", false)
-}
-
-func (f *workloadFixture) applyReload(services ...config.Service) {
-	replaced := f.agent.instanceSet.Load().replaced
-	f.reloadServices(services...)
-	<-replaced
-}
-
 // expectPendingAfterRevocation revokes the certificate of the first instance while renewals fail.
 func (f *workloadFixture) expectPendingAfterRevocation() {
 	f.t.Helper()
 	f.waitForHints("web/a", "ledger/a")
 	f.refuseSubmissions(schema.Unavailable)
-	first := f.agent.instanceSet.Load().instances[0]
+	first := f.agent.instances.listInstances()[0]
 	index := first.getSnapshot().certificate.index
 	f.cluster.Revoke(index)
 	waitUntil(f.t, "the agent has the CRL", func() bool { return first.getSnapshot().revocationList.IsSerialRevoked(index) })
@@ -306,20 +184,86 @@ func TestStoredSVIDThatAReloadAddsIsPendingAfterItsRevocation(t *testing.T) {
 	f.stopAgent()
 	f.startAgent(second)
 	f.applyReload(first, second)
-	time.Sleep(firstCredentialTimeout)
 	f.expectPendingAfterRevocation()
 }
 
-func TestCorrectedRejectionDoesNotApplyToALaterRevocation(t *testing.T) {
+func (f *workloadFixture) waitForRejection() {
+	f.t.Helper()
+	waitUntil(f.t, "the first instance is rejected", func() bool {
+		first := f.agent.instances.listInstances()[0]
+		return first.getLifecycle().isRunning() && client.FindRejection(first.identity.Err()) != nil
+	})
+}
+
+func TestRejectedFirstInstanceNeverYieldsTheDefaultSVID(t *testing.T) {
 	f := newWorkloadFixture(t)
-	first, second := makeWorkloadService("web"), makeWorkloadService("ledger")
-	f.startAgent(first, second)
-	f.waitForHints("web/a", "ledger/a")
+	first, second := f.storeRevokedDefault()
+	first.Files = nil
 	f.refuseSubmissions(schema.Unauthorized)
-	rejected := first
-	rejected.Address = "192.0.2.1:80"
-	f.applyReload(rejected, second)
-	waitUntil(t, "the rejection is recorded", f.agent.instanceSet.Load().instances[0].wasRejected.Load)
-	f.applyReload(first, second)
-	f.expectPendingAfterRevocation()
+	f.startAgent(first, second)
+	f.waitForRejection()
+	f.expectResponse(codes.Unavailable)
+	f.setOutage(false)
+	f.waitForHints("web/a", "ledger/a")
+
+	f.stopAgent()
+	f.refuseSubmissions(schema.Unavailable)
+	f.startAgent(first, second)
+	f.expectResponse(codes.Unavailable)
+}
+
+func TestDefaultSVIDFollowsOnlyTheOrderOfTheConfiguration(t *testing.T) {
+	f := newWorkloadFixture(t)
+	rejected, stored := makeWorkloadService("web"), f.makeServiceWithFiles("ledger")
+	f.startAgent(stored)
+	waitForFiles(t, f.agent.client, stored.Files.Directory, 0)
+	f.refuseSubmissions(schema.Unauthorized)
+	f.applyReload(stored, rejected)
+	f.expectResponse(codes.OK, "ledger/a")
+	f.applyReload(rejected, stored)
+	f.waitForRejection()
+	f.expectResponse(codes.Unavailable)
+
+	f.stopAgent()
+	f.setOutage(true)
+	f.startAgent(rejected, stored)
+	f.expectResponse(codes.Unavailable)
+	f.applyReload(stored, rejected)
+	f.expectResponse(codes.OK, "ledger/a")
+}
+
+// The reload replaces the first instance. Between the removal and the addition the second would be the default.
+func TestReloadNeverShowsAMixtureOfTwoConfigurations(t *testing.T) {
+	f := newWorkloadFixture(t)
+	second := makeWorkloadService("ledger")
+	f.startAgent(makeWorkloadService("web-0"), second)
+	f.waitForHints("web-0/a", "ledger/a")
+	reloads, endReloads := context.WithCancel(t.Context())
+	go func() {
+		defer endReloads()
+		for number := range 20 {
+			f.applyReload(makeWorkloadService(fmt.Sprint("web-", number+1)), second)
+		}
+	}()
+	for reloads.Err() == nil {
+		if hints, _ := f.fetchHints(); len(hints) > 0 && hints[0] == "ledger/a" {
+			t.Errorf("the hints are %q, expected an instance of web first", hints)
+		}
+	}
+	f.waitForHints("web-20/a", "ledger/a")
+}
+
+func TestRestoredSVIDWithoutACRLIsServedOnlyWithOmitCRL(t *testing.T) {
+	f := newWorkloadFixture(t)
+	service := f.makeServiceWithFiles("web")
+	f.startAgent(service)
+	waitForFiles(t, f.agent.client, service.Files.Directory, 0)
+	f.stopAgent()
+	testutil.RequireNoError(t, os.Remove(filepath.Join(service.Files.Directory, credentials.RevocationListFile)))
+	f.setOutage(true)
+	f.startAgent(service)
+	f.expectResponse(codes.Unavailable)
+	service.Workload = &config.Workload{OmitCRL: true}
+	f.applyReload(service)
+	f.expectResponse(codes.OK, "web/a")
 }

@@ -84,7 +84,7 @@ func TestLoadHostNormalizesValues(t *testing.T) {
 		}
 		expected := Service{
 			Name: "billing", Instance: "b1", Address: "[2001:db8::1]:443", KeyType: "p384",
-			Files:  &Files{Directory: filepath.Join(directory, "certs/b1"), ReloadSignal: "sighup", PIDFile: "/run/nginx.pid"},
+			Files:  &Files{Directory: filepath.Join(directory, "certs/b1"), RemovedReloadSignal: "sighup", RemovedPIDFile: "/run/nginx.pid"},
 			Health: &HealthCheck{TCP: "127.0.0.1:443", Interval: Duration{time.Second}, Timeout: Duration{2 * time.Second}, FailureThreshold: 3},
 		}
 		if !reflect.DeepEqual(host.Services, []Service{expected}) || host.Replicas[0] != "r1.example.net:7700" {

@@ -10,10 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/lomafreight/septet/internal/base/redact"
 	"github.com/lomafreight/septet/schema"
@@ -112,9 +109,9 @@ type Files struct {
 	KeyMode string `toml:"key_mode,omitempty"`
 	// ReloadCommand is a program and its arguments. It runs without a shell.
 	ReloadCommand []string `toml:"reload_command,omitempty"`
-	// ReloadSignal, such as "HUP", is sent to the process whose ID is in PIDFile.
-	ReloadSignal string `toml:"reload_signal,omitempty"`
-	PIDFile      string `toml:"pid_file,omitempty"`
+	// RemovedReloadSignal and RemovedPIDFile have no effect. They are decoded so that an upgraded agent still starts; see CheckRemovedKeys.
+	RemovedReloadSignal string `toml:"reload_signal,omitempty"`
+	RemovedPIDFile      string `toml:"pid_file,omitempty"`
 }
 
 // A HealthCheck probes an instance by either TCP or HTTP.
@@ -203,7 +200,7 @@ func listServicePaths(services []Service) (paths []*string) {
 			paths = append(paths, &service.ACME.KeyFile)
 		}
 		if files := service.Files; files != nil {
-			paths = append(paths, &files.Directory, &files.PIDFile)
+			paths = append(paths, &files.Directory)
 			if len(files.ReloadCommand) > 0 && strings.Contains(files.ReloadCommand[0], "/") {
 				paths = append(paths, &files.ReloadCommand[0])
 			}
@@ -266,12 +263,15 @@ func (f *Files) validateFields(file *document, key string) {
 	}
 	_, err := f.ParseKeyMode()
 	file.recordError(key+".key_mode", err)
-	if f.ReloadSignal != "" || f.PIDFile != "" {
-		file.require(key+".pid_file", f.PIDFile != "")
-		if file.require(key+".reload_signal", f.ReloadSignal != "") && f.ParseReloadSignal() == 0 {
-			file.recordError(key+".reload_signal", fmt.Errorf("reload_signal is %q, expected a signal name such as \"HUP\"", f.ReloadSignal))
-		}
+}
+
+// CheckRemovedKeys returns an error that gives the replacement, if f has a key that no longer has an effect.
+func (f *Files) CheckRemovedKeys() error {
+	if f.RemovedReloadSignal == "" && f.RemovedPIDFile == "" {
+		return nil
 	}
+	return errors.New(`reload_signal and pid_file have been removed, and no signal is sent; replace them with a reload_command that fails ` +
+		`until the server has started, such as ["sh", "-c", "systemctl is-active --quiet UNIT && systemctl reload UNIT"] or one from docs/servers.md`)
 }
 
 // ParseKeyMode returns the permissions of the private key.
@@ -281,11 +281,6 @@ func (f *Files) ParseKeyMode() (fs.FileMode, error) {
 		return 0, fmt.Errorf("key_mode is %q, expected octal permissions such as \"0640\" that let the owner read", f.KeyMode)
 	}
 	return fs.FileMode(mode), nil
-}
-
-// ParseReloadSignal returns the signal that ReloadSignal names, or 0.
-func (f *Files) ParseReloadSignal() syscall.Signal {
-	return unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(f.ReloadSignal), "SIG"))
 }
 
 func (c *HealthCheck) validateFields(file *document, key string) {

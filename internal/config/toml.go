@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"reflect"
 	"regexp"
 	"sort"
 	"strconv"
@@ -71,30 +72,57 @@ type document struct {
 	isBlank bool
 }
 
-// decodeDocument decodes the TOML file at path into target, and rejects unknown keys.
+// decodeDocument decodes the TOML file at path into target, and rejects unknown keys. The
+// table [agent] may appear several times, with different keys.
 func decodeDocument(path string, target any) (*document, error) {
 	text, err := ReadText(path)
 	if err != nil {
 		return nil, err
 	}
-	text = lowercaseKeys(text)
-	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(target)
+	file := &document{path: path, lines: map[string]int{}, isBlank: strings.TrimSpace(text) == ""}
+	for _, part := range splitRepeatedTable(lowercaseKeys(text), "agent") {
+		if err := decodeText(path, part, target); err != nil {
+			return nil, err
+		}
+		for key, line := range indexLines(part) {
+			if previous := file.lines[key]; previous == 0 {
+				file.lines[key] = line
+			} else if key != "agent" {
+				return nil, fmt.Errorf("%s:%d: key %q is already set in line %d", path, line, key, previous)
+			}
+		}
+	}
+	return file, nil
+}
+
+func decodeText(path, text string, target any) error {
+	err := toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var all []error
 		for _, key := range unknown.Errors {
 			line, _ := key.Position()
-			all = append(all, fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(key.Key(), ".")))
+			all = append(all, fmt.Errorf("%s:%d: unknown key %q%s", path, line, strings.Join(key.Key(), "."), suggestTopLevel(key.Key(), target)))
 		}
-		return nil, errors.Join(all...)
+		return errors.Join(all...)
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := syntax.Position()
-		return nil, fmt.Errorf("%s:%d: %s", path, line, describeSyntaxError(syntax, strings.Split(text+"\n", "\n")[line-1]))
+		return fmt.Errorf("%s:%d: %s", path, line, describeSyntaxError(syntax, strings.Split(text+"\n", "\n")[line-1]))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s:%d: %w", path, findFailingLine(text, target), err)
+		return fmt.Errorf("%s:%d: %w", path, findFailingLine(text, target), err)
 	}
-	return &document{path: path, lines: indexLines(text), isBlank: strings.TrimSpace(text) == ""}, nil
+	return nil
+}
+
+// suggestTopLevel returns advice if key is a top-level key of target that follows a table, as an appended line does.
+func suggestTopLevel(key toml.Key, target any) string {
+	for field := range reflect.TypeOf(target).Elem().Fields() {
+		if name, _, _ := strings.Cut(field.Tag.Get("toml"), ","); len(key) > 1 && name == key[len(key)-1] {
+			return "; move it above the first table"
+		}
+	}
+	return ""
 }
 
 // lowercaseKeys returns text with every key and table name in lower case, up to the first syntax error.

@@ -20,7 +20,7 @@ func TestLetterCaseOfAKeyDropsNothing(t *testing.T) {
 	}
 	for text, expectedError := range map[string]string{
 		"Replicas = ['r2.example.net:7700']\n":                      "input:3:",
-		"[agent]\ndns_listen = ''\n[Agent]\n":                       "input:5:",
+		"[agent]\ndns_listen = ''\n[Agent]\nDNS_listen = ':53'\n":   "input:6:",
 		strings.Replace(tables, "'A'}", "'A', Directory = 'C'}", 1): "input:6:",
 	} {
 		if _, err := LoadHost(writeTestFile(t, directory, hostPrefix+text)); err == nil || !strings.Contains(err.Error(), expectedError) {

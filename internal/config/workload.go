@@ -20,6 +20,8 @@ type Workload struct {
 	// User and Group are names or numeric IDs. Each that is not empty must be the caller's effective one.
 	User  string `toml:"user,omitempty"`
 	Group string `toml:"group,omitempty"`
+	// OmitCRL leaves the CRL out of the responses, which are otherwise refused if it does not fit.
+	OmitCRL bool `toml:"omit_crl,omitempty"`
 }
 
 // ACME lets the holders of a key obtain an instance's certificates from the agent's ACME server.
@@ -64,7 +66,7 @@ func (h *Host) checkWorkloadServers(file *document) {
 
 // checkListeners checks the settings by which the listeners of agent serve s.
 func (s *Service) checkListeners(file *document, key string, agent *Agent) {
-	if s.Workload != nil && *s.Workload == (Workload{}) {
+	if s.Workload != nil && s.Workload.User == "" && s.Workload.Group == "" {
 		file.recordError(key+".workload", errors.New(`a workload needs at least one of the keys "user" and "group"`))
 	}
 	if s.Workload != nil && agent.WorkloadSocket == "" {

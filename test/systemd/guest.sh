@@ -56,19 +56,19 @@ start_agent() {
 	useradd --system --user-group --create-home billing
 	echo 'server { listen 127.0.0.1:8080; return 200; }' >/etc/nginx/conf.d/health.conf
 	systemctl reload nginx
-	# shellcheck disable=SC2016 # The workload's shell expands it.
-	echo 'trap "cat tls/key.pem >reloaded" HUP; echo $$ >/tmp/billing.pid; while sleep 1; do :; done' >/home/billing/workload
-	systemd-run --uid billing --working-directory /home/billing sh workload
+	echo 'trap "cat tls/key.pem >reloaded" HUP; systemd-notify --ready; while sleep 1; do :; done' >/home/billing/workload
+	# shellcheck disable=SC2016 # systemd expands it.
+	systemd-run --unit billing --service-type notify -p NotifyAccess=all -p 'ExecReload=/bin/sh -c "kill -HUP $MAINPID"' --uid billing --working-directory /home/billing sh workload
 	print_manual_block agent services >>/etc/septet/septet.toml
-	sed -i "/^\[agent\]/a workload_socket = '/run/septet/workload.sock'" /etc/septet/septet.toml
+	printf '[agent]\nworkload_socket = "/run/septet/workload.sock"\n' >>/etc/septet/septet.toml
 	mkdir /etc/septet/services.d
-	sed -i "/^\[agent\]/a service_directory = 'services.d'" /etc/septet/septet.toml
+	echo 'service_directory = "services.d"' >>/etc/septet/septet.toml
 	sed -i "s/^dns_listen = .*/dns_listen = '127.0.0.1:53'/" /etc/septet/septet.toml
 	cat >>/etc/septet/septet.toml <<-END
 		[[service]]
 		name = "billing-worker"
 		instance = "b1"
-		files = {directory = "/home/billing/tls", owner = "billing", reload_signal = "HUP", pid_file = "/tmp/billing.pid"}
+		files = {directory = "/home/billing/tls", owner = "billing", reload_command = ["sh", "-c", "systemctl is-active --quiet billing && systemctl reload billing"]}
 		workload.user = "billing"
 
 		[[service]]

@@ -27,8 +27,9 @@ func testNginxServesMutualTLSAcrossRenewals(t *testing.T, cluster *harness.Clust
 	harness.RequirePrograms(t, "nginx", "curl", "python3", "java")
 	const url, greeting, renewalCount = "https://shop.svc." + devcluster.Domain + ":8443/", "hello, CN=frontend.svc." + devcluster.Domain + "\n", 3
 	h := joinManualHost(t, cluster, "nginx")
-	h.configureAgent(getManualBlock(t, "files-config") + formatService("frontend", "f1", "") + formatService("ledger", "l2", ""))
-	h.startReadyAgent()
+	h.configureAgent(getManualBlock(t, "files-config") + getManualBlock(t, "frontend-config") + formatService("ledger", "l2", ""))
+	h.startAgent()
+	h.waitForAgent("reload command") // It fails until nginx has started.
 	harness.WaitUntil(t, "the agent delivers the CRL", func() error {
 		return h.runScript("ls shop-tls/crl.pem frontend-tls/crl.pem ledger-tls/crl.pem").Match(0)
 	})
@@ -36,6 +37,7 @@ func testNginxServesMutualTLSAcrossRenewals(t *testing.T, cluster *harness.Clust
 	h.startScript("nginx", `exec nginx -e stderr -p "$PWD" -c "$PWD/nginx.conf"`)
 	curl := getManualBlock(t, "curl")
 	harness.WaitUntil(t, "nginx serves", func() error { return h.runScript(curl).Match(0, greeting) })
+	h.waitForAgent("")
 	h.runScript(getManualBlock(t, "curl", "frontend-tls", "ledger-tls")).Expect(22, "403")
 
 	testdata, err := filepath.Abs("testdata")

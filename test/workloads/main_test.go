@@ -44,7 +44,9 @@ func startClusterWithOptions(t *testing.T, options devcluster.Options) (*harness
 }
 
 // getManualBlock returns a code block of docs/workloads.md, after replacing pairs of strings in it.
+// The directory of a host stands for /srv, and has the configuration of nginx.
 func getManualBlock(t *testing.T, name string, replacements ...string) string {
+	replacements = append(replacements, "/srv/", "", `"nginx", `, `"nginx", "-e", "stderr", "-p", "..", "-c", "nginx.conf", `)
 	return strings.NewReplacer(replacements...).Replace(harness.ReadManualBlock(t, "../../docs/workloads.md", name))
 }
 

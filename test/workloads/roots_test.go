@@ -38,12 +38,13 @@ func (h *host) runRootsBlock(name string, replacements ...string) harness.Result
 // startNginxHost returns a host that runs the manual's nginx, and has the files of the services frontend and rustls.
 func startNginxHost(t *testing.T, cluster *harness.Cluster) *host {
 	h := joinHost(t, cluster, "nginx", "dc1")
-	h.configureAgent(getManualBlock(t, "files-config") + formatService("frontend", "f1", "") + formatService("rustls", "a", "127.0.0.1:443"))
-	h.startReadyAgent()
-	harness.WaitUntil(t, "the agent delivers the CRL", func() error { return h.runScript("ls shop-tls/crl.pem frontend-tls/crl.pem").Match(0) })
+	h.configureAgent(getManualBlock(t, "files-config") + getManualBlock(t, "frontend-config") + formatService("rustls", "a", "127.0.0.1:443"))
+	h.startAgent()
+	h.waitForAgent("reload command") // It fails until nginx has started.
 	harness.WriteFile(t, h.getPath("nginx.conf"), fmt.Sprintf(nginxConfig, getManualBlock(t, "nginx")))
 	h.startScript("nginx", `exec nginx -e stderr -p "$PWD" -c "$PWD/nginx.conf"`)
 	h.waitForScript(getManualBlock(t, "curl"), 0, "hello")
+	h.waitForAgent("")
 	return h
 }
 

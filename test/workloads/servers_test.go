@@ -37,19 +37,20 @@ type serverRecipe struct {
 
 var serverRecipes = []serverRecipe{
 	{"postgres", "postgresql.conf", `initdb --no-sync --no-locale -U frontend postgres; cp postgresql.conf pg_hba.conf pg_ident.conf postgres
-		exec postgres -D postgres -k ''`, 5432, "-starttls postgres", "frontend", "certificate authentication failed"},
+		postgres --single -D postgres postgres <role.sql
+		exec postgres -D postgres -k "$PWD"`, 5432, "-starttls postgres", "frontend", "certificate authentication failed"},
 	{"mariadb", "my.cnf", `set -- --defaults-file="$PWD/my.cnf" --datadir="$PWD/mariadb" --innodb-log-file-size=4M --skip-name-resolve
 		mariadb-install-db "$@" --skip-test-db
 		exec mariadbd "$@" --socket="$PWD/mariadb.sock" --init-file="$PWD/user.sql"`, 3306, "-starttls mysql", "frontend@%", "Access denied"},
 	{"etcd", "etcd.env", "set -a; . ./etcd.env; exec etcd", 2379, "", "OK", "deadline exceeded"},
 	{"mongo", "mongod.yml", "mkdir mongo; exec mongod --config mongod.yml --dbpath mongo --nounixsocket", 27018, "", "'ok': 1", ""},
-	{"haproxy", "haproxy.cfg", "exec haproxy -W -p haproxy.pid -f haproxy.cfg", 4443, "", "hello, frontend.svc", "403"},
+	{"haproxy", "haproxy.cfg", "exec haproxy -W -S $PWD/haproxy.sock -f haproxy.cfg", 4443, "", "hello, frontend.svc", "403"},
 	{"traefik", "routes.yml", `exec traefik --global.checknewversion=false --entrypoints.main.address=10.1.0.7:5443 --providers.file.filename="$PWD/routes.yml"`,
 		5443, "", "hello, traefik.svc", ""},
 }
 
 func testServers(t *testing.T, cluster *harness.Cluster) {
-	harness.RequirePrograms(t, "postgres", "initdb", "psql", "mariadbd", "mariadb", "etcd", "etcdctl", "mongod", "haproxy", "traefik", "curl", "openssl", "setpriv")
+	harness.RequirePrograms(t, "postgres", "initdb", "psql", "mariadbd", "mariadb", "etcd", "etcdctl", "mongod", "haproxy", "traefik", "curl", "openssl", "setpriv", "socat")
 	directory, err := os.MkdirTemp("", "septet-servers") //nolint:usetesting // Another user cannot enter t.TempDir.
 	harness.Check(t, err)
 	t.Cleanup(func() { os.RemoveAll(directory) })
@@ -64,9 +65,11 @@ func testServers(t *testing.T, cluster *harness.Cluster) {
 		block := harness.ReadManualBlock(t, "../../docs/servers.md", name)
 		block = regexp.MustCompile(`, owner = "\w+"`).ReplaceAllString(block, "")
 		block = strings.ReplaceAll(block, "python3", filepath.Join(filepath.Dir(mongodPath), "python3"))
-		return strings.NewReplacer("/srv", directory, `"-e"`, `"--socket=../mariadb.sock", "-e"`, "files = {", fmt.Sprintf("files = {owner = '%d', ", serverUserID)).Replace(block)
+		return strings.NewReplacer("/srv/frontend-tls", "frontend-tls", "/srv", directory, `"mariadb", `, `"mariadb", "--socket=../mariadb.sock", `, `"psql"`, `"psql", "-h", "`+directory+`"`,
+			"files = {", fmt.Sprintf("files = {owner = '%d', ", serverUserID)).Replace(block)
 	}
-	blockNames := map[string]string{"pg_hba.conf": "postgres-hba", "pg_ident.conf": "postgres-ident", "user.sql": "mariadb-user", "rotate.py": "mongo-rotate"}
+	blockNames := map[string]string{"pg_hba.conf": "postgres-hba", "pg_ident.conf": "postgres-ident", "role.sql": "postgres-role",
+		"user.sql": "mariadb-user", "rotate.py": "mongo-rotate", "reload-haproxy": "haproxy-reload"}
 	services := []string{formatService("frontend", "servers", "") + "files.extra = ['combined.pem']\n", formatService("ledger", "servers", "")}
 	for _, recipe := range serverRecipes {
 		blockNames[recipe.configFile] = recipe.service + "-config"

@@ -38,9 +38,8 @@ func TestHungAccountDirectoryStopsNoOrder(t *testing.T) {
 	_, _, err = first.CreateOrderCert(t.Context(), created.FinalizeURL, createCSR(generateKey(), wikiDNSName), true)
 	f.expectProblem("", err)
 	f.expectProblem("serverInternal", second.DeactivateReg(t.Context()))
-	f.config.BindingKeys[billing] = make([]byte, 32)
-	if problems := f.server.Load().SetBindingKeys(f.config.BindingKeys); len(problems) != 1 || problems[billing] == nil {
-		t.Fatalf("problems are %v, expected one for %v", problems, billing)
+	if err := f.server.Load().SetBindingKey(billing, make([]byte, 32)); err == nil {
+		t.Fatalf("the new key of %v has no error, expected a timeout", billing)
 	}
 	testutil.Must(f.createOrder(second))
 }

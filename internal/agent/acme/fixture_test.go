@@ -85,8 +85,8 @@ func issueTestCertificate(_ context.Context, request blocking.IssueRequest) (*cl
 func (f *fixture) restartServer() {
 	f.config.OpenAccountDirectory = func() (disk.FS, error) { return f.config.AccountDirectory, nil }
 	server := NewServer(f.Context(), f.config.Config)
-	if problems := server.SetBindingKeys(f.config.BindingKeys); len(problems) > 0 {
-		f.Fatal(problems)
+	for name, key := range f.config.BindingKeys {
+		testutil.RequireNoError(f, server.SetBindingKey(name, key))
 	}
 	for _, b := range server.bindings {
 		b.limiter.SetLimit(rate.Inf)

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/lomafreight/septet/client"
@@ -55,10 +56,10 @@ type Server struct {
 // FormatKeyID returns the ID of an instance's binding key: <instance>.<service>.
 func FormatKeyID(name schema.InstanceName) string { return name.Instance + "." + name.Service }
 
-// NewServer returns a Server that serves no instance before SetBindingKeys. Issuances in progress are
+// NewServer returns a Server that serves no instance before SetBindingKey. Issuances in progress are
 // cancelled when ctx is done.
 func NewServer(ctx context.Context, config Config) *Server {
-	s := &Server{config: config, routes: http.NewServeMux(), lifetime: ctx, diskGuard: diskGuard{logger: config.Logger}}
+	s := &Server{config: config, routes: http.NewServeMux(), lifetime: ctx, bindings: map[string]*binding{}, diskGuard: diskGuard{logger: config.Logger}}
 	s.routes.HandleFunc("GET /directory", serveDirectory)
 	s.routes.HandleFunc("GET /new-nonce", serveNonce)
 	for pattern, handle := range map[string]handler{
@@ -82,32 +83,59 @@ func NewServer(ctx context.Context, config Config) *Server {
 	return s
 }
 
-// SetBindingKeys sets the MAC key of each instance, whose key ID is FormatKeyID of its name. An instance
-// whose key is unchanged keeps its accounts and orders. One whose accounts cannot be loaded is not served
-// until a later call, and has an error in the result.
-func (s *Server) SetBindingKeys(keys map[schema.InstanceName][]byte) map[schema.InstanceName]error {
+// SetBindingKey sets the MAC key of an instance, whose key ID is FormatKeyID of name. A nil key ends its service, and an
+// unchanged one keeps its accounts and orders. If the accounts cannot be loaded, the instance is not served until a later call.
+func (s *Server) SetBindingKey(name schema.InstanceName, key []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	bindings := map[string]*binding{}
-	problems := map[schema.InstanceName]error{}
-	for name, key := range keys {
-		b := s.bindings[FormatKeyID(name)]
-		if b == nil || !bytes.Equal(b.key, key) {
-			var loaded *binding
-			err := s.diskGuard.runOperation(func() (err error) {
-				loaded, err = loadBinding(&s.config, &s.diskGuard, name, key)
-				return err
-			}, nil)
-			if err != nil {
-				problems[name] = fmt.Errorf("load the accounts: %w", err)
-				continue
-			}
-			b = loaded
-		}
-		bindings[FormatKeyID(name)] = b
+	keyID := FormatKeyID(name)
+	if b := s.bindings[keyID]; b != nil && bytes.Equal(b.key, key) {
+		return nil
 	}
-	s.bindings = bindings
-	return problems
+	delete(s.bindings, keyID)
+	if key == nil {
+		return nil
+	}
+	var loaded *binding
+	err := s.diskGuard.runOperation(func() (err error) {
+		loaded, err = loadBinding(&s.config, &s.diskGuard, name, key)
+		return err
+	}, nil)
+	if err != nil {
+		return fmt.Errorf("load the accounts: %w", err)
+	}
+	s.bindings[keyID] = loaded
+	return nil
+}
+
+// RestoreAccountFiles creates the account directory and its files again if they have been deleted.
+// It holds no lock while it finds that out, so a hung volume blocks only its caller.
+func (s *Server) RestoreAccountFiles() error {
+	s.mutex.Lock()
+	hasBindings := len(s.bindings) > 0
+	s.mutex.Unlock()
+	if !hasBindings {
+		return nil
+	}
+	directory, err := s.config.OpenAccountDirectory()
+	if err != nil {
+		return err
+	}
+	fileNames, err := directory.List()
+	if err != nil {
+		return err
+	}
+	slices.Sort(fileNames)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, b := range s.bindings {
+		if _, isStored := slices.BinarySearch(fileNames, b.getFileName()); !isStored && len(b.accounts) > 0 {
+			if err := b.storeAccounts(b.accounts); err != nil {
+				return fmt.Errorf("store the ACME accounts of %s: %w", b.name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // ServeHTTP implements http.Handler.

@@ -4,12 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
-	"os"
-	"path/filepath"
 	"sync"
-	"syscall"
 
 	"google.golang.org/grpc/peer"
 )
@@ -18,48 +14,11 @@ import (
 // selects share one such budget, so they cannot displace a workload.
 const maxConnectionsPerUser = 256
 
-// Listen creates the socket at path, open to every user, and its directory. It replaces a socket
-// that a dead process has left, but neither one in use nor another kind of file.
-func Listen(path string) (*net.UnixListener, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return nil, err
-	}
-	if info, err := os.Lstat(path); err == nil {
-		if info.Mode().Type() != fs.ModeSocket {
-			return nil, fmt.Errorf("%s exists and is not a socket", path)
-		}
-		if connection, err := net.Dial("unix", path); err == nil {
-			connection.Close()
-			return nil, fmt.Errorf("another process is listening on %s", path)
-		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			os.Remove(path)
-		}
-	}
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Chmod(path, 0o666); err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
-	return listener, nil
-}
-
 // A caller is the process that opened a connection. It is the connection's remote net.Addr.
 type caller struct {
 	userID, groupID int
 	// hasInstance, as of the time of connecting, selects the budget of connections.
 	hasInstance bool
-}
-
-// selectInstances returns the instances as which c may act.
-func (c *caller) selectInstances(instances []Instance) (selected []Instance) {
-	for _, instance := range instances {
-		if (instance.UserID == AnyID || instance.UserID == c.userID) && (instance.GroupID == AnyID || instance.GroupID == c.groupID) {
-			selected = append(selected, instance)
-		}
-	}
-	return selected
 }
 
 func (*caller) Network() string { return "unix" }
@@ -74,14 +33,19 @@ func getCaller(ctx context.Context) *caller {
 	return remote.Addr.(*caller)
 }
 
-// A callerListener identifies the caller of each connection, and closes those over its budget.
-type callerListener struct {
-	*net.UnixListener
-	getInstances InstanceSource
+// A callerSet identifies callers and counts their connections, on all sockets of a Server.
+type callerSet struct {
+	index *Index
 
 	mutex sync.Mutex
 	// connectionCounts is keyed by user ID, or by AnyID for the callers without an instance.
 	connectionCounts map[int]int
+}
+
+// A callerListener closes the connections that are over their caller's budget.
+type callerListener struct {
+	*net.UnixListener
+	*callerSet
 }
 
 func (l *callerListener) Accept() (net.Conn, error) {
@@ -99,7 +63,7 @@ func (l *callerListener) Accept() (net.Conn, error) {
 	}
 }
 
-func (l *callerListener) identifyCaller(connection *net.UnixConn) (*caller, error) {
+func (l *callerSet) identifyCaller(connection *net.UnixConn) (*caller, error) {
 	socket, err := connection.SyscallConn()
 	if err != nil {
 		return nil, err
@@ -109,13 +73,12 @@ func (l *callerListener) identifyCaller(connection *net.UnixConn) (*caller, erro
 	if err := errors.Join(controlErr, err); err != nil {
 		return nil, err
 	}
-	instances, _ := l.getInstances()
-	c.hasInstance = len(c.selectInstances(instances)) > 0
+	c.hasInstance = l.index.hasInstance(c)
 	return c, nil
 }
 
 // reserveConnection returns the idempotent function that releases the reservation, or nil.
-func (l *callerListener) reserveConnection(c *caller) (release func()) {
+func (l *callerSet) reserveConnection(c *caller) (release func()) {
 	budgetID := c.userID
 	if !c.hasInstance {
 		budgetID = AnyID

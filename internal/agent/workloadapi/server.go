@@ -2,15 +2,14 @@
 //
 // Invariants: a caller is identified only by the credentials that the kernel reports for its
 // connection. It receives the keys of the instances that select it and of no others, and is never
-// sent a certificate that has expired or that the CRL lists. Connections and streams are bounded.
+// sent a certificate that has expired or that the CRL lists. Its default SVID is always that of its first
+// instance, and a response lacks the CRL only if its instances ask for that. Connections and streams are bounded.
 package workloadapi
 
 import (
-	"context"
 	"crypto/x509"
 	"errors"
 	"math"
-	"net"
 	"reflect"
 	"slices"
 	"time"
@@ -35,8 +34,7 @@ const (
 	maxRequestSize          = 4 << 10
 	maxHeaderSize           = 16 << 10
 	handshakeTimeout        = 10 * time.Second
-	// maxResponseSize is the default limit of gRPC clients. A CRL that would exceed it is left out,
-	// since the caller would otherwise get no certificate either.
+	// maxResponseSize is the default limit of gRPC clients.
 	maxResponseSize = 4 << 20
 	// MaxRevocationListSize is the length of a CRL that fits in a response beside 64 certificates of any key type.
 	MaxRevocationListSize = maxResponseSize - 64*(5<<10)
@@ -51,8 +49,12 @@ var errResponseDeferred = errors.New("the response is deferred")
 // An Instance is a service instance and the callers that may act as it.
 type Instance struct {
 	Name schema.InstanceName
+	// Order is lowest for a caller's default SVID.
+	Order uint64
 	// UserID and GroupID must both equal the caller's effective IDs.
 	UserID, GroupID int
+	// OmitsRevocationList leaves the CRL out of the responses of a caller whose instances all have it.
+	OmitsRevocationList bool
 	// GetState returns the current state and a channel that is closed when there is a newer one.
 	GetState func() (State, <-chan struct{})
 }
@@ -67,43 +69,26 @@ type State struct {
 	Err error
 	// IsConfirmingList says that the agent is waiting, for a bounded time, for a CRL that may revoke Credential.
 	IsConfirmingList bool
-	// IsPending says that the instance awaits a certificate, and that no later one may be a caller's default meanwhile.
-	IsPending bool
-}
-
-// An InstanceSource returns the current instances and a channel that is closed when they are replaced.
-type InstanceSource func() ([]Instance, <-chan struct{})
-
-// Serve serves instances on a listener from Listen until ctx is done. A caller's default SVID is
-// that of the first instance that selects it.
-func Serve(ctx context.Context, listener *net.UnixListener, getInstances InstanceSource) error {
-	server := grpc.NewServer(grpc.MaxConcurrentStreams(maxStreamsPerConnection), grpc.MaxRecvMsgSize(maxRequestSize),
-		grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(handshakeTimeout))
-	workload.RegisterSpiffeWorkloadAPIServer(server, service{getInstances: getInstances})
-	defer context.AfterFunc(ctx, server.Stop)()
-	err := server.Serve(&callerListener{UnixListener: listener, getInstances: getInstances, connectionCounts: map[int]int{}})
-	if errors.Is(err, grpc.ErrServerStopped) {
-		return nil
-	}
-	return err
+	// IsStarting says that the agent is reading the instance's files, for a bounded time. The other fields are then zero.
+	IsStarting bool
 }
 
 // A service answers the JWT and WIT calls with the code Unimplemented.
 type service struct {
 	workload.UnimplementedSpiffeWorkloadAPIServer
-	getInstances InstanceSource
+	index *Index
 }
 
 func (s service) FetchX509SVID(_ *workload.X509SVIDRequest, stream grpc.ServerStreamingServer[workload.X509SVIDResponse]) error {
-	return streamResponses(stream, s.getInstances, buildSVIDResponse)
+	return streamResponses(stream, s.index, buildSVIDResponse)
 }
 
 func (s service) FetchX509Bundles(_ *workload.X509BundlesRequest, stream grpc.ServerStreamingServer[workload.X509BundlesResponse]) error {
-	return streamResponses(stream, s.getInstances, buildBundlesResponse)
+	return streamResponses(stream, s.index, buildBundlesResponse)
 }
 
 // streamResponses sends the response for the caller's instances, and again whenever it differs.
-func streamResponses[T proto.Message](stream grpc.ServerStream, getInstances InstanceSource, buildResponse func([]Instance, []State) (T, error)) error {
+func streamResponses[T proto.Message](stream grpc.ServerStream, index *Index, buildResponse func([]Instance, []State) (T, error)) error {
 	ctx := stream.Context()
 	if !slices.Equal(metadata.ValueFromIncomingContext(ctx, securityHeader), []string{"true"}) {
 		return status.Errorf(codes.InvalidArgument, "the request lacks the metadata %s: true", securityHeader)
@@ -111,16 +96,17 @@ func streamResponses[T proto.Message](stream grpc.ServerStream, getInstances Ins
 	caller := getCaller(ctx)
 	var sent T
 	for ctx.Err() == nil {
-		instances, replaced := getInstances()
-		instances = caller.selectInstances(instances)
+		instances, changes := index.watchInstances(caller)
 		if len(instances) == 0 {
 			return status.Errorf(codes.PermissionDenied, "no service is configured for %s", caller)
 		}
 		var states []State
-		events := []reflect.SelectCase{{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(ctx.Done())}, {Dir: reflect.SelectRecv, Chan: reflect.ValueOf(replaced)}}
 		for _, instance := range instances {
 			state, changed := instance.GetState()
-			states = append(states, state)
+			states, changes = append(states, state), append(changes, changed)
+		}
+		events := []reflect.SelectCase{{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(ctx.Done())}}
+		for _, changed := range changes {
 			events = append(events, reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(changed)})
 		}
 		expiry := startExpiryTimer(states)
@@ -147,52 +133,58 @@ func startExpiryTimer(states []State) <-chan time.Time {
 	return time.After(delay)
 }
 
-// buildSVIDResponse omits the instances without a usable certificate, and fails if that leaves none.
+// buildSVIDResponse fails if the first instance has no usable certificate, and omits any other without one.
 func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVIDResponse, error) {
-	response := &workload.X509SVIDResponse{Crl: encodeRevocationLists(states)}
-	var omission error
-	for i, state := range states {
-		name, credential := instances[i].Name, state.Credential
-		switch {
-		case credential == nil && state.Err == nil:
-			omission = status.Errorf(codes.Unavailable, "the first certificate of %s is being issued", name)
-		case credential == nil:
-			omission = status.Errorf(codes.Unavailable, "%s has no certificate: %v", name, state.Err)
-		case state.RevocationList.IsRevoked(credential.Leaf):
-			omission = status.Errorf(codes.PermissionDenied, "the certificate of %s is revoked", name)
-		case time.Now().After(credential.Leaf.NotAfter):
-			omission = status.Errorf(codes.Unavailable, "the certificate of %s expired at %s", name, credential.Leaf.NotAfter.Format(time.RFC3339))
-		case state.IsConfirmingList:
+	response := new(workload.X509SVIDResponse)
+	for index, state := range states {
+		name, credential := instances[index].Name, state.Credential
+		if state.IsStarting {
 			return nil, errResponseDeferred
-		default:
-			key, err := x509.MarshalPKCS8PrivateKey(credential.Key)
-			if err != nil {
-				return nil, status.Errorf(codes.Internal, "encode the key of %s: %v", name, err)
-			}
-			response.Svids = append(response.Svids, &workload.X509SVID{
-				SpiffeId: credential.Leaf.URIs[0].String(), X509Svid: credential.Leaf.Raw, X509SvidKey: key,
-				Bundle: encodeBundle(state.Bundle), Hint: name.String(),
-			})
 		}
-		if state.IsPending && len(response.Svids) == 0 {
-			return nil, omission
+		if err := checkCredential(name, state); err != nil && index == 0 {
+			return nil, err
+		} else if err != nil {
+			continue
 		}
+		if state.IsConfirmingList {
+			return nil, errResponseDeferred
+		}
+		key, err := x509.MarshalPKCS8PrivateKey(credential.Key)
+		if err != nil {
+			return nil, status.Errorf(codes.Internal, "encode the key of %s: %v", name, err)
+		}
+		response.Svids = append(response.Svids, &workload.X509SVID{
+			SpiffeId: credential.Leaf.URIs[0].String(), X509Svid: credential.Leaf.Raw, X509SvidKey: key,
+			Bundle: encodeBundle(state.Bundle), Hint: name.String(),
+		})
 	}
-	if len(response.Svids) == 0 {
-		return nil, omission
+	return response, addRevocationLists(response, &response.Crl, instances, states)
+}
+
+// checkCredential returns why the certificate in state cannot be served, or nil.
+func checkCredential(name schema.InstanceName, state State) error {
+	switch credential := state.Credential; {
+	case credential == nil && state.Err == nil:
+		return status.Errorf(codes.Unavailable, "the cluster has not yet supplied the first certificate of %s and its roots", name)
+	case credential == nil:
+		return status.Errorf(codes.Unavailable, "%s has no certificate: %v", name, state.Err)
+	case state.RevocationList.IsRevoked(credential.Leaf):
+		return status.Errorf(codes.PermissionDenied, "the certificate of %s is revoked", name)
+	case time.Now().After(credential.Leaf.NotAfter):
+		return status.Errorf(codes.Unavailable, "the certificate of %s expired at %s", name, credential.Leaf.NotAfter.Format(time.RFC3339))
+	default:
+		return nil
 	}
-	if proto.Size(response) > maxResponseSize {
-		response.Crl = nil
-	}
-	return response, nil
 }
 
 // buildBundlesResponse needs no usable certificate, since a revoked caller still verifies its peers. Without a
 // credential it needs a CRL from a replica: the bundle of the state file may be older than the caller's.
-func buildBundlesResponse(_ []Instance, states []State) (*workload.X509BundlesResponse, error) {
+func buildBundlesResponse(instances []Instance, states []State) (*workload.X509BundlesResponse, error) {
 	for _, state := range states {
 		var root *x509.Certificate
 		switch list := state.RevocationList; {
+		case state.IsStarting:
+			return nil, errResponseDeferred
 		case state.Credential != nil:
 			root = state.Credential.Root
 		case list != nil && list.Receipt != nil:
@@ -200,30 +192,34 @@ func buildBundlesResponse(_ []Instance, states []State) (*workload.X509BundlesRe
 		default:
 			continue
 		}
-		response := &workload.X509BundlesResponse{Crl: encodeRevocationLists(states), Bundles: map[string][]byte{root.URIs[0].String(): encodeBundle(state.Bundle)}}
-		if proto.Size(response) > maxResponseSize {
-			response.Crl = nil
-		}
-		return response, nil
+		response := &workload.X509BundlesResponse{Bundles: map[string][]byte{root.URIs[0].String(): encodeBundle(state.Bundle)}}
+		return response, addRevocationLists(response, &response.Crl, instances, states)
 	}
 	return nil, status.Error(codes.Unavailable, "no certificate has been issued yet")
 }
 
-// encodeRevocationLists returns the CRL of each root, from the newest list in states.
-func encodeRevocationLists(states []State) (ders [][]byte) {
-	var newest *client.RevocationList
-	for _, state := range states {
-		if list := state.RevocationList; list != nil && (newest == nil || list.Number.Cmp(newest.Number) > 0) {
-			newest = list
+// addRevocationLists sets field, which is in response, to the CRL of each root from the newest list in states.
+// It fails if a caller that checks revocations would get no CRL, or if the CRL would make a default client drop the response.
+func addRevocationLists(response proto.Message, field *[][]byte, instances []Instance, states []State) error {
+	if slices.ContainsFunc(instances, func(instance Instance) bool { return !instance.OmitsRevocationList }) {
+		var newest *client.RevocationList
+		for _, state := range states {
+			if list := state.RevocationList; list != nil && (newest == nil || list.Number.Cmp(newest.Number) > 0) {
+				newest = list
+			}
+		}
+		if newest == nil {
+			return status.Error(codes.Unavailable, "no replica has supplied a CRL")
+		}
+		for _, list := range newest.ListAll() {
+			*field = append(*field, list.Raw)
 		}
 	}
-	if newest == nil {
-		return nil
+	if size := proto.Size(response); size > maxResponseSize && *field != nil {
+		return status.Errorf(codes.ResourceExhausted, "the response has %d bytes with the CRL, and gRPC allows %d; "+
+			"set service.workload.omit_crl on each instance of this caller, and read crl.pem if it checks revocations", size, maxResponseSize)
 	}
-	for _, list := range newest.ListAll() {
-		ders = append(ders, list.Raw)
-	}
-	return ders
+	return nil
 }
 
 func encodeBundle(bundle *verify.Bundle) (der []byte) {

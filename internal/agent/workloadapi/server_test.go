@@ -34,21 +34,30 @@ func makeSocketPath(t *testing.T) string {
 	return filepath.Join(directory, "socket")
 }
 
+func newTestServer(t *testing.T, index *Index, path string) *Server {
+	server := NewServer(index, path, func() (*os.Root, error) { return os.OpenRoot(filepath.Dir(path)) })
+	t.Cleanup(server.Close)
+	return server
+}
+
+// startServer serves instances in their order.
 func startServer(t *testing.T, instances ...Instance) (path string) {
-	path = makeSocketPath(t)
-	listener, result := testutil.Must(Listen(path)), make(chan error)
-	getInstances := func() ([]Instance, <-chan struct{}) { return instances, nil }
-	go func() { result <- Serve(t.Context(), listener, getInstances) }()
-	t.Cleanup(func() {
-		if err := <-result; err != nil {
-			t.Error(err)
-		}
-	})
+	for order := range instances {
+		instances[order].Order = uint64(order)
+	}
+	path, index := makeSocketPath(t), new(Index)
+	index.Update(instances, nil)
+	testutil.RequireNoError(t, newTestServer(t, index, path).EnsureSocket())
 	return path
 }
 
 func makeInstance(id string, userID, groupID int, state State) Instance {
-	return Instance{schema.InstanceName{Service: "web", Instance: id}, userID, groupID, func() (State, <-chan struct{}) { return state, nil }}
+	return Instance{Name: schema.InstanceName{Service: "web", Instance: id}, UserID: userID, GroupID: groupID, GetState: func() (State, <-chan struct{}) { return state, nil }}
+}
+
+func omitRevocationList(instance Instance) Instance {
+	instance.OmitsRevocationList = true
+	return instance
 }
 
 func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
@@ -65,7 +74,9 @@ func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
 	expired.Credential.Leaf.NotAfter = time.Now().Add(-time.Second)
 	cluster.Revoke(revoked.Credential.Receipt.Index)
 	revoked.RevocationList = testutil.Must(c.GetRevocationList(t.Context()))
-	withLongList := State{Bundle: c.Bundle(), Credential: valid.Credential, RevocationList: &client.RevocationList{Bundle: c.Bundle(), RevocationList: &x509.RevocationList{Raw: make([]byte, maxResponseSize)}}}
+	valid.RevocationList = revoked.RevocationList
+	withoutList := State{Bundle: c.Bundle(), Credential: valid.Credential}
+	withLongList := State{Bundle: c.Bundle(), Credential: valid.Credential, RevocationList: &client.RevocationList{Bundle: c.Bundle(), RevocationList: &x509.RevocationList{Number: big.NewInt(1), Raw: make([]byte, maxResponseSize)}}}
 	failed := State{Err: errors.New("not granted")}
 
 	user, group := os.Geteuid(), os.Getegid()
@@ -79,15 +90,20 @@ func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
 			makeInstance("user", user, AnyID, valid), makeInstance("group", AnyID, group, valid), makeInstance("both", user, group, valid),
 		}, codes.OK, []string{"web/user", "web/group", "web/both"}},
 		"omission": {[]Instance{
-			makeInstance("expired", user, group, expired), makeInstance("revoked", user, group, revoked),
+			makeInstance("default", user, group, valid), makeInstance("expired", user, group, expired), makeInstance("revoked", user, group, revoked),
 			makeInstance("failed", user, group, failed), makeInstance("valid", user, group, valid),
-		}, codes.OK, []string{"web/valid"}},
-		"long CRL":      {[]Instance{makeInstance("a", user, group, withLongList)}, codes.OK, []string{"web/a"}},
-		"unmapped":      {[]Instance{makeInstance("a", user+1, AnyID, valid)}, codes.PermissionDenied, nil},
-		"revoked":       {[]Instance{makeInstance("a", user, group, revoked)}, codes.PermissionDenied, nil},
-		"expired":       {[]Instance{makeInstance("a", user, group, expired)}, codes.Unavailable, nil},
-		"later pending": {[]Instance{makeInstance("default", user, group, valid), makeInstance("a", user, group, State{IsPending: true})}, codes.OK, []string{"web/default"}},
-		"pending":       {[]Instance{makeInstance("default", user, group, State{IsPending: true}), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
+		}, codes.OK, []string{"web/default", "web/valid"}},
+		"long CRL":                {[]Instance{makeInstance("a", user, group, withLongList)}, codes.ResourceExhausted, nil},
+		"omitted CRL":             {[]Instance{omitRevocationList(makeInstance("a", user, group, withLongList))}, codes.OK, []string{"web/a"}},
+		"CRL that only one omits": {[]Instance{omitRevocationList(makeInstance("a", user, group, withLongList)), makeInstance("b", user, group, withLongList)}, codes.ResourceExhausted, nil},
+		"no CRL":                  {[]Instance{makeInstance("a", user, group, withoutList)}, codes.Unavailable, nil},
+		"unmapped":                {[]Instance{makeInstance("a", user+1, AnyID, valid)}, codes.PermissionDenied, nil},
+		"revoked":                 {[]Instance{makeInstance("a", user, group, revoked)}, codes.PermissionDenied, nil},
+		"expired":                 {[]Instance{makeInstance("a", user, group, expired)}, codes.Unavailable, nil},
+		"pending default":         {[]Instance{makeInstance("default", user, group, State{}), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
+		"failed default":          {[]Instance{makeInstance("default", user, AnyID, failed), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
+		"expired default":         {[]Instance{makeInstance("default", AnyID, group, expired), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
+		"revoked default":         {[]Instance{makeInstance("default", user, group, revoked), makeInstance("a", user, group, valid)}, codes.PermissionDenied, nil},
 	} {
 		svids, err := spiffeclient.FetchX509SVIDs(t.Context(), spiffeclient.WithAddr("unix://"+startServer(t, test.instances...)))
 		var hints []string
@@ -103,7 +119,7 @@ func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
 func TestOpenStreamEndsWhenItsCertificateExpires(t *testing.T) {
 	leaf := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().Add(500 * time.Millisecond), URIs: []*url.URL{{}}}
 	state := State{Bundle: new(verify.Bundle), Credential: &client.Credential{Certificate: client.Certificate{Leaf: leaf, Root: leaf}, Key: client.GenerateSigningKey()}}
-	channel := testutil.Must(grpc.NewClient("unix://"+startServer(t, makeInstance("a", AnyID, AnyID, state)), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	channel := testutil.Must(grpc.NewClient("unix://"+startServer(t, omitRevocationList(makeInstance("a", AnyID, AnyID, state))), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	defer channel.Close()
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), securityHeader, "true"), time.Minute)
 	defer cancel()
@@ -126,7 +142,7 @@ func TestRequestNeedsTheSecurityHeader(t *testing.T) {
 }
 
 func TestUnmappedCallersCannotDisplaceAWorkload(t *testing.T) {
-	l := &callerListener{connectionCounts: map[int]int{}}
+	l := &callerSet{connectionCounts: map[int]int{}}
 	var release func()
 	for userID := range maxConnectionsPerUser {
 		release = l.reserveConnection(&caller{userID: userID})
@@ -141,21 +157,66 @@ func TestUnmappedCallersCannotDisplaceAWorkload(t *testing.T) {
 	}
 }
 
-func TestListenReplacesOnlyAnUnusedSocket(t *testing.T) {
+func TestServerReplacesOnlyAnUnusedSocket(t *testing.T) {
 	path := makeSocketPath(t)
-	first := testutil.Must(Listen(path))
+	first, second := newTestServer(t, new(Index), path), newTestServer(t, new(Index), path)
+	testutil.RequireNoError(t, first.EnsureSocket())
 	if mode := testutil.Must(os.Stat(path)).Mode().Perm(); mode != 0o666 {
 		t.Errorf("mode is %o, expected 666", mode)
 	}
-	if _, err := Listen(path); err == nil {
-		t.Error("Listen replaced a socket in use")
+	if second.EnsureSocket() == nil {
+		t.Error("EnsureSocket replaced a socket in use")
 	}
-	first.SetUnlinkOnClose(false)
+	first.socket.listener.Close() // This leaves the file, as a dead process does.
+	<-first.socket.ended
+	testutil.RequireNoError(t, second.EnsureSocket())
 	first.Close()
-	testutil.Must(Listen(path)).Close()
-	testutil.Must(os.Create(path)).Close()
-	if _, err := Listen(path); err == nil {
-		t.Error("Listen replaced a regular file")
+	if !second.ownsPath() {
+		t.Error("Close removed the socket of another server")
+	}
+	testutil.RequireNoError(t, errors.Join(os.Remove(path), os.WriteFile(path, nil, 0o644)))
+	if second.EnsureSocket() == nil {
+		t.Error("EnsureSocket replaced a regular file")
+	}
+}
+
+func TestChangeWakesOnlyTheCallersThatItSelects(t *testing.T) {
+	var index Index
+	index.Update([]Instance{makeInstance("a", 1, AnyID, State{})}, nil)
+	for _, test := range []struct {
+		userID, groupID int
+		expected        bool
+	}{{2, AnyID, false}, {1, 11, false}, {AnyID, 11, false}, {1, 10, true}, {AnyID, 10, true}, {1, AnyID, true}} {
+		other := makeInstance("other", test.userID, test.groupID, State{})
+		for _, update := range []func(){func() { index.Update([]Instance{other}, nil) }, func() { index.Update(nil, []schema.InstanceName{other.Name}) }} {
+			_, changes := index.watchInstances(&caller{userID: 1, groupID: 10})
+			update()
+			isWoken := slices.ContainsFunc(changes, func(changed <-chan struct{}) bool {
+				select {
+				case <-changed:
+					return true
+				default:
+					return false
+				}
+			})
+			if isWoken != test.expected {
+				t.Errorf("%+v: the stream is woken: %t", test, isWoken)
+			}
+		}
+	}
+}
+
+func TestBundlesResponseHasTheWholeRevocationListOrIsRefused(t *testing.T) {
+	root := &x509.Certificate{URIs: []*url.URL{{}}}
+	for length, expectedCode := range map[int]codes.Code{MaxRevocationListSize: codes.OK, maxResponseSize: codes.ResourceExhausted} {
+		list := &client.RevocationList{Bundle: new(verify.Bundle), RevocationList: &x509.RevocationList{Raw: make([]byte, length)}}
+		states := []State{{Bundle: list.Bundle, Credential: &client.Credential{Certificate: client.Certificate{Root: root}}, RevocationList: list}}
+		if response, err := buildBundlesResponse(make([]Instance, 1), states); status.Code(err) != expectedCode || err == nil && len(response.Crl) != 1 {
+			t.Errorf("a CRL of %d bytes gives error %v, expected code %v and no response without it", length, err, expectedCode)
+		}
+		if response, err := buildBundlesResponse([]Instance{{OmitsRevocationList: true}}, states); err != nil || response.Crl != nil {
+			t.Errorf("an omitted CRL of %d bytes gives error %v, expected a response without it", length, err)
+		}
 	}
 }
 
@@ -168,13 +229,13 @@ func TestRevokedCallerGetsTheBundleAndItsRevocationList(t *testing.T) {
 	cluster.Revoke(credential.Receipt.Index)
 	list := testutil.Must(c.GetRevocationList(t.Context()))
 	for name, held := range map[string]*client.Credential{"before a restart": credential, "after a restart": nil} {
-		response, err := buildBundlesResponse(nil, []State{{Credential: held, RevocationList: list, Bundle: list.Bundle}})
+		response, err := buildBundlesResponse(make([]Instance, 1), []State{{Credential: held, RevocationList: list, Bundle: list.Bundle}})
 		if err != nil || !slices.Equal(response.Bundles[credential.Root.URIs[0].String()], credential.Root.Raw) || len(response.Crl) != 1 {
 			t.Errorf("%s: response is %v with error %v, expected the root and its CRL", name, response, err)
 		}
 	}
 	restored := &client.RevocationList{RevocationList: list.RevocationList, Bundle: list.Bundle}
-	if _, err := buildBundlesResponse(nil, []State{{RevocationList: restored, Bundle: list.Bundle}}); status.Code(err) != codes.Unavailable {
+	if _, err := buildBundlesResponse(make([]Instance, 1), []State{{RevocationList: restored, Bundle: list.Bundle}}); status.Code(err) != codes.Unavailable {
 		t.Errorf("with a restored CRL and no credential the error is %v, expected Unavailable", err)
 	}
 }

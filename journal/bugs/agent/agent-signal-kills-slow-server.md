@@ -17,8 +17,8 @@ Exempting the first write was rejected, since a renewal or a CRL during the star
 
 ## Cost
 
-A server that has no pid file at the write misses the signal, as in 17dd522: `test/knownbugs/reload-forking-server-misses-signal.py`.
+A server that has no pid file at the write misses the signal, as in 17dd522.
 
-## Tests
+## Later
 
-`agent.ReloadSignalIsRepeatedOnlyForTheProcessThatSurvivedIt`.
+[`reload_signal` was removed](../../agent-refusals.md), with this fix and its tests.

@@ -14,3 +14,5 @@ The script then held, but a link that was removed below another link was again r
 guessed from the paths, and restores a row of `TestHasNewTarget` that the second had made less strict.
 
 **Test.** `agent.TestAbsentDirectoryHasANewTargetOnlyIfALinkHas`.
+
+**Later.** The tracking of link targets and its tests were removed. [A path that leads to other files gets new ones](../../agent-resources.md).

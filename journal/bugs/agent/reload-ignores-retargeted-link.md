@@ -37,3 +37,5 @@ changed `files.directory`. `inheritCredential` reads the path of the last write,
 **Tests.** `TestReloadFollowsSwappedLinkTargetsWithoutAQuorum`, `TestReloadReleasesTheFormerLinkTarget` and
 `TestPendingLinkCheckBlocksNoReload` in `internal/agent` fail without the check, and without the read of the former target.
 `TestHasNewTarget` covers absent and refused paths. With the real programs and all replicas stopped, both cases kept their certificates, and were renewed afterwards.
+
+**Later.** The tracking of link targets and its tests were removed. [A path that leads to other files gets new ones](../../agent-resources.md).

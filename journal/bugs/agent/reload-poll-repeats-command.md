@@ -21,3 +21,5 @@ Such an error makes the agent unready only at the next delivery.
 ## Tests
 
 `agent.FailedPollOfThePIDFileRepeatsNoCommand`.
+
+**Later.** This mechanism and its tests were removed, when [the agent stopped guessing](../../agent-refusals.md).

@@ -17,3 +17,5 @@ That of [the slow server](agent-signal-kills-slow-server.md), with its cost. Req
 ## Tests
 
 `agent.ReloadSignalIsRepeatedOnlyForTheProcessThatSurvivedIt`.
+
+**Later.** This mechanism and its tests were removed, when [the agent stopped guessing](../../agent-refusals.md).

@@ -12,3 +12,5 @@ At 17dd522 it answered every request.
 **Cost.** A second CRL reaches the files of such an instance as late as at 17dd522.
 
 **Test.** `agent.TestRevocationsLeaveAPauseAfterAReloadSignal`.
+
+**Later.** This mechanism and its tests were removed, when [the agent stopped guessing](../../agent-refusals.md).

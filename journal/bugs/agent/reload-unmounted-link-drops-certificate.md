@@ -13,3 +13,5 @@ The script showed it in five of five runs. Its control, the commit before that c
 **Fix.** An absent directory counts only if a link on its path differs from those that the store followed. Neither an unmounted volume nor a removed link has one.
 
 **Test.** `agent.TestAbsentDirectoryHasANewTargetOnlyIfALinkHas`.
+
+**Later.** The tracking of link targets and its tests were removed. [A path that leads to other files gets new ones](../../agent-resources.md).

@@ -1,6 +1,6 @@
 # A reader of the top-level files can get a certificate and a key of two renewals
 
-**Found by** an independent tester of the agent's files. It is open, and the agent cannot fix it.
+**Found by** an independent tester of the agent's files. No agent can fix it, so it is one of the [trust model's limits](../../../docs/trust-model.md#limits).
 
 **Symptom.** A workload opens `cert.pem`, a renewal switches the files, and the workload opens `key.pem`. The two do not match.
 
@@ -15,4 +15,4 @@ the same request for `key.pem` as one that opens both after it. They need differ
 
 The reload follows each switch, so a workload that is reloaded loads a matching pair next. `current` and `combined.pem` always give one.
 
-**Test.** `agent.KnownBugTopLevelFilesMismatchDuringARenewal`, an expected failure.
+**Test.** `TestReaderOfAResolvedGenerationGetsOnePairAcrossARenewal` in `internal/agent` checks the remedy.

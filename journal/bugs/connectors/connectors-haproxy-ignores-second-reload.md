@@ -19,6 +19,6 @@ the signal once it is handled. A repetition after a fixed delay would miss a lon
 
 One read of `/proc/<pid>/status` for each signal.
 
-## Tests
+## Later
 
-`agent.WorkloadGetsTheReloadSignalThatItMissed`.
+[`reload_signal` was removed](../../agent-refusals.md). The recipe's command waits for a new worker.

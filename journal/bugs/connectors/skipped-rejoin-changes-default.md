@@ -12,3 +12,5 @@ It stays listed without that certificate, so a start before a volume is mounted 
 **Option that lost.** Ignoring the file under another host key would drop valid entries at a key rotation, and would miss a grant that is removed and restored.
 
 **Tests.** `TestRejectionIsNotStoredUnlessTheCallerHasALaterSVID` and `TestStoredRejectionSurvivesAStartWithoutTheLaterSVID` in `internal/agent`.
+
+**Later.** This mechanism and its tests were removed, when [the agent stopped guessing](../../agent-refusals.md).

@@ -7,8 +7,9 @@
 
 **Cause.** Since cfb005f1, `recordInstances` stores a rejected instance only if it precedes a usable one in the running order.
 
-**Open.** `test/knownbugs/skipped-reorder-blocks-svids.py` shows it, and [its description](../../../test/knownbugs/skipped-reorder-blocks-svids.md) has a possible fix.
+**Now specified.** [The first instance is always the default](../../agent-refusals.md), so this caller gets no SVID until the order is restored
+(`TestDefaultSVIDFollowsOnlyTheOrderOfTheConfiguration`).
 
-**Considered, not built.** That fix would also list later instances while the certificates of a rejected host expire one after another.
+**Considered, not built.** Storing a rejected instance whatever the order would also list later instances while the certificates of a rejected host expire one after another.
 Entries stay until a certificate is issued, so after a new join a caller could get an incomplete set of SVIDs, or
 [another default](skipped-rejoin-changes-default.md).

@@ -14,8 +14,9 @@ If the write fails, a file with a stale entry is removed.
 
 **Cost.** If the disk hangs, the callers of an instance wait for up to 2 s after it enters or leaves the list, and so does a shutdown.
 
-**Still open.** The file is stale if the agent then ends, or if its directory is read-only (`agent.KnownBugUnsavedListChangesTheDefaultSVIDAfterARestart`).
+**What remained.** The file was stale if the agent then ended, or if its directory was read-only.
 Withholding the response until the write succeeds was not built, since a failed disk would then stop the Workload API.
 
-**Tests.** `TestChangeOfTheDefaultSVIDIsStoredBeforeTheResponse`, `TestRejectionIsStoredAtShutdown`, `TestUnfinishedSaveDoesNotBlockTheWorkloadAPI`
-and `TestFailedSaveRemovesOnlyAFileWithAStaleEntry` in `internal/agent`.
+**Final fix.** The file is gone: [the first instance is always the default](../../agent-refusals.md).
+
+**Test.** `TestRejectedFirstInstanceNeverYieldsTheDefaultSVID` in `internal/agent`.

@@ -10,3 +10,5 @@ A revocation with `--keep-instance` then made the second SVID the default until 
 **Fix.** `observeRejection` also clears it when the certificate is usable and the `Identity` has no error.
 
 **Test.** `TestCorrectedRejectionDoesNotApplyToALaterRevocation` in `internal/agent`.
+
+**Later.** This mechanism and its tests were removed, when [the agent stopped guessing](../../agent-refusals.md).

@@ -17,3 +17,5 @@ Listing certificates that expire in an outage would let the order of the renewal
 The first version of the list could be [stale](skipped-stale-entry-changes-default.md) and [too long](skipped-rejoin-changes-default.md).
 
 **Test.** `TestRejectionSurvivesRestartsUntilTheNextCertificate` in `internal/agent`.
+
+**Later.** This mechanism and its tests were removed, when [the agent stopped guessing](../../agent-refusals.md).

@@ -1,6 +1,6 @@
-# The Workload API omits a CRL that takes a response over 4 MiB
+# The Workload API omitted a CRL that took a response over 4 MiB
 
-**Found by** a review of the documented limits. It is open, and the agent cannot fix it.
+**Found by** a review of the documented limits.
 
 **Symptom.** With a CRL of about 4 MiB, responses carry the SVIDs and bundles and no CRL. The agent is unready from 3.7 MiB, and says why.
 An independent tester of losses reached it with a loss of 160,000 certificates and then one of 30,000: the CRL had 195,000 entries in 4.26 MB.
@@ -19,6 +19,6 @@ Both streams ended with `ResourceExhausted`, so the client missed the next respo
 | Shorten the entries | Each has only the serial number and the date, which RFC 5280 requires. |
 | Delete entries of an earlier loss, or revoke fewer lost indexes | Lost certificates would be valid for every verifier, also for those that read `crl.pem`. |
 
-`crl.pem` has the whole list.
+**Fix.** The CRL cannot be delivered, but its absence need not be silent. [The response is refused](../../agent-refusals.md), unless the caller's instances set `omit_crl`. `crl.pem` has the whole list.
 
-**Test.** `workloadapi.KnownBugResponsesOmitALongRevocationList`, an expected failure.
+**Tests.** `TestBundlesResponseHasTheWholeRevocationListOrIsRefused` and `TestCallerGetsOnlyItsUsableCertificates` in `internal/agent/workloadapi`.

@@ -13,3 +13,5 @@
 **Cost.** That caller gets no SVID until a quorum returns.
 
 **Test.** `TestExpiredDefaultSVIDStaysPendingAfterATransientError` in `internal/agent`.
+
+**Later.** This mechanism and its tests were removed, when [the agent stopped guessing](../../agent-refusals.md).
