@@ -1,45 +1,43 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/ed25519"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host"
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
 
-const (
-	callTimeout     = time.Second
-	requestValidity = 10 * time.Minute
-)
+const requestValidity = 10 * time.Minute
 
-var (
-	errTimeout          = errors.New("call timed out")
-	errConnectionFailed = errors.New("connection was refused or reset")
-)
-
-// A Client is a host. It calls replicas with the production policy, verifies their replies with the
-// production code, and knows only the genesis.
+// A Client is one process that runs the production host logic. It starts with only the genesis.
 type Client struct {
+	*host.Host
 	Key ed25519.PrivateKey
 	Machine
+	// IsCutOff drops all that the process sends or is sent.
+	IsCutOff bool
+	// ClockOffset is added to its wall clock.
+	ClockOffset time.Duration
 
 	cluster    *Cluster
 	datacenter string
-	chain      *verify.Chain
-	head       *schema.Head
-	headSeenAt time.Duration
-	sequence   uint64
-	// caller identifies a replica by its address.
-	caller      *calling.Caller[string]
-	connections map[*Replica]*clientConnection
-	// preferred replicas are the first choice of its calls and its resolver, and avoided ones the last.
-	preferred, avoided []*Replica
+	hasCrashed bool
+	// chain and head follow those of the host.
+	chain *verify.Chain
+	head  *schema.Head
+	// sequence and callers belong to the requests and calls that a test sends past the host.
+	sequence uint64
+	callers  map[*Replica]*directCaller
 }
 
 // NewClient returns a client with a new key, which is not enrolled.
@@ -47,220 +45,129 @@ func (c *Cluster) NewClient() *Client { return c.NewClientIn("") }
 
 // NewClientIn is NewClient for a host that prefers the replicas of datacenter.
 func (c *Cluster) NewClientIn(datacenter string) *Client {
-	chain, err := verify.NewChain(c.Genesis, c.Genesis.Hash())
-	c.require(err)
-	client := &Client{Key: c.GenerateKey(), cluster: c, datacenter: datacenter, chain: chain, connections: map[*Replica]*clientConnection{}}
-	client.caller = calling.New(calling.Config[string]{
-		Scheduler: c.clock, Random: c.Random, GetConnectionState: client.getConnectionState, Disconnect: client.closeIdleConnections,
-	}, nil, 0)
-	client.updateReplicas()
+	return c.StartClient(host.Config{Datacenter: datacenter})
+}
+
+// StartClient starts a process with config, whose environment it fills in. HostKey defaults to a new key, and Chain to the genesis.
+func (c *Cluster) StartClient(config host.Config) *Client {
+	if config.HostKey == nil {
+		config.HostKey = c.GenerateKey()
+	}
+	if config.Chain == nil {
+		config.Chain = testutil.Must(verify.NewChain(c.Genesis, c.Genesis.Hash()))
+	}
+	client := &Client{Key: config.HostKey, cluster: c, datacenter: config.Datacenter}
+	config.Scheduler, config.Network, config.Entropy = clientProcess{client}, clientProcess{client}, c.entropy
+	config.GenesisHash, config.Validity = config.Chain.GenesisHash(), cmp.Or(config.Validity, requestValidity)
+	config.Logger = c.newLogger("host-" + schema.PublicKeyOf(client.Key).String()[:8])
+	client.Host = testutil.Must(host.New(config))
+	client.chain, client.head = client.Trust.GetChain(), client.Trust.GetHead()
+	client.Trust.ChainChanges.Subscribe(func(chain *verify.Chain) { client.chain = chain })
+	client.Trust.HeadChanges.Subscribe(func(head *schema.Head) {
+		client.head = head
+		c.checker.checkHead(head)
+	})
+	client.Submitter.Commits.Subscribe(func(result *submit.Result) { c.checker.checkHead(&result.Receipt.Head) })
+	client.Submitter.HostKeyChanges.Subscribe(func(key ed25519.PrivateKey) { client.Key = key })
 	return client
 }
 
-// updateReplicas gives the policy the members of the latest epoch.
-func (c *Client) updateReplicas() {
-	var replicas []calling.Replica[string]
-	for _, member := range c.chain.Latest().Members {
-		replica := calling.DescribeReplica(member.Address, &member, c.datacenter)
-		switch isMember := func(r *Replica) bool { return r.Name == member.Name }; {
-		case slices.ContainsFunc(c.avoided, isMember):
+// Crash ends the process: none of its callbacks runs again, and its connections are reset.
+func (c *Client) Crash() { c.hasCrashed = true }
+
+// Prefer makes replicas the first choice for requests and syncs.
+func (c *Client) Prefer(replicas ...*Replica) { c.setPreference(replicas, nil) }
+
+// Avoid undoes Prefer, and uses replicas only if the others fail.
+func (c *Client) Avoid(replicas ...*Replica) { c.setPreference(c.cluster.Replicas, replicas) }
+
+func (c *Client) setPreference(preferred, avoided []*Replica) {
+	preferredNames, avoidedNames := listNames(preferred), listNames(avoided)
+	c.Peers.SetPreference(func(replica *calling.Replica[*peers.Peer], member *schema.Member) {
+		if slices.Contains(avoidedNames, member.Name) {
 			replica.Distance = calling.Fallback
-		case slices.ContainsFunc(c.preferred, isMember):
+		} else if slices.Contains(preferredNames, member.Name) {
 			replica.Distance, replica.Site = calling.Local, member.Name
 		}
-		replicas = append(replicas, replica)
-	}
-	c.caller.SetReplicas(replicas, c.chain.Latest().MaxFaulty())
-}
-
-// Call sends message to one replica, outside the policy, and calls done once with the final reply, a
-// *schema.Refusal or another error.
-func (c *Client) Call(to *Replica, message protocol.Message, done func(protocol.Message, error)) {
-	connection := c.getConnection(to)
-	id := connection.startExchange(message, exchange{done: done})
-	c.cluster.After(callTimeout, func() { connection.finishExchange(id, nil, errTimeout) })
-}
-
-// callAnyReplica runs call with message. Accept verifies a reply, and done follows its success.
-func (c *Client) callAnyReplica(call *calling.Call[string], message protocol.Message, accept func(protocol.Message) error, done func()) {
-	call.Send = func(attempt *calling.Attempt[string]) (cancel func()) {
-		to, sent, isCancelled := c.findMachine(attempt.Replica), message, false
-		if submit, isSubmit := message.(*protocol.Submit); isSubmit && attempt.IsOptional {
-			sent = (*protocol.Hedge)(submit)
-		}
-		finishAttempt := func(reply protocol.Message, err error) {
-			if isCancelled {
-				return
-			}
-			if err == nil {
-				err = calling.ClassifyVerification(accept(reply))
-			}
-			attempt.Finish(c.findMemberID(attempt.Replica), err)
-			if err == nil {
-				done()
-			}
-		}
-		connection := c.getConnection(to)
-		id := connection.startExchange(sent, exchange{attempt.Acknowledge, func(reply protocol.Message, err error) {
-			if committed, isCommitted := reply.(*protocol.Committed); isCommitted && c.lacksEpochOf(&committed.Receipt.Head) {
-				c.refresh(to, func(error) { finishAttempt(reply, nil) })
-			} else {
-				finishAttempt(reply, err)
-			}
-		}})
-		return func() {
-			isCancelled = true
-			connection.cancelExchange(id)
-		}
-	}
-	c.caller.Start(call)
-}
-
-func (c *Client) lacksEpochOf(head *schema.Head) bool {
-	_, err := c.chain.MembershipAfter(head)
-	return err != nil
-}
-
-func (c *Client) findMemberID(address string) schema.MemberID {
-	for _, member := range c.chain.Latest().Members {
-		if member.Address == address {
-			return member.ID
-		}
-	}
-	return 0
-}
-
-// findMachine returns a machine with address, which twins share, or any machine if none has it.
-func (c *Client) findMachine(address string) *Replica {
-	machines := slices.DeleteFunc(slices.Clone(c.cluster.Replicas), func(r *Replica) bool { return r.Address != address })
-	if len(machines) == 0 {
-		machines = c.cluster.Replicas
-	}
-	return machines[c.cluster.Random.IntN(len(machines))]
-}
-
-// refresh extends the chain and the head from one replica.
-func (c *Client) refresh(from *Replica, done func(error)) {
-	c.Call(from, &protocol.GetChain{Epoch: c.chain.Epoch()}, func(message protocol.Message, err error) {
-		if err == nil {
-			err = c.acceptChain(message)
-		}
-		done(err)
 	})
 }
 
-func (c *Client) acceptChain(message protocol.Message) error {
-	reply, isChain := message.(*protocol.ChainReply)
-	if !isChain {
-		return fmt.Errorf("reply is a %T, expected a %T", message, reply)
-	}
-	extended, err := c.chain.Extend(reply.Links)
-	if err != nil {
-		return err
-	}
-	if extended.Epoch() > c.chain.Epoch() {
-		c.chain = extended
-		c.updateReplicas()
-	}
-	if reply.Head != nil && c.chain.VerifyHead(reply.Head) == nil {
-		c.acceptHead(reply.Head)
-	}
-	return nil
+// A clientProcess implements sched.Scheduler and peers.Network for a Client.
+type clientProcess struct{ client *Client }
+
+func (p clientProcess) Now() time.Duration { return p.client.cluster.Now() }
+
+func (p clientProcess) WallTime() time.Time {
+	return p.client.cluster.clock.WallTime().Add(p.client.cluster.ClockOffset + p.client.ClockOffset)
 }
 
-func (c *Client) acceptHead(head *schema.Head) {
-	c.cluster.checker.checkHead(head)
-	if c.head == nil || head.Size >= c.head.Size {
-		c.head, c.headSeenAt = head, c.cluster.Now()
-	}
-}
-
-// fetchHead calls done once the client has a head of more than size entries.
-func (c *Client) fetchHead(size int64, done func()) {
-	call := &calling.Call[string]{Reject: func(refusals []calling.Failure[string]) {
-		c.cluster.violate("GetChain was rejected: %w", refusals[0].Err)
-	}}
-	c.callAnyReplica(call, &protocol.GetChain{Epoch: c.chain.Epoch()}, func(reply protocol.Message) error {
-		err := c.acceptChain(reply)
-		if err == nil && (c.head == nil || c.head.Size <= size) {
-			return schema.Refuse(schema.Unavailable, "expected a head of more than %d entries", size)
+func (p clientProcess) After(delay time.Duration, callback func()) {
+	p.client.cluster.After(delay, func() {
+		if !p.client.hasCrashed {
+			callback()
 		}
-		return err
-	}, done)
+	})
 }
 
-// A Submission is a request that its client retries until it commits or is rejected.
+func (p clientProcess) Go(_ sched.Class, work, done func()) {
+	p.After(0, func() {
+		if work(); done != nil {
+			p.After(0, done)
+		}
+	})
+}
+
+// fetchHead calls done once the client has polled the members, and has a head of more than size entries.
+func (c *Client) fetchHead(size int64, done func()) {
+	c.Reader.GetHead(c.Lifetime, func(_ *schema.Head, err error) {
+		if c.cluster.require(err) {
+			c.Reader.GetLargerHead(c.Lifetime, size, func(_ *schema.Head, err error) {
+				if c.cluster.require(err) {
+					done()
+				}
+			})
+		}
+	})
+}
+
+// A Submission is an operation that its client repeats until it commits or is refused.
 type Submission struct {
 	// One of Committed and Refusal is set when it has ended.
 	Committed *protocol.Committed
 	Refusal   *schema.Refusal
-
-	client    *Client
-	operation schema.Operation
-	signers   []ed25519.PrivateKey
-	request   *schema.Request
-	done      func(*Submission)
 }
 
-// HasEnded reports whether the submission has committed or been rejected.
+// HasEnded reports whether the submission has committed or been refused.
 func (s *Submission) HasEnded() bool { return s.Committed != nil || s.Refusal != nil }
 
 // Submit has signers, the author first, sign operation. Done may be nil.
 func (c *Client) Submit(operation schema.Operation, signers []ed25519.PrivateKey, done func(*Submission)) *Submission {
-	s := &Submission{client: c, operation: operation, signers: signers, done: done}
-	if c.head == nil || c.cluster.Now()-c.headSeenAt >= requestValidity/4 {
-		c.fetchHead(0, s.signAndSubmit)
-	} else {
-		s.signAndSubmit()
+	s := new(Submission)
+	_, isIssue := operation.(*schema.Issue)
+	var execute func()
+	execute = func() {
+		c.Submitter.Execute(c.Lifetime, submit.Request{Build: submit.Fixed(operation), Signers: signers, NeedsCertificate: isIssue}, func(result *submit.Result, err error) {
+			switch rejected := submit.FindRejection(err); {
+			case err == nil:
+				if s.Committed = (&protocol.Committed{Receipt: *result.Receipt}); isIssue {
+					s.Committed.Signed = result.Leaf.Raw
+				}
+			case rejected != nil:
+				s.Refusal = &rejected.Refusal
+			case peers.IsUnavailable(err): // Without a timeout, only an expiry or a recovery leaves the outcome unknown.
+				c.Lifetime.After(0, execute)
+			case peers.GetRefusal(err) != nil:
+				s.Refusal = peers.GetRefusal(err)
+			default:
+				c.cluster.violate("submit a %T: %w", operation, err)
+			}
+			if s.HasEnded() && done != nil {
+				done(s)
+			}
+		})
 	}
+	execute()
 	return s
-}
-
-func (s *Submission) signAndSubmit() {
-	c, genesis, size := s.client, s.client.chain.GenesisHash(), s.client.head.Size
-	c.sequence = schema.NextSequence(c.sequence, size)
-	request, err := schema.NewRequest(genesis, s.signers[0], c.sequence, c.head.Seal.Age+requestValidity, s.operation)
-	if !c.cluster.require(err) {
-		return
-	}
-	for _, approver := range s.signers[1:] {
-		request.Approve(genesis, approver)
-	}
-	s.request = request
-	call := &calling.Call[string]{IsRedundant: true, Reject: func(refusals []calling.Failure[string]) {
-		refusal, _ := errors.AsType[*schema.Refusal](refusals[0].Err)
-		if refusal.Code == schema.Superseded || refusal.Code == schema.Expired {
-			c.fetchHead(size, s.signAndSubmit)
-		} else {
-			s.end(nil, refusal)
-		}
-	}}
-	var committed *protocol.Committed
-	c.callAnyReplica(call, &protocol.Submit{Request: request.Marshal()}, func(reply protocol.Message) error {
-		committed, _ = reply.(*protocol.Committed)
-		return s.verify(committed)
-	}, func() {
-		c.acceptHead(&committed.Receipt.Head)
-		s.end(committed, nil)
-	})
-}
-
-func (s *Submission) verify(reply *protocol.Committed) error {
-	if reply == nil {
-		return errors.New("reply is not a Committed")
-	}
-	if _, isIssue := s.operation.(*schema.Issue); isIssue {
-		_, err := s.client.chain.VerifyCertificate(reply.Signed, &reply.Receipt, s.request)
-		return err
-	}
-	return s.client.chain.VerifyCommit(&reply.Receipt, s.request)
-}
-
-func (s *Submission) end(committed *protocol.Committed, refusal *schema.Refusal) {
-	s.Committed, s.Refusal = committed, refusal
-	if s.done != nil {
-		s.done(s)
-	}
 }
 
 // Commit submits operation and runs the cluster until it has committed.

@@ -1,76 +1,72 @@
 package sim
 
 import (
-	"maps"
+	"crypto/ed25519"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/schema"
 )
 
-// handshakeFlightCount is the number of one-way delays before a client's first frame leaves: TCP's and TLS's.
-const handshakeFlightCount = 4
+const (
+	// helloFlightCount is the number of one-way delays until a replica has a client's TLS hello. Its answer takes another.
+	helloFlightCount = 3
+	// cutConnectionTimeout is how long a connection lasts after it has lost a frame.
+	cutConnectionTimeout = 5 * time.Second
+	// lostFrameRetransmissionCount is what TCP reports once a client has sent across a cut.
+	lostFrameRetransmissionCount = 3
+)
 
-// cutConnectionTimeout is how long a client takes to close a connection across a cut link.
-const cutConnectionTimeout = 5 * time.Second
+var errConnectionFailed = errors.New("connection was refused or reset")
 
-// A clientConnection is an ordered stream between a Client and one process.
+// A clientConnection is an ordered stream between a Client and one process. It implements peers.Socket.
 type clientConnection struct {
 	client  *Client
+	handler peers.Handler
 	replica *Replica
-	// process is nil if the replica was stopped at the dial. Session is nil until the first frame arrives.
+	// process is nil if the replica was stopped at the dial. Session is nil until its side of the handshake has ended.
 	process *process
 	session *liar.Session
 	// Frames arrive no earlier than these times, one for each direction.
 	callArrival, replyArrival time.Duration
-	exchanges                 map[uint64]exchange
-	lastID                    uint64
 	isClosed                  bool
 	// isCut is set once a frame is lost. No later one arrives, in either direction.
-	isCut bool
-	// receivedCalls await the end of the handshake.
-	receivedCalls [][]byte
+	isCut, hasLostCall bool
 }
 
-// An exchange holds the callbacks of one message. Acknowledge may be nil.
-type exchange struct {
-	acknowledge func()
-	done        func(protocol.Message, error)
-}
-
-// getConnection dials to, unless the client has an open connection.
-func (c *Client) getConnection(to *Replica) *clientConnection {
-	if c.connections[to] == nil {
-		connection := &clientConnection{client: c, replica: to, process: to.process, callArrival: c.cluster.Now(), exchanges: map[uint64]exchange{}}
-		for range handshakeFlightCount + 1 {
-			connection.callArrival += connection.drawDelay()
-		}
-		c.connections[to] = connection
-		c.cluster.After(2*connection.drawDelay(), connection.watchProcess)
+// Dial implements peers.Network. It draws among the twins that share an address.
+func (p clientProcess) Dial(address string, hostKey ed25519.PrivateKey, _ *transport.Hedge, handler peers.Handler) peers.Socket {
+	cluster := p.client.cluster
+	machines := slices.DeleteFunc(slices.Clone(cluster.Replicas), func(r *Replica) bool { return r.Address != address })
+	if len(machines) == 0 {
+		machines = []*Replica{new(Replica)}
 	}
-	return c.connections[to]
+	return p.client.dialReplica(machines[cluster.Random.IntN(len(machines))], hostKey, handler)
 }
 
-func (c *Client) getConnectionState(address string) (state calling.ConnectionState) {
-	for replica, connection := range c.connections {
-		if replica.Address == address && connection.session != nil {
-			return calling.Connected
-		} else if replica.Address == address {
-			state = calling.Connecting
-		}
+func (c *Client) dialReplica(to *Replica, hostKey ed25519.PrivateKey, handler peers.Handler) *clientConnection {
+	connection := &clientConnection{client: c, handler: handler, replica: to, process: to.process, callArrival: c.cluster.Now()}
+	for range helloFlightCount {
+		connection.callArrival += connection.drawDelay()
 	}
-	return state
+	c.cluster.After(2*connection.drawDelay(), connection.watchProcesses)
+	connection.transmitCall(0, func() {
+		connection.process.runHandshake(func() { connection.openSession(schema.PublicKeyOf(hostKey)) })
+	})
+	return connection
 }
 
-func (c *Client) closeIdleConnections(address string) {
-	for _, replica := range c.cluster.Replicas {
-		if connection := c.connections[replica]; connection != nil && replica.Address == address && len(connection.exchanges) == 0 {
-			connection.closeConnection()
-		}
+func (c *clientConnection) openSession(clientKey schema.PublicKey) {
+	if !c.isClosed {
+		c.session = c.process.inbox.NewSession(clientKey, c.sendReply)
+		peerKey := schema.PublicKeyOf(c.process.directory.SigningKey)
+		c.transmitReply(0, func() { c.handler.HandleOpen(peerKey) })
 	}
 }
 
@@ -78,81 +74,73 @@ func (c *clientConnection) drawDelay() time.Duration {
 	return c.client.cluster.Network.drawDelayBetween(&c.client.Machine, &c.replica.Machine)
 }
 
-// watchProcess closes the connection soon after the process has ended.
-func (c *clientConnection) watchProcess() {
-	switch {
-	case c.isClosed:
-	case c.process.isRunning():
-		c.client.cluster.After(handshakeInterval, c.watchProcess)
-	default:
-		c.closeConnection()
+// watchProcesses resets the connection soon after either process has ended.
+func (c *clientConnection) watchProcesses() {
+	if !c.isClosed && c.process.isRunning() && !c.client.hasCrashed {
+		c.client.cluster.After(handshakeInterval, c.watchProcesses)
+	} else {
+		c.resetConnection()
 	}
 }
 
-func (c *clientConnection) closeConnection() {
-	if c.isClosed {
-		return
+func (c *clientConnection) resetConnection() {
+	wasClosed := c.isClosed
+	if c.Close(); !wasClosed && !c.client.hasCrashed {
+		c.handler.HandleClose(errConnectionFailed)
+	}
+}
+
+// Close implements peers.Socket. The frames that have been sent still arrive.
+func (c *clientConnection) Close() {
+	if !c.isClosed && c.session != nil {
+		c.process.After(max(c.drawDelay(), c.callArrival-c.process.Now()), c.session.Close)
 	}
 	c.isClosed = true
-	delete(c.client.connections, c.replica)
-	if c.session != nil {
-		c.process.After(c.drawDelay(), c.session.Close)
-	}
-	for _, id := range slices.Sorted(maps.Keys(c.exchanges)) {
-		c.finishExchange(id, nil, errConnectionFailed)
-	}
 }
 
-func (c *clientConnection) startExchange(message protocol.Message, callbacks exchange) (id uint64) {
-	c.lastID++
-	c.exchanges[c.lastID] = callbacks
-	c.sendCall(protocol.Frame{CallID: c.lastID, Message: message})
-	return c.lastID
-}
-
-func (c *clientConnection) cancelExchange(id uint64) {
-	if _, isPending := c.exchanges[id]; isPending {
-		delete(c.exchanges, id)
-		c.sendCall(protocol.Frame{CallID: id, Message: &protocol.Cancel{}})
+// Send implements peers.Socket.
+func (c *clientConnection) Send(payload []byte) error {
+	if c.isClosed {
+		return errConnectionFailed
 	}
+	c.transmitCall(len(payload), func() {
+		c.process.chargeMessage(len(payload))
+		c.session.Handle(*c.decodeFrame(payload))
+	})
+	return nil
 }
 
-func (c *clientConnection) finishExchange(id uint64, reply protocol.Message, err error) {
-	if callbacks, isPending := c.exchanges[id]; isPending {
-		delete(c.exchanges, id)
-		callbacks.done(reply, err)
+// CountRetransmissions implements peers.Socket.
+func (c *clientConnection) CountRetransmissions() int {
+	if c.hasLostCall {
+		return lostFrameRetransmissionCount
 	}
+	return 0
 }
 
-func (c *clientConnection) sendCall(frame protocol.Frame) {
+func (c *clientConnection) sendReply(frame protocol.Frame) {
+	encoded := wire.Marshal(&frame)
+	c.process.chargeMessage(len(encoded))
+	c.transmitReply(len(encoded), func() { c.handler.HandleFrame(c.decodeFrame(encoded)) })
+}
+
+func (c *clientConnection) transmitCall(byteCount int, deliver func()) {
 	if c.process == nil {
 		return
 	}
-	encoded := wire.Marshal(&frame)
-	if !c.transmitFrame(&c.client.Machine, &c.replica.Machine, len(encoded), &c.callArrival) {
-		return
+	if c.hasLostCall = !c.transmitFrame(&c.client.Machine, &c.replica.Machine, byteCount, &c.callArrival); !c.hasLostCall {
+		c.process.After(c.callArrival-c.process.Now(), deliver)
 	}
-	c.process.After(c.callArrival-c.process.Now(), func() {
-		c.receivedCalls = append(c.receivedCalls, encoded)
-		if c.session != nil {
-			c.handleCalls()
-		} else if len(c.receivedCalls) == 1 {
-			c.process.runHandshake(c.openSession)
-		}
-	})
 }
 
-func (c *clientConnection) openSession() {
-	c.session = c.process.inbox.NewSession(schema.PublicKeyOf(c.client.Key), c.sendReply)
-	c.handleCalls()
-}
-
-func (c *clientConnection) handleCalls() {
-	for _, encoded := range c.receivedCalls {
-		c.process.chargeMessage(len(encoded))
-		c.session.Handle(c.decodeFrame(encoded))
+func (c *clientConnection) transmitReply(byteCount int, deliver func()) {
+	if c.transmitFrame(&c.replica.Machine, &c.client.Machine, byteCount, &c.replyArrival) {
+		c.client.cluster.After(c.replyArrival-c.process.Now(), func() {
+			if !c.isClosed && !c.client.hasCrashed {
+				deliver()
+			}
+		})
 	}
-	c.receivedCalls = nil
 }
 
 // transmitFrame advances arrival to that of a frame of byteCount bytes, and reports whether it is delivered.
@@ -162,35 +150,15 @@ func (c *clientConnection) transmitFrame(from, to *Machine, byteCount int, arriv
 		return false
 	}
 	delay, isDelivered := cluster.Network.transmit(from, to, byteCount)
-	*arrival, c.isCut = max(*arrival, cluster.Now()+delay), !isDelivered
+	*arrival, c.isCut = max(*arrival, cluster.Now()+delay), !isDelivered || c.client.IsCutOff
 	if c.isCut {
-		cluster.After(cutConnectionTimeout, c.closeConnection)
+		cluster.After(cutConnectionTimeout, c.resetConnection)
 	}
-	return isDelivered
+	return !c.isCut
 }
 
-func (c *clientConnection) sendReply(frame protocol.Frame) {
-	encoded := wire.Marshal(&frame)
-	c.process.chargeMessage(len(encoded))
-	if !c.transmitFrame(&c.replica.Machine, &c.client.Machine, len(encoded), &c.replyArrival) {
-		return
-	}
-	frame = c.decodeFrame(encoded)
-	c.client.cluster.After(c.replyArrival-c.process.Now(), func() {
-		switch reply := frame.Message.(type) {
-		case *protocol.Accepted:
-			if acknowledge := c.exchanges[frame.CallID].acknowledge; acknowledge != nil {
-				acknowledge()
-			}
-		case *protocol.Refused:
-			c.finishExchange(frame.CallID, nil, &reply.Refusal)
-		default:
-			c.finishExchange(frame.CallID, reply, nil)
-		}
-	})
-}
-
-func (c *clientConnection) decodeFrame(encoded []byte) (decoded protocol.Frame) {
-	c.client.cluster.require(wire.Unmarshal(encoded, &decoded))
+func (c *clientConnection) decodeFrame(encoded []byte) *protocol.Frame {
+	decoded := new(protocol.Frame)
+	c.client.cluster.require(wire.Unmarshal(encoded, decoded))
 	return decoded
 }

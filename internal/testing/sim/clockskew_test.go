@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -16,7 +18,12 @@ func TestMaxClockSkewBelowTheRealSkewCanBeRaisedAgain(t *testing.T) {
 	}
 	parameters := cluster.Genesis.Parameters
 	parameters.MaxClockSkew = time.Second
-	require(t, workload.Administer(&schema.SetParameters{Parameters: parameters}))
+	change := &schema.SetParameters{Parameters: parameters}
+	testutil.ExpectErrorText(t, workload.Administer(change), "would stop all writes")
+	workload.Submitter.Sign(workload.head, change, requestValidity, cluster.AdminKeys[:2], func(request *schema.Request, err error) {
+		require(t, err)
+		workload.Call(cluster.Replicas[0], &protocol.Submit{Request: request.Marshal()}, func(_ protocol.Message, err error) { require(t, err) })
+	})
 	require(t, cluster.RunFor(time.Second))
 	stalled := workload.Submit(&schema.RenewEnrolment{}, []ed25519.PrivateKey{workload.Key}, nil)
 	require(t, cluster.RunFor(time.Minute))

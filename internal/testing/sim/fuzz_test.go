@@ -57,7 +57,7 @@ func FuzzReplicaInput(f *testing.F) {
 	}
 	faultTarget := cluster.Replicas[6]
 	cluster.Replicas[1].IsFaulty = true
-	session := faultTarget.Node.NewSession(schema.PublicKeyOf(workload.Key), workload.getConnection(faultTarget).sendReply)
+	session := faultTarget.Node.NewSession(schema.PublicKeyOf(workload.Key), func(reply protocol.Frame) { wire.Marshal(&reply) })
 	f.Fuzz(func(t *testing.T, input []byte) {
 		faultTarget.Node.Receive(2, input)
 		var call protocol.Frame

@@ -65,7 +65,6 @@ func bootRecoveryRun(cluster *Cluster) (*recoveryRun, error) {
 	if err := r.runBoot(); err != nil {
 		return nil, err
 	}
-	sched.Every(r.clock, randomRequestInterval, func() { r.workload.syncRecoveries(drawElement(r.randomRun, r.Replicas)) })
 	sched.Every(r.clock, recoveryRetryInterval, r.emptyContradictedMembers)
 	return r, nil
 }

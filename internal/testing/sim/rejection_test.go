@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -127,7 +126,12 @@ func TestRefusalOfAForwardedRequestSaysSo(t *testing.T) {
 			require(t, err)
 			request.Approve(cluster.Genesis.Hash(), cluster.AdminKeys[1])
 			var refusal *schema.Refusal
-			workload.Call(entry, &protocol.Submit{Request: request.Marshal()}, func(_ protocol.Message, err error) { refusal, _ = errors.AsType[*schema.Refusal](err) })
+			// A Call would time out first: an announcement that arrives after its sender's crash counts for peers.SilenceTimeout.
+			entry.Node.NewSession(schema.PublicKeyOf(workload.Key), func(frame protocol.Frame) {
+				if refused, isRefused := frame.Message.(*protocol.Refused); isRefused {
+					refusal = &refused.Refusal
+				}
+			}).Handle(protocol.Frame{CallID: 1, Message: &protocol.Submit{Request: request.Marshal()}})
 			require(t, cluster.RunFor(100*time.Millisecond))
 			applyFault(t, cluster, workload)
 			require(t, cluster.RunUntil(10*time.Second, "the entry replica refuses the request", func() bool { return refusal != nil }))

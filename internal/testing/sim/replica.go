@@ -166,17 +166,19 @@ func (r *Replica) getWallTime() time.Time {
 	return r.cluster.clock.WallTime().Add(r.cluster.ClockOffset).Add(r.ClockOffset)
 }
 
-func (r *Replica) newLogger() *slog.Logger {
-	if r.cluster.options.Log == nil {
+func (r *Replica) newLogger() *slog.Logger { return r.cluster.newLogger(r.Name) }
+
+func (c *Cluster) newLogger(processName string) *slog.Logger {
+	if c.options.Log == nil {
 		return slog.New(slog.DiscardHandler)
 	}
 	stamp := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
-			return slog.Duration(r.Name, r.cluster.Now().Truncate(time.Millisecond))
+			return slog.Duration(processName, c.Now().Truncate(time.Millisecond))
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(r.cluster.options.Log, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: stamp}))
+	return slog.New(slog.NewTextHandler(c.options.Log, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: stamp}))
 }
 
 // A process is one run of a replica. It implements sched.Scheduler and node.Network.

@@ -8,9 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lomafreight/septet/internal/host"
+
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/crypto/pki"
-	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -81,7 +82,7 @@ func (s Storm) Run() (*StormResult, error) {
 		hosts[i] = enrolled[i%keyCount].cloneHost()
 	}
 	// Charging all handshakes at once would lengthen the leader's deadline for seconds.
-	if err := c.RunFor((handshakeFlightCount + 2) * (stormSiteDelay + stormMaxDelay)); err != nil {
+	if err := c.RunFor((helloFlightCount + 3) * (stormSiteDelay + stormMaxDelay)); err != nil {
 		return nil, err
 	}
 	c.CoreCount = stormCoreCount
@@ -121,10 +122,10 @@ func (c *Cluster) enrollHosts(count, siteCount int) ([]*Client, error) {
 
 // cloneHost returns a client with the key, site and head of c, and f+1 connections of its own.
 func (c *Client) cloneHost() *Client {
-	clone := c.cluster.NewClientIn(c.datacenter)
-	clone.Key, clone.Site, clone.chain, clone.head, clone.headSeenAt = c.Key, c.Site, c.chain, c.head, c.headSeenAt
-	for _, address := range clone.caller.RankReplicas()[:c.chain.Latest().MaxFaulty()+1] {
-		clone.Call(clone.findMachine(address), &protocol.GetChain{Epoch: c.chain.Epoch()}, func(protocol.Message, error) {})
+	clone := c.cluster.StartClient(host.Config{HostKey: c.Key, Datacenter: c.datacenter, Chain: c.chain, Head: c.head})
+	clone.Site = c.Site
+	for _, replica := range clone.Peers.RankReplicas()[:c.chain.Latest().MaxFaulty()+1] {
+		replica.Connect().Session.SyncChain(clone.Lifetime, func(error) {})
 	}
 	return clone
 }

@@ -1,19 +1,18 @@
 package sim
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/host"
+
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
-	"github.com/lomafreight/septet/verify"
 )
 
 const (
@@ -40,9 +39,8 @@ type Workload struct {
 	// lookupSize is that of the head of the latest answer.
 	lookupSize int64
 	floodCount int
-	// discardedCount counts the receipts that a recovery has removed from Issued. recoveryTime is that of the latest verified one.
+	// discardedCount counts the receipts that a recovery has removed from Issued.
 	discardedCount int
-	recoveryTime   schema.Timestamp
 	// registered holds each service's endpoints with the log index that added them.
 	registered [workloadServiceCount][]registration
 }
@@ -73,7 +71,7 @@ func (c *Cluster) WaitUntilServing(timeout time.Duration, replicas ...*Replica) 
 
 // StartWorkload enrols a host that makes a request every interval.
 func (c *Cluster) StartWorkload(interval time.Duration) (*Workload, error) {
-	w := &Workload{Client: c.NewClient(), Interval: interval}
+	w := &Workload{Client: c.StartClient(host.Config{KeepNamesFresh: true}), Interval: interval}
 	token := c.GenerateKey()
 	grant := schema.Grant{Services: []string{"*"}, Networks: []string{"10.0.0.0/8"}, MaxInstances: 1 << 20, OperationsPerMinute: 1 << 20}
 	err := w.Administer(&schema.SetGroup{Group: "fleet", Grant: grant})
@@ -84,7 +82,7 @@ func (c *Cluster) StartWorkload(interval time.Duration) (*Workload, error) {
 		err = w.Commit(&schema.Enroll{Host: w.getHostName(), Datacenter: "dc0", HostKey: schema.PublicKeyOf(w.Key)}, token, w.Key)
 	}
 	if err == nil {
-		w.resolver, err = names.NewResolver(names.ResolverConfig{Scheduler: c.clock, Cluster: newResolverAccess(w.Client), Random: c.entropy, Continuous: true})
+		w.Lookups.KeepStarting(func(resolver *names.Resolver) { w.resolver = resolver })
 	}
 	if err != nil {
 		return nil, err
@@ -101,18 +99,6 @@ func (w *Workload) issuePeriodically() {
 		w.Issue()
 	}
 	w.cluster.After(max(w.Interval, time.Millisecond), w.issuePeriodically)
-}
-
-// Prefer makes replicas the first choice for requests and syncs.
-func (w *Workload) Prefer(replicas ...*Replica) {
-	w.preferred, w.avoided = replicas, nil
-	w.updateReplicas()
-}
-
-// Avoid undoes Prefer, and uses replicas only if the others fail.
-func (w *Workload) Avoid(replicas ...*Replica) {
-	w.preferred, w.avoided = slices.DeleteFunc(slices.Clone(w.cluster.Replicas), func(r *Replica) bool { return slices.Contains(replicas, r) }), replicas
-	w.updateReplicas()
 }
 
 // Flood asks one replica for count certificates, and ignores the replies.
@@ -223,36 +209,4 @@ func (w *Workload) drain(timeout time.Duration, listReplicas func() []*Replica) 
 		}
 	}
 	return err
-}
-
-// A resolverAccess implements names.Cluster and names.Transport.
-type resolverAccess struct {
-	names.Tier
-	*Client
-}
-
-func newResolverAccess(client *Client) resolverAccess {
-	return resolverAccess{names.NewTier(resolverAccess{Client: client}), client}
-}
-
-func (a resolverAccess) Chain() *verify.Chain { return a.chain }
-
-func (a resolverAccess) GetCaller() *calling.Caller[string] { return a.caller }
-
-func (a resolverAccess) GetMember(address string) *schema.Member {
-	return a.chain.Latest().ByID(a.findMemberID(address))
-}
-
-func (a resolverAccess) ExtendChain(address string, done func(error)) {
-	a.refresh(a.findMachine(address), done)
-}
-
-func (a resolverAccess) Sync(address string, payload []byte, _ *names.Hedge, reply func([]byte, error)) {
-	a.Call(a.findMachine(address), &protocol.Sync{Payload: payload}, func(message protocol.Message, err error) {
-		if synced, isSync := message.(*protocol.SyncReply); isSync {
-			reply(synced.Payload, nil)
-		} else {
-			reply(nil, cmp.Or(err, fmt.Errorf("reply is a %T", message)))
-		}
-	})
 }
