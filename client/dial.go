@@ -51,15 +51,22 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 
 // OrderEndpoints returns a copy of endpoints in random order, with the client's datacenter first.
 func (c *Client) OrderEndpoints(endpoints []schema.Endpoint) []schema.Endpoint {
-	var local, remote []schema.Endpoint
-	for _, i := range rand.Perm(len(endpoints)) {
-		if endpoints[i].Datacenter == c.inner.GetConfig().Datacenter {
-			local = append(local, endpoints[i])
-		} else {
-			remote = append(remote, endpoints[i])
+	endpoints = slices.Clone(endpoints)
+	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+	return c.sortLocalFirst(endpoints)
+}
+
+// sortLocalFirst moves those of the client's datacenter to the front of endpoints, keeps the order otherwise, and returns endpoints.
+func (c *Client) sortLocalFirst(endpoints []schema.Endpoint) []schema.Endpoint {
+	datacenter := c.inner.GetConfig().Datacenter
+	getRank := func(endpoint schema.Endpoint) int {
+		if endpoint.Datacenter == datacenter {
+			return 0
 		}
+		return 1
 	}
-	return slices.Concat(local, remote)
+	slices.SortStableFunc(endpoints, func(a, b schema.Endpoint) int { return getRank(a) - getRank(b) })
+	return endpoints
 }
 
 // lookUpNearby is Lookup, except that the subset of a large service is drawn from the client's datacenter.

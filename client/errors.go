@@ -19,6 +19,8 @@ var (
 	ErrRevoked = blocking.ErrRevoked
 	// ErrNoCredential matches a TLS handshake of an Identity before its first certificate.
 	ErrNoCredential = blocking.ErrNoCredential
+	// ErrNoRevocationList matches a TLS handshake of an Identity whose client holds no CRL, and so cannot tell whether the peer is revoked.
+	ErrNoRevocationList = blocking.ErrNoRevocationList
 	// ErrNoHostKey is returned by calls that need Config.HostKey.
 	ErrNoHostKey = blocking.ErrNoHostKey
 )

@@ -54,6 +54,7 @@ type Answer struct {
 }
 
 // Lookup returns fresh endpoints of service: all of a small service and a subset of a large one.
+// That subset is drawn from all datacenters. Dial and Watch prefer the client's.
 func (c *Client) Lookup(ctx context.Context, service string) (Answer, error) {
 	return c.Resolve(ctx, Query{Service: service})
 }
@@ -75,13 +76,6 @@ func (c *Client) Resolve(ctx context.Context, query Query) (Answer, error) {
 func (c *Client) ResolveCached(query Query) (Answer, error) {
 	answer, err := c.inner.ResolveCached(blocking.Query(query))
 	return Answer(answer), err
-}
-
-// Watch calls callback, on the calling goroutine, with the answer to query and then with each
-// change, including ErrNotFresh. A slow callback misses intermediate answers. Watch returns when
-// ctx ends or the client is closed.
-func (c *Client) Watch(ctx context.Context, query Query, callback func(Answer, error)) error {
-	return c.inner.Watch(ctx, blocking.Query(query), func(answer blocking.Answer, err error) { callback(Answer(answer), err) })
 }
 
 // StartResolver starts the resolver, as the first lookup would. It contacts a replica only if the

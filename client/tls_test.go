@@ -1,13 +1,21 @@
 package client_test
 
 import (
+	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 )
 
 // exchangeByte completes a handshake, lets the client read any session ticket, and returns the client's state.
@@ -35,9 +43,7 @@ func TestSessionsOfARevokedCertificateAreNotResumed(t *testing.T) {
 	identity := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: webInstance})
 	revoked := identity.Credential()
 	peer := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: webInstance}).Credential()
-	stock := &tls.Config{
-		Certificates: []tls.Certificate{{Certificate: [][]byte{peer.Leaf.Raw}, PrivateKey: peer.Key}}, ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
-	}
+	stock := newStockConfig(peer)
 	pairs := map[string][2]*tls.Config{"server": {identity.ServerTLSConfig("*"), stock.Clone()}, "client": {stock.Clone(), identity.ClientTLSConfig("web")}}
 	for _, pair := range pairs {
 		pair[1].ServerName, pair[1].ClientSessionCache = "web", tls.NewLRUClientSessionCache(1)
@@ -49,5 +55,112 @@ func TestSessionsOfARevokedCertificateAreNotResumed(t *testing.T) {
 		if state, err := exchangeByte(t, pair[0], pair[1]); err != nil || state.DidResume {
 			t.Errorf("as the %s: DidResume is %t with error %v, expected a full handshake", role, state.DidResume, err)
 		}
+	}
+}
+
+// withholdRevocationLists makes the members refuse each request for a CRL until the result is called.
+func withholdRevocationLists(cluster *mockcluster.Cluster) (supplyLists func()) {
+	cluster.SetFault(func(call mockcluster.Call) {
+		if _, isList := call.Message.(*protocol.GetRevocationList); isList {
+			call.Reply(mockcluster.Refuse(schema.Unavailable, "injected refusal"))
+		} else {
+			call.Serve(call.Reply)
+		}
+	}, allMembers...)
+	return func() { cluster.SetFault(nil, allMembers...) }
+}
+
+func newStockConfig(credential *client.Credential) *tls.Config {
+	return &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key}}, ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
+	}
+}
+
+func TestHandshakesAreRefusedUntilTheClientHoldsACRL(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	revoked := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: webInstance}).Credential()
+	cluster.Revoke(revoked.Receipt.Index)
+	supplyLists := withholdRevocationLists(cluster)
+	identity := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: schema.InstanceName{Service: "web", Instance: "b"}})
+	if _, err := exchangeByte(t, identity.ServerTLSConfig("*"), newStockConfig(revoked)); err == nil {
+		t.Error("the server accepted a revoked client")
+	}
+	if _, err := exchangeByte(t, newStockConfig(revoked), identity.ClientTLSConfig("web")); !errors.Is(err, client.ErrNoRevocationList) {
+		t.Errorf("the handshake with a revoked server has error %v, expected ErrNoRevocationList", err)
+	}
+	if _, err := identity.DialTLS(ctx, "web"); !errors.Is(err, client.ErrNoRevocationList) {
+		t.Errorf("DialTLS has error %v, expected ErrNoRevocationList", err)
+	}
+	supplyLists()
+	waitUntil(ctx, t, "the server is known to be revoked", func() bool {
+		return errors.Is(getError(exchangeByte(t, newStockConfig(revoked), identity.ClientTLSConfig("web"))), client.ErrRevoked)
+	})
+}
+
+// A program with a stored credential need not call WaitForCredential.
+func TestHandshakeAtTheStartWaitsForTheFirstCRL(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	stored := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: webInstance}).Credential()
+	revoked := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: schema.InstanceName{Service: "web", Instance: "b"}}).Credential()
+	cluster.Revoke(revoked.Receipt.Index)
+	cluster.SetFault(func(call mockcluster.Call) {
+		if _, isList := call.Message.(*protocol.GetRevocationList); isList {
+			call.Serve(func(reply protocol.Message) { time.AfterFunc(500*time.Millisecond, func() { call.Reply(reply) }) })
+		} else {
+			call.Serve(call.Reply)
+		}
+	}, allMembers...)
+	for peer, expected := range map[*client.Credential]error{stored: nil, revoked: client.ErrRevoked} {
+		identity := testutil.Must(newClient(t, cluster).NewIdentity(client.IdentityConfig{Name: webInstance, Stored: stored}))
+		if _, err := exchangeByte(t, newStockConfig(peer), identity.ClientTLSConfig("web")); !errors.Is(err, expected) {
+			t.Errorf("the first handshake has error %v, expected %v", err, expected)
+		}
+	}
+}
+
+func TestEveryDialSendsTheServerName(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	serverClient := newClient(t, cluster)
+	web := startIdentity(ctx, t, serverClient, client.IdentityConfig{Name: webInstance})
+	shop := startIdentity(ctx, t, serverClient, client.IdentityConfig{Name: schema.InstanceName{Service: "shop", Instance: "a"}})
+	serverName := schema.ServiceDNSName(serverClient.Chain().Genesis().Domain, "web")
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hello.ServerName == serverName {
+			return web.ServerTLSConfig("*"), nil
+		}
+		return shop.ServerTLSConfig("*"), nil
+	}}
+	server.StartTLS()
+	defer server.Close()
+	address := server.Listener.Addr().String()
+	testutil.Must(serverClient.Register(ctx, webInstance, address))
+
+	c := newClient(t, cluster)
+	caller := testutil.Must(c.NewIdentity(client.IdentityConfig{Name: schema.InstanceName{Service: "frontend", Instance: "a"}}))
+	config := caller.ClientTLSConfig("web") // The client may not know the domain yet.
+	testutil.Must(caller.WaitForCredential(ctx))
+	fetch := func(url string, dial func(context.Context, string, string) (net.Conn, error)) (io.Closer, error) {
+		response, err := (&http.Client{Transport: &http.Transport{DialContext: dial, TLSClientConfig: config, DisableKeepAlives: true}}).Get(url)
+		if err != nil {
+			return nil, err
+		}
+		return response.Body, nil
+	}
+	for name, dial := range map[string]func() (io.Closer, error){
+		"DialTLS":           func() (io.Closer, error) { return caller.DialTLS(ctx, "web") },
+		"tls.Dial":          func() (io.Closer, error) { return tls.Dial("tcp", address, config) },
+		"URL of a label":    func() (io.Closer, error) { return fetch("https://web/", c.DialContext) },
+		"URL of a name":     func() (io.Closer, error) { return fetch("https://"+serverName+"/", c.DialContext) },
+		"URL of an address": func() (io.Closer, error) { return fetch(server.URL, nil) },
+	} {
+		if connection, err := dial(); err != nil {
+			t.Errorf("%s: %v", name, err)
+		} else {
+			connection.Close()
+		}
+	}
+	if name := caller.ClientTLSConfig("web*").ServerName; name != "" {
+		t.Errorf("a pattern has the server name %q, expected none", name)
 	}
 }

@@ -24,7 +24,7 @@ const Scheme = "septet"
 const restartDelay = time.Second
 
 // NewBuilder returns the builder to pass to grpc.WithResolvers. A channel gets the endpoints that
-// Client.Lookup gives, in the order of Client.OrderEndpoints.
+// Client.Watch gives, in the order of Client.OrderEndpoints. Each has the server name <service>.svc.<domain>.
 func NewBuilder(c *client.Client) resolver.Builder { return builder{c} }
 
 type builder struct{ client *client.Client }
@@ -65,8 +65,9 @@ func (b builder) watchService(ctx context.Context, service string, channel resol
 			return
 		}
 		var state resolver.State
+		serverName := schema.ServiceDNSName(b.client.Chain().Genesis().Domain, service)
 		for _, endpoint := range b.client.OrderEndpoints(answer.Endpoints) {
-			state.Addresses = append(state.Addresses, resolver.Address{Addr: endpoint.Address})
+			state.Addresses = append(state.Addresses, resolver.Address{Addr: endpoint.Address, ServerName: serverName})
 		}
 		_ = channel.UpdateState(state) // An error asks for another resolution, which the watch supplies.
 	})

@@ -79,13 +79,13 @@ func (c *Client) resolveQuery(ctx context.Context, query Query) (Answer, error) 
 	if answer, err := c.ResolveCached(query); !errors.Is(err, ErrNotCached) {
 		return answer, err
 	}
-	answer, err := c.ResolveRecord(ctx, convertQuery(query))
+	answer, err := c.ResolveRecord(ctx, ConvertQuery(query))
 	return convertAnswer(answer), err
 }
 
 // ResolveCached is Resolve without waiting. It returns ErrNotCached where Resolve would wait.
 func (c *Client) ResolveCached(query Query) (Answer, error) {
-	answer, err := c.core.Lookups.Lookup(convertQuery(query))
+	answer, err := c.core.Lookups.Lookup(ConvertQuery(query))
 	if err != nil && c.lifetime.Err() != nil { // A closed resolver keeps the error of its last sync, which callers would retry.
 		return Answer{}, ErrClosed
 	}
@@ -115,7 +115,7 @@ func (c *Client) Watch(ctx context.Context, query Query, callback func(Answer, e
 	if err != nil {
 		return err
 	}
-	return c.addClosure(resolver.Watch(ctx, convertQuery(query), func(answer names.Answer, err error) { callback(convertAnswer(answer), err) }))
+	return c.addClosure(resolver.Watch(ctx, ConvertQuery(query), func(answer names.Answer, err error) { callback(convertAnswer(answer), err) }))
 }
 
 // addClosure makes an error of the resolver match ErrClosed if the client is closed.
@@ -151,7 +151,8 @@ func (c *Client) wrapResolver(resolver *names.Resolver) *names.Blocking {
 	return c.resolver.Load()
 }
 
-func convertQuery(q Query) names.Query {
+// ConvertQuery returns the query of the resolver for q.
+func ConvertQuery(q Query) names.Query {
 	return names.Query{Service: q.Service, Instance: q.Instance, All: q.All, AllowStale: q.AllowStale, Port: q.Port, Datacenter: q.Datacenter, Withdrawn: q.Withdrawn}
 }
 

@@ -1,15 +1,19 @@
 package blocking
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/host/renewal"
+	"github.com/lomafreight/septet/internal/host/revocation"
+	"github.com/lomafreight/septet/schema"
 )
 
 var (
@@ -17,7 +21,12 @@ var (
 	ErrRevoked = errors.New("revoked")
 	// ErrNoCredential matches a TLS handshake of an Identity before its first certificate.
 	ErrNoCredential = errors.New("no certificate yet")
+	// ErrNoRevocationList matches a TLS handshake before the client's first CRL.
+	ErrNoRevocationList = errors.New("no replica has supplied a CRL, so no peer can be verified")
 )
+
+// domainTimeout bounds how long ClientTLSConfig waits for the genesis.
+const domainTimeout = 5 * time.Second
 
 // ServerTLSConfig is that of client.Identity, which documents it.
 //
@@ -39,11 +48,47 @@ func (i *Identity) ServerTLSConfig(allowedServices ...string) *tls.Config {
 func (i *Identity) ClientTLSConfig(service string) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS12,
+		ServerName:             i.client.findServerName(service),
 		GetClientCertificate:   func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.getTLSCertificate() },
 		SessionTicketsDisabled: true,
 		InsecureSkipVerify:     true, // VerifyConnection checks the chain and the service name.
 		VerifyConnection:       i.newPeerVerifier(x509.ExtKeyUsageServerAuth, []string{service}),
 	}
+}
+
+// findServerName returns the DNS name of service, or "" for a pattern or without the genesis.
+func (c *Client) findServerName(service string) string {
+	if schema.ValidateLabel("service name", service) != nil {
+		return ""
+	}
+	if c.Chain() == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), domainTimeout)
+		defer cancel()
+		if c.EnsureChain(ctx) != nil {
+			return ""
+		}
+	}
+	return schema.ServiceDNSName(c.Chain().Genesis().Domain, service)
+}
+
+// WaitForRevocationList returns the held CRL once IsConfirmingList is false, or ErrNoRevocationList if there is none then.
+func (c *Client) WaitForRevocationList(ctx context.Context) (*revocation.List, error) {
+	if c.IsConfirmingList() {
+		wait, endWait := context.WithCancel(ctx)
+		defer endWait()
+		c.WatchListState(wait, func() {
+			if !c.IsConfirmingList() {
+				endWait()
+			}
+		})
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+	}
+	if list := c.GetHeldRevocationList(); list != nil {
+		return list, nil
+	}
+	return nil, ErrNoRevocationList
 }
 
 func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
@@ -75,6 +120,10 @@ func (i *Identity) newPeerVerifier(usage x509.ExtKeyUsage, allowedServices []str
 		if len(state.PeerCertificates) == 0 {
 			return invalid.Errorf("peer presented no certificate")
 		}
+		list, err := i.client.WaitForRevocationList(context.Background()) // A tls.Config gives this callback no context.
+		if err != nil {
+			return err
+		}
 		peer, roots := state.PeerCertificates[0], x509.NewCertPool()
 		for _, root := range i.SelectBundle(credential).ListTrustedRoots() {
 			roots.AddCert(root.Certificate)
@@ -86,7 +135,7 @@ func (i *Identity) newPeerVerifier(usage x509.ExtKeyUsage, allowedServices []str
 		if err != nil {
 			return err
 		}
-		if i.client.GetHeldRevocationList().IsRevoked(peer) {
+		if list.IsRevoked(peer) {
 			return fmt.Errorf("certificate %d of %s is %w", peer.SerialNumber, name, ErrRevoked)
 		}
 		if !slices.ContainsFunc(allowedServices, func(pattern string) bool { return matchesService(pattern, name.Service) }) {
