@@ -19,15 +19,22 @@ type storedCluster struct {
 	recordsLogSize bool
 }
 
-var storedClusters = []storedCluster{{"ef92d7e", 20000, false}, {"17dd522", 20100, false}, {"846c52b0", 20200, true}, {"846c52b0-recovered", 20300, true}}
+var (
+	recoveredCluster = storedCluster{"846c52b0-recovered", 20300, true}
+	storedClusters   = []storedCluster{{"ef92d7e", 20000, false}, {"17dd522", 20100, false}, {"846c52b0", 20200, true}, recoveredCluster}
+)
 
-// runForEachCluster runs test on a copy of each stored cluster, of which no process runs yet.
+// openStoredCluster returns a copy of stored, of which no process runs yet.
+func openStoredCluster(t *testing.T, stored storedCluster) *harness.Cluster {
+	harness.ReserveFixedPorts(t, stored.basePort)
+	return harness.OpenCluster(t, devcluster.Options{Directory: extractCluster(t, stored.name), BasePort: stored.basePort})
+}
+
 func runForEachCluster(t *testing.T, test func(*testing.T, storedCluster, *harness.Cluster)) {
 	for _, stored := range storedClusters {
 		t.Run(stored.name, func(t *testing.T) {
 			t.Parallel()
-			harness.ReserveFixedPorts(t, stored.basePort)
-			test(t, stored, harness.OpenCluster(t, devcluster.Options{Directory: extractCluster(t, stored.name), BasePort: stored.basePort}))
+			test(t, stored, openStoredCluster(t, stored))
 		})
 	}
 }

@@ -85,3 +85,17 @@ func TestStoredLaggingMirrorsRestoreTheirClustersWithALoss(t *testing.T) {
 		cluster.RunSeptet("audit", "--once", "--dir", cluster.Path("audit"), "--log", cluster.LogURL(devcluster.ReplicaCount)).Expect(6, "loss: an admin recovery dropped")
 	})
 }
+
+// The recovery of that release left no link in the chain, and the heads that it dropped still verify.
+func TestBranchThatAnEarlierReleaseHasDroppedStaysDropped(t *testing.T) {
+	t.Parallel()
+	cluster := openStoredCluster(t, recoveredCluster)
+	restoreReplicas(t, cluster, cluster.Path("dropped-mirror"))
+	cluster.RunSeptet("recover", "--accept-loss", "--timeout", harness.Timeout.String()).Expect(3, "dropped")
+	restoreReplicas(t, cluster, cluster.Path("mirror"))
+	recoverStoredCluster(t, recoveredCluster, cluster, false)
+	checkHistory(t, cluster, "kept", "revoked", "last")
+	cluster.RunSeptet("cert", "verify", cluster.Path("lost"), "--skip-revocation").Expect(1, "is not in the current log")
+	cluster.RunSeptet("audit", "--once", "--dir", t.TempDir(), "--log", cluster.LogURL(1), "--head", cluster.Path("lost", "receipt.tlog-proof")).
+		Expect(6, "loss: an admin recovery dropped")
+}
