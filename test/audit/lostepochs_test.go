@@ -28,5 +28,5 @@ func TestMirrorFromBeforeThreeKeyRotationsRestoresTheCluster(t *testing.T) {
 	runReader(t, cluster, cluster.LogURL(5), "audit", "--once", "--dir", earlierAuditPath).Expect(exitMisbehaviour, "an admin recovery dropped")
 
 	f.loseRequests(func() { f.registerInstance("lost") }) // a mirror of the recovered log restores it too
-	runReader(t, cluster, cluster.LogURL(5), "audit", "--once", "--dir", t.TempDir()).Expect(0, "entries 0 to", "the log lacks the end of epoch")
+	runReader(t, cluster, cluster.LogURL(5), "audit", "--once", "--dir", t.TempDir()).Expect(0, "entries 0 to", "an admin recovery dropped entries")
 }

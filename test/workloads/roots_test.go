@@ -100,6 +100,29 @@ func startSPIFFEHandshakes(t *testing.T, cluster *harness.Cluster) (stop func())
 	return startHandshakes(t, "go-spiffe", tlsconfig.MTLSServerConfig(server, server, authorizer), tlsconfig.MTLSClientConfig(caller, caller, authorizer))
 }
 
+// The members r6 and r7 are down, since a replacement needs no ceremony.
+func TestReplacedRootEndsEveryEarlierCertificate(t *testing.T) {
+	harness.RequirePrograms(t, "nginx", "curl", "openssl")
+	cluster, _ := startClusterWithOptions(t, devcluster.Options{})
+	h := startNginxHost(t, cluster)
+	h.runScript("mkdir earlier; cp -L frontend-tls/cert.pem frontend-tls/key.pem earlier").Expect(0)
+	cluster.RunSeptet("cert", "revoke", cluster.IssueCertificate("billing", "revoked")).Expect(0)
+	const listScript = "openssl crl -in shop-tls/crl.pem -noout -text"
+	h.waitForScript(listScript, 0, "Serial Number")
+	cluster.KillReplicas(6, 7)
+
+	h.runRootsBlock("replace").Expect(0)
+	h.waitForScript(listScript, 0, secondRootName, "No Revoked Certificates")
+	h.waitForScript("openssl x509 -in frontend-tls/cert.pem -noout -issuer", 0, secondRootName)
+	h.waitForScript(getManualBlock(t, "curl"), 0, "hello")
+	h.runScript("openssl verify -CAfile shop-tls/bundle.pem earlier/cert.pem").Expect(2, "unable to get local issuer")
+	cluster.StartReplicas(6, 7)
+	cluster.KillReplicas(1, 2)
+	harness.WaitUntil(t, "the returned members sign under the new root", func() error {
+		return cluster.RunSeptet("cert", "issue", "billing", "--instance", "later", "--out", t.TempDir()).Match(0)
+	})
+}
+
 func TestRoots(t *testing.T) {
 	harness.RequirePrograms(t, "nginx", "curl", "openssl", "deno", "lego")
 	cluster, _ := startClusterWithOptions(t, devcluster.Options{CertificateLifetime: 20 * time.Second, StateVersion: 1})

@@ -14,8 +14,12 @@ unless three members answer. `log mirror` and `log restore` still accept such a 
 
 **Cost.** After 16 recoveries, a true fork is proven from a source of an earlier release only if three members answer.
 
-**Status.** Open if `recoveries` itself is missing or has an invalid record, and for a `log mirror --skip-members` copy of a damaged mirror, which gets a valid but shorter list.
+**Remainder.** That fix left the same accusation if `recoveries` itself was missing or had an invalid record, and for a `log mirror --skip-members` copy of a damaged mirror, which gets a valid but shorter list.
 Requiring `recoveries` lost on paper: the mirror of a log without a recovery has no such file, so it could prove no fork.
 So did rejecting an invalid latest record, which a source on the other branch of a fork can serve. Nothing signed gives the number of records.
 
-**Tests.** `TestDamagedEvictedRecordsProveNoFork`, `TestEvictedRecordsExcuseNoLaterFork` and `TestKnownBugMirrorWithoutItsRecoveriesFileProvesAFork` in `internal/log/audit`.
+**Final fix.** Every repair had tried to tell a complete list from a source, which cannot be done. From state version 4 on a recovery is a link of the epoch chain, and
+a recovered head does not verify without it. For earlier recoveries, only the answers of three members now show that no record exists.
+See [auditing-recoveries](../../auditing-recoveries.md).
+
+**Tests.** `TestDamagedEvictedRecordsProveNoFork`, `TestEvictedRecordsExcuseNoLaterFork` and `TestMirrorWithoutItsRecoveriesFileProvesNoFork` in `internal/log/audit`.
