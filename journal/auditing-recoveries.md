@@ -15,7 +15,7 @@ The chain's own test, by epoch and size, would let a liar pair a correct member'
 | Test | Result |
 |---|---|
 | The claimed epoch | Forgeable, as above |
-| The time | Needs correct clocks, which the old recovery assumed three times over |
+| The time | Needs correct clocks. Dates caused several bugs of the old recovery |
 | The size is within the plan's range | Right for committed heads. A member that did not sign the plan may have executed further, and with two liars makes four cosigners |
 | **The seal's generation if its inclusion is proven; else the size for a committed head; else whether a cosigner's key outlived the recovery** | No assumption on clocks or on the file's author |
 

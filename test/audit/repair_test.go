@@ -22,13 +22,12 @@ type fileKind struct {
 	offset int
 }
 
-// fileKinds lacks evidence, which only a faulty member causes; the simulator damages that. The file
-// view is last, since it appears once the test has stopped a leader.
+// fileKinds lacks evidence, which only a faulty member causes; the simulator damages that.
 var fileKinds = []fileKind{
 	{"data/genesis-hash", 3}, {"data/chain", -1}, {"data/heads", -1}, {"data/snapshots/0*", -1}, {"data/wal", 20},
 	{"data/log/checkpoint", -1}, {"data/log/journal-*", 20}, {"data/log/hashes-*", 100}, {"data/log/entries/*", 4000},
 	{"data/served-head", 20}, {"data/publication", -1}, {"keys/secrets", -1}, {"keys/chain", -1},
-	{"keys/peak-lifetime", 3}, {"keys/data-mark", -1}, {"keys/log-size", 3}, {"keys/wal-size", 3}, {"keys/view", 10},
+	{"keys/data-mark", -1}, {"keys/log-size", 3}, {"keys/wal-size", 3}, {"keys/record", 40},
 }
 
 // flipBit damages the file at path in place, and returns its new content.

@@ -9,4 +9,3 @@ func GetHeadSize(head *schema.Head) int64 {
 	}
 	return head.Size
 }
-

@@ -11,8 +11,6 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-
-
 // Truncate removes the entries, snapshots and heads beyond size, and the stored CRL. It empties a longer log that lacks the
 // right edge of that tree. It stores chain last. Repeat it after a crash, and open the Ledger again afterwards.
 func (l *Ledger) Truncate(size int64, chain *verify.Chain) error {
