@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 
@@ -47,7 +48,7 @@ func (k *checker) checkMessage(sender *process, payload []byte) {
 	case *peermsg.CompactProposal:
 		k.checkVote(sender, &message.Vote)
 	case *peermsg.Cosign:
-		k.checkVoter(sender, "cosignature")
+		k.checkVoter(sender, "cosignature", message.Size)
 		if size := sender.node.Log().Size(); message.Size > size {
 			k.cluster.violate("%s cosigns size %d with %d durable entries", name, message.Size, size)
 		}
@@ -55,7 +56,7 @@ func (k *checker) checkMessage(sender *process, payload []byte) {
 	case *peermsg.Freshness:
 		var inner names.PeerMessage
 		if k.cluster.require(wire.Unmarshal(message.Payload, &inner)) && inner.Attestation != nil {
-			k.checkVoter(sender, "attestation")
+			k.checkVoter(sender, "attestation", math.MaxInt64)
 			// A key attests only for heads from the boundary that put it in force.
 			attested := max(inner.Attestation.Size, findFirstSizeOfKey(sender))
 			if cosigned := sender.replica.cosignedSize; attested < cosigned && sender.replica.cosignedGeneration == sender.node.Chain().Generation() {
@@ -79,7 +80,7 @@ func (k *checker) checkVote(sender *process, vote *pbft.Vote) {
 	if vote.Member != sender.directory.Self {
 		return // relayed
 	}
-	k.checkVoter(sender, "vote")
+	k.checkVoter(sender, "vote", math.MaxInt64)
 	membership, err := sender.node.Chain().Membership(vote.Epoch)
 	if !k.cluster.require(err) {
 		return
@@ -99,16 +100,23 @@ func (r *Replica) observeCosignature(size int64) {
 	r.cosignedSize = max(r.cosignedSize, size)
 }
 
+// A signedPlan is a recovery that a replica has signed with a log of logSize.
+type signedPlan struct {
+	*schema.RecoveryPlan
+	logSize int64
+}
+
 // observePromise records that replica has signed plan.
 func (k *checker) observePromise(replica *Replica, plan *schema.RecoveryPlan) {
-	replica.signedPlans = append(replica.signedPlans, plan)
+	replica.signedPlans = append(replica.signedPlans, signedPlan{plan, replica.Node.Log().Size()})
 }
 
 // checkVoter checks that a replica keeps its promises, and that after a wipe of its disk it has rotated its key or is named by a later recovery.
-func (k *checker) checkVoter(sender *process, subject string) {
+// Despite a promise it may repeat the cosignature of a size that it had executed before.
+func (k *checker) checkVoter(sender *process, subject string, size int64) {
 	r, chain := sender.replica, sender.node.Chain()
 	for _, plan := range r.signedPlans {
-		if plan.Generation > chain.Generation() && k.getCommittedSize(k.cluster.Now()) <= plan.GetMaxSize() {
+		if plan.Generation > chain.Generation() && size > plan.logSize && k.getCommittedSize(k.cluster.Now()) <= plan.GetMaxSize() {
 			if k.checkLogs(); k.getCommittedSize(k.cluster.Now()) <= plan.GetMaxSize() {
 				k.cluster.violate("%s signs a %s in generation %d after it has signed generation %d", r.Name, subject, chain.Generation(), plan.Generation)
 			}

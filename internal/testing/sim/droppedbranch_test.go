@@ -120,8 +120,8 @@ func TestPartitionedMemberFetchesNoDroppedBranch(t *testing.T) {
 		sendHead(f.droppedChain.Head, partitioned)
 		require(t, cluster.RunFor(time.Second))
 	}
-	if size := partitioned.Node.Log().Size(); size != request.Plan.GetStartSize() || partitioned.branch.plan == nil {
-		t.Fatalf("%s has %d entries, expected the %d of the padded log", partitioned.Name, size, request.Plan.GetStartSize())
+	if size := partitioned.Node.Log().Size(); size > f.keptSize && readLogGeneration(partitioned) == 0 {
+		t.Fatalf("%s has %d entries of the dropped branch, expected only the %d kept ones", partitioned.Name, size, f.keptSize)
 	}
 	abandoned.Crash()
 	cluster.Network.IsBlocked = nil

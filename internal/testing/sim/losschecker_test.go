@@ -52,9 +52,9 @@ func TestLossCheckerFindsEachViolation(t *testing.T) {
 		"stale lookup": func() { k.checkFreshness(names.Answer{Head: f.droppedChain.Head}) },
 		"after it has signed generation 2": func() {
 			k.observePromise(observer, &schema.RecoveryPlan{Generation: 2, LostSize: 1 << 20})
-			k.checkVoter(observer.process, "vote")
+			k.checkVoter(observer.process, "vote", 1<<20)
 		},
-		"whose votes it has lost": func() { k.approvals = nil; k.checkVoter(f.lost[1].process, "vote") },
+		"whose votes it has lost": func() { k.approvals = nil; k.checkVoter(f.lost[1].process, "vote", 1<<20) },
 		"fork:": func() {
 			k.branch = &branch{plan: plan, entries: slices.Concat(k.entries[:3], k.entries[:1], k.entries[4:])}
 			k.branches, observer.process.checkedSize = []*branch{k.branches[0], k.branch}, 0

@@ -29,8 +29,9 @@ func TestRestoreKeepsTheControlRecord(t *testing.T) {
 		},
 		"two members": func(t *testing.T, w *Workload) { replace(t, w, w.cluster.Replicas[5:], 2) },
 		"every member": func(t *testing.T, w *Workload) {
-			replace(t, w, w.cluster.Replicas[:4], 4)
-			replace(t, w, w.cluster.Replicas[4:7], 3)
+			for removed := range slices.Chunk(w.cluster.Replicas[:7], 2) {
+				replace(t, w, removed, len(removed))
+			}
 		},
 		"every address": func(t *testing.T, w *Workload) { moveMembers(t, w, w.cluster.Replicas...) },
 		"addresses that others had": func(t *testing.T, w *Workload) {
@@ -41,8 +42,12 @@ func TestRestoreKeepsTheControlRecord(t *testing.T) {
 				unusedAddress = formerAddress
 			}
 		},
-		"parameters": func(t *testing.T, w *Workload) { raiseRetention(t, w) },
-		"root":       rotateRoot,
+		"parameters": func(t *testing.T, w *Workload) {
+			parameters := w.cluster.Genesis.Parameters
+			parameters.Retention *= 2
+			require(t, w.Administer(&schema.SetParameters{Parameters: parameters}))
+		},
+		"root": rotateRoot,
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)

@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/planner"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -177,6 +179,7 @@ func requirePlannerError(t *testing.T, cluster *Cluster, options planner.Options
 func requireRecovered(t *testing.T, w *Workload, margin int) {
 	t.Helper()
 	waitForMargin(t, w.cluster, margin)
+	w.AcceptsTerms = true // the root may have changed
 	members := listRunning(w.cluster)
 	w.Issue()
 	require(t, w.Drain(30*time.Second, members...))
@@ -252,6 +255,13 @@ func isRevoked(t *testing.T, replica *Replica, index int64) bool {
 	serials, err := listRevokedSerials(replica.Node.CommittedView())
 	require(t, err)
 	return serials[index]
+}
+
+// dropVotes lets the members apply a recovery, and keeps its generation without a head.
+func dropVotes(cluster *Cluster) {
+	dropMessages(cluster, func(_ *Replica, outer peermsg.Message, inner pbft.Message) bool {
+		return inner != nil || isType[*peermsg.Cosign](outer)
+	})
 }
 
 // isolateReplicas leaves only the calls of clients.

@@ -40,7 +40,7 @@ func TestThreeLostDataDirectoriesNeedTheAdmins(t *testing.T) {
 		"does not prove":   func(r *protocol.SignRecovery) { r.Kept.Tree.Size += 1000; r.Plan.Kept = r.Kept.Tree },
 		"kept":             func(r *protocol.SignRecovery) { r.Plan.Kept.Root[0]++ },
 		"ends epoch":       func(r *protocol.SignRecovery) { r.Plan.Epoch-- },
-		"unknown epoch":    func(r *protocol.SignRecovery) { r.Plan.Epoch++ },
+		"lacks links":      func(r *protocol.SignRecovery) { r.Plan.Epoch++ },
 		"has generation 0": func(r *protocol.SignRecovery) { r.Plan.Generation = 0 },
 	} {
 		requireRefusal(t, editAndApprove(cluster, request, editRequest), expected, cluster.Replicas...)

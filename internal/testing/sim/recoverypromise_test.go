@@ -96,11 +96,15 @@ func TestHigherGenerationReplacesAWithheldLink(t *testing.T) {
 				options, margin = planner.Options{}, 2
 			}
 			secondLink := collectSignatures(t, planRecovery(t, cluster, options), participants...)
-			isolateReplicas(cluster)
+			crashAll(f.abandoned...)
 			offerLinks([]schema.EpochLink{firstLink}, participants[1:]...)
+			require(t, cluster.RunUntil(5*time.Second, "the first link is applied", func() bool { return cluster.checker.getGeneration() == 1 }))
 			require(t, cluster.RunFor(time.Second))
 			offerLinks([]schema.EpochLink{secondLink}, participants[0])
-			cluster.Network.IsBlocked = nil
+			if isSecondLossless {
+				require(t, cluster.RunFor(3*time.Second)) // the members have deleted the kept entries, and fetch them again
+				startAll(f.abandoned...)
+			}
 			requireRecovered(t, f.Workload, margin)
 			if generation := participants[4].Node.Chain().Generation(); generation != 2 {
 				t.Errorf("the generation is %d, expected 2", generation)
@@ -109,7 +113,7 @@ func TestHigherGenerationReplacesAWithheldLink(t *testing.T) {
 	}
 }
 
-// The members apply the link while they cannot reach each other, and three lose their data again.
+// The members apply the link while their votes are lost, and three lose their data again.
 func TestSecondRecoveryReplacesOneWithoutAHead(t *testing.T) {
 	for name, wipesLogs := range map[string]bool{"lost WALs": false, "restored logs": true} {
 		t.Run(name, func(t *testing.T) {
@@ -117,9 +121,10 @@ func TestSecondRecoveryReplacesOneWithoutAHead(t *testing.T) {
 			f.startParticipants(t)
 			cluster, participants, restoreBackup := f.cluster, f.listParticipants(), createLogBackup(t, f.survivors[0])
 			link := collectSignatures(t, planRecovery(t, cluster, acceptLoss(f.abandoned...)), participants...)
-			isolateReplicas(cluster)
+			dropVotes(cluster)
 			offerLinks([]schema.EpochLink{link}, participants...)
-			require(t, cluster.RunFor(time.Second))
+			require(t, cluster.RunFor(2*time.Second))
+			requirePhase(t, protocol.RecoveryResuming, participants...)
 			if wipesLogs {
 				restoreBackup(participants...)
 			}
@@ -127,7 +132,7 @@ func TestSecondRecoveryReplacesOneWithoutAHead(t *testing.T) {
 				replica.LoseWAL()
 				requireLearnerAtStart(t, replica, true)
 			}
-			cluster.Network.IsBlocked = nil
+			cluster.Network.Intercept = nil
 			requireKeptSize(t, cluster, link.GetStartSize())
 			requireRecovered(t, f.Workload, 0)
 		})
@@ -159,29 +164,35 @@ func TestTruncationSurvivesPowerLossAndIsFinal(t *testing.T) {
 	require(t, cluster.RunUntil(5*time.Second, "the survivor has the dropped branch", func() bool { return survivor.Node.Log().Size() >= f.droppedChain.Head.Size }))
 	source.Crash()
 
-	survivor.Crash()
+	crashAll(participants...)
+	cluster.Network.IsBlocked = nil
+	dropVotes(cluster)
+	startAll(participants[:4]...)
+	offerLinks([]schema.EpochLink{link}, participants[:4]...)
 	keys, data := survivor.Keys, survivor.Data
 	for _, failsKeys := range []bool{true, false} {
 		for index, hasFailed := 0, true; hasFailed; index++ {
 			survivor.Crash()
 			survivor.Keys, survivor.Data = keys.Clone(), data.Clone()
 			survivor.Start()
-			require(t, cluster.RunFor(10*time.Millisecond))
 			map[bool]*memdisk.Disk{true: survivor.Keys, false: survivor.Data}[failsKeys].FailAt(index, memdisk.PowerLoss)
-			offerLinks([]schema.EpochLink{link}, survivor)
-			require(t, cluster.RunFor(20*time.Millisecond))
+			waitUntilApplied := func() {
+				require(t, cluster.RunUntil(5*time.Second, "the survivor pads its log or stops", func() bool {
+					return survivor.Failure != nil || survivor.Node != nil && survivor.Node.Log().Size() == request.Plan.GetStartSize()
+				}))
+			}
+			waitUntilApplied()
 			survivor.cancelDiskFaults()
 			hasFailed = survivor.Node == nil
 			survivor.Start()
-			offerLinks([]schema.EpochLink{link}, survivor)
-			require(t, cluster.RunFor(20*time.Millisecond))
+			waitUntilApplied()
 			if status := getRecoveryStatus(t, survivor); status.LogSize != request.Plan.GetStartSize() || status.LearnerNonce != (schema.Hash{}) {
 				t.Fatalf("after a power loss at write %d with failsKeys=%t, the log has %d entries and the learner nonce is %v, expected %d and none",
 					index, failsKeys, status.LogSize, status.LearnerNonce, request.Plan.GetStartSize())
 			}
 		}
 	}
-	cluster.Network.IsBlocked = nil
+	cluster.Network.Intercept = nil
 	requireRecovered(t, f.Workload, 0)
 }
 

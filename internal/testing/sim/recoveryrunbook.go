@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,7 +52,7 @@ func (r *recoveryRun) runRecoveryRunbook() (err error) {
 			r.applyRemedy(failure, &options)
 		}
 	}
-	return errors.Join(r.Err(), fmt.Errorf("no recovery has completed: %w\n%s", err, r.Describe()))
+	return cmp.Or(r.Err(), fmt.Errorf("seed %d: no recovery has completed: %w\n%s", r.options.Seed, err, r.Describe()))
 }
 
 func (r *recoveryRun) applyRemedy(failure *planner.Error, options *planner.Options) {

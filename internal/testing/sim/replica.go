@@ -52,7 +52,7 @@ type Replica struct {
 	cosignedSize                int64
 	forgetfulKey                schema.PublicKey
 	wipedAt                     time.Duration
-	signedPlans                 []*schema.RecoveryPlan
+	signedPlans                 []signedPlan
 	branch                      *branch
 	logSize                     int64
 	hasLostData, hasBeenLearner bool
