@@ -52,7 +52,7 @@ func (p *Planner) getLargestHead() *schema.Head {
 	return p.heads[len(p.heads)-1]
 }
 
-// offerChain gives each replica the links that it lacks, until none makes progress.
+// offerChain gives each replica the links that it lacks, and offers no link twice.
 func (p *Planner) offerChain() {
 	offeredEpochs := make([]uint64, len(p.addresses))
 	var calls []Call
@@ -65,12 +65,16 @@ func (p *Planner) offerChain() {
 		calls, indexes = nil, nil
 		for i, index := range repliedIndexes {
 			reply, err := getMessage[*protocol.EpochReply](replies[i])
-			if err != nil || reply.Epoch >= p.chain.Epoch() || reply.Epoch < offeredEpochs[index] {
+			if err != nil {
 				continue
 			}
-			offer := protocol.NewOffer(p.chain.LinksFrom(reply.Epoch))
-			// The reply to a complete offer names its last epoch with a head, which is at least the one before its end.
-			offeredEpochs[index] = reply.Epoch + uint64(max(1, len(offer.Links)-1))
+			// A reply names the last epoch with a known head, which no recovery link advances.
+			epoch := max(reply.Epoch, offeredEpochs[index])
+			if epoch >= p.chain.Epoch() {
+				continue
+			}
+			offer := protocol.NewOffer(p.chain.LinksFrom(epoch))
+			offeredEpochs[index] = epoch + uint64(max(1, len(offer.Links)))
 			calls, indexes = append(calls, Call{p.addresses[index], offer}), append(indexes, index)
 		}
 	}
