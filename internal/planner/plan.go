@@ -197,7 +197,7 @@ func (s *survey) selectGeneration(plan *schema.RecoveryPlan, now time.Time) *Err
 }
 
 func acceptsControl(plan *schema.RecoveryPlan, status *protocol.RecoveryStatus) bool {
-	return plan.ControlSize > status.ControlSize || plan.Control.Equal(&status.Control)
+	return plan.ControlSize >= status.ControlSize || plan.Control.Equal(&status.Control)
 }
 
 // checkKeptAndControl requires that a quorum holds the kept tree, and that one accepts the control record.

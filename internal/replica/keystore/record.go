@@ -30,9 +30,9 @@ type StoredControl struct {
 
 // A Promise holds what the member has given up by signing recovery plans.
 type Promise struct {
-	// Generation and PlanDigest are those of the last plan. They are zero if it has signed none.
-	Generation uint64
-	PlanDigest schema.Hash
+	// Generation, ParentGeneration and PlanDigest are those of the last plan. They are zero if it has signed none.
+	Generation, ParentGeneration uint64
+	PlanDigest                   schema.Hash
 	// MaxSize is the largest of the plans that it has signed since it last voted.
 	MaxSize int64
 	// ChangesMembers is set if one of those plans has other members than the epoch that it ends.
@@ -52,6 +52,7 @@ func (r *Record) Wire(c *wire.Codec) {
 	wire.Uint64(c, &r.Control.Generation)
 	wire.Int64(c, &r.Control.Size)
 	wire.Uint64(c, &r.Promise.Generation)
+	wire.Uint64(c, &r.Promise.ParentGeneration)
 	r.Promise.PlanDigest.Wire(c)
 	wire.Int64(c, &r.Promise.MaxSize)
 	c.Bool(&r.Promise.ChangesMembers)

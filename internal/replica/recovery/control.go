@@ -38,6 +38,10 @@ func (p *Participant) arePromisedMembersFixed() bool {
 func (p *Participant) getControl() keystore.StoredControl {
 	chain, known := p.GetChain(), p.Keys.Record.Control
 	if p.arePromisedMembersFixed() {
+		// The sizes of two branches do not compare. At this size the record replaces that of the link, and no later one.
+		if known.Generation < chain.Generation() {
+			known.Size = chain.GetLastRecovery().Plan.GetStartSize()
+		}
 		return known
 	}
 	if last := chain.GetLastRecovery(); last != nil && known.Generation < chain.Generation() {

@@ -76,14 +76,15 @@ func (p *Participant) GetPhase() protocol.RecoveryPhase {
 
 // IsPromised reports whether this member has signed a plan whose link may exist, and has yet to receive that or a later one.
 //
-// A quorum has cosigned a head above the plans' size before any of them promised, and none of those can sign the plans afterwards.
+// A quorum has cosigned a head above the plans' size, or of a later generation than their parent, before any of them promised.
+// None of those can sign the plans afterwards.
 func (p *Participant) IsPromised() bool {
 	promise := &p.Keys.Record.Promise
 	if promise.Generation <= p.GetChain().Generation() {
 		return false
 	}
 	target := p.Committer.GetTarget()
-	return target == nil || target.Size <= promise.MaxSize || target.Seal.StateVersion < releasingStateVersion
+	return target == nil || target.Seal.StateVersion < releasingStateVersion || target.Size <= promise.MaxSize && target.Seal.Generation <= promise.ParentGeneration
 }
 
 // MayVote reports whether the phase permits votes, cosignatures and attestations.

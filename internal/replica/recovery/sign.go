@@ -153,7 +153,10 @@ func (p *Participant) changesMembers(plan *schema.RecoveryPlan) bool {
 // storePromise also stores the plan's control record, since its link may exist from now on.
 func (p *Participant) storePromise(plan *schema.RecoveryPlan) error {
 	record, own := p.Keys.Record, p.getControl()
-	promise := keystore.Promise{Generation: plan.Generation, PlanDigest: plan.Digest(), MaxSize: plan.GetMaxSize(), ChangesMembers: p.changesMembers(plan)}
+	promise := keystore.Promise{
+		Generation: plan.Generation, ParentGeneration: plan.ParentGeneration, PlanDigest: plan.Digest(),
+		MaxSize: plan.GetMaxSize(), ChangesMembers: p.changesMembers(plan),
+	}
 	if p.IsPromised() {
 		promise.MaxSize, promise.ChangesMembers = max(promise.MaxSize, record.Promise.MaxSize), promise.ChangesMembers || record.Promise.ChangesMembers
 	}

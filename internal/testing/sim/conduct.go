@@ -111,15 +111,21 @@ func (k *checker) observePromise(replica *Replica, plan *schema.RecoveryPlan) {
 	replica.signedPlans = append(replica.signedPlans, signedPlan{plan, replica.Node.Log().Size()})
 }
 
+// mayComplete reports whether no head shows that a quorum has gone on without signing plan.
+func (k *checker) mayComplete(plan *schema.RecoveryPlan) bool {
+	k.checkLogs()
+	return !slices.ContainsFunc(k.branches, func(b *branch) bool {
+		return b.committedSize > plan.GetMaxSize() || b.committedSize > 0 && b.getGeneration() > plan.ParentGeneration
+	})
+}
+
 // checkVoter checks that a replica keeps its promises, and that after a wipe of its disk it has rotated its key or is named by a later recovery.
 // Despite a promise it may repeat the cosignature of a size that it had executed before.
 func (k *checker) checkVoter(sender *process, subject string, size int64) {
 	r, chain := sender.replica, sender.node.Chain()
 	for _, plan := range r.signedPlans {
-		if plan.Generation > chain.Generation() && size > plan.logSize && k.getCommittedSize(k.cluster.Now()) <= plan.GetMaxSize() {
-			if k.checkLogs(); k.getCommittedSize(k.cluster.Now()) <= plan.GetMaxSize() {
-				k.cluster.violate("%s signs a %s in generation %d after it has signed generation %d", r.Name, subject, chain.Generation(), plan.Generation)
-			}
+		if plan.Generation > chain.Generation() && size > plan.logSize && k.mayComplete(plan.RecoveryPlan) {
+			k.cluster.violate("%s signs a %s in generation %d after it has signed generation %d", r.Name, subject, chain.Generation(), plan.Generation)
 		}
 	}
 	isRecovered := func(recovery *schema.SignedRecovery) bool {

@@ -51,7 +51,7 @@ func TestLossCheckerFindsEachViolation(t *testing.T) {
 		},
 		"stale lookup": func() { k.checkFreshness(names.Answer{Head: f.droppedChain.Head}) },
 		"after it has signed generation 2": func() {
-			k.observePromise(observer, &schema.RecoveryPlan{Generation: 2, LostSize: 1 << 20})
+			k.observePromise(observer, &schema.RecoveryPlan{Generation: 2, ParentGeneration: 1, LostSize: 1 << 20})
 			k.checkVoter(observer.process, "vote", 1<<20)
 		},
 		"whose votes it has lost": func() { k.approvals = nil; k.checkVoter(f.lost[1].process, "vote", 1<<20) },
