@@ -21,28 +21,31 @@ type bounds struct {
 type variant string
 
 const (
-	unweakened             variant = ""
-	signsGenerationTwice   variant = "signs-generation-twice"
-	votesAfterSigning      variant = "votes-after-signing"
-	chainInDataDirectory   variant = "chain-in-data-directory"
-	sizeInDataDirectory    variant = "size-in-data-directory"
-	ignoresEpochStart      variant = "ignores-epoch-start"
-	lossBelowExecutedSize  variant = "loss-below-executed-size"
-	losslessWithoutSize    variant = "lossless-without-size"
-	keepsUnprovenTree      variant = "keeps-unproven-tree"
-	keepsDroppedHead       variant = "keeps-dropped-head"
-	acceptsOldReports      variant = "accepts-old-reports"
-	controlNotStored       variant = "control-not-stored"
-	acceptsOlderControl    variant = "accepts-older-control"
-	erasesAtLink           variant = "erases-at-link"
-	withoutControlQuorum   variant = "without-control-quorum"
-	withoutEndedQuorum     variant = "without-ended-quorum"
-	promisesNoMembers      variant = "promises-no-members"
-	adoptionForgetsMembers variant = "adoption-forgets-members"
-	promisesLastSize       variant = "promises-last-size"
-	anyHeadEndsPromise     variant = "any-head-ends-promise"
-	oldHeadEndsPromise     variant = "old-head-ends-promise"
-	promiseIsPermanent     variant = "promise-is-permanent"
+	unweakened                variant = ""
+	signsGenerationTwice      variant = "signs-generation-twice"
+	votesAfterSigning         variant = "votes-after-signing"
+	chainInDataDirectory      variant = "chain-in-data-directory"
+	sizeInDataDirectory       variant = "size-in-data-directory"
+	ignoresEpochStart         variant = "ignores-epoch-start"
+	lossBelowExecutedSize     variant = "loss-below-executed-size"
+	losslessWithoutSize       variant = "lossless-without-size"
+	keepsUnprovenTree         variant = "keeps-unproven-tree"
+	keepsDroppedHead          variant = "keeps-dropped-head"
+	acceptsOldReports         variant = "accepts-old-reports"
+	controlNotStored          variant = "control-not-stored"
+	acceptsOlderControl       variant = "accepts-older-control"
+	planControlNotStored      variant = "plan-control-not-stored"
+	comparesSizesOfBranches   variant = "compares-sizes-of-branches"
+	promiseOutlivesGeneration variant = "promise-outlives-generation"
+	erasesSharesAtLink        variant = "erases-shares-at-link"
+	withoutControlQuorum      variant = "without-control-quorum"
+	withoutEndedQuorum        variant = "without-ended-quorum"
+	promisesNoMembers         variant = "promises-no-members"
+	adoptionForgetsMembers    variant = "adoption-forgets-members"
+	promisesLastSize          variant = "promises-last-size"
+	anyHeadEndsPromise        variant = "any-head-ends-promise"
+	oldHeadEndsPromise        variant = "old-head-ends-promise"
+	promiseIsPermanent        variant = "promise-is-permanent"
 )
 
 type check struct {
@@ -64,6 +67,8 @@ func listChecks(isDeep bool) []check {
 	members := bounds{name: "members", linkCount: 2, generationCount: 2, proposalCount: 2, firstEntries: "B", rotatedEntries: "e", replacesMember: true}
 	overtaking := members
 	overtaking.name, overtaking.generationCount, overtaking.proposalCount, overtaking.keepsNothing = "three-generations", 3, 3, true
+	overtakenShares := overtaking
+	overtakenShares.name, overtakenShares.firstEntries, overtakenShares.replacesMember = "three-generations-of-shares", "C", false
 	oldKeys := losses
 	oldKeys.name, oldKeys.lacksFirstSizes, oldKeys.proposalCount = "old-key-directories", true, 2
 	if isDeep {
@@ -72,7 +77,7 @@ func listChecks(isDeep bool) []check {
 		return []check{{bounds: overtaking}, {bounds: members}, {bounds: losses}, {bounds: keys}, {bounds: oldKeys}}
 	}
 	return []check{
-		{bounds: overtaking}, {bounds: members}, {bounds: losses}, {bounds: keys}, {bounds: oldKeys},
+		{bounds: overtaking}, {bounds: members}, {bounds: losses}, {bounds: keys}, {bounds: oldKeys}, {bounds: overtakenShares},
 		{losses, signsGenerationTwice, unorderedChains},
 		{losses, votesAfterSigning, silentLoss},
 		{losses, chainInDataDirectory, silentLoss},
@@ -89,10 +94,13 @@ func listChecks(isDeep bool) []check {
 		{oldKeys, oldHeadEndsPromise, droppedEpoch},
 		{keys, controlNotStored, blockedRecovery},
 		{keys, acceptsOlderControl, undoneControl},
-		{keys, erasesAtLink, blockedRecovery},
-		{members, withoutControlQuorum, undoneControl},
+		{overtakenShares, erasesSharesAtLink, blockedRecovery},
+		{members, planControlNotStored, blockedRecovery},
+		{members, comparesSizesOfBranches, blockedRecovery},
+		{keys, promiseOutlivesGeneration, blockedRecovery},
+		{members, withoutControlQuorum, droppedEpoch},
 		{members, withoutEndedQuorum, unorderedChains},
-		{members, promisesNoMembers, droppedEpoch},
-		{overtaking, adoptionForgetsMembers, droppedEpoch},
+		{overtaking, promisesNoMembers, blockedRecovery},
+		{overtaking, adoptionForgetsMembers, blockedRecovery},
 	}
 }

@@ -24,10 +24,10 @@ func (s membershipSet) getMembers() memberSet {
 // An objectID is the index of a tree or an epoch in its model.
 type objectID uint16
 
+// An entryKind is 'e' for an entry that changes no control record, or one of the constants.
 type entryKind byte
 
 const (
-	ordinaryEntry entryKind = 'e'
 	// A controlEntry changes the control record and replaces every share. A boundaryEntry also replaces every
 	// signing key, or a member, and ends the epoch.
 	controlEntry  entryKind = 'C'
@@ -48,6 +48,8 @@ type tree struct {
 	previousControl *tree
 	controlCount    int
 	membership      membershipSet
+	// boundary is the control record that has last changed the members or their keys.
+	boundary *tree
 }
 
 type treeKey struct {
@@ -88,8 +90,7 @@ type link struct {
 	maxSize     int8
 	acceptsLoss bool
 	control     *tree
-	// otherMemberships must sign besides those of the parent and of control.
-	otherMemberships membershipSet
+	controlSize int8
 }
 
 // An epoch is an epoch chain, named by its last link. Epochs are interned.
@@ -124,6 +125,14 @@ func (e *epoch) retains(t *tree) bool {
 	return t.epoch == e || e.start.contains(t)
 }
 
+// getLastRecovery returns the first epoch of the generation of e.
+func (e *epoch) getLastRecovery() *epoch {
+	for !e.isRecovery && e.parent != nil {
+		e = e.parent
+	}
+	return e
+}
+
 func (e *epoch) String() string {
 	switch {
 	case e.parent == nil:
@@ -131,12 +140,9 @@ func (e *epoch) String() string {
 	case !e.isRecovery:
 		return e.parent.String() + "/boundary"
 	}
-	terms := fmt.Sprintf("keeps %q, control %q", e.kept, e.control)
+	terms := fmt.Sprintf("keeps %q, control %q at %d", e.kept, e.control, e.controlSize)
 	if e.acceptsLoss {
 		terms += fmt.Sprintf(", loss to size %d", e.maxSize)
-	}
-	if e.otherMemberships != 0 {
-		terms += ", both memberships"
 	}
 	return fmt.Sprintf("%s/g%d(%s)", e.parent, e.generation, terms)
 }
@@ -158,7 +164,7 @@ func newModel(b bounds, v variant) *model {
 	start := &tree{membership: firstMembership}
 	m.genesis = &epoch{link: link{control: start}, start: start}
 	m.genesis.id, start.id = m.addObject(nil, m.genesis), m.addObject(start, nil)
-	start.epoch, start.control = m.genesis, start
+	start.epoch, start.control, start.boundary = m.genesis, start, start
 	m.decideEntries(m.genesis, b.firstEntries)
 	return m
 }
@@ -182,6 +188,9 @@ func (m *model) appendEntry(prefix *tree, kind entryKind, e *epoch) *tree {
 		t.control = e.control
 	case controlEntry, boundaryEntry:
 		t.control, t.previousControl, t.controlCount, t.membership = t, prefix.control, prefix.control.controlCount+1, prefix.control.membership
+		if t.boundary = prefix.control.boundary; kind == boundaryEntry {
+			t.boundary = t
+		}
 		if kind == boundaryEntry && m.replacesMember {
 			t.membership ^= bothMemberships
 		}

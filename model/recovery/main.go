@@ -6,7 +6,8 @@
 //
 // Consensus is not modelled: each epoch decides one fixed sequence of entries, and a member may execute the next one
 // at any time. Every variable of a member is in its key directory, so the loss of a data directory changes the state only
-// in a variant that stores one elsewhere. The liveness check covers the loss of all data directories.
+// in a variant that stores one elsewhere. The liveness check covers the loss of all data directories, and assumes that
+// the members can still learn each head.
 //
 // properties.go has what is checked, member.go the rules, and checks.go the bounds and the weakened variants.
 package main

@@ -8,62 +8,77 @@ import "slices"
 func (m *model) getQuorums(l *link) membershipSet {
 	switch m.variant {
 	case withoutControlQuorum:
-		return l.parent.control.membership | l.otherMemberships
+		return l.parent.control.membership
 	case withoutEndedQuorum:
-		return l.control.membership | l.otherMemberships
+		return l.control.membership
 	default:
-		return l.parent.control.membership | l.control.membership | l.otherMemberships
+		return l.parent.control.membership | l.control.membership
 	}
 }
 
-// adoptChain stores a complete chain if the member prefers it.
+// adoptChain stores a complete chain if the member prefers it, and erases the signing keys that it replaces.
 func (m *model) adoptChain(self *member, chain *epoch) bool {
 	stored := m.epochs[self.chain]
 	if !chain.isPreferredTo(stored) {
 		return false
 	}
 	self.chain = chain.id
-	if chain.chainGeneration > stored.chainGeneration {
-		recovery := chain
-		for !recovery.isRecovery {
-			recovery = recovery.parent
-		}
-		self.executed, self.control = recovery.kept.id, recovery.control.id
-	}
 	if chain.chainGeneration >= self.generation {
 		self.generation, self.promise = chain.chainGeneration, promise{}
 	}
-	if m.variant == adoptionForgetsMembers && chain.chainGeneration > stored.chainGeneration {
-		self.memberships = 0
+	if chain.chainGeneration > stored.chainGeneration {
+		self.executed = chain.getLastRecovery().kept.id
+		self.changesMembers = self.changesMembers && m.variant != adoptionForgetsMembers
 	}
-	if m.variant == erasesAtLink {
-		m.eraseSecrets(self, chain.control)
+	m.updateControl(self)
+	m.eraseBefore(&self.keysErasedBefore, chain.control.boundary)
+	if m.variant == erasesSharesAtLink {
+		m.eraseBefore(&self.sharesErasedBefore, chain.control)
 	}
 	return true
 }
 
-// learnHead lets the member erase what a committed control record has replaced.
-func (m *model) learnHead(self *member, head *tree) {
-	if chain := m.epochs[self.chain]; head.epoch.chainGeneration == chain.chainGeneration && chain.extends(head.epoch) {
-		m.eraseSecrets(self, head.control)
+// updateControl replaces a control record of an earlier generation by that of the last recovery. A member that has signed for
+// other members keeps it instead, and ranks it with the start of the generation, since the sizes of two branches do not compare.
+func (m *model) updateControl(self *member) {
+	recovery := m.epochs[self.chain].getLastRecovery()
+	switch {
+	case self.controlGeneration == recovery.generation:
+	case !self.changesMembers:
+		self.control, self.controlSize, self.controlGeneration = recovery.control.id, recovery.controlSize, recovery.generation
+		if executed := m.trees[self.executed]; executed.size >= recovery.start.size {
+			self.control, self.controlSize = executed.control.id, max(executed.control.size, recovery.start.size)
+		}
+	case m.variant != comparesSizesOfBranches:
+		self.controlSize = recovery.start.size
 	}
 }
 
-func (m *model) eraseSecrets(self *member, control *tree) {
-	if control.followsControl(m.trees[self.erasedBefore]) {
-		self.erasedBefore = control.id
+// learnHead lets the member erase the shares that a committed control record has replaced.
+func (m *model) learnHead(self *member, head *tree) {
+	if chain := m.epochs[self.chain]; head.epoch.chainGeneration == chain.chainGeneration && chain.extends(head.epoch) {
+		m.eraseBefore(&self.sharesErasedBefore, head.control)
+	}
+}
+
+func (m *model) eraseBefore(erasedBefore *objectID, control *tree) {
+	if control.followsControl(m.trees[*erasedBefore]) {
+		*erasedBefore = control.id
 	}
 }
 
 // endPromise lets the member vote again if head proves that no link that it has signed can become complete.
 func (m *model) endPromise(self *member, head *tree) bool {
-	isAboveLinks := head.size > self.maxSize || m.variant == anyHeadEndsPromise
+	isProof := head.size > self.maxSize || m.variant == anyHeadEndsPromise ||
+		head.epoch.chainGeneration > self.parentGeneration && m.variant != promiseOutlivesGeneration
 	// The cosigners of an earlier state version may have recorded no size.
 	isRecorded := head.epoch != m.genesis || !m.lacksFirstSizes || m.variant == oldHeadEndsPromise
-	if !self.isPromised || head.epoch.id != self.chain || !isAboveLinks || !isRecorded || m.variant == promiseIsPermanent {
+	if chain := m.epochs[self.chain]; !self.isPromised || !chain.extends(head.epoch) || head.epoch.chainGeneration != chain.chainGeneration ||
+		!isProof || !isRecorded || m.variant == promiseIsPermanent {
 		return false
 	}
 	self.promise = promise{}
+	m.updateControl(self)
 	return true
 }
 
@@ -77,31 +92,55 @@ func (m *model) executeTree(self *member, t *tree) {
 		return
 	}
 	self.executed = t.id
-	if t.control.size > m.trees[self.control].size && m.variant != controlNotStored {
-		self.control = t.control.id
+	chain := m.epochs[self.chain]
+	recovery := chain.getLastRecovery()
+	if t.size < recovery.start.size || self.controlGeneration < chain.chainGeneration || m.variant == controlNotStored {
+		return
+	}
+	size := max(t.control.size, recovery.start.size)
+	if t.size > self.controlSize && (t.control.id != self.control || self.controlSize < recovery.start.size) {
+		self.control, self.controlSize = t.control.id, max(size, self.controlSize+1)
 	}
 }
 
 // signLink applies the rules for signing l, and reports whether the member signs.
 func (m *model) signLink(self *member, k *knowledge, l *link) bool {
 	isNewGeneration := l.generation > self.generation || m.variant == signsGenerationTwice && l.generation == self.generation
-	if l.parent.id != self.chain || !isNewGeneration || self.memberships&^m.getQuorums(l) != 0 || !m.coversLog(self, l) || !m.isProven(k, l) {
+	if l.parent.id != self.chain || !isNewGeneration || !m.coversLog(self, l) || !m.isProven(k, l) {
 		return false
 	}
 	updated := *self
-	m.executeTree(&updated, l.kept)
-	if own := m.trees[updated.control]; l.control != own && l.control.size <= own.size && m.variant != acceptsOlderControl {
+	if m.executeTree(&updated, l.kept); !m.acceptsControl(&updated, l) {
 		return false
 	}
-	updated.generation, updated.isPromised, updated.maxSize = l.generation, true, max(self.maxSize, l.maxSize)
+	if l.control.id != updated.control && m.variant != planControlNotStored {
+		updated.control, updated.controlSize = l.control.id, l.controlSize
+	}
+	updated.generation, updated.controlGeneration = l.generation, l.parent.chainGeneration
+	updated.promise = promise{true, max(self.maxSize, l.maxSize), self.changesMembers || l.changesMembers() && m.variant != promisesNoMembers, l.parent.chainGeneration}
 	if m.variant == promisesLastSize {
 		updated.maxSize = l.maxSize
 	}
-	if m.replacesMember && m.variant != promisesNoMembers {
-		updated.memberships |= l.control.membership
-	}
 	*self = updated
 	return true
+}
+
+func (l *link) changesMembers() bool { return l.control.boundary != l.parent.control.boundary }
+
+func (m *model) acceptsControl(self *member, l *link) bool {
+	own := m.trees[self.control]
+	// A member that has not executed the last boundary takes the members from its link.
+	if !self.changesMembers && self.controlSize < l.parent.start.size && own.boundary != l.parent.control.boundary {
+		own = l.parent.control
+	}
+	switch {
+	case l.control == own || m.variant == acceptsOlderControl:
+		return true
+	case l.controlSize < self.controlSize, l.controlSize < l.parent.start.size && l.changesMembers():
+		return false
+	default:
+		return !self.changesMembers || l.control.boundary == own.boundary
+	}
 }
 
 // coversLog reports whether l keeps or accepts the loss of all that the member has executed.
@@ -148,5 +187,5 @@ func (m *model) loseData(self *member) {
 
 // holdsSecrets reports whether the member has not erased its signing key or its share of control.
 func (m *model) holdsSecrets(self *member, control *tree) bool {
-	return control.followsControl(m.trees[self.erasedBefore])
+	return control.followsControl(m.trees[self.keysErasedBefore]) && control.followsControl(m.trees[self.sharesErasedBefore])
 }

@@ -67,31 +67,45 @@ func (m *model) checkLiveness(s *state, k *knowledge) violation {
 			chain = stored
 		}
 	}
-	l := link{parent: chain, kept: chain.start, control: chain.control}
+	l := link{parent: chain, kept: chain.start}
 	for index := range m.getMemberCount() {
 		self := &members[index]
 		m.adoptChain(self, chain)
-		l.generation, l.otherMemberships = max(l.generation, self.generation+1), l.otherMemberships|self.memberships
+		for _, head := range k.heads {
+			m.endPromise(self, head)
+		}
+		l.generation = max(l.generation, self.generation+1)
 		if executed := m.trees[self.executed]; executed.size > l.kept.size {
 			l.kept = executed
 		}
-		if control := m.trees[self.control]; control.size > l.control.size {
-			l.control = control
-		}
 	}
-	lossless := l
-	lossless.maxSize = l.kept.size
 	// All data directories are lost, and the only mirror is the oldest possible.
-	l.kept, l.maxSize, l.acceptsLoss = m.genesis.start, l.kept.size, true
-	switch isSizeUnknown := m.lacksFirstSizes && chain == m.genesis; {
-	case !m.completesRecovery(members, k, &l):
+	if !m.hasCompletePlan(members, k, link{parent: chain, generation: l.generation, kept: m.genesis.start, maxSize: l.kept.size, acceptsLoss: true}) {
 		return blockedRecovery
-	case isSizeUnknown:
+	}
+	if m.lacksFirstSizes && chain == m.genesis {
 		return noViolation
-	case !m.completesRecovery(members, k, &lossless):
+	}
+	if l.maxSize = l.kept.size; !m.hasCompletePlan(members, k, l) {
 		return blockedLossless
 	}
 	return m.checkPromises(members, chain)
+}
+
+// hasCompletePlan tries l with the control record of each member that has fetched the kept tree.
+func (m *model) hasCompletePlan(members [memberCount]member, k *knowledge, l link) bool {
+	for _, source := range members[:m.getMemberCount()] {
+		m.executeTree(&source, l.kept)
+		l.control, l.controlSize = m.trees[source.control], source.controlSize
+		if !source.changesMembers && l.controlSize < l.parent.start.size {
+			l.control = l.parent.control
+		}
+		// A control record above the kept tree is itself a sign of a loss.
+		if l.maxSize = max(l.maxSize, l.controlSize); m.completesRecovery(members, k, &l) {
+			return true
+		}
+	}
+	return false
 }
 
 // completesRecovery reports whether all correct members that l needs sign it, and hold the keys and shares of its epoch.

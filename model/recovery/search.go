@@ -26,7 +26,7 @@ func (m *model) search() result {
 	}
 	var initial state
 	for index := range initial.members {
-		initial.members[index] = member{executed: m.genesis.start.id, control: m.genesis.start.id, erasedBefore: m.genesis.start.id}
+		initial.members[index] = member{executed: m.genesis.start.id, control: m.genesis.start.id, keysErasedBefore: m.genesis.start.id, sharesErasedBefore: m.genesis.start.id}
 	}
 	initialHash := hashState(&initial)
 	predecessors := map[uint64]uint64{initialHash: initialHash}
@@ -58,14 +58,18 @@ func (m *model) search() result {
 }
 
 // packState copies s to memory without padding, which hashes in one call.
-func packState(s state) (packed [memberCount*6 + len(state{}.certificates)*2 + 1]uint16) {
+func packState(s state) (packed [memberCount*8 + len(state{}.certificates)*2 + 1]uint16) {
 	words := append(packed[:0], uint16(s.proposalCount))
 	for _, self := range s.members {
-		flags := uint16(self.memberships) << 1
+		flags := uint16(self.parentGeneration) << 2
 		if self.isPromised {
-			flags++
+			flags |= 1
 		}
-		words = append(words, uint16(self.chain), uint16(self.executed), uint16(self.control), uint16(self.erasedBefore), uint16(self.generation)<<8|uint16(self.maxSize), flags)
+		if self.changesMembers {
+			flags |= 2
+		}
+		words = append(words, uint16(self.chain), uint16(self.executed), uint16(self.control), uint16(self.keysErasedBefore), uint16(self.sharesErasedBefore),
+			uint16(self.generation)<<8|uint16(self.maxSize), uint16(self.controlGeneration)<<8|uint16(self.controlSize), flags)
 	}
 	for _, c := range s.listCertificates() {
 		words = append(words, uint16(c.subject), uint16(c.signers))

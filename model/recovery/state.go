@@ -11,10 +11,11 @@ type member struct {
 	chain objectID
 	// executed is the largest tree that the member has executed in the generation of its chain.
 	executed objectID
-	// control is the tree that has created the stored control record.
+	// control is the tree that has created the stored control record, which the member saw at controlSize in controlGeneration.
 	control objectID
-	// erasedBefore is the control record before which the member has erased its keys and shares.
-	erasedBefore objectID
+	// The member has erased the signing keys and the shares that precede these control records.
+	keysErasedBefore, sharesErasedBefore objectID
+	controlSize, controlGeneration       int8
 	// generation is the highest that the member has signed or adopted.
 	generation int8
 	promise
@@ -22,9 +23,12 @@ type member struct {
 
 // A promise covers the links above the generation of its chain that a member has signed.
 type promise struct {
-	isPromised  bool
-	maxSize     int8
-	memberships membershipSet
+	isPromised bool
+	maxSize    int8
+	// changesMembers is set if one of them has other members or keys than its parent.
+	changesMembers bool
+	// parentGeneration is that of the chain that the last of them ends.
+	parentGeneration int8
 }
 
 // A certificate lists the correct members that have cosigned a tree or signed a recovery link.

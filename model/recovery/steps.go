@@ -41,7 +41,7 @@ func (m *model) visitSuccessors(s *state, k *knowledge, visit func(step, *state)
 				finishStep("ends its promise on the head", head.id)
 			}
 		}
-		if t := m.findNextTree(self); t != nil && m.mayVote(self, index) {
+		if t := m.findNextTree(self); t != nil && m.mayVote(self, index) && m.mayBeDecided(s, t) {
 			m.executeTree(self, t)
 			next.addSignature(t.id, index)
 			finishStep("cosigns", t.id)
@@ -51,7 +51,7 @@ func (m *model) visitSuccessors(s *state, k *knowledge, visit func(step, *state)
 		}
 		for _, proposal := range m.listProposals(chain) {
 			isNew := s.getSigners(proposal.id) == 0
-			if isNew && s.proposalCount == m.proposalCount || !m.getQuorums(&proposal.link).getMembers().contains(index) || !m.signLink(self, k, &proposal.link) {
+			if isNew && (s.proposalCount == m.proposalCount || !m.isReported(s, &proposal.link)) || !m.getQuorums(&proposal.link).getMembers().contains(index) || !m.signLink(self, k, &proposal.link) {
 				continue
 			}
 			if isNew {
@@ -80,6 +80,25 @@ func (m *model) findNextTree(self *member) *tree {
 	return nil
 }
 
+// mayBeDecided reports whether enough members have voted in the generation of t. Each of them has cosigned its start.
+func (m *model) mayBeDecided(s *state, t *tree) bool {
+	e := t.epoch
+	return !e.isRecovery || t == e.start || s.getSigners(e.start.id) == completeSigners
+}
+
+// isReported is all that the planner guarantees: a correct member of the parent chain has stored the control record of l with its
+// size, or has had it earlier.
+func (m *model) isReported(s *state, l *link) bool {
+	if l.parent.control.followsControl(l.control) && l.controlSize == l.control.size {
+		return true
+	}
+	return slices.ContainsFunc(s.members[:], func(self member) bool {
+		stored := m.trees[self.control]
+		return self.chain == l.parent.id && (stored == l.control && l.controlSize == self.controlSize ||
+			stored.followsControl(l.control) && l.controlSize == max(l.control.size, l.parent.getLastRecovery().start.size) && l.control.followsControl(l.parent.control) && !self.changesMembers)
+	})
+}
+
 // learnHeads lets each member erase as early as it may, which is the worst case for liveness.
 func (m *model) learnHeads(s *state) {
 	for _, c := range s.listCertificates() {
@@ -91,8 +110,7 @@ func (m *model) learnHeads(s *state) {
 	}
 }
 
-// listProposals returns each recovery link on parent that the admins may sign, valid or not. The planner guarantees
-// only that a correct member of that chain may have stored the control record.
+// listProposals returns each recovery link on parent that the admins may sign, valid or not.
 func (m *model) listProposals(parent *epoch) []*epoch {
 	if parent.proposals != nil || parent.depth == m.linkCount {
 		return parent.proposals
@@ -103,11 +121,11 @@ func (m *model) listProposals(parent *epoch) []*epoch {
 	for e := parent; e != nil; e = e.parent {
 		keptTrees = append(keptTrees, e.trees...)
 		for _, t := range e.trees {
-			if e.chainGeneration == parent.chainGeneration {
+			if e.chainGeneration == parent.chainGeneration || t.kind == boundaryEntry {
 				largestSize = max(largestSize, t.size)
-				if !slices.Contains(controls, t.control) {
-					controls = append(controls, t.control)
-				}
+			}
+			if !slices.Contains(controls, t.control) {
+				controls = append(controls, t.control)
 			}
 		}
 	}
@@ -133,13 +151,10 @@ func (m *model) listProposals(parent *epoch) []*epoch {
 
 func (m *model) addProposals(l link, controls []*tree) {
 	for _, l.control = range controls {
-		if l.otherMemberships = 0; l.control.size > l.maxSize {
-			continue
-		}
-		l.parent.proposals = append(l.parent.proposals, m.getEpoch(l))
-		// No promise names another membership before the second generation.
-		if l.otherMemberships = bothMemberships &^ m.getQuorums(&l); m.replacesMember && l.otherMemberships != 0 && l.generation > 1 {
-			l.parent.proposals = append(l.parent.proposals, m.getEpoch(l))
+		for l.controlSize = 0; l.controlSize <= l.maxSize; l.controlSize++ {
+			if l.controlSize == l.control.size || l.controlSize == l.parent.getLastRecovery().start.size || l.controlSize == l.parent.controlSize {
+				l.parent.proposals = append(l.parent.proposals, m.getEpoch(l))
+			}
 		}
 	}
 }

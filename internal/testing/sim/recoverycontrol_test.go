@@ -374,7 +374,7 @@ func TestControlRecordOfOneParticipantNeedsTheAdminsChoice(t *testing.T) {
 	cluster.Network.Intercept = nil
 	startAll(participants...)
 	options := acceptLoss(cluster.Replicas[5:]...)
-	requirePlannerError(t, cluster, options, planner.ControlNotConfirmed)
+	requireNoPlan(t, cluster, options, planner.ControlNotConfirmed)
 	options.ControlMember, cluster.AdminKeys = holder.Name, append(cluster.AdminKeys, laterAdminKey)
 	recoverCluster(t, cluster, options)
 	requireRecovered(t, workload, 0)

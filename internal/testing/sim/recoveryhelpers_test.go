@@ -161,18 +161,18 @@ func recoverCluster(t *testing.T, cluster *Cluster, options planner.Options) *sc
 	return &request.Plan
 }
 
-// requirePlannerError requires that the planner builds no request for one of causes.
-func requirePlannerError(t *testing.T, cluster *Cluster, options planner.Options, causes ...planner.Cause) *planner.Error {
+// requireNoPlan requires that the planner fails with the expected cause, and returns the members that it names.
+func requireNoPlan(t *testing.T, cluster *Cluster, options planner.Options, expected planner.Cause) (names []string) {
 	t.Helper()
 	request, err := cluster.NewPlanner().Plan(options)
 	if err == nil {
 		t.Fatalf("the plan keeps %d entries and has the lost size %d, expected an error", request.Plan.Kept.Size, request.Plan.LostSize)
 	}
 	failure, isPlannerError := errors.AsType[*planner.Error](err)
-	if !isPlannerError || !slices.Contains(causes, failure.Cause) {
-		t.Fatalf("the error is %q, expected one of the causes %v", err, causes)
+	if !isPlannerError || failure.Cause != expected {
+		t.Fatalf("the error is %q, expected cause %d", err, expected)
 	}
-	return failure
+	return failure.Members
 }
 
 // requireRecovered requires margin of the running replicas, a new certificate, and that nothing of a dropped branch is in force.

@@ -29,7 +29,7 @@ func TestLiarsThatDenyTheirEntriesCauseNoSilentFork(t *testing.T) {
 	startAll(lagging...)
 	restartAsLearners(t, cluster, lost)
 
-	requirePlannerError(t, cluster, planner.Options{}, planner.LossNotAccepted)
+	requireNoPlan(t, cluster, planner.Options{}, planner.LossNotAccepted)
 	requireRefusal(t, buildRequest(t, lagging[0], nil), "has had", lost...)
 	if plan := recoverCluster(t, cluster, acceptLoss()); !plan.IsIndexLost(serial) {
 		t.Errorf("the plan gives up the indexes from %d to %d, expected them to include %d", plan.Kept.Size, plan.LostSize-1, serial)

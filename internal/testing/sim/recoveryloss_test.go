@@ -37,7 +37,7 @@ func TestRestoreUsesNoDroppedIndexAndRevokesTheLostCertificates(t *testing.T) {
 
 			restoreBackup(members...)
 			restoreBackup(members...) // the size outlives a second loss
-			requirePlannerError(t, cluster, planner.Options{}, planner.LossNotAccepted)
+			requireNoPlan(t, cluster, planner.Options{}, planner.LossNotAccepted)
 			request := planRecovery(t, cluster, acceptLoss())
 			for _, lostSize := range []int64{0, droppedSize - 1} {
 				requireRefusal(t, editAndApprove(cluster, request, func(r *protocol.SignRecovery) { r.Plan.LostSize = lostSize }), "has had", members...)
@@ -85,8 +85,8 @@ func TestMembersWithoutARecordedSizeSignOnlyALoss(t *testing.T) {
 	crashAll(members...) // a start must not take the restored log for the executed one
 	startAll(members...)
 	requireRefusal(t, buildRequest(t, members[0], nil), "loss", members...)
-	requirePlannerError(t, cluster, planner.Options{}, planner.LossNotAccepted)
-	requirePlannerError(t, cluster, acceptLoss(), planner.RootNotReplaced)
+	requireNoPlan(t, cluster, planner.Options{}, planner.LossNotAccepted)
+	requireNoPlan(t, cluster, acceptLoss(), planner.RootNotReplaced)
 }
 
 func TestLostCertificateStaysRevokedUntilItExpires(t *testing.T) {
@@ -145,7 +145,7 @@ func TestRecoveryDiscardsAHeadWhoseEntriesAreLost(t *testing.T) {
 			crashAll(abandoned...)
 			cluster.Network.Intercept = nil
 			restartAsLearners(t, cluster, lost)
-			requirePlannerError(t, cluster, planner.Options{Abandoned: listNames(abandoned)}, planner.LossNotAccepted)
+			requireNoPlan(t, cluster, planner.Options{Abandoned: listNames(abandoned)}, planner.LossNotAccepted)
 			recoverCluster(t, cluster, acceptLoss(abandoned...))
 			crashAll(survivors...)
 			startAll(survivors...)

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -28,7 +27,7 @@ func requireKeptSize(t *testing.T, cluster *Cluster, size int64) {
 
 func TestThreeLostDataDirectoriesNeedTheAdmins(t *testing.T) {
 	cluster, workload := bootCluster(t)
-	requirePlannerError(t, cluster, planner.Options{}, planner.Unnecessary)
+	requireNoPlan(t, cluster, planner.Options{}, planner.Unnecessary)
 	restartAsLearners(t, cluster, cluster.Replicas[:3])
 	issuedCount := len(workload.Issued)
 	require(t, cluster.RunFor(10*time.Second))
@@ -111,8 +110,8 @@ func TestRecoveryKeepsABatchThatOnlyPausedSurvivorsHold(t *testing.T) {
 	startAll(lagging...)
 	restartAsLearners(t, cluster, lost)
 	requireRefusal(t, buildRequest(t, lagging[0], nil), "has had", lost...)
-	if failure := requirePlannerError(t, cluster, acceptLoss(), planner.Unreachable); !slices.Equal(failure.Members, listNames(holders)) {
-		t.Errorf("the planner names %v, expected the holders", failure.Members)
+	if names := requireNoPlan(t, cluster, acceptLoss(), planner.Unreachable); !slices.Equal(names, listNames(holders)) {
+		t.Errorf("the planner names %v, expected the holders", names)
 	}
 	requireKeptSize(t, cluster, size)
 	requireRecovered(t, workload, 2)
@@ -186,7 +185,7 @@ func TestBatchOfOneOfFiveParticipantsNeedsASignedLoss(t *testing.T) {
 	holder, participants := cluster.Replicas[0], cluster.Replicas[:5]
 	size := executeWithoutCommit(t, workload, participants[:1], cluster.Replicas, 1)
 	startAll(participants...)
-	requirePlannerError(t, cluster, planner.Options{Abandoned: listNames(cluster.Replicas[5:])}, planner.LossNotAccepted)
+	requireNoPlan(t, cluster, planner.Options{Abandoned: listNames(cluster.Replicas[5:])}, planner.LossNotAccepted)
 	recoverCluster(t, cluster, acceptLoss(cluster.Replicas[5:]...))
 	requireRecovered(t, workload, 0)
 	if !isRevoked(t, holder, size-2) {
@@ -315,8 +314,8 @@ func TestRecoveryKeepsARotationWhoseLinkIsWithheld(t *testing.T) {
 func TestPlannerNamesTheMembersThatHaveNotReplied(t *testing.T) {
 	f := newLossFixture(t, nil)
 	startAll(f.listParticipants()[:4]...)
-	if failure := requirePlannerError(t, f.cluster, acceptLoss(), planner.Unreachable); !strings.Contains(failure.Error(), "start r4, r5, r7") {
-		t.Errorf("the error is %q, expected it to name r4, r5 and r7", failure)
+	if names := requireNoPlan(t, f.cluster, acceptLoss(), planner.Unreachable); !slices.Equal(names, []string{"r4", "r5", "r7"}) {
+		t.Errorf("the planner names %v, expected r4, r5 and r7", names)
 	}
 }
 
