@@ -85,7 +85,7 @@ func TestDroppedBranchDisturbsNobody(t *testing.T) {
 }
 
 // For a second, the empty replica reaches only an abandoned member, which knows nothing of the recovery.
-func TestDroppedEntriesDoNotStopAnEmptyReplicaForever(t *testing.T) {
+func TestDroppedEntriesDoNotStopAnEmptyReplica(t *testing.T) {
 	f := newLossFixture(t, func(f *lossFixture) { f.FloodRegistrations(f.lost[0], 200) })
 	f.startParticipants(t)
 	cluster, rejoining, source := f.cluster, f.abandoned[0], f.abandoned[1]

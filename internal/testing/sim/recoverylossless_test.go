@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -268,14 +269,18 @@ func TestRecoveryJustAfterAResharing(t *testing.T) {
 	}
 }
 
-// The members have executed a rotation of r4, whose boundary only a liar has. Once r4 gets that link, it erases its key.
+// The members have executed a rotation whose boundary only a liar has. Once the rotating member gets that link, it erases its key.
 func TestRecoveryKeepsARotationWhoseLinkIsWithheld(t *testing.T) {
-	for _, revelation := range []string{"never", "after the plan", "after the signatures", "after the recovery"} {
+	for _, revelation := range []string{"never", "never, and the rotating member is a learner", "after the plan", "after the signatures", "after the recovery"} {
 		t.Run(revelation, func(t *testing.T) {
 			cluster, workload := bootForRecovery(t)
 			lost, survivors, liar := cluster.Replicas[:3], cluster.Replicas[3:6], cluster.Replicas[6]
+			rotating := survivors[0]
+			if strings.Contains(revelation, "learner") {
+				rotating = lost[0]
+			}
 			epoch := liar.Node.Chain().Epoch()
-			require(t, workload.Administer(&schema.RequireRotation{Member: survivors[0].Name}))
+			require(t, workload.Administer(&schema.RequireRotation{Member: rotating.Name}))
 			cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
 				if message, _ := decodePayload(payload); from == liar || to != liar && isType[*peermsg.Cosign](message) {
 					return nil
@@ -304,8 +309,8 @@ func TestRecoveryKeepsARotationWhoseLinkIsWithheld(t *testing.T) {
 			submitRecovery(t, cluster, request)
 			offerLinks(hiddenLinks, cluster.Replicas[:6]...)
 			requireRecovered(t, workload, 1)
-			if getMembership(cluster).ByKey(survivors[0].SigningKey) != nil {
-				t.Errorf("%s has its first key again", survivors[0].Name)
+			if getMembership(cluster).ByKey(rotating.SigningKey) != nil {
+				t.Errorf("%s has its first key again", rotating.Name)
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/planner"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
@@ -257,5 +258,68 @@ func TestPromiseOfOtherMembersSurvivesALowerLink(t *testing.T) {
 			}
 			requireRecovered(t, workload, 2)
 		})
+	}
+}
+
+// The copy precedes the link, so a start applies that again, and its WAL lacks the votes of the new generation. It may be the longer log.
+func TestDataDirectoryFromBeforeARecoveryMakesALearner(t *testing.T) {
+	for name, batchCount := range map[string]int{"kept log": 0, "longer than the recovered log": 14} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+			member, backup := cluster.Replicas[0], cluster.Replicas[0].Data.Clone()
+			if batchCount > 0 {
+				executeWithoutCommit(t, workload, cluster.Replicas[:1], cluster.Replicas[1:], batchCount)
+				backup = member.Data.Clone()
+				startAll(cluster.Replicas[1:]...)
+			} else {
+				restartAsLearners(t, cluster, cluster.Replicas[1:4])
+			}
+			recoverCluster(t, cluster, planner.Options{})
+			member.Start()
+			waitForMargin(t, cluster, 2)
+			commitOneBatch(t, workload, member)
+			member.WipeData()
+			member.Data = backup
+			requireRejoin(t, workload, member)
+			requireRecovered(t, workload, 2)
+		})
+	}
+}
+
+// Three members have executed a certificate. Two of them lie and sign a lossless plan without it, as do the four that lack it.
+// Those four then fetch it. A signature would make a certificate whose serial number is used again and never revoked.
+func TestPromisedMembersReleaseNoShareForALaterEntry(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	holders, signers := cluster.Replicas[:3], cluster.Replicas[3:]
+	dropMessages(cluster, func(to *Replica, outer peermsg.Message, inner pbft.Message) bool {
+		return !slices.Contains(holders, to) && (isCommitMessage(inner) || isType[*peermsg.Entries](outer))
+	})
+	workload.Flood(holders[0], 1)
+	require(t, cluster.RunFor(100*time.Millisecond))
+	collectSignatures(t, buildRequest(t, signers[0], nil), signers...)
+	proof := new(schema.TreeProof)
+	for _, holder := range holders {
+		proof.Reports = append(proof.Reports, getRecoveryStatus(t, holder).Report)
+	}
+	proof.Tree = slices.MaxFunc(proof.Reports[0].Trees, func(a, b schema.Tree) int { return int(a.Size - b.Size) })
+
+	requestCount := 0
+	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
+		if outer, _ := decodePayload(payload); isType[*peermsg.Signing](outer) {
+			inner, err := issuer.Messages.Unmarshal(outer.(*peermsg.Signing).Payload)
+			require(t, err)
+			if slices.Contains(signers, to) && to.Node.Log().Size() >= proof.Tree.Size && isType[*issuer.SignRequest](inner) {
+				requestCount++
+			}
+			if response, isResponse := inner.(*issuer.SignResponse); isResponse && slices.Contains(signers, from) && len(response.Shares) > 0 {
+				t.Errorf("%s releases a share after its promise", from.Name)
+			}
+		}
+		return [][]byte{payload}
+	}
+	callReplicas(&protocol.PrepareRecovery{Kept: proof}, signers...)
+	require(t, cluster.RunFor(5*time.Second))
+	if requestCount == 0 {
+		t.Errorf("no promised member with the entry was asked for a share:\n%s", cluster.Describe())
 	}
 }
