@@ -23,12 +23,12 @@ It has four members, of which one signs anything, and a fifth machine for a repl
 
 | Bounds | States in CI | With `-deep` |
 |---|---|---|
-| `losses`: two entries, two generations, three plans | 664,067 | DEEPLOSSES |
+| `losses`: two entries, two generations, three plans | 664,067 | 9,738,257 |
 | `keys`: a resharing and a key rotation | 369,161 | DEEPKEYS |
 | `members`: a replacement | 916,970 | DEEPMEMBERS |
 | `three-generations`: a replacement, and only plans that keep nothing | 4,815,245 | DEEPTHREE |
 | `three-generations-of-shares`: the same with a resharing | 71,989 | |
-| `old-key-directories`: no recorded sizes | 217,677 | DEEPOLD |
+| `old-key-directories`: no recorded sizes | 217,677 | 1,228,329 |
 
 Each of 24 weakened variants fails, after 1 to 11 steps; `go run ./model/recovery -traces` prints them. All checks together take 75 s of processor time.
 
@@ -56,6 +56,7 @@ In the design that was built:
 
 The last two were in the code, and `TestPromiseOfOtherMembersSurvivesALowerLink` failed on both. I had first proposed, and checked in 8,684,854 states, that a plan lists
 every promised membership and needs a quorum of each. That needs no comparison across branches, but changes the link's format and every verifier.
+The larger bounds then showed that the cheaper rules leave [a deadlock with three plans](bugs/recovery/promised-members-conflict-with-a-later-record.md), which is open.
 
 Rules that proved unnecessary:
 

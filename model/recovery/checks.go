@@ -15,6 +15,8 @@ type bounds struct {
 	lacksFirstSizes bool
 	// keepsNothing limits the admins to links that accept the loss of the whole log.
 	keepsNothing bool
+	// checksOnlySafety is set for bounds that include the known deadlock, at which the search would end.
+	checksOnlySafety bool
 }
 
 // A variant weakens one rule.
@@ -71,13 +73,18 @@ func listChecks(isDeep bool) []check {
 	overtakenShares.name, overtakenShares.firstEntries, overtakenShares.replacesMember = "three-generations-of-shares", "C", false
 	oldKeys := losses
 	oldKeys.name, oldKeys.lacksFirstSizes, oldKeys.proposalCount = "old-key-directories", true, 2
+	// An expected failure. See journal/bugs/recovery/promised-members-conflict-with-a-later-record.md.
+	knownDeadlock := keys
+	knownDeadlock.name, knownDeadlock.firstEntries, knownDeadlock.proposalCount = "known-deadlock", "B", 3
 	if isDeep {
 		losses.generationCount, keys.proposalCount, oldKeys.proposalCount = 3, 3, 3
 		members.recoveredEntries, members.proposalCount, overtaking.linkCount = "B", 3, 3
+		keys.checksOnlySafety, members.checksOnlySafety = true, true
 		return []check{{bounds: overtaking}, {bounds: members}, {bounds: losses}, {bounds: keys}, {bounds: oldKeys}}
 	}
 	return []check{
 		{bounds: overtaking}, {bounds: members}, {bounds: losses}, {bounds: keys}, {bounds: oldKeys}, {bounds: overtakenShares},
+		{knownDeadlock, unweakened, blockedRecovery},
 		{losses, signsGenerationTwice, unorderedChains},
 		{losses, votesAfterSigning, silentLoss},
 		{losses, chainInDataDirectory, silentLoss},

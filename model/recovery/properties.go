@@ -36,6 +36,9 @@ func (m *model) checkState(s *state, k *knowledge) violation {
 			}
 		}
 	}
+	if m.checksOnlySafety {
+		return noViolation
+	}
 	return m.checkLiveness(s, k)
 }
 

@@ -206,6 +206,41 @@ var mutants = []mutant{
 		"internal/replica/recovery", "SignatureStopsVoting",
 	},
 	{
+		"a promised member releases shares", "internal/replica/signing/signer.go",
+		"return !s.IsPromised() && (", "return (",
+		"internal/testing/sim", "PromisedMembersRelease",
+	},
+	{
+		"a promise covers only the last plan", "internal/replica/recovery/sign.go",
+		"max(promise.MaxSize, record.Promise.MaxSize)", "promise.MaxSize",
+		"internal/testing/sim", "PromiseCoversTheLargest",
+	},
+	{
+		"a promise does not fix the members", "internal/replica/recovery/sign.go",
+		"case p.arePromisedMembersFixed() &&", "case false &&",
+		"internal/testing/sim", "PromiseOfOtherMembers",
+	},
+	{
+		"a promise allows two plans of one generation", "internal/replica/recovery/sign.go",
+		"plan.Generation <= signed", "plan.Generation < signed",
+		"internal/testing/sim", "OnePlanPerGeneration",
+	},
+	{
+		"a promise needs no proof of the kept tree", "internal/replica/recovery/sign.go",
+		"VerifyTreeProof(proof); err != nil", "VerifyTreeProof(proof); err != nil && false",
+		"internal/testing/sim", "BatchThatOnlyLiars",
+	},
+	{
+		"a promise needs no recorded size", "internal/replica/recovery/sign.go",
+		"case !plan.AcceptsLoss() && !p.isExecutedSizeKnown():", "case false:",
+		"internal/testing/sim", "WithoutARecordedSize",
+	},
+	{
+		"a promise needs only the admins of the plan", "internal/replica/recovery/sign.go",
+		"&own.Record.Admins, call.Approvals", "&plan.Control.Admins, call.Approvals",
+		"internal/testing/sim", "RetiredAdminsCannotRecover",
+	},
+	{
 		"a recovery needs only a quorum of the ended epoch", "verify/recoverylink.go",
 		"{c.Latest(), &link.Next}", "{c.Latest()}",
 		"verify", "InvalidRecoveryLinks",
