@@ -24,9 +24,9 @@ It has four members, of which one signs anything, and a fifth machine for a repl
 | Bounds | States in CI | With `-deep` |
 |---|---|---|
 | `losses`: two entries, two generations, three plans | 664,067 | 9,738,257 |
-| `keys`: a resharing and a key rotation | 369,161 | DEEPKEYS |
-| `members`: a replacement | 916,970 | DEEPMEMBERS |
-| `three-generations`: a replacement, and only plans that keep nothing | 4,815,245 | DEEPTHREE |
+| `keys`: a resharing and a key rotation | 369,161 | 1,906,528, safety only |
+| `members`: a replacement | 916,970 | 9,426,002, safety only |
+| `three-generations`: a replacement, and only plans that keep nothing | 4,815,245 | 6,994,916 |
 | `three-generations-of-shares`: the same with a resharing | 71,989 | |
 | `old-key-directories`: no recorded sizes | 217,677 | 1,228,329 |
 

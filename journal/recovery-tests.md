@@ -24,8 +24,6 @@ control record, and that a member keeps its promise. `requireRecovered` ends eac
 
 My first checker reported each cosignature of a promised member. One for a tree that it had executed before the promise is harmless, and members do repeat those.
 
-SWEEPRESULT
-
 ## Replaced tests
 
 Names omit `Test`. Tests that kept their name are not listed.
