@@ -44,11 +44,12 @@ var sampleOperations = []Operation{
 	&RenewTransport{}, &RotateSigningKey{}, &KeyCeremony{}, &PublishAuthority{}, &RequestResharing{},
 	&MarkHostUp{}, &MarkSenderUp{}, &MarkHostsDown{}, &RecordLoss{}, &RestoreSharing{}, &RevokeHostAndTokens{}, &ReportLostLifetime{}, &ReportLostMemberID{},
 	&ReportLostRetirement{},
+	&OpenIncarnation{}, &CloseIncarnation{}, &MarkIncarnationsDown{},
 }
 
 // optionalFields have samples of their own, so that the others keep the bytes of state version 1.
 var optionalFields = []string{
-	"EndpointOptions.Sender",
+	"EndpointOptions.Sender", "Issue.Incarnation", "Register.Incarnation", "Deregister.Incarnation", "Release.Incarnation",
 	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
 	"ChangeMembership.AcceptsLogLoss",
 }
@@ -115,6 +116,9 @@ func makeSamples() (samples []namedMessage) {
 	issue, register := makeFilled(&Issue{}), makeFilled(&Register{})
 	issue.Options, register.Options = makeFilled(issue.Options), makeFilled(register.Options)
 	samples = append(samples, namedMessage{"Issue with options", &Request{Operation: issue}}, namedMessage{"Register with options", &Request{Operation: register}})
+	for _, operation := range []Operation{&Issue{AcceptsTerms: true, Incarnation: 1}, &Register{Incarnation: 2}, &Deregister{Incarnation: 3}, &Release{Incarnation: 4}} {
+		samples = append(samples, namedMessage{fmt.Sprintf("%T with an incarnation", operation), &Request{Operation: operation}})
+	}
 	withSender := makeFilled(&Register{})
 	withSender.Options = &EndpointOptions{Sender: 1}
 	samples = append(samples, namedMessage{"*schema.Register with a sender", &Request{Operation: withSender}})

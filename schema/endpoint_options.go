@@ -16,7 +16,8 @@ const (
 
 // EndpointOptions are the properties of an endpoint beyond its address. They need state version 2.
 type EndpointOptions struct {
-	// Sender is the process that registers the endpoint.
+	// Sender is the process that registers the endpoint. State version 4 refuses it and IsMonitored, since a
+	// request names its incarnation instead.
 	Sender SenderID `json:"sender,omitempty"`
 	// IsMonitored takes the endpoint out of its service while Sender sends no heartbeats.
 	IsMonitored bool `json:"monitored,omitempty"`
@@ -44,7 +45,7 @@ func (p *NamedPort) Wire(c *Codec) {
 
 // Wire implements the canonical encoding.
 func (o *EndpointOptions) Wire(c *Codec) {
-	codeOptionalSender(c, &o.Sender)
+	codeUnlessZero(c, &o.Sender, "\xff", wire.Uint64)
 	c.Bool(&o.IsMonitored)
 	c.Bool(&o.IsUnhealthy)
 	wire.List(c, &o.Ports, MaxNamedPorts)

@@ -25,7 +25,8 @@ const (
 
 // The tags are part of the log format: never renumber them.
 var operations = wire.NewUnion(map[uint8]Operation{
-	1: &Issue{}, 2: &Register{}, 3: &Deregister{}, 4: &Enroll{}, 5: &RotateHostKey{}, 6: &RenewEnrolment{}, 8: &MarkHostUp{}, 9: &MarkSenderUp{}, 15: &Release{},
+	1: &Issue{}, 2: &Register{}, 3: &Deregister{}, 4: &Enroll{}, 5: &RotateHostKey{}, 6: &RenewEnrolment{}, 8: &MarkHostUp{}, 9: &MarkSenderUp{},
+	10: &OpenIncarnation{}, 11: &CloseIncarnation{}, 15: &Release{},
 
 	16: &SetGroup{}, 17: &DeleteGroup{}, 18: &CreateToken{}, 19: &RevokeToken{},
 	20: &RevokeCertificate{}, 21: &RevokeInstance{}, 22: &RevokeHost{}, 23: &RevokeHostAndTokens{},
@@ -36,6 +37,8 @@ var operations = wire.NewUnion(map[uint8]Operation{
 
 	48: &RenewTransport{}, 49: &RotateSigningKey{}, 50: &KeyCeremony{}, 51: &PublishAuthority{}, 52: &RequestResharing{}, 53: &RecordLoss{},
 	54: &RestoreSharing{}, 55: &ReportLostLifetime{}, 56: &MarkHostsDown{}, 57: &ReportLostMemberID{}, 58: &ReportLostRetirement{},
+
+	64: &MarkIncarnationsDown{},
 })
 
 // Embedding one of these types gives an operation its priority.

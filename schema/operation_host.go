@@ -16,11 +16,15 @@ type Issue struct {
 	AcceptsTerms bool
 	// Options may be nil. With an Address, they replace those of the endpoint.
 	Options *EndpointOptions `json:",omitempty"`
+	// Incarnation owns the registration. With 0, the request replaces or removes the endpoint for every process,
+	// and no heartbeats are expected. Any other value needs state version 4.
+	Incarnation IncarnationID `json:",omitempty"`
 }
 
 // Wire implements the canonical encoding.
 func (o *Issue) Wire(c *Codec) {
 	c.Marker(&o.AcceptsTerms, "\xff") // no service name has that length
+	codeOptionalIncarnation(c, &o.Incarnation)
 	codeNameAndOptions(c, &o.Name, &o.Options)
 	c.String(&o.Address, MaxAddressLength)
 	c.Bytes(&o.PublicKeyInfo, MaxPublicKeyInfoLength)
@@ -32,10 +36,13 @@ type Register struct {
 	Address string
 	// Options may be nil.
 	Options *EndpointOptions `json:",omitempty"`
+	// Incarnation is as in Issue.
+	Incarnation IncarnationID `json:",omitempty"`
 }
 
 // Wire implements the canonical encoding.
 func (o *Register) Wire(c *Codec) {
+	codeOptionalIncarnation(c, &o.Incarnation)
 	codeNameAndOptions(c, &o.Name, &o.Options)
 	c.String(&o.Address, MaxAddressLength)
 }
@@ -52,20 +59,30 @@ func (o *Register) Priority() Priority {
 type Deregister struct {
 	removalPriority
 	Name InstanceName
+	// Incarnation is as in Issue.
+	Incarnation IncarnationID `json:",omitempty"`
 }
 
 // Wire implements the canonical encoding.
-func (o *Deregister) Wire(c *Codec) { o.Name.Wire(c) }
+func (o *Deregister) Wire(c *Codec) {
+	codeOptionalIncarnation(c, &o.Incarnation)
+	o.Name.Wire(c)
+}
 
 // Release removes an instance's endpoint and ends its lease, so that any host may take it. Its certificates
 // stay valid and revocable. Its host or an operator signs it. It needs state version 2.
 type Release struct {
 	removalPriority
 	Name InstanceName
+	// Incarnation is as in Issue.
+	Incarnation IncarnationID `json:",omitempty"`
 }
 
 // Wire implements the canonical encoding.
-func (o *Release) Wire(c *Codec) { o.Name.Wire(c) }
+func (o *Release) Wire(c *Codec) {
+	codeOptionalIncarnation(c, &o.Incarnation)
+	o.Name.Wire(c)
+}
 
 // Enroll adds a host to a join token's group. The token signs it and HostKey approves it.
 type Enroll struct {

@@ -14,15 +14,17 @@ type RefusalCode uint8
 
 // The refusal codes. Overloaded and Unavailable are temporary: the same request may succeed later.
 const (
-	Malformed    RefusalCode = iota + 1 // the input is invalid in any state
-	Unauthorized                        // a signature is bad or missing, or the grant does not cover the request
-	NotFound                            // the request names an object that does not exist
-	Conflict                            // the object belongs to another host, or a count limit is reached
-	Superseded                          // a request with the same or a higher sequence number has committed
-	Expired                             // the log's age is past the request's expiry
-	Overloaded                          // a queue or rate limit is exhausted
-	Unavailable                         // the replica has no quorum, or is starting or behind
-	SenderLimit                         // the request has a new sender ID, and its host has the maximum number of senders
+	Malformed        RefusalCode = iota + 1 // the input is invalid in any state
+	Unauthorized                            // a signature is bad or missing, or the grant does not cover the request
+	NotFound                                // the request names an object that does not exist
+	Conflict                                // the object belongs to another host, or a count limit is reached
+	Superseded                              // a request with the same or a higher sequence number has committed
+	Expired                                 // the log's age is past the request's expiry
+	Overloaded                              // a queue or rate limit is exhausted
+	Unavailable                             // the replica has no quorum, or is starting or behind
+	SenderLimit                             // the request has a new sender ID, and its host has the maximum number of senders
+	QuotaExceeded                           // a quota that concerns only this request is exhausted until RetryAfter
+	IncarnationEnded                        // the request names an incarnation that is marked down, adopted or closed
 )
 
 const maxReasonLength = 1024
@@ -30,7 +32,7 @@ const maxReasonLength = 1024
 var refusalCodeNames = map[RefusalCode]string{
 	Malformed: "malformed", Unauthorized: "unauthorized", NotFound: "not found", Conflict: "conflict",
 	Superseded: "superseded", Expired: "expired", Overloaded: "overloaded", Unavailable: "unavailable",
-	SenderLimit: "sender limit",
+	SenderLimit: "sender limit", QuotaExceeded: "quota exceeded", IncarnationEnded: "incarnation ended",
 }
 
 func (c RefusalCode) String() string {
@@ -41,13 +43,13 @@ func (c RefusalCode) String() string {
 }
 
 // Temporary reports whether the same request may succeed later with no other change.
-func (c RefusalCode) Temporary() bool { return c >= Overloaded && c != SenderLimit }
+func (c RefusalCode) Temporary() bool { return c == Overloaded || c == Unavailable }
 
 // A Refusal is one replica's reason for not serving a request. It is never final by itself.
 type Refusal struct {
 	Code   RefusalCode
 	Reason string
-	// RetryAfter is zero unless the code is temporary.
+	// RetryAfter is zero unless the code is temporary or QuotaExceeded.
 	RetryAfter time.Duration
 }
 

@@ -85,7 +85,7 @@ func listHostsToMark(records recordSource, membership *schema.Membership, age ti
 		if id != 0 {
 			isExpected, requestAge = record.isSenderUp(id), record.getSender(id).LastRequestAge
 		}
-		if isExpected && o.CountVotes(index, max(requestAge, age-SilenceVoteValidity)) >= membership.Quorum() {
+		if isExpected && o.Votes.CountSilent(index, max(requestAge, age-SilenceVoteValidity)) >= membership.Quorum() {
 			names = append(names, name)
 		}
 	}

@@ -64,35 +64,14 @@ func (s *snapshotChunk) Wire(c *wire.Codec) {
 const maxChunkProofLength = MaxSnapshotChunkLength - 128
 
 func (s *snapshotChunk) getNextCursor() SnapshotCursor {
-	next := SnapshotCursor{s.cursor.part, s.last}
-	for i := len(next.first) - 1; i >= 0; i-- {
-		if next.first[i]++; next.first[i] != 0 {
-			return next
-		}
+	if first, exists := trie.GetNextKey(s.last); exists {
+		return SnapshotCursor{s.cursor.part, first}
 	}
-	next.part++
-	return next
+	return SnapshotCursor{part: s.cursor.part + 1}
 }
 
-// makeSelection returns the at most 510 prefixes that partition the chunk's range of keys.
 func (s *snapshotChunk) makeSelection() trie.Selection {
-	var selectors []trie.Selector
-	var cover func(first, last trie.Key, length int)
-	cover = func(first, last trie.Key, length int) {
-		switch {
-		case bytes.Compare(last[:], s.cursor.first[:]) < 0 || bytes.Compare(first[:], s.last[:]) > 0:
-		case bytes.Compare(first[:], s.cursor.first[:]) >= 0 && bytes.Compare(last[:], s.last[:]) <= 0:
-			selectors = append(selectors, trie.Selector{Prefix: trie.NewPrefix(first, length)})
-		default:
-			leftLast, rightFirst := last, first
-			leftLast[length/8] &^= 0x80 >> (length % 8)
-			rightFirst[length/8] |= 0x80 >> (length % 8)
-			cover(first, leftLast, length+1)
-			cover(rightFirst, last, length+1)
-		}
-	}
-	cover(trie.Key{}, makeMaxKey(), 0)
-	return trie.NewSelection(trie.Sample{}).Update(selectors, nil)
+	return trie.NewSelection(trie.Sample{}).Update(trie.SelectRange(s.cursor.first, s.last), nil)
 }
 
 func makeMaxKey() trie.Key { return trie.Key(bytes.Repeat([]byte{0xff}, len(trie.Key{}))) }

@@ -34,11 +34,13 @@ var messages = wire.NewUnion(map[uint8]Message{
 	11: &CheckKeys{}, 12: &Hedge{}, 13: &GetKeyAccounts{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
 	20: &OfferHead{}, 21: &GetRecoveries{}, 24: &OfferLinks{},
+	32: &Heartbeat{}, 33: &GetRegistrations{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 135: &EstimateReply{}, 136: &KeysReply{}, 137: &KeyAccountsReply{},
 	144: &AttestationReply{}, 145: &CheckpointReply{}, 146: &StateChunkReply{},
 	150: &RecoveriesReply{}, 154: &EpochReply{},
+	160: &HeartbeatReply{}, 161: &RegistrationsReply{},
 })
 
 // A Frame is a message with the ID of its call. ID 0 refuses a frame that could not be decoded.

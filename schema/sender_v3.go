@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -33,20 +32,6 @@ func ParseSenderName(name string) (host string, sender SenderID) {
 		return host, SenderID(number)
 	}
 	return name, 0
-}
-
-// codeOptionalSender codes nothing for zero. The next field must not start with 0xff.
-func codeOptionalSender(c *Codec, sender *SenderID) {
-	isPresent := *sender != 0
-	if c.Marker(&isPresent, "\xff"); !isPresent {
-		if c.Decoding() {
-			*sender = 0
-		}
-		return
-	}
-	if wire.Uint64(c, sender); *sender == 0 {
-		c.Fail(errors.New("sender ID is 0, expected it to be omitted"))
-	}
 }
 
 // MarkSenderUp clears the mark that MarkHostsDown has put on Sender. The host signs it.

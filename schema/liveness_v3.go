@@ -2,7 +2,7 @@ package schema
 
 import (
 	"crypto/sha256"
-	"time"
+	"fmt"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 )
@@ -34,58 +34,23 @@ func (p *SilencePoll) Wire(c *Codec) {
 // Digest returns the hash of the encoding.
 func (p *SilencePoll) Digest() Hash { return sha256.Sum256(wire.Marshal(p)) }
 
-// A SilenceVote is one member's answer to a SilencePoll.
-type SilenceVote struct {
-	Member MemberID
-	// Age is that of the member's committed head.
-	Age time.Duration
-	// Bitmap has bit i%8 of byte i/8 set if the host at index i is silent.
-	Bitmap    []byte
-	Signature Signature
-}
-
-// Wire implements the canonical encoding.
-func (v *SilenceVote) Wire(c *Codec) {
-	v.Member.Wire(c)
-	WireDuration(c, &v.Age)
-	c.Bytes(&v.Bitmap, MaxHostsPerPoll/8)
-	v.Signature.Wire(c)
-}
-
-// IsSilent reports whether the vote names the host at index.
-func (v *SilenceVote) IsSilent(index int) bool {
-	return index/8 < len(v.Bitmap) && v.Bitmap[index/8]>>(index%8)&1 == 1
-}
-
-// Message returns what the member signs: pollDigest, and the vote with a zero signature.
-func (v SilenceVote) Message(genesis, pollDigest Hash) []byte {
-	v.Signature = Signature{}
-	return SignedMessage("silence", genesis, wire.Append(pollDigest[:], &v))
-}
-
 // MarkHostsDown takes the monitored endpoints of each host that a quorum of Votes names out of their
 // services. A member signs it.
 type MarkHostsDown struct {
 	controlPriority
-	Poll SilencePoll
-	// Votes is sorted by member.
-	Votes []SilenceVote
+	Poll  SilencePoll
+	Votes SilenceVotes
 }
 
 // Wire implements the canonical encoding.
 func (o *MarkHostsDown) Wire(c *Codec) {
 	o.Poll.Wire(c)
-	wire.List(c, &o.Votes, MaxMembers)
-}
-
-// CountVotes returns the number of votes with an age above minAge that name the host at index.
-func (o *MarkHostsDown) CountVotes(index int, minAge time.Duration) (count int) {
-	for i := range o.Votes {
-		if o.Votes[i].Age > minAge && o.Votes[i].IsSilent(index) {
-			count++
+	wire.List(c, (*[]SilenceVote)(&o.Votes), MaxMembers)
+	for _, vote := range o.Votes {
+		if len(vote.Bitmap) > MaxHostsPerPoll/8 {
+			c.Fail(fmt.Errorf("bitmap has %d bytes, expected at most %d", len(vote.Bitmap), MaxHostsPerPoll/8))
 		}
 	}
-	return count
 }
 
 // MarkHostUp clears the mark of MarkHostsDown. The host signs it.

@@ -1,27 +1,17 @@
-// Package heartbeat creates and checks the messages by which a host shows every member that it is alive.
-//
-// A heartbeat has one MAC for each member, under the Diffie-Hellman secret of the host's key and the
-// member's signing key. It is dated by the log, without a wall clock: "at most Elapsed after the commit
-// of the first head larger than Size". See journal/dead-hosts.md.
-//
-// Invariants: only the host and the member itself can create a heartbeat that the member accepts, and
-// a heartbeat's date is never earlier than its creation.
 package heartbeat
 
 import (
 	"cmp"
-	"crypto/ecdh"
-	"crypto/ed25519"
 	"crypto/sha256"
-	"crypto/sha512"
 	"crypto/subtle"
 	"encoding/binary"
 	"time"
 
-	"filippo.io/edwards25519"
-
 	"github.com/lomafreight/septet/schema"
 )
+
+// Before state version 4, a heartbeat is the nonce of a sync, and has one MAC for each member. It is dated by the
+// log: "at most Elapsed after the commit of the first head larger than Size". See journal/dead-hosts.md.
 
 // The layout of a Heartbeat. A tag can only be guessed online, and a success delays one withdrawal.
 const (
@@ -37,15 +27,8 @@ const (
 	MaxLength = tagsOffset + schema.MaxMembers*tagLength + senderLength
 )
 
-const (
-	// Interval is the least time from a delivered heartbeat to the next.
-	Interval = 4 * time.Second
-	// Timeout is the silence after which a member suspects a host. It covers Interval, 15 s until the
-	// next sync, and 2 s for that sync to arrive.
-	Timeout = Interval + 17*time.Second
-	// MaxElapsed bounds Date.Elapsed.
-	MaxElapsed = time.Minute
-)
+// MaxElapsed bounds Date.Elapsed.
+const MaxElapsed = time.Minute
 
 // HostFlag in the sender field makes a heartbeat count for the host as well as for the sender in the other bits.
 const HostFlag schema.SenderID = 1 << 63
@@ -142,31 +125,4 @@ func (h Heartbeat) Verify(key *Key) (date Date, isValid bool) {
 func (h Heartbeat) ComputeNonce() schema.Hash {
 	input := [1 + MaxLength]byte{2}
 	return sha256.Sum256(input[:1+copy(input[1:], h)])
-}
-
-// A Key authenticates the heartbeats of one host to one member.
-type Key [sha256.Size]byte
-
-// A KeyDeriver holds the X25519 form of a host's or a member's Ed25519 key. It is safe for concurrent use.
-type KeyDeriver struct {
-	genesis schema.Hash
-	private *ecdh.PrivateKey
-}
-
-// NewKeyDeriver returns the KeyDeriver of own.
-func NewKeyDeriver(genesis schema.Hash, own ed25519.PrivateKey) *KeyDeriver {
-	expanded := sha512.Sum512(own.Seed())
-	private, _ := ecdh.X25519().NewPrivateKey(expanded[:32]) // fails only for another length
-	return &KeyDeriver{genesis, private}
-}
-
-// DeriveKey returns the Key that the owner of peer derives too. It fails only if peer.Validate does.
-func (d *KeyDeriver) DeriveKey(peer schema.PublicKey) (Key, error) {
-	point, err := new(edwards25519.Point).SetBytes(peer[:])
-	if err != nil {
-		return Key{}, err
-	}
-	public, _ := ecdh.X25519().NewPublicKey(point.BytesMontgomery()) // fails only for another length
-	secret, err := d.private.ECDH(public)
-	return sha256.Sum256(schema.SignedMessage("heartbeat-key", d.genesis, secret)), err
 }

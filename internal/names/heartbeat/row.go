@@ -1,0 +1,115 @@
+// Package heartbeat creates and checks the messages by which a process shows every member that it is alive.
+//
+// A heartbeat has one row for each member, with a MAC under the Diffie-Hellman secret of the host's key and the
+// member's signing key. An untrusted Forwarder carries the rows of many processes to each member as a column, and
+// returns the member's acknowledgements. See journal/heartbeat-rows.md.
+//
+// Invariants: only the host and the member itself can create a row or an acknowledgement that the other accepts. A
+// row is dated on its member's clock, no earlier than its creation and at most MaxAckDelay later, so withholding or
+// replaying it gains no more than that.
+package heartbeat
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// Interval is the time from a delivered heartbeat to the next.
+	Interval = 4 * time.Second
+	// MaxAckDelay is the time after the creation of a row from which its acknowledgement is ignored.
+	MaxAckDelay = 2 * time.Second
+	// Timeout is the silence after which a member suspects an incarnation. It admits a pause of 15 s.
+	Timeout = Interval + 15*time.Second + MaxAckDelay
+	// maxClockError covers the rounding and the drift of a host's estimate of a member's clock.
+	maxClockError = 100 * time.Millisecond
+)
+
+// A row is an index, a Clock and a tag, and an acknowledgement is a Clock and a tag. A tag can only be guessed
+// online, and a success delays one mark or hides one lost row.
+const (
+	indexLength, clockLength, macLength = 4, 6, 6
+	rowTagOffset                        = indexLength + clockLength
+)
+
+// The first byte after the key in the input of a MAC.
+const rowDomain, ackDomain = 'r', 'a'
+
+// A Clock is a reading of a member's monotonic clock, in milliseconds modulo 2^48. Each start of a member draws a
+// random origin, which makes all earlier rows stale.
+type Clock uint64
+
+const unusedClockBits = 64 - 8*clockLength
+
+// Add returns the reading after duration, rounded up.
+func (c Clock) Add(duration time.Duration) Clock {
+	return (c + Clock((duration + time.Millisecond - 1).Milliseconds())) << unusedClockBits >> unusedClockBits
+}
+
+// computeAge returns the time from date to c, and whether a row with that date counts at c.
+func (c Clock) computeAge(date Clock) (age time.Duration, isCurrent bool) {
+	milliseconds := int64(c-date) << unusedClockBits >> unusedClockBits
+	if milliseconds < -(MaxAckDelay+maxClockError).Milliseconds() || milliseconds >= Timeout.Milliseconds() {
+		return 0, false
+	}
+	return time.Duration(max(milliseconds, 0)) * time.Millisecond, true
+}
+
+func (c Clock) store(output []byte) {
+	copy(output[:clockLength], binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(c)<<unusedClockBits))
+}
+
+// loadClock reads a Clock that a tag follows.
+func loadClock(input []byte) Clock { return Clock(binary.BigEndian.Uint64(input) >> unusedClockBits) }
+
+// computeMAC hashes the key and a message of fixed length. The digest is truncated, so it admits no extension.
+func (k *Key) computeMAC(domain byte, id schema.IncarnationID, row *protocol.HeartbeatRow, ackClock []byte) [macLength]byte {
+	var buffer [len(k) + 1 + 8 + rowTagOffset + clockLength]byte
+	input := binary.BigEndian.AppendUint64(append(append(buffer[:0], k[:]...), domain), uint64(id))
+	digest := sha256.Sum256(append(append(input, row[:rowTagOffset]...), ackClock...))
+	return [macLength]byte(digest[:])
+}
+
+// CreateRow returns the row of the incarnation with id and index.
+func (k *Key) CreateRow(id schema.IncarnationID, index uint32, date Clock) (row protocol.HeartbeatRow) {
+	binary.BigEndian.PutUint32(row[:], index)
+	date.store(row[indexLength:])
+	tag := k.computeMAC(rowDomain, id, &row, nil)
+	copy(row[rowTagOffset:], tag[:])
+	return row
+}
+
+// GetIndex returns the index that row claims.
+func GetIndex(row *protocol.HeartbeatRow) uint32 { return binary.BigEndian.Uint32(row[:]) }
+
+// GetAge returns the time since the date of row, and false if the row is stale or its author did not know the clock.
+func GetAge(row *protocol.HeartbeatRow, now Clock) (age time.Duration, isCurrent bool) {
+	return now.computeAge(loadClock(row[indexLength:]))
+}
+
+// VerifyRow reports whether the incarnation id has created row under k.
+func (k *Key) VerifyRow(id schema.IncarnationID, row *protocol.HeartbeatRow) bool {
+	expected := k.computeMAC(rowDomain, id, row, nil)
+	return subtle.ConstantTimeCompare(row[rowTagOffset:], expected[:]) == 1
+}
+
+// CreateAck returns the answer to a row that VerifyRow has accepted. It promises that the member has counted
+// the row, if GetAge accepts it at now.
+func (k *Key) CreateAck(id schema.IncarnationID, row *protocol.HeartbeatRow, now Clock) (ack protocol.HeartbeatAck) {
+	now.store(ack[:])
+	tag := k.computeMAC(ackDomain, id, row, ack[:clockLength])
+	copy(ack[clockLength:], tag[:])
+	return ack
+}
+
+// verifyAck returns the member's clock in ack, and whether ack answers row.
+func (k *Key) verifyAck(id schema.IncarnationID, row *protocol.HeartbeatRow, ack *protocol.HeartbeatAck) (Clock, bool) {
+	clock := loadClock(ack[:])
+	expected := k.CreateAck(id, row, clock)
+	return clock, subtle.ConstantTimeCompare(ack[:], expected[:]) == 1
+}

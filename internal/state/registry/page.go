@@ -1,0 +1,137 @@
+package registry
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/schema"
+)
+
+// PageSize is the number of registrations in every page but the last, so a liar cannot prolong a listing.
+const PageSize = 512
+
+// maxProofLength admits PageSize registrations with the longest options.
+const maxProofLength = 2 << 20
+
+// A Page is a proven part of what is committed for one process.
+type Page struct {
+	// Incarnation is nil if the host has none of that process.
+	Incarnation   *Incarnation
+	Registrations []Registration
+	// Next is the start of the next page, or nil after the last.
+	Next *schema.Hash
+}
+
+// A pageProof has the hints from which the verifier derives the selection of delta. Both are zero without an incarnation.
+type pageProof struct {
+	index uint32
+	last  trie.Key
+	delta []byte
+}
+
+func (p *pageProof) Wire(c *wire.Codec) {
+	wire.Uint32(c, &p.index)
+	c.Fixed(p.last[:])
+	c.Bytes(&p.delta, maxProofLength)
+}
+
+func selectKey(key trie.Key) trie.Selector {
+	return trie.Selector{Prefix: trie.NewPrefix(key, trie.KeyBits)}
+}
+
+func (p *pageProof) selectRegistrations(first schema.Hash) []trie.Selector {
+	return trie.SelectRange(MakeRegistrationKey(p.index, first), p.last)
+}
+
+func (p *pageProof) makeSelection(processKey trie.Key, first schema.Hash) trie.Selection {
+	selectors := []trie.Selector{selectKey(processKey)}
+	if p.last != (trie.Key{}) {
+		selectors = append(p.selectRegistrations(first), selectKey(processKey), selectKey(MakeIncarnationKey(p.index)))
+	}
+	return trie.NewSelection(trie.Sample{}).Update(selectors, nil)
+}
+
+func makeLastRegistrationKey(index uint32) trie.Key {
+	return MakeRegistrationKey(index, trie.Key(bytes.Repeat([]byte{0xff}, len(trie.Key{}))))
+}
+
+// ProvePage returns the encoded page at first of process on the host with hostKey. Records is the state trie.
+func ProvePage(records trie.Trie, hostKey schema.PublicKey, process string, first schema.Hash) ([]byte, error) {
+	var proof pageProof
+	processKey := MakeProcessKey(hostKey, process)
+	if value, found := records.Get(processKey); found {
+		var reference Reference
+		if err := wire.Unmarshal(value, &reference); err != nil {
+			return nil, err
+		}
+		proof.index, proof.last = reference.Index, makeLastRegistrationKey(reference.Index)
+		count := 0
+		for key := range records.Subtree(GetRegistrationPrefix(proof.index)).From(MakeRegistrationKey(proof.index, first)) {
+			if count++; count == PageSize {
+				proof.last = key
+				break
+			}
+		}
+	}
+	var err error
+	proof.delta, err = trie.ProveDelta(trie.Version{}, trie.Version{Trie: records, Selection: proof.makeSelection(processKey, first)}, maxProofLength)
+	if err != nil {
+		return nil, err
+	}
+	return wire.Marshal(&proof), nil
+}
+
+// CheckPage verifies the untrusted result of ProvePage against the StateRoot of a seal.
+func CheckPage(stateRoot schema.Hash, hostKey schema.PublicKey, process string, first schema.Hash, encoded []byte) (*Page, error) {
+	var proof pageProof
+	if err := wire.Unmarshal(encoded, &proof); err != nil {
+		return nil, err
+	}
+	processKey := MakeProcessKey(hostKey, process)
+	partial, err := trie.CheckDelta(trie.Partial{}, proof.delta, stateRoot, proof.makeSelection(processKey, first))
+	if err != nil {
+		return nil, err
+	}
+	getValue := func(key trie.Key) ([]byte, bool) {
+		leaves, _, _ := partial.Select(selectKey(key)) // a Partial proves its selection
+		return leaves.Get(key)
+	}
+	value, found := getValue(processKey)
+	if !found {
+		return new(Page), nil
+	}
+	if !bytes.Equal(value, wire.Marshal(&Reference{proof.index})) || !GetRegistrationPrefix(proof.index).Contains(selectKey(proof.last).Prefix) {
+		return nil, fmt.Errorf("page is of index %d and ends at key %x, which do not belong to process %q", proof.index, proof.last, process)
+	}
+	page := &Page{Incarnation: new(Incarnation)}
+	value, _ = getValue(MakeIncarnationKey(proof.index))
+	if err := errors.Join(wire.Unmarshal(value, page.Incarnation), page.decodeRegistrations(partial, &proof, first)); err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+func (p *Page) decodeRegistrations(partial trie.Partial, proof *pageProof, first schema.Hash) error {
+	for _, selector := range proof.selectRegistrations(first) {
+		leaves, _, _ := partial.Select(selector)
+		for _, value := range leaves.All() {
+			var registration Registration
+			if err := wire.Unmarshal(value, &registration); err != nil {
+				return err
+			}
+			p.Registrations = append(p.Registrations, registration)
+		}
+	}
+	if proof.last == makeLastRegistrationKey(proof.index) {
+		return nil
+	}
+	if len(p.Registrations) != PageSize {
+		return fmt.Errorf("page has %d registrations and is not the last, expected %d", len(p.Registrations), PageSize)
+	}
+	next, _ := trie.GetNextKey(proof.last)
+	p.Next = (*schema.Hash)(&next)
+	return nil
+}
