@@ -44,7 +44,7 @@ var sampleOperations = []Operation{
 	&RenewTransport{}, &RotateSigningKey{}, &KeyCeremony{}, &PublishAuthority{}, &RequestResharing{},
 	&MarkHostUp{}, &MarkSenderUp{}, &MarkHostsDown{}, &RecordLoss{}, &RestoreSharing{}, &RevokeHostAndTokens{}, &ReportLostLifetime{}, &ReportLostMemberID{},
 	&ReportLostRetirement{},
-	&OpenIncarnation{}, &CloseIncarnation{}, &MarkIncarnationsDown{},
+	&OpenIncarnation{}, &MarkIncarnationsDown{},
 }
 
 // optionalFields have samples of their own, so that the others keep the bytes of state version 1.

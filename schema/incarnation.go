@@ -42,7 +42,7 @@ type OpenIncarnation struct {
 	// ends it and adopts its registrations.
 	Predecessor IncarnationID `json:",omitempty"`
 	// Rank is the first incarnation that the running process has opened, or 0 if this is that one. A name
-	// shows the live registration with the highest rank.
+	// shows the live registration with the highest rank, and an unhealthy one only if none is healthy.
 	Rank IncarnationID `json:",omitempty"`
 }
 
@@ -53,15 +53,6 @@ func (o *OpenIncarnation) Wire(c *Codec) {
 	o.Predecessor.Wire(c)
 	o.Rank.Wire(c)
 }
-
-// CloseIncarnation ends an incarnation and deletes its registrations. The host keeps their leases. Its host signs it.
-type CloseIncarnation struct {
-	removalPriority
-	Incarnation IncarnationID
-}
-
-// Wire implements the canonical encoding.
-func (o *CloseIncarnation) Wire(c *Codec) { o.Incarnation.Wire(c) }
 
 // MaxIncarnationsPerPoll keeps the length of the bitmap of a vote within one byte.
 const MaxIncarnationsPerPoll = 2000

@@ -24,7 +24,7 @@ const (
 	Unavailable                             // the replica has no quorum, or is starting or behind
 	SenderLimit                             // the request has a new sender ID, and its host has the maximum number of senders
 	QuotaExceeded                           // a quota that concerns only this request is exhausted until RetryAfter
-	IncarnationEnded                        // the request names an incarnation that is marked down, adopted or closed
+	IncarnationEnded                        // the request names an incarnation that is marked down or adopted
 )
 
 const maxReasonLength = 1024

@@ -42,3 +42,8 @@ func (t *transaction) checkAliasVersion(patterns []string) *schema.Refusal {
 	}
 	return nil
 }
+
+// coversEndpoint reports whether the grant allows an address with the aliases of options.
+func (g *parsedGrant) coversEndpoint(address string, options *schema.EndpointOptions) bool {
+	return g.checkAddress(address) == nil && g.checkAliases(options) == nil
+}

@@ -13,7 +13,7 @@ func (v *View) IsCostly(request *VerifiedRequest) bool {
 		return false
 	}
 	switch request.Operation.(type) {
-	case *schema.KeyCeremony, *schema.MarkHostsDown, *schema.PublishAuthority, *schema.RestoreSharing:
+	case *schema.KeyCeremony, *schema.MarkHostsDown, *schema.MarkIncarnationsDown, *schema.PublishAuthority, *schema.RestoreSharing:
 		return v.cluster.Membership.ByKey(request.Author) != nil || v.cluster.findPendingMember(request.Author) != nil
 	default:
 		return false

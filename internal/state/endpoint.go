@@ -90,20 +90,23 @@ func (i *instance) listLeaves(name, datacenter string, layout serviceLayout) (le
 	return leaves
 }
 
-// setEndpoint gives target, which owner holds, an address, options and standbys. The caller stores both before it
-// changes another endpoint.
+// setEndpoint gives target, which owner holds, an endpoint that belongs to no incarnation. The caller stores both
+// before it changes another endpoint.
 func (t *transaction) setEndpoint(target *instance, owner *host, address string, options *schema.EndpointOptions, standbys standbyList) {
-	previous, rules := *target, t.cluster.getRules()
+	t.clearRegisteredAddresses(target)
+	previous := *target
 	target.Address, target.Options, target.Standbys = address, options, standbys
-	if options.Get().Sender != previous.Options.Get().Sender || standbys != previous.Standbys {
-		t.countSenderEndpoints(owner, target.subtractSenderIDs(&previous.instanceExtension), 1)
-		t.countSenderEndpoints(owner, previous.subtractSenderIDs(&target.instanceExtension), -1)
-	}
-	target.IsHostDown = owner.isEndpointDown(target)
-	for _, name := range listChangedNames(&previous, target) {
-		before, after := t.indexes.services.replaceEndpoint(name, &previous, target)
+	t.updateSenders(&previous, target, owner)
+	t.publishEndpoint(&previous, target, owner.Datacenter)
+}
+
+// publishEndpoint replaces the leaves of previous with those of target, whose host is in datacenter.
+func (t *transaction) publishEndpoint(previous, target *instance, datacenter string) {
+	rules := t.cluster.getRules()
+	for _, name := range listChangedNames(previous, target) {
+		before, after := t.indexes.services.replaceEndpoint(name, previous, target)
 		oldLayout, newLayout := before.getLayout(rules), after.getLayout(rules)
-		t.replaceLeaves(previous.listLeaves(name, owner.Datacenter, oldLayout), target.listLeaves(name, owner.Datacenter, newLayout))
+		t.replaceLeaves(previous.listLeaves(name, datacenter, oldLayout), target.listLeaves(name, datacenter, newLayout))
 		t.changeLayout(name, target.Name, oldLayout, newLayout)
 		if name == target.Name.Service {
 			t.updateDualStackList(name, before.isListedAsDualStack(rules), after.isListedAsDualStack(rules))
@@ -155,16 +158,12 @@ func (t *transaction) changeLayout(name string, skipped schema.InstanceName, pre
 // Each further one takes leafCharge from the minute that its host's bucket holds.
 const unchargedLeafCount, leafCharge = 4 * nametrie.SampleSize, time.Millisecond
 
-// chargeLayoutChanges runs after the effect of request, since a dry run has no index to count the leaves.
-func (t *transaction) chargeLayoutChanges(request *VerifiedRequest) {
-	if t.rewrittenLeafCount <= unchargedLeafCount {
-		return
-	}
-	author, _, refusal := t.loadAuthorHost(request)
-	if refusal == nil {
+// chargeLayoutChanges follows an effect that record has caused, since a dry run has no index to count the leaves.
+func (t *transaction) chargeLayoutChanges(record *host) {
+	if t.rewrittenLeafCount > unchargedLeafCount {
 		charge := min(time.Duration(t.rewrittenLeafCount-unchargedLeafCount)*leafCharge, time.Minute)
-		author.Operations = max(author.Operations, rateBucket(t.seal.Age)) + rateBucket(charge)
-		t.storeHost(author)
+		record.Operations = max(record.Operations, rateBucket(t.seal.Age)) + rateBucket(charge)
+		t.storeHost(record)
 	}
 }
 

@@ -76,10 +76,13 @@ func (t *transaction) expireRecord(key trie.Key, value []byte) {
 	}
 }
 
-// expireInstance turns a lease into a tombstone. It deletes a tombstone, unless that blocks an enrolled host.
+// expireInstance deletes lapsed registrations, or turns a lease into a tombstone. It deletes a tombstone, unless that blocks an enrolled host.
 func (t *transaction) expireInstance(record *instance) {
 	record.storedDeadline = noDeadline // its timer has just been removed
 	switch {
+	case record.Host != "" && record.LeaseEnd >= t.seal.Age:
+		t.dropRegistrations(record, nil, func(lease registrationLease) bool { return lease.End < t.seal.Age })
+		t.storeInstance(record)
 	case record.Host != "":
 		t.endLease(record)
 	case record.Revoked && t.isEnrolled(record.LastHost):

@@ -31,8 +31,12 @@ type flatRecords struct {
 
 // isScanned reports whether a transaction may scan the records of the kind of key.
 func isScanned(key *trie.Key) bool {
-	kind := recordKind(key[0])
-	return kind == kindCertificatePage || kind == kindRequest || kind == kindRevocation || kind == kindRelay || kind == kindOperator
+	switch recordKind(key[0]) {
+	case kindCertificatePage, kindRequest, kindRevocation, kindRelay, kindOperator, kindProcess, kindRegistration, kindQueuedUpdate:
+		return true
+	default:
+		return false
+	}
 }
 
 func (f *flatRecords) Get(key trie.Key) ([]byte, bool) {

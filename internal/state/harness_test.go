@@ -91,6 +91,7 @@ func (h *harness) loadGenesis() {
 
 func useVersion1(parameters *schema.Parameters) { parameters.StateVersion = 1 }
 func useVersion2(parameters *schema.Parameters) { parameters.StateVersion = 2 }
+func useVersion3(parameters *schema.Parameters) { parameters.StateVersion = 3 }
 
 // newServingHarness adds the authority, transport certificates, group "web" and hosts h1 and h2.
 func newServingHarness(t testing.TB, edits ...func(*schema.Parameters)) *harness {

@@ -55,7 +55,13 @@ type hostExtension struct {
 // hostExtension3 holds the fields of state version 3.
 type hostExtension3 struct {
 	hostTokens
+	hostProcesses
+}
+
+// hostProcesses holds the senders of state version 3 and the incarnations of version 4.
+type hostProcesses struct {
 	hostSenders
+	hostIncarnations
 }
 
 func (h *host) Wire(c *wire.Codec) {
@@ -78,7 +84,10 @@ func (h *host) Wire(c *wire.Codec) {
 		wire.Int64(c, &e.DownIndex)
 		wire.Extension(c, &e.hostExtension3, func(c *wire.Codec, e *hostExtension3) {
 			wireHostTokens(c, &e.hostTokens)
-			wire.Extension(c, &e.hostSenders, wireHostSenders)
+			wire.Extension(c, &e.hostProcesses, func(c *wire.Codec, e *hostProcesses) {
+				wireHostSenders(c, &e.hostSenders)
+				wire.Extension(c, &e.hostIncarnations, wireHostIncarnations)
+			})
 		})
 	})
 }
@@ -116,6 +125,7 @@ func (t *transaction) computeTombstoneEnd(retention time.Duration) time.Duration
 // endEnrolment retires the key of record, and stores a tombstone that outlasts every Enroll signed so far.
 func (t *transaction) endEnrolment(record *host) {
 	if !record.Revoked { // otherwise the key may have expired, and have a new owner
+		t.endIncarnations(record)
 		t.retireHostKey(record)
 	}
 	record.Revoked, record.Deadline = true, t.computeTombstoneEnd(schema.MaxValidity)
@@ -256,6 +266,7 @@ func (t *transaction) planRotateHostKey(request *VerifiedRequest, o *schema.Rota
 	return func() {
 		t.retireHostKey(record)
 		t.storePrincipal(o.NewKey, roleHost, record.Name)
+		t.rekeyIncarnations(record, o.NewKey)
 		record.Key = o.NewKey
 		for _, marked := range record.listMarks() {
 			t.storeDownLeaf(record, marked)

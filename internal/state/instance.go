@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -44,11 +43,16 @@ type instanceExtension struct {
 	LastHost string
 	// ReleaseIndex is the log index of the latest Release, or 0. Earlier certificates belong to earlier leases.
 	ReleaseIndex int64
-	// Options are those of the endpoint, and may be nil. IsHostDown is set if it is monitored and its sender is marked down.
+	// Options are those of the endpoint, and may be nil. IsHostDown is set if its process is marked down.
 	Options    *schema.EndpointOptions
 	IsHostDown bool
-	// Standbys need state version 3.
-	Standbys standbyList
+	instanceProcesses
+}
+
+// instanceProcesses holds the Standbys of state version 3 and the Registrations of version 4.
+type instanceProcesses struct {
+	Standbys      standbyList
+	Registrations immutableList[registrationLease]
 }
 
 func (i *instance) Wire(c *wire.Codec) {
@@ -67,14 +71,21 @@ func (i *instance) Wire(c *wire.Codec) {
 		wire.Int64(c, &e.ReleaseIndex)
 		wire.Optional(c, &e.Options)
 		c.Bool(&e.IsHostDown)
-		wire.Extension(c, &e.Standbys, wireStandbyList)
+		wire.Extension(c, &e.instanceProcesses, func(c *wire.Codec, e *instanceProcesses) {
+			wireImmutableList(c, &e.Standbys, maxSenders+1)
+			wire.Extension(c, &e.Registrations, wireRegistrationLeases)
+		})
 	})
 }
 
 func (i *instance) getDeadline() time.Duration {
 	switch {
 	case i.Host != "":
-		return i.LeaseEnd
+		deadline := i.LeaseEnd
+		for _, lease := range i.Registrations.listElements() {
+			deadline = min(deadline, lease.End)
+		}
+		return deadline
 	case i.Revoked && i.LastHost == "":
 		return noDeadline
 	default:
@@ -158,108 +169,6 @@ func (t *transaction) storeInstance(record *instance) {
 	}
 }
 
-// planLease plans an Issue or a Register. Address may be empty, and options nil.
-func (t *transaction) planLease(request *VerifiedRequest, target *instance, address string, options *schema.EndpointOptions) (effect, *schema.Refusal) {
-	if options != nil && !t.rules.HasEndpointOptions {
-		return nil, schema.Refuse(schema.Conflict, "endpoint options need state version 2, and the cluster has version 1")
-	}
-	host, grant, refusal := t.loadAuthorHost(request)
-	if refusal != nil {
-		return nil, refusal
-	}
-	changesEndpoint := address != "" && (address != target.Address || !options.Equal(target.Options))
-	standbys := t.chooseStandbys(target, host, address, options)
-	refusal = cmp.Or(checkNoApprovals(request), grant.checkName(host, target.Name), grant.checkAddress(address), grant.checkAliases(options),
-		t.checkInstance(request, target, host, changesEndpoint), host.checkSenderLimit(target, options, standbys))
-	if refusal == nil && target.Host == "" && host.InstanceCount >= grant.MaxInstances {
-		refusal = schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", host.Name, host.InstanceCount, host.Group, grant.MaxInstances)
-	}
-	issue, isIssue := request.Operation.(*schema.Issue)
-	if isIssue {
-		refusal = cmp.Or(refusal, t.checkTerms(issue, host), t.chargeSurplusCertificate(host, grant, target))
-	}
-	refusal = cmp.Or(refusal, t.chargeHost(host, grant))
-	if refusal != nil {
-		return nil, refusal
-	}
-	return func() {
-		if target.Host == "" {
-			target.Host, target.LastHost = host.Name, ""
-			host.InstanceCount++
-			t.indexes.addOwnership(host.Name, target.key)
-		}
-		endAge := t.seal.Age + t.cluster.Parameters.CertificateLifetime
-		extendAge(&target.LeaseEnd, endAge)
-		if isIssue {
-			t.chooseTerms(issue, host, grant)
-			t.addCertificate(target, issuedCertificate{t.getNextIndex(), t.makeIssuance().NotAfter, endAge})
-		}
-		if changesEndpoint || address != "" && standbys != target.Standbys {
-			t.setEndpoint(target, host, address, options, standbys)
-		} else if address == "" && target.Address != "" && t.rules.EndsAuthorityWithGrant && cmp.Or(grant.checkAddress(target.Address), grant.checkAliases(target.Options)) != nil {
-			t.setEndpoint(target, host, "", nil, standbyList{}) // or the extended lease would outlast its grant
-		}
-		t.recordInstanceRequest(request, target)
-		if id := options.Get().Sender; id != 0 {
-			t.recordSenderRequest(request, host, id, options.IsMonitored)
-		} else if options.Get().IsMonitored {
-			t.monitorHost(request, host)
-		}
-		t.storeHost(host)
-	}, nil
-}
-
-// planDeregister leaves a tombstone even for an unknown instance, whose Register may be delayed.
-func (t *transaction) planDeregister(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
-	if t.rules.HasRelease && t.isOperatorRequest(request) {
-		return func() {
-			t.withdrawEndpoint(target)
-			t.recordInstanceRequest(request, target)
-		}, t.checkOperatorRemoval(request, target)
-	}
-	host, grant, refusal := t.loadAuthorHost(request)
-	if refusal != nil {
-		return nil, refusal
-	}
-	if target.Host != host.Name { // a host may withdraw its own endpoint after losing the grant
-		refusal = grant.checkName(host, target.Name)
-	}
-	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkRemoval(request, target, host, target.Address != ""), t.chargeHost(host, grant))
-	if refusal != nil {
-		return nil, refusal
-	}
-	return func() {
-		if target.Host == "" && t.rules.ExpiresHosts {
-			target.LastHost = host.Name
-		}
-		t.storeHost(host)
-		t.withdrawEndpoint(target)
-		t.recordInstanceRequest(request, target)
-	}, nil
-}
-
-// checkInstance lets only an author who has seen the instance's latest entry change its endpoint. Sequence
-// numbers alone do not order the requests of two processes, so a withheld one could undo a later one.
-func (t *transaction) checkInstance(request *VerifiedRequest, target *instance, host *host, changesEndpoint bool) *schema.Refusal {
-	switch {
-	case target.Revoked:
-		return schema.Refuse(schema.Unauthorized, "instance %s is revoked: use another instance ID", target.Name)
-	case target.Host != "" && target.Host != host.Name:
-		return schema.Refuse(schema.Conflict, "instance %s belongs to host %s until its lease lapses at log age %v", target.Name, target.Host, target.LeaseEnd)
-	case changesEndpoint && t.rules.SequencesByLogSize:
-		return checkSequence(request, computeMaxSequenceBefore(target.LatestIndex), "instance", &target.Name)
-	default:
-		return checkSequence(request, target.Sequence, "instance", &target.Name)
-	}
-}
-
-// checkRemoval is checkInstance for a Deregister or a Release, which the holder of a revoked instance may still make.
-func (t *transaction) checkRemoval(request *VerifiedRequest, target *instance, host *host, changesEndpoint bool) *schema.Refusal {
-	checked := *target
-	checked.Revoked = target.Revoked && (target.Host != host.Name || !t.rules.RemovesRevokedInstances)
-	return t.checkInstance(request, &checked, host, changesEndpoint)
-}
-
 // recordInstanceRequest makes request the latest on target, and stores target.
 func (t *transaction) recordInstanceRequest(request *VerifiedRequest, target *instance) {
 	if target.LatestIndex != 0 && getKeyNumber(target.LatestRequest) >= t.seal.Age.Milliseconds() {
@@ -315,6 +224,7 @@ func (t *transaction) listCertificates(target *instance) []issuedCertificate {
 // expired, or have been revoked or released.
 func (t *transaction) endLease(target *instance) {
 	if target.Host != "" {
+		t.dropRegistrations(target, nil, func(registrationLease) bool { return true })
 		host, _ := loadHost(t.records, target.Host)
 		host.InstanceCount--
 		t.storeHost(host)

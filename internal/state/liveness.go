@@ -2,17 +2,21 @@ package state
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/edsig"
 	"github.com/lomafreight/septet/internal/state/nametrie"
+	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
-// SilenceVoteValidity is the log age for which a vote counts. It exceeds the age that one batch can add.
-const SilenceVoteValidity = 30 * time.Second
+const (
+	// SilenceVoteValidity is the log age for which a vote counts. It exceeds the age that one batch can add.
+	SilenceVoteValidity = 30 * time.Second
+	// MaxMarksPerBatch makes the marks of a batch cost no more than its requests can.
+	MaxMarksPerBatch = MaxBatchRequests
+)
 
 // IsValidSilenceVote reports whether a member of membership has signed vote for the poll with pollDigest.
 func IsValidSilenceVote(genesis schema.Hash, membership *schema.Membership, pollDigest schema.Hash, vote *schema.SilenceVote) bool {
@@ -20,186 +24,102 @@ func IsValidSilenceVote(genesis schema.Hash, membership *schema.Membership, poll
 	return member != nil && edsig.Verify(member.SigningKey, vote.Message(genesis, pollDigest), vote.Signature)
 }
 
-// planMarkHostsDown needs no sequence number: a host's later request outdates the votes against it.
-func (t *transaction) planMarkHostsDown(request *VerifiedRequest, o *schema.MarkHostsDown) (effect, *schema.Refusal) {
+// checkSilenceVotes authorizes a request with the votes on a poll of epoch.
+func (t *transaction) checkSilenceVotes(request *VerifiedRequest, epoch uint64, pollDigest schema.Hash, votes schema.SilenceVotes) *schema.Refusal {
 	_, refusal := t.findAuthorMember(request)
-	refusal = cmp.Or(refusal, checkNoApprovals(request))
-	if refusal == nil {
-		refusal = t.checkSilenceVotes(o)
+	if refusal := cmp.Or(refusal, checkNoApprovals(request)); refusal != nil {
+		return refusal
 	}
-	if refusal != nil {
-		return nil, refusal
+	membership := &t.cluster.Membership
+	if epoch != membership.Epoch {
+		return schema.Refuse(schema.Superseded, "poll is of epoch %d, expected %d", epoch, membership.Epoch)
 	}
-	hostNames := listHostsToMark(t.records, &t.cluster.Membership, t.seal.Age, o)
-	if len(hostNames) == 0 {
-		return nil, schema.Refuse(schema.Superseded, "no monitored host that is up has a quorum of current votes")
-	}
-	return func() {
-		var hostsWithSenders []string
-		for _, name := range hostNames {
-			hostName, id := schema.ParseSenderName(name)
-			record, _ := loadHost(t.records, hostName)
-			if id == 0 {
-				t.setDownIndex(record, t.getNextIndex())
-			} else {
-				t.setSenderDownIndex(record, id, t.getNextIndex())
-				hostsWithSenders = append(hostsWithSenders, hostName)
-			}
-			t.storeHost(record)
-		}
-		for _, hostName := range slices.Compact(hostsWithSenders) {
-			record, _ := loadHost(t.records, hostName)
-			t.applySenderMarks(record)
-			t.storeHost(record)
-		}
-	}, nil
-}
-
-func (t *transaction) checkSilenceVotes(o *schema.MarkHostsDown) *schema.Refusal {
-	membership, digest := &t.cluster.Membership, o.Poll.Digest()
-	if o.Poll.Epoch != membership.Epoch {
-		return schema.Refuse(schema.Superseded, "poll is of epoch %d, expected %d", o.Poll.Epoch, membership.Epoch)
-	}
-	if !t.rules.HasSenders && slices.ContainsFunc(o.Poll.Hosts, func(name string) bool { return len(name) > schema.MaxLabelLength }) {
-		return refuseSenderVersion()
-	}
-	for index := range o.Votes {
-		vote := &o.Votes[index]
-		if index > 0 && vote.Member <= o.Votes[index-1].Member || !IsValidSilenceVote(t.base.origin.hash, membership, digest, vote) {
+	for index := range votes {
+		vote := &votes[index]
+		if index > 0 && vote.Member <= votes[index-1].Member || !IsValidSilenceVote(t.base.origin.hash, membership, pollDigest, vote) {
 			return schema.Refuse(schema.Unauthorized, "vote %d is out of order, or is not signed by member %d", index, vote.Member)
 		}
 	}
 	return nil
 }
 
-// ListHostsToMark returns the hosts and senders that o would mark down, if its signatures are valid.
-func (v *View) ListHostsToMark(o *schema.MarkHostsDown) []string {
-	return listHostsToMark(v.records, v.Membership(), v.seal.Age, o)
-}
-
-func listHostsToMark(records recordSource, membership *schema.Membership, age time.Duration, o *schema.MarkHostsDown) (names []string) {
-	for index, name := range o.Poll.Hosts {
-		hostName, id := schema.ParseSenderName(name)
-		record, _ := loadHost(records, hostName)
-		isExpected, requestAge := record.isExpected(), cmp.Or(record.MonitoredRequestAge, record.LastRequestAge)
-		if id != 0 {
-			isExpected, requestAge = record.isSenderUp(id), record.getSender(id).LastRequestAge
-		}
-		if isExpected && o.Votes.CountSilent(index, max(requestAge, age-SilenceVoteValidity)) >= membership.Quorum() {
-			names = append(names, name)
-		}
+// planMarkIncarnationsDown needs no sequence number, since a mark is final and the poll covers no later incarnation.
+func (t *transaction) planMarkIncarnationsDown(request *VerifiedRequest, o *schema.MarkIncarnationsDown) (effect, *schema.Refusal) {
+	if t.markCount+o.Poll.Indexes.Len() > MaxMarksPerBatch {
+		return nil, schema.Refuse(schema.Overloaded, "the batch has already marked %d incarnations down", t.markCount)
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// planMarkHostUp refuses a request that was made before the mark, which a liar may have withheld.
-func (t *transaction) planMarkHostUp(request *VerifiedRequest) (effect, *schema.Refusal) {
-	record, grant, refusal := t.loadAuthorHost(request)
-	if refusal != nil {
+	if refusal := t.checkSilenceVotes(request, o.Poll.Epoch, o.Poll.Digest(), o.Votes); refusal != nil {
 		return nil, refusal
 	}
-	if record.DownIndex == 0 {
-		return nil, schema.Refuse(schema.Conflict, "host %s is not marked down", record.Name)
+	silent := listIncarnationsToMark(t.records, t.cluster.Membership.Quorum(), t.seal.Age, o)
+	if len(silent) == 0 {
+		return nil, schema.Refuse(schema.Superseded, "no live incarnation has a quorum of current votes")
 	}
 	return func() {
-		t.monitorHost(request, record)
-		t.storeHost(record)
-	}, cmp.Or(checkNoApprovals(request), checkSequence(request, computeMaxSequenceBefore(record.DownIndex), "host", record.Name), t.chargeHost(record, grant))
+		t.markCount += len(silent)
+		for _, record := range silent {
+			owner, _ := loadHost(t.records, record.Host)
+			t.setHostLiveness(owner, owner.LiveCount-1, t.getNextIndex())
+			t.storeHost(owner)
+			t.endIncarnation(record)
+		}
+	}, nil
 }
 
-// monitorHost applies a request for a monitored endpoint without a sender to its author, whose record the caller then stores.
-// It clears a mark that the request has seen, so an agent that restarts needs no MarkHostUp.
-func (t *transaction) monitorHost(request *VerifiedRequest, record *host) {
-	record.IsMonitored = true
-	if t.rules.HasSenders {
-		record.MonitoredRequestAge = t.seal.Age
+// ListIncarnationsToMark returns those that o would mark down, if its signatures are valid.
+func (v *View) ListIncarnationsToMark(o *schema.MarkIncarnationsDown) []*registry.Incarnation {
+	return listIncarnationsToMark(v.records, v.Membership().Quorum(), v.seal.Age, o)
+}
+
+func listIncarnationsToMark(records recordSource, quorum int, age time.Duration, o *schema.MarkIncarnationsDown) (silent []*registry.Incarnation) {
+	for position, index := range o.Poll.Indexes.All() {
+		if o.Votes.CountSilent(position, age-SilenceVoteValidity) < quorum {
+			continue
+		}
+		if record, found := loadIncarnation(records, index); found && record.Status == registry.Live && int64(record.ID) < o.Poll.LogSize {
+			silent = append(silent, record)
+		}
 	}
-	if record.DownIndex != 0 && request.Sequence > computeMaxSequenceBefore(record.DownIndex) {
-		t.setDownIndex(record, 0)
-	}
+	return silent
 }
 
-// setDownIndex marks record, which the caller then stores, down by the entry at index, or up if index is 0.
-// A host without a monitored endpoint ceases to be monitored instead.
-func (t *transaction) setDownIndex(record *host, index int64) {
-	t.deleteDownLeaf(record, sender{DownIndex: record.DownIndex})
-	record.IsMonitored, record.DownIndex = t.hasHostEndpoint(record), index
-	if !record.IsMonitored {
-		record.DownIndex = 0
-	}
-	t.storeDownLeaf(record, sender{DownIndex: record.DownIndex})
-	t.applySenderMarks(record)
+// An IncarnationChange is what a member needs to know about an index in order to check its heartbeats.
+type IncarnationChange struct {
+	Index uint32
+	// ID and HostKey are zero unless a live incarnation has the index.
+	ID      schema.IncarnationID
+	HostKey schema.PublicKey
 }
 
-// hasHostEndpoint reports whether an endpoint follows the mark of the host record itself.
-func (t *transaction) hasHostEndpoint(record *host) bool {
-	return slices.ContainsFunc(t.listLeases(record.Name), (*instance).followsHost)
-}
-
-// listMarks returns the senders of h, and the host itself as the sender 0.
-func (h *host) listMarks() []sender {
-	return append([]sender{{DownIndex: h.DownIndex}}, h.listSenders()...)
-}
-
-// storeDownLeaf tells a sender that is marked down so, through its name syncs.
-func (t *transaction) storeDownLeaf(record *host, marked sender) {
-	if marked.DownIndex != 0 && !record.Revoked {
-		t.storeEndpoint(&schema.Endpoint{InstanceName: nametrie.GetDownSenderName(record.Key, marked.ID), Address: record.Name, Datacenter: record.Datacenter})
-	}
-}
-
-func (t *transaction) deleteDownLeaf(record *host, marked sender) {
-	if marked.DownIndex != 0 {
-		t.names.Delete(nametrie.Key(nametrie.GetDownSenderName(record.Key, marked.ID)))
-	}
-}
-
-// isExpected ends with the last lease. Otherwise hosts that vanish together would make the members abstain for good.
-func (h *host) isExpected() bool {
-	return h.IsMonitored && h.InstanceCount > 0 && h.DownIndex == 0 && !h.Revoked
-}
-
-// HostLiveness is what a member needs to know about a host in order to check its heartbeats.
-type HostLiveness struct {
-	Name string
-	Key  schema.PublicKey
-	// IsExpected is set if the host is monitored, holds a lease and is not marked down.
-	IsExpected bool
-	// Senders holds those that are up, in ascending order.
-	Senders []schema.SenderID
-}
-
-// IsTracked reports whether the host or one of its senders should send heartbeats.
-func (h HostLiveness) IsTracked() bool { return h.IsExpected || len(h.Senders) > 0 }
-
-// ListHostChanges returns the hosts whose records have changed since previous, or all if that is nil. It
-// omits deleted records.
-func (v *View) ListHostChanges(previous *View) (changes []HostLiveness) {
-	var base trie.Trie
+// ListIncarnationChanges returns the indexes whose records differ from those of previous, which may be nil.
+func (v *View) ListIncarnationChanges(previous *View) (changes []IncarnationChange) {
+	var before trie.Trie
 	if previous != nil {
-		base = previous.records.Subtree(kindHost.prefix())
+		before = previous.records.Subtree(kindIncarnation.prefix())
 	}
-	for _, value := range v.records.Subtree(kindHost.prefix()).ChangedSince(base) {
-		record := decodeRecord[host](value)
-		change := HostLiveness{Name: record.Name, Key: record.Key, IsExpected: record.isExpected()}
-		for _, current := range record.listSenders() {
-			if current.DownIndex == 0 {
-				change.Senders = append(change.Senders, current.ID)
-			}
+	after := v.records.Subtree(kindIncarnation.prefix())
+	for key := range before.ChangedSince(after) {
+		if _, found := after.Get(key); !found {
+			changes = append(changes, IncarnationChange{Index: registry.GetKeyIndex(key)})
+		}
+	}
+	for _, value := range after.ChangedSince(before) {
+		record := decodeRecord[registry.Incarnation](value)
+		change := IncarnationChange{Index: record.Index}
+		if record.Status == registry.Live {
+			change.ID, change.HostKey = record.ID, record.HostKey
 		}
 		changes = append(changes, change)
 	}
 	return changes
 }
 
-// HasHostTombstonesSince reports whether every host that is enrolled in previous still has a record in v.
-// It is false if previous is nil.
-func (v *View) HasHostTombstonesSince(previous *View) bool {
-	return previous != nil && previous.logSize <= v.logSize && v.seal.Age-previous.seal.Age < schema.MaxValidity
+// ProveRegistrations returns the input of registry.CheckPage for the StateRoot of the View's seal.
+func (v *View) ProveRegistrations(hostKey schema.PublicKey, process string, first schema.Hash) ([]byte, error) {
+	return registry.ProvePage(v.records, hostKey, process, first)
 }
 
-// CountDownHosts returns the number of hosts and senders that are marked down.
+// CountDownHosts returns the number of hosts that are marked down.
 func (v *View) CountDownHosts() int {
 	return v.names.Subtree(nametrie.ServicePrefix(nametrie.DownHostService)).Len()
 }

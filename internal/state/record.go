@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -30,6 +31,18 @@ const (
 	kindRelay
 	kindAbsenceNotice
 	kindRetiredKeyPage
+)
+
+// The kinds of state version 4.
+const (
+	kindIncarnation  recordKind = registry.KindIncarnation
+	kindProcess      recordKind = registry.KindProcess
+	kindRegistration recordKind = registry.KindRegistration
+
+	kindIncarnationID recordKind = 35
+	kindQueuedUpdate  recordKind = 36
+	kindIndexBlock    recordKind = 37
+	kindBlockStack    recordKind = 38
 )
 
 // newRecord returns an empty record of a kind, or nil for an unknown kind.
@@ -63,6 +76,16 @@ func newRecord(kind recordKind) wire.Message {
 		return new(absenceNotice)
 	case kindRetiredKeyPage:
 		return new(retiredKeyPage)
+	case kindIncarnation:
+		return new(registry.Incarnation)
+	case kindProcess, kindIncarnationID, kindBlockStack:
+		return new(registry.Reference)
+	case kindRegistration:
+		return new(registry.Registration)
+	case kindQueuedUpdate:
+		return new(queuedUpdate)
+	case kindIndexBlock:
+		return new(indexBlock)
 	default:
 		return nil
 	}
@@ -166,5 +189,12 @@ func (b *rateBucket) takeToken(age, interval time.Duration, burst uint32) (wait 
 func refuseRate(wait time.Duration, format string, arguments ...any) *schema.Refusal {
 	refusal := schema.Refuse(schema.Overloaded, format, arguments...)
 	refusal.RetryAfter = wait.Truncate(time.Millisecond) + time.Millisecond
+	return refusal
+}
+
+// refuseQuota is refuseRate for a limit that does not concern the author's other requests.
+func refuseQuota(wait time.Duration, format string, arguments ...any) *schema.Refusal {
+	refusal := refuseRate(wait, format, arguments...)
+	refusal.Code = schema.QuotaExceeded
 	return refusal
 }

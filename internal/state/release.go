@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -11,27 +12,31 @@ import (
 // of every job. They stay in the instance record, and the host gets pages of them, so that revoking either
 // still lists them. See journal/instance-release.md.
 
-func (t *transaction) planRelease(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
+// planRelease only deletes the registration of an incarnation while another live one has the instance.
+func (t *transaction) planRelease(request *VerifiedRequest, target *instance, id schema.IncarnationID) (effect, *schema.Refusal) {
 	if !t.rules.HasRelease {
 		return nil, schema.Refuse(schema.Conflict, "releasing an instance needs state version 2, and the cluster has version 1")
 	}
-	if t.isOperatorRequest(request) {
-		return func() { t.releaseLease(request, target) }, t.checkOperatorRemoval(request, target)
+	r, refusal := t.authorizeRemoval(request, target, id, true)
+	if refusal != nil || r.host == nil {
+		return func() { t.releaseLease(request, target) }, refusal
 	}
-	host, grant, refusal := t.loadAuthorHost(request)
-	if refusal != nil {
-		return nil, refusal
+	keepsLease := r.incarnation != nil && t.hasRegistration(target, registry.Live, r.incarnation)
+	if !keepsLease {
+		refusal = t.chargeReleasedCertificates(r.host, r.grant, target)
 	}
-	if target.Host != host.Name {
-		refusal = grant.checkName(host, target.Name)
-	}
-	refusal = cmp.Or(checkNoApprovals(request), refusal, t.checkRemoval(request, target, host, true),
-		t.chargeReleasedCertificates(host, grant, target), t.chargeHost(host, grant))
 	return func() {
-		target.LastHost = host.Name
-		t.storeHost(host)
-		t.releaseLease(request, target)
-	}, refusal
+		t.storeHost(r.host)
+		if r.incarnation != nil {
+			t.dropRegistrations(target, r.incarnation, func(lease registrationLease) bool { return lease.Index == r.incarnation.Index })
+		}
+		if keepsLease {
+			t.recordInstanceRequest(request, target)
+		} else {
+			target.LastHost = r.host.Name
+			t.releaseLease(request, target)
+		}
+	}, cmp.Or(refusal, t.chargeHost(r.host, r.grant))
 }
 
 func (t *transaction) isOperatorRequest(request *VerifiedRequest) bool {

@@ -15,8 +15,12 @@ const (
 	ReplayPartCount
 )
 
-// recordPartBits is the length of the two prefixes that the halves of the state trie have.
+// recordPartBits is the length of the prefixes that hold eight kinds each.
 const recordPartBits = 5
+
+func selectKindsFrom(records trie.Trie, first recordKind) trie.Trie {
+	return records.Subtree(trie.NewPrefix(trie.Key{byte(first)}, recordPartBits))
+}
 
 func getRecordPart(key *trie.Key) int {
 	if recordKind(key[0]) < kindInstance {
@@ -68,8 +72,8 @@ func (m *Machine) NewReplayer() *Replayer {
 		machine: m, executed: m.view,
 		records: flatRecords{Editor: records.Edit(), changed: map[trie.Key][]byte{}},
 		parts: [...]*trie.Editor{
-			partHosts:     records.Subtree(trie.NewPrefix(trie.Key{}, recordPartBits)).Edit(),
-			partInstances: records.Subtree(trie.NewPrefix(trie.Key{byte(kindInstance)}, recordPartBits)).Edit(),
+			partHosts:     selectKindsFrom(records, 0).Edit(),
+			partInstances: selectKindsFrom(records, kindInstance).Append(selectKindsFrom(records, kindIncarnation)).Edit(),
 			partEndpoints: m.view.names.Edit(),
 		},
 	}
@@ -168,7 +172,7 @@ func (r *Replayer) Finish(group *ReplayGroup, accept func(*SealedBatch, *View) e
 			continue
 		}
 		view := *step.view // Execute may still be reading the original
-		view.records, view.names = trie.Join(step.parts[partHosts], step.parts[partInstances]), step.parts[partEndpoints]
+		view.records, view.names = step.parts[partHosts].Append(step.parts[partInstances]), step.parts[partEndpoints]
 		if err := checkRoots(&view); err != nil {
 			return &group.batches[i], err
 		}

@@ -43,7 +43,11 @@ func (t *transaction) executeRequest(request *VerifiedRequest, outcome *Outcome)
 	}
 	t.rewrittenLeafCount = 0
 	apply()
-	t.chargeLayoutChanges(request)
+	if t.rewrittenLeafCount > unchargedLeafCount {
+		if author, _, refusal := t.loadAuthorHost(request); refusal == nil {
+			t.chargeLayoutChanges(author)
+		}
+	}
 	if getTargetName(request) == nil { // otherwise the instance record has it
 		t.storeRecord(makeRequestKey(request), &committedRequest{outcome.Index})
 	}
@@ -116,18 +120,22 @@ func (t *transaction) isAdminRequest(request *VerifiedRequest) bool {
 }
 
 func (t *transaction) planOperation(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
-	if !t.rules.HasSenders && getRequestSender(request) != 0 {
-		return nil, refuseSenderVersion()
+	if refusal := t.checkIncarnationRules(request); refusal != nil {
+		return nil, refusal
 	}
 	switch o := request.Operation.(type) {
 	case *schema.Issue:
-		return t.planLease(request, target, o.Address, o.Options)
+		return t.planLease(request, target, o.Incarnation, o.Address, o.Options)
 	case *schema.Register:
-		return t.planLease(request, target, o.Address, o.Options)
+		return t.planLease(request, target, o.Incarnation, o.Address, o.Options)
 	case *schema.Deregister:
-		return t.planDeregister(request, target)
+		return t.planDeregister(request, target, o.Incarnation)
 	case *schema.Release:
-		return t.planRelease(request, target)
+		return t.planRelease(request, target, o.Incarnation)
+	case *schema.OpenIncarnation:
+		return t.planOpenIncarnation(request, o)
+	case *schema.MarkIncarnationsDown:
+		return t.planMarkIncarnationsDown(request, o)
 	case *schema.Enroll:
 		return t.planEnroll(request, o)
 	case *schema.RotateHostKey:

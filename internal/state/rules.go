@@ -83,6 +83,9 @@ type Rules struct {
 	// State version 4: recovery and roots.
 
 	// State version 4: hosts and endpoints.
+
+	// A registration belongs to an incarnation, no endpoint gains a sender, and the instance of a host that is down can move.
+	HasIncarnations bool `since:"4"`
 }
 
 // rulesByVersion has no rule at index 0, which is the version of the state before the genesis.

@@ -54,7 +54,7 @@ func (t *transaction) takeSurplusToken(record *host, grant *parsedGrant, target 
 	limit := uint32(min(max(surplusPerInstance*uint64(grant.MaxInstances), minSurplus), maxSurplus))
 	wait := record.SurplusCertificates.takeToken(t.seal.Age, lifetime/time.Duration(limit), limit)
 	if wait > 0 {
-		return refuseRate(wait, "instance %s is being released or holds at least %d unexpired certificates, and host %s exceeds the %d further ones per %v of group %s",
+		return refuseQuota(wait, "instance %s is being released or holds at least %d unexpired certificates, and host %s exceeds the %d further ones per %v of group %s",
 			target.Name, unchargedCertificates, record.Name, limit, lifetime, record.Group)
 	}
 	return nil

@@ -42,6 +42,10 @@ type transaction struct {
 	terms schema.CertificateTerms
 	// rewrittenLeafCount counts the leaves that changes of a layout have rewritten in the current request.
 	rewrittenLeafCount int
+	// markCount counts the incarnations that the batch has marked down.
+	markCount int
+	// changedIncarnations is the input of settleIncarnations.
+	changedIncarnations map[uint32]bool
 	// costlyRefusalCounts is by author.
 	costlyRefusalCounts map[schema.PublicKey]int
 }
@@ -57,6 +61,7 @@ type recordStore interface {
 	recordSource
 	leafWriter
 	Scan(prefix trie.Prefix) iter.Seq2[trie.Key, []byte]
+	ScanFrom(prefix trie.Prefix, start trie.Key) iter.Seq2[trie.Key, []byte]
 	Count(prefix trie.Prefix) int
 	PrefetchValues(keys []trie.Key)
 }
@@ -80,6 +85,8 @@ func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, r
 	}
 	t.advanceLoss()
 	t.expireRecords()
+	t.updateQueuedEndpoints()
+	t.settleIncarnations()
 	t.advanceCeremony()
 	t.advanceRootRotation()
 	if !t.cluster.Loss.IsOpen || t.revocationsChanged { // a scheduled CRL waits for an unused number

@@ -34,6 +34,8 @@ func validateOperation(operation schema.Operation) error {
 		return validateEndpointName(o.Name)
 	case *schema.Release:
 		return o.Name.Validate()
+	case *schema.OpenIncarnation:
+		return schema.ValidateLabel("process name", o.Process)
 	case *schema.Enroll:
 		return cmp.Or(schema.ValidateLabel("host name", o.Host), schema.ValidateLabel("datacenter", o.Datacenter))
 	case *schema.SetGroup:

@@ -17,6 +17,8 @@ type Emitter struct {
 	GetLastCommit func() (index int64, createdAt time.Duration)
 	// GetSender, unless nil, returns the process's ID, which may include HostFlag.
 	GetSender func() schema.SenderID
+	// IsStopped, unless nil, reports that no endpoint of the process needs these heartbeats.
+	IsStopped func() bool
 	// GetWallTime returns the local clock. A Resolver sets it.
 	GetWallTime func() time.Time
 
@@ -55,7 +57,7 @@ func (e *Emitter) ObserveSync(size int64, startedAt time.Duration, hasDeliveredH
 
 // CreateHeartbeat returns the heartbeat for a sync that starts now, or nil if none is due or no head is known.
 func (e *Emitter) CreateHeartbeat(now time.Duration, membership *schema.Membership, salt Salt) Heartbeat {
-	if now < e.dueAt {
+	if now < e.dueAt || e.IsStopped != nil && e.IsStopped() {
 		return nil
 	}
 	date := e.computeDate(now)

@@ -74,7 +74,7 @@ func (p *Proposer) takeBatch() (requests [][]byte, isDue bool) {
 	}
 	first := p.pool.TakeFirst(p.examinePooled)
 	if first == nil {
-		return nil, false
+		return nil, p.isEndpointUpdateDue()
 	}
 	return append([][]byte{first}, p.pool.TakeBatch(maxBatchRequests-1, maxBatchBytes-len(first))...), true
 }
@@ -98,6 +98,9 @@ func (p *Proposer) examinePooled(sender schema.MemberID, digest schema.Hash) boo
 
 // chargeEmptySeal takes an executed batch whose requests added no entry.
 func (p *Proposer) chargeEmptySeal(batch *Batch, outcomes []state.Outcome) {
+	if count := len(p.recentSlots); count > 0 && p.recentSlots[count-1].view.HasQueuedEndpoints() {
+		return // the batch has updated them
+	}
 	now := p.Scheduler.Now()
 	p.seals.ObserveEmptySeal(now)
 	if batch.proposer == p.term.leader && p.seals.ChargeLeader(now, func() bool { return p.startsWithExecutable(batch, outcomes) }) {

@@ -201,11 +201,17 @@ func (p *Proposer) addToPool(sender schema.MemberID, r *Request, isUrgent bool) 
 	return isAdded
 }
 
-// RequestProposal schedules a proposal if this replica leads and has pooled requests.
+// RequestProposal schedules a proposal if this replica leads and has pooled requests or queued endpoints.
 func (p *Proposer) RequestProposal() {
-	if p.term.leader == p.Peers.GetSelf() && p.pool.Len() > 0 {
+	if p.term.leader == p.Peers.GetSelf() && (p.pool.Len() > 0 || p.isEndpointUpdateDue()) {
 		p.attempt.Request(p.Scheduler, p.proposeBatch)
 	}
+}
+
+// isEndpointUpdateDue reports whether the next batch would update endpoints. With one such batch at a time, none is in vain.
+func (p *Proposer) isEndpointUpdateDue() bool {
+	core := p.Consensus.core
+	return core != nil && core.NextSlot() == p.Executor.GetSlot()+1 && p.Executor.GetView().HasQueuedEndpoints()
 }
 
 // proposeBatch makes a batch of what is waiting. With nothing in flight it does so at once. Otherwise
@@ -217,7 +223,7 @@ func (p *Proposer) proposeBatch() {
 	if !isDrained || !core.CanPropose() || p.reproposeExecuted() || view.Membership().Epoch != p.Consensus.epoch {
 		return
 	}
-	if p.pool.Len() == 0 && now < p.lastActivity+view.Parameters().HeartbeatInterval() {
+	if p.pool.Len() == 0 && !p.isEndpointUpdateDue() && now < p.lastActivity+view.Parameters().HeartbeatInterval() {
 		return
 	}
 	if core.UndecidedCount() > 0 && now < p.nextProposal {

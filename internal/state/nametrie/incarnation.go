@@ -16,7 +16,7 @@ type IncarnationStatus struct {
 	// Index is what the incarnation's heartbeats name.
 	Index  uint32
 	IsDown bool
-	// Revision is the log index of the last change to its registrations that it has not requested, or 0.
+	// Revision is the first log index of the last batch that has changed its registrations without its request, or 0.
 	Revision int64
 }
 

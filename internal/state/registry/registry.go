@@ -30,23 +30,22 @@ const (
 	Live Status = iota
 	// Down is the status after a mark. The record stays until it is adopted or has no registration.
 	Down
-	// Closed is the status until the registrations of a closed incarnation are deleted. No process name leads to it.
-	Closed
 )
 
 // An Incarnation is a span of the life of one process.
 type Incarnation struct {
 	ID schema.IncarnationID
 	// Index is unique among the stored incarnations. Those of one datacenter are dense.
-	Index   uint32
-	Host    string
-	HostKey schema.PublicKey
+	Index      uint32
+	Host       string
+	HostKey    schema.PublicKey
+	Datacenter string
 	// Process, Nonce and Rank are those of the schema.OpenIncarnation. Rank is not 0.
 	Process string
 	Nonce   uint64
 	Rank    schema.IncarnationID
 	Status  Status
-	// Revision is the log index of the last change to its registrations that it has not requested, or 0.
+	// Revision is the first log index of the last batch that has changed its registrations without its request, or 0.
 	Revision int64
 	// EndIndex is the log index of the entry that has marked it down, or 0.
 	EndIndex int64
@@ -60,6 +59,7 @@ func (i *Incarnation) Wire(c *wire.Codec) {
 	wire.Uint32(c, &i.Index)
 	c.String(&i.Host, schema.MaxLabelLength)
 	i.HostKey.Wire(c)
+	c.String(&i.Datacenter, schema.MaxLabelLength)
 	c.String(&i.Process, schema.MaxLabelLength)
 	wire.Uint64(c, &i.Nonce)
 	i.Rank.Wire(c)

@@ -43,6 +43,11 @@ func (e *Editor) Scan(prefix Prefix) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) { e.findSubtree(prefix).visitLeaves(nil, yield) }
 }
 
+// ScanFrom is Scan without the keys below start.
+func (e *Editor) ScanFrom(prefix Prefix, start Key) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) { e.findSubtree(prefix).visitLeaves(&start, yield) }
+}
+
 // Set maps key to value, which it retains.
 func (e *Editor) Set(key Key, value []byte) { e.addUpdate(&key, value, 1) }
 

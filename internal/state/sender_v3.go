@@ -9,8 +9,9 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// From state version 3 on, an endpoint follows the heartbeats of its sender, which has registered it last, and of its
+// Under state version 3, an endpoint follows the heartbeats of its sender, which has registered it last, and of its
 // standbys. It is down while all are marked. The sender 0 is the host. See journal/bugs/endpoints/senders-dropped-standbys.md.
+// Under state version 4 such an endpoint still does, until a request replaces it or its lease ends.
 
 const (
 	// maxSenders is per host, and excludes the sender 0.
@@ -32,29 +33,7 @@ func (s *standby) Wire(c *wire.Codec) {
 	schema.WireDuration(c, &s.LeaseEnd)
 }
 
-// A standbyList is comparable, and is zero if it is empty. Its elements are never modified.
-type standbyList struct{ elements *[]standby }
-
-func makeStandbyList(standbys []standby) standbyList {
-	if len(standbys) == 0 {
-		return standbyList{}
-	}
-	return standbyList{new(standbys)}
-}
-
-func (l standbyList) listElements() []standby {
-	if l.elements == nil {
-		return nil
-	}
-	return *l.elements
-}
-
-func wireStandbyList(c *wire.Codec, list *standbyList) {
-	standbys := list.listElements()
-	if wire.List(c, &standbys, maxSenders+1); c.Decoding() {
-		*list = makeStandbyList(standbys)
-	}
-}
+type standbyList = immutableList[standby]
 
 // listSenderIDs returns the sender and the standbys of the endpoint in ascending order, without the sender 0.
 func (e *instanceExtension) listSenderIDs() (ids []schema.SenderID) {
@@ -186,7 +165,7 @@ func (h *host) checkSenderLimit(target *instance, options *schema.EndpointOption
 	if _, found := h.findSender(id); id == 0 || found || len(h.listSenders()) < maxSenders {
 		return nil
 	}
-	droppedIDs := target.subtractSenderIDs(&instanceExtension{Standbys: standbys})
+	droppedIDs := target.subtractSenderIDs(&instanceExtension{instanceProcesses: instanceProcesses{Standbys: standbys}})
 	if slices.ContainsFunc(droppedIDs, func(dropped schema.SenderID) bool { return h.getSender(dropped).EndpointCount == 1 }) {
 		return nil
 	}
@@ -194,16 +173,44 @@ func (h *host) checkSenderLimit(target *instance, options *schema.EndpointOption
 		h.Name, len(h.listSenders()), maxSenders)
 }
 
-// getRequestSender returns the sender of a request for an instance, or 0.
-func getRequestSender(request *VerifiedRequest) schema.SenderID {
-	switch o := request.Operation.(type) {
-	case *schema.Issue:
-		return o.Options.Get().Sender
-	case *schema.Register:
-		return o.Options.Get().Sender
+// checkSenderRules refuses options, which may be nil, that the state version does not allow.
+func (t *transaction) checkSenderRules(options *schema.EndpointOptions) *schema.Refusal {
+	switch {
+	case options == nil:
+		return nil
+	case options.Sender != 0 && !t.rules.HasSenders:
+		return refuseSenderVersion()
+	case (options.Sender != 0 || options.IsMonitored) && t.rules.HasIncarnations:
+		return schema.Refuse(schema.Conflict, "under state version 4 a monitored endpoint needs an incarnation: upgrade this program")
 	default:
-		return 0
+		return nil
 	}
+}
+
+// updateSenders follows the change of an endpoint from previous to target. The caller then stores target and owner.
+func (t *transaction) updateSenders(previous, target *instance, owner *host) {
+	if target.Options.Get().Sender != previous.Options.Get().Sender || target.Standbys != previous.Standbys {
+		t.countSenderEndpoints(owner, target.subtractSenderIDs(&previous.instanceExtension), 1)
+		t.countSenderEndpoints(owner, previous.subtractSenderIDs(&target.instanceExtension), -1)
+	}
+	target.IsHostDown = owner.isEndpointDown(target)
+}
+
+// recordMonitoredRequest applies an Issue or a Register with options to the marks of record, which the caller then stores.
+func (t *transaction) recordMonitoredRequest(request *VerifiedRequest, record *host, options *schema.EndpointOptions) {
+	if id := options.Get().Sender; id != 0 {
+		t.recordSenderRequest(request, record, id, options.IsMonitored)
+	} else if options.Get().IsMonitored {
+		t.monitorHost(request, record)
+	}
+}
+
+func (h *host) hasLiveSender() bool {
+	return h.isExpected() || slices.ContainsFunc(h.listSenders(), func(s sender) bool { return s.DownIndex == 0 })
+}
+
+func (h *host) hasMarkedSender() bool {
+	return slices.ContainsFunc(h.listMarks(), func(s sender) bool { return s.DownIndex != 0 })
 }
 
 func refuseSenderVersion() *schema.Refusal {
@@ -214,7 +221,7 @@ func refuseSenderVersion() *schema.Refusal {
 // It never drops a program that is up. A marked one may be only paused, and the host's heartbeats may be those of
 // an unrelated process, so these stay until their LeaseEnd.
 func (t *transaction) chooseStandbys(target *instance, owner *host, address string, options *schema.EndpointOptions) standbyList {
-	if !t.rules.HasSenders || address != target.Address {
+	if !t.rules.HasSenders || t.rules.HasIncarnations || address != target.Address {
 		return standbyList{}
 	}
 	// A request of a client without heartbeats, such as the command line, replaces the host's registration only if it is unhealthy.
@@ -240,7 +247,7 @@ func (t *transaction) chooseStandbys(target *instance, owner *host, address stri
 	}
 	slices.SortStableFunc(marked, func(a, b standby) int { return cmp.Compare(owner.getDownIndex(b.ID), owner.getDownIndex(a.ID)) })
 	maxMarkedCount := (maxSenders - len(owner.listSenders())) / freeSendersPerMarkedStandby
-	return makeStandbyList(append(up, marked[:min(len(marked), maxMarkedCount)]...))
+	return makeImmutableList(append(up, marked[:min(len(marked), maxMarkedCount)]...))
 }
 
 // recordSenderRequest outdates the votes against a sender, and may clear a mark that request has seen.
@@ -267,7 +274,7 @@ func (t *transaction) setSenderDownIndex(record *host, id schema.SenderID, index
 // applySenderMarks updates the endpoints of record after a change of its marks. The caller then stores record.
 func (t *transaction) applySenderMarks(record *host) {
 	for _, target := range t.listLeases(record.Name) {
-		if target.IsHostDown != record.isEndpointDown(target) {
+		if !target.hasRegisteredAddress() && target.IsHostDown != record.isEndpointDown(target) {
 			t.setEndpoint(target, record, target.Address, target.Options, target.Standbys)
 			t.storeInstance(target)
 		}

@@ -1,0 +1,108 @@
+package state
+
+import (
+	"encoding/binary"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state/registry"
+	"github.com/lomafreight/septet/internal/state/trie"
+)
+
+// An adoption or a mark changes one record, and queues the incarnation. The end of each batch then updates the
+// endpoints of a bounded number of queued registrations, so no request has a cost that grows with the fleet.
+
+const (
+	// endpointBudget bounds the registrations that one batch reads for the queue, and the leaves of other instances
+	// that it rewrites for them. The instance that exhausts it is completed.
+	endpointBudget = 4096
+	// After registrationsPerTurn, an incarnation goes to the end of the queue, so a large one delays no other.
+	registrationsPerTurn = 256
+	// turnsPerScan elements of the queue are read at once.
+	turnsPerScan = 512
+)
+
+// A queuedUpdate record is an element of the queue.
+type queuedUpdate struct {
+	Index uint32
+	// First is the lowest key of a registration that has yet to be visited.
+	First trie.Key
+}
+
+func (u *queuedUpdate) Wire(c *wire.Codec) {
+	wire.Uint32(c, &u.Index)
+	c.Fixed(u.First[:])
+}
+
+// makeQueueKey returns a key that sorts by position, and then by index.
+func makeQueueKey(record *registry.Incarnation) trie.Key {
+	key := kindQueuedUpdate.orderedKey(record.QueuePosition)
+	binary.BigEndian.PutUint32(key[9:], record.Index)
+	return key
+}
+
+// queueEndpoints schedules an update of all endpoints of record, which the caller then stores.
+func (t *transaction) queueEndpoints(record *registry.Incarnation) {
+	t.queueEndpointsFrom(record, trie.Key{})
+}
+
+func (t *transaction) queueEndpointsFrom(record *registry.Incarnation, first trie.Key) {
+	t.records.Delete(makeQueueKey(record))
+	record.QueuePosition = t.getNextIndex()
+	t.storeRecord(makeQueueKey(record), &queuedUpdate{record.Index, first})
+}
+
+// HasQueuedEndpoints reports whether the next batch has endpoints to update, even if it has no request.
+func (v *View) HasQueuedEndpoints() bool {
+	return v.records.Subtree(kindQueuedUpdate.prefix()).Len() > 0
+}
+
+func (t *transaction) updateQueuedEndpoints() {
+	for budget := endpointBudget; budget > 0; {
+		var updates []*queuedUpdate
+		for _, value := range t.records.Scan(kindQueuedUpdate.prefix()) {
+			if updates = append(updates, decodeRecord[queuedUpdate](value)); len(updates) == turnsPerScan {
+				break
+			}
+		}
+		if len(updates) == 0 {
+			return
+		}
+		for ; len(updates) > 0 && budget > 0; updates = updates[1:] {
+			budget -= t.runTurn(updates[0], budget)
+		}
+	}
+}
+
+// runTurn updates the next endpoints of one incarnation, and returns the part of budget that it has used.
+func (t *transaction) runTurn(update *queuedUpdate, budget int) (cost int) {
+	var keys []trie.Key
+	var registrations [][]byte
+	for key, value := range t.records.ScanFrom(registry.GetRegistrationPrefix(update.Index), update.First) {
+		if keys, registrations = append(keys, key), append(registrations, value); len(keys) > registrationsPerTurn {
+			break
+		}
+	}
+	record, _ := loadIncarnation(t.records, update.Index)
+	owner, _ := loadHost(t.records, record.Host)
+	t.rewrittenLeafCount = 0
+	visitedCount := 0
+	for ; visitedCount < min(len(keys), registrationsPerTurn) && cost+t.rewrittenLeafCount < budget; visitedCount++ {
+		target, _ := loadInstance(t.records, decodeRecord[registry.Registration](registrations[visitedCount]).Name)
+		previous, leases := *target, target.Registrations.listElements()
+		t.setRegistrations(target, owner, leases)
+		if target.Address != previous.Address || target.Options != previous.Options || target.IsHostDown != previous.IsHostDown || len(target.Registrations.listElements()) != len(leases) {
+			t.storeInstance(target)
+		}
+		cost += len(leases)
+	}
+	if visitedCount < len(keys) {
+		t.queueEndpointsFrom(record, keys[visitedCount])
+		t.storeRecord(registry.MakeIncarnationKey(record.Index), record)
+	} else {
+		t.records.Delete(makeQueueKey(record))
+	}
+	if record.Status == registry.Live { // the host has requested this turn
+		t.chargeLayoutChanges(owner)
+	}
+	return max(cost+t.rewrittenLeafCount, 1)
+}
