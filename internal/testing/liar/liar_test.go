@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +15,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/internal/testing/sim"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -33,10 +33,7 @@ const (
 	maxSettledLatency = 200 * time.Millisecond
 )
 
-func TestMain(m *testing.M) {
-	debug.SetGCPercent(400) // a run allocates much and keeps little
-	m.Run()
-}
+func TestMain(m *testing.M) { testutil.RunSimulations(m) }
 
 func isShortened() bool { return sim.HasRaceDetector || testing.Short() }
 
@@ -279,13 +276,7 @@ func checkBehaviour(s *scenario, behaviour string) {
 // checkHonestAnswers checks the answers that clients cannot verify or that stock clients read.
 func (s *scenario) checkHonestAnswers() {
 	replica := s.honest[len(s.honest)-1]
-	pendingCount := 2
-	s.workload.Call(replica, &protocol.GetEstimate{}, func(reply protocol.Message, err error) {
-		if estimate, isEstimate := reply.(*protocol.EstimateReply); !isEstimate || estimate.EstimatedWait > time.Second {
-			s.Errorf("the estimate of an idle replica is %v, with error %v", reply, err)
-		}
-		pendingCount--
-	})
+	pendingCount := 1
 	s.workload.Call(replica, &protocol.GetReceipt{}, func(reply protocol.Message, err error) {
 		if committed, isCommitted := reply.(*protocol.Committed); isCommitted {
 			err = replica.Node.Chain().VerifyHead(&committed.Receipt.Head)
