@@ -75,6 +75,8 @@ func getCallPriority(call protocol.Message) fairshare.Priority {
 	switch call := call.(type) {
 	case *protocol.Sync:
 		return names.GetSyncPriority(call.Payload)
+	case *protocol.Heartbeat:
+		return fairshare.PriorityRefresh
 	case *protocol.Submit, *protocol.Hedge, *protocol.Cancel:
 		return fairshare.PriorityRequest
 	default:
@@ -104,6 +106,8 @@ func (c *clientConnection) handleCall(call protocol.Frame, decodeErr error) {
 func (c *clientConnection) sendReply(frame protocol.Frame) {
 	priority := fairshare.PriorityQuery
 	switch reply := frame.Message.(type) {
+	case *protocol.HeartbeatReply:
+		priority = fairshare.PriorityRefresh
 	case *protocol.SyncReply:
 		priority = c.syncPriority
 		c.conn.FinishSync()

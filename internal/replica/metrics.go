@@ -76,7 +76,7 @@ func (r *report) Collect(metrics chan<- prometheus.Metric) {
 	counter("sync_reply_bytes", "Bytes of the replies to syncs.", r.Stats.Names.ReplyBytes)
 	counter("host_heartbeats", "Valid heartbeats received.", r.Stats.Hosts.Heartbeats)
 	gauge("hosts_expected", "Hosts whose heartbeats the replica expects.", float64(r.Stats.Hosts.ExpectedHosts))
-	gauge("hosts_suspected", "Expected hosts that are silent at this replica.", float64(r.Stats.Hosts.SuspectedHosts))
+	gauge("hosts_suspected", "Processes of expected hosts that are silent at this replica.", float64(r.Stats.Hosts.SuspectedHosts))
 	gauge("hosts_down", "Hosts that the log has marked down.", float64(r.View.CountDownHosts()))
 	gauge("hosts_abstaining", "Whether the replica votes against no silent host, as after an outage.", toFloat(r.Stats.Hosts.IsAbstaining))
 

@@ -2,8 +2,8 @@ package liveness
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"time"
@@ -17,11 +17,12 @@ const (
 	// An unchanged suspicion is repeated after suspicionInterval, and is used for suspicionLifetime.
 	suspicionInterval = 2 * time.Second
 	suspicionLifetime = 5 * time.Second
-	// The members take turns of pollTurn to poll for a host, starting with the one that its ID selects.
+	// The members that suspect an incarnation take turns of pollTurn to poll for it, in the order of the membership.
 	pollTurn = time.Second
-	// pollTimeout ends a poll without a quorum, and lets the next one for its hosts start.
-	pollTimeout     = 2 * time.Second
-	maxPollsPerTick = 10
+	// pollTimeout ends a poll without a quorum, and lets the next one for its incarnations start.
+	pollTimeout = 2 * time.Second
+	// The polls of one tick fit in one batch.
+	maxPollsPerTick = state.MaxMarksPerBatch / schema.MaxIncarnationsPerPoll
 )
 
 // polling is the part of a Detector that agrees with the other members.
@@ -41,7 +42,7 @@ type receivedSuspicion struct {
 }
 
 type openPoll struct {
-	operation schema.MarkHostsDown
+	operation schema.MarkIncarnationsDown
 	digest    schema.Hash
 	startedAt time.Duration
 }
@@ -62,117 +63,139 @@ func (d *Detector) isAbstaining(now time.Duration) bool {
 	return now < d.isolatedUntil && connectedCount <= d.membership.MaxFaulty()
 }
 
-func (d *Detector) announceSuspects(now time.Duration, silent []*trackedHost) {
+func (d *Detector) announceSuspects(now time.Duration, silent schema.IndexSet) {
 	maps.DeleteFunc(d.suspicions, func(_ schema.MemberID, s receivedSuspicion) bool { return now-s.receivedAt > suspicionLifetime })
 	maps.DeleteFunc(d.nonces, func(_ schema.Hash, createdAt time.Duration) bool { return now-createdAt > 2*suspicionLifetime })
-	next := Suspicion{WasIsolated: now < d.isolatedUntil}
-	for _, host := range silent {
-		next.Hosts = append(next.Hosts, host.name)
-	}
 	previous := d.suspicions[d.self]
-	if slices.Equal(next.Hosts, previous.Hosts) && (len(silent) == 0 || now-previous.receivedAt < suspicionInterval) {
+	if slices.Equal(silent, previous.Indexes) && (len(silent) == 0 || now-previous.receivedAt < suspicionInterval) {
 		return
 	}
-	if _, err := io.ReadFull(d.config.Random, next.Nonce[:]); err != nil {
-		d.config.Logger.Error("cannot create the nonce of a suspicion", "error", err)
-		return
+	if nonce, ok := d.drawNonce(); ok {
+		next := Suspicion{Nonce: nonce, WasIsolated: now < d.isolatedUntil, Indexes: silent}
+		d.nonces[nonce], d.suspicions[d.self] = now, receivedSuspicion{next, now}
+		d.broadcast(&next)
 	}
-	d.nonces[next.Nonce], d.suspicions[d.self] = now, receivedSuspicion{next, now}
-	d.broadcast(&next)
 }
 
-func (d *Detector) countSuspicions(host string) (count int) {
-	for _, received := range d.suspicions {
-		if _, found := slices.BinarySearch(received.Hosts, host); found {
+// startPolls polls for the incarnations in silent that a quorum suspects, once it is this member's turn.
+func (d *Detector) startPolls(now time.Duration, silent schema.IndexSet) {
+	var nonces []schema.Hash
+	var suspects []schema.IndexSet
+	earlierCount := 0
+	for _, member := range d.membership.Members {
+		if member.ID == d.self {
+			earlierCount = len(suspects)
+		}
+		if received, found := d.suspicions[member.ID]; found {
+			nonces, suspects = append(nonces, received.Nonce), append(suspects, received.Indexes)
+		}
+	}
+	var requests []*PollRequest
+	dueCount := 0
+	for _, index := range silent.All() {
+		s := &d.tracker.slots[index]
+		if dueCount == maxPollsPerTick*schema.MaxIncarnationsPerPoll {
+			break
+		}
+		if now < s.nextPollAt || countSuspicions(suspects, index) < d.membership.Quorum() ||
+			now < s.getDeadline()+pollTurn*time.Duration(countSuspicions(suspects[:earlierCount], index)) {
+			continue
+		}
+		if dueCount%schema.MaxIncarnationsPerPoll == 0 {
+			requests = append(requests, &PollRequest{Epoch: d.membership.Epoch, Nonces: nonces})
+		}
+		request := requests[len(requests)-1]
+		request.Indexes.Append(index)
+		request.LogSize, s.nextPollAt, dueCount = max(request.LogSize, int64(s.id)+1), now+pollTimeout, dueCount+1
+	}
+	for _, request := range requests {
+		if own := d.answerPoll(request); own != nil {
+			d.polls = append(d.polls, &openPoll{schema.MarkIncarnationsDown{Poll: request.GetPoll(), Votes: schema.SilenceVotes{own.Vote}}, own.PollDigest, now})
+			d.broadcast(request)
+		}
+	}
+}
+
+func countSuspicions(suspects []schema.IndexSet, index uint32) (count int) {
+	for _, set := range suspects {
+		if set.Contains(index) {
 			count++
 		}
 	}
 	return count
 }
 
-// startPolls polls for the hosts in silent that a quorum suspects, once it is this member's turn.
-func (d *Detector) startPolls(now time.Duration, silent []*trackedHost) {
-	members := d.membership.Members
-	ownIndex := slices.IndexFunc(members, func(member schema.Member) bool { return member.ID == d.self })
-	var due []string
-	for _, host := range silent {
-		turnAt := d.tracker.getDeadline(host) + pollTurn*time.Duration((int(host.id[0])+ownIndex)%len(members))
-		if len(due) < maxPollsPerTick*schema.MaxSendersPerPoll && now >= max(turnAt, host.nextPollAt) && d.countSuspicions(host.name) >= d.membership.Quorum() {
-			due, host.nextPollAt = append(due, host.name), now+pollTimeout
-		}
-	}
-	for hosts := range slices.Chunk(due, schema.MaxSendersPerPoll) {
-		request := &PollRequest{Epoch: d.membership.Epoch, Hosts: hosts}
-		for _, member := range members {
-			if received, found := d.suspicions[member.ID]; found {
-				request.Nonces = append(request.Nonces, received.Nonce)
-			}
-		}
-		if own := d.answerPoll(request); own != nil {
-			d.polls = append(d.polls, &openPoll{schema.MarkHostsDown{Poll: request.GetPoll(), Votes: []schema.SilenceVote{own.Vote}}, own.PollDigest, now})
-			d.broadcast(request)
-		}
-	}
-}
-
-// answerPoll names the hosts that have been silent since this member's nonce in request. Without one it returns nil.
+// answerPoll names the incarnations that have been silent since this member's nonce in request. It returns nil without
+// such a nonce, or if the poll covers incarnations that the tracker may lack.
 func (d *Detector) answerPoll(request *PollRequest) *PollReply {
-	ownIndex := slices.IndexFunc(request.Nonces, func(nonce schema.Hash) bool { _, isOwn := d.nonces[nonce]; return isOwn })
-	if ownIndex < 0 || request.Epoch != d.membership.Epoch || d.isAbstaining(d.config.Scheduler.Now()) {
+	ownPosition := slices.IndexFunc(request.Nonces, func(nonce schema.Hash) bool { _, isOwn := d.nonces[nonce]; return isOwn })
+	if ownPosition < 0 || request.Epoch != d.membership.Epoch || request.LogSize > d.trackedSize || d.isAbstaining(d.config.Scheduler.Now()) {
 		return nil
 	}
-	silentAt, poll := d.nonces[request.Nonces[ownIndex]], request.GetPoll()
-	reply := &PollReply{poll.Digest(), schema.SilenceVote{Member: d.self, Age: d.config.GetView().Seal().Age, Bitmap: make([]byte, (len(poll.Hosts)+7)/8)}}
-	for index, name := range poll.Hosts {
-		if host := d.tracker.findHost(name); host != nil && !host.hasOnlySenders && d.tracker.getDeadline(host) <= silentAt {
-			reply.Vote.Bitmap[index/8] |= 1 << (index % 8)
+	silentAt, poll := d.nonces[request.Nonces[ownPosition]], request.GetPoll()
+	reply := &PollReply{poll.Digest(), schema.SilenceVote{Member: d.self, Age: d.config.GetView().Seal().Age, Bitmap: make([]byte, (poll.Indexes.Len()+7)/8)}}
+	for position, index := range poll.Indexes.All() {
+		if s := d.tracker.findSlot(index); s != nil && int64(s.id) < poll.LogSize && s.isSilentAt(silentAt) {
+			reply.Vote.Bitmap[position/8] |= 1 << (position % 8)
 		}
 	}
 	reply.Vote.Signature = schema.Sign(d.key, reply.Vote.Message(d.config.Genesis, reply.PollDigest))
 	return reply
 }
 
-func (d *Detector) receiveVote(from schema.MemberID, reply *PollReply) error {
-	pollIndex := slices.IndexFunc(d.polls, func(poll *openPoll) bool { return poll.digest == reply.PollDigest })
-	if pollIndex < 0 || d.polls[pollIndex].operation.Poll.Epoch != d.membership.Epoch {
-		return nil
-	}
-	operation := &d.polls[pollIndex].operation
-	voteIndex, hasVoted := slices.BinarySearchFunc(operation.Votes, from, func(vote schema.SilenceVote, id schema.MemberID) int { return cmp.Compare(vote.Member, id) })
+// AddVote adds to votes the reply of the member from, unless that has voted. It returns an error for a forged vote.
+func AddVote(genesis schema.Hash, membership *schema.Membership, votes *schema.SilenceVotes, from schema.MemberID, reply *PollReply) error {
+	position, hasVoted := slices.BinarySearchFunc(*votes, from, func(vote schema.SilenceVote, id schema.MemberID) int { return cmp.Compare(vote.Member, id) })
 	if hasVoted {
 		return nil
 	}
-	if reply.Vote.Member != from || !state.IsValidSilenceVote(d.config.Genesis, d.membership, reply.PollDigest, &reply.Vote) {
+	if reply.Vote.Member != from || !state.IsValidSilenceVote(genesis, membership, reply.PollDigest, &reply.Vote) {
 		return fmt.Errorf("vote on silent hosts is not signed by its sender %d", from)
 	}
 	reply.Vote.Bitmap = slices.Clone(reply.Vote.Bitmap)
-	operation.Votes = slices.Insert(operation.Votes, voteIndex, reply.Vote)
+	*votes = slices.Insert(*votes, position, reply.Vote)
 	return nil
 }
 
-// closePolls logs each poll that has a quorum for some host. A poll is open for a whole tick, since the vote
-// of a liar may not count in the log.
+// receiveVote logs a poll at once if no further vote could mark another incarnation.
+func (d *Detector) receiveVote(from schema.MemberID, reply *PollReply) error {
+	position := slices.IndexFunc(d.polls, func(poll *openPoll) bool { return poll.digest == reply.PollDigest })
+	if position < 0 || d.polls[position].operation.Poll.Epoch != d.membership.Epoch {
+		return nil
+	}
+	operation := &d.polls[position].operation
+	previousCount := len(operation.Votes)
+	err := AddVote(d.config.Genesis, d.membership, &operation.Votes, from, reply)
+	if len(operation.Votes) > previousCount && d.submitPoll(operation, operation.Poll.Indexes.Len()) {
+		d.polls = slices.Delete(d.polls, position, position+1)
+	}
+	return err
+}
+
+// closePolls logs each poll that has a quorum for some incarnation.
 func (d *Detector) closePolls(now time.Duration) {
 	d.polls = slices.DeleteFunc(d.polls, func(poll *openPoll) bool {
-		return d.submitPoll(&poll.operation) || now-poll.startedAt >= pollTimeout
+		return d.submitPoll(&poll.operation, 1) || now-poll.startedAt >= pollTimeout
 	})
 }
 
-// submitPoll reports false if the committed state would refuse operation.
-func (d *Detector) submitPoll(operation *schema.MarkHostsDown) bool {
-	view := d.config.GetView()
-	hosts := view.ListHostsToMark(operation)
-	if len(hosts) == 0 {
-		return false
-	}
-	request, err := schema.NewRequest(d.config.Genesis, d.key, schema.NextSequence(0, view.LogSize()), view.Seal().Age+state.SilenceVoteValidity, operation)
+// submitPoll reports false if operation would mark fewer than minCount incarnations of the committed state.
+func (d *Detector) submitPoll(operation *schema.MarkIncarnationsDown, minCount int) bool {
+	silent := d.config.GetView().ListIncarnationsToMark(operation)
+	return len(silent) >= minCount && d.config.SubmitVotes(d.key, operation, "count", len(silent), "first_host", silent[0].Host, "first_process", silent[0].Process)
+}
+
+// SubmitVotes signs and submits an operation that marks processes down, and logs its commit with attributes.
+func (c *Config) SubmitVotes(key ed25519.PrivateKey, operation schema.Operation, attributes ...any) (isSubmitted bool) {
+	view := c.GetView()
+	request, err := schema.NewRequest(c.Genesis, key, schema.NextSequence(0, view.LogSize()), view.Seal().Age+state.SilenceVoteValidity, operation)
 	if err != nil {
-		d.config.Logger.Error("cannot encode the votes on silent hosts", "error", err)
+		c.Logger.Error("cannot encode the votes on silent hosts", "error", err)
 		return false
 	}
-	d.config.Submit(request.Marshal(), func(reply protocol.Message) {
+	c.Submit(request.Marshal(), func(reply protocol.Message) {
 		if committed, isCommitted := reply.(*protocol.Committed); isCommitted {
-			d.config.Logger.Info("logged the votes that mark silent hosts down", "index", committed.Receipt.Index, "host_count", len(hosts), "first_host", hosts[0])
+			c.Logger.Info("logged the votes that mark silent hosts down", append([]any{"index", committed.Receipt.Index}, attributes...)...)
 		}
 	})
 	return true

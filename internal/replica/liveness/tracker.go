@@ -1,260 +1,215 @@
 package liveness
 
 import (
-	"cmp"
-	"slices"
-	"sort"
 	"time"
 
 	"github.com/lomafreight/septet/internal/names/heartbeat"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
-// If fewer than one in minHeardRatio of the hosts were heard in the last half of the timeout, the fault is
-// taken to be the cluster's or its network's. While some are heard, that holds only for maxPartialIsolation,
-// since a fleet may really have shrunk.
 const (
+	// If fewer than one in minHeardRatio of the hosts were heard in the last half of the timeout, the fault is
+	// taken to be the cluster's or its network's. While some are heard, that holds only for maxPartialIsolation,
+	// since a fleet may really have shrunk.
 	minHeardRatio       = 4
 	maxPartialIsolation = 2 * time.Minute
+	// reconnectDelay is the time from a member's first tick with a quorum until the hosts can reach it.
+	reconnectDelay = 3 * time.Second
+	// previousKeyLifetime is how long after its rotation a member accepts rows under its previous key.
+	previousKeyLifetime = 2 * time.Minute
 )
 
-// A trackedHost is a host or one of its senders, which is monitored and not marked down. Only a host has keys.
+// A trackedHost has a live incarnation.
 type trackedHost struct {
-	isSender bool
-	// senders are those of a host, sorted. If hasOnlySenders is set, the host itself is never silent.
-	senders        []schema.SenderID
-	hasOnlySenders bool
-	// anyHeardAt is heardAt for all senders of a host, also unknown ones.
-	anyHeardAt time.Duration
-
-	// key is derived from publicKey, which is the host's, and the signing key of this member.
 	publicKey schema.PublicKey
-	key       heartbeat.Key
-	// previousKey, unless nil, is the last key under which a heartbeat has verified before a rotation.
+	// key is derived from publicKey and the signing key of this member. It is nil from a rotation until it is derived again.
+	key *heartbeat.Key
+	// previousKey, unless nil, is the key that the host last used before that rotation.
 	previousKey *heartbeat.Key
-	// heardAt is no earlier than the creation of any of its heartbeats that this member has received.
+	// isKeyConfirmed is set once a row has verified under key.
+	isKeyConfirmed   bool
+	incarnationCount int
+	// activeAt is the last time at which one of its incarnations was heard or added.
+	activeAt time.Duration
+}
+
+// A slot is what a member knows about one index. Its host is nil unless a live incarnation has the index.
+type slot struct {
+	id   schema.IncarnationID
+	host *trackedHost
+	// heardAt is the latest date of a row that this member has acknowledged.
 	heardAt time.Duration
 	// No silence before observedSince counts. While isUncertain is set, that is only a bound for what this
-	// member has missed, and the deadlines of a quorum may lower it.
-	observedSince time.Duration
-	isUncertain   bool
-	// uncertainAt is the last time at which this member may have missed or lost a heartbeat.
-	uncertainAt time.Duration
-	addedAt     time.Duration
-	// isKeyOutdated is set from a rotation until key is derived again, and isKeyConfirmed once a heartbeat has verified under it.
-	isKeyOutdated, isKeyConfirmed bool
+	// member has missed or lost until uncertainAt, and the deadlines of a quorum may lower it.
+	observedSince, uncertainAt time.Duration
+	isUncertain                bool
 	// nextPollAt delays a repeated poll by this member.
 	nextPollAt time.Duration
-	id         heartbeat.HostID
-	name       string
 }
 
-// A sizeSample says that a head of size was committed before the time seenAt.
-type sizeSample struct {
-	size   int64
-	seenAt time.Duration
+// getDeadline returns the time from which the incarnation is silent.
+func (s *slot) getDeadline() time.Duration {
+	return max(s.heardAt, s.observedSince) + heartbeat.Timeout
 }
 
-// A tracker holds what one member has heard from the hosts.
+func (s *slot) isSilentAt(now time.Duration) bool { return s.host != nil && now >= s.getDeadline() }
+
+// isUncertainAt reports whether the deadline is, at now, only a bound for missed heartbeats.
+func (s *slot) isUncertainAt(now time.Duration) bool {
+	return s.isUncertain && s.heardAt < s.observedSince && now < s.getDeadline()
+}
+
+// A tracker holds what one member has heard from the incarnations.
 type tracker struct {
-	hosts       []trackedHost
-	indexByID   map[heartbeat.HostID]int32
-	indexByName map[string]int32
-	senderCount int
-	// sizes ascends, and reaches back far enough that an older date is past the timeout.
-	sizes []sizeSample
-	// observingSince is the least observedSince of a host that is added.
+	// slots is indexed by the index of an incarnation.
+	slots []slot
+	hosts map[schema.PublicKey]*trackedHost
+	// outdatedHosts are those whose key has yet to be derived again.
+	outdatedHosts []*trackedHost
+	// previousKeysEnd is the time from which no previousKey is valid.
+	previousKeysEnd time.Duration
+	// observingSince is the least observedSince of an incarnation that is added.
 	observingSince time.Duration
-	// Before keysKnownAt, a host may not know this member's key.
-	keysKnownAt time.Duration
-	// wallTimeOrigin is the local clock's reading for the time 0.
-	wallTimeOrigin time.Time
 	// Since fewHeardSince, some hosts were heard, but too few.
-	fewHeardSince  time.Duration
-	heartbeatCount uint64
+	fewHeardSince time.Duration
+	rowCount      uint64
 }
 
-func (t *tracker) removeAllHosts() {
-	t.hosts, t.indexByID, t.indexByName, t.senderCount = nil, map[heartbeat.HostID]int32{}, map[string]int32{}, 0
-}
-
-func (t *tracker) findHost(name string) *trackedHost {
-	if index, found := t.indexByName[name]; found {
-		return &t.hosts[index]
+// findSlot returns nil unless a live incarnation has the untrusted index.
+func (t *tracker) findSlot(index uint32) *slot {
+	if uint64(index) < uint64(len(t.slots)) && t.slots[index].host != nil {
+		return &t.slots[index]
 	}
 	return nil
 }
 
-func (t *tracker) addHost(host trackedHost) {
-	t.removeHost(host.name)
-	t.indexByID[host.id], t.indexByName[host.name] = int32(len(t.hosts)), int32(len(t.hosts))
-	t.hosts = append(t.hosts, host)
-}
-
-// setSenders makes senders, which is sorted, those of the tracked host with name.
-func (t *tracker) setSenders(now time.Duration, name string, senders []schema.SenderID, hasOnlySenders bool) {
-	host := t.findHost(name)
-	if host.hasOnlySenders && !hasOnlySenders {
-		t.startObservation(host, now)
+// applyChange updates one slot. Key is that of the host, unless the tracker has the host.
+func (t *tracker) applyChange(now time.Duration, change state.IncarnationChange, key *heartbeat.Key) {
+	if missingCount := int(change.Index) + 1 - len(t.slots); missingCount > 0 {
+		t.slots = append(t.slots, make([]slot, missingCount)...)
 	}
-	hostID, previous := host.id, host.senders
-	host.senders, host.hasOnlySenders = senders, hasOnlySenders
-	t.senderCount += len(senders) - len(previous)
-	for _, sender := range previous {
-		if _, found := slices.BinarySearch(senders, sender); !found {
-			t.removeHost(schema.FormatSenderName(name, sender))
+	s := &t.slots[change.Index]
+	previousHost := s.host
+	if s.id != change.ID {
+		*s = slot{id: change.ID}
+	}
+	if change.ID != 0 {
+		if s.host == nil {
+			t.startObservation(s, now)
+		}
+		if s.host = t.addHost(change.HostKey, key); s.host != previousHost {
+			s.host.activeAt = now
 		}
 	}
-	for _, sender := range senders {
-		if _, found := slices.BinarySearch(previous, sender); !found {
-			added := trackedHost{isSender: true, id: hostID.DeriveSenderID(sender), name: schema.FormatSenderName(name, sender)}
-			t.startObservation(&added, now)
-			t.addHost(added)
+	if previousHost != nil {
+		if previousHost.incarnationCount--; previousHost.incarnationCount == 0 {
+			delete(t.hosts, previousHost.publicKey)
 		}
 	}
 }
 
-func (t *tracker) removeHost(name string) {
-	if t.findHost(name) != nil {
-		t.setSenders(0, name, nil, true)
+// addHost counts one more incarnation of the host with publicKey.
+func (t *tracker) addHost(publicKey schema.PublicKey, key *heartbeat.Key) *trackedHost {
+	host := t.hosts[publicKey]
+	if host == nil {
+		host = &trackedHost{publicKey: publicKey, key: key}
+		t.hosts[publicKey] = host
+		if key == nil { // its last incarnation has ended since the keys of this change were derived
+			t.outdatedHosts = append(t.outdatedHosts, host)
+		}
 	}
-	index, found := t.indexByName[name]
-	if !found {
-		return
-	}
-	removedID, last := t.hosts[index].id, t.hosts[len(t.hosts)-1]
-	t.hosts[index], t.indexByID[last.id], t.indexByName[last.name] = last, index, index
-	t.hosts = t.hosts[:len(t.hosts)-1]
-	delete(t.indexByID, removedID)
-	delete(t.indexByName, name)
+	host.incarnationCount++
+	return host
 }
 
-// recordSize takes the size of the committed head.
-func (t *tracker) recordSize(now time.Duration, size int64) {
-	if len(t.sizes) == 0 || size > t.sizes[len(t.sizes)-1].size {
-		t.sizes = append(t.sizes, sizeSample{size, now})
+// recordRow counts a valid and current row from its date, since it may have been withheld. It returns the
+// acknowledgement of any valid row, or zero. Clock is this member's at now.
+func (t *tracker) recordRow(now time.Duration, clock heartbeat.Clock, row *protocol.HeartbeatRow) protocol.HeartbeatAck {
+	s := t.findSlot(heartbeat.GetIndex(row))
+	if s == nil {
+		return protocol.HeartbeatAck{}
 	}
-	for len(t.sizes) > 1 && now-t.sizes[1].seenAt > heartbeat.MaxElapsed+heartbeat.Timeout {
-		t.sizes = t.sizes[1:]
+	key := s.host.key
+	if key != nil && key.VerifyRow(s.id, row) {
+		s.host.isKeyConfirmed = true
+	} else if key = s.host.previousKey; key == nil || now >= t.previousKeysEnd || !key.VerifyRow(s.id, row) {
+		return protocol.HeartbeatAck{}
 	}
+	if age, isCurrent := heartbeat.GetAge(row, clock); isCurrent {
+		s.heardAt, s.host.activeAt = max(s.heardAt, now-age), max(s.host.activeAt, now-age)
+		t.rowCount++
+	}
+	return key.CreateAck(s.id, row, clock)
 }
 
-// recordHeartbeat counts a valid heartbeat from its date, since it may have been withheld. It ignores an invalid
-// one, unless the host and this member may not share a key yet.
-func (t *tracker) recordHeartbeat(now time.Duration, received heartbeat.Heartbeat) {
-	index, found := t.indexByID[received.GetHost()]
-	if !found || t.hosts[index].isSender {
-		return
-	}
-	host := &t.hosts[index]
-	date, isValid := received.Verify(&host.key)
-	host.isKeyConfirmed = host.isKeyConfirmed || isValid && !host.isKeyOutdated
-	mayLackKey := !host.isKeyConfirmed && now < t.keysKnownAt
-	if !isValid && mayLackKey && host.previousKey != nil {
-		date, isValid = received.Verify(host.previousKey)
-	}
-	var heardAt, firstSyncAt time.Duration
-	switch {
-	case isValid && date.Size == 0: // The clocks may differ, so it counts only as a first sync.
-		firstSyncAt = min(now, date.WallTime.Time().Sub(t.wallTimeOrigin))
-	case isValid:
-		heardAt = t.computeCreationTime(now, date)
-	case host.isKeyOutdated:
-		heardAt = now
-	case mayLackKey && host.previousKey == nil: // A liar can forge it, so it gives no more time than a restart of the observation.
-		heardAt = min(now, t.keysKnownAt-firstSyncTimeout+reconnectDelay)
-	}
-	if isValid {
-		t.heartbeatCount++
-	}
-	host.anyHeardAt = max(host.anyHeardAt, heardAt)
-	sender := received.GetSender()
-	if sender == 0 || sender&heartbeat.HostFlag != 0 {
-		host.extendDeadline(now, heardAt, firstSyncAt)
-	}
-	if sender == 0 {
-		return
-	}
-	if senderIndex, found := t.indexByID[host.id.DeriveSenderID(sender&^heartbeat.HostFlag)]; found {
-		t.hosts[senderIndex].extendDeadline(now, heardAt, firstSyncAt)
-	}
-}
-
-func (h *trackedHost) extendDeadline(now, heardAt, firstSyncAt time.Duration) {
-	h.heardAt = max(h.heardAt, heardAt)
-	if h.isUncertain && now < h.uncertainAt+firstSyncTimeout {
-		h.observedSince = max(h.observedSince, firstSyncAt)
-	}
-}
-
-func (t *tracker) computeCreationTime(now time.Duration, date heartbeat.Date) time.Duration {
-	if next := sort.Search(len(t.sizes), func(i int) bool { return t.sizes[i].size > date.Size }); next < len(t.sizes) {
-		return min(now, t.sizes[next].seenAt+date.Elapsed)
-	}
-	return now
-}
-
-// restartObservation gives every host reconnectDelay and the whole timeout from now, or that timeout from its first sync.
+// restartObservation gives every incarnation reconnectDelay and the whole timeout from now.
 func (t *tracker) restartObservation(now time.Duration) {
-	t.observingSince, t.keysKnownAt = now+reconnectDelay, now+firstSyncTimeout
-	for index := range t.hosts {
-		t.startObservation(&t.hosts[index], now)
+	t.observingSince = now + reconnectDelay
+	for index := range t.slots {
+		if s := &t.slots[index]; s.host != nil {
+			t.startObservation(s, now)
+		}
 	}
 }
 
-func (t *tracker) startObservation(host *trackedHost, now time.Duration) {
-	host.observedSince, host.isUncertain, host.uncertainAt = max(now, t.observingSince), t.observingSince > 0 && now < t.observingSince+firstSyncTimeout+heartbeat.Timeout, now
+func (t *tracker) startObservation(s *slot, now time.Duration) {
+	s.observedSince, s.uncertainAt = max(now, t.observingSince), now
+	s.isUncertain = t.observingSince > 0 && now < t.observingSince+heartbeat.Timeout
 }
 
 // outdateKeys follows a change of this member's key. It keeps what the member has heard.
 func (t *tracker) outdateKeys(now time.Duration) {
-	t.keysKnownAt = now + firstSyncTimeout
-	for index := range t.hosts {
-		host := &t.hosts[index]
-		if host.isKeyConfirmed {
-			host.previousKey = new(host.key)
+	for index := range t.slots {
+		host := t.slots[index].host
+		if host == nil || host.key == nil {
+			continue
 		}
-		host.isKeyOutdated, host.isKeyConfirmed = true, false
+		if host.isKeyConfirmed || host.previousKey == nil || now >= t.previousKeysEnd {
+			host.previousKey = host.key
+		}
+		host.key, host.isKeyConfirmed, t.outdatedHosts = nil, false, append(t.outdatedHosts, host)
 	}
+	t.previousKeysEnd = now + previousKeyLifetime
 }
 
-// getDeadline returns the time from which host is silent.
-func (t *tracker) getDeadline(host *trackedHost) time.Duration {
-	return max(host.heardAt, host.observedSince) + heartbeat.Timeout
-}
-
-// isUncertainAt reports whether the deadline of host is, at now, only a bound for missed heartbeats.
-func (h *trackedHost) isUncertainAt(now time.Duration) bool {
-	return h.isUncertain && !h.hasOnlySenders && h.heardAt < h.observedSince && now < h.observedSince+heartbeat.Timeout
-}
-
-func (t *tracker) hasUncertainHost(now time.Duration) bool {
-	return slices.ContainsFunc(t.hosts, func(host trackedHost) bool { return host.isUncertainAt(now) })
-}
-
-// listSilentHosts returns them sorted by name. They are valid until a host is added or removed.
-func (t *tracker) listSilentHosts(now time.Duration) (silent []*trackedHost) {
-	for index := range t.hosts {
-		if host := &t.hosts[index]; !host.hasOnlySenders && now >= t.getDeadline(host) {
-			silent = append(silent, host)
+func (t *tracker) containsSlot(predicate func(*slot) bool) bool {
+	for index := range t.slots {
+		if predicate(&t.slots[index]) {
+			return true
 		}
 	}
-	slices.SortFunc(silent, func(a, b *trackedHost) int { return cmp.Compare(a.name, b.name) })
+	return false
+}
+
+func (t *tracker) hasUncertainDeadline(now time.Duration) bool {
+	return t.containsSlot(func(s *slot) bool { return s.isUncertainAt(now) })
+}
+
+// listSilent returns the first MaxSuspects silent incarnations.
+func (t *tracker) listSilent(now time.Duration) (silent schema.IndexSet) {
+	for index, count := 0, 0; index < len(t.slots) && count < MaxSuspects; index++ {
+		if t.slots[index].isSilentAt(now) {
+			silent.Append(uint32(index))
+			count++
+		}
+	}
 	return silent
 }
 
-// countHosts omits the senders, so that one host cannot make a member assume a network fault.
-func (t *tracker) countHosts() int { return len(t.hosts) - t.senderCount }
-
-// checkIsolation must run at every tick. It reports whether too few hosts reach this member for silence to mean anything.
+// checkIsolation must run at every tick. It reports whether too few hosts reach this member for silence to mean
+// anything. It counts hosts, so that the processes of one cannot make a member assume a network fault.
 func (t *tracker) checkIsolation(now time.Duration) bool {
-	heardCount, hostCount := 0, t.countHosts()
-	for index := 0; index < len(t.hosts) && heardCount*minHeardRatio < hostCount; index++ {
-		if host := &t.hosts[index]; !host.isSender && now-max(host.heardAt, host.anyHeardAt, host.addedAt) < heartbeat.Timeout/2 {
-			heardCount++
+	heardCount := 0
+	for _, host := range t.hosts { // the result does not depend on the order
+		if now-host.activeAt < heartbeat.Timeout/2 {
+			if heardCount++; heardCount*minHeardRatio >= len(t.hosts) {
+				break
+			}
 		}
 	}
-	hasHeardEnough := heardCount*minHeardRatio >= hostCount
+	hasHeardEnough := heardCount*minHeardRatio >= len(t.hosts)
 	if hasHeardEnough || heardCount == 0 {
 		t.fewHeardSince = now
 	}

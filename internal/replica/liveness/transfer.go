@@ -1,7 +1,6 @@
 package liveness
 
 import (
-	"io"
 	"slices"
 	"time"
 
@@ -10,25 +9,29 @@ import (
 )
 
 // A member that has started, joined or been cut off does not know which heartbeats it has lost or missed. It adopts
-// for each host the deadline by which a quorum of other members would all suspect it. One of those is correct and has
-// any heartbeat that reached a quorum. After an outage of the cluster no quorum reports a deadline.
+// for each incarnation the deadline by which a quorum of other members would all suspect it. One of those is correct and
+// has any heartbeat that a quorum has acknowledged. After an outage of the cluster no quorum reports a deadline.
 
 const (
-	// deliveryDelay is the time within which a heartbeat that this member has lost reaches the others.
-	deliveryDelay = 2 * time.Second
 	// transferInterval is the time between requests, and twice the least time between two reports to one peer.
 	transferInterval = time.Second
+	// deadlineUnit lets one byte hold heartbeat.Timeout.
+	deadlineUnit = 100 * time.Millisecond
 )
 
 // A deadlineTransfer is the state of the latest DeadlineRequest.
 type deadlineTransfer struct {
 	nonce       schema.Hash
 	requestedAt time.Duration
-	// reporters is nil unless a request is open. deadlines has at most one of each for every host.
-	reporters map[schema.MemberID]bool
-	deadlines map[heartbeat.HostID][]time.Duration
+	// reports is nil unless a request is open.
+	reports map[schema.MemberID]receivedReport
 	// reportedAt is the time of this member's last report to each peer.
 	reportedAt map[schema.MemberID]time.Duration
+}
+
+type receivedReport struct {
+	*DeadlineReport
+	receivedAt time.Duration
 }
 
 // transferDeadlines asks the other members for their deadlines while those of this member are uncertain.
@@ -37,26 +40,25 @@ func (d *Detector) transferDeadlines(now time.Duration) {
 	if now-transfer.requestedAt < transferInterval {
 		return
 	}
-	transfer.reporters, transfer.deadlines = nil, nil
-	if !slices.ContainsFunc(d.tracker.hosts, func(host trackedHost) bool { return host.canAdoptDeadline(now) }) {
+	transfer.reports = nil
+	if !d.tracker.containsSlot(func(s *slot) bool { return s.isUncertainAt(now) && s.canAdoptDeadline(now) }) {
 		return
 	}
-	if _, err := io.ReadFull(d.config.Random, transfer.nonce[:]); err != nil {
-		d.config.Logger.Error("cannot create the nonce of a request for deadlines", "error", err)
-		return
+	if nonce, ok := d.drawNonce(); ok {
+		transfer.nonce, transfer.requestedAt, transfer.reports = nonce, now, map[schema.MemberID]receivedReport{}
+		d.broadcast(&DeadlineRequest{nonce})
 	}
-	transfer.requestedAt, transfer.reporters, transfer.deadlines = now, map[schema.MemberID]bool{}, map[heartbeat.HostID][]time.Duration{}
-	d.broadcast(&DeadlineRequest{transfer.nonce})
 }
 
-// IsAdoptingDeadlines reports whether this member lacks the deadline of a host. The restart of another member would
-// then leave fewer members that have them, and with fewer than a quorum no member adopts any.
+// IsAdoptingDeadlines reports whether this member lacks the deadline of an incarnation. The restart of another member
+// would then leave fewer members that have them, and with fewer than a quorum no member adopts any.
 func (d *Detector) IsAdoptingDeadlines() bool {
-	return !d.hasAllHosts || d.tracker.hasUncertainHost(d.config.Scheduler.Now())
+	return d.trackedSize == 0 || d.tracker.hasUncertainDeadline(d.config.Scheduler.Now())
 }
 
-func (h *trackedHost) canAdoptDeadline(requestedAt time.Duration) bool {
-	return h.isUncertainAt(requestedAt) && requestedAt-h.uncertainAt >= deliveryDelay
+// canAdoptDeadline waits until each heartbeat that this member has lost is too old to reach the others in time.
+func (s *slot) canAdoptDeadline(requestedAt time.Duration) bool {
+	return s.isUncertain && requestedAt-s.uncertainAt >= heartbeat.MaxAckDelay
 }
 
 // reportDeadlines sends nothing while this member would not vote by its deadlines.
@@ -65,39 +67,49 @@ func (d *Detector) reportDeadlines(now time.Duration, to schema.MemberID, reques
 		return
 	}
 	d.transfer.reportedAt[to] = now
-	report := &DeadlineReport{Nonce: request.Nonce}
-	for index := range d.tracker.hosts {
-		if host := &d.tracker.hosts[index]; !host.hasOnlySenders && !host.isUncertainAt(now) && len(report.Hosts) < maxReportedHosts {
-			remaining := max(d.tracker.getDeadline(host)-now, 0)
-			report.Hosts = append(report.Hosts, HostDeadline{host.id, remaining.Truncate(time.Millisecond) + time.Millisecond})
+	report := &DeadlineReport{Nonce: request.Nonce, LogSize: d.trackedSize, Remaining: make([]byte, min(len(d.tracker.slots), maxReportedIndexes))}
+	for index := range report.Remaining {
+		if s := &d.tracker.slots[index]; s.host != nil && !s.isUncertainAt(now) && s.getDeadline() <= now+heartbeat.Timeout {
+			report.Remaining[index] = byte(max(s.getDeadline()-now, 0)/deadlineUnit + 1)
 		}
 	}
 	d.config.Send(to, Messages.Marshal(report))
 }
 
 func (d *Detector) receiveDeadlines(now time.Duration, from schema.MemberID, report *DeadlineReport) {
-	transfer := &d.transfer
-	if transfer.reporters == nil || report.Nonce != transfer.nonce || transfer.reporters[from] {
+	transfer, quorum := &d.transfer, d.membership.Quorum()
+	if _, hasReported := transfer.reports[from]; transfer.reports == nil || report.Nonce != transfer.nonce || hasReported {
 		return
 	}
-	transfer.reporters[from] = true
-	isCounted := make([]bool, len(d.tracker.hosts))
-	for _, reported := range report.Hosts {
-		index, found := d.tracker.indexByID[reported.ID]
-		// A correct member reports no more, and a liar must not leave a host with a later deadline.
-		if !found || isCounted[index] || reported.Remaining > heartbeat.Timeout+time.Millisecond {
+	report.Remaining = slices.Clone(report.Remaining)
+	if transfer.reports[from] = (receivedReport{report, now}); len(transfer.reports) < quorum {
+		return
+	}
+	var reports []receivedReport
+	for _, received := range transfer.reports { // adoptDeadline does not depend on the order
+		reports = append(reports, received)
+	}
+	for index := range d.tracker.slots {
+		if s := &d.tracker.slots[index]; s.host != nil && s.uncertainAt <= transfer.requestedAt-heartbeat.MaxAckDelay {
+			s.adoptDeadline(index, reports, quorum)
+		}
+	}
+}
+
+// adoptDeadline can only lower the deadline of the slot at index.
+func (s *slot) adoptDeadline(index int, reports []receivedReport, quorum int) {
+	deadlines := make([]time.Duration, 0, schema.MaxMembers)
+	for _, report := range reports {
+		if index >= len(report.Remaining) || int64(s.id) >= report.LogSize {
 			continue
 		}
-		isCounted[index] = true
-		host := &d.tracker.hosts[index]
-		if host.uncertainAt > transfer.requestedAt-deliveryDelay {
-			continue
+		// A correct member reports no more, and a liar must not leave an incarnation with a later deadline.
+		if remaining := time.Duration(report.Remaining[index]) * deadlineUnit; remaining > 0 && remaining <= heartbeat.Timeout+deadlineUnit {
+			deadlines = append(deadlines, report.receivedAt+remaining)
 		}
-		deadlines := append(transfer.deadlines[host.id], now+max(reported.Remaining, 0))
-		transfer.deadlines[host.id] = deadlines
-		if quorum := d.membership.Quorum(); len(deadlines) >= quorum {
-			slices.Sort(deadlines)
-			host.observedSince, host.isUncertain = min(host.observedSince, deadlines[quorum-1]-heartbeat.Timeout), false
-		}
+	}
+	if len(deadlines) >= quorum {
+		slices.Sort(deadlines)
+		s.observedSince, s.isUncertain = min(s.observedSince, deadlines[quorum-1]-heartbeat.Timeout), false
 	}
 }

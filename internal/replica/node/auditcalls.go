@@ -34,9 +34,9 @@ func (s *Session) getStateChunk(call *protocol.GetStateChunk, reply func(protoco
 	if err := wire.Unmarshal(call.Cursor, &cursor); err != nil {
 		return schema.Refuse(schema.Malformed, "cursor: %v", err)
 	}
-	head, view := s.node.committer.GetHead(), s.node.committer.GetView()
-	if head == nil || head.Size < call.MinSize || view.LogSize() != head.Size {
-		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "%s has no committed state of size %d yet", s.node.config.Name, call.MinSize)
+	head, view, refusal := s.node.getCommittedState(call.MinSize)
+	if refusal != nil {
+		return refusal
 	}
 	if !view.IsOperatorOrAdmin(s.key) {
 		return schema.Refuse(schema.Unauthorized, "key %s is not the key of an operator or admin", s.key)
@@ -48,4 +48,13 @@ func (s *Session) getStateChunk(call *protocol.GetStateChunk, reply func(protoco
 		}
 		return &protocol.StateChunkReply{Head: *head, Chunk: chunk}
 	})
+}
+
+// getCommittedState returns a head of at least minSize, and the state that it seals.
+func (n *Node) getCommittedState(minSize int64) (*schema.Head, *state.View, *schema.Refusal) {
+	head, view := n.committer.GetHead(), n.committer.GetView()
+	if head == nil || head.Size < minSize || view.LogSize() != head.Size {
+		return nil, nil, protocol.RefuseFor(env.PollInterval, schema.Unavailable, "%s has no committed state of size %d yet", n.config.Name, minSize)
+	}
+	return head, view, nil
 }

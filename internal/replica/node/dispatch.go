@@ -62,6 +62,8 @@ func (n *Node) dispatchMessage(from *peers.Peer, message peermsg.Message) error 
 		return n.names.Receive(from.ID, message.Payload)
 	case *peermsg.Liveness:
 		return n.liveness.Receive(from.ID, message.Payload)
+	case *peermsg.LivenessV3:
+		return n.livenessV3.Receive(from.ID, message.Payload)
 	case *peermsg.FetchEvidence:
 		n.evidence.ServeFile(from, message)
 	case *peermsg.Evidence:

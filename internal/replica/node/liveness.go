@@ -3,14 +3,16 @@ package node
 import (
 	"crypto/ed25519"
 
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/replica/liveness"
+	"github.com/lomafreight/septet/internal/replica/livenessv3"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
-func (n *Node) startLiveness() *liveness.Detector {
-	return liveness.Start(liveness.Config{
+func (n *Node) startLiveness() {
+	config := liveness.Config{
 		Scheduler: n.scheduler, Logger: n.logger, Random: n.config.Random, Genesis: n.chain.GenesisHash(),
 		GetView: n.committer.GetView, Submit: n.intake.SubmitOwn,
 		GetSigningKey: func() ed25519.PrivateKey { return n.keys.Signing },
@@ -18,5 +20,36 @@ func (n *Node) startLiveness() *liveness.Detector {
 		Send: func(to schema.MemberID, payload []byte) {
 			n.peers.SendOn(transport.LaneBulk, to, &peermsg.Liveness{Payload: payload})
 		},
+		SendUrgent: func(to schema.MemberID, payload []byte) { n.peers.Send(to, &peermsg.Liveness{Payload: payload}) },
+	}
+	n.liveness = liveness.Start(config)
+	config.Send = func(to schema.MemberID, payload []byte) {
+		n.peers.SendOn(transport.LaneBulk, to, &peermsg.LivenessV3{Payload: payload})
+	}
+	n.livenessV3 = livenessv3.Start(config, n.liveness.HearsHosts)
+}
+
+func (s *Session) forwardHeartbeat(call *protocol.Heartbeat, reply func(protocol.Message)) *schema.Refusal {
+	if refusal := s.checkEnrolled(); refusal != nil {
+		return refusal
+	}
+	return s.node.liveness.ForwardHeartbeat(string(s.client.GetAccount()), call, reply)
+}
+
+// getRegistrations serves any enrolled key, since registrations follow from the public log.
+func (s *Session) getRegistrations(call *protocol.GetRegistrations, reply func(protocol.Message)) *schema.Refusal {
+	if refusal := s.checkEnrolled(); refusal != nil {
+		return refusal
+	}
+	head, view, refusal := s.node.getCommittedState(call.MinSize)
+	if refusal != nil {
+		return refusal
+	}
+	return s.readLog(reply, func() protocol.Message {
+		page, err := view.ProveRegistrations(call.HostKey, call.Process, call.First)
+		if err != nil {
+			return &protocol.Refused{Refusal: *schema.Refuse(schema.Unavailable, "prove the registrations: %v", err)}
+		}
+		return &protocol.RegistrationsReply{Head: *head, Page: page}
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/ingress"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/liveness"
+	"github.com/lomafreight/septet/internal/replica/livenessv3"
 	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/replica/peers"
@@ -102,6 +103,7 @@ type Node struct {
 	renewer     renewal.Renewer
 	names       *names.Server
 	liveness    *liveness.Detector
+	livenessV3  *livenessv3.Detector
 
 	startup         startup
 	adminRecovery   adminRecovery
@@ -138,7 +140,7 @@ func Open(config Config) (*Node, error) {
 
 // Start connects to the peers and continues the start path.
 func (n *Node) Start() {
-	n.liveness = n.startLiveness()
+	n.startLiveness()
 	n.names = n.newNameServer()
 	n.consensus.ListBatchHolders = n.adminRecovery.listBatchHolders
 	n.loadAdminMark()
@@ -257,7 +259,7 @@ func (n *Node) newNameServer() *names.Server {
 		},
 		Send:         func(to schema.MemberID, payload []byte) { n.peers.Send(to, &peermsg.Freshness{Payload: payload}) },
 		OnPeerAhead:  func(peer schema.MemberID, _ int64) { n.announceTo(peer) },
-		OnHeartbeats: n.liveness.RecordHeartbeats,
+		OnHeartbeats: n.livenessV3.RecordHeartbeats,
 		IsCongested:  n.config.Network.IsCongested,
 	})
 }

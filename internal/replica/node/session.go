@@ -121,6 +121,10 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return s.serveRead(reply, func() *schema.Refusal { return s.getStateChunk(call, reply) })
 	case *protocol.GetKeyAccounts:
 		return s.checkKeys(call.Keys, reply)
+	case *protocol.Heartbeat:
+		return s.forwardHeartbeat(call, reply)
+	case *protocol.GetRegistrations:
+		return s.getRegistrations(call, reply)
 	case *protocol.GetReceipt:
 		return s.serveRead(reply, func() *schema.Refusal { return s.getReceipt(call.Index, reply) })
 	case *protocol.GetRevocationList:

@@ -67,7 +67,7 @@ func (n *Node) Stats() Stats {
 	counters.SnapshotsInstalled, counters.SnapshotsRepaired = n.syncer.CountSnapshots()
 	return Stats{
 		Counters: counters, Voters: n.peers.CountVoters(), Quorum: n.chain.Latest().Quorum(),
-		Latency: n.intake.GetLatency(), Issuer: n.signer.Stats(), Names: n.names.Stats(), Hosts: n.liveness.GetStats(), Log: n.ledger.Log.Stats(),
+		Latency: n.intake.GetLatency(), Issuer: n.signer.Stats(), Names: n.names.Stats(), Hosts: n.livenessV3.AddStats(n.liveness.GetStats()), Log: n.ledger.Log.Stats(),
 		RevocationListExpiry: n.revocations.GetExpiry(), DamagedFileCount: n.ledger.CountDamagedFiles() + n.diskHealth.restoreCount,
 	}
 }
@@ -85,7 +85,7 @@ func (n *Node) Status() protocol.Status {
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
 	status.PeakLogSize, status.PeakSealTime = max(n.sizeMarks.peakLogSize, n.ledger.Log.Size()), n.sizeMarks.getPeakSealTime().Time()
-	status.Backfill, status.IsAdoptingDeadlines = n.syncer.GetBackfillStatus(), n.liveness.IsAdoptingDeadlines()
+	status.Backfill, status.IsAdoptingDeadlines = n.syncer.GetBackfillStatus(), n.liveness.IsAdoptingDeadlines() || n.livenessV3.IsAdoptingDeadlines()
 	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
 	if n.config.CountRecoveryConnections != nil {
 		status.Recovery = n.config.CountRecoveryConnections()

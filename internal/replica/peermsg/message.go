@@ -25,7 +25,7 @@ type Message wire.Message
 var Messages = wire.NewUnion(map[uint8]Message{
 	1: &Hello{}, 2: &HelloReply{}, 3: &Announce{}, 4: &HeadUpdate{}, 5: &Cosign{},
 	6: &Forward{}, 7: &Watch{}, 50: &Bundle{}, 51: &BundleStored{}, 52: &CompactProposal{},
-	8: &Consensus{}, 9: &Signing{}, 10: &Freshness{}, 70: &Liveness{},
+	8: &Consensus{}, 9: &Signing{}, 10: &Freshness{}, 70: &LivenessV3{}, 71: &Liveness{},
 	11: &FetchEntries{}, 12: &Entries{}, 13: &FetchSnapshot{}, 14: &SnapshotPart{}, 15: &FetchTiles{}, 16: &Tiles{},
 	17: &Published{}, 18: &Fragment{}, 19: &FetchStoredSnapshot{}, 20: &FetchEvidence{}, 21: &Evidence{},
 	40: &Recoveries{}, 41: &FetchPrefix{}, 42: &Prefix{},
@@ -210,6 +210,12 @@ type Liveness struct{ Payload []byte }
 
 // Wire implements wire.Message.
 func (m *Liveness) Wire(c *wire.Codec) { c.Bytes(&m.Payload, maxPayloadLength) }
+
+// LivenessV3 carries a message of package livenessv3.
+type LivenessV3 Liveness
+
+// Wire implements wire.Message.
+func (m *LivenessV3) Wire(c *wire.Codec) { (*Liveness)(m).Wire(c) }
 
 // Freshness carries a message of package names.
 type Freshness struct{ Payload []byte }

@@ -35,11 +35,23 @@ var auxiliaryBehaviours = map[string]*behaviour{
 		onSend:  (*Liar).withholdAcknowledgement, onTick: (*Liar).broadcastFalseComplaints,
 	},
 
-	"withhold-heartbeats": {summary: "send heartbeats to just enough members for a quorum", onSend: forMessage((*Liar).withholdHeartbeats)},
-	"strip-heartbeats":    {summary: "ask for attestations with heartbeats removed or altered", onSend: forMessage((*Liar).stripHeartbeats)},
-	"replay-heartbeats":   {summary: "repeat and redate heartbeats for a minute", onSend: forMessage((*Liar).replayHeartbeats), onReceive: forMessage((*Liar).replayHeartbeats)},
-	"accuse-hosts":        {summary: "suspect and vote against every host", onSend: dropMessage[*peermsg.Liveness], onReceive: forMessage((*Liar).accuseHosts)},
-	"shield-hosts":        {summary: "suspect and vote against no host", onSend: dropMessage[*peermsg.Liveness]},
+	"withhold-heartbeats": {
+		summary: "send heartbeats to just enough members for a quorum",
+		onSend:  joinHooks(forLiveness((*Liar).withholdColumn), forMessage((*Liar).withholdNonces)),
+	},
+	"strip-heartbeats": {
+		summary: "forward heartbeats altered, or not at all",
+		onSend:  joinHooks(forLiveness((*Liar).alterColumn), forMessage((*Liar).stripNonces)),
+	},
+	"replay-heartbeats": {
+		summary: "repeat and redate heartbeats for a minute",
+		onSend:  joinHooks(forLiveness((*Liar).replayColumn), forMessage((*Liar).replayNonces)), onReceive: forMessage((*Liar).replayNonces),
+	},
+	"accuse-hosts": {
+		summary: "suspect and vote against every host",
+		onSend:  dropVotes, onReceive: joinHooks(forLiveness((*Liar).accuseIncarnations), forMessage((*Liar).accuseSenders)),
+	},
+	"shield-hosts": {summary: "suspect and vote against no host", onSend: dropVotes},
 }
 
 func (l *Liar) isLedByLiar() bool {

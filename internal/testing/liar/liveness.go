@@ -5,65 +5,92 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/replica/liveness"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
-// withholdHeartbeats keeps each round with heartbeats from as many honest members as a quorum can spare.
-func (l *Liar) withholdHeartbeats(p *packet, request *names.PeerMessage) bool {
-	return len(request.Preimages) > 0 && slices.Index(l.listHonestMembers(), p.peer) >= l.getMembership().Quorum()-1-len(l.plan.Accomplices) && p.drop()
-}
-
-// stripHeartbeats asks for attestations without the heartbeats, or with one of them altered.
-func (l *Liar) stripHeartbeats(_ *packet, request *names.PeerMessage) bool {
-	return len(request.Preimages) > 0 && l.runOneOf(
-		func() { request.Preimages = nil },
-		func() { l.flipBit(request.Preimages[0].Heartbeats[0]) },
-	)
-}
-
-// replayHeartbeats repeats the heartbeats of a round to all members for a minute, also with a later date.
-func (l *Liar) replayHeartbeats(p *packet, request *names.PeerMessage) bool {
-	if len(request.Preimages) == 0 || l.isAccomplice(p.peer) {
-		return false
+// joinHooks returns a hook that applies the first of hooks that acts on a packet.
+func joinHooks(hooks ...packetHook) packetHook {
+	return func(l *Liar, p *packet) bool {
+		return slices.ContainsFunc(hooks, func(hook packetHook) bool { return hook(l, p) })
 	}
-	redated := slices.Clone(request.Preimages[0].Heartbeats[0])
-	redated[13]++ // a high byte of the log size
-	replayed := &names.PeerMessage{Preimages: append(slices.Clone(request.Preimages), names.NoncePreimage{Heartbeats: append(request.Preimages[0].Heartbeats[:0:0], redated)})}
-	message := &peermsg.Freshness{Payload: wire.Marshal(replayed)}
-	for delay := 10 * time.Second; delay <= time.Minute; delay += 10 * time.Second {
-		l.config.Scheduler.After(delay, func() { l.broadcast(message) })
+}
+
+// forLiveness returns a hook that applies to the messages of type T of package liveness, and that may modify them.
+func forLiveness[T wire.Message](hook func(*Liar, *packet, T) bool) packetHook {
+	return forMessage(func(l *Liar, p *packet, envelope *peermsg.Liveness) bool {
+		decoded, _ := liveness.Messages.Unmarshal(slices.Clone(envelope.Payload))
+		message, matches := decoded.(T)
+		if !matches || !hook(l, p, message) {
+			return false
+		}
+		envelope.Payload = liveness.Messages.Marshal(message)
+		return true
+	})
+}
+
+// dropVotes drops every suspicion, poll, vote and deadline.
+var dropVotes = joinHooks(dropMessage[*peermsg.LivenessV3], forLiveness(func(_ *Liar, p *packet, message wire.Message) bool {
+	switch message.(type) {
+	case *heartbeat.Column, *heartbeat.ColumnAcks:
+		return false
+	default:
+		return p.drop()
+	}
+}))
+
+// isSpareMember reports whether a quorum exists without the honest member peer.
+func (l *Liar) isSpareMember(peer schema.MemberID) bool {
+	return slices.Index(l.listHonestMembers(), peer) >= l.getMembership().Quorum()-1-len(l.plan.Accomplices)
+}
+
+// withholdColumn keeps heartbeats from as many honest members as a quorum can spare.
+func (l *Liar) withholdColumn(p *packet, _ *heartbeat.Column) bool {
+	return l.isSpareMember(p.peer) && p.drop()
+}
+
+// alterColumn invalidates every row.
+func (l *Liar) alterColumn(_ *packet, column *heartbeat.Column) bool {
+	for position := range column.Rows {
+		l.flipBit(column.Rows[position][:])
 	}
 	return true
 }
 
-func (l *Liar) listExpectedHosts() (hosts []string) {
-	for _, host := range l.Node.CommittedView().ListHostChanges(nil) {
-		if host.IsExpected {
-			hosts = append(hosts, host.Name)
-		}
-		for _, sender := range host.Senders {
-			hosts = append(hosts, schema.FormatSenderName(host.Name, sender))
-		}
+// replayColumn repeats the rows of a column to their member for a minute, also with later dates.
+func (l *Liar) replayColumn(p *packet, column *heartbeat.Column) bool {
+	if l.isAccomplice(p.peer) {
+		return false
 	}
-	slices.Sort(hosts)
-	return hosts
+	peer := p.peer
+	for delay := 10 * time.Second; delay <= time.Minute; delay += 10 * time.Second {
+		replayed := &heartbeat.Column{Rows: slices.Clone(column.Rows)}
+		for _, row := range column.Rows {
+			row[8] += byte(delay / (256 * time.Millisecond)) // the second lowest byte of the date
+			replayed.Rows = append(replayed.Rows, row)
+		}
+		l.config.Scheduler.After(delay, func() { l.send(peer, &peermsg.Liveness{Payload: liveness.Messages.Marshal(replayed)}) })
+	}
+	return true
 }
 
-// accuseHosts answers each suspicion with one of all hosts, and each poll with a vote against all of its hosts.
-func (l *Liar) accuseHosts(p *packet, envelope *peermsg.Liveness) bool {
+// signAccusation returns a vote against all of a poll, which stays current for an hour.
+func (l *Liar) signAccusation(pollDigest schema.Hash, maxLength int) *liveness.PollReply {
+	vote := schema.SilenceVote{Member: l.directory.Self, Age: l.Node.CommittedView().Seal().Age + time.Hour, Bitmap: slices.Repeat([]byte{0xff}, maxLength/8)}
+	vote.Signature = schema.Sign(l.getKey(), vote.Message(l.genesis, pollDigest))
+	return &liveness.PollReply{PollDigest: pollDigest, Vote: vote}
+}
+
+// accuseIncarnations answers each suspicion with one of all indexes, and each poll with a vote against all of it.
+func (l *Liar) accuseIncarnations(p *packet, message wire.Message) bool {
 	var answer wire.Message
-	switch message, _ := liveness.Messages.Unmarshal(envelope.Payload); message := message.(type) {
+	switch message := message.(type) {
 	case *liveness.Suspicion:
-		hosts := l.listExpectedHosts()
-		answer = &liveness.Suspicion{Hosts: hosts[:min(len(hosts), liveness.MaxSuspects)]}
+		answer = &liveness.Suspicion{Indexes: schema.IndexSet{{Count: liveness.MaxSuspects}}}
 	case *liveness.PollRequest:
-		poll := message.GetPoll()
-		vote := schema.SilenceVote{Member: l.directory.Self, Age: l.Node.CommittedView().Seal().Age + time.Hour, Bitmap: slices.Repeat([]byte{0xff}, schema.MaxHostsPerPoll/8)}
-		vote.Signature = schema.Sign(l.getKey(), vote.Message(l.genesis, poll.Digest()))
-		answer = &liveness.PollReply{PollDigest: poll.Digest(), Vote: vote}
+		answer = l.signAccusation(new(message.GetPoll()).Digest(), schema.MaxIncarnationsPerPoll)
 	}
 	if answer == nil || l.isAccomplice(p.peer) {
 		return false

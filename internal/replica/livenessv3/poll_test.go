@@ -1,4 +1,4 @@
-package liveness
+package livenessv3
 
 import (
 	"crypto/rand"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
+	"github.com/lomafreight/septet/internal/replica/liveness"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -15,7 +16,7 @@ import (
 func newVoter(t testing.TB) *Detector {
 	_, member, membership := newTrackedEmitter(t)
 	membership.Members[0].ID, membership.Members[1].ID = 1, 2
-	d := Start(Config{Scheduler: new(sched.Virtual), Random: rand.Reader, GetView: func() *state.View { return new(state.View) }, Send: func(schema.MemberID, []byte) {}})
+	d := Start(liveness.Config{Scheduler: new(sched.Virtual), Random: rand.Reader, GetView: func() *state.View { return new(state.View) }, Send: func(schema.MemberID, []byte) {}}, nil)
 	d.tracker, d.membership, d.self, d.key = *member, membership, 2, makeKey(2)
 	return d
 }
@@ -45,7 +46,7 @@ func TestVoteCoversTheWholeTimeSinceTheVotersNonce(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	f.Add(Messages.Marshal(&Suspicion{Hosts: []string{"h"}}))
 	f.Add(Messages.Marshal(&PollRequest{Nonces: []schema.Hash{{}}, Hosts: []string{"h"}}))
-	f.Add(Messages.Marshal(&PollReply{Vote: schema.SilenceVote{Member: 1}}))
+	f.Add(Messages.Marshal(&liveness.PollReply{Vote: schema.SilenceVote{Member: 1}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		d := newVoter(t)
 		d.nonces[schema.Hash{}], d.polls = time.Hour, []*openPoll{{}}

@@ -1,4 +1,4 @@
-package liveness
+package livenessv3
 
 import (
 	"slices"
@@ -33,19 +33,5 @@ func TestRestartedMemberAdoptsTheDeadlineOfAQuorum(t *testing.T) {
 		if actual := d.tracker.getDeadline(host); actual != test.expected {
 			t.Errorf("%s: deadline is %v, expected %v", name, actual, test.expected)
 		}
-	}
-}
-
-func TestHeartbeatForAnotherKeyCountsOnlyAfterARotation(t *testing.T) {
-	_, member, _ := newTrackedEmitter(t)
-	host := &member.hosts[0]
-	received := heartbeat.New(host.id, heartbeat.Date{}, heartbeat.Salt{}, []heartbeat.Key{{1}})
-	member.outdateKeys(0)
-	member.recordHeartbeat(time.Second, received)
-	host.isKeyOutdated = false
-	member.recordHeartbeat(host.heardAt+time.Second, received)
-	member.recordHeartbeat(firstSyncTimeout, received)
-	if host.heardAt != 2*time.Second {
-		t.Fatalf("the host was heard at %v, expected 2s", host.heardAt)
 	}
 }

@@ -1,4 +1,4 @@
-package liveness
+package livenessv3
 
 import (
 	"crypto/ed25519"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
+	"github.com/lomafreight/septet/internal/replica/liveness"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -21,7 +22,7 @@ func newRotatedDetector(t *testing.T) (*Detector, *heartbeat.Emitter, *schema.Me
 	member.recordHeartbeat(0, emitter.CreateHeartbeat(0, membership, heartbeat.Salt{}))
 	clock := new(sched.Virtual)
 	clock.RunFor(rotationTime)
-	config := Config{Scheduler: clock, GetSigningKey: func() ed25519.PrivateKey { return makeKey(3) }}
+	config := liveness.Config{Scheduler: clock, GetSigningKey: func() ed25519.PrivateKey { return makeKey(3) }}
 	return &Detector{config: config, tracker: *member, key: makeKey(2)}, emitter, membership
 }
 
@@ -34,7 +35,7 @@ func TestOnlyValidHeartbeatsCountImmediatelyAfterARotation(t *testing.T) {
 		description     string
 		memberKey       ed25519.PrivateKey
 		expectedHeardAt time.Duration
-	}{{"the previous key", makeKey(2), rotationTime}, {"the new key", makeKey(3), rotationTime}, {"another member's key", makeKey(4), 0}} {
+	}{{"the previous key", makeKey(2), rotationTime}, {"a key that is not yet derived", makeKey(3), 0}, {"another member's key", makeKey(4), 0}} {
 		d, emitter, membership := newRotatedDetector(t)
 		host := d.tracker.findHost("h")
 		addressed := &schema.Membership{Epoch: 1, Members: []schema.Member{membership.Members[0], {SigningKey: schema.PublicKeyOf(test.memberKey)}}}

@@ -1,4 +1,4 @@
-package liveness
+package livenessv3
 
 import (
 	"bytes"

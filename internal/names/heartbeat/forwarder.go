@@ -1,0 +1,158 @@
+package heartbeat
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/fairshare"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// A Forwarder collects calls for batchDelay, and then waits for at most ackTimeout. A liar's acknowledgement looks
+	// like any other, so a quorum of them does not end the wait.
+	batchDelay, ackTimeout = 100 * time.Millisecond, 700 * time.Millisecond
+	// maxCallsPerBatch lets one Forwarder serve 300,000 processes.
+	maxCallsPerBatch = 8192
+	// maxRowsPerMember rows of a call are delivered: those under the member's previous and current key.
+	maxRowsPerMember = 2
+	maxColumnLength  = maxRowsPerMember * maxCallsPerBatch
+)
+
+// A Column holds the rows of many processes for one member.
+type Column struct {
+	// Round is repeated in the ColumnAcks.
+	Round uint64
+	Rows  []protocol.HeartbeatRow
+}
+
+// Wire implements wire.Message.
+func (m *Column) Wire(c *wire.Codec) {
+	wire.Uint64(c, &m.Round)
+	wire.List(c, &m.Rows, maxColumnLength)
+}
+
+// ColumnAcks answers a Column, with one acknowledgement for each row.
+type ColumnAcks struct {
+	Round uint64
+	Acks  []protocol.HeartbeatAck
+}
+
+// Wire implements wire.Message.
+func (m *ColumnAcks) Wire(c *wire.Codec) {
+	wire.Uint64(c, &m.Round)
+	wire.List(c, &m.Acks, maxColumnLength)
+}
+
+// A Forwarder turns the heartbeats of its clients into one Column for each member. It holds no key, so it can
+// only delay or drop them, which the clients notice. Its methods run on the loop.
+type Forwarder struct {
+	scheduler sched.Scheduler
+	send      func(to schema.MemberID, column *Column)
+	// collecting is nil without a waiting call. sent holds the batches that await acknowledgements, by round.
+	collecting *batch
+	sent       map[uint64]*batch
+	lastRound  uint64
+}
+
+type batch struct {
+	shares  fairshare.Budget[string]
+	columns []*pendingColumn
+	calls   []pendingCall
+}
+
+// A pendingColumn has the destination of the acknowledgement of each of its rows.
+type pendingColumn struct {
+	member schema.MemberID
+	rows   []protocol.HeartbeatRow
+	acks   []*protocol.HeartbeatAck
+}
+
+type pendingCall struct {
+	result *protocol.HeartbeatReply
+	reply  func(protocol.Message)
+}
+
+// NewForwarder returns a Forwarder whose send may drop a Column, and may call ReceiveAcks.
+func NewForwarder(scheduler sched.Scheduler, send func(to schema.MemberID, column *Column)) *Forwarder {
+	return &Forwarder{scheduler: scheduler, send: send, sent: map[uint64]*batch{}}
+}
+
+// Forward delivers the rows of call for the members of membership. It either returns a refusal or calls reply once.
+func (f *Forwarder) Forward(account string, membership *schema.Membership, call *protocol.Heartbeat, reply func(protocol.Message)) *schema.Refusal {
+	if f.collecting == nil {
+		f.collecting = new(batch)
+		f.scheduler.After(batchDelay, f.sendBatch)
+	}
+	b := f.collecting
+	if !b.shares.Reserve(account, 1, maxCallsPerBatch) {
+		return protocol.RefuseFor(batchDelay, schema.Overloaded, "%d heartbeats are waiting, and the share of %s is full", len(b.calls), account)
+	}
+	result := &protocol.HeartbeatReply{Acks: make([]protocol.HeartbeatAck, len(call.Rows))}
+	for position, row := range call.Rows {
+		earlierCount := 0
+		for _, earlier := range call.Rows[:position] {
+			if earlier.Member == row.Member {
+				earlierCount++
+			}
+		}
+		if earlierCount < maxRowsPerMember && membership.ByID(row.Member) != nil {
+			b.addRow(row, &result.Acks[position])
+		}
+	}
+	b.calls = append(b.calls, pendingCall{result, reply})
+	return nil
+}
+
+func (b *batch) findColumn(member schema.MemberID) int {
+	return slices.IndexFunc(b.columns, func(column *pendingColumn) bool { return column.member == member })
+}
+
+func (b *batch) addRow(row protocol.AddressedRow, ack *protocol.HeartbeatAck) {
+	position := b.findColumn(row.Member)
+	if position < 0 {
+		b.columns, position = append(b.columns, &pendingColumn{member: row.Member}), len(b.columns)
+	}
+	column := b.columns[position]
+	column.rows, column.acks = append(column.rows, row.Row), append(column.acks, ack)
+}
+
+func (f *Forwarder) sendBatch() {
+	f.lastRound++
+	b, round := f.collecting, f.lastRound
+	f.collecting, f.sent[round] = nil, b
+	for _, column := range slices.Clone(b.columns) {
+		f.send(column.member, &Column{Round: round, Rows: column.rows})
+	}
+	f.scheduler.After(ackTimeout, func() { f.finishBatch(round) })
+}
+
+// ReceiveAcks takes the untrusted answer of the member from.
+func (f *Forwarder) ReceiveAcks(from schema.MemberID, answer *ColumnAcks) {
+	b := f.sent[answer.Round]
+	if b == nil {
+		return
+	}
+	position := b.findColumn(from)
+	if position < 0 || len(answer.Acks) != len(b.columns[position].acks) {
+		return
+	}
+	for index, destination := range b.columns[position].acks {
+		*destination = answer.Acks[index]
+	}
+	if b.columns = slices.Delete(b.columns, position, position+1); len(b.columns) == 0 {
+		f.finishBatch(answer.Round)
+	}
+}
+
+func (f *Forwarder) finishBatch(round uint64) {
+	if b := f.sent[round]; b != nil {
+		delete(f.sent, round)
+		for _, call := range b.calls {
+			call.reply(call.result)
+		}
+	}
+}
