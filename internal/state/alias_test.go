@@ -71,9 +71,8 @@ func TestRenewalWithoutAnAddressKeepsNoEndpointOutsideTheGrant(t *testing.T) {
 	}
 }
 
-func (h *harness) signAliased(host, service, instance string, aliases ...string) *schema.Request {
-	options := &schema.EndpointOptions{IsMonitored: true, Aliases: aliases}
-	return h.sign(host, &schema.Register{Name: schema.InstanceName{Service: service, Instance: instance}, Address: "10.0.0.1:1", Options: options})
+func (p *testProcess) signAliased(service, instance string, aliases ...string) *schema.Request {
+	return p.signEndpoint(schema.InstanceName{Service: service, Instance: instance}, "10.0.0.1:1", &schema.EndpointOptions{Aliases: aliases})
 }
 
 func TestAliasOmitsDownHostsUnlessNoneWouldRemain(t *testing.T) {
@@ -88,33 +87,37 @@ func TestAliasOmitsDownHostsUnlessNoneWouldRemain(t *testing.T) {
 		requireEqual(t, "services of the alias", fmt.Sprint(services), expected)
 	}
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki")}))
-	h.accept(h.signAliased("h1", "web-blue", "a", "wiki"), h.signAliased("h2", "web-green", "a", "wiki"))
-	h.markDown("h1")
+	blue, green := h.startProcess("h1", "agent"), h.startProcess("h2", "agent")
+	h.accept(blue.signAliased("web-blue", "a", "wiki"), green.signAliased("web-green", "a", "wiki"))
+	blue.kill()
 	requireServices("[web-green]")
 	h.requireAddresses("web-blue", "10.0.0.1:1")
-	h.markDown("h2")
+	green.kill()
 	requireServices("[web-blue web-green]")
-	h.accept(h.sign("h1", &schema.MarkHostUp{}))
+	blue.reopen()
 	requireServices("[web-blue]")
 }
 
 func TestSharedAliasesMatchTheirModel(t *testing.T) {
 	h, random := newServingHarness(t), rand.New(rand.NewPCG(1, 3))
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki", "@blog")}))
+	agents := []*testProcess{h.startProcess("h1", "agent"), h.startProcess("h2", "agent")}
 	for range 300 {
-		host := fmt.Sprint("h", 1+random.IntN(2))
+		agent := agents[random.IntN(2)]
+		host := agent.host
 		name := schema.InstanceName{Service: fmt.Sprint("web-", random.IntN(2)), Instance: host}
 		switch random.IntN(6) {
 		case 0:
-			h.execute(h.sign("r1", h.collectVotes(3, host)))
+			h.execute(h.sign("r1", agent.collectOwnVotes(3)))
 		case 1:
 			h.execute(h.sign(host, &schema.Release{Name: name}))
 		case 2:
 			h.follower = h.restoreMachine()
-			h.execute(h.sign(host, &schema.MarkHostUp{}))
+			agent.reopen()
 		default:
 			aliases := [][]string{nil, {"wiki"}, {"blog"}, {"wiki", "blog"}, {"blog", "wiki"}}[random.IntN(5)]
-			h.accept(h.signAliased(host, name.Service, name.Instance, aliases...))
+			agent.reopenIfDown()
+			h.accept(agent.signAliased(name.Service, name.Instance, aliases...))
 		}
 	}
 	h.requireModelAgrees()

@@ -9,11 +9,13 @@ import (
 
 func TestBatchExaminesFewCostlyRefusalsOfEachMember(t *testing.T) {
 	h := newServingHarness(t)
-	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"), h.signAsAdmins(&schema.RefreshShares{}))
-	badVotes := h.collectVotes(3, "h1")
+	agent := h.startProcess("h1", "agent")
+	h.accept(h.signAsAdmins(&schema.RefreshShares{}))
+	badVotes, badHostVotes := agent.collectOwnVotes(3), h.collectVotes(3, "h1")
 	badVotes.Votes[2].Signature[0]++
+	badHostVotes.Votes[2].Signature[0]++
 	for _, operation := range []schema.Operation{
-		badVotes, &schema.KeyCeremony{Payload: []byte{schema.FormatVersion}}, &schema.PublishAuthority{},
+		badVotes, badHostVotes, &schema.KeyCeremony{Payload: []byte{schema.FormatVersion}}, &schema.PublishAuthority{},
 	} {
 		var requests []*schema.Request
 		for range 3 * MaxCostlyRefusals {
@@ -26,7 +28,7 @@ func TestBatchExaminesFewCostlyRefusalsOfEachMember(t *testing.T) {
 	}
 
 	// Neither another member nor a relay that adds approvals can use up the limit of r1.
-	valid := h.sign("r1", h.collectVotes(3, "h1"))
+	valid := h.sign("r1", agent.collectOwnVotes(3))
 	padded := *valid
 	padded.Approve(h.hash, h.keys[h.deriveKey("r2")])
 	outcomes := h.execute(append(slices.Repeat([]*schema.Request{h.sign("r2", badVotes), &padded}, 2*MaxCostlyRefusals), valid)...)

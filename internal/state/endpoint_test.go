@@ -2,6 +2,8 @@ package state
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/lomafreight/septet/internal/state/nametrie"
@@ -40,4 +42,59 @@ func TestLargeServiceWithBothAddressFamiliesIsListed(t *testing.T) {
 	requireListedCount(1)
 	h.accept(h.sign("h1", &schema.Deregister{Name: makeName("i1")}))
 	requireListedCount(0)
+}
+
+func TestEndpointOptionsAreValidated(t *testing.T) {
+	h := newServingHarness(t, useVersion1)
+	h.refuse(schema.Conflict, "state version 2", h.signMonitored("h1", "a", "10.0.0.1:1"))
+	for reason, ports := range map[string][]schema.NamedPort{
+		"DNS label": {{Name: "A", Number: 1}}, "number 0": {{Name: "a"}}, "distinct": {{Name: "a", Number: 1}, {Name: "a", Number: 2}},
+		"at most 62": {{Name: strings.Repeat("a", 63), Number: 1}},
+	} {
+		h.refuse(schema.Malformed, reason, h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:1", Options: &schema.EndpointOptions{Ports: ports}}))
+	}
+	issue := makeIssue("a", "")
+	issue.Options = &schema.EndpointOptions{IsMonitored: true}
+	h.refuse(schema.Malformed, "need an address", h.sign("h1", issue))
+}
+
+// The incremental updates must give the leaves that an independent model derives, across every change of layout.
+func TestSectionsMatchTheirModel(t *testing.T) {
+	h, random := newServingHarness(t), rand.New(rand.NewPCG(1, 2))
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki")}))
+	const instanceCount = nametrie.SampleSize + 12
+	agents := []*testProcess{h.startProcess("h1", "agent"), h.startProcess("h2", "agent")}
+	signRegister := func(number int) *schema.Request {
+		options := &schema.EndpointOptions{IsUnhealthy: random.IntN(8) == 0, Aliases: []string{"wiki"}[:number%3/2]}
+		if random.IntN(2) == 0 {
+			options.Ports = []schema.NamedPort{{Name: fmt.Sprint("p", random.IntN(2)), Number: uint16(1 + random.IntN(2))}}
+		}
+		agents[number%2].reopenIfDown()
+		return agents[number%2].signEndpoint(makeName(fmt.Sprint("i", number)), fmt.Sprint("10.0.0.1:", 1+random.IntN(2)), options)
+	}
+	seenLayouts := map[serviceLayout]bool{}
+	for step := range 150 {
+		number := random.IntN(instanceCount)
+		switch agent := agents[number%2]; {
+		case step%30 == 0:
+			var requests []*schema.Request
+			for number := range instanceCount {
+				requests = append(requests, signRegister(number))
+			}
+			h.accept(requests...)
+		case step%5 < 2:
+			h.execute(h.sign("r1", agent.collectOwnVotes(3)))
+		case step%5 == 2:
+			h.execute(agent.signDeregister(fmt.Sprint("i", number)))
+		case step%5 == 3:
+			agent.reopen()
+			h.follower = h.restoreMachine()
+		default:
+			h.accept(signRegister(number))
+		}
+		counts := h.machine.indexes.services.byName["web-shop"].counts
+		seenLayouts[counts.getLayout(GetRules(2))] = true
+	}
+	requireEqual(t, "number of layouts", len(seenLayouts), 4)
+	h.requireModelAgrees()
 }

@@ -171,8 +171,7 @@ func TestCertificateOfAnEarlierHostDoesNotBlockARevocation(t *testing.T) {
 
 func TestLongValidityDoesNotLiftTheLimitOnCostlyRefusals(t *testing.T) {
 	h := newServingHarness(t)
-	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"))
-	badVotes := h.collectVotes(3, "h1")
+	badVotes := h.startProcess("h1", "agent").collectOwnVotes(3)
 	badVotes.Votes[2].Signature[0]++
 	h.refuse(schema.Unauthorized, "", h.sign("r2", badVotes))
 	h.refuse(schema.Unavailable, "expires", h.signWithKey(h.deriveKey("r2"), day, badVotes)) // so the votes were not examined

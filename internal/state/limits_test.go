@@ -14,6 +14,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/state/nametrie"
+	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -111,7 +112,7 @@ func (l *limitTester) makeOptions() *schema.EndpointOptions {
 	if !l.isExtended() {
 		return nil
 	}
-	options := &schema.EndpointOptions{IsMonitored: true, IsUnhealthy: l.choices.IntN(50) == 0, IsAliasSubject: l.choices.IntN(2) == 0}
+	options := &schema.EndpointOptions{IsMonitored: !l.getView().Rules().HasIncarnations, IsUnhealthy: l.choices.IntN(50) == 0, IsAliasSubject: l.choices.IntN(2) == 0}
 	for number := range schema.MaxNamedPorts {
 		options.Ports = append(options.Ports, schema.NamedPort{Name: makeLongestLabel("port", number)[:schema.MaxLabelLength-1], Number: math.MaxUint16})
 	}
@@ -121,17 +122,38 @@ func (l *limitTester) makeOptions() *schema.EndpointOptions {
 	return options
 }
 
+// openIncarnation returns that of a host, or 0 if it can have none.
+func (l *limitTester) openIncarnation(number int) schema.IncarnationID {
+	p := &testProcess{harness: l.harness, host: l.hostKeys[number], name: makeLongestLabel("process", 0)}
+	if current, _ := l.readRegistrations(p.host, p.name); current != nil && current.Status == registry.Live {
+		return current.ID
+	}
+	if !l.getView().Rules().HasIncarnations {
+		return 0
+	}
+	return schema.IncarnationID(l.execute(p.signOpen())[0].Index)
+}
+
 func (l *limitTester) signIssue(number int) *schema.Request {
-	issue := &schema.Issue{Name: makeLongestName(number), PublicKeyInfo: l.leafKey, Address: l.chooseAddress(), Options: l.makeOptions()}
+	issue := &schema.Issue{Name: makeLongestName(number), PublicKeyInfo: l.leafKey, Address: l.chooseAddress(), Options: l.makeOptions(), Incarnation: l.openIncarnation(number)}
 	issue.AcceptsTerms = l.isExtended() && l.choices.IntN(10) > 0
 	return l.sign(l.hostKeys[number], issue)
 }
 
 func (l *limitTester) signRelay(number int) *schema.Request {
-	return l.sign(l.hostKeys[number], &schema.Register{Name: makeLongestRelayName(number), Address: l.chooseAddress(), Options: l.makeOptions()})
+	return l.sign(l.hostKeys[number], &schema.Register{Name: makeLongestRelayName(number), Address: l.chooseAddress(), Options: l.makeOptions(), Incarnation: l.openIncarnation(number)})
 }
 
 func (l *limitTester) signMarkDown() *schema.Request {
+	if l.getView().Rules().HasIncarnations {
+		indexes := make([]uint32, schema.MaxIncarnationsPerPoll)
+		for position := range indexes {
+			if indexes[position] = uint32(position); position >= limitHostCount {
+				indexes[position] <<= 21 // the sparsest set has the longest encoding
+			}
+		}
+		return l.signWithKey(l.getView().Membership().Members[0].SigningKey, time.Minute, l.pollIndexes(len(l.getView().Membership().Members), indexes...))
+	}
 	var hosts []string
 	for number := range schema.MaxHostsPerPoll {
 		hosts = append(hosts, makeLongestLabel("host", number))

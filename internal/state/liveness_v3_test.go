@@ -1,9 +1,6 @@
 package state
 
 import (
-	"fmt"
-	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
@@ -34,7 +31,7 @@ func (h *harness) markDown(hosts ...string) {
 }
 
 func TestDownHostLeavesItsServicesUnlessNoneWouldRemain(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"), h.signMonitored("h2", "b", "10.0.0.2:1"), h.sign("h1", makeIssue("manual", "10.0.0.1:2")))
 	h.markDown("h1")
 	h.requireAddresses("web-shop", "10.0.0.1:2", "10.0.0.2:1")
@@ -53,7 +50,7 @@ func TestDownHostLeavesItsServicesUnlessNoneWouldRemain(t *testing.T) {
 }
 
 func TestMarkingNeedsAQuorumOfCurrentVotes(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"), h.sign("h2", makeIssue("b", "10.0.0.2:1")))
 	refuseEdited := func(code schema.RefusalCode, reason string, edit func(*schema.MarkHostsDown)) {
 		t.Helper()
@@ -74,7 +71,7 @@ func TestMarkingNeedsAQuorumOfCurrentVotes(t *testing.T) {
 }
 
 func TestWithheldRequestsNeitherClearNorRepeatAMark(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"), h.signMonitored("h2", "b", "10.0.0.2:1"))
 	withheldUp, withheldRegister := h.sign("h1", &schema.MarkHostUp{}), h.signMonitored("h1", "c", "10.0.0.1:2")
 	votes := h.collectVotes(3, "h1")
@@ -87,7 +84,7 @@ func TestWithheldRequestsNeitherClearNorRepeatAMark(t *testing.T) {
 }
 
 func TestMarkFollowsTheKeyAndEndsWithTheEnrolment(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"))
 	h.markDown("h1")
 	h.accept(h.sign("h1", &schema.RotateHostKey{NewKey: h.deriveKey("h1-next")}, "h1-next"))
@@ -96,57 +93,4 @@ func TestMarkFollowsTheKeyAndEndsWithTheEnrolment(t *testing.T) {
 	requireEqual(t, "mark", marks[0].InstanceName, nametrie.GetDownHostName(h.deriveKey("h1-next")))
 	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
 	requireEqual(t, "down host count", h.getView().CountDownHosts(), 0)
-}
-
-func TestEndpointOptionsAreValidated(t *testing.T) {
-	h := newServingHarness(t, useVersion1)
-	h.refuse(schema.Conflict, "state version 2", h.signMonitored("h1", "a", "10.0.0.1:1"))
-	for reason, ports := range map[string][]schema.NamedPort{
-		"DNS label": {{Name: "A", Number: 1}}, "number 0": {{Name: "a"}}, "distinct": {{Name: "a", Number: 1}, {Name: "a", Number: 2}},
-		"at most 62": {{Name: strings.Repeat("a", 63), Number: 1}},
-	} {
-		h.refuse(schema.Malformed, reason, h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:1", Options: &schema.EndpointOptions{Ports: ports}}))
-	}
-	issue := makeIssue("a", "")
-	issue.Options = &schema.EndpointOptions{IsMonitored: true}
-	h.refuse(schema.Malformed, "need an address", h.sign("h1", issue))
-}
-
-// The incremental updates must give the leaves that an independent model derives, across every change of layout.
-func TestSectionsMatchTheirModel(t *testing.T) {
-	h, random := newServingHarness(t), rand.New(rand.NewPCG(1, 2))
-	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki")}))
-	const instanceCount = nametrie.SampleSize + 12
-	signRegister := func(number int) *schema.Request {
-		options := &schema.EndpointOptions{IsMonitored: true, IsUnhealthy: random.IntN(8) == 0, Aliases: []string{"wiki"}[:number%3/2]}
-		if random.IntN(2) == 0 {
-			options.Ports = []schema.NamedPort{{Name: fmt.Sprint("p", random.IntN(2)), Number: uint16(1 + random.IntN(2))}}
-		}
-		return h.sign(fmt.Sprint("h", 1+number%2), &schema.Register{Name: makeName(fmt.Sprint("i", number)), Address: fmt.Sprint("10.0.0.1:", 1+random.IntN(2)), Options: options})
-	}
-	seenLayouts := map[serviceLayout]bool{}
-	for step := range 150 {
-		number := random.IntN(instanceCount)
-		switch host := fmt.Sprint("h", 1+number%2); {
-		case step%30 == 0:
-			var requests []*schema.Request
-			for number := range instanceCount {
-				requests = append(requests, signRegister(number))
-			}
-			h.accept(requests...)
-		case step%5 < 2:
-			h.execute(h.sign("r1", h.collectVotes(3, host)))
-		case step%5 == 2:
-			h.execute(h.sign(host, &schema.Deregister{Name: makeName(fmt.Sprint("i", number))}))
-		case step%5 == 3:
-			h.execute(h.sign(host, &schema.MarkHostUp{}))
-			h.follower = h.restoreMachine()
-		default:
-			h.accept(signRegister(number))
-		}
-		counts := h.machine.indexes.services.byName["web-shop"].counts
-		seenLayouts[counts.getLayout(GetRules(2))] = true
-	}
-	requireEqual(t, "number of layouts", len(seenLayouts), 4)
-	h.requireModelAgrees()
 }

@@ -74,13 +74,14 @@ func TestReaderCountsTheEndpointsThatALookupReturns(t *testing.T) {
 		}
 	}
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki")}))
-	h.accept(h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:1", Options: &schema.EndpointOptions{IsMonitored: true, Aliases: []string{"wiki"}}}),
-		h.sign("h2", &schema.Register{Name: makeName("b"), Address: "10.0.0.2:1", Options: &schema.EndpointOptions{IsUnhealthy: true}}), h.signMonitored("h2", "c", "10.0.0.2:2"))
+	first, second := h.startProcess("h1", "agent"), h.startProcess("h2", "agent")
+	h.accept(first.signAliased("web-shop", "a", "wiki"),
+		h.sign("h2", &schema.Register{Name: makeName("b"), Address: "10.0.0.2:1", Options: &schema.EndpointOptions{IsUnhealthy: true}}), second.signRegister("c", "10.0.0.2:2"))
 	requireNames("[{@wiki 1 0} {web-shop 2 1}]")
-	h.markDown("h1")
+	first.kill()
 	requireNames("[{@wiki 1 0} {web-shop 1 2}]")
-	h.accept(h.signAliased("h2", "web-shop", "c", "wiki"))
+	h.accept(second.signAliased("web-shop", "c", "wiki"))
 	requireNames("[{@wiki 1 1} {web-shop 1 2}]")
-	h.markDown("h2")
+	second.kill()
 	requireNames("[{@wiki 2 0} {web-shop 2 1}]")
 }

@@ -73,7 +73,7 @@ func TestReleasesDoNotLiftTheBoundOnCertificates(t *testing.T) {
 		h.accept(releases...)
 	}
 	h.accept(h.sign("h1", makeIssue("last", "")))
-	h.refuse(schema.Overloaded, "exceeds the 1024", h.sign("h1", makeRelease("last")))
+	h.refuse(schema.QuotaExceeded, "exceeds the 1024", h.sign("h1", makeRelease("last")))
 }
 
 func TestOperatorRemovesAnInstanceWithoutBlockingIt(t *testing.T) {

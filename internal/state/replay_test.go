@@ -124,7 +124,7 @@ func (h *harness) checkInvariants() {
 		endpoint := decodeRecord[schema.Endpoint](value)
 		if endpoint.Service == nametrie.RevocationListService {
 			requireEqual(h, "announced CRL", *endpoint, *nametrie.MakeRevocationListEndpoint(view.Publication().Lists[0].Index))
-		} else if _, leased := view.FindInstance(endpoint.InstanceName); !leased && !strings.HasSuffix(endpoint.Service, schema.ReplicaSuffix) {
+		} else if _, leased := view.FindInstance(endpoint.InstanceName); !leased && !strings.HasPrefix(endpoint.Service, "_") && !strings.HasSuffix(endpoint.Service, schema.ReplicaSuffix) {
 			h.Fatalf("endpoint %s has no lease", endpoint.InstanceName)
 		}
 	}

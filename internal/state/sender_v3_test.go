@@ -23,7 +23,7 @@ func (h *harness) markSenderDown(id schema.SenderID) {
 }
 
 func TestSendersOfOneHostAreMarkedSeparately(t *testing.T) {
-	h := newServingHarness(t)
+	h := newServingHarness(t, useVersion3)
 	h.advanceAge(time.Second)
 	h.accept(h.signAsSender(0, "a", "10.0.0.1:1"), h.signAsSender(firstProgram, "b", "10.0.0.1:2"), h.signAsSender(secondProgram, "c", "10.0.0.1:3"))
 	withheld := h.sign("h1", &schema.MarkSenderUp{Sender: firstProgram})
@@ -46,7 +46,7 @@ func TestSendersOfOneHostAreMarkedSeparately(t *testing.T) {
 
 // newStandbyHarness registers one endpoint as each of ids, and another of the same service on another host.
 func newStandbyHarness(t *testing.T, ids ...schema.SenderID) *harness {
-	h := newServingHarness(t, func(parameters *schema.Parameters) { parameters.CertificateLifetime = 2 * time.Minute })
+	h := newServingHarness(t, useVersion3, func(parameters *schema.Parameters) { parameters.CertificateLifetime = 2 * time.Minute })
 	h.accept(h.signMonitored("h2", "b", "10.0.0.9:1"))
 	for _, id := range ids {
 		h.accept(h.signAsSender(id, "a", "10.0.0.1:1"))
@@ -172,7 +172,7 @@ func TestProgramClearsAHostMarkThatNoEndpointFollows(t *testing.T) {
 }
 
 func TestCrashLoopDoesNotExhaustTheSenderLimit(t *testing.T) {
-	h, grant := newServingHarness(t, func(parameters *schema.Parameters) { parameters.CertificateLifetime = time.Hour }), makeGrant("web-*")
+	h, grant := newServingHarness(t, useVersion3, func(parameters *schema.Parameters) { parameters.CertificateLifetime = time.Hour }), makeGrant("web-*")
 	grant.OperationsPerMinute = 2 * maxSenders
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
 	var silent []string
@@ -203,7 +203,7 @@ func TestSendersNeedStateVersion3(t *testing.T) {
 }
 
 func TestProgramsCannotExcludeTheAgentOfTheirHost(t *testing.T) {
-	h, grant := newServingHarness(t), makeGrant("web-*")
+	h, grant := newServingHarness(t, useVersion3), makeGrant("web-*")
 	grant.MaxInstances, grant.OperationsPerMinute = 2*maxSenders, 2*maxSenders
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
 	var requests []*schema.Request
@@ -217,7 +217,7 @@ func TestProgramsCannotExcludeTheAgentOfTheirHost(t *testing.T) {
 }
 
 func TestSendersMatchTheirModel(t *testing.T) {
-	h, random := newServingHarness(t, func(parameters *schema.Parameters) { parameters.CertificateLifetime = 2 * time.Minute }), rand.New(rand.NewPCG(1, 2))
+	h, random := newServingHarness(t, useVersion3, func(parameters *schema.Parameters) { parameters.CertificateLifetime = 2 * time.Minute }), rand.New(rand.NewPCG(1, 2))
 	ids := []schema.SenderID{0, firstProgram, secondProgram, 3, 4, 5, 6}
 	for step := range 1000 {
 		id, instance := ids[random.IntN(len(ids))], fmt.Sprint("i", random.IntN(3))

@@ -31,7 +31,7 @@ func TestSurplusCertificatesAreBoundedAndBlockNoRenewal(t *testing.T) {
 	}
 	requireEqual(t, "certificates under version 1", version1.countIssued("a", requestCount), requestCount)
 	requireEqual(t, "certificates at once", h.countIssued("a", requestCount), unchargedCertificates+minSurplus)
-	h.refuse(schema.Overloaded, "unexpired certificates", h.sign("h1", makeIssue("a", "")))
+	h.refuse(schema.QuotaExceeded, "unexpired certificates", h.sign("h1", makeIssue("a", "")))
 	for range 2 * unchargedCertificates {
 		h.accept(h.sign("h1", makeIssue("b", "")))
 		h.advanceAge(testLifetime / 2)

@@ -30,6 +30,9 @@ type host struct {
 	// downIndex is 0 unless the host is marked down.
 	downIndex, lastRequestAge, monitoredRequestAge int64
 	senders                                        map[string]sender
+	// incarnations is by process. markIndex is that of the last mark of one, unless the host has run since.
+	incarnations map[string]*incarnation
+	markIndex    int64
 	// instances holds every instance that the host has ever held.
 	instances map[instanceName]bool
 }
@@ -40,8 +43,11 @@ type lease struct {
 	// address is empty without an endpoint.
 	address string
 	endpointOptions
-	standbys []standby
-	endAge   int64
+	// shown, unless nil, owns the registration that is the endpoint.
+	shown         *incarnation
+	registrations []*registration
+	standbys      []standby
+	endAge        int64
 	// isOptional is set if the endpoint may or may not have been removed by a lapse.
 	isOptional bool
 	// wasReleased lasts until the state forgets the instance, which is after both endAge and retentionEndAge.
@@ -50,7 +56,8 @@ type lease struct {
 }
 
 func (l *lease) endLease() {
-	l.holder, l.address = nil, ""
+	l.deleteRegistrations(nil, func(*registration) bool { return true })
+	l.holder, l.address, l.shown = nil, "", nil
 	if !l.wasReleased {
 		l.endAge = 0
 	}
@@ -59,6 +66,7 @@ func (l *lease) endLease() {
 // A nameModel derives the endpoints from log entries. Ages are in milliseconds.
 type nameModel struct {
 	parameters
+	incarnationModel
 	age int64
 	// slotStateVersion is the version at the start of the current slot.
 	slotStateVersion uint64
@@ -77,6 +85,7 @@ func newNameModel(initial parameters) *nameModel {
 	return &nameModel{
 		parameters: initial, hosts: map[publicKey]*host{}, hostsByName: map[string]*host{}, grants: map[string]grant{},
 		tokenGroups: map[publicKey]string{}, leases: map[string]map[string]*lease{},
+		incarnationModel: incarnationModel{incarnationsByID: map[int64]*incarnation{}, incarnationsByIndex: map[uint64]*incarnation{}, openBlocks: map[string][]uint64{}},
 	}
 }
 
@@ -136,6 +145,7 @@ func (m *nameModel) applySlot(s slot, quorum int) {
 	if m.stateVersion > 1 {
 		m.revocationListIndex = max(m.revocationListIndex, s.revocationListIndex)
 	}
+	m.settleIncarnations(s.seal.age, s.size-int64(len(s.entries)))
 	m.age = s.seal.age
 }
 
@@ -154,12 +164,23 @@ func (m *nameModel) applyHostRequest(r *request, author *host, age int64) {
 	switch r.tag {
 	case tagIssue, tagRegister:
 		l := m.getLease(r.name)
-		if r.address != "" {
+		if l.holder != nil && l.holder != author { // it moves
+			l.endLease()
+		}
+		if owner := m.incarnationsByID[r.incarnation]; owner != nil {
+			m.register(l, r, owner, age)
+		} else if r.address != "" {
 			m.registerEndpoint(l, r, author, age)
-		} else if m.stateVersion > 1 && !m.grants[author.group].coversEndpoint(l.address, l.aliases) {
+		}
+		if r.address == "" && l.shown == nil && m.stateVersion > 1 && !m.grants[author.group].coversEndpoint(l.address, l.aliases) {
 			l.address = ""
 		}
+		if r.incarnation == 0 && r.seenSize > author.markIndex {
+			author.markIndex = 0
+		}
 		l.holder, l.endAge, l.retentionEndAge, author.instances[r.name] = author, max(l.endAge, age+m.lifetime), age+instanceRetention, true
+	case tagOpenIncarnation:
+		m.openIncarnation(r, author)
 	case tagRotateHostKey:
 		delete(m.hosts, r.author)
 		m.hosts[r.key] = author
@@ -173,22 +194,28 @@ func (m *nameModel) applyRequest(r *request, age int64, quorum int) {
 	switch r.tag {
 	case tagMarkHostsDown:
 		m.markHostsDown(r, age, quorum)
+	case tagMarkIncarnationsDown:
+		m.markIncarnationsDown(r, age, quorum)
 	case tagDeregister, tagRelease:
-		l := m.getLease(r.name)
-		l.address, l.retentionEndAge = "", age+instanceRetention
-		if r.tag == tagRelease {
+		l, owner := m.getLease(r.name), m.incarnationsByID[r.incarnation]
+		switch l.retentionEndAge = age + instanceRetention; {
+		case r.tag == tagDeregister && owner != nil:
+			l.deregister(owner)
+		case r.tag == tagDeregister:
+			l.clearAddress()
+		case !l.releaseRegistration(owner):
 			l.wasReleased = true
 			l.endLease()
 		}
 	case tagRevokeCertificate:
 		if !r.keepsInstance {
-			m.getLease(r.name).address = ""
+			m.getLease(r.name).clearAddress()
 		}
 	case tagRevokeInstance:
 		m.getLease(r.name).endLease()
 	case tagEnroll:
 		if m.hosts[r.key] == nil {
-			m.hosts[r.key] = &host{name: r.subject, datacenter: r.datacenter, group: m.tokenGroups[r.author], instances: map[instanceName]bool{}, senders: map[string]sender{}}
+			m.hosts[r.key] = &host{name: r.subject, datacenter: r.datacenter, group: m.tokenGroups[r.author], instances: map[instanceName]bool{}, senders: map[string]sender{}, incarnations: map[string]*incarnation{}}
 		}
 		m.hosts[r.key].lastRequestAge, m.hostsByName[r.subject] = age, m.hosts[r.key]
 	case tagCreateToken:
@@ -203,6 +230,9 @@ func (m *nameModel) applyRequest(r *request, age int64, quorum int) {
 		maps.DeleteFunc(m.hosts, func(_ publicKey, h *host) bool { return h == revoked })
 		for _, l := range m.listLeases(revoked) {
 			l.endLease()
+		}
+		for _, ended := range m.incarnationsByIndex {
+			ended.isDown = ended.isDown || ended.host == revoked
 		}
 	case tagSetParameters:
 		m.parameters = r.parameters
@@ -223,6 +253,9 @@ func (m *nameModel) verifyAnswer(o *observation) error {
 		if m.leases[o.Service][instance] == nil {
 			return fmt.Errorf("answer at size %d has instance %s of %s, which the log does not name", o.head.N, instance, o.Service)
 		}
+	}
+	if m.backlog > 0 {
+		return nil
 	}
 	members := m.listMembers(o.Service)
 	for _, instance := range slices.Sorted(maps.Keys(m.leases[o.Service])) {
@@ -265,7 +298,7 @@ func newSectionLeaf(kind byte, label string, name instanceName, address, datacen
 
 // verifyRoot compares the name root of s, the last slot applied, with the model's.
 func (m *nameModel) verifyRoot(s slot, members *membership) error {
-	if root := m.computeRoot(members); root != s.seal.nameRoot {
+	if root := m.computeRoot(members); root != s.seal.nameRoot && !m.hasHadBacklog {
 		return fmt.Errorf("seal at index %d has name root %v, expected %v from the entries", s.size-1, s.seal.nameRoot, root)
 	}
 	return nil
@@ -273,7 +306,7 @@ func (m *nameModel) verifyRoot(s slot, members *membership) error {
 
 // computeRoot returns the name root for the model's endpoints and those of members.
 func (m *nameModel) computeRoot(members *membership) tlog.Hash {
-	leaves := append(m.listDownLeaves(), m.listAliasLeaves()...)
+	leaves := slices.Concat(m.listDownLeaves(), m.listIncarnationLeaves(), m.listAliasLeaves())
 	for _, member := range members.members {
 		leaves = append(leaves, newTrieLeaf(instanceName{member.name + ".replica", member.name}, member.address, member.datacenter))
 	}

@@ -12,28 +12,30 @@ import (
 
 // The operation tags that the checker interprets.
 const (
-	tagIssue               = 1
-	tagRegister            = 2
-	tagDeregister          = 3
-	tagEnroll              = 4
-	tagRotateHostKey       = 5
-	tagMarkHostUp          = 8
-	tagMarkSenderUp        = 9
-	tagRelease             = 15
-	tagSetGroup            = 16
-	tagDeleteGroup         = 17
-	tagCreateToken         = 18
-	tagRevokeCertificate   = 20
-	tagRevokeInstance      = 21
-	tagRevokeHost          = 22
-	tagRevokeHostAndTokens = 23
-	tagSetParameters       = 34
-	tagChangeMembership    = 35
-	tagSetMemberAddress    = 36
-	tagRetireRoot          = 41
-	tagRotateSigningKey    = 49
-	tagRecordLoss          = 53
-	tagMarkHostsDown       = 56
+	tagIssue                = 1
+	tagRegister             = 2
+	tagDeregister           = 3
+	tagEnroll               = 4
+	tagRotateHostKey        = 5
+	tagMarkHostUp           = 8
+	tagMarkSenderUp         = 9
+	tagOpenIncarnation      = 10
+	tagRelease              = 15
+	tagSetGroup             = 16
+	tagDeleteGroup          = 17
+	tagCreateToken          = 18
+	tagRevokeCertificate    = 20
+	tagRevokeInstance       = 21
+	tagRevokeHost           = 22
+	tagRevokeHostAndTokens  = 23
+	tagSetParameters        = 34
+	tagChangeMembership     = 35
+	tagSetMemberAddress     = 36
+	tagRetireRoot           = 41
+	tagRotateSigningKey     = 49
+	tagRecordLoss           = 53
+	tagMarkHostsDown        = 56
+	tagMarkIncarnationsDown = 64
 )
 
 type instanceName struct{ service, instance string }
@@ -54,7 +56,7 @@ type request struct {
 	approvals                      []approval
 	tag                            uint64
 	name                           instanceName
-	// subject is a host, a group or a member.
+	// subject is a host, a process, a group or a member.
 	subject, address, datacenter string
 	parameters                   parameters
 	removed                      []string
@@ -66,6 +68,8 @@ type request struct {
 	added                        []member
 	options                      endpointOptions
 	silentHosts                  []string
+	silentIndexes                []uint64
+	incarnation, rank, pollSize  int64
 	votes                        []silenceVote
 	dropped                      indexRange
 	isTruncating                 bool
@@ -158,9 +162,11 @@ func (d *decoder) readOperation(r *request) {
 	switch r.tag {
 	case tagIssue:
 		d.input = bytes.TrimPrefix(d.input, []byte{0xff}) // accepts_terms
+		r.incarnation = d.readOptionalIncarnation()
 		r.name, r.options = d.readNameAndOptions()
 		r.address, r.publicKeyInfo = d.readString(255), d.readBytes(1100)
 	case tagRegister:
+		r.incarnation = d.readOptionalIncarnation()
 		r.name, r.options = d.readNameAndOptions()
 		r.address = d.readString(255)
 	case tagMarkHostUp:
@@ -168,7 +174,13 @@ func (d *decoder) readOperation(r *request) {
 		r.options.sender = d.readSenderID()
 	case tagMarkHostsDown:
 		_, r.silentHosts, r.votes = d.readFixed(8+32), readList(d, 400, (*decoder).readSenderName), readList(d, 16, (*decoder).readSilenceVote)
-	case tagDeregister, tagRelease, tagRevokeInstance:
+	case tagOpenIncarnation:
+		r.subject, _, r.rank = d.readLabel(), d.readFixed(8+8), d.readInt64()
+	case tagMarkIncarnationsDown:
+		_, r.pollSize, r.silentIndexes, r.votes = d.readFixed(8+32), d.readInt64(), d.readIndexSet(), readList(d, 16, (*decoder).readSilenceVote)
+	case tagDeregister, tagRelease:
+		r.incarnation, r.name = d.readOptionalIncarnation(), d.readInstanceName()
+	case tagRevokeInstance:
 		r.name = d.readInstanceName()
 	case tagEnroll:
 		r.subject, r.datacenter, r.key = d.readLabel(), d.readLabel(), d.readKey()

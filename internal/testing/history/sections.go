@@ -1,10 +1,7 @@
 package history
 
 import (
-	"cmp"
-	"encoding/hex"
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -47,50 +44,18 @@ type silenceVote struct {
 }
 
 func (d *decoder) readSilenceVote() (vote silenceVote) {
-	_, vote.age, vote.bitmap, _ = d.readFixed(2), d.readInt64(), d.readBytes(50), d.readSignature()
+	_, vote.age, vote.bitmap, _ = d.readFixed(2), d.readInt64(), d.readBytes(250), d.readSignature()
 	return vote
 }
 
-// markHostsDown applies the MarkHostsDown r of a slot with age.
-func (m *nameModel) markHostsDown(r *request, age int64, quorum int) {
-	for index, name := range r.silentHosts {
-		hostName, id, isSender := strings.Cut(name, "/")
-		h, voteCount := m.hostsByName[hostName], 0
-		if h == nil {
-			continue
-		}
-		requestAge := cmp.Or(h.monitoredRequestAge, h.lastRequestAge)
-		if m.pruneSenders(h); isSender {
-			requestAge = h.senders[id].lastRequestAge
-		}
-		for _, vote := range r.votes {
-			if vote.age > max(requestAge, age-voteValidity) && index/8 < len(vote.bitmap) && vote.bitmap[index/8]&(1<<(index%8)) != 0 {
-				voteCount++
-			}
-		}
-		switch {
-		case voteCount < quorum:
-		case isSender && h.isSenderUp(id):
-			h.senders[id] = sender{r.index, requestAge}
-		case !isSender && h.downIndex == 0 && slices.ContainsFunc(m.listLeases(h), (*lease).followsHost):
-			h.downIndex = r.index
+// countVotes counts those after minAge that name the element of the poll at position.
+func (r *request) countVotes(position int, minAge int64) (count int) {
+	for _, vote := range r.votes {
+		if vote.age > minAge && position/8 < len(vote.bitmap) && vote.bitmap[position/8]&(1<<(position%8)) != 0 {
+			count++
 		}
 	}
-}
-
-func (m *nameModel) listDownLeaves() (leaves []trieLeaf) {
-	for key, h := range m.hosts {
-		m.pruneSenders(h)
-		for id, marked := range h.senders {
-			if marked.downIndex != 0 {
-				leaves = append(leaves, newTrieLeaf(instanceName{"_down", hex.EncodeToString(key[:16]) + "-" + id}, h.name, h.datacenter))
-			}
-		}
-		if h.downIndex != 0 {
-			leaves = append(leaves, newTrieLeaf(instanceName{"_down", hex.EncodeToString(key[:16])}, h.name, h.datacenter))
-		}
-	}
-	return leaves
+	return count
 }
 
 // listMembers returns the leases that a lookup of service gives, by instance.

@@ -3,9 +3,11 @@ package history
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // A sender is a process of a host. Its ID is in hex.
@@ -68,13 +70,16 @@ func (h *host) getDownIndex(id string) int64 {
 }
 
 func (l *lease) isDown() bool {
+	if l.shown != nil {
+		return l.shown.isDown
+	}
 	return l.isMonitored && l.holder.getDownIndex(l.sender) != 0 && !slices.ContainsFunc(l.standbys, func(s standby) bool { return l.holder.getDownIndex(s.id) == 0 })
 }
 
 // registerEndpoint applies r, of a slot with age, before it extends l.
 func (m *nameModel) registerEndpoint(l *lease, r *request, author *host, age int64) {
 	var candidates, up, marked []standby
-	if m.slotStateVersion > 2 && r.address == l.address {
+	if m.slotStateVersion == 3 && r.address == l.address {
 		if candidates = slices.Clone(l.standbys); l.isMonitored && !l.isUnhealthy {
 			candidates = append(candidates, standby{l.sender, l.endAge})
 		}
@@ -90,6 +95,7 @@ func (m *nameModel) registerEndpoint(l *lease, r *request, author *host, age int
 	}
 	slices.SortStableFunc(marked, func(a, b standby) int { return cmp.Compare(author.getDownIndex(b.id), author.getDownIndex(a.id)) })
 	marked = marked[:min(len(marked), max(0, 1024-len(author.senders))/32)]
+	l.clearAddress()
 	l.address, l.endpointOptions, l.standbys, l.isOptional = r.address, r.options, slices.Concat(up, marked), false
 }
 
@@ -104,4 +110,41 @@ func (m *nameModel) applySenderRequest(r *request, author *host, age int64) {
 	if !slices.ContainsFunc(m.listLeases(author), (*lease).followsHost) {
 		author.downIndex = 0
 	}
+}
+
+// markHostsDown applies the MarkHostsDown r of a slot with age.
+func (m *nameModel) markHostsDown(r *request, age int64, quorum int) {
+	for index, name := range r.silentHosts {
+		hostName, id, isSender := strings.Cut(name, "/")
+		h := m.hostsByName[hostName]
+		if h == nil {
+			continue
+		}
+		requestAge := cmp.Or(h.monitoredRequestAge, h.lastRequestAge)
+		if m.pruneSenders(h); isSender {
+			requestAge = h.senders[id].lastRequestAge
+		}
+		switch {
+		case r.countVotes(index, max(requestAge, age-voteValidity)) < quorum:
+		case isSender && h.isSenderUp(id):
+			h.senders[id] = sender{r.index, requestAge}
+		case !isSender && h.downIndex == 0 && slices.ContainsFunc(m.listLeases(h), (*lease).followsHost):
+			h.downIndex = r.index
+		}
+	}
+}
+
+func (m *nameModel) listDownLeaves() (leaves []trieLeaf) {
+	for key, h := range m.hosts {
+		m.pruneSenders(h)
+		for id, marked := range h.senders {
+			if marked.downIndex != 0 {
+				leaves = append(leaves, newTrieLeaf(instanceName{"_down", hex.EncodeToString(key[:16]) + "-" + id}, h.name, h.datacenter))
+			}
+		}
+		if h.downIndex != 0 {
+			leaves = append(leaves, newTrieLeaf(instanceName{"_down", hex.EncodeToString(key[:16])}, h.name, h.datacenter))
+		}
+	}
+	return leaves
 }

@@ -1,0 +1,105 @@
+package state
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/state/registry"
+	"github.com/lomafreight/septet/schema"
+)
+
+// signRandomProcessRequest returns a request of a random one of processes, whose incarnation may have ended.
+func (h *harness) signRandomProcessRequest(random *rand.Rand, processes []*testProcess) *schema.Request {
+	p, instance, address := processes[random.IntN(len(processes))], fmt.Sprint("i", random.IntN(5)), fmt.Sprintf("10.0.0.%d:80", random.IntN(3))
+	if current, _ := h.readRegistrations(p.host, p.name); current != nil && random.IntN(10) > 0 {
+		p.id = current.ID
+	}
+	switch choice := random.IntN(100); {
+	case choice < 18:
+		p.rank = schema.IncarnationID(random.Int64N(2) * random.Int64N(2*h.getView().LogSize()))
+		return p.signOpen()
+	case choice < 32:
+		return h.sign("r1", h.pollIndexes(3, random.Uint32N(6), random.Uint32N(6)))
+	case choice < 62:
+		options := &schema.EndpointOptions{IsUnhealthy: random.IntN(4) == 0, Aliases: []string{"wiki"}[:random.IntN(2)], Ports: []schema.NamedPort{{Name: "p", Number: 1}}[:random.IntN(2)]}
+		return p.signEndpoint(makeName(instance), address, options)
+	case choice < 80:
+		return p.signIssue(instance, []string{"", address}[random.IntN(2)])
+	case choice < 92:
+		return p.signDeregister(instance)
+	default:
+		return p.signRelease(instance)
+	}
+}
+
+// checkIncarnations compares the records that refer to each other.
+func (h *harness) checkIncarnations() {
+	h.Helper()
+	records, liveCounts, registrationCount := h.getView().records, map[string]uint32{}, 0
+	for _, value := range records.Subtree(kindIncarnation.prefix()).All() {
+		record := decodeRecord[registry.Incarnation](value)
+		if record.Status == registry.Live {
+			liveCounts[record.Host]++
+		} else if records.Subtree(registry.GetRegistrationPrefix(record.Index)).Len() == 0 {
+			h.Fatalf("incarnation %d is down, and stays without a registration", record.ID)
+		}
+	}
+	for _, value := range records.Subtree(kindHost.prefix()).All() {
+		record := decodeRecord[host](value)
+		requireEqual(h, "live count of "+record.Name, record.LiveCount, liveCounts[record.Name])
+	}
+	for key, value := range records.Subtree(kindInstance.prefix()).All() {
+		target := decodeInstance(key, value)
+		for _, lease := range target.Registrations.listElements() {
+			owner, _ := loadIncarnation(records, lease.Index)
+			requireEqual(h, "host of a registration of "+target.Name.String(), owner.Host, target.Host)
+			registration, _ := loadRecord[registry.Registration](records, registry.MakeRegistrationKey(lease.Index, key))
+			requireEqual(h, "name of a registration", registration.Name, target.Name)
+			registrationCount++
+		}
+	}
+	requireEqual(h, "number of registrations", h.countRecordsOfKinds(kindRegistration), registrationCount)
+	requireEqual(h, "number of references", h.countRecordsOfKinds(kindProcess, kindIncarnationID), 2*h.countRecordsOfKinds(kindIncarnation))
+}
+
+// The model derives every leaf, with indexes and revisions, from the log alone. The follower is restored from snapshots.
+func TestRandomProcessesMatchTheIndependentModel(t *testing.T) {
+	for seed := range uint64(30) {
+		if testing.Short() && seed%5 != 0 {
+			continue
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h, random := newServingHarness(t), rand.New(rand.NewPCG(seed, 4))
+			hostKeys, processes := []string{"h1", "h2", "h3"}, make([]*testProcess, 6)
+			for number := range processes {
+				processes[number] = &testProcess{harness: h, name: fmt.Sprint("p", number)}
+			}
+			for step := range 150 {
+				h.advanceAge(time.Duration(random.IntN(2)*random.IntN(8000)) * time.Millisecond)
+				if step%15 == 0 {
+					grant := makeGrant("web-*", "@wiki")
+					grant.Networks = []string{fmt.Sprint("10.0.0.0/", 30+random.IntN(2))}
+					h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
+					h.follower = h.restoreMachine()
+				}
+				for number, p := range processes {
+					p.host = hostKeys[number/4]
+				}
+				var batch []*schema.Request
+				if random.IntN(3) == 0 {
+					batch = append(batch, h.signRandomRequest(random, hostKeys))
+				}
+				for range 1 + random.IntN(5) {
+					batch = append(batch, h.signRandomProcessRequest(random, processes))
+				}
+				random.Shuffle(len(batch), func(i, j int) { batch[i], batch[j] = batch[j], batch[i] })
+				h.execute(batch...)
+				h.checkIncarnations()
+			}
+			h.requireModelAgrees()
+		})
+	}
+}

@@ -1,0 +1,260 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+)
+
+// maxExactUpdateCount is the number of registrations that one batch certainly updates. With more, the endpoints
+// lag for some batches.
+const maxExactUpdateCount = 2048
+
+const indexesPerBlock = 64
+
+type incarnation struct {
+	id, rank, revision int64
+	index              uint64
+	host               *host
+	process            string
+	isDown             bool
+	// leases holds those in which it has a registration.
+	leases map[*lease]bool
+	// isRevised is set if its registrations have changed in this slot without its request.
+	isRevised bool
+}
+
+type registration struct {
+	owner   *incarnation
+	address string
+	options endpointOptions
+	endAge  int64
+}
+
+// An incarnationModel is the part of a nameModel that state version 4 adds.
+type incarnationModel struct {
+	incarnationsByID    map[int64]*incarnation
+	incarnationsByIndex map[uint64]*incarnation
+	// openBlocks has, for each datacenter, the stack of its blocks with a free index.
+	openBlocks map[string][]uint64
+	blockCount uint64
+	// queued has the incarnations that this slot has adopted or marked.
+	queued []*incarnation
+	// No registration lapses before nextLapseAge has passed.
+	nextLapseAge int64
+	// backlog bounds the updates that the state has yet to make. After one, the model has only the endpoints right.
+	backlog       int
+	hasHadBacklog bool
+}
+
+func (d *decoder) readOptionalIncarnation() int64 {
+	var isPresent bool
+	if d.input, isPresent = bytes.CutPrefix(d.input, []byte{0xfe}); !isPresent {
+		return 0
+	}
+	return d.readInt64()
+}
+
+func (d *decoder) readIndexSet() (indexes []uint64) {
+	for encoded, next := bytes.NewReader(d.readBytes(12000)), uint64(0); encoded.Len() > 0; {
+		distance, _ := binary.ReadUvarint(encoded)
+		count, _ := binary.ReadUvarint(encoded)
+		for next += distance; count > 0 && len(indexes) < 2000; count, next = count-1, next+1 {
+			indexes = append(indexes, next)
+		}
+	}
+	return indexes
+}
+
+// findFreeIndex returns the lowest free index of block.
+func (m *incarnationModel) findFreeIndex(block uint64) (index uint64, found bool) {
+	for index := block * indexesPerBlock; index < (block+1)*indexesPerBlock; index++ {
+		if m.incarnationsByIndex[index] == nil {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+func (m *incarnationModel) addIncarnation(h *host, process string) *incarnation {
+	stack := m.openBlocks[h.datacenter]
+	if len(stack) == 0 {
+		stack, m.blockCount = []uint64{m.blockCount}, m.blockCount+1
+	}
+	index, _ := m.findFreeIndex(stack[len(stack)-1])
+	added := &incarnation{index: index, host: h, process: process, leases: map[*lease]bool{}}
+	m.incarnationsByIndex[index], h.incarnations[process] = added, added
+	if _, hasRoom := m.findFreeIndex(stack[len(stack)-1]); !hasRoom {
+		stack = stack[:len(stack)-1]
+	}
+	m.openBlocks[h.datacenter] = stack
+	return added
+}
+
+func (m *incarnationModel) deleteIncarnation(deleted *incarnation) {
+	block, datacenter := deleted.index/indexesPerBlock, deleted.host.datacenter
+	if !slices.Contains(m.openBlocks[datacenter], block) {
+		m.openBlocks[datacenter] = append(m.openBlocks[datacenter], block)
+	}
+	delete(m.incarnationsByIndex, deleted.index)
+	delete(m.incarnationsByID, deleted.id)
+	delete(deleted.host.incarnations, deleted.process)
+}
+
+func (m *incarnationModel) openIncarnation(r *request, author *host) {
+	opened := author.incarnations[r.subject]
+	if opened == nil {
+		opened = m.addIncarnation(author, r.subject)
+	}
+	delete(m.incarnationsByID, opened.id)
+	opened.id, opened.rank, opened.isDown, author.markIndex = r.index, min(cmp.Or(r.rank, r.index), r.index), false, 0
+	m.incarnationsByID[r.index], m.queued = opened, append(m.queued, opened)
+}
+
+func (m *incarnationModel) markIncarnationsDown(r *request, age int64, quorum int) {
+	for position, index := range r.silentIndexes {
+		marked := m.incarnationsByIndex[index]
+		if marked != nil && !marked.isDown && marked.id < r.pollSize && r.countVotes(position, age-voteValidity) >= quorum {
+			marked.isDown, marked.host.markIndex, m.queued = true, r.index, append(m.queued, marked)
+		}
+	}
+}
+
+// deleteRegistrations deletes those for which isDeleted holds, on a request of requester or of no incarnation.
+func (l *lease) deleteRegistrations(requester *incarnation, isDeleted func(*registration) bool) {
+	l.registrations = slices.DeleteFunc(l.registrations, func(r *registration) bool {
+		if !isDeleted(r) {
+			return false
+		}
+		delete(r.owner.leases, l)
+		r.owner.isRevised = r.owner.isRevised || r.owner != requester
+		return true
+	})
+}
+
+// clearAddress removes the endpoint, and the address of every registration.
+func (l *lease) clearAddress() {
+	for _, r := range l.registrations {
+		if r.address != "" {
+			r.address, r.owner.isRevised = "", true
+		}
+	}
+	l.address, l.shown = "", nil
+}
+
+func (r *registration) listPreferences() []int64 {
+	preferences := []int64{0, 0, 0, r.owner.rank, r.owner.id}
+	for position, holds := range []bool{!r.owner.isDown, r.address != "", r.address != "" && !r.options.isUnhealthy} {
+		if holds {
+			preferences[position] = 1
+		}
+	}
+	return preferences
+}
+
+// showRegistration derives the endpoint from the registrations.
+func (l *lease) showRegistration() {
+	best := new(registration)
+	if len(l.registrations) > 0 {
+		best = slices.MaxFunc(l.registrations, func(a, b *registration) int { return slices.Compare(a.listPreferences(), b.listPreferences()) })
+	}
+	l.deleteRegistrations(nil, func(r *registration) bool { return r != best && r.owner.isDown })
+	if best.address != "" {
+		l.address, l.endpointOptions, l.standbys, l.isOptional, l.shown = best.address, best.options, nil, false, best.owner
+	} else if l.shown != nil {
+		l.address, l.shown = "", nil
+	}
+}
+
+// register applies an Issue or a Register of owner.
+func (m *nameModel) register(l *lease, r *request, owner *incarnation, age int64) {
+	if !owner.leases[l] {
+		l.registrations, owner.leases[l] = append(l.registrations, &registration{owner: owner}), true
+	}
+	own := l.registrations[slices.IndexFunc(l.registrations, func(r *registration) bool { return r.owner == owner })]
+	own.endAge = max(own.endAge, age+m.lifetime)
+	m.nextLapseAge = min(m.nextLapseAge, own.endAge)
+	if r.address != "" {
+		own.address, own.options = r.address, r.options
+	} else if own.address != "" && !m.grants[owner.host.group].coversEndpoint(own.address, own.options.aliases) {
+		own.address, owner.isRevised = "", true
+	}
+	l.showRegistration()
+}
+
+// deregister applies a Deregister of owner.
+func (l *lease) deregister(owner *incarnation) {
+	l.deleteRegistrations(owner, func(r *registration) bool { return r.owner != owner && r.owner.isDown })
+	for _, r := range l.registrations {
+		if r.owner == owner {
+			r.address = ""
+		}
+	}
+	if l.showRegistration(); l.shown == nil {
+		l.address = ""
+	}
+}
+
+// releaseRegistration applies a Release of owner, which may be nil, and reports whether the lease stays.
+func (l *lease) releaseRegistration(owner *incarnation) (isKept bool) {
+	l.deleteRegistrations(owner, func(r *registration) bool { return r.owner == owner })
+	l.showRegistration()
+	return owner != nil && slices.ContainsFunc(l.registrations, func(r *registration) bool { return !r.owner.isDown })
+}
+
+// settleIncarnations ends a slot with age, whose first entry is at firstIndex.
+func (m *incarnationModel) settleIncarnations(age, firstIndex int64) {
+	updated := map[*lease]bool{}
+	if age > m.nextLapseAge {
+		m.nextLapseAge = math.MaxInt64
+		for _, owner := range m.incarnationsByIndex {
+			for l := range owner.leases {
+				l.deleteRegistrations(nil, func(r *registration) bool {
+					if r.endAge < age {
+						updated[l] = true
+					} else {
+						m.nextLapseAge = min(m.nextLapseAge, r.endAge)
+					}
+					return r.endAge < age
+				})
+			}
+		}
+	}
+	for _, owner := range m.queued {
+		maps.Copy(updated, owner.leases)
+	}
+	for l := range updated {
+		l.showRegistration()
+	}
+	m.backlog, m.queued = max(0, m.backlog+len(updated)-maxExactUpdateCount), nil
+	m.hasHadBacklog = m.hasHadBacklog || m.backlog > 0
+	var ended []*incarnation
+	for _, owner := range m.incarnationsByIndex {
+		if owner.isRevised {
+			owner.revision, owner.isRevised = firstIndex, false
+		}
+		if owner.isDown && len(owner.leases) == 0 {
+			ended = append(ended, owner)
+		}
+	}
+	for _, owner := range slices.SortedFunc(slices.Values(ended), func(a, b *incarnation) int { return cmp.Compare(a.index, b.index) }) {
+		m.deleteIncarnation(owner)
+	}
+}
+
+func (m *nameModel) listIncarnationLeaves() (leaves []trieLeaf) {
+	for id, i := range m.incarnationsByID {
+		leaves = append(leaves, newTrieLeaf(instanceName{"_incarnation", strconv.FormatInt(id, 10)}, fmt.Sprint(i.index, i.isDown, i.revision), ""))
+	}
+	for _, h := range m.hosts {
+		if h.markIndex != 0 && !slices.ContainsFunc(slices.Collect(maps.Values(h.incarnations)), func(i *incarnation) bool { return !i.isDown }) {
+			leaves = append(leaves, newTrieLeaf(instanceName{"_down", h.name}, h.name, h.datacenter))
+		}
+	}
+	return leaves
+}
