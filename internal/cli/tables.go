@@ -12,18 +12,21 @@ import (
 )
 
 var hostTable = table[state.HostListing]{
-	noun: "hosts", header: "HOST\tGROUP\tDATACENTER\tINSTANCES\tLAST REQUEST", example: "septet host list --group billing --datacenter ams",
+	noun: "hosts", header: "HOST\tGROUP\tDATACENTER\tINSTANCES\tLAST REQUEST\tPROCESSES", example: "septet host list --group billing --datacenter ams",
 	readRows: (*state.Reader).ListHosts,
 	getName:  func(h *state.HostListing) string { return h.Name },
 	formatRow: func(h *state.HostListing) string {
-		group, lastRequest := h.Group, ""
+		group, lastRequest, processes := h.Group, "", fmt.Sprint(h.ProcessCount)
+		if h.IsDown {
+			processes = "down"
+		}
 		if h.IsGroupDeleted {
 			group += " (deleted)"
 		}
 		if h.Absence != nil {
 			lastRequest = formatSeconds(*h.Absence) + " ago"
 		}
-		return joinColumns(h.Name, group, h.Datacenter, h.InstanceCount, lastRequest)
+		return joinColumns(h.Name, group, h.Datacenter, h.InstanceCount, lastRequest, processes)
 	},
 	filters: map[string]func(*state.HostListing) []string{
 		"name":       func(h *state.HostListing) []string { return []string{h.Name} },

@@ -75,26 +75,26 @@ func (t *transaction) updateQueuedEndpoints() {
 
 // runTurn updates the next endpoints of one incarnation, and returns the part of budget that it has used.
 func (t *transaction) runTurn(update *queuedUpdate, budget int) (cost int) {
-	var keys []trie.Key
-	var registrations [][]byte
+	var keys, instanceKeys []trie.Key
 	for key, value := range t.records.ScanFrom(registry.GetRegistrationPrefix(update.Index), update.First) {
-		if keys, registrations = append(keys, key), append(registrations, value); len(keys) > registrationsPerTurn {
+		if keys = append(keys, key); len(keys) > registrationsPerTurn {
 			break
 		}
+		instanceKeys = append(instanceKeys, makeInstanceKey(decodeRecord[registry.Registration](value).Name))
 	}
 	record, _ := loadIncarnation(t.records, update.Index)
 	owner, _ := loadHost(t.records, record.Host)
 	t.rewrittenLeafCount = 0
 	visitedCount := 0
-	for ; visitedCount < min(len(keys), registrationsPerTurn) && cost+t.rewrittenLeafCount < budget; visitedCount++ {
-		target, _ := loadInstance(t.records, decodeRecord[registry.Registration](registrations[visitedCount]).Name)
-		previous, leases := *target, target.Registrations.listElements()
-		t.setRegistrations(target, owner, leases)
-		if target.Address != previous.Address || target.Options != previous.Options || target.IsHostDown != previous.IsHostDown || len(target.Registrations.listElements()) != len(leases) {
-			t.storeInstance(target)
+	for ; visitedCount < len(instanceKeys) && cost+t.rewrittenLeafCount < budget; visitedCount++ {
+		if visitedCount%prefetchCount == 0 {
+			buffer := t.indexes.prefetchKeys[:prefetchCount]
+			t.records.PrefetchValues(buffer[:copy(buffer, instanceKeys[visitedCount:])])
 		}
-		cost += len(leases)
+		value, _ := t.records.Get(instanceKeys[visitedCount])
+		cost += t.updateEndpoint(decodeInstance(instanceKeys[visitedCount], value), owner, record)
 	}
+	t.updatedEndpointCount += visitedCount
 	if visitedCount < len(keys) {
 		t.queueEndpointsFrom(record, keys[visitedCount])
 		t.storeRecord(registry.MakeIncarnationKey(record.Index), record)
@@ -105,4 +105,19 @@ func (t *transaction) runTurn(update *queuedUpdate, budget int) (cost int) {
 		t.chargeLayoutChanges(owner)
 	}
 	return max(cost+t.rewrittenLeafCount, 1)
+}
+
+// updateEndpoint applies the status and rank of record to target, which it has registered. It returns the number
+// of registrations that it has read.
+func (t *transaction) updateEndpoint(target *instance, owner *host, record *registry.Incarnation) int {
+	previous, leases := *target, target.Registrations.listElements()
+	if len(leases) > 1 {
+		t.setRegistrations(target, owner, leases)
+	} else if leases[0].hasAddress() { // it stays the endpoint, so no further record is read
+		t.showEndpoint(target, owner, target.Address, target.Options, record.Status == registry.Down)
+	}
+	if target.Address != previous.Address || target.Options != previous.Options || target.IsHostDown != previous.IsHostDown || len(target.Registrations.listElements()) != len(leases) {
+		t.storeInstance(target)
+	}
+	return len(leases)
 }

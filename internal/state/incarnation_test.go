@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -413,6 +414,18 @@ func TestMarkingAnIncarnationNeedsAQuorumOfCurrentVotes(t *testing.T) {
 	other.refuse(schema.Superseded, "epoch", other.sign("r1", votes))
 }
 
+func (h *harness) requireHostProcesses(expected string) {
+	h.Helper()
+	hosts, err := h.newReader(h.getView).ListHosts()
+	h.requireNoError(err)
+	slices.SortFunc(hosts, func(a, b HostListing) int { return strings.Compare(a.Name, b.Name) })
+	var fields []any
+	for _, listing := range hosts {
+		fields = append(fields, listing.Name, listing.ProcessCount, listing.IsDown)
+	}
+	requireEqual(h, "listed processes", fmt.Sprint(fields), expected)
+}
+
 func TestInstanceMovesOnceEveryProcessOfItsHolderIsDown(t *testing.T) {
 	h, agent := newProcessHarness(t)
 	program, taker := h.startProcess("h1", "program"), h.startProcess("h2", "agent")
@@ -424,6 +437,7 @@ func TestInstanceMovesOnceEveryProcessOfItsHolderIsDown(t *testing.T) {
 	agent.kill()
 	h.refuse(schema.Conflict, refusal, taker.signIssue("db-0", "10.0.0.2:1"))
 	program.kill()
+	h.requireHostProcesses("[h1 0 true h2 1 false]")
 	h.refuse(schema.Conflict, "belongs to host h1", taker.signRelease("db-0"))
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "mail", Grant: makeGrant("mail")}), h.signAsAdmins(h.makeToken("mail-token", "mail", 1)))
 	h.accept(h.signEnroll("mail-token", "h3", "h3"))

@@ -19,6 +19,9 @@ type HostListing struct {
 	Key           schema.PublicKey `json:"key"`
 	Token         schema.PublicKey `json:"token,omitzero"`
 	InstanceCount uint32           `json:"instances"`
+	// ProcessCount counts the live incarnations. IsDown is set if the last one was marked down, so its instances can move.
+	ProcessCount uint32 `json:"processes"`
+	IsDown       bool   `json:"down"`
 	// Absence is the log age since the host's last request, or nil if the state does not record it.
 	Absence *time.Duration `json:"absence_ns,omitempty"`
 	// IsGroupDeleted also holds if a later group has the name.
@@ -34,7 +37,8 @@ func (r *Reader) ListHosts() (hosts []HostListing, err error) {
 	err = scanRecords(r, kindHost.prefix(), func(_ schema.Hash, record *host, age time.Duration) {
 		listing := HostListing{
 			Name: record.Name, Group: record.Group, Datacenter: record.Datacenter, Key: record.Key, Token: record.Token,
-			InstanceCount: record.InstanceCount, IsGroupDeleted: groups.findLive(record.Group, record.GroupGeneration) == nil,
+			InstanceCount: record.InstanceCount, ProcessCount: record.LiveCount, IsDown: record.isDown(),
+			IsGroupDeleted: groups.findLive(record.Group, record.GroupGeneration) == nil,
 		}
 		if record.Deadline != 0 {
 			listing.Absence = new(age - record.LastRequestAge)

@@ -109,7 +109,7 @@ func (m *Machine) runTransaction(run func(*transaction)) *Result {
 	var records, names trie.Trie
 	var helpers sync.WaitGroup
 	for _, task := range []func(){t.encodePendingCertificates, func() { names = m.nameEditor.Commit() }} {
-		if len(t.entries) < minParallelEntries {
+		if len(t.entries)+t.updatedEndpointCount < minParallelEntries {
 			task()
 		} else {
 			helpers.Go(task)

@@ -42,8 +42,8 @@ type transaction struct {
 	terms schema.CertificateTerms
 	// rewrittenLeafCount counts the leaves that changes of a layout have rewritten in the current request.
 	rewrittenLeafCount int
-	// markCount counts the incarnations that the batch has marked down.
-	markCount int
+	// markCount counts the incarnations that the batch has marked down, and updatedEndpointCount the queued endpoints that it has visited.
+	markCount, updatedEndpointCount int
 	// changedIncarnations is the input of settleIncarnations.
 	changedIncarnations map[uint32]bool
 	// costlyRefusalCounts is by author.

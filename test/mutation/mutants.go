@@ -281,14 +281,44 @@ var mutants = []mutant{
 		"internal/names", "ReplyThatOmitsTheHeartbeatIsRejected",
 	},
 	{
-		"a withheld heartbeat counts from its arrival", "internal/replica/liveness/tracker.go",
+		"a withheld heartbeat counts from its arrival", "internal/replica/livenessv3/tracker.go",
 		"min(now, t.sizes[next].seenAt+date.Elapsed)", "now",
-		"internal/replica/liveness", "WithheldHeartbeatCountsFromItsCreationInAnIdleCluster",
+		"internal/replica/livenessv3", "WithheldHeartbeatCountsFromItsCreationInAnIdleCluster",
 	},
 	{
-		"f+1 votes mark a host down", "internal/state/liveness.go",
+		"f+1 votes mark a host down", "internal/state/liveness_v3.go",
 		">= membership.Quorum()", "> membership.MaxFaulty()",
 		"internal/state", "MarkingNeedsAQuorumOfCurrentVotes",
+	},
+	{
+		"one vote too few marks an incarnation down", "internal/state/liveness.go",
+		"age-SilenceVoteValidity) < quorum", "age-SilenceVoteValidity) < quorum-1",
+		"internal/state", "MarkingAnIncarnationNeedsAQuorumOfCurrentVotes",
+	},
+	{
+		"votes mark a later incarnation with the same index", "internal/state/liveness.go",
+		" && int64(record.ID) < o.Poll.LogSize", "",
+		"internal/state", "MarkingAnIncarnationNeedsAQuorumOfCurrentVotes",
+	},
+	{
+		"a withheld adoption commits after its successor's", "internal/state/incarnation.go",
+		"case record.ID != o.Predecessor:", "case false:",
+		"internal/state", "AdoptionSucceedsOnceAndOnlyAfterSeeingTheMark",
+	},
+	{
+		"an instance moves while a process of its holder is live", "internal/state/move.go",
+		"holder.LiveCount > 0 || ", "",
+		"internal/state", "InstanceMovesOnceEveryProcessOfItsHolderIsDown",
+	},
+	{
+		"a withheld row counts from its arrival", "internal/replica/liveness/tracker.go",
+		"max(s.heardAt, now-age)", "now",
+		"internal/replica/liveness", "WithheldRowCountsFromItsCreation",
+	},
+	{
+		"a late acknowledgement sets the estimate of a member's clock", "internal/names/heartbeat/signer.go",
+		"now-round.createdAt > MaxAckDelay || ", "",
+		"internal/replica/liveness", "ForwarderCanNeitherFakeADeliveryNorDelayAMark",
 	},
 	{
 		"a mirror stores a padded partial tile", "internal/log/logclient/tree.go",

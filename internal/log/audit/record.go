@@ -169,7 +169,7 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 		name = o.Name
 	case *schema.Enroll:
 		record.Host = o.Host
-	case *schema.RotateHostKey:
+	case *schema.RotateHostKey, *schema.OpenIncarnation:
 		record.Host = view.GetKeyOwner(request.Author)
 	case *schema.RevokeHost:
 		record.Host = o.Host

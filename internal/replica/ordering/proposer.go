@@ -208,10 +208,11 @@ func (p *Proposer) RequestProposal() {
 	}
 }
 
-// isEndpointUpdateDue reports whether the next batch would update endpoints. With one such batch at a time, none is in vain.
+// isEndpointUpdateDue reports whether the state has queued endpoints. The batches in flight may finish them, so a
+// paced leader waits for those.
 func (p *Proposer) isEndpointUpdateDue() bool {
 	core := p.Consensus.core
-	return core != nil && core.NextSlot() == p.Executor.GetSlot()+1 && p.Executor.GetView().HasQueuedEndpoints()
+	return core != nil && p.Executor.GetView().HasQueuedEndpoints() && (!p.seals.IsPaced(p.Scheduler.Now()) || core.NextSlot() == p.Executor.GetSlot()+1)
 }
 
 // proposeBatch makes a batch of what is waiting. With nothing in flight it does so at once. Otherwise
