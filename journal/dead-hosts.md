@@ -1,5 +1,7 @@
 # Dead hosts: heartbeats as nonces, MACs, and votes for one instant
 
+State version 4 keeps the votes of this design, and replaces its heartbeats with [rows](heartbeat-rows.md) and its marks with [incarnations](incarnations.md).
+
 ## Problem
 
 A dead or cut-off host stayed in DNS until its lease ended, for up to six hours. It must leave within 30 s. Two liars

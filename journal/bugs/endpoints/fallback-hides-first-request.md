@@ -10,7 +10,7 @@ committed. `Submit` of the error's `Request` returned `Superseded`, where docs/g
 **Fix.** The client keeps the first request at least until it expires. If the fallback is superseded, `Submit` sends the first one.
 That adds no entry, since both have the same sequence number.
 
-**Status.** Open for a `Submit` on another client, which lacks the first request. Returning the first request in the error lost on paper:
+**Remainder.** That did not cover a `Submit` on another client, which lacks the first request. Returning the first request in the error lost on paper:
 it has the same fault when the fallback commits, which is more likely.
 
-**Tests.** `TestSubmitOfAFallbackReturnsTheEntryOfTheFirstRequest` and `TestKnownBugAnotherClientMissesTheRequestBeforeAFallback` in `client`.
+[Incarnations](../../incarnations.md) have since removed the fallback, so a call has one request.

@@ -6,10 +6,10 @@
 
 **Cause.** The fallback may have committed, and the client does not record which of its endpoints follow the host's mark.
 
-**Status.** Open. Two options lost on paper:
+**Fix.** [Incarnations](../../incarnations.md) have no fallback: a process beyond the limit is refused until another ends. Two smaller fixes lost on paper:
 
 - Starting the heartbeats only with a receipt. A fallback that committed without one would then leave DNS while its program runs.
 - Ending them once each such instance has registered with the ID. The host stays that endpoint's standby, and `Submit`, the repetitions after a
   recovery and state version 2 would all have to update that record. An error in it removes a live endpoint.
 
-**Test.** `TestKnownBugHostHeartbeatsOutliveTheSenderLimit` in `client`.
+**Test.** `TestHostAtTheLimitOfProcessesIsRefusedUntilOneIsMarked` in `internal/state`.

@@ -21,12 +21,12 @@ No client changes or makes a further request, and the endpoint never leaves DNS 
 
 **Cost.** A standby takes 16 bytes. A crash loop leaves up to 32 entries per endpoint in `_down` instead of 4, and fewer as its host nears 1,024 senders.
 
-**What remains**, both as in 17dd522:
+**What remained** until [incarnations](../../incarnations.md) replaced standbys, both as in 17dd522:
 
 - The heartbeats of an agent and of a program without an ID are identical. After such a program gets an ID, the agent keeps its endpoint until the first
-  renewal after the earlier lease, at most 1.6 certificate lifetimes. This fix has reopened that interval: `TestKnownBugAgentKeepsTheEndpointOfAnUpgradedProgram`.
+  renewal after the earlier lease, at most 1.6 certificate lifetimes. This fix has reopened that interval. Now: `TestAgentDoesNotKeepTheEndpointOfADeadProgram`.
 - The latest request sets address and health. If another process deregisters the instance, or leaves it unhealthy or at another address,
-  a program restores it only with its renewal: `TestKnownBugReplacedAddressDoesNotReturnBeforeItsRenewal`.
+  a program restores it only with its renewal. Now: `TestReplacedAddressReturnsWhenItsReplacementEnds`.
 
 **Tests.** `TestEndpointStaysUntilItsLastProcessIsMarked` and `TestCrashLoopDoesNotExhaustTheSenderLimit` in `internal/state`, and
 `TestEndpointStaysWhenOtherProcessesThatRegisteredItEnd` on real processes.

@@ -1,4 +1,4 @@
-# A cloned host replaces the original's endpoint (open)
+# A cloned host replaces the original's endpoint
 
 **Found by.** A reviewer of the known issues.
 
@@ -12,4 +12,7 @@ share a stored ID or the machine's. The log refused changes by another agent unt
 reboot and move as one, and [was undone](names-sender-regressions.md). Only the original's silence distinguishes the two, and proving it takes
 21 s, or over 2 minutes while the members abstain. Any refusal therefore delays a rebooted agent's changes and withdrawals by that long.
 
-**Test.** `TestKnownBugClonedHostReplacesTheEndpointOfTheOriginal` is an expected failure.
+**Fix.** Each process has [its own registration](../../incarnations.md). Neither keeps the other's dead endpoints, the name no longer alternates, and it returns
+to the original when the clone dies. That the clone takes over while it lives cannot be fixed, and is a [limit of the trust model](../../../docs/trust-model.md#limits).
+
+**Test.** `TestOriginalResolvesAgainAfterItsCloneDies` in `internal/state`.
