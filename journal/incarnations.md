@@ -62,7 +62,8 @@ would fetch every mark. It becomes necessary at about twice this fleet. One step
 
 An incarnation costs three records and a leaf of the name trie, and a registration one record and 13 bytes in its instance. A renewal reads two more
 records and writes none more. A marked incarnation leaves with its last registration, and an instance keeps at most one of those, so a crash loop leaves one.
-A datacenter keeps its blocks of 64 indexes, so those follow its peak.
+A hostile host could still keep a registration for each of 1,024 processes and each instance, over a gigabyte with the longest options. I saw that only on
+rereading. A fifth registration of an instance now draws on the same allowance as a fifth certificate. A datacenter keeps its blocks of 64 indexes, so those follow its peak.
 
 ## Upgrade
 

@@ -359,6 +359,24 @@ func TestHostAtTheLimitOfProcessesIsRefusedUntilOneIsMarked(t *testing.T) {
 	h.accept(further)
 }
 
+func TestHostKeepsABoundedNumberOfRegistrations(t *testing.T) {
+	const processCount, instanceCount = 20, minSurplus / (20 - unchargedCertificates)
+	h, grant := newServingHarness(t), makeGrant("web-*")
+	grant.MaxInstances = instanceCount
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
+	for number := range processCount {
+		p, requests := h.startProcess("h1", fmt.Sprint("program-", number)), []*schema.Request{}
+		for instance := range instanceCount {
+			requests = append(requests, p.signRegister(fmt.Sprint("i", instance), "10.0.0.1:1"))
+		}
+		h.accept(requests...)
+	}
+	further := h.startProcess("h1", "further")
+	h.refuse(schema.QuotaExceeded, "registrations", further.signRegister("i0", "10.0.0.1:1"))
+	h.accept(h.sign("h1", &schema.Release{Name: makeName("i0")}))
+	h.accept(further.signRegister("i0", "10.0.0.1:1"))
+}
+
 func TestOpeningHasARateLimitOfItsOwn(t *testing.T) {
 	h, agent := newProcessHarness(t)
 	grant := makeGrant("web-*")

@@ -184,7 +184,7 @@ func (t *transaction) recordInstanceRequest(request *VerifiedRequest, target *in
 func (t *transaction) addCertificate(target *instance, certificate issuedCertificate) {
 	target.Certificates = slices.DeleteFunc(target.Certificates, func(c issuedCertificate) bool { return c.EndAge < t.seal.Age })
 	if len(target.Certificates) == certificatesPerPage {
-		movedCount := certificatesPerPage - unchargedCertificates // chargeSurplusCertificate reads no page
+		movedCount := certificatesPerPage - unchargedCertificates // exceedsUnchargedCertificates reads no page
 		if !t.rules.BoundsCertificatesPerHost {
 			movedCount = certificatesPerPage
 		}

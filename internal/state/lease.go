@@ -58,22 +58,26 @@ func (t *transaction) changesEndpoint(r *leaseRequest) bool {
 	return r.address != "" && (r.address != address || !r.options.Equal(options))
 }
 
-// checkLease also charges the certificates to r.host, which only an effect stores.
+// checkLease also charges the allowance of r.host, which only an effect stores.
 func (t *transaction) checkLease(r *leaseRequest) *schema.Refusal {
 	target, host, grant := r.target, r.host, r.grant
 	var moveRefusal *schema.Refusal
 	if r.isMove { // the revocations count as releases, or two hosts could fill the CRL
 		moveRefusal = t.chargeReleasedCertificates(host, grant, target)
 		target = new(*target)
-		target.Host, target.Certificates = "", nil
+		target.Host, target.Certificates, target.Registrations = "", nil, immutableList[registrationLease]{}
 	}
 	refusal := cmp.Or(checkNoApprovals(r.VerifiedRequest), grant.checkName(host, target.Name), grant.checkAddress(r.address), grant.checkAliases(r.options),
 		t.checkInstance(r.VerifiedRequest, target, host, r.isMove || t.changesEndpoint(r)), host.checkSenderLimit(target, r.options, r.standbys))
 	if refusal == nil && target.Host == "" && host.InstanceCount >= grant.MaxInstances {
 		refusal = schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", host.Name, host.InstanceCount, host.Group, grant.MaxInstances)
 	}
-	if issue, isIssue := r.Operation.(*schema.Issue); isIssue {
-		refusal = cmp.Or(refusal, t.checkTerms(issue, host), t.chargeSurplusCertificate(host, grant, target))
+	issue, isIssue := r.Operation.(*schema.Issue)
+	if isIssue {
+		refusal = cmp.Or(refusal, t.checkTerms(issue, host))
+	}
+	if isIssue && t.exceedsUnchargedCertificates(target) || r.incarnation != nil && exceedsUnchargedRegistrations(target, r.incarnation) {
+		refusal = cmp.Or(refusal, t.takeSurplusToken(host, grant, target))
 	}
 	return cmp.Or(refusal, moveRefusal)
 }

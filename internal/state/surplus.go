@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -19,13 +20,19 @@ const (
 	minSurplus, maxSurplus = 1 << 10, 1 << 30
 )
 
-// chargeSurplusCertificate takes a token from the bucket in record, which only an effect stores, if
-// the next certificate of target is surplus.
-func (t *transaction) chargeSurplusCertificate(record *host, grant *parsedGrant, target *instance) *schema.Refusal {
-	if !t.rules.BoundsCertificatesPerHost || t.countLeaseCertificates(target) < unchargedCertificates {
-		return nil
+// exceedsUnchargedCertificates reports whether the next certificate of target takes a token.
+func (t *transaction) exceedsUnchargedCertificates(target *instance) bool {
+	return t.rules.BoundsCertificatesPerHost && t.countLeaseCertificates(target) >= unchargedCertificates
+}
+
+// exceedsUnchargedRegistrations reports whether creating or extending the registration of incarnation takes a token.
+// Otherwise a host could keep one in the state for each pair of a process and an instance.
+func exceedsUnchargedRegistrations(target *instance, incarnation *registry.Incarnation) bool {
+	otherCount := len(target.Registrations.listElements())
+	if target.findRegistration(incarnation) >= 0 {
+		otherCount--
 	}
-	return t.takeSurplusToken(record, grant, target)
+	return otherCount >= unchargedCertificates
 }
 
 // chargeReleasedCertificates takes a token for each certificate of the lease that may have taken none.
@@ -54,7 +61,7 @@ func (t *transaction) takeSurplusToken(record *host, grant *parsedGrant, target 
 	limit := uint32(min(max(surplusPerInstance*uint64(grant.MaxInstances), minSurplus), maxSurplus))
 	wait := record.SurplusCertificates.takeToken(t.seal.Age, lifetime/time.Duration(limit), limit)
 	if wait > 0 {
-		return refuseQuota(wait, "instance %s is being released or holds at least %d unexpired certificates, and host %s exceeds the %d further ones per %v of group %s",
+		return refuseQuota(wait, "instance %s is being released or holds at least %d unexpired certificates or registrations, and host %s exceeds the %d further ones per %v of group %s",
 			target.Name, unchargedCertificates, record.Name, limit, lifetime, record.Group)
 	}
 	return nil

@@ -15,7 +15,7 @@ func (s *submission) needsCurrentView(refusal *schema.Refusal) bool {
 	if refusal == nil || s.Verified.Refusal != nil || s.waiters[0].client == nil {
 		return false
 	}
-	return refusal.Code == schema.Unauthorized || refusal.Code == schema.NotFound || refusal.Code == schema.Conflict || refusal.Code == schema.SenderLimit
+	return slices.Contains([]schema.RefusalCode{schema.Unauthorized, schema.NotFound, schema.Conflict, schema.SenderLimit, schema.QuotaExceeded}, refusal.Code)
 }
 
 // confirmRefusals checks the unconfirmed submissions again, once a quorum has confirmed the view. All share one ConfirmHead.

@@ -17,6 +17,7 @@ const withdrawalTimeout = 28 * time.Second
 // bootAgents returns an otherwise idle cluster whose agents all prefer the first two replicas.
 func bootAgents(t *testing.T, count int) (cluster *Cluster, agents []*Agent) {
 	cluster = newCluster(t)
+	cluster.Genesis.Parameters.StateVersion = 3
 	startAll(cluster.Replicas...)
 	require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
 	for number := range count {
