@@ -55,13 +55,3 @@ func TestKnownBugDroppedRevocationListIsAcceptedWithoutAnAnnouncement(t *testing
 		})
 	}
 }
-
-// This is an expected failure: it passes only while the bug shows. Submit should return the entry of the call's
-// first request. See journal/bugs/endpoints/fallback-hides-first-request.md.
-func TestKnownBugAnotherClientMissesTheRequestBeforeAFallback(t *testing.T) {
-	ctx, cluster := startCluster(t)
-	_, unknown, _ := commitFirstRequestAfterFallback(ctx, t, cluster)
-	if _, err := newClient(t, cluster).Submit(ctx, unknown.Request); !client.IsRejected(err, schema.Superseded) {
-		t.Errorf("error of Submit is %v and not Superseded, so the bug is fixed: invert this test, and remove the known issue", err)
-	}
-}

@@ -29,6 +29,9 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+// processLabel lets an agent adopt the registrations of the last one on its host.
+const processLabel = "agent"
+
 // An agent is the state that its components share.
 type agent struct {
 	// host is the first configuration. The current services are in instances.
@@ -41,8 +44,6 @@ type agent struct {
 	instances       *instanceRegistry
 	workloads       workloadapi.Index
 	acmeBindings    acmeBindings
-	endpointSet     endpointSet
-	withdrawals     *withdrawalQueue
 	directories     directoryClaims
 	endpoints       *endpointMonitor
 	revocationFiles revocationFiles
@@ -74,22 +75,15 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 	}
 	defer state.close()
 
-	settings.Logger, settings.KeepNamesFresh, settings.SendHeartbeats, settings.MirrorNames = logger, true, true, host.Agent.MirrorNames
-	cluster, err := blocking.NewForAgent(settings)
+	settings.Logger, settings.KeepNamesFresh, settings.MirrorNames = logger, true, host.Agent.MirrorNames
+	cluster, err := blocking.NewSuccessor(settings, processLabel)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
 	a := newAgent(host, cluster, logger)
 	a.configSource, a.hostKey, a.stateDirectory = source, hostKey, state
-	cluster.OnDownMark(a.handleDownMark)
 	return a.run(ctx)
-}
-
-// handleDownMark withdraws the endpoints that the clearing of the host's mark must not restore.
-func (a *agent) handleDownMark(ctx context.Context) {
-	a.withdrawUncheckedEndpoints(ctx)
-	a.withdrawals.commitDeregistrations(ctx)
 }
 
 func newAgent(host *config.Host, cluster *blocking.Client, logger *slog.Logger) *agent {
@@ -97,9 +91,8 @@ func newAgent(host *config.Host, cluster *blocking.Client, logger *slog.Logger) 
 		host: host, client: cluster, logger: logger, registry: program.NewMetricsRegistry(), resolverStarted: make(chan struct{}),
 		deliveries: newDeliveryQueues(), findDeviceID: findDeviceID, endpoints: newEndpointMonitor(),
 		revocationFiles: revocationFiles{restored: map[[sha256.Size]byte]bool{}},
-		withdrawals:     newWithdrawalQueue(cluster, host.StateDirectory, logger),
 	}
-	a.instances, a.endpointSet = newInstanceRegistry(a), a.withdrawals
+	a.instances = newInstanceRegistry(a)
 	if host.Agent.ACMEListen != "" {
 		a.acmeBindings.task, a.acmeBindings.changedNames = workqueue.New(1).NewTask(a.applyBindingKeys), map[schema.InstanceName]struct{}{}
 	}
@@ -108,7 +101,6 @@ func newAgent(host *config.Host, cluster *blocking.Client, logger *slog.Logger) 
 }
 
 func (a *agent) run(ctx context.Context) error {
-	defer a.withdrawals.queue.Close()
 	defer a.closeDeliveries()
 	defer a.logger.Info("agent stopped")
 	group, ctx := errgroup.WithContext(ctx)
@@ -128,11 +120,10 @@ func (a *agent) closeDeliveries() {
 
 // startComponents starts the instances, and then runs in group every component that uses them.
 func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) error {
-	a.withdrawals.resumeWithdrawals(ctx, a.host.Services)
 	if err := a.applyServices(ctx, a.host.Services); err != nil {
 		return err
 	}
-	a.endpointSet.markComplete()
+	a.client.MarkInstancesComplete()
 	a.logger.Info("agent started", "instances", len(a.host.Services), "dns", a.host.Agent.DNSListen, "status", a.host.Agent.StatusListen)
 	components := []component{
 		a.serveStatus, a.serveWorkloadAPI, a.serveACME, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials, a.followConfigSource,

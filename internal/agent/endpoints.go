@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/schema"
 )
 
 // See journal/endpoint-conflicts.md for the cost of these values.
@@ -21,8 +22,23 @@ const (
 	conflictMatchCount = 4
 )
 
-// An endpointMonitor compares the instances' endpoints with what resolves, and repairs them. The log
-// cannot tell a cloned host from the original, since both have one key.
+// declareEndpoint tells the client what no Identity can: an instance or an address that is given up, and an address whose
+// health is not known yet. It runs after the previous instance of the name has stopped, and before the next one starts.
+func (a *agent) declareEndpoint(change instanceChange) {
+	if change.next == nil {
+		a.client.RemoveInstance(change.name)
+		return
+	}
+	switch service := change.next.service; {
+	case service.Address != "" && service.Health != nil:
+		a.client.AnnounceEndpoint(change.name, service.Address, schema.EndpointOptions{Ports: service.ListPorts(), Aliases: service.Aliases})
+	case service.Address == "" && change.previous != nil && change.previous.service.Address != "":
+		a.client.RemoveEndpoint(change.name)
+	}
+}
+
+// An endpointMonitor compares the instances' endpoints with what resolves. It reports one that a newer process of the
+// host hides, such as a clone's agent. Before state version 4 it also repairs what others have changed.
 type endpointMonitor struct {
 	interval time.Duration
 

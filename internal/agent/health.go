@@ -18,8 +18,6 @@ func (i *instance) followHealthCheck(ctx context.Context) {
 		i.mutex.Lock()
 		i.healthErr = healthErr
 		i.mutex.Unlock()
-		i.healthMutex.Lock()
-		defer i.healthMutex.Unlock()
 		i.setHealth(healthErr == nil)
 	})
 }
@@ -32,31 +30,13 @@ func (i *instance) getProbeCredential() (_ *client.Credential, isFinal bool) {
 	return credential, isRejected || !i.identity.IsRenewalPending(credential)
 }
 
-// setHealth changes the endpoint. The caller holds healthMutex.
 func (i *instance) setHealth(isHealthy bool) {
 	setAddress := i.identity.SetUnhealthyAddress
 	if isHealthy {
 		setAddress = i.identity.SetAddress
 	}
-	i.hasHealthResult = true
 	if err := setAddress(i.service.Address); err != nil {
 		i.getLogger().Error("cannot change the endpoint", "error", err)
-	}
-}
-
-// withdrawUncheckedEndpoints runs before the host's down mark is cleared, which would otherwise restore each
-// endpoint with the health that it had before the agent started.
-func (a *agent) withdrawUncheckedEndpoints(ctx context.Context) {
-	select {
-	case <-a.withdrawals.isComplete:
-	case <-ctx.Done():
-	}
-	for _, i := range a.instances.listInstances() {
-		i.healthMutex.Lock()
-		if i.service.Health != nil && !i.hasHealthResult && i.getLifecycle().isRunning() {
-			i.setHealth(false)
-		}
-		i.healthMutex.Unlock()
 	}
 }
 

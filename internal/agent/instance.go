@@ -86,10 +86,6 @@ type instance struct {
 	lateCredential                     atomic.Pointer[client.Credential]
 	renewalCount, deliveryFailureCount atomic.Int64
 
-	// healthMutex orders the changes of the endpoint by the health check. hasHealthResult is set by the first.
-	healthMutex     sync.Mutex
-	hasHealthResult bool
-
 	mutex     sync.Mutex
 	lifecycle lifecycle
 	current   snapshot

@@ -208,16 +208,15 @@ func (r *instanceRegistry) publishChanges(changes []instanceChange, updated []*i
 			<-earlier
 		}
 		// All stop before any starts, since a directory may pass from one instance to another.
-		r.stopInstances(ctx, changes)
+		r.stopInstances(changes)
 		r.startInstances(ctx, changes)
-		r.agent.endpointSet.finishUpdate()
 		r.finishChanges(changes, done)
 	}
 }
 
 // stopInstances waits at most stopTimeout for running writes. A directory stays claimed until its write
 // returns, so a successor there is unready meanwhile.
-func (r *instanceRegistry) stopInstances(ctx context.Context, changes []instanceChange) {
+func (r *instanceRegistry) stopInstances(changes []instanceChange) {
 	var closes sync.WaitGroup
 	for _, change := range changes {
 		if i := change.previous; i != nil {
@@ -226,7 +225,7 @@ func (r *instanceRegistry) stopInstances(ctx context.Context, changes []instance
 				closes.Go(i.delivery.close)
 			}
 		}
-		r.agent.updateEndpointSet(ctx, change)
+		r.agent.declareEndpoint(change)
 	}
 	if _, err := callWithTimeout(stopTimeout, func() any { closes.Wait(); return nil }); err != nil {
 		r.agent.logger.Warn("a write of a stopped instance is still running", "error", err)

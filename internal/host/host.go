@@ -1,4 +1,4 @@
-// Package host is the logic of a machine that uses a Septet cluster: its trust, connections, requests, names, CRL and renewals.
+// Package host is the logic of a machine that uses a Septet cluster: its trust, connections, requests, names, CRL, renewals and endpoints.
 //
 // Invariants: everything runs on one sched.Scheduler, and reaches sockets, files and randomness only through Config,
 // so the simulator runs the same code as a process. Signatures are created and checked off the loop.
@@ -17,13 +17,13 @@ import (
 	"github.com/lomafreight/septet/internal/host/lookup"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/host/read"
+	"github.com/lomafreight/septet/internal/host/reconcile"
 	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/internal/host/revocation"
 	"github.com/lomafreight/septet/internal/host/statefile"
 	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -49,8 +49,9 @@ type Config struct {
 	Validity                    time.Duration
 	RevocationInterval          time.Duration
 	KeepNamesFresh, MirrorNames bool
-	// Heartbeats, unless nil, supplies the heartbeats that syncs carry. New sets its Genesis, GetKey and GetLastCommit.
-	Heartbeats *heartbeat.Emitter
+	// Process is that of reconcile.Config. SendHeartbeats also gives the process the endpoints of calls without an Identity.
+	Process        string
+	SendHeartbeats bool
 }
 
 // A Host is the components of one client. Each starts its work when it is first used, so an idle Host has no timer and no connection.
@@ -63,6 +64,9 @@ type Host struct {
 	Lookups     *lookup.Service
 	Revocations *revocation.Tracker
 	Renewals    *renewal.Set
+	Endpoints   *reconcile.Reconciler
+
+	sendsHeartbeats bool
 }
 
 // New returns a Host. It reads the files of Storage, so call it before the loop runs.
@@ -76,23 +80,21 @@ func New(config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Env: e, Trust: store}
+	h := &Host{Env: e, Trust: store, sendsHeartbeats: config.SendHeartbeats}
 	getHostKey := func() ed25519.PrivateKey { return h.Submitter.GetHostKey() }
 	h.Peers = peers.New(e, peers.Config{
 		Network: config.Network, Trust: store, GetHostKey: getHostKey, Replicas: config.Replicas, Relays: config.Relays, Datacenter: config.Datacenter, Storage: config.Storage,
 	})
 	h.Reader = read.New(e, store, h.Peers, config.Validity)
 	h.Submitter = submit.New(e, submit.Config{Trust: store, Peers: h.Peers, Reader: h.Reader, HostKey: config.HostKey, Validity: config.Validity})
-	if emitter := config.Heartbeats; emitter != nil {
-		emitter.Genesis, emitter.GetKey, emitter.GetLastCommit = config.GenesisHash, getHostKey, h.Submitter.GetLastCommit
-	}
 	h.Lookups = lookup.New(e, lookup.Config{
 		Trust: store, Peers: h.Peers, Reader: h.Reader, GetHostKey: getHostKey,
-		Resolver: names.ResolverConfig{Random: config.Entropy, Continuous: config.KeepNamesFresh, Mirror: config.MirrorNames, Heartbeats: config.Heartbeats},
+		Resolver: names.ResolverConfig{Random: config.Entropy, Continuous: config.KeepNamesFresh, Mirror: config.MirrorNames, Heartbeats: h.newVersion3Emitter()},
 	})
 	h.Revocations = revocation.New(e, revocation.Config{Trust: store, Peers: h.Peers, Reader: h.Reader, Lookups: h.Lookups, Interval: config.RevocationInterval})
 	h.Renewals = renewal.New(e, renewal.Config{Trust: store, Submitter: h.Submitter, Revocations: h.Revocations})
-	if config.MirrorNames || config.Heartbeats != nil {
+	h.startReconciler(&config)
+	if config.MirrorNames {
 		e.Lifetime.After(0, func() { h.Lookups.KeepStarting(func(*names.Resolver) {}) })
 	}
 	return h, nil

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,11 +25,10 @@ const (
 
 var errNotGranted = errors.New("the host's group is not granted service " + schema.RelayGrant)
 
-// A registration keeps a granted relay's endpoint in the log, where hosts discover it.
+// A registration keeps a granted relay's endpoint in the log, where hosts discover it. The client's heartbeats remove that of a killed relay.
 type registration struct {
-	client  *blocking.Client
-	hostKey ed25519.PrivateKey
-	logger  *slog.Logger
+	client *blocking.Client
+	logger *slog.Logger
 	// advertised may have the unspecified IP address.
 	advertised netip.AddrPort
 	// findAddress reads the mirror. It returns "" for an absent name, and an error unless the mirror is fresh.
@@ -98,7 +96,7 @@ func (r *registration) registerEndpoint(ctx context.Context) error {
 		return err
 	}
 	r.name, r.address = terms.name, address.String()
-	_, err = r.client.Execute(ctx, &schema.Register{Name: r.name, Address: r.address}, r.hostKey)
+	_, err = r.client.ChangeInstance(ctx, &schema.Register{Name: r.name, Address: r.address})
 	if err == nil {
 		r.renewAt = time.Now().Add(terms.lifetime / leaseRenewalCount)
 	}
@@ -111,7 +109,7 @@ func (r *registration) withdrawEndpoint(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
-	_, err := r.client.Execute(ctx, &schema.Deregister{Name: r.name}, r.hostKey)
+	_, err := r.client.ChangeInstance(ctx, &schema.Deregister{Name: r.name})
 	if err != nil {
 		r.logger.Warn("cannot withdraw the relay's endpoint", "name", r.name, "error", err)
 	}

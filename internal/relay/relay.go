@@ -67,7 +67,7 @@ type service struct {
 
 // Run runs a relay until ctx is done. It fails only for a local cause, such as a port in use.
 func Run(ctx context.Context, config Config) error {
-	config.Client.Logger = config.Logger
+	config.Client.Logger, config.Client.SendHeartbeats = config.Logger, true
 	cluster, err := blocking.New(config.Client)
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func Run(ctx context.Context, config Config) error {
 
 	p := &process{config: config, client: cluster, loop: cluster.GetLoop()}
 	p.registration = &registration{
-		client: cluster, hostKey: config.Client.HostKey, logger: config.Logger, findAddress: p.findAddress,
+		client: cluster, logger: config.Logger, findAddress: p.findAddress,
 		advertised: cmp.Or(config.Advertise, netip.MustParseAddrPort(listener.Addr().String())),
 	}
 	config.Logger.Info("relay started", "listen", config.Listen, "status", config.StatusListen)

@@ -12,14 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/host/statefile"
 	"github.com/lomafreight/septet/internal/host/submit"
-	"github.com/lomafreight/septet/internal/names/heartbeat"
-
-	"github.com/lomafreight/septet/internal/base/invalid"
-	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -56,7 +54,6 @@ type Client struct {
 	resolver      atomic.Pointer[names.Blocking]
 	listChanges   notifier
 	registrations ownRegistrations
-	endpointState
 
 	// lifetime ends with Close, which holds closeMutex, and then waits for tasks.
 	lifetime   context.Context
@@ -67,14 +64,12 @@ type Client struct {
 	stopped, saved chan struct{}
 }
 
-// New returns a Client. It reads the state file but does not connect, unless MirrorNames or SendHeartbeats is set.
-func New(config Config) (*Client, error) {
-	return newClient(config, options{sender: generateProgramSender()})
-}
+// New returns a Client. It reads the state file but does not connect, unless MirrorNames is set.
+func New(config Config) (*Client, error) { return newClient(config, options{}) }
 
 // NewWithRelaysOf is New for a client that starts with the relays that source has discovered, as with a shared state file.
 func NewWithRelaysOf(config Config, source *Client) (*Client, error) {
-	settings := options{sender: generateProgramSender()}
+	var settings options
 	source.readAfterLoop(func() { settings.relays = source.core.Peers.ListRememberedRelays() })
 	return newClient(config, settings)
 }
@@ -89,8 +84,8 @@ func (c *Client) readAfterLoop(read func()) {
 
 // options are the settings that Config lacks.
 type options struct {
-	sender schema.SenderID
-	relays []string
+	process string
+	relays  []string
 	// storage, unless nil, replaces Config.StateFile.
 	storage statefile.Storage
 }
@@ -110,13 +105,10 @@ func newClient(config Config, options options) (*Client, error) {
 		Scheduler: c.loop, Network: sockets, Storage: options.storage, Entropy: rand.Reader, Logger: config.Logger,
 		GenesisHash: config.GenesisHash, Replicas: config.Replicas, Relays: config.Relays, HostKey: config.HostKey, Datacenter: config.Datacenter,
 		Chain: config.Chain, Head: config.Head, Validity: config.Validity, RevocationInterval: config.RevocationInterval,
-		KeepNamesFresh: config.KeepNamesFresh, MirrorNames: config.MirrorNames,
+		KeepNamesFresh: config.KeepNamesFresh, MirrorNames: config.MirrorNames, Process: options.process, SendHeartbeats: config.SendHeartbeats,
 	}
 	if config.StateFile != "" && options.storage == nil {
 		settings.Storage = fileStorage(config.StateFile)
-	}
-	if c.sender = options.sender; config.SendHeartbeats {
-		settings.Heartbeats = &heartbeat.Emitter{GetSender: c.getHeartbeatSender}
 	}
 	var err error
 	if c.core, err = host.New(settings); err != nil {
@@ -130,7 +122,6 @@ func newClient(config Config, options options) (*Client, error) {
 	c.core.Submitter.Commits.Subscribe(func(result *submit.Result) {
 		c.registrations.recordCommit(result.Request.Operation, result.Receipt.Index)
 	})
-	c.startEndpointTasks()
 	go c.runLoop(sockets)
 	return c, nil
 }

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"time"
 
-	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host"
+	"github.com/lomafreight/septet/internal/host/reconcile"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
@@ -34,11 +34,11 @@ func (e *EndpointConflictError) Error() string {
 // *EndpointConflictError if they differ. Any other error means that they cannot be compared now.
 // An Identity that never had an address has nothing to compare. The lookup leaves nothing cached.
 func (i *Identity) CheckEndpoint(ctx context.Context) error {
-	expected := i.getRegistration()
-	if !expected.isManaged {
+	expected := i.getEndpointStatus()
+	if !expected.IsManaged {
 		return nil
 	}
-	if !expected.isSettled {
+	if !expected.IsSettled {
 		return ErrEndpointUnsettled
 	}
 	ctx, cancel := i.client.bindContext(ctx)
@@ -47,9 +47,8 @@ func (i *Identity) CheckEndpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	lookup := names.LookupFunc(func(query names.Query) (names.Answer, error) { return resolver.ResolveOnce(ctx, query) })
-	for _, record := range i.listExpectedRecords(expected) {
-		answer, err := i.lookUpUnlessMarked(lookup, record.query)
+	for _, record := range i.listExpectedRecords(expected.Endpoint) {
+		answer, err := resolver.ResolveOnce(ctx, record.query)
 		if err != nil {
 			return err
 		}
@@ -58,7 +57,7 @@ func (i *Identity) CheckEndpoint(ctx context.Context) error {
 			resolved = answer.Endpoints[index].Address
 		}
 		switch {
-		case i.getRegistration() != expected:
+		case i.getEndpointStatus() != expected:
 			return ErrEndpointUnsettled
 		case resolved != record.address && (resolved != "" || answer.Complete): // The subset of a large alias may omit it.
 			return &EndpointConflictError{Expected: record.address, Resolved: resolved, Name: record.name}
@@ -73,68 +72,32 @@ type expectedRecord struct {
 	address, name string
 }
 
-func (i *Identity) listExpectedRecords(expected registration) []expectedRecord {
+func (i *Identity) listExpectedRecords(expected *reconcile.Endpoint) []expectedRecord {
 	member := names.Query{Service: i.config.Name.Service, Instance: i.config.Name.Instance}
-	if expected.address == "" {
+	if expected == nil {
 		return []expectedRecord{{query: member}}
 	}
-	if expected.isUnhealthy {
+	if expected.Options.IsUnhealthy {
 		withdrawn := member
 		withdrawn.Withdrawn = true
-		return []expectedRecord{{query: member}, {withdrawn, expected.address, "the unhealthy instance's own name"}}
+		return []expectedRecord{{query: member}, {withdrawn, expected.Address, "the unhealthy instance's own name"}}
 	}
-	records := []expectedRecord{{query: member, address: expected.address}}
-	parsed, _ := schema.ParseServiceAddress(expected.address) // setEndpoint has validated it
+	records := []expectedRecord{{query: member, address: expected.Address}}
+	parsed, _ := schema.ParseServiceAddress(expected.Address) // setEndpoint has validated it
 	for _, port := range i.config.Ports {
 		query := member
 		query.Port = port.Name
 		records = append(records, expectedRecord{query, netip.AddrPortFrom(parsed.Addr(), port.Number).String(), "the instance's port " + port.Name})
 	}
 	for _, alias := range i.config.Aliases {
-		records = append(records, expectedRecord{names.Query{Service: schema.AliasPrefix + alias}, expected.address, "the instance's alias " + alias})
+		records = append(records, expectedRecord{names.Query{Service: schema.AliasPrefix + alias}, expected.Address, "the instance's alias " + alias})
 	}
 	return records
 }
 
-// lookUpUnlessMarked returns ErrEndpointUnsettled if the cluster has withdrawn this client's endpoints.
-func (i *Identity) lookUpUnlessMarked(lookup names.LookupFunc, query names.Query) (answer names.Answer, err error) {
-	if !i.client.config.SendHeartbeats {
-		return lookup(query)
-	}
-	i.client.mutex.Lock()
-	hostKey, senders := schema.PublicKeyOf(i.client.getHostKey()), i.client.listSenders()
-	i.client.mutex.Unlock()
-	for _, sender := range senders {
-		var mark names.Answer
-		if answer, mark, err = lookup.LookUpBoth(query, names.GetDownHostQuery(hostKey, sender)); err != nil || len(mark.Endpoints) > 0 {
-			return answer, cmp.Or(err, ErrEndpointUnsettled)
-		}
-	}
-	return answer, nil
-}
-
-// RestoreEndpoint repeats the Identity's latest registration or withdrawal in the background.
-func (i *Identity) RestoreEndpoint() {
-	i.markPendingIf(func() bool { return i.isAddressManaged })
-}
-
-// A registration is what an Identity has done to its endpoint.
-type registration struct {
-	address     string
-	commitTime  time.Duration
-	isManaged   bool
-	isUnhealthy bool
-	// isSettled says that the lease has not lapsed, and that every fresh lookup reflects the commit.
-	isSettled bool
-}
-
-func (i *Identity) getRegistration() registration {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	isSettled := !i.isAddressPending && !i.renewal.IsRenewalDue() && sched.BootTime()-i.addressCommitTime > names.MaxStaleness
-	current := registration{i.address, i.addressCommitTime, i.isAddressManaged, i.isUnhealthy, isSettled}
-	if i.isDeregistered {
-		current.address = ""
-	}
-	return current
+// getEndpointStatus is not settled after Close.
+func (i *Identity) getEndpointStatus() host.EndpointStatus {
+	status := host.EndpointStatus{IsManaged: true}
+	_ = i.client.RunOnLoop(func() { status = i.core.GetEndpointStatus() })
+	return status
 }

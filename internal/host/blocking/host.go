@@ -14,23 +14,13 @@ import (
 
 // Register sets the endpoint of an instance to an IP:port and extends its lease. Its errors are Submit's.
 func (c *Client) Register(ctx context.Context, name schema.InstanceName, address string) (*schema.Receipt, error) {
-	return c.registerEndpoint(ctx, name, address, schema.EndpointOptions{}, commitOnce)
-}
-
-func (c *Client) registerEndpoint(ctx context.Context, name schema.InstanceName, address string, options schema.EndpointOptions, policy commitPolicy) (*schema.Receipt, error) {
 	if address == "" {
 		return nil, invalid.Errorf("address is empty, expected IP:port")
 	}
 	if err := validateEndpoint(name, address); err != nil {
 		return nil, err
 	}
-	completed, err := c.completeOptions(ctx, address, options)
-	if err != nil {
-		return nil, err
-	}
-	return getReceipt(c.executeEndpointRequest(ctx, completed, policy, func(options *schema.EndpointOptions) schema.Operation {
-		return &schema.Register{Name: name, Address: address, Options: options}
-	}))
+	return c.ChangeInstance(ctx, &schema.Register{Name: name, Address: address})
 }
 
 // Deregister removes the endpoint of an instance, if it has one. Its errors are Submit's.
@@ -38,7 +28,7 @@ func (c *Client) Deregister(ctx context.Context, name schema.InstanceName) (*sch
 	if err := name.Validate(); err != nil {
 		return nil, err
 	}
-	return c.executeAsHost(ctx, &schema.Deregister{Name: name})
+	return c.ChangeInstance(ctx, &schema.Deregister{Name: name})
 }
 
 // Release removes the endpoint of an instance and ends its lease, so that it no longer counts toward the host's
@@ -47,7 +37,7 @@ func (c *Client) Release(ctx context.Context, name schema.InstanceName) (*schema
 	if err := name.Validate(); err != nil {
 		return nil, err
 	}
-	return c.executeAsHost(ctx, &schema.Release{Name: name})
+	return c.ChangeInstance(ctx, &schema.Release{Name: name})
 }
 
 // Enroll adds the client's host key to the token's group, under a host name and the client's
@@ -68,16 +58,14 @@ func (c *Client) Enroll(ctx context.Context, token *Token, host string) (*schema
 		return nil, fmt.Errorf("check the head that the token pins: %w", err)
 	}
 	operation := &schema.Enroll{Host: host, Datacenter: c.config.Datacenter, HostKey: schema.PublicKeyOf(hostKey)}
-	return getReceipt(c.execute(ctx, submit.Request{Build: submit.Fixed(operation), Signers: []ed25519.PrivateKey{token.Key, hostKey}}))
+	return c.execute(ctx, submit.Request{Build: submit.Fixed(operation), Signers: []ed25519.PrivateKey{token.Key, hostKey}})
 }
 
 // RotateHostKey replaces the host key in the log and in the client. Store newKey durably first,
 // and keep both keys after an *OutcomeUnknownError, since either may be in force. If Submit
 // returns a receipt for its Request, the client uses newKey.
 func (c *Client) RotateHostKey(ctx context.Context, newKey ed25519.PrivateKey) (*schema.Receipt, error) {
-	c.activeRotationCount.Add(1)
-	defer c.activeRotationCount.Add(-1)
-	return getReceipt(c.awaitCommit(ctx, nil, func(scope *sched.Scope, done func(*submit.Result, error)) {
+	return getReceipt(Await(ctx, c, func(scope *sched.Scope, done func(*submit.Result, error)) {
 		c.core.Submitter.RotateHostKey(scope, newKey, done)
 	}))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -29,9 +30,8 @@ type IdentityConfig struct {
 type Identity struct {
 	client  *Client
 	config  IdentityConfig
-	renewal *renewal.Identity
+	core    *host.Identity
 	changes notifier
-	identityEndpoint
 }
 
 // NewIdentity starts an Identity in the background.
@@ -49,7 +49,7 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 	i.config.Stored = nil
 	settings := renewal.IdentityConfig{
 		Name: config.Name, Aliases: config.Aliases, GenerateKey: config.GenerateKey, Stored: config.Stored, DiscardCredential: config.DiscardCredential,
-		OnChange: i.changes.notifyAll, Issue: i.startIssue, UpdateEndpoint: i.startEndpointUpdate,
+		OnChange: i.changes.notifyAll,
 	}
 	if config.GenerateKey == nil {
 		settings.GenerateKey = func() (crypto.Signer, error) { return GenerateKey("") }
@@ -58,8 +58,9 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 		settings.OnIssue = i.startOnIssue
 	}
 	if c.RunOnLoop(func() {
-		i.renewal = c.core.Renewals.Add(settings)
-		c.identities.add(i)
+		if i.core = c.core.NewIdentity(settings, config.Ports); config.Address != "" {
+			i.core.SetAddress(config.Address, false)
+		}
 	}) != nil {
 		return nil, ErrClosed
 	}
@@ -77,23 +78,39 @@ func (i *Identity) startOnIssue(credential *renewal.Credential, done func()) {
 // Close stops renewal, and waits for the running update.
 func (i *Identity) Close() {
 	_ = AwaitError(context.Background(), i.client, func(_ *sched.Scope, done func(error)) { // A closed client has stopped it.
-		i.client.identities.remove(i)
-		i.renewal.Close(func() { done(nil) })
+		i.core.Close(func() { done(nil) })
 	})
 }
 
 // Credential returns the latest credential, which may be expired or revoked, or nil before the first.
-func (i *Identity) Credential() *renewal.Credential { return i.renewal.GetCredential() }
+func (i *Identity) Credential() *renewal.Credential { return i.core.GetCredential() }
 
 // Err returns the error of the latest renewal or change of address, or nil if it succeeded.
-func (i *Identity) Err() error { return i.renewal.Err() }
+func (i *Identity) Err() error { return i.core.Err() }
+
+// SetAddress makes the Identity register an IP:port, or withdraw the endpoint if address is empty.
+func (i *Identity) SetAddress(address string) error { return i.setEndpoint(address, false) }
+
+// SetUnhealthyAddress is SetAddress for an instance that must not be a member of its service.
+func (i *Identity) SetUnhealthyAddress(address string) error { return i.setEndpoint(address, true) }
+
+func (i *Identity) setEndpoint(address string, isUnhealthy bool) error {
+	err := validateEndpoint(i.config.Name, address)
+	if err == nil {
+		i.client.Post(func() { i.core.SetAddress(address, isUnhealthy) })
+	}
+	return err
+}
+
+// RestoreEndpoint repeats the Identity's latest registration or withdrawal in the background.
+func (i *Identity) RestoreEndpoint() { i.client.Post(i.core.RestoreEndpoint) }
 
 // Renew makes the renewal due now, for a program that has lost the credential.
-func (i *Identity) Renew() { _ = i.client.RunOnLoop(i.renewal.Renew) } // A closed client renews nothing.
+func (i *Identity) Renew() { _ = i.client.RunOnLoop(i.core.Renew) } // A closed client renews nothing.
 
 // IsRenewalPending reports whether the Identity is due to replace credential, which may be nil, or has replaced it.
 func (i *Identity) IsRenewalPending(credential *renewal.Credential) bool {
-	return i.renewal.IsRenewalPending(credential)
+	return i.core.IsRenewalPending(credential)
 }
 
 // SelectBundle returns the client's bundle, unless that has yet to catch up with a stored credential.
@@ -108,7 +125,7 @@ func (i *Identity) WaitForCredential(ctx context.Context) (*renewal.Credential, 
 	}
 	for c, startedAt := i.client, i.client.loop.Now(); ; {
 		changed, listChanged := i.changes.getChannel(), c.listChanges.getChannel()
-		if credential, err := i.renewal.GetUsableCredential(); credential != nil || err != nil {
+		if credential, err := i.core.GetUsableCredential(); credential != nil || err != nil {
 			return credential, err
 		}
 		select {

@@ -1,6 +1,7 @@
 package blocking
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ecdsa"
@@ -9,14 +10,12 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
-	"errors"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/crypto/pkcs10"
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/host/renewal"
-	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -38,32 +37,16 @@ func (c *Client) Issue(ctx context.Context, request IssueRequest) (*renewal.Cert
 	if err == nil && request.CSR != nil {
 		err = c.checkCSRContents(ctx, &request)
 	}
-	if err != nil {
+	issue := &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address, AcceptsTerms: true}
+	if !request.Options.Equal(nil) {
+		issue.Options = &request.Options
+	}
+	if err = cmp.Or(err, issue.Options.Validate(request.Address)); err != nil {
 		return nil, err
 	}
-	return c.issueCertificate(ctx, request.Name, publicKeyInfo, request.Address, request.Options, commitOnce)
-}
-
-func (c *Client) issueCertificate(
-	ctx context.Context, name schema.InstanceName, publicKeyInfo []byte, address string, options schema.EndpointOptions, policy commitPolicy,
-) (*renewal.Certificate, error) {
-	completed, err := c.completeOptions(ctx, address, options)
-	if err != nil {
-		return nil, err
-	}
-	result, err := c.executeEndpointRequest(ctx, completed, policy, func(options *schema.EndpointOptions) schema.Operation {
-		return &schema.Issue{Name: name, PublicKeyInfo: publicKeyInfo, Address: address, Options: options, AcceptsTerms: true}
+	return Await(ctx, c, func(scope *sched.Scope, done func(*renewal.Certificate, error)) {
+		c.core.IssueCertificate(scope, issue, done)
 	})
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := Await(ctx, c, func(scope *sched.Scope, done func(*renewal.Certificate, error)) {
-		c.core.Renewals.CompleteCertificate(scope, result, done)
-	})
-	if _, isUnknown := errors.AsType[*submit.OutcomeUnknownError](err); err != nil && !isUnknown { // The client is closed.
-		err = c.core.Submitter.NewOutcomeUnknownError(result.Request, err)
-	}
-	return certificate, err
 }
 
 func (r *IssueRequest) encodePublicKey() ([]byte, error) {

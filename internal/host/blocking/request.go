@@ -19,33 +19,21 @@ func (c *Client) Prepare(ctx context.Context, operation schema.Operation, validi
 
 // Submit commits a signed request and returns its verified receipt.
 func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.Receipt, error) {
-	result, err := c.execute(ctx, submit.Request{Signed: request})
-	if excluded := c.findExcludedRequest(request, err); excluded != nil {
-		result, err = c.execute(ctx, submit.Request{Signed: excluded})
-	}
-	return getReceipt(result, err)
+	return c.execute(ctx, submit.Request{Signed: request})
 }
 
 // Execute signs a request for operation with the keys of author and approvers, and commits it once.
 func (c *Client) Execute(ctx context.Context, operation schema.Operation, author ed25519.PrivateKey, approvers ...ed25519.PrivateKey) (*schema.Receipt, error) {
 	request := submit.Request{Build: submit.Fixed(operation), Signers: append([]ed25519.PrivateKey{author}, approvers...)}
-	return getReceipt(c.awaitCommit(ctx, operation, func(scope *sched.Scope, done func(*submit.Result, error)) {
+	return getReceipt(Await(ctx, c, func(scope *sched.Scope, done func(*submit.Result, error)) {
 		c.core.Submitter.ExecuteAtLatestHead(scope, request, done)
 	}))
 }
 
-func (c *Client) execute(ctx context.Context, request submit.Request) (*submit.Result, error) {
-	var operation schema.Operation
-	if request.Build != nil {
-		operation = request.Build(nil)
-	}
-	return c.awaitCommit(ctx, operation, func(scope *sched.Scope, done func(*submit.Result, error)) {
+func (c *Client) execute(ctx context.Context, request submit.Request) (*schema.Receipt, error) {
+	return getReceipt(Await(ctx, c, func(scope *sched.Scope, done func(*submit.Result, error)) {
 		c.core.Submitter.Execute(scope, request, done)
-	})
-}
-
-func (c *Client) executeAsHost(ctx context.Context, operation schema.Operation) (*schema.Receipt, error) {
-	return getReceipt(c.execute(ctx, submit.Request{Build: submit.Fixed(operation)}))
+	}))
 }
 
 func getReceipt(result *submit.Result, err error) (*schema.Receipt, error) {

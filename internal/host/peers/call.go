@@ -26,8 +26,6 @@ type Options struct {
 	IsDropped func() bool
 	// OnSent, unless nil, precedes the end of a call whose message any replica may have received.
 	OnSent func()
-	// HasSenderFallback shortens the confirmation of a SenderLimit, whose fallback is safe without one.
-	HasSenderFallback bool
 }
 
 // Call obtains one valid reply of type R from any replica. Verify runs off the loop, for one reply at a time and never

@@ -18,9 +18,6 @@ import (
 // rejectionTimeout is how long a rejected call waits for the other replicas that have received its request.
 const rejectionTimeout = 5 * time.Second
 
-// senderLimitTimeout replaces rejectionTimeout before a fallback.
-const senderLimitTimeout = time.Second
-
 // An UnconfirmedRejectionError does not wrap its Rejection, which would say that the log remains unchanged.
 type UnconfirmedRejectionError struct {
 	Rejection *RejectedError
@@ -35,7 +32,7 @@ func (e *UnconfirmedRejectionError) Error() string {
 func (c *call) needsConfirmation() bool {
 	_, isSubmit := c.message.(*protocol.Submit)
 	code := c.rejection.Refusal.Code
-	return isSubmit && code != schema.Malformed && code != schema.Superseded && code != schema.Expired
+	return isSubmit && code != schema.Malformed && code != schema.Superseded && code != schema.Expired && code != schema.IncarnationEnded
 }
 
 // startConfirmation runs within Attempt.Finish, after which the call advances. It has ended the unsent exchanges.
@@ -46,14 +43,7 @@ func (c *call) startConfirmation(refusals []calling.Failure[*Peer]) {
 		c.exchanges = nil
 		return
 	}
-	timeout := rejectionTimeout
-	if c.options.HasSenderFallback && c.rejection.Refusal.Code == schema.SenderLimit {
-		timeout = senderLimitTimeout
-		if remaining, hasDeadline := c.scope.GetRemainingTime(); hasDeadline {
-			timeout = min(timeout, remaining/2)
-		}
-	}
-	c.scope.After(timeout, c.scope.Close)
+	c.scope.After(rejectionTimeout, c.scope.Close)
 }
 
 // getConfirmedError returns an *UnavailableError if a correct replica may still have the request committed.

@@ -32,8 +32,6 @@ type IdentityConfig struct {
 	// Issue obtains each certificate, and may add the instance's endpoint to the request. If it is nil, the request has
 	// none. An error that matches context.Canceled starts the update again, without a backoff.
 	Issue func(scope *sched.Scope, publicKeyInfo []byte, done func(*Certificate, error))
-	// UpdateEndpoint, unless nil, is called at the start of each update. If it starts a request, that replaces the renewal.
-	UpdateEndpoint func(scope *sched.Scope, isRenewalDue bool, done func(error)) (isStarted bool)
 	// OnIssue, unless nil, gets each new credential. The next update waits for done. The use of the credential,
 	// and the closing of the Identity or the host, wait for at most onIssueTimeout.
 	OnIssue func(credential *Credential, done func())

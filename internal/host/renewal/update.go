@@ -45,21 +45,17 @@ func (i *Identity) queueAfter(state identityState, delay time.Duration) {
 	i.scope.After(delay, i.queueUpdate)
 }
 
-// startUpdate makes the most urgent request, if any. The Set has given it a slot.
+// startUpdate renews the certificate if that is due. The Set has given it a slot.
 func (i *Identity) startUpdate() {
-	e := i.set.env
-	startedAt, isRenewalDue := e.Now(), i.IsRenewalDue()
-	i.setState(requesting, e.Lifetime.WithTimeout(backoff.Compute(e.Random, minUpdateTimeout, maxUpdateTimeout, i.failureCount+1)))
-	finish := func(err error) { i.finishUpdate(startedAt, err) }
-	switch {
-	case i.config.UpdateEndpoint != nil && i.config.UpdateEndpoint(i.scope, isRenewalDue, finish):
-	case isRenewalDue:
-		i.renewCertificate(finish)
-	default:
+	if !i.IsRenewalDue() {
 		i.setState(idle, nil)
 		i.queueWhenDue()
 		i.set.releaseSlot()
+		return
 	}
+	e, startedAt := i.set.env, i.set.env.Now()
+	i.setState(requesting, e.Lifetime.WithTimeout(backoff.Compute(e.Random, minUpdateTimeout, maxUpdateTimeout, i.failureCount+1)))
+	i.renewCertificate(func(err error) { i.finishUpdate(startedAt, err) })
 }
 
 func (i *Identity) finishUpdate(startedAt time.Duration, err error) {

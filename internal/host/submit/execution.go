@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"errors"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -28,7 +29,7 @@ type execution struct {
 // startAttempt sends the request, which head dates unless it is already signed.
 func (e *execution) startAttempt(head *schema.Head) {
 	if e.request.Signed != nil {
-		e.sendRequest(head, e.request.Signed, nil, e.done)
+		e.sendWithinQuota(head, e.request.Signed, nil, e.done)
 		return
 	}
 	operation, signers := e.request.Build(head), e.request.Signers
@@ -47,7 +48,7 @@ func (e *execution) startAttempt(head *schema.Head) {
 	issue, isShared := operation.(*schema.Issue)
 	isShared = isShared && len(signers) == 1 && head.Seal.StateVersion >= 2
 	sendSigned := func() {
-		e.sendRequest(head, request, signers, func(result *Result, err error) {
+		e.sendWithinQuota(head, request, signers, func(result *Result, err error) {
 			if isShared {
 				e.signer.finishRequest()
 			}
@@ -81,6 +82,35 @@ func (e *execution) finishAttempt(head *schema.Head, request *schema.Request, re
 	}
 }
 
+// sendWithinQuota is sendRequest, and sends the same request again while a quota refuses it, so that it commits once.
+// If the call ends meanwhile, its error is the last refusal.
+func (e *execution) sendWithinQuota(head *schema.Head, request *schema.Request, signers []ed25519.PrivateKey, done func(*Result, error)) {
+	e.sendRequest(head, request, signers, func(result *Result, err error) {
+		rejected := FindRejection(err)
+		if rejected == nil || rejected.Refusal.Code != schema.QuotaExceeded || e.request.FailsOverQuota {
+			done(result, err)
+			return
+		}
+		e.scope.Sleep(GetQuotaDelay(&rejected.Refusal), func() {
+			if e.scope.Err() != nil {
+				done(nil, err)
+				return
+			}
+			e.sendWithinQuota(head, request, signers, func(result *Result, nextErr error) {
+				if _, isUnknown := errors.AsType[*OutcomeUnknownError](nextErr); !isUnknown && peers.IsUnavailable(nextErr) {
+					nextErr = err // It has not been sent again.
+				}
+				done(result, nextErr)
+			})
+		})
+	})
+}
+
+// GetQuotaDelay returns the time to wait after refusal. It bounds RetryAfter, which a lying member may have chosen.
+func GetQuotaDelay(refusal *schema.Refusal) time.Duration {
+	return min(max(refusal.RetryAfter, time.Second), env.MaxRetryDelay)
+}
+
 // sendRequest commits one signed request. The host has verified head before the request could leave it.
 func (e *execution) sendRequest(head *schema.Head, request *schema.Request, signers []ed25519.PrivateKey, done func(*Result, error)) {
 	encoded, err := encodeRequest(request)
@@ -92,7 +122,7 @@ func (e *execution) sendRequest(head *schema.Head, request *schema.Request, sign
 	sent := Result{Request: request, Signers: signers, IsByHost: hostKey != nil && request.Author == schema.PublicKeyOf(hostKey)}
 	mayBePublished := request.Path != nil // Another request may have published a shared signature.
 	options := peers.Options{
-		IsRedundant: true, HasSenderFallback: e.request.HasSenderFallback, OnSent: func() { mayBePublished = true },
+		IsRedundant: true, OnSent: func() { mayBePublished = true },
 		// Under state version 3 the log is padded beyond the request, which is then superseded.
 		IsDropped: func() bool {
 			return schema.SequenceLogSize(request.Sequence) > store.GetHead().Size && store.MayBeDropped(head, head.Size)

@@ -26,9 +26,6 @@ func (s *Submitter) GetLastCommit() (index int64, createdAt time.Duration) {
 	return s.lastCommitIndex, s.lastCommitCreatedAt
 }
 
-// HasPendingHostKey reports whether a RotateHostKey has ended with an unknown outcome.
-func (s *Submitter) HasPendingHostKey() bool { return len(s.pendingHostKeys) > 0 }
-
 // RotateHostKey replaces the host key in the log and in the host. After an *OutcomeUnknownError, the host
 // adopts newKey if the request of that error is submitted again, and has committed.
 func (s *Submitter) RotateHostKey(scope *sched.Scope, newKey ed25519.PrivateKey, done func(*Result, error)) {
@@ -44,6 +41,7 @@ func (s *Submitter) RotateHostKey(scope *sched.Scope, newKey ed25519.PrivateKey,
 	request := Request{Build: Fixed(&schema.RotateHostKey{NewKey: schema.PublicKeyOf(newKey)}), Signers: []ed25519.PrivateKey{oldKey, newKey}}
 	s.ExecuteAtLatestHead(scope, request, func(result *Result, err error) {
 		if err == nil {
+			s.recordRotation(result)
 			s.SetHostKey(newKey)
 		} else if _, isUnknown := errors.AsType[*OutcomeUnknownError](err); isUnknown {
 			s.pendingHostKeys = append(s.pendingHostKeys, newKey)
@@ -61,6 +59,7 @@ func (s *Submitter) completeRotation(result *Result) {
 	index := slices.IndexFunc(s.pendingHostKeys, func(key ed25519.PrivateKey) bool { return schema.PublicKeyOf(key) == rotation.NewKey })
 	if index >= 0 && result.Request.Author == schema.PublicKeyOf(s.GetHostKey()) {
 		result.Signers = []ed25519.PrivateKey{s.GetHostKey(), s.pendingHostKeys[index]}
+		s.recordRotation(result)
 		s.SetHostKey(result.Signers[1])
 	}
 }

@@ -58,8 +58,8 @@ type Request struct {
 	Signed *schema.Request
 	// NeedsCertificate accepts only a reply with the certificate of an Issue.
 	NeedsCertificate bool
-	// HasSenderFallback is that of peers.Options.
-	HasSenderFallback bool
+	// FailsOverQuota makes a refusal as schema.QuotaExceeded end the call, which otherwise waits for the quota.
+	FailsOverQuota bool
 }
 
 // Fixed returns the Request.Build that always returns operation.
@@ -83,7 +83,7 @@ type Result struct {
 type Submitter struct {
 	// Commits is published before the callback of each request that has committed.
 	Commits sched.Event[*Result]
-	// HostKeyChanges is published with the new key after a rotation.
+	// HostKeyChanges is published with the current key after a rotation, and after the repetition of a lost one.
 	HostKeyChanges sched.Event[ed25519.PrivateKey]
 
 	env      *env.Env
@@ -97,6 +97,9 @@ type Submitter struct {
 	hostKey atomic.Pointer[ed25519.PrivateKey]
 	// pendingHostKeys holds the new key of each RotateHostKey with an unknown outcome.
 	pendingHostKeys []ed25519.PrivateKey
+	// rotations holds those that have committed, oldest first.
+	rotations            []*keyRotation
+	isRepeatingRotations bool
 	// lastCommitIndex is that of the host's latest request, which was created after lastCommitCreatedAt.
 	lastCommitIndex     int64
 	lastCommitCreatedAt time.Duration
@@ -108,6 +111,7 @@ type Submitter struct {
 func New(e *env.Env, config Config) *Submitter {
 	s := &Submitter{env: e, config: config, signer: requestSigner{env: e, genesis: config.Trust.GetGenesisHash()}}
 	s.hostKey.Store(&config.HostKey)
+	config.Trust.Losses.Subscribe(s.markLostRotations)
 	return s
 }
 

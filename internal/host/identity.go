@@ -1,0 +1,101 @@
+package host
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/reconcile"
+	"github.com/lomafreight/septet/internal/host/renewal"
+	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/schema"
+)
+
+// An Identity keeps one instance's certificate renewed, and its endpoint registered while the process runs.
+type Identity struct {
+	*renewal.Identity
+	host    *Host
+	name    schema.InstanceName
+	ports   []schema.NamedPort
+	aliases []string
+	// endpoint is the latest one that was set. Until isManaged is set, the endpoint is left alone.
+	endpoint            *reconcile.Endpoint
+	isManaged, isClosed bool
+	endpointErr         atomic.Pointer[error]
+}
+
+// NewIdentity starts an Identity without an endpoint. It sets config.Issue.
+func (h *Host) NewIdentity(config renewal.IdentityConfig, ports []schema.NamedPort) *Identity {
+	i := &Identity{host: h, name: config.Name, ports: ports, aliases: config.Aliases}
+	config.Issue = i.issueCertificate
+	i.Identity = h.Renewals.Add(config)
+	h.Endpoints.Hold(i.name, i)
+	return i
+}
+
+func (i *Identity) issueCertificate(scope *sched.Scope, publicKeyInfo []byte, done func(*renewal.Certificate, error)) {
+	issue := &schema.Issue{Name: i.name, PublicKeyInfo: publicKeyInfo, AcceptsTerms: true}
+	if len(i.aliases) > 0 {
+		issue.Options = &schema.EndpointOptions{Aliases: i.aliases}
+	}
+	send, finish := adaptExecute(scope, submit.Request{FailsOverQuota: true}, i.host.Renewals.Issue, getCertificateReceipt, done)
+	i.host.Endpoints.SendRenewal(scope, issue, send, finish)
+}
+
+func (i *Identity) makeEndpoint(address string, isUnhealthy bool) *reconcile.Endpoint {
+	if address == "" {
+		return nil
+	}
+	return &reconcile.Endpoint{Address: address, Options: schema.EndpointOptions{IsUnhealthy: isUnhealthy, Ports: i.ports, Aliases: i.aliases}}
+}
+
+// SetAddress registers address, or withdraws the endpoint if that is empty.
+func (i *Identity) SetAddress(address string, isUnhealthy bool) {
+	if i.isClosed || address == "" && i.isManaged && i.endpoint == nil {
+		return
+	}
+	i.endpoint, i.isManaged = i.makeEndpoint(address, isUnhealthy), true
+	i.host.Endpoints.SetEndpoint(i.name, i.endpoint)
+}
+
+// RestoreEndpoint repeats the latest registration or withdrawal.
+func (i *Identity) RestoreEndpoint() {
+	if i.isManaged && !i.isClosed {
+		i.host.Endpoints.RepeatEndpoint(i.name, i.endpoint)
+	}
+}
+
+// An EndpointStatus is what a lookup should show of an Identity. It is comparable.
+type EndpointStatus struct {
+	reconcile.Status
+	// IsManaged is set once the Identity has had an address, or has withdrawn one. Endpoint may be nil.
+	IsManaged bool
+	Endpoint  *reconcile.Endpoint
+}
+
+// GetEndpointStatus is not settled while a renewal is due, since the lease may then have lapsed.
+func (i *Identity) GetEndpointStatus() EndpointStatus {
+	status := EndpointStatus{i.host.Endpoints.GetStatus(i.name), i.isManaged, i.endpoint}
+	if status.IsSettled = status.IsSettled && !i.IsRenewalDue(); status.IsUnhealthyRemoved {
+		status.Endpoint = nil
+	}
+	return status
+}
+
+// IsIssueDue implements reconcile.Owner.
+func (i *Identity) IsIssueDue() bool { return !i.isClosed && i.IsRenewalDue() }
+
+// SetEndpointError implements reconcile.Owner.
+func (i *Identity) SetEndpointError(err error) { i.endpointErr.Store(&err) }
+
+// Err returns the error of the latest renewal, or else why the endpoint is not registered. It may be called from any goroutine.
+func (i *Identity) Err() error {
+	return cmp.Or(i.Identity.Err(), *cmp.Or(i.endpointErr.Load(), new(error)))
+}
+
+// Close stops renewal, and calls done once no update is running. The endpoint stays until its lease lapses or the process ends.
+func (i *Identity) Close(done func()) {
+	i.isClosed = true
+	i.Identity.Close(done)
+	i.host.Endpoints.Unhold(i.name, i)
+}

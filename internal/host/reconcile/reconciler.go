@@ -1,0 +1,220 @@
+// Package reconcile makes the log hold the endpoints that one process wants, for as long as the process runs.
+//
+// The desired state is in memory. The committed state comes from a proven listing of the process's incarnation and from
+// receipts. The Reconciler sends the difference. It stores nothing and replays nothing: after a start, a down mark,
+// a recovery or a change by somebody else, it reads the listing again. See journal/host-reconciler.md.
+//
+// Invariants:
+//   - Every method and callback runs on the Scheduler's loop, and no map order decides anything.
+//   - A request names the process's own incarnation, and so changes no registration of another live process.
+//   - A process adopts only an incarnation of an older process, or its own, so two processes never take turns.
+//   - An incarnation that is marked down is adopted only after its outdated endpoints are withdrawn, or after withdrawalTimeout.
+//   - A change of one instance does no work for the others. Withdrawals, registrations and releases have separate
+//     limits, so none waits for a later kind.
+//   - A failure never causes more requests than the success would have, apart from its retries, which back off.
+package reconcile
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/heartbeat"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/state/registry"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A Build returns the operation of a request each time that it is signed, or nil to end the call without a request.
+type Build = func(*schema.Head) schema.Operation
+
+// A Page is a verified part of a listing.
+type Page struct {
+	*registry.Page
+	Head *schema.Head
+}
+
+// A Cluster is the Reconciler's access to the replicas. Each done runs once, also if scope is cancelled.
+type Cluster interface {
+	// GetRecentHead may return the head of one replica. GetHead returns one that is not older than its call.
+	GetRecentHead(scope *sched.Scope, done func(*schema.Head, error))
+	GetHead(scope *sched.Scope, done func(*schema.Head, error))
+	// GetStateVersion returns the version of the latest head of any request or name sync.
+	GetStateVersion() uint16
+	GetHostKey() ed25519.PrivateKey
+	GetMembership() *schema.Membership
+	ReadPage(scope *sched.Scope, call *protocol.GetRegistrations, done func(Page, error))
+	// Execute commits a request of the host. A validity of 0 is the configured one.
+	Execute(scope *sched.Scope, validity time.Duration, build Build, done func(*schema.Receipt, error))
+	// Watch calls callback with the first fresh answer to query and with each change, until scope is cancelled.
+	Watch(scope *sched.Scope, query names.Query, callback func(names.Answer))
+	// SendHeartbeat sends call to the replica that is preferred after rank others.
+	SendHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, rank int, done func(*protocol.HeartbeatReply, error))
+	// NewWaitError returns the error of a call that has waited since startedAt, and has sent nothing.
+	NewWaitError(cause error, startedAt time.Duration) error
+}
+
+// Config configures a Reconciler. Every field but Process is required.
+type Config struct {
+	// The end of its Lifetime withdraws nothing: the cluster does once the heartbeats have ended.
+	*env.Env
+	Cluster     Cluster
+	GenesisHash schema.Hash
+	// Process is the label under which a process succeeds an earlier one on its host. Such a process must call
+	// MarkComplete. If it is empty, the process has no predecessor and no successor.
+	Process string
+	// Entropy is unpredictable, except in a simulation.
+	Entropy io.Reader
+}
+
+// An Endpoint is what a name shows of an instance. It is never modified, and nil stands for no endpoint.
+type Endpoint struct {
+	Address string
+	Options schema.EndpointOptions
+}
+
+// An Owner renews the lease of an instance.
+type Owner interface {
+	// IsIssueDue reports whether SendRenewal is running or about to be called, so that no Register is needed.
+	IsIssueDue() bool
+	// SetEndpointError takes the reason why the endpoint is not as desired, and nil once it is.
+	SetEndpointError(error)
+}
+
+// A Reconciler holds the desired endpoints of one process. It does nothing until it has an instance or a Process.
+type Reconciler struct {
+	Config
+	records map[schema.InstanceName]*record
+	// isComplete says that an instance which is committed and not desired is no longer wanted.
+	isComplete bool
+
+	session
+	lanes
+	signer     *heartbeat.Signer
+	heartbeats heartbeatTask
+	version3   version3State
+}
+
+// New returns a Reconciler. With a Process, it starts to look for its predecessor.
+func New(config Config) *Reconciler {
+	r := &Reconciler{Config: config, records: map[schema.InstanceName]*record{}, isComplete: config.Process == ""}
+	r.signer = heartbeat.NewSigner(config.GenesisHash, config.Entropy)
+	r.session = session{process: config.Process, nonce: config.Random.Uint64(), stateScope: config.Lifetime.NewChild()}
+	if config.Process == "" {
+		r.process = r.drawProcessLabel()
+	} else {
+		config.After(0, r.leaveIdleState)
+	}
+	return r
+}
+
+func (r *Reconciler) drawProcessLabel() string {
+	return fmt.Sprintf("%.40s-%016x", cmp.Or(r.Process, "program"), r.Random.Uint64())
+}
+
+// Hold makes owner responsible for the lease of name. It leaves an endpoint that this process has set as it is.
+func (r *Reconciler) Hold(name schema.InstanceName, owner Owner) {
+	rec := r.ensureRecord(name)
+	rec.owner, rec.err = owner, nil
+	if rec.intent == intentUndeclared || rec.intent == intentRelease {
+		r.setIntent(rec, intentPublish, nil)
+	}
+}
+
+// Unhold ends the Hold of owner. The endpoint stays until its lease lapses. One that is not registered yet is given up.
+func (r *Reconciler) Unhold(name schema.InstanceName, owner Owner) {
+	rec := r.records[name]
+	if rec == nil || rec.owner != owner {
+		return
+	}
+	rec.owner, rec.err = nil, nil
+	switch {
+	case rec.intent != intentPublish:
+	case rec.isUnused():
+		r.deleteRecord(rec)
+	case isMember(rec.desired) && rec.isUncertain:
+		r.setIntent(rec, intentCalled, rec.committed)
+	case isMember(rec.desired) && !isEqual(rec.desired, rec.committed):
+		r.setIntent(rec, intentPublish, rec.committed)
+	default:
+		r.scheduleRecord(rec)
+	}
+}
+
+// SetEndpoint makes endpoint the desired one of name. Nil also removes an endpoint of a command or of an ended process.
+func (r *Reconciler) SetEndpoint(name schema.InstanceName, endpoint *Endpoint) {
+	rec := r.ensureRecord(name)
+	rec.isForced = rec.isForced || endpoint == nil
+	r.setIntent(rec, intentPublish, endpoint)
+}
+
+// RepeatEndpoint is SetEndpoint with a request even if the log seems to hold endpoint.
+func (r *Reconciler) RepeatEndpoint(name schema.InstanceName, endpoint *Endpoint) {
+	r.ensureRecord(name).isForced = true
+	r.SetEndpoint(name, endpoint)
+}
+
+// SetUndecided says that name has endpoint, whose health is not known until SetEndpoint. What is committed stays
+// meanwhile, unless the incarnation is marked down: the endpoint is then registered as unhealthy.
+func (r *Reconciler) SetUndecided(name schema.InstanceName, endpoint *Endpoint) {
+	r.setIntent(r.ensureRecord(name), intentUndecided, endpoint)
+}
+
+// Release withdraws the endpoint of name at once, and ends its lease when the host's quota allows.
+func (r *Reconciler) Release(name schema.InstanceName) {
+	rec := r.ensureRecord(name)
+	rec.owner, rec.isForced = nil, rec.isForced || rec.desired != nil
+	r.setIntent(rec, intentRelease, nil)
+}
+
+// MarkComplete says that every instance of the process has been declared. Any other that its predecessor holds is released.
+func (r *Reconciler) MarkComplete() {
+	if !r.isComplete {
+		r.isComplete = true
+		r.scheduleAllRecords()
+	}
+}
+
+// Holds reports whether the process has, or wants, a registration of name.
+func (r *Reconciler) Holds(name schema.InstanceName) bool { return r.records[name] != nil }
+
+// A Status describes the registration of one instance. It is comparable.
+type Status struct {
+	// IsSettled says that the log holds the desired endpoint, and that every fresh lookup reflects that.
+	IsSettled bool
+	// IsUnhealthyRemoved says that the desired endpoint is unhealthy, and that the log cannot hold it as such.
+	IsUnhealthyRemoved bool
+	changedAt          time.Duration
+}
+
+// GetStatus returns the zero Status unless the process holds name.
+func (r *Reconciler) GetStatus(name schema.InstanceName) Status {
+	rec := r.records[name]
+	if rec == nil {
+		return Status{}
+	}
+	target, hasTarget := r.getTarget(rec)
+	status := Status{IsUnhealthyRemoved: hasTarget && target != rec.desired, changedAt: max(rec.committedAt, r.enteredAt)}
+	status.IsSettled = r.state == stateLive && !r.isRefreshing && !r.version3.isMarked && r.isConverged(rec) && r.Now()-status.changedAt > names.MaxStaleness
+	return status
+}
+
+func (r *Reconciler) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(r.Random.Int64N(int64(limit)))
+}
+
+// DiscardCommittedState makes the Reconciler read the log again. Call it after a recovery and after a change of the host key.
+func (r *Reconciler) DiscardCommittedState() {
+	for _, rec := range r.records {
+		rec.isUncertain = rec.isUncertain || rec.isRegistered
+	}
+	r.minLogSize, r.failureCount = 0, 0
+	if r.state != stateIdle || r.Process != "" {
+		r.readIncarnation(r.Cluster.GetHead)
+	}
+}

@@ -1,0 +1,199 @@
+package reconcile
+
+import (
+	"cmp"
+	"container/list"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/schema"
+)
+
+// An intent is what the process wants for an instance.
+type intent uint8
+
+const (
+	// intentPublish keeps the desired endpoint, or none, in the log.
+	intentPublish intent = iota
+	// intentUndecided awaits the health of the desired endpoint.
+	intentUndecided
+	// intentCalled lasts from a program's own call, or the last request of a closed identity, until its outcome is known.
+	// The Reconciler neither completes nor undoes that request.
+	intentCalled
+	// intentUndeclared is that of an instance which only the listing has. It is released unless the process declares it.
+	intentUndeclared
+	// intentRelease removes the endpoint, then the lease, and then the record.
+	intentRelease
+)
+
+// A record is the desired and the committed state of one instance.
+type record struct {
+	name schema.InstanceName
+	// owner is nil if nothing renews the lease. The record then ends with its registration.
+	owner   Owner
+	intent  intent
+	desired *Endpoint
+	// isUnhealthyRefused says that the host may no longer register the desired unhealthy endpoint, which is removed instead.
+	isUnhealthyRefused bool
+	// isIssueOverQuota says that the owner's Issue must wait, so the endpoint needs a Register.
+	isIssueOverQuota bool
+
+	// committed is the incarnation's endpoint in a log of size committedSize. IsRegistered says that it has a registration there.
+	committed     *Endpoint
+	committedSize int64
+	committedAt   time.Duration
+	isRegistered  bool
+	// isUncertain says that the log may hold another endpoint, and isForced that a request is needed whatever it holds.
+	// The commit of the latest request clears both.
+	isUncertain, isForced bool
+	// latest is the request with the highest sequence number that sets the endpoint, while that has no outcome.
+	latest *request
+	// callCount counts the running calls of SendCall and SendRenewal.
+	callCount int
+
+	// job, unless it is nil or cancelled, is the Reconciler's own request, or the delay before its retry.
+	job          *sched.Scope
+	failureCount int
+	err          error
+	// element is in the queue of lane, unless that is nil.
+	lane    *lane
+	element *list.Element
+}
+
+// A request is one call that changes a record.
+type request struct {
+	// endpoint is what the log holds after it, if setsEndpoint is set. An Issue without an address keeps the endpoint.
+	endpoint     *Endpoint
+	setsEndpoint bool
+}
+
+func isEqual(first, second *Endpoint) bool {
+	if first == nil || second == nil {
+		return first == second
+	}
+	return first.Address == second.Address && first.Options.Equal(&second.Options)
+}
+
+func isMember(endpoint *Endpoint) bool { return endpoint != nil && !endpoint.Options.IsUnhealthy }
+
+// newEndpoint returns nil if address is empty. Options may be nil.
+func newEndpoint(address string, options *schema.EndpointOptions) *Endpoint {
+	if address == "" {
+		return nil
+	}
+	endpoint := &Endpoint{address, options.Get()}
+	endpoint.Options.Sender, endpoint.Options.IsMonitored = 0, false
+	return endpoint
+}
+
+func (r *Reconciler) ensureRecord(name schema.InstanceName) *record {
+	rec := r.records[name]
+	if rec == nil {
+		rec = &record{name: name}
+		r.records[name] = rec
+	}
+	if r.state == stateIdle {
+		r.startCall.Request(r.Scheduler, r.leaveIdleState)
+	}
+	return rec
+}
+
+// deleteRecord only clears a record that a call is using.
+func (r *Reconciler) deleteRecord(rec *record) {
+	if rec.callCount > 0 {
+		rec.intent, rec.desired, rec.isRegistered, rec.isForced = intentPublish, nil, false, false
+	} else if r.records[rec.name] == rec {
+		delete(r.records, rec.name)
+	}
+	rec.moveToLane(nil)
+	rec.cancelJob()
+}
+
+// listRecords returns the records in the order of their names.
+func (r *Reconciler) listRecords() []*record {
+	return slices.SortedFunc(maps.Values(r.records), func(a, b *record) int {
+		return cmp.Or(cmp.Compare(a.name.Service, b.name.Service), cmp.Compare(a.name.Instance, b.name.Instance))
+	})
+}
+
+// setIntent interrupts the request for an earlier intent. The next one has a higher sequence number, so that cannot undo it.
+func (r *Reconciler) setIntent(rec *record, intent intent, desired *Endpoint) {
+	if intent != rec.intent || !isEqual(desired, rec.desired) {
+		rec.intent, rec.desired, rec.isUnhealthyRefused, rec.failureCount = intent, desired, false, 0
+		rec.cancelJob()
+	}
+	r.scheduleRecord(rec)
+}
+
+// getTarget returns the endpoint that the log should hold for rec, unless that is to be left as it is.
+func (r *Reconciler) getTarget(rec *record) (target *Endpoint, hasTarget bool) {
+	switch rec.intent {
+	case intentUndecided, intentCalled:
+		return nil, false
+	case intentUndeclared:
+		return nil, r.isComplete && !r.isInGracePeriod
+	default:
+		if rec.desired != nil && rec.desired.Options.IsUnhealthy && (rec.isUnhealthyRefused || r.version3.lacksOptions()) {
+			return nil, true
+		}
+		return rec.desired, true
+	}
+}
+
+func (r *Reconciler) isConverged(rec *record) bool {
+	target, hasTarget := r.getTarget(rec)
+	return !hasTarget || !rec.isUncertain && !rec.isForced && isEqual(target, rec.committed)
+}
+
+// beginRequest is called each time that q is signed.
+func (rec *record) beginRequest(q *request, endpoint *Endpoint, setsEndpoint bool) {
+	q.endpoint, q.setsEndpoint = endpoint, setsEndpoint
+	if setsEndpoint {
+		rec.latest, rec.isUncertain = q, rec.isUncertain || !isEqual(endpoint, rec.committed)
+	} else if rec.latest == q {
+		rec.latest = nil
+	}
+}
+
+// finishRequest takes the outcome of q. Receipt is nil unless it has committed. Receipts may arrive in any order.
+func (r *Reconciler) finishRequest(rec *record, q *request, receipt *schema.Receipt) {
+	isLatest := rec.latest == q
+	if isLatest {
+		rec.latest = nil
+	}
+	if receipt == nil {
+		return
+	}
+	if isLatest {
+		rec.isUncertain, rec.isForced = false, false
+	}
+	if receipt.Index >= rec.committedSize {
+		rec.isRegistered = true
+		if q.setsEndpoint {
+			rec.committed, rec.committedSize, rec.committedAt = q.endpoint, receipt.Index+1, r.Now()
+		}
+	}
+}
+
+// isUnused reports whether the log has, and will have, no registration for rec.
+func (rec *record) isUnused() bool {
+	return rec.owner == nil && !rec.isRegistered && !rec.isUncertain && !rec.isForced && rec.callCount == 0 && rec.latest == nil
+}
+
+func (rec *record) hasJob() bool { return rec.job != nil && rec.job.Err() == nil }
+
+func (rec *record) cancelJob() {
+	if job := rec.job; job != nil {
+		rec.job = nil
+		job.Close()
+	}
+}
+
+func (rec *record) setError(err error) {
+	if rec.owner != nil && (err != nil || rec.err != nil) {
+		rec.err = err
+		rec.owner.SetEndpointError(err)
+	}
+}
