@@ -44,8 +44,8 @@ type Config struct {
 	// KeepNamesFresh keeps confirming the latest head while no name is cached, once the resolver
 	// has started. It costs one sync a second, and lets a health check know that lookups work.
 	KeepNamesFresh bool
-	// SendHeartbeats syncs names continuously, with a heartbeat every few seconds. The endpoints that this client
-	// registers then leave their services within 30 seconds of its last sync, and return with its next.
+	// SendHeartbeats ties the endpoints of Register and Issue to this client, as those of an Identity always are. They
+	// leave their services within 30 seconds after it stops or is cut off, and return with it.
 	SendHeartbeats bool
 	// MirrorNames keeps a copy of all names, so that no lookup waits for a replica. It is off
 	// because every change in the fleet then costs this client bandwidth and memory; turn it on to
@@ -62,7 +62,7 @@ type Config struct {
 // them or their context ends, so give each context a deadline.
 type Client struct{ inner *blocking.Client }
 
-// New returns a Client. It reads the state file but does not connect, unless MirrorNames or SendHeartbeats is set.
+// New returns a Client. It reads the state file but does not connect, unless MirrorNames is set.
 func New(config Config) (*Client, error) {
 	inner, err := blocking.New(blocking.Config(config))
 	if err != nil {

@@ -10,18 +10,21 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-// Register sets the endpoint of an instance to an IP:port and extends its lease. Its errors are Submit's.
+// Register sets the endpoint of an instance to an IP:port and extends its lease. The endpoint outlasts the client, unless
+// Config.SendHeartbeats is set or the instance has an Identity here. Its errors are Submit's.
 func (c *Client) Register(ctx context.Context, name schema.InstanceName, address string) (*schema.Receipt, error) {
 	return c.inner.Register(ctx, name, address)
 }
 
-// Deregister removes the endpoint of an instance, if it has one. Its errors are Submit's.
+// Deregister removes the endpoint of an instance, if it has one. If the endpoint is tied to this client, that
+// of another running process stays. Its errors are Submit's.
 func (c *Client) Deregister(ctx context.Context, name schema.InstanceName) (*schema.Receipt, error) {
 	return c.inner.Deregister(ctx, name)
 }
 
 // Release removes the endpoint of an instance and ends its lease, so that it no longer counts toward the host's
-// quota and any host may take it. Its certificates stay valid. It needs state version 2. Its errors are Submit's.
+// quota and any host may take it. Its certificates stay valid. If this client and another running process
+// both hold the instance, it only ends this client's hold. It needs state version 2. Its errors are Submit's.
 func (c *Client) Release(ctx context.Context, name schema.InstanceName) (*schema.Receipt, error) {
 	return c.inner.Release(ctx, name)
 }

@@ -20,7 +20,7 @@ type Credential = renewal.Credential
 // IdentityConfig configures an Identity. Only Name is required.
 type IdentityConfig struct {
 	Name schema.InstanceName
-	// Address, unless empty, is kept registered as the instance's endpoint.
+	// Address, unless empty, is kept registered as the instance's endpoint while the Client runs.
 	Address string
 	// Ports, sorted by name, and Aliases are those of schema.EndpointOptions. They need state version 2.
 	Ports   []schema.NamedPort
@@ -30,7 +30,7 @@ type IdentityConfig struct {
 	// Stored is a verified credential from an earlier run. It is used until its renewal is due,
 	// and is ignored if it is for another name or key.
 	Stored *Credential
-	// OnIssue is called with each new credential. The identity's next request waits for it, and so
+	// OnIssue is called with each new credential. The identity's next renewal waits for it, and so
 	// do the client's other identities once 256 or more calls are running. It may call any method
 	// of the Identity and the Client; either Close, and the use of the credential, wait for it for at most 2 seconds.
 	OnIssue func(*Credential)
@@ -56,7 +56,7 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 	return &Identity{c, inner}, nil
 }
 
-// Close stops renewal. The endpoint stays until its lease lapses or Client.Deregister removes it.
+// Close stops renewal. The endpoint stays until its lease lapses, Client.Deregister removes it or the Client is closed.
 func (i *Identity) Close() {
 	i.inner.Close()
 }
@@ -115,7 +115,8 @@ func (i *Identity) CheckEndpoint(ctx context.Context) error {
 	return i.inner.CheckEndpoint(ctx)
 }
 
-// RestoreEndpoint repeats the Identity's latest registration or withdrawal in the background.
+// RestoreEndpoint repeats the Identity's latest registration or withdrawal in the background. The client does that
+// by itself after a change by somebody else, from state version 4 on.
 func (i *Identity) RestoreEndpoint() {
 	i.inner.RestoreEndpoint()
 }

@@ -20,7 +20,7 @@ type IssueRequest struct {
 	CSR *x509.CertificateRequest
 	// Address, unless empty, is an IP:port that the same request registers for the instance.
 	Address string
-	// Options describe the endpoint further, and need state version 2. Config.SendHeartbeats sets IsMonitored.
+	// Options describe the endpoint further, and need state version 2. Leave Sender and IsMonitored unset.
 	Options schema.EndpointOptions
 }
 

@@ -116,7 +116,7 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 	flags.IntVar(&options.Hostile.HostCount, "hostile-hosts", 0, "number of further hosts, with the default quota, that misbehave while timing")
 	flags.StringSliceVar(&options.Hostile.Behaviours, "hostile-behaviours", fleet.ListHostileBehaviours(), "`names` of the behaviours that those hosts get in turn")
 	flags.StringVar(&options.RunID, "run-id", "", "label that is part of every name (default: random)")
-	flags.BoolVar(&options.Heartbeats, "heartbeats", false, "send heartbeats as an agent does, so that every host syncs from its enrolment on")
+	flags.BoolVar(&options.Heartbeats, "heartbeats", false, "open an incarnation for each host, which then syncs and sends heartbeats as an agent does")
 	flags.BoolVar(&options.Renew, "renew", false, "renew the instances of the run with the same ID and counts, on new connections")
 	flags.BoolVar(&options.ColdStart, "cold-start", false, "start timing with no connections and no cached names on any host")
 	flags.IntVar(&options.ShardCount, "shards", 1, "number of processes that share the storm")

@@ -172,7 +172,7 @@ func waitForRelayedRecovery(t *testing.T, relayAddress string) {
 func TestClientRepeatsALostWithdrawalAndKeyRotation(t *testing.T) {
 	t.Parallel()
 	cluster, mirrorPath, ctx := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), harness.NewContext(t)
-	goClient := cluster.OpenClient()
+	goClient := openProcessClient(t, cluster)
 	removed, restored := schema.InstanceName{Service: "orders", Instance: "removed"}, schema.InstanceName{Service: "orders", Instance: "restored"}
 	check := func(_ *schema.Receipt, err error) { harness.Check(t, err) }
 	check(goClient.Register(ctx, removed, "192.0.2.1:8443"))
@@ -197,11 +197,11 @@ func TestClientRepeatsALostWithdrawalAndKeyRotation(t *testing.T) {
 	})
 }
 
-// The client is idle, and so learns of the recovery only after the command has registered the instance.
+// The client may learn of the recovery before or after the command has registered the instance.
 func TestRepeatedWithdrawalKeepsALaterRegistrationOfAnotherProgram(t *testing.T) {
 	t.Parallel()
 	cluster, mirrorPath, ctx := harness.StartCluster(t, devcluster.Options{}), t.TempDir(), harness.NewContext(t)
-	goClient := cluster.OpenClient()
+	goClient := openProcessClient(t, cluster)
 	names := []schema.InstanceName{{Service: "orders", Instance: "registered"}, {Service: "orders", Instance: "removed"}}
 	check := func(_ *schema.Receipt, err error) { harness.Check(t, err) }
 	for _, name := range names {

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/client/hostconfig"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 )
 
-// A withdrawalFixture loses the requests of a Go client on the instances of one service.
+// A withdrawalFixture loses the requests of a Go client that holds the instances of one service.
 type withdrawalFixture struct {
 	t        *testing.T
 	cluster  *harness.Cluster
@@ -22,11 +23,23 @@ type withdrawalFixture struct {
 
 func newWithdrawalFixture(t *testing.T, instances ...string) *withdrawalFixture {
 	cluster := harness.StartCluster(t, devcluster.Options{})
-	f := &withdrawalFixture{t, cluster, cluster.OpenClient()}
+	f := &withdrawalFixture{t, cluster, openProcessClient(t, cluster)}
 	for _, instance := range instances {
-		f.registerInstance(instance)
+		_, err := f.goClient.Register(harness.NewContext(t), f.makeName(instance), "192.0.2.1:8443")
+		harness.Check(t, err)
 	}
 	return f
+}
+
+// openProcessClient returns a client whose endpoints belong to its incarnation.
+func openProcessClient(t *testing.T, cluster *harness.Cluster) *client.Client {
+	config, err := hostconfig.Load(cluster.HostConfigPath())
+	harness.Check(t, err)
+	config.SendHeartbeats, config.StateFile = true, ""
+	goClient, err := client.New(config)
+	harness.Check(t, err)
+	t.Cleanup(goClient.Close)
+	return goClient
 }
 
 func (*withdrawalFixture) makeName(instance string) schema.InstanceName {
@@ -86,7 +99,6 @@ func (f *withdrawalFixture) waitUntilReleased(released ...string) {
 	})
 }
 
-// The client is idle during both recoveries. It repeats its withdrawals in order, so the last one follows all others.
 func TestOnlyALaterRegistrationCancelsALostWithdrawal(t *testing.T) {
 	t.Parallel()
 	instances := []string{"registered-after", "registered-between", "issued-by-client", "issued-by-command", "unchanged"}
@@ -168,7 +180,7 @@ func TestLostRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
 		for _, instance := range instances[:3] {
 			f.registerInstance(instance)
 		}
-		f.waitUntilResolved(instances[:3]...) // The last repetition follows the searches for all others.
+		f.waitUntilResolved(instances[:3]...)
 	})
 	f.registerInstance("registered-again")
 	f.waitUntilResolved(instances[:2]...)

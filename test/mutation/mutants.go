@@ -156,6 +156,21 @@ var mutants = []mutant{
 		"internal/state", "TestOutdatedProgramPostponesTheActivation",
 	},
 	{
+		"the original of a clone adopts it back", "internal/host/reconcile/incarnation.go",
+		"r.rank != 0 && current.Rank > r.rank", "false",
+		"internal/host/reconcile", "TestOriginalNeverAdoptsItsClone",
+	},
+	{
+		"an adoption revives a removed endpoint", "internal/host/reconcile/incarnation.go",
+		"len(undecided) == 0 && r.withdrawals.isEmpty()", "len(undecided) == 0",
+		"internal/host/reconcile", "TestRestartSendsOnlyTheDifference",
+	},
+	{
+		"a starting agent releases what it has not declared yet", "internal/host/reconcile/record.go",
+		"r.isComplete && !r.isInGracePeriod", "!r.isInGracePeriod",
+		"internal/host/reconcile", "TestNothingIsReleasedBeforeTheInstancesAreDeclared",
+	},
+	{
 		"a replica can omit the bundle", "internal/host/revocation/list.go",
 		"parsed.Number.Int64() != receipt.Index", "false",
 		"internal/host/revocation", "TestPublicationMustBeCompleteAndUnchanged",

@@ -65,7 +65,7 @@ func (r *Reconciler) replaceCommittedState(found *listing, isOwn bool) {
 }
 
 // deleteLapsedRecords forgets each instance without an owner whose registration or endpoint somebody else has removed.
-// Nothing extends its lease, so registering it again would keep it for ever.
+// Nothing extends its lease, so registering it again would keep it for ever. Releasing it could remove a command's endpoint.
 func (r *Reconciler) deleteLapsedRecords(found *listing) {
 	addresses := make(map[schema.InstanceName]string, len(found.registrations))
 	for _, registration := range found.registrations {
@@ -73,7 +73,7 @@ func (r *Reconciler) deleteLapsedRecords(found *listing) {
 	}
 	for _, rec := range r.listRecords() {
 		address, isListed := addresses[rec.name]
-		isSettled := rec.owner == nil && rec.intent != intentUndecided && rec.intent != intentRelease && rec.callCount == 0 && r.isConverged(rec)
+		isSettled := rec.owner == nil && rec.intent != intentUndecided && rec.callCount == 0 && (rec.intent == intentRelease || r.isConverged(rec))
 		switch {
 		case !isSettled || !rec.isRegistered || rec.committedSize > found.logSize:
 		case !isListed:

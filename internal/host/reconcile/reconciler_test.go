@@ -231,6 +231,19 @@ func TestReleasesOverTheQuotaDelayNoOtherRequest(t *testing.T) {
 	}
 }
 
+func TestPendingReleaseEndsWithItsRegistration(t *testing.T) {
+	m := newModel(t)
+	r := m.startAgent("a=x")
+	m.skipEntries()
+	m.refuse = refuseType[*schema.Release](schema.QuotaExceeded)
+	r.Release(makeName("a"))
+	m.requireEntries("Deregister a")
+	m.removeRegistration("agent", "a")
+	m.requireEntries()
+	m.refuse = nil
+	m.requireEntries()
+}
+
 func TestWithdrawalOvertakesABacklogOfRegistrations(t *testing.T) {
 	m := newModel(t)
 	r := m.startAgent("urgent=x")

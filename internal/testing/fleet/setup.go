@@ -90,7 +90,7 @@ func (s *storm) setUpHosts(ctx context.Context) error {
 		if _, err := s.hosts[i].Enroll(ctx, token, name); err != nil {
 			return fmt.Errorf("enrol host %s: %w", name, err)
 		}
-		if !s.ColdStart && !s.Heartbeats {
+		if !s.ColdStart {
 			return nil
 		}
 		if s.LookupRate > 0 && s.hosts[i].number < s.ResolverCount {
@@ -114,7 +114,7 @@ func (s *storm) newClient(h *host, informed *blocking.Client) (*blocking.Client,
 	return blocking.NewWithRelaysOf(blocking.Config{
 		GenesisHash: s.GenesisHash, Replicas: s.Replicas, Relays: s.Relays, Chain: informed.Chain(), Head: informed.Head(),
 		HostKey: s.deriveHostKey(h.number), Datacenter: h.datacenter, DialContext: h.newCountingDialer(s.Dialer),
-		SendHeartbeats: s.Heartbeats && (s.Renew || h.Client != nil), // A host that is not yet enrolled cannot sync.
+		SendHeartbeats: s.Heartbeats,
 	}, informed)
 }
 
