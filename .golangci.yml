@@ -99,6 +99,7 @@ linters:
             - github.com/lomafreight/septet/internal/net
             - github.com/lomafreight/septet/internal/state/trie
             - github.com/lomafreight/septet/internal/state/nametrie
+            - github.com/lomafreight/septet/internal/state/registry
             - github.com/lomafreight/septet/internal/names
             - github.com/lomafreight/septet/schema
             - github.com/lomafreight/septet/verify

@@ -60,10 +60,19 @@ Quotas that concern a single request now have their own code, `quota exceeded`, 
 registrations and releases have separate limits, and after such a refusal one release is sent per `RetryAfter`. A program's own call
 still waits for the quota, with the same signed request, so that it cannot commit twice.
 
-## What the random test found
+## What tests and reading found
 
 `TestRandomHistoriesConverge` mixes changes, restarts, marks, removals by others, outages, lost receipts and recoveries against a model. In
 history 224, a release committed while an Issue of the same instance was in flight, and the instance was never released again after a recovery. A release now waits for that call.
+
+A call that lost its incarnation was retried at once, also when the process had stopped, which overflowed the stack (`TestCallOfAStoppedProcessEnds`).
+
+Porting the tests of lost withdrawals showed that the listing alone would bring back an old bug. If a command registers an instance that the process
+has dropped, the process finds its own registration, releases it, and so removes the command's endpoint. The state machine therefore deletes the registration
+that a command replaces, and a request of an incarnation without a registration leaves a command's endpoint alone.
+
+My first heartbeat timer returned to the preferred replica after each success. Two silent liars would then have cost two timeouts in every round, and a
+pause of 13 s a mark. It now stays with the replica that delivers, for ten minutes.
 
 ## Limits
 

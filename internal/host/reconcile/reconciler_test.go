@@ -386,6 +386,16 @@ func TestCallOutcomesAreTrue(t *testing.T) {
 	m.requireEntries("Release b")
 }
 
+func TestCallOfAStoppedProcessEnds(t *testing.T) {
+	m := newModel(t)
+	r := m.startAgent("a=x")
+	m.skipEntries()
+	stopProcess(r)
+	if err := m.sendCall(r, &schema.Deregister{Name: makeName("a")}); !peers.IsUnavailable(err) || m.submitCount > 0 {
+		t.Errorf("the error is %v after %d requests, expected one without a request", err, m.submitCount)
+	}
+}
+
 func TestUnhealthyEndpointIsRemovedAfterTheGrantHasEnded(t *testing.T) {
 	m := newModel(t)
 	r := m.startAgent("a=x")

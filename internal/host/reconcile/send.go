@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -188,13 +189,15 @@ func (r *Reconciler) newCall(scope *sched.Scope, name schema.InstanceName, send 
 }
 
 func (c *call) start() {
-	switch {
+	switch cause := cmp.Or(c.scope.Err(), c.Lifetime.Err()); {
+	case cause != nil:
+		c.finish(nil, c.Cluster.NewWaitError(cause, c.startedAt))
 	case c.state == stateLive:
 		c.submitOperation()
 	case c.rejection != nil:
 		c.reject(c.rejection)
 	default:
-		env.AwaitEvent(c.scope, &c.stateChanges, func(struct{}) { c.start() }, func() { c.finish(nil, c.Cluster.NewWaitError(c.scope.Err(), c.startedAt)) })
+		env.AwaitEvent(c.scope, &c.stateChanges, func(struct{}) { c.start() }, c.start)
 	}
 }
 
