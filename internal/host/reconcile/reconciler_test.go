@@ -231,6 +231,19 @@ func TestReleasesOverTheQuotaDelayNoOtherRequest(t *testing.T) {
 	}
 }
 
+func TestPendingReleaseEndsWithItsRegistration(t *testing.T) {
+	m := newModel(t)
+	r := m.startAgent("a=x")
+	m.skipEntries()
+	m.refuse = refuseType[*schema.Release](schema.QuotaExceeded)
+	r.Release(makeName("a"))
+	m.requireEntries("Deregister a")
+	m.removeRegistration("agent", "a")
+	m.requireEntries()
+	m.refuse = nil
+	m.requireEntries()
+}
+
 func TestWithdrawalOvertakesABacklogOfRegistrations(t *testing.T) {
 	m := newModel(t)
 	r := m.startAgent("urgent=x")
@@ -371,6 +384,16 @@ func TestCallOutcomesAreTrue(t *testing.T) {
 		t.Fatalf("the error is %v, expected a release that leaves no record", err)
 	}
 	m.requireEntries("Release b")
+}
+
+func TestCallOfAStoppedProcessEnds(t *testing.T) {
+	m := newModel(t)
+	r := m.startAgent("a=x")
+	m.skipEntries()
+	stopProcess(r)
+	if err := m.sendCall(r, &schema.Deregister{Name: makeName("a")}); !peers.IsUnavailable(err) || m.submitCount > 0 {
+		t.Errorf("the error is %v after %d requests, expected one without a request", err, m.submitCount)
+	}
 }
 
 func TestUnhealthyEndpointIsRemovedAfterTheGrantHasEnded(t *testing.T) {
