@@ -38,6 +38,9 @@ take turns in one order, and a member that does not suspect the index has no tur
 
 In the simulator a dead process leaves its service after 17.1 to 21.6 s, with and without two liars, and is back 0.2 to 0.6 s after its return. After an outage it takes 25 s.
 
+I expected the timeout to admit a cut of 15 s, as it does a pause. With real hosts in the simulator it did not, and neither did an interval of 3 s on two seeds of six:
+connections and dials that began during the cut stay dead for up to 5 s after it. A cut of 12 s marked nothing on twelve seeds, and the manual states that figure.
+
 ## Limits
 
 - A host behind a relay now keeps one connection to a replica, until relays forward rows. Rows do not yet travel over UDP, and keys are not stored across restarts.

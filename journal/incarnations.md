@@ -34,6 +34,8 @@ function of the registrations and of their incarnations' states, so no history o
   its addresses hide the successor's, and stay for 21 s after it exits. The rank fixes that, and also keeps a clone and its original from trading places at each mark.
 - I first showed the newest registration whether healthy or not. A clone whose workload is not running would then keep its original out of DNS,
   which an earlier fix had ended. Health now comes before the rank.
+- A command's endpoint first only cleared the addresses of the registrations. An agent that had dropped the instance meanwhile then listed it as its own, and released
+  the user's endpoint. The command now deletes them, and a process without a registration leaves a command's endpoint alone.
 - I wrote a request that closes an incarnation, with a third state. No host wanted it, since a restart must withdraw nothing, and it was deleted.
 - The first index allocator scanned the free blocks. A scan commits the trie editor, so each opening would have hashed every pending path. The blocks now form a stack of records.
 - Enlarging a vote's bitmap to 512 bytes widened its length prefix, which changed the released encoding. The golden file caught it, so a poll has 2,000 indexes.

@@ -93,7 +93,7 @@ func (i *instance) listLeaves(name, datacenter string, layout serviceLayout) (le
 // setEndpoint gives target, which owner holds, an endpoint that belongs to no incarnation. The caller stores both
 // before it changes another endpoint.
 func (t *transaction) setEndpoint(target *instance, owner *host, address string, options *schema.EndpointOptions, standbys standbyList) {
-	t.clearRegisteredAddresses(target)
+	t.clearRegisteredAddresses(target, address != "")
 	previous := *target
 	target.Address, target.Options, target.Standbys = address, options, standbys
 	t.updateSenders(&previous, target, owner)

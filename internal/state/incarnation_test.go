@@ -269,13 +269,30 @@ func TestCommandReplacesAnEndpointUntilItsProcessRestoresIt(t *testing.T) {
 	} {
 		h.accept(agent.signRegister("a", "10.0.0.1:1"))
 		h.requireAddresses("web-shop", "10.0.0.1:1", otherAddress)
-		h.accept(command())
+		request := command()
+		h.accept(request)
 		agent.requireRevision(true)
-		agent.requireRegistrations("a=")
+		if _, isDeregister := request.Operation.(*schema.Deregister); isDeregister {
+			agent.requireRegistrations("a=")
+		} else {
+			agent.requireRegistrations()
+		}
 	}
 	h.accept(agent.signIssue("a", ""))
 	agent.kill()
 	h.requireAddresses("web-shop", "10.0.0.1:1", otherAddress)
+}
+
+func TestProcessDoesNotRemoveACommandsEndpointThatHasReplacedItsOwn(t *testing.T) {
+	h, agent := newProcessHarness(t)
+	h.accept(agent.signRegister("a", "10.0.0.1:1"))
+	h.accept(h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:2"}))
+	h.accept(agent.signDeregister("a"))
+	h.accept(agent.signRelease("a"))
+	h.requireAddresses("web-shop", "10.0.0.1:2", otherAddress)
+	h.accept(agent.signIssue("a", ""))
+	h.accept(agent.signDeregister("a"))
+	h.requireAddresses("web-shop", otherAddress)
 }
 
 func TestRegistrationLapsesWhileAnotherAuthorRenewsTheLease(t *testing.T) {

@@ -47,6 +47,11 @@ func (i *instance) hasRegisteredAddress() bool {
 	return slices.ContainsFunc(i.Registrations.listElements(), registrationLease.hasAddress)
 }
 
+// hasForeignEndpoint reports whether a command has set the endpoint of an instance in which incarnation has no registration.
+func (i *instance) hasForeignEndpoint(incarnation *registry.Incarnation) bool {
+	return i.Address != "" && !i.hasRegisteredAddress() && !i.Options.Get().IsMonitored && i.findRegistration(incarnation) < 0
+}
+
 // findRegistration returns the position in Registrations of that of incarnation, or -1.
 func (i *instance) findRegistration(incarnation *registry.Incarnation) int {
 	return slices.IndexFunc(i.Registrations.listElements(), func(lease registrationLease) bool { return lease.Index == incarnation.Index })
@@ -84,9 +89,14 @@ func (t *transaction) deleteRegistrations(target *instance, leases []registratio
 	return kept
 }
 
-// clearRegisteredAddresses precedes a change of the endpoint of target that no incarnation has requested.
-func (t *transaction) clearRegisteredAddresses(target *instance) {
+// clearRegisteredAddresses precedes a change of the endpoint of target that no incarnation has requested. An endpoint
+// that isReplaced deletes those registrations, so that a process which no longer wants one does not release the new endpoint.
+func (t *transaction) clearRegisteredAddresses(target *instance, isReplaced bool) {
 	if !target.hasRegisteredAddress() {
+		return
+	}
+	if isReplaced {
+		target.Registrations = makeImmutableList(t.deleteRegistrations(target, target.Registrations.listElements(), nil, registrationLease.hasAddress))
 		return
 	}
 	leases := slices.Clone(target.Registrations.listElements())
@@ -146,16 +156,16 @@ func (t *transaction) extendRegistration(r *leaseRequest, endAge time.Duration) 
 	t.setRegistrations(target, r.host, leases)
 }
 
-// withdrawRegistration clears the address that incarnation has registered. No endpoint but another live incarnation's remains.
+// withdrawRegistration clears the address that incarnation has registered. Only another live incarnation's endpoint, or a foreign one, remains.
 func (t *transaction) withdrawRegistration(target *instance, owner *host, incarnation *registry.Incarnation) {
-	leases := slices.Clone(target.Registrations.listElements())
+	leases, isForeign := slices.Clone(target.Registrations.listElements()), target.hasForeignEndpoint(incarnation)
 	if position := target.findRegistration(incarnation); position >= 0 && leases[position].hasAddress() {
 		t.storeRegistration(target, &leases[position], "", nil)
 	}
 	t.setRegistrations(target, owner, t.deleteRegistrations(target, leases, incarnation, func(lease registrationLease) bool {
 		return lease.Index != incarnation.Index && t.getStatus(lease) == registry.Down
 	}))
-	if !target.hasRegisteredAddress() {
+	if !target.hasRegisteredAddress() && !isForeign {
 		t.withdrawEndpoint(target)
 	}
 }

@@ -187,24 +187,31 @@ func (m *nameModel) register(l *lease, r *request, owner *incarnation, age int64
 	l.showRegistration()
 }
 
+// isForeignTo reports whether a command has set the endpoint, and owner has no registration.
+func (l *lease) isForeignTo(owner *incarnation) bool {
+	return l.address != "" && l.shown == nil && !l.isMonitored && !owner.leases[l]
+}
+
 // deregister applies a Deregister of owner.
 func (l *lease) deregister(owner *incarnation) {
+	isKept := l.isForeignTo(owner)
 	l.deleteRegistrations(owner, func(r *registration) bool { return r.owner != owner && r.owner.isDown })
 	for _, r := range l.registrations {
 		if r.owner == owner {
 			r.address = ""
 		}
 	}
-	if l.showRegistration(); l.shown == nil {
+	if l.showRegistration(); l.shown == nil && !isKept {
 		l.address = ""
 	}
 }
 
 // releaseRegistration applies a Release of owner, which may be nil, and reports whether the lease stays.
 func (l *lease) releaseRegistration(owner *incarnation) (isKept bool) {
+	isKept = owner != nil && l.isForeignTo(owner)
 	l.deleteRegistrations(owner, func(r *registration) bool { return r.owner == owner })
 	l.showRegistration()
-	return owner != nil && slices.ContainsFunc(l.registrations, func(r *registration) bool { return !r.owner.isDown })
+	return isKept || owner != nil && slices.ContainsFunc(l.registrations, func(r *registration) bool { return !r.owner.isDown })
 }
 
 // settleIncarnations ends a slot with age, whose first entry is at firstIndex.

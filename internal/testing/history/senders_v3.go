@@ -95,7 +95,8 @@ func (m *nameModel) registerEndpoint(l *lease, r *request, author *host, age int
 	}
 	slices.SortStableFunc(marked, func(a, b standby) int { return cmp.Compare(author.getDownIndex(b.id), author.getDownIndex(a.id)) })
 	marked = marked[:min(len(marked), max(0, 1024-len(author.senders))/32)]
-	l.clearAddress()
+	l.deleteRegistrations(nil, func(r *registration) bool { return r.address != "" })
+	l.shown = nil
 	l.address, l.endpointOptions, l.standbys, l.isOptional = r.address, r.options, slices.Concat(up, marked), false
 }
 
