@@ -143,6 +143,7 @@ func TestRefusedRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
 	f.waitUntilResolved("accepted")
 }
 
+// The client also repeats its own lost registration, which has followed the release.
 func TestOwnRequestThatNoLogKeepsDoesNotCancelALostRelease(t *testing.T) {
 	t.Parallel()
 	released := []string{"then-registered", "then-deregistered", "then-refused", "then-unavailable"}
@@ -166,8 +167,9 @@ func TestOwnRequestThatNoLogKeepsDoesNotCancelALostRelease(t *testing.T) {
 			t.Fatal("Register succeeded without a replica")
 		}
 	})
-	f.waitUntilResolved("retained")
-	f.waitUntilReleased(released...)
+	f.waitUntilResolved("retained", "then-registered")
+	f.waitUntilReleased(released[1:]...)
+	f.cluster.RunSeptet("name", "lookup", "orders", "--instance", "then-registered").Expect(0, "192.0.2.2:8443")
 }
 
 func TestLostRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
