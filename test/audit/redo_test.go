@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -186,4 +188,31 @@ func TestLostRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
 	})
 	f.registerInstance("registered-again")
 	f.waitUntilResolved(instances[:2]...)
+}
+
+func TestAgentRepeatsChangesThatWereLostWithAnEpoch(t *testing.T) {
+	t.Parallel()
+	f := newWithdrawalFixture(t)
+	configPath := f.cluster.HostConfigPath()
+	original := harness.ReadFile(t, configPath)
+	formatService := func(instance, address string) string {
+		return fmt.Sprintf("[[service]]\nname = 'orders'\ninstance = %q\naddress = %q\n", instance, address)
+	}
+	harness.WriteFile(t, configPath, original+formatService("changed", "192.0.2.1:1")+formatService("removed", "192.0.2.1:1"))
+	agent := f.cluster.StartReadyAgent()
+	waitForChanges := func() {
+		f.waitUntilResolved("changed")
+		harness.WaitUntil(t, "the second address resolves", func() error { return f.cluster.RunSeptet("name", "lookup", "orders").Match(0, "192.0.2.2:1") })
+	}
+	f.loseRequests(func() {
+		harness.WriteFile(t, configPath, original+formatService("changed", "192.0.2.2:1"))
+		harness.Check(t, syscall.Kill(agent.PID(), syscall.SIGHUP))
+		waitForChanges()
+		rotateKey(f.cluster, 1)
+		waitUntilAllServe(f.cluster)
+	})
+	waitForChanges()
+	if log := harness.ReadFile(t, agent.LogPath); strings.Contains(log, "clone") {
+		t.Errorf("the agent has reported a clone:\n%s", log)
+	}
 }

@@ -1,4 +1,4 @@
-# A standby keeps a dead process's ports or endpoint in DNS (open)
+# A standby keeps a dead process's ports or endpoint in DNS
 
 **Found by.** An independent tester of [standbys](senders-dropped-standbys.md). Each case has the cause of one that remains there, and 17dd522 has both causes.
 
@@ -21,4 +21,7 @@
 | An agent withdraws at its start the instances that it no longer has | That removes the endpoint of a program that has registered first. |
 | Each run of an agent has a sender ID | An ID per boot [was undone](../names/names-sender-regressions.md). |
 
-**Tests.** `standby-failed-restart-keeps-ports` and `standby-agent-keeps-migrated-endpoint` in `test/knownbugs` are expected failures.
+**Fix.** Each process has [its own registration](../../incarnations.md), with its own options, and a restarted agent
+[releases](../../host-reconciler.md) only its predecessor's.
+
+**Tests.** `FailedRestartRestoresTheAddressAndThePorts` and `EndpointThatMigratedToAProgramEndsWithIt` in `workloads.TestIncarnations`.
