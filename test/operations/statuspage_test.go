@@ -15,7 +15,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -118,14 +121,16 @@ func TestStatusPageSearchAndEvidence(t *testing.T) {
 		requireFragments(t, getBody(t, getSearchURL(fmt.Sprint(index))), "LeafHash")
 	}
 
-	load := cluster.StartPacedLoad(0)
-	load.WaitForProgress(101)
-	load.Stop()
+	issuer, key := cluster.OpenClient(), testutil.Must(client.GenerateKey(""))
+	for index := range 101 {
+		_, err := issuer.Issue(harness.NewContext(t), client.IssueRequest{Name: schema.InstanceName{Service: "load", Instance: fmt.Sprint("i", index)}, PublicKey: key.Public()})
+		harness.Check(t, err)
+	}
 	waitForText(t, getSearchURL("load"), "next page")
 	firstPage, secondPage := getBody(t, getSearchURL("load")), getBody(t, getSearchURL("load")+"&offset=100")
 	rows := regexp.MustCompile(`<th scope="row"><a href="search\?q=load[^>]*>`)
-	if first, second := rows.FindAllString(firstPage, -1), rows.FindAllString(secondPage, -1); len(first) != 100 || len(second) == 0 || slices.Contains(first, second[0]) {
-		t.Errorf("the pages have the rows %q and %q, expected 100 and then others", first, second)
+	if first, second := rows.FindAllString(firstPage, -1), rows.FindAllString(secondPage, -1); len(first) != 100 || len(second) != 1 || slices.Contains(first, second[0]) {
+		t.Errorf("the pages have the rows %q and %q, expected 100 and then another", first, second)
 	}
 
 	page := sendRequest(t, http.MethodGet, base+"/")
