@@ -3,9 +3,11 @@ package names
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/backoff"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/calling"
@@ -278,7 +280,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 
 func (r *Resolver) failExchange(e *exchange, summary error) {
 	err := e.describeFailure(summary)
-	retryAt := max(e.startedAt+RefreshInterval, r.config.Scheduler.Now()+r.addJitter(minHedgeInterval))
+	retryAt := max(e.startedAt+RefreshInterval, r.config.Scheduler.Now()+backoff.Draw(rand.New(r.random), minHedgeInterval/2, minHedgeInterval*3/2))
 	// The replicas have done no better than the relays, so a fleet does not leave those during an outage.
 	r.relays, r.correctLatency = relayChoice{}, 0
 	if e.nonce == nil {
@@ -325,11 +327,6 @@ func (e *exchange) describeFailure(summary error) error {
 		return fmt.Errorf("%w: %w", ErrNotFresh, summary)
 	}
 	return fmt.Errorf("%w: %w; %w", ErrNotFresh, summary, e.cause)
-}
-
-// addJitter returns a random duration within 50% of duration.
-func (r *Resolver) addJitter(duration time.Duration) time.Duration {
-	return duration/2 + time.Duration(r.random.Uint64()%uint64(duration))
 }
 
 func getRefusal(err error) *schema.Refusal {

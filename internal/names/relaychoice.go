@@ -2,7 +2,10 @@ package names
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
+
+	"github.com/lomafreight/septet/internal/base/backoff"
 )
 
 // Any number of relays may be faulty, so an exchange gives them only the time that the replicas do
@@ -64,6 +67,7 @@ func (r *Resolver) updateRelayChoice(e *exchange, winner *attempt) {
 		if choice.failingSince == 0 {
 			choice.failingSince = now
 		}
-		choice.retryAt = now + r.addJitter(min(max(now-choice.failingSince, MaxStaleness), maxRelayBackoff))
+		delay := min(max(now-choice.failingSince, MaxStaleness), maxRelayBackoff)
+		choice.retryAt = now + backoff.Draw(rand.New(r.random), delay/2, delay*3/2)
 	}
 }

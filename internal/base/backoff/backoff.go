@@ -14,11 +14,16 @@ const maxDoublings = 16
 
 // AddJitter returns a duration within 20% of duration. A nil random is the global source, for callers off an event loop.
 func AddJitter(random *rand.Rand, duration time.Duration) time.Duration {
-	drawFraction := rand.Float64
+	return Draw(random, duration-duration/5, duration+duration/5)
+}
+
+// Draw returns a uniformly random duration from minimum to maximum. Random may be nil, as for AddJitter.
+func Draw(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
+	drawInteger := rand.Int64N
 	if random != nil {
-		drawFraction = random.Float64
+		drawInteger = random.Int64N
 	}
-	return time.Duration(float64(duration) * (0.8 + 0.4*drawFraction()))
+	return minimum + time.Duration(drawInteger(int64(max(maximum-minimum, 0))+1))
 }
 
 // Double returns initial, doubled for each of failureCount after the first, and at most maximum.

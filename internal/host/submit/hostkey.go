@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/backoff"
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/env"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// enrolmentPollInterval is the mean time between two checks for a recent commit, and the timeout of a renewal.
+	// enrolmentPollInterval is the mean time between two checks for a recent commit. A renewal ends before the next check.
 	enrolmentPollInterval    = 10 * time.Minute
 	enrolmentRenewalInterval = schema.MinAbsence / 4
 )
@@ -83,7 +84,7 @@ func (s *Submitter) MaintainEnrolment(scope *sched.Scope) {
 
 // renewWhileIdle calls renew at each poll from renewAt on. A true result of takeCommit postpones that by enrolmentRenewalInterval.
 func renewWhileIdle(e *env.Env, scope *sched.Scope, renewAt time.Duration, takeCommit func() bool, renew func()) {
-	scope.After(enrolmentPollInterval/2+time.Duration(e.Random.Int64N(int64(enrolmentPollInterval))), func() {
+	scope.After(backoff.Draw(e.Random, enrolmentPollInterval/2, enrolmentPollInterval*3/2), func() {
 		if takeCommit() {
 			renewAt = e.Now() + enrolmentRenewalInterval
 		} else if e.Now() > renewAt {

@@ -224,7 +224,7 @@ func (c *Call[K]) scheduleHedge() {
 	case c.AwaitsHandshake != nil && c.countUnansweredDials() > caller.maxFaulty:
 		timeout = minTimeout
 	case !c.isFannedOut():
-		timeout = max(c.MinTimeout, caller.computeBackoff(caller.getTimeout(), len(c.attempts)))
+		timeout = max(c.MinTimeout, caller.drawDoubledDelay(caller.getTimeout(), len(c.attempts)))
 	}
 	caller.config.Scheduler.After(timeout, func() {
 		if c.timerID == timerID && len(c.attempts) > 0 {
@@ -295,7 +295,7 @@ func (c *Call[K]) recordFailure(attempt *Attempt[K], member schema.MemberID, err
 	if !isPermanentRefusal(err) {
 		return
 	}
-	failure.retryAt = c.caller.getNow() + c.caller.computeBackoff(minTimeout, failure.count)
+	failure.retryAt = c.caller.getNow() + c.caller.drawDoubledDelay(minTimeout, failure.count)
 	var refusals []Failure[K]
 	var members []schema.MemberID
 	for _, other := range c.failures {

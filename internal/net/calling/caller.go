@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/backoff"
 	"github.com/lomafreight/septet/internal/base/sched"
 )
 
@@ -127,9 +128,9 @@ func (c *Caller[K]) ReplacePrimary(primary, substitute K) {
 
 func (c *Caller[K]) getNow() time.Duration { return c.config.Scheduler.Now() }
 
-// addJitter lengthens duration by up to half.
-func (c *Caller[K]) addJitter(duration time.Duration) time.Duration {
-	return duration + time.Duration(c.config.Random.Int64N(int64(duration/2)+1))
+// drawDelay returns duration, lengthened by up to half, so that it never precedes a RetryAfter.
+func (c *Caller[K]) drawDelay(duration time.Duration) time.Duration {
+	return backoff.Draw(c.config.Random, duration, duration+duration/2)
 }
 
 func (c *Caller[K]) scheduleDispatch(at time.Duration) {
@@ -207,7 +208,7 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
 	hasCapacity := func() bool {
 		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenWindow() && !r.isFull() &&
-			!c.hasDeclined(r, c.redundantCalls.Front().Value.(*Call[K])) && c.isReady(r, r.backoff, true)
+			!c.hasDeclined(r, c.redundantCalls.Front().Value.(*Call[K])) && c.isReady(r, r.retryState, true)
 	}
 	offerCall := func(call *Call[K]) {
 		if len(call.attempts) > 0 && len(call.attempts) <= c.maxFaulty && call.isEligible(r) {
@@ -219,7 +220,7 @@ func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
 		ends := [2]*list.Element{c.redundantCalls.Front(), c.redundantCalls.Back()}
 		offerCall(ends[r.sampleCount%2].Value.(*Call[K]))
 		r.sampleCount++
-		r.nextSampleAt = c.getNow() + c.addJitter(stallTimeout)
+		r.nextSampleAt = c.getNow() + c.drawDelay(stallTimeout)
 	}
 	for element := c.redundantCalls.Back(); element != nil && hasCapacity(); element = element.Prev() {
 		call := element.Value.(*Call[K])
@@ -277,7 +278,7 @@ func (c *Caller[K]) isReadyFor(call *Call[K], r *replicaState[K], isOptional boo
 }
 
 // isReady reports whether the retry time of state has passed and the budget covers an attempt at r.
-func (c *Caller[K]) isReady(r *replicaState[K], state backoff, isOptional bool) bool {
+func (c *Caller[K]) isReady(r *replicaState[K], state retryState, isOptional bool) bool {
 	readyAt := max(state.retryAt, c.budget.getAvailableAt(c.getNow(), c.getCost(r, state.isSuspect), isOptional))
 	if isOptional {
 		readyAt = max(readyAt, state.optionalRetryAt)
@@ -336,7 +337,7 @@ func (c *Caller[K]) closeSurplusConnection() {
 	if !c.hasEnoughConnections() {
 		return
 	}
-	c.nextReplacementAt = c.getNow() + c.addJitter(faultPenalty)
+	c.nextReplacementAt = c.getNow() + c.drawDelay(faultPenalty)
 	for _, r := range slices.Backward(c.rankReplicas()) {
 		if c.isConnected(r) && len(r.attempts) == 0 {
 			c.config.Disconnect(r.Key)

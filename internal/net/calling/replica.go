@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/backoff"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -58,8 +59,8 @@ func DescribeReplica[K comparable](key K, member *schema.Member, datacenter stri
 	}
 }
 
-// A backoff is the effect of a replica's failures on further attempts.
-type backoff struct {
+// A retryState is the effect of a replica's failures on further attempts.
+type retryState struct {
 	// isSuspect is set from a failed or declined attempt until the next acknowledgement.
 	isSuspect bool
 	// retryAt delays every retry, and optionalRetryAt the optional attempts.
@@ -90,10 +91,10 @@ type replicaState[K comparable] struct {
 	nextSampleAt time.Duration
 	sampleCount  int
 
-	// backoff reflects every failure, and delays redundant calls. The others use readBackoff, which omits the refusals of
+	// retryState reflects every failure, and delays redundant calls. The others use readBackoff, which omits the refusals of
 	// redundant calls as Overloaded: those concern the host's quota or the backlog, which other calls overtake.
-	backoff
-	readBackoff backoff
+	retryState
+	readBackoff retryState
 	// The last ErrDialDeclined came at declinedAt and applies until declineEnd. IsSaturated says that it was an ErrSaturated.
 	declinedAt, declineEnd time.Duration
 	isSaturated            bool
@@ -208,19 +209,19 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional, isR
 	if refusal != nil {
 		delay = min(max(refusal.RetryAfter, minTimeout), maxRetryDelay)
 	}
-	var next backoff
+	var next retryState
 	switch {
 	case errors.Is(err, ErrDialDeclined):
-		r.declinedAt, r.declineEnd, r.isSaturated = now, now+c.addJitter(faultPenalty/2), errors.Is(err, ErrSaturated)
+		r.declinedAt, r.declineEnd, r.isSaturated = now, now+c.drawDelay(faultPenalty/2), errors.Is(err, ErrSaturated)
 	case errors.Is(err, ErrInvalidReply):
 		c.abandonReplica(r, err)
 	case refusal != nil && isOptional:
-		next.optionalRetryAt = now + c.addJitter(delay)
+		next.optionalRetryAt = now + c.drawDelay(delay)
 	default:
 		if r.err == nil { // One failure does not justify a handshake.
 			c.nextReplacementAt = max(c.nextReplacementAt, now+maxRetryDelay)
 		}
-		next.retryAt = now + c.addJitter(delay)
+		next.retryAt = now + c.drawDelay(delay)
 		c.penalizeReplica(r, err, dialCost)
 	}
 	r.window = 1
@@ -231,13 +232,13 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional, isR
 }
 
 // applyFailure adopts the times of next that are not zero.
-func (b *backoff) applyFailure(next backoff) {
-	*b = backoff{true, cmp.Or(next.retryAt, b.retryAt), cmp.Or(next.optionalRetryAt, b.optionalRetryAt)}
+func (b *retryState) applyFailure(next retryState) {
+	*b = retryState{true, cmp.Or(next.retryAt, b.retryAt), cmp.Or(next.optionalRetryAt, b.optionalRetryAt)}
 }
 
-func (r *replicaState[K]) getBackoff(isRedundant bool) backoff {
+func (r *replicaState[K]) getBackoff(isRedundant bool) retryState {
 	if isRedundant {
-		return r.backoff
+		return r.retryState
 	}
 	return r.readBackoff
 }
@@ -252,7 +253,7 @@ func (c *Caller[K]) penalizeReplica(r *replicaState[K], err error, penalty time.
 		r.penaltyCount++
 	}
 	r.err, r.failedAt = err, now
-	r.penaltyEnd = max(r.penaltyEnd, now+c.computeBackoff(penalty, r.penaltyCount))
+	r.penaltyEnd = max(r.penaltyEnd, now+c.drawDoubledDelay(penalty, r.penaltyCount))
 }
 
 // abandonReplica penalizes r as faulty, and moves its calls to other replicas.
@@ -265,9 +266,9 @@ func (c *Caller[K]) abandonReplica(r *replicaState[K], err error) {
 	}
 }
 
-// computeBackoff returns initial, doubled for each of count after the first, with jitter.
-func (c *Caller[K]) computeBackoff(initial time.Duration, count int) time.Duration {
-	return c.addJitter(initial << min(count-1, maxDoublings))
+// drawDoubledDelay is drawDelay for initial, doubled for each of count after the first.
+func (c *Caller[K]) drawDoubledDelay(initial time.Duration, count int) time.Duration {
+	return c.drawDelay(backoff.Double(initial, initial<<maxDoublings, count))
 }
 
 func (r *replicaState[K]) isFull() bool { return len(r.attempts) >= MaxAttemptsPerReplica }
