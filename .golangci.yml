@@ -102,6 +102,9 @@ linters:
             - github.com/lomafreight/septet/internal/names
             - github.com/lomafreight/septet/schema
             - github.com/lomafreight/septet/verify
+        host-components:
+          files: ["**/internal/host/**", "!**/internal/host/blocking/**", "!$test"]
+          deny: [{pkg: github.com/lomafreight/septet/internal/host/blocking, desc: the simulator runs these packages without it}]
         config:
           files: ["**/internal/config/*.go", "!$test"]
           list-mode: lax

@@ -161,6 +161,16 @@ var mutants = []mutant{
 		"internal/host/revocation", "TestPublicationMustBeCompleteAndUnchanged",
 	},
 	{
+		"a revoked certificate is not renewed", "internal/host/renewal/identity.go",
+		"held.IsSerialRevoked(current.position.Size-1)", "false",
+		"internal/testing/sim", "TestRevokedCertificateIsReplacedAlsoIfTheHostWasStopped",
+	},
+	{
+		"a host takes an outdated CRL for current", "internal/host/revocation/tracker.go",
+		"current.list.getIndex() >= index", "current.list != nil",
+		"internal/testing/sim", "TestRevokedCertificateIsReplacedAlsoIfTheHostWasStopped",
+	},
+	{
 		"a sharing activates with five acknowledgements", "internal/crypto/dkg/ceremony.go",
 		"c.hasAllDealings() && len(c.WaitingFor()) == 0", "c.hasAllDealings() && len(c.acknowledged) >= c.Threshold()",
 		"internal/crypto/dkg", ".",

@@ -32,6 +32,7 @@ const (
 type randomRun struct {
 	*Cluster
 	workload      *Workload
+	identityHost  *IdentityHost
 	hostile       *Client
 	faultDuration time.Duration
 	// faultProbability is the probability that a kind of fault is enabled.
@@ -143,12 +144,17 @@ func (r *randomRun) finishBoot() error {
 	if err == nil {
 		r.workload, err = r.StartWorkload(randomRequestInterval)
 	}
+	if err == nil {
+		r.identityHost = r.StartIdentityHost(r.workload.Key, 2)
+	}
 	return err
 }
 
 func (r *randomRun) runFaults() error {
 	r.hostile = r.NewClient()
 	sched.Every(r.clock, randomRequestInterval, r.checkRevocationList)
+	sched.Every(r.clock, randomRequestInterval, r.identityHost.checkCurrentList)
+	r.injectHostFaults()
 	r.enabled = slices.DeleteFunc(slices.Concat(environmentFaults, memberFaults, operations), func(fault) bool { return r.Random.Float64() >= r.faultProbability })
 	for range quorum.MaxFaulty(memberCount) {
 		if r.Random.Float64() < r.faultProbability {
@@ -236,12 +242,15 @@ func (r *randomRun) runLiveness() error {
 	return r.requireService()
 }
 
-// requireService requires that every request finishes, a new one too, and that a lookup then includes it.
+// requireService requires that every request finishes, a new one too, that a lookup then includes it, and that every identity is renewed.
 func (r *randomRun) requireService() error {
 	w := r.workload
 	w.Interval = 0
 	w.Issue()
 	if err := w.Drain(recoveryTimeout); err != nil {
+		return err
+	}
+	if err := r.identityHost.WaitUntilRenewed(recoveryTimeout); err != nil {
 		return err
 	}
 	newest := w.Issued[len(w.Issued)-1].Receipt.Index
