@@ -106,6 +106,9 @@ linters:
         host-components:
           files: ["**/internal/host/**", "!**/internal/host/blocking/**", "!$test"]
           deny: [{pkg: github.com/lomafreight/septet/internal/host/blocking, desc: the simulator runs these packages without it}]
+        facade:
+          files: ["**/internal/agent/**", "**/internal/relay/**", "!$test"]
+          deny: [{pkg: github.com/lomafreight/septet/client, desc: import the packages of internal/host}]
         config:
           files: ["**/internal/config/*.go", "!$test"]
           list-mode: lax

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/base/workqueue"
+	"github.com/lomafreight/septet/internal/host/revocation"
 )
 
 const (
@@ -49,7 +49,7 @@ type delivery struct {
 
 	// Only task uses the remaining fields.
 	writtenCertificate certificateSummary
-	writtenList        *client.RevocationList
+	writtenList        *revocation.List
 	// isReloadPending is set from a write until a reload succeeds.
 	isReloadPending bool
 	// isDamaged is set from the check that finds a file missing until a write succeeds.
@@ -155,7 +155,7 @@ func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 }
 
 // isListSuperseded reports whether list may expire before certificate is renewed. From state version 3 on, the log then has a later one.
-func isListSuperseded(list *client.RevocationList, certificate certificateSummary) bool {
+func isListSuperseded(list *revocation.List, certificate certificateSummary) bool {
 	return list.Receipt.Head.Seal.StateVersion >= 3 && list.Receipt.Index < certificate.index &&
 		list.NextUpdate.Before(certificate.notBefore.Add(certificate.notAfter.Sub(certificate.notBefore)*2/3))
 }

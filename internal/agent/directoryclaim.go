@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/renewal"
 )
 
 const (
@@ -101,7 +101,7 @@ func (s *fileStore) checkOwner(root *os.Root) error {
 		return fmt.Errorf("a write to %s from before the reload is still running", s.settings.Directory)
 	}
 	if leaf, err := credentials.ReadUnverifiedCertificate(root); err == nil {
-		if name, err := client.ParseInstanceName(leaf); err == nil && name == s.name {
+		if name, err := renewal.ParseInstanceName(leaf); err == nil && name == s.name {
 			return nil
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -93,7 +93,7 @@ func (m *endpointMonitor) checkInstance(ctx context.Context, i *instance) {
 		return
 	}
 	previous := m.conflicts[i]
-	if conflict, isConflict := errors.AsType[*client.EndpointConflictError](err); isConflict {
+	if conflict, isConflict := errors.AsType[*blocking.EndpointConflictError](err); isConflict {
 		i.getLogger().Error("endpoint conflict; check for a clone of this host", "error", err)
 		m.conflicts[i] = &endpointConflict{err: err}
 		// A withdrawal is repeated only once, so that an unhealthy clone yields to a healthy one.

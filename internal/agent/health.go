@@ -3,7 +3,8 @@ package agent
 import (
 	"context"
 
-	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/renewal"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/names"
 )
 
@@ -24,8 +25,8 @@ func (i *instance) followHealthCheck(ctx context.Context) {
 
 // getProbeCredential also reports whether waiting would yield no better credential: the cluster has rejected the request,
 // or no renewal is due. In the second case only a wrong local clock can make the credential look expired.
-func (i *instance) getProbeCredential() (_ *client.Credential, isFinal bool) {
-	isRejected := client.FindRejection(i.identity.Err()) != nil
+func (i *instance) getProbeCredential() (_ *renewal.Credential, isFinal bool) {
+	isRejected := submit.FindRejection(i.identity.Err()) != nil
 	credential := i.identity.Credential()
 	return credential, isRejected || !i.identity.IsRenewalPending(credential)
 }

@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/redact"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/renewal"
 )
 
 // errNoCredential wraps the failure of a probe whose server has asked for a certificate that the instance does not have yet.
@@ -21,7 +21,7 @@ var errNoCredential = errors.New("the instance has no valid certificate to prese
 
 // newProbeTransport returns a transport that presents credential. If that is nil or has expired, it sets
 // isCredentialMissing when a server asks for one. It uses no proxy, so a probe reaches only the configured URL.
-func newProbeTransport(credential *client.Credential, isCredentialMissing *atomic.Bool) *http.Transport {
+func newProbeTransport(credential *renewal.Credential, isCredentialMissing *atomic.Bool) *http.Transport {
 	// A probe measures liveness and sends no secret, and its URL rarely matches the certificate.
 	settings := &tls.Config{InsecureSkipVerify: true}
 	settings.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
@@ -48,7 +48,7 @@ func usesTLS(check *config.HealthCheck) bool {
 // A failure at start-up waits for the threshold only if isMember, so restarting the agent does not withdraw
 // an endpoint sooner than a running agent would. Nor does a failure with errNoCredential count against a member,
 // unless getCredential reports that no other credential is expected.
-func runHealthCheck(ctx context.Context, check *config.HealthCheck, getCredential func() (_ *client.Credential, isFinal bool), isMember func() bool, report func(error)) {
+func runHealthCheck(ctx context.Context, check *config.HealthCheck, getCredential func() (_ *renewal.Credential, isFinal bool), isMember func() bool, report func(error)) {
 	ticker := time.NewTicker(check.Interval.Duration)
 	defer ticker.Stop()
 	var failureCount uint
@@ -83,7 +83,7 @@ func runHealthCheck(ctx context.Context, check *config.HealthCheck, getCredentia
 	}
 }
 
-func probeInstance(ctx context.Context, check *config.HealthCheck, credential *client.Credential) error {
+func probeInstance(ctx context.Context, check *config.HealthCheck, credential *renewal.Credential) error {
 	ctx, cancel := context.WithTimeout(ctx, check.Timeout.Duration)
 	defer cancel()
 	if check.TCP != "" {

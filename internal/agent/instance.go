@@ -10,9 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/renewal"
+	"github.com/lomafreight/septet/internal/host/revocation"
 	"github.com/lomafreight/septet/verify"
 )
 
@@ -23,7 +24,7 @@ type certificateSummary struct {
 	notBefore, notAfter time.Time
 }
 
-func summarizeCertificate(credential *client.Credential) certificateSummary {
+func summarizeCertificate(credential *renewal.Credential) certificateSummary {
 	return certificateSummary{credential.Receipt.Index, credential.Leaf.NotBefore, credential.Leaf.NotAfter}
 }
 
@@ -31,9 +32,9 @@ func summarizeCertificate(credential *client.Credential) certificateSummary {
 type snapshot struct {
 	certificate certificateSummary
 	// credential belongs to certificate. Unless a listener serves it, it is nil once it is in the files.
-	credential *client.Credential
+	credential *renewal.Credential
 	// revocationList is the client's, at the time when the snapshot was read.
-	revocationList *client.RevocationList
+	revocationList *revocation.List
 	// isConfirmingList says that revocationList may be superseded, and that the client still waits for a quorum to decide that.
 	isConfirmingList bool
 	// bundle is that of revocationList, or without one the client's.
@@ -83,7 +84,7 @@ type instance struct {
 	insufficientTrust *trustVersion
 
 	// lateCredential, unless nil, is what a read of the files has found after readTimeout.
-	lateCredential                     atomic.Pointer[client.Credential]
+	lateCredential                     atomic.Pointer[renewal.Credential]
 	renewalCount, deliveryFailureCount atomic.Int64
 
 	mutex     sync.Mutex
@@ -131,7 +132,7 @@ func (i *instance) start(ctx context.Context, predecessor *instance) {
 	ctx, i.cancel = context.WithCancel(ctx)
 	settings := blocking.IdentityConfig{
 		Name:              service.InstanceName(),
-		GenerateKey:       func() (crypto.Signer, error) { return client.GenerateKey(service.KeyType) },
+		GenerateKey:       func() (crypto.Signer, error) { return blocking.GenerateKey(service.KeyType) },
 		Ports:             service.ListPorts(),
 		Aliases:           service.Aliases,
 		OnIssue:           i.acceptCredential,
@@ -199,7 +200,7 @@ func (i *instance) getLogger() *slog.Logger {
 	return i.agent.logger.With("instance", i.service.InstanceName().String())
 }
 
-func (i *instance) acceptCredential(credential *client.Credential) {
+func (i *instance) acceptCredential(credential *renewal.Credential) {
 	i.renewalCount.Add(1)
 	i.getLogger().Info("certificate issued", "index", credential.Receipt.Index, "not_after", credential.Leaf.NotAfter)
 	i.updateSnapshot(func(current *snapshot) {
@@ -228,7 +229,7 @@ func (i *instance) acceptCredential(credential *client.Credential) {
 }
 
 // releaseCredential drops credential from memory, unless the Workload API serves it.
-func (i *instance) releaseCredential(credential *client.Credential) {
+func (i *instance) releaseCredential(credential *renewal.Credential) {
 	if i.service.Workload != nil {
 		return
 	}

@@ -15,10 +15,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/revocation"
 )
 
 // maxRevocationFileSize is above the PEM of the longest two CRLs that a replica can send.
@@ -37,12 +37,12 @@ type revocationFiles struct {
 	decodedLists  []*x509.RevocationList
 	decodedDigest [sha256.Size]byte
 	// encoded is the PEM of encodedList.
-	encodedList *client.RevocationList
+	encodedList *revocation.List
 	encoded     []byte
 }
 
 // encodeList returns the content of the file for list. It is shared and must not be modified.
-func (f *revocationFiles) encodeList(list *client.RevocationList) []byte {
+func (f *revocationFiles) encodeList(list *revocation.List) []byte {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !isSameList(list, f.encodedList) {
@@ -89,7 +89,7 @@ func (f *revocationFiles) restoreList(cluster *blocking.Client, root *os.Root) (
 	return f.decodedLists, err
 }
 
-func isSameList(a, b *client.RevocationList) bool {
+func isSameList(a, b *revocation.List) bool {
 	return a == b || a != nil && b != nil && a.Bundle.Version == b.Bundle.Version &&
 		slices.EqualFunc(a.ListAll(), b.ListAll(), func(a, b *x509.RevocationList) bool { return bytes.Equal(a.Signature, b.Signature) })
 }
@@ -163,7 +163,7 @@ func (a *agent) getRevocationListStatus() (status RevocationListStatus, err erro
 }
 
 // checkWorkloadListSize fails from shortly before the size at which the Workload API refuses the callers of i. List may be nil.
-func (i *instance) checkWorkloadListSize(list *client.RevocationList) error {
+func (i *instance) checkWorkloadListSize(list *revocation.List) error {
 	if list == nil || i.service.Workload == nil || i.service.Workload.OmitCRL {
 		return nil
 	}

@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
+	"github.com/lomafreight/septet/internal/host/renewal"
 )
 
 // readTimeout bounds how long a hung file system delays a start or a reload.
@@ -51,7 +51,7 @@ type storedFiles struct {
 	device deviceID
 	// certificate is set without a credential if it has expired, or if it does not verify.
 	certificate certificateSummary
-	credential  *client.Credential
+	credential  *renewal.Credential
 }
 
 // inheritCredential puts the credential of predecessor in the snapshot, unless it is only in the directory of i.
@@ -72,7 +72,7 @@ func (i *instance) inheritCredential(predecessor *instance) {
 
 // restoreCredential starts the delivery task, and adopts the newest credential of the files and of inheritCredential.
 // Restarting every agent in a datacenter thus issues nothing.
-func (i *instance) restoreCredential(ctx context.Context, predecessor *instance) *client.Credential {
+func (i *instance) restoreCredential(ctx context.Context, predecessor *instance) *renewal.Credential {
 	trust, directory, inherited := i.agent.getTrustVersion(), i.getDirectory(), i.getSnapshot().credential
 	stored := i.readStoredFiles(directory)
 	if i.delivery != nil {
@@ -106,7 +106,7 @@ func (i *instance) mayRestoreCredential(trust trustVersion) bool {
 }
 
 // getLateCredential returns nil if i has a certificate.
-func (i *instance) getLateCredential() *client.Credential {
+func (i *instance) getLateCredential() *renewal.Credential {
 	if late := i.lateCredential.Load(); late != nil && i.getSnapshot().certificate == (certificateSummary{}) {
 		return late
 	}
@@ -155,19 +155,19 @@ func (i *instance) readStoredFiles(directory string) storedFiles {
 }
 
 // loadStoredCredential returns the credential in directory, or nil unless it verifies and fits the settings.
-func (i *instance) loadStoredCredential(directory string) *client.Credential {
+func (i *instance) loadStoredCredential(directory string) *renewal.Credential {
 	chain := i.agent.client.Chain()
 	if chain == nil {
 		return nil
 	}
-	credential, err := readDirectory(directory, func(root *os.Root) (*client.Credential, error) { return credentials.LoadFromRoot(root, chain) })
+	credential, err := readDirectory(directory, func(root *os.Root) (*renewal.Credential, error) { return credentials.LoadFromRoot(root, chain) })
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			i.getLogger().Warn("ignoring the stored credential", "error", err)
 		}
 		return nil
 	}
-	name, err := client.ParseInstanceName(credential.Leaf)
+	name, err := renewal.ParseInstanceName(credential.Leaf)
 	if err != nil || name != i.service.InstanceName() || credential.Key == nil || credentials.GetKeyType(credential.Leaf.PublicKey) != i.service.KeyType {
 		return nil
 	}

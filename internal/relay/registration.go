@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/read"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -116,7 +116,7 @@ func (r *registration) withdrawEndpoint(ctx context.Context) {
 }
 
 // findAgreedTerms returns the terms that more than maxFaulty members report, and one of those members.
-func findAgreedTerms(statuses []client.MemberStatus, maxFaulty int) (leaseTerms, *schema.Member, error) {
+func findAgreedTerms(statuses []read.MemberStatus, maxFaulty int) (leaseTerms, *schema.Member, error) {
 	counts := map[leaseTerms]int{}
 	for _, reply := range statuses {
 		if reply.Status == nil {

@@ -12,10 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/crypto/pkcs10"
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -283,7 +283,7 @@ func (s *Server) completeOrder(b *binding, o *order, csr *x509.CertificateReques
 	if err != nil {
 		s.config.Logger.Warn("cannot complete an ACME order", "instance", b.name.String(), "error", err)
 		o.status, o.failure = statusInvalid, newProblem(http.StatusServiceUnavailable, "serverInternal", "%v", err)
-		if client.FindRejection(err) != nil {
+		if submit.FindRejection(err) != nil {
 			o.failure = newUnauthorizedProblem("%v", err)
 		}
 		return

@@ -19,9 +19,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -34,7 +34,7 @@ type Config struct {
 	// ListAliases returns the aliases that an instance may order.
 	ListAliases func(schema.InstanceName) []string
 	// Issue returns a verified certificate for a key whose possession has been proven.
-	Issue  func(context.Context, blocking.IssueRequest) (*client.Certificate, error)
+	Issue  func(context.Context, blocking.IssueRequest) (*renewal.Certificate, error)
 	Logger *slog.Logger
 }
 

@@ -19,8 +19,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -46,7 +46,7 @@ var IssuedFiles = []string{BundleFile, CertificateFile, KeyFile, ReceiptFile}
 const certificateBlockType, revocationListBlockType = "CERTIFICATE", "X509 CRL"
 
 // Encode returns the content of each file by name. Without a private key there is no KeyFile.
-func Encode(credential *client.Credential, chain *verify.Chain) (map[string][]byte, error) {
+func Encode(credential *renewal.Credential, chain *verify.Chain) (map[string][]byte, error) {
 	receipt, err := chain.FormatReceipt(credential.Receipt)
 	if err != nil {
 		return nil, err
@@ -88,12 +88,12 @@ func ResolveGeneration(directory string) string {
 
 // Load reads and verifies the credential in directory. Its Key is nil if there is no KeyFile. Load
 // checks neither the validity period nor revocation. The result has no Bundle, and only CheckBundle verifies its Root.
-func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
+func Load(directory string, chain *verify.Chain) (*renewal.Credential, error) {
 	return load(config.ReadRegularText, ResolveGeneration(directory), chain)
 }
 
 // LoadFromRoot is Load for a directory that another user may control. It follows no link out of root.
-func LoadFromRoot(root *os.Root, chain *verify.Chain) (*client.Credential, error) {
+func LoadFromRoot(root *os.Root, chain *verify.Chain) (*renewal.Credential, error) {
 	directory := root.Name()
 	if generation, _ := root.Readlink(CurrentLink); isOwnLink(CurrentLink, generation) {
 		if _, err := root.Stat(generation); err == nil {
@@ -103,13 +103,13 @@ func LoadFromRoot(root *os.Root, chain *verify.Chain) (*client.Credential, error
 	return load(newRootReader(root), directory, chain)
 }
 
-func load(readText textReader, directory string, chain *verify.Chain) (*client.Credential, error) {
+func load(readText textReader, directory string, chain *verify.Chain) (*renewal.Credential, error) {
 	certificatePath, bundlePath, keyPath := filepath.Join(directory, CertificateFile), filepath.Join(directory, BundleFile), filepath.Join(directory, KeyFile)
 	certificates, err := readCertificates(readText, certificatePath)
 	if err != nil {
 		return nil, err
 	}
-	credential := new(client.Credential)
+	credential := new(renewal.Credential)
 	credential.Receipt, err = loadReceipt(readText, filepath.Join(directory, ReceiptFile), chain)
 	if err != nil {
 		return nil, err

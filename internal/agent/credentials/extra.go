@@ -9,8 +9,9 @@ import (
 
 	"software.sslmate.com/src/go-pkcs12"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/renewal"
+	"github.com/lomafreight/septet/internal/host/revocation"
 )
 
 // HasPrivateKey reports whether the file with name holds the private key.
@@ -21,7 +22,7 @@ func HasPrivateKey(name string) bool {
 // AddExtraFiles adds each of names, which are in config.ExtraFiles, to the result of Encode. List may be nil.
 //
 // The stores have Java's default password: the file's mode protects the key, as it does in KeyFile.
-func AddExtraFiles(files map[string][]byte, names []string, credential *client.Credential, list *client.RevocationList) (err error) {
+func AddExtraFiles(files map[string][]byte, names []string, credential *renewal.Credential, list *revocation.List) (err error) {
 	for _, name := range names {
 		switch name {
 		case config.CombinedFile:

@@ -21,7 +21,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/host/renewal"
+	"github.com/lomafreight/septet/internal/host/revocation"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -61,8 +62,8 @@ type Instance struct {
 
 // State is what the agent holds for an instance. Each pointer may be nil.
 type State struct {
-	Credential     *client.Credential
-	RevocationList *client.RevocationList
+	Credential     *renewal.Credential
+	RevocationList *revocation.List
 	// Bundle is set if Credential or RevocationList is.
 	Bundle *verify.Bundle
 	// Err is the error of the latest request for a certificate.
@@ -202,7 +203,7 @@ func buildBundlesResponse(instances []Instance, states []State) (*workload.X509B
 // It fails if a caller that checks revocations would get no CRL, or if the CRL would make a default client drop the response.
 func addRevocationLists(response proto.Message, field *[][]byte, instances []Instance, states []State) error {
 	if slices.ContainsFunc(instances, func(instance Instance) bool { return !instance.OmitsRevocationList }) {
-		var newest *client.RevocationList
+		var newest *revocation.List
 		for _, state := range states {
 			if list := state.RevocationList; list != nil && (newest == nil || list.Number.Cmp(newest.Number) > 0) {
 				newest = list

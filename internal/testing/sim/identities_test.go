@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/host/renewal"
-
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )

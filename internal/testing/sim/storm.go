@@ -8,10 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lomafreight/septet/internal/host"
-
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/schema"
 )
 
