@@ -83,10 +83,17 @@ func TestSlotsBehindABoundaryAreProposedAgain(t *testing.T) {
 	}
 	require(t, cluster.RunFor(requestInterval))
 	rotate(t, workload, cluster.Replicas[2:4]...)
+	hasVotedBehindABoundary := func() bool {
+		return slices.ContainsFunc(cluster.Replicas[0].Node.Chain().LinksFrom(1), func(link schema.EpochLink) bool {
+			return highestVotes[link.Boundary.Seal.Epoch] > link.Boundary.Seal.Slot
+		})
+	}
+	// Whether a request arrives while a boundary is in flight is chance, so further boundaries follow until one has.
+	for attempt := 0; attempt < 10 && !hasVotedBehindABoundary(); attempt++ {
+		rotate(t, workload, cluster.Replicas[attempt%len(cluster.Replicas)])
+	}
 	require(t, workload.Drain(5*time.Second, cluster.Replicas...))
-	if !slices.ContainsFunc(cluster.Replicas[0].Node.Chain().LinksFrom(1), func(link schema.EpochLink) bool {
-		return highestVotes[link.Boundary.Seal.Epoch] > link.Boundary.Seal.Slot
-	}) {
+	if !hasVotedBehindABoundary() {
 		t.Error("no slot behind a boundary was voted on")
 	}
 }
