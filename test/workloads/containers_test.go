@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -21,7 +22,10 @@ const newPIDNamespace = "exec unshare --pid --mount-proc --kill-child "
 
 func TestContainers(t *testing.T) {
 	harness.RequirePrograms(t, "nginx", "curl", "unshare", "nsenter", "mount")
-	cluster, _ := startCluster(t, 20*time.Second)
+	cluster, resolver := startCluster(t, 20*time.Second)
+	if err := resolver.runScript(newPIDNamespace + "unshare --map-root-user true").Match(0); err != nil {
+		testutil.SkipForMissingRequirement(t, "cannot create a PID and user namespace: "+err.Error())
+	}
 	for name, test := range map[string]func(*testing.T, *harness.Cluster){
 		"ServerInAPIDNamespaceIsReloaded":       testServerInAPIDNamespaceIsReloaded,
 		"FirstProcessLeavesNoZombies":           testFirstProcessLeavesNoZombies,

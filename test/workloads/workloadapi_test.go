@@ -33,7 +33,14 @@ import (
 func startWorkloadHost(t *testing.T, cluster *harness.Cluster, instance string, userID int) (h *host, socketURL string) {
 	h = joinHost(t, cluster, instance, "dc1")
 	h.configureAgent(getManualBlock(t, "workload-config", `user = "ledger"`, "user = '"+strconv.Itoa(userID)+"'", "l1", instance, "/run/septet/", ""))
-	h.startReadyAgent()
+	h.startAgent()
+	// Without root, the tests' user namespace has no second ID, which the agent reports.
+	if os.Chown(h.getPath("septet.toml"), userID, -1) == nil {
+		h.waitForAgent("")
+	} else {
+		h.waitForAgent("does not exist in the agent's user namespace")
+		h.waitForScript("test -S workload.sock", 0)
+	}
 	return h, "unix://" + h.getPath("workload.sock")
 }
 
