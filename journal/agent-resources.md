@@ -10,6 +10,18 @@ that kind gave the socket's directory, the state directory with its lock, state 
 | Read and verify all files periodically | Five signatures for each instance in each pass. |
 | `stat` once a second, at most 400 instances at a time | Chosen. A `readlink` and six `stat` calls for each instance, in its own delivery task, so a hung volume blocks only its queue. |
 
+## Cost
+
+An agent with 4,000 instances, on an overloaded machine, so only CPU time and memory mean something. Three runs each.
+
+| | 846c52b0 | Now |
+|---|---|---|
+| Idle, share of one core | 0.3 to 0.4% | 3.1 to 4.2% |
+| CPU time of a reload that adds one instance, with the next 2 s | 0.44 to 0.53 s | 1.07 to 1.15 s |
+| Peak memory of the first start | 69 to 77 MB | 78 to 81 MB |
+
+The reload now checks every instance's files and resolves every directory. The idle cost grows up to 400 instances, and is constant beyond.
+
 ## What counts as damage
 
 Reload commands edit the files: they append a key to `cert.pem`, or convert it. Repairing each difference would loop, with a reload of the server every five

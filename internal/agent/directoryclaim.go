@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,11 +23,18 @@ const (
 	slowClaimDelay = 100 * time.Millisecond
 )
 
-// A directoryKey names a directory, which need not exist, by its path below an ancestor. With the zero
-// ancestor that is its absolute path. Links and bind mounts give two configured paths a common key.
-type directoryKey struct {
-	ancestor fileID
-	path     string
+// A directoryKey names a directory, which need not exist. Links and bind mounts give two configured paths a common key.
+// It is a hash, since each instance holds several. A collision, at 2^-64 for a pair, would only cause a refusal.
+type directoryKey uint64
+
+var hashSeed = maphash.MakeSeed()
+
+// makeDirectoryKey takes the directory's path below ancestor, or with the zero ancestor its absolute path.
+func makeDirectoryKey(ancestor fileID, path string) directoryKey {
+	return directoryKey(maphash.Comparable(hashSeed, struct {
+		ancestor fileID
+		path     string
+	}{ancestor, path}))
 }
 
 // directoryClaims records which instances name each directory. A directory with several claims belongs
@@ -153,7 +161,7 @@ func resolvePath(path string, remainingLinkCount int) (string, error) {
 // listDirectoryKeys returns the keys of path, which has no links. It has one for each ancestor on the
 // directory's own mount, so that the claims of two instances overlap even if the directory is created again between them.
 func listDirectoryKeys(path string) []directoryKey {
-	keys := []directoryKey{{path: path}}
+	keys := []directoryKey{makeDirectoryKey(fileID{}, path)}
 	var directoryMountID uint64
 	for ancestor := path; ancestor != filepath.Dir(ancestor); ancestor = filepath.Dir(ancestor) {
 		id, mountID, err := identifyFile(ancestor)
@@ -163,7 +171,7 @@ func listDirectoryKeys(path string) []directoryKey {
 		if len(keys) > 1 && mountID != directoryMountID {
 			break
 		}
-		keys, directoryMountID = append(keys, directoryKey{id, path[len(ancestor):]}), mountID
+		keys, directoryMountID = append(keys, makeDirectoryKey(id, path[len(ancestor):])), mountID
 	}
 	return keys
 }

@@ -22,8 +22,6 @@ const (
 	repairBurst    = 16
 )
 
-var fileStatusSeed = maphash.MakeSeed()
-
 // A fileCheck finds that the files of a delivery are no longer those that it has written. Only the delivery's task uses it.
 type fileCheck struct {
 	// statusHash is the result of inspectFiles after the last reload command, which may edit the files.
@@ -69,7 +67,7 @@ func (d *delivery) inspectFiles() (statusHash uint64, err error) {
 		return 0, fmt.Errorf("%s links to %q, expected %q", link, generation, d.store.generation)
 	}
 	var hash maphash.Hash
-	hash.SetSeed(fileStatusSeed)
+	hash.SetSeed(hashSeed)
 	for _, name := range d.listWrittenNames() {
 		path := filepath.Join(directory, name)
 		var status unix.Stat_t

@@ -17,4 +17,6 @@ Such a file is not strict TOML, and `septet config check` prints one that is.
 **Others of the kind.** An appended `relays` line lands in the last table; the error now says to move it, and the example inserts it. The recipes had no grant, no example
 defined the `frontend` that all clients use, and nginx and the agent resolved one relative path in different directories.
 
+**Other spellings.** Of 33 generated variants of such a file (encodings, line ends, quotes, letter case, time zones), none was misread. 15 were refused with a message that names the key or the line.
+
 **Test.** `TestConfigurationExamplesWorkAfterHostJoin` takes every TOML block of five pages, marked or not. It appends each alone, those of a page together with a running agent, and all at once.
