@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lomafreight/septet/internal/agent/credentials"
 )
 
 const (
@@ -42,6 +44,9 @@ func (r *pathResolver) openElement(path string, flags int) (*os.File, error) {
 	defer parent.Close()
 	name := filepath.Base(path)
 	path = filepath.Join(parent.Name(), name)
+	if err := credentials.CheckOutsideGeneration(path); err != nil {
+		return nil, err
+	}
 	status, err := r.statElement(parent, name)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", parent.Name(), err)

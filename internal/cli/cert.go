@@ -116,6 +116,12 @@ func prepareOutputDirectory(command *cobra.Command, directory string, csr *x509.
 	if credentials.ResolveGeneration(directory) != directory {
 		return fmt.Errorf("%s has the link %q of an agent, which would replace the files; use another directory", directory, credentials.CurrentLink)
 	}
+	for ancestor, _ := filepath.Abs(directory); ancestor != filepath.Dir(ancestor); ancestor = filepath.Dir(ancestor) {
+		target, _ := filepath.EvalSymlinks(ancestor) // It is empty if ancestor does not exist yet.
+		if err := credentials.CheckOutsideGeneration(target); err != nil {
+			return fmt.Errorf("--out: %w", err)
+		}
+	}
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return fmt.Errorf("--out: %w", err)
 	}

@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/host/renewal"
@@ -76,6 +77,15 @@ func EncodeRevocationLists(lists []*x509.RevocationList) (encoded []byte) {
 		encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: revocationListBlockType, Bytes: list.Raw})...)
 	}
 	return encoded
+}
+
+// CheckOutsideGeneration fails if path, which has no links, is a generation or is in one. The link CurrentLink leads
+// there, and a write would replace the certificate and the key of the instance that owns it.
+func CheckOutsideGeneration(path string) error {
+	if owner, _, isInside := strings.Cut(path, string(filepath.Separator)+GenerationPrefix); isInside {
+		return fmt.Errorf("%s is a generation of the agent's files in %s, or is in one; use a directory that is not below its link %q", path, owner, CurrentLink)
+	}
+	return nil
 }
 
 // ResolveGeneration returns a directory whose files belong together, even during a renewal.
