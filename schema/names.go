@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/base/redact"
 )
 
 // Limits on names and addresses, in bytes.
@@ -115,7 +116,7 @@ func ValidateDomain(domain string) error {
 func ParseServiceAddress(address string) (netip.AddrPort, error) {
 	parsed, err := netip.ParseAddrPort(address)
 	if err != nil || parsed.Port() == 0 || parsed.Addr().Zone() != "" || parsed.Addr().Is4In6() {
-		return parsed, invalid.Errorf("address %q is not IP:port with a port from 1 to 65535", address)
+		return parsed, invalid.Errorf("address %q is not IP:port with a port from 1 to 65535", redact.MaskURL(address))
 	}
 	if string(parsed.AppendTo(make([]byte, 0, 64))) != address {
 		return parsed, invalid.Errorf("address %q is not canonical, expected %q", address, parsed)
@@ -126,8 +127,8 @@ func ParseServiceAddress(address string) (netip.AddrPort, error) {
 // ValidateMemberAddress reports whether address is host:port, where host is a DNS name or an IP.
 func ValidateMemberAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return invalid.Errorf("address %q is not host:port", address)
+	if err != nil || strings.ContainsAny(address, "@?") {
+		return invalid.Errorf("address %q is not host:port", redact.MaskURL(address))
 	}
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
 		return invalid.Errorf("address %q has port %q, expected 1 to 65535", address, port)

@@ -113,11 +113,11 @@ func probeURL(ctx context.Context, url string, transport *http.Transport) error 
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return fmt.Errorf("GET %s: %w", redact.MaskURLs(url), err)
+		return fmt.Errorf("GET %s: %w", redact.MaskURL(url), err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusBadRequest {
-		return fmt.Errorf("GET %s returned status %d, expected 200 to 399", redact.MaskURLs(url), response.StatusCode)
+		return fmt.Errorf("GET %s returned status %d, expected 200 to 399", redact.MaskURL(url), response.StatusCode)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/redact"
 	"github.com/lomafreight/septet/internal/config"
 )
 
@@ -27,7 +28,7 @@ func runReloadCommand(ctx context.Context, settings *config.Files) error {
 	// The command starts from the descriptor, since the workload may replace the directory with a link at any time.
 	directory, err := new(pathResolver).openElement(settings.Directory, searchFlags)
 	if err != nil {
-		return fmt.Errorf("reload command %q: %w", arguments, err)
+		return fmt.Errorf("reload command %q: %w", arguments[0], err)
 	}
 	defer directory.Close()
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
@@ -45,7 +46,8 @@ func runReloadCommand(ctx context.Context, settings *config.Files) error {
 	}
 	output, err := runWithBoundedOutput(command)
 	if err != nil {
-		return fmt.Errorf("reload command %q: %w: %s", arguments, err, bytes.TrimSpace(output))
+		// The error is logged and served at /readyz, and the other arguments may hold a password.
+		return fmt.Errorf("reload command %q: %w: %s", arguments[0], err, redact.MaskURLs(string(bytes.TrimSpace(output))))
 	}
 	return nil
 }

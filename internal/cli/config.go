@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/internal/agent"
+	"github.com/lomafreight/septet/internal/base/redact"
 	"github.com/lomafreight/septet/internal/config"
 )
 
@@ -61,7 +62,7 @@ func newConfigCheckCommand() *cobra.Command {
 		Use:   "check",
 		Short: "Validate the host configuration and print it with every default applied",
 		Long: "Check also tests each service's users, groups, directory, reload command and ACME key on this\n" +
-			"machine, so run it as the agent's user. It changes nothing.",
+			"machine, so run it as the agent's user. It changes nothing, and masks the passwords and queries of URLs.",
 		Example: "  septet config check --config /etc/septet/septet.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -72,6 +73,7 @@ func newConfigCheckCommand() *cobra.Command {
 			if err := agent.CheckServices(host); err != nil {
 				return invalidInput(err)
 			}
+			maskServiceURLs(host.Services)
 			encoded, err := host.Encode()
 			if err != nil {
 				return err
@@ -85,4 +87,18 @@ func newConfigCheckCommand() *cobra.Command {
 	}
 	addJSONFlag(command)
 	return command
+}
+
+// maskServiceURLs edits services for output. `systemctl reload` puts that of `config check` in the journal.
+func maskServiceURLs(services []config.Service) {
+	for _, service := range services {
+		if service.Health != nil {
+			service.Health.HTTP = redact.MaskURL(service.Health.HTTP)
+		}
+		if service.Files != nil {
+			for index, argument := range service.Files.ReloadCommand {
+				service.Files.ReloadCommand[index] = redact.MaskURLs(argument)
+			}
+		}
+	}
 }

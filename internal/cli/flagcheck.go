@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/lomafreight/septet/internal/config"
 )
 
 // Annotations of the flags and commands for which checkCommandLine has another rule.
@@ -33,6 +35,13 @@ func checkCommandLine(command *cobra.Command, commandLine []string) error {
 	if index >= 0 && command.Annotations[allowEmptyAnnotation] == "" {
 		return fmt.Errorf("argument %d is empty", index+1)
 	}
+	if strings.Contains(command.Use, "DIR") || strings.Contains(command.Use, "FILE") {
+		for _, argument := range command.Flags().Args() {
+			if err := config.CheckNotURL(argument); err != nil {
+				return err
+			}
+		}
+	}
 	_, arguments, err := command.Root().Find(commandLine)
 	if err != nil {
 		return err
@@ -51,10 +60,18 @@ func checkCommandLine(command *cobra.Command, commandLine []string) error {
 			return fmt.Errorf("--%s is given more than once, but takes one value", flag.Name)
 		case flag.Value.String() == "0" && flag.Annotations[refuseZeroAnnotation] != nil:
 			return fmt.Errorf("--%s is %s, expected a value above zero", flag.Name, value)
+		case isPathFlag(flag):
+			return config.CheckNotURL(value)
 		default:
 			return nil
 		}
 	})
+}
+
+// isPathFlag reports whether the help calls the value of flag a path.
+func isPathFlag(flag *pflag.Flag) bool {
+	valueName, _ := pflag.UnquoteUsage(flag)
+	return valueName == "file" || valueName == "directory" || valueName == "path"
 }
 
 func isBlank(text string) bool { return strings.TrimSpace(text) == "" }

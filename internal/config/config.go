@@ -11,9 +11,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 
+	"github.com/lomafreight/septet/internal/base/redact"
 	"github.com/lomafreight/septet/internal/base/textfile"
 )
 
@@ -66,6 +68,16 @@ func ReadTextFrom(name string, reader io.Reader) (string, error) {
 	return textfile.Decode(data), err
 }
 
+var urlScheme = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
+
+// CheckNotURL fails for a value such as s3://bucket/log, which as a path would name the local directory "s3:".
+func CheckNotURL(value string) error {
+	if urlScheme.MatchString(value) {
+		return fmt.Errorf("%q is a URL, expected a local path", redact.MaskURL(value))
+	}
+	return nil
+}
+
 // resolvePaths makes each path that is not empty absolute, relative to the directory of file.
 func resolvePaths(file string, paths ...*string) error {
 	directory, err := filepath.Abs(filepath.Dir(file))
@@ -73,6 +85,9 @@ func resolvePaths(file string, paths ...*string) error {
 		return fmt.Errorf("%s: %w", file, err)
 	}
 	for _, path := range paths {
+		if err := CheckNotURL(*path); err != nil {
+			return fmt.Errorf("%s: %w", file, err)
+		}
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(directory, *path)
 		}

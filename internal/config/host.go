@@ -294,7 +294,7 @@ func (c *HealthCheck) validateFields(file *document, key string) {
 		file.checkAddress(key+".tcp", &c.TCP)
 	default:
 		if parsed, err := url.Parse(c.HTTP); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			file.recordError(key+".http", fmt.Errorf("health check URL %q is not an http or https URL", redact.MaskURLs(c.HTTP)))
+			file.recordError(key+".http", fmt.Errorf("health check URL %q is not an http or https URL", redact.MaskURL(c.HTTP)))
 		}
 	}
 }

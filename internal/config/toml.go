@@ -16,6 +16,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 
+	"github.com/lomafreight/septet/internal/base/redact"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -274,7 +275,7 @@ func (d *document) checkListenAddress(key, address string) {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
 	if err != nil {
-		d.recordError(key, fmt.Errorf("listen address %q is not host:port or :port", address))
+		d.recordError(key, fmt.Errorf("listen address %q is not host:port or :port", redact.MaskURL(address)))
 	}
 }
 
