@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"strconv"
@@ -17,9 +16,9 @@ import (
 
 const pidFileRetryInterval = 2 * time.Second
 
-// holdPIDFile keeps the result of lockFile until release is called. On a full disk it repeats lockFile in the
-// background, since the replica must serve reads meanwhile. The locks of its directories exclude a second process.
-func holdPIDFile(lockFile func() (io.Closer, error), logger *slog.Logger) (release func(), err error) {
+// holdPIDFile keeps the result of lockFile until release is called. It repeats lockFile in the background after the file
+// is deleted or replaced, and on a full disk, since the replica must serve reads meanwhile. The locks of its directories exclude a second process.
+func holdPIDFile(lockFile func() (*os.File, error), logger *slog.Logger) (release func(), err error) {
 	lock, err := lockFile()
 	if disk.IsFull(err) {
 		logger.Warn("continuing without pid_file until the disk has free space", "error", err)
@@ -29,16 +28,18 @@ func holdPIDFile(lockFile func() (io.Closer, error), logger *slog.Logger) (relea
 	released := make(chan struct{})
 	var holder sync.WaitGroup
 	holder.Go(func() {
-		for lock == nil {
+		for {
 			select {
 			case <-released:
+				_ = lock.Close() // it only releases the lock, and fails if lock is nil
 				return
 			case <-time.After(pidFileRetryInterval):
+			}
+			if lock == nil || !isFileAtItsPath(lock) {
+				_ = lock.Close()
 				lock, _ = lockFile()
 			}
 		}
-		<-released
-		_ = lock.Close() // it only releases the lock
 	})
 	return func() {
 		close(released)
@@ -46,9 +47,15 @@ func holdPIDFile(lockFile func() (io.Closer, error), logger *slog.Logger) (relea
 	}, nil
 }
 
+func isFileAtItsPath(file *os.File) bool {
+	opened, _ := file.Stat()
+	named, _ := os.Stat(file.Name())
+	return os.SameFile(opened, named)
+}
+
 // lockPIDFile writes the process ID to path and holds a lock on it until the result is closed, so
 // that a second start fails without overwriting the ID of the first.
-func lockPIDFile(path string) (io.Closer, error) {
+func lockPIDFile(path string) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, publicMode)
 	if err != nil {
 		return nil, err

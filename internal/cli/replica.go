@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -117,7 +116,7 @@ func newReplicaRunCommand() *cobra.Command {
 			}
 			logger := logging.newLogger(command)
 			if settings.PIDFile != "" {
-				release, err := holdPIDFile(func() (io.Closer, error) { return lockPIDFile(settings.PIDFile) }, logger)
+				release, err := holdPIDFile(func() (*os.File, error) { return lockPIDFile(settings.PIDFile) }, logger)
 				if err != nil {
 					return err
 				}
