@@ -41,6 +41,9 @@ var operations = wire.NewUnion(map[uint8]Operation{
 	64: &MarkIncarnationsDown{},
 })
 
+// ListOperationNames returns the names of the types of Operation, in ascending order.
+func ListOperationNames() []string { return operations.ListTypeNames() }
+
 // Embedding one of these types gives an operation its priority.
 type (
 	controlPriority struct{}

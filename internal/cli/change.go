@@ -102,6 +102,9 @@ func newSignedChangeCommand(command *cobra.Command, signing *signingFlags, build
 	signing.addRequestFileFlag(command)
 	addDurationFlag(command, &signing.validity, "valid-for", 24*time.Hour, "how long the request in --out can be submitted, at most 30d")
 	return newSigningCommand(command, signing, func(ctx context.Context, s *session, keys []ed25519.PrivateKey, arguments []string) error {
+		if signing.requestPath == "" && command.Flags().Changed("valid-for") {
+			return invalidInputf("--valid-for needs --out, since the request is otherwise submitted at once")
+		}
 		for {
 			operation, err := build(ctx, s, arguments)
 			if err != nil {
@@ -156,6 +159,9 @@ func (s *session) writeRequest(ctx context.Context, signing *signingFlags, opera
 		return invalidInputf("--valid-for is %s, expected at most %s", config.FormatDuration(signing.validity), config.FormatDuration(schema.MaxAdminValidity))
 	}
 	if signing.role == operatorRole && len(signing.adminKeyPaths) == 0 && (signing.operatorKeyPath != "" || s.host.OperatorKeyFile != "") {
+		if signing.validity > schema.MaxValidity && s.command.Flags().Changed("valid-for") {
+			return invalidInputf("--valid-for is %s, expected at most %s for an operator's request", config.FormatDuration(signing.validity), config.FormatDuration(schema.MaxValidity))
+		}
 		signing.validity = min(signing.validity, schema.MaxValidity)
 	}
 	file, err := s.prepareRequest(ctx, operation, signing.validity)

@@ -151,7 +151,7 @@ func TestParseLookupName(t *testing.T) {
 		"Billing": "billing/", "billing.svc": "billing/", "billing.svc.example.internal.": "billing/",
 		"b1.billing.svc.example.internal": "billing/b1", "r1.replica.example.internal": "r1.replica/", "svc": "svc/",
 	} {
-		if service, instance := parseLookupName(name, "", "example.internal"); service+"/"+instance != expected {
+		if service, instance := parseLookupName(name, "example.internal"); service+"/"+instance != expected {
 			t.Errorf("%s gave %s/%s, expected %s", name, service, instance, expected)
 		}
 	}

@@ -39,6 +39,9 @@ func TestIssueRefusesACSRThatTheCertificateWouldNotSatisfy(t *testing.T) {
 		`"a@example.com"`:                            {EmailAddresses: []string{"a@example.com"}},
 		`/svc/billing"`:                              {URIs: listURIs("billing")},
 		"alternative name of type 8":                 withExtension(17, []asn1.RawValue{{Class: asn1.ClassContextSpecific, Tag: 8, Bytes: []byte{42}}}),
+		"the key usage keyCertSign":                  withExtension(15, asn1.BitString{Bytes: []byte{0x84}, BitLength: 6}),
+		"the extension 2.5.29.32":                    withExtension(32, []struct{ ID asn1.ObjectIdentifier }{{asn1.ObjectIdentifier{1, 2, 3}}}),
+		"the extension 2.5.29.30":                    withExtension(30, struct{}{}),
 		"a CA certificate":                           withExtension(19, struct{ IsCA bool }{true}),
 		"usage 1.3.6.1.5.5.7.3.3":                    withExtension(37, []asn1.ObjectIdentifier{{1, 3, 6, 1, 5, 5, 7, 3, 3}}),
 	} {
@@ -49,5 +52,7 @@ func TestIssueRefusesACSRThatTheCertificateWouldNotSatisfy(t *testing.T) {
 	}
 	issue(x509.CertificateRequest{Subject: pkix.Name{CommonName: "Loma Freight Inc."}}, 0, "receipt")
 	issue(withExtension(19, struct{}{}), 0, "receipt")
+	issue(withExtension(14, []byte{1}), 0, "receipt")                                         // keytool adds a key identifier
+	issue(withExtension(15, asn1.BitString{Bytes: []byte{0xe0}, BitLength: 3}), 0, "receipt") // the usages of v3_req in openssl.cnf
 	issue(x509.CertificateRequest{DNSNames: []string{schema.ServiceDNSName(domain, "WEB"), "a." + schema.ServiceDNSName(domain, "web")}, URIs: listURIs("web")}, 0, "receipt")
 }

@@ -23,6 +23,9 @@ func TestNoFlagValueIsDropped(t *testing.T) {
 		{[]string{"parameters", "set", "--cert-lifetime", "1h", "--retention", "0s"}, "--retention is 0s"},
 		{[]string{"admin", "set", "--admin", "a.pub", "--threshold", "0"}, "--threshold is 0"},
 		{[]string{"cert", "revoke", "web", "--index", "0", "--admin-key", "host.key"}, "instance"},
+		{[]string{"name", "lookup", "a.web.svc", "--instance", "b"}, `names the instance "a"`},
+		{[]string{"host", "revoke", "h", "--valid-for", "1h", "--admin-key", "host.key"}, "--valid-for needs --out"},
+		{[]string{"host", "revoke", "h", "--valid-for", "2d", "--operator-key", "host.key", "--out", "request.pem"}, "expected at most 1h"},
 		// These pass the check, and fail only for lack of a key.
 		{[]string{"group", "set", "g", "--service", "a", "--service", "b,c\n", "--json", "--json"}, "no signing key"},
 		{[]string{"root", "set-crl-url", ""}, "no signing key"},

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,16 +26,8 @@ func newLogSearchCommand() *cobra.Command {
 		Example: "  septet log search billing --since 7d\n  septet log search --host web-17 --all\n  septet log search --operation CreateToken",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			query.Instance, query.Host = config.NormalizeName(query.Instance), config.NormalizeName(query.Host)
-			query.Operation = config.NormalizeName(query.Operation)
-			if len(arguments) > 0 {
-				query.Service = config.NormalizeName(arguments[0])
-				if err := state.ValidatePatterns([]string{query.Service}); err != nil {
-					return invalidInput(err)
-				}
-			}
-			if query.Limit < 1 {
-				return invalidInputf("--limit is %d, expected at least 1", query.Limit)
+			if err := normalizeSearchQuery(&query, arguments); err != nil {
+				return invalidInput(err)
 			}
 			result, err := audit.Search(command.Context(), directory, query)
 			if err != nil {
@@ -57,8 +50,8 @@ func newLogSearchCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&directory, "dir", defaultAuditDirectory, "`directory` of the auditor")
-	flags.StringVar(&query.Instance, "instance", "", "only this instance `ID`")
-	flags.StringVar(&query.Host, "host", "", "only the host with this `name`")
+	flags.StringVar(&query.Instance, "instance", "", "only this instance `ID`, which may end with *")
+	flags.StringVar(&query.Host, "host", "", "only the host with this `name`, which may end with *")
 	flags.Func("since", "only entries from this `time` on: RFC 3339, a date, or an age such as 7d", makeTimeParser(&query.Since))
 	flags.Func("until", "only entries before this `time`", makeTimeParser(&query.Until))
 	flags.BoolVar(&query.AllOperations, "all", false, "also list registrations, revocations, grants, tokens, membership changes and all other requests")
@@ -66,6 +59,30 @@ func newLogSearchCommand() *cobra.Command {
 	flags.IntVar(&query.Limit, "limit", 1000, "maximum `number` of entries")
 	addJSONFlag(command)
 	return command
+}
+
+// normalizeSearchQuery adds the service in arguments to query. It refuses a filter that no record can match,
+// since "no match" would be taken for a proof of absence.
+func normalizeSearchQuery(query *audit.Query, arguments []string) error {
+	var serviceErr, instanceErr, hostErr error
+	if len(arguments) > 0 {
+		query.Service = config.NormalizeName(arguments[0])
+		serviceErr = state.ValidatePatterns([]string{query.Service})
+	}
+	query.Instance, instanceErr = normalizeFilter("instance", query.Instance)
+	query.Host, hostErr = normalizeFilter("host", query.Host)
+	query.Operation = config.NormalizeName(query.Operation)
+	isSelected := func(name string) bool { return state.CoversPattern([]string{query.Operation}, strings.ToLower(name)) }
+	switch operations := audit.ListOperations(); {
+	case query.Operation != "" && !slices.ContainsFunc(operations, isSelected):
+		return fmt.Errorf("--operation is %q, expected one of %s, or a prefix followed by *", query.Operation, strings.Join(operations, ", "))
+	case query.Limit < 1:
+		return fmt.Errorf("--limit is %d, expected at least 1", query.Limit)
+	case !query.Until.IsZero() && !query.Since.Before(query.Until):
+		return fmt.Errorf("--since is %s, which is not before --until", query.Since.Format(time.RFC3339))
+	default:
+		return errors.Join(serviceErr, instanceErr, hostErr)
+	}
 }
 
 func makeTimeParser(target *time.Time) func(string) error {

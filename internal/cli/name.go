@@ -106,8 +106,11 @@ func newNameLookupCommand() *cobra.Command {
 		if _, err := s.StartResolver(ctx); err != nil {
 			return err
 		}
-		query.Service, query.Instance = parseLookupName(arguments[0], query.Instance, s.Chain().Genesis().Domain)
-		query.Port = config.NormalizeName(query.Port)
+		service, instance := parseLookupName(arguments[0], s.Chain().Genesis().Domain)
+		query.Service, query.Instance, query.Port = service, cmp.Or(config.NormalizeName(query.Instance), instance), config.NormalizeName(query.Port)
+		if instance != "" && instance != query.Instance {
+			return invalidInputf("--instance is %q, but %s names the instance %q", query.Instance, arguments[0], instance)
+		}
 		if err := query.Validate(); err != nil {
 			return invalidInput(err)
 		}
@@ -168,12 +171,12 @@ func resolveName(ctx context.Context, cluster *blocking.Client, query names.Quer
 }
 
 // parseLookupName accepts a service name, <member>.replica, @<alias>, and their DNS names and those of instances.
-func parseLookupName(name, instanceFlag, domain string) (service, instance string) {
+func parseLookupName(name, domain string) (service, instance string) {
 	parsed := schema.SplitDNSName(domain, config.NormalizeName(name))
 	if strings.TrimSuffix(config.NormalizeName(name), ".") == schema.AliasDNSName(domain, parsed.Service) && schema.ValidateAlias(parsed.Service) == nil {
 		parsed.Service = schema.AliasPrefix + parsed.Service
 	}
-	return parsed.Service, cmp.Or(config.NormalizeName(instanceFlag), parsed.Instance)
+	return parsed.Service, parsed.Instance
 }
 
 func (r lookupResult) String() string {

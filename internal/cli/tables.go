@@ -51,11 +51,19 @@ var instanceTable = table[state.InstanceListing]{
 		return joinColumns(i.Service, i.Instance, i.Host, i.Address, i.Status, lease, certificate)
 	},
 	filters: map[string]func(*state.InstanceListing) []string{
-		"service":  func(i *state.InstanceListing) []string { return []string{i.Service} },
+		"service":  listServiceAndAliases,
 		"instance": func(i *state.InstanceListing) []string { return []string{i.Instance} },
 		"host":     func(i *state.InstanceListing) []string { return []string{i.Host} },
 		"address":  func(i *state.InstanceListing) []string { return []string{i.Address} },
 	},
+}
+
+func listServiceAndAliases(instance *state.InstanceListing) []string {
+	names := []string{instance.Service}
+	for _, alias := range instance.Aliases {
+		names = append(names, schema.AliasPrefix+alias)
+	}
+	return names
 }
 
 var nameTable = table[state.NameListing]{

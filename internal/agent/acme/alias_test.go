@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/asn1"
 	"fmt"
 	"testing"
 
@@ -45,5 +46,20 @@ func TestCommonNameThatTheCertificateWouldLackIsRefused(t *testing.T) {
 		template := &x509.CertificateRequest{Subject: pkix.Name{CommonName: dnsNames[index]}, DNSNames: dnsNames}
 		_, _, err := c.CreateOrderCert(t.Context(), created.FinalizeURL, testutil.Must(x509.CreateCertificateRequest(rand.Reader, template, generateKey())), false)
 		f.expectProblem(expectedProblem, err)
+	}
+}
+
+func TestExtensionThatTheCertificateWouldLackIsRefused(t *testing.T) {
+	f := newFixture(t)
+	c := f.newRegisteredClient(wiki)
+	created := testutil.Must(f.createOrder(c))
+	for _, extension := range []pkix.Extension{
+		{Id: asn1.ObjectIdentifier{2, 5, 29, 19}, Value: testutil.Must(asn1.Marshal(struct{ IsCA bool }{true}))},
+		{Id: asn1.ObjectIdentifier{2, 5, 29, 37}, Value: testutil.Must(asn1.Marshal([]asn1.ObjectIdentifier{{1, 3, 6, 1, 5, 5, 7, 3, 3}}))},
+		{Id: asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 1, 24}, Value: testutil.Must(asn1.Marshal([]int{5}))}, // OCSP Must-Staple
+	} {
+		template := &x509.CertificateRequest{DNSNames: []string{wikiDNSName}, ExtraExtensions: []pkix.Extension{extension}}
+		_, _, err := c.CreateOrderCert(t.Context(), created.FinalizeURL, testutil.Must(x509.CreateCertificateRequest(rand.Reader, template, generateKey())), false)
+		f.expectProblem("badCSR", err)
 	}
 }

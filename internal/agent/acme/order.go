@@ -247,7 +247,7 @@ func verifyCSR(encoded string, dnsNames []string, accountPublicKeyInfo []byte) (
 	case !slices.Equal(requested, dnsNames) || len(csr.IPAddresses)+len(csr.EmailAddresses)+len(csr.URIs) > 0:
 		return nil, fmt.Errorf("the CSR has DNS names %q, expected %q and no name of another type", requested, dnsNames)
 	}
-	return csr, nil
+	return csr, pkcs10.CheckContents(csr, dnsNames, "")
 }
 
 // checkCommonName refuses a name that cannot be the certificate's subject. lego stores a certificate under

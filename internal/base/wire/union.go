@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 )
 
 // A Union codes the implementations of an interface T as a one-byte tag and the variant's fields.
@@ -66,3 +67,12 @@ type tagged[T Message] struct {
 }
 
 func (t *tagged[T]) Wire(c *Codec) { t.union.Code(c, &t.value) }
+
+// ListTypeNames returns the names of the variants' types, in ascending order.
+func (u *Union[T]) ListTypeNames() (names []string) {
+	for _, variant := range u.types {
+		names = append(names, variant.Name())
+	}
+	slices.Sort(names)
+	return names
+}

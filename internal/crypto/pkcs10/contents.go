@@ -2,6 +2,7 @@ package pkcs10
 
 import (
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/asn1"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 )
 
 var (
+	oidKeyUsage         = asn1.ObjectIdentifier{2, 5, 29, 15}
 	oidAltNames         = asn1.ObjectIdentifier{2, 5, 29, 17}
 	oidBasicConstraints = asn1.ObjectIdentifier{2, 5, 29, 19}
 	oidExtendedKeyUsage = asn1.ObjectIdentifier{2, 5, 29, 37}
@@ -16,10 +18,21 @@ var (
 	oidClientAuth       = asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 3, 2}
 )
 
+// descriptiveExtensions holds the prefixes of the OIDs that tools add unasked, and that grant or restrict nothing in TLS.
+var descriptiveExtensions = []asn1.ObjectIdentifier{
+	{2, 5, 29, 14}, {2, 5, 29, 35}, // key identifiers
+	{2, 16, 840, 1, 113730, 1},    // Netscape's certificate type and comment
+	{1, 3, 6, 1, 4, 1, 311},       // Microsoft's templates
+	{1, 2, 840, 113549, 1, 9, 15}, // S/MIME capabilities
+}
+
+// The bits of the key usages of a CA. The others are tolerated, since openssl.cnf asks for them with every type of key.
+const bitCertificateSign, bitCRLSign = 5, 6
+
 // The tags of the GeneralName types that crypto/x509 parses.
 const tagEmail, tagDNSName, tagURI, tagIPAddress = 1, 2, 6, 7
 
-// CheckContents returns an error that lists what request asks for, and a TLS leaf certificate with dnsNames and uri lacks.
+// CheckContents returns an error that lists what request asks for, and a TLS leaf certificate with dnsNames and uri, which may be empty, lacks.
 // A common name counts as a name only if it has a dot, since tools require one and people enter any word.
 func CheckContents(request *x509.CertificateRequest, dnsNames []string, uri string) error {
 	var missing []string
@@ -46,7 +59,7 @@ func CheckContents(request *x509.CertificateRequest, dnsNames []string, uri stri
 		}
 	}
 	for _, extension := range request.Extensions {
-		unsupported, err := listUnsupportedValues(extension.Id, extension.Value)
+		unsupported, err := listUnsupportedValues(extension)
 		if err != nil {
 			return fmt.Errorf("extension %v of the CSR is malformed: %w", extension.Id, err)
 		}
@@ -55,13 +68,20 @@ func CheckContents(request *x509.CertificateRequest, dnsNames []string, uri stri
 	if len(missing) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the CSR asks for %s, but the certificate would be a TLS leaf with only the names %s and %s",
-		strings.Join(missing, ", "), strings.Join(dnsNames, ", "), uri)
+	return fmt.Errorf("the CSR asks for %s, but the certificate would be a TLS leaf with only the names %s",
+		strings.Join(missing, ", "), strings.TrimSuffix(strings.Join(dnsNames, ", ")+" and "+uri, " and "))
 }
 
 // listUnsupportedValues describes the parts of an extension that crypto/x509 does not parse and that no leaf has.
-func listUnsupportedValues(id asn1.ObjectIdentifier, der []byte) (unsupported []string, err error) {
+func listUnsupportedValues(extension pkix.Extension) (unsupported []string, err error) {
+	id, der := extension.Id, extension.Value
+	isPrefix := func(prefix asn1.ObjectIdentifier) bool { return prefix.Equal(id[:min(len(id), len(prefix))]) }
 	switch {
+	case id.Equal(oidKeyUsage):
+		var usages asn1.BitString
+		if _, err = asn1.Unmarshal(der, &usages); usages.At(bitCertificateSign)+usages.At(bitCRLSign) > 0 {
+			unsupported = append(unsupported, "the key usage keyCertSign or cRLSign")
+		}
 	case id.Equal(oidAltNames):
 		var names []asn1.RawValue
 		_, err = asn1.Unmarshal(der, &names)
@@ -85,6 +105,8 @@ func listUnsupportedValues(id asn1.ObjectIdentifier, der []byte) (unsupported []
 				unsupported = append(unsupported, fmt.Sprint("the extended key usage ", usage))
 			}
 		}
+	case extension.Critical || !slices.ContainsFunc(descriptiveExtensions, isPrefix):
+		unsupported = append(unsupported, fmt.Sprint("the extension ", id))
 	}
 	return unsupported, err
 }

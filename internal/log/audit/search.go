@@ -19,7 +19,7 @@ import (
 
 // A Query selects records. An empty field matches all.
 type Query struct {
-	// Service is a name, an alias with its prefix, or a prefix followed by "*".
+	// Each is a name or a prefix followed by "*". Service may be an alias with its prefix.
 	Service, Instance, Host string
 	Since, Until            time.Time
 	// AllOperations also selects the records that are not certificates.
@@ -119,7 +119,7 @@ func (q *Query) searchSegment(directory string, number int64, result *SearchResu
 	defer file.Close()
 	first, end := q.selectBuckets()
 	matches := make([][]Record, end-first)
-	substring := []byte(cmp.Or(q.Host, q.Instance, strings.TrimSuffix(q.Service, "*")))
+	substring := []byte(strings.TrimSuffix(cmp.Or(q.Host, q.Instance, q.Service), "*"))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range matches {
@@ -143,7 +143,7 @@ func (q *Query) searchSegment(directory string, number int64, result *SearchResu
 // selectBuckets returns a range of buckets that holds each match exactly once.
 func (q *Query) selectBuckets() (first, end int) {
 	switch {
-	case q.Host != "":
+	case q.Host != "" && !strings.HasSuffix(q.Host, "*"):
 		return getHostBucket(q.Host), getHostBucket(q.Host) + 1
 	case q.Operation == "enroll" || q.Operation == "createtoken" || q.Operation == operationGap || q.Operation == operationTimeShift:
 		return getServiceBucket(""), getServiceBucket("") + 1
@@ -156,9 +156,19 @@ func (q *Query) selectBuckets() (first, end int) {
 
 func (q *Query) matches(record *Record) bool {
 	return (q.Service == "" || record.isCoveredBy(q.Service)) &&
-		(q.Instance == "" || record.Instance == q.Instance) && (q.Host == "" || record.Host == q.Host) &&
+		matchesFilter(q.Instance, record.Instance) && matchesFilter(q.Host, record.Host) &&
 		q.matchesOperation(record.Operation) &&
 		!record.Time.Before(q.Since) && (q.Until.IsZero() || record.Time.Before(q.Until))
+}
+
+func matchesFilter(pattern, value string) bool {
+	return pattern == "" || value != "" && state.CoversPattern([]string{pattern}, value)
+}
+
+// ListOperations returns the values that the Operation of a Record can have.
+func ListOperations() []string {
+	names := slices.DeleteFunc(schema.ListOperationNames(), func(name string) bool { return name == "RenewEnrolment" || name == "KeyCeremony" }) // see buildRecord
+	return append(names, operationGap, operationTimeShift)
 }
 
 func (q *Query) matchesOperation(operation string) bool {

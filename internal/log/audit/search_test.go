@@ -43,9 +43,12 @@ func TestSearchEqualsAScan(t *testing.T) {
 	slices.Reverse(records)
 	for _, query := range []Query{
 		{Service: "s1"}, {Service: "s1*", AllOperations: true}, {Host: "h3"}, {Host: "h3", Service: "s4"}, {Instance: "i2"}, {Service: "absent"},
-		{Since: time.UnixMilli(1e6), Until: time.UnixMilli(3e6)},
+		{Since: time.UnixMilli(1e6), Until: time.UnixMilli(3e6)}, {Host: "h1*"}, {Host: "h1*", Service: "s4"}, {Instance: "i*"},
 	} {
 		expected := slices.DeleteFunc(slices.Clone(records), func(record Record) bool { return !query.matches(&record) })
+		if (len(expected) == 0) != (query.Service == "absent") {
+			t.Errorf("%+v matches %d records", query, len(expected))
+		}
 		for _, query.Limit = range []int{3, len(records)} {
 			result, err := Search(t.Context(), string(directory), query)
 			testutil.RequireNoError(t, err)
