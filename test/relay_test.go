@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
@@ -87,6 +89,18 @@ func TestAgentResolvesThroughARelay(t *testing.T) {
 	relay = startReadyRelay(t, cluster, "--config="+cluster.HostConfigPath())
 	waitForRelay(t, cluster, "/metrics", "septet_relay_syncs_total [1-9]")
 	harness.Check(t, relay.Stop())
+}
+
+func TestRelayWritesADeletedStateFileAgain(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	startReadyRelay(t, cluster, "--config="+cluster.HostConfigPath())
+	host, err := config.LoadHost(cluster.HostConfigPath())
+	harness.Check(t, err)
+	stateFile := clientconfig.Build(host, nil).StateFile
+	for range 3 { // The first writes may be those of the start.
+		harness.WaitUntil(t, "the state file exists", func() error { return os.Remove(stateFile) })
+	}
 }
 
 func TestRelayDeniesARetiredKeyWhenItAdmitsTheNextKey(t *testing.T) {

@@ -12,10 +12,13 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +34,8 @@ import (
 
 // firstContactTimeout is how often a relay without an epoch chain logs why it has none.
 const firstContactTimeout = 10 * time.Second
+
+const stateFileCheckInterval = time.Second
 
 // Config configures Run. Every field but Advertise, StatusListen and AlterReply is required.
 type Config struct {
@@ -96,9 +101,26 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error { return cluster.MaintainEnrolment(ctx) })
+	go p.maintainStateFile(ctx) // outside the group, since a hung volume must not delay the exit
 	group.Go(func() error { return p.serveStatus(ctx) })
 	group.Go(func() error { return p.serveNames(servingCtx, listener) })
 	return group.Wait()
+}
+
+// maintainStateFile writes the state file again whenever it is absent. A restart needs it once the configured replicas have moved.
+func (p *process) maintainStateFile(ctx context.Context) {
+	ticker := time.NewTicker(stateFileCheckInterval)
+	defer ticker.Stop()
+	for path := p.config.Client.StateFile; path != ""; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && p.client.Chain() != nil {
+			_ = p.client.RewriteStateFile() // A relay works without the file.
+		}
+	}
 }
 
 func (p *process) findAddress(name schema.InstanceName) (string, error) {
