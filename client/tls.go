@@ -26,7 +26,8 @@ func (i *Identity) ServerTLSConfig(allowedServices ...string) *tls.Config {
 // accepts a server only with a valid, unrevoked certificate for service, whatever address is dialled.
 //
 // Its ServerName is <service>.svc.<domain>, for servers and proxies that route by SNI. A client that has not
-// yet learned the domain waits for it for up to 5 seconds, and otherwise leaves ServerName empty.
+// yet learned the domain waits for it for up to 5 seconds, and otherwise leaves ServerName empty. Use the same name
+// in URLs: a server with virtual hosts refuses a request whose Host differs from it.
 func (i *Identity) ClientTLSConfig(service string) *tls.Config {
 	return i.inner.ClientTLSConfig(service)
 }

@@ -59,11 +59,10 @@ func run(config client.Config, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	caller := &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{
-		DialContext:     c.DialContext,
-		TLSClientConfig: callerIdentity.ClientTLSConfig("greeter"),
-	}}
-	response, err := caller.Get("https://greeter/")
+	tlsConfig := callerIdentity.ClientTLSConfig("greeter")
+	caller := &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DialContext: c.DialContext, TLSClientConfig: tlsConfig}}
+	// The URL's host is the server name, greeter.svc.<domain>. A server with virtual hosts refuses any other.
+	response, err := caller.Get("https://" + tlsConfig.ServerName + "/")
 	if err != nil {
 		return err
 	}

@@ -12,5 +12,8 @@
 
 **Cost.** A `tls.Config` has no callback for the name, and the domain is in the genesis. On a first start `ClientTLSConfig` therefore waits for a replica, for at most 5 s.
 A URL's host no longer becomes the server name, so a program that dials an alias sets `ServerName`.
+An independent tester found a further cost: the `Host` of `https://web/` now differs from the server name. nginx 1.22 with `ssl_verify_client` and a second `server` block answered that, and an
+IP address, with 421, where it had answered 200. A `tls.Config` cannot change the header, and one name cannot serve both a proxy that routes by SNI and such a server. The example and the changelog
+therefore use the full name in the URL, which works with both.
 
 **Tests.** `TestEveryDialSendsTheServerName` in `client`, and `TestChannelSendsTheServerName` in `client/grpcresolver`.
