@@ -71,6 +71,15 @@ func InstanceDNSName(domain string, name InstanceName) string {
 // ReplicaDNSName returns <member>.replica.<domain>.
 func ReplicaDNSName(domain, member string) string { return member + ReplicaSuffix + "." + domain }
 
+// SplitLookupName is SplitDNSName, except that the DNS name of an alias gives that alias with AliasPrefix.
+func SplitLookupName(domain, name string) InstanceName {
+	parsed := SplitDNSName(domain, name)
+	if strings.TrimSuffix(name, ".") == AliasDNSName(domain, parsed.Service) && ValidateAlias(parsed.Service) == nil {
+		parsed.Service = AliasPrefix + parsed.Service
+	}
+	return parsed
+}
+
 // SplitDNSName is the inverse of the three functions above, and also accepts a name without its
 // suffixes. The name must be in lower case. The result is not validated, and its Instance may be empty.
 func SplitDNSName(domain, name string) InstanceName {

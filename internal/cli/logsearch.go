@@ -34,6 +34,9 @@ func newLogSearchCommand() *cobra.Command {
 				return err
 			}
 			warnOfPartialIndex(command, result.PartialBefore)
+			if result.SkippedBefore > 0 {
+				command.PrintErrf("incomplete: the auditor has skipped pruned entries before index %d; audit a mirror that has them into a new directory\n", result.SkippedBefore)
+			}
 			if len(result.Records) == 0 {
 				return errors.Join(printResult(command, result, ""), &exitError{exitNotFound, fmt.Errorf("no match in the audited entries before index %d", result.LogSize)})
 			}

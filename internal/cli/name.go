@@ -172,10 +172,7 @@ func resolveName(ctx context.Context, cluster *blocking.Client, query names.Quer
 
 // parseLookupName accepts a service name, <member>.replica, @<alias>, and their DNS names and those of instances.
 func parseLookupName(name, domain string) (service, instance string) {
-	parsed := schema.SplitDNSName(domain, config.NormalizeName(name))
-	if strings.TrimSuffix(config.NormalizeName(name), ".") == schema.AliasDNSName(domain, parsed.Service) && schema.ValidateAlias(parsed.Service) == nil {
-		parsed.Service = schema.AliasPrefix + parsed.Service
-	}
+	parsed := schema.SplitLookupName(domain, config.NormalizeName(name))
 	return parsed.Service, parsed.Instance
 }
 

@@ -96,6 +96,20 @@ func TestStatusPageInChromium(t *testing.T) {
 	}
 }
 
+func TestStatusPageFindsAnAliasByEachOfItsNames(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster.RunSeptet("group", "set", "dev", "--service", "*", "--service", "@wiki", "--network", "0.0.0.0/0").Expect(0)
+	harness.WriteFile(t, cluster.HostConfigPath(), harness.ReadFile(t, cluster.HostConfigPath())+
+		"[[service]]\nname = 'pages'\ninstance = 'p1'\naddress = '10.1.0.7:8443'\naliases = ['wiki']\n")
+	cluster.StartReadyAgent()
+	base := cluster.StatusURL(7) + "/search?q="
+	waitForText(t, base+"@wiki", "pages/p1 10.1.0.7:8443")
+	for _, query := range []string{"@wiki", "wiki." + devcluster.Domain} {
+		requireFragments(t, extractText(getBody(t, base+query)), "pages/p1 10.1.0.7:8443", "Issue pages/p1")
+	}
+}
+
 func TestStatusPageSearchAndEvidence(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})

@@ -430,6 +430,11 @@ func TestPruningMustRespectTheRetention(t *testing.T) {
 	if err != nil || len(report.Gaps) != 1 || report.Gaps[0].Index != snapshotSize-1 {
 		t.Errorf("the host report is %+v with error %v, expected one gap up to index %d", report, err, snapshotSize-1)
 	}
+	for since, expected := range map[time.Time]int64{{}: snapshotSize, report.Gaps[0].Time.Add(time.Second): 0} {
+		if result, err := Search(t.Context(), late.Directory, Query{Service: "web", Since: since, Limit: 1000}); err != nil || result.SkippedBefore != expected {
+			t.Errorf("the search since %v gives %+v with error %v, expected entries to be skipped before index %d", since, result, err, expected)
+		}
+	}
 }
 
 func TestPruningUnderAShortenedRetentionNeedsTheOperator(t *testing.T) {

@@ -40,6 +40,8 @@ type SearchResult struct {
 	LogSize int64 `json:"log_size"`
 	// PartialBefore is an index before which matches may be missing, since the first release indexed those entries only by service and host.
 	PartialBefore int64 `json:"partial_before,omitempty"`
+	// SkippedBefore is an index before which matches may be missing, since entries were pruned before the auditor read them.
+	SkippedBefore int64 `json:"skipped_before,omitempty"`
 }
 
 // Search reads the index in an Auditor's directory. It takes no lock, so the Auditor may be running.
@@ -71,12 +73,26 @@ func Search(ctx context.Context, directory string, query Query) (*SearchResult, 
 			break
 		}
 	}
+	if query.Operation != operationGap {
+		if result.SkippedBefore, err = findSkippedEnd(ctx, directory, query.Since, result); err != nil {
+			return nil, err
+		}
+	}
 	for i := range result.Records {
 		if record := &result.Records[i]; record.Signer == "" && record.ParseRequest() != nil {
 			record.Signer = formatSignerKeys(record.ParseRequest())
 		}
 	}
 	return result, nil
+}
+
+// findSkippedEnd returns the end of the last gap, or 0 if none may hide a record that belongs in result.
+func findSkippedEnd(ctx context.Context, directory string, since time.Time, result *SearchResult) (int64, error) {
+	gaps, err := Search(ctx, directory, Query{Operation: operationGap, Since: since, Limit: 1})
+	if err != nil || len(gaps.Records) == 0 || result.IsTruncated && gaps.Records[0].Index < result.Records[len(result.Records)-1].Index {
+		return 0, err
+	}
+	return gaps.Records[0].Index + 1, nil
 }
 
 func (q *Query) needsRecordsWithoutService() bool {

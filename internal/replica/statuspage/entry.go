@@ -3,6 +3,7 @@ package statuspage
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -49,10 +50,25 @@ func parseEntryView(index int64, encoded []byte) (*entryView, error) {
 	return view, nil
 }
 
-// isAbout reports whether the subject has each part of name that is not empty.
+// isAbout reports whether the subject, or one of its aliases, has each part of name that is not empty.
 func (v *entryView) isAbout(name schema.InstanceName) bool {
 	isSameService := name.Service == "" || strings.TrimSuffix(name.Service, schema.ReplicaSuffix) == v.Subject.Service
+	if alias, isAlias := strings.CutPrefix(name.Service, schema.AliasPrefix); isAlias {
+		isSameService = slices.Contains(v.listAliases(), alias)
+	}
 	return isSameService && (name.Instance == "" || name.Instance == v.Subject.Instance)
+}
+
+func (v *entryView) listAliases() []string {
+	if request := schema.RequestOf(v.entry); request != nil {
+		switch operation := request.Operation.(type) {
+		case *schema.Issue:
+			return operation.Options.Get().Aliases
+		case *schema.Register:
+			return operation.Options.Get().Aliases
+		}
+	}
+	return nil
 }
 
 // FormatSubject returns the subject as a query.

@@ -82,13 +82,13 @@ func runSearch(snapshot *Snapshot, log Log, query string, offset uint32) *search
 	return s
 }
 
-// parseName accepts SERVICE/INSTANCE, a SPIFFE ID, and what schema.SplitDNSName does.
+// parseName accepts SERVICE/INSTANCE, a SPIFFE ID, and what schema.SplitLookupName does.
 func parseName(domain, query string) schema.InstanceName {
 	query = strings.TrimPrefix(strings.ToLower(query), pki.FormatSPIFFEID(domain, ""))
 	if service, instance, found := strings.Cut(query, "/"); found {
 		return schema.InstanceName{Service: service, Instance: instance}
 	}
-	return schema.SplitDNSName(domain, query)
+	return schema.SplitLookupName(domain, query)
 }
 
 func (s *search) addError(format string, arguments ...any) {
