@@ -99,6 +99,7 @@ linters:
             - github.com/lomafreight/septet/internal/net
             - github.com/lomafreight/septet/internal/state/trie
             - github.com/lomafreight/septet/internal/state/nametrie
+            - github.com/lomafreight/septet/internal/state/registry
             - github.com/lomafreight/septet/internal/names
             - github.com/lomafreight/septet/schema
             - github.com/lomafreight/septet/verify
@@ -110,6 +111,12 @@ linters:
             - github.com/lomafreight/septet/internal/net/protocol
             - github.com/lomafreight/septet/schema
             - github.com/lomafreight/septet/verify
+        host-components:
+          files: ["**/internal/host/**", "!**/internal/host/blocking/**", "!$test"]
+          deny: [{pkg: github.com/lomafreight/septet/internal/host/blocking, desc: the simulator runs these packages without it}]
+        facade:
+          files: ["**/internal/agent/**", "**/internal/relay/**", "!$test"]
+          deny: [{pkg: github.com/lomafreight/septet/client, desc: import the packages of internal/host}]
         config:
           files: ["**/internal/config/*.go", "!$test"]
           list-mode: lax

@@ -4,16 +4,19 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/client/hostconfig"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 )
 
-// A withdrawalFixture loses the requests of a Go client on the instances of one service.
+// A withdrawalFixture loses the requests of a Go client that holds the instances of one service.
 type withdrawalFixture struct {
 	t        *testing.T
 	cluster  *harness.Cluster
@@ -22,11 +25,23 @@ type withdrawalFixture struct {
 
 func newWithdrawalFixture(t *testing.T, instances ...string) *withdrawalFixture {
 	cluster := harness.StartCluster(t, devcluster.Options{})
-	f := &withdrawalFixture{t, cluster, cluster.OpenClient()}
+	f := &withdrawalFixture{t, cluster, openProcessClient(t, cluster)}
 	for _, instance := range instances {
-		f.registerInstance(instance)
+		_, err := f.goClient.Register(harness.NewContext(t), f.makeName(instance), "192.0.2.1:8443")
+		harness.Check(t, err)
 	}
 	return f
+}
+
+// openProcessClient returns a client whose endpoints belong to its incarnation.
+func openProcessClient(t *testing.T, cluster *harness.Cluster) *client.Client {
+	config, err := hostconfig.Load(cluster.HostConfigPath())
+	harness.Check(t, err)
+	config.SendHeartbeats, config.StateFile = true, ""
+	goClient, err := client.New(config)
+	harness.Check(t, err)
+	t.Cleanup(goClient.Close)
+	return goClient
 }
 
 func (*withdrawalFixture) makeName(instance string) schema.InstanceName {
@@ -86,7 +101,6 @@ func (f *withdrawalFixture) waitUntilReleased(released ...string) {
 	})
 }
 
-// The client is idle during both recoveries. It repeats its withdrawals in order, so the last one follows all others.
 func TestOnlyALaterRegistrationCancelsALostWithdrawal(t *testing.T) {
 	t.Parallel()
 	instances := []string{"registered-after", "registered-between", "issued-by-client", "issued-by-command", "unchanged"}
@@ -131,6 +145,7 @@ func TestRefusedRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
 	f.waitUntilResolved("accepted")
 }
 
+// The client also repeats its own lost registration, which has followed the release.
 func TestOwnRequestThatNoLogKeepsDoesNotCancelALostRelease(t *testing.T) {
 	t.Parallel()
 	released := []string{"then-registered", "then-deregistered", "then-refused", "then-unavailable"}
@@ -154,8 +169,9 @@ func TestOwnRequestThatNoLogKeepsDoesNotCancelALostRelease(t *testing.T) {
 			t.Fatal("Register succeeded without a replica")
 		}
 	})
-	f.waitUntilResolved("retained")
-	f.waitUntilReleased(released...)
+	f.waitUntilResolved("retained", "then-registered")
+	f.waitUntilReleased(released[1:]...)
+	f.cluster.RunSeptet("name", "lookup", "orders", "--instance", "then-registered").Expect(0, "192.0.2.2:8443")
 }
 
 func TestLostRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
@@ -168,8 +184,35 @@ func TestLostRegistrationDoesNotCancelALostWithdrawal(t *testing.T) {
 		for _, instance := range instances[:3] {
 			f.registerInstance(instance)
 		}
-		f.waitUntilResolved(instances[:3]...) // The last repetition follows the searches for all others.
+		f.waitUntilResolved(instances[:3]...)
 	})
 	f.registerInstance("registered-again")
 	f.waitUntilResolved(instances[:2]...)
+}
+
+func TestAgentRepeatsChangesThatWereLostWithAnEpoch(t *testing.T) {
+	t.Parallel()
+	f := newWithdrawalFixture(t)
+	configPath := f.cluster.HostConfigPath()
+	original := harness.ReadFile(t, configPath)
+	formatService := func(instance, address string) string {
+		return fmt.Sprintf("[[service]]\nname = 'orders'\ninstance = %q\naddress = %q\n", instance, address)
+	}
+	harness.WriteFile(t, configPath, original+formatService("changed", "192.0.2.1:1")+formatService("removed", "192.0.2.1:1"))
+	agent := f.cluster.StartReadyAgent()
+	waitForChanges := func() {
+		f.waitUntilResolved("changed")
+		harness.WaitUntil(t, "the second address resolves", func() error { return f.cluster.RunSeptet("name", "lookup", "orders").Match(0, "192.0.2.2:1") })
+	}
+	f.loseRequests(func() {
+		harness.WriteFile(t, configPath, original+formatService("changed", "192.0.2.2:1"))
+		harness.Check(t, syscall.Kill(agent.PID(), syscall.SIGHUP))
+		waitForChanges()
+		rotateKey(f.cluster, 1)
+		waitUntilAllServe(f.cluster)
+	})
+	waitForChanges()
+	if log := harness.ReadFile(t, agent.LogPath); strings.Contains(log, "clone") {
+		t.Errorf("the agent has reported a clone:\n%s", log)
+	}
 }

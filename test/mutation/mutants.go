@@ -156,9 +156,34 @@ var mutants = []mutant{
 		"internal/state", "TestOutdatedProgramPostponesTheActivation",
 	},
 	{
+		"the original of a clone adopts it back", "internal/host/reconcile/incarnation.go",
+		"r.rank != 0 && current.Rank > r.rank", "false",
+		"internal/host/reconcile", "TestOriginalNeverAdoptsItsClone",
+	},
+	{
+		"an adoption revives a removed endpoint", "internal/host/reconcile/incarnation.go",
+		"len(undecided) == 0 && r.withdrawals.isEmpty()", "len(undecided) == 0",
+		"internal/host/reconcile", "TestRestartSendsOnlyTheDifference",
+	},
+	{
+		"a starting agent releases what it has not declared yet", "internal/host/reconcile/record.go",
+		"r.isComplete && !r.isInGracePeriod", "!r.isInGracePeriod",
+		"internal/host/reconcile", "TestNothingIsReleasedBeforeTheInstancesAreDeclared",
+	},
+	{
 		"a replica can omit the bundle", "internal/host/revocation/list.go",
 		"parsed.Number.Int64() != receipt.Index", "false",
 		"internal/host/revocation", "TestPublicationMustBeCompleteAndUnchanged",
+	},
+	{
+		"a revoked certificate is not renewed", "internal/host/renewal/identity.go",
+		"held.IsSerialRevoked(current.position.Size-1)", "false",
+		"internal/testing/sim", "TestRevokedCertificateIsReplacedAlsoIfTheHostWasStopped",
+	},
+	{
+		"a host takes an outdated CRL for current", "internal/host/revocation/tracker.go",
+		"current.list.getIndex() >= index", "current.list != nil",
+		"internal/testing/sim", "TestRevokedCertificateIsReplacedAlsoIfTheHostWasStopped",
 	},
 	{
 		"a sharing activates with five acknowledgements", "internal/crypto/dkg/ceremony.go",
@@ -321,14 +346,44 @@ var mutants = []mutant{
 		"internal/names", "ReplyThatOmitsTheHeartbeatIsRejected",
 	},
 	{
-		"a withheld heartbeat counts from its arrival", "internal/replica/liveness/tracker.go",
+		"a withheld heartbeat counts from its arrival", "internal/replica/livenessv3/tracker.go",
 		"min(now, t.sizes[next].seenAt+date.Elapsed)", "now",
-		"internal/replica/liveness", "WithheldHeartbeatCountsFromItsCreationInAnIdleCluster",
+		"internal/replica/livenessv3", "WithheldHeartbeatCountsFromItsCreationInAnIdleCluster",
 	},
 	{
-		"f+1 votes mark a host down", "internal/state/liveness.go",
+		"f+1 votes mark a host down", "internal/state/liveness_v3.go",
 		">= membership.Quorum()", "> membership.MaxFaulty()",
 		"internal/state", "MarkingNeedsAQuorumOfCurrentVotes",
+	},
+	{
+		"one vote too few marks an incarnation down", "internal/state/liveness.go",
+		"age-SilenceVoteValidity) < quorum", "age-SilenceVoteValidity) < quorum-1",
+		"internal/state", "MarkingAnIncarnationNeedsAQuorumOfCurrentVotes",
+	},
+	{
+		"votes mark a later incarnation with the same index", "internal/state/liveness.go",
+		" && int64(record.ID) < o.Poll.LogSize", "",
+		"internal/state", "MarkingAnIncarnationNeedsAQuorumOfCurrentVotes",
+	},
+	{
+		"a withheld adoption commits after its successor's", "internal/state/incarnation.go",
+		"case record.ID != o.Predecessor:", "case false:",
+		"internal/state", "AdoptionSucceedsOnceAndOnlyAfterSeeingTheMark",
+	},
+	{
+		"an instance moves while a process of its holder is live", "internal/state/move.go",
+		"holder.LiveCount > 0 || ", "",
+		"internal/state", "InstanceMovesOnceEveryProcessOfItsHolderIsDown",
+	},
+	{
+		"a withheld row counts from its arrival", "internal/replica/liveness/tracker.go",
+		"max(s.heardAt, now-age)", "now",
+		"internal/replica/liveness", "WithheldRowCountsFromItsCreation",
+	},
+	{
+		"a late acknowledgement sets the estimate of a member's clock", "internal/names/heartbeat/signer.go",
+		"now-round.createdAt > MaxAckDelay || ", "",
+		"internal/replica/liveness", "ForwarderCanNeitherFakeADeliveryNorDelayAMark",
 	},
 	{
 		"a mirror stores a padded partial tile", "internal/log/logclient/tree.go",

@@ -15,7 +15,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -93,6 +96,20 @@ func TestStatusPageInChromium(t *testing.T) {
 	}
 }
 
+func TestStatusPageFindsAnAliasByEachOfItsNames(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster.RunSeptet("group", "set", "dev", "--service", "*", "--service", "@wiki", "--network", "0.0.0.0/0").Expect(0)
+	harness.WriteFile(t, cluster.HostConfigPath(), harness.ReadFile(t, cluster.HostConfigPath())+
+		"[[service]]\nname = 'pages'\ninstance = 'p1'\naddress = '10.1.0.7:8443'\naliases = ['wiki']\n")
+	cluster.StartReadyAgent()
+	base := cluster.StatusURL(7) + "/search?q="
+	waitForText(t, base+"@wiki", "pages/p1 10.1.0.7:8443")
+	for _, query := range []string{"@wiki", "wiki." + devcluster.Domain} {
+		requireFragments(t, extractText(getBody(t, base+query)), "pages/p1 10.1.0.7:8443", "Issue pages/p1")
+	}
+}
+
 func TestStatusPageSearchAndEvidence(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{})
@@ -118,14 +135,16 @@ func TestStatusPageSearchAndEvidence(t *testing.T) {
 		requireFragments(t, getBody(t, getSearchURL(fmt.Sprint(index))), "LeafHash")
 	}
 
-	load := cluster.StartPacedLoad(0)
-	load.WaitForProgress(101)
-	load.Stop()
+	issuer, key := cluster.OpenClient(), testutil.Must(client.GenerateKey(""))
+	for index := range 101 {
+		_, err := issuer.Issue(harness.NewContext(t), client.IssueRequest{Name: schema.InstanceName{Service: "load", Instance: fmt.Sprint("i", index)}, PublicKey: key.Public()})
+		harness.Check(t, err)
+	}
 	waitForText(t, getSearchURL("load"), "next page")
 	firstPage, secondPage := getBody(t, getSearchURL("load")), getBody(t, getSearchURL("load")+"&offset=100")
 	rows := regexp.MustCompile(`<th scope="row"><a href="search\?q=load[^>]*>`)
-	if first, second := rows.FindAllString(firstPage, -1), rows.FindAllString(secondPage, -1); len(first) != 100 || len(second) == 0 || slices.Contains(first, second[0]) {
-		t.Errorf("the pages have the rows %q and %q, expected 100 and then others", first, second)
+	if first, second := rows.FindAllString(firstPage, -1), rows.FindAllString(secondPage, -1); len(first) != 100 || len(second) != 1 || slices.Contains(first, second[0]) {
+		t.Errorf("the pages have the rows %q and %q, expected 100 and then another", first, second)
 	}
 
 	page := sendRequest(t, http.MethodGet, base+"/")

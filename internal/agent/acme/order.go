@@ -12,10 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/crypto/pkcs10"
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -247,7 +247,7 @@ func verifyCSR(encoded string, dnsNames []string, accountPublicKeyInfo []byte) (
 	case !slices.Equal(requested, dnsNames) || len(csr.IPAddresses)+len(csr.EmailAddresses)+len(csr.URIs) > 0:
 		return nil, fmt.Errorf("the CSR has DNS names %q, expected %q and no name of another type", requested, dnsNames)
 	}
-	return csr, nil
+	return csr, pkcs10.CheckContents(csr, dnsNames, "")
 }
 
 // checkCommonName refuses a name that cannot be the certificate's subject. lego stores a certificate under
@@ -283,7 +283,7 @@ func (s *Server) completeOrder(b *binding, o *order, csr *x509.CertificateReques
 	if err != nil {
 		s.config.Logger.Warn("cannot complete an ACME order", "instance", b.name.String(), "error", err)
 		o.status, o.failure = statusInvalid, newProblem(http.StatusServiceUnavailable, "serverInternal", "%v", err)
-		if client.FindRejection(err) != nil {
+		if submit.FindRejection(err) != nil {
 			o.failure = newUnauthorizedProblem("%v", err)
 		}
 		return

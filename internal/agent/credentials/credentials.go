@@ -18,9 +18,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
-	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -46,7 +47,7 @@ var IssuedFiles = []string{BundleFile, CertificateFile, KeyFile, ReceiptFile}
 const certificateBlockType, revocationListBlockType = "CERTIFICATE", "X509 CRL"
 
 // Encode returns the content of each file by name. Without a private key there is no KeyFile.
-func Encode(credential *client.Credential, chain *verify.Chain) (map[string][]byte, error) {
+func Encode(credential *renewal.Credential, chain *verify.Chain) (map[string][]byte, error) {
 	receipt, err := chain.FormatReceipt(credential.Receipt)
 	if err != nil {
 		return nil, err
@@ -78,6 +79,15 @@ func EncodeRevocationLists(lists []*x509.RevocationList) (encoded []byte) {
 	return encoded
 }
 
+// CheckOutsideGeneration fails if path, which has no links, is a generation or is in one. The link CurrentLink leads
+// there, and a write would replace the certificate and the key of the instance that owns it.
+func CheckOutsideGeneration(path string) error {
+	if owner, _, isInside := strings.Cut(path, string(filepath.Separator)+GenerationPrefix); isInside {
+		return fmt.Errorf("%s is a generation of the agent's files in %s, or is in one; use a directory that is not below its link %q", path, owner, CurrentLink)
+	}
+	return nil
+}
+
 // ResolveGeneration returns a directory whose files belong together, even during a renewal.
 func ResolveGeneration(directory string) string {
 	if generation, err := filepath.EvalSymlinks(filepath.Join(directory, CurrentLink)); err == nil {
@@ -88,12 +98,12 @@ func ResolveGeneration(directory string) string {
 
 // Load reads and verifies the credential in directory. Its Key is nil if there is no KeyFile. Load
 // checks neither the validity period nor revocation. The result has no Bundle, and only CheckBundle verifies its Root.
-func Load(directory string, chain *verify.Chain) (*client.Credential, error) {
+func Load(directory string, chain *verify.Chain) (*renewal.Credential, error) {
 	return load(config.ReadRegularText, ResolveGeneration(directory), chain)
 }
 
 // LoadFromRoot is Load for a directory that another user may control. It follows no link out of root.
-func LoadFromRoot(root *os.Root, chain *verify.Chain) (*client.Credential, error) {
+func LoadFromRoot(root *os.Root, chain *verify.Chain) (*renewal.Credential, error) {
 	directory := root.Name()
 	if generation, _ := root.Readlink(CurrentLink); isOwnLink(CurrentLink, generation) {
 		if _, err := root.Stat(generation); err == nil {
@@ -103,13 +113,13 @@ func LoadFromRoot(root *os.Root, chain *verify.Chain) (*client.Credential, error
 	return load(newRootReader(root), directory, chain)
 }
 
-func load(readText textReader, directory string, chain *verify.Chain) (*client.Credential, error) {
+func load(readText textReader, directory string, chain *verify.Chain) (*renewal.Credential, error) {
 	certificatePath, bundlePath, keyPath := filepath.Join(directory, CertificateFile), filepath.Join(directory, BundleFile), filepath.Join(directory, KeyFile)
 	certificates, err := readCertificates(readText, certificatePath)
 	if err != nil {
 		return nil, err
 	}
-	credential := new(client.Credential)
+	credential := new(renewal.Credential)
 	credential.Receipt, err = loadReceipt(readText, filepath.Join(directory, ReceiptFile), chain)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/backoff"
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/env"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// enrolmentPollInterval is the mean time between two checks for a recent commit, and the timeout of a renewal.
+	// enrolmentPollInterval is the mean time between two checks for a recent commit. A renewal ends before the next check.
 	enrolmentPollInterval    = 10 * time.Minute
 	enrolmentRenewalInterval = schema.MinAbsence / 4
 )
@@ -25,9 +26,6 @@ func (s *Submitter) GetHostKey() ed25519.PrivateKey { return *s.hostKey.Load() }
 func (s *Submitter) GetLastCommit() (index int64, createdAt time.Duration) {
 	return s.lastCommitIndex, s.lastCommitCreatedAt
 }
-
-// HasPendingHostKey reports whether a RotateHostKey has ended with an unknown outcome.
-func (s *Submitter) HasPendingHostKey() bool { return len(s.pendingHostKeys) > 0 }
 
 // RotateHostKey replaces the host key in the log and in the host. After an *OutcomeUnknownError, the host
 // adopts newKey if the request of that error is submitted again, and has committed.
@@ -44,6 +42,7 @@ func (s *Submitter) RotateHostKey(scope *sched.Scope, newKey ed25519.PrivateKey,
 	request := Request{Build: Fixed(&schema.RotateHostKey{NewKey: schema.PublicKeyOf(newKey)}), Signers: []ed25519.PrivateKey{oldKey, newKey}}
 	s.ExecuteAtLatestHead(scope, request, func(result *Result, err error) {
 		if err == nil {
+			s.recordRotation(result)
 			s.SetHostKey(newKey)
 		} else if _, isUnknown := errors.AsType[*OutcomeUnknownError](err); isUnknown {
 			s.pendingHostKeys = append(s.pendingHostKeys, newKey)
@@ -61,6 +60,7 @@ func (s *Submitter) completeRotation(result *Result) {
 	index := slices.IndexFunc(s.pendingHostKeys, func(key ed25519.PrivateKey) bool { return schema.PublicKeyOf(key) == rotation.NewKey })
 	if index >= 0 && result.Request.Author == schema.PublicKeyOf(s.GetHostKey()) {
 		result.Signers = []ed25519.PrivateKey{s.GetHostKey(), s.pendingHostKeys[index]}
+		s.recordRotation(result)
 		s.SetHostKey(result.Signers[1])
 	}
 }
@@ -83,7 +83,7 @@ func (s *Submitter) MaintainEnrolment(scope *sched.Scope) {
 
 // renewWhileIdle calls renew at each poll from renewAt on. A true result of takeCommit postpones that by enrolmentRenewalInterval.
 func renewWhileIdle(e *env.Env, scope *sched.Scope, renewAt time.Duration, takeCommit func() bool, renew func()) {
-	scope.After(enrolmentPollInterval/2+time.Duration(e.Random.Int64N(int64(enrolmentPollInterval))), func() {
+	scope.After(backoff.Draw(e.Random, enrolmentPollInterval/2, enrolmentPollInterval*3/2), func() {
 		if takeCommit() {
 			renewAt = e.Now() + enrolmentRenewalInterval
 		} else if e.Now() > renewAt {

@@ -19,7 +19,7 @@ import (
 
 // A Query selects records. An empty field matches all.
 type Query struct {
-	// Service is a name, an alias with its prefix, or a prefix followed by "*".
+	// Each is a name or a prefix followed by "*". Service may be an alias with its prefix.
 	Service, Instance, Host string
 	Since, Until            time.Time
 	// AllOperations also selects the records that are not certificates.
@@ -40,6 +40,8 @@ type SearchResult struct {
 	LogSize int64 `json:"log_size"`
 	// PartialBefore is an index before which matches may be missing, since the first release indexed those entries only by service and host.
 	PartialBefore int64 `json:"partial_before,omitempty"`
+	// SkippedBefore is an index before which matches may be missing, since entries were pruned before the auditor read them.
+	SkippedBefore int64 `json:"skipped_before,omitempty"`
 }
 
 // Search reads the index in an Auditor's directory. It takes no lock, so the Auditor may be running.
@@ -71,12 +73,26 @@ func Search(ctx context.Context, directory string, query Query) (*SearchResult, 
 			break
 		}
 	}
+	if query.Operation != operationGap {
+		if result.SkippedBefore, err = findSkippedEnd(ctx, directory, query.Since, result); err != nil {
+			return nil, err
+		}
+	}
 	for i := range result.Records {
 		if record := &result.Records[i]; record.Signer == "" && record.ParseRequest() != nil {
 			record.Signer = formatSignerKeys(record.ParseRequest())
 		}
 	}
 	return result, nil
+}
+
+// findSkippedEnd returns the end of the last gap, or 0 if none may hide a record that belongs in result.
+func findSkippedEnd(ctx context.Context, directory string, since time.Time, result *SearchResult) (int64, error) {
+	gaps, err := Search(ctx, directory, Query{Operation: operationGap, Since: since, Limit: 1})
+	if err != nil || len(gaps.Records) == 0 || result.IsTruncated && gaps.Records[0].Index < result.Records[len(result.Records)-1].Index {
+		return 0, err
+	}
+	return gaps.Records[0].Index + 1, nil
 }
 
 func (q *Query) needsRecordsWithoutService() bool {
@@ -119,7 +135,7 @@ func (q *Query) searchSegment(directory string, number int64, result *SearchResu
 	defer file.Close()
 	first, end := q.selectBuckets()
 	matches := make([][]Record, end-first)
-	substring := []byte(cmp.Or(q.Host, q.Instance, strings.TrimSuffix(q.Service, "*")))
+	substring := []byte(strings.TrimSuffix(cmp.Or(q.Host, q.Instance, q.Service), "*"))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range matches {
@@ -143,7 +159,7 @@ func (q *Query) searchSegment(directory string, number int64, result *SearchResu
 // selectBuckets returns a range of buckets that holds each match exactly once.
 func (q *Query) selectBuckets() (first, end int) {
 	switch {
-	case q.Host != "":
+	case q.Host != "" && !strings.HasSuffix(q.Host, "*"):
 		return getHostBucket(q.Host), getHostBucket(q.Host) + 1
 	case q.Operation == "enroll" || q.Operation == "createtoken" || q.Operation == operationGap || q.Operation == operationTimeShift:
 		return getServiceBucket(""), getServiceBucket("") + 1
@@ -156,9 +172,19 @@ func (q *Query) selectBuckets() (first, end int) {
 
 func (q *Query) matches(record *Record) bool {
 	return (q.Service == "" || record.isCoveredBy(q.Service)) &&
-		(q.Instance == "" || record.Instance == q.Instance) && (q.Host == "" || record.Host == q.Host) &&
+		matchesFilter(q.Instance, record.Instance) && matchesFilter(q.Host, record.Host) &&
 		q.matchesOperation(record.Operation) &&
 		!record.Time.Before(q.Since) && (q.Until.IsZero() || record.Time.Before(q.Until))
+}
+
+func matchesFilter(pattern, value string) bool {
+	return pattern == "" || value != "" && state.CoversPattern([]string{pattern}, value)
+}
+
+// ListOperations returns the values that the Operation of a Record can have.
+func ListOperations() []string {
+	names := slices.DeleteFunc(schema.ListOperationNames(), func(name string) bool { return name == "RenewEnrolment" || name == "KeyCeremony" }) // see buildRecord
+	return append(names, operationGap, operationTimeShift)
 }
 
 func (q *Query) matchesOperation(operation string) bool {

@@ -71,6 +71,8 @@ func (n *Node) dispatchWithinGeneration(from *peers.Peer, message peermsg.Messag
 		return n.names.Receive(from.ID, message.Payload)
 	case *peermsg.Liveness:
 		return n.liveness.Receive(from.ID, message.Payload)
+	case *peermsg.LivenessV3:
+		return n.livenessV3.Receive(from.ID, message.Payload)
 	case *peermsg.FetchEvidence:
 		n.evidence.ServeFile(from, message)
 	case *peermsg.Evidence:

@@ -23,6 +23,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/ingress"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/liveness"
+	"github.com/lomafreight/septet/internal/replica/livenessv3"
 	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/replica/peers"
@@ -105,6 +106,7 @@ type Node struct {
 	renewer     renewal.Renewer
 	names       *names.Server
 	liveness    *liveness.Detector
+	livenessV3  *livenessv3.Detector
 
 	startup         startup
 	recovery        recovery.Participant
@@ -140,7 +142,7 @@ func Open(config Config) (*Node, error) {
 
 // Start connects to the peers and continues the start path.
 func (n *Node) Start() {
-	n.liveness = n.startLiveness()
+	n.startLiveness()
 	n.names = n.newNameServer()
 	if n.isKeyChainStale {
 		n.openFailure = cmp.Or(n.openFailure, n.keys.WriteChain(n.chain))
@@ -250,7 +252,7 @@ func (n *Node) newNameServer() *names.Server {
 		},
 		Send:         func(to schema.MemberID, payload []byte) { n.peers.Send(to, &peermsg.Freshness{Payload: payload}) },
 		OnPeerAhead:  func(peer schema.MemberID, _ int64) { n.announceTo(peer) },
-		OnHeartbeats: n.liveness.RecordHeartbeats,
+		OnHeartbeats: n.livenessV3.RecordHeartbeats,
 		IsCongested:  n.config.Network.IsCongested,
 	})
 }

@@ -200,11 +200,18 @@ func (p *Proposer) addToPool(sender schema.MemberID, r *Request, isUrgent bool) 
 	return isAdded
 }
 
-// RequestProposal schedules a proposal if this replica leads and has pooled requests.
+// RequestProposal schedules a proposal if this replica leads and has pooled requests or queued endpoints.
 func (p *Proposer) RequestProposal() {
-	if p.term.leader == p.Peers.GetSelf() && p.pool.Len() > 0 {
+	if p.term.leader == p.Peers.GetSelf() && (p.pool.Len() > 0 || p.isEndpointUpdateDue()) {
 		p.attempt.Request(p.Scheduler, p.proposeBatch)
 	}
+}
+
+// isEndpointUpdateDue reports whether the state has queued endpoints. The batches in flight may finish them, so a
+// paced leader waits for those.
+func (p *Proposer) isEndpointUpdateDue() bool {
+	core := p.Consensus.core
+	return core != nil && p.Executor.GetView().HasQueuedEndpoints() && (!p.seals.IsPaced(p.Scheduler.Now()) || core.NextSlot() == p.Executor.GetSlot()+1)
 }
 
 // proposeBatch makes a batch of what is waiting. With nothing in flight it does so at once. Otherwise
@@ -219,7 +226,7 @@ func (p *Proposer) proposeBatch() {
 	// The first batch after a recovery commits the kept entries, and the members admit no request until then.
 	recovery := p.GetChain().GetLastRecovery()
 	isFirstBatch := recovery != nil && core.NextSlot() == uint64(recovery.Plan.GetStartSize())+1
-	if p.pool.Len() == 0 && now < p.lastActivity+view.Parameters().HeartbeatInterval() && !isFirstBatch {
+	if p.pool.Len() == 0 && !p.isEndpointUpdateDue() && now < p.lastActivity+view.Parameters().HeartbeatInterval() && !isFirstBatch {
 		return
 	}
 	if core.UndecidedCount() > 0 && now < p.nextProposal {
