@@ -23,9 +23,10 @@ func (m rootModel) applySlot(s slot, firstRoot *x509.Certificate) (err error) {
 				err = fmt.Errorf("entry %d has the issuer root %d, which is retired or is not logged with that key", e.index, e.root)
 			}
 		case tagChange:
-			if e.request.tag == tagRetireRoot {
+			switch e.request.tag {
+			case tagRetireRoot:
 				delete(m, e.request.root)
-			} else if e.request.tag == tagReplaceRoot {
+			case tagReplaceRoot:
 				clear(m)
 			}
 		case tagRecovery:
