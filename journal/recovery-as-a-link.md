@@ -75,6 +75,8 @@ A member that receives a link stores it and reopens, as it did for a truncation.
 | After a loss without a head, a second plan keeps the same tree and calls itself lossless, so the lost indexes are used again. | A plan covers the start of the epoch that it ends, and inherits a replacement of the root. |
 | A liar shows an unused request file to a lagging member, which signs and never votes again. | A head above the plan's size releases it. That head must be of state version 4, since earlier programs cosigned without storing their size. |
 
+The rule of the second row cost liveness. [recovery-model.md](recovery-model.md) has the two rules that restore it for two overlapping plans; [three can still deadlock](bugs/recovery/promised-members-conflict-with-a-later-record.md).
+
 ## Rejected
 
 - **No padding.** A generation in every serial number and sequence number would affect up to 176 size comparisons, and padding caused none of these bugs.

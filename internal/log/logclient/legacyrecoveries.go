@@ -111,7 +111,7 @@ func (c *Client) FetchRecoveries(ctx context.Context, chain *verify.Chain, skipM
 	for _, reply := range replies {
 		recoveries.isPending = recoveries.isPending || reply.IsPending
 		for _, record := range reply.Records {
-			if _, err := chain.ApplyRecovery(&record); err == nil {
+			if err := chain.VerifyLegacyRecord(&record); err == nil {
 				recoveries.Records = append(recoveries.Records, record)
 			}
 		}
@@ -134,7 +134,7 @@ func (r *recoveriesResult) checkEvicted(chain *verify.Chain, source string) (err
 		err = fs.ErrNotExist
 	}
 	for i := 0; err == nil && i < len(r.evicted); i++ {
-		_, err = chain.ApplyRecovery(&r.evicted[i])
+		err = chain.VerifyLegacyRecord(&r.evicted[i])
 	}
 	if err == nil {
 		return nil
@@ -191,7 +191,7 @@ func (c *Client) callGetRecoveries(ctx context.Context, chain *verify.Chain, mem
 			return recoveriesResult{reply: reply}
 		}
 		// This bounds the page count of a faulty member. The latest records may have epochs that chain lacks.
-		if _, err := chain.ApplyRecovery(&page.Records[0]); err != nil && !isLatest {
+		if err := chain.VerifyLegacyRecord(&page.Records[0]); err != nil && !isLatest {
 			return recoveriesResult{reply: reply, err: err}
 		}
 	}

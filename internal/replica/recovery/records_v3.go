@@ -80,7 +80,7 @@ func (l *LegacyRecords) addRecord(chain *verify.Chain, record schema.RecoveryRec
 		return
 	}
 	l.ended = append(l.ended, record)
-	if _, err := chain.ApplyRecovery(&record); err == nil {
+	if err := chain.VerifyLegacyRecord(&record); err == nil {
 		l.complete = append(l.complete, record)
 	}
 }

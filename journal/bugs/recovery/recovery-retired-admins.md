@@ -26,5 +26,5 @@ The first version wrote the committed admins at each poll. The test failed, beca
 
 **Admins that were retired before the upgrade** gain nothing from it, although a review suspected so. The file does not depend on the state version
 (`sim.AdminsRetiredBeforeAnUpgradeCannotRecoverAnEmptyLearner`). A client needs more than f endorsements of a record's admins
-(`verify.ApplyRecoveryRejectsAdminsThatOnlyTwoMembersEndorse`), and their `RecordLoss` as many votes (`state.LossVotesOfAFaultyMemberAreBoundedAndSupersedeNothing`).
+(`verify.LegacyRecordWithAdminsThatOnlyTwoMembersEndorseIsRejected`), and their `RecordLoss` as many votes (`state.LossVotesOfAFaultyMemberAreBoundedAndSupersedeNothing`).
 Only a member that has lost its data before its first start with this release has no file, and behaves as the previous release did.

@@ -5,33 +5,29 @@ import (
 
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
-func TestApplyRecoveryReplacesDroppedEpochs(t *testing.T) {
+func TestLegacyRecordVerifiesUnderTheChainsOfBothBranches(t *testing.T) {
 	log := verifytest.NewLog(7)
 	before, dropped := log.Chain, log.Fork()
 	dropped.RotateKey(2)
 	dropped.RotateKey(3)
 
-	if _, err := dropped.Chain.ApplyRecovery(log.Fork().Recover(2, 3, 4, 5)); err == nil {
-		t.Error("two current and two retired keys shortened the chain")
+	if err := dropped.Chain.VerifyLegacyRecord(log.Fork().Recover(2, 3, 4, 5)); err == nil {
+		t.Error("two current and two retired keys discredited the chain")
 	}
 	record := log.Recover(4, 5, 6)
-	replaced, err := dropped.Chain.ApplyRecovery(record)
-	if err != nil || replaced.VerifyHead(log.Commit()) != nil || replaced.VerifyHead(dropped.Head) == nil {
-		t.Errorf("ApplyRecovery returned %v, expected a chain that verifies only the recovered branch", err)
-	}
-	if extended, err := before.ApplyRecovery(record); err != nil || extended.Epoch() != 1 {
-		t.Errorf("ApplyRecovery returned %v, expected a chain of epoch 1", err)
-	}
 	log.RotateKey(7)
-	if same, err := log.Chain.ApplyRecovery(record); same != log.Chain {
-		t.Errorf("ApplyRecovery returned %v, expected the unchanged chain", err)
+	for name, chain := range map[string]*verify.Chain{"earlier": before, "dropped": dropped.Chain, "recovered": log.Chain} {
+		if err, isDropped := chain.VerifyLegacyRecord(record), chain.IsDroppedBy(record); err != nil || isDropped != (chain == dropped.Chain) {
+			t.Errorf("%s chain: VerifyLegacyRecord returned %v, and IsDroppedBy %v", name, err, isDropped)
+		}
 	}
 }
 
-func TestApplyRecoveryRejectsAlteredRecords(t *testing.T) {
+func TestAlteredLegacyRecordsAreRejected(t *testing.T) {
 	log := verifytest.NewLog(7)
 	droppedLink := log.Fork().RotateKey(2)
 	for name, alter := range map[string]func(*schema.RecoveryRecord){
@@ -47,14 +43,14 @@ func TestApplyRecoveryRejectsAlteredRecords(t *testing.T) {
 	} {
 		record := log.Fork().Recover(4, 5, 6)
 		alter(record)
-		if _, err := log.Chain.ApplyRecovery(record); err == nil {
+		if err := log.Chain.VerifyLegacyRecord(record); err == nil {
 			t.Errorf("a record with %s was accepted", name)
 		}
 	}
 }
 
 // A client does not know the current admins. The endorsements cover them, and one must be a correct member's.
-func TestApplyRecoveryRejectsAdminsThatOnlyTwoMembersEndorse(t *testing.T) {
+func TestLegacyRecordWithAdminsThatOnlyTwoMembersEndorseIsRejected(t *testing.T) {
 	log, retiredKey := verifytest.NewLog(7), verifytest.DeriveKey("retired admin")
 	record, genesis := log.Recover(4, 5, 6), log.Chain.GenesisHash()
 	record.Admins = schema.Admins{Threshold: 1, Keys: []schema.PublicKey{schema.PublicKeyOf(retiredKey)}}
@@ -62,6 +58,6 @@ func TestApplyRecoveryRejectsAdminsThatOnlyTwoMembersEndorse(t *testing.T) {
 	for index, id := range []schema.MemberID{4, 5} {
 		record.Endorsements[index].Signature = schema.Sign(log.Keys[id], record.EndorsementMessage(genesis))
 	}
-	_, err := log.Chain.ApplyRecovery(record)
+	err := log.Chain.VerifyLegacyRecord(record)
 	testutil.ExpectErrorText(t, err, "2 members of epoch 0 endorse it")
 }
