@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/backoff"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -196,7 +197,7 @@ func (c *Client) Retry(ctx context.Context, attempt func() (isDone bool)) {
 	deadline := time.Now().Add(c.timeout)
 	for delay := minRetryDelay; !attempt() && time.Until(deadline) > delay; delay = min(2*delay, maxRetryDelay) {
 		select {
-		case <-time.After(delay):
+		case <-time.After(backoff.Draw(nil, delay/2, delay)): // Concurrent requests that retry together pass a rate limit one at a time.
 		case <-ctx.Done():
 			return
 		}

@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/testing/audittest"
@@ -44,6 +46,18 @@ func balanceInTurn(backends ...http.Handler) http.HandlerFunc {
 	var count atomic.Int64
 	return func(w http.ResponseWriter, request *http.Request) {
 		backends[int(count.Add(1))%len(backends)].ServeHTTP(w, request)
+	}
+}
+
+// limitRate answers with code unless 50 ms have passed since the last request that source has served.
+func limitRate(source http.Handler, code int) http.HandlerFunc {
+	limiter := rate.NewLimiter(rate.Every(50*time.Millisecond), 1)
+	return func(w http.ResponseWriter, request *http.Request) {
+		if limiter.Allow() {
+			source.ServeHTTP(w, request)
+		} else {
+			w.WriteHeader(code)
+		}
 	}
 }
 
@@ -81,11 +95,13 @@ func testIntermediaryServesTheLog(t *testing.T, h *audittest.History) {
 	}
 	lagging := h.Versions[0].NewStaleSource(editPaths(h.Whole, "/tile/", setCode(http.StatusNotFound)))
 	for name, source := range map[string]http.Handler{
-		"compression":     serveCompressed(whole),
-		"lagging backend": balanceInTurn(whole, whole, whole, whole, lagging, lagging, lagging),
-		"dead backends":   balanceInTurn(whole, editPaths(h.Whole, "/", setCode(http.StatusBadGateway)), whole, whole, whole, whole, whole),
-		"cached absence":  cacheTiles(h.Whole, setCode(http.StatusNotFound)),
-		"cached branch":   cacheTiles(h.Whole, func(r *httptest.ResponseRecorder) { r.Body.Bytes()[r.Body.Len()-1] ^= 1 }),
+		"compression":               serveCompressed(whole),
+		"lagging backend":           balanceInTurn(whole, whole, whole, whole, lagging, lagging, lagging),
+		"dead backends":             balanceInTurn(whole, editPaths(h.Whole, "/", setCode(http.StatusBadGateway)), whole, whole, whole, whole, whole),
+		"rate limit":                limitRate(whole, http.StatusTooManyRequests),
+		"rate limit of nginx or S3": limitRate(whole, http.StatusServiceUnavailable),
+		"cached absence":            cacheTiles(h.Whole, setCode(http.StatusNotFound)),
+		"cached branch":             cacheTiles(h.Whole, func(r *httptest.ResponseRecorder) { r.Body.Bytes()[r.Body.Len()-1] ^= 1 }),
 		"cached head": http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 			if request.Header.Get("Cache-Control") == "no-cache" {
 				whole.ServeHTTP(w, request)

@@ -97,7 +97,7 @@ func (c *Client) open(ctx context.Context, source, path string, prefixLength int
 	if prefixLength > 0 {
 		request.Header.Set("Range", fmt.Sprint("bytes=0-", prefixLength-1))
 	}
-	response, err := c.HTTP.Do(request)
+	response, err := c.sendRequest(request)
 	if err != nil {
 		return nil, temporaryError{errors.Unwrap(err)} // without the URL
 	}
@@ -116,6 +116,19 @@ func (c *Client) open(ctx context.Context, source, path string, prefixLength int
 		io.Reader
 		io.Closer
 	}{body, response.Body}, nil
+}
+
+// sendRequest repeats request while a rate limit refuses it. A caller that started again instead would
+// spend the limit on the requests before this one. Status 503 has other causes too, so another source is preferred to a wait.
+func (c *Client) sendRequest(request *http.Request) (response *http.Response, err error) {
+	c.Retry(request.Context(), func() (isDone bool) {
+		if response != nil {
+			response.Body.Close()
+		}
+		response, err = c.HTTP.Do(request) //nolint:bodyclose // The next attempt or the caller closes it.
+		return err != nil || response.StatusCode != http.StatusTooManyRequests && (response.StatusCode != http.StatusServiceUnavailable || len(c.sources) > 1)
+	})
+	return response, err
 }
 
 // decodeBody undoes gzip, which tlog-tiles lets a server apply unasked.
