@@ -97,12 +97,7 @@ func TestHandshakesAreRefusedUntilTheClientHoldsACRL(t *testing.T) {
 	})
 }
 
-// A program with a stored credential need not call WaitForCredential.
-func TestHandshakeAtTheStartWaitsForTheFirstCRL(t *testing.T) {
-	ctx, cluster := startCluster(t)
-	stored := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: webInstance}).Credential()
-	revoked := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: schema.InstanceName{Service: "web", Instance: "b"}}).Credential()
-	cluster.Revoke(revoked.Receipt.Index)
+func delayRevocationLists(cluster *mockcluster.Cluster) {
 	cluster.SetFault(func(call mockcluster.Call) {
 		if _, isList := call.Message.(*protocol.GetRevocationList); isList {
 			call.Serve(func(reply protocol.Message) { time.AfterFunc(500*time.Millisecond, func() { call.Reply(reply) }) })
@@ -110,6 +105,30 @@ func TestHandshakeAtTheStartWaitsForTheFirstCRL(t *testing.T) {
 			call.Serve(call.Reply)
 		}
 	}, allMembers...)
+}
+
+// A stock peer checks no CRL, so the identity itself must not present a certificate that was revoked while its program was stopped.
+func TestHandshakeAtTheStartPresentsNoRevokedCertificate(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	first := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: webInstance})
+	revoked := first.Credential()
+	first.Close()
+	peer := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: schema.InstanceName{Service: "web", Instance: "b"}}).Credential()
+	cluster.Revoke(revoked.Receipt.Index)
+	delayRevocationLists(cluster)
+	identity := testutil.Must(newClient(t, cluster).NewIdentity(client.IdentityConfig{Name: webInstance, Stored: revoked}))
+	if state, err := exchangeByte(t, identity.ServerTLSConfig("*"), newStockConfig(peer)); err == nil && state.PeerCertificates[0].Equal(revoked.Leaf) {
+		t.Error("the handshake succeeded with the revoked certificate")
+	}
+}
+
+// A program with a stored credential need not call WaitForCredential.
+func TestHandshakeAtTheStartWaitsForTheFirstCRL(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	stored := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: webInstance}).Credential()
+	revoked := startIdentity(ctx, t, newClient(t, cluster), client.IdentityConfig{Name: schema.InstanceName{Service: "web", Instance: "b"}}).Credential()
+	cluster.Revoke(revoked.Receipt.Index)
+	delayRevocationLists(cluster)
 	for peer, expected := range map[*client.Credential]error{stored: nil, revoked: client.ErrRevoked} {
 		identity := testutil.Must(newClient(t, cluster).NewIdentity(client.IdentityConfig{Name: webInstance, Stored: stored}))
 		if _, err := exchangeByte(t, newStockConfig(peer), identity.ClientTLSConfig("web")); !errors.Is(err, expected) {

@@ -92,11 +92,13 @@ func (c *Client) WaitForRevocationList(ctx context.Context) (*revocation.List, e
 }
 
 func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
+	// The first CRL may revoke a stored credential. Without one, the check of the peer refuses the handshake.
+	list, _ := i.client.WaitForRevocationList(context.Background())
 	credential, err := i.requireCredential()
 	if err != nil {
 		return nil, err
 	}
-	if i.client.GetHeldRevocationList().IsRevoked(credential.Leaf) {
+	if list.IsRevoked(credential.Leaf) {
 		return nil, errors.Join(fmt.Errorf("certificate %d of %s is %w", credential.Leaf.SerialNumber, i.config.Name, ErrRevoked), i.Err())
 	}
 	return &tls.Certificate{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}, nil
