@@ -13,6 +13,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
@@ -81,6 +82,14 @@ func TestQuorumWithDamagedChainsWaitsForAnIntactOne(t *testing.T) {
 	crashAll(cluster.Replicas...)
 	for _, replica := range damaged {
 		require(t, disk.WriteFile(replica.Data, "chain", make([]byte, 100), 0o600))
+	}
+	// The copy in the key directory suffices.
+	startAll(damaged...)
+	requireProgress(t, workload, 3*time.Second)
+	crashAll(damaged...)
+	for _, replica := range damaged {
+		require(t, disk.WriteFile(replica.Data, "chain", make([]byte, 100), 0o600))
+		require(t, disk.WriteFile(replica.Keys, keystore.ChainFileName, make([]byte, 100), 0o600))
 	}
 	startAll(damaged...)
 	require(t, cluster.RunFor(3*time.Second))
