@@ -82,6 +82,7 @@ func (s *session) runPlanner(ctx context.Context, run func(*planner.Planner) err
 // planRecovery adds the heads of the receipts, and that which this machine has stored, to options.
 func (s *session) planRecovery(p *planner.Planner, options planner.Options, receiptPaths []string) (*protocol.SignRecovery, error) {
 	options.Heads = []*schema.Head{s.Head()}
+	options.OnWarning = func(text string) { s.command.PrintErrf("warning: %s\n", text) }
 	if len(receiptPaths) > 0 {
 		p.SyncChain()
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -31,13 +32,20 @@ func (s *survey) listProofs(heads []*schema.Head) (proofs []*schema.TreeProof) {
 	return proofs
 }
 
+// gapWarning is the consequence of a plan for which lacksCompleteLog holds.
+const gapWarning = "the log of every participant has a gap, whose entries stay in force and cannot be audited"
+
+func hasAllTiles(status *protocol.RecoveryStatus) bool { return !status.LacksTiles }
+
+func (s *survey) lacksCompleteLog() bool { return len(s.selectParticipants(hasAllTiles)) == 0 }
+
 // listSources returns the participants that can serve their whole log, or all if there is none. The log of any other
 // may be a liar's snapshot, whose entries nobody supplies.
 func (s *survey) listSources() []*member {
-	if sources := s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return !status.LacksTiles }); len(sources) > 0 {
-		return sources
+	if s.lacksCompleteLog() {
+		return s.listParticipants()
 	}
-	return s.listParticipants()
+	return s.selectParticipants(hasAllTiles)
 }
 
 func selectHolders(members []*member, tree schema.Tree) []*member {
@@ -46,23 +54,53 @@ func selectHolders(members []*member, tree schema.Tree) []*member {
 
 // findTrees returns the largest of proofs that a source claims to hold, and the largest that a correct source does. Either may be nil.
 func (s *survey) findTrees(proofs []*schema.TreeProof) (claimed, held *schema.TreeProof) {
-	sources, participants := s.listSources(), s.listParticipants()
+	sources := s.listSources()
 	for _, proof := range proofs {
 		sourceCount := len(selectHolders(sources, proof.Tree))
 		if claimed == nil && sourceCount > 0 {
 			claimed = proof
 		}
-		if sourceCount >= min(len(sources), s.getMaxFaulty()+1) && len(selectHolders(participants, proof.Tree)) > s.getMaxFaulty() {
+		if sourceCount > s.getMaxFaulty() || sourceCount == len(sources) && s.isLastResort(proof.Tree) {
 			return claimed, proof
 		}
 	}
 	return claimed, nil
 }
 
+// isLastResort reports whether tree must be taken on the word of at most f sources. The other participants have
+// installed a later snapshot, whose entries no source has, and so can never confirm it. None may hold more entries than tree.
+func (s *survey) isLastResort(tree schema.Tree) bool {
+	confirming := s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return hasAllTiles(status) || status.LogSize <= tree.Size })
+	return len(confirming) <= s.getMaxFaulty() && len(s.selectHoldersBeforeGap(tree)) == 0
+}
+
+// selectHoldersBeforeGap returns the participants that claim entries after tree, although they are no sources.
+func (s *survey) selectHoldersBeforeGap(tree schema.Tree) []*member {
+	return s.selectParticipants(func(status *protocol.RecoveryStatus) bool {
+		return status.LacksTiles && status.SizeBeforeGap > tree.Size
+	})
+}
+
+// explainUnverifiedEntries says why some entries of kept may be missing from the recovered log, or returns "".
+func (s *survey) explainUnverifiedEntries(kept schema.Tree) string {
+	switch sources := selectHolders(s.listSources(), kept); {
+	case s.lacksCompleteLog():
+		return gapWarning
+	case len(sources) <= s.getMaxFaulty():
+		return fmt.Sprintf("only %s claim a log without a gap, so the first %d entries rest on their word; prefer a mirror that has as many", formatNames(sources), kept.Size)
+	default:
+		return ""
+	}
+}
+
 // explainUnconfirmedTree returns the error for a tree that too few participants hold.
 func (s *survey) explainUnconfirmedTree(claimed *schema.TreeProof) *Error {
 	if claimed == nil {
 		return newError(Lagging, nil, "no member holds the log; fill the data directories with `septet log restore`")
+	}
+	if holders := s.selectHoldersBeforeGap(claimed.Tree); len(holders) > 0 && len(holders) <= s.getMaxFaulty() {
+		return newError(Lagging, holders, "%s claim more than the %d entries of any log without a gap; restore a mirror that has them, or use %s",
+			formatNames(holders), claimed.Tree.Size, s.formatAbandonFlag(holders))
 	}
 	claimants := selectHolders(s.listSources(), claimed.Tree)
 	return newError(Lagging, claimants, "the log of size %d is claimed only by %s; repeat the command once the others have caught up, "+

@@ -39,6 +39,8 @@ func (s *survey) declareLoss(plan *schema.RecoveryPlan, knownSize int64, lostTim
 func (s *survey) explainLoss(plan *schema.RecoveryPlan, knownSize int64) string {
 	ahead := s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return status.ExecutedSize > plan.Kept.Size })
 	switch {
+	case s.lacksCompleteLog():
+		return fmt.Sprintf("%s, and the members hold no entry after the first %d", gapWarning, plan.Kept.Size)
 	case knownSize > plan.Kept.Size:
 		return fmt.Sprintf("the log has had at least %d entries, and the members hold only %d", knownSize, plan.Kept.Size)
 	case len(ahead) > 0:

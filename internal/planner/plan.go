@@ -27,6 +27,8 @@ type Options struct {
 	AcceptsLoss, MayReplaceRoot bool
 	// ControlMember, unless empty, names the member whose control record the plan takes on that member's word.
 	ControlMember string
+	// OnWarning, unless nil, gets a consequence of the returned plan that the plan itself does not state.
+	OnWarning func(string)
 }
 
 // A draft is the result of one survey. It has either a request or an error.
@@ -37,6 +39,8 @@ type draft struct {
 	claimed *schema.TreeProof
 	// isOptimal is set if every member can sign the request, and none has more to offer.
 	isOptimal bool
+	// warning, unless empty, is for Options.OnWarning.
+	warning string
 }
 
 // Plan returns the request for the admins' approvals. It changes nothing at the members, except that they catch up.
@@ -65,6 +69,9 @@ func (p *Planner) Plan(options Options) (*protocol.SignRecovery, error) {
 	})
 	if err == nil && last.err != nil {
 		err = last.err
+	}
+	if err == nil && last.warning != "" && options.OnWarning != nil {
+		options.OnWarning(last.warning)
 	}
 	return last.request, err
 }
@@ -98,7 +105,8 @@ func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
 		return d
 	}
 	s.listMembers(plan)
-	if knownSize := p.findKnownSize(plan); knownSize > plan.Kept.Size || !s.isQuorum(s.listSigners(plan)) {
+	d.warning = s.explainUnverifiedEntries(plan.Kept)
+	if knownSize := p.findKnownSize(plan); d.warning != "" || knownSize > plan.Kept.Size || !s.isQuorum(s.listSigners(plan)) {
 		if d.claimed != held {
 			d.err = s.explainUnconfirmedTree(d.claimed)
 			return d
@@ -113,7 +121,7 @@ func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
 		return d
 	}
 	d.request = &protocol.SignRecovery{Plan: *plan, Kept: *held}
-	d.isOptimal = d.claimed == held && len(s.listSigners(plan)) == len(s.selectMembers(func(m *member) bool { return !m.isAbandoned }))
+	d.isOptimal = d.claimed == held && d.warning == "" && len(s.listSigners(plan)) == len(s.selectMembers(func(m *member) bool { return !m.isAbandoned }))
 	return d
 }
 
@@ -133,6 +141,9 @@ func (s *survey) checkNames(options *Options) *Error {
 	return nil
 }
 
+// silentVoterAdvice covers liars that claim to vote, and so would otherwise block the recovery.
+const silentVoterAdvice = "; if the cluster stays halted, --abandon the members that do not vote"
+
 // checkNecessity refuses to interrupt a quorum of voters.
 func (s *survey) checkNecessity() *Error {
 	voters := s.selectMembers(func(m *member) bool {
@@ -142,9 +153,9 @@ func (s *survey) checkNecessity() *Error {
 		return nil
 	}
 	if learners := s.selectMembers((*member).isLearner); len(learners) > 0 {
-		return newError(Unnecessary, nil, "%d members have their data, which is a quorum, so %s can rejoin without a recovery", len(voters), formatNames(learners))
+		return newError(Unnecessary, nil, "%d members have their data, which is a quorum, so %s can rejoin without a recovery%s", len(voters), formatNames(learners), silentVoterAdvice)
 	}
-	return newError(Unnecessary, nil, "no reachable member has lost its data, so there is nothing to recover")
+	return newError(Unnecessary, nil, "no reachable member has lost its data, so there is nothing to recover%s", silentVoterAdvice)
 }
 
 // selectControl takes the latest control record that more than f participants report, unless controlMember is set.

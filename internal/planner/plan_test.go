@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -221,5 +222,30 @@ func TestEveryPlanCoversTheConfirmedEntries(t *testing.T) {
 	}
 	if planCount < 50 {
 		t.Errorf("only %d seeds gave a plan", planCount)
+	}
+}
+
+// Every correct member has installed a snapshot of r6 and r7, which serve no entries.
+func TestLiarsWithTheOnlyCompleteLogsNeitherChooseTheKeptTreeNorHideAGap(t *testing.T) {
+	f := newFixture(t)
+	earlySize, head := f.log.Chain.GetStartSize(f.log.Chain.Epoch()), f.commitAt(allReplicas...)
+	f.editReplicas(func(r *fakeReplica) { r.status.LacksTiles, r.status.SizeBeforeGap = true, earlySize+1 }, 1, 2, 3, 4, 5)
+	f.requireRefusal(Options{}, Lagging, "--abandon r6,r7")
+	f.editReplicas(func(r *fakeReplica) { r.status.LogSize = earlySize }, 6, 7)
+	f.requireRefusal(withLoss, Lagging, "--abandon r6,r7")
+	var warning string
+	options := Options{Abandoned: []string{"r6", "r7"}, OnWarning: func(text string) { warning = text }}
+	f.requireRefusal(options, LossNotAccepted, "has a gap")
+	options.AcceptsLoss = true
+	if f.requireSizes(options, head.Size, head.Size); !strings.Contains(warning, "has a gap") {
+		t.Errorf("the warning is %q, expected one about the gap", warning)
+	}
+
+	// If the others hold no more entries, r6 and r7 may be the correct ones.
+	f.editReplicas(func(r *fakeReplica) { r.status.SizeBeforeGap = 0 }, 1, 2, 3, 4)
+	f.requireRefusal(withLoss, Lagging, "--abandon r5")
+	options.Abandoned = []string{"r5"}
+	if f.requireSizes(options, earlySize, head.Size); !strings.Contains(warning, "only r6, r7") {
+		t.Errorf("the warning is %q, expected one that names r6 and r7", warning)
 	}
 }

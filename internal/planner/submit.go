@@ -35,8 +35,38 @@ func (p *Planner) Submit(request *protocol.SignRecovery) (*schema.SignedRecovery
 		if err := p.collectSignatures(request); err != nil {
 			return nil, err
 		}
+	} else if err := p.checkNoLaterLoss(plan); err != nil {
+		return nil, err
 	}
-	return p.findRecovery(plan), p.waitForHead(plan)
+	recovery := p.findRecovery(plan)
+	if err := p.waitForHead(plan); err != nil {
+		return recovery, err
+	}
+	return recovery, p.checkIsLatest(plan)
+}
+
+// checkIsLatest keeps the head of another recovery from counting as the outcome of plan.
+func (p *Planner) checkIsLatest(plan *schema.RecoveryPlan) error {
+	if generation := p.chain.Generation(); generation != plan.Generation {
+		return newError(Rejected, nil, "the recovery has generation %d, and that of generation %d has followed or replaced it; if the cluster has no quorum, %s",
+			plan.Generation, generation, replanAdvice)
+	}
+	return nil
+}
+
+// checkNoLaterLoss refuses the request file of an earlier outage, whose link and head would otherwise pass for a success.
+func (p *Planner) checkNoLaterLoss(plan *schema.RecoveryPlan) error {
+	if err := p.checkIsLatest(plan); err != nil {
+		return err
+	}
+	s := p.runSurvey(nil, func(schema.Member) bool { return false })
+	learners := s.selectMembers(func(m *member) bool {
+		return m.isLearner() && !slices.Contains(plan.Learners, schema.RecoveredLearner{Member: m.ID, Nonce: m.status.LearnerNonce})
+	})
+	if len(learners) > len(s.members)-s.chain.Latest().Quorum() {
+		return newError(Rejected, nil, "the recovery was applied earlier, and %s have lost their data since it was planned; %s", formatNames(learners), replanAdvice)
+	}
+	return nil
 }
 
 // findRecovery returns the chain's link of plan, or nil.

@@ -65,3 +65,20 @@ func TestAbandonedMemberThatIsDownCostsASubmissionOneTimeout(t *testing.T) {
 		t.Errorf("Submit returned %v after %v of virtual time, expected success after one timeout", err, f.now.Sub(start))
 	}
 }
+
+func TestSubmissionOfAnEarlierRecoveryReportsNoSuccess(t *testing.T) {
+	f := newFixture(t)
+	first := f.requirePlan(Options{})
+	if _, err := f.newPlanner().Submit(first); err != nil {
+		t.Fatal(err)
+	}
+	f.commitAt(allReplicas...)
+	f.editReplicas(func(r *fakeReplica) { r.status.LearnerNonce = schema.Hash{9, byte(r.ID)} }, 1, 2, 3)
+	_, err := f.newPlanner().Submit(first)
+	f.requireError(err, Rejected, "r1, r2, r3 have lost their data since")
+	if _, err := f.newPlanner().Submit(f.requirePlan(Options{})); err != nil {
+		t.Fatal(err)
+	}
+	_, err = f.newPlanner().Submit(first)
+	f.requireError(err, Rejected, "generation 2 has followed or replaced it")
+}

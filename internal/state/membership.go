@@ -135,6 +135,9 @@ func (t *transaction) resolveChange(o *schema.ChangeMembership) (change membersh
 	lastID := t.cluster.LastMemberID
 	for _, member := range o.Add {
 		if refusal := t.checkUnregisteredKey(member.SigningKey); refusal != nil {
+			if current := t.cluster.Membership.ByName(member.Name); current != nil && !slices.Contains(change.Remove, current.ID) {
+				refusal = schema.Refuse(schema.Conflict, "%s is already a member", member.Name)
+			}
 			return change, refusal
 		}
 		switch pending := t.cluster.findPendingMember(member.SigningKey); {

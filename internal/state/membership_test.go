@@ -24,3 +24,12 @@ func TestOneChangeRemovesAllMembersThatAQuorumCanLack(t *testing.T) {
 	h.runCeremony(site.Remove...)
 	h.requireMemberIDs(4, 5, 6, 7, 8, 9)
 }
+
+// A recovery continues a pending addition, which the admins may then repeat.
+func TestRepeatedAdditionNamesTheExistingMember(t *testing.T) {
+	h := newServingHarness(t)
+	addition := &schema.ChangeMembership{Add: []schema.Member{h.makeMember("r5")}}
+	h.accept(h.signAsAdmins(addition))
+	h.runCeremony()
+	h.refuse(schema.Conflict, "r5 is already a member", h.signAsAdmins(addition))
+}

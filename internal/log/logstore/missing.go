@@ -208,6 +208,16 @@ func (m *missingTiles) findEnd(level int, limit int64) int64 {
 	return m.state.getLevel(level).findLastBelow(limit) + 1
 }
 
+// findFirstGap returns the number of the first missing bundle, or 0 if there is none or all before it are pruned.
+func (m *missingTiles) findFirstGap() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if bundles := *m.state.getLevel(BundleLevel); len(bundles) > 0 && bundles[0].start > m.state.firstBundle {
+		return bundles[0].start
+	}
+	return 0
+}
+
 func (m *missingTiles) listTiles(previous *tlog.Tile, limit int, requiresParent bool) (tiles []tlog.Tile) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -39,6 +39,9 @@ func (s *Store) FindMissingEnd(beforeIndex int64) int64 {
 	return s.missing.findEnd(BundleLevel, beforeIndex/TileWidth) * TileWidth
 }
 
+// FindSizeBeforeGap returns the first index of the first missing bundle, or 0 unless a stored bundle precedes that.
+func (s *Store) FindSizeBeforeGap() int64 { return s.missing.findFirstGap() * TileWidth }
+
 // TileData is a full tile from an untrusted peer's ReadTile.
 type TileData struct {
 	tlog.Tile

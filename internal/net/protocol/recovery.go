@@ -43,6 +43,8 @@ type RecoveryStatus struct {
 	// LogSize is the size of its log, whose state it holds. LacksTiles reports gaps in that log, as after a snapshot.
 	LogSize    int64
 	LacksTiles bool
+	// SizeBeforeGap is the end of the entries that it holds before its first missing one, or 0 if there is no such pair.
+	SizeBeforeGap int64
 	// Head is its committed head, and AwaitedHead a larger one whose entries it lacks. Either may be nil.
 	Head, AwaitedHead *schema.Head
 	// Control is its latest control record, which it first saw in force at ControlSize.
@@ -63,6 +65,7 @@ func (m *RecoveryStatus) Wire(c *wire.Codec) {
 	m.Report.Wire(c)
 	wire.Int64(c, &m.LogSize)
 	c.Bool(&m.LacksTiles)
+	wire.Int64(c, &m.SizeBeforeGap)
 	wire.Optional(c, &m.Head)
 	wire.Optional(c, &m.AwaitedHead)
 	m.Control.Wire(c)

@@ -16,6 +16,10 @@ var recoveryBehaviours = map[string]*behaviour{
 		summary: "once a recovery is planned, deny the log and its heads, and sign every plan",
 		onCall:  (*Session).signEveryPlan, onReply: (*Session).denyEntries, onSend: (*Liar).withholdLog,
 	},
+	"offer-only-snapshots": {
+		summary: "serve a snapshot and no entries, and claim a complete log that ends with the last epoch",
+		onCall:  (*Session).signEveryPlan, onReply: forFrame((*Session).understateLog), onSend: (*Liar).withholdEntries,
+	},
 	"sign-any-recovery": {summary: "sign every recovery plan, and go on voting", onCall: (*Session).signEveryPlan},
 	"refuse-recovery":   {summary: "refuse recovery plans, or sign them invalidly", onCall: forFrame((*Session).corruptPlanSignature)},
 	"forge-recovery-status": {
@@ -88,6 +92,23 @@ func (l *Liar) withholdLog(p *packet) bool {
 		return true
 	}
 	return false
+}
+
+func (l *Liar) withholdEntries(p *packet) bool {
+	switch message := p.message.(type) {
+	case *peermsg.Entries:
+		l.send(p.peer, &peermsg.Entries{FetchEntries: message.FetchEntries})
+		return p.drop()
+	case *peermsg.Tiles:
+		return p.drop()
+	}
+	return false
+}
+
+func (s *Session) understateLog(_ *frame, status *protocol.RecoveryStatus) bool {
+	chain := s.liar.Node.Chain()
+	status.LogSize, status.LacksTiles = chain.GetStartSize(chain.Epoch()), false
+	return true
 }
 
 func (s *Session) forgeRecoveryStatus(_ *frame, status *protocol.RecoveryStatus) bool {
